@@ -1,0 +1,120 @@
+#pragma once
+
+#include <array>
+#include <cstdint>
+#include <optional>
+#include <stdexcept>
+#include <string>
+#include <variant>
+#include <vector>
+
+#include "pauli/pauli_string.h"
+
+namespace paulimesh {
+
+// Input that cannot be run (exit code 2). The message names the file, the field or line, and the value.
+class InvalidInput : public std::runtime_error {
+ public:
+  using std::runtime_error::runtime_error;
+};
+
+struct ParameterTerm {
+  uint32_t parameter = 0;  // Index into Job::parameter_names.
+  double scale = 1;
+  bool operator==(const ParameterTerm&) const = default;
+};
+
+// exp(-i angle generator / 2), where angle = constant + the sum of scale x value over `parameter_terms`.
+struct Rotation {
+  SparsePauli generator;
+  double constant = 0;
+  std::vector<ParameterTerm> parameter_terms;
+};
+
+// One gate of the user's circuit, up to a global phase, as rotations in circuit order.
+// Clifford gates are rotations by multiples of pi/2.
+struct UnitaryGate {
+  std::vector<Rotation> rotations;
+};
+
+// Applies each error string with its probability, and the identity with the remaining probability.
+struct PauliChannel {
+  struct Error {
+    SparsePauli pauli;
+    double probability = 0;
+  };
+  std::vector<Error> errors;
+};
+
+// Decay of |1> to |0> with probability `gamma`.
+struct AmplitudeDamping {
+  uint32_t qubit = 0;
+  double gamma = 0;
+};
+
+using Gate = std::variant<UnitaryGate, PauliChannel, AmplitudeDamping>;
+
+struct Circuit {
+  std::vector<std::vector<Gate>> layers;
+  uint64_t repeat = 1;
+  // False for OpenQASM: `layers` then holds one list of all gates, and the compiler forms the layers.
+  bool has_layers = true;
+};
+
+struct ObservableTerm {
+  SparsePauli pauli;
+  double coefficient = 0;
+};
+
+// Strings are distinct; one may be the identity.
+struct Observable {
+  std::string name;  // Empty for a job with the single field `observable`.
+  std::vector<ObservableTerm> terms;
+};
+
+struct WeightLimits {
+  std::optional<uint32_t> max_weight;
+  std::optional<uint32_t> max_xy_weight;
+  std::optional<uint32_t> max_majorana_length;  // Under the Jordan-Wigner transformation in qubit order.
+
+  [[nodiscard]] bool has_limit() const { return max_weight || max_xy_weight || max_majorana_length; }
+};
+
+struct Truncation {
+  double cutoff = 0;
+  double branch_cutoff = 0;
+  WeightLimits limits;
+};
+
+struct Resources {
+  std::optional<uint32_t> workers;
+  std::optional<uint32_t> partitions;  // At most 65,536.
+  std::optional<uint64_t> partition_capacity;
+};
+
+struct CheckpointSettings {
+  std::optional<uint64_t> interval_layers;
+  std::optional<double> interval_seconds;
+  std::optional<uint32_t> copies;                 // At least 2.
+  std::optional<double> restart_timeout_seconds;  // Recompute from layer 0 if saved data is missing this long.
+  bool keep_operator = false;                     // Retain the final operator for export and extension.
+};
+
+// A validated job file.
+struct Job {
+  std::string name;
+  uint32_t qubit_count = 0;
+  Circuit circuit;
+  std::vector<Observable> observables;
+  std::vector<std::string> initial_states;  // Character k is qubit k, one of "01+-rl".
+  std::vector<Truncation> truncations;      // One for each cutoff.
+  std::optional<double> convergence_tolerance;
+  std::vector<std::string> parameter_names;
+  std::vector<std::vector<double>> parameter_points;  // [point][parameter]; one empty point without parameters.
+  bool gradient = false;                              // Only for unitary circuits.
+  int32_t priority = 0;
+  Resources resources;
+  CheckpointSettings checkpoint;
+};
+
+}  // namespace paulimesh

@@ -1,0 +1,20 @@
+#pragma once
+
+#include <cstddef>
+
+#include "circuit/job.h"
+#include "compiler/program.h"
+
+namespace paulimesh {
+
+// Selects one propagation of a job.
+struct RunSelection {
+  size_t observable = 0;
+  size_t truncation = 0;
+  size_t parameter_point = 0;
+};
+
+// The result depends only on the arguments, on every machine. Throws InvalidInput.
+Program compile_program(const Job& job, const RunSelection& selection);
+
+}  // namespace paulimesh

@@ -1,0 +1,29 @@
+#pragma once
+
+#include <cstdint>
+#include <stdexcept>
+#include <string>
+
+namespace paulimesh {
+
+// The attempt cannot go on: a peer was lost, a message was invalid, or the run was cancelled.
+class Interrupted : public std::runtime_error {
+ public:
+  using std::runtime_error::runtime_error;
+};
+
+// Reliable, ordered messages between the workers of one epoch of one run. One thread calls it at a time.
+// Workers advance in lock-step, so at most a few messages to each peer are outstanding, and the engine limits their
+// sizes and charges them to its memory budget.
+class Communicator {
+ public:
+  virtual ~Communicator() = default;
+  [[nodiscard]] virtual uint32_t get_rank() const = 0;
+  [[nodiscard]] virtual uint32_t get_size() const = 0;
+  // Queues `message`, which may be empty, without waiting for `peer` to receive. `peer` is never this rank.
+  virtual void send_message(uint32_t peer, std::string message) = 0;
+  // Waits for the next message from `peer`. Throws Interrupted.
+  virtual std::string receive_message(uint32_t peer) = 0;
+};
+
+}  // namespace paulimesh

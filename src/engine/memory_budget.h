@@ -1,0 +1,39 @@
+#pragma once
+
+#include <atomic>
+#include <cstdint>
+#include <stdexcept>
+
+namespace paulimesh {
+
+// A limit on memory or on term indices would be exceeded. `required` and `limit` have the same unit.
+class LimitExceeded : public std::runtime_error {
+ public:
+  LimitExceeded(const std::string& message, uint64_t required_amount, uint64_t limit_amount)
+      : std::runtime_error(message), required(required_amount), limit(limit_amount) {}
+  uint64_t required;
+  uint64_t limit;
+};
+
+// Counts bytes against a limit, and against the limit of `parent` if there is one. Thread-safe.
+class MemoryBudget {
+ public:
+  explicit MemoryBudget(uint64_t limit_bytes = UINT64_MAX, MemoryBudget* parent = nullptr)
+      : limit_bytes_(limit_bytes), parent_(parent) {}
+
+  // Throws LimitExceeded, and then reserves nothing.
+  void reserve_bytes(uint64_t byte_count);
+  void release_bytes(uint64_t byte_count);
+  void set_limit_bytes(uint64_t limit_bytes) { limit_bytes_ = limit_bytes; }
+  [[nodiscard]] uint64_t get_limit_bytes() const { return limit_bytes_; }
+  [[nodiscard]] uint64_t get_used_bytes() const { return used_bytes_; }
+  [[nodiscard]] uint64_t get_peak_bytes() const { return peak_bytes_; }
+
+ private:
+  std::atomic<uint64_t> limit_bytes_;
+  MemoryBudget* parent_;
+  std::atomic<uint64_t> used_bytes_ = 0;
+  std::atomic<uint64_t> peak_bytes_ = 0;
+};
+
+}  // namespace paulimesh

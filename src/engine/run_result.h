@@ -1,0 +1,68 @@
+#pragma once
+
+#include <cstdint>
+#include <string>
+#include <vector>
+
+#include <nlohmann/json.hpp>
+
+namespace paulimesh {
+
+// The operator after one repetition. Truncated and damped weights are cumulative.
+struct StepRecord {
+  uint64_t term_count = 0;
+  double retained_norm_squared = 0;
+  double truncated_norm_squared = 0;
+  double truncated_l1 = 0;
+  double damped_norm_squared = 0;
+  bool operator==(const StepRecord&) const = default;
+};
+
+struct RunResult {
+  std::vector<std::vector<double>> values;     // [state][repetition]
+  std::vector<std::vector<double>> gradients;  // [state][parameter]; empty without a gradient.
+  std::vector<StepRecord> steps;               // [repetition]
+  std::string operator_digest;
+  bool operator==(const RunResult&) const = default;
+};
+
+struct RunStatistics {
+  uint64_t peak_term_count = 0;
+  uint64_t peak_memory_bytes = 0;
+  uint64_t branch_count = 0;  // Terms that passed the branch test, summed over gates.
+  uint64_t remote_branch_count = 0;
+  uint64_t wire_bytes = 0;
+  uint64_t exchange_count = 0;  // One-way message phases between the workers.
+  uint64_t rebalanced_term_count = 0;
+  uint64_t swept_term_count = 0;
+  uint64_t derivative_term_count = 0;  // At the peak, the terms that only a gradient needs.
+  double max_worker_imbalance = 1;
+};
+
+enum class CapacityKind : uint8_t { kPartitionCapacity, kIndexCeiling, kMemory };
+
+// For kIndexCeiling and kMemory, `partition` is the worker's rank and the counts are that worker's.
+struct CapacityError {
+  CapacityKind kind = CapacityKind::kPartitionCapacity;
+  std::string message;
+  uint64_t step_index = 0;
+  uint64_t layer = 0;
+  uint32_t partition = 0;
+  uint64_t term_count = 0;      // Before the step.
+  uint64_t required_count = 0;  // A lower bound, except for kPartitionCapacity with enough memory.
+  uint64_t capacity = 0;
+};
+
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(StepRecord, term_count, retained_norm_squared, truncated_norm_squared, truncated_l1,
+                                   damped_norm_squared)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(RunResult, values, gradients, steps, operator_digest)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(RunStatistics, peak_term_count, peak_memory_bytes, branch_count, remote_branch_count,
+                                   wire_bytes, exchange_count, rebalanced_term_count, swept_term_count,
+                                   derivative_term_count, max_worker_imbalance)
+NLOHMANN_JSON_SERIALIZE_ENUM(CapacityKind, {{CapacityKind::kPartitionCapacity, "partition_capacity"},
+                                            {CapacityKind::kIndexCeiling, "index_ceiling"},
+                                            {CapacityKind::kMemory, "memory"}})
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(CapacityError, kind, message, step_index, layer, partition, term_count,
+                                   required_count, capacity)
+
+}  // namespace paulimesh

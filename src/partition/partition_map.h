@@ -1,0 +1,31 @@
+#pragma once
+
+#include <cstdint>
+#include <span>
+#include <vector>
+
+#include "pauli/basis.h"
+
+namespace paulimesh {
+
+// A linear hash of a string: the XOR of the labels of its modes.
+using Label = uint16_t;
+inline constexpr uint32_t kLabelCount = 1 << 16;
+inline constexpr uint32_t kDefaultPartitionCount = 2048;
+
+// Maps strings to labels, labels to partitions and partitions to workers.
+struct PartitionMap {
+  std::vector<Label> mode_labels;
+  std::vector<uint16_t> partition_of_label;  // kLabelCount entries.
+  std::vector<uint16_t> owner_of_partition;  // The rank of each partition's worker.
+
+  [[nodiscard]] Label get_label(std::span<const Mode> modes) const {
+    Label label = 0;
+    for (const Mode mode : modes) label ^= mode_labels[mode];
+    return label;
+  }
+  [[nodiscard]] uint32_t get_owner(Label label) const { return owner_of_partition[partition_of_label[label]]; }
+  bool operator==(const PartitionMap&) const = default;
+};
+
+}  // namespace paulimesh
