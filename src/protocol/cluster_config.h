@@ -1,0 +1,47 @@
+#pragma once
+
+#include <cstdint>
+#include <filesystem>
+#include <string>
+#include <string_view>
+#include <vector>
+
+namespace paulimesh {
+
+// PEM files. A client needs only `ca_file`. A daemon's certificate serves for both server and client authentication,
+// and names its host or IP address as a subject alternative name.
+struct TlsFiles {
+  std::filesystem::path ca_file;
+  std::filesystem::path certificate_file;
+  std::filesystem::path key_file;
+
+  [[nodiscard]] bool has_identity() const { return !certificate_file.empty(); }
+};
+
+// The fields of cluster.json that daemons and clients read. Other fields belong to the launcher.
+//
+//   {"version": 1, "coordinators": ["https://a:7700", ...], "etcd_endpoints": ["https://a:2379", ...],
+//    "tls": {"ca_file": "ca.pem", "certificate_file": "a.pem", "key_file": "a.key"}, "token": "..."}
+//
+// Paths are relative to the file. Only `coordinators` is required.
+struct ClusterConfig {
+  std::vector<std::string> coordinators;  // The API and the control protocol share one port.
+  std::vector<std::string> etcd_endpoints;
+  TlsFiles tls;
+  // A client sends it. A coordinator accepts it as the administrator's token. A worker needs it only without TLS.
+  std::string token;
+};
+
+// Throws InvalidInput.
+ClusterConfig read_cluster_config(const std::filesystem::path& path);
+
+struct Endpoint {
+  bool uses_tls = false;
+  std::string host;  // An IPv6 address has no brackets.
+  uint16_t port = 0;
+};
+
+// Parses "http://host:port" or "https://host:port". Throws InvalidInput.
+Endpoint parse_endpoint(std::string_view url);
+
+}  // namespace paulimesh

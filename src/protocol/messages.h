@@ -1,0 +1,160 @@
+#pragma once
+
+// The control protocol is declarative: a worker reports its state, and the leader answers with the desired state.
+// Both are complete, so a lost or repeated message changes nothing. See docs/scheduling.md.
+
+#include <cstdint>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "engine/run_result.h"
+
+namespace paulimesh {
+
+inline constexpr uint32_t kControlProtocolVersion = 1;
+
+struct WorkerAddress {
+  std::string name;
+  std::string address;  // "host:port" of the data plane.
+  bool operator==(const WorkerAddress&) const = default;
+};
+
+// Files are immutable, and a name is never used for other contents. Names match [a-z0-9.-]+.
+struct FileLocation {
+  std::string name;
+  uint64_t size_bytes = 0;
+  std::vector<WorkerAddress> holders;  // Live workers that have a copy.
+  bool operator==(const FileLocation&) const = default;
+};
+
+struct CheckpointSource {
+  uint64_t step_index = 0;
+  FileLocation state_file;
+  std::vector<FileLocation> term_files;  // One for each member that saved. The new members divide them.
+};
+
+struct Member {
+  WorkerAddress worker;
+  double share = 1;         // Relative. 0: the member hands over its terms and ends in AttemptPhase::kLeft.
+  bool is_joining = false;  // New in a resize; it receives the engine state from members[0], which never joins.
+};
+
+// The constant part of one epoch of an attempt; equal on all members. A new `attempt_id` starts from `checkpoint` or
+// from layer 0. The same `attempt_id` with a higher `epoch` is a resize at a step boundary, without a restart. The
+// leader starts a resize only after all members have reported the previous epoch.
+struct AttemptPlan {
+  uint64_t attempt_id = 0;  // Its first epoch. Epochs are unique in the cluster.
+  uint64_t epoch = 0;
+  std::string job_id;
+  uint64_t job_revision = 0;  // Changes with the job's text (extend, resume). See WorkerSession::fetch_job.
+  uint32_t run_index = 0;     // Into list_runs.
+  std::vector<Member> members;
+  std::optional<CheckpointSource> checkpoint;
+  // The attempt's file names start with this, and also contain the epoch, the step and the rank.
+  std::string file_prefix;
+  // After a refusal: advance to this step, set the result's operator_digest, save, and end in kStopped.
+  std::optional<uint64_t> stop_step_index;
+  // Restore `checkpoint` and do not advance: write the terms with |coefficient| >= this value as lines
+  // "COEFFICIENT\tPAULI\n" to files of at most 16 MiB, list them in `export_files`, and end in kFinished.
+  std::optional<double> export_min_magnitude;
+};
+
+enum class Directive : uint8_t {
+  kRun,      // Save at the job's checkpoint interval, and at the end if checkpoint.keep_operator is set.
+  kSuspend,  // Save at the next step boundary and end in kStopped. Never reverts to kRun.
+};
+
+// What one worker is to do for one attempt. Everything but `plan` may change within an epoch.
+struct AttemptOrder {
+  AttemptPlan plan;
+  Directive directive = Directive::kRun;
+  uint32_t thread_count = 1;
+  // A soft limit; the hard limit is the worker's. A member whose estimate for the next step is higher waits in
+  // kWaitingForMemory until this limit is raised, `ignore_memory_estimate` is set, or it is resized or suspended.
+  uint64_t memory_bytes = 0;
+  bool ignore_memory_estimate = false;
+  // The last step of this attempt whose checkpoint was committed or abandoned. A periodic save starts only when the
+  // previous one is settled.
+  uint64_t settled_step_index = 0;
+};
+
+struct DesiredState {
+  // A worker aborts and forgets each attempt that is not listed. It never restarts one that has ended.
+  std::vector<AttemptOrder> attempts;
+  // Fetch from one of the holders, verify, sync, and call WorkerSession::add_file. Repeated until the file is reported.
+  // This makes the second copy of a new checkpoint file too: a member only writes to its own disk.
+  std::vector<FileLocation> files_to_copy;
+  std::vector<std::string> files_to_delete;
+};
+
+enum class AttemptPhase : uint8_t {
+  kStarting,  // Fetching, compiling, connecting, restoring or waiting to join.
+  kRunning,
+  kWaitingForMemory,
+  // In the following phases the attempt has ended: it holds no memory, and its last save is synced or has failed.
+  kFinished,
+  kStopped,
+  kLeft,
+  kCapacityExceeded,  // With `capacity_error`. The leader restarts the run with more memory, or refuses it.
+  kInterrupted,       // A peer, the job's text or a file was unavailable. The leader restarts the run.
+  kInvalidInput,      // The compiler rejected the job.
+  kFailed,            // An accounting violation or an internal error.
+};
+
+[[nodiscard]] inline bool has_ended(AttemptPhase phase) { return phase >= AttemptPhase::kFinished; }
+
+// One member's files of one checkpoint, synced on its own disk and already passed to WorkerSession::add_file.
+struct SavedPart {
+  uint64_t epoch = 0;
+  uint64_t step_index = 0;
+  uint64_t layer = 0;
+  uint64_t term_count = 0;  // Of all members.
+  uint32_t part_index = 0;
+  uint32_t part_count = 1;
+  std::string term_file;  // Empty if the save failed; `AttemptReport::message` then says why.
+  uint64_t term_file_bytes = 0;
+  std::string state_file;  // Only in part 0.
+};
+
+struct AttemptReport {
+  uint64_t attempt_id = 0;
+  uint64_t epoch = 0;  // The last one that this member has entered; after a resize, once the terms have moved.
+  AttemptPhase phase = AttemptPhase::kStarting;
+  std::string message;  // Why the attempt ended, or why a save is delayed.
+  uint64_t step_index = 0;
+  uint64_t step_count = 0;
+  uint64_t layer = 0;
+  uint64_t layer_count = 0;
+  uint64_t term_count = 0;  // Of all members.
+  uint64_t memory_bytes = 0;
+  uint64_t required_memory_bytes = 0;  // This member's estimate of its peak in the next step, a save included.
+  double step_seconds = 0;             // Wall time of the last step.
+  double busy_seconds = 0;             // This member's part of it outside Communicator::receive_message.
+  std::optional<SavedPart> saved_part;  // The latest.
+  std::optional<CapacityError> capacity_error;
+  std::vector<std::string> export_files;
+  // Only from the first member with a positive share: the repetitions so far. WorkerSession limits how often it is sent.
+  std::optional<RunResult> result;
+  RunStatistics statistics;
+};
+
+// Constant while the worker process runs.
+struct WorkerIdentity {
+  WorkerAddress worker;
+  std::string machine;  // Copies on workers with equal values count as one.
+  std::string disk_id;  // Random, and stored in the data directory.
+  uint32_t arithmetic_version = 0;
+  uint32_t thread_count = 1;
+  uint64_t memory_bytes = 0;  // Available to attempts.
+};
+
+struct WorkerReport {
+  std::vector<AttemptReport> attempts;  // Ended attempts too, until the desired state omits them.
+  uint64_t memory_used_bytes = 0;
+  uint64_t disk_free_bytes = 0;
+  std::string disk_error;                      // Not empty while writes fail; copies then go elsewhere.
+  std::vector<std::string> unreachable_peers;  // Workers whose link timed out or failed in the last few seconds.
+};
+
+}  // namespace paulimesh
