@@ -1,10 +1,12 @@
 #pragma once
 
 #include <chrono>
+#include <functional>
 #include <map>
 #include <memory>
 #include <stdexcept>
 #include <string>
+#include <string_view>
 #include <vector>
 
 #include "protocol/cluster_config.h"
@@ -19,6 +21,8 @@ struct HttpRequest {
   std::string body{};
   HttpHeaders headers{};
 };
+
+using BodySink = std::function<void(std::string_view data)>;
 
 struct HttpResponse {
   int status = 200;
@@ -49,6 +53,11 @@ class HttpClient {
   // idempotent. Returns the last 503 response if there is no other. Throws HttpUnavailable.
   HttpResponse send_request(const HttpRequest& request, std::chrono::milliseconds timeout,
                             std::chrono::milliseconds retry_duration = {});
+
+  // Like send_request, but passes the body of a response with status 200 to `sink` as it arrives. A failure after the
+  // first call of `sink` is not retried.
+  HttpResponse stream_response(const HttpRequest& request, const BodySink& sink, std::chrono::milliseconds timeout,
+                               std::chrono::milliseconds retry_duration = {});
 
   // Makes the requests in progress throw HttpUnavailable.
   void abort_requests();

@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "engine/run_result.h"
+#include "storage/file_reference.h"
 
 namespace paulimesh {
 
@@ -22,10 +23,8 @@ struct WorkerAddress {
 
 // Files are immutable, and a name is never used for other contents. Names match [a-z0-9.-]+.
 struct FileLocation {
-  std::string name;
-  uint64_t size_bytes = 0;
+  FileReference file;
   std::vector<WorkerAddress> holders;  // Live workers that have a copy.
-  bool operator==(const FileLocation&) const = default;
 };
 
 struct CheckpointSource {
@@ -55,9 +54,6 @@ struct AttemptPlan {
   std::string file_prefix;
   // After a refusal: advance to this step, set the result's operator_digest, save, and end in kStopped.
   std::optional<uint64_t> stop_step_index;
-  // Restore `checkpoint` and do not advance: write the terms with |coefficient| >= this value as lines
-  // "COEFFICIENT\tPAULI\n" to files of at most 16 MiB, list them in `export_files`, and end in kFinished.
-  std::optional<double> export_min_magnitude;
 };
 
 enum class Directive : uint8_t {
@@ -112,9 +108,8 @@ struct SavedPart {
   uint64_t term_count = 0;  // Of all members.
   uint32_t part_index = 0;
   uint32_t part_count = 1;
-  std::string term_file;  // Empty if the save failed; `AttemptReport::message` then says why.
-  uint64_t term_file_bytes = 0;
-  std::string state_file;  // Only in part 0.
+  FileReference term_file;   // Its name is empty if the save failed; `AttemptReport::message` then says why.
+  FileReference state_file;  // Only in part 0.
 };
 
 struct AttemptReport {
@@ -133,7 +128,6 @@ struct AttemptReport {
   double busy_seconds = 0;             // This member's part of it outside Communicator::receive_message.
   std::optional<SavedPart> saved_part;  // The latest.
   std::optional<CapacityError> capacity_error;
-  std::vector<std::string> export_files;
   // Only from the first member with a positive share: the repetitions so far. WorkerSession limits how often it is sent.
   std::optional<RunResult> result;
   RunStatistics statistics;

@@ -3,7 +3,6 @@
 #include <cstdint>
 #include <memory>
 #include <string>
-#include <string_view>
 #include <vector>
 
 #include "protocol/cluster_config.h"
@@ -18,10 +17,6 @@ class WorkerDelegate {
   virtual WorkerReport get_report() = 0;
   // Must not block. Never called concurrently, and never with the state of a deposed leader.
   virtual void apply_desired_state(const DesiredState& state) = 0;
-  // Job inputs, results and exported terms pass between the leader and the worker's files through these two methods.
-  // Both throw on failure. write_file returns once the file is synced.
-  virtual std::string read_file(const std::string& name) = 0;
-  virtual void write_file(const std::string& name, std::string_view contents) = 0;
 };
 
 // A worker's connection to the leader: heartbeats, the long poll for the desired state, fail-over and fencing.
@@ -43,7 +38,8 @@ class WorkerSession {
   // epoch, saves a part, or doubles its term count. Otherwise heartbeats are periodic.
   void request_heartbeat();
 
-  // Update the inventory that the leader sees, and request a heartbeat. Remove a file that proves corrupt or missing.
+  // Update the inventory that the leader sees, and request a heartbeat. Add uploaded files too. Remove
+  // a file that proves corrupt or missing.
   void add_file(const std::string& name);
   void remove_file(const std::string& name);
 
