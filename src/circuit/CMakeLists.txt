@@ -1,0 +1,2 @@
+find_package(simdjson REQUIRED)
+add_component(circuit LIBRARIES paulimesh_pauli simdjson::simdjson nlohmann_json::nlohmann_json)

@@ -1,0 +1,35 @@
+#pragma once
+
+#include <cstdint>
+
+// The limits listed in docs/job-format.md.
+namespace paulimesh {
+
+inline constexpr uint64_t kMaxInputBytes = uint64_t{256} << 20;
+inline constexpr uint32_t kMaxJsonDepth = 32;
+// Products and sums of squares of such numbers stay finite.
+inline constexpr double kMaxMagnitude = 1e100;
+// Rotations and noise terms in one repetition, after decomposition.
+inline constexpr uint64_t kMaxOperationCount = 16'000'000;
+inline constexpr uint64_t kMaxLayerCount = 16'000'000;
+inline constexpr uint64_t kMaxRepeat = 1'000'000;
+inline constexpr uint64_t kMaxObservableCount = 100'000;
+inline constexpr uint64_t kMaxObservableTermCount = 10'000'000;
+inline constexpr uint64_t kMaxInitialStateCount = 100'000;
+inline constexpr uint64_t kMaxPointCount = 100'000;
+inline constexpr uint64_t kMaxCutoffCount = 32;
+// Values and gradient components in the result.
+inline constexpr uint64_t kMaxResultValueCount = 100'000'000;
+inline constexpr uint32_t kMaxNameBytes = 256;
+inline constexpr uint32_t kMaxDepolarizingQubitCount = 4;
+inline constexpr uint32_t kMaxWorkerCount = 4096;
+inline constexpr uint32_t kMaxPartitionCount = 65'536;
+inline constexpr uint32_t kMaxCheckpointCopyCount = 16;
+inline constexpr int32_t kMaxPriority = 1'000'000;
+inline constexpr uint32_t kMaxTimeoutSeconds = 1'000'000'000;
+// Depth of OpenQASM expressions, and of gate definitions that use other definitions.
+inline constexpr uint32_t kMaxQasmDepth = 100;
+// Gate applications, operands and expression operations that are visited while definitions are expanded.
+inline constexpr uint64_t kMaxQasmExpansionStepCount = 200'000'000;
+
+}  // namespace paulimesh

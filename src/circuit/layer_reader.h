@@ -1,0 +1,15 @@
+#pragma once
+
+#include <cstdint>
+#include <vector>
+
+#include "circuit/job.h"
+#include "circuit/json_field.h"
+#include "circuit/parameter_table.h"
+
+namespace paulimesh {
+
+// Reads `circuit.layers`. Gates that are a global phase are omitted; their layers remain.
+std::vector<std::vector<Gate>> read_layers(const JsonField& field, uint32_t qubit_count, ParameterTable& parameters);
+
+}  // namespace paulimesh

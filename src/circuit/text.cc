@@ -1,0 +1,71 @@
+#include "circuit/text.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <array>
+#include <cerrno>
+#include <fstream>
+#include <nlohmann/json.hpp>
+#include <system_error>
+
+#include "circuit/input_limits.h"
+#include "circuit/job.h"
+
+namespace paulimesh {
+
+std::string read_input_file(const std::filesystem::path& path) {
+  std::string text;
+  std::error_code size_error;
+  // A pipe has no size, and is checked as it is read.
+  if (const auto byte_count = std::filesystem::file_size(path, size_error); !size_error) {
+    check_input_size(byte_count, path.native());
+    text.reserve(byte_count);
+  }
+  std::ifstream stream(path, std::ios::binary);
+  std::array<char, 1 << 16> buffer{};
+  while (stream) {
+    stream.read(buffer.data(), buffer.size());
+    text.append(buffer.data(), static_cast<size_t>(stream.gcount()));
+    check_input_size(text.size(), path.native());
+  }
+  if (!stream.eof()) {
+    throw InvalidInput(
+        fmt::format("{}: cannot read the file: {}", path.native(), std::generic_category().message(errno)));
+  }
+  text.erase(0, text.size() - remove_byte_order_mark(text).size());
+  return text;
+}
+
+void check_input_size(size_t byte_count, std::string_view source_name) {
+  if (byte_count > kMaxInputBytes) {
+    throw InvalidInput(fmt::format("{}: the input exceeds the limit of {} MiB", source_name, kMaxInputBytes >> 20));
+  }
+}
+
+std::string_view remove_byte_order_mark(std::string_view text) {
+  constexpr std::string_view kByteOrderMark = "\xEF\xBB\xBF";
+  return text.starts_with(kByteOrderMark) ? text.substr(kByteOrderMark.size()) : text;
+}
+
+std::string quote_text(std::string_view text) {
+  constexpr size_t kMaxQuotedBytes = 80;
+  const nlohmann::json prefix = text.substr(0, kMaxQuotedBytes);
+  return prefix.dump(-1, ' ', true, nlohmann::json::error_handler_t::replace) +
+         (text.size() > kMaxQuotedBytes ? "..." : "");
+}
+
+bool is_valid_name(std::string_view name) {
+  const auto is_control = [](unsigned char character) { return character < 0x20 || character == 0x7F; };
+  return name.size() <= kMaxNameBytes && std::ranges::none_of(name, is_control);
+}
+
+std::string normalize_keyword(std::string_view text) {
+  std::string keyword;
+  for (const char character : text) {
+    if (!is_white_space(character)) keyword += convert_to_lowercase(character);
+  }
+  return keyword;
+}
+
+}  // namespace paulimesh
