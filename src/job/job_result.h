@@ -14,7 +14,10 @@
 
 namespace paulimesh {
 
+inline constexpr uint32_t kResultFormatVersion = 1;
+
 // Returns the independent propagations of `job`, one for each entry of the result's `points`, in that order.
+// The observable varies slowest, then the cutoff, then the parameter point.
 std::vector<RunSelection> list_runs(const Job& job);
 
 // Returns the engine options that the job file sets.
@@ -32,6 +35,9 @@ struct JobOutcome {
   double seconds = 0;
   uint64_t recovery_count = 0;
 };
+
+// Returns the share of the initial squared norm that truncation has not removed.
+double compute_retained_fraction(const StepRecord& step);
 
 // Returns the result document that users receive.
 nlohmann::ordered_json build_result_document(const Job& job, const JobOutcome& outcome);

@@ -1,0 +1,7 @@
+add_component(cli LIBRARIES
+  paulimesh_job
+)
+add_executable(paulimesh main.cc)
+target_link_libraries(paulimesh PRIVATE paulimesh_cli)
+target_compile_definitions(paulimesh PRIVATE PAULIMESH_VERSION="${PROJECT_VERSION}")
+install(TARGETS paulimesh)

@@ -1,0 +1,46 @@
+#include <exception>
+#include <iostream>
+
+#include "circuit/job.h"
+#include "cli/commands.h"
+#include "cli/output.h"
+
+namespace paulimesh {
+namespace {
+
+void register_commands([[maybe_unused]] CLI::App& app) {
+  // Subcommands appear in the help text in this order.
+}
+
+ExitCode run_command_line(int argument_count, char** arguments) {
+  CLI::App app("Computes quantum expectation values by Pauli propagation, on this machine or on a cluster.",
+               "paulimesh");
+  app.set_version_flag("--version", "paulimesh " PAULIMESH_VERSION);
+  app.require_subcommand(0, 1);
+  register_commands(app);
+  // Subcommands would inherit a footer that is set before their registration.
+  app.footer(
+      "Run `paulimesh SUBCOMMAND --help` for the options of a subcommand.\n"
+      "Exit codes: 0 success, 1 failure, 2 invalid input, 3 refused for capacity.");
+  try {
+    app.parse(argument_count, arguments);
+    if (!app.get_subcommands().empty()) return ExitCode::kSuccess;
+    std::cerr << app.help();
+    return ExitCode::kInvalidInput;
+  } catch (const CLI::RuntimeError& error) {
+    return static_cast<ExitCode>(error.get_exit_code());
+  } catch (const CLI::ParseError& error) {
+    return app.exit(error) == 0 ? ExitCode::kSuccess : ExitCode::kInvalidInput;
+  } catch (const InvalidInput& error) {
+    print_error(error.what());
+    return ExitCode::kInvalidInput;
+  } catch (const std::exception& error) {
+    print_error(error.what());
+    return ExitCode::kFailure;
+  }
+}
+
+}  // namespace
+}  // namespace paulimesh
+
+int main(int argc, char** argv) { return static_cast<int>(paulimesh::run_command_line(argc, argv)); }

@@ -1,0 +1,83 @@
+#include "cli/output.h"
+
+#include <unistd.h>
+
+#include <algorithm>
+#include <cerrno>
+#include <cstdio>
+#include <system_error>
+
+#include <fmt/format.h>
+#include <nlohmann/json.hpp>
+
+#include "cli/result_table.h"
+
+namespace paulimesh {
+
+bool is_json_output(bool has_json_flag) { return has_json_flag || isatty(STDOUT_FILENO) == 0; }
+
+void print_text(std::string_view text) {
+  if (std::fwrite(text.data(), 1, text.size(), stdout) != text.size() || std::fflush(stdout) != 0) {
+    throw std::system_error(errno, std::generic_category(), "cannot write to standard output");
+  }
+}
+
+void print_json(const nlohmann::ordered_json& document) {
+  print_text(document.dump(-1, ' ', false, nlohmann::ordered_json::error_handler_t::replace) + '\n');
+}
+
+void print_result(const nlohmann::ordered_json& document, bool has_json_flag) {
+  if (is_json_output(has_json_flag)) {
+    print_json(document);
+  } else {
+    print_text(format_result(document));
+  }
+  if (document.contains("error") && document["error"].contains("message")) {
+    print_error(document["error"]["message"].get<std::string>());
+  }
+}
+
+void print_error(std::string_view message) {
+  std::string text = "paulimesh: ";
+  for (size_t start = 0; start < message.size();) {
+    const size_t end = std::min(message.find('\n', start), message.size());
+    text += escape_control_characters(message.substr(start, end - start)) + '\n';
+    start = end + 1;
+  }
+  std::fputs(text.c_str(), stderr);
+}
+
+std::string format_table(const Table& table) {
+  Table rows = table;
+  std::vector<size_t> widths;
+  for (auto& row : rows) {
+    widths.resize(std::max(widths.size(), row.size()));
+    for (size_t column = 0; column < row.size(); ++column) {
+      row[column] = escape_control_characters(row[column]);
+      widths[column] = std::max(widths[column], row[column].size());
+    }
+  }
+  std::string text;
+  for (const auto& row : rows) {
+    for (size_t column = 0; column < row.size(); ++column) {
+      text += column + 1 < row.size() ? fmt::format("{:<{}}  ", row[column], widths[column]) : row[column];
+    }
+    text += '\n';
+  }
+  return text;
+}
+
+std::string escape_control_characters(std::string_view text) {
+  std::string escaped;
+  for (const char character : text) {
+    const auto code = static_cast<unsigned char>(character);
+    if (code < 0x20 || code == 0x7f) {
+      escaped += fmt::format("\\x{:02x}", code);
+    } else {
+      escaped += character;
+    }
+  }
+  return escaped;
+}
+
+}  // namespace paulimesh

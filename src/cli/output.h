@@ -1,0 +1,35 @@
+#pragma once
+
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include <nlohmann/json_fwd.hpp>
+
+namespace paulimesh {
+
+// Rows of cells; the first row is the header.
+using Table = std::vector<std::vector<std::string>>;
+
+// Returns whether output is JSON: if `has_json_flag` is set or standard output is not a terminal.
+bool is_json_output(bool has_json_flag);
+
+// Writes `text` to standard output and flushes it. Throws std::system_error, for example on a full disk.
+void print_text(std::string_view text);
+
+// Writes `document` to standard output on one line. Numbers parse back to the same double.
+void print_json(const nlohmann::ordered_json& document);
+
+// Writes a result document as JSON or as tables (see is_json_output), and its error message to standard error.
+void print_result(const nlohmann::ordered_json& document, bool has_json_flag);
+
+// Writes "paulimesh: `message`" to standard error.
+void print_error(std::string_view message);
+
+// Returns `table` with aligned columns and escaped control characters.
+std::string format_table(const Table& table);
+
+// Replaces each control character with \xNN, so that users' text cannot drive a terminal.
+std::string escape_control_characters(std::string_view text);
+
+}  // namespace paulimesh

@@ -1,0 +1,79 @@
+#include "job/system_resources.h"
+
+#include <sched.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <fstream>
+#include <optional>
+#include <string>
+#include <thread>
+#include <vector>
+
+namespace paulimesh {
+namespace {
+
+namespace fs = std::filesystem;
+
+// Returns this process's cgroup directories for `controller`, and their ancestors.
+std::vector<fs::path> list_cgroup_directories(const fs::path& root, const std::string& controller) {
+  std::vector<fs::path> directories;
+  std::ifstream memberships(root / "proc/self/cgroup");
+  std::string hierarchy;
+  std::string controllers;
+  std::string group;
+  while (std::getline(memberships, hierarchy, ':') && std::getline(memberships, controllers, ':') &&
+         std::getline(memberships, group)) {
+    const bool is_version_2 = controllers.empty();
+    if (!is_version_2 && ("," + controllers + ",").find("," + controller + ",") == std::string::npos) continue;
+    directories.push_back(root / "sys/fs/cgroup" / (is_version_2 ? "" : controller));
+    for (const fs::path& name : fs::path(group).relative_path()) directories.push_back(directories.back() / name);
+  }
+  return directories;
+}
+
+// Returns nothing for a missing file and for "max" and -1, which mean no limit.
+std::optional<uint64_t> read_limit(const fs::path& path, int field_index = 0) {
+  std::ifstream file(path);
+  int64_t value = 0;
+  for (int index = 0; index <= field_index; ++index) file >> value;
+  return file && value > 0 ? std::optional<uint64_t>(value) : std::nullopt;
+}
+
+}  // namespace
+
+uint64_t get_default_memory_bytes(const fs::path& root) {
+  uint64_t byte_count = static_cast<uint64_t>(sysconf(_SC_PHYS_PAGES)) * sysconf(_SC_PAGESIZE);
+  for (const fs::path& directory : list_cgroup_directories(root, "memory")) {
+    for (const char* name : {"memory.max", "memory.high", "memory.limit_in_bytes"}) {
+      byte_count = std::min(byte_count, read_limit(directory / name).value_or(UINT64_MAX));
+    }
+  }
+  return byte_count / 5 * 4;
+}
+
+uint32_t get_default_thread_count(const fs::path& root) {
+  cpu_set_t affinity;
+  uint64_t thread_count = sched_getaffinity(0, sizeof(affinity), &affinity) == 0
+                              ? CPU_COUNT(&affinity)
+                              : std::max(1U, std::thread::hardware_concurrency());
+  const auto apply_quota = [&](std::optional<uint64_t> quota, std::optional<uint64_t> period) {
+    if (quota && period) thread_count = std::min(thread_count, (*quota + *period - 1) / *period);
+  };
+  for (const fs::path& directory : list_cgroup_directories(root, "cpu")) {
+    apply_quota(read_limit(directory / "cpu.max"), read_limit(directory / "cpu.max", 1));
+    apply_quota(read_limit(directory / "cpu.cfs_quota_us"), read_limit(directory / "cpu.cfs_period_us"));
+  }
+  return static_cast<uint32_t>(thread_count);
+}
+
+uint64_t get_peak_resident_bytes() {
+  // getrusage is unsuitable: its maximum includes the parent process's memory before exec.
+  std::ifstream status("/proc/self/status");
+  for (std::string line; std::getline(status, line);) {
+    if (line.starts_with("VmHWM:")) return std::stoull(line.substr(6)) * 1024;
+  }
+  return 0;
+}
+
+}  // namespace paulimesh
