@@ -1,0 +1,62 @@
+import {createElement} from "./elements.js";
+
+const WIDTH = 400;
+const HEIGHT = 210;
+const MARGIN = {left: 52, right: 14, top: 10, bottom: 36};
+
+function createSvgElement(tag, attributes, ...children) {
+  const element = document.createElementNS("http://www.w3.org/2000/svg", tag);
+  for (const [name, value] of Object.entries(attributes)) element.setAttribute(name, value);
+  element.append(...children);
+  return element;
+}
+
+// Returns about five multiples of 1, 2 or 5 times a power of ten that enclose the interval.
+function listTicks(minimum, maximum, minimumSpacing) {
+  const span = Math.max(maximum - minimum, 1e-4 * Math.abs(maximum)) || 1;
+  const power = 10 ** Math.floor(Math.log10(span / 5));
+  const spacing = Math.max(minimumSpacing, power * [1, 2, 5, 10].find((factor) => factor * power >= span / 5));
+  const first = Math.floor(minimum / spacing);
+  const last = Math.max(Math.ceil(maximum / spacing), first + 1);
+  return Array.from({length: last - first + 1}, (_, index) => (first + index) * spacing);
+}
+
+function createScale(ticks, start, end) {
+  return (value) => start + (end - start) * (value - ticks[0]) / (ticks.at(-1) - ticks[0]);
+}
+
+// Plots each of `series`, {label, values}, against the repetition. The legend shows the latest values.
+export function createChart(title, series, repetitionCount, formatValue) {
+  const values = series.flatMap((line) => line.values);
+  const minimum = values.reduce((left, right) => Math.min(left, right));
+  const maximum = values.reduce((left, right) => Math.max(left, right));
+  const xTicks = listTicks(0, repetitionCount, 1);
+  const yTicks = listTicks(minimum, maximum, values.every(Number.isInteger) ? 1 : 0);
+  const scaleX = createScale(xTicks, MARGIN.left, WIDTH - MARGIN.right);
+  const scaleY = createScale(yTicks, HEIGHT - MARGIN.bottom, MARGIN.top);
+  const createText = (x, y, anchor, text) => createSvgElement("text", {x, y, "text-anchor": anchor}, text);
+
+  const svg = createSvgElement("svg", {viewBox: `0 0 ${WIDTH} ${HEIGHT}`, role: "img", "aria-label": title});
+  for (const tick of yTicks) {
+    const y = scaleY(tick);
+    svg.append(
+        createSvgElement("line", {x1: MARGIN.left, x2: WIDTH - MARGIN.right, y1: y, y2: y}),
+        createText(MARGIN.left - 6, y + 4, "end", formatValue(tick)));
+  }
+  svg.append(
+      ...xTicks.map((tick) => createText(scaleX(tick), HEIGHT - 20, "middle", String(tick))),
+      createText((MARGIN.left + WIDTH - MARGIN.right) / 2, HEIGHT - 4, "middle", "Repetition"));
+
+  const legend = createElement("ul", {className: "legend"});
+  series.forEach((line, index) => {
+    const className = `series-${index}`;
+    const points = line.values.map((value, repetition) => [scaleX(repetition + 1), scaleY(value)]);
+    const [cx, cy] = points.at(-1);
+    svg.append(
+        createSvgElement("polyline", {class: className, points: points.join(" ")}),
+        createSvgElement("circle", {class: className, cx, cy, r: 3}));
+    const text = [line.label, formatValue(line.values.at(-1))].filter(Boolean).join(": ");
+    legend.append(createElement("li", {className}, createElement("span", {}, text)));
+  });
+  return createElement("figure", {}, createElement("figcaption", {}, title), svg, legend);
+}

@@ -1,0 +1,110 @@
+import {updateChildren} from "./elements.js";
+import {renderJobPanel} from "./job_panel.js";
+import {createActiveJobTable, createRecentJobTable, createWorkerTable, isActive} from "./tables.js";
+
+const REFRESH_INTERVAL_MS = 1500;
+const REQUEST_TIMEOUT_MS = 10000;
+const ACTIVE_JOB_LIMIT = 5000;  // The API's maximum page size.
+const RECENT_JOB_LIMIT = 50;
+const TOKEN_KEY = "paulimesh-token";
+
+const getElement = (id) => document.getElementById(id);
+
+let refreshTimer;
+let refreshNumber = 0;  // A response is discarded if a later refresh has started, such as after signing out.
+let finishedProgress = {key: "", document: null};  // The values of a finished job are fetched once.
+
+async function fetchJson(path) {
+  const response = await fetch(`v1/${path}`, {
+    headers: {Authorization: `Bearer ${sessionStorage.getItem(TOKEN_KEY)}`},
+    signal: AbortSignal.timeout(REQUEST_TIMEOUT_MS),
+  });
+  const body = await response.json();
+  if (!response.ok) throw Object.assign(new Error(body.error.message), {status: response.status});
+  return body;
+}
+
+// Fetches the job in the URL fragment, or by default the oldest running job.
+async function fetchSelectedJob(activeJobs) {
+  const id = location.hash.slice(1) || activeJobs.findLast((job) => job.state === "running")?.id;
+  if (!id) return {};
+  const path = `jobs/${encodeURIComponent(id)}`;
+  try {
+    const job = await fetchJson(path);
+    if (isActive(job)) return {job, progress: await fetchJson(`${path}/progress`)};
+    const key = `${job.id} ${job.finished_at}`;
+    if (finishedProgress.key !== key) finishedProgress = {key, document: await fetchJson(`${path}/progress`)};
+    return {job, progress: finishedProgress.document};
+  } catch (error) {
+    return {errorMessage: `Job ${id}: ${error.message}`};
+  }
+}
+
+async function fetchSnapshot() {
+  const [account, cluster, active, recent] = await Promise.all([
+    fetchJson("whoami"),
+    fetchJson("cluster"),
+    fetchJson(`jobs?state=active&limit=${ACTIVE_JOB_LIMIT}`),
+    fetchJson(`jobs?limit=${RECENT_JOB_LIMIT}`),
+  ]);
+  return {account, cluster, activeJobs: active.jobs, recentJobs: recent.jobs, ...await fetchSelectedJob(active.jobs)};
+}
+
+function showError(message) {
+  Object.assign(getElement("error"), {textContent: message, hidden: !message});
+}
+
+function showView(isSignedIn) {
+  getElement("sign-in").hidden = isSignedIn;
+  for (const id of ["dashboard", "account", "summary"]) getElement(id).hidden = !isSignedIn;
+}
+
+function renderSnapshot({account, cluster, activeJobs, recentJobs, job, progress, errorMessage}) {
+  const {running, queued, paused} = cluster.job_counts;
+  const upCount = cluster.workers.filter((worker) => worker.state === "up").length;
+  getElement("summary").textContent = `${running} running, ${queued} queued, ${paused} paused · ` +
+      `${upCount} of ${cluster.workers.length} workers up · leader ${cluster.leader}`;
+  getElement("user-name").textContent = account.user;
+  updateChildren(getElement("active-jobs"), [createActiveJobTable(activeJobs)]);
+  updateChildren(getElement("workers"), [createWorkerTable(cluster.workers)]);
+  updateChildren(getElement("recent-jobs"), [createRecentJobTable(recentJobs)]);
+  getElement("job").hidden = !job;
+  if (job) renderJobPanel(job, progress);
+  showError(errorMessage ?? "");
+  showView(true);
+}
+
+function signOut(message) {
+  sessionStorage.removeItem(TOKEN_KEY);
+  ++refreshNumber;
+  clearTimeout(refreshTimer);
+  showError(message);
+  showView(false);
+}
+
+async function refreshPage() {
+  clearTimeout(refreshTimer);
+  if (!sessionStorage.getItem(TOKEN_KEY)) return showView(false);
+  const number = ++refreshNumber;
+  const {snapshot, error} = await fetchSnapshot().then((snapshot) => ({snapshot}), (error) => ({error}));
+  if (number !== refreshNumber) return;
+  if (error?.status === 401) return signOut(error.message);
+  if (!document.hidden) refreshTimer = setTimeout(refreshPage, REFRESH_INTERVAL_MS);
+  getElement("dashboard").classList.toggle("stale", Boolean(error));
+  if (error) return showError(`The cluster is unavailable, and this page is out of date: ${error.message}`);
+  renderSnapshot(snapshot);
+}
+
+getElement("sign-in").addEventListener("submit", (event) => {
+  event.preventDefault();
+  sessionStorage.setItem(TOKEN_KEY, getElement("token").value.trim());
+  event.target.reset();
+  refreshPage();
+});
+getElement("sign-out").addEventListener("click", () => signOut(""));
+document.addEventListener("visibilitychange", refreshPage);
+window.addEventListener("hashchange", () => {
+  window.scrollTo(0, 0);
+  refreshPage();
+});
+refreshPage();
