@@ -22,6 +22,7 @@ struct CompiledGate {
   double angle = 0;    // In [-pi/4, pi/4]. It is 0 only if the gate has a derivative.
   // d angle / d parameter; empty unless Program::gradient is set.
   std::vector<ParameterTerm> derivatives;
+  bool operator==(const CompiledGate&) const = default;
 };
 
 // At most kMaxRoundGateCount mutually commuting gates, in the order of application.
@@ -29,23 +30,48 @@ struct Round {
   std::vector<CompiledGate> gates;
   // If set, a string that exceeds a weight limit in this basis is not created.
   std::shared_ptr<const Basis> weight_basis;
+  bool operator==(const Round&) const = default;
 };
 
 // Rewrites every mode list from basis `from` to basis `to`; the operator is unchanged.
 struct BasisChange {
   std::shared_ptr<const Basis> from;
   std::shared_ptr<const Basis> to;
+  bool operator==(const BasisChange&) const = default;
 };
 
-// Channels on the user's qubits, in the order of application.
+// Multiplies each term by 1 - 2p, where p is the total probability of the errors that anticommute with it.
+struct CompiledPauliChannel {
+  struct Error {
+    ModeList modes;
+    double probability = 0;
+    bool operator==(const Error&) const = default;
+  };
+  std::vector<Error> errors;
+  bool operator==(const CompiledPauliChannel&) const = default;
+};
+
+// Amplitude damping of the qubit whose X is +-`x_modes` and whose Z is `z_sign` times `z_modes`. A term P that
+// anticommutes with Z is multiplied by sqrt(1 - gamma). Any other P that anticommutes with X becomes
+// (1 - gamma) P + gamma Z P.
+struct CompiledDamping {
+  ModeList x_modes;
+  ModeList z_modes;
+  double z_sign = 1;
+  double gamma = 0;
+  bool operator==(const CompiledDamping&) const = default;
+};
+
+// Channels in the order of application.
 struct NoiseLayer {
-  std::shared_ptr<const Basis> basis;
-  std::vector<std::variant<PauliChannel, AmplitudeDamping>> channels;
+  std::vector<std::variant<CompiledPauliChannel, CompiledDamping>> channels;
+  bool operator==(const NoiseLayer&) const = default;
 };
 
 // Removes the stored terms that exceed a weight limit in `basis`.
 struct WeightCheck {
   std::shared_ptr<const Basis> basis;
+  bool operator==(const WeightCheck&) const = default;
 };
 
 using Operation = std::variant<Round, BasisChange, NoiseLayer, WeightCheck>;

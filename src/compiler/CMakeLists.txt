@@ -1,0 +1,1 @@
+add_component(compiler LIBRARIES paulimesh_pauli)

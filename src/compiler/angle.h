@@ -1,0 +1,22 @@
+#pragma once
+
+#include <cstdint>
+#include <span>
+
+#include "circuit/job.h"
+
+namespace paulimesh {
+
+// Beyond this magnitude, adjacent doubles are over 0.1 rad apart.
+inline constexpr double kMaxAngleMagnitude = 1e15;
+
+// angle = quarter_turns x pi/2 + residual, modulo 2 pi.
+struct ReducedAngle {
+  uint32_t quarter_turns = 0;  // In [0, 3].
+  double residual = 0;         // In [-pi/4, pi/4].
+};
+
+// Uses only correctly rounded operations, so the result is identical on every machine. Throws InvalidInput.
+ReducedAngle reduce_angle(const Rotation& rotation, std::span<const double> parameter_values);
+
+}  // namespace paulimesh

@@ -1,0 +1,50 @@
+#include "compiler/compiler.h"
+
+#include <algorithm>
+
+#include "compiler/repetition_compiler.h"
+#include "compiler/repetition_plan.h"
+
+namespace paulimesh {
+
+Program compile_program(const Job& job, const RunSelection& selection) {
+  Program program;
+  program.initial_states = job.initial_states;
+  program.truncation = job.truncations.at(selection.truncation);
+  program.parameter_count = static_cast<uint32_t>(job.parameter_names.size());
+  program.gradient = job.gradient;
+
+  std::vector<PauliString> strings;
+  std::vector<double> coefficients;
+  for (const ObservableTerm& term : job.observables.at(selection.observable).terms) {
+    if (term.pauli.empty()) {
+      program.identity_coefficient = term.coefficient;
+    } else if (term.coefficient != 0) {
+      strings.emplace_back(job.qubit_count, term.pauli);
+      coefficients.push_back(term.coefficient);
+    }
+  }
+
+  const WeightLimits& limits = program.truncation.limits;
+  const RepetitionPlan plan = plan_repetition(
+      {job.circuit, job.qubit_count, job.parameter_points.at(selection.parameter_point), strings, limits.has_limit()});
+  for (size_t index = 0; index < strings.size(); ++index) {
+    SignedModeList encoded = plan.preferred_encoding.encode_pauli(strings[index]);
+    program.observable.push_back({std::move(encoded.modes), encoded.sign * coefficients[index]});
+  }
+
+  const bool observable_exceeds_limit =
+      limits.has_limit() &&
+      std::ranges::any_of(strings, [&](const PauliString& pauli) { return exceeds_weight_limit(pauli, limits); });
+  RepetitionCompiler compiler(plan, {job.gradient, limits.has_limit(), observable_exceeds_limit});
+  program.initial_basis = compiler.get_initial_basis();
+  for (uint64_t repetition = 0; repetition < job.circuit.repeat; ++repetition) {
+    const uint64_t first_layer = program.steps.empty() ? 0 : program.steps.back().end_layer;
+    for (const GrowthStep& step : compiler.compile_next_repetition()) {
+      program.steps.emplace_back(step).end_layer += first_layer;
+    }
+  }
+  return program;
+}
+
+}  // namespace paulimesh

@@ -1,0 +1,32 @@
+#pragma once
+
+#include <cstddef>
+
+#include "circuit/job.h"
+#include "compiler/tableau.h"
+#include "pauli/basis.h"
+
+namespace paulimesh {
+
+// A Hermitian string, equal to `sign` times the operator that `modes` stands for.
+struct SignedModeList {
+  ModeList modes;
+  double sign = 1;
+};
+
+// The inverse of a Basis. `tableau` maps the user's strings to a register whose modes are canonical: X_q and Z_q for
+// the Pauli algebra, and the Jordan-Wigner strings Z_0 ... Z_(q-1) X_q and Z_0 ... Z_(q-1) Y_q for the Majorana
+// algebra.
+struct Encoding {
+  Algebra algebra = Algebra::kPauli;
+  Tableau tableau;
+
+  [[nodiscard]] SignedModeList encode_pauli(const PauliString& pauli) const;
+  [[nodiscard]] size_t count_modes(const PauliString& pauli) const;
+  [[nodiscard]] Basis build_basis() const;
+};
+
+// Returns true if `pauli`, a string on the user's qubits, exceeds one of `limits`.
+bool exceeds_weight_limit(PauliString pauli, const WeightLimits& limits);
+
+}  // namespace paulimesh

@@ -1,0 +1,48 @@
+#pragma once
+
+#include <cstdint>
+#include <memory>
+#include <optional>
+#include <span>
+#include <vector>
+
+#include "circuit/job.h"
+#include "compiler/encoding.h"
+#include "compiler/scheduler.h"
+#include "compiler/segment.h"
+
+namespace paulimesh {
+
+// The instructions between two sweeps.
+struct PlannedStep {
+  std::vector<ScheduledGroup> groups;  // Ordered by slot, and by gate within a slot.
+  // Maps strings at the sweep to strings at the start of the segment. Unset if that is Segment::frame.
+  std::optional<Tableau> frame;
+  uint64_t end_layer = 0;  // Within the repetition.
+};
+
+// Steps that run in one basis.
+struct PlannedSegment {
+  Segment segment;
+  std::vector<PlannedStep> steps;
+};
+
+// The gate order and the sweep positions of one repetition, which are the same in every basis.
+struct RepetitionPlan {
+  std::unique_ptr<const std::vector<const Gate*>> gates;  // The storage of every Segment::gates.
+  std::vector<PlannedSegment> segments;
+  Encoding preferred_encoding;  // The initial basis, and the target of every basis change.
+};
+
+struct PlanInput {
+  const Circuit& circuit;
+  uint32_t qubit_count = 0;
+  std::span<const double> parameter_values;
+  std::span<const PauliString> observable;
+  bool keep_gates_whole = false;
+};
+
+// Throws InvalidInput.
+RepetitionPlan plan_repetition(const PlanInput& input);
+
+}  // namespace paulimesh

@@ -1,0 +1,25 @@
+#pragma once
+
+#include <cstdint>
+#include <vector>
+
+#include "compiler/segment.h"
+
+namespace paulimesh {
+
+// Consecutive instructions of one gate that are scheduled together.
+struct ScheduledGroup {
+  uint32_t first_instruction = 0;
+  uint32_t instruction_count = 0;
+  // Slot 2r - 1 is round r, counted from 1; slot 2r holds the noise channels that follow it.
+  uint32_t slot = 0;
+
+  [[nodiscard]] uint32_t get_round() const { return (slot + 1) / 2; }
+  [[nodiscard]] bool is_noise() const { return slot % 2 == 0; }
+};
+
+// Assigns each rotation and each noise channel to the earliest slot that it reaches by moving past instructions that
+// it commutes with. With `keep_gates_whole`, the rotations of a gate form one group. The groups are in gate order.
+std::vector<ScheduledGroup> schedule_instructions(const Segment& segment, bool keep_gates_whole);
+
+}  // namespace paulimesh
