@@ -1,1 +1,1 @@
-add_component(compiler LIBRARIES paulimesh_pauli)
+add_component(compiler LIBRARIES paulimesh_pauli TEST_LIBRARIES paulimesh_circuit)

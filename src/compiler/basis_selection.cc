@@ -5,6 +5,7 @@
 #include <cmath>
 #include <vector>
 
+#include "compiler/hashing.h"
 #include "compiler/jordan_wigner_order.h"
 
 namespace paulimesh {
@@ -15,8 +16,11 @@ constexpr size_t kMaxLetterSampleCount = 65536;
 // The number of generators in a typical stored term, which weighs generators against the observable.
 constexpr double kTypicalBranchCount = 8;
 
-// How often each letter occurs on one qubit, indexed by Pauli.
-using LetterCounts = std::array<uint32_t, 4>;
+// The generators that have each letter on one qubit. Both arrays are indexed by Pauli.
+struct LetterUsage {
+  std::array<uint32_t, 4> counts{};
+  std::array<uint64_t, 4> support_hashes{};  // The sum of a hash of the qubits that each acts on.
+};
 
 // The stride is odd, so that a sample does not select one member of each XX, YY pair.
 size_t get_sample_stride(size_t count, size_t max_sample_count) { return (count / max_sample_count) | 1; }
@@ -33,15 +37,19 @@ double estimate_mean_distance(const Encoding& encoding, std::span<const PauliStr
   return strings.empty() ? 0 : total / sample_count;
 }
 
-std::vector<LetterCounts> count_letters(uint32_t qubit_count, std::span<const PauliString> generators) {
-  std::vector<LetterCounts> counts(qubit_count);
+std::vector<LetterUsage> collect_letter_usage(uint32_t qubit_count, std::span<const PauliString> generators) {
+  std::vector<LetterUsage> usage(qubit_count);
   const size_t stride = get_sample_stride(generators.size(), kMaxLetterSampleCount);
   for (size_t index = 0; index < generators.size(); index += stride) {
-    for (const PauliFactor& factor : generators[index].list_factors()) {
-      ++counts[factor.qubit][static_cast<size_t>(factor.pauli)];
+    const SparsePauli factors = generators[index].list_factors();
+    uint64_t support_hash = 0;
+    for (const PauliFactor& factor : factors) support_hash = mix_hash(support_hash, factor.qubit);
+    for (const PauliFactor& factor : factors) {
+      ++usage[factor.qubit].counts[static_cast<size_t>(factor.pauli)];
+      usage[factor.qubit].support_hashes[static_cast<size_t>(factor.pauli)] += support_hash;
     }
   }
-  return counts;
+  return usage;
 }
 
 // Makes `tableau` exchange the letters `first` and `second` of `qubit`, up to signs.
@@ -51,25 +59,26 @@ void exchange_letters(Tableau& tableau, uint32_t qubit, Pauli first, Pauli secon
 }
 
 // Maps the rarest letter of each qubit to Y, the only letter that takes two modes.
-Tableau select_letter_pairs(std::span<const LetterCounts> counts) {
-  Tableau tableau(static_cast<uint32_t>(counts.size()));
-  for (uint32_t qubit = 0; qubit < counts.size(); ++qubit) {
-    const Pauli rarest = std::ranges::min({Pauli::kY, Pauli::kX, Pauli::kZ}, {},
-                                          [&](Pauli letter) { return counts[qubit][static_cast<size_t>(letter)]; });
+Tableau select_letter_pairs(std::span<const LetterUsage> usage) {
+  Tableau tableau(static_cast<uint32_t>(usage.size()));
+  for (uint32_t qubit = 0; qubit < usage.size(); ++qubit) {
+    const Pauli rarest = std::ranges::min({Pauli::kY, Pauli::kX, Pauli::kZ}, {}, [&](Pauli letter) {
+      return usage[qubit].counts[static_cast<size_t>(letter)];
+    });
     exchange_letters(tableau, qubit, rarest, Pauli::kY);
   }
   return tableau;
 }
 
 // Maps the letter that Jordan-Wigner strings use on each qubit to Z. The other two letters belong to the two Majorana
-// modes of the qubit, and occur equally often in a circuit that conserves the particle number.
-Tableau select_string_letters(std::span<const LetterCounts> counts) {
-  Tableau tableau(static_cast<uint32_t>(counts.size()));
-  for (uint32_t qubit = 0; qubit < counts.size(); ++qubit) {
-    const auto [identity_count, x_count, z_count, y_count] = counts[qubit];
-    if (x_count == y_count) continue;
-    if (y_count == z_count) exchange_letters(tableau, qubit, Pauli::kX, Pauli::kZ);
-    if (x_count == z_count) exchange_letters(tableau, qubit, Pauli::kY, Pauli::kZ);
+// modes of the qubit, and occur on the same supports in a circuit that conserves the particle number.
+Tableau select_string_letters(std::span<const LetterUsage> usage) {
+  Tableau tableau(static_cast<uint32_t>(usage.size()));
+  for (uint32_t qubit = 0; qubit < usage.size(); ++qubit) {
+    const auto [identity_hash, x_hash, z_hash, y_hash] = usage[qubit].support_hashes;
+    if (x_hash == y_hash) continue;
+    if (y_hash == z_hash) exchange_letters(tableau, qubit, Pauli::kX, Pauli::kZ);
+    if (x_hash == z_hash) exchange_letters(tableau, qubit, Pauli::kY, Pauli::kZ);
   }
   return tableau;
 }
@@ -88,8 +97,8 @@ Encoding select_encoding(uint32_t qubit_count, std::span<const PauliString> gene
     return estimate_mean_length(encoding, observable) +
            kTypicalBranchCount * estimate_mean_distance(encoding, generators, shared_length);
   };
-  const std::vector<LetterCounts> counts = count_letters(qubit_count, generators);
-  Encoding best{Algebra::kPauli, select_letter_pairs(counts)};
+  const std::vector<LetterUsage> usage = collect_letter_usage(qubit_count, generators);
+  Encoding best{Algebra::kPauli, select_letter_pairs(usage)};
   double best_length = estimate_key_length(best);
   const auto try_majorana_tableau = [&](const Tableau& tableau) {
     Encoding candidate{Algebra::kMajorana, tableau};
@@ -106,7 +115,7 @@ Encoding select_encoding(uint32_t qubit_count, std::span<const PauliString> gene
   };
   const Tableau identity(qubit_count);
   try_string_letters(identity);
-  if (const Tableau letters = select_string_letters(counts); letters != identity) try_string_letters(letters);
+  if (const Tableau letters = select_string_letters(usage); letters != identity) try_string_letters(letters);
   return best;
 }
 
