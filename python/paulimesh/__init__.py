@@ -1,0 +1,48 @@
+"""Client of the paulimesh Pauli propagation engine.
+
+`paulimesh.estimator` holds the Qiskit primitive, and `paulimesh.plots` the plots.
+"""
+
+from paulimesh.cluster import Cluster, ClusterJob
+from paulimesh.errors import (
+    AuthorizationError,
+    CapacityExceededError,
+    ClusterError,
+    ClusterUnavailableError,
+    InvalidInputError,
+    JobCancelledError,
+    JobFailedError,
+    JobNotFoundError,
+    NonlinearParameterError,
+    PaulimeshError,
+)
+from paulimesh.execution import run, submit
+from paulimesh.job_builder import build_job
+from paulimesh.job_handle import JobHandle, JobStatus
+from paulimesh.objective import Objective
+from paulimesh.result import ConvergenceTable, Point, Result, load_result
+
+__all__ = [
+    "AuthorizationError",
+    "CapacityExceededError",
+    "Cluster",
+    "ClusterError",
+    "ClusterJob",
+    "ClusterUnavailableError",
+    "ConvergenceTable",
+    "InvalidInputError",
+    "JobCancelledError",
+    "JobFailedError",
+    "JobHandle",
+    "JobNotFoundError",
+    "JobStatus",
+    "NonlinearParameterError",
+    "Objective",
+    "PaulimeshError",
+    "Point",
+    "Result",
+    "build_job",
+    "load_result",
+    "run",
+    "submit",
+]

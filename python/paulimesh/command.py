@@ -1,0 +1,142 @@
+"""Runs the engine's binary as a child process."""
+
+import json
+import os
+import signal
+import subprocess
+import tempfile
+import threading
+import weakref
+from collections.abc import Mapping, Sequence
+from dataclasses import dataclass, field
+from typing import IO, Any
+
+import numpy as np
+from paulimesh_executable import find_binary
+
+from paulimesh import errors
+from paulimesh.result import Result, parse_result
+
+# A job file's path, its content as a dictionary, or that dictionary already encoded.
+JobSource = str | os.PathLike[str] | Mapping[str, Any] | bytes
+
+EXIT_INVALID_INPUT = 2
+EXIT_REFUSED = 3
+MESSAGE_PREFIX = "paulimesh: "
+ERROR_TYPES: dict[str, type[errors.PaulimeshError]] = {
+    "invalid_input": errors.InvalidInputError,
+    "too_large": errors.InvalidInputError,
+    "unauthorized": errors.AuthorizationError,
+    "forbidden": errors.AuthorizationError,
+    "not_found": errors.JobNotFoundError,
+    "unavailable": errors.ClusterUnavailableError,
+}
+
+
+def convert_numpy_value(value: object) -> Any:
+    if isinstance(value, np.ndarray | np.generic):
+        return value.tolist()
+    raise TypeError(f"{value!r} of type {type(value).__name__} is not a JSON value")
+
+
+def encode_json(document: Mapping[str, Any]) -> bytes:
+    try:
+        return json.dumps(document, allow_nan=False, separators=(",", ":"), default=convert_numpy_value).encode()
+    except (TypeError, ValueError) as error:
+        raise errors.InvalidInputError(f"the job cannot be written as JSON: {error}") from error
+
+
+@dataclass
+class ErrorStream:
+    """The parsed standard error of a command. It does not refer to the command, which can thus be collected."""
+
+    progress: dict[str, Any] = field(default_factory=dict)
+    error: dict[str, Any] = field(default_factory=dict)
+    messages: list[str] = field(default_factory=list)
+    closed: threading.Event = field(default_factory=threading.Event)
+
+    def read_lines(self, stream: IO[str]) -> None:
+        with stream:
+            for line in stream:
+                try:
+                    record = dict(json.loads(line))
+                except (TypeError, ValueError):
+                    self.messages.append(line.removeprefix(MESSAGE_PREFIX).rstrip())
+                    continue
+                if "state" in record:
+                    self.progress = record
+                else:
+                    self.error = record.get("error", {})
+        self.closed.set()
+
+
+def release_process(process: "subprocess.Popen[str]", output: IO[bytes]) -> None:
+    process.kill()
+    process.wait()
+    output.close()
+
+
+class Command:
+    """A child process. It is killed when this object is collected or the interpreter exits."""
+
+    def __init__(self, arguments: Sequence[str], job: JobSource | None = None) -> None:
+        # Files instead of pipes: neither side blocks, whatever the size of the job and of the result.
+        with tempfile.TemporaryFile() as input_file:
+            if isinstance(job, bytes | Mapping):
+                input_file.write(job if isinstance(job, bytes) else encode_json(job))
+                input_file.seek(0)
+                arguments = [*arguments, "-"]
+            elif job is not None:
+                arguments = [*arguments, os.path.abspath(job)]
+            self._output = tempfile.TemporaryFile()  # noqa: SIM115
+            try:
+                self._process = subprocess.Popen(
+                    [find_binary(), *arguments],
+                    stdin=input_file,
+                    stdout=self._output,
+                    stderr=subprocess.PIPE,
+                    encoding="utf-8",
+                    errors="replace",
+                )
+            except OSError as error:
+                self._output.close()
+                raise errors.PaulimeshError(f"cannot start {find_binary()}: {error}; set PAULIMESH_BINARY") from error
+        weakref.finalize(self, release_process, self._process, self._output)
+        self.stderr = ErrorStream()
+        threading.Thread(target=self.stderr.read_lines, args=(self._process.stderr,), daemon=True).start()
+
+    def wait_for_exit(self, timeout: float | None = None) -> int | None:
+        """Return the exit code, the negated signal number, or None if the process still runs after `timeout`."""
+        # Popen.wait with a timeout polls, which would add milliseconds to a short job.
+        return self._process.wait() if self.stderr.closed.wait(timeout) else None
+
+    def kill_process(self) -> None:
+        self._process.kill()
+        self.wait_for_exit()
+
+    def get_message(self) -> str:
+        return str(self.stderr.error.get("message") or "\n".join(self.stderr.messages))
+
+    def read_output(self, error_type: type[errors.PaulimeshError]) -> bytes:
+        """Wait for the process and return its output. A failure without a more specific class raises `error_type`."""
+        exit_code = self.wait_for_exit()
+        if exit_code in (0, EXIT_REFUSED):
+            self._output.seek(0)
+            return self._output.read()
+        message = self.get_message()
+        if exit_code is not None and exit_code < 0:
+            message = f"paulimesh was terminated by signal {-exit_code} ({signal.strsignal(-exit_code)})\n{message}"
+        if exit_code == EXIT_INVALID_INPUT:
+            error_type = errors.InvalidInputError
+        raise ERROR_TYPES.get(self.stderr.error.get("code", ""), error_type)(message.rstrip())
+
+    def read_result(self, error_type: type[errors.PaulimeshError]) -> Result:
+        result = parse_result(self.read_output(error_type), "the output of paulimesh")
+        if result.error is not None:
+            raise errors.CapacityExceededError(result.error["message"], result)
+        return result
+
+
+def format_options(**options: object) -> list[str]:
+    """Return "--name=value" for each option that is not None."""
+    return [f"--{name.replace('_', '-')}={value}" for name, value in options.items() if value is not None]

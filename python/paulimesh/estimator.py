@@ -1,0 +1,181 @@
+"""Qiskit's Estimator primitive."""
+
+import threading
+from collections import defaultdict
+from collections.abc import Callable, Iterable, Iterator, Mapping
+from dataclasses import dataclass
+from functools import partial
+from typing import Any
+
+import numpy as np
+from qiskit.primitives import BaseEstimatorV2, DataBin, PrimitiveJob, PrimitiveResult, PubResult
+from qiskit.primitives.containers.estimator_pub import EstimatorPub
+from qiskit.providers import JobStatus
+
+from paulimesh.errors import JobCancelledError, NonlinearParameterError
+from paulimesh.execution import ClusterSource, submit
+from paulimesh.job_builder import build_job, convert_parameter_points
+from paulimesh.job_handle import JobHandle
+from paulimesh.observables import convert_observable
+from paulimesh.result import Point
+
+METADATA_FIELDS = ("truncated_norm_squared", "truncated_l1", "retained_fraction", "term_count")
+
+
+@dataclass
+class Batch:
+    """A job that evaluates each of some observables at each of some parameter points of a PUB."""
+
+    job: dict[str, Any]
+    observable_indices: list[int]
+    point_indices: list[int]
+
+
+class Estimator(BaseEstimatorV2):  # type: ignore[misc]
+    """Computes expectation values by Pauli propagation. There is no shot noise, so `stds` are 0 at every precision.
+
+    A result's metadata has arrays of the PUB's shape named "truncated_norm_squared", "truncated_l1",
+    "retained_fraction" and "term_count". The default `cutoff` of 0 is exact. See `build_job` for `truncation`, and
+    `submit` for the other arguments.
+    """
+
+    def __init__(
+        self,
+        *,
+        cutoff: float = 0.0,
+        truncation: Mapping[str, Any] | None = None,
+        cluster: ClusterSource | None = None,
+        threads: int | None = None,
+        memory: int | str | None = None,
+    ) -> None:
+        self._build_job = partial(build_job, observables={}, cutoff=float(cutoff), truncation=truncation)
+        self._submit_job = partial(submit, cluster=cluster, threads=threads, memory=memory)
+        self._is_local = cluster is None
+
+    def run(self, pubs: Iterable[Any], *, precision: float | None = None) -> "EstimatorJob":
+        coerced_pubs = [EstimatorPub.coerce(pub, precision or 0.0) for pub in pubs]
+        # The circuits are converted before returning, because the caller may modify them afterwards.
+        return EstimatorJob(
+            [(pub, list(self._list_batches(pub))) for pub in coerced_pubs], self._submit_job, self._is_local
+        )
+
+    def _list_batches(self, pub: EstimatorPub) -> Iterator[Batch]:
+        observables = [
+            {"name": str(index), "terms": convert_observable(observable, pub.circuit.num_qubits)}
+            for index, observable in enumerate(pub.observables.sparse_observables_array().flat)
+        ]
+        names = [parameter.name for parameter in pub.circuit.parameters]
+        points = pub.parameter_values.as_array(pub.circuit.parameters).reshape(pub.parameter_values.size, len(names))
+        try:
+            template = self._build_job(pub.circuit)
+        except NonlinearParameterError:
+            template = None
+        for point_indices, observable_indices in group_observables(pub).items():
+            selection = {"observables": [observables[index] for index in observable_indices]}
+            if template is None:
+                for index in point_indices:
+                    job = self._build_job(pub.circuit.assign_parameters(points[index]))
+                    yield Batch(job | selection, observable_indices, [index])
+            else:
+                parameters = {"parameters": convert_parameter_points(points[list(point_indices)], names)}
+                yield Batch(template | selection | parameters, observable_indices, list(point_indices))
+
+
+def list_index_pairs(pub: EstimatorPub) -> list[tuple[int, int]]:
+    """Return the flat indices of the observable and of the parameter point for each element of the PUB's shape."""
+    observable_indices, point_indices = (
+        np.broadcast_to(np.arange(array.size).reshape(array.shape), pub.shape).ravel().tolist()
+        for array in (pub.observables, pub.parameter_values)
+    )
+    return list(zip(observable_indices, point_indices, strict=True))
+
+
+def group_observables(pub: EstimatorPub) -> dict[tuple[int, ...], list[int]]:
+    """Map point indices to the observables that broadcasting pairs with exactly these, so no other pair is computed."""
+    points_of_observable = defaultdict(list)
+    for observable_index, point_index in list_index_pairs(pub):
+        points_of_observable[observable_index].append(point_index)
+    groups = defaultdict(list)
+    for observable_index, point_indices in points_of_observable.items():
+        groups[tuple(point_indices)].append(observable_index)
+    return groups
+
+
+def build_pub_result(pub: EstimatorPub, points: Mapping[tuple[int, int], Point]) -> PubResult:
+    elements = [points[pair] for pair in list_index_pairs(pub)]
+    values = np.array([point.values[0, -1] for point in elements]).reshape(pub.shape)
+    metadata = {
+        name: np.array([point.steps[name][-1] for point in elements]).reshape(pub.shape) for name in METADATA_FIELDS
+    }
+    return PubResult(
+        DataBin(evs=values, stds=np.zeros_like(values), shape=pub.shape),
+        metadata={"target_precision": pub.precision, "circuit_metadata": pub.circuit.metadata, **metadata},
+    )
+
+
+class EstimatorJob(PrimitiveJob):  # type: ignore[misc]
+    """Runs the batches of the PUBs: in sequence on this machine, and all at once on a cluster."""
+
+    def __init__(
+        self,
+        pubs: list[tuple[EstimatorPub, list[Batch]]],
+        submit_job: Callable[[dict[str, Any]], JobHandle],
+        is_local: bool,
+    ) -> None:
+        super().__init__(self._run_pubs, pubs)
+        self._submit_job = submit_job
+        self._is_local = is_local
+        self._lock = threading.Lock()
+        self._active_handles: set[JobHandle] = set()
+        self._is_cancelled = False
+        self._submit()
+
+    def _start_batch(self, batch: Batch) -> JobHandle:
+        with self._lock:
+            if self._is_cancelled:
+                raise JobCancelledError("the job was cancelled")
+            handle = self._submit_job(batch.job)
+            self._active_handles.add(handle)
+            return handle
+
+    def _run_pubs(self, pubs: list[tuple[EstimatorPub, list[Batch]]]) -> PrimitiveResult:
+        handles: Iterator[JobHandle] = (self._start_batch(batch) for _, batches in pubs for batch in batches)
+        results = []
+        try:
+            if not self._is_local:
+                handles = iter(list(handles))
+            for pub, batches in pubs:
+                points: dict[tuple[int, int], Point] = {}
+                for batch in batches:
+                    handle = next(handles)
+                    pairs = [(first, second) for first in batch.observable_indices for second in batch.point_indices]
+                    points.update(zip(pairs, handle.result().points, strict=True))
+                    with self._lock:
+                        self._active_handles.discard(handle)
+                results.append(build_pub_result(pub, points))
+        finally:
+            self._cancel_handles()
+        return PrimitiveResult(results, metadata={"version": 2})
+
+    def _cancel_handles(self) -> None:
+        with self._lock:
+            while self._active_handles:
+                self._active_handles.pop().cancel()
+
+    def result(self) -> PrimitiveResult:
+        try:
+            return super().result()
+        except KeyboardInterrupt:
+            self.cancel()
+            raise
+
+    def status(self) -> JobStatus:
+        status = super().status()
+        return JobStatus.CANCELLED if self._is_cancelled and status != JobStatus.DONE else status
+
+    def cancel(self) -> bool:
+        if self.in_final_state():
+            return False
+        self._is_cancelled = True
+        self._cancel_handles()
+        return True

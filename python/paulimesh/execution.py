@@ -1,0 +1,48 @@
+"""Starts a job on this machine or on a cluster."""
+
+import os
+from typing import overload
+
+from paulimesh.cluster import Cluster, ClusterJob
+from paulimesh.command import JobSource
+from paulimesh.job_handle import JobHandle
+from paulimesh.local_job import LocalJob
+from paulimesh.result import Result
+
+ClusterSource = Cluster | str | os.PathLike[str]
+
+
+@overload
+def submit(
+    job: JobSource, cluster: ClusterSource, *, threads: int | None = None, memory: int | str | None = None
+) -> ClusterJob: ...
+@overload
+def submit(
+    job: JobSource, cluster: None = None, *, threads: int | None = None, memory: int | str | None = None
+) -> JobHandle: ...
+def submit(
+    job: JobSource, cluster: ClusterSource | None = None, *, threads: int | None = None, memory: int | str | None = None
+) -> JobHandle:
+    """Start a job and return its handle.
+
+    Args:
+        job: The path of a job file, or its content as a dictionary, such as the one that `build_job` returns.
+        cluster: A `Cluster` or the path of its file. Without one, the job runs on this machine.
+        threads: The threads of a local run; by default all. A cluster sizes jobs itself.
+        memory: The memory limit of a local run, in bytes or as text such as "8G".
+    """
+    if cluster is None:
+        return LocalJob(job, threads, memory)
+    return (cluster if isinstance(cluster, Cluster) else Cluster(cluster)).submit_job(job)
+
+
+def run(
+    job: JobSource,
+    cluster: ClusterSource | None = None,
+    *,
+    threads: int | None = None,
+    memory: int | str | None = None,
+    progress: bool | None = None,
+) -> Result:
+    """Run a job and return its result. See `submit` and `JobHandle.result` for the arguments and exceptions."""
+    return submit(job, cluster, threads=threads, memory=memory).result(progress=progress)

@@ -1,0 +1,63 @@
+"""The `paulimesh plot` command, which the binary delegates to this module."""
+
+import argparse
+import sys
+
+from paulimesh.command import EXIT_INVALID_INPUT, MESSAGE_PREFIX
+from paulimesh.result import load_result, parse_result
+
+
+def parse_arguments() -> argparse.Namespace:
+    parser = argparse.ArgumentParser(
+        prog="paulimesh plot",
+        description="Plot a result: values against time, term count and retained norm against layer, and convergence.",
+        epilog="Example: paulimesh run job.json | paulimesh plot - --output quench.png",
+    )
+    parser.add_argument("result", metavar="RESULT", help="output of `paulimesh run` or `result`; - is standard input")
+    parser.add_argument(
+        "-o", "--output", default="plot.png", help="image to write: .png, .svg or .pdf (default: %(default)s)"
+    )
+    parser.add_argument(
+        "--kind",
+        choices=["summary", "values", "terms", "norm", "convergence"],
+        default="summary",
+        help="the plot to draw; summary, the default, combines the others",
+    )
+    parser.add_argument("--time-step", type=float, help="time per repetition (default: that of the job's model)")
+    parser.add_argument("--table", type=int, default=0, help="index of the convergence table (default: %(default)s)")
+    return parser.parse_args()
+
+
+def write_plot(arguments: argparse.Namespace) -> None:
+    import matplotlib
+
+    matplotlib.use("agg")
+    from paulimesh import plots
+
+    if arguments.result == "-":
+        result = parse_result(sys.stdin.buffer.read(), "standard input")
+    else:
+        result = load_result(arguments.result)
+    plot_functions = {
+        "summary": lambda: plots.plot_summary(result, time_step=arguments.time_step, table_index=arguments.table),
+        "values": lambda: plots.plot_values(result, time_step=arguments.time_step),
+        "terms": lambda: plots.plot_term_counts(result),
+        "norm": lambda: plots.plot_retained_norm(result),
+        "convergence": lambda: plots.plot_convergence(result, table_index=arguments.table),
+    }
+    plot_functions[arguments.kind]()  # type: ignore[no-untyped-call]
+    matplotlib.pyplot.gcf().savefig(arguments.output, dpi=130)
+
+
+def main() -> None:
+    arguments = parse_arguments()
+    try:
+        write_plot(arguments)
+    except (OSError, ValueError) as error:
+        print(f"{MESSAGE_PREFIX}{error}", file=sys.stderr)
+        sys.exit(EXIT_INVALID_INPUT)
+    print(f"Wrote {arguments.output}", file=sys.stderr)
+
+
+if __name__ == "__main__":
+    main()

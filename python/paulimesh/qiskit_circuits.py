@@ -1,0 +1,164 @@
+"""Converts Qiskit circuits to the gate entries of a job file."""
+
+from collections.abc import Sequence
+from typing import Any
+
+from qiskit import QuantumCircuit, transpile
+from qiskit.circuit import ControlFlowOp, Gate
+from qiskit.circuit.library import PauliEvolutionGate, UnitaryGate
+from qiskit.exceptions import QiskitError
+from qiskit.quantum_info import SparseObservable
+from qiskit.synthesis import OneQubitEulerDecomposer, ProductFormula, TwoQubitWeylDecomposition
+
+from paulimesh.errors import InvalidInputError
+from paulimesh.observables import IDENTITY, expand_projectors
+from paulimesh.qiskit_angles import convert_angle
+
+GateEntry = dict[str, Any]
+
+# Standard gates that the engine knows by Qiskit's name. Every other gate is replaced by its definition.
+NAMED_GATES = frozenset(
+    {"h", "s", "sdg", "t", "tdg", "x", "y", "z", "sx", "sxdg", "rx", "ry", "rz", "p", "u", "u1", "u2", "u3"}
+    | {"r", "cx", "cy", "cz", "ch", "cs", "csdg", "csx", "swap", "iswap", "dcx", "ecr", "crx", "cry", "crz", "cp"}
+    | {"cu1", "cu3", "cu", "rxx", "ryy", "rzz", "rzx", "ccx", "ccz", "cswap", "rccx"}
+)
+IDENTITY_GATES = frozenset({"id", "global_phase"})
+IDENTITY_INSTRUCTIONS = frozenset({"barrier", "delay"})
+
+
+def convert_circuit(circuit: QuantumCircuit, *, allows_measurements: bool) -> list[GateEntry]:
+    """Return the gates in circuit order. Qiskit's qubit k is the job's qubit k. Final measurements are dropped."""
+    converter = CircuitConverter(allows_measurements)
+    converter.append_circuit(circuit, range(circuit.num_qubits))
+    if circuit.num_parameters:
+        # The engine rejects unused parameters. This identity rotation covers those that only affect the global phase.
+        scales = {parameter.name: 0.0 for parameter in circuit.parameters}
+        converter.entries.append({"pauli": IDENTITY, "angle": {"parameters": scales}})
+    return converter.entries
+
+
+def load_circuit(source: Any) -> QuantumCircuit:
+    """Return `source` if it is a circuit, or else parse it as OpenQASM 3."""
+    if isinstance(source, QuantumCircuit):
+        return source
+    if not isinstance(source, str):
+        raise InvalidInputError(f"unsupported circuit type {type(source).__name__}; append it to a QuantumCircuit")
+    from openqasm3.parser import QASM3ParsingError
+    from qiskit import qasm3
+
+    try:
+        return qasm3.loads(source.removeprefix("\N{BYTE ORDER MARK}"))
+    except (qasm3.QASM3Error, QASM3ParsingError) as error:
+        raise InvalidInputError(f"invalid OpenQASM 3 program: {str(error) or 'syntax error'}") from error
+
+
+class CircuitConverter:
+    def __init__(self, allows_measurements: bool) -> None:
+        self.entries: list[GateEntry] = []
+        self._allows_measurements = allows_measurements
+        self._measured_qubits: set[int] = set()
+        # A Trotter circuit appends one gate object many times. A value retains its object, so the id stays unique.
+        self._expansions: dict[tuple[int, ...], tuple[Any, slice]] = {}
+
+    def append_circuit(self, circuit: QuantumCircuit, qubits: Sequence[int]) -> None:
+        get_qubit_index = dict(zip(circuit.qubits, qubits, strict=True)).__getitem__
+        for instruction in circuit.data:
+            name = instruction.name
+            targets = list(map(get_qubit_index, instruction.qubits))
+            # A user's gate may have a standard gate's name and another definition.
+            is_standard = instruction.is_standard_gate()
+            if not is_standard and name in IDENTITY_INSTRUCTIONS and not isinstance(instruction.operation, Gate):
+                continue
+            if name == "measure" and self._allows_measurements:
+                self._measured_qubits.update(targets)
+                continue
+            if self._measured_qubits and not self._measured_qubits.isdisjoint(targets):
+                raise InvalidInputError(f'"{name}" on qubits {targets} follows a measurement, which must be final')
+            if not is_standard:
+                self._append_cached_operation(instruction.operation, targets)
+            elif name in NAMED_GATES:
+                entry = {"gate": name, "qubits": targets}
+                if parameters := instruction.params:
+                    entry["angles"] = list(map(convert_angle, parameters))
+                self.entries.append(entry)
+            elif name not in IDENTITY_GATES:
+                self.append_circuit(instruction.operation.definition, targets)
+
+    def _append_rotation(self, letters: str, qubits: Sequence[int], angle: Any) -> None:
+        if letters:  # The identity gives a global phase.
+            pauli = " ".join([f"{letter}{qubit}" for letter, qubit in zip(letters, qubits, strict=True)])
+            self.entries.append({"pauli": pauli, "angle": convert_angle(angle)})
+
+    def _append_cached_operation(self, operation: Any, qubits: list[int]) -> None:
+        key = (id(operation), *qubits)
+        if key in self._expansions:
+            self.entries += self.entries[self._expansions[key][1]]
+            return
+        start = len(self.entries)
+        self._append_operation(operation, qubits)
+        self._expansions[key] = (operation, slice(start, len(self.entries)))
+
+    def _append_operation(self, operation: Any, qubits: list[int]) -> None:
+        if isinstance(operation, PauliEvolutionGate) and isinstance(operation.synthesis, ProductFormula):
+            self._append_evolution(operation, qubits)
+        elif isinstance(operation, UnitaryGate) and len(qubits) <= 2:
+            self._append_matrix(operation.to_matrix(), qubits)
+        elif isinstance(operation, ControlFlowOp):
+            self._append_control_flow(operation, qubits)
+        elif (definition := getattr(operation, "definition", None)) is not None:
+            self.append_circuit(definition, qubits)
+        elif isinstance(operation, Gate) and hasattr(operation, "__array__") and len(qubits) <= 2:
+            self._append_matrix(operation.to_matrix(), qubits)
+        else:
+            self.append_circuit(synthesize_operation(operation, qubits), qubits)
+
+    def _append_evolution(self, gate: PauliEvolutionGate, qubits: list[int]) -> None:
+        for letters, indices, angle in gate.synthesis.expand(gate):
+            if not letters.strip("XYZ"):
+                self._append_rotation(letters, [qubits[index] for index in indices], angle)
+                continue
+            # The Pauli strings of one product of projectors commute, so this factorization is exact.
+            term = SparseObservable.from_sparse_list([(letters, indices, 1.0)], len(qubits))
+            for pauli_letters, pauli_indices, coefficient in expand_projectors(term).to_sparse_list():
+                targets = [qubits[index] for index in pauli_indices]
+                self._append_rotation(pauli_letters, targets, angle * coefficient.real)
+
+    def _append_matrix(self, matrix: Any, qubits: list[int]) -> None:
+        if len(qubits) == 1:
+            self.entries.append({"gate": "u", "qubits": qubits, "angles": OneQubitEulerDecomposer("U").angles(matrix)})
+            return
+        # UnitaryGate.definition would round interaction angles below about 1e-4 to zero.
+        weyl = TwoQubitWeylDecomposition(matrix, fidelity=None)
+        self._append_matrix(weyl.K2r, qubits[:1])
+        self._append_matrix(weyl.K2l, qubits[1:])
+        for letters, coordinate in (("XX", weyl.a), ("YY", weyl.b), ("ZZ", weyl.c)):
+            self._append_rotation(letters, qubits, -2 * coordinate)
+        self._append_matrix(weyl.K1r, qubits[:1])
+        self._append_matrix(weyl.K1l, qubits[1:])
+
+    def _append_control_flow(self, operation: ControlFlowOp, qubits: list[int]) -> None:
+        if operation.name == "box":
+            self.append_circuit(operation.body, qubits)
+        elif operation.name == "for_loop":
+            loop_values, loop_parameter, body = operation.params
+            for value in loop_values:
+                is_used = loop_parameter is not None and loop_parameter in body.parameters
+                self.append_circuit(body.assign_parameters({loop_parameter: value}) if is_used else body, qubits)
+        else:
+            raise InvalidInputError(f'"{operation.name}" on qubits {qubits} depends on a classical condition')
+
+
+def synthesize_operation(operation: Any, qubits: list[int]) -> QuantumCircuit:
+    """Return a circuit for an operation that has no definition, such as a Clifford or an annotated operation."""
+    message = f'"{operation.name}" on qubits {qubits} is not a unitary gate or a final measurement'
+    if operation.name in ("measure", "reset") or operation.num_clbits:
+        raise InvalidInputError(message)
+    circuit = QuantumCircuit(len(qubits))
+    try:
+        circuit.append(operation, circuit.qubits)
+        circuit = transpile(circuit, basis_gates=sorted(NAMED_GATES), optimization_level=0, qubits_initially_zero=False)
+    except QiskitError as error:
+        raise InvalidInputError(f"{message}: {error}") from error
+    if not all(instruction.is_standard_gate() for instruction in circuit.data):
+        raise InvalidInputError(message)
+    return circuit
