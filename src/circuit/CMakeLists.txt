@@ -1,2 +1,3 @@
 find_package(simdjson REQUIRED)
-add_component(circuit LIBRARIES paulimesh_pauli simdjson::simdjson nlohmann_json::nlohmann_json)
+find_package(pegtl REQUIRED)
+add_component(circuit LIBRARIES paulimesh_pauli simdjson::simdjson nlohmann_json::nlohmann_json taocpp::pegtl)

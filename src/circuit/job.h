@@ -57,7 +57,7 @@ using Gate = std::variant<UnitaryGate, PauliChannel, AmplitudeDamping>;
 struct Circuit {
   std::vector<std::vector<Gate>> layers;
   uint64_t repeat = 1;
-  // False for OpenQASM: `layers` then holds one list of all gates, and the compiler forms the layers.
+  // False for OpenQASM and `gates`: `layers` then holds one list of all gates, and the compiler forms the layers.
   bool has_layers = true;
 };
 

@@ -3,22 +3,66 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <array>
+#include <nlohmann/json.hpp>
 
 #include "circuit/json_field.h"
 #include "circuit/layer_reader.h"
+#include "circuit/model_reader.h"
 #include "circuit/observable_reader.h"
 #include "circuit/parameter_table.h"
+#include "circuit/qasm_reader.h"
 #include "circuit/settings_reader.h"
 #include "circuit/text.h"
 
 namespace paulimesh {
 namespace {
 
-Circuit read_circuit(const JsonField& field, uint32_t qubit_count, ParameterTable& parameters) {
-  field.check_object({"layers", "repeat"});
+// The directory against which `circuit.qasm` is resolved, and the text of that file once it has been read.
+struct QasmFile {
+  std::filesystem::path directory;
+  std::optional<std::string> text;
+};
+
+QasmCircuit read_qasm_file(const JsonField& field, QasmFile* qasm_file) {
+  if (qasm_file == nullptr) {
+    field.throw_error(fmt::format("a submitted job cannot refer to the file {}; embed its text as \"qasm_source\"",
+                                  field.format_value()));
+  }
+  const std::string_view file_name = field.get_string();
+  if (file_name.find_first_of(std::string_view("\0\n", 2)) != std::string_view::npos) {
+    field.throw_unexpected("a file name (OpenQASM text belongs in \"qasm_source\")");
+  }
+  const std::filesystem::path path = qasm_file->directory / file_name;
+  try {
+    return parse_qasm(qasm_file->text.emplace(read_input_file(path)), path.native());
+  } catch (const InvalidInput& error) {
+    field.throw_error(error.what());
+  }
+}
+
+Circuit read_circuit(const JsonField& field, uint32_t qubit_count, ParameterTable& parameters, QasmFile* qasm_file) {
+  field.check_object({"layers", "gates", "qasm", "qasm_source", "repeat"});
   Circuit circuit;
   if (const auto repeat = field.find_member("repeat")) circuit.repeat = repeat->get_integer<uint64_t>(1, kMaxRepeat);
-  circuit.layers = read_layers(field.get_member("layers"), qubit_count, parameters);
+  const std::string_view kind = field.select_key({"layers", "gates", "qasm", "qasm_source"});
+  const JsonField source = field.get_member(kind);
+  if (kind == "layers") {
+    circuit.layers = read_layers(source, qubit_count, parameters);
+    return circuit;
+  }
+  circuit.has_layers = false;
+  if (kind == "gates") {
+    circuit.layers.push_back(read_gates(source, qubit_count, parameters));
+    return circuit;
+  }
+  QasmCircuit qasm =
+      kind == "qasm" ? read_qasm_file(source, qasm_file) : parse_qasm(source.get_string(), source.format_location());
+  if (qasm.qubit_count != qubit_count) {
+    source.throw_error(fmt::format("{} declares {} qubits, but the job's \"qubits\" is {}", source.format_value(),
+                                   qasm.qubit_count, qubit_count));
+  }
+  circuit.layers.push_back(std::move(qasm.gates));
   return circuit;
 }
 
@@ -44,7 +88,8 @@ void check_circuit_is_unitary(const JsonField& gradient, const Circuit& circuit)
   for (size_t index = 0; index < circuit.layers.size(); ++index) {
     if (!std::ranges::all_of(circuit.layers[index], is_unitary)) {
       gradient.throw_error(
-          fmt::format("true requires a unitary circuit, but circuit.layers[{}] contains noise", index));
+          fmt::format("true requires a unitary circuit, but {} contains noise",
+                      circuit.has_layers ? fmt::format("circuit.layers[{}]", index) : "circuit.gates"));
     }
   }
 }
@@ -63,17 +108,26 @@ void check_result_size(const JsonField& root, const Job& job) {
   }
 }
 
-Job read_job(const JsonField& root) {
-  root.check_object({"name", "qubits", "circuit", "observable", "observables", "initial_states", "truncation",
+// With a null `qasm_file`, no file is opened.
+Job read_job(std::string_view text, std::string_view source_name, QasmFile* qasm_file) {
+  const JsonDocument document(text, source_name);
+  const JsonField& root = document.get_root();
+  root.check_object({"name", "qubits", "circuit", "model", "observable", "observables", "initial_states", "truncation",
                      "parameters", "gradient", "priority", "resources", "checkpoint"});
   Job job;
   if (const auto name = root.find_member("name")) job.name = name->get_name();
   ParameterTable parameters(root, job);
-  job.qubit_count = root.get_member("qubits").get_integer<uint32_t>(1, kMaxQubitCount);
-  job.circuit = read_circuit(root.get_member("circuit"), job.qubit_count, parameters);
-  job.initial_states = read_initial_states(root.get_member("initial_states"), job.qubit_count);
+  std::optional<HubbardModel> model;
+  if (root.select_key({"circuit", "model"}) == "model") {
+    for (const auto* key : {"qubits", "initial_states"}) std::ignore = root.select_key({"model", key});
+    model = read_model(root.get_member("model"), parameters, job);
+  } else {
+    job.qubit_count = root.get_member("qubits").get_integer<uint32_t>(1, kMaxQubitCount);
+    job.circuit = read_circuit(root.get_member("circuit"), job.qubit_count, parameters, qasm_file);
+    job.initial_states = read_initial_states(root.get_member("initial_states"), job.qubit_count);
+  }
   parameters.check_all_used(root);
-  job.observables = read_observables(root, job.qubit_count);
+  job.observables = read_observables(root, job.qubit_count, model);
   read_truncation(root.get_member("truncation"), job);
   if (const auto gradient = root.find_member("gradient")) {
     job.gradient = gradient->get_boolean();
@@ -90,17 +144,25 @@ Job read_job(const JsonField& root) {
 
 }  // namespace
 
-Job read_job_file(const std::filesystem::path& path) { return parse_job(read_input_file(path), path.native()); }
+Job read_job_file(const std::filesystem::path& path) {
+  QasmFile qasm_file{path.parent_path(), std::nullopt};
+  return read_job(read_input_file(path), path.native(), &qasm_file);
+}
 
 std::string bundle_job_file(const std::filesystem::path& path) {
+  QasmFile qasm_file{path.parent_path(), std::nullopt};
   std::string text = read_input_file(path);
-  parse_job(text, path.native());
+  read_job(text, path.native(), &qasm_file);
+  if (!qasm_file.text) return text;
+  nlohmann::json document = nlohmann::json::parse(text);
+  document["circuit"].erase("qasm");
+  document["circuit"]["qasm_source"] = std::move(*qasm_file.text);
+  // Valid OpenQASM has bytes outside ASCII only in comments, so replacing invalid UTF-8 does not change the circuit.
+  text = document.dump(-1, ' ', false, nlohmann::json::error_handler_t::replace);
+  check_input_size(text.size(), path.native());
   return text;
 }
 
-Job parse_job(std::string_view text, std::string_view source_name) {
-  const JsonDocument document(text, source_name);
-  return read_job(document.get_root());
-}
+Job parse_job(std::string_view text, std::string_view source_name) { return read_job(text, source_name, nullptr); }
 
 }  // namespace paulimesh

@@ -166,6 +166,11 @@ JsonField JsonField::get_member(std::string_view key) const& {
   return *member;
 }
 
+std::pair<JsonField, JsonField> JsonField::get_pair() const& {
+  check_array(2, 2);
+  return {JsonField(element_.at(0).value(), this, {}, 0), JsonField(element_.at(1).value(), this, {}, 1)};
+}
+
 simdjson::dom::array JsonField::get_array() const {
   simdjson::dom::array array;
   if (element_.get(array) != simdjson::SUCCESS) throw_unexpected("an array");

@@ -9,6 +9,7 @@
 #include <optional>
 #include <string>
 #include <string_view>
+#include <utility>
 
 #include "circuit/input_limits.h"
 
@@ -30,7 +31,6 @@ class JsonField {
   [[nodiscard]] bool is_array() const { return element_.is_array(); }
   [[nodiscard]] bool is_object() const { return element_.is_object(); }
   [[nodiscard]] bool is_string() const { return element_.is_string(); }
-  [[nodiscard]] bool is_number() const { return element_.is_number(); }
 
   [[nodiscard]] bool get_boolean() const;
   [[nodiscard]] double get_number(double minimum = -kMaxMagnitude, double maximum = kMaxMagnitude) const;
@@ -54,6 +54,9 @@ class JsonField {
 
   [[nodiscard]] std::optional<JsonField> find_member(std::string_view key) const&;
   [[nodiscard]] JsonField get_member(std::string_view key) const&;
+  // Returns the elements of an array of length 2.
+  [[nodiscard]] std::pair<JsonField, JsonField> get_pair() const&;
+  void get_pair() const&& = delete;
   void find_member(std::string_view key) const&& = delete;
   void get_member(std::string_view key) const&& = delete;
 

@@ -170,4 +170,8 @@ std::vector<std::vector<Gate>> read_layers(const JsonField& field, uint32_t qubi
   return layers;
 }
 
+std::vector<Gate> read_gates(const JsonField& field, uint32_t qubit_count, ParameterTable& parameters) {
+  return LayerReader(qubit_count, parameters).read_layer(field);
+}
+
 }  // namespace paulimesh

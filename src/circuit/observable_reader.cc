@@ -6,6 +6,7 @@
 
 #include "circuit/pauli_reader.h"
 #include "circuit/pauli_sum.h"
+#include "circuit/quantity_reader.h"
 #include "circuit/text.h"
 
 namespace paulimesh {
@@ -23,33 +24,62 @@ PauliSum read_terms(const JsonField& field, uint32_t qubit_count) {
   return merge_terms(std::move(sum));
 }
 
-Observable read_named_observable(const JsonField& field, uint32_t qubit_count) {
-  field.check_object({"name", "terms"});
-  std::string name = field.get_member("name").get_name();
-  return {std::move(name), read_terms(field.get_member("terms"), qubit_count)};
+Observable read_model_quantity(const JsonField& field, const std::optional<HubbardModel>& model) {
+  if (!model) {
+    const JsonField quantity = field.get_member("quantity");
+    quantity.throw_error(fmt::format("{} requires a job with a \"model\"", quantity.format_value()));
+  }
+  Observable observable = read_quantity(field, *model);
+  observable.terms = merge_terms(std::move(observable.terms));
+  return observable;
+}
+
+Observable read_named_observable(const JsonField& field, uint32_t qubit_count,
+                                 const std::optional<HubbardModel>& model) {
+  Observable observable;
+  if (field.select_key({"terms", "quantity"}) == "terms") {
+    field.check_object({"name", "terms"});
+    observable.terms = read_terms(field.get_member("terms"), qubit_count);
+  } else {
+    observable = read_model_quantity(field, model);
+    if (!field.find_member("name")) return observable;
+  }
+  const JsonField name = field.get_member("name");
+  observable.name = name.get_name();
+  if (observable.name.empty()) name.throw_unexpected("a name that is not empty");
+  return observable;
 }
 
 }  // namespace
 
-std::vector<Observable> read_observables(const JsonField& root, uint32_t qubit_count) {
+std::vector<Observable> read_observables(const JsonField& root, uint32_t qubit_count,
+                                         const std::optional<HubbardModel>& model) {
   std::vector<Observable> observables;
   if (root.select_key({"observable", "observables"}) == "observable") {
-    observables.emplace_back().terms = read_terms(root.get_member("observable"), qubit_count);
+    const JsonField field = root.get_member("observable");
+    const bool is_quantity = field.is_object() && field.find_member("quantity");
+    if (const auto name = is_quantity ? field.find_member("name") : std::nullopt) {
+      name->throw_error("a name requires the list \"observables\", got " + name->format_value());
+    }
+    observables.emplace_back().terms =
+        is_quantity ? read_model_quantity(field, model).terms : read_terms(field, qubit_count);
     return observables;
   }
   const JsonField list = root.get_member("observables");
   list.check_array(1, kMaxObservableCount);
   std::unordered_set<std::string> names;
   uint64_t term_count = 0;
+  uint64_t factor_count = 0;
   list.visit_elements([&](const JsonField& field) {
-    const Observable& observable = observables.emplace_back(read_named_observable(field, qubit_count));
-    if (observable.name.empty()) field.get_member("name").throw_unexpected("a name that is not empty");
+    const Observable& observable = observables.emplace_back(read_named_observable(field, qubit_count, model));
     if (!names.insert(observable.name).second) {
       field.throw_error(fmt::format("the name {} is repeated", quote_text(observable.name)));
     }
     term_count += observable.terms.size();
-    if (term_count > kMaxObservableTermCount) {
-      field.throw_error(fmt::format("the observables exceed the limit of {} terms", kMaxObservableTermCount));
+    for (const ObservableTerm& term : observable.terms) factor_count += term.pauli.size();
+    if (term_count > kMaxObservableTermCount || factor_count > kMaxObservableFactorCount) {
+      field.throw_error(fmt::format("the observables have {} terms with {} Pauli factors; the limits are {} and {}",
+                                    term_count, factor_count, kMaxObservableTermCount, kMaxObservableFactorCount));
     }
   });
   return observables;

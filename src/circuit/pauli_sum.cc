@@ -3,6 +3,19 @@
 #include <algorithm>
 
 namespace paulimesh {
+namespace {
+
+// Returns the given operators on the lower and the upper of two modes, with Z on the qubits between them.
+SparsePauli make_jordan_wigner_string(uint32_t first, uint32_t second, Pauli lower_pauli, Pauli upper_pauli) {
+  SparsePauli factors;
+  const auto [lower, upper] = std::minmax(first, second);
+  for (uint32_t qubit = lower; qubit <= upper; ++qubit) factors.push_back({qubit, Pauli::kZ});
+  factors.front().pauli = lower_pauli;
+  factors.back().pauli = upper_pauli;
+  return factors;
+}
+
+}  // namespace
 
 PauliSum merge_terms(PauliSum sum) {
   // A stable sort adds the coefficients of a repeated string in file order.
@@ -19,6 +32,36 @@ PauliSum merge_terms(PauliSum sum) {
   std::erase_if(merged, [](const ObservableTerm& term) { return term.coefficient == 0; });
   if (merged.empty()) merged.emplace_back();
   return merged;
+}
+
+void add_scaled(PauliSum addend, double factor, PauliSum& sum) {
+  for (ObservableTerm& term : addend) sum.push_back({std::move(term.pauli), factor * term.coefficient});
+}
+
+PauliSum multiply_commuting(const PauliSum& left, const PauliSum& right) {
+  PauliSum product;
+  for (const ObservableTerm& left_term : left) {
+    for (const ObservableTerm& right_term : right) {
+      PauliString string(kMaxQubitCount, left_term.pauli);
+      string *= PauliString(kMaxQubitCount, right_term.pauli);
+      const double sign = string.phase == 0 ? 1 : -1;
+      product.push_back({string.list_factors(), sign * left_term.coefficient * right_term.coefficient});
+    }
+  }
+  return product;
+}
+
+PauliSum make_number_operator(uint32_t mode) { return {{{}, 0.5}, {{{mode, Pauli::kZ}}, -0.5}}; }
+
+PauliSum make_hopping_operator(uint32_t first, uint32_t second) {
+  return {{make_jordan_wigner_string(first, second, Pauli::kX, Pauli::kX), 0.5},
+          {make_jordan_wigner_string(first, second, Pauli::kY, Pauli::kY), 0.5}};
+}
+
+PauliSum make_current_operator(uint32_t source, uint32_t target) {
+  const double coefficient = source < target ? 0.5 : -0.5;
+  return {{make_jordan_wigner_string(source, target, Pauli::kX, Pauli::kY), coefficient},
+          {make_jordan_wigner_string(source, target, Pauli::kY, Pauli::kX), -coefficient}};
 }
 
 }  // namespace paulimesh
