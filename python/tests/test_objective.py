@@ -1,0 +1,37 @@
+import numpy as np
+import pytest
+from qiskit.circuit.library import real_amplitudes
+from qiskit.quantum_info import SparsePauliOp, Statevector
+from scipy.optimize import minimize
+
+import paulimesh
+
+HAMILTONIAN = SparsePauliOp(["ZZI", "IZZ", "XII", "IXI", "IIX"], [-1, -0.5, -0.7, -0.4, -0.9])
+ANSATZ = real_amplitudes(3, reps=3)  # 12 parameters, whose order differs from that of their names as text.
+INITIAL_VALUES = np.random.default_rng(1).uniform(-1, 1, ANSATZ.num_parameters)
+JOB = paulimesh.build_job(ANSATZ, HAMILTONIAN, cutoff=0, parameters=INITIAL_VALUES)
+
+
+def compute_energy(values):
+    return Statevector(ANSATZ.assign_parameters(values)).expectation_value(HAMILTONIAN).real
+
+
+def test_gradient_equals_parameter_shift(cluster):
+    values = INITIAL_VALUES[::-1]
+    value, gradient = paulimesh.Objective(JOB, cluster, threads=1)(values)
+    shifts = np.pi / 2 * np.eye(len(values))
+    assert value == pytest.approx(compute_energy(values), abs=1e-12)
+    expected = [(compute_energy(values + shift) - compute_energy(values - shift)) / 2 for shift in shifts]
+    np.testing.assert_allclose(gradient, expected, atol=1e-10)
+
+
+def test_minimize_finds_the_ground_state():
+    objective = paulimesh.Objective(JOB, threads=1)
+    np.testing.assert_array_equal(objective.initial_values, INITIAL_VALUES)
+    optimum = minimize(objective, objective.initial_values, jac=True)
+    assert optimum.fun == pytest.approx(np.linalg.eigvalsh(HAMILTONIAN.to_matrix())[0], abs=1e-6)
+
+
+def test_job_must_define_one_number():
+    with pytest.raises(paulimesh.InvalidInputError, match="2 cutoffs"):
+        paulimesh.Objective(JOB | {"truncation": {"cutoff": [1e-3, 1e-4]}})

@@ -1,0 +1,75 @@
+import json
+import os
+import subprocess
+import sys
+
+import numpy as np
+import pytest
+from matplotlib import pyplot as plt
+from sample_jobs import build_ising_job, build_rotation_job
+
+import paulimesh
+from paulimesh import plots
+
+
+@pytest.fixture(scope="module")
+def result():
+    return paulimesh.run(build_ising_job(repeat=20, cutoff=[1e-2, 1e-3], name=r"$\invalid$"))
+
+
+@pytest.fixture(autouse=True)
+def close_figures():
+    yield
+    plt.close("all")
+
+
+def run_plot_command(*arguments, **options):
+    environment = os.environ | {"PAULIMESH_PYTHON": sys.executable}
+    command = [os.environ["PAULIMESH_BINARY"], "plot", *arguments]
+    return subprocess.run(command, env=environment, capture_output=True, text=True, **options)
+
+
+def test_values_against_time_for_each_cutoff(result):
+    lines = plots.plot_values(result, time_step=0.5).lines
+    assert [line.get_label() for line in lines] == ["cutoff 1e-2", "cutoff 1e-3"]
+    np.testing.assert_array_equal([line.get_ydata() for line in lines], result.values[:, 0])
+    np.testing.assert_array_equal(lines[0].get_xdata(), 0.5 * np.arange(1, 21))
+
+
+@pytest.mark.parametrize(
+    ("plot", "field"), [(plots.plot_term_counts, "term_count"), (plots.plot_retained_norm, "retained_fraction")]
+)
+def test_step_fields_against_layer(result, plot, field):
+    expected = [[3 * (index + 1), step[field]] for index, step in enumerate(result.document["points"][1]["steps"])]
+    np.testing.assert_array_equal(plot(result).lines[1].get_xydata(), expected)
+
+
+def test_convergence_table_marks_the_end_of_agreement(result):
+    agreeing_count = result.convergence[0].last_agreeing_step
+    assert 0 < agreeing_count < 20
+    cells = plots.plot_convergence(result).tables[0].get_celld()
+    colors = {cell.get_text().get_text(): cell.get_facecolor() for (_, column), cell in cells.items() if column == 0}
+    assert colors["1"] == colors[str(agreeing_count)] != colors[str(agreeing_count + 1)] == colors["20"]
+
+
+def test_summary_of_a_job_that_was_refused_at_once(tmp_path):
+    job = build_ising_job(cutoff=[1e-2, 1e-3], resources={"partitions": 1, "partition_capacity": 1})
+    with pytest.raises(paulimesh.CapacityExceededError) as raised:
+        paulimesh.run(job)
+    figure = plots.plot_summary(raised.value.result)
+    figure.savefig(tmp_path / "refused.png")
+    assert "ising (refused)" in [text.get_text() for text in figure.texts]
+
+
+def test_command_reads_standard_input(result, tmp_path):
+    process = run_plot_command("-", "--output", tmp_path / "summary.png", input=json.dumps(result.document))
+    assert process.returncode == 0, process.stderr
+    assert plt.imread(tmp_path / "summary.png").std() > 0.05
+
+
+def test_command_rejects_a_job_file_and_a_missing_table(tmp_path):
+    process = run_plot_command("-", input=json.dumps(build_rotation_job()), cwd=tmp_path)
+    assert (process.returncode, "is not a result" in process.stderr) == (2, True)
+    paulimesh.run(build_rotation_job()).save(tmp_path / "result.json")
+    process = run_plot_command("result.json", "--kind", "convergence", cwd=tmp_path)
+    assert (process.returncode, "several cutoffs" in process.stderr) == (2, True)
