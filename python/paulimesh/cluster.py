@@ -29,8 +29,8 @@ class Cluster:
 
     def submit_job(self, job: JobSource) -> "ClusterJob":
         """Return once the job is durable. It then runs whether or not this process continues."""
-        command = Command(["submit", *format_options(cluster=self.path, user=self.user)], job)
-        return self.get_job(command.read_output(ClusterError).decode().strip())
+        command = Command(["submit", "--json", *format_options(cluster=self.path, user=self.user)], job)
+        return self.get_job(json.loads(command.read_output(ClusterError))["id"])
 
     def get_job(self, job_id: str) -> "ClusterJob":
         """Reattach to a job. For an unknown `job_id`, the handle's methods raise `JobNotFoundError`."""
@@ -48,10 +48,10 @@ class ClusterJob(JobHandle):
         return f"ClusterJob({self.cluster!r}, {self.id!r})"
 
     def _start_command(self, *arguments: str) -> Command:
-        return Command([*arguments, *format_options(cluster=self.cluster.path), "--", self.id])
+        return Command([*arguments, "--json", *format_options(cluster=self.cluster.path), "--", self.id])
 
     def status(self) -> JobStatus:
-        return parse_status(json.loads(self._start_command("status", "--json").read_output(ClusterError)))
+        return parse_status(json.loads(self._start_command("status").read_output(ClusterError)))
 
     def _get_displayed_status(self) -> JobStatus:
         try:
@@ -60,7 +60,7 @@ class ClusterJob(JobHandle):
             return JobStatus("unknown", str(error))
 
     def result(self, timeout: float | None = None, *, progress: bool | None = None) -> Result:
-        command = self._start_command("result", "--wait", "--json")
+        command = self._start_command("result", "--wait")
         try:
             self._wait_for_command(command, timeout, progress)
         except KeyboardInterrupt as interrupt:

@@ -40,7 +40,12 @@ FERMION_OPERATOR = openfermion.fermi_hubbard(2, 1, 1.0, 4.0) + openfermion.Fermi
 
 @pytest.mark.parametrize(
     "convert_operator",
-    [lambda value: value, openfermion.jordan_wigner, openfermion.get_interaction_operator, openfermion.get_majorana_operator],
+    [
+        lambda value: value,
+        openfermion.jordan_wigner,
+        openfermion.get_interaction_operator,
+        openfermion.get_majorana_operator,
+    ],
 )
 def test_openfermion_operator(convert_operator):
     state = Statevector(CIRCUIT).reverse_qargs().data  # OpenFermion's matrices are big-endian.

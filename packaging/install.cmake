@@ -1,0 +1,37 @@
+# Installation rules of the wheel (when scikit-build-core drives the build) and of the Debian package.
+
+if(SKBUILD)
+  set(python_directory .)
+else()
+  set(python_directory lib/python3/dist-packages)
+endif()
+install(FILES python/paulimesh_executable.py DESTINATION ${python_directory})
+install(DIRECTORY python/paulimesh DESTINATION ${python_directory} PATTERN __pycache__ EXCLUDE)
+
+if(SKBUILD)
+  # The wheel bundles every shared library but glibc. DT_RPATH, unlike DT_RUNPATH, also applies to their dependencies.
+  set_target_properties(paulimesh PROPERTIES INSTALL_RPATH "$ORIGIN/../lib")
+  target_link_options(paulimesh PRIVATE LINKER:--disable-new-dtags)
+  install(TARGETS paulimesh DESTINATION paulimesh/bin)
+  install(CODE "set(binary \"$<TARGET_FILE:paulimesh>\")")
+  install(SCRIPT packaging/bundle_libraries.cmake)
+  return()
+endif()
+
+install(TARGETS paulimesh)
+install(FILES packaging/systemd/paulimesh.service DESTINATION lib/systemd/system)
+install(DIRECTORY docs examples DESTINATION share/doc/paulimesh PATTERN __pycache__ EXCLUDE)
+
+set(CPACK_GENERATOR DEB)
+set(CPACK_PACKAGE_CONTACT "The paulimesh developers")
+set(CPACK_PACKAGE_DESCRIPTION_SUMMARY "quantum expectation values by distributed Pauli propagation")
+set(CPACK_DEBIAN_PACKAGE_DESCRIPTION "The paulimesh command, the cluster's daemons and the Python client.")
+set(CPACK_STRIP_FILES ON)
+set(CPACK_DEBIAN_FILE_NAME DEB-DEFAULT)
+set(CPACK_DEBIAN_PACKAGE_SECTION science)
+set(CPACK_DEBIAN_PACKAGE_SHLIBDEPS ON)
+set(CPACK_DEBIAN_PACKAGE_DEPENDS "adduser, python3 (>= 3.10), python3-numpy, python3-tqdm")
+set(CPACK_DEBIAN_PACKAGE_RECOMMENDS "etcd-server, etcd-client, python3-matplotlib, python3-pandas")
+file(GLOB CPACK_DEBIAN_PACKAGE_CONTROL_EXTRA ${CMAKE_CURRENT_LIST_DIR}/debian/*)
+set(CPACK_DEBIAN_PACKAGE_CONTROL_STRICT_PERMISSION ON)
+include(CPack)

@@ -1,0 +1,124 @@
+"""Drives the coordinator's page in Chromium. With $PAULIMESH_SCREENSHOT_DIRECTORY, each test saves a screenshot."""
+
+import json
+import os
+import re
+import shutil
+from pathlib import Path
+
+import pytest
+from playwright.sync_api import expect, sync_playwright
+from sample_jobs import build_ising_job, build_long_job, build_rotation_job
+
+import paulimesh
+
+MARKUP = "<img src=x><b>bold</b>"
+
+expect.set_options(timeout=60_000)
+
+
+@pytest.fixture(scope="module")
+def browser():
+    with sync_playwright() as playwright:
+        yield playwright.chromium.launch(executable_path=shutil.which("chromium"))
+
+
+@pytest.fixture(scope="module")
+def config(cluster_path):
+    return json.loads(cluster_path.read_text())
+
+
+@pytest.fixture
+def page(browser, config, request):
+    url = config["coordinators"][0]
+    page = browser.new_page(base_url=url, ignore_https_errors=True, viewport={"width": 1360, "height": 900})
+    errors, requested_urls = [], []
+    page.on("pageerror", lambda error: errors.append(error))
+    page.on("console", lambda message: "Content Security" in message.text and errors.append(message.text))
+    page.on("request", lambda sent: requested_urls.append(sent.url))
+    page.goto("/")
+    yield page
+    if directory := os.environ.get("PAULIMESH_SCREENSHOT_DIRECTORY"):
+        page.screenshot(path=Path(directory, f"{request.node.name}.png"), full_page=True)
+    page.close()
+    assert errors == []
+    assert [requested for requested in requested_urls if not requested.startswith(url)] == []
+
+
+def sign_in(page, token):
+    page.get_by_label("Token").fill(token)
+    page.get_by_role("button", name="Sign in").click()
+
+
+def find_fact(page, title):
+    return page.locator(f"#job-facts dt:text-is('{title}') + dd")
+
+
+def test_unknown_token_shows_no_data(page):
+    sign_in(page, "unknown")
+    expect(page.get_by_role("alert")).to_contain_text("token")
+    expect(page.locator("#dashboard")).to_be_hidden()
+
+
+def test_running_job_is_updated_live(page, config, cluster_path):
+    handle = paulimesh.submit(build_long_job(name="long", checkpoint={"interval_layers": 6}), cluster_path)
+    try:
+        sign_in(page, config["token"])
+        expect(page.locator("#workers tbody tr")).to_have_count(2)
+        expect(page.locator("#active-jobs")).to_contain_text("running")
+        expect(find_fact(page, "Saved layer")).to_have_text(re.compile(r"^[1-9]"))
+        expect(find_fact(page, "Recoveries")).to_have_text("0")
+        curve = page.locator("svg[aria-label='Value'] polyline")
+        expect(curve).not_to_have_attribute("points", curve.get_attribute("points"))
+    finally:
+        handle.cancel()
+
+
+def test_refused_job_shows_the_reason(page, config, cluster_path):
+    job = build_ising_job(name="refused", resources={"partitions": 1, "partition_capacity": 100})
+    handle = paulimesh.submit(job, cluster_path)
+    with pytest.raises(paulimesh.CapacityExceededError) as raised:
+        handle.result()
+    sign_in(page, config["token"])
+    page.locator(f"a[href='#{handle.id}']").click()
+    expect(page.locator("#job-message")).to_contain_text(str(raised.value))
+
+
+def test_names_are_text(page, config, cluster_path):
+    observables = [
+        {"name": f"{MARKUP}{letter}", "terms": [{"pauli": f"{letter}0", "coefficient": 1}]} for letter in "YZ"
+    ]
+    job = build_rotation_job(name=MARKUP, observables=observables)
+    del job["observable"]
+    paulimesh.run(job, cluster_path)
+    sign_in(page, config["token"])
+    page.get_by_role("link", name=MARKUP).click()
+    expect(page.locator("#job-title")).to_have_text(MARKUP)
+    expect(page.locator(".legend").first).to_contain_text(f"{MARKUP}Z: 0.362358")  # cos(1.2)
+    expect(page.locator("img, b")).to_have_count(0)
+
+
+def test_user_sees_only_their_jobs_until_the_token_is_revoked(page, config, cluster_path):
+    headers = {"Authorization": f"Bearer {config['token']}"}
+    issued = page.request.post("/v1/tokens", data={"user": "user-b"}, headers=headers).json()
+    paulimesh.run(build_rotation_job(name="own"), paulimesh.Cluster(cluster_path, user="user-b"))
+    other_job = paulimesh.submit(build_rotation_job(name="other"), cluster_path)
+    other_job.result()
+    page.goto(f"/#{other_job.id}")
+    sign_in(page, issued["token"])
+    expect(page.get_by_role("link")).to_have_text(["own"])
+    expect(page.get_by_role("alert")).to_contain_text(other_job.id)
+    expect(page.locator("#job")).to_be_hidden()
+
+    page.request.delete(f"/v1/tokens/{issued['id']}", headers=headers)
+    expect(page.get_by_label("Token")).to_be_visible()
+    expect(page.locator("#dashboard")).to_be_hidden()
+
+
+def test_outage_is_shown_until_it_ends(page, config):
+    sign_in(page, config["token"])
+    expect(page.locator("#summary")).to_contain_text("2 of 2 workers up")
+    page.context.set_offline(True)
+    expect(page.get_by_role("alert")).to_contain_text("out of date")
+    page.context.set_offline(False)
+    expect(page.get_by_role("alert")).to_be_hidden()
