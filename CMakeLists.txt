@@ -53,3 +53,5 @@ foreach(component_file ${component_files})
   get_filename_component(component_directory ${component_file} DIRECTORY)
   add_subdirectory(${component_directory})
 endforeach()
+
+include(packaging/install.cmake)

@@ -86,7 +86,8 @@ def test_debian_package(tmp_path):
     run_command("dpkg-deb", "--extract", package, "root", directory=tmp_path)
     prefix = tmp_path / "root/usr"
     variables = {"PATH": f"{prefix}/bin:/usr/bin:/bin", "PYTHONPATH": prefix / "lib/python3/dist-packages"}
-    assert_installation_works("paulimesh", "python3", tmp_path, **variables)
+    # Debian's Matplotlib conflicts with the Boost headers of the build, so the plot uses this interpreter's.
+    assert_installation_works("paulimesh", "python3", tmp_path, PAULIMESH_PYTHON=sys.executable, **variables)
 
     unit = (prefix / "lib/systemd/system/paulimesh.service").read_text().replace("=/usr/bin/", f"={prefix}/bin/")
     (tmp_path / "paulimesh.service").write_text(unit)

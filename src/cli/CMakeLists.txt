@@ -4,4 +4,3 @@ add_component(cli LIBRARIES
 add_executable(paulimesh main.cc)
 target_link_libraries(paulimesh PRIVATE paulimesh_cli)
 target_compile_definitions(paulimesh PRIVATE PAULIMESH_VERSION="${PROJECT_VERSION}")
-install(TARGETS paulimesh)
