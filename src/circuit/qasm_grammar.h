@@ -15,7 +15,7 @@ using pegtl::seq;
 using pegtl::sor;
 using pegtl::star;
 
-// Matches Rule or reports "expected Rule::kDescription".
+// Matches Rule or reports "expected Rule::kDescription". A type derived from it would not report.
 template <typename Rule>
 struct Required : seq<Rule> {};
 // Matches Rule one level deeper in an expression.
@@ -46,7 +46,7 @@ struct List : seq<Rule, star<Symbol<','>, Required<Rule>>> {
 };
 template <typename Rule>
 struct OptionalParentheses : opt<Symbol<'('>, opt<List<Rule>>, Required<Symbol<')'>>> {};
-struct Semicolon : Required<Symbol<';'>> {};
+using Semicolon = Required<Symbol<';'>>;
 
 struct Digits : pegtl::plus<pegtl::digit> {};
 struct Mantissa : sor<seq<Digits, opt<one<'.'>, opt<Digits>>>, seq<one<'.'>, Digits>> {};
