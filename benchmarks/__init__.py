@@ -1,0 +1,1 @@
+"""Workloads and timing against monoprop; see README.md in this directory."""

@@ -1,0 +1,104 @@
+"""Write the job file of a benchmark workload to standard output."""
+
+import argparse
+import json
+from collections.abc import Callable
+from dataclasses import dataclass, field
+from functools import partial
+
+from benchmarks import standard_jobs, wide_jobs
+from benchmarks.circuits import Json
+from benchmarks.standard_jobs import build_hubbard
+
+MAJORANA_ARGUMENTS = ("--majorana", "--inline-width", "12")
+
+
+@dataclass(frozen=True)
+class Workload:
+    build_circuit: Callable[[], Json]
+    cutoff: float
+    # repetition: (expected value, tolerance), for the first point and initial state.
+    check_values: dict[int, tuple[float, float]] = field(default_factory=dict)
+    # A lower peak means that more is truncated than the rule allows.
+    min_term_count: int = 0
+    # Arguments of time_monoprop.py; None if monoprop cannot run the job.
+    peer_arguments: tuple[str, ...] | None = ()
+    # monoprop's circuit, if it cannot take ours.
+    build_peer_circuit: Callable[[], Json] | None = None
+    # Largest accepted difference from monoprop's final value; None if the check values suffice.
+    peer_tolerance: float | None = None
+
+
+STANDARD_WORKLOADS = {
+    "hubbard": Workload(
+        partial(build_hubbard, 80), 1e-5, {20: (-0.20798, 5e-4), 40: (-0.10006, 3e-3)}, 51_755_422, MAJORANA_ARGUMENTS
+    ),
+    "hubbard_coarse": Workload(partial(build_hubbard, 80), 1e-4, {20: (-0.25577, 2e-3)}, 512_134, MAJORANA_ARGUMENTS),
+    "hubbard_converged": Workload(
+        partial(build_hubbard, 20), 1e-7, {20: (-0.222672, 5e-5)}, 54_440_256, MAJORANA_ARGUMENTS
+    ),
+    "hubbard_2x2": Workload(
+        partial(build_hubbard, 5, size=2, time_step=0.1), 0.0, {5: (-0.4620243175995, 1e-11)}, 0, MAJORANA_ARGUMENTS
+    ),
+    "ising": Workload(standard_jobs.build_ising, 1e-7, {21: (0.98211, 3e-4)}),
+    "heisenberg": Workload(standard_jobs.build_heisenberg, 1e-4, {3: (-0.046, 1e-2)}),
+    "ansatz": Workload(standard_jobs.build_ansatz, 1e-6, {1: (-66.9215, 5e-4)}),
+}
+
+WIDE_WORKLOADS = {
+    "hubbard_by_site": Workload(
+        wide_jobs.build_hubbard_by_site, 2e-6, peer_arguments=MAJORANA_ARGUMENTS, peer_tolerance=2e-3
+    ),
+    "hubbard_chain": Workload(
+        wide_jobs.build_hubbard_chain, 5e-5, peer_arguments=MAJORANA_ARGUMENTS, peer_tolerance=5e-3
+    ),
+    "hubbard_compiled": Workload(
+        wide_jobs.build_hubbard_compiled,
+        1e-5,
+        peer_arguments=MAJORANA_ARGUMENTS,
+        build_peer_circuit=wide_jobs.build_hubbard_uncompiled,
+        peer_tolerance=2e-3,
+    ),
+    "kicked_ising": Workload(wide_jobs.build_kicked_ising, 1e-4, peer_tolerance=5e-3),
+    "disorder": Workload(wide_jobs.build_disorder, 2e-5, peer_tolerance=5e-3),
+    "long_range": Workload(wide_jobs.build_long_range, 2e-5, peer_tolerance=5e-3),
+    "large_observable": Workload(wide_jobs.build_large_observable, 2e-5, peer_tolerance=5e-3),
+    "weight_limit": Workload(wide_jobs.build_weight_limit, 1e-6, peer_tolerance=5e-3),
+    "sweep": Workload(wide_jobs.build_sweep, 1e-4, peer_tolerance=5e-3),
+    "noisy_ising": Workload(wide_jobs.build_noisy_ising, 5e-5, peer_arguments=None),
+}
+
+WORKLOADS = STANDARD_WORKLOADS | WIDE_WORKLOADS
+
+
+def build_job(name: str, cutoff: float | None = None, *, is_for_peer: bool = False) -> Json:
+    workload = WORKLOADS[name]
+    job = (workload.build_peer_circuit if is_for_peer and workload.build_peer_circuit else workload.build_circuit)()
+    truncation = {"cutoff": workload.cutoff if cutoff is None else cutoff} | job.get("truncation", {})
+    return {"name": name} | job | {"truncation": truncation}
+
+
+def list_check_failures(name: str, result: Json) -> list[str]:
+    """Return a message for each check of the workload that paulimesh's `result` fails."""
+    workload = WORKLOADS[name]
+    values = result["points"][0]["values"][0]
+    failures = [
+        f"{name}: value {values[repetition - 1]} at repetition {repetition} is not within {tolerance} of {expected}"
+        for repetition, (expected, tolerance) in workload.check_values.items()
+        if not abs(values[repetition - 1] - expected) <= tolerance
+    ]
+    if (term_count := result["statistics"]["peak_term_count"]) < workload.min_term_count:
+        failures.append(f"{name}: peak_term_count {term_count} is below {workload.min_term_count}")
+    return failures
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("name", choices=WORKLOADS)
+    parser.add_argument("--cutoff", type=float, help="replaces the workload's cutoff")
+    arguments = parser.parse_args()
+    print(json.dumps(build_job(arguments.name, arguments.cutoff)))
+
+
+if __name__ == "__main__":
+    main()
