@@ -69,6 +69,15 @@ TEST(JobReaderTest, ReadsLinearAnglesAndPointsInAnyOrder) {
   EXPECT_THAT(rotation.parameter_terms, ElementsAre(ParameterTerm{0, 3}, ParameterTerm{1, -2}));
 }
 
+TEST(JobReaderTest, SequenceFormsOneGate) {
+  const Job job = parse_patched_job(make_gate_patch(R"({"sequence": [{"gate": " CX ", "qubits": [0, 1]},
+    {"pauli": "Y2", "angle": 1}]}, {"pauli": "I", "angle": 1})"));
+  ASSERT_EQ(job.circuit.layers[1].size(), 1);
+  const std::vector<Rotation>& rotations = std::get<UnitaryGate>(job.circuit.layers[1][0]).rotations;
+  ASSERT_EQ(rotations.size(), 4);
+  EXPECT_EQ(format_pauli(rotations.back().generator), "Y2");
+}
+
 TEST(JobReaderTest, NormalizesAndMergesTerms) {
   const Job job = parse_job("\xEF\xBB\xBF\r\n" + make_job_text(R"({"initial_states": [" R l 0"], "observable": [
     {"pauli": "  z2\tx 0 ", "coefficient": 1}, {"pauli": "X0I1Z2", "coefficient": 2}, {"pauli": "", "coefficient": 4},

@@ -35,24 +35,47 @@ class LayerReader {
     layer_ = {};
     layer_.reserve(field.check_array(0, kMaxOperationCount));
     field.visit_elements([&](const JsonField& gate) {
-      const std::string_view kind = gate.select_key({"pauli", "gate", "noise"});
-      if (kind == "noise") {
-        read_noise(gate);
+      const std::string_view kind = gate.select_key({"pauli", "gate", "sequence", "noise"});
+      if (kind == "noise") return read_noise(gate);
+      UnitaryGate unitary;
+      if (kind == "sequence") {
+        read_sequence(gate, unitary);
       } else {
-        UnitaryGate unitary = kind == "pauli" ? read_rotation(gate) : read_named_gate(gate);
-        operation_count_ += unitary.rotations.size();
-        if (!unitary.rotations.empty()) layer_.emplace_back(std::move(unitary));
+        read_unitary(gate, kind, unitary);
       }
-      if (operation_count_ > kMaxOperationCount) {
-        gate.throw_error(
-            fmt::format("the circuit exceeds the limit of {} rotations and noise terms", kMaxOperationCount));
-      }
+      if (!unitary.rotations.empty()) layer_.emplace_back(std::move(unitary));
     });
     return std::move(layer_);
   }
 
  private:
-  UnitaryGate read_rotation(const JsonField& field) {
+  void add_operation_count(const JsonField& field, size_t count) {
+    operation_count_ += count;
+    if (operation_count_ > kMaxOperationCount) {
+      field.throw_error(
+          fmt::format("the circuit exceeds the limit of {} rotations and noise terms", kMaxOperationCount));
+    }
+  }
+
+  void read_sequence(const JsonField& field, UnitaryGate& gate) {
+    field.check_object({"sequence"});
+    field.get_member("sequence").visit_elements([&](const JsonField& element) {
+      read_unitary(element, element.select_key({"pauli", "gate"}), gate);
+    });
+  }
+
+  // Appends the rotations of an object whose key `kind` is "pauli" or "gate".
+  void read_unitary(const JsonField& field, std::string_view kind, UnitaryGate& gate) {
+    const size_t previous_count = gate.rotations.size();
+    if (kind == "pauli") {
+      read_rotation(field, gate);
+    } else {
+      read_named_gate(field, gate);
+    }
+    add_operation_count(field, gate.rotations.size() - previous_count);
+  }
+
+  void read_rotation(const JsonField& field, UnitaryGate& gate) {
     field.check_object({"pauli", "angle", "parameter", "scale"});
     LinearExpression angle;
     if (field.select_key({"angle", "parameter"}) == "angle") {
@@ -63,18 +86,16 @@ class LayerReader {
     } else {
       angle.terms.push_back(parameters_->read_term(field));
     }
-    UnitaryGate gate;
     append_rotation(read_pauli(field.get_member("pauli"), qubit_count_), std::move(angle), gate);
-    return gate;
   }
 
-  UnitaryGate read_named_gate(const JsonField& field) {
+  void read_named_gate(const JsonField& field, UnitaryGate& gate) {
     field.check_object({"gate", "qubits", "angles"});
     const JsonField name = field.get_member("gate");
     const NamedGate* named_gate = find_named_gate(normalize_keyword(name.get_string()));
     if (named_gate == nullptr) {
       std::vector<std::string_view> names;
-      for (const NamedGate& gate : list_named_gates()) names.push_back(gate.name);
+      for (const NamedGate& known_gate : list_named_gates()) names.push_back(known_gate.name);
       name.throw_error(fmt::format("unknown gate {}; the gates are {}", name.format_value(), fmt::join(names, " ")));
     }
     read_qubits(field, named_gate->qubit_count, named_gate->qubit_count);
@@ -84,9 +105,7 @@ class LayerReader {
       angles.check_array(named_gate->angle_count, named_gate->angle_count);
       angles.visit_elements([&](const JsonField& angle) { angles_.push_back(parameters_->read_expression(angle)); });
     }
-    UnitaryGate gate;
     named_gate->append_rotations(qubits_, angles_, gate);
-    return gate;
   }
 
   void read_noise(const JsonField& field) {
@@ -96,11 +115,11 @@ class LayerReader {
       read_qubits(field, 1, qubit_count_);
       const double gamma = field.get_member("gamma").get_number(0, 1);
       for (const uint32_t qubit : qubits_) layer_.emplace_back(AmplitudeDamping{qubit, gamma});
-      operation_count_ += qubits_.size();
+      add_operation_count(field, qubits_.size());
       return;
     }
     PauliChannel channel = kind == "pauli" ? read_pauli_channel(field) : read_depolarizing_channel(field);
-    operation_count_ += channel.errors.size();
+    add_operation_count(field, channel.errors.size());
     layer_.emplace_back(std::move(channel));
   }
 
