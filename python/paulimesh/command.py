@@ -12,10 +12,10 @@ from dataclasses import dataclass, field
 from typing import IO, Any
 
 import numpy as np
-from paulimesh_executable import find_binary
 
 from paulimesh import errors
 from paulimesh.result import Result, parse_result
+from paulimesh_executable import find_binary
 
 # A job file's path, its content as a dictionary, or that dictionary already encoded.
 JobSource = str | os.PathLike[str] | Mapping[str, Any] | bytes
@@ -41,7 +41,9 @@ def convert_numpy_value(value: object) -> Any:
 
 def encode_json(document: Mapping[str, Any]) -> bytes:
     try:
-        return json.dumps(document, allow_nan=False, separators=(",", ":"), default=convert_numpy_value).encode()
+        return json.dumps(
+            document, allow_nan=False, check_circular=False, separators=(",", ":"), default=convert_numpy_value
+        ).encode()
     except (TypeError, ValueError) as error:
         raise errors.InvalidInputError(f"the job cannot be written as JSON: {error}") from error
 

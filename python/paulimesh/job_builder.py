@@ -1,6 +1,8 @@
 """Builds job documents from the objects of other libraries."""
 
-from collections.abc import Mapping, Sequence
+import gc
+from collections.abc import Iterator, Mapping, Sequence
+from contextlib import contextmanager
 from dataclasses import dataclass, field
 from typing import Any
 
@@ -13,6 +15,19 @@ from paulimesh.observables import convert_observable, get_library_names
 ParameterValues = ArrayLike | Mapping[Any, float] | Sequence[Mapping[Any, float]]
 
 
+@contextmanager
+def pause_garbage_collection() -> Iterator[None]:
+    """Allocating a large job's dictionaries would trigger full collections, which take five times as long."""
+    was_enabled = gc.isenabled()
+    gc.disable()
+    try:
+        yield
+    finally:
+        if was_enabled:
+            gc.enable()
+
+
+@pause_garbage_collection()
 def build_job(
     circuit: Any,
     observable: Any = None,

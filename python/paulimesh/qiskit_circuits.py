@@ -43,13 +43,9 @@ def load_circuit(source: Any) -> QuantumCircuit:
         return source
     if not isinstance(source, str):
         raise InvalidInputError(f"unsupported circuit type {type(source).__name__}; append it to a QuantumCircuit")
-    from openqasm3.parser import QASM3ParsingError
-    from qiskit import qasm3
+    from paulimesh.qasm3_reader import read_qasm3
 
-    try:
-        return qasm3.loads(source.removeprefix("\N{BYTE ORDER MARK}"))
-    except (qasm3.QASM3Error, QASM3ParsingError) as error:
-        raise InvalidInputError(f"invalid OpenQASM 3 program: {str(error) or 'syntax error'}") from error
+    return read_qasm3(source)
 
 
 class CircuitConverter:

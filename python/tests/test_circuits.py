@@ -157,8 +157,8 @@ def test_parameter_vector_of_wrong_length():
         ("reset q[1];", r'"reset" on qubits \[1\]'),
         ("c = measure q[1]; h q[1];", "follows a measurement"),
         ("c = measure q[1]; if (c) x q[0];", "classical condition"),
-        ("rx(0.3 q[0];", "invalid OpenQASM 3"),
-        ("unknown q[0];", "unknown"),
+        ("\nrx(0.3 q[0];", "line 2"),
+        ("\n\nunknown q[0];", "3,0: .*unknown"),
     ],
 )
 def test_unsupported_program_is_rejected(statements, message):
@@ -180,6 +180,22 @@ def test_openqasm3_with_input_loop_and_windows_text():
         expected.cx(0, 1)
         expected.ry(0.25, 1)
     assert_matches_statevector("\ufeff" + "\r\n".join(lines), expected, parameters={"angle": 0.3})
+
+
+@pytest.mark.parametrize(
+    "statements",
+    [
+        "qubit[3] q;\nrx(0.3) q[0];\ncx q[0], q[2]; // A comment\nrx(0.3) q[0];",
+        "qubit[3] q;\nrx(0.3)\nq[0];\nctrl @\nry(pi / 3) q[0], q[2];",
+        "qubit[3] q;\nh q[0];\n/*\nx q[1];\n*/\ninv @ s q[0];",
+        "qubit[3] q;\nfor int index in [1:2]\nrx(0.3) q[0];\nh q[1];",
+        "rx(0.3) $2;\ncx $2, $0;",
+    ],
+)
+def test_openqasm3_equals_qiskits_import(statements):
+    source = f'OPENQASM 3;\ninclude "stdgates.inc";\n{statements}'
+    expected = paulimesh.build_job(qasm3.loads(source), "Z0", cutoff=0)
+    assert paulimesh.build_job(source, "Z0", cutoff=0) == expected
 
 
 def test_noise_entries_between_circuits():
