@@ -29,7 +29,9 @@ def parse_with_mode(source: str, prediction_mode: Any) -> Any:
     for recognizer in (lexer, parser):
         recognizer.removeErrorListeners()
         recognizer.addErrorListener(RaisingErrorListener())
-    return QASMNodeVisitor().visitProgram(parser.program())
+    tree = parser.program()
+    # The visitor fails on a text without tokens.
+    return QASMNodeVisitor().visitProgram(tree) if tree.stop else openqasm3.ast.Program([])
 
 
 def parse_program(source: str) -> Any:

@@ -22,6 +22,8 @@ NAMED_GATES = frozenset(
     | {"r", "cx", "cy", "cz", "ch", "cs", "csdg", "csx", "swap", "iswap", "dcx", "ecr", "crx", "cry", "crz", "cp"}
     | {"cu1", "cu3", "cu", "rxx", "ryy", "rzz", "rzx", "ccx", "ccz", "cswap", "rccx"}
 )
+# A gate with at most this many parts stays one gate, inside which weight limits do not apply.
+MAX_SEQUENCE_LENGTH = 128
 IDENTITY_GATES = frozenset({"id", "global_phase"})
 IDENTITY_INSTRUCTIONS = frozenset({"barrier", "delay"})
 
@@ -54,7 +56,7 @@ class CircuitConverter:
         self._allows_measurements = allows_measurements
         self._measured_qubits: set[int] = set()
         # A Trotter circuit appends one gate object many times. A value retains its object, so the id stays unique.
-        self._expansions: dict[tuple[int, ...], tuple[Any, slice]] = {}
+        self._expansions: dict[tuple[int, ...], tuple[Any, list[GateEntry]]] = {}
 
     def append_circuit(self, circuit: QuantumCircuit, qubits: Sequence[int]) -> None:
         get_qubit_index = dict(zip(circuit.qubits, qubits, strict=True)).__getitem__
@@ -78,7 +80,7 @@ class CircuitConverter:
                     entry["angles"] = list(map(convert_angle, parameters))
                 self.entries.append(entry)
             elif name not in IDENTITY_GATES:
-                self.append_circuit(instruction.operation.definition, targets)
+                self._append_operation(instruction.operation, targets)
 
     def _append_rotation(self, letters: str, qubits: Sequence[int], angle: Any) -> None:
         if letters:  # The identity gives a global phase.
@@ -88,19 +90,27 @@ class CircuitConverter:
     def _append_cached_operation(self, operation: Any, qubits: list[int]) -> None:
         key = (id(operation), *qubits)
         if key in self._expansions:
-            self.entries += self.entries[self._expansions[key][1]]
+            self.entries += self._expansions[key][1]
             return
         start = len(self.entries)
         self._append_operation(operation, qubits)
-        self._expansions[key] = (operation, slice(start, len(self.entries)))
+        self._expansions[key] = (operation, self.entries[start:])
 
     def _append_operation(self, operation: Any, qubits: list[int]) -> None:
         if isinstance(operation, PauliEvolutionGate) and isinstance(operation.synthesis, ProductFormula):
             self._append_evolution(operation, qubits)
-        elif isinstance(operation, UnitaryGate) and len(qubits) <= 2:
-            self._append_matrix(operation.to_matrix(), qubits)
         elif isinstance(operation, ControlFlowOp):
             self._append_control_flow(operation, qubits)
+        else:
+            start = len(self.entries)
+            self._append_decomposition(operation, qubits)
+            parts = [part for entry in self.entries[start:] for part in entry.get("sequence", [entry])]
+            if isinstance(operation, Gate) and 1 < len(parts) <= MAX_SEQUENCE_LENGTH:
+                self.entries[start:] = [{"sequence": parts}]
+
+    def _append_decomposition(self, operation: Any, qubits: list[int]) -> None:
+        if isinstance(operation, UnitaryGate) and len(qubits) <= 2:
+            self._append_matrix(operation.to_matrix(), qubits)
         elif (definition := getattr(operation, "definition", None)) is not None:
             self.append_circuit(definition, qubits)
         elif isinstance(operation, Gate) and hasattr(operation, "__array__") and len(qubits) <= 2:

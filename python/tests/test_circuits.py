@@ -97,6 +97,15 @@ def test_evolution_follows_its_product_formula(synthesis):
     assert_matches_statevector(circuit, circuit.assign_parameters([0.9]).decompose(), parameters={"time": 0.9})
 
 
+@pytest.mark.parametrize("gate", [library.XXPlusYYGate(np.pi), library.UnitaryGate(library.iSwapGate().to_matrix())])
+def test_weight_limit_does_not_apply_inside_a_gate(gate):
+    # The gate maps Z1 to Z0 through strings of weight 2.
+    circuit = QuantumCircuit(2)
+    circuit.append(gate, [0, 1])
+    job = paulimesh.build_job(circuit, "Z1", initial_states="10", cutoff=0, truncation={"max_weight": 1})
+    assert paulimesh.run(job).values.item() == pytest.approx(-1)
+
+
 def test_one_gate_object_on_different_qubits():
     gate = library.PauliEvolutionGate(SparsePauliOp("XZ"), 0.3)
     circuit = QuantumCircuit(3)
