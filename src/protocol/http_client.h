@@ -36,9 +36,6 @@ class HttpUnavailable : public std::runtime_error {
   using std::runtime_error::runtime_error;
 };
 
-// A response with status 503 may name the leader's URL in this header.
-inline constexpr const char* kLeaderHeader = "paulimesh-leader";
-
 // An HTTP/1.1 client for a group of equivalent servers, with persistent connections. Thread-safe.
 class HttpClient {
  public:

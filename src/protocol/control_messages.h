@@ -1,0 +1,97 @@
+#pragma once
+
+// The wire form of messages.h: JSON over HTTP, between WorkerSession and the leader.
+
+#include <cstdint>
+#include <map>
+#include <string>
+#include <vector>
+
+#include "protocol/json_text.h"
+#include "protocol/messages.h"
+
+namespace paulimesh {
+
+inline constexpr const char* kHeartbeatPath = "/control/v1/heartbeat";
+inline constexpr const char* kPollPath = "/control/v1/poll";
+inline constexpr const char* kJobTextPath = "/control/v1/job";
+// With this header a follower forwards a control request, for a worker that cannot reach the leader.
+inline constexpr const char* kForwardHeader = "paulimesh-forward";
+inline constexpr double kPollSeconds = 20;
+
+// The leader ignores a request whose `leader_term` is not its own. So when it acts on a worker's report, that worker
+// already rejects the orders of earlier leaders.
+struct SessionKey {
+  std::string name;
+  std::string incarnation;  // Random for each start of the worker process.
+  uint64_t leader_term = 0;
+};
+
+// Opens a session. `orders` let a new leader adopt the attempts that are running.
+struct Registration {
+  uint32_t protocol_version = kControlProtocolVersion;
+  WorkerIdentity identity;
+  std::vector<std::string> file_names;
+  std::vector<AttemptOrder> orders;
+};
+
+struct Heartbeat {
+  SessionKey key;
+  uint64_t sequence_number = 0;  // The leader ignores a heartbeat that a later one has overtaken.
+  std::optional<Registration> registration;
+  std::map<std::string, bool> file_changes;  // By name: whether the file is present.
+  WorkerReport report;
+};
+
+struct HeartbeatReply {
+  uint64_t leader_term = 0;
+  bool needs_registration = false;
+  double interval_seconds = 0;
+  double timeout_seconds = 0;  // After which the worker tries the next coordinator.
+};
+
+struct PollRequest {
+  SessionKey key;
+  uint64_t version = 0;               // The leader answers when its version differs.
+  std::vector<uint64_t> known_epochs;  // Their plans are abbreviated to `epoch`, since a plan lists every member.
+};
+
+struct PollReply {
+  uint64_t version = 0;
+  std::optional<DesiredState> state;  // Empty if the session is unknown or nothing has changed.
+};
+
+struct JobTextRequest {
+  std::string job_id;
+  uint64_t job_revision = 0;
+};
+
+// Missing fields take their defaults and unknown ones are ignored, so that versions can be mixed during an upgrade.
+// NOLINTNEXTLINE(cppcoreguidelines-macro-usage)
+#define PAULIMESH_JSON_FIELDS NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT
+
+PAULIMESH_JSON_FIELDS(FileReference, name, size, checksum)
+PAULIMESH_JSON_FIELDS(WorkerAddress, name, address)
+PAULIMESH_JSON_FIELDS(FileLocation, file, holders)
+PAULIMESH_JSON_FIELDS(CheckpointSource, step_index, state_file, term_files)
+PAULIMESH_JSON_FIELDS(Member, worker, share, is_joining)
+PAULIMESH_JSON_FIELDS(AttemptPlan, attempt_id, epoch, job_id, job_revision, run_index, members, checkpoint, file_prefix,
+                      stop_step_index)
+PAULIMESH_JSON_FIELDS(AttemptOrder, plan, directive, thread_count, memory_bytes, ignore_memory_estimate,
+                      settled_step_index)
+PAULIMESH_JSON_FIELDS(DesiredState, attempts, files_to_copy, files_to_delete)
+PAULIMESH_JSON_FIELDS(SavedPart, epoch, step_index, layer, term_count, part_index, part_count, term_file, state_file)
+PAULIMESH_JSON_FIELDS(AttemptReport, attempt_id, epoch, phase, message, step_index, step_count, layer, layer_count,
+                      term_count, memory_bytes, required_memory_bytes, step_seconds, busy_seconds, saved_part,
+                      capacity_error, result, statistics)
+PAULIMESH_JSON_FIELDS(WorkerIdentity, worker, machine, disk_id, arithmetic_version, thread_count, memory_bytes)
+PAULIMESH_JSON_FIELDS(WorkerReport, attempts, memory_used_bytes, disk_free_bytes, disk_error, unreachable_peers)
+PAULIMESH_JSON_FIELDS(SessionKey, name, incarnation, leader_term)
+PAULIMESH_JSON_FIELDS(Registration, protocol_version, identity, file_names, orders)
+PAULIMESH_JSON_FIELDS(Heartbeat, key, sequence_number, registration, file_changes, report)
+PAULIMESH_JSON_FIELDS(HeartbeatReply, leader_term, needs_registration, interval_seconds, timeout_seconds)
+PAULIMESH_JSON_FIELDS(PollRequest, key, version, known_epochs)
+PAULIMESH_JSON_FIELDS(PollReply, version, state)
+PAULIMESH_JSON_FIELDS(JobTextRequest, job_id, job_revision)
+
+}  // namespace paulimesh
