@@ -57,7 +57,7 @@ def build_ansatz() -> Json:
     }
     random_source = random.Random(1)
     layers: list[list[Json]] = []
-    point = {}
+    point: dict[str, float] = {}
     for level in range(6):
         for kind, paulis in strings.items():
             names = [f"{kind}{level}_{index}" for index in range(len(paulis))]

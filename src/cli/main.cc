@@ -8,8 +8,11 @@
 namespace paulimesh {
 namespace {
 
-void register_commands([[maybe_unused]] CLI::App& app) {
+void register_commands(CLI::App& app) {
   // Subcommands appear in the help text in this order.
+  register_run_command(app);
+  register_export_command(app);
+  register_plot_command(app);
 }
 
 ExitCode run_command_line(int argument_count, char** arguments) {

@@ -39,6 +39,7 @@ Json build_point(const Job& job, const RunSelection& selection, const RunOutcome
                      {"truncated_norm_squared", step.truncated_norm_squared},
                      {"truncated_l1", step.truncated_l1},
                      {"damped_norm_squared", step.damped_norm_squared}});
+    if (job.circuit.has_layers) steps.back()["layer"] = steps.size() * job.circuit.layers.size();
   }
   point["operator_digest"] = result.operator_digest.empty() ? Json() : Json(result.operator_digest);
   return point;

@@ -1,0 +1,80 @@
+#include <fstream>
+#include <memory>
+#include <system_error>
+
+#include <fmt/format.h>
+
+#include "cli/commands.h"
+#include "cli/local_job.h"
+#include "cli/output.h"
+#include "job/operator_writer.h"
+
+namespace paulimesh {
+namespace {
+
+struct ExportArguments {
+  LocalArguments local;
+  std::optional<uint64_t> largest_count;
+  uint32_t point_index = 0;
+  std::string output_path;
+};
+
+// Returns the job that computes only the operator of the point with `point_index`.
+Job select_point(Job job, size_t point_index) {
+  const std::vector<RunSelection> selections = list_runs(job);
+  if (point_index >= selections.size()) {
+    throw InvalidInput(
+        fmt::format("--point: {} is out of range; the job's points are 0 to {}", point_index, selections.size() - 1));
+  }
+  const RunSelection& selection = selections[point_index];
+  job.observables = {job.observables[selection.observable]};
+  job.truncations = {job.truncations[selection.truncation]};
+  job.parameter_points = {job.parameter_points[selection.parameter_point]};
+  job.gradient = false;
+  return job;
+}
+
+// Returns a sink for the file at `path`, or for standard output if `path` is empty.
+OperatorWriter::TextSink open_output(const std::string& path) {
+  if (path.empty()) return print_text;
+  auto file = std::make_shared<std::ofstream>(path, std::ios::binary);
+  OperatorWriter::TextSink write_text = [file, path](std::string_view text) {
+    if (!(*file << text << std::flush)) throw std::system_error(errno, std::generic_category(), "cannot write " + path);
+  };
+  write_text("");  // Reports an invalid path before the job runs.
+  return write_text;
+}
+
+ExitCode export_operator(const ExportArguments& arguments) {
+  Job job = select_point(arguments.local.read_job(), arguments.point_index);
+  OperatorWriter writer(open_output(arguments.output_path), job.qubit_count, arguments.largest_count);
+  const CompletedJob completed = run_local_job(std::move(job), arguments.local);
+  if (const std::optional<CapacityError>& error = completed.outcome.runs[0]->error) {
+    print_error(error->message);
+    if (completed.propagation == nullptr) return ExitCode::kRefused;
+    print_error(fmt::format("exporting the operator at layer {}", error->layer));
+  }
+  completed.propagation->visit_terms(
+      [&](const SparsePauli& pauli, double coefficient) { writer.add_term(pauli, coefficient); });
+  writer.finish_document();
+  return get_exit_code(completed.outcome.state);
+}
+
+}  // namespace
+
+void register_export_command(CLI::App& app) {
+  auto arguments = std::make_shared<ExportArguments>();
+  CLI::App& command = *app.add_subcommand("export", "Write the final or refused operator of a job as JSON");
+  add_local_arguments(command, arguments->local);
+  command.add_option("--largest", arguments->largest_count, "Write only this many terms, by descending magnitude")
+      ->check(CLI::Range(int64_t{1}, INT64_MAX).description(""));
+  command.add_option("--point", arguments->point_index, "Index in the result's points; default: 0");
+  command.add_option("--output", arguments->output_path, "Output file; default: standard output");
+  command.footer(
+      "A job file is run in this process first. In Qiskit, load the output `data` with\n"
+      "SparsePauliOp.from_sparse_list(data[\"terms\"], data[\"qubits\"]).\n\n"
+      "Example: paulimesh export job.json --largest 1000 --output operator.json");
+  set_action(command, [arguments] { return export_operator(*arguments); });
+}
+
+}  // namespace paulimesh

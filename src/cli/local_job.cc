@@ -1,0 +1,65 @@
+#include "cli/local_job.h"
+
+#include <algorithm>
+
+#include "circuit/job_reader.h"
+#include "circuit/text.h"
+#include "job/system_resources.h"
+
+namespace paulimesh {
+namespace {
+
+constexpr uint32_t kMaxThreadCount = 1024;
+
+}  // namespace
+
+Job LocalArguments::read_job() const {
+  return job_path == "-" ? parse_job(read_input_file("/dev/stdin"), "standard input") : read_job_file(job_path);
+}
+
+ProgressStyle LocalArguments::get_progress_style() const {
+  if (has_json_progress) return ProgressStyle::kJson;
+  return is_quiet ? ProgressStyle::kNone : ProgressStyle::kText;
+}
+
+LocalOptions LocalArguments::make_local_options() const {
+  LocalOptions options;
+  options.thread_count = thread_count != 0 ? thread_count : get_default_thread_count();
+  const uint64_t process_bytes = memory_bytes != 0 ? memory_bytes : get_default_memory_bytes();
+  options.memory_bytes = process_bytes - std::min(get_peak_resident_bytes(), process_bytes / 2);
+  return options;
+}
+
+CLI::Option* add_local_arguments(CLI::App& command, LocalArguments& arguments) {
+  CLI::Option* job_option =
+      command.add_option("JOB", arguments.job_path, "Job file, or - for standard input")->required();
+  command.add_option("--threads", arguments.thread_count, "Thread count; default: the processors available")
+      ->check(CLI::Range(1U, kMaxThreadCount).description(""));
+  add_size_option(command, "--memory", arguments.memory_bytes,
+                  "Memory limit, such as 4GiB; default: 80% of the cgroup's or machine's memory");
+  command.add_flag("--quiet", arguments.is_quiet, "Write no progress to standard error");
+  command.add_flag("--progress-json", arguments.has_json_progress, "Write progress to standard error as JSON lines");
+  return job_option;
+}
+
+CompletedJob run_local_job(Job job, const LocalArguments& arguments) {
+  ProgressPrinter printer(arguments.get_progress_style());
+  LocalOptions options = arguments.make_local_options();
+  options.report_progress = [&printer](const JobProgress& progress) {
+    ProgressUpdate update;
+    update.layer = progress.layer;
+    update.layer_count = progress.layer_count;
+    update.term_count = progress.term_count;
+    update.finished_point_count = progress.finished_run_count;
+    update.point_count = progress.run_count;
+    printer.print_update(update);
+  };
+  // Static, so that the leak checker sees them as reachable; volatile, so that the optimizer keeps the stores.
+  static const Job* volatile retained_job = nullptr;
+  static LocalRunner* volatile retained_runner = nullptr;
+  retained_job = new Job(std::move(job));
+  retained_runner = new LocalRunner(*retained_job, std::move(options));
+  return {*retained_job, retained_runner->run_job(), retained_runner->get_propagation()};
+}
+
+}  // namespace paulimesh

@@ -1,0 +1,40 @@
+#pragma once
+
+#include <cstdint>
+#include <string>
+
+#include "circuit/job.h"
+#include "cli/command.h"
+#include "cli/progress.h"
+#include "job/local_runner.h"
+
+namespace paulimesh {
+
+// The arguments that the commands without a cluster share.
+struct LocalArguments {
+  std::string job_path;
+  uint32_t thread_count = 0;  // 0 selects the default.
+  uint64_t memory_bytes = 0;  // 0 selects the default.
+  bool is_quiet = false;
+  bool has_json_progress = false;
+
+  // Reads the job file, or standard input for the path "-". Throws InvalidInput.
+  [[nodiscard]] Job read_job() const;
+  [[nodiscard]] ProgressStyle get_progress_style() const;
+  // Applies the defaults. The engine's memory excludes what the process already uses.
+  [[nodiscard]] LocalOptions make_local_options() const;
+};
+
+// Returns the positional option JOB, which is required.
+CLI::Option* add_local_arguments(CLI::App& command, LocalArguments& arguments);
+
+struct CompletedJob {
+  const Job& job;
+  JobOutcome outcome;
+  Propagation* propagation;  // See LocalRunner::get_propagation.
+};
+
+// Runs `job` with progress output. The job and its operator are never freed, since the process exits next.
+CompletedJob run_local_job(Job job, const LocalArguments& arguments);
+
+}  // namespace paulimesh

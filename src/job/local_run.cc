@@ -1,0 +1,50 @@
+#include "job/local_run.h"
+
+#include <fmt/format.h>
+
+namespace paulimesh {
+
+LocalRun::LocalRun(std::shared_ptr<const Program> program, const EngineOptions& options, MemoryBudget& parent_budget)
+    : program_(std::move(program)), options_(options), budget_(parent_budget.get_limit_bytes(), &parent_budget) {}
+
+std::optional<CapacityError> LocalRun::propagate_operator(const StepCallback& before_step) {
+  advance_to_step(UINT64_MAX, before_step);
+  return outcome_.error;
+}
+
+void LocalRun::replay_to_refusal(const StepCallback& before_step) {
+  while (is_observable_loaded_) {
+    if (advance_to_step(outcome_.error->step_index, before_step)) {
+      outcome_.result.operator_digest = propagation_->compute_digest();
+      return;
+    }
+  }
+}
+
+bool LocalRun::advance_to_step(uint64_t step_index, const StepCallback& before_step) {
+  is_observable_loaded_ = false;
+  try {
+    propagation_ = std::make_unique<Propagation>(program_, options_, budget_);
+    propagation_->load_observable();
+    is_observable_loaded_ = true;
+    while (!propagation_->is_finished() && propagation_->get_progress().step_index < step_index) {
+      propagation_->set_thread_count(before_step(propagation_->get_progress()));
+      propagation_->advance_step();
+    }
+    outcome_.result = propagation_->get_result();
+    outcome_.statistics = propagation_->get_statistics();
+    return true;
+  } catch (const CapacityExceeded& refusal) {
+    outcome_.error = refusal.error;
+  } catch (const LimitExceeded& refusal) {
+    if (is_observable_loaded_) throw;
+    outcome_.error = {.kind = CapacityKind::kMemory,
+                      .message = fmt::format("the observable's {} terms cannot be loaded: {}",
+                                             program_->observable.size(), refusal.what()),
+                      .required_count = program_->observable.size()};
+  }
+  propagation_.reset();
+  return false;
+}
+
+}  // namespace paulimesh

@@ -1,0 +1,108 @@
+#include "job/local_runner.h"
+
+#include <algorithm>
+#include <chrono>
+#include <thread>
+
+namespace paulimesh {
+
+LocalRunner::LocalRunner(const Job& job, LocalOptions options)
+    : job_(job), options_(std::move(options)), selections_(list_runs(job)), budget_(options_.memory_bytes) {
+  outcome_.runs.resize(selections_.size());
+}
+
+JobOutcome LocalRunner::run_job() {
+  const auto start_time = std::chrono::steady_clock::now();
+  concurrency_limit_ = std::min<size_t>(options_.thread_count, selections_.size());
+  if (concurrency_limit_ > 1) execute_side_by_side();
+  for (const size_t index : deferred_runs_) execute_run(index, /*is_alone=*/true);
+  while (next_run_ < selections_.size()) execute_run(next_run_++, /*is_alone=*/true);
+
+  const bool is_refused = std::ranges::any_of(outcome_.runs, [](const auto& run) { return run->error.has_value(); });
+  outcome_.state = is_refused ? "refused" : "succeeded";
+  outcome_.seconds = std::chrono::duration<double>(std::chrono::steady_clock::now() - start_time).count();
+  return std::move(outcome_);
+}
+
+void LocalRunner::execute_side_by_side() {
+  std::vector<std::jthread> threads(concurrency_limit_);
+  for (std::jthread& thread : threads) thread = std::jthread(&LocalRunner::execute_queued_runs, this);
+  threads.clear();
+  if (failure_) std::rethrow_exception(failure_);
+}
+
+void LocalRunner::execute_queued_runs() {
+  std::unique_lock lock(mutex_);
+  while (!failure_ && next_run_ < selections_.size() && concurrency_limit_ > 1 &&
+         active_runs_.size() < concurrency_limit_) {
+    const size_t index = next_run_++;
+    active_runs_[index] = {};
+    lock.unlock();
+    try {
+      execute_run(index, /*is_alone=*/false);
+      lock.lock();
+    } catch (...) {
+      lock.lock();
+      if (!failure_) failure_ = std::current_exception();
+      has_failed_ = true;
+    }
+  }
+}
+
+void LocalRunner::execute_run(size_t index, bool is_alone) {
+  EngineOptions engine_options = make_engine_options(job_);
+  engine_options.thread_count = is_alone ? options_.thread_count : 1;
+  engine_options.cancelled = &has_failed_;
+  auto run = std::make_unique<LocalRun>(std::make_shared<const Program>(compile_program(job_, selections_[index])),
+                                        engine_options, budget_);
+  const auto before_step = [&](const Progress& progress) { return record_progress(index, progress); };
+  const auto must_retry_alone = [&] {
+    const std::optional<CapacityError>& error = run->get_outcome().error;
+    return !is_alone && error && error->kind == CapacityKind::kMemory;
+  };
+  if (run->propagate_operator(before_step) && !must_retry_alone()) run->replay_to_refusal(before_step);
+  finish_run(index, must_retry_alone() ? std::nullopt : std::optional(run->get_outcome()));
+  if (selections_.size() == 1) single_run_ = std::move(run);
+}
+
+uint32_t LocalRunner::record_progress(size_t index, const Progress& progress) {
+  const std::scoped_lock lock(mutex_);
+  run_layer_count_ = std::max(run_layer_count_, progress.layer_count);
+  active_runs_[index] = {progress.layer, progress.term_count};
+  report_progress();
+
+  // Each run has one thread. The other threads are divided in proportion to the term counts.
+  const size_t queued_run_count = selections_.size() - next_run_;
+  const size_t run_count = std::clamp(concurrency_limit_, active_runs_.size(), active_runs_.size() + queued_run_count);
+  uint64_t total_term_count = 0;
+  for (const auto& [run_index, run] : active_runs_) total_term_count += run.term_count + 1;
+  return 1 + (options_.thread_count - run_count) * (progress.term_count + 1) / total_term_count;
+}
+
+void LocalRunner::finish_run(size_t index, std::optional<RunOutcome> outcome) {
+  const std::scoped_lock lock(mutex_);
+  if (outcome) {
+    outcome_.runs[index] = std::move(outcome);
+    ++finished_run_count_;
+  } else {
+    deferred_runs_.push_back(index);
+    concurrency_limit_ = std::min(concurrency_limit_, (active_runs_.size() + 1) / 2);
+  }
+  active_runs_.erase(index);
+  report_progress();
+}
+
+void LocalRunner::report_progress() {
+  if (!options_.report_progress) return;
+  JobProgress progress = {.layer = finished_run_count_ * run_layer_count_,
+                          .layer_count = selections_.size() * run_layer_count_,
+                          .finished_run_count = finished_run_count_,
+                          .run_count = selections_.size()};
+  for (const auto& [index, run] : active_runs_) {
+    progress.layer += run.layer;
+    progress.term_count += run.term_count;
+  }
+  options_.report_progress(progress);
+}
+
+}  // namespace paulimesh

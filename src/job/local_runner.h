@@ -1,0 +1,76 @@
+#pragma once
+
+#include <atomic>
+#include <cstdint>
+#include <exception>
+#include <functional>
+#include <map>
+#include <memory>
+#include <mutex>
+#include <vector>
+
+#include "job/job_result.h"
+#include "job/local_run.h"
+
+namespace paulimesh {
+
+// Sums over the runs of a job.
+struct JobProgress {
+  uint64_t layer = 0;
+  uint64_t layer_count = 0;
+  uint64_t term_count = 0;
+  uint64_t finished_run_count = 0;
+  uint64_t run_count = 0;
+};
+
+struct LocalOptions {
+  uint32_t thread_count = 1;
+  uint64_t memory_bytes = UINT64_MAX;                       // For the engine, over all runs.
+  std::function<void(const JobProgress&)> report_progress;  // Optional; never called concurrently.
+};
+
+// Executes all runs of a job in this process. Runs go side by side, one to a thread, since that needs no barriers;
+// when fewer runs than threads remain, they share the threads by term count.
+class LocalRunner {
+ public:
+  // `job` must outlive this object.
+  LocalRunner(const Job& job, LocalOptions options);
+
+  // May be called once. Throws InvalidInput, AccountingError or any other failure of a run.
+  JobOutcome run_job();
+
+  // Returns the final or refused operator of a job with one run, or null. It is released with this object.
+  [[nodiscard]] Propagation* get_propagation() { return single_run_ ? single_run_->get_propagation() : nullptr; }
+
+ private:
+  struct ActiveRun {
+    uint64_t layer = 0;
+    uint64_t term_count = 0;
+  };
+
+  void execute_side_by_side();
+  void execute_queued_runs();
+  void execute_run(size_t index, bool is_alone);
+  uint32_t record_progress(size_t index, const Progress& progress);
+  void finish_run(size_t index, std::optional<RunOutcome> outcome);
+  void report_progress();
+
+  const Job& job_;
+  const LocalOptions options_;
+  const std::vector<RunSelection> selections_;
+  MemoryBudget budget_;
+  std::unique_ptr<LocalRun> single_run_;
+  std::atomic<bool> has_failed_ = false;
+
+  std::mutex mutex_;  // Guards the members below.
+  JobOutcome outcome_;
+  std::exception_ptr failure_;
+  std::map<size_t, ActiveRun> active_runs_;
+  std::vector<size_t> deferred_runs_;  // Refused for memory beside other runs; they are retried alone.
+  size_t next_run_ = 0;
+  size_t concurrency_limit_ = 1;
+  uint64_t finished_run_count_ = 0;
+  uint64_t run_layer_count_ = 0;
+};
+
+}  // namespace paulimesh
