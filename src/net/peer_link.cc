@@ -1,0 +1,79 @@
+#include "net/peer_link.h"
+
+#include <fmt/format.h>
+
+namespace paulimesh {
+namespace {
+
+constexpr size_t kMaxMessageSize = size_t{1} << 30;
+
+}  // namespace
+
+PeerLink::PeerLink(const StreamId& stream) : stream_(stream), reader_(kMaxMessageSize) {}
+
+void PeerLink::attach_connection(Connection connection) {
+  const std::scoped_lock lock(mutex_);
+  if (connection_) return;
+  descriptor_ = connection_.emplace(std::move(connection)).get_descriptor();
+  connected_.notify_all();
+}
+
+void PeerLink::wait_for_connection(std::chrono::milliseconds timeout) {
+  std::unique_lock lock(mutex_);
+  connected_.wait_for(lock, timeout, [&] { return connection_.has_value(); });
+}
+
+void PeerLink::queue_message(std::string message) {
+  Frame frame = make_frame(FrameType::kData, std::move(message), stream_, sent_count_++);
+  const std::scoped_lock lock(mutex_);
+  send_queue_.push_back(std::move(frame));
+}
+
+bool PeerLink::write_queued_messages() {
+  const std::scoped_lock lock(mutex_);
+  if (!connection_) return send_queue_.empty();
+  try {
+    while (!send_error_ && !send_queue_.empty()) {
+      if (!write_frame_available(*connection_, send_queue_.front(), written_size_)) return false;
+      send_queue_.pop_front();
+      written_size_ = 0;
+    }
+  } catch (const NetworkError&) {
+    send_error_ = std::current_exception();
+  }
+  send_queue_.clear();
+  return true;
+}
+
+bool PeerLink::read_available() {
+  if (can_take_message()) return true;
+  const std::scoped_lock lock(mutex_);
+  if (!connection_) return false;
+  try {
+    std::optional<Frame> frame = reader_.read_frame(*connection_);
+    if (!frame) {
+      receive_error_ = send_error_;
+      return can_take_message();
+    }
+    const FrameHeader& header = frame->header;
+    if (header.type != FrameType::kData || header.stream != stream_ || header.sequence != received_count_) {
+      throw NetworkError(fmt::format("received frame {} of run {}, epoch {}; expected frame {} of run {}, epoch {}",
+                                     header.sequence, header.stream.run, header.stream.epoch, received_count_,
+                                     stream_.run, stream_.epoch));
+    }
+    ++received_count_;
+    message_ = std::move(frame->payload);
+  } catch (const NetworkError&) {
+    receive_error_ = std::current_exception();
+  }
+  return true;
+}
+
+std::string PeerLink::take_message() {
+  if (!message_) std::rethrow_exception(receive_error_);
+  std::string message = std::move(*message_);
+  message_.reset();
+  return message;
+}
+
+}  // namespace paulimesh

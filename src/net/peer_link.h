@@ -1,0 +1,59 @@
+#pragma once
+
+#include <atomic>
+#include <chrono>
+#include <condition_variable>
+#include <exception>
+#include <list>
+#include <mutex>
+#include <optional>
+#include <string>
+
+#include "net/frame.h"
+
+namespace paulimesh {
+
+// The two message sequences between this worker and one peer. No method blocks on the network.
+// The receive methods belong to one thread; the others are thread-safe.
+class PeerLink {
+ public:
+  explicit PeerLink(const StreamId& stream);
+
+  // Has no effect if the link already has a connection.
+  void attach_connection(Connection connection);
+  // Returns -1 without a connection.
+  [[nodiscard]] int get_descriptor() const { return descriptor_; }
+  void wait_for_connection(std::chrono::milliseconds timeout);
+
+  void queue_message(std::string message);
+  // Writes until the socket would block. Returns whether nothing is left to write, which holds after an error too.
+  bool write_queued_messages();
+  [[nodiscard]] uint64_t get_sent_count() const { return sent_count_; }
+
+  // Reads until one message is complete or the socket would block. Returns whether take_message can be called.
+  bool read_available();
+  // Throws NetworkError if the link failed before the message was complete.
+  std::string take_message();
+  [[nodiscard]] bool can_take_message() const { return message_ || receive_error_; }
+  [[nodiscard]] uint64_t get_received_count() const { return received_count_; }
+  [[nodiscard]] size_t get_partial_size() const { return reader_.get_received_size(); }
+
+ private:
+  StreamId stream_;
+  std::atomic<int> descriptor_ = -1;
+  std::atomic<uint64_t> sent_count_ = 0;
+
+  std::mutex mutex_;  // Guards the next four members.
+  std::optional<Connection> connection_;
+  std::list<Frame> send_queue_;
+  size_t written_size_ = 0;
+  std::exception_ptr send_error_;
+  std::condition_variable connected_;
+
+  FrameReader reader_;
+  std::optional<std::string> message_;
+  std::exception_ptr receive_error_;
+  uint64_t received_count_ = 0;
+};
+
+}  // namespace paulimesh

@@ -1,0 +1,26 @@
+#pragma once
+
+#include <string>
+#include <string_view>
+
+#include "net/connection.h"
+#include "storage/file_reference.h"
+#include "storage/record.h"
+
+// Requests to the FileServer at `address` ("host:port"). They throw NetworkError, also for an invalid or missing copy.
+
+namespace paulimesh {
+
+inline constexpr WaitOptions kDefaultFileWait{.timeout = std::chrono::seconds(3)};
+
+// The file is durable on return. Equal names and contents give equal references on all workers.
+FileReference upload_file(const TlsContext* tls, const std::string& address, const std::string& name,
+                          std::string_view content, const WaitOptions& options = kDefaultFileWait);
+
+std::string download_file(const TlsContext* tls, const std::string& address, const FileReference& file,
+                          const WaitOptions& options = kDefaultFileWait);
+
+void read_remote_records(const TlsContext* tls, const std::string& address, const FileReference& file,
+                         RecordRange range, const RecordSink& sink, const WaitOptions& options);
+
+}  // namespace paulimesh

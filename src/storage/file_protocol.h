@@ -1,0 +1,26 @@
+#pragma once
+
+#include <string>
+#include <string_view>
+
+#include "net/frame.h"
+#include "storage/file_reference.h"
+#include "storage/record.h"
+
+namespace paulimesh {
+
+// The payload of a kReadFile request, and of the reply to a kWriteFile request.
+struct FileSelection {
+  FileReference file;
+  RecordRange range{};
+};
+
+std::string encode_file_selection(const FileSelection& selection);
+// Throws NetworkError.
+FileSelection decode_file_selection(std::string_view payload);
+
+// A transfer is one kData frame for each record, and then an empty one. Both functions throw NetworkError.
+void send_record(Connection& connection, std::string record, uint64_t next_offset, const WaitOptions& options);
+void receive_records(Connection& connection, const RecordSink& sink, const WaitOptions& options);
+
+}  // namespace paulimesh

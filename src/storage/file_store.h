@@ -1,0 +1,62 @@
+#pragma once
+
+#include <atomic>
+#include <chrono>
+#include <functional>
+#include <map>
+#include <memory>
+#include <mutex>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "storage/record_file.h"
+
+namespace paulimesh {
+
+// A worker's immutable files. A file is in the inventory from when it is durable until it is removed or proves
+// invalid. Thread-safe.
+class FileStore {
+ public:
+  using InventoryObserver = std::function<void(const std::string& name, bool is_present)>;
+
+  // Removes the incomplete files of an earlier process, and creates the disk identity if there is none.
+  explicit FileStore(FileSystem& file_system);
+
+  // Must precede concurrent use. `observer` is called under a lock, in the order of the changes.
+  void set_inventory_observer(InventoryObserver observer) { observer_ = std::move(observer); }
+  [[nodiscard]] const std::string& get_disk_id() const { return disk_id_; }
+  [[nodiscard]] std::vector<std::string> list_file_names() const;
+  [[nodiscard]] bool has_file(const std::string& name) const;
+  [[nodiscard]] uint64_t get_free_bytes() const { return file_system_.get_free_bytes(); }
+
+  // Throws std::invalid_argument unless `name` has at most 200 characters of [A-Za-z0-9._-] and starts with a letter
+  // or digit.
+  std::unique_ptr<RecordFileWriter> create_file(const std::string& name);
+  FileReference commit_file(RecordFileWriter& writer);
+  // Throws InvalidFile, after removing the file so that it is copied again.
+  void read_records(const FileReference& reference, RecordRange range, const RecordSink& sink);
+  void remove_file(const std::string& name);
+
+  // Drops the files that have disappeared, and verifies those that an earlier process wrote, that were modified, or
+  // that were last verified a day ago. For one thread.
+  void scrub_files(const std::atomic<bool>& cancelled);
+
+ private:
+  struct Entry {
+    std::chrono::steady_clock::time_point verification_due{};
+    std::optional<FileStatus> status{};  // As scrub_files last saw it.
+  };
+
+  // Calls `read_file` with the open file, and removes the file if that throws InvalidFile.
+  void open_checked_file(const std::string& name, const std::function<void(File&)>& read_file);
+
+  FileSystem& file_system_;
+  std::string disk_id_;
+  InventoryObserver observer_;
+  std::atomic<uint64_t> temporary_file_count_ = 0;
+  mutable std::mutex mutex_;
+  std::map<std::string, Entry> inventory_;
+};
+
+}  // namespace paulimesh

@@ -1,0 +1,145 @@
+#include "storage/file_system.h"
+
+#include <fcntl.h>
+#include <sys/file.h>
+#include <sys/stat.h>
+#include <sys/statvfs.h>
+
+#include <algorithm>
+#include <cerrno>
+#include <system_error>
+
+#include "net/file_descriptor.h"
+
+namespace paulimesh {
+namespace {
+
+namespace fs = std::filesystem;
+
+// Left free for etcd and logs, which may share the disk: the smaller of these two.
+constexpr uint64_t kMaxReservedBytes = 512 << 20;
+constexpr uint64_t kReservedCapacityDivisor = 50;
+
+template <typename Result>
+Result check_result(Result result, const char* operation, const fs::path& path) {
+  const int error = errno;
+  if (result < 0) throw std::system_error(error, std::generic_category(), operation + (" " + path.string()));
+  return result;
+}
+
+uint64_t get_usable_bytes(int descriptor) {
+  struct statvfs status {};
+  if (fstatvfs(descriptor, &status) != 0) return 0;
+  const uint64_t available = status.f_bavail * status.f_frsize;
+  const uint64_t reserved = std::min(kMaxReservedBytes, status.f_blocks * status.f_frsize / kReservedCapacityDivisor);
+  return available - std::min(available, reserved);
+}
+
+FileDescriptor open_directory(const fs::path& path) {
+  return FileDescriptor(check_result(open(path.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC), "open", path));
+}
+
+void create_synced_directory(const fs::path& path) {
+  if (fs::exists(path)) return;
+  create_synced_directory(path.parent_path());
+  fs::create_directory(path);
+  check_result(fsync(open_directory(path.parent_path()).get_value()), "sync", path.parent_path());
+}
+
+class PosixFile final : public File {
+ public:
+  PosixFile(int descriptor, fs::path path)
+      : descriptor_(check_result(descriptor, "open", path)), path_(std::move(path)) {}
+
+  void append_bytes(std::string_view bytes) override {
+    if (bytes.size() > get_usable_bytes(descriptor_.get_value())) {
+      throw std::system_error(ENOSPC, std::generic_category(), "write " + path_.string());
+    }
+    while (!bytes.empty()) {
+      bytes.remove_prefix(check_result(write(descriptor_.get_value(), bytes.data(), bytes.size()), "write", path_));
+    }
+  }
+
+  std::string read_bytes(uint64_t offset, size_t size) override {
+    std::string bytes(size, '\0');
+    size_t total = 0;
+    while (total < size) {
+      const ssize_t count =
+          check_result(pread(descriptor_.get_value(), &bytes[total], size - total, static_cast<off_t>(offset + total)),
+                       "read", path_);
+      if (count == 0) break;
+      total += count;
+    }
+    bytes.resize(total);
+    return bytes;
+  }
+
+  void sync_contents() override { check_result(fdatasync(descriptor_.get_value()), "sync", path_); }
+
+  uint64_t get_size() override {
+    struct stat status {};
+    check_result(fstat(descriptor_.get_value(), &status), "stat", path_);
+    return status.st_size;
+  }
+
+ private:
+  FileDescriptor descriptor_;
+  fs::path path_;
+};
+
+class PosixFileSystem final : public FileSystem {
+ public:
+  explicit PosixFileSystem(const fs::path& directory) : directory_(fs::absolute(directory)) {
+    create_synced_directory(directory_);
+    lock_ = open_directory(directory_);
+    check_result(flock(lock_.get_value(), LOCK_EX | LOCK_NB), "another worker is using the directory: lock",
+                 directory_);
+  }
+
+  std::unique_ptr<File> create_file(const std::string& name) override {
+    create_synced_directory(directory_);
+    const fs::path path = directory_ / name;
+    return std::make_unique<PosixFile>(open(path.c_str(), O_RDWR | O_CREAT | O_TRUNC | O_CLOEXEC, 0600), path);
+  }
+
+  std::unique_ptr<File> open_file(const std::string& name) override {
+    const fs::path path = directory_ / name;
+    const int descriptor = open(path.c_str(), O_RDONLY | O_CLOEXEC);
+    if (descriptor < 0 && errno == ENOENT) return nullptr;
+    return std::make_unique<PosixFile>(descriptor, path);
+  }
+
+  void rename_file(const std::string& old_name, const std::string& new_name) override {
+    fs::rename(directory_ / old_name, directory_ / new_name);
+  }
+
+  void remove_file(const std::string& name) override { fs::remove(directory_ / name); }
+
+  void sync_directory() override { check_result(fsync(open_directory(directory_).get_value()), "sync", directory_); }
+
+  std::map<std::string, FileStatus> list_files() override {
+    std::map<std::string, FileStatus> files;
+    if (!fs::exists(directory_)) return files;
+    for (const auto& entry : fs::directory_iterator(directory_)) {
+      struct stat status {};
+      if (stat(entry.path().c_str(), &status) != 0 || !S_ISREG(status.st_mode)) continue;
+      files[entry.path().filename()] = {static_cast<uint64_t>(status.st_size),
+                                        status.st_mtim.tv_sec * 1'000'000'000 + status.st_mtim.tv_nsec};
+    }
+    return files;
+  }
+
+  uint64_t get_free_bytes() override { return get_usable_bytes(lock_.get_value()); }
+
+ private:
+  fs::path directory_;
+  FileDescriptor lock_;
+};
+
+}  // namespace
+
+std::unique_ptr<FileSystem> open_posix_file_system(const fs::path& directory) {
+  return std::make_unique<PosixFileSystem>(directory);
+}
+
+}  // namespace paulimesh

@@ -1,0 +1,47 @@
+#pragma once
+
+#include <cstdint>
+#include <filesystem>
+#include <map>
+#include <memory>
+#include <string>
+#include <string_view>
+
+namespace paulimesh {
+
+class File {
+ public:
+  virtual ~File() = default;
+  virtual void append_bytes(std::string_view bytes) = 0;
+  // Returns fewer than `size` bytes only at the end of the file.
+  virtual std::string read_bytes(uint64_t offset, size_t size) = 0;
+  virtual void sync_contents() = 0;
+  virtual uint64_t get_size() = 0;
+};
+
+struct FileStatus {
+  uint64_t size = 0;
+  int64_t modification_time = 0;
+  bool operator==(const FileStatus&) const = default;
+};
+
+// One flat directory. Contents survive a power loss after sync_contents, and names after sync_directory.
+// Thread-safe. All methods, and those of File, throw std::system_error.
+class FileSystem {
+ public:
+  virtual ~FileSystem() = default;
+  virtual std::unique_ptr<File> create_file(const std::string& name) = 0;
+  // Returns null if the file does not exist.
+  virtual std::unique_ptr<File> open_file(const std::string& name) = 0;
+  virtual void rename_file(const std::string& old_name, const std::string& new_name) = 0;
+  // The file need not exist.
+  virtual void remove_file(const std::string& name) = 0;
+  virtual void sync_directory() = 0;
+  virtual std::map<std::string, FileStatus> list_files() = 0;
+  virtual uint64_t get_free_bytes() = 0;
+};
+
+// Creates `directory` if necessary, and locks it against other processes.
+std::unique_ptr<FileSystem> open_posix_file_system(const std::filesystem::path& directory);
+
+}  // namespace paulimesh

@@ -1,0 +1,43 @@
+#include "storage/record.h"
+
+#include <fmt/format.h>
+#include <zstd.h>
+
+namespace paulimesh {
+namespace {
+
+constexpr int kCompressionLevel = 1;
+constexpr size_t kSplitRecordSize = 1 << 20;
+constexpr size_t kMaxContentSize = kMaxRecordSize / 2;
+
+}  // namespace
+
+std::string compress_record(std::string_view content) {
+  if (content.size() > kMaxContentSize) {
+    throw std::length_error(fmt::format("a record of {} bytes exceeds {} bytes", content.size(), kMaxContentSize));
+  }
+  std::string record(ZSTD_compressBound(content.size()), '\0');
+  const size_t size = ZSTD_compress(record.data(), record.size(), content.data(), content.size(), kCompressionLevel);
+  if (ZSTD_isError(size) != 0) throw std::runtime_error(fmt::format("zstd: {}", ZSTD_getErrorName(size)));
+  record.resize(size);
+  return record;
+}
+
+std::string decompress_record(std::string_view record) {
+  // The error values of this call exceed the limit too.
+  const uint64_t size = ZSTD_getFrameContentSize(record.data(), record.size());
+  if (size > kMaxContentSize) throw InvalidFile("a record has an invalid content size");
+  std::string content(size, '\0');
+  if (ZSTD_decompress(content.data(), content.size(), record.data(), record.size()) != size) {
+    throw InvalidFile("a record is not a valid zstd frame");
+  }
+  return content;
+}
+
+void split_into_records(std::string_view content, const std::function<void(std::string record)>& write_record) {
+  for (size_t offset = 0; offset < content.size(); offset += kSplitRecordSize) {
+    write_record(compress_record(content.substr(offset, kSplitRecordSize)));
+  }
+}
+
+}  // namespace paulimesh

@@ -1,0 +1,117 @@
+#include "storage/record_file.h"
+
+#include <fmt/format.h>
+
+#include <array>
+#include <cstring>
+#include <system_error>
+#include <vector>
+
+#include "net/checksum.h"
+
+namespace paulimesh {
+namespace {
+
+// The last four bytes are the format version.
+constexpr std::string_view kFileHeader{"PMRF\1\0\0\0", 8};
+
+struct RecordHeader {
+  uint64_t size = 0;
+  uint64_t record_checksum = 0;
+  uint64_t header_checksum = 0;
+};
+
+// Binds a record to its file and offset, and lets a reader skip it without reading it.
+uint64_t compute_header_checksum(const RecordHeader& header, const std::string& name, uint64_t offset) {
+  const std::array fields{header.size, header.record_checksum, offset};
+  return compute_checksum(get_object_bytes(fields), compute_checksum(name));
+}
+
+uint64_t extend_file_checksum(uint64_t checksum, const RecordHeader& header) {
+  return compute_checksum(get_object_bytes(header), checksum);
+}
+
+template <typename Value>
+Value read_object(File& file, const std::string& name, uint64_t offset) {
+  const std::string bytes = file.read_bytes(offset, sizeof(Value));
+  if (bytes.size() != sizeof(Value)) throw InvalidFile(fmt::format("file {} is truncated at offset {}", name, offset));
+  Value value;
+  std::memcpy(&value, bytes.data(), sizeof(Value));
+  return value;
+}
+
+}  // namespace
+
+RecordFileWriter::RecordFileWriter(FileSystem& file_system, std::string name, std::string temporary_name)
+    : file_system_(file_system),
+      name_(std::move(name)),
+      temporary_name_(std::move(temporary_name)),
+      file_(file_system.create_file(temporary_name_)),
+      size_(kFileHeader.size()) {}
+
+RecordFileWriter::~RecordFileWriter() {
+  try {
+    file_system_.remove_file(temporary_name_);
+  } catch (const std::system_error&) {  // NOLINT(bugprone-empty-catch): FileStore removes it at the next start.
+  }
+}
+
+void RecordFileWriter::append_record(std::string_view record) {
+  RecordHeader header{.size = record.size(), .record_checksum = compute_checksum(record)};
+  const std::scoped_lock lock(mutex_);
+  header.header_checksum = compute_header_checksum(header, name_, size_);
+  if (size_ == kFileHeader.size()) file_->append_bytes(kFileHeader);
+  file_->append_bytes(get_object_bytes(header));
+  file_->append_bytes(record);
+  size_ += sizeof(header) + record.size();
+  checksum_ = extend_file_checksum(checksum_, header);
+}
+
+FileReference RecordFileWriter::get_reference() const { return {name_, size_ + sizeof(checksum_), checksum_}; }
+
+void RecordFileWriter::commit_file() {
+  if (size_ == kFileHeader.size()) file_->append_bytes(kFileHeader);
+  file_->append_bytes(get_object_bytes(checksum_));
+  file_->sync_contents();
+  file_system_.rename_file(temporary_name_, name_);
+  file_system_.sync_directory();
+}
+
+FileReference read_file_reference(File& file, const std::string& name) {
+  const uint64_t size = file.get_size();
+  if (size < kFileHeader.size() + sizeof(uint64_t) || file.read_bytes(0, kFileHeader.size()) != kFileHeader) {
+    throw InvalidFile(fmt::format("file {} has no header of format version 1", name));
+  }
+  return {name, size, read_object<uint64_t>(file, name, size - sizeof(uint64_t))};
+}
+
+void read_record_file(File& file, const FileReference& reference, RecordRange range, const RecordSink& sink) {
+  const std::string& name = reference.name;
+  if (const FileReference actual = read_file_reference(file, name); actual != reference) {
+    throw InvalidFile(fmt::format("file {} has size {} and checksum {:x}, expected {} and {:x}", name, actual.size,
+                                  actual.checksum, reference.size, reference.checksum));
+  }
+  // The first pass checks all record headers against the reference, before any record is used.
+  std::vector<std::pair<uint64_t, RecordHeader>> selected;
+  uint64_t checksum = 0;
+  const uint64_t trailer_offset = reference.size - sizeof(checksum);
+  for (uint64_t offset = kFileHeader.size(); offset != trailer_offset;) {
+    const auto header = read_object<RecordHeader>(file, name, offset);
+    if (header.header_checksum != compute_header_checksum(header, name, offset) || header.size > kMaxRecordSize) {
+      throw InvalidFile(fmt::format("file {} has an invalid record header at offset {}", name, offset));
+    }
+    if (range.begin <= offset && offset < range.end) selected.emplace_back(offset + sizeof(header), header);
+    checksum = extend_file_checksum(checksum, header);
+    offset += sizeof(header) + header.size;
+  }
+  if (checksum != reference.checksum) throw InvalidFile(fmt::format("file {} has an invalid trailer", name));
+  for (const auto& [offset, header] : selected) {
+    std::string record = file.read_bytes(offset, header.size);
+    if (compute_checksum(record) != header.record_checksum) {
+      throw InvalidFile(fmt::format("file {} has a checksum mismatch in the record at offset {}", name, offset));
+    }
+    sink(std::move(record), offset + header.size);
+  }
+}
+
+}  // namespace paulimesh
