@@ -1,1 +1,2 @@
-add_component(compiler LIBRARIES paulimesh_pauli TEST_LIBRARIES paulimesh_circuit)
+find_package(Boost REQUIRED)
+add_component(compiler LIBRARIES paulimesh_pauli Boost::headers TEST_LIBRARIES paulimesh_circuit)

@@ -19,4 +19,10 @@ struct ReducedAngle {
 // Uses only correctly rounded operations, so the result is identical on every machine. Throws InvalidInput.
 ReducedAngle reduce_angle(const Rotation& rotation, std::span<const double> parameter_values);
 
+// Returns false for a Clifford rotation. A parameterised rotation keeps its round at residual 0, so that the gate order
+// is the same with and without a gradient.
+inline bool needs_instruction(const Rotation& rotation, const ReducedAngle& angle) {
+  return angle.residual != 0 || !rotation.parameter_terms.empty();
+}
+
 }  // namespace paulimesh

@@ -26,7 +26,7 @@ struct LetterUsage {
 size_t get_sample_stride(size_t count, size_t max_sample_count) { return (count / max_sample_count) | 1; }
 
 // Returns the mean distance of the sampled mode counts from `reference_length`.
-double estimate_mean_distance(const Encoding& encoding, std::span<const PauliString> strings, double reference_length) {
+double estimate_mean_distance(const Encoding& encoding, std::span<const BlockString> strings, double reference_length) {
   double total = 0;
   double sample_count = 0;
   const size_t stride = get_sample_stride(strings.size(), kMaxLengthSampleCount);
@@ -37,17 +37,16 @@ double estimate_mean_distance(const Encoding& encoding, std::span<const PauliStr
   return strings.empty() ? 0 : total / sample_count;
 }
 
-std::vector<LetterUsage> collect_letter_usage(uint32_t qubit_count, std::span<const PauliString> generators) {
+std::vector<LetterUsage> collect_letter_usage(uint32_t qubit_count, std::span<const BlockString> generators) {
   std::vector<LetterUsage> usage(qubit_count);
   const size_t stride = get_sample_stride(generators.size(), kMaxLetterSampleCount);
   for (size_t index = 0; index < generators.size(); index += stride) {
-    const SparsePauli factors = generators[index].list_factors();
     uint64_t support_hash = 0;
-    for (const PauliFactor& factor : factors) support_hash = mix_hash(support_hash, factor.qubit);
-    for (const PauliFactor& factor : factors) {
+    generators[index].visit_factors([&](PauliFactor factor) { support_hash = mix_hash(support_hash, factor.qubit); });
+    generators[index].visit_factors([&](PauliFactor factor) {
       ++usage[factor.qubit].counts[static_cast<size_t>(factor.pauli)];
       usage[factor.qubit].support_hashes[static_cast<size_t>(factor.pauli)] += support_hash;
-    }
+    });
   }
   return usage;
 }
@@ -85,12 +84,12 @@ Tableau select_string_letters(std::span<const LetterUsage> usage) {
 
 }  // namespace
 
-double estimate_mean_length(const Encoding& encoding, std::span<const PauliString> strings) {
+double estimate_mean_length(const Encoding& encoding, std::span<const BlockString> strings) {
   return estimate_mean_distance(encoding, strings, 0);
 }
 
-Encoding select_encoding(uint32_t qubit_count, std::span<const PauliString> generators,
-                         std::span<const PauliString> observable) {
+Encoding select_encoding(uint32_t qubit_count, std::span<const BlockString> generators,
+                         std::span<const BlockString> observable) {
   // A branch lengthens a key by the generator's length, less 2 for the Majorana mode that the two must share.
   const auto estimate_key_length = [&](const Encoding& encoding) {
     const double shared_length = encoding.algebra == Algebra::kMajorana ? 2 : 0;

@@ -14,13 +14,13 @@ Program compile_program(const Job& job, const RunSelection& selection) {
   program.parameter_count = static_cast<uint32_t>(job.parameter_names.size());
   program.gradient = job.gradient;
 
-  std::vector<PauliString> strings;
+  std::vector<BlockString> strings;
   std::vector<double> coefficients;
   for (const ObservableTerm& term : job.observables.at(selection.observable).terms) {
     if (term.pauli.empty()) {
       program.identity_coefficient = term.coefficient;
     } else if (term.coefficient != 0) {
-      strings.emplace_back(job.qubit_count, term.pauli);
+      strings.emplace_back(term.pauli);
       coefficients.push_back(term.coefficient);
     }
   }
@@ -35,7 +35,7 @@ Program compile_program(const Job& job, const RunSelection& selection) {
 
   const bool observable_exceeds_limit =
       limits.has_limit() &&
-      std::ranges::any_of(strings, [&](const PauliString& pauli) { return exceeds_weight_limit(pauli, limits); });
+      std::ranges::any_of(strings, [&](const BlockString& pauli) { return exceeds_weight_limit(pauli, limits); });
   RepetitionCompiler compiler(plan, {job.gradient, limits.has_limit(), observable_exceeds_limit});
   program.initial_basis = compiler.get_initial_basis();
   for (uint64_t repetition = 0; repetition < job.circuit.repeat; ++repetition) {

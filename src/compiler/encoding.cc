@@ -1,70 +1,65 @@
 #include "compiler/encoding.h"
 
-#include <bit>
-
 namespace paulimesh {
 namespace {
 
-// Rewrites `pauli` in place so that bit q of `x` and `z` is set if mode 2q and mode 2q + 1 is a factor. Returns e such
-// that the ascending product of these modes is i^e times the tensor product that `pauli` held.
-uint32_t convert_to_mode_bits(Algebra algebra, PauliString& pauli) {
-  uint32_t exponent = 0;
-  uint64_t higher_parity = 0;  // All ones if the words above hold an odd number of X components.
-  for (size_t word = pauli.x.size(); word-- > 0;) {
-    if (algebra == Algebra::kPauli) {
-      exponent += 3 * std::popcount(pauli.x[word] & pauli.z[word]);  // X Z = -i Y
-      continue;
-    }
-    uint64_t parity = pauli.x[word];
+// Stores in `bits` the Majorana modes whose product is `pauli`, with mode m as component m. Only the phase is left out.
+void convert_to_majorana_bits(const BlockString& pauli, BlockString& bits) {
+  bits.reset_to_identity(0);
+  // A qubit gets a Z from each mode above it, and the number of those has the parity of the X components above it.
+  uint64_t higher_parity = 0;  // All ones or all zeros.
+  for (const BlockString::Block& block : pauli.blocks) higher_parity ^= block.x;
+  higher_parity = __builtin_parityll(higher_parity) != 0 ? UINT64_MAX : 0;
+  uint32_t next_index = 0;
+  for (const BlockString::Block& block : pauli.blocks) {
+    while (higher_parity != 0 && next_index < block.index)
+      bits.blocks.push_back({UINT64_MAX, UINT64_MAX, next_index++});
+    next_index = block.index + 1;
+    uint64_t parity = block.x;
     for (uint32_t shift = 1; shift < 64; shift *= 2) parity ^= parity >> shift;
-    parity ^= higher_parity;
-    higher_parity = 0 - (parity & 1);
-    const uint64_t string_z = parity ^ pauli.x[word];  // Qubits on which the higher modes leave a Z.
-    const uint64_t odd_modes = pauli.z[word] ^ string_z;
-    const uint64_t even_modes = pauli.x[word] ^ odd_modes;
-    // X Y = i Z, Y Z = i X and X Z = -i Y.
-    exponent += std::popcount(odd_modes & (even_modes | string_z));
-    exponent += 3 * std::popcount(even_modes & ~odd_modes & string_z);
-    pauli.x[word] = even_modes;
-    pauli.z[word] = odd_modes;
+    higher_parity ^= 0 - (parity & 1);
+    const uint64_t odd_modes = block.z ^ block.x ^ parity ^ higher_parity;
+    if ((block.x | odd_modes) != 0) bits.blocks.push_back({block.x ^ odd_modes, odd_modes, block.index});
   }
-  return exponent;
 }
 
-size_t count_mode_bits(const PauliString& bits) {
+size_t count_components(const BlockString& bits) {
   size_t count = 0;
-  for (size_t word = 0; word < bits.x.size(); ++word) {
-    if ((bits.x[word] | bits.z[word]) != 0) count += std::popcount(bits.x[word]) + std::popcount(bits.z[word]);
-  }
+  for (const BlockString::Block& block : bits.blocks) count += std::popcount(block.x) + std::popcount(block.z);
   return count;
+}
+
+// Returns the modes of `pauli` as components, with the phase of its image. Valid until this thread's next call.
+const BlockString& compute_mode_bits(const Encoding& encoding, const BlockString& pauli) {
+  thread_local BlockString image;
+  thread_local BlockString bits;
+  encoding.tableau.map_pauli(pauli, image);
+  if (encoding.algebra == Algebra::kPauli) return image;
+  convert_to_majorana_bits(image, bits);
+  bits.phase = image.phase;
+  return bits;
 }
 
 }  // namespace
 
-SignedModeList Encoding::encode_pauli(const PauliString& pauli) const {
-  thread_local PauliString bits;
-  tableau.map_pauli(pauli, bits);
-  uint32_t exponent = convert_to_mode_bits(algebra, bits) + bits.phase;
+SignedModeList Encoding::encode_pauli(const BlockString& pauli) const {
+  const BlockString& bits = compute_mode_bits(*this, pauli);
   SignedModeList result;
-  result.modes.reserve(count_mode_bits(bits));
-  for (size_t word = 0; word < bits.x.size(); ++word) {
-    for (uint64_t support = bits.x[word] | bits.z[word]; support != 0; support &= support - 1) {
-      const int bit = std::countr_zero(support);
-      const size_t even_mode = 2 * (64 * word + bit);
-      if ((bits.x[word] >> bit & 1) != 0) result.modes.push_back(static_cast<Mode>(even_mode));
-      if ((bits.z[word] >> bit & 1) != 0) result.modes.push_back(static_cast<Mode>(even_mode + 1));
-    }
-  }
+  result.modes.reserve(count_components(bits));
+  uint32_t exponent = 0;  // The phase of the operator that the modes stand for.
+  bits.visit_factors([&](PauliFactor factor) {
+    if (factor.pauli != Pauli::kZ) result.modes.push_back(static_cast<Mode>(2 * factor.qubit));
+    if (factor.pauli == Pauli::kX) return;
+    result.modes.push_back(static_cast<Mode>(2 * factor.qubit + 1));
+    if (algebra == Algebra::kMajorana) ++exponent;  // An odd Majorana mode ends in Y = i X Z.
+  });
   if (has_imaginary_phase(algebra, result.modes)) ++exponent;
-  result.sign = (exponent & 2) != 0 ? -1 : 1;
+  result.sign = (exponent & 3) == bits.phase ? 1 : -1;
   return result;
 }
 
-size_t Encoding::count_modes(const PauliString& pauli) const {
-  thread_local PauliString bits;
-  tableau.map_pauli(pauli, bits);
-  convert_to_mode_bits(algebra, bits);
-  return count_mode_bits(bits);
+size_t Encoding::count_modes(const BlockString& pauli) const {
+  return count_components(compute_mode_bits(*this, pauli));
 }
 
 Basis Encoding::build_basis() const {
@@ -72,36 +67,35 @@ Basis Encoding::build_basis() const {
   const uint32_t qubit_count = tableau.get_qubit_count();
   Basis basis{algebra, {}};
   basis.modes.reserve(2 * size_t{qubit_count});
-  PauliString z_string(qubit_count);
+  BlockString z_string;
+  BlockString mode;
   for (uint32_t qubit = 0; qubit < qubit_count; ++qubit) {
-    const PauliString& x_image = inverse.get_row(2 * qubit);
-    const PauliString& z_image = inverse.get_row(2 * qubit + 1);
+    const BlockString& x_image = inverse.get_row(2 * qubit);
+    const BlockString& z_image = inverse.get_row(2 * qubit + 1);
     if (algebra == Algebra::kPauli) {
-      basis.modes.push_back(x_image);
-      basis.modes.push_back(z_image);
+      basis.modes.push_back(x_image.convert_to_dense(qubit_count));
+      basis.modes.push_back(z_image.convert_to_dense(qubit_count));
       continue;
     }
-    PauliString mode = z_string;
+    mode = z_string;
     mode *= x_image;
-    basis.modes.push_back(mode);
+    basis.modes.push_back(mode.convert_to_dense(qubit_count));
     mode *= z_image;
-    mode.phase = static_cast<uint8_t>((mode.phase + 1) & 3);  // Y = i X Z
-    basis.modes.push_back(std::move(mode));
+    mode.add_phase(1);  // Y = i X Z
+    basis.modes.push_back(mode.convert_to_dense(qubit_count));
     z_string *= z_image;
   }
   return basis;
 }
 
-bool exceeds_weight_limit(PauliString pauli, const WeightLimits& limits) {
-  size_t weight = 0;
+bool exceeds_weight_limit(const BlockString& pauli, const WeightLimits& limits) {
   size_t xy_weight = 0;
-  for (size_t word = 0; word < pauli.x.size(); ++word) {
-    weight += std::popcount(pauli.x[word] | pauli.z[word]);
-    xy_weight += std::popcount(pauli.x[word]);
-  }
-  convert_to_mode_bits(Algebra::kMajorana, pauli);
-  return weight > limits.max_weight.value_or(UINT32_MAX) || xy_weight > limits.max_xy_weight.value_or(UINT32_MAX) ||
-         count_mode_bits(pauli) > limits.max_majorana_length.value_or(UINT32_MAX);
+  for (const BlockString::Block& block : pauli.blocks) xy_weight += std::popcount(block.x);
+  BlockString majorana_bits;
+  convert_to_majorana_bits(pauli, majorana_bits);
+  return pauli.count_factors() > limits.max_weight.value_or(UINT32_MAX) ||
+         xy_weight > limits.max_xy_weight.value_or(UINT32_MAX) ||
+         count_components(majorana_bits) > limits.max_majorana_length.value_or(UINT32_MAX);
 }
 
 }  // namespace paulimesh

@@ -21,12 +21,12 @@ struct Encoding {
   Algebra algebra = Algebra::kPauli;
   Tableau tableau;
 
-  [[nodiscard]] SignedModeList encode_pauli(const PauliString& pauli) const;
-  [[nodiscard]] size_t count_modes(const PauliString& pauli) const;
+  [[nodiscard]] SignedModeList encode_pauli(const BlockString& pauli) const;
+  [[nodiscard]] size_t count_modes(const BlockString& pauli) const;
   [[nodiscard]] Basis build_basis() const;
 };
 
 // Returns true if `pauli`, a string on the user's qubits, exceeds one of `limits`.
-bool exceeds_weight_limit(PauliString pauli, const WeightLimits& limits);
+bool exceeds_weight_limit(const BlockString& pauli, const WeightLimits& limits);
 
 }  // namespace paulimesh

@@ -27,7 +27,7 @@ TEST(EncodingTest, BasisDecodesWhatTheEncodingEncodes) {
     const Basis basis = encoding.build_basis();
     for (size_t factor_count = 1; factor_count < 100; ++factor_count) {
       PauliString expected = make_random_string(random, factor_count);
-      const SignedModeList encoded = encoding.encode_pauli(expected);
+      const SignedModeList encoded = encoding.encode_pauli(BlockString(expected.list_factors()));
       if (encoded.sign < 0) expected.phase = 2;
       PauliString decoded;
       basis.multiply_modes(encoded.modes, decoded);
@@ -37,7 +37,7 @@ TEST(EncodingTest, BasisDecodesWhatTheEncodingEncodes) {
 }
 
 TEST(EncodingTest, MeasuresEachKindOfWeight) {
-  const PauliString hopping(kQubitCount, {{63, Pauli::kX}, {64, Pauli::kZ}, {65, Pauli::kY}, {130, Pauli::kZ}});
+  const BlockString hopping({{63, Pauli::kX}, {64, Pauli::kZ}, {65, Pauli::kY}, {130, Pauli::kZ}});
   EXPECT_FALSE(exceeds_weight_limit(hopping, {4, 2, 4}));
   EXPECT_TRUE(exceeds_weight_limit(hopping, {3, {}, {}}));
   EXPECT_TRUE(exceeds_weight_limit(hopping, {{}, 1, {}}));

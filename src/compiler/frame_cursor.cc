@@ -4,9 +4,11 @@
 
 namespace paulimesh {
 
-FrameCursor::FrameCursor(GateSequence gates, uint32_t qubit_count, std::span<const double> parameter_values)
+FrameCursor::FrameCursor(GateSequence gates, size_t first_gate, uint32_t qubit_count,
+                         std::span<const double> parameter_values)
     : gates_(gates),
       parameter_values_(parameter_values),
+      position_(first_gate),
       frame_(qubit_count),
       reference_frame_(qubit_count),
       is_row_changed_(2 * size_t{qubit_count}) {}
@@ -46,9 +48,7 @@ void FrameCursor::apply_gate(const Gate& gate, Direction direction) {
 void FrameCursor::update_changed_rows(const SparsePauli& generator) {
   for (const PauliFactor& factor : generator) {
     for (const uint32_t component : {2 * factor.qubit, 2 * factor.qubit + 1}) {
-      const PauliString& row = frame_.get_row(component);
-      const PauliString& reference = reference_frame_.get_row(component);
-      const bool is_changed = row.x != reference.x || row.z != reference.z;
+      const bool is_changed = frame_.get_row(component).blocks != reference_frame_.get_row(component).blocks;
       if (is_changed == is_row_changed_[component]) continue;
       is_row_changed_[component] = is_changed;
       changed_row_count_ = is_changed ? changed_row_count_ + 1 : changed_row_count_ - 1;

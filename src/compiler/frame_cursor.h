@@ -12,14 +12,14 @@ namespace paulimesh {
 // Replays the Clifford gates of a sequence to choose the gate boundaries at which sweeps fall.
 class FrameCursor {
  public:
-  FrameCursor(GateSequence gates, uint32_t qubit_count, std::span<const double> parameter_values);
+  FrameCursor(GateSequence gates, size_t first_gate, uint32_t qubit_count, std::span<const double> parameter_values);
 
   // Advances to the candidate whose frame differs from the present one in the fewest rows, signs aside, and to the
   // last of several such. That is the end of a CNOT ladder, if a candidate is. `gate_counts` are ascending positions,
   // none before the present one. Returns the index of the candidate.
   size_t advance_to_closest_frame(std::span<const size_t> gate_counts);
 
-  // Maps strings at the present position to strings at the start of the sequence.
+  // Maps strings at the present position to strings at `first_gate`.
   [[nodiscard]] const Tableau& get_frame() const { return frame_; }
 
  private:
@@ -30,7 +30,7 @@ class FrameCursor {
 
   GateSequence gates_;
   std::span<const double> parameter_values_;
-  size_t position_ = 0;
+  size_t position_;
   Tableau frame_;
   Tableau reference_frame_;
   std::vector<bool> is_row_changed_;

@@ -52,7 +52,7 @@ class ParityEquations {
 struct HoppingTerm {
   uint32_t first = 0;
   uint32_t last = 0;
-  PauliString pauli;
+  BlockString pauli;
   size_t z_count = 0;
   bool follows_qubit_order = false;
 };
@@ -63,31 +63,33 @@ uint32_t get_pair_index(uint32_t first, uint32_t second) {
 }
 
 // Returns strings with X or Y on exactly two qubits, one for each such pair.
-std::vector<HoppingTerm> list_hopping_terms(const Tableau& letters, std::span<const PauliString> generators) {
+std::vector<HoppingTerm> list_hopping_terms(const Tableau& letters, std::span<const BlockString> generators) {
   const uint32_t qubit_count = letters.get_qubit_count();
   std::vector<bool> is_pair_listed(get_pair_index(0, qubit_count));
   std::vector<HoppingTerm> terms;
-  PauliString pauli;
+  BlockString pauli;
   std::vector<uint32_t> endpoints;
-  for (const PauliString& generator : generators) {
+  for (const BlockString& generator : generators) {
     letters.map_pauli(generator, pauli);
     endpoints.clear();
-    visit_components(pauli, [&](uint32_t component) {
-      if (component % 2 == 0) endpoints.push_back(component / 2);
+    size_t z_count = 0;
+    size_t enclosed_z_count = 0;
+    pauli.visit_factors([&](PauliFactor factor) {
+      if (factor.pauli != Pauli::kZ) return endpoints.push_back(factor.qubit);
+      ++z_count;
+      if (endpoints.size() == 1) ++enclosed_z_count;
     });
     if (endpoints.size() != 2 || is_pair_listed[get_pair_index(endpoints[0], endpoints[1])]) continue;
     is_pair_listed[get_pair_index(endpoints[0], endpoints[1])] = true;
-    const SparsePauli factors = pauli.list_factors();
-    const bool follows_qubit_order = factors.front().qubit == endpoints[0] && factors.back().qubit == endpoints[1] &&
-                                     factors.size() == endpoints[1] - endpoints[0] + 1;
-    terms.push_back({endpoints[0], endpoints[1], pauli, factors.size() - 2, follows_qubit_order});
+    const bool follows_qubit_order = z_count == enclosed_z_count && z_count == endpoints[1] - endpoints[0] - 1;
+    terms.push_back({endpoints[0], endpoints[1], pauli, z_count, follows_qubit_order});
   }
   return terms;
 }
 
 }  // namespace
 
-std::optional<Tableau> infer_jordan_wigner_order(const Tableau& letters, std::span<const PauliString> generators) {
+std::optional<Tableau> infer_jordan_wigner_order(const Tableau& letters, std::span<const BlockString> generators) {
   const uint32_t qubit_count = letters.get_qubit_count();
   std::vector<HoppingTerm> terms = list_hopping_terms(letters, generators);
   if (std::ranges::all_of(terms, &HoppingTerm::follows_qubit_order)) return std::nullopt;
@@ -101,20 +103,25 @@ std::optional<Tableau> infer_jordan_wigner_order(const Tableau& letters, std::sp
     const uint32_t last_tree = tree_of_qubit[term.last];
     if (first_tree == last_tree) continue;
     std::ranges::replace(tree_of_qubit, last_tree, first_tree);
+    const PauliString pauli = term.pauli.convert_to_dense(qubit_count);
     for (uint32_t qubit = 0; qubit < qubit_count; ++qubit) {
       if (qubit == term.first || qubit == term.last) continue;
       const bool is_between = term.first < qubit && qubit < term.last;
       equations.add_equation(get_pair_index(term.first, qubit), get_pair_index(term.last, qubit),
-                             (term.pauli.get_pauli(qubit) == Pauli::kZ) != is_between);
+                             (pauli.get_pauli(qubit) == Pauli::kZ) != is_between);
     }
   }
   Tableau order(qubit_count);
   for (uint32_t qubit = 0; qubit < qubit_count; ++qubit) {
-    PauliString row = order.get_row(2 * qubit);
+    BlockString row;
     for (uint32_t other = 0; other < qubit_count; ++other) {
-      if (other != qubit && equations.get_value(get_pair_index(qubit, other))) row.set_pauli(other, Pauli::kZ);
+      if (other == qubit) {
+        row.append_component(2 * qubit);
+      } else if (equations.get_value(get_pair_index(qubit, other))) {
+        row.append_component(2 * other + 1);
+      }
     }
-    order.set_row(2 * qubit, std::move(row));
+    order.set_row(2 * qubit, row);
   }
   return order;
 }

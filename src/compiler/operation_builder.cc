@@ -7,7 +7,7 @@ namespace paulimesh {
 OperationBuilder::OperationBuilder(const Segment& segment, const Encoding& encoding, bool gradient)
     : segment_(segment), gradient_(gradient) {
   generators_.reserve(segment.generators.size());
-  for (const PauliString& generator : segment.generators) generators_.push_back(encoding.encode_pauli(generator));
+  for (const BlockString& generator : segment.generators) generators_.push_back(encoding.encode_pauli(generator));
 }
 
 std::span<const Instruction> OperationBuilder::get_instructions(const ScheduledGroup& group) const {
@@ -75,7 +75,7 @@ void OperationBuilder::append_whole_gates(std::span<const ScheduledGroup> groups
     qubits.clear();
     for (const Instruction& instruction : instructions) {
       weight_basis->multiply_modes(generators_[instruction.generator].modes, pauli);
-      visit_components(pauli, [&](uint32_t component) { qubits.push_back(component / 2); });
+      for (const PauliFactor& factor : pauli.list_factors()) qubits.push_back(factor.qubit);
     }
     size_t batch = 0;
     for (const uint32_t qubit : qubits) batch = std::max(batch, batch_count_of_qubit[qubit]);

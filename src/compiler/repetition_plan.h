@@ -1,7 +1,6 @@
 #pragma once
 
 #include <cstdint>
-#include <memory>
 #include <optional>
 #include <span>
 #include <vector>
@@ -29,7 +28,7 @@ struct PlannedSegment {
 
 // The gate order and the sweep positions of one repetition, which are the same in every basis.
 struct RepetitionPlan {
-  std::unique_ptr<const std::vector<const Gate*>> gates;  // The storage of every Segment::gates.
+  std::vector<const Gate*> gates;  // The storage of every Segment::gates, so a plan must not be copied.
   std::vector<PlannedSegment> segments;
   Encoding preferred_encoding;  // The initial basis, and the target of every basis change.
 };
@@ -38,7 +37,7 @@ struct PlanInput {
   const Circuit& circuit;
   uint32_t qubit_count = 0;
   std::span<const double> parameter_values;
-  std::span<const PauliString> observable;
+  std::span<const BlockString> observable;
   bool keep_gates_whole = false;
 };
 

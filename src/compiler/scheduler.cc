@@ -79,7 +79,7 @@ class SlotTable {
     if (generator == listed_generator_) return;
     listed_generator_ = generator;
     components_.clear();
-    visit_components(segment_.generators[generator], [&](uint32_t component) { components_.push_back(component); });
+    segment_.generators[generator].visit_components([&](uint32_t component) { components_.push_back(component); });
   }
 
   const Segment& segment_;

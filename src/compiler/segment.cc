@@ -1,49 +1,96 @@
 #include "compiler/segment.h"
 
-#include <unordered_map>
+#include <boost/unordered/unordered_flat_set.hpp>
 
 #include "compiler/angle.h"
 
 namespace paulimesh {
+namespace {
 
-Segment lower_gates(GateSequence gates, uint32_t qubit_count, std::span<const double> parameter_values) {
-  Segment segment{gates, {}, {}, Tableau(qubit_count)};
-  std::unordered_multimap<size_t, uint32_t> generators_by_hash;
-  PauliString image;
-  const auto intern_image = [&] {
-    const size_t hash = PauliStringHash()(image);
-    for (auto [entry, end] = generators_by_hash.equal_range(hash); entry != end; ++entry) {
-      if (segment.generators[entry->second] == image) return entry->second;
-    }
-    segment.generators.push_back(image);
-    return generators_by_hash.emplace(hash, segment.generators.size() - 1)->second;
-  };
-  for (uint32_t gate_index = 0; gate_index < gates.size(); ++gate_index) {
-    const auto add_instruction = [&](const SparsePauli& pauli, double angle, const Rotation* rotation) {
-      segment.frame.map_pauli(pauli, image);
-      const double sign = image.phase == 0 ? 1 : -1;
-      image.phase = 0;
-      segment.instructions.push_back({gate_index, intern_image(), sign, angle, rotation});
-    };
-    if (const auto* unitary = std::get_if<UnitaryGate>(gates[gate_index])) {
-      for (size_t index = unitary->rotations.size(); index-- > 0;) {
-        const Rotation& rotation = unitary->rotations[index];
-        if (rotation.generator.empty()) continue;  // A global phase.
-        const ReducedAngle angle = reduce_angle(rotation, parameter_values);
-        if (angle.quarter_turns != 0) segment.frame.prepend_rotation(rotation.generator, angle.quarter_turns);
-        // A parameterised gate keeps its round at angle 0, so that the gate order is the same with a gradient.
-        if (angle.residual != 0 || !rotation.parameter_terms.empty()) {
-          add_instruction(rotation.generator, angle.residual, &rotation);
-        }
-      }
-    } else if (const auto* channel = std::get_if<PauliChannel>(gates[gate_index])) {
-      for (const PauliChannel::Error& error : channel->errors) add_instruction(error.pauli, 0, nullptr);
+// These constants determine the sweep positions, so they belong to kArithmeticVersion.
+constexpr int64_t kInitialFactorAllowance = 1 << 18;
+constexpr int64_t kFactorAllowancePerInputFactor = 4;
+
+// Hashes and compares indices of generators by the strings that they refer to.
+struct GeneratorKey {
+  const std::vector<BlockString>* generators;
+
+  size_t operator()(uint32_t index) const { return (*generators)[index].compute_hash(); }
+  bool operator()(uint32_t left, uint32_t right) const { return (*generators)[left] == (*generators)[right]; }
+};
+
+class SegmentBuilder {
+ public:
+  SegmentBuilder(Segment& segment, std::span<const double> parameter_values)
+      : segment_(segment),
+        parameter_values_(parameter_values),
+        distinct_generators_(0, GeneratorKey{&segment.generators}, GeneratorKey{&segment.generators}) {}
+
+  [[nodiscard]] bool is_scrambled() const { return factor_allowance_ < 0; }
+
+  void add_gate(uint32_t gate_index) {
+    const Gate& gate = *segment_.gates[gate_index];
+    if (const auto* unitary = std::get_if<UnitaryGate>(&gate)) {
+      for (size_t index = unitary->rotations.size(); index-- > 0;) add_rotation(gate_index, unitary->rotations[index]);
+    } else if (const auto* channel = std::get_if<PauliChannel>(&gate)) {
+      for (const PauliChannel::Error& error : channel->errors) add_instruction(gate_index, error.pauli, 0, nullptr);
     } else {
-      const uint32_t qubit = std::get<AmplitudeDamping>(*gates[gate_index]).qubit;
-      for (const Pauli letter : {Pauli::kX, Pauli::kZ}) add_instruction({{qubit, letter}}, 0, nullptr);
+      for (const Pauli letter : {Pauli::kX, Pauli::kZ}) {
+        add_instruction(gate_index, {{std::get<AmplitudeDamping>(gate).qubit, letter}}, 0, nullptr);
+      }
     }
   }
+
+ private:
+  void add_rotation(uint32_t gate_index, const Rotation& rotation) {
+    if (rotation.generator.empty()) return;  // A global phase.
+    factor_allowance_ += kFactorAllowancePerInputFactor * std::ssize(rotation.generator);
+    const ReducedAngle angle = reduce_angle(rotation, parameter_values_);
+    if (angle.quarter_turns != 0) segment_.frame.prepend_rotation(rotation.generator, angle.quarter_turns);
+    if (needs_instruction(rotation, angle)) add_instruction(gate_index, rotation.generator, angle.residual, &rotation);
+  }
+
+  void add_instruction(uint32_t gate_index, const SparsePauli& pauli, double angle, const Rotation* rotation) {
+    BlockString& image = segment_.generators.emplace_back();
+    segment_.frame.map_pauli(pauli, image);
+    const double sign = (image.phase & 2) == 0 ? 1 : -1;
+    image.phase &= 1;
+    const auto [entry, is_new] = distinct_generators_.insert(static_cast<uint32_t>(segment_.generators.size() - 1));
+    if (is_new) {
+      factor_allowance_ -= static_cast<int64_t>(image.count_factors()) - std::ssize(pauli);
+    } else {
+      segment_.generators.pop_back();
+    }
+    segment_.instructions.push_back({gate_index, *entry, sign, angle, rotation});
+  }
+
+  Segment& segment_;
+  std::span<const double> parameter_values_;
+  boost::unordered_flat_set<uint32_t, GeneratorKey, GeneratorKey> distinct_generators_;
+  // How many more factors the Clifford gates may add to distinct generators before the sequence counts as scrambling.
+  int64_t factor_allowance_ = kInitialFactorAllowance;
+};
+
+std::optional<Segment> build_segment(GateSequence gates, uint32_t qubit_count, std::span<const double> parameter_values,
+                                     bool stop_if_scrambled) {
+  Segment segment{gates, {}, {}, Tableau(qubit_count)};
+  SegmentBuilder builder(segment, parameter_values);
+  for (uint32_t gate_index = 0; gate_index < gates.size(); ++gate_index) {
+    builder.add_gate(gate_index);
+    if (stop_if_scrambled && builder.is_scrambled()) return std::nullopt;
+  }
   return segment;
+}
+
+}  // namespace
+
+Segment lower_gates(GateSequence gates, uint32_t qubit_count, std::span<const double> parameter_values) {
+  return *build_segment(gates, qubit_count, parameter_values, false);
+}
+
+std::optional<Segment> try_lower_gates(GateSequence gates, uint32_t qubit_count,
+                                       std::span<const double> parameter_values) {
+  return build_segment(gates, qubit_count, parameter_values, true);
 }
 
 }  // namespace paulimesh

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
 #include <span>
 #include <vector>
 
@@ -25,12 +26,17 @@ struct Instruction {
 // user's qubits at the start of the sequence.
 struct Segment {
   GateSequence gates;
-  std::vector<PauliString> generators;  // Distinct, with phase 0.
+  std::vector<BlockString> generators;  // Distinct, with phase 0 or 1.
   std::vector<Instruction> instructions;
   Tableau frame;  // Maps strings at the end of the sequence to strings at its start.
 };
 
 // Throws InvalidInput.
 Segment lower_gates(GateSequence gates, uint32_t qubit_count, std::span<const double> parameter_values);
+
+// Like lower_gates, but returns nothing once the Clifford gates have scrambled the generators, that is, once these have
+// several times as many factors as the gates so far. The cost of a scrambled segment is quadratic in the qubit count.
+std::optional<Segment> try_lower_gates(GateSequence gates, uint32_t qubit_count,
+                                       std::span<const double> parameter_values);
 
 }  // namespace paulimesh
