@@ -27,6 +27,8 @@ class MemoryBudget {
   void set_limit_bytes(uint64_t limit_bytes) { limit_bytes_ = limit_bytes; }
   [[nodiscard]] uint64_t get_limit_bytes() const { return limit_bytes_; }
   [[nodiscard]] uint64_t get_used_bytes() const { return used_bytes_; }
+  // What can be reserved now under this limit and those of the parents.
+  [[nodiscard]] uint64_t get_free_bytes() const;
   [[nodiscard]] uint64_t get_peak_bytes() const { return peak_bytes_; }
 
  private:

@@ -15,6 +15,7 @@ struct StepRecord {
   double truncated_norm_squared = 0;
   double truncated_l1 = 0;
   double damped_norm_squared = 0;
+  uint64_t layer = 0;  // Layers applied so far.
   bool operator==(const StepRecord&) const = default;
 };
 
@@ -54,7 +55,7 @@ struct CapacityError {
 };
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(StepRecord, term_count, retained_norm_squared, truncated_norm_squared, truncated_l1,
-                                   damped_norm_squared)
+                                   damped_norm_squared, layer)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(RunResult, values, gradients, steps, operator_digest)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(RunStatistics, peak_term_count, peak_memory_bytes, branch_count, remote_branch_count,
                                    wire_bytes, exchange_count, rebalanced_term_count, swept_term_count,

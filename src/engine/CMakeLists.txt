@@ -1,0 +1,4 @@
+find_package(Boost REQUIRED)
+add_component(engine LIBRARIES paulimesh_partition paulimesh_compiler paulimesh_pauli Boost::headers
+              nlohmann_json::nlohmann_json)
+target_compile_definitions(paulimesh_engine PRIVATE XXH_INLINE_ALL)

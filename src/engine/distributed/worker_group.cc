@@ -1,0 +1,215 @@
+#include "engine/distributed/worker_group.h"
+
+#include <fmt/format.h>
+#include <xxhash.h>
+
+#include <algorithm>
+#include <chrono>
+#include <cmath>
+#include <utility>
+
+#include "engine/support/bytes.h"
+
+namespace paulimesh {
+namespace {
+
+constexpr uint32_t kTreeFanOut = 16;
+// Larger groups form a square grid, and relay small messages along a row and then a column. A worker then needs
+// 2 sqrt(size) connections and messages instead of `size`, plus those for its large messages.
+constexpr uint32_t kMaxDirectGroupSize = 64;
+constexpr size_t kMaxRelayedBytes = 4096;
+constexpr uint32_t kSentDirectly = UINT32_MAX;
+
+template <typename T>
+T remove_trailer(std::string& message, uint32_t peer) {
+  if (message.size() < sizeof(T)) throw Interrupted(fmt::format("a message from worker {} is truncated", peer));
+  const auto value = ByteReader(std::string_view(message).substr(message.size() - sizeof(T))).read_value<T>();
+  message.resize(message.size() - sizeof(T));
+  return value;
+}
+
+// A message inside a relayed one. Its length is kSentDirectly if it takes the direct connection instead.
+struct Envelope {
+  uint16_t source;
+  uint16_t destination;
+  uint32_t length;
+};
+
+template <typename Visitor>
+void visit_envelopes(std::string_view bundle, const Visitor& visit_envelope) {
+  for (ByteReader reader(bundle); !reader.is_at_end();) {
+    const auto envelope = reader.read_value<Envelope>();
+    visit_envelope(envelope, reader.read_bytes(envelope.length == kSentDirectly ? 0 : envelope.length));
+  }
+}
+
+}  // namespace
+
+WorkerGroup::WorkerGroup(Communicator* communicator) : communicator_(communicator) {
+  if (communicator == nullptr) return;
+  rank_ = communicator->get_rank();
+  size_ = communicator->get_size();
+  sent_counts_.resize(size_);
+  received_counts_.resize(size_);
+}
+
+uint64_t WorkerGroup::take_sent_bytes() { return std::exchange(sent_bytes_, 0); }
+uint64_t WorkerGroup::take_exchange_count() { return std::exchange(exchange_count_, 0); }
+double WorkerGroup::take_waiting_seconds() { return std::exchange(waiting_seconds_, 0); }
+
+void WorkerGroup::send_message(uint32_t peer, std::string message) {
+  append_value(message, XXH3_64bits_withSeed(message.data(), message.size(), sent_counts_[peer]++));
+  sent_bytes_ += message.size();
+  communicator_->send_message(peer, std::move(message));
+}
+
+std::string WorkerGroup::receive_message(uint32_t peer) {
+  const auto start_time = std::chrono::steady_clock::now();
+  std::string message = communicator_->receive_message(peer);
+  waiting_seconds_ += std::chrono::duration<double>(std::chrono::steady_clock::now() - start_time).count();
+  const auto checksum = remove_trailer<uint64_t>(message, peer);
+  if (checksum != XXH3_64bits_withSeed(message.data(), message.size(), received_counts_[peer])) {
+    throw Interrupted(
+        fmt::format("message {} from worker {} is corrupt or out of sequence", received_counts_[peer], peer));
+  }
+  ++received_counts_[peer];
+  return message;
+}
+
+void WorkerGroup::send_with_maximum(uint32_t peer, std::string message, uint32_t maximum) {
+  append_value(message, maximum);
+  send_message(peer, std::move(message));
+}
+
+std::string WorkerGroup::receive_with_maximum(uint32_t peer, uint32_t& maximum) {
+  std::string message = receive_message(peer);
+  maximum = std::max(maximum, remove_trailer<uint32_t>(message, peer));
+  return message;
+}
+
+void WorkerGroup::exchange_messages(std::vector<std::string>& messages, uint32_t& maximum) {
+  if (size_ > kMaxDirectGroupSize) return exchange_through_grid(messages, maximum);
+  ++exchange_count_;
+  // Each worker starts with its successor, so that they do not all send to one worker first.
+  for (uint32_t distance = 1; distance < size_; ++distance) {
+    const uint32_t peer = (rank_ + distance) % size_;
+    send_with_maximum(peer, std::move(messages[peer]), maximum);
+  }
+  for (uint32_t distance = 1; distance < size_; ++distance) {
+    const uint32_t peer = (rank_ + size_ - distance) % size_;
+    messages[peer] = receive_with_maximum(peer, maximum);
+  }
+}
+
+void WorkerGroup::exchange_expected_messages(std::vector<std::string>& messages, const std::vector<bool>& is_expected) {
+  if (size_ > kMaxDirectGroupSize) {
+    uint32_t unused = 0;
+    return exchange_through_grid(messages, unused);
+  }
+  ++exchange_count_;
+  for (uint32_t distance = 1; distance < size_; ++distance) {
+    const uint32_t peer = (rank_ + distance) % size_;
+    if (!messages[peer].empty()) send_message(peer, std::move(messages[peer]));
+  }
+  for (uint32_t distance = 1; distance < size_; ++distance) {
+    const uint32_t peer = (rank_ + size_ - distance) % size_;
+    messages[peer] = is_expected[peer] ? receive_message(peer) : std::string();
+  }
+}
+
+void WorkerGroup::exchange_through_grid(std::vector<std::string>& messages, uint32_t& maximum) {
+  exchange_count_ += 2;
+  const auto width = static_cast<uint32_t>(std::ceil(std::sqrt(size_)));
+  // The last row may be short; its missing relays are those of the row before it.
+  const auto get_relay = [&](uint32_t source, uint32_t column) {
+    const uint32_t relay = source / width * width + column;
+    return relay < size_ ? relay : relay - width;
+  };
+
+  std::vector<std::string> row_bundles(width);
+  std::vector<uint32_t> direct_peers;
+  for (uint32_t peer = 0; peer < size_; ++peer) {
+    if (peer == rank_ || messages[peer].empty()) continue;
+    const uint32_t relay = get_relay(rank_, peer % width);
+    const bool is_direct = messages[peer].size() > kMaxRelayedBytes && relay != rank_ && relay != peer;
+    append_value(row_bundles[peer % width],
+                 Envelope{static_cast<uint16_t>(rank_), static_cast<uint16_t>(peer),
+                          is_direct ? kSentDirectly : static_cast<uint32_t>(messages[peer].size())});
+    if (is_direct) {
+      direct_peers.push_back(peer);
+    } else {
+      row_bundles[peer % width] += std::exchange(messages[peer], {});
+    }
+  }
+  for (uint32_t column = 0; column < width; ++column) {
+    if (column != rank_ % width) send_with_maximum(get_relay(rank_, column), std::move(row_bundles[column]), maximum);
+  }
+  for (const uint32_t peer : direct_peers) send_message(peer, std::exchange(messages[peer], {}));
+
+  std::vector<std::string> column_bundles((size_ + width - 1) / width);
+  for (uint32_t source = rank_ / width * width; source < size_; ++source) {
+    if (get_relay(source, rank_ % width) != rank_) continue;
+    const std::string bundle =
+        source == rank_ ? std::move(row_bundles[rank_ % width]) : receive_with_maximum(source, maximum);
+    visit_envelopes(bundle, [&](const Envelope& envelope, std::string_view bytes) {
+      append_value(column_bundles.at(envelope.destination / width), envelope);
+      column_bundles[envelope.destination / width] += bytes;
+    });
+  }
+  for (uint32_t peer = rank_ % width; peer < size_; peer += width) {
+    if (peer != rank_) send_with_maximum(peer, std::move(column_bundles[peer / width]), maximum);
+  }
+
+  direct_peers.clear();
+  for (uint32_t relay = rank_ % width; relay < size_; relay += width) {
+    const std::string bundle =
+        relay == rank_ ? std::move(column_bundles[rank_ / width]) : receive_with_maximum(relay, maximum);
+    visit_envelopes(bundle, [&](const Envelope& envelope, std::string_view bytes) {
+      messages.at(envelope.source) = bytes;
+      if (envelope.length == kSentDirectly) direct_peers.push_back(envelope.source);
+    });
+  }
+  for (const uint32_t peer : direct_peers) messages[peer] = receive_message(peer);
+}
+
+std::string WorkerGroup::reduce_to_root(std::string value, const Combiner& combine) {
+  exchange_count_ += size_ > 1 ? 1 : 0;
+  for (uint32_t child = rank_ * kTreeFanOut + 1; child < std::min((rank_ + 1) * kTreeFanOut + 1, size_); ++child) {
+    combine(value, receive_message(child));
+  }
+  if (rank_ == 0) return value;
+  send_message((rank_ - 1) / kTreeFanOut, std::move(value));
+  return {};
+}
+
+std::string WorkerGroup::broadcast_value(std::string value) {
+  exchange_count_ += size_ > 1 ? 1 : 0;
+  if (rank_ != 0) value = receive_message((rank_ - 1) / kTreeFanOut);
+  for (uint32_t child = rank_ * kTreeFanOut + 1; child < std::min((rank_ + 1) * kTreeFanOut + 1, size_); ++child) {
+    send_message(child, value);
+  }
+  return value;
+}
+
+void WorkerGroup::reduce_words(std::vector<uint64_t>& words, uint64_t (*combine)(uint64_t, uint64_t)) {
+  if (size_ == 1) return;
+  std::string encoded;
+  append_array(encoded, words);
+  encoded = broadcast_value(reduce_to_root(std::move(encoded), [&](std::string& value, std::string_view other) {
+    const auto addends = ByteReader(other).read_array<uint64_t>();
+    for (size_t index = 0; index < words.size(); ++index) words[index] = combine(words[index], addends.at(index));
+    value.clear();
+    append_array(value, words);
+  }));
+  words = ByteReader(encoded).read_array<uint64_t>();
+}
+
+void WorkerGroup::sum_words(std::vector<uint64_t>& words) {
+  reduce_words(words, [](uint64_t left, uint64_t right) { return left + right; });
+}
+
+void WorkerGroup::maximize_words(std::vector<uint64_t>& words) {
+  reduce_words(words, [](uint64_t left, uint64_t right) { return std::max(left, right); });
+}
+
+}  // namespace paulimesh

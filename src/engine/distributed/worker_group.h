@@ -1,0 +1,63 @@
+#pragma once
+
+#include <cstdint>
+#include <functional>
+#include <string>
+#include <vector>
+
+#include "engine/communicator.h"
+
+namespace paulimesh {
+
+// Collective operations over a Communicator. Every message ends in a checksum that is seeded with its sequence number,
+// so a lost, repeated or altered message throws Interrupted whatever the transport is.
+class WorkerGroup {
+ public:
+  // The room that a sender should reserve after a message, so that it is not copied.
+  static constexpr size_t kTrailerBytes = 16;
+  // Merges the value of a higher subtree into that of a lower one.
+  using Combiner = std::function<void(std::string& value, std::string_view other)>;
+
+  // A null `communicator` makes a group of one.
+  explicit WorkerGroup(Communicator* communicator = nullptr);
+
+  [[nodiscard]] uint32_t get_rank() const { return rank_; }
+  [[nodiscard]] uint32_t get_size() const { return size_; }
+  // These count from the previous call.
+  uint64_t take_sent_bytes();
+  uint64_t take_exchange_count();
+  double take_waiting_seconds();
+
+  // Sends messages[p] to each worker p, and replaces it with p's message to this worker. `maximum` becomes the largest
+  // value that any worker passed.
+  void exchange_messages(std::vector<std::string>& messages, uint32_t& maximum);
+  // Like exchange_messages, when each worker knows which of the messages to it are not empty.
+  void exchange_expected_messages(std::vector<std::string>& messages, const std::vector<bool>& is_expected);
+
+  // Returns the combination of all workers' values on rank 0, and an arbitrary string elsewhere.
+  std::string reduce_to_root(std::string value, const Combiner& combine);
+  // Returns the value of rank 0.
+  std::string broadcast_value(std::string value);
+  // Replace each element with its sum modulo 2^64, or its maximum, over all workers.
+  void sum_words(std::vector<uint64_t>& words);
+  void maximize_words(std::vector<uint64_t>& words);
+
+ private:
+  void send_message(uint32_t peer, std::string message);
+  std::string receive_message(uint32_t peer);
+  void send_with_maximum(uint32_t peer, std::string message, uint32_t maximum);
+  std::string receive_with_maximum(uint32_t peer, uint32_t& maximum);
+  void exchange_through_grid(std::vector<std::string>& messages, uint32_t& maximum);
+  void reduce_words(std::vector<uint64_t>& words, uint64_t (*combine)(uint64_t, uint64_t));
+
+  Communicator* communicator_;
+  uint32_t rank_ = 0;
+  uint32_t size_ = 1;
+  std::vector<uint64_t> sent_counts_;
+  std::vector<uint64_t> received_counts_;
+  uint64_t sent_bytes_ = 0;
+  uint64_t exchange_count_ = 0;
+  double waiting_seconds_ = 0;
+};
+
+}  // namespace paulimesh

@@ -1,0 +1,168 @@
+#pragma once
+
+#include "engine/kernels/key_kernel.h"
+
+namespace paulimesh::PAULIMESH_TARGET {
+
+// Ends a window for one block. Free slots are zeros, so they pass through the loops and contribute nothing.
+template <uint32_t kColumnCount>
+class FoldKernel {
+ public:
+  FoldKernel(const FoldContext& context, const KeyKernel& keys, TermId block, Workspace& workspace)
+      : context_(context),
+        store_(context.table.get_store()),
+        keys_(keys),
+        workspace_(workspace),
+        block_(block),
+        size_class_(store_.get_size_class(block)),
+        stride_(store_.get_stride(block)),
+        slots_(store_.get_columns(block)),
+        occupied_(store_.get_bitmap(block)) {
+    for (uint32_t word = 0; word < occupied_.size(); ++word) {
+      if (occupied_[word] != 0) slot_count_ = word * 64 + (std::bit_width(occupied_[word]) + 7) / 8 * 8;
+    }
+  }
+
+  void fold_terms() {
+    const uint64_t term_count = store_.count_terms(block_);
+    read_terms();
+    scale_terms();
+    std::array<TermId, kBlockSize> removed;
+    const size_t removed_count = write_terms(removed.data());
+    context_.table.erase_terms({removed.data(), removed_count});
+    for (const uint16_t slot : std::span(diagonal_slots_.data(), diagonal_count_)) evaluate_term(slot);
+
+    const Window& window = context_.window;
+    const uint64_t max_length = context_.table.get_format().get_max_length(size_class_);
+    Tally& tally = workspace_.tally;
+    tally.max_skipped_count += term_count * std::min<uint64_t>(window.gate_count, max_length * window.max_mode_degree);
+    tally.swept_count += term_count;
+    tally.erased_count += removed_count;
+    tally.retained_count += term_count - removed_count;
+  }
+
+ private:
+  [[nodiscard]] const uint64_t* get_key_words(size_t slot) const {
+    return reinterpret_cast<const uint64_t*>(slots_ + slot * stride_ + kColumnCount);
+  }
+
+  // Gathers the stored values and the attenuations, and lists the slots that may have an expectation value.
+  void read_terms() {
+    const Window& window = context_.window;
+    const std::span<const LinearTable<uint64_t>> syndromes =
+        context_.evaluator != nullptr ? context_.evaluator->get_syndromes() : std::span<const LinearTable<uint64_t>>();
+    KeyRows rows;
+    GateMask mask{};
+    size_t diagonal_count = 0;
+    for (uint32_t slot = 0; slot < slot_count_; ++slot) {
+      for (uint32_t column = 0; column < kColumnCount; ++column)
+        columns_[column][slot] = slots_[slot * stride_ + column];
+      keys_.list_rows(get_key_words(slot), size_class_, rows);
+      evaluate_mask(window.masks, rows, window.all_rounds.word_count, mask);
+      attenuations_[slot] = sum_attenuations(window, window.all_rounds, mask);
+      uint64_t zero_fields = 0;
+      for (const LinearTable<uint64_t>& table : syndromes) {
+        const uint64_t hashes = evaluate_scalar(table, rows);
+        zero_fields |= (hashes - 0x0001000100010001) & ~hashes & 0x8000800080008000;
+      }
+      diagonal_slots_[diagonal_count] = static_cast<uint16_t>(slot);
+      diagonal_count += static_cast<size_t>(zero_fields != 0) & occupied_[slot / 64] >> (slot % 64);
+    }
+    diagonal_count_ = diagonal_count;
+  }
+
+  // Multiplies the columns by their factors and tallies the norms. Replaces each attenuation with the term's level,
+  // or with 0 if the term is to be removed.
+  void scale_terms() {
+    using Integers = Vector<int64_t>;
+    Words skipped_norms{};
+    Words retained_norms{};
+    Words dropped_norms{};
+    Words dropped_counts{};
+    Words derivative_counts{};
+    const int64_t level_offset = context_.table.get_level_offset();
+    for (uint32_t first = 0; first < slot_count_; first += kRealsPerVector) {
+      ColumnVectors<kColumnCount> stored;
+      for (uint32_t column = 0; column < kColumnCount; ++column)
+        stored.columns[column] = load_value<Reals>(&columns_[column][first]);
+      const auto scaled = stored.multiply_columns(compute_factors(load_value<Words>(&attenuations_[first])));
+      for (uint32_t column = 0; column < kColumnCount; ++column)
+        store_value(&columns_[column][first], scaled.columns[column]);
+
+      const Reals coefficients = scaled.columns[kCoefficientColumn];
+      const Reals magnitudes = scaled.get_magnitudes();
+      const Mask retained = magnitudes > context_.cutoff;
+      const Words norms = scaled.get_norms();
+      skipped_norms += stored.get_norms() - norms;
+      retained_norms += norms & Words(retained);
+      dropped_norms += norms & ~Words(retained);
+      dropped_counts -= Words(~retained & (coefficients != 0));
+      if constexpr (kColumnCount > 1)
+        derivative_counts -= Words(retained & (get_absolute(coefficients) <= context_.cutoff));
+
+      Integers levels = Integers(Words(magnitudes) >> kLevelShift) - level_offset;
+      levels = levels < 1 ? 1 : levels;
+      levels = levels > 255 ? 255 : levels;
+      store_value(&attenuations_[first], levels & Integers(retained));
+    }
+    Tally& tally = workspace_.tally;
+    tally.skipped_norm += add_elements(skipped_norms);
+    tally.retained_norm += add_elements(retained_norms);
+    tally.dropped_norm += add_elements(dropped_norms);
+    tally.dropped_count += add_elements(dropped_counts);
+    tally.derivative_count += add_elements(derivative_counts);
+  }
+
+  // Stores the columns and levels, and returns the number of terms to remove.
+  size_t write_terms(TermId* removed) {
+    uint8_t* levels = store_.get_level(block_);
+    const uint32_t slot_count = slot_count_;
+    for (uint32_t slot = 0; slot < slot_count; ++slot) {
+      for (uint32_t column = 0; column < kColumnCount; ++column)
+        slots_[slot * stride_ + column] = columns_[column][slot];
+    }
+    for (uint32_t slot = 0; slot < slot_count; ++slot) levels[slot] = static_cast<uint8_t>(attenuations_[slot]);
+
+    size_t removed_count = 0;
+    for (uint32_t first = 0; first < slot_count; first += 64) {
+      const uint64_t retained = find_bytes_at_least(levels + first, 1);
+      for (uint64_t bits = occupied_[first / 64] & ~retained; bits != 0; bits &= bits - 1) {
+        removed[removed_count++] = block_ + first + std::countr_zero(bits);
+      }
+      // Without a cutoff, free slots count as retained.
+      for (uint64_t bits = retained & ~occupied_[first / 64]; bits != 0; bits &= bits - 1)
+        levels[first + std::countr_zero(bits)] = 0;
+    }
+    return removed_count;
+  }
+
+  void evaluate_term(uint16_t slot) {
+    if (*store_.get_level(block_ + slot) == 0) return;
+    const Evaluator& evaluator = *context_.evaluator;
+    context_.table.get_format().unpack_modes(store_.get_key(block_ + slot), workspace_.modes);
+    evaluator.get_basis().multiply_modes(workspace_.modes, workspace_.product);
+    for (size_t state = 0; state < evaluator.get_state_count(); ++state) {
+      const double expectation = evaluator.get_expectation(workspace_.product, state) * context_.value_scale;
+      workspace_.sums[state] += convert_to_fixed_point(expectation * columns_[kCoefficientColumn][slot]);
+      if (kColumnCount > 1 && state == context_.adjoint_state)
+        slots_[size_t{slot} * stride_ + kAdjointColumn] = expectation;
+    }
+  }
+
+  const FoldContext& context_;
+  const TermStore& store_;
+  const KeyKernel& keys_;
+  Workspace& workspace_;
+  const TermId block_;
+  const SizeClass size_class_;
+  const size_t stride_;
+  double* const slots_;
+  const BlockBitmap occupied_;
+  uint32_t slot_count_ = 0;  // Up to the last occupied slot, rounded up to a multiple of 8.
+  size_t diagonal_count_ = 0;
+  alignas(kCacheLineBytes) std::array<std::array<double, kBlockSize>, kColumnCount> columns_;
+  std::array<Attenuation, kBlockSize> attenuations_;
+  std::array<uint16_t, kBlockSize> diagonal_slots_;
+};
+
+}  // namespace paulimesh::PAULIMESH_TARGET

@@ -1,0 +1,111 @@
+#pragma once
+
+#include <cstdint>
+#include <memory>
+#include <span>
+#include <vector>
+
+#include "circuit/job.h"
+#include "engine/evaluator.h"
+#include "engine/propagation.h"
+#include "engine/rounds/lane.h"
+#include "engine/rounds/window.h"
+#include "engine/tally.h"
+#include "engine/terms/term_table.h"
+
+namespace paulimesh {
+
+// The memory and the sums of one thread.
+struct alignas(kCacheLineBytes) Workspace {
+  explicit Workspace(MemoryBudget& budget)
+      : branching(budget),
+        keys(budget),
+        hashes(budget),
+        target_ids(budget),
+        items(budget),
+        positions(budget),
+        columns(budget) {}
+
+  uint32_t thread_index = 0;
+  Tally tally;
+  std::vector<FixedPoint> sums;  // By initial state, or in a backward pass by the window's mask bit.
+  ModeList modes;
+  PauliString product;
+
+  // One element for each pair of a sub-round.
+  Buffer<ActiveTerm> branching;
+  Buffer<PackedKey> keys;
+  Buffer<uint64_t> hashes;
+  Buffer<TermId> target_ids;
+  Buffer<GateItem> items;
+  Buffer<uint32_t> positions;
+  Buffer<double> columns;
+};
+
+// Which worker owns the partners under a round's gates.
+struct RoundRouting {
+  uint32_t rank = 0;
+  uint32_t worker_count = 1;
+  const LinearTable<Label>* labels = nullptr;
+  const uint16_t* owner_of_label = nullptr;
+  std::vector<Label> gate_labels;
+  std::array<uint64_t, kMaxRoundWordCount> crossing_gates{};
+};
+
+struct RoundContext {
+  TermTable& table;
+  const Window& window;
+  const RoundTable& round;
+  const Truncation& truncation;  // Scaled like the operator.
+  Algebra algebra;
+  bool is_backward;
+  const RoundRouting* routing;  // Null if no gate of the round crosses workers.
+};
+
+struct FoldContext {
+  TermTable& table;
+  const Window& window;
+  double cutoff;  // Terms up to this magnitude are removed; negative if none are.
+  // If set, the terms' expectation values times `value_scale` are added to Workspace::sums.
+  const Evaluator* evaluator;
+  double value_scale;
+  std::optional<size_t> adjoint_state;  // If set, the adjoint column becomes that state's scaled expectation value.
+};
+
+// The inner loops, compiled from one source for each instruction set and column count. All give the same bits.
+class Kernels {
+ public:
+  virtual ~Kernels() = default;
+
+  // Appends the terms of `block` whose level is at least `min_level`, which is positive.
+  virtual void select_terms(const TermStore& store, TermId block, uint8_t min_level, Buffer<TermId>& ids) const = 0;
+  virtual void hash_terms(const TermTable& table, const LinearTable<uint16_t>& function, std::span<const TermId> ids,
+                          uint16_t* hashes) const = 0;
+
+  // Adds those of `ids` that can branch in the round to `lane`.
+  virtual void activate_terms(const RoundContext& context, std::span<const TermId> ids, Lane& lane) const = 0;
+  // Runs sub-rounds until every active term has finished or is blocked. Returns false if the index has to grow first.
+  virtual bool run_lane(const RoundContext& context, Lane& lane, Workspace& workspace) const = 0;
+  // The three phases of a crossing sub-round. They communicate through Lane::output and Lane::input.
+  virtual void write_requests(const RoundContext& context, Lane& lane, Workspace& workspace) const = 0;
+  virtual void serve_requests(const RoundContext& context, uint32_t crossing_index, Lane& lane,
+                              Workspace& workspace) const = 0;
+  virtual void apply_replies(const RoundContext& context, Lane& lane, Workspace& workspace) const = 0;
+
+  // Applies the window's cosines to the terms of `block`, removes small terms, and tallies and evaluates the others.
+  virtual void fold_block(const FoldContext& context, TermId block, Workspace& workspace) const = 0;
+};
+
+std::unique_ptr<Kernels> make_kernels(InstructionSet instruction_set, const KeyFormat& format, uint32_t column_count);
+
+namespace baseline {
+std::unique_ptr<Kernels> make_kernels(const KeyFormat& format, uint32_t column_count);
+}
+namespace avx2 {
+std::unique_ptr<Kernels> make_kernels(const KeyFormat& format, uint32_t column_count);
+}
+namespace avx512 {
+std::unique_ptr<Kernels> make_kernels(const KeyFormat& format, uint32_t column_count);
+}
+
+}  // namespace paulimesh

@@ -1,0 +1,114 @@
+#pragma once
+
+// Compiles the kernels in namespace PAULIMESH_TARGET with the instructions PAULIMESH_TARGET_FEATURES.
+//
+// Every header that other files share is included before the target pragma, and the kernel headers include nothing
+// else. So no shared inline function is emitted with instructions that the processor may lack.
+#include <immintrin.h>
+
+#include <algorithm>
+#include <numbers>
+#include <numeric>
+#include <utility>
+
+#include "compiler/encoding.h"
+#include "engine/kernels/kernels.h"
+#include "engine/terms/term_record.h"
+
+#define PAULIMESH_PRAGMA(text) _Pragma(#text)
+#ifdef __clang__
+#define PAULIMESH_BEGIN_TARGET(features) \
+  PAULIMESH_PRAGMA(clang attribute push(__attribute__((target(features))), apply_to = function))
+#define PAULIMESH_END_TARGET() PAULIMESH_PRAGMA(clang attribute pop)
+#else
+#define PAULIMESH_BEGIN_TARGET(features) PAULIMESH_PRAGMA(GCC push_options) PAULIMESH_PRAGMA(GCC target(features))
+#define PAULIMESH_END_TARGET() PAULIMESH_PRAGMA(GCC pop_options)
+#endif
+
+PAULIMESH_BEGIN_TARGET(PAULIMESH_TARGET_FEATURES)
+
+#include "engine/kernels/crossing_kernel.h"
+#include "engine/kernels/fold_kernel.h"
+#include "engine/kernels/lane_kernel.h"
+
+namespace paulimesh::PAULIMESH_TARGET {
+
+template <uint32_t kColumnCount>
+class TargetKernels final : public Kernels {
+ public:
+  explicit TargetKernels(const KeyFormat& format) : keys_(format) {}
+
+  void select_terms(const TermStore& store, TermId block, uint8_t min_level, Buffer<TermId>& ids) const override {
+    const uint8_t* levels = store.get_level(block);
+    std::array<uint16_t, kBlockSize + 64> offsets;
+    uint16_t* offsets_end = offsets.data();
+    for (uint32_t first = 0; first < kBlockSize; first += 64) {
+      offsets_end = append_bit_positions(find_bytes_at_least(levels + first, min_level), first, offsets_end);
+    }
+    TermId* output = ids.reserve_tail(offsets_end - offsets.data());
+    for (const uint16_t* offset = offsets.data(); offset != offsets_end; ++offset) *output++ = block + *offset;
+    ids.set_end(output);
+  }
+
+  void hash_terms(const TermTable& table, const LinearTable<uint16_t>& function, std::span<const TermId> ids,
+                  uint16_t* hashes) const override {
+    const TermStore& store = table.get_store();
+    KeyRows rows;
+    for (size_t index = 0; index < ids.size(); ++index) {
+      prefetch_ahead(store, ids, index);
+      keys_.list_rows(store.get_key_words(ids[index]), store.get_size_class(ids[index]), rows);
+      hashes[index] = evaluate_scalar(function, rows);
+    }
+  }
+
+  void activate_terms(const RoundContext& context, std::span<const TermId> ids, Lane& lane) const override {
+    const Activator<kColumnCount> activator(context, keys_, lane);
+    for (size_t index = 0; index < ids.size(); ++index) {
+      prefetch_ahead(context.table.get_store(), ids, index);
+      activator.activate_term(ids[index], 0);
+    }
+  }
+
+  bool run_lane(const RoundContext& context, Lane& lane, Workspace& workspace) const override {
+    return LaneKernel<kColumnCount>(context, keys_, lane, workspace).run_local_gates();
+  }
+
+  void write_requests(const RoundContext& context, Lane& lane, Workspace& workspace) const override {
+    CrossingKernel<kColumnCount>(context, keys_, lane, workspace).write_requests();
+  }
+
+  void serve_requests(const RoundContext& context, uint32_t crossing_index, Lane& lane,
+                      Workspace& workspace) const override {
+    CrossingKernel<kColumnCount>(context, keys_, lane, workspace).serve_requests(crossing_index);
+  }
+
+  void apply_replies(const RoundContext& context, Lane& lane, Workspace& workspace) const override {
+    CrossingKernel<kColumnCount>(context, keys_, lane, workspace).apply_replies();
+  }
+
+  void fold_block(const FoldContext& context, TermId block, Workspace& workspace) const override {
+    FoldKernel<kColumnCount>(context, keys_, block, workspace).fold_terms();
+  }
+
+ private:
+  static void prefetch_ahead(const TermStore& store, std::span<const TermId> ids, size_t index) {
+    constexpr size_t kDistance = 16;
+    if (index == 0) {
+      for (const TermId id : ids.first(std::min(ids.size(), kDistance))) prefetch_term(store, id);
+    }
+    if (index + kDistance < ids.size()) prefetch_term(store, ids[index + kDistance]);
+  }
+
+  KeyKernel keys_;
+};
+
+}  // namespace paulimesh::PAULIMESH_TARGET
+
+PAULIMESH_END_TARGET()
+
+// NOLINTNEXTLINE(misc-definitions-in-headers): each target's source file includes this header once.
+std::unique_ptr<paulimesh::Kernels> paulimesh::PAULIMESH_TARGET::make_kernels(const KeyFormat& format,
+                                                                              uint32_t column_count) {
+  if (column_count == 1) return std::make_unique<TargetKernels<1>>(format);
+  return std::make_unique<TargetKernels<kMaxColumnCount>>(format);
+}

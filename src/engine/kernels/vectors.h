@@ -1,0 +1,148 @@
+#pragma once
+
+// Vector types of the target's width, and the few operations that the compiler's vector extensions cannot express.
+namespace paulimesh::PAULIMESH_TARGET {
+
+inline constexpr size_t kVectorBytes = PAULIMESH_VECTOR_BYTES;
+
+template <typename Element, size_t kBytes>
+struct VectorType {
+  // NOLINTNEXTLINE(modernize-use-using): an alias declaration drops a dependent vector_size attribute.
+  typedef Element Type __attribute__((vector_size(kBytes)));
+};
+template <typename Element, size_t kBytes = kVectorBytes>
+using Vector = typename VectorType<Element, kBytes>::Type;
+
+using Reals = Vector<double>;
+using Words = Vector<uint64_t>;
+using Mask = decltype(Reals{} > Reals{});  // All ones or all zeros in each element.
+inline constexpr size_t kRealsPerVector = kVectorBytes / sizeof(double);
+
+template <typename Value>
+inline Value load_value(const void* address) {
+  Value value;
+  __builtin_memcpy(&value, address, sizeof(value));
+  return value;
+}
+
+template <typename Value>
+inline void store_value(void* address, Value value) {
+  __builtin_memcpy(address, &value, sizeof(value));
+}
+
+inline Reals get_absolute(Reals values) { return Reals(Words(values) & INT64_MAX); }
+inline Reals get_maximum(Reals left, Reals right) { return left > right ? left : right; }
+
+inline uint64_t add_elements(Words words) {
+#if PAULIMESH_VECTOR_BYTES == 64
+  const auto half =
+      __builtin_shufflevector(words, words, 0, 1, 2, 3) + __builtin_shufflevector(words, words, 4, 5, 6, 7);
+#elif PAULIMESH_VECTOR_BYTES == 32
+  const auto half = words;
+#endif
+#if PAULIMESH_VECTOR_BYTES > 16
+  const auto quarter = __builtin_shufflevector(half, half, 0, 1) + __builtin_shufflevector(half, half, 2, 3);
+#else
+  const auto quarter = words;
+#endif
+  return quarter[0] + quarter[1];
+}
+
+// Returns one bit for each byte of `condition`, the result of a vector comparison.
+template <typename Condition>
+inline uint64_t get_byte_mask(Condition condition) {
+#if PAULIMESH_VECTOR_BYTES == 64
+  return _mm512_movepi8_mask(__m512i(condition));
+#elif PAULIMESH_VECTOR_BYTES == 32
+  return static_cast<uint32_t>(_mm256_movemask_epi8(__m256i(condition)));
+#else
+  return static_cast<uint32_t>(_mm_movemask_epi8(__m128i(condition)));
+#endif
+}
+
+// Returns one bit for each of 64 bytes.
+inline uint64_t find_bytes_at_least(const uint8_t* bytes, uint8_t minimum) {
+  uint64_t bits = 0;
+  for (size_t offset = 0; offset < 64; offset += kVectorBytes) {
+    bits |= get_byte_mask(load_value<Vector<uint8_t>>(bytes + offset) >= minimum) << offset;
+  }
+  return bits;
+}
+
+// Appends `first` + the position of each set bit, and returns the new end. It may overwrite 64 elements.
+inline uint16_t* append_bit_positions(uint64_t bits, uint32_t first, uint16_t* output) {
+#if PAULIMESH_VECTOR_BYTES == 64
+  constexpr Vector<uint16_t> kPositions = {0,  1,  2,  3,  4,  5,  6,  7,  8,  9,  10, 11, 12, 13, 14, 15,
+                                           16, 17, 18, 19, 20, 21, 22, 23, 24, 25, 26, 27, 28, 29, 30, 31};
+  for (uint32_t offset = 0; offset < 64; offset += 32) {
+    const auto half = static_cast<uint32_t>(bits >> offset);
+    store_value(output, _mm512_maskz_compress_epi16(half, __m512i(kPositions + static_cast<uint16_t>(first + offset))));
+    output += std::popcount(half);
+  }
+#else
+  for (; bits != 0; bits &= bits - 1) *output++ = static_cast<uint16_t>(first + std::countr_zero(bits));
+#endif
+  return output;
+}
+
+using paulimesh::convert_to_fixed_point;
+PAULIMESH_DEFINE_CONVERT_TO_FIXED_POINT(Reals, Words)
+
+// Returns the product of cosines with each attenuation; exactly 1 for 0.
+inline Reals compute_factors(Words attenuations) {
+  constexpr int kDegree = 13;
+  constexpr auto kTaylorCoefficients = [] {
+    std::array<double, kDegree + 1> coefficients{};
+    long double coefficient = 1;
+    for (int order = 0; order <= kDegree; ++order) {
+      coefficients[order] = static_cast<double>(coefficient);
+      coefficient *= -std::numbers::ln2_v<long double> / (order + 1);
+    }
+    return coefficients;
+  }();
+  // Split into an integer and a fraction in [-1/2, 1/2). The unit of attenuation matches a double's exponent field.
+  const Words rounded = attenuations + kAttenuationUnit / 2;
+  const Reals fraction = Reals((rounded & (kAttenuationUnit - 1)) | std::bit_cast<uint64_t>(1.0)) - 1.5;
+  // Even and odd orders form two independent chains, which halves the latency.
+  const Reals square = fraction * fraction;
+  Reals odd = Reals{} + kTaylorCoefficients[kDegree];
+  Reals even = Reals{} + kTaylorCoefficients[kDegree - 1];
+#pragma GCC unroll 8
+  for (int order = kDegree - 2; order > 1; order -= 2) {
+    odd = odd * square + kTaylorCoefficients[order];
+    even = even * square + kTaylorCoefficients[order - 1];
+  }
+  const Reals power = 1.0 + ((odd * square + kTaylorCoefficients[1]) * fraction + even * square);
+  return Reals(Words(power) - (rounded & ~(kAttenuationUnit - 1)));
+}
+
+// The columns of kRealsPerVector terms.
+template <uint32_t kColumnCount>
+struct ColumnVectors {
+  Reals columns[kColumnCount];  // NOLINT(modernize-avoid-c-arrays): std::array would drop the vector attribute.
+
+  [[nodiscard]] Reals get_magnitudes() const {
+    const Reals coefficients = get_absolute(columns[kCoefficientColumn]);
+    if constexpr (kColumnCount == 1) {
+      return coefficients;
+    } else {
+      return get_maximum(coefficients, get_absolute(columns[kTangentColumn]));
+    }
+  }
+  [[nodiscard]] ColumnVectors multiply_columns(Reals factors) const {
+    ColumnVectors products;
+    for (uint32_t column = 0; column < kColumnCount; ++column) products.columns[column] = columns[column] * factors;
+    return products;
+  }
+  [[nodiscard]] Words get_norms() const {
+    return convert_to_fixed_point(columns[kCoefficientColumn] * columns[kCoefficientColumn]);
+  }
+};
+
+template <uint32_t kColumnCount>
+inline double get_magnitude(const double* columns) {
+  const double coefficient = __builtin_fabs(columns[kCoefficientColumn]);
+  return kColumnCount == 1 ? coefficient : std::max(coefficient, __builtin_fabs(columns[kTangentColumn]));
+}
+
+}  // namespace paulimesh::PAULIMESH_TARGET

@@ -1,0 +1,191 @@
+#include "engine/propagation.h"
+
+#include <fmt/format.h>
+
+#include <new>
+
+#include "engine/distributed/balancer.h"
+#include "engine/operator_io.h"
+#include "engine/step_runner.h"
+#include "partition/planner.h"
+
+namespace paulimesh {
+
+class Propagation::Implementation {
+ public:
+  Implementation(std::shared_ptr<const Program> shared_program, const EngineOptions& engine_options,
+                 MemoryBudget& parent_budget)
+      : program(std::move(shared_program)),
+        options(engine_options),
+        budget(UINT64_MAX, &parent_budget),
+        scales(choose_scales(*program)),
+        terms(*program, options, scales.operator_scale, budget),
+        steps(*program, options, scales, terms, run, progress),
+        balancer(terms, *program, options) {
+    progress.step_count = count_passes(*program) * program->steps.size();
+    progress.layer_count = get_scheduled_step(*program, progress.step_count).first_layer;
+    run.result.values.resize(program->initial_states.size());
+    reset_ownership();
+  }
+
+  // With a partition capacity, partitions depend on the job alone, also on a single worker.
+  void reset_ownership() {
+    if (!options.partition_capacity) return;
+    const std::array<double, 1> shares = {1};
+    terms.ownership.emplace(make_random_map(terms.format.get_mode_count(), options.partition_count, shares),
+                            terms.format);
+  }
+
+  void update_progress() {
+    progress.step_index = run.step_index;
+    progress.layer = get_scheduled_step(*program, run.step_index).first_layer;
+    progress.term_count = run.ledger.term_count;
+    if (terms.workers.get_size() == 1) progress.worker_term_counts = {progress.term_count};
+    progress.worker_busy_seconds.resize(progress.worker_term_counts.size());
+    run.identity_coefficient = terms.identity_coefficient;
+  }
+
+  [[nodiscard]] size_t get_next_program_step() const {
+    return get_scheduled_step(*program, run.step_index).program_step;
+  }
+
+  void verify_moved_terms() {
+    std::vector<uint64_t> moved_count = {balancer.take_moved_count()};
+    terms.workers.sum_words(moved_count);
+    run.statistics.rebalanced_term_count += moved_count[0];
+    steps.verify_terms();
+    update_progress();
+  }
+
+  void advance_step() {
+    const ScheduledStep step = get_scheduled_step(*program, run.step_index);
+    if (!step.is_backward && step.program_step == 0 && step.state_index > 0) {
+      steps.load_observable(terms.workers.get_rank());
+      reset_ownership();
+      balancer.restart_pass(run.ledger.term_count);
+      verify_moved_terms();
+    } else if (run.step_index > 0 && balancer.rebalance_terms(progress, step.program_step)) {
+      verify_moved_terms();
+    }
+    steps.run_step();
+    update_progress();
+  }
+
+  // Runs `action`, and reports an exhausted limit as the refusal of the next step.
+  template <typename Action>
+  void refuse_on_limit(const Action& action) {
+    try {
+      action();
+    } catch (const IndexCeilingExceeded& error) {
+      throw make_refusal(CapacityKind::kIndexCeiling, error.what(), error.required, error.limit);
+    } catch (const LimitExceeded& error) {
+      const uint64_t stored_count = terms.table->count_terms();
+      throw make_refusal(CapacityKind::kMemory, error.what(), stored_count + 1, stored_count);
+    } catch (const std::bad_alloc&) {
+      const uint64_t stored_count = terms.table->count_terms();
+      throw make_refusal(CapacityKind::kMemory, "the system has no more memory", stored_count + 1, stored_count);
+    }
+  }
+
+  [[nodiscard]] CapacityExceeded make_refusal(CapacityKind kind, std::string_view cause, uint64_t required_count,
+                                              uint64_t capacity) const {
+    const uint32_t rank = terms.workers.get_rank();
+    const uint64_t term_count = rank < progress.worker_term_counts.size() ? progress.worker_term_counts[rank] : 0;
+    const std::string message = fmt::format(
+        "the step after layer {} would grow worker {} from {} to at least {} terms, and it has room for {}: {}",
+        progress.layer, rank, term_count, required_count, capacity, cause);
+    return CapacityExceeded(
+        {kind, message, progress.step_index, progress.layer, rank, term_count, required_count, capacity});
+  }
+
+  const std::shared_ptr<const Program> program;
+  const EngineOptions options;
+  MemoryBudget budget;
+  const ProgramScales scales;
+  RunState run;
+  Progress progress;
+  WorkerOperator terms;
+  StepRunner steps;
+  Balancer balancer;
+};
+
+Propagation::Propagation(std::shared_ptr<const Program> program, const EngineOptions& options, MemoryBudget& budget)
+    : implementation_(std::make_unique<Implementation>(std::move(program), options, budget)) {}
+
+Propagation::~Propagation() = default;
+
+void Propagation::load_observable(uint32_t rank) {
+  Implementation& self = *implementation_;
+  self.refuse_on_limit([&] { self.steps.load_observable(rank); });
+  self.update_progress();
+}
+
+void Propagation::join_workers(Communicator* communicator, std::span<const double> shares) {
+  Implementation& self = *implementation_;
+  self.terms.workers = WorkerGroup(communicator);
+  self.refuse_on_limit([&] {
+    self.balancer.join_workers(shares, self.run.ledger.term_count, self.get_next_program_step());
+    self.verify_moved_terms();
+  });
+}
+
+void Propagation::join_workers(Communicator* communicator, const PartitionMap& map) {
+  Implementation& self = *implementation_;
+  self.terms.workers = WorkerGroup(communicator);
+  self.refuse_on_limit([&] {
+    self.balancer.fix_map(map);
+    self.verify_moved_terms();
+  });
+}
+
+void Propagation::advance_step() {
+  implementation_->refuse_on_limit([&] { implementation_->advance_step(); });
+}
+
+bool Propagation::is_finished() const { return get_progress().step_index == get_progress().step_count; }
+const Progress& Propagation::get_progress() const { return implementation_->progress; }
+const RunResult& Propagation::get_result() const { return implementation_->run.result; }
+const RunStatistics& Propagation::get_statistics() const { return implementation_->run.statistics; }
+std::string Propagation::compute_digest() { return compute_operator_digest(implementation_->terms); }
+void Propagation::set_thread_count(uint32_t thread_count) {
+  implementation_->steps.request_thread_count(std::max(thread_count, 1U));
+}
+std::string Propagation::save_state() const { return encode_run_state(implementation_->run); }
+
+void Propagation::restore_state(std::string_view state) {
+  Implementation& self = *implementation_;
+  self.run = decode_run_state(state);
+  if (self.run.step_index > self.progress.step_count ||
+      self.run.result.values.size() != self.program->initial_states.size()) {
+    throw std::runtime_error(fmt::format("the checkpoint of step {} does not belong to this job", self.run.step_index));
+  }
+  // An extended job's digest is that of its new final operator.
+  if (self.run.step_index < self.program->steps.size()) self.run.result.operator_digest.clear();
+  self.terms.identity_coefficient = self.run.identity_coefficient;
+  // The checkpoint's map arrives as a chunk, on one worker.
+  self.terms.ownership.reset();
+  self.update_progress();
+}
+
+void Propagation::export_terms(const std::function<void(std::string_view chunk)>& write_chunk) {
+  implementation_->refuse_on_limit([&] { export_chunks(implementation_->terms, write_chunk); });
+}
+
+void Propagation::import_terms(std::string_view chunk) {
+  implementation_->refuse_on_limit([&] { import_chunk(implementation_->terms, chunk); });
+}
+
+void Propagation::visit_terms(const std::function<void(const SparsePauli& pauli, double coefficient)>& visit_term) {
+  const Implementation& self = *implementation_;
+  const Program& program = *self.program;
+  // The number of the program's steps that are applied and not inverted.
+  size_t applied_count = 0;
+  if (self.run.step_index > 0) {
+    const ScheduledStep last_step = get_scheduled_step(program, self.run.step_index - 1);
+    applied_count = last_step.program_step + (last_step.is_backward ? 0 : 1);
+  }
+  const Basis& basis = applied_count == 0 ? *program.initial_basis : *program.steps[applied_count - 1].basis;
+  visit_pauli_terms(self.terms, basis, self.scales.operator_scale, visit_term);
+}
+
+}  // namespace paulimesh

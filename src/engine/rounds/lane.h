@@ -1,0 +1,77 @@
+#pragma once
+
+#include <array>
+#include <cstdint>
+#include <memory_resource>
+#include <string_view>
+#include <vector>
+
+#include "engine/support/arithmetic.h"
+#include "engine/support/buffer.h"
+#include "engine/terms/term_store.h"
+#include "partition/partition_map.h"
+
+namespace paulimesh {
+
+// An element of a term's list of anticommuting gates in a round: the gate's index and these flags.
+using GateItem = uint16_t;
+inline constexpr GateItem kGateIndexMask = 0x1ff;
+inline constexpr GateItem kLastGateFlag = 1 << 13;
+inline constexpr GateItem kCrossingGateFlag = 1 << 14;  // The gate maps some partition to another worker.
+inline constexpr GateItem kNegativeGateFlag = 1 << 15;  // i G P is minus the partner's string.
+
+// A term that is large enough to branch at some gate of the round, at a position in its list of gates.
+struct ActiveTerm {
+  double* columns;
+  Attenuation attenuation;  // Before the gate at `item_index`.
+  TermId id;
+  uint32_t item_index;
+  SizeClass size_class;
+  Label label;
+};
+
+// A string that a sub-round creates, waiting for room in the index.
+struct NewTerm {
+  PackedKey key;
+  uint64_t hash;
+  std::array<double, kMaxColumnCount> columns;
+  uint16_t gate_index;
+  bool is_active;
+};
+
+// One lane's part of a message.
+struct Section {
+  uint32_t peer = 0;
+  std::string_view bytes;
+};
+
+// The active terms of some classes. A class is a set of strings that the round's gates connect. All of its strings have
+// the same list of gates, so in sub-round j they form disjoint pairs under their j-th gate. A lane therefore runs the
+// whole round without regard to other lanes, and waits only where its next gates may cross to other workers.
+struct alignas(kCacheLineBytes) Lane {
+  explicit Lane(MemoryBudget& budget)
+      : running(budget),
+        blocked(budget),
+        waiting(budget),
+        items(budget),
+        attenuation_changes(budget),
+        new_terms(budget),
+        output(budget) {}
+
+  Buffer<ActiveTerm> running;
+  Buffer<ActiveTerm> blocked;  // Their next gate is a crossing one.
+  Buffer<ActiveTerm> waiting;  // For a reply, in the order of their requests.
+  Buffer<GateItem> items;
+  Buffer<Attenuation> attenuation_changes;  // For each item, the partner's attenuation less the term's.
+  Buffer<NewTerm> new_terms;
+  std::pmr::monotonic_buffer_resource long_keys;
+  uint32_t max_crossing_count = 0;  // Over the lists of all active terms.
+
+  // Peer p's requests or replies are the bytes of `output` from output_offsets[p] to output_offsets[p + 1].
+  Buffer<char> output;
+  std::vector<size_t> output_offsets;
+  std::vector<uint32_t> request_counts;  // By peer.
+  std::vector<Section> input;            // In ascending order of peers.
+};
+
+}  // namespace paulimesh

@@ -1,0 +1,233 @@
+#include "engine/rounds/window.h"
+
+#include <algorithm>
+#include <cmath>
+
+namespace paulimesh {
+namespace {
+
+// Bounds stored values, and their squares, far below overflow. One round has at most 256.
+constexpr Attenuation kMaxWindowAttenuation = 400 * kAttenuationUnit;
+// Stored values overstate coefficients by their lazy cosines, so that more terms look large enough to branch. A window
+// ends once a single mode has this attenuation. With large angles every round is therefore folded at once.
+constexpr Attenuation kMaxModeAttenuation = kAttenuationUnit / 24;
+// Larger probes keep more terms at generic angles; smaller ones give less accurate derivatives near zero angles.
+constexpr double kProbeScale = 0x1p-8;
+// Up to this many, all gates of a round get equally many neighbor groups, which makes the loop over them predictable.
+constexpr size_t kMaxPaddedGroupCount = 8;
+
+// A stride that the kernels' vector widths divide.
+uint32_t choose_stride(uint32_t word_count) {
+  return word_count <= 8 ? std::bit_ceil(std::max(word_count, 2U)) : (word_count + 7) / 8 * 8;
+}
+
+template <typename Visitor>
+void visit_anticommuting_modes(const ModeList& generator, Algebra algebra, uint32_t mode_count, const Visitor& visit) {
+  if (algebra == Algebra::kPauli) {
+    for (const Mode mode : generator) visit(mode ^ 1);
+  } else if (generator.size() % 2 == 0) {
+    for (const Mode mode : generator) visit(mode);
+  } else {
+    for (uint32_t mode = 0; mode < mode_count; ++mode) {
+      if (!std::binary_search(generator.begin(), generator.end(), mode)) visit(mode);
+    }
+  }
+}
+
+double choose_probe(const CompiledGate& gate, size_t operation_index, size_t gate_index) {
+  if (gate.derivatives.empty()) return 0;
+  const uint64_t position = mix_bits(operation_index * kMaxRoundGateCount + gate_index + 1);
+  const uint64_t hash = mix_bits(position + gate.derivatives.front().parameter + std::bit_cast<uint64_t>(gate.angle));
+  const double magnitude = kProbeScale * (0.75 + static_cast<double>(hash >> 11) * 0x1p-54);
+  return (hash & 1) != 0 ? magnitude : -magnitude;
+}
+
+RoundTable list_gates(const RoundReference& reference, bool is_inverse, const KeyFormat& format) {
+  const std::vector<CompiledGate>& gates = reference.round->gates;
+  RoundTable round;
+  round.word_count = static_cast<uint32_t>((gates.size() + 63) / 64);
+  round.weight_basis = reference.round->weight_basis.get();
+  round.gates.resize(gates.size());
+  const double direction = is_inverse ? -1 : 1;
+  for (size_t index = 0; index < gates.size(); ++index) {
+    const size_t source_index = is_inverse ? gates.size() - 1 - index : index;
+    const CompiledGate& source = gates[source_index];
+    GateTable& gate = round.gates[index];
+    gate.source = &source;
+    const bool repeats_angle = index > 0 && round.gates[index - 1].source->angle == source.angle;
+    gate.constants =
+        repeats_angle ? round.gates[index - 1].constants : compute_gate_constants(direction * source.angle);
+    gate.probe = direction * choose_probe(source, reference.operation_index, source_index);
+    gate.strength = std::max(std::abs(gate.constants.sine), std::abs(gate.probe));
+    round.max_strength = std::max(round.max_strength, gate.strength);
+    gate.generator_length = static_cast<uint32_t>(source.generator.size());
+    if (format.is_sparse()) {
+      std::array<uint16_t, sizeof(PackedKey) / sizeof(uint16_t)> fields{};
+      for (size_t field = 0; field < std::min(fields.size(), source.generator.size()); ++field) {
+        fields[field] = source.generator[field] + 1;
+      }
+      gate.generator = std::bit_cast<PackedKey>(fields);
+    } else {
+      std::array<uint64_t, kPackedWordCount> words{};
+      gate.generator = format.pack_modes(source.generator, words.data());
+    }
+  }
+  return round;
+}
+
+void build_signs(RoundTable& round, const KeyFormat& format, Algebra algebra) {
+  // Each mode of a generator moves left past the higher modes of the term, and changes sign where they anticommute.
+  const uint32_t stride = choose_stride(round.word_count);
+  std::vector<uint64_t> rows(size_t{format.get_mode_count()} * stride);
+  for (size_t index = 0; index < round.gates.size(); ++index) {
+    const ModeList& generator = round.gates[index].source->generator;
+    const uint64_t bit = uint64_t{1} << (index % 64);
+    if (has_imaginary_phase(algebra, generator)) round.imaginary_generators[index / 64] |= bit;
+    for (const size_t mode : generator) {
+      const bool next_mode_anticommutes = algebra == Algebra::kMajorana || mode % 2 == 0;
+      if (next_mode_anticommutes && mode + 1 < format.get_mode_count()) rows[(mode + 1) * stride + index / 64] ^= bit;
+    }
+  }
+  if (algebra == Algebra::kMajorana) {
+    for (size_t index = stride; index < rows.size(); ++index) rows[index] ^= rows[index - stride];
+  }
+  round.reordering_signs = LinearTable<uint64_t>(format, rows, stride);
+}
+
+void build_class_hashes(RoundTable& round, const KeyFormat& format, Algebra algebra) {
+  // The gates commute, so they change neither the set of gates that a string anticommutes with nor the modes outside
+  // all generators.
+  std::vector<uint16_t> hashes(format.get_mode_count());
+  for (size_t mode = 0; mode < hashes.size(); ++mode) hashes[mode] = static_cast<uint16_t>(mix_bits(~mode));
+  for (const GateTable& gate : round.gates) {
+    for (const Mode mode : gate.source->generator) hashes[mode] = 0;
+  }
+  for (size_t index = 0; index < round.gates.size(); ++index) {
+    visit_anticommuting_modes(round.gates[index].source->generator, algebra, format.get_mode_count(),
+                              [&](uint32_t mode) { hashes[mode] ^= static_cast<uint16_t>(mix_bits(index + 1)); });
+  }
+  round.class_hashes = LinearTable<uint16_t>(format, hashes);
+}
+
+// `attenuations` has one element for each bit of a mask.
+void build_neighbor_groups(RoundTable& round, std::span<const uint64_t> mask_rows, uint32_t stride,
+                           std::span<const Attenuation> attenuations) {
+  std::vector<NeighborGroup> groups;
+  size_t max_group_count = 0;
+  for (GateTable& gate : round.gates) {
+    gate.first_neighbor_group = static_cast<uint32_t>(groups.size());
+    for (uint32_t word = 0; word < round.first_word; ++word) {
+      uint64_t neighbors = 0;
+      for (const size_t mode : gate.source->generator) neighbors ^= mask_rows[mode * stride + word];
+      const auto first_of_word = static_cast<ptrdiff_t>(groups.size());
+      for (; neighbors != 0; neighbors &= neighbors - 1) {
+        const Attenuation attenuation = attenuations[word * 64 + std::countr_zero(neighbors)];
+        gate.neighbor_attenuation += attenuation;
+        auto group = std::find_if(groups.begin() + first_of_word, groups.end(), [&](const NeighborGroup& other) {
+          return other.doubled_attenuation == 2 * attenuation;
+        });
+        if (group == groups.end()) group = groups.insert(group, {0, 2 * attenuation, word});
+        group->bits |= neighbors & -neighbors;
+      }
+    }
+    gate.neighbor_group_count = static_cast<uint32_t>(groups.size()) - gate.first_neighbor_group;
+    max_group_count = std::max<size_t>(max_group_count, gate.neighbor_group_count);
+  }
+  if (max_group_count > kMaxPaddedGroupCount) {
+    round.neighbor_groups = std::move(groups);
+    return;
+  }
+  round.neighbor_groups.resize(round.gates.size() * max_group_count);
+  for (size_t index = 0; index < round.gates.size(); ++index) {
+    GateTable& gate = round.gates[index];
+    std::copy_n(groups.data() + gate.first_neighbor_group, gate.neighbor_group_count,
+                round.neighbor_groups.data() + index * max_group_count);
+    gate.first_neighbor_group = static_cast<uint32_t>(index * max_group_count);
+    gate.neighbor_group_count = static_cast<uint32_t>(max_group_count);
+  }
+}
+
+void add_attenuation_words(Window& window, const RoundTable& round) {
+  AttenuationWeights& weights = window.all_rounds;
+  for (size_t first = 0; first < round.gates.size(); first += 64) {
+    const auto gates = std::span(round.gates).subspan(first, std::min<size_t>(64, round.gates.size() - first));
+    const uint32_t word = weights.word_count++;
+    const Attenuation first_attenuation = gates.front().constants.attenuation;
+    if (std::all_of(gates.begin(), gates.end(),
+                    [&](const GateTable& gate) { return gate.constants.attenuation == first_attenuation; })) {
+      weights.uniform[word] = first_attenuation;
+      continue;
+    }
+    MixedWord& mixed = window.mixed_words.emplace_back(MixedWord{word});
+    ++weights.mixed_word_count;
+    for (size_t bit = 0; bit < gates.size(); ++bit) {
+      for (size_t value = 0; value < 16; ++value) {
+        if ((value >> (bit % 4) & 1) != 0) mixed.sums[bit / 4][value] += gates[bit].constants.attenuation;
+      }
+    }
+  }
+}
+
+// Adds rounds to `window` until one of its limits is reached.
+void select_rounds(Window& window, std::span<const RoundReference> rounds, bool is_inverse, const KeyFormat& format,
+                   Algebra algebra) {
+  std::vector<Attenuation> mode_attenuations(format.get_mode_count());
+  Attenuation total_attenuation = 0;
+  for (const RoundReference& reference : rounds) {
+    RoundTable round = list_gates(reference, is_inverse, format);
+    for (const GateTable& gate : round.gates) {
+      total_attenuation += gate.constants.attenuation;
+      visit_anticommuting_modes(gate.source->generator, algebra, format.get_mode_count(),
+                                [&](uint32_t mode) { mode_attenuations[mode] += gate.constants.attenuation; });
+    }
+    round.first_word = window.all_rounds.word_count;
+    if (total_attenuation > kMaxWindowAttenuation || round.first_word + round.word_count > kMaxWindowWordCount) return;
+    round.earlier_rounds = window.all_rounds;
+    add_attenuation_words(window, round);
+    window.gate_count += round.gates.size();
+    for (RoundTable& earlier : window.rounds) {
+      earlier.max_later_strength = std::max(earlier.max_later_strength, round.max_strength);
+    }
+    window.rounds.push_back(std::move(round));
+    if (*std::max_element(mode_attenuations.begin(), mode_attenuations.end()) > kMaxModeAttenuation) return;
+  }
+}
+
+}  // namespace
+
+size_t Window::get_byte_count() const {
+  size_t byte_count = masks.get_byte_count() + mixed_words.size() * sizeof(MixedWord);
+  for (const RoundTable& round : rounds) {
+    byte_count += sizeof(round) + round.gates.size() * sizeof(GateTable) + round.reordering_signs.get_byte_count() +
+                  round.neighbor_groups.size() * sizeof(NeighborGroup) + round.class_hashes.get_byte_count();
+  }
+  return byte_count;
+}
+
+Window build_window(std::span<const RoundReference> rounds, bool is_inverse, const KeyFormat& format, Algebra algebra) {
+  Window window;
+  select_rounds(window, rounds, is_inverse, format, algebra);
+
+  const uint32_t stride = choose_stride(window.all_rounds.word_count);
+  std::vector<uint64_t> mask_rows(size_t{format.get_mode_count()} * stride);
+  std::vector<uint32_t> mode_degrees(format.get_mode_count());
+  std::vector<Attenuation> attenuations(size_t{window.all_rounds.word_count} * 64);
+  for (RoundTable& round : window.rounds) {
+    for (size_t index = 0; index < round.gates.size(); ++index) {
+      const size_t bit = size_t{round.first_word} * 64 + index;
+      attenuations[bit] = round.gates[index].constants.attenuation;
+      visit_anticommuting_modes(round.gates[index].source->generator, algebra, format.get_mode_count(),
+                                [&](size_t mode) {
+                                  mask_rows[mode * stride + bit / 64] |= uint64_t{1} << (bit % 64);
+                                  window.max_mode_degree = std::max(window.max_mode_degree, ++mode_degrees[mode]);
+                                });
+    }
+    build_signs(round, format, algebra);
+    build_class_hashes(round, format, algebra);
+    build_neighbor_groups(round, mask_rows, stride, attenuations);
+  }
+  window.masks = LinearTable<uint64_t>(format, mask_rows, stride);
+  return window;
+}
+
+}  // namespace paulimesh

@@ -1,0 +1,98 @@
+#pragma once
+
+#include <cstdint>
+#include <limits>
+#include <span>
+#include <vector>
+
+#include "compiler/program.h"
+#include "engine/support/arithmetic.h"
+#include "engine/terms/linear_table.h"
+
+namespace paulimesh {
+
+inline constexpr uint32_t kMaxWindowWordCount = 32;
+inline constexpr uint32_t kMaxRoundWordCount = kMaxRoundGateCount / 64;
+
+// Gates of earlier rounds, in one mask word and with one attenuation, that anticommute with a gate.
+struct NeighborGroup {
+  uint64_t bits = 0;
+  Attenuation doubled_attenuation = 0;
+  uint32_t word = 0;
+};
+
+struct GateTable {
+  GateConstants constants;
+  double probe = 0;     // The gate's component of the direction along which the tangent column differentiates.
+  double strength = 0;  // A term branches if its magnitude times this exceeds the branch cutoff.
+  // Multiplying a term by the generator changes its attenuation by this sum over all neighbor groups, less the doubled
+  // attenuation of each neighbor that the term anticommutes with.
+  Attenuation neighbor_attenuation = 0;
+  uint32_t first_neighbor_group = 0;
+  uint32_t neighbor_group_count = 0;
+  // With sparse keys: mode + 1 for the first modes of the generator, in 16-bit fields. Otherwise its key.
+  PackedKey generator{};
+  uint32_t generator_length = 0;
+  const CompiledGate* source = nullptr;
+};
+
+// Sums the attenuations of the gates whose bits are set in a mask.
+struct AttenuationWeights {
+  // For each word in which all gates have one attenuation, that attenuation; 0 for the other words.
+  alignas(kCacheLineBytes) std::array<Attenuation, kMaxWindowWordCount> uniform{};
+  uint32_t word_count = 0;
+  uint32_t mixed_word_count = 0;  // A prefix of Window::mixed_words.
+};
+
+// A mask word whose gates differ in attenuation: the sum for each value of each group of four bits.
+struct MixedWord {
+  uint32_t word = 0;
+  std::array<std::array<Attenuation, 16>, 16> sums{};
+};
+
+struct RoundTable {
+  std::vector<GateTable> gates;
+  std::vector<NeighborGroup> neighbor_groups;
+  uint32_t first_word = 0;  // Of the round's bits in the window's masks.
+  uint32_t word_count = 0;
+  AttenuationWeights earlier_rounds;
+  // Bit g is the sign of reordering the modes in the product of a term and generator g.
+  LinearTable<uint64_t> reordering_signs;
+  std::array<uint64_t, kMaxRoundWordCount> imaginary_generators{};  // See has_imaginary_phase.
+  // A hash that is equal for all strings that the round's gates connect.
+  LinearTable<uint16_t> class_hashes;
+  double max_strength = 0;
+  double max_later_strength = 0;  // Over the later rounds of the window.
+  const Basis* weight_basis = nullptr;
+};
+
+// Consecutive rounds whose cosines are applied lazily. Within a window, a term's stored value is its coefficient
+// divided by the cosines of the gates so far that it anticommutes with. The fold that ends the window multiplies them
+// back.
+struct Window {
+  std::vector<RoundTable> rounds;
+  LinearTable<uint64_t> masks;  // One bit for each gate that a key anticommutes with. Rounds start at word boundaries.
+  AttenuationWeights all_rounds;
+  std::vector<MixedWord> mixed_words;
+  uint32_t gate_count = 0;
+  uint32_t max_mode_degree = 0;  // The largest number of gates that one mode anticommutes with.
+
+  [[nodiscard]] size_t get_byte_count() const;
+};
+
+// No stored magnitude up to the result passes the branch test of a gate with `strength`.
+inline double get_selection_threshold(double branch_cutoff, double strength) {
+  return strength > 0 ? branch_cutoff / strength * (1 - 0x1p-50) : std::numeric_limits<double>::infinity();
+}
+
+// A round of a growth step, with its position there.
+struct RoundReference {
+  const Round* round = nullptr;
+  size_t operation_index = 0;
+};
+
+// Builds the window of the longest suitable prefix of `rounds`, which may be empty. With `is_inverse`, each round is
+// inverted: its gates are reversed and their angles negated.
+Window build_window(std::span<const RoundReference> rounds, bool is_inverse, const KeyFormat& format, Algebra algebra);
+
+}  // namespace paulimesh

@@ -1,0 +1,120 @@
+#include "engine/run_state.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <cmath>
+#include <unordered_set>
+
+#include "engine/propagation.h"
+
+namespace paulimesh {
+
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(NormLedger, term_count, retained_norm, skipped_norm, dropped_norm, damped_norm,
+                                   truncated_l1)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(RunState, step_index, identity_coefficient, ledger, partial_gradient, result,
+                                   statistics)
+
+namespace {
+
+// Covers the run state and the chunks of a checkpoint.
+constexpr uint32_t kFormatVersion = 1;
+
+// Returns the largest power of two that keeps the product with `magnitude` below 1.
+double choose_scale(long double magnitude) {
+  int exponent = 0;
+  std::frexp(magnitude, &exponent);
+  return std::ldexp(1.0, std::clamp(-exponent, -1000, 1000));
+}
+
+bool has_noise(const Program& program) {
+  std::unordered_set<const void*> visited;
+  return std::any_of(program.steps.begin(), program.steps.end(), [&](const GrowthStep& step) {
+    return visited.insert(step.operations.get()).second &&
+           std::any_of(step.operations->begin(), step.operations->end(),
+                       [](const Operation& operation) { return std::holds_alternative<NoiseLayer>(operation); });
+  });
+}
+
+}  // namespace
+
+void NormLedger::add_tally(const Tally& tally, uint32_t gate_count, const Truncation& truncation) {
+  if (tally.sent_count != tally.served_count) {
+    throw AccountingError(
+        fmt::format("{} branches were sent and {} were received", tally.sent_count, tally.served_count));
+  }
+  if (const uint64_t expected = term_count + tally.created_count - tally.erased_count;
+      tally.retained_count != expected) {
+    throw AccountingError(fmt::format("the operator has {} terms; expected {}", tally.retained_count, expected));
+  }
+  // Each gate changes the norm by a few roundings, and each branch adds a few conversions to fixed point.
+  const double rounding_error = 0x1p-49 * (gate_count + 4) * convert_to_double(retained_norm);
+  const double defect = convert_to_double(tally.retained_norm + tally.skipped_norm + tally.dropped_norm +
+                                          tally.damped_norm - retained_norm);
+  const double tolerance = rounding_error + 4 * kFixedPointUnit * static_cast<double>(tally.branch_count + 1);
+  if (!(std::abs(defect) <= tolerance)) {
+    throw AccountingError(
+        fmt::format("the retained and truncated squared norms differ from the previous norm by {}; the tolerance is {}",
+                    defect, tolerance));
+  }
+
+  // By the Cauchy-Schwarz inequality, n magnitudes with squared norm s sum to at most sqrt(n s).
+  const auto bound_l1 = [](uint64_t count, double norm) {
+    const auto addend_count = static_cast<double>(count);
+    return std::sqrt(addend_count * (std::max(norm, 0.0) + addend_count * kFixedPointUnit)) * (1 + 0x1p-40);
+  };
+  truncated_l1 += bound_l1(tally.dropped_count, convert_to_double(tally.dropped_norm));
+  // Without a branch cutoff no branch is skipped, and that tally is only rounding error.
+  if (truncation.branch_cutoff > 0) {
+    truncated_l1 += std::min(bound_l1(tally.max_skipped_count, convert_to_double(tally.skipped_norm) + tolerance),
+                             static_cast<double>(tally.max_skipped_count) * truncation.branch_cutoff);
+    skipped_norm += tally.skipped_norm;
+  }
+  term_count = tally.retained_count;
+  retained_norm = tally.retained_norm;
+  dropped_norm += tally.dropped_norm;
+  damped_norm += tally.damped_norm;
+}
+
+StepRecord NormLedger::make_record(uint64_t layer, double scale) const {
+  const double truncated_norm = std::max(convert_to_double(skipped_norm), 0.0) + convert_to_double(dropped_norm);
+  return {term_count,           convert_to_double(retained_norm) / scale / scale, truncated_norm / scale / scale,
+          truncated_l1 / scale, convert_to_double(damped_norm) / scale / scale,   layer};
+}
+
+std::string encode_run_state(const RunState& state) {
+  nlohmann::json document = state;
+  document["format_version"] = kFormatVersion;
+  document["arithmetic_version"] = kArithmeticVersion;
+  return document.dump();
+}
+
+RunState decode_run_state(std::string_view text) {
+  try {
+    const nlohmann::json document = nlohmann::json::parse(text);
+    for (const auto& [field, expected] :
+         {std::pair("format_version", kFormatVersion), {"arithmetic_version", kArithmeticVersion}}) {
+      if (document.at(field) != expected) {
+        throw std::runtime_error(
+            fmt::format("the checkpoint has {} {}; expected {}", field, document.at(field).dump(), expected));
+      }
+    }
+    return document.get<RunState>();
+  } catch (const nlohmann::json::exception& error) {
+    throw std::runtime_error(fmt::format("the checkpoint's state is invalid: {}", error.what()));
+  }
+}
+
+ProgramScales choose_scales(const Program& program) {
+  long double l1_norm = 0;
+  long double squared_norm = 0;
+  for (const CompiledTerm& term : program.observable) {
+    l1_norm += std::abs(term.coefficient);
+    squared_norm += static_cast<long double>(term.coefficient) * term.coefficient;
+  }
+  // Amplitude damping can raise the 2-norm, but not above the operator norm, which the 1-norm bounds.
+  const double operator_scale = choose_scale(has_noise(program) ? l1_norm : std::sqrt(squared_norm));
+  return {operator_scale, choose_scale(l1_norm * operator_scale)};
+}
+
+}  // namespace paulimesh

@@ -1,0 +1,219 @@
+#include "engine/step_runner.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "engine/operator_io.h"
+#include "engine/transforms/transforms.h"
+
+namespace paulimesh {
+namespace {
+
+constexpr double kNoCutoff = -1;
+
+}  // namespace
+
+StepRunner::StepRunner(const Program& program, const EngineOptions& options, const ProgramScales& scales,
+                       WorkerOperator& terms, RunState& run, Progress& progress)
+    : program_(program),
+      options_(options),
+      scales_(scales),
+      terms_(terms),
+      run_(run),
+      progress_(progress),
+      rounds_(terms),
+      windows_(program, terms.format, terms.budget),
+      requested_thread_count_(options.thread_count) {}
+
+void StepRunner::load_observable(uint32_t rank) {
+  terms_.clear_terms();
+  terms_.identity_coefficient = program_.identity_coefficient * scales_.operator_scale;
+  run_.ledger = {.term_count = program_.observable.size()};
+  LongKeyWords long_words;
+  for (const CompiledTerm& term : program_.observable) {
+    const std::array<double, kMaxColumnCount> columns = {term.coefficient * scales_.operator_scale};
+    run_.ledger.retained_norm += convert_to_fixed_point(columns[kCoefficientColumn] * columns[kCoefficientColumn]);
+    if (rank == 0) terms_.table->store_term(terms_.format.pack_modes(term.modes, long_words.data()), columns.data(), 0);
+  }
+}
+
+void StepRunner::run_step() {
+  const ScheduledStep step = get_scheduled_step(program_, run_.step_index);
+  step_start_time_ = std::chrono::steady_clock::now();
+  terms_.workers.take_waiting_seconds();
+  step_waiting_seconds_ = 0;
+  if (options_.partition_capacity) partition_counts_ = count_partition_terms();
+  apply_operations(step);
+  if (step.ends_pass && !step.is_backward && step.state_index == 0)
+    run_.result.operator_digest = compute_operator_digest(terms_);
+  ++run_.step_index;
+}
+
+void StepRunner::apply_operations(const ScheduledStep& step) {
+  const std::vector<Operation>& operations = *program_.steps[step.program_step].operations;
+  for (size_t position = 0;;) {
+    if (options_.cancelled != nullptr && *options_.cancelled) throw Interrupted("the run was cancelled");
+    if (position < operations.size()) {
+      const Operation& operation = operations[step.is_backward ? operations.size() - 1 - position : position];
+      if (!std::holds_alternative<Round>(operation)) {
+        apply_transform(operation, step.is_backward);
+        ++position;
+        continue;
+      }
+    }
+    // A step that does not end in a round ends in a window without rounds, whose fold is the sweep.
+    const Window& window = windows_.get_window(operations, position, step.is_backward);
+    run_rounds(window, step.is_backward);
+    position += window.rounds.size();
+    fold_window(window, step, position == operations.size());
+    if (position == operations.size()) return;
+  }
+}
+
+void StepRunner::apply_transform(const Operation& operation, bool is_inverse) {
+  if (const auto* change = std::get_if<BasisChange>(&operation)) {
+    change_basis(terms_, is_inverse ? *change->to : *change->from, is_inverse ? *change->from : *change->to);
+  } else if (const auto* check = std::get_if<WeightCheck>(&operation)) {
+    remove_heavy_terms(terms_, *check->basis);
+  } else {
+    apply_noise(terms_, std::get<NoiseLayer>(operation));
+  }
+}
+
+void StepRunner::run_rounds(const Window& window, bool is_backward) {
+  const size_t sum_count = is_backward ? size_t{window.all_rounds.word_count} * 64 : program_.initial_states.size();
+  for (Workspace& workspace : terms_.workspaces) workspace.sums.assign(sum_count, 0);
+  for (const RoundTable& round : window.rounds) {
+    if (options_.cancelled != nullptr && *options_.cancelled) throw Interrupted("the run was cancelled");
+    if (const uint32_t thread_count = requested_thread_count_; thread_count != terms_.pool.get_thread_count()) {
+      terms_.set_thread_count(thread_count);
+      for (Workspace& workspace : terms_.workspaces) workspace.sums.resize(sum_count);
+    }
+    rounds_.run_round(window, round, is_backward);
+  }
+}
+
+void StepRunner::fold_window(const Window& window, const ScheduledStep& step, bool ends_step) {
+  if (options_.partition_capacity) check_partition_capacity();
+  const GrowthStep& growth_step = program_.steps[step.program_step];
+  const bool evaluates = ends_step && !step.is_backward && growth_step.ends_repetition;
+  if (evaluates && (!evaluator_ || &evaluator_->get_basis() != growth_step.basis.get())) {
+    evaluator_.emplace(terms_.format, *growth_step.basis, program_.initial_states);
+  }
+  const bool sets_adjoint = evaluates && step.ends_pass && program_.gradient;
+  const std::vector<FixedPoint> sums = fold_terms(
+      {*terms_.table, window, ends_step ? terms_.truncation.cutoff : kNoCutoff, evaluates ? &*evaluator_ : nullptr,
+       scales_.value_scale, sets_adjoint ? std::optional(step.state_index) : std::nullopt});
+
+  const auto unscale_sum = [&](size_t index) { return convert_to_double(sums[index]) / scales_.value_scale; };
+  RunResult& result = run_.result;
+  if (evaluates && step.state_index == 0) {
+    for (size_t state = 0; state < result.values.size(); ++state) {
+      result.values[state].push_back((unscale_sum(state) + terms_.identity_coefficient) / scales_.operator_scale);
+    }
+    result.steps.push_back(run_.ledger.make_record(growth_step.end_layer, scales_.operator_scale));
+  }
+  if (!step.is_backward) return;
+  std::vector<double>& gradient = run_.partial_gradient;
+  gradient.resize(program_.parameter_count);
+  for (const RoundTable& round : window.rounds) {
+    for (size_t index = 0; index < round.gates.size(); ++index) {
+      for (const ParameterTerm& term : round.gates[index].source->derivatives) {
+        gradient[term.parameter] +=
+            term.scale * unscale_sum(size_t{round.first_word} * 64 + index) / scales_.operator_scale;
+      }
+    }
+  }
+  if (ends_step && step.ends_pass) result.gradients.push_back(std::exchange(gradient, {}));
+}
+
+void StepRunner::verify_terms() {
+  step_start_time_ = std::chrono::steady_clock::now();
+  const Window window = build_window({}, false, terms_.format, terms_.algebra);
+  for (Workspace& workspace : terms_.workspaces) workspace.sums.clear();
+  // The traffic of moving terms is no propagation traffic.
+  terms_.workers.take_sent_bytes();
+  terms_.workers.take_exchange_count();
+  const std::vector<double> busy_seconds = progress_.worker_busy_seconds;
+  fold_terms({*terms_.table, window, kNoCutoff, nullptr, 1, std::nullopt});
+  progress_.worker_busy_seconds = busy_seconds;
+  progress_.worker_busy_seconds.resize(terms_.workers.get_size());
+}
+
+std::vector<FixedPoint> StepRunner::fold_terms(const FoldContext& context) {
+  terms_.table->visit_blocks([&](TermId block, uint32_t thread_index) {
+    terms_.kernels->fold_block(context, block, terms_.workspaces[thread_index]);
+  });
+  if (context.cutoff != kNoCutoff) terms_.table->reclaim_slots();
+
+  // One reduction carries the sums, each worker's term count and busy time, and the tally.
+  WorkerGroup& workers = terms_.workers;
+  const size_t sum_count = terms_.workspaces.front().sums.size();
+  const size_t worker_count = workers.get_size();
+  std::vector<uint64_t> words(sum_count + 2 * worker_count);
+  Tally tally{.wire_bytes = workers.take_sent_bytes(), .memory_bytes = terms_.budget.get_peak_bytes()};
+  for (Workspace& workspace : terms_.workspaces) {
+    tally += std::exchange(workspace.tally, {});
+    for (size_t index = 0; index < sum_count; ++index) words[index] += workspace.sums[index];
+  }
+  step_waiting_seconds_ += workers.take_waiting_seconds();
+  const std::chrono::duration<double> elapsed = std::chrono::steady_clock::now() - step_start_time_;
+  words[sum_count + workers.get_rank()] = tally.retained_count;
+  words[sum_count + worker_count + workers.get_rank()] =
+      std::bit_cast<uint64_t>(elapsed.count() - step_waiting_seconds_);
+  const auto fields = std::bit_cast<Tally::Fields>(tally);
+  words.insert(words.end(), fields.begin(), fields.end());
+  workers.sum_words(words);
+
+  Tally::Fields total_fields;
+  std::copy_n(&words[sum_count + 2 * worker_count], total_fields.size(), total_fields.begin());
+  const auto total = std::bit_cast<Tally>(total_fields);
+  run_.ledger.add_tally(total, context.window.gate_count, terms_.truncation);
+  progress_.worker_term_counts.assign(&words[sum_count], &words[sum_count + worker_count]);
+  progress_.worker_busy_seconds.resize(worker_count);
+  for (size_t rank = 0; rank < worker_count; ++rank) {
+    progress_.worker_busy_seconds[rank] = std::bit_cast<double>(words[sum_count + worker_count + rank]);
+  }
+  record_statistics(total);
+  words.resize(sum_count);
+  return words;
+}
+
+void StepRunner::record_statistics(const Tally& tally) {
+  RunStatistics& statistics = run_.statistics;
+  statistics.peak_memory_bytes = std::max(statistics.peak_memory_bytes, tally.memory_bytes);
+  statistics.branch_count += tally.branch_count;
+  statistics.remote_branch_count += tally.sent_count;
+  statistics.wire_bytes += tally.wire_bytes;
+  statistics.exchange_count += terms_.workers.take_exchange_count();
+  statistics.swept_term_count += tally.swept_count;
+  if (tally.swept_count < statistics.peak_term_count || tally.retained_count == 0) return;
+  statistics.peak_term_count = tally.swept_count;
+  statistics.derivative_term_count = tally.derivative_count;
+  const std::vector<uint64_t>& counts = progress_.worker_term_counts;
+  statistics.max_worker_imbalance =
+      static_cast<double>(*std::max_element(counts.begin(), counts.end()) * counts.size()) /
+      static_cast<double>(tally.retained_count);
+}
+
+std::vector<uint64_t> StepRunner::count_partition_terms() {
+  std::vector<uint64_t> counts = terms_.count_partition_terms();
+  terms_.workers.sum_words(counts);
+  return counts;
+}
+
+// No term is removed inside a window, so the counts before its fold are the largest.
+void StepRunner::check_partition_capacity() {
+  const std::vector<uint64_t> counts = count_partition_terms();
+  const auto partition = static_cast<uint32_t>(std::max_element(counts.begin(), counts.end()) - counts.begin());
+  const uint64_t capacity = *options_.partition_capacity;
+  if (counts[partition] <= capacity) return;
+  throw CapacityExceeded(
+      {CapacityKind::kPartitionCapacity,
+       fmt::format("the step after layer {} would grow partition {} from {} to {} terms, and partition_capacity is {}",
+                   progress_.layer, partition, partition_counts_[partition], counts[partition], capacity),
+       run_.step_index, progress_.layer, partition, partition_counts_[partition], counts[partition], capacity});
+}
+
+}  // namespace paulimesh

@@ -1,0 +1,57 @@
+#pragma once
+
+#include <atomic>
+#include <chrono>
+#include <optional>
+#include <vector>
+
+#include "engine/rounds/round_runner.h"
+#include "engine/rounds/window_cache.h"
+#include "engine/run_state.h"
+#include "engine/schedule.h"
+#include "engine/worker_operator.h"
+
+namespace paulimesh {
+
+// Applies the growth steps of a program to a worker's terms, and records their results in the run's state.
+class StepRunner {
+ public:
+  StepRunner(const Program& program, const EngineOptions& options, const ProgramScales& scales, WorkerOperator& terms,
+             RunState& run, Progress& progress);
+
+  // Sets the operator and its ledger to those of layer 0. Only rank 0 stores terms.
+  void load_observable(uint32_t rank);
+  // Collective. Applies the step RunState::step_index and increments that.
+  void run_step();
+  // Collective. Checks the terms against the ledger and counts them by worker, without changing them.
+  void verify_terms();
+  // May be called from any thread.
+  void request_thread_count(uint32_t thread_count) { requested_thread_count_ = thread_count; }
+
+ private:
+  void apply_operations(const ScheduledStep& step);
+  void apply_transform(const Operation& operation, bool is_inverse);
+  void run_rounds(const Window& window, bool is_backward);
+  // Returns the totals of Workspace::sums.
+  std::vector<FixedPoint> fold_terms(const FoldContext& context);
+  void fold_window(const Window& window, const ScheduledStep& step, bool ends_step);
+  void record_statistics(const Tally& tally);
+  void check_partition_capacity();
+  std::vector<uint64_t> count_partition_terms();
+
+  const Program& program_;
+  const EngineOptions& options_;
+  ProgramScales scales_;
+  WorkerOperator& terms_;
+  RunState& run_;
+  Progress& progress_;
+  RoundRunner rounds_;
+  WindowCache windows_;
+  std::optional<Evaluator> evaluator_;
+  std::atomic<uint32_t> requested_thread_count_;
+  std::chrono::steady_clock::time_point step_start_time_;
+  double step_waiting_seconds_ = 0;
+  std::vector<uint64_t> partition_counts_;  // Before the step, if partitions have a capacity.
+};
+
+}  // namespace paulimesh

@@ -1,0 +1,98 @@
+#include "engine/terms/key_format.h"
+
+#include <xxhash.h>
+
+namespace paulimesh {
+
+KeyFormat::KeyFormat(uint32_t mode_count)
+    : mode_count_(mode_count),
+      dense_word_count_((mode_count + 63) / 64),
+      is_sparse_(dense_word_count_ > kPackedWordCount),
+      field_bits_((std::bit_width(mode_count) + 1) / 2 * 2) {
+  max_lengths_.fill(mode_count);
+  for (SizeClass size_class = 0; size_class < kLongClass; ++size_class) {
+    // A last field whose high bits are zero may extend past the stored words.
+    const uint32_t bit_count = 64 * get_word_count(size_class);
+    max_lengths_[size_class] =
+        is_sparse_ ? std::min((bit_count + field_bits_ - 1) / field_bits_, 64 * kPackedWordCount / field_bits_)
+                   : std::min(bit_count, mode_count);
+  }
+}
+
+uint64_t KeyFormat::hash_long_key(const PackedKey& key) const {
+  return XXH3_64bits(get_words(key), dense_word_count_ * sizeof(uint64_t));
+}
+
+uint32_t KeyFormat::get_field(const PackedKey& key, uint32_t index) const {
+  const uint32_t bit = index * field_bits_;
+  uint64_t field = key.words[bit / 64] >> (bit % 64);
+  if (bit % 64 + field_bits_ > 64) field |= key.words[bit / 64 + 1] << (64 - bit % 64);
+  return field & ((1U << field_bits_) - 1);
+}
+
+void KeyFormat::set_field(PackedKey& key, uint32_t index, uint64_t field) const {
+  const uint32_t bit = index * field_bits_;
+  key.words[bit / 64] |= field << (bit % 64);
+  if (bit % 64 + field_bits_ > 64) key.words[bit / 64 + 1] |= field >> (64 - bit % 64);
+}
+
+PackedKey KeyFormat::pack_dense_words(const uint64_t* words) const {
+  PackedKey key{};
+  if (!is_sparse_) {
+    std::copy_n(words, dense_word_count_, key.words.begin());
+    return key;
+  }
+  uint32_t length = 0;
+  for (uint32_t word = 0; word < dense_word_count_; ++word) length += std::popcount(words[word]);
+  if (length > max_lengths_[kLongClass - 1]) return make_long_key(words);
+  for (uint32_t word = 0; word < dense_word_count_; ++word) {
+    for (uint64_t bits = words[word]; bits != 0; bits &= bits - 1) {
+      set_field(key, --length, word * 64 + std::countr_zero(bits) + 1);
+    }
+  }
+  return key;
+}
+
+PackedKey KeyFormat::pack_modes(std::span<const Mode> modes, uint64_t* long_words) const {
+  if (is_sparse_ && modes.size() <= max_lengths_[kLongClass - 1]) {
+    PackedKey key{};
+    auto index = static_cast<uint32_t>(modes.size());
+    for (const Mode mode : modes) set_field(key, --index, mode + 1);
+    return key;
+  }
+  std::fill_n(long_words, dense_word_count_, 0);
+  for (const Mode mode : modes) long_words[mode / 64] |= uint64_t{1} << (mode % 64);
+  return pack_dense_words(long_words);
+}
+
+PackedKey KeyFormat::toggle_modes(const PackedKey& key, std::span<const Mode> modes, uint64_t* long_words) const {
+  const auto toggle_mode = [&](uint32_t mode) { long_words[mode / 64] ^= uint64_t{1} << (mode % 64); };
+  if (is_sparse_ && !is_long(key)) {
+    std::fill_n(long_words, dense_word_count_, 0);
+    for (uint32_t index = 0; index < max_lengths_[kLongClass - 1]; ++index) {
+      if (const uint32_t field = get_field(key, index); field != 0) toggle_mode(field - 1);
+    }
+  } else {
+    std::copy_n(get_words(key), dense_word_count_, long_words);
+  }
+  for (const Mode mode : modes) toggle_mode(mode);
+  return pack_dense_words(long_words);
+}
+
+void KeyFormat::unpack_modes(const PackedKey& key, ModeList& modes) const {
+  modes.clear();
+  if (is_sparse_ && !is_long(key)) {
+    for (uint32_t index = max_lengths_[get_size_class(key)]; index-- > 0;) {
+      if (const uint32_t field = get_field(key, index); field != 0) modes.push_back(static_cast<Mode>(field - 1));
+    }
+    return;
+  }
+  const uint64_t* words = get_words(key);
+  for (uint32_t word = 0; word < dense_word_count_; ++word) {
+    for (uint64_t bits = words[word]; bits != 0; bits &= bits - 1) {
+      modes.push_back(static_cast<Mode>(word * 64 + std::countr_zero(bits)));
+    }
+  }
+}
+
+}  // namespace paulimesh

@@ -1,0 +1,146 @@
+#include "engine/terms/term_store.h"
+
+#include <fmt/format.h>
+
+namespace paulimesh {
+namespace {
+
+// Blocks with fewer free slots are not worth a cursor's visit.
+constexpr uint32_t kMinOpenSlotCount = 8;
+// Threads that fault on one huge page wait for each other. So each page is populated by one thread, ahead of its use,
+// by a fraction of the store's size.
+constexpr size_t kMaxLookaheadBytes = 16 * kHugePageBytes;
+constexpr size_t kLookaheadDivisor = 8;
+
+size_t round_up(size_t value, size_t multiple) { return (value + multiple - 1) / multiple * multiple; }
+
+// The memory that writing the first `byte_count` bytes of a segment's region takes.
+size_t get_resident_bytes(size_t byte_count) {
+  return round_up(byte_count, byte_count > kHugePageBytes ? kHugePageBytes : 4096);
+}
+
+size_t get_metadata_bytes(size_t block_count) {
+  return get_resident_bytes(block_count * kBlockSize) + block_count * (sizeof(BlockBitmap) + 2 * sizeof(TermId));
+}
+
+}  // namespace
+
+TermStore::TermStore(const KeyFormat& format, uint32_t column_count, MemoryBudget& budget)
+    : format_(format), column_count_(column_count), budget_(budget) {
+  full_bitmap_.fill(UINT64_MAX);
+  segments_[0] = {.slots = zero_slot_.data(), .bitmaps = &full_bitmap_};
+}
+
+uint32_t TermStore::map_segment(SizeClass size_class) {
+  const auto index = static_cast<uint32_t>(std::find(memory_.begin() + 1, memory_.end(), nullptr) - memory_.begin());
+  if (index == kSegmentCount) {
+    const uint64_t slot_count = blocks_.size() * kBlockSize;
+    throw LimitExceeded(fmt::format("all {} term indices are in use", slot_count), slot_count + 1, slot_count);
+  }
+  const uint32_t stride = column_count_ + format_.get_word_count(size_class);
+  memory_[index] = std::make_unique<SegmentMemory>(
+      SegmentMemory{MappedRegion(size_t{kSegmentSize} * stride * sizeof(uint64_t), kHugePageBytes),
+                    MappedRegion(kSegmentSize + kSegmentSize / 8, kHugePageBytes), Reservation(budget_)});
+  std::byte* metadata = memory_[index]->metadata.get_address();
+  segments_[index] = {reinterpret_cast<double*>(memory_[index]->slots.get_address()),
+                      reinterpret_cast<uint8_t*>(metadata), reinterpret_cast<BlockBitmap*>(metadata + kSegmentSize),
+                      stride, size_class};
+  return index;
+}
+
+TermId TermStore::acquire_block(SizeClass size_class) {
+  ClassBlocks& blocks = classes_[size_class];
+  if (const size_t index = blocks.next_open_block++; index < blocks.open_blocks.size())
+    return blocks.open_blocks[index];
+
+  std::unique_lock lock(mutex_);
+  if (blocks.last_segment == 0 || memory_[blocks.last_segment]->block_count == kSegmentSize / kBlockSize) {
+    blocks.last_segment = map_segment(size_class);
+  }
+  SegmentMemory& memory = *memory_[blocks.last_segment];
+  const size_t block_bytes = sizeof(uint64_t) * kBlockSize * segments_[blocks.last_segment].stride;
+  const size_t used_bytes = (memory.block_count + 1) * block_bytes;
+  const size_t lookahead_bytes = std::min(used_bytes / kLookaheadDivisor, kMaxLookaheadBytes);
+  const size_t populated_begin = std::max(memory.populated_bytes, kHugePageBytes);
+  const size_t populated_end =
+      std::max(memory.populated_bytes,
+               get_resident_bytes(std::min(used_bytes + lookahead_bytes, block_bytes * (kSegmentSize / kBlockSize))));
+  memory.reservation.set_bytes(populated_end + get_metadata_bytes(memory.block_count + 1));
+  memory.populated_bytes = populated_end;
+  const TermId block = blocks.last_segment * kSegmentSize + memory.block_count++ * kBlockSize;
+  blocks_.push_back(block);
+  lock.unlock();
+  if (populated_end > populated_begin) memory.slots.populate_range(populated_begin, populated_end - populated_begin);
+  return block;
+}
+
+void TermStore::close_open_blocks() {
+  for (ClassBlocks& blocks : classes_) {
+    blocks.open_blocks.clear();
+    blocks.next_open_block = 0;
+  }
+}
+
+void TermStore::list_open_blocks(ThreadPool& pool) {
+  close_open_blocks();
+  std::vector<uint8_t> is_open(blocks_.size());
+  pool.run_ranges(blocks_.size(), 2048, [&](size_t begin, size_t end, uint32_t) {
+    for (size_t index = begin; index < end; ++index) {
+      is_open[index] = count_terms(blocks_[index]) + kMinOpenSlotCount <= kBlockSize ? 1 : 0;
+    }
+  });
+  for (size_t index = 0; index < blocks_.size(); ++index) {
+    if (is_open[index] != 0) classes_[get_size_class(blocks_[index])].open_blocks.push_back(blocks_[index]);
+  }
+}
+
+void TermStore::compact_blocks(ThreadPool& pool) {
+  // Each range of a parallel loop may leave one block partly filled.
+  const size_t range_count = std::clamp<size_t>(blocks_.size() / 1024, 1, pool.get_thread_count());
+  close_open_blocks();
+  for (SizeClass size_class = 0; size_class < kSizeClassCount; ++size_class) {
+    std::vector<TermId> blocks;
+    uint64_t term_count = 0;
+    for (const TermId block : blocks_) {
+      if (get_size_class(block) != size_class) continue;
+      blocks.push_back(block);
+      term_count += count_terms(block);
+    }
+    const size_t kept_count = term_count / kBlockSize + 1 + range_count;
+    if (kept_count >= blocks.size()) continue;
+    classes_[size_class].open_blocks.assign(blocks.begin(), blocks.begin() + static_cast<ptrdiff_t>(kept_count));
+    pool.run_tasks(range_count, [&](size_t range, uint32_t) {
+      Cursor cursor;
+      for (size_t index = kept_count + range; index < blocks.size(); index += range_count) {
+        visit_block(blocks[index], [&](TermId source) {
+          const TermId target = allocate_slot(cursor, size_class);
+          std::memcpy(get_columns(target), get_columns(source), get_stride(source) * sizeof(uint64_t));
+          *get_level(target) = *get_level(source);
+          free_slot(source);
+        });
+      }
+    });
+    truncate_class(size_class, blocks[kept_count - 1]);
+  }
+  list_open_blocks(pool);
+}
+
+void TermStore::truncate_class(SizeClass size_class, TermId last_kept_block) {
+  const auto first_released = std::find(blocks_.begin(), blocks_.end(), last_kept_block) + 1;
+  const auto is_released = [&](TermId block) { return get_size_class(block) == size_class; };
+  const uint32_t last_segment = last_kept_block / kSegmentSize;
+  for (auto block = first_released; block != blocks_.end(); ++block) {
+    if (is_released(*block) && *block / kSegmentSize != last_segment) memory_[*block / kSegmentSize].reset();
+  }
+  blocks_.erase(std::remove_if(first_released, blocks_.end(), is_released), blocks_.end());
+
+  classes_[size_class].last_segment = last_segment;
+  SegmentMemory& memory = *memory_[last_segment];
+  memory.block_count = last_kept_block % kSegmentSize / kBlockSize + 1;
+  memory.populated_bytes =
+      get_resident_bytes(sizeof(uint64_t) * kBlockSize * memory.block_count * get_stride(last_kept_block));
+  memory.slots.discard_tail(memory.populated_bytes);
+  memory.reservation.set_bytes(memory.populated_bytes + get_metadata_bytes(memory.block_count));
+}
+
+}  // namespace paulimesh

@@ -1,0 +1,146 @@
+#pragma once
+
+#include <array>
+#include <atomic>
+#include <bit>
+#include <cstdint>
+#include <mutex>
+#include <vector>
+
+#include "engine/support/buffer.h"
+#include "engine/support/mapped_region.h"
+#include "engine/support/thread_pool.h"
+#include "engine/terms/key_format.h"
+
+namespace paulimesh {
+
+// The high 8 bits select a segment, and the rest a slot in it. kNoTerm reads as an all-zero term.
+using TermId = uint32_t;
+inline constexpr TermId kNoTerm = 0;
+
+// The columns of a term: its coefficient and, for gradients, two more values.
+inline constexpr uint32_t kCoefficientColumn = 0;
+inline constexpr uint32_t kTangentColumn = 1;  // The derivative along a pseudorandom direction; keeps terms stored.
+inline constexpr uint32_t kAdjointColumn = 2;
+inline constexpr uint32_t kMaxColumnCount = 3;
+
+// A block is kBlockSize consecutive slots of one size class, named by its first TermId. It is the unit of allocation
+// and of parallel work.
+inline constexpr uint32_t kBlockSize = 512;
+using BlockBitmap = std::array<uint64_t, kBlockSize / 64>;
+
+// The terms of one worker, at addresses that stay fixed until compact_blocks. A slot is the term's columns followed by
+// its key. A free slot is all zeros. Each slot also has a level: a byte that bounds the term's magnitude, or 0 if free.
+class TermStore {
+ public:
+  // The blocks that one thread is filling. It is invalid after list_open_blocks or compact_blocks.
+  struct Cursor {
+    std::array<TermId, kSizeClassCount> words{};  // The first slot of the bitmap word that is searched next.
+  };
+
+  TermStore(const KeyFormat& format, uint32_t column_count, MemoryBudget& budget);
+
+  [[nodiscard]] uint32_t get_column_count() const { return column_count_; }
+  [[nodiscard]] SizeClass get_size_class(TermId id) const { return get_segment(id).size_class; }
+  // The distance between slots, in 8-byte words.
+  [[nodiscard]] uint32_t get_stride(TermId id) const { return get_segment(id).stride; }
+  [[nodiscard]] double* get_columns(TermId id) const {
+    return get_segment(id).slots + size_t{id % kSegmentSize} * get_stride(id);
+  }
+  [[nodiscard]] uint64_t* get_key_words(TermId id) const {
+    return reinterpret_cast<uint64_t*>(get_columns(id) + column_count_);
+  }
+  [[nodiscard]] PackedKey get_key(TermId id) const {
+    return KeyFormat::load_key(get_key_words(id), get_size_class(id));
+  }
+  [[nodiscard]] uint8_t* get_level(TermId id) const { return get_segment(id).levels + id % kSegmentSize; }
+  // The occupied slots of the block that contains `id`.
+  [[nodiscard]] BlockBitmap& get_bitmap(TermId id) const {
+    return get_segment(id).bitmaps[id % kSegmentSize / kBlockSize];
+  }
+  // Changes when a slot is allocated, so it must not be read concurrently with allocate_slot.
+  [[nodiscard]] const std::vector<TermId>& get_blocks() const { return blocks_; }
+  [[nodiscard]] uint32_t count_terms(TermId block) const {
+    uint32_t count = 0;
+    for (const uint64_t word : get_bitmap(block)) count += std::popcount(word);
+    return count;
+  }
+
+  template <typename Visitor>
+  void visit_block(TermId block, const Visitor& visit_term) const {
+    const BlockBitmap bitmap = get_bitmap(block);
+    for (uint32_t word = 0; word < bitmap.size(); ++word) {
+      for (uint64_t bits = bitmap[word]; bits != 0; bits &= bits - 1)
+        visit_term(block + word * 64 + std::countr_zero(bits));
+    }
+  }
+
+  // Marks a free slot as occupied. Threads may call it concurrently with their own cursors. Throws LimitExceeded.
+  TermId allocate_slot(Cursor& cursor, SizeClass size_class) {
+    TermId& first = cursor.words[size_class];
+    while (true) {
+      uint64_t& word = get_bitmap(first)[first % kBlockSize / 64];
+      if (word != UINT64_MAX) [[likely]] {
+        const TermId id = first + std::countr_one(word);
+        word |= word + 1;
+        return id;
+      }
+      first = first == kNoTerm || (first + 64) % kBlockSize == 0 ? acquire_block(size_class) : first + 64;
+    }
+  }
+  // Only one thread at a time may free or allocate slots of a block.
+  void free_slot(TermId id) const {
+    std::memset(get_columns(id), 0, get_stride(id) * sizeof(uint64_t));
+    *get_level(id) = 0;
+    get_bitmap(id)[id % kBlockSize / 64] &= ~(uint64_t{1} << (id % 64));
+  }
+
+  // Offers the free slots of existing blocks to allocate_slot. Without it, only new blocks are used.
+  void list_open_blocks(ThreadPool& pool);
+  // Stops allocate_slot from using existing blocks.
+  void close_open_blocks();
+  // Moves terms into the first blocks of each size class, which changes their ids, and releases the other blocks.
+  void compact_blocks(ThreadPool& pool);
+
+ private:
+  static constexpr uint32_t kSegmentSize = 1 << 24;
+  static constexpr uint32_t kSegmentCount = 256;
+
+  struct Segment {
+    double* slots = nullptr;
+    uint8_t* levels = nullptr;
+    BlockBitmap* bitmaps = nullptr;
+    uint32_t stride = 0;
+    SizeClass size_class = 0;
+  };
+  struct SegmentMemory {
+    MappedRegion slots;
+    MappedRegion metadata;  // Levels, then bitmaps.
+    Reservation reservation;
+    uint32_t block_count = 0;
+    size_t populated_bytes = 0;
+  };
+  struct ClassBlocks {
+    uint32_t last_segment = 0;
+    std::vector<TermId> open_blocks;
+    alignas(kCacheLineBytes) std::atomic<size_t> next_open_block = 0;
+  };
+
+  [[nodiscard]] const Segment& get_segment(TermId id) const { return segments_[id / kSegmentSize]; }
+  TermId acquire_block(SizeClass size_class);
+  uint32_t map_segment(SizeClass size_class);
+  void truncate_class(SizeClass size_class, TermId last_kept_block);
+
+  KeyFormat format_;
+  uint32_t column_count_;
+  MemoryBudget& budget_;
+  std::array<Segment, kSegmentCount> segments_{};
+  std::array<double, kMaxColumnCount + kPackedWordCount> zero_slot_{};
+  BlockBitmap full_bitmap_{};
+  std::array<ClassBlocks, kSizeClassCount> classes_;
+  std::mutex mutex_;  // Guards the members below, and the last_segment of each class.
+  std::array<std::unique_ptr<SegmentMemory>, kSegmentCount> memory_;
+  std::vector<TermId> blocks_;
+};
+
+}  // namespace paulimesh

@@ -1,0 +1,138 @@
+#include "engine/terms/term_table.h"
+
+#include <fmt/format.h>
+
+namespace paulimesh {
+namespace {
+
+// Of the 12 entries of a bucket. Above this mean, too many lookups have to read a second bucket.
+constexpr uint64_t kMaxEntriesPerBucket = 10;
+constexpr uint64_t kMinEntryCapacity = 1024;
+// Up to this many terms the index is a negligible amount of memory, and fewer rebuilds matter more.
+constexpr uint64_t kSmallTermCount = 1 << 21;
+constexpr size_t kMinBlocksPerRange = 4;
+
+uint64_t choose_entry_capacity(uint64_t term_count) {
+  return std::max(kMinEntryCapacity, term_count + std::max(term_count / 2, 2 * std::min(term_count, kSmallTermCount)));
+}
+
+// Stores the hashes of the terms `ids` and starts to load their buckets.
+void hash_terms(const TermTable& table, std::span<const TermId> ids, uint64_t* hashes) {
+  for (const TermId id : ids) {
+    *hashes = table.get_format().hash_key(table.get_store().get_key(id));
+    __builtin_prefetch(table.get_index().get_home_bucket(*hashes++), 1);
+  }
+}
+
+}  // namespace
+
+TermTable::TermTable(uint32_t mode_count, uint32_t column_count, double level_floor, uint64_t index_ceiling,
+                     MemoryBudget& budget, ThreadPool& pool)
+    : format_(mode_count),
+      store_(format_, column_count, budget),
+      index_(budget),
+      level_offset_((std::bit_cast<int64_t>(level_floor) >> kLevelShift) - 1),
+      index_ceiling_(index_ceiling),
+      budget_(budget),
+      pool_(pool) {
+  add_cursors();
+}
+
+void TermTable::add_cursors() { cursors_.resize(std::max<size_t>(cursors_.size(), pool_.get_thread_count())); }
+
+uint64_t TermTable::count_terms() const {
+  const std::vector<TermId>& blocks = store_.get_blocks();
+  std::atomic<uint64_t> total = 0;
+  pool_.run_ranges(blocks.size(), 2048, [&](size_t begin, size_t end, uint32_t) {
+    uint64_t count = 0;
+    for (size_t index = begin; index < end; ++index) count += store_.count_terms(blocks[index]);
+    total += count;
+  });
+  return total;
+}
+
+void TermTable::visit_blocks(const BlockVisitor& visit_block) const {
+  const std::vector<TermId> blocks = store_.get_blocks();
+  pool_.run_ranges(blocks.size(), kMinBlocksPerRange, [&](size_t begin, size_t end, uint32_t thread_index) {
+    for (size_t index = begin; index < end; ++index) visit_block(blocks[index], thread_index);
+  });
+}
+
+void TermTable::erase_terms(std::span<const TermId> ids) {
+  if (ids.empty()) return;
+  if (index_.get_bucket_count() != 0) {
+    std::array<uint64_t, kBlockSize> hashes;
+    hash_terms(*this, ids, hashes.data());
+    for (size_t index = 0; index < ids.size(); ++index) index_.erase_id(hashes[index], ids[index]);
+    entry_count_ -= ids.size();
+    erased_count_ += ids.size();
+  }
+  for (const TermId id : ids) store_.free_slot(id);
+}
+
+bool TermTable::reserve_entries(uint64_t count) {
+  if (entry_count_.fetch_add(count) + count <= entry_capacity_) return true;
+  entry_count_ -= count;
+  denied_count_ += count;
+  return false;
+}
+
+void TermTable::grow_index() { build_index(denied_count_); }
+
+void TermTable::drop_index() {
+  index_.reset_buckets(0, pool_);
+  entry_capacity_ = 0;
+}
+
+void TermTable::ensure_index() {
+  if (index_.get_bucket_count() == 0) build_index(0);
+}
+
+void TermTable::build_index(uint64_t extra_count) {
+  const uint64_t term_count = count_terms();
+  const uint64_t required_count = term_count + extra_count;
+  if (required_count > index_ceiling_) {
+    throw IndexCeilingExceeded(
+        fmt::format("{} terms are required and the index ceiling is {} terms", required_count, index_ceiling_),
+        required_count, index_ceiling_);
+  }
+  entry_capacity_ = std::min(choose_entry_capacity(required_count), index_ceiling_);
+  index_.reset_buckets(entry_capacity_ / kMaxEntriesPerBucket + 1, pool_);
+  visit_blocks([&](TermId block, uint32_t) {
+    std::array<TermId, kBlockSize> ids;
+    std::array<uint64_t, kBlockSize> hashes;
+    size_t count = 0;
+    store_.visit_block(block, [&](TermId id) { ids[count++] = id; });
+    hash_terms(*this, {ids.data(), count}, hashes.data());
+    for (size_t index = 0; index < count; ++index) index_.insert_id(hashes[index], ids[index]);
+  });
+  entry_count_ = term_count;
+  denied_count_ = 0;
+  erased_count_ = 0;
+}
+
+void TermTable::close_blocks() {
+  std::fill(cursors_.begin(), cursors_.end(), ThreadCursor());
+  store_.close_open_blocks();
+}
+
+void TermTable::reopen_blocks() {
+  close_blocks();
+  store_.list_open_blocks(pool_);
+}
+
+void TermTable::reclaim_slots() {
+  const uint64_t term_count = index_.get_bucket_count() != 0 ? entry_count_.load() : count_terms();
+  const uint64_t cursor_block_count = 2 * kSizeClassCount * cursors_.size();
+  if (store_.get_blocks().size() > term_count * 4 / 3 / kBlockSize + cursor_block_count) {
+    drop_index();
+    close_blocks();
+    store_.compact_blocks(pool_);
+    return;
+  }
+  reopen_blocks();
+  // Overflow bits of erased terms make lookups of absent keys read further buckets.
+  if (erased_count_ > 2 * entry_capacity_) drop_index();
+}
+
+}  // namespace paulimesh

@@ -1,0 +1,117 @@
+#pragma once
+
+#include <atomic>
+#include <cmath>
+#include <cstdint>
+#include <functional>
+#include <span>
+#include <vector>
+
+#include "engine/support/thread_pool.h"
+#include "engine/terms/key_format.h"
+#include "engine/terms/term_index.h"
+#include "engine/terms/term_store.h"
+
+namespace paulimesh {
+
+// Levels are 1/8 octave wide: the bits of a double above this shift are its exponent and three significand bits.
+inline constexpr int kLevelShift = 49;
+
+// One worker's terms, shared by its threads: the store, and an index over it.
+//
+// The index may be absent. Bulk changes drop it, add or free terms in the store, and build it again.
+class TermTable {
+ public:
+  using BlockVisitor = std::function<void(TermId block, uint32_t thread_index)>;
+
+  // Magnitudes up to `level_floor` have the lowest level.
+  TermTable(uint32_t mode_count, uint32_t column_count, double level_floor, uint64_t index_ceiling,
+            MemoryBudget& budget, ThreadPool& pool);
+
+  [[nodiscard]] const KeyFormat& get_format() const { return format_; }
+  [[nodiscard]] TermStore& get_store() { return store_; }
+  [[nodiscard]] const TermStore& get_store() const { return store_; }
+  [[nodiscard]] const TermIndex& get_index() const { return index_; }
+  [[nodiscard]] ThreadPool& get_pool() const { return pool_; }
+  [[nodiscard]] MemoryBudget& get_budget() const { return budget_; }
+  // Counts the terms in the store.
+  [[nodiscard]] uint64_t count_terms() const;
+  // Calls `visit_block` in parallel for the blocks that exist now.
+  void visit_blocks(const BlockVisitor& visit_block) const;
+
+  // The magnitude that the truncation rule tests.
+  [[nodiscard]] double get_magnitude(const double* columns) const {
+    const double coefficient = std::abs(columns[kCoefficientColumn]);
+    return store_.get_column_count() == 1 ? coefficient : std::max(coefficient, std::abs(columns[kTangentColumn]));
+  }
+  // Non-decreasing in `magnitude`, and at least 1.
+  [[nodiscard]] uint8_t compute_level(double magnitude) const {
+    return static_cast<uint8_t>(
+        std::clamp<int64_t>((std::bit_cast<int64_t>(magnitude) >> kLevelShift) - level_offset_, 1, 255));
+  }
+  [[nodiscard]] int64_t get_level_offset() const { return level_offset_; }
+  // Must follow every increase of a term's magnitude.
+  void update_level(TermId id) const { *store_.get_level(id) = compute_level(get_magnitude(store_.get_columns(id))); }
+
+  // Adds a term to the store, but not to the index. Throws LimitExceeded.
+  TermId store_term(const PackedKey& key, const double* columns, uint32_t thread_index) {
+    const SizeClass size_class = format_.get_size_class(key);
+    const TermId id = store_.allocate_slot(cursors_[thread_index].cursor, size_class);
+    double* slot = store_.get_columns(id);
+    slot[kCoefficientColumn] = columns[kCoefficientColumn];
+    if (store_.get_column_count() > 1) std::copy_n(columns, kMaxColumnCount, slot);
+    format_.store_key(key, size_class, store_.get_key_words(id));
+    *store_.get_level(id) = compute_level(get_magnitude(columns));
+    return id;
+  }
+  // Returns kNoTerm if `key` is absent. It requires the index.
+  [[nodiscard]] TermId find_term(const PackedKey& key, uint64_t hash) const {
+    return index_.find_id(hash, [&](TermId id) { return format_.is_same_key(key, store_.get_key(id)); });
+  }
+  // Removes terms of one block from the store and, if it is present, from the index.
+  void erase_terms(std::span<const TermId> ids);
+
+  // Claims index entries for `count` insertions. If it fails, grow_index makes room while no other thread runs.
+  [[nodiscard]] bool reserve_entries(uint64_t count);
+  void grow_index();
+  void drop_index();
+  // Builds the index if it is absent. Throws LimitExceeded.
+  void ensure_index();
+
+  // Offers freed slots for reuse, and compacts the store or renews the index if erasures have degraded them.
+  void reclaim_slots();
+  // Makes store_term use only new blocks until reclaim_slots, so that it can run during visit_blocks.
+  void close_blocks();
+  // Offers freed slots for reuse, and moves no term.
+  void reopen_blocks();
+  // Must follow ThreadPool::set_thread_count.
+  void add_cursors();
+
+ private:
+  struct alignas(kCacheLineBytes) ThreadCursor {
+    TermStore::Cursor cursor;
+  };
+
+  void build_index(uint64_t extra_count);
+
+  KeyFormat format_;
+  TermStore store_;
+  TermIndex index_;
+  int64_t level_offset_;
+  uint64_t index_ceiling_;
+  MemoryBudget& budget_;
+  ThreadPool& pool_;
+  std::vector<ThreadCursor> cursors_;
+  uint64_t entry_capacity_ = 0;
+  alignas(kCacheLineBytes) std::atomic<uint64_t> entry_count_ = 0;
+  std::atomic<uint64_t> denied_count_ = 0;  // Entries that reserve_entries refused since the index was built.
+  std::atomic<uint64_t> erased_count_ = 0;  // Since the index was built.
+};
+
+// The number of terms would exceed the index ceiling. The amounts are term counts.
+class IndexCeilingExceeded : public LimitExceeded {
+ public:
+  using LimitExceeded::LimitExceeded;
+};
+
+}  // namespace paulimesh

@@ -1,0 +1,74 @@
+#include "engine/worker_operator.h"
+
+#include "engine/terms/term_record.h"
+
+namespace paulimesh {
+
+WorkerOperator::WorkerOperator(const Program& program, const EngineOptions& options, double scale, MemoryBudget& budget)
+    : algebra(program.initial_basis->algebra),
+      format(static_cast<uint32_t>(program.initial_basis->modes.size())),
+      column_count(program.gradient ? kMaxColumnCount : 1),
+      index_ceiling(options.index_ceiling),
+      truncation{program.truncation.cutoff * scale, program.truncation.branch_cutoff * scale,
+                 program.truncation.limits},
+      kernels(make_kernels(options.instruction_set, format, column_count)),
+      budget(budget) {
+  clear_terms();
+  set_thread_count(options.thread_count);
+}
+
+void WorkerOperator::clear_terms() {
+  table.reset();
+  table = std::make_unique<TermTable>(format.get_mode_count(), column_count, truncation.branch_cutoff, index_ceiling,
+                                      budget, pool);
+}
+
+void WorkerOperator::set_thread_count(uint32_t thread_count) {
+  pool.set_thread_count(thread_count);
+  table->add_cursors();
+  while (workspaces.size() < pool.get_thread_count()) {
+    const auto thread_index = static_cast<uint32_t>(workspaces.size());
+    workspaces.emplace_back(budget).thread_index = thread_index;
+  }
+}
+
+uint64_t WorkerOperator::store_records(std::string_view records, uint32_t thread_index) {
+  const RecordCodec codec(format, column_count);
+  std::pmr::monotonic_buffer_resource long_keys;
+  const char* end = records.data() + records.size();
+  uint64_t count = 0;
+  for (const char* input = records.data(); input != end; ++count) {
+    PackedKey key;
+    std::array<double, kMaxColumnCount> columns{};
+    input = codec.read_record(input, end, key, columns.data(), long_keys);
+    table->store_term(key, columns.data(), thread_index);
+  }
+  return count;
+}
+
+size_t WorkerOperator::label_block(TermId block, TermId* ids, Label* labels) const {
+  size_t count = 0;
+  table->get_store().visit_block(block, [&](TermId id) { ids[count++] = id; });
+  kernels->hash_terms(*table, ownership->get_labels(), {ids, count}, labels);
+  return count;
+}
+
+std::vector<uint64_t> WorkerOperator::count_partition_terms() const {
+  const PartitionMap& map = ownership->get_map();
+  std::vector<std::vector<uint64_t>> thread_counts(pool.get_thread_count());
+  table->visit_blocks([&](TermId block, uint32_t thread_index) {
+    std::array<TermId, kBlockSize> ids;
+    std::array<Label, kBlockSize> labels;
+    thread_counts[thread_index].resize(map.owner_of_partition.size());
+    for (const Label label : std::span(labels.data(), label_block(block, ids.data(), labels.data()))) {
+      ++thread_counts[thread_index][map.partition_of_label[label]];
+    }
+  });
+  std::vector<uint64_t> counts(map.owner_of_partition.size());
+  for (const std::vector<uint64_t>& addends : thread_counts) {
+    for (size_t partition = 0; partition < addends.size(); ++partition) counts[partition] += addends[partition];
+  }
+  return counts;
+}
+
+}  // namespace paulimesh

@@ -1,0 +1,45 @@
+#pragma once
+
+#include <deque>
+#include <memory>
+#include <optional>
+#include <string_view>
+
+#include "engine/distributed/ownership.h"
+#include "engine/distributed/worker_group.h"
+#include "engine/kernels/kernels.h"
+#include "engine/terms/term_table.h"
+
+namespace paulimesh {
+
+// One worker's part of the operator, and what every pass over it needs.
+// Coefficients and cutoffs are scaled by a power of two, so that the squared norm is at most 1.
+struct WorkerOperator {
+  WorkerOperator(const Program& program, const EngineOptions& options, double scale, MemoryBudget& budget);
+
+  // Replaces the table with an empty one.
+  void clear_terms();
+  void set_thread_count(uint32_t thread_count);
+  // Adds the term records of `records` to the store, while the index is absent. Returns their number.
+  uint64_t store_records(std::string_view records, uint32_t thread_index);
+  // Stores the occupied slots of `block` and their labels under `ownership`. Returns their number.
+  size_t label_block(TermId block, TermId* ids, Label* labels) const;
+  // Returns the number of this worker's terms in each partition of `ownership`.
+  [[nodiscard]] std::vector<uint64_t> count_partition_terms() const;
+
+  const Algebra algebra;
+  const KeyFormat format;
+  const uint32_t column_count;
+  const uint64_t index_ceiling;
+  const Truncation truncation;
+  const std::unique_ptr<Kernels> kernels;
+  MemoryBudget& budget;
+  ThreadPool pool;
+  std::deque<Workspace> workspaces;  // One for each thread, or more. The next fold collects their tallies.
+  std::unique_ptr<TermTable> table;
+  WorkerGroup workers;
+  std::optional<Ownership> ownership;  // Absent on a single worker, unless partitions have a capacity.
+  double identity_coefficient = 0;     // Equal on all workers.
+};
+
+}  // namespace paulimesh
