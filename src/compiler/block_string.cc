@@ -12,6 +12,14 @@ BlockString::BlockString(const SparsePauli& factors) {
   }
 }
 
+BlockString::BlockString(const PauliString& dense) : phase(dense.phase) {
+  for (uint32_t word = 0; word < dense.x.size(); ++word) {
+    if ((dense.x[word] | dense.z[word]) == 0) continue;
+    blocks.push_back({dense.x[word], dense.z[word], word});
+    add_phase(std::popcount(dense.x[word] & dense.z[word]));
+  }
+}
+
 void BlockString::reset_to_identity(uint32_t exponent) {
   blocks.clear();
   phase = exponent & 3;

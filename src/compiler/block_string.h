@@ -25,6 +25,7 @@ struct BlockString {
 
   BlockString() = default;
   explicit BlockString(const SparsePauli& factors);
+  explicit BlockString(const PauliString& dense);
 
   // Sets the string to i^exponent times the identity, and keeps its memory.
   void reset_to_identity(uint32_t exponent);

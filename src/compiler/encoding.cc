@@ -88,14 +88,36 @@ Basis Encoding::build_basis() const {
   return basis;
 }
 
+BlockString list_majorana_bits(const BlockString& pauli) {
+  BlockString bits;
+  convert_to_majorana_bits(pauli, bits);
+  return bits;
+}
+
+Encoding derive_encoding(const Basis& basis) {
+  Tableau inverse(basis.get_qubit_count());
+  BlockString z_string;
+  for (uint32_t x_component = 0; x_component < basis.modes.size(); x_component += 2) {
+    BlockString x_image(basis.modes[x_component]);
+    BlockString z_image(basis.modes[x_component + 1]);
+    if (basis.algebra == Algebra::kMajorana) {
+      z_image *= x_image;
+      z_image.add_phase(1);  // Z = i Y X
+      x_image *= z_string;
+      z_string *= z_image;
+    }
+    inverse.set_row(x_component, x_image);
+    inverse.set_row(x_component + 1, z_image);
+  }
+  return {basis.algebra, inverse.compute_inverse()};
+}
+
 bool exceeds_weight_limit(const BlockString& pauli, const WeightLimits& limits) {
   size_t xy_weight = 0;
   for (const BlockString::Block& block : pauli.blocks) xy_weight += std::popcount(block.x);
-  BlockString majorana_bits;
-  convert_to_majorana_bits(pauli, majorana_bits);
   return pauli.count_factors() > limits.max_weight.value_or(UINT32_MAX) ||
          xy_weight > limits.max_xy_weight.value_or(UINT32_MAX) ||
-         count_components(majorana_bits) > limits.max_majorana_length.value_or(UINT32_MAX);
+         count_components(list_majorana_bits(pauli)) > limits.max_majorana_length.value_or(UINT32_MAX);
 }
 
 }  // namespace paulimesh

@@ -26,7 +26,16 @@ struct Encoding {
   [[nodiscard]] Basis build_basis() const;
 };
 
+// Returns the modes of `pauli` under the Jordan-Wigner transformation in qubit order, with mode m as component m.
+BlockString list_majorana_bits(const BlockString& pauli);
+
+// The inverse of Encoding::build_basis.
+Encoding derive_encoding(const Basis& basis);
+
 // Returns true if `pauli`, a string on the user's qubits, exceeds one of `limits`.
 bool exceeds_weight_limit(const BlockString& pauli, const WeightLimits& limits);
+inline bool exceeds_weight_limit(const PauliString& pauli, const WeightLimits& limits) {
+  return exceeds_weight_limit(BlockString(pauli), limits);
+}
 
 }  // namespace paulimesh

@@ -25,9 +25,10 @@ TEST(EncodingTest, BasisDecodesWhatTheEncodingEncodes) {
       encoding.tableau.prepend_rotation(make_random_string(random, 3).list_factors(), 1 + random() % 3);
     }
     const Basis basis = encoding.build_basis();
+    EXPECT_TRUE(derive_encoding(basis).tableau == encoding.tableau);
     for (size_t factor_count = 1; factor_count < 100; ++factor_count) {
       PauliString expected = make_random_string(random, factor_count);
-      const SignedModeList encoded = encoding.encode_pauli(BlockString(expected.list_factors()));
+      const SignedModeList encoded = encoding.encode_pauli(BlockString(expected));
       if (encoded.sign < 0) expected.phase = 2;
       PauliString decoded;
       basis.multiply_modes(encoded.modes, decoded);
@@ -37,7 +38,7 @@ TEST(EncodingTest, BasisDecodesWhatTheEncodingEncodes) {
 }
 
 TEST(EncodingTest, MeasuresEachKindOfWeight) {
-  const BlockString hopping({{63, Pauli::kX}, {64, Pauli::kZ}, {65, Pauli::kY}, {130, Pauli::kZ}});
+  const BlockString hopping(SparsePauli{{63, Pauli::kX}, {64, Pauli::kZ}, {65, Pauli::kY}, {130, Pauli::kZ}});
   EXPECT_FALSE(exceeds_weight_limit(hopping, {4, 2, 4}));
   EXPECT_TRUE(exceeds_weight_limit(hopping, {3, {}, {}}));
   EXPECT_TRUE(exceeds_weight_limit(hopping, {{}, 1, {}}));
