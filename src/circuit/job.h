@@ -105,6 +105,7 @@ struct Job {
   std::string name;
   uint32_t qubit_count = 0;
   Circuit circuit;
+  std::optional<double> time_step;  // The duration of one repetition, for a job with a model.
   std::vector<Observable> observables;
   std::vector<std::string> initial_states;  // Character k is qubit k, one of "01+-rl".
   std::vector<Truncation> truncations;      // One for each cutoff.

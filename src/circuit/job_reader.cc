@@ -30,7 +30,7 @@ QasmCircuit read_qasm_file(const JsonField& field, QasmFile* qasm_file) {
                                   field.format_value()));
   }
   const std::string_view file_name = field.get_string();
-  if (file_name.find_first_of(std::string_view("\0\n", 2)) != std::string_view::npos) {
+  if (file_name == "-" || file_name.find_first_of(std::string_view("\0\n", 2)) != std::string_view::npos) {
     field.throw_unexpected("a file name (OpenQASM text belongs in \"qasm_source\")");
   }
   const std::filesystem::path path = qasm_file->directory / file_name;
@@ -146,20 +146,20 @@ Job read_job(std::string_view text, std::string_view source_name, QasmFile* qasm
 
 Job read_job_file(const std::filesystem::path& path) {
   QasmFile qasm_file{path.parent_path(), std::nullopt};
-  return read_job(read_input_file(path), path.native(), &qasm_file);
+  return read_job(read_input_file(path), get_source_name(path), &qasm_file);
 }
 
 std::string bundle_job_file(const std::filesystem::path& path) {
   QasmFile qasm_file{path.parent_path(), std::nullopt};
   std::string text = read_input_file(path);
-  read_job(text, path.native(), &qasm_file);
+  read_job(text, get_source_name(path), &qasm_file);
   if (!qasm_file.text) return text;
   nlohmann::json document = nlohmann::json::parse(text);
   document["circuit"].erase("qasm");
   document["circuit"]["qasm_source"] = std::move(*qasm_file.text);
   // Valid OpenQASM has bytes outside ASCII only in comments, so replacing invalid UTF-8 does not change the circuit.
   text = document.dump(-1, ' ', false, nlohmann::json::error_handler_t::replace);
-  check_input_size(text.size(), path.native());
+  check_input_size(text.size(), get_source_name(path));
   return text;
 }
 

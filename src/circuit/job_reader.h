@@ -8,7 +8,8 @@
 
 namespace paulimesh {
 
-// Reads a job file and the files that it refers to. Throws InvalidInput.
+// Reads a job file and the files that it refers to. Here and below, the path "-" is standard input. Throws
+// InvalidInput.
 Job read_job_file(const std::filesystem::path& path);
 
 // Returns the job file as one JSON document that refers to no other file, for submission and storage.

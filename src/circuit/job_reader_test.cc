@@ -198,6 +198,13 @@ TEST_F(JobFileTest, BundlesQasmRelativeToJobFile) {
   }
 }
 
+TEST(JobReaderTest, ReadsStandardInput) {
+  std::stringbuf buffer(make_job_text(R"({"qubits": 0})"));
+  std::streambuf* const original_buffer = std::cin.rdbuf(&buffer);
+  EXPECT_THAT([] { read_job_file("-"); }, ThrowsMessage<InvalidInput>(HasSubstr("standard input: qubits: expected")));
+  std::cin.rdbuf(original_buffer);
+}
+
 TEST_F(JobFileTest, RefusesOversizedFile) {
   const auto path = write_file("job.json", kBaseJob);
   std::filesystem::resize_file(path, kMaxInputBytes + 1);

@@ -83,8 +83,8 @@ HubbardModel read_model(const JsonField& field, ParameterTable& parameters, Job&
   const auto order = field.find_member("order");
   job.qubit_count = 2 * site_count;
   job.circuit.repeat = field.get_member("steps").get_integer<uint64_t>(1, kMaxRepeat);
-  const double time_step = field.get_member("time_step").get_number();
-  job.circuit.layers = model.make_trotter_step(time_step, order ? order->get_integer<uint32_t>(1, 2) : 1);
+  job.time_step = field.get_member("time_step").get_number();
+  job.circuit.layers = model.make_trotter_step(*job.time_step, order ? order->get_integer<uint32_t>(1, 2) : 1);
   if (const auto occupations = field.find_member("occupations")) {
     occupations->visit_value_or_elements(kMaxInitialStateCount, [&](const JsonField& element) {
       job.initial_states.push_back(read_occupations(element, model));

@@ -34,6 +34,7 @@ TEST(ModelReaderTest, GeneratesLayersInDocumentedOrder) {
   const Job job = parse_model_job(R"({"model": {"size": [2, 1], "potentials": [0, 8]}})");
   EXPECT_EQ(job.qubit_count, 4);
   EXPECT_EQ(job.circuit.repeat, 3);
+  EXPECT_EQ(job.time_step, 0.125);
   EXPECT_THAT(job.initial_states, ElementsAre("1001"));
   EXPECT_THAT(format_layers(job.circuit), ElementsAre("X0 X1: -0.125; Y0 Y1: -0.125; X2 X3: -0.125; Y2 Y3: -0.125; ",
                                                       "", "Z0 Z2: 0.25; Z1 Z3: 0.25; Z1: -1; Z3: -1; "));

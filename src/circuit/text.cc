@@ -6,6 +6,7 @@
 #include <array>
 #include <cerrno>
 #include <fstream>
+#include <iostream>
 #include <nlohmann/json.hpp>
 #include <system_error>
 
@@ -14,24 +15,33 @@
 
 namespace paulimesh {
 
+std::string get_source_name(const std::filesystem::path& path) {
+  return path == "-" ? "standard input" : path.native();
+}
+
 std::string read_input_file(const std::filesystem::path& path) {
+  const std::string source_name = get_source_name(path);
   std::string text;
-  std::error_code size_error;
-  // A pipe has no size, and is checked as it is read.
-  if (const auto byte_count = std::filesystem::file_size(path, size_error); !size_error) {
-    check_input_size(byte_count, path.native());
-    text.reserve(byte_count);
+  std::ifstream file;
+  if (path != "-") {
+    std::error_code size_error;
+    // A pipe has no size, and is checked as it is read.
+    if (const auto byte_count = std::filesystem::file_size(path, size_error); !size_error) {
+      check_input_size(byte_count, source_name);
+      text.reserve(byte_count);
+    }
+    file.open(path, std::ios::binary);
   }
-  std::ifstream stream(path, std::ios::binary);
+  std::istream& stream = path == "-" ? std::cin : file;
   std::array<char, 1 << 16> buffer{};
   while (stream) {
     stream.read(buffer.data(), buffer.size());
     text.append(buffer.data(), static_cast<size_t>(stream.gcount()));
-    check_input_size(text.size(), path.native());
+    check_input_size(text.size(), source_name);
   }
   if (!stream.eof()) {
     throw InvalidInput(
-        fmt::format("{}: cannot read the file: {}", path.native(), std::generic_category().message(errno)));
+        fmt::format("{}: cannot read the file: {}", source_name, std::generic_category().message(errno)));
   }
   text.erase(0, text.size() - remove_byte_order_mark(text).size());
   return text;

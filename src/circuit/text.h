@@ -6,8 +6,12 @@
 
 namespace paulimesh {
 
-// Returns the file without its byte order mark. Throws InvalidInput if it is unreadable or exceeds kMaxInputBytes.
+// Returns the file without its byte order mark; "-" is standard input.
+// Throws InvalidInput if it is unreadable or exceeds kMaxInputBytes.
 std::string read_input_file(const std::filesystem::path& path);
+
+// Returns the name of an input file in messages.
+std::string get_source_name(const std::filesystem::path& path);
 
 // Throws InvalidInput if `byte_count` exceeds kMaxInputBytes.
 void check_input_size(size_t byte_count, std::string_view source_name);
