@@ -10,7 +10,8 @@ namespace paulimesh {
 
 // A linear hash of a string: the XOR of the labels of its modes.
 using Label = uint16_t;
-inline constexpr uint32_t kLabelCount = 1 << 16;
+inline constexpr int kLabelBitCount = 16;
+inline constexpr uint32_t kLabelCount = 1 << kLabelBitCount;
 inline constexpr uint32_t kDefaultPartitionCount = 2048;
 
 // Maps strings to labels, labels to partitions and partitions to workers.

@@ -1,14 +1,142 @@
 #include "partition/planner.h"
 
-namespace paulimesh {
+#include <algorithm>
+#include <array>
+#include <limits>
+#include <utility>
 
-PartitionMap plan_partition_map(const Program& /*program*/, size_t /*step_index*/, const OperatorSample& sample,
-                                const PartitionMap& current, std::span<const double> shares) {
-  PartitionMap map = current;
-  std::vector<uint64_t> term_counts(map.owner_of_partition.size());
-  for (const CompiledTerm& term : sample.terms) ++term_counts[map.partition_of_label[map.get_label(term.modes)]];
-  assign_partitions(map, term_counts, shares);
+#include "partition/drift.h"
+#include "partition/label_selection.h"
+#include "partition/owner_tree.h"
+#include "partition/partition_forming.h"
+#include "partition/shares.h"
+#include "partition/traffic_model.h"
+
+namespace paulimesh {
+namespace {
+
+// With fewer sampled terms for each worker, sampling error makes a planned map too uneven.
+constexpr size_t kMinWorkerSampleSize = 200;
+constexpr double kAcceptedImbalance = 1.08;
+// The imbalance on the drifted sample may be this factor higher.
+constexpr double kDriftAllowance = 1.1;
+// Tried in order until a plan is balanced. See select_mode_labels.
+constexpr std::array kBitCosts = {0.04, 0.4, 2.0};
+
+struct Plan {
+  PartitionMap map;
+  double imbalance = 0;
+  double cost = 0;  // The fraction of branches that cross, plus the cost of moving terms.
+
+  [[nodiscard]] std::pair<double, double> get_sort_key() const {
+    return {std::max(imbalance, kAcceptedImbalance), cost};
+  }
+};
+
+// Returns the random map for `shares`, with the owners of `current` as far as possible if that is a random map too.
+PartitionMap adapt_random_map(const PartitionMap& current, std::span<const double> shares) {
+  const size_t partition_count = current.owner_of_partition.size();
+  PartitionMap map = make_random_map(current.mode_labels.size(), partition_count, shares);
+  if (map.partition_of_label == current.partition_of_label) {
+    map = current;
+    assign_partitions(map, std::vector<uint64_t>(partition_count, 1), shares);
+  }
   return map;
+}
+
+class Planner {
+ public:
+  Planner(const Program& program, size_t step_index, const OperatorSample& sample, const PartitionMap& current,
+          std::vector<double> fractions)
+      : model_(build_traffic_model(program, step_index, sample.branching_terms)),
+        terms_(sample.terms),
+        drifted_terms_(simulate_drift(program, program.steps[step_index], sample.terms)),
+        current_(current),
+        fractions_(std::move(fractions)) {
+    for (const CompiledTerm& term : terms_) current_owners_.push_back(current.get_owner(current.get_label(term.modes)));
+  }
+
+  [[nodiscard]] Plan make_plan(double bit_cost) const {
+    PartitionMap map = current_;
+    map.mode_labels = select_mode_labels(model_, terms_, current_.mode_labels, bit_cost);
+    const std::vector<LabeledTerm> terms = label_terms(map);
+    form_partitions(map, assign_labels(model_, map, terms, fractions_), terms, fractions_);
+    return evaluate_map(std::move(map));
+  }
+
+  [[nodiscard]] Plan evaluate_map(PartitionMap map) const {
+    const auto has_share = [&](uint16_t rank) { return rank < fractions_.size() && fractions_[rank] > 0; };
+    if (!std::ranges::all_of(map.owner_of_partition, has_share)) {
+      return {std::move(map), std::numeric_limits<double>::infinity()};
+    }
+    const double term_fraction = 1 / static_cast<double>(terms_.size());
+    double cost = estimate_crossing_fraction(map);
+    std::vector<double> loads(fractions_.size());
+    for (const LabeledTerm& term : label_terms(map)) {
+      const uint32_t owner = map.get_owner(term.label);
+      loads[owner] += term_fraction / fractions_[owner];
+      if (owner != term.current_owner) cost += kMovementCost * term_fraction;
+    }
+    std::vector<double> drifted_loads(fractions_.size());
+    for (const CompiledTerm& term : drifted_terms_) {
+      const uint32_t owner = map.get_owner(map.get_label(term.modes));
+      drifted_loads[owner] += term_fraction / fractions_[owner];
+    }
+    return {std::move(map), std::max(std::ranges::max(loads), std::ranges::max(drifted_loads) / kDriftAllowance), cost};
+  }
+
+ private:
+  [[nodiscard]] std::vector<LabeledTerm> label_terms(const PartitionMap& map) const {
+    std::vector<LabeledTerm> terms(terms_.size());
+    for (size_t index = 0; index < terms.size(); ++index) {
+      terms[index] = {map.get_label(terms_[index].modes), current_owners_[index]};
+    }
+    return terms;
+  }
+
+  [[nodiscard]] double estimate_crossing_fraction(const PartitionMap& map) const {
+    std::vector<Label> gate_labels(model_.gates.size());
+    std::ranges::transform(model_.gates, gate_labels.begin(),
+                           [&](const TrafficModel::Gate& gate) { return map.get_label(*gate.generator); });
+    double crossing_count = 0;
+    for (const TrafficModel::BranchingTerm& term : model_.branching_terms) {
+      const Label label = map.get_label(*term.modes);
+      for (const uint32_t gate : term.gate_indices) {
+        if (map.get_owner(label ^ gate_labels[gate]) != map.get_owner(label)) ++crossing_count;
+      }
+    }
+    return crossing_count / std::max(1.0, static_cast<double>(model_.branch_count));
+  }
+
+  TrafficModel model_;
+  std::span<const CompiledTerm> terms_;
+  std::vector<CompiledTerm> drifted_terms_;  // Empty, or as many as `terms_`.
+  const PartitionMap& current_;
+  std::vector<double> fractions_;
+  std::vector<uint16_t> current_owners_;
+};
+
+}  // namespace
+
+PartitionMap plan_partition_map(const Program& program, size_t step_index, const OperatorSample& sample,
+                                const PartitionMap& current, std::span<const double> shares) {
+  std::vector<double> fractions = normalize_shares(shares);
+  const size_t owner_count = std::ranges::count_if(fractions, [](double fraction) { return fraction > 0; });
+  if (owner_count == 1 || owner_count > current.owner_of_partition.size() || program.steps.empty() ||
+      sample.terms.size() < kMinWorkerSampleSize * owner_count) {
+    return adapt_random_map(current, shares);
+  }
+
+  const Planner planner(program, std::min(step_index, program.steps.size() - 1), sample, current, std::move(fractions));
+  std::vector<Plan> plans = {planner.evaluate_map(current)};
+  for (const double bit_cost : kBitCosts) {
+    plans.push_back(planner.make_plan(bit_cost));
+    if (plans.back().imbalance <= kAcceptedImbalance) break;
+  }
+  if (plans.back().imbalance > kAcceptedImbalance) {
+    plans.push_back(planner.evaluate_map(adapt_random_map(current, shares)));
+  }
+  return std::move(std::ranges::min_element(plans, {}, &Plan::get_sort_key)->map);
 }
 
 }  // namespace paulimesh

@@ -1,0 +1,136 @@
+#include "partition/parity_candidates.h"
+
+#include <algorithm>
+#include <map>
+#include <optional>
+#include <random>
+#include <set>
+
+namespace paulimesh {
+namespace {
+
+constexpr size_t kMaxConservedParityCount = 4;
+constexpr size_t kRegionAttemptCount = 128;
+constexpr size_t kRandomCandidateCount = 16;
+
+// Returns a basis of the parities that no gate changes, without those of modes that no gate acts on.
+std::vector<BitSet> find_conserved_parities(const TrafficModel& model) {
+  // Bit j of rows[mode] says whether basis vector j contains the mode. Each independent gate eliminates one vector.
+  const size_t mode_count = model.gates_of_mode.size();
+  std::vector<BitSet> rows(mode_count, BitSet(mode_count));
+  for (size_t mode = 0; mode < mode_count; ++mode) {
+    if (!model.gates_of_mode[mode].empty()) rows[mode].flip_bit(mode);
+  }
+  for (const TrafficModel::Gate& gate : model.gates) {
+    BitSet odd_vectors(mode_count);
+    for (const Mode mode : *gate.generator) odd_vectors ^= rows[mode];
+    std::optional<size_t> pivot;
+    odd_vectors.visit_bits([&](size_t index) { pivot = index; });
+    if (!pivot) continue;
+    for (BitSet& row : rows) {
+      if (row.test_bit(*pivot)) row ^= odd_vectors;
+    }
+  }
+  std::map<size_t, BitSet> vectors;
+  for (size_t mode = 0; mode < mode_count; ++mode) {
+    rows[mode].visit_bits([&](size_t index) { vectors.try_emplace(index, mode_count).first->second.flip_bit(mode); });
+  }
+  std::vector<BitSet> parities;
+  parities.reserve(vectors.size());
+  for (auto& [index, parity] : vectors) parities.push_back(std::move(parity));
+  return parities;
+}
+
+// Returns the sets of modes to restrict to regions. Only gates on the boundary change a restricted conserved parity.
+std::set<BitSet> list_patterns(const TrafficModel& model, std::span<const double> occupations) {
+  std::multimap<double, BitSet, std::greater<>> conserved_by_occupation;
+  for (BitSet& parity : find_conserved_parities(model)) {
+    double occupation = 0;
+    parity.visit_bits([&](size_t mode) { occupation += occupations[mode]; });
+    conserved_by_occupation.emplace(occupation, std::move(parity));
+  }
+  std::vector<BitSet> span = {BitSet(occupations.size())};
+  for (const auto& [occupation, parity] : conserved_by_occupation) {
+    if (span.size() == size_t{1} << kMaxConservedParityCount) break;
+    for (size_t index = 0, count = span.size(); index < count; ++index) span.push_back(BitSet(parity) ^= span[index]);
+  }
+  std::set<BitSet> patterns(span.begin() + 1, span.end());
+
+  std::vector<BitSet> alternate_modes(2, BitSet(occupations.size()));
+  for (size_t mode = 0; mode < occupations.size(); ++mode) alternate_modes[mode % 2].flip_bit(mode);
+  if (model.algebra == Algebra::kPauli) patterns.insert(alternate_modes.begin(), alternate_modes.end());
+  patterns.insert(alternate_modes[0] ^= alternate_modes[1]);
+  return patterns;
+}
+
+// In the gate graph, two modes are adjacent if they share a generator or are the two modes of a qubit.
+std::vector<uint32_t> measure_distances(const TrafficModel& model, Mode source) {
+  std::vector<uint32_t> distances(model.gates_of_mode.size(), UINT32_MAX);
+  std::vector<bool> is_gate_visited(model.gates.size());
+  std::vector<Mode> queue;
+  const auto reach_mode = [&](Mode mode, uint32_t distance) {
+    if (distances[mode] != UINT32_MAX) return;
+    distances[mode] = distance;
+    queue.push_back(mode);
+  };
+  reach_mode(source, 0);
+  for (size_t index = 0; index < queue.size(); ++index) {  // NOLINT(modernize-loop-convert): the queue grows.
+    const Mode mode = queue[index];
+    if (model.algebra == Algebra::kPauli) reach_mode(mode ^ 1, distances[mode] + 1);
+    for (const uint32_t gate : model.gates_of_mode[mode]) {
+      if (is_gate_visited[gate]) continue;
+      is_gate_visited[gate] = true;
+      for (const Mode neighbor : *model.gates[gate].generator) reach_mode(neighbor, distances[mode] + 1);
+    }
+  }
+  return distances;
+}
+
+// A region holds the modes that are closer to one mode than to a nearby one. On a grid, those are half-planes.
+std::set<BitSet> list_regions(const TrafficModel& model, std::span<const double> occupations, std::mt19937_64& random) {
+  std::discrete_distribution<size_t> occupied_modes(occupations.begin(), occupations.end());
+  std::set<BitSet> regions;
+  for (size_t attempt = 0; attempt < kRegionAttemptCount; ++attempt) {
+    const std::vector<uint32_t> inner_distances = measure_distances(model, static_cast<Mode>(occupied_modes(random)));
+    const uint32_t separation = attempt % 4 == 3 ? 2 + random() % 3 : 1;
+    std::vector<Mode> outer_modes;
+    for (size_t mode = 0; mode < occupations.size(); ++mode) {
+      if (inner_distances[mode] == separation) outer_modes.push_back(static_cast<Mode>(mode));
+    }
+    if (outer_modes.empty()) continue;
+    const std::vector<uint32_t> outer_distances = measure_distances(model, outer_modes[random() % outer_modes.size()]);
+    BitSet region(occupations.size());
+    for (size_t mode = 0; mode < occupations.size(); ++mode) {
+      if (inner_distances[mode] < outer_distances[mode]) region.flip_bit(mode);
+    }
+    regions.insert(std::move(region));
+  }
+  return regions;
+}
+
+}  // namespace
+
+std::vector<BitSet> list_parity_candidates(const TrafficModel& model, std::span<const double> occupations) {
+  std::mt19937_64 random(occupations.size());
+  const std::set<BitSet> patterns = list_patterns(model, occupations);
+  std::set<BitSet> candidates = patterns;
+  for (const BitSet& region : list_regions(model, occupations, random)) {
+    for (BitSet pattern : patterns) candidates.insert(pattern &= region);
+  }
+  for (size_t mode = 0; mode < occupations.size(); ++mode) {
+    if (occupations[mode] == 0) continue;
+    BitSet single_mode(occupations.size());
+    single_mode.flip_bit(mode);
+    candidates.insert(std::move(single_mode));
+  }
+  for (size_t index = 0; index < kRandomCandidateCount; ++index) {
+    BitSet random_modes(occupations.size());
+    for (size_t mode = 0; mode < occupations.size(); ++mode) {
+      if (random() % 2 == 1) random_modes.flip_bit(mode);
+    }
+    candidates.insert(std::move(random_modes));
+  }
+  return {candidates.begin(), candidates.end()};
+}
+
+}  // namespace paulimesh
