@@ -20,10 +20,6 @@ if(PAULIMESH_SANITIZERS)
   add_link_options(-fsanitize=${PAULIMESH_SANITIZERS})
 endif()
 
-if(NOT EXISTS ${PROJECT_SOURCE_DIR}/src/engine/propagation.cc)
-  add_link_options(-Wl,--unresolved-symbols=ignore-all -no-pie)
-endif()
-
 find_package(Threads REQUIRED)
 find_package(fmt REQUIRED)
 find_package(nlohmann_json REQUIRED)

@@ -33,13 +33,13 @@ Json build_point(const Job& job, const RunSelection& selection, const RunOutcome
   }
   Json& steps = point["steps"] = Json::array();
   for (const StepRecord& step : result.steps) {
-    steps.push_back({{"term_count", step.term_count},
+    steps.push_back({{"layer", step.layer},
+                     {"term_count", step.term_count},
                      {"retained_fraction", compute_retained_fraction(step)},
                      {"retained_norm_squared", step.retained_norm_squared},
                      {"truncated_norm_squared", step.truncated_norm_squared},
                      {"truncated_l1", step.truncated_l1},
                      {"damped_norm_squared", step.damped_norm_squared}});
-    if (job.circuit.has_layers) steps.back()["layer"] = steps.size() * job.circuit.layers.size();
   }
   point["operator_digest"] = result.operator_digest.empty() ? Json() : Json(result.operator_digest);
   return point;

@@ -4,8 +4,8 @@
 
 namespace paulimesh {
 
-LocalRun::LocalRun(std::shared_ptr<const Program> program, const EngineOptions& options, MemoryBudget& parent_budget)
-    : program_(std::move(program)), options_(options), budget_(parent_budget.get_limit_bytes(), &parent_budget) {}
+LocalRun::LocalRun(std::shared_ptr<const Program> program, const EngineOptions& options, MemoryBudget& budget)
+    : program_(std::move(program)), options_(options), budget_(budget) {}
 
 std::optional<CapacityError> LocalRun::propagate_operator(const StepCallback& before_step) {
   advance_to_step(UINT64_MAX, before_step);

@@ -15,7 +15,7 @@ class LocalRun {
   // Called before each growth step. Returns the thread count for that step.
   using StepCallback = std::function<uint32_t(const Progress& progress)>;
 
-  LocalRun(std::shared_ptr<const Program> program, const EngineOptions& options, MemoryBudget& parent_budget);
+  LocalRun(std::shared_ptr<const Program> program, const EngineOptions& options, MemoryBudget& budget);
 
   // Propagates to the end, or returns the refusal of a growth step. A refusal releases the operator.
   std::optional<CapacityError> propagate_operator(const StepCallback& before_step);
@@ -34,7 +34,7 @@ class LocalRun {
 
   std::shared_ptr<const Program> program_;
   EngineOptions options_;
-  MemoryBudget budget_;
+  MemoryBudget& budget_;
   std::unique_ptr<Propagation> propagation_;
   bool is_observable_loaded_ = false;
   RunOutcome outcome_;
