@@ -34,8 +34,5 @@ Encoding derive_encoding(const Basis& basis);
 
 // Returns true if `pauli`, a string on the user's qubits, exceeds one of `limits`.
 bool exceeds_weight_limit(const BlockString& pauli, const WeightLimits& limits);
-inline bool exceeds_weight_limit(const PauliString& pauli, const WeightLimits& limits) {
-  return exceeds_weight_limit(BlockString(pauli), limits);
-}
 
 }  // namespace paulimesh

@@ -71,4 +71,10 @@ std::vector<uint64_t> WorkerOperator::count_partition_terms() const {
   return counts;
 }
 
+const WeightTable& WorkerOperator::get_weight_table(const Basis& basis) {
+  if (&basis != weight_basis_) weight_table_.emplace(basis, truncation.limits, format);
+  weight_basis_ = &basis;
+  return *weight_table_;
+}
+
 }  // namespace paulimesh

@@ -26,6 +26,8 @@ struct WorkerOperator {
   size_t label_block(TermId block, TermId* ids, Label* labels) const;
   // Returns the number of this worker's terms in each partition of `ownership`.
   [[nodiscard]] std::vector<uint64_t> count_partition_terms() const;
+  // `basis` belongs to the program. The result is valid until a call with another basis.
+  const WeightTable& get_weight_table(const Basis& basis);
 
   const Algebra algebra;
   const KeyFormat format;
@@ -40,6 +42,10 @@ struct WorkerOperator {
   WorkerGroup workers;
   std::optional<Ownership> ownership;  // Absent on a single worker, unless partitions have a capacity.
   double identity_coefficient = 0;     // Equal on all workers.
+
+ private:
+  const Basis* weight_basis_ = nullptr;
+  std::optional<WeightTable> weight_table_;  // Of weight_basis_.
 };
 
 }  // namespace paulimesh

@@ -12,6 +12,7 @@
 #include "engine/rounds/window.h"
 #include "engine/tally.h"
 #include "engine/terms/term_table.h"
+#include "engine/transforms/weight_table.h"
 
 namespace paulimesh {
 
@@ -24,7 +25,8 @@ struct alignas(kCacheLineBytes) Workspace {
         target_ids(budget),
         items(budget),
         positions(budget),
-        columns(budget) {}
+        columns(budget),
+        masks(budget) {}
 
   uint32_t thread_index = 0;
   Tally tally;
@@ -40,6 +42,8 @@ struct alignas(kCacheLineBytes) Workspace {
   Buffer<GateItem> items;
   Buffer<uint32_t> positions;
   Buffer<double> columns;
+
+  Buffer<uint64_t> masks;  // See visit_masks.
 };
 
 // Which worker owns the partners under a round's gates.
@@ -60,6 +64,7 @@ struct RoundContext {
   Algebra algebra;
   bool is_backward;
   const RoundRouting* routing;  // Null if no gate of the round crosses workers.
+  const WeightTable* weights;   // Null unless the round has a weight_basis.
 };
 
 struct FoldContext {
@@ -81,6 +86,9 @@ class Kernels {
   virtual void select_terms(const TermStore& store, TermId block, uint8_t min_level, Buffer<TermId>& ids) const = 0;
   virtual void hash_terms(const TermTable& table, const LinearTable<uint16_t>& function, std::span<const TermId> ids,
                           uint16_t* hashes) const = 0;
+  // Stores function.get_stride() words for each term. The stride is a result of choose_stride.
+  virtual void evaluate_terms(const TermTable& table, const LinearTable<uint64_t>& function,
+                              std::span<const TermId> ids, uint64_t* words) const = 0;
 
   // Adds those of `ids` that can branch in the round to `lane`.
   virtual void activate_terms(const RoundContext& context, std::span<const TermId> ids, Lane& lane) const = 0;

@@ -32,7 +32,8 @@ inline T evaluate_scalar(const LinearTable<T>& table, const KeyRows& rows) {
 
 // Evaluates kWordCount words of a table, from `first_word` on.
 template <size_t kWordCount>
-inline void evaluate_words(const LinearTable<uint64_t>& table, const KeyRows& rows, size_t first_word, GateMask& mask) {
+inline void evaluate_words(const LinearTable<uint64_t>& table, const KeyRows& rows, size_t first_word,
+                           uint64_t* words) {
   constexpr size_t kPartWordCount = std::min(kWordCount, kRealsPerVector);
   constexpr size_t kPartCount = kWordCount / kPartWordCount;
   using Part = Vector<uint64_t, kPartWordCount * sizeof(uint64_t)>;
@@ -46,19 +47,28 @@ inline void evaluate_words(const LinearTable<uint64_t>& table, const KeyRows& ro
     for (size_t part = 0; part < kPartCount; ++part) parts[part] ^= load_value<Part>(row + part * kPartWordCount);
   }
 #pragma GCC unroll 16
-  for (size_t part = 0; part < kPartCount; ++part)
-    store_value(&mask.words[first_word + part * kPartWordCount], parts[part]);
+  for (size_t part = 0; part < kPartCount; ++part) store_value(&words[first_word + part * kPartWordCount], parts[part]);
 }
 
 // Evaluates at least the first `word_count` words. The words after those, up to a multiple of 8, are arbitrary.
 inline void evaluate_mask(const LinearTable<uint64_t>& table, const KeyRows& rows, uint32_t word_count,
                           GateMask& mask) {
-  if (word_count <= 2) return evaluate_words<2>(table, rows, 0, mask);
-  if (word_count <= 4) return evaluate_words<4>(table, rows, 0, mask);
-  if (word_count <= 8) return evaluate_words<8>(table, rows, 0, mask);
-  if (word_count <= 16) return evaluate_words<16>(table, rows, 0, mask);
-  if (word_count <= 24) return evaluate_words<24>(table, rows, 0, mask);
-  evaluate_words<kMaxWindowWordCount>(table, rows, 0, mask);
+  if (word_count <= 2) return evaluate_words<2>(table, rows, 0, mask.words.data());
+  if (word_count <= 4) return evaluate_words<4>(table, rows, 0, mask.words.data());
+  if (word_count <= 8) return evaluate_words<8>(table, rows, 0, mask.words.data());
+  if (word_count <= 16) return evaluate_words<16>(table, rows, 0, mask.words.data());
+  if (word_count <= 24) return evaluate_words<24>(table, rows, 0, mask.words.data());
+  evaluate_words<kMaxWindowWordCount>(table, rows, 0, mask.words.data());
+}
+
+// Evaluates a table whose stride is a result of choose_stride.
+inline void evaluate_all_words(const LinearTable<uint64_t>& table, const KeyRows& rows, uint64_t* words) {
+  const uint32_t stride = table.get_stride();
+  if (stride == 2) return evaluate_words<2>(table, rows, 0, words);
+  if (stride == 4) return evaluate_words<4>(table, rows, 0, words);
+  uint32_t word = 0;
+  for (; word + 16 <= stride; word += 16) evaluate_words<16>(table, rows, word, words);
+  if (word < stride) evaluate_words<8>(table, rows, word, words);
 }
 
 inline Attenuation sum_attenuations(const Window& window, const AttenuationWeights& weights, const GateMask& mask) {

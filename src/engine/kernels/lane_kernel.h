@@ -232,10 +232,13 @@ class LaneKernel {
                  static_cast<uint16_t>(workspace_.items[pair] & kGateIndexMask),
                  (batch.actions[pair] & kActivateTarget) != 0};
     Batch::get_columns(batch.target, pair, term.columns.data());
-    if (context_.round.weight_basis != nullptr) {
-      table_.get_format().unpack_modes(term.key, workspace_.modes);
-      context_.round.weight_basis->multiply_modes(workspace_.modes, workspace_.product);
-      if (exceeds_weight_limit(workspace_.product, context_.truncation.limits)) {
+    if (context_.weights != nullptr) {
+      const KeyFormat& format = table_.get_format();
+      KeyRows rows;
+      std::array<uint64_t, WeightTable::kMaxWordCount> mask;
+      keys_.list_rows(format.get_words(term.key), format.get_size_class(term.key), rows);
+      evaluate_all_words(context_.weights->get_masks(), rows, mask.data());
+      if (context_.weights->exceeds_limit(mask.data())) {
         // rotate_pairs counted the term as stored, so it is folded and removed.
         const double stored = term.columns[kCoefficientColumn];
         const double coefficient = batch.target_coefficients[pair];

@@ -11,7 +11,6 @@
 #include <numeric>
 #include <utility>
 
-#include "compiler/encoding.h"
 #include "engine/kernels/kernels.h"
 #include "engine/terms/term_record.h"
 
@@ -58,6 +57,16 @@ class TargetKernels final : public Kernels {
       prefetch_ahead(store, ids, index);
       keys_.list_rows(store.get_key_words(ids[index]), store.get_size_class(ids[index]), rows);
       hashes[index] = evaluate_scalar(function, rows);
+    }
+  }
+
+  void evaluate_terms(const TermTable& table, const LinearTable<uint64_t>& function, std::span<const TermId> ids,
+                      uint64_t* words) const override {
+    const TermStore& store = table.get_store();
+    KeyRows rows;
+    for (size_t index = 0; index < ids.size(); ++index) {
+      keys_.list_rows(store.get_key_words(ids[index]), store.get_size_class(ids[index]), rows);
+      evaluate_all_words(function, rows, words + index * function.get_stride());
     }
   }
 

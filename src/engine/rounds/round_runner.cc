@@ -40,8 +40,14 @@ void RoundRunner::run_round(const Window& window, const RoundTable& round, bool 
   if (state_.workers.get_size() > 1) {
     routing = state_.ownership->route_round(round, state_.workers.get_rank(), state_.workers.get_size());
   }
-  const RoundContext context{
-      *state_.table, window, round, state_.truncation, state_.algebra, is_backward, routing ? &*routing : nullptr};
+  const RoundContext context{*state_.table,
+                             window,
+                             round,
+                             state_.truncation,
+                             state_.algebra,
+                             is_backward,
+                             routing ? &*routing : nullptr,
+                             round.weight_basis != nullptr ? &state_.get_weight_table(*round.weight_basis) : nullptr};
   state_.table->ensure_index();
   const uint64_t candidate_count =
       candidates_.select_terms(state_, get_selection_threshold(state_.truncation.branch_cutoff, round.max_strength));

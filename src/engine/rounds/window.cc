@@ -16,24 +16,6 @@ constexpr double kProbeScale = 0x1p-8;
 // Up to this many, all gates of a round get equally many neighbor groups, which makes the loop over them predictable.
 constexpr size_t kMaxPaddedGroupCount = 8;
 
-// A stride that the kernels' vector widths divide.
-uint32_t choose_stride(uint32_t word_count) {
-  return word_count <= 8 ? std::bit_ceil(std::max(word_count, 2U)) : (word_count + 7) / 8 * 8;
-}
-
-template <typename Visitor>
-void visit_anticommuting_modes(const ModeList& generator, Algebra algebra, uint32_t mode_count, const Visitor& visit) {
-  if (algebra == Algebra::kPauli) {
-    for (const Mode mode : generator) visit(mode ^ 1);
-  } else if (generator.size() % 2 == 0) {
-    for (const Mode mode : generator) visit(mode);
-  } else {
-    for (uint32_t mode = 0; mode < mode_count; ++mode) {
-      if (!std::binary_search(generator.begin(), generator.end(), mode)) visit(mode);
-    }
-  }
-}
-
 double choose_probe(const CompiledGate& gate, size_t operation_index, size_t gate_index) {
   if (gate.derivatives.empty()) return 0;
   const uint64_t position = mix_bits(operation_index * kMaxRoundGateCount + gate_index + 1);

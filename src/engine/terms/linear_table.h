@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <bit>
 #include <cstdint>
 #include <span>
@@ -14,6 +15,24 @@ namespace paulimesh {
 
 template <typename T>
 using AlignedVector = std::vector<T, boost::alignment::aligned_allocator<T, kCacheLineBytes>>;
+
+// A stride that the kernels' vector widths divide.
+inline uint32_t choose_stride(uint32_t word_count) {
+  return word_count <= 8 ? std::bit_ceil(std::max(word_count, 2U)) : (word_count + 7) / 8 * 8;
+}
+
+template <typename Visitor>
+void visit_anticommuting_modes(const ModeList& generator, Algebra algebra, uint32_t mode_count, const Visitor& visit) {
+  if (algebra == Algebra::kPauli) {
+    for (const Mode mode : generator) visit(mode ^ 1);
+  } else if (generator.size() % 2 == 0) {
+    for (const Mode mode : generator) visit(mode);
+  } else {
+    for (uint32_t mode = 0; mode < mode_count; ++mode) {
+      if (!std::binary_search(generator.begin(), generator.end(), mode)) visit(mode);
+    }
+  }
+}
 
 // A function of keys that is linear over GF(2): its value is the XOR of one row for each part of the key.
 // A sparse or long key selects row mode + 1 for each mode, and row 0 is zero. A dense key selects row 16 i + v, where

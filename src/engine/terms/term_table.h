@@ -73,6 +73,7 @@ class TermTable {
 
   // Claims index entries for `count` insertions. If it fails, grow_index makes room while no other thread runs.
   [[nodiscard]] bool reserve_entries(uint64_t count);
+  void release_entries(uint64_t unused_count) { entry_count_ -= unused_count; }
   void grow_index();
   void drop_index();
   // Builds the index if it is absent. Throws LimitExceeded.

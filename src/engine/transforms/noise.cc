@@ -1,0 +1,96 @@
+#include <algorithm>
+#include <deque>
+
+#include "engine/support/bytes.h"
+#include "engine/transforms/noise_walker.h"
+#include "engine/transforms/transforms.h"
+
+namespace paulimesh {
+namespace {
+
+// A term with k Z factors has 2^k - 1 branches in one pass. Below this scaled branch cutoff too few of them are
+// truncated, so they are merged after every few channels. Both constants belong to kArithmeticVersion.
+constexpr double kMinSelectiveBranchCutoff = 0x1p-36;
+constexpr size_t kUnselectiveDampingCount = 4;
+
+// Branches are delivered after this fraction of the blocks, but at least this many, which bounds their buffers.
+constexpr size_t kWaveDivisor = 32;
+constexpr size_t kMinWaveBlockCount = 256;
+
+// Collective. Moves the records of other owners into `messages`, and returns the batches that this worker owns.
+std::vector<RecordBatch> exchange_records(WorkerOperator& state, std::deque<NoiseWalker>& walkers,
+                                          std::vector<std::string>& messages, uint32_t& wave_count) {
+  std::vector<RecordBatch> batches;
+  for (NoiseWalker& walker : walkers) {
+    for (uint32_t owner = 0; owner < messages.size(); ++owner) {
+      RecordBuffer& records = walker.get_records()[owner];
+      if (records.count == 0) continue;
+      const RecordBatch batch{{records.bytes.data(), records.bytes.size()}, std::exchange(records.count, 0)};
+      records.bytes.clear();  // The memory stays valid until the walker runs again.
+      if (owner == state.workers.get_rank()) {
+        batches.push_back(batch);
+        continue;
+      }
+      append_value(messages[owner], batch.count);
+      append_value(messages[owner], uint64_t{batch.records.size()});
+      messages[owner] += batch.records;
+    }
+  }
+  if (messages.size() > 1) state.workers.exchange_messages(messages, wave_count);
+  for (const std::string& message : messages) {
+    for (ByteReader reader(message); !reader.is_at_end();) {
+      const auto count = reader.read_value<uint64_t>();
+      batches.push_back({reader.read_bytes(reader.read_value<uint64_t>()), count});
+      state.workspaces.front().tally.served_count += count;
+    }
+  }
+  return batches;
+}
+
+void apply_noise_table(WorkerOperator& state, const NoiseTable& noise) {
+  std::deque<NoiseWalker> walkers;
+  for (uint32_t index = 0; index < state.pool.get_thread_count(); ++index) walkers.emplace_back(state, noise, index);
+  if (noise.max_gamma == 0) {
+    state.table->visit_blocks(
+        [&](TermId block, uint32_t thread_index) { walkers[thread_index].apply_channels(block); });
+    return;
+  }
+  // The merger may store a term in a block of a later wave. Its coefficient is 0 until the end, so nothing changes it.
+  BranchMerger merger(state);
+  const std::vector<TermId> blocks = state.table->get_store().get_blocks();
+  const size_t wave_size = std::max(blocks.size() / kWaveDivisor, kMinWaveBlockCount);
+  auto wave_count = static_cast<uint32_t>(std::max<size_t>((blocks.size() + wave_size - 1) / wave_size, 1));
+  for (uint32_t wave = 0; wave < wave_count; ++wave) {
+    const size_t first = std::min(wave * wave_size, blocks.size());
+    state.pool.run_ranges(std::min(wave_size, blocks.size() - first), 1,
+                          [&](size_t begin, size_t end, uint32_t thread_index) {
+                            for (size_t index = begin; index < end; ++index)
+                              walkers[thread_index].apply_channels(blocks[first + index]);
+                          });
+    std::vector<std::string> messages(state.workers.get_size());
+    const std::vector<RecordBatch> batches = exchange_records(state, walkers, messages, wave_count);
+    Reservation reservation(state.budget);
+    for (const std::string& message : messages) reservation.set_bytes(reservation.get_bytes() + message.size());
+    merger.collect_branches(batches);
+  }
+  merger.add_sums_to_coefficients();
+
+  WideSum identity_sum;
+  for (const NoiseWalker& walker : walkers) identity_sum.add_sum(walker.get_identity_sum());
+  identity_sum.sum_over_workers(state.workers);
+  state.identity_coefficient += identity_sum.get_value();
+}
+
+}  // namespace
+
+void apply_noise(WorkerOperator& state, const NoiseLayer& layer) {
+  const size_t max_damping_count =
+      state.truncation.branch_cutoff < kMinSelectiveBranchCutoff ? kUnselectiveDampingCount : SIZE_MAX;
+  for (std::span channels = layer.channels; !channels.empty();) {
+    const NoiseTable noise = build_noise_table(channels, max_damping_count, state.format, state.algebra);
+    apply_noise_table(state, noise);
+    channels = channels.subspan(noise.channel_count);
+  }
+}
+
+}  // namespace paulimesh

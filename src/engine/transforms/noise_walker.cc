@@ -1,0 +1,138 @@
+#include "engine/transforms/noise_walker.h"
+
+#include <algorithm>
+#include <bit>
+#include <iterator>
+
+#include "engine/terms/term_record.h"
+#include "engine/transforms/term_masks.h"
+
+namespace paulimesh {
+namespace {
+
+// Stores the modes of the product of two commuting strings in `product`, and returns its sign.
+double multiply_commuting_strings(Algebra algebra, const ModeList& left, const ModeList& right, ModeList& product) {
+  product.clear();
+  std::ranges::set_symmetric_difference(left, right, std::back_inserter(product));
+  size_t exponent = (has_imaginary_phase(algebra, left) ? 1 : 0) + (has_imaginary_phase(algebra, right) ? 1 : 0) +
+                    (has_imaginary_phase(algebra, product) ? 3 : 0);
+  // Each mode of `right` moves left past the higher modes of `left`.
+  for (const Mode mode : right) {
+    const auto higher = std::ranges::upper_bound(left, mode);
+    if (algebra == Algebra::kMajorana) {
+      exponent += 2 * (left.end() - higher);
+    } else if (higher != left.end() && *higher == (mode ^ 1)) {
+      exponent += 2;
+    }
+  }
+  return (exponent & 2) != 0 ? -1 : 1;
+}
+
+}  // namespace
+
+NoiseWalker::NoiseWalker(WorkerOperator& state, const NoiseTable& noise, uint32_t thread_index)
+    : state_(state), noise_(noise), thread_index_(thread_index), workspace_(state.workspaces[thread_index]) {
+  for (uint32_t rank = 0; rank < state.workers.get_size(); ++rank) records_.emplace_back(state.budget);
+}
+
+template <typename ModeGetter>
+double NoiseWalker::walk_fields(const uint64_t* mask, size_t first_bit, double value, const ModeGetter& get_modes) {
+  const double branch_cutoff = state_.truncation.branch_cutoff;
+  const size_t word_count = noise_.field_of_bit.size();
+  const CompiledPauliChannel* split_channel = nullptr;
+  double split_probability = 0;
+  double skipped_norm = 0;
+  uint64_t skipped_count = 0;
+  uint64_t remaining_bits = UINT64_MAX << (first_bit % 64);
+  for (size_t word = first_bit / 64; word < word_count; ++word) {
+    for (uint64_t bits = mask[word] & std::exchange(remaining_bits, UINT64_MAX); bits != 0;) {
+      const NoiseField& field = noise_.fields[noise_.field_of_bit[word][std::countr_zero(bits)]];
+      const uint64_t field_value = (bits & field.bits) >> field.shift;
+      const double entry = noise_.values[field.first_value + field_value];
+      bits &= ~field.bits;
+      if (field.split_channel != split_channel) [[unlikely]] {
+        value *= 1 - 2 * std::exchange(split_probability, 0);
+        split_channel = field.split_channel;
+      }
+      if (split_channel != nullptr) [[unlikely]] {
+        split_probability += entry;
+        continue;
+      }
+      const bool has_branch = field.damping != nullptr && field_value == kDampedZValue;
+      const double branch = has_branch ? field.damping->gamma * value : 0;
+      // The identity term is never truncated. Equal masks rule out most other products without unpacking the key.
+      if (std::abs(branch) > branch_cutoff ||
+          (has_branch && std::equal(mask, mask + word_count, &noise_.z_masks[field.first_z_mask_word]) &&
+           get_modes() == field.damping->z_modes)) {
+        push_branch(get_modes(), mask, field, 64 * word + field.shift + 2, branch);
+      } else {
+        skipped_norm += branch * branch;
+        skipped_count += branch != 0 ? 1 : 0;
+      }
+      value *= entry;
+    }
+  }
+  Tally& tally = workspace_.tally;
+  const FixedPoint dropped_norm = convert_to_fixed_point(skipped_norm);
+  tally.dropped_norm += dropped_norm;
+  tally.damped_norm -= dropped_norm;
+  tally.dropped_count += skipped_count;
+  return value * (1 - 2 * split_probability);
+}
+
+void NoiseWalker::apply_channels(TermId block) {
+  const TermTable& table = *state_.table;
+  visit_masks(state_, noise_.masks, block, thread_index_, [&](TermId id, const uint64_t* mask) {
+    double& coefficient = table.get_store().get_columns(id)[kCoefficientColumn];
+    bool is_unpacked = false;
+    const auto get_modes = [&]() -> const ModeList& {
+      if (!std::exchange(is_unpacked, true))
+        state_.format.unpack_modes(table.get_store().get_key(id), workspace_.modes);
+      return workspace_.modes;
+    };
+    const double previous = std::exchange(coefficient, walk_fields(mask, 0, coefficient, get_modes));
+    workspace_.tally.damped_norm +=
+        convert_to_fixed_point(previous * previous) - convert_to_fixed_point(coefficient * coefficient);
+    table.update_level(id);
+    if (pending_count_ != 0) walk_pending_branches();
+  });
+}
+
+void NoiseWalker::push_branch(const ModeList& modes, const uint64_t* mask, const NoiseField& field, size_t first_bit,
+                              double value) {
+  if (pending_count_ == pending_.size()) pending_.emplace_back();
+  Branch& branch = pending_[pending_count_];
+  const CompiledDamping& damping = *field.damping;
+  branch.value =
+      value * damping.z_sign * multiply_commuting_strings(state_.algebra, modes, damping.z_modes, branch.modes);
+  if (branch.modes.empty()) return identity_sum_.add_value(branch.value);
+  branch.mask.resize(noise_.field_of_bit.size());
+  for (size_t word = 0; word < branch.mask.size(); ++word) {
+    branch.mask[word] = mask[word] ^ noise_.z_masks[field.first_z_mask_word + word];
+  }
+  branch.first_bit = first_bit;
+  ++pending_count_;
+}
+
+void NoiseWalker::walk_pending_branches() {
+  const RecordCodec codec(state_.format, 1);
+  const uint32_t rank = state_.workers.get_rank();
+  LongKeyWords long_words;
+  while (pending_count_ != 0) {
+    std::swap(current_, pending_[--pending_count_]);
+    const double value = walk_fields(current_.mask.data(), current_.first_bit, current_.value,
+                                     [&]() -> const ModeList& { return current_.modes; });
+    if (value == 0) continue;
+    const uint32_t owner = records_.size() == 1
+                               ? rank
+                               : state_.ownership->get_owner(state_.ownership->get_map().get_label(current_.modes));
+    const PackedKey key = state_.format.pack_modes(current_.modes, long_words.data());
+    RecordBuffer& records = records_[owner];
+    records.bytes.set_end(codec.write_record(key, &value, records.bytes.reserve_tail(codec.get_max_bytes(key))));
+    ++records.count;
+    ++workspace_.tally.branch_count;
+    if (owner != rank) ++workspace_.tally.sent_count;
+  }
+}
+
+}  // namespace paulimesh

@@ -1,0 +1,59 @@
+#pragma once
+
+#include <cstdint>
+#include <vector>
+
+#include "engine/transforms/branch_merger.h"
+#include "engine/transforms/noise_table.h"
+#include "engine/worker_operator.h"
+
+namespace paulimesh {
+
+// The term records that one task has written for one worker.
+struct RecordBuffer {
+  explicit RecordBuffer(MemoryBudget& budget) : bytes(budget) {}
+
+  Buffer<char> bytes;
+  uint64_t count = 0;
+};
+
+// Takes terms through the channels of a NoiseTable on one thread. Each term is scaled in place. A branch of amplitude
+// damping above the branch cutoff continues through the remaining channels, and then becomes a record for its owner.
+class NoiseWalker {
+ public:
+  NoiseWalker(WorkerOperator& state, const NoiseTable& noise, uint32_t thread_index);
+
+  void apply_channels(TermId block);
+
+  // Indexed by the rank of the owner.
+  [[nodiscard]] std::vector<RecordBuffer>& get_records() { return records_; }
+  [[nodiscard]] const WideSum& get_identity_sum() const { return identity_sum_; }
+
+ private:
+  // A string that has yet to pass the fields from mask bit `first_bit` on.
+  struct Branch {
+    ModeList modes;
+    std::vector<uint64_t> mask;
+    size_t first_bit = 0;
+    double value = 0;
+  };
+
+  // Returns `value` after the fields from `first_bit` on. Calls get_modes only for a string that may branch.
+  template <typename ModeGetter>
+  double walk_fields(const uint64_t* mask, size_t first_bit, double value, const ModeGetter& get_modes);
+  void push_branch(const ModeList& modes, const uint64_t* mask, const NoiseField& field, size_t first_bit,
+                   double value);
+  void walk_pending_branches();
+
+  WorkerOperator& state_;
+  const NoiseTable& noise_;
+  uint32_t thread_index_;
+  Workspace& workspace_;
+  std::vector<RecordBuffer> records_;
+  WideSum identity_sum_;
+  std::vector<Branch> pending_;  // A stack. The elements from pending_count_ on only keep their memory.
+  size_t pending_count_ = 0;
+  Branch current_;
+};
+
+}  // namespace paulimesh
