@@ -4,9 +4,9 @@
 
 #include <algorithm>
 #include <cctype>
-#include <random>
 
 #include "protocol/log.h"
+#include "protocol/random_id.h"
 
 namespace paulimesh {
 namespace {
@@ -36,8 +36,7 @@ std::string load_disk_id(FileSystem& file_system) {
       return disk_id;
     }
   }
-  std::random_device random;
-  std::string disk_id = fmt::format("{:08x}{:08x}", random(), random());
+  std::string disk_id = generate_random_id(kDiskIdSize / 2);
   try {
     const auto file = file_system.create_file(kDiskIdName);
     file->append_bytes(disk_id);

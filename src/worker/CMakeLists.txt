@@ -1,0 +1,1 @@
+add_component(worker LIBRARIES paulimesh_job paulimesh_protocol paulimesh_storage)

@@ -1,0 +1,147 @@
+#include "worker/attempt.h"
+
+#include <fmt/format.h>
+#include <malloc.h>
+
+#include <algorithm>
+
+#include "job/job_result.h"
+#include "protocol/log.h"
+#include "worker/step_loop.h"
+
+namespace paulimesh {
+namespace {
+
+constexpr std::chrono::milliseconds kReleasePollInterval{2};
+constexpr std::chrono::seconds kReleaseTimeout{10};
+
+// Forwards the leader's thread count to a Propagation for the lifetime of this object.
+class ThreadCountBinding {
+ public:
+  ThreadCountBinding(AttemptState& state, Propagation& propagation) : state_(state) {
+    state_.set_thread_count_observer([&](uint32_t count) { propagation.set_thread_count(std::max(count, 1U)); });
+  }
+  ~ThreadCountBinding() { state_.set_thread_count_observer({}); }
+  ThreadCountBinding(const ThreadCountBinding&) = delete;
+  ThreadCountBinding& operator=(const ThreadCountBinding&) = delete;
+
+ private:
+  AttemptState& state_;
+};
+
+void wait_for_memory_release(const std::vector<std::shared_ptr<const MemoryBudget>>& budgets,
+                             const std::atomic<bool>& cancelled) {
+  const auto deadline = std::chrono::steady_clock::now() + kReleaseTimeout;
+  while (std::ranges::any_of(budgets, [](const auto& budget) { return budget->get_used_bytes() > 0; }) && !cancelled &&
+         std::chrono::steady_clock::now() < deadline) {
+    std::this_thread::sleep_for(kReleasePollInterval);
+  }
+}
+
+}  // namespace
+
+Attempt::Attempt(WorkerContext& context, JobCache& jobs, const AttemptOrder& order,
+                 std::vector<std::shared_ptr<const MemoryBudget>> predecessor_budgets)
+    : context_(context),
+      jobs_(jobs),
+      state_(order),
+      budget_(std::make_shared<MemoryBudget>(UINT64_MAX, &context.memory)),
+      membership_(context, state_.get_cancellation_flag()),
+      thread_([this, budgets = std::move(predecessor_budgets)] { run_thread(budgets); }) {}
+
+void Attempt::run_thread(const std::vector<std::shared_ptr<const MemoryBudget>>& predecessor_budgets) {
+  const auto order = state_.get_order();
+  const AttemptPlan& plan = order->plan;
+  log_event("attempt_started", {{"job", plan.job_id},
+                                {"run", plan.run_index},
+                                {"epoch", plan.epoch},
+                                {"member_count", plan.members.size()},
+                                {"thread_count", order->thread_count}});
+  AttemptPhase phase = AttemptPhase::kFailed;
+  std::string message;
+  std::optional<CapacityError> capacity_error;
+  try {
+    wait_for_memory_release(predecessor_budgets, state_.get_cancellation_flag());
+    phase = run_propagation();
+    membership_.flush_messages();
+  } catch (const CapacityExceeded& error) {
+    capacity_error = error.error;
+  } catch (const LimitExceeded& error) {
+    capacity_error = make_memory_error(error);
+  } catch (const Interrupted& error) {
+    const auto* peer_error = dynamic_cast<const PeerError*>(&error);
+    if (peer_error != nullptr && !peer_error->is_closed) context_.health.record_unreachable_peer(peer_error->peer_name);
+    phase = AttemptPhase::kInterrupted;
+    message = error.what();
+  } catch (const InvalidInput& error) {
+    phase = AttemptPhase::kInvalidInput;
+    message = error.what();
+  } catch (const std::system_error& error) {
+    // The machine ran out of threads or descriptors; the job itself is valid.
+    phase = AttemptPhase::kInterrupted;
+    message = error.what();
+  } catch (const std::exception& error) {
+    phase = AttemptPhase::kFailed;
+    message = error.what();
+  }
+  if (capacity_error) {
+    phase = AttemptPhase::kCapacityExceeded;
+    message = capacity_error->message;
+  }
+  log_event("attempt_ended", {{"job", plan.job_id}, {"attempt", plan.attempt_id}, {"message", message}});
+  state_.update_report([&](AttemptReport& report) {
+    report.phase = phase;
+    if (phase == AttemptPhase::kLeft) {
+      report.epoch = membership_.get_plan().epoch;
+      report.result.reset();
+    }
+    if (!message.empty()) report.message = message;
+    report.capacity_error = capacity_error;
+    report.memory_bytes = 0;
+  });
+  context_.leader.request_heartbeat();
+  // The allocator's free lists are outside the budget.
+  malloc_trim(0);
+  has_thread_ended_ = true;
+}
+
+AttemptPhase Attempt::run_propagation() {
+  const auto order = state_.get_order();
+  const AttemptPlan& plan = order->plan;
+  const auto parsed = jobs_.load_job(plan.job_id, plan.job_revision);
+  const auto program = std::make_shared<const Program>(compile_program(parsed->job, parsed->runs.at(plan.run_index)));
+  const MemoryReservation program_reservation(*budget_, estimate_program_bytes(*program));
+  state_.check_cancellation();
+
+  EngineOptions options = make_engine_options(parsed->job);
+  options.thread_count = std::max(order->thread_count, 1U);
+  options.index_ceiling = context_.settings.index_ceiling;
+  options.use_random_hash = options.use_random_hash || context_.settings.use_random_hash;
+  options.cancelled = &state_.get_cancellation_flag();
+  Propagation propagation(program, options, *budget_);
+  const ThreadCountBinding binding(state_, propagation);
+  if (!plan.members[find_rank(plan, context_.settings.name)].is_joining) {
+    membership_.start_attempt(propagation, plan);
+  } else if (!membership_.resize_attempt(propagation, plan)) {
+    return AttemptPhase::kLeft;
+  }
+  return StepLoop(context_, state_, membership_, propagation, *budget_, parsed->job.checkpoint).run_steps();
+}
+
+CapacityError Attempt::make_memory_error(const LimitExceeded& error) const {
+  const AttemptReport report = state_.get_report();
+  const auto order = state_.get_order();
+  const auto& checkpoint = order->plan.checkpoint;
+  CapacityError details;
+  details.kind = CapacityKind::kMemory;
+  details.message = fmt::format("worker {} cannot hold the run: {}", context_.settings.name, error.what());
+  details.step_index = std::max(report.step_index, checkpoint ? checkpoint->step_index : 0);
+  details.layer = report.layer;
+  details.partition = membership_.get_rank();
+  details.term_count = report.term_count;
+  details.required_count = error.required;
+  details.capacity = error.limit;
+  return details;
+}
+
+}  // namespace paulimesh

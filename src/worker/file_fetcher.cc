@@ -1,0 +1,66 @@
+#include "worker/file_fetcher.h"
+
+#include <fmt/format.h>
+
+#include <set>
+#include <system_error>
+#include <thread>
+
+#include "engine/communicator.h"
+#include "storage/file_client.h"
+
+namespace paulimesh {
+namespace {
+
+// A holder rejects requests while it serves its limit of transfers.
+constexpr int kRoundCount = 10;
+constexpr std::chrono::milliseconds kRetryDelay{200};
+
+}  // namespace
+
+void FileFetcher::read_records(const FileLocation& location, RecordRange range,
+                               const std::function<void(const std::string& record)>& sink) const {
+  const RecordSink tracking_sink = [&](const std::string& record, uint64_t next_offset) {
+    if (wait.is_cancelled()) throw Interrupted("the transfer was cancelled");
+    sink(record);
+    range.begin = next_offset;
+  };
+  std::string failures;
+  if (local_store != nullptr && local_store->has_file(location.file.name)) {
+    try {
+      local_store->read_records(location.file, range, tracking_sink);
+      return;
+    } catch (const InvalidFile& error) {
+      failures = fmt::format("; local copy: {}", error.what());
+    } catch (const std::system_error& error) {
+      failures = fmt::format("; local copy: {}", error.what());
+    }
+  }
+  std::set<std::string> unreachable_names;
+  for (int round = 0; round < kRoundCount && unreachable_names.size() < location.holders.size(); ++round) {
+    if (round > 0) std::this_thread::sleep_for(kRetryDelay);
+    for (const WorkerAddress& holder : location.holders) {
+      if (unreachable_names.contains(holder.name)) continue;
+      try {
+        read_remote_records(tls, holder.address, location.file, range, tracking_sink, wait);
+        return;
+      } catch (const RequestRejected& error) {
+        if (round == 0) failures += fmt::format("; {}: {}", holder.name, error.what());
+      } catch (const NetworkError& error) {
+        if (wait.is_cancelled()) throw Interrupted("the transfer was cancelled");
+        failures += fmt::format("; {}: {}", holder.name, error.what());
+        unreachable_names.insert(holder.name);
+        if (health != nullptr) health->record_unreachable_peer(holder.name);
+      }
+    }
+  }
+  throw Interrupted(fmt::format("no valid copy of {} is reachable{}", location.file.name, failures));
+}
+
+std::string FileFetcher::read_content(const FileLocation& location) const {
+  std::string content;
+  read_records(location, {}, [&](const std::string& record) { content += decompress_record(record); });
+  return content;
+}
+
+}  // namespace paulimesh

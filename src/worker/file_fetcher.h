@@ -1,0 +1,26 @@
+#pragma once
+
+#include <functional>
+#include <string>
+
+#include "net/connection.h"
+#include "protocol/messages.h"
+#include "storage/file_store.h"
+#include "worker/health_tracker.h"
+
+namespace paulimesh {
+
+// Reads a stored file from any valid copy. If a copy fails part-way, the next one continues at that record, so each
+// record is delivered once. Methods throw Interrupted if no copy can be read.
+struct FileFetcher {
+  const TlsContext* tls = nullptr;
+  WaitOptions wait{};
+  FileStore* local_store = nullptr;  // Optional; tried first.
+  HealthTracker* health = nullptr;   // Optional; learns of unreachable holders.
+
+  void read_records(const FileLocation& location, RecordRange range,
+                    const std::function<void(const std::string& record)>& sink) const;
+  [[nodiscard]] std::string read_content(const FileLocation& location) const;
+};
+
+}  // namespace paulimesh

@@ -1,0 +1,120 @@
+#include "worker/file_maintainer.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <system_error>
+
+#include "protocol/log.h"
+#include "worker/file_fetcher.h"
+
+namespace paulimesh {
+namespace {
+
+using Clock = std::chrono::steady_clock;
+
+constexpr size_t kMaxConcurrentCopyCount = 4;
+constexpr std::chrono::seconds kRetryDelay{1};
+constexpr std::chrono::seconds kScrubInterval{2};
+
+}  // namespace
+
+FileMaintainer::FileMaintainer(WorkerContext& context)
+    : context_(context), dispatcher_([this] { dispatch_orders(); }), scrubber_([this] { scrub_periodically(); }) {}
+
+FileMaintainer::~FileMaintainer() {
+  set_orders({}, {});
+  const std::scoped_lock lock(mutex_);
+  stopping_ = true;
+  changed_.notify_all();
+  stopped_.notify_all();
+}
+
+void FileMaintainer::set_orders(std::vector<FileLocation> files_to_copy, std::vector<std::string> files_to_delete) {
+  const std::scoped_lock lock(mutex_);
+  files_to_copy_ = std::move(files_to_copy);
+  files_to_delete_ = std::move(files_to_delete);
+  for (auto& entry : cancellation_flags_) {
+    const auto is_same_file = [&](const FileLocation& location) { return location.file.name == entry.first; };
+    if (std::ranges::none_of(files_to_copy_, is_same_file)) entry.second = true;
+  }
+  changed_.notify_all();
+}
+
+void FileMaintainer::dispatch_orders() {
+  std::unique_lock lock(mutex_);
+  while (!stopping_) {
+    if (files_to_delete_.empty()) {
+      start_copies();
+      changed_.wait_for(lock, kRetryDelay);
+      continue;
+    }
+    const std::string name = std::move(files_to_delete_.back());
+    files_to_delete_.pop_back();
+    lock.unlock();
+    try {
+      context_.store.remove_file(name);
+    } catch (const std::system_error& error) {
+      log_warning("delete_failed", {{"file", name}, {"message", error.what()}});
+    }
+    lock.lock();
+  }
+}
+
+void FileMaintainer::start_copies() {
+  copies_.count_running_tasks();
+  std::erase_if(retry_times_, [](const auto& entry) { return entry.second <= Clock::now(); });
+  std::erase_if(files_to_copy_, [&](const FileLocation& location) {
+    return context_.store.has_file(location.file.name) && !cancellation_flags_.contains(location.file.name);
+  });
+  for (const FileLocation& location : files_to_copy_) {
+    const std::string& name = location.file.name;
+    if (cancellation_flags_.size() == kMaxConcurrentCopyCount) return;
+    if (cancellation_flags_.contains(name) || retry_times_.contains(name)) continue;
+    copies_.start_task([this, location, &cancelled = cancellation_flags_[name]] {
+      bool has_failed = false;
+      try {
+        copy_file(location, cancelled);
+      } catch (const std::exception& error) {
+        has_failed = !cancelled;
+        if (has_failed) log_warning("copy_failed", {{"file", location.file.name}, {"message", error.what()}});
+      }
+      const std::scoped_lock lock(mutex_);
+      if (has_failed) retry_times_[location.file.name] = Clock::now() + kRetryDelay;
+      cancellation_flags_.erase(location.file.name);
+      changed_.notify_all();
+    });
+  }
+}
+
+void FileMaintainer::copy_file(const FileLocation& location, const std::atomic<bool>& cancelled) {
+  const FileReference& file = location.file;
+  try {
+    if (file.size > context_.store.get_free_bytes()) {
+      throw std::system_error(ENOSPC, std::generic_category(), fmt::format("copy {} ({} bytes)", file.name, file.size));
+    }
+    const auto writer = context_.store.create_file(file.name);
+    const FileFetcher fetcher{context_.tls, {context_.settings.link_timeout, &cancelled}, nullptr, &context_.health};
+    fetcher.read_records(location, {}, [&](const std::string& record) { writer->append_record(record); });
+    if (writer->get_reference() != file) throw InvalidFile("the copy differs from its reference");
+    context_.store.commit_file(*writer);
+  } catch (const std::system_error& error) {
+    context_.health.record_disk_error(error.what());
+    context_.leader.request_heartbeat();
+    throw;
+  }
+}
+
+void FileMaintainer::scrub_periodically() {
+  while (true) {
+    try {
+      context_.store.scrub_files(stopping_);
+    } catch (const std::system_error& error) {
+      context_.health.record_disk_error(error.what());
+    }
+    std::unique_lock lock(mutex_);
+    if (stopped_.wait_for(lock, kScrubInterval, [&] { return stopping_.load(); })) return;
+  }
+}
+
+}  // namespace paulimesh

@@ -1,0 +1,46 @@
+#pragma once
+
+#include <atomic>
+#include <condition_variable>
+#include <map>
+#include <mutex>
+#include <thread>
+
+#include "protocol/messages.h"
+#include "storage/thread_group.h"
+#include "worker/worker_context.h"
+
+namespace paulimesh {
+
+// Copies and deletes the files that the leader names, and scrubs the store, on background threads.
+class FileMaintainer {
+ public:
+  explicit FileMaintainer(WorkerContext& context);
+  ~FileMaintainer();
+  FileMaintainer(const FileMaintainer&) = delete;
+  FileMaintainer& operator=(const FileMaintainer&) = delete;
+
+  // Replaces the previous lists, and cancels the copies that are no longer listed. Does not block.
+  void set_orders(std::vector<FileLocation> files_to_copy, std::vector<std::string> files_to_delete);
+
+ private:
+  void dispatch_orders();
+  void start_copies();
+  void copy_file(const FileLocation& location, const std::atomic<bool>& cancelled);
+  void scrub_periodically();
+
+  WorkerContext& context_;
+  std::mutex mutex_;
+  std::condition_variable changed_;
+  std::condition_variable stopped_;
+  std::atomic<bool> stopping_ = false;
+  std::vector<FileLocation> files_to_copy_;
+  std::vector<std::string> files_to_delete_;
+  std::map<std::string, std::atomic<bool>> cancellation_flags_;  // One for each running copy.
+  std::map<std::string, std::chrono::steady_clock::time_point> retry_times_;
+  ThreadGroup copies_;
+  std::jthread dispatcher_;
+  std::jthread scrubber_;
+};
+
+}  // namespace paulimesh

@@ -1,0 +1,98 @@
+#include "worker/membership.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "net/checksum.h"
+#include "protocol/log.h"
+#include "worker/file_fetcher.h"
+#include "worker/restore_plan.h"
+#include "worker/step_agreement.h"
+
+namespace paulimesh {
+
+uint32_t find_rank(const AttemptPlan& plan, const std::string& name) {
+  const auto found = std::ranges::find(plan.members, name, [](const Member& member) { return member.worker.name; });
+  if (found == plan.members.end()) throw Interrupted(fmt::format("{} is no member of epoch {}", name, plan.epoch));
+  return static_cast<uint32_t>(found - plan.members.begin());
+}
+
+std::vector<double> Membership::list_shares() const {
+  std::vector<double> shares;
+  shares.reserve(plan_.members.size());
+  for (const Member& member : plan_.members) shares.push_back(member.share);
+  return shares;
+}
+
+void Membership::flush_messages() {
+  if (communicator_) communicator_->flush_messages();
+}
+
+std::unique_ptr<SocketCommunicator> Membership::connect_members(AttemptPlan plan, uint32_t phase) {
+  flush_messages();
+  plan_ = std::move(plan);
+  rank_ = find_rank(plan_, context_.settings.name);
+  std::unique_ptr<SocketCommunicator> communicator;
+  if (plan_.members.size() > 1) {
+    std::vector<PeerAddress> peers;
+    peers.reserve(plan_.members.size());
+    for (const Member& member : plan_.members) peers.push_back({member.worker.name, member.worker.address});
+    const StreamId stream{compute_checksum(plan_.job_id), plan_.epoch, plan_.run_index, phase};
+    communicator = std::make_unique<SocketCommunicator>(context_.router, stream, std::move(peers), rank_, context_.tls,
+                                                        WaitOptions{context_.settings.link_timeout, &cancelled_});
+  }
+  return std::exchange(communicator_, std::move(communicator));
+}
+
+void Membership::start_attempt(Propagation& propagation, const AttemptPlan& plan) {
+  if (plan.epoch != plan.attempt_id) {
+    throw Interrupted(fmt::format("{} has no state of attempt {}", context_.settings.name, plan.attempt_id));
+  }
+  connect_members(plan, 0);
+  if (plan.checkpoint) {
+    import_checkpoint(propagation, *plan.checkpoint);
+  } else {
+    propagation.load_observable(rank_);
+  }
+  if (plan.checkpoint || communicator_) propagation.join_workers(communicator_.get(), list_shares());
+}
+
+void Membership::import_checkpoint(Propagation& propagation, const CheckpointSource& checkpoint) {
+  log_event("restore_started", {{"job", plan_.job_id}, {"epoch", plan_.epoch}, {"step", checkpoint.step_index}});
+  const FileFetcher fetcher{
+      context_.tls, {context_.settings.link_timeout, &cancelled_}, &context_.store, &context_.health};
+  propagation.restore_state(
+      broadcast_message(communicator_.get(), [&] { return fetcher.read_content(checkpoint.state_file); }));
+  if (const uint64_t step_index = propagation.get_progress().step_index; step_index != checkpoint.step_index) {
+    throw AccountingError(fmt::format("file {} is of step {}, expected step {}", checkpoint.state_file.file.name,
+                                      step_index, checkpoint.step_index));
+  }
+  const auto slices = plan_restore(checkpoint.term_files, plan_.members);
+  for (const RestoreSlice& slice : slices[rank_]) {
+    fetcher.read_records(checkpoint.term_files[slice.file_index], slice.range,
+                         [&](const std::string& record) { propagation.import_terms(decompress_record(record)); });
+  }
+}
+
+bool Membership::resize_attempt(Propagation& propagation, const AttemptPlan& plan) {
+  auto previous_communicator = connect_members(plan, 0);
+  if (plan.members[rank_].is_joining) propagation.restore_state(communicator_->receive_message(0));
+  if (rank_ == 0) {
+    const std::string state = propagation.save_state();
+    for (uint32_t peer = 1; peer < plan.members.size(); ++peer) {
+      if (plan.members[peer].is_joining) communicator_->send_message(peer, state);
+    }
+  }
+  propagation.join_workers(communicator_.get(), list_shares());
+  if (plan.members[rank_].share == 0) return false;
+
+  AttemptPlan remaining = plan;
+  if (std::erase_if(remaining.members, [](const Member& member) { return member.share == 0; }) > 0) {
+    previous_communicator = connect_members(std::move(remaining), 1);
+    propagation.join_workers(communicator_.get(), list_shares());
+  }
+  return true;
+}
+
+}  // namespace paulimesh

@@ -1,0 +1,47 @@
+#pragma once
+
+#include <memory>
+#include <vector>
+
+#include "engine/propagation.h"
+#include "net/socket_communicator.h"
+#include "protocol/messages.h"
+#include "worker/worker_context.h"
+
+namespace paulimesh {
+
+// Brings one member's Propagation into an epoch, and holds the communicator of that epoch. The methods that take a
+// Propagation are collective.
+class Membership {
+ public:
+  Membership(WorkerContext& context, const std::atomic<bool>& cancelled) : context_(context), cancelled_(cancelled) {}
+
+  // Starts from the checkpoint of `plan`, or from layer 0.
+  void start_attempt(Propagation& propagation, const AttemptPlan& plan);
+  // For present and joining members. Returns false for a member that has handed over its terms and left.
+  bool resize_attempt(Propagation& propagation, const AttemptPlan& plan);
+  void flush_messages();
+
+  // Lists only the members with a positive share.
+  [[nodiscard]] const AttemptPlan& get_plan() const { return plan_; }
+  [[nodiscard]] uint32_t get_rank() const { return rank_; }
+  // Null for a single member.
+  [[nodiscard]] SocketCommunicator* get_communicator() const { return communicator_.get(); }
+  [[nodiscard]] std::vector<double> list_shares() const;
+
+ private:
+  // Returns the previous communicator, which the Propagation refers to until its next join_workers.
+  std::unique_ptr<SocketCommunicator> connect_members(AttemptPlan plan, uint32_t phase);
+  void import_checkpoint(Propagation& propagation, const CheckpointSource& checkpoint);
+
+  WorkerContext& context_;
+  const std::atomic<bool>& cancelled_;
+  AttemptPlan plan_;
+  uint32_t rank_ = 0;
+  std::unique_ptr<SocketCommunicator> communicator_;
+};
+
+// Throws Interrupted if the worker `name` is no member.
+uint32_t find_rank(const AttemptPlan& plan, const std::string& name);
+
+}  // namespace paulimesh

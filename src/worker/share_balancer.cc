@@ -1,0 +1,135 @@
+#include "worker/share_balancer.h"
+
+#include <algorithm>
+#include <cmath>
+#include <numeric>
+
+namespace paulimesh {
+namespace {
+
+// Hysteresis: a member's cost must be out of range in each of several consecutive windows.
+constexpr size_t kWindowCount = 3;
+constexpr double kWindowSeconds = 0.1;
+constexpr double kSlowRatio = 1.75;
+constexpr double kRecoveredRatio = 0.6;
+constexpr double kTargetRatio = 0.9;
+constexpr double kMinSpeed = 0.05;
+// Below this mean, a step's cost does not depend on the shares.
+constexpr uint64_t kMinTermCountPerMember = 2000;
+constexpr double kStragglerSpeed = 0.4;
+constexpr double kStragglerShare = 0.05;
+constexpr double kMemoryFill = 0.9;
+constexpr double kMinShareChange = 0.05;
+
+double compute_sum(const std::vector<double>& values) { return std::reduce(values.begin(), values.end()); }
+
+std::vector<double> normalize_shares(std::vector<double> shares) {
+  const double sum = compute_sum(shares);
+  for (double& share : shares) share /= sum;
+  return shares;
+}
+
+// Returns the shares that are proportional to `shares` except where `limits` cap them. The limits sum to at least 1.
+std::vector<double> cap_shares(std::vector<double> shares, const std::vector<double>& limits) {
+  std::vector<size_t> ranks(shares.size());
+  std::iota(ranks.begin(), ranks.end(), 0);
+  std::ranges::sort(ranks, {}, [&](size_t rank) { return limits[rank] / shares[rank]; });
+  double remaining_total = 1;
+  double remaining_weight = compute_sum(shares);
+  for (const size_t rank : ranks) {
+    const double weight = shares[rank];
+    shares[rank] = std::min(limits[rank], remaining_total * weight / remaining_weight);
+    remaining_total -= shares[rank];
+    remaining_weight -= weight;
+  }
+  return shares;
+}
+
+}  // namespace
+
+double compute_median(std::vector<double> values) {
+  if (values.empty()) return 0;
+  const auto middle = values.begin() + (std::ssize(values) - 1) / 2;
+  std::ranges::nth_element(values, middle);
+  return *middle;
+}
+
+ShareBalancer::ShareBalancer(const std::vector<double>& base_shares)
+    : base_shares_(normalize_shares(base_shares)),
+      shares_(base_shares_),
+      speeds_(base_shares.size(), 1),
+      window_costs_(base_shares.size()) {}
+
+std::optional<std::vector<double>> ShareBalancer::record_step(const std::vector<MemberLoad>& loads) {
+  uint64_t term_count = 0;
+  for (const MemberLoad& load : loads) term_count += load.term_count;
+  if (loads.size() < 2 || term_count < kMinTermCountPerMember * loads.size()) return std::nullopt;
+  const bool has_new_speeds = accumulate_costs(loads) && update_speeds();
+  const bool lacks_memory = std::ranges::any_of(
+      loads, [](const MemberLoad& load) { return load.required_memory_bytes > load.available_memory_bytes; });
+  if (!has_new_speeds && !lacks_memory) return std::nullopt;
+
+  const std::vector<double> shares = compute_shares(loads);
+  bool has_change = false;
+  for (size_t rank = 0; rank < shares.size(); ++rank) {
+    has_change = has_change || std::abs(shares[rank] / shares_[rank] - 1) > kMinShareChange;
+  }
+  if (!has_change) return std::nullopt;
+  cost_ratios_.clear();
+  std::ranges::fill(window_costs_, 0);
+  shares_ = shares;
+  return shares;
+}
+
+bool ShareBalancer::accumulate_costs(const std::vector<MemberLoad>& loads) {
+  for (size_t rank = 0; rank < loads.size(); ++rank) window_costs_[rank] += loads[rank].cost_seconds;
+  if (std::ranges::max(window_costs_) < kWindowSeconds) return false;
+  const double median = compute_median(window_costs_);
+  std::vector<double>& ratios = cost_ratios_.emplace_back();
+  for (size_t rank = 0; rank < loads.size(); ++rank) {
+    const double reference = loads.size() == 2 ? window_costs_[1 - rank] : median;
+    ratios.push_back(reference > 0 ? window_costs_[rank] / reference : 1);
+  }
+  std::ranges::fill(window_costs_, 0);
+  if (cost_ratios_.size() > kWindowCount) cost_ratios_.pop_front();
+  return cost_ratios_.size() == kWindowCount;
+}
+
+bool ShareBalancer::update_speeds() {
+  const std::vector<double> previous_speeds = speeds_;
+  for (size_t rank = 0; rank < speeds_.size(); ++rank) {
+    std::vector<double> ratios;
+    for (const auto& window : cost_ratios_) ratios.push_back(window[rank]);
+    const auto [lowest, highest] = std::ranges::minmax(ratios);
+    if (lowest > kSlowRatio || highest < kRecoveredRatio) {
+      speeds_[rank] = std::clamp(speeds_[rank] * kTargetRatio / compute_median(ratios), kMinSpeed, 1.0);
+    }
+  }
+  return speeds_ != previous_speeds;
+}
+
+std::vector<double> ShareBalancer::compute_shares(const std::vector<MemberLoad>& loads) const {
+  double required_bytes = 1;
+  double available_bytes = 0;
+  for (const MemberLoad& load : loads) {
+    required_bytes += static_cast<double>(load.required_memory_bytes);
+    available_bytes += static_cast<double>(load.available_memory_bytes + 1);
+  }
+  // If the operator does not fit with slack, the shares follow the memory alone.
+  const double limit_per_byte = std::max(kMemoryFill / required_bytes, 1 / available_bytes);
+  std::vector<double> shares;
+  std::vector<double> limits;
+  for (size_t rank = 0; rank < loads.size(); ++rank) {
+    shares.push_back(base_shares_[rank] * speeds_[rank]);
+    limits.push_back(static_cast<double>(loads[rank].available_memory_bytes + 1) * limit_per_byte);
+  }
+  return cap_shares(shares, limits);
+}
+
+std::optional<size_t> ShareBalancer::find_straggler() const {
+  const auto rank = static_cast<size_t>(std::ranges::min_element(speeds_) - speeds_.begin());
+  if (speeds_[rank] < kStragglerSpeed && shares_[rank] < kStragglerShare) return rank;
+  return std::nullopt;
+}
+
+}  // namespace paulimesh

@@ -1,0 +1,43 @@
+#pragma once
+
+#include <cstdint>
+#include <functional>
+#include <vector>
+
+#include "engine/communicator.h"
+
+namespace paulimesh {
+
+// What one member knows at a step boundary. Orders reach the members at different times, so they act only on a
+// decision.
+struct MemberStatus {
+  uint64_t ordered_epoch = 0;
+  uint64_t required_memory_bytes = 0;   // For the next step.
+  uint64_t available_memory_bytes = 0;  // What the attempt could hold at most on this worker.
+  double transfer_seconds = 0;          // Of the last step: the median over this member's links.
+  uint8_t is_suspend_ordered = 0;
+  uint8_t is_save_due = 0;
+  uint8_t can_save = 0;
+  uint8_t lacks_memory = 0;
+  uint32_t padding = 0;
+};
+
+enum class StepAction : uint8_t { kAdvance, kWait, kSave, kRebalance, kResize, kSuspend };
+
+struct StepDecision {
+  StepAction action = StepAction::kAdvance;
+  std::vector<double> shares{};  // For kRebalance.
+};
+
+// Returns kAdvance, kWait, kSave, kResize or kSuspend for members that are in `epoch`.
+StepAction choose_step_action(const std::vector<MemberStatus>& statuses, uint64_t epoch);
+
+// Collective. Rank 0 gathers the statuses and calls `decide`; all ranks return its decision. `communicator` is null
+// for a single member.
+StepDecision agree_on_step(Communicator* communicator, const MemberStatus& status,
+                           const std::function<StepDecision(const std::vector<MemberStatus>&)>& decide);
+
+// Collective. Returns the result of `get_message`, which only rank 0 calls.
+std::string broadcast_message(Communicator* communicator, const std::function<std::string()>& get_message);
+
+}  // namespace paulimesh

@@ -1,0 +1,231 @@
+#include "worker/step_loop.h"
+
+#include <algorithm>
+
+#include "protocol/log.h"
+
+namespace paulimesh {
+namespace {
+
+using Clock = std::chrono::steady_clock;
+
+constexpr std::chrono::milliseconds kWaitInterval{10};
+constexpr std::chrono::milliseconds kSaveRetryInterval{2000};
+constexpr double kMaxTermGrowth = 8;
+constexpr double kBytesPerTerm = 48;
+// Buffers and lists during a step, as a fraction of the operator's size.
+constexpr double kTransientFraction = 0.2;
+
+template <typename Value>
+Value get_element_or_zero(const std::vector<Value>& values, size_t index) {
+  return index < values.size() ? values[index] : 0;
+}
+
+template <typename Value>
+void append_new_elements(std::vector<Value>& copy, const std::vector<Value>& source) {
+  if (copy.size() < source.size()) copy.insert(copy.end(), source.begin() + std::ssize(copy), source.end());
+}
+
+// Copies only the new repetitions, so that a job's total cost is linear in their number.
+void update_result(RunResult& copy, const RunResult& source) {
+  append_new_elements(copy.steps, source.steps);
+  copy.values.resize(source.values.size());
+  for (size_t state = 0; state < source.values.size(); ++state) {
+    append_new_elements(copy.values[state], source.values[state]);
+  }
+  copy.gradients = source.gradients;
+  copy.operator_digest = source.operator_digest;
+}
+
+}  // namespace
+
+StepLoop::StepLoop(WorkerContext& context, AttemptState& state, Membership& membership, Propagation& propagation,
+                   const MemoryBudget& budget, const CheckpointSettings& settings)
+    : context_(context),
+      state_(state),
+      membership_(membership),
+      propagation_(propagation),
+      budget_(budget),
+      keeps_operator_(settings.keep_operator),
+      writer_(context, state),
+      schedule_(settings, propagation.get_progress().layer, Clock::now()) {}
+
+AttemptPhase StepLoop::run_steps() {
+  enter_epoch();
+  std::optional<AttemptPhase> final_phase;
+  while (!final_phase) {
+    state_.check_cancellation();
+    if (membership_.get_plan().stop_step_index == propagation_.get_progress().step_index) {
+      const std::string digest = propagation_.compute_digest();
+      save_final_operator();
+      state_.update_report([&](AttemptReport& report) {
+        if (report.result) report.result->operator_digest = digest;
+      });
+      final_phase = AttemptPhase::kStopped;
+    } else if (propagation_.is_finished()) {
+      if (keeps_operator_) save_final_operator();
+      final_phase = AttemptPhase::kFinished;
+    } else {
+      const StepDecision decision = agree_on_step(membership_.get_communicator(), make_status(*state_.get_order()),
+                                                  [&](const auto& statuses) { return make_decision(statuses); });
+      final_phase = apply_decision(decision, *state_.get_order());
+    }
+  }
+  writer_.wait_for_save();
+  return *final_phase;
+}
+
+MemberStatus StepLoop::make_status(const AttemptOrder& order) {
+  const Progress& progress = propagation_.get_progress();
+  const uint64_t limit_bytes = context_.memory.get_limit_bytes();
+  MemberStatus status;
+  status.ordered_epoch = order.plan.epoch;
+  status.required_memory_bytes = estimate_required_memory();
+  status.available_memory_bytes =
+      limit_bytes - std::min(limit_bytes, context_.memory.get_used_bytes()) + budget_.get_used_bytes();
+  status.transfer_seconds = transfer_seconds_;
+  status.is_suspend_ordered = order.directive == Directive::kSuspend;
+  status.is_save_due = schedule_.is_save_due(progress.layer, step_seconds_, Clock::now());
+  status.can_save = !writer_.is_saving() && last_save_step_ != progress.step_index &&
+                    (last_save_epoch_ != membership_.get_plan().epoch || order.settled_step_index >= last_save_step_);
+  status.lacks_memory = status.required_memory_bytes > order.memory_bytes && !order.ignore_memory_estimate;
+  publish_progress(status.lacks_memory ? AttemptPhase::kWaitingForMemory : AttemptPhase::kRunning);
+  return status;
+}
+
+StepDecision StepLoop::make_decision(const std::vector<MemberStatus>& statuses) {
+  const AttemptPlan& plan = membership_.get_plan();
+  const StepAction action = choose_step_action(statuses, plan.epoch);
+  if ((action != StepAction::kAdvance && action != StepAction::kWait) || !std::exchange(has_unbalanced_step_, false)) {
+    return {action};
+  }
+  const Progress& progress = propagation_.get_progress();
+  std::vector<MemberLoad> loads;
+  loads.reserve(statuses.size());
+  for (size_t rank = 0; rank < statuses.size(); ++rank) {
+    const MemberStatus& status = statuses[rank];
+    loads.push_back({get_element_or_zero(progress.worker_term_counts, rank),
+                     get_element_or_zero(progress.worker_busy_seconds, rank) + status.transfer_seconds,
+                     status.required_memory_bytes, status.available_memory_bytes});
+  }
+  const auto shares = balancer_->record_step(loads);
+  if (!shares) return {action};
+  log_event("shares_changed", {{"job", plan.job_id}, {"layer", progress.layer}, {"shares", *shares}});
+  return {StepAction::kRebalance, *shares};
+}
+
+std::optional<AttemptPhase> StepLoop::apply_decision(const StepDecision& decision, const AttemptOrder& order) {
+  switch (decision.action) {
+    case StepAction::kAdvance:
+      advance_step();
+      break;
+    case StepAction::kWait:
+      // The other members wait for rank 0's next decision.
+      if (membership_.get_rank() == 0) state_.wait_for_order(&order, kWaitInterval);
+      break;
+    case StepAction::kSave:
+      start_save();
+      break;
+    case StepAction::kRebalance:
+      propagation_.join_workers(membership_.get_communicator(), decision.shares);
+      break;
+    case StepAction::kResize:
+      if (!membership_.resize_attempt(propagation_, order.plan)) return AttemptPhase::kLeft;
+      log_event("attempt_resized", {{"job", order.plan.job_id},
+                                    {"epoch", order.plan.epoch},
+                                    {"layer", propagation_.get_progress().layer},
+                                    {"member_count", membership_.get_plan().members.size()}});
+      enter_epoch();
+      break;
+    case StepAction::kSuspend:
+      // Terms may have moved since an earlier save of this step, and its parts must not mix with new ones.
+      if (last_save_step_ != propagation_.get_progress().step_index ||
+          last_save_epoch_ != membership_.get_plan().epoch) {
+        start_save();
+      }
+      return AttemptPhase::kStopped;
+  }
+  return std::nullopt;
+}
+
+void StepLoop::enter_epoch() {
+  balancer_.emplace(membership_.list_shares());
+  has_unbalanced_step_ = false;
+  publish_progress(AttemptPhase::kRunning);
+}
+
+void StepLoop::advance_step() {
+  SocketCommunicator* communicator = membership_.get_communicator();
+  if (communicator != nullptr) communicator->take_transfer_seconds();
+  const auto previous_term_count = static_cast<double>(std::max<uint64_t>(propagation_.get_progress().term_count, 1));
+  const auto start_time = Clock::now();
+  propagation_.advance_step();
+  step_seconds_ = std::chrono::duration<double>(Clock::now() - start_time).count();
+  term_growth_ = std::clamp(static_cast<double>(propagation_.get_progress().term_count) / previous_term_count, 1.0,
+                            kMaxTermGrowth);
+  // A slow network delays all links of its worker, and only one link of each other worker.
+  transfer_seconds_ = communicator == nullptr ? 0 : compute_median(communicator->take_transfer_seconds());
+  has_unbalanced_step_ = true;
+  if (propagation_.is_finished() || membership_.get_plan().stop_step_index) publish_progress(AttemptPhase::kRunning);
+}
+
+void StepLoop::start_save() {
+  const Progress& progress = propagation_.get_progress();
+  const auto start_time = Clock::now();
+  writer_.start_save(propagation_, membership_.get_plan(), membership_.get_rank(),
+                     CheckpointWriter::FailurePolicy::kAbandon);
+  schedule_.record_save(progress.layer, start_time, Clock::now());
+  last_save_step_ = progress.step_index;
+  last_save_epoch_ = membership_.get_plan().epoch;
+}
+
+void StepLoop::save_final_operator() {
+  while (true) {
+    writer_.start_save(propagation_, membership_.get_plan(), membership_.get_rank(),
+                       CheckpointWriter::FailurePolicy::kRetry);
+    if (writer_.wait_for_save()) return;
+    for (const auto retry_time = Clock::now() + kSaveRetryInterval; Clock::now() < retry_time;) {
+      state_.wait_for_order(state_.get_order().get(), kSaveRetryInterval);
+      state_.check_cancellation();
+    }
+  }
+}
+
+uint64_t StepLoop::estimate_required_memory() const {
+  const Progress& progress = propagation_.get_progress();
+  const uint64_t term_count = membership_.get_communicator() == nullptr
+                                  ? progress.term_count
+                                  : get_element_or_zero(progress.worker_term_counts, membership_.get_rank());
+  const uint64_t used_bytes = budget_.get_used_bytes();
+  const double operator_bytes =
+      std::min(static_cast<double>(used_bytes), static_cast<double>(term_count) * kBytesPerTerm);
+  return used_bytes + static_cast<uint64_t>(operator_bytes * (term_growth_ * (1 + kTransientFraction) - 1));
+}
+
+void StepLoop::publish_progress(AttemptPhase phase) {
+  const Progress& progress = propagation_.get_progress();
+  const uint32_t rank = membership_.get_rank();
+  bool is_urgent = rank == 0 && progress.term_count >= 2 * announced_term_count_;
+  state_.update_report([&](AttemptReport& report) {
+    is_urgent = is_urgent || report.phase != phase || report.epoch != membership_.get_plan().epoch;
+    report.epoch = membership_.get_plan().epoch;
+    report.phase = phase;
+    report.step_index = progress.step_index;
+    report.step_count = progress.step_count;
+    report.layer = progress.layer;
+    report.layer_count = progress.layer_count;
+    report.term_count = progress.term_count;
+    report.memory_bytes = budget_.get_used_bytes();
+    report.required_memory_bytes = estimate_required_memory();
+    report.step_seconds = step_seconds_;
+    report.busy_seconds = get_element_or_zero(progress.worker_busy_seconds, rank);
+    report.statistics = propagation_.get_statistics();
+    if (rank != 0) report.result.reset();
+    if (rank == 0) update_result(report.result ? *report.result : report.result.emplace(), propagation_.get_result());
+  });
+  if (!is_urgent) return;
+  announced_term_count_ = std::max<uint64_t>(progress.term_count, 1);
+  context_.leader.request_heartbeat();
+}
+
+}  // namespace paulimesh

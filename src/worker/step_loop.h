@@ -1,0 +1,56 @@
+#pragma once
+
+#include <optional>
+
+#include "engine/propagation.h"
+#include "worker/attempt_state.h"
+#include "worker/checkpoint_writer.h"
+#include "worker/membership.h"
+#include "worker/save_schedule.h"
+#include "worker/share_balancer.h"
+#include "worker/step_agreement.h"
+
+namespace paulimesh {
+
+// Drives one member's Propagation from step boundary to step boundary. At each one the members agree on an action.
+class StepLoop {
+ public:
+  // The member has already entered its first epoch.
+  StepLoop(WorkerContext& context, AttemptState& state, Membership& membership, Propagation& propagation,
+           const MemoryBudget& budget, const CheckpointSettings& settings);
+
+  // Returns kFinished, kStopped or kLeft. Throws what Propagation throws.
+  AttemptPhase run_steps();
+
+ private:
+  // Returns the final phase if the attempt ends at this boundary.
+  std::optional<AttemptPhase> apply_decision(const StepDecision& decision, const AttemptOrder& order);
+  MemberStatus make_status(const AttemptOrder& order);
+  StepDecision make_decision(const std::vector<MemberStatus>& statuses);
+  void enter_epoch();
+  void advance_step();
+  void start_save();
+  // Repeats the save until the disk accepts it, because this operator cannot be saved at a later step.
+  void save_final_operator();
+  [[nodiscard]] uint64_t estimate_required_memory() const;
+  void publish_progress(AttemptPhase phase);
+
+  WorkerContext& context_;
+  AttemptState& state_;
+  Membership& membership_;
+  Propagation& propagation_;
+  const MemoryBudget& budget_;
+  bool keeps_operator_;
+  CheckpointWriter writer_;
+  SaveSchedule schedule_;
+  std::optional<ShareBalancer> balancer_;
+  std::optional<uint64_t> last_save_step_;
+  uint64_t last_save_epoch_ = 0;
+  bool has_unbalanced_step_ = false;  // The balancer has not seen the last step yet.
+  double term_growth_ = 1;
+  double step_seconds_ = 0;
+  double transfer_seconds_ = 0;
+  uint64_t announced_term_count_ = 0;
+};
+
+}  // namespace paulimesh

@@ -1,0 +1,123 @@
+#include "worker/worker_daemon.h"
+
+#include <fmt/format.h>
+#include <sys/resource.h>
+#include <unistd.h>
+
+#include <array>
+#include <climits>
+#include <csignal>
+#include <optional>
+
+#include "protocol/log.h"
+#include "worker/worker.h"
+
+namespace paulimesh {
+namespace {
+
+// Memory outside the budget: code and libraries, file transfers, compression on each engine thread, and a fraction
+// for the allocator's fragmentation and the kernel's socket buffers.
+constexpr uint64_t kProcessOverheadBytes = 24 << 20;
+constexpr uint64_t kThreadOverheadBytes = 3 << 20;
+constexpr uint64_t kSlackDivisor = 16;
+constexpr uint64_t kMinAttemptBytes = 8 << 20;
+
+std::string get_host_name() {
+  std::array<char, HOST_NAME_MAX + 1> name{};
+  gethostname(name.data(), name.size() - 1);
+  return name.data();
+}
+
+// Returns the signals that stop the daemon. All threads inherit the mask that blocks them.
+sigset_t configure_process() {
+  std::signal(SIGPIPE, SIG_IGN);
+  std::signal(SIGXFSZ, SIG_IGN);
+  // A member has one connection for each peer.
+  rlimit descriptor_limit{};
+  getrlimit(RLIMIT_NOFILE, &descriptor_limit);
+  descriptor_limit.rlim_cur = descriptor_limit.rlim_max;
+  setrlimit(RLIMIT_NOFILE, &descriptor_limit);
+  sigset_t signals;
+  sigemptyset(&signals);
+  sigaddset(&signals, SIGTERM);
+  sigaddset(&signals, SIGINT);
+  pthread_sigmask(SIG_BLOCK, &signals, nullptr);
+  return signals;
+}
+
+WorkerSettings make_settings(const WorkerOptions& options) {
+  const size_t separator = options.address.rfind(':');
+  if (separator == std::string::npos) {
+    throw InvalidInput(fmt::format("--address is '{}', expected HOST:PORT", options.address));
+  }
+  return {.name = options.name.empty() ? get_host_name() : options.name,
+          .listen_address =
+              options.listen_host.empty() ? options.address : options.listen_host + options.address.substr(separator),
+          .memory_bytes = compute_attempt_memory_bytes(options.memory_bytes, options.thread_count),
+          .link_timeout = std::chrono::milliseconds(static_cast<int64_t>(options.link_timeout_seconds * 1000)),
+          .index_ceiling = options.index_ceiling,
+          .use_random_hash = options.use_random_hash};
+}
+
+// Lets the session exist before and after the worker, whose threads call it.
+class DelegateProxy final : public WorkerDelegate {
+ public:
+  WorkerReport get_report() override { return worker->get_report(); }
+  void apply_desired_state(const DesiredState& state) override { worker->apply_desired_state(state); }
+
+  Worker* worker = nullptr;
+};
+
+}  // namespace
+
+uint64_t compute_attempt_memory_bytes(uint64_t memory_bytes, uint32_t thread_count) {
+  const uint64_t overhead = kProcessOverheadBytes + kThreadOverheadBytes * thread_count + memory_bytes / kSlackDivisor;
+  if (memory_bytes < overhead + kMinAttemptBytes) {
+    throw InvalidInput(fmt::format("--memory is {} MiB, but a worker with --threads {} needs more than {} MiB",
+                                   memory_bytes >> 20, thread_count, (overhead + kMinAttemptBytes) >> 20));
+  }
+  return memory_bytes - overhead;
+}
+
+void run_worker_daemon(const WorkerOptions& options) {
+  const sigset_t stop_signals = configure_process();
+  const WorkerSettings settings = make_settings(options);
+  const ClusterConfig config = read_cluster_config(options.config_file);
+  std::optional<TlsContext> tls;
+  if (config.tls.has_identity()) tls.emplace(config.tls.ca_file, config.tls.certificate_file, config.tls.key_file);
+  const auto file_system = open_posix_file_system(options.data_directory / "files");
+  FileStore store(*file_system);
+
+  const WorkerIdentity identity{.worker = {settings.name, options.address},
+                                .machine = options.machine.empty() ? get_host_name() : options.machine,
+                                .disk_id = store.get_disk_id(),
+                                .arithmetic_version = kArithmeticVersion,
+                                .thread_count = options.thread_count,
+                                .memory_bytes = settings.memory_bytes};
+  DelegateProxy delegate;
+  WorkerSession session(config, identity, store.list_file_names(), delegate);
+  store.set_inventory_observer([&](const std::string& name, bool is_present) {
+    if (is_present) {
+      session.add_file(name);
+    } else {
+      session.remove_file(name);
+    }
+  });
+  const LeaderLink leader{
+      [&] { session.request_heartbeat(); },
+      [&](const std::string& job_id, uint64_t job_revision) { return session.fetch_job(job_id, job_revision); }};
+  Worker worker(settings, leader, tls ? &*tls : nullptr, store);
+  delegate.worker = &worker;
+  session.start_threads();
+  log_event("worker_started", {{"name", settings.name},
+                               {"address", options.address},
+                               {"disk_id", identity.disk_id},
+                               {"thread_count", identity.thread_count},
+                               {"memory_bytes", identity.memory_bytes}});
+  int signal_number = 0;
+  sigwait(&stop_signals, &signal_number);
+  log_event("worker_stopping", {{"signal", signal_number}});
+  session.stop_threads();
+}
+
+}  // namespace paulimesh
