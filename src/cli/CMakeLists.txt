@@ -1,5 +1,6 @@
 add_component(cli LIBRARIES
   paulimesh_job
+  paulimesh_worker
 )
 add_executable(paulimesh main.cc)
 target_link_libraries(paulimesh PRIVATE paulimesh_cli)

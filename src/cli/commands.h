@@ -8,5 +8,6 @@ namespace paulimesh {
 void register_run_command(CLI::App& app);
 void register_export_command(CLI::App& app);
 void register_plot_command(CLI::App& app);
+void register_worker_command(CLI::App& app);
 
 }  // namespace paulimesh

@@ -13,6 +13,7 @@ void register_commands(CLI::App& app) {
   register_run_command(app);
   register_export_command(app);
   register_plot_command(app);
+  register_worker_command(app);
 }
 
 ExitCode run_command_line(int argument_count, char** arguments) {

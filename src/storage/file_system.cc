@@ -24,7 +24,8 @@ constexpr uint64_t kReservedCapacityDivisor = 50;
 template <typename Result>
 Result check_result(Result result, const char* operation, const fs::path& path) {
   const int error = errno;
-  if (result < 0) throw std::system_error(error, std::generic_category(), fmt::format("{} {}", operation, path.string()));
+  if (result < 0)
+    throw std::system_error(error, std::generic_category(), fmt::format("{} {}", operation, path.string()));
   return result;
 }
 
