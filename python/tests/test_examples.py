@@ -1,3 +1,4 @@
+import re
 import runpy
 from pathlib import Path
 
@@ -33,3 +34,12 @@ def test_noisy_kicked_ising(run_example):
     assert all(ideal > weak_noise)
     assert all(weak_noise > strong_noise)
     assert Path("noisy_kicked_ising.png").exists()
+
+
+def test_manual(tmp_path, monkeypatch):
+    monkeypatch.chdir(tmp_path)
+    blocks = re.findall(r"```python\n(.*?)```", (EXAMPLE_DIRECTORY.parent / "docs/python.md").read_text(), re.DOTALL)
+    variables = {}
+    exec("\n".join(blocks), variables)
+    assert variables["pub_result"].data.evs[0] == pytest.approx(variables["result"].values[0, 0, 0])
+    assert variables["optimum"].fun == pytest.approx(-1.5, abs=1e-6)
