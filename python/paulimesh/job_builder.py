@@ -110,7 +110,7 @@ def convert_blocks(blocks: Sequence[Any]) -> ConvertedCircuit:
 def convert_parameter_points(points: Any, names: Sequence[str]) -> list[dict[str, float]]:
     if isinstance(points, Mapping):
         points = [points]
-    if isinstance(points, Sequence) and all(isinstance(point, Mapping) for point in points):
+    if isinstance(points, Sequence) and points and all(isinstance(point, Mapping) for point in points):
         # The circuit's order comes first, because the job's order is that of its first point.
         named_points = [{getattr(key, "name", key): value for key, value in point.items()} for point in points]
         return [{name: point[name] for name in names if name in point} | point for point in named_points]

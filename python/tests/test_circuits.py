@@ -181,14 +181,14 @@ def test_openqasm3_as_qiskit_writes_it():
 
 
 def test_openqasm3_with_input_loop_and_windows_text():
-    lines = ["OPENQASM 3;", 'include "stdgates.inc";', "input float angle; // A comment", "qubit[2] q;"]
-    lines += ["for int index in [1:3] { rx(angle) q[0]; cx q[0], q[1]; ry(0.25) q[1]; }"]
+    lines = ["OPENQASM 3;", 'include "stdgates.inc";', "input float theta; // A comment", "qubit[2] q;"]
+    lines += ["for int index in [1:3] { rx(theta) q[0]; cx q[0], q[1]; ry(0.25) q[1]; }"]
     expected = QuantumCircuit(2)
     for _ in range(3):
         expected.rx(0.3, 0)
         expected.cx(0, 1)
         expected.ry(0.25, 1)
-    assert_matches_statevector("\ufeff" + "\r\n".join(lines), expected, parameters={"angle": 0.3})
+    assert_matches_statevector("\ufeff" + "\r\n".join(lines), expected, parameters={"theta": 0.3})
 
 
 @pytest.mark.parametrize(
