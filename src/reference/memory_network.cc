@@ -1,0 +1,112 @@
+#include "reference/memory_network.h"
+
+#include <stdexcept>
+#include <thread>
+#include <utility>
+
+#include <fmt/format.h>
+
+namespace paulimesh {
+
+class MemoryNetwork::Endpoint : public Communicator {
+ public:
+  Endpoint(MemoryNetwork& network, uint32_t rank) : network_(network), rank_(rank) {}
+
+  [[nodiscard]] uint32_t get_rank() const override { return rank_; }
+  [[nodiscard]] uint32_t get_size() const override { return static_cast<uint32_t>(network_.communicators_.size()); }
+
+  void send_message(uint32_t peer, std::string message) override {
+    check_peer(peer);
+    network_.deliver_message(rank_, peer, std::move(message));
+  }
+
+  std::string receive_message(uint32_t peer) override {
+    check_peer(peer);
+    return network_.take_message(peer, rank_);
+  }
+
+ private:
+  void check_peer(uint32_t peer) const {
+    if (peer == rank_ || peer >= get_size()) {
+      throw std::logic_error(fmt::format("peer {} is invalid for rank {} of {} workers", peer, rank_, get_size()));
+    }
+  }
+
+  MemoryNetwork& network_;
+  uint32_t rank_;
+};
+
+MemoryNetwork::MemoryNetwork(uint32_t worker_count, MessageFilter filter)
+    : filter_(std::move(filter)), mailboxes_(worker_count) {
+  for (uint32_t rank = 0; rank < worker_count; ++rank) {
+    communicators_.push_back(std::make_unique<Endpoint>(*this, rank));
+    mailboxes_[rank].messages.resize(worker_count);
+  }
+}
+
+std::vector<std::exception_ptr> MemoryNetwork::run_workers(const std::function<void(uint32_t rank)>& run_worker) {
+  running_count_ = communicators_.size();
+  is_deadlocked_ = false;
+  std::vector<std::exception_ptr> errors(communicators_.size());
+  std::vector<std::thread> threads;
+  threads.reserve(errors.size());
+  for (uint32_t rank = 0; rank < errors.size(); ++rank) {
+    threads.emplace_back([&, rank] {
+      try {
+        run_worker(rank);
+      } catch (...) {
+        errors[rank] = std::current_exception();
+      }
+      const std::scoped_lock lock(mutex_);
+      decrement_running_count();
+    });
+  }
+  for (std::thread& thread : threads) thread.join();
+  return errors;
+}
+
+void MemoryNetwork::deliver_message(uint32_t sender, uint32_t receiver, std::string message) {
+  const std::scoped_lock lock(mutex_);
+  Mailbox& mailbox = mailboxes_[receiver];
+  std::deque<std::string>& queue = mailbox.messages[sender];
+  if (filter_) {
+    for (std::string& filtered : filter_(sender, receiver, std::move(message))) queue.push_back(std::move(filtered));
+  } else {
+    queue.push_back(std::move(message));
+  }
+  if (mailbox.awaited_sender == sender && !queue.empty()) {
+    mailbox.awaited_sender.reset();
+    ++running_count_;
+    mailbox.changed.notify_one();
+  }
+}
+
+std::string MemoryNetwork::take_message(uint32_t sender, uint32_t receiver) {
+  std::unique_lock lock(mutex_);
+  Mailbox& mailbox = mailboxes_[receiver];
+  std::deque<std::string>& queue = mailbox.messages[sender];
+  if (queue.empty() && !is_deadlocked_) {
+    mailbox.awaited_sender = sender;
+    decrement_running_count();
+    mailbox.changed.wait(lock, [&] { return !mailbox.awaited_sender; });
+  }
+  if (is_deadlocked_) {
+    throw Interrupted(fmt::format("deadlock: rank {} waits for a message from rank {}", receiver, sender));
+  }
+  std::string message = std::move(queue.front());
+  queue.pop_front();
+  return message;
+}
+
+void MemoryNetwork::decrement_running_count() {
+  if (--running_count_ > 0) return;
+  for (Mailbox& mailbox : mailboxes_) {
+    if (!mailbox.awaited_sender) continue;
+    is_deadlocked_ = true;
+    mailbox.awaited_sender.reset();
+    ++running_count_;
+    mailbox.changed.notify_one();
+  }
+}
+
+}  // namespace paulimesh

@@ -1,0 +1,93 @@
+#include <atomic>
+#include <functional>
+#include <random>
+
+#include <gtest/gtest.h>
+
+#include "reference/random_jobs.h"
+#include "reference/thread_cluster.h"
+
+namespace paulimesh {
+namespace {
+
+// Returns the messages that arrive instead of `message`.
+using Fault = std::function<std::vector<std::string>(std::string message, std::mt19937_64& random)>;
+
+// Each run applies one fault to one of the messages from rank 1 to rank 0.
+class MessageFaultTest : public ::testing::Test {
+ protected:
+  static constexpr uint64_t kRunCount = 24;
+
+  static std::shared_ptr<const Program> make_program() {
+    RandomJobOptions options;
+    options.layer_count = 3;
+    options.cutoff = 0.01;
+    return compile_job(make_random_job(options, 5));
+  }
+
+  // Returns the number of messages from rank 1 to rank 0.
+  uint64_t run_with_fault(const Fault& fault, uint64_t fault_index) {
+    std::mt19937_64 random(fault_index);
+    uint64_t message_count = 0;
+    ThreadClusterOptions options = make_cluster_options(3);
+    options.engine.use_random_hash = true;
+    options.message_filter = [&](uint32_t sender, uint32_t receiver, std::string message) {
+      if (sender == 1 && receiver == 0 && message_count++ == fault_index) return fault(std::move(message), random);
+      return std::vector<std::string>{std::move(message)};
+    };
+    run_program(program_, options);
+    return message_count;
+  }
+
+  // A duplicate of the last message is never received, so `unread_count` messages at the end are exempt.
+  void expect_no_result(const Fault& fault, uint64_t unread_count = 0) {
+    const uint64_t message_count = run_with_fault(fault, UINT64_MAX);
+    ASSERT_GT(message_count, kRunCount);
+    for (uint64_t run = 0; run < kRunCount; ++run) {
+      const uint64_t fault_index = run * (message_count - unread_count - 1) / (kRunCount - 1);
+      EXPECT_THROW(run_with_fault(fault, fault_index), std::runtime_error)
+          << "message " << fault_index << " of " << message_count;
+    }
+  }
+
+  std::shared_ptr<const Program> program_ = make_program();
+};
+
+TEST_F(MessageFaultTest, DroppedMessage) {
+  expect_no_result(
+      [](const std::string& /*message*/, std::mt19937_64& /*random*/) { return std::vector<std::string>{}; });
+}
+
+TEST_F(MessageFaultTest, DuplicatedMessage) {
+  expect_no_result(
+      [](const std::string& message, std::mt19937_64& /*random*/) { return std::vector<std::string>(2, message); }, 1);
+}
+
+TEST_F(MessageFaultTest, FlippedBit) {
+  expect_no_result([](std::string message, std::mt19937_64& random) {
+    if (message.empty()) message.push_back(0);
+    char& byte = message[random() % message.size()];
+    byte = static_cast<char>(byte ^ 1 << random() % 8);
+    return std::vector<std::string>{message};
+  });
+}
+
+TEST_F(MessageFaultTest, ChangedLength) {
+  expect_no_result([](std::string message, std::mt19937_64& random) {
+    message.resize(message.empty() || random() % 4 == 0 ? message.size() + 8 : random() % message.size());
+    return std::vector<std::string>{message};
+  });
+}
+
+TEST_F(MessageFaultTest, CancelledRunIsInterrupted) {
+  std::atomic<bool> cancelled = false;
+  ThreadClusterOptions options = make_cluster_options(2);
+  options.engine.cancelled = &cancelled;
+  ThreadCluster cluster(program_, options);
+  cluster.advance_steps(1);
+  cancelled = true;
+  EXPECT_THROW(cluster.finish_run(), Interrupted);
+}
+
+}  // namespace
+}  // namespace paulimesh
