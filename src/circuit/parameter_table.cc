@@ -80,7 +80,8 @@ ParameterTerm ParameterTable::read_term(const JsonField& object) {
 }
 
 uint32_t ParameterTable::use_parameter(std::string_view name, const JsonField& field) {
-  const auto entry = indices_.find(name);
+  auto entry = indices_.find(name);
+  if (entry == indices_.end()) entry = indices_.find(trim_white_space(name));
   if (entry == indices_.end()) {
     field.throw_error(fmt::format("parameter {} has no value in the job's \"parameters\"", quote_text(name)));
   }

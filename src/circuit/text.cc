@@ -70,6 +70,12 @@ bool is_valid_name(std::string_view name) {
   return name.size() <= kMaxNameBytes && std::ranges::none_of(name, is_control);
 }
 
+std::string_view trim_white_space(std::string_view text) {
+  while (!text.empty() && is_white_space(text.front())) text.remove_prefix(1);
+  while (!text.empty() && is_white_space(text.back())) text.remove_suffix(1);
+  return text;
+}
+
 std::string normalize_keyword(std::string_view text) {
   std::string keyword;
   for (const char character : text) {

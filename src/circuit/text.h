@@ -24,6 +24,8 @@ std::string quote_text(std::string_view text);
 // Returns whether `name` has at most kMaxNameBytes and no control characters.
 bool is_valid_name(std::string_view name);
 
+std::string_view trim_white_space(std::string_view text);
+
 // Returns `text` in lowercase and without white space.
 std::string normalize_keyword(std::string_view text);
 
