@@ -1,0 +1,165 @@
+#include "storage/file_store.h"
+
+#include <fmt/format.h>
+#include <gmock/gmock.h>
+
+#include "net/listener.h"
+#include "storage/file_client.h"
+#include "storage/file_server.h"
+#include "storage/simulated_file_system.h"
+
+namespace paulimesh {
+namespace {
+
+using testing::ElementsAre;
+using testing::HasSubstr;
+using testing::IsEmpty;
+using testing::ThrowsMessage;
+using Records = std::vector<std::string>;
+
+const Records kRecords{"first", "second record", "third"};
+
+FileReference write_file(FileStore& store, const std::string& name, const Records& records = kRecords) {
+  const auto writer = store.create_file(name);
+  for (const std::string& record : records) writer->append_record(record);
+  return store.commit_file(*writer);
+}
+
+Records read_file(FileStore& store, const FileReference& reference, RecordRange range = {}) {
+  Records records;
+  store.read_records(reference, range, [&](std::string record, uint64_t) { records.push_back(std::move(record)); });
+  return records;
+}
+
+TEST(FileStoreTest, AdjacentRangesDeliverEachRecordOnce) {
+  SimulatedFileSystem disk;
+  FileStore store(disk);
+  const FileReference reference = write_file(store, "a");
+  for (uint64_t offset = 0; offset <= reference.size; ++offset) {
+    Records records = read_file(store, reference, {0, offset});
+    for (const std::string& record : read_file(store, reference, {offset, reference.size})) records.push_back(record);
+    EXPECT_EQ(records, kRecords) << offset;
+  }
+  EXPECT_THAT(read_file(store, write_file(store, "empty", {})), IsEmpty());
+}
+
+TEST(FileStoreTest, PowerLossAtAnyOperationLeavesACompleteFileOrNone) {
+  int committed_count = 0;
+  for (int64_t write_count = 0; write_count < 16; ++write_count) {
+    for (const bool keeps_names : {false, true}) {
+      SimulatedFileSystem disk;
+      FileStore store(disk);
+      const FileReference old_file = write_file(store, "old");
+      disk.remaining_write_count = write_count;
+      try {
+        write_file(store, "new");
+        ++committed_count;
+      } catch (const std::system_error&) {
+        EXPECT_FALSE(store.has_file("new"));
+      }
+      disk.lose_power(keeps_names);
+      FileStore restarted(disk);
+      EXPECT_EQ(restarted.get_disk_id(), store.get_disk_id());
+      EXPECT_EQ(read_file(restarted, old_file), kRecords);
+      EXPECT_GE(restarted.has_file("new"), store.has_file("new"));
+      EXPECT_EQ(disk.list_files().size(), restarted.list_file_names().size() + 1);
+      if (restarted.has_file("new")) {
+        EXPECT_EQ(read_file(restarted, read_file_reference(*disk.open_file("new"), "new")), kRecords);
+      }
+    }
+  }
+  EXPECT_THAT(committed_count, testing::AllOf(testing::Gt(0), testing::Lt(32)));
+}
+
+TEST(FileStoreTest, EveryFlippedByteAndEveryTruncationDiscardsTheCopy) {
+  SimulatedFileSystem disk;
+  FileStore store(disk);
+  const FileReference reference = write_file(store, "a");
+  const std::string contents = disk.get_contents("a");
+  for (size_t offset = 0; offset < contents.size(); ++offset) {
+    std::string flipped = contents;
+    flipped[offset] ^= 0x10;
+    for (const std::string& damaged : {flipped, contents.substr(0, offset)}) {
+      write_file(store, "a");
+      disk.set_contents("a", damaged);
+      const RecordSink check_record = [](const std::string& record, uint64_t) {
+        EXPECT_THAT(kRecords, testing::Contains(record));
+      };
+      EXPECT_THROW(store.read_records(reference, {}, check_record), InvalidFile) << offset;
+      EXPECT_FALSE(store.has_file("a"));
+    }
+  }
+}
+
+TEST(FileStoreTest, DetectsAStaleCopy) {
+  SimulatedFileSystem disk;
+  FileStore store(disk);
+  const FileReference reference = write_file(store, "a", {"new"});
+  write_file(store, "a", {"old"});
+  EXPECT_THROW(read_file(store, reference), InvalidFile);
+}
+
+TEST(FileStoreTest, ScrubbingDropsMissingModifiedAndMisnamedFiles) {
+  SimulatedFileSystem disk;
+  FileStore store(disk);
+  Records dropped_names;
+  store.set_inventory_observer([&](const std::string& name, bool is_present) {
+    if (!is_present) dropped_names.push_back(name);
+  });
+  for (const char* name : {"intact", "misnamed", "missing", "torn"}) write_file(store, name);
+  const std::atomic<bool> cancelled = false;
+  store.scrub_files(cancelled);
+  disk.remove_file("missing");
+  disk.set_contents("misnamed", disk.get_contents("intact"));
+  disk.set_contents("torn", disk.get_contents("torn").substr(0, 50));
+  store.scrub_files(cancelled);
+  EXPECT_THAT(dropped_names, ElementsAre("misnamed", "missing", "torn"));
+  EXPECT_THAT(store.list_file_names(), ElementsAre("intact"));
+}
+
+TEST(FileStoreTest, AFullDiskLeavesNoPartialFile) {
+  SimulatedFileSystem disk;
+  FileStore store(disk);
+  const FileReference reference = write_file(store, "a");
+  const auto listing = disk.list_files();
+  disk.is_full = true;
+  EXPECT_THROW(write_file(store, "b"), std::system_error);
+  EXPECT_EQ(disk.list_files(), listing);
+  EXPECT_EQ(read_file(store, reference), kRecords);
+}
+
+TEST(FileStoreTest, UsesAndLocksARealDirectory) {
+  std::string directory = testing::TempDir() + "paulimesh-store-XXXXXX";
+  const std::filesystem::path path = std::filesystem::path(mkdtemp(directory.data())) / "data" / "files";
+  auto disk = open_posix_file_system(path);
+  EXPECT_THAT([&] { open_posix_file_system(path); }, ThrowsMessage<std::system_error>(HasSubstr("another worker")));
+  FileStore store(*disk);
+  EXPECT_EQ(read_file(store, write_file(store, "a")), kRecords);
+  EXPECT_THAT(FileStore(*disk).list_file_names(), ElementsAre("a"));
+  std::filesystem::remove_all(path);
+  EXPECT_NE(FileStore(*open_posix_file_system(path)).get_disk_id(), store.get_disk_id());
+  std::filesystem::remove_all(directory);
+}
+
+TEST(FileServerTest, TransfersFilesAndRejectsInvalidRequests) {
+  SimulatedFileSystem disk;
+  FileStore store(disk);
+  FileServer server(store, 16);
+  const Listener listener("127.0.0.1:0", nullptr, [&](Connection connection, const Frame& request) {
+    server.handle_request(std::move(connection), request);
+  });
+  const std::string address = fmt::format("127.0.0.1:{}", listener.get_port());
+  const WaitOptions wait{std::chrono::seconds(60)};
+  std::string content;
+  for (int number = 0; number < 400'000; ++number) content += std::to_string(number);
+  const FileReference reference = upload_file(nullptr, address, "input", content, wait);
+  disk.lose_power(false);
+  EXPECT_TRUE(download_file(nullptr, address, reference, wait) == content);
+  EXPECT_THAT([&] { download_file(nullptr, address, {"absent"}, wait); },
+              ThrowsMessage<RequestRejected>(HasSubstr("is not on this worker")));
+  EXPECT_THROW(upload_file(nullptr, address, "directory/name", "", wait), NetworkError);
+  EXPECT_THAT(store.list_file_names(), ElementsAre("input"));
+}
+
+}  // namespace
+}  // namespace paulimesh

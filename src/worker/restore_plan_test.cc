@@ -1,0 +1,56 @@
+#include "worker/restore_plan.h"
+
+#include <gtest/gtest.h>
+
+#include <algorithm>
+#include <random>
+
+namespace paulimesh {
+namespace {
+
+WorkerAddress make_address(size_t index) { return {std::to_string(index), ""}; }
+
+TEST(RestorePlanTest, CoversEveryByteOnceAndFollowsTheShares) {
+  std::mt19937 random(1);
+  for (int trial = 0; trial < 500; ++trial) {
+    std::vector<FileLocation> files(1 + random() % 9);
+    double total_size = 0;
+    for (FileLocation& location : files) {
+      location = {{"", 16 + random() % 100'000}, {make_address(random() % 9), make_address(random() % 9)}};
+      total_size += static_cast<double>(location.file.size);
+    }
+    std::vector<Member> members(1 + random() % 9);
+    double total_share = 0;
+    for (size_t rank = 0; rank < members.size(); ++rank) {
+      members[rank] = {make_address(rank), static_cast<double>(1 + random() % 4)};
+      total_share += members[rank].share;
+    }
+    const auto slices = plan_restore(files, members);
+    std::vector<std::vector<RecordRange>> ranges(files.size());
+    for (size_t rank = 0; rank < members.size(); ++rank) {
+      uint64_t size = 0;
+      for (const RestoreSlice& slice : slices[rank]) {
+        size += slice.range.end - slice.range.begin;
+        ranges[slice.file_index].push_back(slice.range);
+      }
+      EXPECT_LE(size, 1.1 * (total_size * members[rank].share / total_share + 2));
+    }
+    for (size_t index = 0; index < files.size(); ++index) {
+      std::ranges::sort(ranges[index], {}, &RecordRange::begin);
+      uint64_t offset = 0;
+      for (const RecordRange& range : ranges[index]) EXPECT_EQ(range.begin, std::exchange(offset, range.end));
+      EXPECT_EQ(offset, files[index].file.size);
+    }
+  }
+}
+
+TEST(RestorePlanTest, PrefersLocalCopies) {
+  const std::vector<FileLocation> files{
+      {{"", 100}, {make_address(1)}}, {{"", 100}, {make_address(0)}}, {{"", 200}, {make_address(9)}}};
+  const auto slices = plan_restore(files, {{make_address(0)}, {make_address(1)}});
+  EXPECT_EQ(slices[0][0], (RestoreSlice{1, {0, 100}}));
+  EXPECT_EQ(slices[1][0], (RestoreSlice{0, {0, 100}}));
+}
+
+}  // namespace
+}  // namespace paulimesh

@@ -1,0 +1,73 @@
+#include "worker/share_balancer.h"
+
+#include <gtest/gtest.h>
+
+#include <random>
+
+namespace paulimesh {
+namespace {
+
+constexpr size_t kMemberCount = 16;
+constexpr double kTermCount = 1e7;
+
+// Members whose cost and memory are proportional to their shares.
+struct Simulation {
+  // Returns the number of times that the shares changed.
+  int run_steps(int step_count) {
+    int change_count = 0;
+    for (int step = 0; step < step_count; ++step) {
+      std::vector<MemberLoad> loads;
+      for (size_t rank = 0; rank < kMemberCount; ++rank) {
+        const auto term_count = static_cast<uint64_t>(kTermCount * shares[rank]);
+        const double noise = std::uniform_real_distribution(0.8, 1.25)(random) * (random() % 100 == 0 ? 5 : 1);
+        loads.push_back({term_count, 16 * shares[rank] / speeds[rank] * noise, term_count, available_bytes[rank]});
+      }
+      if (const auto new_shares = balancer.record_step(loads)) {
+        shares = *new_shares;
+        ++change_count;
+      }
+    }
+    return change_count;
+  }
+
+  std::vector<double> shares = std::vector(kMemberCount, 1.0 / kMemberCount);
+  std::vector<double> speeds = std::vector(kMemberCount, 1.0);
+  std::vector<uint64_t> available_bytes = std::vector<uint64_t>(kMemberCount, UINT32_MAX);
+  ShareBalancer balancer{shares};
+  std::mt19937 random{1};
+};
+
+TEST(ShareBalancerTest, NoiseCausesNoMoves) {
+  Simulation simulation;
+  EXPECT_EQ(simulation.run_steps(1000), 0);
+  EXPECT_EQ(simulation.balancer.find_straggler(), std::nullopt);
+}
+
+TEST(ShareBalancerTest, LoadLeavesASlowMemberAndReturnsWhenItRecovers) {
+  Simulation simulation;
+  simulation.speeds[3] = 0.2;
+  EXPECT_EQ(simulation.run_steps(100), 1);
+  EXPECT_NEAR(simulation.shares[3] / simulation.shares[0], 0.2, 0.07);
+  EXPECT_EQ(simulation.balancer.find_straggler(), 3);
+  simulation.speeds[3] = 1;
+  simulation.run_steps(100);
+  EXPECT_GT(simulation.shares[3] / simulation.shares[0], 0.7);
+  EXPECT_EQ(simulation.balancer.find_straggler(), std::nullopt);
+}
+
+TEST(ShareBalancerTest, SharesRespectMemory) {
+  Simulation simulation;
+  simulation.available_bytes[5] = 300'000;
+  EXPECT_EQ(simulation.run_steps(100), 1);
+  EXPECT_NEAR(simulation.shares[5] * kTermCount, 270'000, 1000);
+
+  simulation.available_bytes.assign(kMemberCount, 720'000);
+  simulation.speeds[3] = 0.05;
+  simulation.speeds[4] = 0.05;
+  simulation.run_steps(100);
+  for (const double share : simulation.shares) EXPECT_LE(share * kTermCount, 720'000);
+  EXPECT_LT(simulation.shares[3], simulation.shares[0]);
+}
+
+}  // namespace
+}  // namespace paulimesh
