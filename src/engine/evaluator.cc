@@ -13,7 +13,7 @@ uint64_t get_anticommuting_qubits(const PauliString& left, const PauliString& ri
 
 }  // namespace
 
-Evaluator::Evaluator(const KeyFormat& format, const Basis& basis, std::span<const std::string> states) : basis_(basis) {
+Evaluator::Evaluator(const Basis& basis, std::span<const std::string> states) : basis_(basis) {
   const uint32_t qubit_count = basis.get_qubit_count();
   for (const std::string& text : states) {
     State& state =
@@ -25,24 +25,20 @@ Evaluator::Evaluator(const KeyFormat& format, const Basis& basis, std::span<cons
     }
   }
 
-  for (size_t first = 0; first < states_.size(); first += kStatesPerWord) {
-    std::vector<uint64_t> rows(basis.modes.size());
-    for (size_t mode = 0; mode < rows.size(); ++mode) {
-      for (size_t field = 0; field < kStatesPerWord; ++field) {
-        // Spare fields repeat the last state, so that they are not always zero.
-        const PauliString& stabilizers = states_[std::min(first + field, states_.size() - 1)].stabilizers;
-        uint64_t hash = 0;
-        for (size_t word = 0; word < stabilizers.x.size(); ++word) {
-          const uint64_t qubits = get_anticommuting_qubits(basis.modes[mode], stabilizers, word);
-          if (qubits == 0) continue;
-          for (uint64_t bit = 0; bit < 16; ++bit) {
-            hash ^= static_cast<uint64_t>(__builtin_parityll(qubits & mix_bits(word * 16 + bit + 1))) << bit;
-          }
-        }
-        rows[mode] |= hash << (16 * field);
+  // Each of 64 checks is the parity of one qubit in each word. Words are rotated so that nearby qubits rarely share
+  // one.
+  for (const State& state : states_) {
+    std::vector<ModeList> checks(std::min(qubit_count, 64U));
+    for (size_t mode = 0; mode < basis.modes.size(); ++mode) {
+      uint64_t odd_checks = 0;
+      for (size_t word = 0; word < state.stabilizers.x.size(); ++word) {
+        odd_checks ^= std::rotl(get_anticommuting_qubits(basis.modes[mode], state.stabilizers, word),
+                                static_cast<int>(mix_bits(word) % 64));
       }
+      for (; odd_checks != 0; odd_checks &= odd_checks - 1)
+        checks[std::countr_zero(odd_checks)].push_back(static_cast<Mode>(mode));
     }
-    syndromes_.emplace_back(format, rows);
+    checks_.emplace_back(checks);
   }
 }
 

@@ -99,7 +99,7 @@ void StepRunner::fold_window(const Window& window, const ScheduledStep& step, bo
   const GrowthStep& growth_step = program_.steps[step.program_step];
   const bool evaluates = ends_step && !step.is_backward && growth_step.ends_repetition;
   if (evaluates && (!evaluator_ || &evaluator_->get_basis() != growth_step.basis.get())) {
-    evaluator_.emplace(terms_.format, *growth_step.basis, program_.initial_states);
+    evaluator_.emplace(*growth_step.basis, program_.initial_states);
   }
   const bool sets_adjoint = evaluates && step.ends_pass && program_.gradient;
   const std::vector<FixedPoint> sums = fold_terms(

@@ -46,21 +46,21 @@ uint64_t WorkerOperator::store_records(std::string_view records, uint32_t thread
   return count;
 }
 
-size_t WorkerOperator::label_block(TermId block, TermId* ids, Label* labels) const {
+size_t WorkerOperator::label_block(TermId block, TermId* ids, Label* labels, uint32_t thread_index) {
   size_t count = 0;
   table->get_store().visit_block(block, [&](TermId id) { ids[count++] = id; });
-  kernels->hash_terms(*table, ownership->get_labels(), {ids, count}, labels);
+  kernels->hash_terms(*table, ownership->get_labels(), {ids, count}, labels, workspaces[thread_index]);
   return count;
 }
 
-std::vector<uint64_t> WorkerOperator::count_partition_terms() const {
+std::vector<uint64_t> WorkerOperator::count_partition_terms() {
   const PartitionMap& map = ownership->get_map();
   std::vector<std::vector<uint64_t>> thread_counts(pool.get_thread_count());
   table->visit_blocks([&](TermId block, uint32_t thread_index) {
     std::array<TermId, kBlockSize> ids;
     std::array<Label, kBlockSize> labels;
     thread_counts[thread_index].resize(map.owner_of_partition.size());
-    for (const Label label : std::span(labels.data(), label_block(block, ids.data(), labels.data()))) {
+    for (const Label label : std::span(labels.data(), label_block(block, ids.data(), labels.data(), thread_index))) {
       ++thread_counts[thread_index][map.partition_of_label[label]];
     }
   });

@@ -23,9 +23,9 @@ struct WorkerOperator {
   // Adds the term records of `records` to the store, while the index is absent. Returns their number.
   uint64_t store_records(std::string_view records, uint32_t thread_index);
   // Stores the occupied slots of `block` and their labels under `ownership`. Returns their number.
-  size_t label_block(TermId block, TermId* ids, Label* labels) const;
+  size_t label_block(TermId block, TermId* ids, Label* labels, uint32_t thread_index);
   // Returns the number of this worker's terms in each partition of `ownership`.
-  [[nodiscard]] std::vector<uint64_t> count_partition_terms() const;
+  [[nodiscard]] std::vector<uint64_t> count_partition_terms();
   // `basis` belongs to the program. The result is valid until a call with another basis.
   const WeightTable& get_weight_table(const Basis& basis);
 

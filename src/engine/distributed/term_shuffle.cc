@@ -26,7 +26,7 @@ std::vector<std::vector<std::string>> extract_terms(WorkerOperator& state, std::
     std::array<Label, kBlockSize> labels;
     uint64_t range_count = 0;
     for (const TermId block : blocks.subspan(begin, end - begin)) {
-      const size_t count = state.label_block(block, ids.data(), labels.data());
+      const size_t count = state.label_block(block, ids.data(), labels.data(), thread_index);
       for (size_t index = 0; index < count; ++index) {
         const uint32_t owner = state.ownership->get_owner(labels[index]);
         if (owner == state.workers.get_rank()) continue;

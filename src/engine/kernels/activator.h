@@ -4,111 +4,185 @@
 
 namespace paulimesh::PAULIMESH_TARGET {
 
-// The gates of a round that one key anticommutes with.
-class GateList {
+// For a batch of keys, the gates of a round that each anticommutes with.
+class GateLists {
  public:
-  GateList(const RoundContext& context, const KeyKernel& keys, const uint64_t* words, SizeClass size_class)
-      : context_(context) {
+  // Appends the lists, without kLastGateFlag, to `items`.
+  GateLists(const RoundContext& context, const KeyKernel& keys, std::span<const StoredKey> batch, Workspace& workspace,
+            Buffer<GateItem>& items)
+      : context_(context), rows_(keys, batch, workspace.key_rows) {
     const RoundTable& round = context.round;
-    keys.list_rows(words, size_class, rows_);
-    evaluate_mask(context.window.masks, rows_, round.first_word + round.word_count, mask_);
-    uint16_t* end = gate_indices_.data();
-    for (uint32_t word = 0; word < round.word_count; ++word) {
-      end = append_bit_positions(mask_.words[round.first_word + word], word * 64, end);
+    rows_.evaluate_masks(context.window.masks, round.first_word + round.word_count, masks_.data());
+    std::array<GateMask, kKeyBatchSize> signs;
+    rows_.evaluate_masks(round.reordering_signs, round.word_count, signs.data());
+    std::array<uint64_t, kKeyBatchSize> is_imaginary;
+    for (size_t index = 0; index < batch.size(); ++index) {
+      is_imaginary[index] =
+          -static_cast<uint64_t>(keys.has_imaginary_phase(context.algebra, batch[index], rows_.get_rows(index).data()));
     }
-    gate_count_ = static_cast<uint32_t>(end - gate_indices_.data());
-    if (gate_count_ == 0) return;
 
-    // With h from has_imaginary_phase, i G P is the partner's string times -(-1)^(reordering + (h(G) or h(P))).
-    evaluate_mask(round.reordering_signs, rows_, round.word_count, negative_gates_);
-    const uint64_t is_imaginary =
-        -static_cast<uint64_t>(keys.has_imaginary_phase(context.algebra, words, size_class, rows_));
-    for (uint32_t word = 0; word < round.word_count; ++word) {
-      negative_gates_.words[word] ^= ~(round.imaginary_generators[word] | is_imaginary);
+    const std::array<uint64_t, kMaxRoundWordCount> crossing_gates =
+        context.routing != nullptr ? context.routing->crossing_gates : std::array<uint64_t, kMaxRoundWordCount>{};
+    const uint32_t first_word = round.first_word;
+    const uint32_t word_count = round.word_count;
+    GateItem* end = items.reserve_tail(batch.size() * round.gates.size());
+    const GateItem* begin = items.data();
+    item_offsets_[0] = static_cast<uint32_t>(end - begin);
+    for (size_t index = 0; index < batch.size(); ++index) {
+      for (uint32_t word = 0; word < word_count; ++word) {
+        // With h from has_imaginary_phase, i G P is the partner's string times -(-1)^(reordering + (h(G) or h(P))).
+        const uint64_t negative_gates =
+            signs[index].words[word] ^ ~(round.imaginary_generators[word] | is_imaginary[index]);
+        end = append_gate_items(masks_[index].words[first_word + word], word * 64, negative_gates, crossing_gates[word],
+                                end);
+      }
+      item_offsets_[index + 1] = static_cast<uint32_t>(end - begin);
+    }
+    items.set_end(end);
+
+    for (size_t index = 0; index < batch.size(); ++index) {
+      attenuations_[index] =
+          first_word == 0 ? 0 : sum_attenuations(context.window, round.earlier_rounds, masks_[index]);
     }
   }
 
-  [[nodiscard]] std::span<const uint16_t> get_gate_indices() const { return {gate_indices_.data(), gate_count_}; }
-  [[nodiscard]] Label get_label() const { return evaluate_scalar(*context_.routing->labels, rows_); }
-  [[nodiscard]] Attenuation get_attenuation_before_round() const {
-    return sum_attenuations(context_.window, context_.round.earlier_rounds, mask_);
+  [[nodiscard]] uint32_t get_first_item(size_t index) const { return item_offsets_[index]; }
+  [[nodiscard]] uint32_t get_end_item(size_t index) const { return item_offsets_[index + 1]; }
+  [[nodiscard]] Attenuation get_attenuation_before_round(size_t index) const { return attenuations_[index]; }
+  [[nodiscard]] Label get_label(size_t index) const {
+    return evaluate_scalar(*context_.routing->labels, rows_.get_rows(index));
   }
-  [[nodiscard]] bool is_crossing(uint32_t gate_index) const {
-    return (context_.routing->crossing_gates[gate_index / 64] >> (gate_index % 64) & 1) != 0;
-  }
-  [[nodiscard]] GateItem make_item(uint32_t gate_index) const {
-    return static_cast<GateItem>(gate_index |
-                                 (negative_gates_.words[gate_index / 64] >> (gate_index % 64) & 1) * kNegativeGateFlag);
-  }
-  // Returns the attenuation of the partner under `gate`, less that of this key.
-  [[nodiscard]] Attenuation get_attenuation_change(const GateTable& gate) const {
-    Attenuation change = gate.neighbor_attenuation;
-    const NeighborGroup* groups = context_.round.neighbor_groups.data() + gate.first_neighbor_group;
-    for (const NeighborGroup& group : std::span(groups, gate.neighbor_group_count)) {
-      change -= std::popcount(mask_.words[group.word] & group.bits) * group.doubled_attenuation;
+  [[nodiscard]] uint32_t count_crossing_gates(size_t index) const {
+    uint32_t count = 0;
+    for (uint32_t word = 0; word < context_.round.word_count; ++word) {
+      count +=
+          std::popcount(masks_[index].words[context_.round.first_word + word] & context_.routing->crossing_gates[word]);
     }
-    return change;
+    return count;
+  }
+
+  // For each item of the first `key_count` lists, stores the attenuation of the partner less that of the key.
+  void compute_attenuation_changes(size_t key_count, const GateItem* items, Attenuation* changes) const {
+    const GateTable* gates = context_.round.gates.data();
+    const NeighborGroup* groups = context_.round.neighbor_groups.data();
+    if (context_.round.neighbor_groups.empty()) {
+      std::fill(changes + item_offsets_[0], changes + item_offsets_[key_count], 0);
+      return;
+    }
+    // One loop over all items avoids a mispredicted loop exit for each key.
+    size_t index = 0;
+    for (uint32_t item = item_offsets_[0]; item < item_offsets_[key_count]; ++item) {
+      index += static_cast<size_t>(item == item_offsets_[index + 1]);
+      while (item == item_offsets_[index + 1]) [[unlikely]]++ index;
+      const GateTable& gate = gates[items[item] & kGateIndexMask];
+      Attenuation change = gate.neighbor_attenuation;
+      for (const NeighborGroup& group : std::span(groups + gate.first_neighbor_group, gate.neighbor_group_count)) {
+        change -= std::popcount(masks_[index].words[group.word] & group.bits) * group.doubled_attenuation;
+      }
+      changes[item] = change;
+    }
   }
 
  private:
+  // Appends an item for each set bit of `gates`, and returns the new end. It may overwrite 64 elements.
+  static PAULIMESH_INLINE GateItem* append_gate_items(uint64_t gates, uint32_t first_index, uint64_t negative_gates,
+                                                      uint64_t crossing_gates, GateItem* output) {
+#if PAULIMESH_VECTOR_BYTES == 64
+    // Each byte is a gate's position in the word, with the two flags in its high bits.
+    static_assert(kNegativeGateFlag == 0x8000 && kCrossingGateFlag == 0x4000);
+    auto bytes = load_value<__m512i>(kBytePositions.data());
+    bytes = _mm512_mask_add_epi8(bytes, negative_gates, bytes, _mm512_set1_epi8(INT8_MIN));
+    bytes = _mm512_mask_add_epi8(bytes, crossing_gates, bytes, _mm512_set1_epi8(0x40));
+    const auto selected = Words(_mm512_maskz_compress_epi8(gates, bytes));
+    const auto store_half = [&](Vector<uint64_t, 32> half, GateItem* destination) {
+      const auto wide = Vector<uint16_t>(_mm512_cvtepu8_epi16(__m256i(half)));
+      store_value(destination, ((wide | wide << 8) & 0xc03f) + static_cast<uint16_t>(first_index));
+    };
+    store_half(__builtin_shufflevector(selected, selected, 0, 1, 2, 3), output);
+    if (std::popcount(gates) > 32) [[unlikely]]
+      store_half(__builtin_shufflevector(selected, selected, 4, 5, 6, 7), output + 32);
+    return output + std::popcount(gates);
+#else
+    for (; gates != 0; gates &= gates - 1) {
+      const int bit = std::countr_zero(gates);
+      *output++ = static_cast<GateItem>(first_index + bit + (negative_gates >> bit & 1) * kNegativeGateFlag +
+                                        (crossing_gates >> bit & 1) * kCrossingGateFlag);
+    }
+    return output;
+#endif
+  }
+
   const RoundContext& context_;
-  uint32_t gate_count_;
-  GateMask mask_;
-  GateMask negative_gates_;
-  std::array<uint16_t, kMaxRoundGateCount + 64> gate_indices_;
-  KeyRows rows_;
+  RowBatch rows_;
+  std::array<GateMask, kKeyBatchSize> masks_;
+  std::array<uint32_t, kKeyBatchSize + 1> item_offsets_;
+  std::array<Attenuation, kKeyBatchSize> attenuations_;
 };
 
 // Adds terms to a lane.
 template <uint32_t kColumnCount>
 class Activator {
  public:
-  Activator(const RoundContext& context, const KeyKernel& keys, Lane& lane)
-      : context_(context), keys_(keys), lane_(lane) {}
+  Activator(const RoundContext& context, const KeyKernel& keys, Lane& lane, Workspace& workspace)
+      : context_(context), store_(context.table.get_store()), keys_(keys), lane_(lane), workspace_(workspace) {}
 
-  // Makes the term run through the gates from `first_gate_index` on, unless it cannot branch at any of them.
-  void activate_term(TermId id, uint32_t first_gate_index) const {
-    const TermStore& store = context_.table.get_store();
-    ActiveTerm term{store.get_columns(id),    0, id, static_cast<uint32_t>(lane_.items.size()),
-                    store.get_size_class(id), 0};
-    if (!(get_magnitude<kColumnCount>(term.columns) * context_.round.max_strength > context_.truncation.branch_cutoff))
-      return;
-    const GateList list(context_, keys_, store.get_key_words(id), term.size_class);
-    std::span<const uint16_t> gate_indices = list.get_gate_indices();
-    if (gate_indices.empty() || gate_indices.back() < first_gate_index) return;
-
-    const GateTable* gates = context_.round.gates.data();
-    term.attenuation = list.get_attenuation_before_round();
-    for (; gate_indices.front() < first_gate_index; gate_indices = gate_indices.subspan(1)) {
-      term.attenuation += gates[gate_indices.front()].constants.attenuation;
-    }
-    GateItem* items = lane_.items.reserve_tail(gate_indices.size());
-    Attenuation* changes = lane_.attenuation_changes.reserve_tail(gate_indices.size());
-    for (size_t index = 0; index < gate_indices.size(); ++index) {
-      items[index] = list.make_item(gate_indices[index]);
-      changes[index] = list.get_attenuation_change(gates[gate_indices[index]]);
-    }
-    items[gate_indices.size() - 1] |= kLastGateFlag;
-    lane_.items.set_end(items + gate_indices.size());
-    lane_.attenuation_changes.set_end(changes + gate_indices.size());
-
-    if (context_.routing != nullptr) {
-      term.label = list.get_label();
-      uint32_t crossing_count = 0;
-      for (size_t index = 0; index < gate_indices.size(); ++index) {
-        const uint32_t is_crossing = list.is_crossing(gate_indices[index]) ? 1 : 0;
-        items[index] |= is_crossing * kCrossingGateFlag;
-        crossing_count += is_crossing;
+  // Makes each term run through its gates from Activation::first_gate_index on, unless it cannot branch at any of them.
+  void activate_terms(std::span<const Activation> activations) const {
+    const double max_strength = context_.round.max_strength;
+    const double branch_cutoff = context_.truncation.branch_cutoff;
+    std::array<Activation, kKeyBatchSize> selected;
+    std::array<StoredKey, kKeyBatchSize> keys;
+    for (size_t next = 0, prefetched = 0; next < activations.size();) {
+      for (; prefetched < std::min(next + 3 * kKeyBatchSize, activations.size()); ++prefetched) {
+        prefetch_term(store_, activations[prefetched].id);
       }
-      lane_.max_crossing_count = std::max(lane_.max_crossing_count, crossing_count);
+      size_t count = 0;
+      for (; count < kKeyBatchSize && next < activations.size(); ++next) {
+        const TermId id = activations[next].id;
+        selected[count] = activations[next];
+        keys[count] = {store_.get_key_words(id), store_.get_size_class(id)};
+        count +=
+            static_cast<size_t>(get_magnitude<kColumnCount>(store_.get_columns(id)) * max_strength > branch_cutoff);
+      }
+      activate_batch(selected.data(), {keys.data(), count});
     }
-    lane_.running.push_back(term);
   }
 
  private:
+  void activate_batch(const Activation* activations, std::span<const StoredKey> keys) const {
+    const GateLists lists(context_, keys_, keys, workspace_, lane_.items);
+    GateItem* items = lane_.items.data();
+    lane_.attenuation_changes.reserve_tail(lane_.items.size() - lane_.attenuation_changes.size());
+    lane_.attenuation_changes.set_end(lane_.attenuation_changes.data() + lane_.items.size());
+    lists.compute_attenuation_changes(keys.size(), items, lane_.attenuation_changes.data());
+
+    const GateTable* gates = context_.round.gates.data();
+    ActiveTerm* output = lane_.running.reserve_tail(keys.size());
+    for (size_t index = 0; index < keys.size(); ++index) {
+      const uint32_t end_item = lists.get_end_item(index);
+      uint32_t item = lists.get_first_item(index);
+      Attenuation attenuation = lists.get_attenuation_before_round(index);
+      for (; item < end_item && (items[item] & kGateIndexMask) < activations[index].first_gate_index; ++item) {
+        attenuation += gates[items[item] & kGateIndexMask].constants.attenuation;
+      }
+      if (item == end_item) continue;
+      items[end_item - 1] |= kLastGateFlag;
+      const TermId id = activations[index].id;
+      *output = {store_.get_columns(id), attenuation, id, item, keys[index].size_class, 0};
+      if (context_.routing != nullptr) {
+        output->label = lists.get_label(index);
+        lane_.max_crossing_count = std::max(lane_.max_crossing_count, lists.count_crossing_gates(index));
+      }
+      ++output;
+    }
+    lane_.running.set_end(output);
+  }
+
   const RoundContext& context_;
+  const TermStore& store_;
   const KeyKernel& keys_;
   Lane& lane_;
+  Workspace& workspace_;
 };
 
 }  // namespace paulimesh::PAULIMESH_TARGET

@@ -76,7 +76,8 @@ class CrossingKernel : LaneKernel<kColumnCount> {
     }
     workspace_.tally.served_count += count;
     workspace_.items.reset_size(count);
-    this->find_targets(batch, count, [&](size_t pair) { locate_gate(batch, pair, crossing_index); });
+    this->find_targets(batch, count,
+                       [&](size_t begin, size_t end) { locate_gates(batch, begin, end, crossing_index); });
     batch.template rotate_pairs<PairSides::kTarget>(context_, count, workspace_.tally);
     write_replies(batch, section_ends);
     this->template write_pairs<PairSides::kTarget>(batch, count);
@@ -147,26 +148,32 @@ class CrossingKernel : LaneKernel<kColumnCount> {
     workspace_.branching.set_end(outputs[routing_.rank]);
   }
 
-  // Finds the gate of a request, and the target's attenuation before it.
-  void locate_gate(const Batch& batch, size_t pair, uint32_t crossing_index) const {
+  // Finds the gate of each request in a range, and the target's attenuation before it.
+  void locate_gates(const Batch& batch, size_t begin, size_t end, uint32_t crossing_index) const {
     const KeyFormat& format = table_.get_format();
-    const PackedKey& key = workspace_.keys[pair];
-    const GateList list(context_, keys_, format.get_words(key), format.get_size_class(key));
-    Attenuation attenuation = list.get_attenuation_before_round();
-    uint32_t crossing_count = 0;
-    for (const uint16_t gate_index : list.get_gate_indices()) {
-      const GateTable& gate = this->get_gate(gate_index);
-      crossing_count += list.is_crossing(gate_index) ? 1 : 0;
-      if (crossing_count > crossing_index) {
-        workspace_.items[pair] = gate_index;
-        // The branch from the source has the opposite sign of the branch from the target.
-        batch.set_gate(pair, gate, list.make_item(gate_index) ^ kNegativeGateFlag);
-        batch.target.attenuations[pair] = attenuation;
-        return;
-      }
-      attenuation += gate.constants.attenuation;
+    std::array<StoredKey, kKeyBatchSize> keys;
+    for (size_t pair = begin; pair < end; ++pair) {
+      keys[pair - begin] = {format.get_words(workspace_.keys[pair]), format.get_size_class(workspace_.keys[pair])};
     }
-    throw AccountingError("a worker received a request for a string that has no gate in this sub-round");
+    Buffer<GateItem>& items = workspace_.gate_lists;
+    items.clear();
+    const GateLists lists(context_, keys_, {keys.data(), end - begin}, workspace_, items);
+    for (size_t pair = begin; pair < end; ++pair) {
+      Attenuation attenuation = lists.get_attenuation_before_round(pair - begin);
+      uint32_t item = lists.get_first_item(pair - begin);
+      for (uint32_t crossing_count = 0;; ++item) {
+        if (item == lists.get_end_item(pair - begin)) {
+          throw AccountingError("a worker received a request for a string that has no gate in this sub-round");
+        }
+        crossing_count += items[item] / kCrossingGateFlag & 1;
+        if (crossing_count > crossing_index) break;
+        attenuation += this->get_gate(items[item]).constants.attenuation;
+      }
+      workspace_.items[pair] = items[item];
+      // The branch from the source has the opposite sign of the branch from the target.
+      batch.set_gate(pair, this->get_gate(items[item]), items[item] ^ kNegativeGateFlag);
+      batch.target.attenuations[pair] = attenuation;
+    }
   }
 
   void write_replies(const Batch& batch, const std::vector<size_t>& section_ends) const {

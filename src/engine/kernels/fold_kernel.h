@@ -1,6 +1,6 @@
 #pragma once
 
-#include "engine/kernels/key_kernel.h"
+#include "engine/kernels/transposed_block.h"
 
 namespace paulimesh::PAULIMESH_TARGET {
 
@@ -25,12 +25,17 @@ class FoldKernel {
 
   void fold_terms() {
     const uint64_t term_count = store_.count_terms(block_);
+    if (term_count == 0) return;
     read_terms();
     scale_terms();
     std::array<TermId, kBlockSize> removed;
     const size_t removed_count = write_terms(removed.data());
     context_.table.erase_terms({removed.data(), removed_count});
-    for (const uint16_t slot : std::span(diagonal_slots_.data(), diagonal_count_)) evaluate_term(slot);
+    for (uint32_t word = 0; word < diagonal_slots_.size(); ++word) {
+      for (uint64_t bits = diagonal_slots_[word] & store_.get_bitmap(block_)[word]; bits != 0; bits &= bits - 1) {
+        evaluate_term(word * 64 + std::countr_zero(bits));
+      }
+    }
 
     const Window& window = context_.window;
     const uint64_t max_length = context_.table.get_format().get_max_length(size_class_);
@@ -42,33 +47,20 @@ class FoldKernel {
   }
 
  private:
-  [[nodiscard]] const uint64_t* get_key_words(size_t slot) const {
-    return reinterpret_cast<const uint64_t*>(slots_ + slot * stride_ + kColumnCount);
-  }
-
-  // Gathers the stored values and the attenuations, and lists the slots that may have an expectation value.
+  // Gathers the stored values and the attenuations, and finds the slots that may have an expectation value.
   void read_terms() {
-    const Window& window = context_.window;
-    const std::span<const LinearTable<uint64_t>> syndromes =
-        context_.evaluator != nullptr ? context_.evaluator->get_syndromes() : std::span<const LinearTable<uint64_t>>();
-    KeyRows rows;
-    GateMask mask{};
-    size_t diagonal_count = 0;
-    for (uint32_t slot = 0; slot < slot_count_; ++slot) {
+    const uint32_t slot_count = slot_count_;
+    for (uint32_t slot = 0; slot < slot_count; ++slot) {
       for (uint32_t column = 0; column < kColumnCount; ++column)
         columns_[column][slot] = slots_[slot * stride_ + column];
-      keys_.list_rows(get_key_words(slot), size_class_, rows);
-      evaluate_mask(window.masks, rows, window.all_rounds.word_count, mask);
-      attenuations_[slot] = sum_attenuations(window, window.all_rounds, mask);
-      uint64_t zero_fields = 0;
-      for (const LinearTable<uint64_t>& table : syndromes) {
-        const uint64_t hashes = evaluate_scalar(table, rows);
-        zero_fields |= (hashes - 0x0001000100010001) & ~hashes & 0x8000800080008000;
-      }
-      diagonal_slots_[diagonal_count] = static_cast<uint16_t>(slot);
-      diagonal_count += static_cast<size_t>(zero_fields != 0) & occupied_[slot / 64] >> (slot % 64);
     }
-    diagonal_count_ = diagonal_count;
+    const TransposedBlock transposed(context_.table, keys_, block_, slot_count, workspace_);
+    transposed.sum_attenuations(context_.window, attenuations_.data());
+    if (context_.evaluator == nullptr) return;
+    for (const ParitySet& checks : context_.evaluator->get_checks()) {
+      const BlockBitmap rejected = transposed.find_odd_slots(checks);
+      for (size_t word = 0; word < rejected.size(); ++word) diagonal_slots_[word] |= ~rejected[word];
+    }
   }
 
   // Multiplies the columns by their factors and tallies the norms. Replaces each attenuation with the term's level,
@@ -136,8 +128,7 @@ class FoldKernel {
     return removed_count;
   }
 
-  void evaluate_term(uint16_t slot) {
-    if (*store_.get_level(block_ + slot) == 0) return;
+  void evaluate_term(uint32_t slot) {
     const Evaluator& evaluator = *context_.evaluator;
     context_.table.get_format().unpack_modes(store_.get_key(block_ + slot), workspace_.modes);
     evaluator.get_basis().multiply_modes(workspace_.modes, workspace_.product);
@@ -159,10 +150,9 @@ class FoldKernel {
   double* const slots_;
   const BlockBitmap occupied_;
   uint32_t slot_count_ = 0;  // Up to the last occupied slot, rounded up to a multiple of 8.
-  size_t diagonal_count_ = 0;
+  BlockBitmap diagonal_slots_{};
   alignas(kCacheLineBytes) std::array<std::array<double, kBlockSize>, kColumnCount> columns_;
   std::array<Attenuation, kBlockSize> attenuations_;
-  std::array<uint16_t, kBlockSize> diagonal_slots_;
 };
 
 }  // namespace paulimesh::PAULIMESH_TARGET

@@ -26,6 +26,11 @@ struct alignas(kCacheLineBytes) Workspace {
         items(budget),
         positions(budget),
         columns(budget),
+        activations(budget),
+        key_rows(budget),
+        gate_lists(budget),
+        mode_rows(budget),
+        addend_rows(budget),
         masks(budget) {}
 
   uint32_t thread_index = 0;
@@ -42,6 +47,12 @@ struct alignas(kCacheLineBytes) Workspace {
   Buffer<GateItem> items;
   Buffer<uint32_t> positions;
   Buffer<double> columns;
+  Buffer<Activation> activations;
+
+  Buffer<uint16_t> key_rows;
+  Buffer<GateItem> gate_lists;
+  Buffer<uint64_t> mode_rows;
+  Buffer<uint64_t> addend_rows;
 
   Buffer<uint64_t> masks;  // See visit_masks.
 };
@@ -85,13 +96,14 @@ class Kernels {
   // Appends the terms of `block` whose level is at least `min_level`, which is positive.
   virtual void select_terms(const TermStore& store, TermId block, uint8_t min_level, Buffer<TermId>& ids) const = 0;
   virtual void hash_terms(const TermTable& table, const LinearTable<uint16_t>& function, std::span<const TermId> ids,
-                          uint16_t* hashes) const = 0;
+                          uint16_t* hashes, Workspace& workspace) const = 0;
   // Stores function.get_stride() words for each term. The stride is a result of choose_stride.
   virtual void evaluate_terms(const TermTable& table, const LinearTable<uint64_t>& function,
-                              std::span<const TermId> ids, uint64_t* words) const = 0;
+                              std::span<const TermId> ids, uint64_t* words, Workspace& workspace) const = 0;
 
   // Adds those of `ids` that can branch in the round to `lane`.
-  virtual void activate_terms(const RoundContext& context, std::span<const TermId> ids, Lane& lane) const = 0;
+  virtual void activate_terms(const RoundContext& context, std::span<const TermId> ids, Lane& lane,
+                              Workspace& workspace) const = 0;
   // Runs sub-rounds until every active term has finished or is blocked. Returns false if the index has to grow first.
   virtual bool run_lane(const RoundContext& context, Lane& lane, Workspace& workspace) const = 0;
   // The three phases of a crossing sub-round. They communicate through Lane::output and Lane::input.

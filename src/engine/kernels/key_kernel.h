@@ -5,73 +5,44 @@
 // Vectorized operations on one key: unpacking, multiplication by a generator, and linear functions.
 namespace paulimesh::PAULIMESH_TARGET {
 
-// The rows of a LinearTable that a key selects.
-struct KeyRows {
-  alignas(kCacheLineBytes) std::array<uint16_t, 2 * kMaxQubitCount + 64> indices;
-  uint32_t count;
+// A key as the store holds it.
+struct StoredKey {
+  const uint64_t* words;
+  SizeClass size_class;
 };
+
+// The rows of a LinearTable that a key selects.
+using KeyRows = std::span<const uint16_t>;
+
+// The operations on a key have long dependency chains. Applying each to this many keys in turn lets the chains overlap.
+inline constexpr size_t kKeyBatchSize = 32;
 
 // One bit for each gate of a window or a round.
 struct GateMask {
   alignas(kCacheLineBytes) std::array<uint64_t, kMaxWindowWordCount> words;
 };
 
-inline void prefetch_term(const TermStore& store, TermId id) {
+PAULIMESH_INLINE void prefetch_term(const TermStore& store, TermId id) {
   const double* columns = store.get_columns(id);
-  __builtin_prefetch(columns);
-  __builtin_prefetch(columns + store.get_stride(id) - 1);
+  prefetch_address(columns);
+  prefetch_address(columns + store.get_stride(id) - 1);
 }
 
 template <typename T>
-inline T evaluate_scalar(const LinearTable<T>& table, const KeyRows& rows) {
+PAULIMESH_INLINE T evaluate_scalar(const LinearTable<T>& table, KeyRows rows) {
+  const T* elements = table.get_elements();
   T value = 0;
-#pragma GCC unroll 4
-  for (uint32_t index = 0; index < rows.count; ++index) value ^= table.get_elements()[rows.indices[index]];
+  size_t index = 0;
+  for (; index + 4 <= rows.size(); index += 4) {
+    value ^=
+        (elements[rows[index]] ^ elements[rows[index + 1]]) ^ (elements[rows[index + 2]] ^ elements[rows[index + 3]]);
+  }
+  for (; index < rows.size(); ++index) value ^= elements[rows[index]];
   return value;
 }
 
-// Evaluates kWordCount words of a table, from `first_word` on.
-template <size_t kWordCount>
-inline void evaluate_words(const LinearTable<uint64_t>& table, const KeyRows& rows, size_t first_word,
-                           uint64_t* words) {
-  constexpr size_t kPartWordCount = std::min(kWordCount, kRealsPerVector);
-  constexpr size_t kPartCount = kWordCount / kPartWordCount;
-  using Part = Vector<uint64_t, kPartWordCount * sizeof(uint64_t)>;
-  Part parts[kPartCount] = {};  // NOLINT(modernize-avoid-c-arrays): std::array would drop the vector attribute.
-  const uint64_t* elements = table.get_elements() + first_word;
-  const size_t stride = table.get_stride();
-#pragma GCC unroll 2
-  for (uint32_t index = 0; index < rows.count; ++index) {
-    const uint64_t* row = elements + rows.indices[index] * stride;
-#pragma GCC unroll 16
-    for (size_t part = 0; part < kPartCount; ++part) parts[part] ^= load_value<Part>(row + part * kPartWordCount);
-  }
-#pragma GCC unroll 16
-  for (size_t part = 0; part < kPartCount; ++part) store_value(&words[first_word + part * kPartWordCount], parts[part]);
-}
-
-// Evaluates at least the first `word_count` words. The words after those, up to a multiple of 8, are arbitrary.
-inline void evaluate_mask(const LinearTable<uint64_t>& table, const KeyRows& rows, uint32_t word_count,
-                          GateMask& mask) {
-  if (word_count <= 2) return evaluate_words<2>(table, rows, 0, mask.words.data());
-  if (word_count <= 4) return evaluate_words<4>(table, rows, 0, mask.words.data());
-  if (word_count <= 8) return evaluate_words<8>(table, rows, 0, mask.words.data());
-  if (word_count <= 16) return evaluate_words<16>(table, rows, 0, mask.words.data());
-  if (word_count <= 24) return evaluate_words<24>(table, rows, 0, mask.words.data());
-  evaluate_words<kMaxWindowWordCount>(table, rows, 0, mask.words.data());
-}
-
-// Evaluates a table whose stride is a result of choose_stride.
-inline void evaluate_all_words(const LinearTable<uint64_t>& table, const KeyRows& rows, uint64_t* words) {
-  const uint32_t stride = table.get_stride();
-  if (stride == 2) return evaluate_words<2>(table, rows, 0, words);
-  if (stride == 4) return evaluate_words<4>(table, rows, 0, words);
-  uint32_t word = 0;
-  for (; word + 16 <= stride; word += 16) evaluate_words<16>(table, rows, word, words);
-  if (word < stride) evaluate_words<8>(table, rows, word, words);
-}
-
-inline Attenuation sum_attenuations(const Window& window, const AttenuationWeights& weights, const GateMask& mask) {
+PAULIMESH_INLINE Attenuation sum_attenuations(const Window& window, const AttenuationWeights& weights,
+                                              const GateMask& mask) {
   Attenuation sum = 0;
 #if PAULIMESH_VECTOR_BYTES == 64
   if (weights.word_count > 4) {
@@ -111,29 +82,34 @@ class KeyKernel {
     }
   }
 
-  // `words` is a stored key.
-  void list_rows(const uint64_t* words, SizeClass size_class, KeyRows& rows) const {
-    rows.count = row_counts_[size_class];
+  [[nodiscard]] const KeyFormat& get_format() const { return format_; }
+  // The number of rows of any key of a size class other than kLongClass.
+  [[nodiscard]] uint32_t get_row_count(SizeClass size_class) const { return row_counts_[size_class]; }
+
+  // Stores the rows of the stored key `words` and returns their number. It may overwrite 64 further elements.
+  PAULIMESH_INLINE uint32_t list_rows(const uint64_t* words, SizeClass size_class, uint16_t* rows) const {
     if (size_class == kLongClass) [[unlikely]] {
-      uint16_t* end = rows.indices.data();
+      uint16_t* end = rows;
       for (uint32_t word = 0; word < format_.get_word_count(kLongClass); ++word) {
         end = append_bit_positions(words[word], word * 64 + 1, end);
       }
-      rows.count = static_cast<uint32_t>(end - rows.indices.data());
-    } else if (format_.is_sparse()) {
-      store_value(rows.indices.data(), unpack_fields(words, size_class));
+      return static_cast<uint32_t>(end - rows);
+    }
+    if (format_.is_sparse()) {
+      store_value(rows, unpack_fields(words, size_class));
     } else {
       list_dense_rows(words, 0, rows);
       if (size_class != 0) list_dense_rows(KeyFormat::load_key(words, size_class).words.data(), 2, rows);
     }
+    return row_counts_[size_class];
   }
 
-  // See paulimesh::has_imaginary_phase. `rows` are those of the stored key `words`.
-  [[nodiscard]] bool has_imaginary_phase(Algebra algebra, const uint64_t* words, SizeClass size_class,
-                                         const KeyRows& rows) const {
+  // See paulimesh::has_imaginary_phase. `rows` are those of `key`.
+  [[nodiscard]] PAULIMESH_INLINE bool has_imaginary_phase(Algebra algebra, StoredKey key, const uint16_t* rows) const {
+    const auto [words, size_class] = key;
     uint32_t count = 0;
     if (format_.is_sparse() && size_class != kLongClass) {
-      const auto fields = load_value<Fields>(rows.indices.data());
+      const auto fields = load_value<Fields>(rows);
       for (size_t part = 0; part < kFieldPartCount; ++part) {
         // Fields are mode + 1 in descending order, so the modes of one qubit are an even field and its successor.
         const FieldPart current = fields.parts[part];
@@ -152,8 +128,8 @@ class KeyKernel {
   }
 
   // Stores the key of the product of a stored key and a generator. It may overwrite the 8 bytes after `product`.
-  void multiply_key(const uint64_t* words, SizeClass size_class, const GateTable& gate,
-                    std::pmr::memory_resource& long_keys, PackedKey* product) const {
+  PAULIMESH_INLINE void multiply_key(const uint64_t* words, SizeClass size_class, const GateTable& gate,
+                                     std::pmr::memory_resource& long_keys, PackedKey* product) const {
     if (!format_.is_sparse()) {
       store_value(product, load_key_vector(words, size_class) ^ load_value<KeyVector>(&gate.generator));
       return;
@@ -164,19 +140,25 @@ class KeyKernel {
                                       static_cast<uint64_t*>(long_words));
       return;
     }
-    Fields fields = unpack_fields(words, size_class);
+    const Fields original = unpack_fields(words, size_class);
+    Fields fields = original;
     for (uint32_t index = 0; index < gate.generator_length; ++index) {
-      fields = toggle_field(fields, load_value<int16_t>(reinterpret_cast<const char*>(&gate.generator) + 2 * index));
+      const FieldPart values =
+          FieldPart{} + load_value<int16_t>(reinterpret_cast<const char*>(&gate.generator) + 2 * index);
+      // The modes of a generator are distinct, so this test need not wait for the earlier toggles.
+      fields = toggle_field(fields, values, has_field(original, values));
     }
     pack_fields(fields, product);
   }
 
   // Returns whether `key` equals the stored key `words`.
-  [[nodiscard]] bool matches_key(const PackedKey& key, const uint64_t* words, SizeClass size_class) const {
-#if PAULIMESH_VECTOR_BYTES == 64
+  [[nodiscard]] PAULIMESH_INLINE bool matches_key(const PackedKey& key, const uint64_t* words,
+                                                  SizeClass size_class) const {
+#if PAULIMESH_VECTOR_BYTES > 16
     // A short stored key never equals a long `key`, whose first word is zero and whose second is not.
     if (size_class != kLongClass) [[likely]] {
-      return _mm256_cmpneq_epi64_mask(__m256i(load_key_vector(words, size_class)), load_value<__m256i>(&key)) == 0;
+      const auto difference = __m256i(load_key_vector(words, size_class) ^ load_value<KeyVector>(&key));
+      return _mm256_testz_si256(difference, difference) != 0;
     }
 #endif
     return format_.is_same_key(key, KeyFormat::load_key(words, size_class));
@@ -203,19 +185,26 @@ class KeyKernel {
     FieldPart parts[kFieldPartCount];  // NOLINT(modernize-avoid-c-arrays): std::array would drop the vector attribute.
   };
 
-  static KeyVector load_key_vector(const uint64_t* words, SizeClass size_class) {
-#if PAULIMESH_VECTOR_BYTES == 64
-    return KeyVector(_mm256_maskz_loadu_epi64(static_cast<__mmask8>((4U << size_class) - 1), words));
-#elif PAULIMESH_VECTOR_BYTES == 32
-    const auto is_stored = Vector<int64_t>{-2, -1, 0, 1} < static_cast<int64_t>(size_class);
-    return KeyVector(_mm256_maskload_epi64(reinterpret_cast<const long long*>(words), __m256i(is_stored)));  // NOLINT
-#else
+  static PAULIMESH_INLINE KeyVector load_key_vector(const uint64_t* words, SizeClass size_class) {
+#if PAULIMESH_VECTOR_BYTES == 16
     return {KeyFormat::load_key(words, size_class)};
+#else
+    // Even a masked load waits for every cache line that it spans, so the second half rereads the first if it is
+    // absent.
+    const uint64_t* high = words + 2 * static_cast<size_t>(size_class != 0);
+#if PAULIMESH_VECTOR_BYTES == 64
+    const __m128i high_words = _mm_maskz_loadu_epi64(static_cast<__mmask8>((1U << size_class) - 1), high);
+#else
+    const auto is_stored = Vector<int64_t, 16>{0, 1} < static_cast<int64_t>(size_class);
+    const __m128i high_words =
+        _mm_maskload_epi64(reinterpret_cast<const long long*>(high), __m128i(is_stored));  // NOLINT
+#endif
+    return KeyVector(_mm256_set_m128i(high_words, load_value<__m128i>(words)));
 #endif
   }
 
   // Lists the rows of two words of a dense key.
-  static void list_dense_rows(const uint64_t* words, uint32_t first_word, KeyRows& rows) {
+  static void list_dense_rows(const uint64_t* words, uint32_t first_word, uint16_t* rows) {
     const auto bytes = load_value<std::array<uint8_t, 16>>(words + first_word);
     std::array<uint32_t, 16> row_pairs;
     for (uint32_t byte = 0; byte < 16; ++byte) {
@@ -223,14 +212,14 @@ class KeyKernel {
       row_pairs[byte] =
           ((bytes[byte] | uint32_t{bytes[byte]} << 12) & 0x000f000f) + (first_row | (first_row + 16) << 16);
     }
-    store_value(&rows.indices[size_t{first_word} * 16], row_pairs);
+    store_value(rows + size_t{first_word} * 16, row_pairs);
   }
 
-  [[nodiscard]] Fields unpack_fields(const uint64_t* words, SizeClass size_class) const {
+  [[nodiscard]] PAULIMESH_INLINE Fields unpack_fields(const uint64_t* words, SizeClass size_class) const {
     const uint32_t bits = format_.get_field_bits();
     Fields fields;
 #if PAULIMESH_VECTOR_BYTES == 64
-    const __m512i packed = _mm512_maskz_loadu_epi64(static_cast<__mmask8>((4U << size_class) - 1), words);
+    const __m512i packed = _mm512_maskz_inserti64x4(0xf, __m512i{}, __m256i(load_key_vector(words, size_class)), 0);
     const __m512i groups = _mm512_maskz_permutexvar_epi8(UINT64_MAX, load_value<__m512i>(&spread_indices_), packed);
     fields.parts[0] =
         FieldPart(_mm512_maskz_multishift_epi64_epi8(UINT64_MAX, load_value<__m512i>(&field_offsets_), groups)) &
@@ -252,7 +241,7 @@ class KeyKernel {
     return fields;
   }
 
-  void pack_fields(const Fields& fields, PackedKey* key) const {
+  PAULIMESH_INLINE void pack_fields(const Fields& fields, PackedKey* key) const {
     const uint32_t bits = format_.get_field_bits();
     for (size_t part = 0; part < kFieldPartCount; ++part) {
       const auto halves = Vector<uint32_t>(fields.parts[part]);
@@ -286,13 +275,20 @@ class KeyKernel {
     return extract_part<1>(fields.parts[part], after, std::make_index_sequence<kFieldsPerPart>());
   }
 
-  // Removes `value` from the descending fields if it is there, and inserts it otherwise, without a branch.
-  static Fields toggle_field(const Fields& fields, int16_t value) {
-    const FieldPart values = FieldPart{} + value;
-    uint64_t matches = 0;
+  static PAULIMESH_INLINE bool has_field(const Fields& fields, FieldPart values) {
+#if PAULIMESH_VECTOR_BYTES == 64
+    return _mm512_cmpeq_epi16_mask(__m512i(fields.parts[0]), __m512i(values)) != 0;
+#else
+    FieldPart matches{};
 #pragma GCC unroll 4
-    for (const FieldPart& part : fields.parts) matches |= get_byte_mask(part == values);
-    const FieldPart is_present = FieldPart{} + static_cast<int16_t>(-static_cast<int>(matches != 0));
+    for (const FieldPart& part : fields.parts) matches |= part == values;
+    return get_byte_mask(matches) != 0;
+#endif
+  }
+
+  // Removes the value in all elements of `values` from the descending fields, or inserts it, without a branch.
+  static PAULIMESH_INLINE Fields toggle_field(const Fields& fields, FieldPart values, bool removes) {
+    const auto is_present = FieldPart(Vector<int32_t>{} - static_cast<int32_t>(removes));
     Fields result;
 #pragma GCC unroll 4
     for (size_t part = 0; part < kFieldPartCount; ++part) {
@@ -314,6 +310,71 @@ class KeyKernel {
   alignas(kCacheLineBytes) std::array<uint8_t, 64> spread_indices_{};
   std::array<uint8_t, 64> gather_indices_{};
   std::array<uint8_t, 64> field_offsets_{};
+};
+
+// The rows of at most kKeyBatchSize keys.
+class RowBatch {
+ public:
+  RowBatch(const KeyKernel& keys, std::span<const StoredKey> batch, Buffer<uint16_t>& memory) : count_(batch.size()) {
+    constexpr size_t kRowsPerLine = kCacheLineBytes / sizeof(uint16_t);
+    uint16_t* next = memory.reset_size(kKeyBatchSize * (keys.get_format().get_mode_count() + 2 * kRowsPerLine));
+    for (size_t index = 0; index < batch.size(); ++index) {
+      rows_[index] = next;
+      row_counts_[index] = keys.list_rows(batch[index].words, batch[index].size_class, next);
+      next += (row_counts_[index] + kRowsPerLine - 1) / kRowsPerLine * kRowsPerLine;
+    }
+  }
+
+  [[nodiscard]] KeyRows get_rows(size_t index) const { return {rows_[index], row_counts_[index]}; }
+
+  // Stores the first choose_stride(word_count) words of the table's value for each key, `output_stride` words apart.
+  void evaluate_masks(const LinearTable<uint64_t>& table, uint32_t word_count, uint64_t* output,
+                      size_t output_stride) const {
+    if (word_count <= 2) return evaluate_words<2>(table, 0, output, output_stride);
+    if (word_count <= 4) return evaluate_words<4>(table, 0, output, output_stride);
+    uint32_t word = 0;
+    for (; word + 16 < word_count; word += 24) evaluate_words<24>(table, word, output, output_stride);
+    if (word + 8 < word_count) return evaluate_words<16>(table, word, output, output_stride);
+    if (word < word_count) evaluate_words<8>(table, word, output, output_stride);
+  }
+  void evaluate_masks(const LinearTable<uint64_t>& table, uint32_t word_count, GateMask* masks) const {
+    evaluate_masks(table, word_count, reinterpret_cast<uint64_t*>(masks), kMaxWindowWordCount);
+  }
+
+ private:
+  template <size_t kWordCount>
+  void evaluate_words(const LinearTable<uint64_t>& table, size_t first_word, uint64_t* output,
+                      size_t output_stride) const {
+    constexpr size_t kPartWordCount = std::min(kWordCount, kRealsPerVector);
+    constexpr size_t kPartCount = kWordCount / kPartWordCount;
+    using Part = Vector<uint64_t, kPartWordCount * sizeof(uint64_t)>;
+    const uint64_t* elements = table.get_elements() + first_word;
+    const size_t stride = table.get_stride();
+    for (size_t index = 0; index < count_; ++index) {
+      Part parts[kPartCount] = {};  // NOLINT(modernize-avoid-c-arrays): std::array would drop the vector attribute.
+      // Two rows in each iteration; row 0 is zero.
+      const KeyRows rows = get_rows(index);
+      const uint64_t* odd_row = elements + (rows.size() % 2 != 0 ? rows.back() * stride : 0);
+#pragma GCC unroll 16
+      for (size_t part = 0; part < kPartCount; ++part) parts[part] = load_value<Part>(odd_row + part * kPartWordCount);
+      for (size_t position = 0; position + 1 < rows.size(); position += 2) {
+        const uint64_t* first = elements + rows[position] * stride;
+        const uint64_t* second = elements + rows[position + 1] * stride;
+#pragma GCC unroll 16
+        for (size_t part = 0; part < kPartCount; ++part) {
+          parts[part] ^=
+              load_value<Part>(first + part * kPartWordCount) ^ load_value<Part>(second + part * kPartWordCount);
+        }
+      }
+#pragma GCC unroll 16
+      for (size_t part = 0; part < kPartCount; ++part)
+        store_value(output + index * output_stride + first_word + part * kPartWordCount, parts[part]);
+    }
+  }
+
+  size_t count_;
+  std::array<const uint16_t*, kKeyBatchSize> rows_;
+  std::array<uint32_t, kKeyBatchSize> row_counts_;
 };
 
 }  // namespace paulimesh::PAULIMESH_TARGET

@@ -18,7 +18,7 @@ class LaneKernel {
         keys_(keys),
         lane_(lane),
         workspace_(workspace),
-        activator_(context, keys, lane) {}
+        activator_(context, keys, lane, workspace) {}
 
   bool run_local_gates() const {
     while (insert_new_terms()) {
@@ -81,7 +81,7 @@ class LaneKernel {
   }
 
   // Describes the source and the gate of a pair.
-  void set_source(const Batch& batch, size_t pair, const ActiveTerm& term) const {
+  PAULIMESH_INLINE void set_source(const Batch& batch, size_t pair, const ActiveTerm& term) const {
     const GateItem item = lane_.items[term.item_index];
     workspace_.items[pair] = item;
     batch.set_gate(pair, get_gate(item), item);
@@ -96,58 +96,80 @@ class LaneKernel {
     const Batch batch(workspace_.columns, count);
     PackedKey* keys = workspace_.keys.reset_size(count);
     workspace_.items.reset_size(count);
-    find_targets(batch, count, [&](size_t pair) {
-      const ActiveTerm& term = sources[pair];
-      set_source(batch, pair, term);
-      batch.target.attenuations[pair] = term.attenuation + lane_.attenuation_changes[term.item_index];
-      keys_.multiply_key(get_key_words(term), term.size_class, get_gate(lane_.items[term.item_index]), lane_.long_keys,
-                         keys + pair);
+    const GateItem* items = workspace_.items.data();
+    const Attenuation* changes = lane_.attenuation_changes.data();
+    find_targets(batch, count, [&](size_t begin, size_t end) {
+      for (size_t pair = begin; pair < end; ++pair) {
+        set_source(batch, pair, sources[pair]);
+        batch.target.attenuations[pair] = sources[pair].attenuation + changes[sources[pair].item_index];
+      }
+      for (size_t pair = begin; pair < end; ++pair) {
+        keys_.multiply_key(get_key_words(sources[pair]), sources[pair].size_class, get_gate(items[pair]),
+                           lane_.long_keys, keys + pair);
+      }
     });
     batch.template rotate_pairs<PairSides::kBoth>(context_, count, workspace_.tally);
     write_pairs<PairSides::kBoth>(batch, count);
   }
 
-  // Calls `prepare_pair` to produce each of Workspace::keys, looks them up, and reads their stored values.
-  // The loop is a software pipeline: each stage prefetches what the next one reads some iterations later.
+  // Calls `prepare_pairs` for ranges of pairs to produce Workspace::keys, looks them up, and reads their stored values.
+  // The ranges form a software pipeline: each stage prefetches what the next one reads an iteration later. A prefetch
+  // waits for its address translation, so prefetches are issued in loops of their own, where many translations overlap.
   template <typename Preparer>
-  void find_targets(const Batch& batch, size_t count, const Preparer& prepare_pair) const {
-    constexpr size_t kHashDelay = 2;
-    constexpr size_t kBucketDelay = kHashDelay + 16;
-    constexpr size_t kTermDelay = kBucketDelay + 16;
+  void find_targets(const Batch& batch, size_t count, const Preparer& prepare_pairs) const {
     const TermIndex& index = table_.get_index();
+    const TermStore& store = store_;
     const PackedKey* keys = workspace_.keys.data();
     uint64_t* hashes = workspace_.hashes.reset_size(count);
     TermId* ids = workspace_.target_ids.reset_size(count);
+    uint64_t* has_other_candidates = batch.actions;
     uint32_t* const unresolved_begin = workspace_.positions.reset_size(count);
     uint32_t* unresolved_end = unresolved_begin;
+    std::array<const void*, 2 * kKeyBatchSize> addresses;
 
-    for (size_t step = 0; step < count + kTermDelay; ++step) {
-      if (step < count) prepare_pair(step);
-      if (const size_t pair = step - kHashDelay; pair < count) {
+    const auto clamp_pair = [&](size_t pair, size_t delay) {
+      return std::min(pair - std::min(pair, delay * kKeyBatchSize), count);
+    };
+    for (size_t first = 0; first < count + 2 * kKeyBatchSize; first += kKeyBatchSize) {
+      size_t begin = clamp_pair(first, 0);
+      size_t end = clamp_pair(first + kKeyBatchSize, 0);
+      prepare_pairs(begin, end);
+      for (size_t pair = begin; pair < end; ++pair) {
         hashes[pair] = table_.get_format().hash_key(keys[pair]);
-        __builtin_prefetch(index.get_home_bucket(hashes[pair]));
+        addresses[pair - begin] = index.get_home_bucket(hashes[pair]);
       }
-      if (const size_t pair = step - kBucketDelay; pair < count) {
+      for (const void* address : std::span(addresses.data(), end - begin)) prefetch_address(address);
+
+      begin = clamp_pair(first, 2);
+      end = clamp_pair(first + kKeyBatchSize, 2);
+      for (size_t pair = begin; pair < end; ++pair) {
+        const TermId id = ids[pair];
+        const bool is_found = keys_.matches_key(keys[pair], store.get_key_words(id), store.get_size_class(id));
+        set_target(batch, pair, id & -static_cast<uint32_t>(is_found));
+        *unresolved_end = static_cast<uint32_t>(pair);
+        unresolved_end += static_cast<size_t>(!is_found) & has_other_candidates[pair];
+      }
+
+      begin = clamp_pair(first, 1);
+      end = clamp_pair(first + kKeyBatchSize, 1);
+      for (size_t pair = begin; pair < end; ++pair) {
         const TermIndex::Bucket* bucket = index.get_home_bucket(hashes[pair]);
         const uint32_t matches = bucket->match_tags(TermIndex::get_tag(hashes[pair]));
         const int entry = std::countr_zero(matches | 1U << (TermIndex::kBucketSize - 1));
         const TermId id = bucket->ids[entry].load(std::memory_order_acquire) & -static_cast<uint32_t>(matches != 0);
-        const bool has_overflowed = bucket->may_have_overflowed(hashes[pair]);
         ids[pair] = id;
-        batch.actions[pair] =
-            (matches & (matches - 1)) | static_cast<uint32_t>(has_overflowed);  // Other places to search.
-        prefetch_term(store_, id);
-        __builtin_prefetch(bucket + static_cast<size_t>(has_overflowed));
+        has_other_candidates[pair] = static_cast<uint64_t>((matches & (matches - 1)) != 0) |
+                                     static_cast<uint64_t>(bucket->may_have_overflowed(hashes[pair]));
+        const double* columns = store.get_columns(id);
+        addresses[2 * (pair - begin)] = columns;
+        addresses[2 * (pair - begin) + 1] = columns + store.get_stride(id) - 1;
       }
-      if (const size_t pair = step - kTermDelay; pair < count) {
-        const TermId id = ids[pair];
-        const bool is_found = keys_.matches_key(keys[pair], store_.get_key_words(id), store_.get_size_class(id));
-        set_target(batch, pair, id & -static_cast<uint32_t>(is_found));
-        *unresolved_end = static_cast<uint32_t>(pair);
-        unresolved_end += static_cast<size_t>(!is_found) & static_cast<size_t>(batch.actions[pair] != 0);
-      }
+      for (const void* address : std::span(addresses.data(), 2 * (end - begin))) prefetch_address(address);
     }
 
+    for (const uint32_t* pair = unresolved_begin; pair != unresolved_end; ++pair) {
+      prefetch_address(index.get_home_bucket(hashes[*pair]) + 1);
+    }
     const std::span<const uint32_t> unresolved(unresolved_begin, unresolved_end);
     for (const uint32_t pair : unresolved) {
       index.find_id(hashes[pair], [&](TermId id) {
@@ -183,6 +205,7 @@ class LaneKernel {
         sums[workspace_.items[pair] & kGateIndexMask] += batch.derivatives[pair];
     }
 
+    Activation* activations = workspace_.activations.reset_size(rare_end - rare_begin);
     for (const uint32_t pair : std::span(rare_begin, rare_end)) {
       const uint64_t actions = batch.actions[pair];
       if ((actions & kRaiseSourceLevel) != 0) table_.update_level(sources[pair].id);
@@ -191,9 +214,10 @@ class LaneKernel {
         continue;
       }
       if ((actions & kRaiseTargetLevel) != 0) table_.update_level(target_ids[pair]);
-      if ((actions & kActivateTarget) != 0)
-        activator_.activate_term(target_ids[pair], (workspace_.items[pair] & kGateIndexMask) + 1);
+      *activations = {target_ids[pair], (workspace_.items[pair] & kGateIndexMask) + 1U};
+      activations += static_cast<size_t>((actions & kActivateTarget) != 0);
     }
+    activator_.activate_terms({workspace_.activations.data(), activations});
   }
 
   const RoundContext& context_;
@@ -219,7 +243,7 @@ class LaneKernel {
     lane_.blocked.set_end(blocked);
   }
 
-  void set_target(const Batch& batch, size_t pair, TermId id) const {
+  PAULIMESH_INLINE void set_target(const Batch& batch, size_t pair, TermId id) const {
     workspace_.target_ids[pair] = id;
     Batch::set_columns(batch.target, pair, store_.get_columns(id));
     batch.target_exists[pair] = -static_cast<uint64_t>(id != kNoTerm);
@@ -229,29 +253,45 @@ class LaneKernel {
     NewTerm term{workspace_.keys[pair],
                  workspace_.hashes[pair],
                  {},
+                 batch.target_coefficients[pair],
                  static_cast<uint16_t>(workspace_.items[pair] & kGateIndexMask),
                  (batch.actions[pair] & kActivateTarget) != 0};
     Batch::get_columns(batch.target, pair, term.columns.data());
-    if (context_.weights != nullptr) {
-      const KeyFormat& format = table_.get_format();
-      KeyRows rows;
-      std::array<uint64_t, WeightTable::kMaxWordCount> mask;
-      keys_.list_rows(format.get_words(term.key), format.get_size_class(term.key), rows);
-      evaluate_all_words(context_.weights->get_masks(), rows, mask.data());
-      if (context_.weights->exceeds_limit(mask.data())) {
-        // rotate_pairs counted the term as stored, so it is folded and removed.
-        const double stored = term.columns[kCoefficientColumn];
-        const double coefficient = batch.target_coefficients[pair];
-        workspace_.tally.skipped_norm +=
-            convert_to_fixed_point(stored * stored) - convert_to_fixed_point(coefficient * coefficient);
-        workspace_.tally.drop_coefficient(coefficient);
-        return;
-      }
-    }
     lane_.new_terms.push_back(term);
   }
 
+  void drop_heavy_new_terms() const {
+    const KeyFormat& format = table_.get_format();
+    const LinearTable<uint64_t>& function = context_.weights->get_masks();
+    uint64_t* masks = workspace_.masks.reset_size(kKeyBatchSize * function.get_stride());
+    NewTerm* kept = lane_.new_terms.data();
+    for (size_t first = 0; first < lane_.new_terms.size(); first += kKeyBatchSize) {
+      const std::span<const NewTerm> terms(&lane_.new_terms[first],
+                                           std::min(kKeyBatchSize, lane_.new_terms.size() - first));
+      std::array<StoredKey, kKeyBatchSize> keys;
+      for (size_t index = 0; index < terms.size(); ++index) {
+        keys[index] = {format.get_words(terms[index].key), format.get_size_class(terms[index].key)};
+      }
+      RowBatch(keys_, {keys.data(), terms.size()}, workspace_.key_rows)
+          .evaluate_masks(function, function.get_stride(), masks, function.get_stride());
+      for (size_t index = 0; index < terms.size(); ++index) {
+        const NewTerm& term = terms[index];
+        if (!context_.weights->exceeds_limit(masks + index * function.get_stride())) {
+          *kept++ = term;
+          continue;
+        }
+        // rotate_pairs counted the term as stored, so it is folded and removed.
+        const double stored = term.columns[kCoefficientColumn];
+        workspace_.tally.skipped_norm +=
+            convert_to_fixed_point(stored * stored) - convert_to_fixed_point(term.coefficient * term.coefficient);
+        workspace_.tally.drop_coefficient(term.coefficient);
+      }
+    }
+    lane_.new_terms.set_end(kept);
+  }
+
   [[nodiscard]] bool insert_new_terms() const {
+    if (context_.weights != nullptr) drop_heavy_new_terms();
     const size_t count = lane_.new_terms.size();
     if (count != 0) {
       if (!table_.reserve_entries(count)) return false;
@@ -264,10 +304,12 @@ class LaneKernel {
       }
       for (size_t index = 0; index < count; ++index)
         table_.get_index().insert_id(lane_.new_terms[index].hash, ids[index]);
+      Activation* activations = workspace_.activations.reset_size(count);
       for (size_t index = 0; index < count; ++index) {
-        if (lane_.new_terms[index].is_active)
-          activator_.activate_term(ids[index], lane_.new_terms[index].gate_index + 1);
+        *activations = {ids[index], lane_.new_terms[index].gate_index + 1U};
+        activations += static_cast<size_t>(lane_.new_terms[index].is_active);
       }
+      activator_.activate_terms({workspace_.activations.data(), activations});
       workspace_.tally.created_count += count;
       lane_.new_terms.clear();
     }

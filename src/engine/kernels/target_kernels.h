@@ -50,32 +50,26 @@ class TargetKernels final : public Kernels {
   }
 
   void hash_terms(const TermTable& table, const LinearTable<uint16_t>& function, std::span<const TermId> ids,
-                  uint16_t* hashes) const override {
-    const TermStore& store = table.get_store();
-    KeyRows rows;
-    for (size_t index = 0; index < ids.size(); ++index) {
-      prefetch_ahead(store, ids, index);
-      keys_.list_rows(store.get_key_words(ids[index]), store.get_size_class(ids[index]), rows);
-      hashes[index] = evaluate_scalar(function, rows);
-    }
+                  uint16_t* hashes, Workspace& workspace) const override {
+    visit_batches(table.get_store(), ids, workspace, [&](const RowBatch& rows, size_t first, size_t count) {
+      for (size_t index = 0; index < count; ++index)
+        hashes[first + index] = evaluate_scalar(function, rows.get_rows(index));
+    });
   }
 
   void evaluate_terms(const TermTable& table, const LinearTable<uint64_t>& function, std::span<const TermId> ids,
-                      uint64_t* words) const override {
-    const TermStore& store = table.get_store();
-    KeyRows rows;
-    for (size_t index = 0; index < ids.size(); ++index) {
-      keys_.list_rows(store.get_key_words(ids[index]), store.get_size_class(ids[index]), rows);
-      evaluate_all_words(function, rows, words + index * function.get_stride());
-    }
+                      uint64_t* words, Workspace& workspace) const override {
+    visit_batches(table.get_store(), ids, workspace, [&](const RowBatch& rows, size_t first, size_t /*count*/) {
+      rows.evaluate_masks(function, function.get_stride(), words + first * function.get_stride(),
+                          function.get_stride());
+    });
   }
 
-  void activate_terms(const RoundContext& context, std::span<const TermId> ids, Lane& lane) const override {
-    const Activator<kColumnCount> activator(context, keys_, lane);
-    for (size_t index = 0; index < ids.size(); ++index) {
-      prefetch_ahead(context.table.get_store(), ids, index);
-      activator.activate_term(ids[index], 0);
-    }
+  void activate_terms(const RoundContext& context, std::span<const TermId> ids, Lane& lane,
+                      Workspace& workspace) const override {
+    Activation* activations = workspace.activations.reset_size(ids.size());
+    for (const TermId id : ids) *activations++ = {id, 0};
+    Activator<kColumnCount>(context, keys_, lane, workspace).activate_terms(workspace.activations);
   }
 
   bool run_lane(const RoundContext& context, Lane& lane, Workspace& workspace) const override {
@@ -100,12 +94,19 @@ class TargetKernels final : public Kernels {
   }
 
  private:
-  static void prefetch_ahead(const TermStore& store, std::span<const TermId> ids, size_t index) {
-    constexpr size_t kDistance = 16;
-    if (index == 0) {
-      for (const TermId id : ids.first(std::min(ids.size(), kDistance))) prefetch_term(store, id);
+  template <typename Visitor>
+  void visit_batches(const TermStore& store, std::span<const TermId> ids, Workspace& workspace,
+                     const Visitor& visit_batch) const {
+    std::array<StoredKey, kKeyBatchSize> keys;
+    for (size_t first = 0, prefetched = 0; first < ids.size(); first += kKeyBatchSize) {
+      for (; prefetched < std::min(first + 2 * kKeyBatchSize, ids.size()); ++prefetched)
+        prefetch_term(store, ids[prefetched]);
+      const size_t count = std::min(kKeyBatchSize, ids.size() - first);
+      for (size_t index = 0; index < count; ++index) {
+        keys[index] = {store.get_key_words(ids[first + index]), store.get_size_class(ids[first + index])};
+      }
+      visit_batch(RowBatch(keys_, {keys.data(), count}, workspace.key_rows), first, count);
     }
-    if (index + kDistance < ids.size()) prefetch_term(store, ids[index + kDistance]);
   }
 
   KeyKernel keys_;

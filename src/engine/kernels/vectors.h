@@ -1,9 +1,17 @@
 #pragma once
 
+#define PAULIMESH_INLINE __attribute__((always_inline)) inline
+
 // Vector types of the target's width, and the few operations that the compiler's vector extensions cannot express.
 namespace paulimesh::PAULIMESH_TARGET {
 
 inline constexpr size_t kVectorBytes = PAULIMESH_VECTOR_BYTES;
+
+inline constexpr auto kBytePositions = [] {
+  std::array<uint8_t, 64> positions{};
+  std::iota(positions.begin(), positions.end(), 0);
+  return positions;
+}();
 
 template <typename Element, size_t kBytes>
 struct VectorType {
@@ -47,6 +55,26 @@ inline uint64_t add_elements(Words words) {
 #endif
   return quarter[0] + quarter[1];
 }
+
+// Adds `addends` to the elements of `sums` whose bit is set in the low bits of `bits`.
+PAULIMESH_INLINE Words add_where(uint32_t bits, Words sums, Words addends) {
+#if PAULIMESH_VECTOR_BYTES == 64
+  return Words(_mm512_mask_add_epi64(__m512i(sums), static_cast<__mmask8>(bits), __m512i(sums), __m512i(addends)));
+#else
+  alignas(kCacheLineBytes) static constexpr auto kMasks = [] {
+    std::array<std::array<uint64_t, kRealsPerVector>, 1 << kRealsPerVector> masks{};
+    for (size_t pattern = 0; pattern < masks.size(); ++pattern) {
+      for (size_t element = 0; element < kRealsPerVector; ++element)
+        masks[pattern][element] = -(pattern >> element & 1);
+    }
+    return masks;
+  }();
+  return sums + (addends & load_value<Words>(&kMasks[bits % kMasks.size()]));
+#endif
+}
+
+// The compiler deletes calls of a function that only has __builtin_prefetch, but not of one with volatile assembly.
+PAULIMESH_INLINE void prefetch_address(const void* address) { asm volatile("prefetcht0 (%0)" : : "r"(address)); }
 
 // Returns one bit for each byte of `condition`, the result of a vector comparison.
 template <typename Condition>

@@ -47,7 +47,7 @@ void CandidateList::group_terms(WorkerOperator& state, const RoundTable& round, 
     uint16_t* lanes = workspace.items.reset_size(count);
     TermId* unsorted = workspace.target_ids.reset_size(count);
     std::copy_n(slice.ids.data(), count, unsorted);
-    state.kernels->hash_terms(*state.table, round.class_hashes, {unsorted, count}, lanes);
+    state.kernels->hash_terms(*state.table, round.class_hashes, {unsorted, count}, lanes, workspace);
     // A counting sort: offsets[lane + 1] starts at the lane's first position and ends at the next lane's.
     for (size_t index = 0; index < count; ++index) {
       lanes[index] = static_cast<uint16_t>(lanes[index] * lane_count >> 16);

@@ -30,11 +30,18 @@ struct ActiveTerm {
   Label label;
 };
 
+// A term that may be large enough to branch at the gates from `first_gate_index` on.
+struct Activation {
+  TermId id;
+  uint32_t first_gate_index;
+};
+
 // A string that a sub-round creates, waiting for room in the index.
 struct NewTerm {
   PackedKey key;
   uint64_t hash;
   std::array<double, kMaxColumnCount> columns;
+  double coefficient;
   uint16_t gate_index;
   bool is_active;
 };

@@ -64,7 +64,7 @@ void RoundRunner::load_lane(const RoundContext& context, uint32_t lane_index, La
   lane.attenuation_changes.clear();
   lane.max_crossing_count = 0;
   candidates_.gather_lane(lane_index, workspace.target_ids);
-  state_.kernels->activate_terms(context, workspace.target_ids, lane);
+  state_.kernels->activate_terms(context, workspace.target_ids, lane, workspace);
 }
 
 void RoundRunner::run_local_round(const RoundContext& context, uint64_t candidate_count) {

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <map>
 
 namespace paulimesh {
 namespace {
@@ -13,6 +14,8 @@ constexpr Attenuation kMaxWindowAttenuation = 400 * kAttenuationUnit;
 constexpr Attenuation kMaxModeAttenuation = kAttenuationUnit / 24;
 // Larger probes keep more terms at generic angles; smaller ones give less accurate derivatives near zero angles.
 constexpr double kProbeScale = 0x1p-8;
+// Counting a class costs about as much as adding the attenuations of this many single gates.
+constexpr size_t kMinGateClassSize = 12;
 // Up to this many, all gates of a round get equally many neighbor groups, which makes the loop over them predictable.
 constexpr size_t kMaxPaddedGroupCount = 8;
 
@@ -150,6 +153,29 @@ void add_attenuation_words(Window& window, const RoundTable& round) {
   }
 }
 
+void classify_gates(Window& window, const KeyFormat& format, Algebra algebra) {
+  std::map<Attenuation, std::vector<ModeList>> classes;
+  for (const RoundTable& round : window.rounds) {
+    for (const GateTable& gate : round.gates) {
+      if (gate.constants.attenuation == 0) continue;
+      ModeList& modes = classes[gate.constants.attenuation].emplace_back();
+      visit_anticommuting_modes(gate.source->generator, algebra, format.get_mode_count(),
+                                [&](uint32_t mode) { modes.push_back(static_cast<Mode>(mode)); });
+    }
+  }
+  std::vector<ModeList> single_gates;
+  for (auto& [attenuation, gates] : classes) {
+    if (gates.size() >= kMinGateClassSize) {
+      window.gate_classes.push_back({ParitySet(gates), attenuation});
+      continue;
+    }
+    std::move(gates.begin(), gates.end(), std::back_inserter(single_gates));
+    window.single_attenuations.resize(single_gates.size(), attenuation);
+  }
+  window.single_gates = ParitySet(single_gates);
+  window.single_attenuations.resize(window.single_gates.get_group_count() * ParitySet::kGroupSize);
+}
+
 // Adds rounds to `window` until one of its limits is reached.
 void select_rounds(Window& window, std::span<const RoundReference> rounds, bool is_inverse, const KeyFormat& format,
                    Algebra algebra) {
@@ -178,7 +204,8 @@ void select_rounds(Window& window, std::span<const RoundReference> rounds, bool 
 }  // namespace
 
 size_t Window::get_byte_count() const {
-  size_t byte_count = masks.get_byte_count() + mixed_words.size() * sizeof(MixedWord);
+  size_t byte_count = masks.get_byte_count() + mixed_words.size() * sizeof(MixedWord) + single_gates.get_byte_count();
+  for (const GateClass& gate_class : gate_classes) byte_count += gate_class.gates.get_byte_count();
   for (const RoundTable& round : rounds) {
     byte_count += sizeof(round) + round.gates.size() * sizeof(GateTable) + round.reordering_signs.get_byte_count() +
                   round.neighbor_groups.size() * sizeof(NeighborGroup) + round.class_hashes.get_byte_count();
@@ -208,6 +235,7 @@ Window build_window(std::span<const RoundReference> rounds, bool is_inverse, con
     build_class_hashes(round, format, algebra);
     build_neighbor_groups(round, mask_rows, stride, attenuations);
   }
+  classify_gates(window, format, algebra);
   window.masks = LinearTable<uint64_t>(format, mask_rows, stride);
   return window;
 }

@@ -8,6 +8,7 @@
 #include "compiler/program.h"
 #include "engine/support/arithmetic.h"
 #include "engine/terms/linear_table.h"
+#include "engine/terms/parity_set.h"
 
 namespace paulimesh {
 
@@ -66,6 +67,12 @@ struct RoundTable {
   const Basis* weight_basis = nullptr;
 };
 
+// Many gates with one attenuation. The fold counts those that a term anticommutes with.
+struct GateClass {
+  ParitySet gates;
+  Attenuation attenuation = 0;
+};
+
 // Consecutive rounds whose cosines are applied lazily. Within a window, a term's stored value is its coefficient
 // divided by the cosines of the gates so far that it anticommutes with. The fold that ends the window multiplies them
 // back.
@@ -74,6 +81,10 @@ struct Window {
   LinearTable<uint64_t> masks;  // One bit for each gate that a key anticommutes with. Rounds start at word boundaries.
   AttenuationWeights all_rounds;
   std::vector<MixedWord> mixed_words;
+  // For the fold, each gate is in a class or among the single gates, which have an attenuation each.
+  std::vector<GateClass> gate_classes;
+  ParitySet single_gates;
+  std::vector<Attenuation> single_attenuations;
   uint32_t gate_count = 0;
   uint32_t max_mode_degree = 0;  // The largest number of gates that one mode anticommutes with.
 

@@ -17,10 +17,11 @@ void visit_masks(WorkerOperator& state, const LinearTable<uint64_t>& masks, Term
   size_t count = 0;
   state.table->get_store().visit_block(block, [&](TermId id) { ids[count++] = id; });
   const size_t stride = masks.get_stride();
-  uint64_t* words = state.workspaces[thread_index].masks.reset_size(kBatchSize * stride);
+  Workspace& workspace = state.workspaces[thread_index];
+  uint64_t* words = workspace.masks.reset_size(kBatchSize * stride);
   for (size_t first = 0; first < count; first += kBatchSize) {
     const std::span batch(&ids[first], std::min(kBatchSize, count - first));
-    state.kernels->evaluate_terms(*state.table, masks, batch, words);
+    state.kernels->evaluate_terms(*state.table, masks, batch, words, workspace);
     for (size_t index = 0; index < batch.size(); ++index) visit_term(batch[index], words + index * stride);
   }
 }
