@@ -1,6 +1,8 @@
 add_component(cli LIBRARIES
+  paulimesh_client
   paulimesh_job
   paulimesh_worker
+  paulimesh_launcher
 )
 add_executable(paulimesh main.cc)
 target_link_libraries(paulimesh PRIVATE paulimesh_cli)

@@ -9,5 +9,9 @@ void register_run_command(CLI::App& app);
 void register_export_command(CLI::App& app);
 void register_plot_command(CLI::App& app);
 void register_worker_command(CLI::App& app);
+void register_submit_commands(CLI::App& app);
+void register_job_commands(CLI::App& app);
+void register_administration_commands(CLI::App& app);
+void register_cluster_commands(CLI::App& app);
 
 }  // namespace paulimesh

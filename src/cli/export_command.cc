@@ -4,6 +4,8 @@
 
 #include <fmt/format.h>
 
+#include "circuit/pauli_reader.h"
+#include "cli/client_command.h"
 #include "cli/commands.h"
 #include "cli/local_job.h"
 #include "cli/output.h"
@@ -14,6 +16,7 @@ namespace {
 
 struct ExportArguments {
   LocalArguments local;
+  ClientArguments client;
   std::optional<uint64_t> largest_count;
   uint32_t point_index = 0;
   std::string output_path;
@@ -45,7 +48,37 @@ OperatorWriter::TextSink open_output(const std::string& path) {
   return write_text;
 }
 
+ExitCode export_cluster_operator(ClusterClient& client, const ExportArguments& arguments) {
+  QueryParameters parameters = {{"point", std::to_string(arguments.point_index)}};
+  if (arguments.largest_count) parameters["largest"] = std::to_string(*arguments.largest_count);
+  std::optional<OperatorWriter> writer;
+  const std::string target = format_job_path(arguments.local.job_path) + "/operator" + format_query(parameters);
+  client.stream_lines(target, [&](std::string_view line) {
+    const JsonDocument document(line, "the coordinator's response");
+    const JsonField& root = document.get_root();
+    if (writer) {
+      writer->add_term(read_pauli(root.get_member("pauli"), kMaxQubitCount),
+                       root.get_member("coefficient").get_number());
+    } else {
+      const auto qubit_count = root.get_member("qubits").get_integer<uint32_t>(1, kMaxQubitCount);
+      writer.emplace(open_output(arguments.output_path), qubit_count, arguments.largest_count);
+    }
+  });
+  if (!writer) throw ApiError("invalid_response", "the response is empty");
+  writer->finish_document();
+  return ExitCode::kSuccess;
+}
+
+bool is_job_id(const std::string& text) {
+  return text.find_first_not_of("0123456789abcdef") == std::string::npos && !std::filesystem::exists(text);
+}
+
 ExitCode export_operator(const ExportArguments& arguments) {
+  if (is_job_id(arguments.local.job_path)) {
+    return run_client_action(arguments.client, [&](ClusterClient& client, const ClientArguments&) {
+      return export_cluster_operator(client, arguments);
+    });
+  }
   Job job = select_point(arguments.local.read_job(), arguments.point_index);
   OperatorWriter writer(open_output(arguments.output_path), job.qubit_count, arguments.largest_count);
   const CompletedJob completed = run_local_job(std::move(job), arguments.local);
@@ -65,13 +98,15 @@ ExitCode export_operator(const ExportArguments& arguments) {
 void register_export_command(CLI::App& app) {
   auto arguments = std::make_shared<ExportArguments>();
   CLI::App& command = *app.add_subcommand("export", "Write the final or refused operator of a job as JSON");
-  add_local_arguments(command, arguments->local);
+  add_local_arguments(command, arguments->local)->description("Job file, - for standard input, or a cluster job's id");
+  add_client_arguments(command, arguments->client);
   command.add_option("--largest", arguments->largest_count, "Write only this many terms, by descending magnitude")
       ->check(CLI::Range(int64_t{1}, INT64_MAX).description(""));
   command.add_option("--point", arguments->point_index, "Index in the result's points; default: 0");
   command.add_option("--output", arguments->output_path, "Output file; default: standard output");
   command.footer(
-      "A job file is run in this process first. In Qiskit, load the output `data` with\n"
+      "A job file is run in this process first. A cluster job must be refused or have checkpoint.keep_operator.\n"
+      "In Qiskit, load the output `data` with\n"
       "SparsePauliOp.from_sparse_list(data[\"terms\"], data[\"qubits\"]).\n\n"
       "Example: paulimesh export job.json --largest 1000 --output operator.json");
   set_action(command, [arguments] { return export_operator(*arguments); });

@@ -14,6 +14,10 @@ void register_commands(CLI::App& app) {
   register_export_command(app);
   register_plot_command(app);
   register_worker_command(app);
+  register_submit_commands(app);
+  register_job_commands(app);
+  register_administration_commands(app);
+  register_cluster_commands(app);
 }
 
 ExitCode run_command_line(int argument_count, char** arguments) {

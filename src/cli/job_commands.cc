@@ -1,0 +1,94 @@
+#include <memory>
+
+#include "cli/client_command.h"
+#include "cli/cluster_tables.h"
+#include "cli/commands.h"
+
+namespace paulimesh {
+namespace {
+
+using Json = ClusterClient::Json;
+
+const CLI::Validator kPositiveInteger = CLI::Range(int64_t{1}, INT64_MAX).description("");
+
+// Adds a command that sends one request about a job and prints the status. Its options fill `body`.
+CLI::App& add_status_command(CLI::App& app, const std::string& name, const std::string& description,
+                             const std::string& example_options, const std::shared_ptr<Json>& body = nullptr) {
+  auto job_id = std::make_shared<std::string>();
+  const auto send_request = [=](ClusterClient& client, const ClientArguments& common) {
+    const std::string path = format_job_path(*job_id);
+    const Json status = name == "status" ? client.call_route("GET", path)
+                                         : client.call_route("POST", path + "/" + name, body ? body->dump() : "{}");
+    print_response(status, common.has_json_flag, format_job_status);
+    return ExitCode::kSuccess;
+  };
+  CLI::App& command =
+      add_client_command(app, name, description, name + " 6b3e1c0a9f42d7" + example_options, send_request);
+  command.add_option("ID", *job_id, "Job id")->required();
+  return command;
+}
+
+CLI::Option* add_body_option(CLI::App& command, const std::string& name, const std::shared_ptr<Json>& body,
+                             const std::string& key, const std::string& description) {
+  return command.add_option_function<int64_t>(
+      name, [body, key](int64_t value) { (*body)[key] = value; }, description);
+}
+
+void register_change_commands(CLI::App& app) {
+  add_status_command(app, "cancel", "Cancel a cluster job", "");
+
+  auto body = std::make_shared<Json>(Json::object());
+  CLI::App& resume = add_status_command(app, "resume", "Continue a refused, paused, failed or cancelled job",
+                                        " --partition-capacity 2000000", body);
+  add_body_option(resume, "--partition-capacity", body, "partition_capacity", "New capacity of a partition, in terms")
+      ->check(kPositiveInteger);
+  resume.add_flag_callback(
+      "--from-start", [body] { (*body)["from_start"] = true; }, "Discard the saved layer and recompute from layer 0");
+
+  CLI::App& extend = add_status_command(
+      app, "extend", "Add repetitions to a finished job that has checkpoint.keep_operator", " --repeat 120", body);
+  add_body_option(extend, "--repeat", body, "repeat", "New total of repetitions")->required()->check(kPositiveInteger);
+
+  CLI::App& priority = add_status_command(app, "priority", "Change the priority of a cluster job", " 5", body);
+  add_body_option(priority, "PRIORITY", body, "priority", "New priority; higher runs first")->required();
+
+  auto job_ids = std::make_shared<std::vector<std::string>>();
+  add_client_command(app, "delete", "Delete ended jobs with their results and files", "delete 6b3e1c0a9f42d7",
+                     [job_ids](ClusterClient& client, const ClientArguments&) {
+                       for (const std::string& job_id : *job_ids) client.call_route("DELETE", format_job_path(job_id));
+                       return ExitCode::kSuccess;
+                     })
+      .add_option("ID", *job_ids, "Job ids")
+      ->required();
+}
+
+struct ListArguments {
+  QueryParameters filter;
+  uint64_t limit = 1000;
+  bool lists_all = false;
+};
+
+void register_list_command(CLI::App& app) {
+  auto arguments = std::make_shared<ListArguments>();
+  const auto list_jobs = [arguments](ClusterClient& client, const ClientArguments& common) {
+    const Json jobs = client.list_jobs(arguments->filter, arguments->lists_all ? UINT64_MAX : arguments->limit);
+    print_response({{"jobs", jobs}}, common.has_json_flag, format_job_list);
+    return ExitCode::kSuccess;
+  };
+  CLI::App& command =
+      add_client_command(app, "jobs", "List cluster jobs, newest first", "jobs --state active", list_jobs);
+  command.add_option("--user", arguments->filter["user"], "Only this user's jobs");
+  command.add_option("--state", arguments->filter["state"], "Only jobs in this state, or `active`");
+  command.add_option("--limit", arguments->limit, "Maximum job count; default: 1000")->check(kPositiveInteger);
+  command.add_flag("--all", arguments->lists_all, "No limit");
+}
+
+}  // namespace
+
+void register_job_commands(CLI::App& app) {
+  add_status_command(app, "status", "Print the state and progress of a cluster job", " --json");
+  register_list_command(app);
+  register_change_commands(app);
+}
+
+}  // namespace paulimesh

@@ -1,0 +1,1 @@
+add_component(client LIBRARIES paulimesh_protocol nlohmann_json::nlohmann_json)

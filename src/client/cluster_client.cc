@@ -1,0 +1,138 @@
+#include "client/cluster_client.h"
+
+#include <cctype>
+#include <thread>
+
+#include <fmt/format.h>
+
+namespace paulimesh {
+namespace {
+
+using Json = ClusterClient::Json;
+
+// A coordinator that is silent for this long is skipped.
+constexpr std::chrono::seconds kResponseTimeout(4);
+// The same for requests that make the coordinator transfer files from workers.
+constexpr std::chrono::seconds kTransferTimeout(15);
+
+Json parse_response(const HttpResponse& response) {
+  Json document = Json::parse(response.body, nullptr, false);
+  if (document.is_object() && (response.status / 100 == 2 || document.contains("state"))) return document;
+  if (document.contains("error")) throw ApiError(document["error"].at("code"), document["error"].at("message"));
+  throw ApiError("invalid_response", fmt::format("the response with HTTP status {} is not JSON", response.status));
+}
+
+void wait_after_error(const ApiError& error) {
+  if (error.code != "unavailable") throw error;
+  std::this_thread::sleep_for(std::chrono::milliseconds(200));
+}
+
+}  // namespace
+
+std::string encode_url_component(std::string_view text) {
+  std::string encoded;
+  for (const unsigned char character : text) {
+    const bool is_unreserved = std::isalnum(character) != 0 || character == '-' || character == '_' || character == '.';
+    encoded += is_unreserved ? std::string(1, static_cast<char>(character)) : fmt::format("%{:02X}", character);
+  }
+  return encoded;
+}
+
+std::string format_query(const QueryParameters& parameters) {
+  std::string query;
+  for (const auto& [name, value] : parameters) {
+    if (!value.empty()) query += fmt::format("{}{}={}", query.empty() ? '?' : '&', name, encode_url_component(value));
+  }
+  return query;
+}
+
+std::string format_job_path(const std::string& job_id) {
+  if (job_id.empty()) throw ApiError("invalid_input", "the job id is empty");
+  return "/v1/jobs/" + encode_url_component(job_id);
+}
+
+bool is_active_state(std::string_view state) { return state == "queued" || state == "running" || state == "paused"; }
+
+ClusterClient::ClusterClient(const ClusterConfig& config, std::chrono::milliseconds retry_duration)
+    : http_client_(config.coordinators, config.tls, config.token), retry_duration_(retry_duration) {}
+
+HttpResponse ClusterClient::send_request(const HttpRequest& request, std::chrono::milliseconds timeout,
+                                         const BodySink& sink) {
+  try {
+    return sink ? http_client_.stream_response(request, sink, timeout, retry_duration_)
+                : http_client_.send_request(request, timeout, retry_duration_);
+  } catch (const HttpUnavailable& error) {
+    throw ApiError("unavailable", fmt::format("no coordinator responds: {}", error.what()));
+  }
+}
+
+Json ClusterClient::call_route(const std::string& method, const std::string& target, std::string body) {
+  return parse_response(send_request({.method = method, .target = target, .body = std::move(body)}, kResponseTimeout));
+}
+
+Json ClusterClient::submit_job(std::string job_text, const QueryParameters& parameters) {
+  constexpr size_t kParsedBytesPerSecond = size_t{4} << 20;
+  const auto timeout = kResponseTimeout + std::chrono::seconds(job_text.size() / kParsedBytesPerSecond);
+  return parse_response(send_request(
+      {.method = "POST", .target = "/v1/jobs" + format_query(parameters), .body = std::move(job_text)}, timeout));
+}
+
+Json ClusterClient::get_result(const std::string& job_id) {
+  call_route("GET", format_job_path(job_id));  // Skips a silent coordinator with the shorter timeout.
+  return parse_response(send_request({.target = format_job_path(job_id) + "/result"}, kTransferTimeout));
+}
+
+void ClusterClient::wait_for_job(const std::string& job_id, const std::function<void(const Json&)>& report_status) {
+  Json status = call_route("GET", format_job_path(job_id));
+  while (is_active_state(status.at("state").get<std::string>())) {
+    report_status(status);
+    try {
+      status = call_route("GET", format_job_path(job_id) + "?wait=1");
+    } catch (const ApiError& error) {
+      wait_after_error(error);
+      status["message"] = error.what();
+    }
+  }
+}
+
+Json ClusterClient::wait_for_result(const std::string& job_id) {
+  while (true) {
+    try {
+      return get_result(job_id);
+    } catch (const ApiError& error) {
+      wait_after_error(error);
+    }
+  }
+}
+
+Json ClusterClient::list_jobs(QueryParameters filter, uint64_t limit) {
+  constexpr uint64_t kPageSize = 1000;
+  Json jobs = Json::array();
+  while (jobs.size() < limit) {
+    filter["limit"] = std::to_string(std::min(kPageSize, limit - jobs.size()));
+    const Json page = call_route("GET", "/v1/jobs" + format_query(filter));
+    jobs.insert(jobs.end(), page.at("jobs").begin(), page.at("jobs").end());
+    const Json& cursor = page.at("next_before");
+    if (cursor.is_null()) break;
+    filter["before"] = cursor.is_string() ? cursor.get<std::string>() : cursor.dump();
+  }
+  return jobs;
+}
+
+void ClusterClient::stream_lines(const std::string& target, const std::function<void(std::string_view)>& visit_line) {
+  // A coordinator reads the whole operator before it can send its largest terms.
+  constexpr std::chrono::hours kStreamTimeout(1);
+  std::string pending;
+  const HttpResponse response = send_request({.target = target}, kStreamTimeout, [&](std::string_view data) {
+    pending += data;
+    size_t start = 0;
+    for (size_t end = 0; (end = pending.find('\n', start)) != std::string::npos; start = end + 1) {
+      visit_line(std::string_view(pending).substr(start, end - start));
+    }
+    pending.erase(0, start);
+  });
+  if (response.status != 200) parse_response(response);
+  if (response.status != 200 || !pending.empty()) throw ApiError("invalid_response", "the response is incomplete");
+}
+
+}  // namespace paulimesh

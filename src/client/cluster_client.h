@@ -1,0 +1,70 @@
+#pragma once
+
+#include <chrono>
+#include <functional>
+#include <map>
+#include <stdexcept>
+#include <string>
+#include <string_view>
+
+#include <nlohmann/json.hpp>
+
+#include "protocol/http_client.h"
+
+namespace paulimesh {
+
+// An error response of the API, or the code "unavailable" if no coordinator responded.
+class ApiError : public std::runtime_error {
+ public:
+  ApiError(std::string error_code, const std::string& message)
+      : std::runtime_error(message), code(std::move(error_code)) {}
+  std::string code;
+};
+
+using QueryParameters = std::map<std::string, std::string>;  // Empty values are omitted.
+
+// Percent-encodes `text` for use as a path segment or query value.
+std::string encode_url_component(std::string_view text);
+std::string format_query(const QueryParameters& parameters);
+std::string format_job_path(const std::string& job_id);
+
+// Returns whether a job in `state` is queued, running or paused.
+bool is_active_state(std::string_view state);
+
+// The HTTP API with fail-over between coordinators. Methods throw ApiError.
+class ClusterClient {
+ public:
+  using Json = nlohmann::ordered_json;
+
+  // A request is retried for `retry_duration` while the cluster is unavailable.
+  ClusterClient(const ClusterConfig& config, std::chrono::milliseconds retry_duration);
+
+  Json call_route(const std::string& method, const std::string& target, std::string body = {});
+
+  // Returns the status once the job is durable. `parameters` must contain request_id, which makes retries idempotent.
+  Json submit_job(std::string job_text, const QueryParameters& parameters);
+
+  // Returns the result document, or the status if the job has none.
+  Json get_result(const std::string& job_id);
+
+  // Returns once the job is no longer active. After the first response it outlasts any outage, which it reports to
+  // `report_status` as the last status with another message.
+  void wait_for_job(const std::string& job_id, const std::function<void(const Json&)>& report_status);
+
+  // Like get_result, but outlasts any outage, such as that of all workers that hold the result.
+  Json wait_for_result(const std::string& job_id);
+
+  // Returns the statuses of the newest `limit` jobs that match `filter`.
+  Json list_jobs(QueryParameters filter, uint64_t limit);
+
+  // Passes each line of the response to `visit_line`.
+  void stream_lines(const std::string& target, const std::function<void(std::string_view)>& visit_line);
+
+ private:
+  HttpResponse send_request(const HttpRequest& request, std::chrono::milliseconds timeout, const BodySink& sink = {});
+
+  HttpClient http_client_;
+  std::chrono::milliseconds retry_duration_;
+};
+
+}  // namespace paulimesh

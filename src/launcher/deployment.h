@@ -1,0 +1,51 @@
+#pragma once
+
+#include <cstdint>
+#include <filesystem>
+#include <set>
+#include <string>
+#include <vector>
+
+#include "launcher/managed_process.h"
+
+namespace paulimesh {
+
+struct MachinePorts {
+  uint16_t api = 7700;
+  uint16_t worker = 7701;
+  uint16_t etcd_client = 7702;
+  uint16_t etcd_peer = 7703;
+  uint16_t etcd_status = 7704;
+};
+
+struct MachineConfig {
+  std::string name;
+  std::string host;
+  std::string listen_host;
+  std::set<std::string> roles;
+  std::filesystem::path data_directory = "/var/lib/paulimesh";
+  MachinePorts ports;
+  DaemonSettings settings;
+
+  [[nodiscard]] std::filesystem::path get_directory() const { return data_directory / name; }
+};
+
+// The configuration file of a cluster on several machines. See docs/operations.md.
+struct Deployment {
+  std::filesystem::path credentials_directory;
+  std::vector<MachineConfig> machines;
+
+  // An empty `name` selects the machine whose name or host is this machine's host name. Throws InvalidInput.
+  [[nodiscard]] const MachineConfig& find_machine(const std::string& name) const;
+  [[nodiscard]] std::vector<MachineConfig> list_machines(const std::string& role) const;
+  // Sets only the URLs.
+  [[nodiscard]] ClusterConfig make_cluster_config() const;
+};
+
+// Throws InvalidInput.
+Deployment read_deployment(const std::filesystem::path& path);
+
+// Creates the credentials that are missing, and returns the path of the administrator's cluster.json.
+std::filesystem::path create_deployment_credentials(const Deployment& deployment);
+
+}  // namespace paulimesh

@@ -1,0 +1,260 @@
+#include "launcher/local_cluster.h"
+
+#include <algorithm>
+#include <map>
+#include <thread>
+
+#include <fmt/format.h>
+
+#include "circuit/job.h"
+#include "client/cluster_client.h"
+#include "launcher/credentials.h"
+#include "launcher/etcd_member.h"
+#include "launcher/files.h"
+#include "launcher/local_layout.h"
+
+namespace paulimesh {
+namespace {
+
+using Json = nlohmann::ordered_json;
+using WorkerEntries = std::map<std::string, Json>;
+
+constexpr const char* kLoopbackHost = "127.0.0.1";
+constexpr const char* kConfigName = "cluster.json";
+constexpr const char* kLockName = "cluster.lock";
+
+Json read_cluster_document(const std::filesystem::path& path) {
+  Json document = Json::parse(read_text_file(path), nullptr, false);
+  if (!document.contains("launcher")) {
+    throw InvalidInput(fmt::format("{} was not written by `paulimesh cluster up`", path.string()));
+  }
+  return document;
+}
+
+class LocalCluster {
+ public:
+  LocalCluster(const std::filesystem::path& directory, const LocalClusterOptions& options)
+      : config_path_(directory / kConfigName), deadline_(std::chrono::steady_clock::now() + options.timeout) {
+    Json previous_processes = Json::array();
+    if (std::filesystem::exists(config_path_)) {
+      const Json document = read_cluster_document(config_path_);
+      layout_ = nlohmann::json(document["launcher"]);
+      previous_processes = document.at("processes");
+    }
+    layout_.apply_options(options, directory);
+
+    const CredentialStore credentials(directory / "credentials");
+    credentials.create_authority();
+    credentials.create_machine_credentials("local", kLoopbackHost, false);
+    config_.tls = credentials.get_machine_files("local");
+    config_.token = credentials.read_administrator_token();
+
+    const size_t previous_worker_count =
+        std::ranges::count_if(previous_processes, [](const Json& entry) { return entry.at("role") == kWorkerRole; });
+    define_processes({directory, config_path_, kLoopbackHost, layout_.get_effective_settings()},
+                     std::max<size_t>(previous_worker_count, layout_.worker_count));
+    restore_process_handles(previous_processes, processes_);
+    client_.emplace(config_, std::chrono::milliseconds(0));
+  }
+
+  void start_processes() {
+    write_config();
+    previous_workers_ = fetch_workers();
+    wait_until([&] { return reconcile_processes() && are_coordinators_ready() && are_workers_ready(); });
+    remove_surplus_workers();
+  }
+
+ private:
+  void define_processes(const DaemonContext& context, size_t worker_count) {
+    std::vector<EtcdMemberAddress> addresses;
+    for (size_t index = 0; index < kControlReplicaCount; ++index) {
+      addresses.push_back({fmt::format("etcd-{}", index), kLoopbackHost, layout_.get_etcd_client_port(index),
+                           layout_.get_etcd_peer_port(index)});
+      config_.etcd_endpoints.push_back(addresses.back().get_client_url());
+    }
+    for (size_t index = 0; index < kControlReplicaCount; ++index) {
+      processes_.push_back(etcd_members_.emplace_back(addresses, index, config_.tls).make_process(context));
+    }
+    for (size_t index = 0; index < kControlReplicaCount; ++index) {
+      config_.coordinators.push_back(format_url(kLoopbackHost, layout_.get_coordinator_port(index)));
+      processes_.push_back(context.make_coordinator(fmt::format("coordinator-{}", index), config_.coordinators.back()));
+    }
+    for (size_t index = 0; index < worker_count; ++index) {
+      processes_.push_back(context.make_worker(fmt::format("worker-{}", index),
+                                               format_address(kLoopbackHost, layout_.get_worker_port(index))));
+    }
+  }
+
+  void write_config() {
+    Json document = serialize_cluster_config(config_);
+    document["processes"] = serialize_processes(processes_);
+    document["launcher"] = nlohmann::json(layout_);
+    std::string text = document.dump(2) + "\n";
+    if (text != written_config_) write_private_file(config_path_, text);
+    written_config_ = std::move(text);
+  }
+
+  void wait_until(const std::function<bool()>& is_complete) {
+    while (!is_complete()) {
+      if (std::chrono::steady_clock::now() >= deadline_) {
+        throw std::runtime_error(fmt::format("timeout: {}; the logs are in {}", pending_reason_,
+                                             processes_.front().log_path.parent_path().string()));
+      }
+      std::this_thread::sleep_for(std::chrono::milliseconds(20));
+    }
+  }
+
+  bool report_pending(std::string reason) {
+    pending_reason_ = std::move(reason);
+    return false;
+  }
+
+  // A process that was paused with SIGSTOP is neither restarted nor waited for.
+  static bool is_paused(const ManagedProcess& process) {
+    return get_process_state(process.handle) == ProcessState::kStopped;
+  }
+
+  EtcdStatuses collect_etcd_statuses() const {
+    EtcdStatuses statuses;
+    for (size_t index = 0; index < kControlReplicaCount; ++index) {
+      statuses.emplace_back(read_etcd_member_status(processes_[index]));
+    }
+    return statuses;
+  }
+
+  bool reconcile_process(size_t index) {
+    constexpr uint32_t kMaxStartCount = 4;
+    ManagedProcess& process = processes_[index];
+    if (process.start_count >= kMaxStartCount && get_process_state(process.handle) == ProcessState::kExited) {
+      throw std::runtime_error(fmt::format("{} exited {} times; {} ends with:\n{}", process.name, kMaxStartCount,
+                                           process.log_path.string(), read_log_tail(process.log_path)));
+    }
+    if (process.role == kEtcdRole) {
+      if (etcd_members_[index].reconcile_process(process, [&] { return collect_etcd_statuses(); })) return true;
+      return is_paused(process) || report_pending(process.name + " cannot vote until it has caught up with a quorum");
+    }
+    if (process.needs_start()) process.start_process();
+    return get_process_state(process.handle) <= ProcessState::kStopped || report_pending(process.name + " has exited");
+  }
+
+  bool reconcile_processes() {
+    bool are_all_running = true;
+    try {
+      for (size_t index = 0; index < processes_.size(); ++index) are_all_running &= reconcile_process(index);
+    } catch (const std::exception&) {
+      write_config();
+      throw;
+    }
+    write_config();
+    return are_all_running;
+  }
+
+  bool are_coordinators_ready() {
+    for (size_t index = 0; index < kControlReplicaCount; ++index) {
+      const ManagedProcess& process = processes_[kControlReplicaCount + index];
+      if (is_paused(process)) continue;
+      ClusterConfig config = config_;
+      config.coordinators = {config_.coordinators[index]};
+      try {
+        const Json health = ClusterClient(config, std::chrono::milliseconds(0)).call_route("GET", "/v1/health");
+        if (health.at("leader").is_null()) return report_pending(process.name + ": " + health.value("message", ""));
+      } catch (const ApiError& error) {
+        return report_pending(process.name + ": " + error.what());
+      }
+    }
+    return true;
+  }
+
+  WorkerEntries fetch_workers() {
+    WorkerEntries workers;
+    try {
+      const Json cluster = client_->call_route("GET", "/v1/cluster");
+      for (const Json& worker : cluster.at("workers")) workers[worker.at("name")] = worker;
+    } catch (const ApiError& error) {
+      report_pending(error.what());
+    }
+    return workers;
+  }
+
+  bool are_workers_ready() {
+    const WorkerEntries workers = fetch_workers();
+    return !workers.empty() && std::ranges::all_of(processes_, [&](const ManagedProcess& process) {
+      if (process.role != kWorkerRole || is_paused(process)) return true;
+      const auto current = workers.find(process.name);
+      const auto previous = previous_workers_.find(process.name);
+      // The leader lists a killed worker as up until its heartbeat times out.
+      const bool is_registered = current != workers.end() && current->second.at("state") != "down" &&
+                                 (process.start_count == 0 || previous == previous_workers_.end() ||
+                                  previous->second.at("incarnation") != current->second.at("incarnation"));
+      return is_registered || report_pending(process.name + " has not registered with the leader");
+    });
+  }
+
+  bool try_call_route(const std::string& method, const std::string& target) {
+    try {
+      client_->call_route(method, target);
+      return true;
+    } catch (const ApiError& error) {
+      return error.code == "not_found" || report_pending(error.what());
+    }
+  }
+
+  void remove_surplus_workers() {
+    const auto first_surplus = processes_.begin() + 2 * kControlReplicaCount + layout_.worker_count;
+    const std::vector<ManagedProcess> surplus(first_surplus, processes_.end());
+    for (const ManagedProcess& process : surplus) {
+      wait_until([&] { return try_call_route("POST", "/v1/workers/" + process.name + "/drain"); });
+    }
+    for (const ManagedProcess& process : surplus) {
+      wait_until([&] {
+        return fetch_workers()[process.name]["state"] == "drained" || report_pending(process.name + " is not drained");
+      });
+    }
+    stop_processes(serialize_processes(surplus));
+    for (const ManagedProcess& process : surplus) {
+      wait_until([&] { return try_call_route("DELETE", "/v1/workers/" + process.name); });
+    }
+    processes_.erase(first_surplus, processes_.end());
+    write_config();
+  }
+
+  std::filesystem::path config_path_;
+  std::chrono::steady_clock::time_point deadline_;
+  LocalLayout layout_;
+  ClusterConfig config_;
+  std::vector<EtcdMember> etcd_members_;
+  std::vector<ManagedProcess> processes_;  // The etcd members, the coordinators and the workers, in that order.
+  std::optional<ClusterClient> client_;
+  WorkerEntries previous_workers_;
+  std::string written_config_;
+  std::string pending_reason_;
+};
+
+}  // namespace
+
+std::filesystem::path start_local_cluster(const LocalClusterOptions& options) {
+  std::filesystem::create_directories(options.directory);
+  const std::filesystem::path directory = std::filesystem::canonical(options.directory);
+  const FileLock lock(directory / kLockName);
+  lock.acquire_lock();
+  const bool is_new = !std::filesystem::exists(directory / kConfigName);
+  LocalCluster cluster(directory, options);
+  try {
+    cluster.start_processes();
+  } catch (const std::exception&) {
+    if (is_new) stop_processes(read_cluster_document(directory / kConfigName).at("processes"));
+    throw;
+  }
+  return directory / kConfigName;
+}
+
+void stop_local_cluster(const std::filesystem::path& directory) {
+  if (!std::filesystem::exists(directory / kConfigName)) {
+    throw InvalidInput(fmt::format("--directory: {} contains no {}", directory.string(), kConfigName));
+  }
+  const FileLock lock(directory / kLockName);
+  lock.acquire_lock();
+  stop_processes(read_cluster_document(directory / kConfigName).at("processes"));
+}
+
+}  // namespace paulimesh

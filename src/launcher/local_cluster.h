@@ -1,0 +1,25 @@
+#pragma once
+
+#include <cstdint>
+#include <filesystem>
+#include <optional>
+
+#include "launcher/managed_process.h"
+
+namespace paulimesh {
+
+// An omitted setting keeps its value from the previous start.
+struct LocalClusterOptions {
+  std::filesystem::path directory;
+  std::optional<uint32_t> worker_count;
+  DaemonSettings settings;
+  std::chrono::seconds timeout{120};
+};
+
+// Starts the processes that are not running, and returns the path of cluster.json once the cluster is ready.
+// Workers beyond `worker_count` are drained and stopped.
+std::filesystem::path start_local_cluster(const LocalClusterOptions& options);
+
+void stop_local_cluster(const std::filesystem::path& directory);
+
+}  // namespace paulimesh

@@ -1,0 +1,197 @@
+#include "launcher/machine_supervisor.h"
+
+#include <unistd.h>
+
+#include <csignal>
+#include <mutex>
+#include <optional>
+#include <thread>
+
+#include <fmt/format.h>
+
+#include "circuit/job.h"
+#include "launcher/credentials.h"
+#include "launcher/etcd_member.h"
+#include "launcher/etcd_status_exchange.h"
+#include "launcher/files.h"
+#include "protocol/log.h"
+
+namespace paulimesh {
+namespace {
+
+using Json = nlohmann::ordered_json;
+
+std::filesystem::path get_state_path(const MachineConfig& machine) {
+  return machine.get_directory() / "processes.json";
+}
+
+// A machine that never ran has no supervisor and no processes.
+Json read_state(const MachineConfig& machine) {
+  if (!std::filesystem::exists(get_state_path(machine))) return {{"processes", Json::array()}};
+  return Json::parse(read_text_file(get_state_path(machine)));
+}
+
+ProcessHandle read_supervisor_handle(const MachineConfig& machine) {
+  const Json state = read_state(machine);
+  return {.pid = state.value("pid", 0), .start_token = state.value("start_token", "")};
+}
+
+class MachineSupervisor {
+ public:
+  MachineSupervisor(const Deployment& deployment, const MachineConfig& machine)
+      : machine_(machine), etcd_machines_(deployment.list_machines(kEtcdRole)) {
+    const DaemonContext context{machine.get_directory(), machine.get_directory() / "daemon.json", machine.listen_host,
+                                machine.settings};
+    write_daemon_config(deployment, context.config_path);
+    if (machine.roles.contains(kEtcdRole)) define_etcd_member(context);
+    if (machine.roles.contains(kCoordinatorRole)) {
+      processes_.push_back(
+          context.make_coordinator(machine.name + "-coordinator", format_url(machine.host, machine.ports.api)));
+    }
+    if (machine.roles.contains(kWorkerRole)) {
+      processes_.push_back(context.make_worker(machine.name, format_address(machine.host, machine.ports.worker)));
+    }
+    Json previous_processes = read_state(machine).at("processes");
+    restore_process_handles(previous_processes, processes_);
+    std::erase_if(previous_processes.get_ref<Json::array_t&>(),
+                  [&](const Json& entry) { return machine.roles.contains(entry.at("role")); });
+    stop_processes(previous_processes);
+  }
+
+  void force_new_cluster() {
+    if (!etcd_member_) throw InvalidInput(fmt::format("--force-new-cluster: {} has no etcd role", machine_.name));
+    etcd_member_->force_new_cluster(processes_.front());
+  }
+
+  void run_until_signal(const sigset_t& stop_signals) {
+    constexpr timespec kPollInterval{.tv_sec = 0, .tv_nsec = 200'000'000};
+    std::optional<EtcdStatusServer> status_server;
+    if (etcd_member_) {
+      published_etcd_process_ = processes_.front();
+      status_server.emplace(machine_.listen_host, machine_.ports.etcd_status, tls_, [this] {
+        const std::scoped_lock lock(mutex_);
+        return read_etcd_member_status(published_etcd_process_);
+      });
+    }
+    publish_state();
+    do {
+      // The other daemons first, since a step of the etcd member may wait for timeouts.
+      for (auto process = processes_.rbegin(); process != processes_.rend(); ++process) reconcile_process(*process);
+    } while (sigtimedwait(&stop_signals, nullptr, &kPollInterval) < 0);
+    stop_processes(serialize_processes(processes_));
+    log_event("machine_stopped", {{"name", machine_.name}});
+  }
+
+ private:
+  void write_daemon_config(const Deployment& deployment, const std::filesystem::path& path) {
+    const CredentialStore credentials(deployment.credentials_directory);
+    tls_ = credentials.get_machine_files(machine_.name);
+    if (!std::filesystem::exists(tls_.certificate_file)) {
+      throw InvalidInput(fmt::format("{} does not exist; run `paulimesh credentials` and copy its output",
+                                     tls_.certificate_file.string()));
+    }
+    ClusterConfig config = deployment.make_cluster_config();
+    config.tls = tls_;
+    if (machine_.roles.contains(kCoordinatorRole)) config.token = credentials.read_machine_token(machine_.name);
+    write_private_file(path, serialize_cluster_config(config).dump(2) + "\n");
+  }
+
+  void define_etcd_member(const DaemonContext& context) {
+    std::vector<EtcdMemberAddress> addresses;
+    size_t own_index = 0;
+    for (const MachineConfig& peer : etcd_machines_) {
+      if (peer.name == machine_.name) own_index = addresses.size();
+      addresses.push_back({peer.name + "-etcd", peer.host, peer.ports.etcd_client, peer.ports.etcd_peer});
+    }
+    processes_.push_back(etcd_member_.emplace(addresses, own_index, tls_).make_process(context));
+  }
+
+  [[nodiscard]] EtcdStatuses collect_etcd_statuses() const {
+    EtcdStatuses statuses;
+    for (const MachineConfig& peer : etcd_machines_) {
+      statuses.push_back(peer.name == machine_.name
+                             ? read_etcd_member_status(processes_.front())
+                             : fetch_etcd_status(format_url(peer.host, peer.ports.etcd_status), tls_));
+    }
+    return statuses;
+  }
+
+  // A failure, such as a full disk, must not end the supervision of the other processes.
+  void reconcile_process(ManagedProcess& process) {
+    try {
+      const pid_t previous_pid = process.handle.pid;
+      if (process.role == kEtcdRole) {
+        const bool is_voting = etcd_member_->reconcile_process(process, [this] { return collect_etcd_statuses(); });
+        if (std::exchange(is_etcd_voting_, is_voting) != is_voting) {
+          log_event(is_voting ? "etcd_member_voting" : "etcd_member_waiting", {{"name", process.name}});
+        }
+      } else if (process.needs_start()) {
+        process.start_process();
+      }
+      if (process.handle.pid == previous_pid) return;
+      log_event("process_started", {{"name", process.name}, {"pid", process.handle.pid}, {"log", process.log_path}});
+      publish_state();
+    } catch (const std::exception& error) {
+      log_warning("process_start_failed", {{"name", process.name}, {"message", error.what()}});
+    }
+  }
+
+  void publish_state() {
+    if (etcd_member_) {
+      const std::scoped_lock lock(mutex_);
+      published_etcd_process_ = processes_.front();
+    }
+    const ProcessHandle self = get_process_handle(getpid());
+    const Json state = {{"version", 1},
+                        {"pid", self.pid},
+                        {"start_token", self.start_token},
+                        {"processes", serialize_processes(processes_)}};
+    write_private_file(get_state_path(machine_), state.dump(2) + "\n");
+  }
+
+  const MachineConfig& machine_;
+  std::vector<MachineConfig> etcd_machines_;
+  TlsFiles tls_;
+  std::optional<EtcdMember> etcd_member_;
+  std::optional<bool> is_etcd_voting_;
+  std::vector<ManagedProcess> processes_;  // The etcd member, if any, is first.
+  std::mutex mutex_;
+  ManagedProcess published_etcd_process_;  // Guarded by mutex_.
+};
+
+}  // namespace
+
+void supervise_machine(const Deployment& deployment, const MachineConfig& machine, bool forces_new_cluster) {
+  sigset_t stop_signals;
+  sigemptyset(&stop_signals);
+  sigaddset(&stop_signals, SIGTERM);
+  sigaddset(&stop_signals, SIGINT);
+  pthread_sigmask(SIG_BLOCK, &stop_signals, nullptr);
+
+  std::filesystem::create_directories(machine.get_directory());
+  const FileLock lock(machine.get_directory() / "supervisor.lock");
+  if (!lock.try_acquire_lock()) throw std::runtime_error(fmt::format("{} already has a supervisor", machine.name));
+  MachineSupervisor supervisor(deployment, machine);
+  if (forces_new_cluster) supervisor.force_new_cluster();
+  supervisor.run_until_signal(stop_signals);
+}
+
+void spawn_supervisor(const MachineConfig& machine, const std::vector<std::string>& arguments) {
+  if (get_process_state(read_supervisor_handle(machine)) <= ProcessState::kStopped) return;
+  const std::filesystem::path log_path = machine.get_directory() / "logs" / "supervisor.log";
+  const ProcessHandle supervisor = spawn_process(arguments, log_path);
+  while (read_supervisor_handle(machine).pid != supervisor.pid) {
+    if (get_process_state(supervisor) >= ProcessState::kExiting) {
+      throw std::runtime_error(
+          fmt::format("the supervisor has exited; {} ends with:\n{}", log_path.string(), read_log_tail(log_path)));
+    }
+    std::this_thread::sleep_for(std::chrono::milliseconds(20));
+  }
+}
+
+void stop_machine(const MachineConfig& machine) {
+  terminate_processes({read_supervisor_handle(machine)}, std::chrono::seconds(30));
+  stop_processes(read_state(machine).at("processes"));
+}
+
+}  // namespace paulimesh

@@ -1,0 +1,22 @@
+#pragma once
+
+#include <filesystem>
+#include <string>
+#include <vector>
+
+#include "launcher/deployment.h"
+
+namespace paulimesh {
+
+// Runs the roles of `machine` and restarts them when they exit, until SIGTERM or SIGINT stops them all.
+// Processes that an earlier supervisor left running are adopted.
+void supervise_machine(const Deployment& deployment, const MachineConfig& machine, bool forces_new_cluster);
+
+// Runs `arguments`, the command line of the supervisor, in the background, unless the machine has a supervisor.
+// Returns once the supervisor has loaded its configuration.
+void spawn_supervisor(const MachineConfig& machine, const std::vector<std::string>& arguments);
+
+// Stops the supervisor and the daemons of `machine`. The data stays.
+void stop_machine(const MachineConfig& machine);
+
+}  // namespace paulimesh

@@ -1,0 +1,14 @@
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <filesystem>
+#include <vector>
+
+namespace paulimesh {
+
+// Returns free loopback ports below the kernel's ephemeral range. They stay reserved against other clusters of this
+// user while `cluster_directory` exists, so that a stopped process finds its port free when it restarts.
+std::vector<uint16_t> allocate_ports(size_t port_count, const std::filesystem::path& cluster_directory);
+
+}  // namespace paulimesh

@@ -1,0 +1,140 @@
+#include "launcher/process.h"
+
+#include <fcntl.h>
+#include <spawn.h>
+#include <sys/wait.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <csignal>
+#include <fstream>
+#include <iterator>
+#include <optional>
+#include <sstream>
+#include <system_error>
+#include <thread>
+
+#include <fmt/format.h>
+
+namespace paulimesh {
+namespace {
+
+struct KernelStatus {
+  char state = 0;
+  bool is_exiting = false;
+  uint64_t thread_count = 0;
+  std::string start_token;
+};
+
+std::string read_first_line(const std::string& path) {
+  std::ifstream file(path);
+  std::string line;
+  std::getline(file, line);
+  return line;
+}
+
+std::optional<KernelStatus> read_kernel_status(pid_t pid) {
+  // Field numbers of /proc/PID/stat as in proc(5). Field 2, the command name, may contain spaces.
+  constexpr size_t kStateField = 3;
+  constexpr size_t kFlagsField = 9;
+  constexpr size_t kThreadCountField = 20;
+  constexpr size_t kStartTimeField = 22;
+  constexpr size_t kPendingSignalsField = 31;
+  constexpr uint64_t kExitingFlag = 0x4;
+  static const std::string kBootId = read_first_line("/proc/sys/kernel/random/boot_id");
+
+  const std::string line = read_first_line(fmt::format("/proc/{}/stat", pid));
+  std::istringstream stream(line.substr(line.rfind(')') + 1));
+  std::vector<std::string> fields(kStateField);
+  fields.insert(fields.end(), std::istream_iterator<std::string>(stream), {});
+  if (fields.size() <= kPendingSignalsField) return std::nullopt;
+  const bool has_pending_kill = ((std::stoull(fields[kPendingSignalsField]) >> (SIGKILL - 1)) & 1) != 0;
+  return KernelStatus{.state = fields[kStateField][0],
+                      .is_exiting = has_pending_kill || (std::stoull(fields[kFlagsField]) & kExitingFlag) != 0,
+                      .thread_count = std::stoull(fields[kThreadCountField]),
+                      .start_token = fmt::format("{}:{}", kBootId, fields[kStartTimeField])};
+}
+
+void signal_processes(const std::vector<ProcessHandle>& processes, int signal_number) {
+  for (const ProcessHandle& process : processes) {
+    if (get_process_state(process) != ProcessState::kExited) kill(process.pid, signal_number);
+  }
+}
+
+bool wait_for_exit(const std::vector<ProcessHandle>& processes, std::chrono::milliseconds timeout) {
+  const auto deadline = std::chrono::steady_clock::now() + timeout;
+  for (const ProcessHandle& process : processes) {
+    while (get_process_state(process) != ProcessState::kExited) {
+      if (std::chrono::steady_clock::now() >= deadline) return false;
+      std::this_thread::sleep_for(std::chrono::milliseconds(5));
+    }
+  }
+  return true;
+}
+
+}  // namespace
+
+ProcessHandle spawn_process(const std::vector<std::string>& arguments, const std::filesystem::path& log_path) {
+  std::filesystem::create_directories(log_path.parent_path());
+  posix_spawn_file_actions_t actions;
+  posix_spawn_file_actions_init(&actions);
+  posix_spawn_file_actions_addopen(&actions, STDIN_FILENO, "/dev/null", O_RDONLY, 0);
+  posix_spawn_file_actions_addopen(&actions, STDOUT_FILENO, log_path.c_str(), O_WRONLY | O_CREAT | O_APPEND, 0600);
+  posix_spawn_file_actions_adddup2(&actions, STDOUT_FILENO, STDERR_FILENO);
+  posix_spawn_file_actions_addclosefrom_np(&actions, STDERR_FILENO + 1);
+
+  posix_spawnattr_t attributes;
+  posix_spawnattr_init(&attributes);
+  sigset_t blocked_signals;
+  sigemptyset(&blocked_signals);
+  posix_spawnattr_setsigmask(&attributes, &blocked_signals);
+  posix_spawnattr_setflags(&attributes, POSIX_SPAWN_SETSID | POSIX_SPAWN_SETSIGMASK);
+
+  std::vector<std::string> argument_copies = arguments;
+  std::vector<char*> argument_pointers(arguments.size() + 1, nullptr);
+  std::ranges::transform(argument_copies, argument_pointers.begin(), [](std::string& text) { return text.data(); });
+  pid_t pid = 0;
+  const int error = posix_spawnp(&pid, argument_pointers[0], &actions, &attributes, argument_pointers.data(), environ);
+  posix_spawnattr_destroy(&attributes);
+  posix_spawn_file_actions_destroy(&actions);
+  if (error != 0) throw std::system_error(error, std::generic_category(), fmt::format("cannot start {}", arguments[0]));
+  return get_process_handle(pid);
+}
+
+ProcessHandle get_process_handle(pid_t pid) {
+  return {.pid = pid, .start_token = read_kernel_status(pid).value_or(KernelStatus{}).start_token};
+}
+
+ProcessState get_process_state(const ProcessHandle& process) {
+  const std::optional<KernelStatus> status = read_kernel_status(process.pid);
+  if (!status || status->start_token != process.start_token) return ProcessState::kExited;
+  // The main thread becomes a zombie before the other threads have released the file descriptors.
+  if (status->state == 'Z' && status->thread_count <= 1) {
+    waitpid(process.pid, nullptr, WNOHANG);
+    return ProcessState::kExited;
+  }
+  if (status->is_exiting) return ProcessState::kExiting;
+  return status->state == 'T' ? ProcessState::kStopped : ProcessState::kRunning;
+}
+
+void terminate_processes(const std::vector<ProcessHandle>& processes, std::chrono::milliseconds timeout) {
+  constexpr std::chrono::seconds kKillTimeout(60);
+  signal_processes(processes, SIGTERM);
+  signal_processes(processes, SIGCONT);
+  if (wait_for_exit(processes, timeout)) return;
+  signal_processes(processes, SIGKILL);
+  if (!wait_for_exit(processes, kKillTimeout)) {
+    throw std::runtime_error(fmt::format("a process has not exited {} s after SIGKILL", kKillTimeout.count()));
+  }
+}
+
+std::filesystem::path get_executable_path() { return std::filesystem::read_symlink("/proc/self/exe"); }
+
+std::string read_log_tail(const std::filesystem::path& log_path) {
+  constexpr std::streamoff kTailBytes = 1500;
+  std::ifstream file(log_path, std::ios::ate);
+  file.seekg(std::max<std::streamoff>(0, file.tellg() - kTailBytes));
+  return {std::istreambuf_iterator<char>(file), {}};
+}
+
+}  // namespace paulimesh

@@ -1,0 +1,43 @@
+#pragma once
+
+#include <sys/types.h>
+
+#include <chrono>
+#include <cstdint>
+#include <filesystem>
+#include <string>
+#include <vector>
+
+namespace paulimesh {
+
+// Identifies a process even after its pid was reused or the machine was rebooted.
+struct ProcessHandle {
+  pid_t pid = 0;
+  std::string start_token;  // The boot id and the start time in clock ticks.
+};
+
+enum class ProcessState : uint8_t {
+  kRunning,
+  kStopped,  // By SIGSTOP.
+  kExiting,  // May still hold its ports and file locks.
+  kExited,
+};
+
+// Starts `arguments` in a new session, with both output streams appended to `log_path`.
+// The program is searched in PATH if its name has no slash.
+ProcessHandle spawn_process(const std::vector<std::string>& arguments, const std::filesystem::path& log_path);
+
+ProcessHandle get_process_handle(pid_t pid);
+
+// Also reaps the process if it is an exited child of this one.
+ProcessState get_process_state(const ProcessHandle& process);
+
+// Sends SIGTERM, and SIGKILL after `timeout`. Returns when all processes have exited.
+void terminate_processes(const std::vector<ProcessHandle>& processes, std::chrono::milliseconds timeout);
+
+std::filesystem::path get_executable_path();
+
+// Returns the end of a log file, for error messages.
+std::string read_log_tail(const std::filesystem::path& log_path);
+
+}  // namespace paulimesh
