@@ -4,7 +4,6 @@
 
 #include <fmt/format.h>
 
-#include "circuit/pauli_reader.h"
 #include "cli/client_command.h"
 #include "cli/commands.h"
 #include "cli/local_job.h"
@@ -51,21 +50,8 @@ OperatorWriter::TextSink open_output(const std::string& path) {
 ExitCode export_cluster_operator(ClusterClient& client, const ExportArguments& arguments) {
   QueryParameters parameters = {{"point", std::to_string(arguments.point_index)}};
   if (arguments.largest_count) parameters["largest"] = std::to_string(*arguments.largest_count);
-  std::optional<OperatorWriter> writer;
-  const std::string target = format_job_path(arguments.local.job_path) + "/operator" + format_query(parameters);
-  client.stream_lines(target, [&](std::string_view line) {
-    const JsonDocument document(line, "the coordinator's response");
-    const JsonField& root = document.get_root();
-    if (writer) {
-      writer->add_term(read_pauli(root.get_member("pauli"), kMaxQubitCount),
-                       root.get_member("coefficient").get_number());
-    } else {
-      const auto qubit_count = root.get_member("qubits").get_integer<uint32_t>(1, kMaxQubitCount);
-      writer.emplace(open_output(arguments.output_path), qubit_count, arguments.largest_count);
-    }
-  });
-  if (!writer) throw ApiError("invalid_response", "the response is empty");
-  writer->finish_document();
+  client.stream_body(format_job_path(arguments.local.job_path) + "/operator" + format_query(parameters),
+                     open_output(arguments.output_path));
   return ExitCode::kSuccess;
 }
 

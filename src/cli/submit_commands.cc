@@ -4,7 +4,6 @@
 #include <fmt/format.h>
 
 #include "circuit/job_reader.h"
-#include "circuit/text.h"
 #include "cli/client_command.h"
 #include "cli/commands.h"
 #include "cli/output.h"
@@ -83,18 +82,11 @@ std::vector<std::string> list_job_files(const std::vector<std::string>& paths) {
   return files;
 }
 
-std::string read_job_text(const std::string& path) {
-  if (path != "-") return bundle_job_file(path);
-  std::string text = read_input_file("/dev/stdin");
-  parse_job(text, "standard input");
-  return text;
-}
-
 ExitCode submit_jobs(ClusterClient& client, const SubmitArguments& arguments, bool has_json_flag) {
   // All files are validated first, so that an invalid one does not leave a partial batch.
   const std::vector<std::string> files = list_job_files(arguments.paths);
   std::vector<std::string> texts;
-  std::ranges::transform(files, std::back_inserter(texts), read_job_text);
+  std::ranges::transform(files, std::back_inserter(texts), bundle_job_file);
 
   const std::string batch_id = arguments.request_id.empty() ? generate_random_id(12) : arguments.request_id;
   QueryParameters parameters = {{"user", arguments.user}};

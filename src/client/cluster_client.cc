@@ -15,11 +15,18 @@ constexpr std::chrono::seconds kResponseTimeout(4);
 // The same for requests that make the coordinator transfer files from workers.
 constexpr std::chrono::seconds kTransferTimeout(15);
 
-Json parse_response(const HttpResponse& response) {
-  Json document = Json::parse(response.body, nullptr, false);
-  if (document.is_object() && (response.status / 100 == 2 || document.contains("state"))) return document;
+[[noreturn]] void throw_response_error(const HttpResponse& response) {
+  const Json document = Json::parse(response.body, nullptr, false);
   if (document.contains("error")) throw ApiError(document["error"].at("code"), document["error"].at("message"));
   throw ApiError("invalid_response", fmt::format("the response with HTTP status {} is not JSON", response.status));
+}
+
+// The status of a failed or cancelled job is a valid response, although its HTTP status is 409.
+Json parse_response(const HttpResponse& response) {
+  Json document = Json::parse(response.body, nullptr, false);
+  if (!document.is_object() || (response.status / 100 != 2 && !document.contains("state")))
+    throw_response_error(response);
+  return document;
 }
 
 void wait_after_error(const ApiError& error) {
@@ -119,20 +126,12 @@ Json ClusterClient::list_jobs(QueryParameters filter, uint64_t limit) {
   return jobs;
 }
 
-void ClusterClient::stream_lines(const std::string& target, const std::function<void(std::string_view)>& visit_line) {
+void ClusterClient::stream_body(const std::string& target, const BodySink& sink) {
   // A coordinator reads the whole operator before it can send its largest terms.
   constexpr std::chrono::hours kStreamTimeout(1);
-  std::string pending;
-  const HttpResponse response = send_request({.target = target}, kStreamTimeout, [&](std::string_view data) {
-    pending += data;
-    size_t start = 0;
-    for (size_t end = 0; (end = pending.find('\n', start)) != std::string::npos; start = end + 1) {
-      visit_line(std::string_view(pending).substr(start, end - start));
-    }
-    pending.erase(0, start);
-  });
-  if (response.status != 200) parse_response(response);
-  if (response.status != 200 || !pending.empty()) throw ApiError("invalid_response", "the response is incomplete");
+  call_route("GET", "/v1/whoami");  // Skips a silent coordinator with the shorter timeout.
+  const HttpResponse response = send_request({.target = target}, kStreamTimeout, sink);
+  if (response.status != 200) throw_response_error(response);
 }
 
 }  // namespace paulimesh

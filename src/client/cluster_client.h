@@ -57,8 +57,8 @@ class ClusterClient {
   // Returns the statuses of the newest `limit` jobs that match `filter`.
   Json list_jobs(QueryParameters filter, uint64_t limit);
 
-  // Passes each line of the response to `visit_line`.
-  void stream_lines(const std::string& target, const std::function<void(std::string_view)>& visit_line);
+  // Passes the response's body to `sink` as it arrives.
+  void stream_body(const std::string& target, const BodySink& sink);
 
  private:
   HttpResponse send_request(const HttpRequest& request, std::chrono::milliseconds timeout, const BodySink& sink = {});
