@@ -44,7 +44,13 @@ void StepRunner::run_step() {
   terms_.workers.take_waiting_seconds();
   step_waiting_seconds_ = 0;
   if (options_.partition_capacity) partition_counts_ = count_partition_terms();
-  apply_operations(step);
+  // A refused step goes on as far as memory allows, so that the error names the capacity that all of it needs.
+  try {
+    apply_operations(step);
+  } catch (const LimitExceeded&) {
+    if (!refusal_) throw;
+  }
+  if (refusal_) throw CapacityExceeded(*refusal_);
   if (step.ends_pass && !step.is_backward && step.state_index == 0)
     run_.result.operator_digest = compute_operator_digest(terms_);
   ++run_.step_index;
@@ -208,12 +214,17 @@ void StepRunner::check_partition_capacity() {
   const std::vector<uint64_t> counts = count_partition_terms();
   const auto partition = static_cast<uint32_t>(std::max_element(counts.begin(), counts.end()) - counts.begin());
   const uint64_t capacity = *options_.partition_capacity;
-  if (counts[partition] <= capacity) return;
-  throw CapacityExceeded(
-      {CapacityKind::kPartitionCapacity,
-       fmt::format("the step after layer {} would grow partition {} from {} to {} terms, and partition_capacity is {}",
-                   progress_.layer, partition, partition_counts_[partition], counts[partition], capacity),
-       run_.step_index, progress_.layer, partition, partition_counts_[partition], counts[partition], capacity});
+  if (counts[partition] <= (refusal_ ? refusal_->required_count : capacity)) return;
+  refusal_ = {
+      CapacityKind::kPartitionCapacity,
+      fmt::format("the step after layer {} would grow partition {} from {} to {} terms, and partition_capacity is {}",
+                  progress_.layer, partition, partition_counts_[partition], counts[partition], capacity),
+      run_.step_index,
+      progress_.layer,
+      partition,
+      partition_counts_[partition],
+      counts[partition],
+      capacity};
 }
 
 }  // namespace paulimesh

@@ -52,6 +52,7 @@ class StepRunner {
   std::chrono::steady_clock::time_point step_start_time_;
   double step_waiting_seconds_ = 0;
   std::vector<uint64_t> partition_counts_;  // Before the step, if partitions have a capacity.
+  std::optional<CapacityError> refusal_;
 };
 
 }  // namespace paulimesh

@@ -9,7 +9,10 @@
 namespace paulimesh {
 namespace {
 
-constexpr double kSampleSize = 30000;
+constexpr double kTermsPerWorker = 1000;
+constexpr double kMinTermSampleSize = 30000;
+constexpr double kMaxTermSampleSize = 256000;
+constexpr double kBranchingSampleSize = 10000;
 
 double compute_mean_angle(const GrowthStep& step) {
   double sum = 0;
@@ -23,7 +26,7 @@ double compute_mean_angle(const GrowthStep& step) {
   return count > 0 ? sum / count : 0;
 }
 
-std::vector<CompiledTerm> sample_terms(WorkerOperator& state, uint8_t min_level) {
+std::vector<CompiledTerm> sample_terms(WorkerOperator& state, uint8_t min_level, double sample_size) {
   const TermStore& store = state.table->get_store();
   const auto select_terms = [&](TermId block, uint32_t thread_index) -> const Buffer<TermId>& {
     Buffer<TermId>& ids = state.workspaces[thread_index].target_ids;
@@ -38,7 +41,7 @@ std::vector<CompiledTerm> sample_terms(WorkerOperator& state, uint8_t min_level)
   state.workers.sum_words(total_count);
 
   const auto hash_limit =
-      static_cast<uint64_t>(0x1p63 * std::min(1.0, kSampleSize / static_cast<double>(total_count[0] + 1)));
+      static_cast<uint64_t>(0x1p63 * std::min(1.0, sample_size / static_cast<double>(total_count[0] + 1)));
   const uint64_t seed = uint64_t{state.workers.get_rank()} << 32;
   std::vector<std::string> thread_samples(state.pool.get_thread_count());
   state.table->visit_blocks([&](TermId block, uint32_t thread_index) {
@@ -65,7 +68,10 @@ std::vector<CompiledTerm> sample_terms(WorkerOperator& state, uint8_t min_level)
 
 OperatorSample sample_operator(WorkerOperator& state, const GrowthStep& step) {
   const double threshold = get_selection_threshold(state.truncation.branch_cutoff, compute_mean_angle(step));
-  return {sample_terms(state, 1), sample_terms(state, state.table->compute_level(threshold))};
+  const double term_sample_size =
+      std::clamp(kTermsPerWorker * state.workers.get_size(), kMinTermSampleSize, kMaxTermSampleSize);
+  return {sample_terms(state, 1, term_sample_size),
+          sample_terms(state, state.table->compute_level(threshold), kBranchingSampleSize)};
 }
 
 }  // namespace paulimesh

@@ -12,8 +12,11 @@ constexpr Attenuation kMaxWindowAttenuation = 400 * kAttenuationUnit;
 // Stored values overstate coefficients by their lazy cosines, so that more terms look large enough to branch. A window
 // ends once a single mode has this attenuation. With large angles every round is therefore folded at once.
 constexpr Attenuation kMaxModeAttenuation = kAttenuationUnit / 24;
-// Larger probes keep more terms at generic angles; smaller ones give less accurate derivatives near zero angles.
-constexpr double kProbeScale = 0x1p-8;
+// The derivative by an angle is resolved down to about cutoff / max(|sine|, probe), and larger probes keep more terms.
+// At generic angles a small probe suffices: it only has to keep the terms whose coefficients cancel.
+constexpr double kNearZeroAngle = 0x1p-7;
+constexpr double kNearZeroProbe = 0x1p-3;
+constexpr double kMaxGenericProbe = 0x1p-5;
 // Counting a class costs about as much as adding the attenuations of this many single gates.
 constexpr size_t kMinGateClassSize = 12;
 // Up to this many, all gates of a round get equally many neighbor groups, which makes the loop over them predictable.
@@ -23,7 +26,9 @@ double choose_probe(const CompiledGate& gate, size_t operation_index, size_t gat
   if (gate.derivatives.empty()) return 0;
   const uint64_t position = mix_bits(operation_index * kMaxRoundGateCount + gate_index + 1);
   const uint64_t hash = mix_bits(position + gate.derivatives.front().parameter + std::bit_cast<uint64_t>(gate.angle));
-  const double magnitude = kProbeScale * (0.75 + static_cast<double>(hash >> 11) * 0x1p-54);
+  const double angle = std::abs(gate.angle);
+  const double scale = angle < kNearZeroAngle ? kNearZeroProbe : std::min(angle / 4, kMaxGenericProbe);
+  const double magnitude = scale * (0.5 + static_cast<double>(hash >> 11) * 0x1p-53);
   return (hash & 1) != 0 ? magnitude : -magnitude;
 }
 
