@@ -138,6 +138,10 @@ Job read_job(std::string_view text, std::string_view source_name, QasmFile* qasm
   }
   if (const auto resources = root.find_member("resources")) job.resources = read_resources(*resources);
   if (const auto checkpoint = root.find_member("checkpoint")) job.checkpoint = read_checkpoint_settings(*checkpoint);
+  if (job.gradient && job.checkpoint.keep_operator) {
+    root.get_member("gradient")
+        .throw_error("true rewinds the operator, so checkpoint.keep_operator needs a separate job without a gradient");
+  }
   check_result_size(root, job);
   return job;
 }

@@ -101,6 +101,7 @@ TEST(JobReaderTest, NamesFieldAndValueOfInvalidJobs) {
       {R"({"truncation": {"branch_cutoff": [0, 0]}})", "truncation.branch_cutoff: expected an array of length 1"},
       {R"({"qubits": 4097})", "qubits: expected an integer from 1 to 4096, got 4097"},
       {R"({"qubits": 2.5})", "qubits: expected an integer from 1 to 4096, got 2.5"},
+      {R"({"gradient": true, "checkpoint": {"keep_operator": true}})", "gradient: true rewinds the operator"},
       {R"({"gradient": 1})", "gradient: expected true or false, got 1"},
       {R"({"name": "a\nb"})", "name: expected a name"},
       {R"({"initial_states": ["01"]})", R"(initial_states[0]: "01" has 2 characters; expected 3)"},

@@ -4,11 +4,11 @@
 
 #include <algorithm>
 
+#include "engine/distributed/worker_group.h"
 #include "net/checksum.h"
 #include "protocol/log.h"
 #include "worker/file_fetcher.h"
 #include "worker/restore_plan.h"
-#include "worker/step_agreement.h"
 
 namespace paulimesh {
 
@@ -62,8 +62,8 @@ void Membership::import_checkpoint(Propagation& propagation, const CheckpointSou
   log_event("restore_started", {{"job", plan_.job_id}, {"epoch", plan_.epoch}, {"step", checkpoint.step_index}});
   const FileFetcher fetcher{
       context_.tls, {context_.settings.link_timeout, &cancelled_}, &context_.store, &context_.health};
-  propagation.restore_state(
-      broadcast_message(communicator_.get(), [&] { return fetcher.read_content(checkpoint.state_file); }));
+  std::string state = rank_ == 0 ? fetcher.read_content(checkpoint.state_file) : "";
+  propagation.restore_state(WorkerGroup(communicator_.get()).broadcast_value(std::move(state)));
   if (const uint64_t step_index = propagation.get_progress().step_index; step_index != checkpoint.step_index) {
     throw AccountingError(fmt::format("file {} is of step {}, expected step {}", checkpoint.state_file.file.name,
                                       step_index, checkpoint.step_index));
@@ -77,13 +77,9 @@ void Membership::import_checkpoint(Propagation& propagation, const CheckpointSou
 
 bool Membership::resize_attempt(Propagation& propagation, const AttemptPlan& plan) {
   auto previous_communicator = connect_members(plan, 0);
-  if (plan.members[rank_].is_joining) propagation.restore_state(communicator_->receive_message(0));
-  if (rank_ == 0) {
-    const std::string state = propagation.save_state();
-    for (uint32_t peer = 1; peer < plan.members.size(); ++peer) {
-      if (plan.members[peer].is_joining) communicator_->send_message(peer, state);
-    }
-  }
+  const std::string state =
+      WorkerGroup(communicator_.get()).broadcast_value(rank_ == 0 ? propagation.save_state() : "");
+  if (plan.members[rank_].is_joining) propagation.restore_state(state);
   propagation.join_workers(communicator_.get(), list_shares());
   if (plan.members[rank_].share == 0) return false;
 

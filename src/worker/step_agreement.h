@@ -19,7 +19,7 @@ struct MemberStatus {
   uint8_t is_save_due = 0;
   uint8_t can_save = 0;
   uint8_t lacks_memory = 0;
-  uint32_t padding = 0;
+  uint32_t rank = 0;  // Set by agree_on_step.
 };
 
 enum class StepAction : uint8_t { kAdvance, kWait, kSave, kRebalance, kResize, kSuspend };
@@ -34,10 +34,7 @@ StepAction choose_step_action(const std::vector<MemberStatus>& statuses, uint64_
 
 // Collective. Rank 0 gathers the statuses and calls `decide`; all ranks return its decision. `communicator` is null
 // for a single member.
-StepDecision agree_on_step(Communicator* communicator, const MemberStatus& status,
+StepDecision agree_on_step(Communicator* communicator, MemberStatus status,
                            const std::function<StepDecision(const std::vector<MemberStatus>&)>& decide);
-
-// Collective. Returns the result of `get_message`, which only rank 0 calls.
-std::string broadcast_message(Communicator* communicator, const std::function<std::string()>& get_message);
 
 }  // namespace paulimesh

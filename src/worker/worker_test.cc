@@ -12,9 +12,9 @@ using testing::HasSubstr;
 
 constexpr uint64_t kStopStep = 4;
 
-// A kicked Ising chain that grows to thousands of terms.
+// A kicked Ising chain that grows to tens of thousands of terms.
 std::string make_job_text(const nlohmann::json& extra_fields = nlohmann::json::object()) {
-  constexpr int kQubitCount = 10;
+  constexpr int kQubitCount = 8;
   nlohmann::json fields;
   nlohmann::json couplings;
   for (int qubit = 0; qubit < kQubitCount; ++qubit) {
