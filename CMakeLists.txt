@@ -15,6 +15,8 @@ set(PAULIMESH_SANITIZERS "" CACHE STRING "Value of -fsanitize=, such as address,
 
 # Contraction into fused multiply-adds would make results depend on the instruction set.
 add_compile_options(-Wall -Wextra -ffp-contract=off -fno-math-errno -fno-trapping-math)
+# GCC 12 gives false warnings of this kind for std::string assignments.
+add_compile_options($<$<CXX_COMPILER_ID:GNU>:-Wno-restrict>)
 if(PAULIMESH_SANITIZERS)
   add_compile_options(-fsanitize=${PAULIMESH_SANITIZERS} -fno-sanitize-recover=all -fno-omit-frame-pointer)
   add_link_options(-fsanitize=${PAULIMESH_SANITIZERS})

@@ -20,6 +20,7 @@ from benchmarks.circuits import Json
 from benchmarks.workloads import STANDARD_WORKLOADS, WIDE_WORKLOADS, WORKLOADS, build_job, list_check_failures
 
 REPOSITORY = Path(__file__).resolve().parents[1]
+DEFAULT_BINARY = REPOSITORY / "build/bin/paulimesh"
 WORKLOAD_GROUPS = {"standard": list(STANDARD_WORKLOADS), "wide": list(WIDE_WORKLOADS), "all": list(WORKLOADS)}
 
 
@@ -112,7 +113,7 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--threads", type=int, default=len(os.sched_getaffinity(0)), help="default: all processors")
     parser.add_argument("--peer-threads", type=int, action="append", help="repeatable; monoprop's best one is reported")
     parser.add_argument("--no-peer", action="store_true", help="do not run monoprop")
-    parser.add_argument("--binary", type=Path, default=REPOSITORY / "build/bin/paulimesh")
+    parser.add_argument("--binary", type=Path, default=DEFAULT_BINARY)
     parser.add_argument("--baseline", type=Path, help="an earlier paulimesh binary to compare with")
     arguments = parser.parse_args()
     if arguments.repeats < 1:

@@ -22,11 +22,20 @@ ProgressStyle LocalArguments::get_progress_style() const {
   return is_quiet ? ProgressStyle::kNone : ProgressStyle::kText;
 }
 
-LocalOptions LocalArguments::make_local_options() const {
+LocalOptions LocalArguments::make_local_options(ProgressPrinter& printer) const {
   LocalOptions options;
   options.thread_count = thread_count != 0 ? thread_count : get_default_thread_count();
   const uint64_t process_bytes = memory_bytes != 0 ? memory_bytes : get_default_memory_bytes();
   options.memory_bytes = process_bytes - std::min(get_peak_resident_bytes(), process_bytes / 2);
+  options.report_progress = [&printer](const JobProgress& progress) {
+    ProgressUpdate update;
+    update.layer = progress.layer;
+    update.layer_count = progress.layer_count;
+    update.term_count = progress.term_count;
+    update.finished_point_count = progress.finished_run_count;
+    update.point_count = progress.run_count;
+    printer.print_update(update);
+  };
   return options;
 }
 
@@ -44,16 +53,7 @@ CLI::Option* add_local_arguments(CLI::App& command, LocalArguments& arguments) {
 
 CompletedJob run_local_job(Job job, const LocalArguments& arguments) {
   ProgressPrinter printer(arguments.get_progress_style());
-  LocalOptions options = arguments.make_local_options();
-  options.report_progress = [&printer](const JobProgress& progress) {
-    ProgressUpdate update;
-    update.layer = progress.layer;
-    update.layer_count = progress.layer_count;
-    update.term_count = progress.term_count;
-    update.finished_point_count = progress.finished_run_count;
-    update.point_count = progress.run_count;
-    printer.print_update(update);
-  };
+  LocalOptions options = arguments.make_local_options(printer);
   // Static, so that the leak checker sees them as reachable; volatile, so that the optimizer keeps the stores.
   static const Job* volatile retained_job = nullptr;
   static LocalRunner* volatile retained_runner = nullptr;

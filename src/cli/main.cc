@@ -11,6 +11,7 @@ namespace {
 void register_commands(CLI::App& app) {
   // Subcommands appear in the help text in this order.
   register_run_command(app);
+  register_estimate_command(app);
   register_export_command(app);
   register_plot_command(app);
   register_worker_command(app);
