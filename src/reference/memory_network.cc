@@ -22,6 +22,7 @@ class MemoryNetwork::Endpoint : public Communicator {
 
   std::string receive_message(uint32_t peer) override {
     check_peer(peer);
+    if (rank_ == 0) std::this_thread::sleep_for(network_.receive_delay_);
     return network_.take_message(peer, rank_);
   }
 
@@ -36,8 +37,8 @@ class MemoryNetwork::Endpoint : public Communicator {
   uint32_t rank_;
 };
 
-MemoryNetwork::MemoryNetwork(uint32_t worker_count, MessageFilter filter)
-    : filter_(std::move(filter)), mailboxes_(worker_count) {
+MemoryNetwork::MemoryNetwork(uint32_t worker_count, MessageFilter filter, std::chrono::microseconds receive_delay)
+    : filter_(std::move(filter)), receive_delay_(receive_delay), mailboxes_(worker_count) {
   for (uint32_t rank = 0; rank < worker_count; ++rank) {
     communicators_.push_back(std::make_unique<Endpoint>(*this, rank));
     mailboxes_[rank].messages.resize(worker_count);

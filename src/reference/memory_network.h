@@ -1,5 +1,6 @@
 #pragma once
 
+#include <chrono>
 #include <condition_variable>
 #include <cstdint>
 #include <deque>
@@ -22,7 +23,8 @@ class MemoryNetwork {
   using MessageFilter =
       std::function<std::vector<std::string>(uint32_t sender, uint32_t receiver, std::string message)>;
 
-  explicit MemoryNetwork(uint32_t worker_count, MessageFilter filter = {});
+  // Rank 0 sleeps for `receive_delay` before it receives a message.
+  MemoryNetwork(uint32_t worker_count, MessageFilter filter, std::chrono::microseconds receive_delay);
 
   [[nodiscard]] Communicator& get_communicator(uint32_t rank) { return *communicators_[rank]; }
 
@@ -45,6 +47,7 @@ class MemoryNetwork {
   void decrement_running_count();
 
   MessageFilter filter_;
+  std::chrono::microseconds receive_delay_;
   std::vector<std::unique_ptr<Communicator>> communicators_;
   std::mutex mutex_;  // Guards the members below.
   std::vector<Mailbox> mailboxes_;

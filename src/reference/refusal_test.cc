@@ -123,7 +123,7 @@ TEST_F(RefusalTest, IndexCeiling) {
 }
 
 TEST_F(RefusalTest, Memory) {
-  program_ = compile_job(make_hubbard_job({.size = 6, .time_step = 0.1, .step_count = 6}, 4e-5));
+  program_ = compile_job(make_hubbard_job({.size = 6, .time_step = 0.1, .step_count = 5}, 1e-4));
   for (const uint32_t worker_count : {1, 2}) {
     SCOPED_TRACE(::testing::Message() << "worker_count " << worker_count);
     ThreadClusterOptions options = make_cluster_options(worker_count);

@@ -41,6 +41,11 @@ RunResult ThreadCluster::finish_run() {
   return get_worker().get_result();
 }
 
+void ThreadCluster::release_map() {
+  options_.fixed_map.reset();
+  connect_workers(options_.shares);
+}
+
 void ThreadCluster::add_workers(uint32_t added_count) {
   const std::string state = get_worker().save_state();
   for (uint32_t index = 0; index < added_count; ++index) create_worker().restore_state(state);
@@ -91,8 +96,8 @@ Propagation& ThreadCluster::create_worker() {
 
 void ThreadCluster::connect_workers(const std::vector<double>& shares) {
   // The workers refer to the previous network until they have joined the new one.
-  const auto previous_network =
-      std::exchange(network_, std::make_unique<MemoryNetwork>(workers_.size(), options_.message_filter));
+  const auto previous_network = std::exchange(
+      network_, std::make_unique<MemoryNetwork>(workers_.size(), options_.message_filter, options_.receive_delay));
   run_collective([&](uint32_t rank) {
     Communicator* communicator = workers_.size() == 1 ? nullptr : &network_->get_communicator(rank);
     if (options_.fixed_map) {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <chrono>
 #include <cstdint>
 #include <exception>
 #include <functional>
@@ -21,6 +22,7 @@ struct ThreadClusterOptions {
   std::optional<PartitionMap> fixed_map;
   uint64_t worker_memory_bytes = UINT64_MAX;
   MemoryNetwork::MessageFilter message_filter;
+  std::chrono::microseconds receive_delay{0};  // Of rank 0.
 };
 
 struct SavedOperator {
@@ -39,6 +41,8 @@ class ThreadCluster {
   void advance_steps(uint64_t step_count);
   // Throws std::logic_error if the workers' results differ.
   RunResult finish_run();
+  // Replaces a fixed map by planned ones.
+  void release_map();
   void add_workers(uint32_t added_count);
   // The higher ranks decrease by one.
   void remove_worker(uint32_t removed_rank);

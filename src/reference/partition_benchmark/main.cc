@@ -26,13 +26,14 @@ std::string print_measurement(const Job& job, uint32_t worker_count, bool use_ra
   ThreadCluster cluster(compile_job(job), options);
   const RunResult result = cluster.finish_run();
   const RunStatistics& statistics = cluster.get_worker().get_statistics();
-  fmt::print("| {} | {} | {} | {:.1f}% | {:.1f} | {:.1f} | {:.2f} | {:.2f} | {} |\n", job.name, worker_count,
+  fmt::print("| {} | {} | {} | {:.1f}% | {:.1f} | {:.1f} | {:.2f} | {:.2f} | {:.0f} |\n", job.name, worker_count,
              use_random_hash ? "random" : "planned",
              100 * divide_counts(statistics.remote_branch_count, statistics.branch_count),
              divide_counts(statistics.wire_bytes, statistics.remote_branch_count),
              divide_counts(statistics.exchange_count, cluster.get_worker().get_progress().layer_count),
              statistics.max_worker_imbalance,
-             divide_counts(statistics.rebalanced_term_count, statistics.peak_term_count), statistics.peak_term_count);
+             divide_counts(statistics.rebalanced_term_count, statistics.peak_term_count),
+             divide_counts(statistics.peak_memory_bytes, statistics.peak_term_count));
   return result.operator_digest;
 }
 
@@ -51,7 +52,7 @@ int run_benchmark(int argument_count, char** arguments) {
   if (cutoff) set_cutoffs(job, *cutoff, *cutoff);
   fmt::print(
       "| job | workers | hash | crossing | bytes per crossing branch | exchanges per layer | imbalance "
-      "| moved / peak terms | peak terms |\n|---|---|---|---|---|---|---|---|---|\n");
+      "| moved / peak terms | bytes per term |\n|---|---|---|---|---|---|---|---|---|\n");
   for (const uint32_t worker_count : worker_counts) {
     const std::string planned_digest = print_measurement(job, worker_count, false);
     if (print_measurement(job, worker_count, true) != planned_digest) {

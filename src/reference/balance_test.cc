@@ -1,0 +1,69 @@
+
+#include <gtest/gtest.h>
+
+#include "partition/planner.h"
+#include "reference/expectations.h"
+#include "reference/hubbard_quench.h"
+#include "reference/random_jobs.h"
+#include "reference/thread_cluster.h"
+
+namespace paulimesh {
+namespace {
+
+// The operators here are large enough for the engine to plan its partition map.
+class BalanceTest : public ::testing::Test {
+ protected:
+  static constexpr uint64_t kPlannedStepCount = 9;
+
+  static double compute_load(ThreadCluster& cluster, uint32_t rank) {
+    const Progress& progress = cluster.get_worker().get_progress();
+    return static_cast<double>(progress.worker_term_counts.at(rank)) / static_cast<double>(progress.term_count);
+  }
+
+  std::shared_ptr<const Program> program_ = compile_job(make_hubbard_job({.time_step = 0.07, .step_count = 12}, 4e-4));
+  RunResult expected_ = run_program(program_);
+};
+
+TEST_F(BalanceTest, PlannedMapFollowsTheSharesAndFewBranchesCross) {
+  ThreadClusterOptions options = make_cluster_options(4);
+  options.shares = {0.4, 0.1, 0.25, 0.25};
+  ThreadCluster cluster(program_, options);
+  cluster.advance_steps(kPlannedStepCount);
+  const RunStatistics early = cluster.get_worker().get_statistics();
+  expect_identical_results(cluster.finish_run(), expected_);
+  const RunStatistics& late = cluster.get_worker().get_statistics();
+  // With the random hash, 70% cross.
+  EXPECT_LT(late.remote_branch_count - early.remote_branch_count, (late.branch_count - early.branch_count) / 4);
+  for (uint32_t rank = 0; rank < 4; ++rank) EXPECT_LE(compute_load(cluster, rank), 1.25 * options.shares[rank]);
+}
+
+TEST_F(BalanceTest, SkewedMapIsBalancedAtALayerBoundary) {
+  for (const bool use_random_hash : {false, true}) {
+    SCOPED_TRACE(::testing::Message() << "use_random_hash " << use_random_hash);
+    ThreadClusterOptions options = make_cluster_options(3);
+    options.engine.use_random_hash = use_random_hash;
+    options.fixed_map =
+        make_random_map(program_->initial_basis->modes.size(), kDefaultPartitionCount, std::vector<double>{1, 10, 1});
+    ThreadCluster cluster(program_, options);
+    cluster.advance_steps(kPlannedStepCount);
+    ASSERT_GT(compute_load(cluster, 1), 0.8);
+    cluster.release_map();
+    for (uint32_t rank = 0; rank < 3; ++rank) EXPECT_LE(compute_load(cluster, rank), 1.15 / 3);
+    expect_identical_results(cluster.finish_run(), expected_);
+  }
+}
+
+TEST_F(BalanceTest, PlannedMapSurvivesResizingAndRestoring) {
+  ThreadCluster cluster(program_, make_cluster_options(2));
+  cluster.advance_steps(kPlannedStepCount);
+  cluster.add_workers(2);
+  cluster.advance_steps(1);
+  cluster.remove_worker(1);
+  for (uint32_t rank = 0; rank < 3; ++rank) EXPECT_LE(compute_load(cluster, rank), 1.15 / 3);
+  cluster.advance_steps(1);
+  const SavedOperator saved = cluster.save_operator();
+  expect_identical_results(ThreadCluster(program_, make_cluster_options(5), &saved).finish_run(), expected_);
+}
+
+}  // namespace
+}  // namespace paulimesh
