@@ -123,6 +123,15 @@ TEST(BasisSelectionTest, MeasurementBasisGatesLeaveGeneratorsShort) {
   expect_hubbard_program(job, 3);
 }
 
+TEST(BasisSelectionTest, NoiseDoesNotInfluenceTheBasis) {
+  Layers layers = make_hubbard_layers(make_permutation(0), make_permutation(0));
+  layers.emplace_back();
+  for (uint32_t qubit = 0; qubit < kModeCount; ++qubit) {
+    layers.back().emplace_back(PauliChannel{{{{{qubit, Pauli::kX}}, 0.01}, {{{qubit, Pauli::kY}}, 0.01}}});
+  }
+  expect_hubbard_program(make_circuit_job(kModeCount, layers, 3), 3);
+}
+
 TEST(BasisSelectionTest, SweepsFallOutsideLadders) {
   const Layers step = compile_to_ladders(make_hubbard_layers(make_permutation(0), make_permutation(0)));
   Layers layers = step;

@@ -8,6 +8,7 @@ OperationBuilder::OperationBuilder(const Segment& segment, const Encoding& encod
     : segment_(segment), gradient_(gradient) {
   generators_.reserve(segment.generators.size());
   for (const BlockString& generator : segment.generators) generators_.push_back(encoding.encode_pauli(generator));
+  for (const BlockString& string : segment.noise_strings) noise_strings_.push_back(encoding.encode_pauli(string));
 }
 
 std::span<const Instruction> OperationBuilder::get_instructions(const ScheduledGroup& group) const {
@@ -31,15 +32,15 @@ NoiseLayer OperationBuilder::compile_noise(std::span<const ScheduledGroup> group
     const std::span instructions = get_instructions(group);
     const Gate& gate = *segment_.gates[instructions.front().gate_index];
     if (const auto* damping = std::get_if<AmplitudeDamping>(&gate)) {
-      const SignedModeList& z_string = generators_[instructions[1].generator];
-      layer.channels.emplace_back(CompiledDamping{generators_[instructions[0].generator].modes, z_string.modes,
+      const SignedModeList& z_string = noise_strings_[instructions[1].generator];
+      layer.channels.emplace_back(CompiledDamping{noise_strings_[instructions[0].generator].modes, z_string.modes,
                                                   instructions[1].sign * z_string.sign, damping->gamma});
       continue;
     }
     CompiledPauliChannel channel;
     for (size_t index = 0; index < instructions.size(); ++index) {
-      channel.errors.push_back(
-          {generators_[instructions[index].generator].modes, std::get<PauliChannel>(gate).errors[index].probability});
+      channel.errors.push_back({noise_strings_[instructions[index].generator].modes,
+                                std::get<PauliChannel>(gate).errors[index].probability});
     }
     layer.channels.emplace_back(std::move(channel));
   }

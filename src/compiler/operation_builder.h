@@ -35,6 +35,7 @@ class OperationBuilder {
   const Segment& segment_;
   bool gradient_;
   std::vector<SignedModeList> generators_;
+  std::vector<SignedModeList> noise_strings_;
 };
 
 }  // namespace paulimesh

@@ -1,7 +1,9 @@
 #include "compiler/scheduler.h"
 
 #include <algorithm>
+#include <array>
 #include <span>
+#include <utility>
 
 namespace paulimesh {
 namespace {
@@ -46,14 +48,11 @@ class StringMatrix {
 
 class SlotTable {
  public:
-  explicit SlotTable(const Segment& segment)
-      : segment_(segment),
-        last_slot_of_component_(2 * size_t{segment.frame.get_qubit_count()}),
-        last_slot_of_generator_(segment.generators.size(), UINT32_MAX) {}
+  explicit SlotTable(uint32_t qubit_count) : last_slot_of_component_(2 * size_t{qubit_count}) {}
 
-  // Returns a slot after which every scheduled string commutes with the generator.
-  uint32_t find_last_conflict(uint32_t generator) {
-    list_components(generator);
+  // Returns a slot after which every scheduled string commutes with `string`.
+  uint32_t find_last_conflict(const BlockString& string) {
+    list_components(string);
     uint32_t slot = 0;
     for (const uint32_t component : components_) slot = std::max(slot, last_slot_of_component_[component ^ 1]);
     const uint32_t first_slot = std::max(slot - std::min(slot, kMaxScannedSlotCount),
@@ -62,12 +61,10 @@ class SlotTable {
     return std::max(slot, first_slot);
   }
 
-  void add_generator(uint32_t generator, uint32_t slot) {
-    if (last_slot_of_generator_[generator] == slot) return;
-    last_slot_of_generator_[generator] = slot;
+  void add_string(const BlockString& string, uint32_t slot) {
     matrices_.resize(std::max<size_t>(matrices_.size(), std::min(slot + 1, kRetainedSlotCount)));
     while (last_slot_ < slot) matrices_[++last_slot_ % kRetainedSlotCount].remove_strings();
-    list_components(generator);
+    list_components(string);
     matrices_[slot % kRetainedSlotCount].add_string(components_, last_slot_of_component_.size());
     for (const uint32_t component : components_) {
       last_slot_of_component_[component] = std::max(last_slot_of_component_[component], slot);
@@ -75,27 +72,28 @@ class SlotTable {
   }
 
  private:
-  void list_components(uint32_t generator) {
-    if (generator == listed_generator_) return;
-    listed_generator_ = generator;
+  void list_components(const BlockString& string) {
+    if (&string == listed_string_) return;
+    listed_string_ = &string;
     components_.clear();
-    segment_.generators[generator].visit_components([&](uint32_t component) { components_.push_back(component); });
+    string.visit_components([&](uint32_t component) { components_.push_back(component); });
   }
 
-  const Segment& segment_;
   std::vector<StringMatrix> matrices_;  // A ring buffer, indexed by slot.
   std::vector<uint32_t> last_slot_of_component_;
-  std::vector<uint32_t> last_slot_of_generator_;
   uint32_t last_slot_ = 0;
-  std::vector<uint32_t> components_;  // Of listed_generator_.
-  uint32_t listed_generator_ = UINT32_MAX;
+  std::vector<uint32_t> components_;  // Of listed_string_.
+  const BlockString* listed_string_ = nullptr;
 };
 
 }  // namespace
 
 std::vector<ScheduledGroup> schedule_instructions(const Segment& segment, bool keep_gates_whole) {
   const std::span instructions = segment.instructions;
-  SlotTable table(segment);
+  SlotTable table(segment.frame.get_qubit_count());
+  // Of each generator and each noise string, so that a slot holds a repeated string once.
+  std::array last_slots = {std::vector(segment.generators.size(), UINT32_MAX),
+                           std::vector(segment.noise_strings.size(), UINT32_MAX)};
   std::vector<ScheduledGroup> groups;
   for (uint32_t first = 0; first < instructions.size();) {
     const bool is_noise = instructions[first].rotation == nullptr;
@@ -107,11 +105,14 @@ std::vector<ScheduledGroup> schedule_instructions(const Segment& segment, bool k
     const std::span group = instructions.subspan(first, end - first);
     uint32_t conflict = 0;
     for (const Instruction& instruction : group) {
-      conflict = std::max(conflict, table.find_last_conflict(instruction.generator));
+      conflict = std::max(conflict, table.find_last_conflict(segment.get_string(instruction)));
     }
     // The channels of a slot apply in gate order, so a channel may share the slot of its conflict.
     const uint32_t slot = is_noise ? conflict + conflict % 2 : conflict + 1 + conflict % 2;
-    for (const Instruction& instruction : group) table.add_generator(instruction.generator, slot);
+    for (const Instruction& instruction : group) {
+      uint32_t& last_slot = last_slots[is_noise ? 1 : 0][instruction.generator];
+      if (std::exchange(last_slot, slot) != slot) table.add_string(segment.get_string(instruction), slot);
+    }
     groups.push_back({first, end - first, slot});
     first = end;
   }

@@ -11,12 +11,31 @@ namespace {
 constexpr int64_t kInitialFactorAllowance = 1 << 18;
 constexpr int64_t kFactorAllowancePerInputFactor = 4;
 
-// Hashes and compares indices of generators by the strings that they refer to.
-struct GeneratorKey {
-  const std::vector<BlockString>* generators;
+// Keeps the elements of a vector of strings distinct.
+class StringInterner {
+ public:
+  explicit StringInterner(std::vector<BlockString>& strings)
+      : strings_(strings), indices_(0, IndexKey{&strings}, IndexKey{&strings}) {}
 
-  size_t operator()(uint32_t index) const { return (*generators)[index].compute_hash(); }
-  bool operator()(uint32_t left, uint32_t right) const { return (*generators)[left] == (*generators)[right]; }
+  // Returns the index of `string`, and whether it was appended.
+  std::pair<uint32_t, bool> intern_string(const BlockString& string) {
+    strings_.push_back(string);
+    const auto [entry, is_new] = indices_.insert(static_cast<uint32_t>(strings_.size() - 1));
+    if (!is_new) strings_.pop_back();
+    return {*entry, is_new};
+  }
+
+ private:
+  // Hashes and compares indices by the strings that they refer to.
+  struct IndexKey {
+    const std::vector<BlockString>* strings;
+
+    size_t operator()(uint32_t index) const { return (*strings)[index].compute_hash(); }
+    bool operator()(uint32_t left, uint32_t right) const { return (*strings)[left] == (*strings)[right]; }
+  };
+
+  std::vector<BlockString>& strings_;
+  boost::unordered_flat_set<uint32_t, IndexKey, IndexKey> indices_;
 };
 
 class SegmentBuilder {
@@ -24,7 +43,8 @@ class SegmentBuilder {
   SegmentBuilder(Segment& segment, std::span<const double> parameter_values)
       : segment_(segment),
         parameter_values_(parameter_values),
-        distinct_generators_(0, GeneratorKey{&segment.generators}, GeneratorKey{&segment.generators}) {}
+        generators_(segment.generators),
+        noise_strings_(segment.noise_strings) {}
 
   [[nodiscard]] bool is_scrambled() const { return factor_allowance_ < 0; }
 
@@ -51,29 +71,27 @@ class SegmentBuilder {
   }
 
   void add_instruction(uint32_t gate_index, const SparsePauli& pauli, double angle, const Rotation* rotation) {
-    BlockString& image = segment_.generators.emplace_back();
-    segment_.frame.map_pauli(pauli, image);
-    const double sign = (image.phase & 2) == 0 ? 1 : -1;
-    image.phase &= 1;
-    const auto [entry, is_new] = distinct_generators_.insert(static_cast<uint32_t>(segment_.generators.size() - 1));
-    if (is_new) {
-      factor_allowance_ -= static_cast<int64_t>(image.count_factors()) - std::ssize(pauli);
-    } else {
-      segment_.generators.pop_back();
-    }
-    segment_.instructions.push_back({gate_index, *entry, sign, angle, rotation});
+    segment_.frame.map_pauli(pauli, image_);
+    const double sign = (image_.phase & 2) == 0 ? 1 : -1;
+    image_.phase &= 1;
+    const auto [index, is_new] = (rotation != nullptr ? generators_ : noise_strings_).intern_string(image_);
+    if (is_new) factor_allowance_ -= static_cast<int64_t>(image_.count_factors());
+    factor_allowance_ += std::ssize(pauli);
+    segment_.instructions.push_back({gate_index, index, sign, angle, rotation});
   }
 
   Segment& segment_;
   std::span<const double> parameter_values_;
-  boost::unordered_flat_set<uint32_t, GeneratorKey, GeneratorKey> distinct_generators_;
+  StringInterner generators_;
+  StringInterner noise_strings_;
+  BlockString image_;
   // How many more factors the Clifford gates may add to distinct generators before the sequence counts as scrambling.
   int64_t factor_allowance_ = kInitialFactorAllowance;
 };
 
 std::optional<Segment> build_segment(GateSequence gates, uint32_t qubit_count, std::span<const double> parameter_values,
                                      bool stop_if_scrambled) {
-  Segment segment{gates, {}, {}, Tableau(qubit_count)};
+  Segment segment{gates, {}, {}, {}, Tableau(qubit_count)};
   SegmentBuilder builder(segment, parameter_values);
   for (uint32_t gate_index = 0; gate_index < gates.size(); ++gate_index) {
     builder.add_gate(gate_index);

@@ -16,7 +16,7 @@ using GateSequence = std::span<const Gate* const>;
 // A rotation that is not a constant quarter turn, or one string of a noise channel.
 struct Instruction {
   uint32_t gate_index = 0;  // In the GateSequence of the segment.
-  uint32_t generator = 0;   // Index into Segment::generators.
+  uint32_t generator = 0;   // Index into Segment::generators, or for noise into Segment::noise_strings.
   double sign = 1;          // The gate's string is `sign` times that generator.
   double angle = 0;
   const Rotation* rotation = nullptr;  // Null for noise: the errors of a Pauli channel, or X and Z of a damped qubit.
@@ -26,9 +26,14 @@ struct Instruction {
 // user's qubits at the start of the sequence.
 struct Segment {
   GateSequence gates;
-  std::vector<BlockString> generators;  // Distinct, with phase 0 or 1.
+  std::vector<BlockString> generators;     // Distinct, with phase 0 or 1.
+  std::vector<BlockString> noise_strings;  // Likewise. Their length does not matter to the engine.
   std::vector<Instruction> instructions;
   Tableau frame;  // Maps strings at the end of the sequence to strings at its start.
+
+  [[nodiscard]] const BlockString& get_string(const Instruction& instruction) const {
+    return (instruction.rotation != nullptr ? generators : noise_strings)[instruction.generator];
+  }
 };
 
 // Throws InvalidInput.
