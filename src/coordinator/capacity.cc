@@ -1,0 +1,78 @@
+#include "coordinator/capacity.h"
+
+#include <algorithm>
+#include <functional>
+#include <numeric>
+
+#include <fmt/format.h>
+
+namespace paulimesh {
+namespace {
+
+constexpr double kMemoryGrowthFactor = 1.5;
+
+// Keeps the `count` largest values, and returns their sum.
+uint64_t sum_largest(std::vector<uint64_t>& values, size_t count) {
+  if (values.size() > count) {
+    std::ranges::nth_element(values, values.begin() + count, std::greater());
+    values.resize(count);
+  }
+  return std::accumulate(values.begin(), values.end(), uint64_t{0});
+}
+
+}  // namespace
+
+JobCapacity get_job_capacity(const ClusterState& state, const JobRecord& record) {
+  std::vector<uint64_t> usable_sizes;
+  std::vector<uint64_t> all_sizes;
+  for (const auto& [name, worker] : state.workers) {
+    const WorkerIdentity& identity = worker.get_identity();
+    if (identity.arithmetic_version != record.arithmetic_version) continue;
+    // A draining worker counts, since maintenance is no reason to refuse a job.
+    all_sizes.push_back(identity.memory_bytes);
+    if (is_usable(state, worker)) usable_sizes.push_back(identity.memory_bytes);
+  }
+  const uint32_t max_worker_count = record.settings.worker_count.value_or(UINT32_MAX);
+  JobCapacity capacity;
+  capacity.memory_bytes = sum_largest(usable_sizes, max_worker_count);
+  capacity.full_memory_bytes = sum_largest(all_sizes, max_worker_count);
+  capacity.worker_count = usable_sizes.size();
+  return capacity;
+}
+
+void handle_capacity_error(ClusterState& state, const JobRecord& record, RunState& run, const Attempt& attempt,
+                           const CapacityError& error) {
+  uint32_t worker_count = 0;
+  uint64_t worker_memory_bytes = 0;
+  uint64_t granted_bytes = 0;
+  for (const MemberState& member : attempt.members) {
+    if (member.is_joining && !(member.report && member.report->epoch == attempt.plan->epoch)) continue;
+    ++worker_count;
+    worker_memory_bytes += member.worker->get_identity().memory_bytes;
+    granted_bytes += std::max(member.memory_bytes, member.report ? member.report->required_memory_bytes : 0);
+  }
+  const JobCapacity capacity = get_job_capacity(state, record);
+  const bool was_alone = !attempt.shared_step_index || *attempt.shared_step_index + 1 < error.step_index ||
+                         run.min_memory_bytes >= capacity.memory_bytes;
+  const bool had_everything = error.kind == CapacityKind::kIndexCeiling
+                                  ? worker_count >= capacity.worker_count
+                                  : was_alone && worker_memory_bytes >= capacity.memory_bytes;
+  if (error.kind == CapacityKind::kIndexCeiling) run.min_worker_count = 2 * worker_count;
+  if (error.kind == CapacityKind::kMemory) {
+    const uint64_t failed_bytes = std::max(run.min_memory_bytes, was_alone ? worker_memory_bytes : granted_bytes);
+    run.min_memory_bytes = std::min<uint64_t>(kMemoryGrowthFactor * failed_bytes, capacity.full_memory_bytes);
+    run.limiting_step_index = error.step_index;
+  }
+  if (error.kind == CapacityKind::kPartitionCapacity ||
+      (had_everything && capacity.memory_bytes >= capacity.full_memory_bytes)) {
+    run.refusal = error;
+    run.message = fmt::format("restoring the operator at layer {}, after which a step was refused", error.layer);
+  } else {
+    if (had_everything) run.insufficient_memory_bytes = capacity.memory_bytes;
+    run.message = "restarting with more resources: " + error.message;
+  }
+  add_event(state, "capacity_exceeded",
+            {{"job", record.id}, {"message", error.message}, {"is_refused", run.refusal.has_value()}});
+}
+
+}  // namespace paulimesh

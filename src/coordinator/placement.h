@@ -1,0 +1,75 @@
+#pragma once
+
+// One scheduling pass's accounts of the workers' resources, and the choice of workers for a run.
+
+#include <cstdint>
+#include <map>
+#include <optional>
+#include <set>
+#include <unordered_map>
+#include <vector>
+
+#include "coordinator/attempts.h"
+
+namespace paulimesh {
+
+struct RunningAttempt {
+  ActiveJob* job = nullptr;
+  RunState* run = nullptr;
+  Attempt* attempt = nullptr;
+};
+
+struct WorkerLoad {
+  WorkerState* worker = nullptr;
+  bool is_usable = false;
+  int64_t free_bytes = 0;       // Neither in use nor promised to an attempt.
+  int64_t unclaimed_bytes = 0;  // Not needed by the runs that the memory planner has handled so far.
+  int32_t free_thread_count = 0;
+  int32_t spare_thread_count = 0;  // Those that no attempt can use efficiently.
+  double thread_demand = 0;        // What the attempts could use efficiently.
+  std::vector<std::pair<RunningAttempt, MemberState*>> members;
+};
+
+class ClusterLoad {
+ public:
+  explicit ClusterLoad(ClusterState& state);
+  // Enters an attempt that has just started, or whose members have changed, with one thread for each member.
+  void add_attempt(const RunningAttempt& running);
+  void remove_attempt(const Attempt& attempt);
+  WorkerLoad& get_load(const WorkerState* worker) { return workers[indices_.at(worker)]; }
+
+  std::vector<WorkerLoad> workers;
+
+ private:
+  std::unordered_map<const WorkerState*, size_t> indices_;
+};
+
+struct PlacementRequest {
+  const JobRecord* record = nullptr;
+  uint64_t memory_bytes = 0;
+  uint32_t min_worker_count = 1;
+  const Attempt* attempt = nullptr;             // If it is to be resized; its own memory then counts as free.
+  std::set<const WorkerState*> preferred_workers{};  // Present members, or holders of the checkpoint.
+  bool may_displace = false;                    // Whether to count the memory of runs that are later in precedence.
+};
+
+// Returns as few workers as can hold `memory_bytes`, with some slack if possible; empty if they cannot.
+Placement find_placement(const ClusterState& state, ClusterLoad& load, const PlacementRequest& request);
+// Returns the request for the next attempt of a run that waits or has never started.
+PlacementRequest make_start_request(const ClusterState& state, ClusterLoad& load, const ActiveJob& job,
+                                    uint32_t run_index);
+// Starts the attempt, and enters it in `load`.
+RunningAttempt start_run(ClusterState& state, ClusterLoad& load, ActiveJob& job, uint32_t run_index,
+                         const Placement& placement);
+// Resizes the attempt, and updates `load`.
+void move_attempt(ClusterState& state, ClusterLoad& load, const RunningAttempt& running, const Placement& placement,
+                  const std::string& reason);
+
+// Whether the attempt may be resized onto the worker.
+bool can_join(const WorkerLoad& load, const JobRecord& record, const Attempt* attempt);
+// What the member uses, or may use without asking.
+int64_t get_reserved_bytes(const Attempt& attempt, const MemberState& member);
+// The threads that the run can use without losing efficiency.
+double get_efficient_thread_count(const RunState& run);
+
+}  // namespace paulimesh

@@ -1,0 +1,206 @@
+#include "coordinator/rebalancing.h"
+
+#include <algorithm>
+#include <cmath>
+
+namespace paulimesh {
+namespace {
+
+constexpr double kMinEpochSeconds = 1;
+// Shorter steps are dominated by network round trips, so more workers would not shorten them.
+constexpr double kMinSpreadStepSeconds = 0.15;
+constexpr double kMinRemainingSeconds = 2;
+constexpr double kMoveSecondsPerTerm = 3e-7;  // What moving a member's terms must be able to save.
+constexpr double kContentionSeconds = 10;
+constexpr double kMemorySlack = 1.25;
+
+constexpr double kSampleSeconds = 2;
+constexpr uint32_t kMinSampleCount = 2;
+constexpr double kStragglerRatio = 1.6;
+constexpr double kEvictionSpeed = 0.35;
+constexpr size_t kMinEvictionWorkerCount = 4;
+constexpr double kSlowWorkerSeconds = 120;
+
+double get_total_bytes(const Attempt& attempt) {
+  double bytes = 0;
+  for (const MemberState& member : attempt.members) bytes += static_cast<double>(get_reserved_bytes(attempt, member));
+  return bytes;
+}
+
+bool is_worth_resizing(const ClusterState& state, const RunningAttempt& running) {
+  const Attempt& attempt = *running.attempt;
+  const double member_term_count = static_cast<double>(running.run->progress.term_count) / attempt.members.size();
+  return is_steady(attempt) && !attempt.ignore_memory_estimate && running.run->min_memory_bytes == 0 &&
+         state.now > attempt.epoch_started_at + kMinEpochSeconds &&
+         attempt.resized_step_index < running.run->progress.step_index &&
+         get_remaining_seconds(*running.run) > kMinRemainingSeconds + kMoveSecondsPerTerm * member_term_count;
+}
+
+// Resizes the attempt to `workers`, with shares by speed, if their memory allows.
+bool move_to_workers(ClusterState& state, ClusterLoad& load, const RunningAttempt& running,
+                     const std::vector<WorkerState*>& workers, const std::string& reason) {
+  Attempt& attempt = *running.attempt;
+  std::map<const WorkerState*, const MemberState*> members;
+  for (const MemberState& member : attempt.members) members[member.worker] = &member;
+  Placement placement;
+  double total_weight = 0;
+  for (WorkerState* worker : workers) {
+    const MemberState* member = members[worker];
+    placement.push_back({worker, worker->get_identity().thread_count * (member != nullptr ? member->speed : 1)});
+    total_weight += placement.back().share;
+  }
+  const double total_bytes = get_total_bytes(attempt);
+  for (Assignment& assignment : placement) {
+    const MemberState* member = members[assignment.worker];
+    const WorkerLoad& worker = load.get_load(assignment.worker);
+    const int64_t own_bytes = member != nullptr ? get_reserved_bytes(attempt, *member) : 0;
+    const double bytes = total_bytes * assignment.share / total_weight;
+    const auto available_bytes = static_cast<double>(std::min(worker.free_bytes, worker.unclaimed_bytes) + own_bytes);
+    if (bytes > static_cast<double>(own_bytes) && kMemorySlack * bytes > available_bytes) return false;
+    assignment.memory_bytes = static_cast<uint64_t>(bytes);
+  }
+  for (WorkerState* worker : workers) load.get_load(worker).spare_thread_count = 0;
+  move_attempt(state, load, running, placement, reason);
+  return true;
+}
+
+std::vector<WorkerState*> list_workers(const Attempt& attempt) {
+  std::vector<WorkerState*> workers;
+  for (const MemberState& member : attempt.members) workers.push_back(member.worker);
+  return workers;
+}
+
+// A member's time for each term shows its speed. Two samples in a row must single out the same member.
+bool relieve_straggler(ClusterState& state, ClusterLoad& load, const RunningAttempt& running) {
+  Attempt& attempt = *running.attempt;
+  if (attempt.members.size() < 2 || state.now < attempt.sampled_at + kSampleSeconds ||
+      std::ranges::any_of(attempt.members, [](auto& member) { return member.sample_count < kMinSampleCount; })) {
+    return false;
+  }
+  attempt.sampled_at = state.now;
+  std::vector<double> busy_fractions;
+  for (MemberState& member : attempt.members) {
+    busy_fractions.push_back(std::exchange(member.busy_fraction_sum, 0) / std::exchange(member.sample_count, 0));
+  }
+  std::vector<double> sorted_fractions = busy_fractions;
+  std::ranges::sort(sorted_fractions);
+  const double typical_fraction = sorted_fractions[(sorted_fractions.size() - 1) / 2];
+  MemberState* suspect = nullptr;
+  double suspect_speed = 1;
+  double largest_ratio = kStragglerRatio;
+  for (size_t index = 0; index < busy_fractions.size(); ++index) {
+    MemberState& member = attempt.members[index];
+    // A member that was slow and has recovered is measured against the busiest one.
+    const bool is_slow = busy_fractions[index] > typical_fraction;
+    const double reference_fraction = is_slow ? typical_fraction : sorted_fractions[sorted_fractions.size() / 2];
+    const double speed = std::min(1.0, member.speed * reference_fraction / std::max(busy_fractions[index], 1e-6));
+    const double ratio = std::max(speed / member.speed, member.speed / speed);
+    // A member that mostly waits is not what delays the step.
+    if (ratio > largest_ratio && (!is_slow || busy_fractions[index] > 0.5)) {
+      std::tie(suspect, suspect_speed, largest_ratio) = std::tuple(&member, speed, ratio);
+    }
+  }
+  const std::string name = suspect != nullptr ? suspect->worker->get_name() : "";
+  if (std::exchange(attempt.suspected_straggler, name) != name || suspect == nullptr) return false;
+  attempt.suspected_straggler.clear();
+  WorkerState* worker = suspect->worker;
+  std::vector<WorkerState*> workers = list_workers(attempt);
+  if (suspect_speed < kEvictionSpeed && workers.size() >= kMinEvictionWorkerCount &&
+      workers.size() > running.run->min_worker_count && !running.job->record->settings.worker_count) {
+    std::erase(workers, worker);
+    if (move_to_workers(state, load, running, workers, "straggler " + name)) {
+      worker->slow_until = state.now + kSlowWorkerSeconds;
+      return true;
+    }
+  }
+  constexpr double kMinSpeed = 0.02;
+  const double previous_speed = std::exchange(suspect->speed, std::max(suspect_speed, kMinSpeed));
+  if (move_to_workers(state, load, running, list_workers(attempt), "speed of " + name)) return true;
+  suspect->speed = previous_speed;
+  return false;
+}
+
+// A run that has lost most of its workers' threads to other jobs is more efficient on half as many workers.
+bool gather_attempt(ClusterState& state, ClusterLoad& load, const RunningAttempt& running) {
+  Attempt& attempt = *running.attempt;
+  std::vector<WorkerState*> workers = list_workers(attempt);
+  double available_count = 0;
+  for (const WorkerState* worker : workers) available_count += 1.0 / load.get_load(worker).members.size();
+  const size_t count = std::max<size_t>((workers.size() + 1) / 2, running.run->min_worker_count);
+  if (available_count > 0.5 * workers.size() || count >= workers.size()) attempt.contended_since = state.now;
+  if (state.now < attempt.contended_since + kContentionSeconds) return false;
+  std::ranges::stable_sort(workers, {}, [&](const WorkerState* worker) { return load.get_load(worker).thread_demand; });
+  workers.resize(count);
+  return move_to_workers(state, load, running, workers, "contention");
+}
+
+// `competitor_count` attempts, this one included, have yet to take their part of the idle workers.
+void use_idle_workers(ClusterState& state, ClusterLoad& load, const RunningAttempt& running, size_t competitor_count) {
+  const Attempt& attempt = *running.attempt;
+  std::vector<WorkerLoad*> idle_workers;
+  for (WorkerLoad& worker : load.workers) {
+    if (2 * worker.spare_thread_count > static_cast<int32_t>(worker.worker->get_identity().thread_count) &&
+        worker.worker->slow_until <= state.now && can_join(worker, *running.job->record, &attempt) &&
+        !worker.worker->attempt_ids.contains(attempt.plan->attempt_id)) {
+      idle_workers.push_back(&worker);
+    }
+  }
+  if (idle_workers.empty()) return;
+  std::ranges::stable_sort(idle_workers, std::greater(), &WorkerLoad::spare_thread_count);
+  std::vector<WorkerState*> workers = list_workers(attempt);
+  const double thread_count = count_threads(attempt);
+  const WorkerLoad& first_worker = load.get_load(workers.front());
+  if (workers.size() == 1 && first_worker.members.size() > 1 && first_worker.spare_thread_count <= 0) {
+    // A worker of its own is better than parts of several.
+    if (idle_workers.front()->spare_thread_count >= thread_count) {
+      move_to_workers(state, load, running, {idle_workers.front()->worker}, "idle worker");
+    }
+    return;
+  }
+  if (running.job->record->settings.worker_count) return;
+  const double useful_thread_count = std::min(2 * get_efficient_thread_count(*running.run),
+                                              thread_count * running.run->progress.step_seconds / kMinSpreadStepSeconds);
+  idle_workers.resize((idle_workers.size() + competitor_count - 1) / competitor_count);
+  double new_thread_count = thread_count;
+  size_t added_count = 0;
+  for (const WorkerLoad* worker : idle_workers) {
+    if (new_thread_count + worker->spare_thread_count > useful_thread_count) break;
+    new_thread_count += worker->spare_thread_count;
+    workers.push_back(worker->worker);
+    ++added_count;
+  }
+  // Each resize moves terms, so a large attempt grows by a quarter at least, or takes all that there is.
+  if (added_count == idle_workers.size() || new_thread_count >= 1.25 * thread_count) {
+    move_to_workers(state, load, running, workers, "idle workers");
+  }
+}
+
+}  // namespace
+
+void rebalance_attempts(ClusterState& state, ClusterLoad& load) {
+  std::vector<RunningAttempt> candidates;
+  for (auto& [job_id, job] : state.active_jobs) {
+    for (auto& [run_index, run] : job.runs) {
+      if (run.attempt_id == 0) continue;
+      const RunningAttempt running{&job, &run, &state.attempts.at(run.attempt_id)};
+      if (!is_worth_resizing(state, running) || relieve_straggler(state, load, running)) continue;
+      if (job.record->settings.worker_count || !gather_attempt(state, load, running)) candidates.push_back(running);
+    }
+  }
+  if (std::ranges::none_of(load.workers, [](auto& worker) { return worker.is_usable && worker.spare_thread_count > 0; })) {
+    return;
+  }
+  constexpr size_t kMaxCandidateCount = 32;
+  std::ranges::sort(candidates, std::greater(), [](const RunningAttempt& item) { return get_remaining_seconds(*item.run); });
+  candidates.resize(std::min(candidates.size(), kMaxCandidateCount));
+  for (size_t index = 0; index < candidates.size(); ++index) {
+    // Only attempts with a comparable time to go compete for the idle workers.
+    const double seconds = get_remaining_seconds(*candidates[index].run);
+    const size_t competitor_count = std::count_if(candidates.begin() + index, candidates.end(), [&](const auto& other) {
+      return 2 * get_remaining_seconds(*other.run) >= seconds;
+    });
+    use_idle_workers(state, load, candidates[index], competitor_count);
+  }
+}
+
+}  // namespace paulimesh

@@ -1,0 +1,113 @@
+#pragma once
+
+// What the leader stores in etcd. Each value but a blob is a JSON object with "version"; see docs/scheduling.md.
+
+#include <cstdint>
+#include <optional>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include <nlohmann/json.hpp>
+
+#include "protocol/messages.h"
+
+namespace paulimesh {
+
+inline constexpr uint32_t kRecordVersion = 1;
+
+inline constexpr const char* kLeaderKey = "paulimesh/leader";
+inline constexpr const char* kTransactionKey = "paulimesh/transaction";
+inline constexpr const char* kClusterKey = "paulimesh/cluster";
+inline constexpr const char* kActiveJobPrefix = "paulimesh/active/";
+inline constexpr const char* kFinishedJobPrefix = "paulimesh/finished/";
+inline constexpr const char* kCheckpointPrefix = "paulimesh/checkpoints/";
+inline constexpr const char* kBlobPrefix = "paulimesh/blobs/";
+inline constexpr const char* kWorkerPrefix = "paulimesh/workers/";
+inline constexpr const char* kTokenPrefix = "paulimesh/tokens/";
+
+enum class JobState : uint8_t { kQueued, kRunning, kPaused, kRefused, kSucceeded, kFailed, kCancelled };
+
+[[nodiscard]] inline bool is_active(JobState state) { return state <= JobState::kPaused; }
+std::string format_job_state(JobState state);
+std::optional<JobState> parse_job_state(std::string_view name);
+
+struct ClusterRecord {
+  // Starts every file name, so that a leader with another etcd database never deletes this one's files.
+  std::string store_id;
+  uint64_t leader_term = 0;
+};
+
+// What the control plane needs of a job's text.
+struct JobSettings {
+  std::string name;
+  uint32_t run_count = 1;
+  uint64_t repeat = 1;
+  bool has_gradient = false;
+  std::optional<uint32_t> worker_count;
+  uint32_t copy_count = 2;
+  std::optional<double> restart_timeout_seconds;
+  bool keep_operator = false;
+};
+
+struct JobRecord {
+  std::string id;
+  std::string user;
+  std::string input_digest;      // Of the submitted text.
+  uint64_t sequence_number = 0;  // Orders submissions.
+  uint64_t revision = 1;         // Counts resumptions and extensions.
+  uint32_t arithmetic_version = 0;
+  int32_t priority = 0;
+  JobSettings settings;
+  JobState state = JobState::kQueued;  // kQueued for every active job: running and paused are not stored.
+  double submitted_at = 0;
+  std::optional<double> started_at;
+  std::optional<double> finished_at;
+  uint64_t recovery_count = 0;
+  uint64_t layer_count = 0;
+
+  // Blobs: compressed texts that are in etcd under kBlobPrefix, or else in files on the workers.
+  FileReference input;
+  std::optional<FileReference> result;
+  std::vector<FileReference> outcome_batches;  // Finished runs of a job that has not succeeded yet.
+
+  // The final status.
+  uint64_t layer = 0;
+  uint64_t term_count = 0;
+  uint32_t finished_run_count = 0;
+  std::optional<uint64_t> saved_layer;
+  nlohmann::json error;
+};
+
+// The manifest of one run's saved layer.
+struct CheckpointRecord {
+  std::string job_id;
+  uint32_t run_index = 0;
+  uint64_t step_index = 0;
+  uint64_t layer = 0;
+  uint64_t term_count = 0;
+  bool is_replicated = false;        // False only on a cluster of one machine.
+  std::vector<FileReference> files;  // The state file, then the term files.
+};
+
+struct WorkerRecord {
+  WorkerIdentity identity;
+  bool is_draining = false;
+  bool was_up = true;  // A new leader waits for such workers before it decides anything.
+};
+
+struct TokenRecord {
+  std::string id;
+  std::string user;
+  std::string sha256;
+  double created_at = 0;
+};
+
+// Defined for the record types above.
+template <typename Record>
+std::string encode_record(const Record& record);
+// Throws std::runtime_error for a later version.
+template <typename Record>
+Record decode_record(std::string_view text);
+
+}  // namespace paulimesh
