@@ -45,6 +45,7 @@ struct JobSettings {
   uint64_t repeat = 1;
   bool has_gradient = false;
   std::optional<uint32_t> worker_count;
+  std::optional<uint64_t> partition_capacity;
   uint32_t copy_count = 2;
   std::optional<double> restart_timeout_seconds;
   bool keep_operator = false;

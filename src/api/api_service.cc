@@ -1,0 +1,189 @@
+#include "api/api_service.h"
+
+#include <algorithm>
+
+#include <boost/algorithm/string/predicate.hpp>
+#include <fmt/format.h>
+
+#include "api/static_files.h"
+#include "coordinator/request_error.h"
+#include "protocol/log.h"
+
+namespace paulimesh {
+namespace {
+
+constexpr uint64_t kMaxArgumentBytes = uint64_t{64} << 10;
+constexpr size_t kMinTokenLength = 16;
+constexpr std::string_view kIdPattern = "{id}";
+
+// Returns the segment of `path` that matches kIdPattern.
+std::optional<std::string_view> match_path(std::string_view pattern, std::string_view path) {
+  const size_t start = pattern.find(kIdPattern);
+  if (start == std::string_view::npos) return pattern == path ? std::optional<std::string_view>("") : std::nullopt;
+  if (!path.starts_with(pattern.substr(0, start))) return std::nullopt;
+  const size_t end = std::min(path.find('/', start), path.size());
+  if (end == start || path.substr(end) != pattern.substr(start + kIdPattern.size())) return std::nullopt;
+  return path.substr(start, end - start);
+}
+
+int get_http_status(RequestErrorKind kind) {
+  static const std::map<RequestErrorKind, int> statuses = {
+      {RequestErrorKind::kUnauthorized, 401}, {RequestErrorKind::kForbidden, 403},
+      {RequestErrorKind::kNotFound, 404},     {RequestErrorKind::kConflict, 409},
+      {RequestErrorKind::kTooManyJobs, 429},  {RequestErrorKind::kUnavailable, 503}};
+  return statuses.at(kind);
+}
+
+const std::string& read_route_body(HttpExchange& exchange, const Route& route) {
+  return exchange.read_body(std::max(route.max_document_bytes, kMaxArgumentBytes));
+}
+
+const CoordinatorOptions& check_options(const CoordinatorOptions& options) {
+  const ClusterConfig& config = options.config;
+  if (config.token.size() < kMinTokenLength) {
+    throw InvalidInput(fmt::format("token: the administrator's token needs at least {} characters, got {}",
+                                   kMinTokenLength, config.token.size()));
+  }
+  if (config.etcd_endpoints.empty()) throw InvalidInput("etcd_endpoints: expected at least one URL");
+  // Without ca_file, any certificate of a public authority would pass as a daemon's.
+  const bool has_tls_files = config.tls.has_identity() && !config.tls.ca_file.empty();
+  if (parse_endpoint(options.url).uses_tls ? !has_tls_files : config.tls.has_identity()) {
+    throw InvalidInput(fmt::format("url '{}': https needs tls.ca_file, certificate_file and key_file, and http allows no "
+                                   "certificate_file",
+                                   options.url));
+  }
+  return options;
+}
+
+}  // namespace
+
+std::vector<Route> list_routes() {
+  std::vector<Route> routes = list_cluster_routes();
+  std::ranges::move(list_job_routes(), std::back_inserter(routes));
+  return routes;
+}
+
+ApiService::ApiService(const CoordinatorOptions& options, const std::string& listen_host)
+    : administrator_token_sha256_(compute_sha256(options.config.token)),
+      routes_(list_routes()),
+      forwarder_(options.config.tls),
+      coordinator_(check_options(options), [this](const ControlEvent& event) {
+        log_event(event.name, event.fields);
+        metrics_.record_event(event.name);
+      }) {
+  Endpoint endpoint = parse_endpoint(options.url);
+  if (!listen_host.empty()) endpoint.host = listen_host;
+  server_ = std::make_unique<HttpServer>(endpoint, options.config.tls,
+                                         [this](HttpExchange& exchange) { return handle_request(exchange); });
+  log_event("coordinator_started", {{"name", options.name}, {"url", options.url}});
+  coordinator_.start_election([this] { forwarder_.abort_requests(); });
+}
+
+ApiService::~ApiService() {
+  coordinator_.stop_election();
+  forwarder_.abort_requests();
+}
+
+HttpResponse ApiService::handle_request(HttpExchange& exchange) {
+  const auto start_time = std::chrono::steady_clock::now();
+  std::string route_name = "other";
+  HttpResponse response;
+  try {
+    response = dispatch_request(exchange, route_name);
+  } catch (const HttpConnectionError&) {
+    throw;
+  } catch (const InvalidInput& error) {
+    response = make_error_response(400, error.what());
+  } catch (const RequestError& error) {
+    response = make_error_response(get_http_status(error.kind), error.what());
+  } catch (const std::exception& error) {
+    log_warning("request_failed", {{"route", route_name}, {"message", error.what()}});
+    response = make_error_response(500, error.what());
+  }
+  const std::chrono::duration<double> duration = std::chrono::steady_clock::now() - start_time;
+  metrics_.record_request(route_name, response.status, duration.count());
+  return response;
+}
+
+std::optional<Principal> ApiService::authenticate_request(const HttpExchange& exchange, Access access,
+                                                          Leader* leader) const {
+  // A follower makes this check before it forwards, since the leader sees the follower's certificate.
+  if (access == Access::kDaemon && coordinator_.get_options().config.tls.has_identity()) {
+    if (exchange.has_verified_peer()) return Principal();
+    throw RequestError(RequestErrorKind::kForbidden, "this route needs a daemon's client certificate");
+  }
+  constexpr std::string_view kScheme = "Bearer ";
+  const std::string header = exchange.get_header("authorization");
+  if (!boost::istarts_with(header, kScheme)) {
+    throw RequestError(RequestErrorKind::kUnauthorized, "the request has no header 'Authorization: Bearer TOKEN'");
+  }
+  // Comparing digests reveals nothing about the token through timing.
+  const std::string token_sha256 = compute_sha256(header.substr(kScheme.size()));
+  if (token_sha256 == administrator_token_sha256_) return Principal{kAdministratorName, true};
+  if (leader == nullptr) return std::nullopt;
+  Principal principal = find_token_user(*leader->get_shared_state().lock_as_leader(), token_sha256);
+  if (access != Access::kUser) throw RequestError(RequestErrorKind::kForbidden, "this route needs the administrator's token");
+  return principal;
+}
+
+void ApiService::check_token_with_leader(const HttpExchange& exchange, const Leadership& leadership) {
+  if (!leadership.message.empty()) throw RequestError(RequestErrorKind::kUnavailable, leadership.message);
+  const int status = forwarder_.check_token(leadership.leader->url, exchange).status;
+  if (status == 401) throw RequestError(RequestErrorKind::kUnauthorized, "the token is unknown or revoked");
+  if (status != 200) throw RequestError(RequestErrorKind::kUnavailable, "the leader is unavailable");
+}
+
+HttpResponse ApiService::forward_request(HttpExchange& exchange, const Route& route, const Leadership& leadership) {
+  // A large body is not read before its sender is known.
+  if (!authenticate_request(exchange, route.access, nullptr) && route.max_document_bytes > 0) {
+    if (route.access == Access::kDaemon) return make_error_response(403, "this route needs the administrator's token");
+    check_token_with_leader(exchange, leadership);
+  }
+  read_route_body(exchange, route);
+  if (!leadership.message.empty()) return make_error_response(503, leadership.message);
+  const bool is_direct_only = route.access == Access::kDaemon && exchange.get_header(kForwardHeader).empty();
+  if (is_direct_only || !exchange.get_header(kForwardedHeader).empty()) {
+    return make_error_response(503, "the leader is " + leadership.leader->name);
+  }
+  return forwarder_.forward_request(leadership.leader->url, exchange);
+}
+
+HttpResponse ApiService::serve_metrics(HttpExchange& exchange, const Leadership& leadership) {
+  if (!authenticate_request(exchange, Access::kUser, leadership.term.get())) check_token_with_leader(exchange, leadership);
+  return {200, metrics_.format_metrics(leadership.term.get()), {{"content-type", "text/plain; version=0.0.4"}}};
+}
+
+HttpResponse ApiService::dispatch_request(HttpExchange& exchange, std::string& route_name) {
+  const HttpRequest& request = exchange.get_request();
+  const std::string_view target = request.target;
+  const std::string_view path = target.substr(0, target.find('?'));
+  const Leadership leadership = coordinator_.get_leadership();
+  const std::string& name = coordinator_.get_options().name;
+  if (request.method == "GET") {
+    if (auto file = find_static_file(path)) return std::move(*file);
+    if (path == "/metrics") return serve_metrics(exchange, leadership);
+    if (path == "/v1/health") {
+      const auto leader_name = leadership.leader ? std::optional(leadership.leader->name) : std::nullopt;
+      return make_json_response({{"name", name},
+                                 {"is_leader", leadership.term != nullptr},
+                                 {"leader", leader_name},
+                                 {"message", leadership.message}});
+    }
+  }
+  const auto route = std::ranges::find_if(
+      routes_, [&](const Route& item) { return item.method == request.method && match_path(item.pattern, path); });
+  if (route == routes_.end()) return make_error_response(404, fmt::format("there is no route {} {}", request.method, path));
+  route_name = fmt::format("{} {}", route->method, route->pattern);
+  if (!leadership.term) return forward_request(exchange, *route, leadership);
+
+  Leader& leader = *leadership.term;
+  RouteContext context{leader, name, exchange, *authenticate_request(exchange, route->access, &leader),
+                       decode_percent_escapes(*match_path(route->pattern, path)), {}};
+  const std::string& body = read_route_body(exchange, *route);
+  context.arguments.add_query(target.substr(std::min(path.size() + 1, target.size())), route->argument_names);
+  if (route->max_document_bytes == 0) context.arguments.add_json_body(body, route->argument_names);
+  if (path.starts_with("/v1/jobs/")) leader.preload_job(context.id);
+  return route->handle_request(context);
+}
+
+}  // namespace paulimesh

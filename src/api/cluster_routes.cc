@@ -1,0 +1,103 @@
+#include "api/routes.h"
+#include "coordinator/job_status.h"
+#include "coordinator/membership.h"
+#include "protocol/random_id.h"
+
+namespace paulimesh {
+namespace {
+
+constexpr uint64_t kMaxHeartbeatBytes = uint64_t{4} << 30;  // The largest result that a job file may ask for.
+constexpr uint64_t kMaxControlRequestBytes = uint64_t{1} << 20;
+
+// Applies `update`, and returns once it is durable.
+HttpResponse commit_update(RouteContext& context, const std::function<void(ClusterState& state)>& update) {
+  auto state = context.leader.get_shared_state().lock_as_leader();
+  update(*state);
+  state.request_update();
+  state.wait_until_durable(state->write_count);
+  return {200, "{}"};
+}
+
+template <typename Message>
+Message parse_message(const RouteContext& context) {
+  try {
+    return nlohmann::json::parse(context.exchange.get_request().body).get<Message>();
+  } catch (const nlohmann::json::exception& error) {
+    throw InvalidInput(error.what());
+  }
+}
+
+nlohmann::json describe_token(const TokenRecord& record) {
+  return {{"id", record.id}, {"user", record.user}, {"created_at", record.created_at}};
+}
+
+HttpResponse handle_cluster(RouteContext& context) {
+  nlohmann::json status = build_cluster_status(*context.leader.get_shared_state().lock_as_leader());
+  status["leader"] = context.leader_name;
+  return make_json_response(status);
+}
+
+HttpResponse handle_whoami(RouteContext& context) {
+  return make_json_response({{"user", context.principal.user}, {"is_administrator", context.principal.is_administrator}});
+}
+
+template <bool kIsDraining>
+HttpResponse handle_drain(RouteContext& context) {
+  return commit_update(context, [&](ClusterState& state) { set_worker_draining(state, context.id, kIsDraining); });
+}
+
+HttpResponse handle_forget_worker(RouteContext& context) {
+  return commit_update(context, [&](ClusterState& state) { forget_worker(state, context.id); });
+}
+
+HttpResponse handle_issue_token(RouteContext& context) {
+  const std::string token = "pm_" + generate_random_id(32);
+  nlohmann::json body;
+  commit_update(context, [&](ClusterState& state) {
+    body = describe_token(add_token(state, context.arguments.find_text("user").value_or(""), token));
+  });
+  body["token"] = token;
+  return make_json_response(body, 201);
+}
+
+HttpResponse handle_list_tokens(RouteContext& context) {
+  nlohmann::json tokens = nlohmann::json::array();
+  commit_update(context, [&](ClusterState& state) {
+    for (const auto& [sha256, record] : state.tokens) tokens.push_back(describe_token(record));
+  });
+  return make_json_response({{"tokens", tokens}});
+}
+
+HttpResponse handle_revoke_token(RouteContext& context) {
+  return commit_update(context, [&](ClusterState& state) { revoke_token(state, context.id); });
+}
+
+HttpResponse handle_heartbeat(RouteContext& context) {
+  return make_json_response(context.leader.handle_heartbeat(parse_message<Heartbeat>(context)));
+}
+
+HttpResponse handle_poll(RouteContext& context) {
+  return make_json_response(context.leader.handle_poll(parse_message<PollRequest>(context)));
+}
+
+HttpResponse handle_job_text(RouteContext& context) {
+  return {200, context.leader.read_job_text(parse_message<JobTextRequest>(context))};
+}
+
+}  // namespace
+
+std::vector<Route> list_cluster_routes() {
+  return {{"GET", "/v1/cluster", Access::kUser, handle_cluster},
+          {"GET", "/v1/whoami", Access::kUser, handle_whoami},
+          {"POST", "/v1/workers/{id}/drain", Access::kAdministrator, handle_drain<true>},
+          {"POST", "/v1/workers/{id}/undrain", Access::kAdministrator, handle_drain<false>},
+          {"DELETE", "/v1/workers/{id}", Access::kAdministrator, handle_forget_worker},
+          {"POST", "/v1/tokens", Access::kAdministrator, handle_issue_token, {"user"}},
+          {"GET", "/v1/tokens", Access::kAdministrator, handle_list_tokens},
+          {"DELETE", "/v1/tokens/{id}", Access::kAdministrator, handle_revoke_token},
+          {"POST", kHeartbeatPath, Access::kDaemon, handle_heartbeat, {}, kMaxHeartbeatBytes},
+          {"POST", kPollPath, Access::kDaemon, handle_poll, {}, kMaxControlRequestBytes},
+          {"POST", kJobTextPath, Access::kDaemon, handle_job_text, {}, kMaxControlRequestBytes}};
+}
+
+}  // namespace paulimesh

@@ -1,0 +1,51 @@
+#include "api/forwarder.h"
+
+#include <fmt/format.h>
+
+namespace paulimesh {
+namespace {
+
+// The longest silence of an export, which exceeds the longest `wait`.
+constexpr std::chrono::minutes kResponseTimeout{10};
+
+}  // namespace
+
+HttpResponse Forwarder::send_request(const std::string& leader_url, const HttpExchange& exchange, HttpRequest request,
+                                     const BodySink& sink) {
+  std::shared_ptr<HttpClient> client;
+  {
+    const std::scoped_lock lock(mutex_);
+    if (!client_ || url_ != leader_url) {
+      if (client_) client_->shut_down();
+      client_ = std::make_shared<HttpClient>(std::vector{leader_url}, tls_, "");
+      url_ = leader_url;
+    }
+    client = client_;
+  }
+  request.headers = {{"authorization", exchange.get_header("authorization")}, {kForwardedHeader, "1"}};
+  try {
+    HttpResponse response = client->stream_response(request, sink, kResponseTimeout);
+    std::erase_if(response.headers, [](const auto& header) { return header.first != "www-authenticate"; });
+    return response;
+  } catch (const HttpUnavailable& error) {
+    return make_error_response(503, fmt::format("the leader is unreachable: {}", error.what()));
+  }
+}
+
+HttpResponse Forwarder::forward_request(const std::string& leader_url, HttpExchange& exchange) {
+  // Only an export is streamed: a buffered response can still become an error that the client retries.
+  const BodySink write_chunk = [&](std::string_view data) { exchange.write_chunk(data); };
+  const bool is_export = exchange.get_request().target.find("/operator") != std::string::npos;
+  return send_request(leader_url, exchange, exchange.get_request(), is_export ? write_chunk : nullptr);
+}
+
+HttpResponse Forwarder::check_token(const std::string& leader_url, const HttpExchange& exchange) {
+  return send_request(leader_url, exchange, {.target = "/v1/whoami"}, nullptr);
+}
+
+void Forwarder::abort_requests() {
+  const std::scoped_lock lock(mutex_);
+  if (client_) client_->abort_requests();
+}
+
+}  // namespace paulimesh

@@ -1,0 +1,36 @@
+#pragma once
+
+#include <memory>
+#include <mutex>
+#include <string>
+
+#include "api/http_server.h"
+
+namespace paulimesh {
+
+// Passes a follower's requests on to the leader. Thread-safe.
+class Forwarder {
+ public:
+  explicit Forwarder(TlsFiles tls) : tls_(std::move(tls)) {}
+
+  // Sends the request, whose body has been read. Returns status 503 if the leader does not respond.
+  HttpResponse forward_request(const std::string& leader_url, HttpExchange& exchange);
+  // Returns the leader's response to GET /v1/whoami with the request's token.
+  HttpResponse check_token(const std::string& leader_url, const HttpExchange& exchange);
+  // Ends the requests to the previous leader, which may never respond.
+  void abort_requests();
+
+ private:
+  HttpResponse send_request(const std::string& leader_url, const HttpExchange& exchange, HttpRequest request,
+                            const BodySink& sink);
+
+  const TlsFiles tls_;
+  std::mutex mutex_;
+  std::string url_;
+  std::shared_ptr<HttpClient> client_;
+};
+
+// Set on a forwarded request, which is never forwarded again.
+inline constexpr const char* kForwardedHeader = "paulimesh-forwarded";
+
+}  // namespace paulimesh

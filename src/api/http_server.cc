@@ -1,0 +1,187 @@
+#include "api/http_server.h"
+
+#include <sys/socket.h>
+
+#include <atomic>
+#include <list>
+#include <mutex>
+#include <set>
+#include <thread>
+
+#include <boost/asio/io_context.hpp>
+#include <boost/asio/ip/tcp.hpp>
+#include <fmt/format.h>
+
+#include "circuit/job.h"
+#include "protocol/json_text.h"
+#include "protocol/log.h"
+
+namespace paulimesh {
+namespace {
+
+namespace ip = boost::asio::ip;
+
+constexpr size_t kMaxConnectionCount = 16'384;
+constexpr std::chrono::seconds kFirstRequestTimeout{10};
+constexpr std::chrono::seconds kIdleTimeout{60};
+constexpr std::chrono::seconds kTransferTimeout{30};
+constexpr std::chrono::milliseconds kAcceptRetryDelay{50};
+
+void add_default_headers(HttpResponse& response) {
+  response.headers.insert({{"content-type", "application/json"},
+                           {"cache-control", "no-store"},
+                           {"x-content-type-options", "nosniff"},
+                           {"content-security-policy", "default-src 'self'; frame-ancestors 'none'"}});
+}
+
+}  // namespace
+
+std::string HttpExchange::get_header(const std::string& name) const {
+  const auto header = request_.headers.find(name);
+  return header == request_.headers.end() ? "" : header->second;
+}
+
+const std::string& HttpExchange::read_body(uint64_t max_byte_count) {
+  if (!std::exchange(has_read_body_, true)) request_.body = connection_.read_request_body(max_byte_count);
+  return request_.body;
+}
+
+void HttpExchange::write_chunk(std::string_view data) {
+  if (!std::exchange(is_streaming_, true)) {
+    HttpResponse response;
+    add_default_headers(response);
+    connection_.write_chunked_header(response);
+  }
+  if (!data.empty()) connection_.write_chunk(data);
+}
+
+bool HttpExchange::finish_response(HttpResponse response) {
+  if (is_streaming_) {
+    if (response.status == 200) connection_.write_chunk({});
+    return response.status == 200 && connection_.is_reusable();
+  }
+  if (get_header("transfer-encoding").empty() && std::atoll(get_header("content-length").c_str()) == 0) read_body(0);
+  add_default_headers(response);
+  connection_.write_response(response);
+  if (!connection_.is_reusable()) connection_.discard_input();
+  return connection_.is_reusable();
+}
+
+HttpResponse make_error_response(int status, const std::string& message) {
+  static const std::map<int, const char*> codes = {
+      {400, "invalid_input"}, {401, "unauthorized"},  {403, "forbidden"}, {404, "not_found"},      {409, "conflict"},
+      {413, "too_large"},     {429, "too_many_jobs"}, {431, "too_large"}, {500, "internal_error"}, {503, "unavailable"}};
+  HttpResponse response{status, dump_json({{"error", {{"code", codes.at(status)}, {"message", message}}}})};
+  if (status == 401) response.headers["www-authenticate"] = "Bearer";
+  return response;
+}
+
+class HttpServer::Implementation {
+ public:
+  Implementation(const Endpoint& endpoint, const TlsFiles& tls, Handler handler)
+      : tls_(endpoint.uses_tls ? make_http_tls_context(tls) : nullptr), handler_(std::move(handler)) {
+    std::set<ip::tcp::endpoint> addresses;
+    for (const auto& entry : ip::tcp::resolver(context_).resolve(endpoint.host, std::to_string(endpoint.port), {})) {
+      if (!tls_ && !entry.endpoint().address().is_loopback()) {
+        throw InvalidInput(fmt::format("listening on {}, which is not a loopback address, needs TLS", endpoint.host));
+      }
+      addresses.insert(entry.endpoint());
+    }
+    for (const ip::tcp::endpoint& address : addresses) {
+      try {
+        acceptors_.emplace_back(context_, address);
+      } catch (const boost::system::system_error& error) {
+        // A host's IPv6 address, which sorts last, may be disabled.
+        if (address.address().is_v6() && !acceptors_.empty()) continue;
+        throw std::runtime_error(fmt::format("cannot listen on {}:{}: {}", endpoint.host, endpoint.port, error.code().message()));
+      }
+    }
+    for (ip::tcp::acceptor& acceptor : acceptors_) {
+      accept_threads_.emplace_back([this, descriptor = acceptor.native_handle()] { accept_connections(descriptor); });
+    }
+  }
+
+  ~Implementation() {
+    is_stopping_ = true;
+    for (ip::tcp::acceptor& acceptor : acceptors_) ::shutdown(acceptor.native_handle(), SHUT_RDWR);
+    accept_threads_.clear();
+    for (Session& session : sessions_) {
+      if (const auto connection = session.connection.lock()) connection->abort_connection();
+    }
+  }
+
+  Implementation(const Implementation&) = delete;
+  Implementation& operator=(const Implementation&) = delete;
+
+  [[nodiscard]] uint16_t get_port() const { return acceptors_.front().local_endpoint().port(); }
+
+ private:
+  struct Session {
+    std::weak_ptr<HttpConnection> connection;  // Expires when the thread ends.
+    std::jthread thread;
+  };
+
+  void accept_connections(int listener) {
+    while (!is_stopping_) {
+      try {
+        const int descriptor = ::accept4(listener, nullptr, nullptr, SOCK_CLOEXEC);
+        if (descriptor < 0) throw std::system_error(errno, std::generic_category(), "accept");
+        auto connection = std::make_shared<HttpConnection>(tls_);
+        connection->adopt_socket(descriptor);
+        const std::scoped_lock lock(mutex_);
+        sessions_.remove_if([](const Session& session) { return session.connection.expired(); });
+        if (sessions_.size() >= kMaxConnectionCount) throw std::runtime_error("too many connections");
+        sessions_.emplace_back().connection = connection;
+        sessions_.back().thread = std::jthread([this, owned = std::move(connection)] { serve_connection(*owned); });
+      } catch (const std::exception& error) {
+        if (is_stopping_) return;
+        log_warning("connection_rejected", {{"message", error.what()}});
+        std::this_thread::sleep_for(kAcceptRetryDelay);
+      }
+    }
+  }
+
+  bool serve_request(HttpConnection& connection) {
+    try {
+      HttpExchange exchange(connection, connection.read_request_header());
+      connection.set_timeout(kTransferTimeout);
+      return exchange.finish_response(handler_(exchange));
+    } catch (const HttpMessageError& error) {
+      HttpResponse response = make_error_response(error.status, error.what());
+      add_default_headers(response);
+      connection.write_response(response);
+      connection.discard_input();
+      return false;
+    }
+  }
+
+  void serve_connection(HttpConnection& connection) {
+    try {
+      connection.set_timeout(kFirstRequestTimeout);
+      connection.perform_server_handshake();
+      while (serve_request(connection)) connection.set_timeout(kIdleTimeout);
+    } catch (const HttpConnectionError&) {
+      return;  // The client has gone.
+    } catch (const std::exception& error) {
+      log_warning("request_failed", {{"message", error.what()}});
+    }
+  }
+
+  const HttpTlsContext tls_;
+  const Handler handler_;
+  boost::asio::io_context context_;
+  std::list<ip::tcp::acceptor> acceptors_;
+  std::atomic<bool> is_stopping_ = false;
+  std::mutex mutex_;
+  std::list<Session> sessions_;
+  std::vector<std::jthread> accept_threads_;
+};
+
+HttpServer::HttpServer(const Endpoint& endpoint, const TlsFiles& tls, Handler handler)
+    : implementation_(std::make_unique<Implementation>(endpoint, tls, std::move(handler))) {}
+
+HttpServer::~HttpServer() = default;
+
+uint16_t HttpServer::get_port() const { return implementation_->get_port(); }
+
+}  // namespace paulimesh

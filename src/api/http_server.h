@@ -1,0 +1,60 @@
+#pragma once
+
+#include <cstdint>
+#include <functional>
+#include <memory>
+#include <string>
+
+#include "protocol/http_connection.h"
+
+namespace paulimesh {
+
+// One request. Its body is read on demand, so that a request can be rejected before a large body arrives.
+class HttpExchange {
+ public:
+  HttpExchange(HttpConnection& connection, HttpRequest request) : connection_(connection), request_(std::move(request)) {}
+
+  [[nodiscard]] const HttpRequest& get_request() const { return request_; }
+  [[nodiscard]] std::string get_header(const std::string& name) const;
+  // Whether the client has shown a certificate that the cluster's authority signed.
+  [[nodiscard]] bool has_verified_peer() const { return connection_.has_verified_peer(); }
+  // Throws HttpMessageError for a larger body.
+  const std::string& read_body(uint64_t max_byte_count);
+
+  // The first call sends the header of a JSON response with status 200.
+  void write_chunk(std::string_view data);
+  [[nodiscard]] bool is_streaming() const { return is_streaming_; }
+  // After write_chunk, ends the stream instead; an error status then leaves it incomplete. Returns whether the
+  // connection can take another request.
+  bool finish_response(HttpResponse response);
+
+ private:
+  HttpConnection& connection_;
+  HttpRequest request_;
+  bool has_read_body_ = false;
+  bool is_streaming_ = false;
+};
+
+HttpResponse make_error_response(int status, const std::string& message);
+
+// An HTTP/1.1 server with a thread for each connection, so that a handler may block.
+class HttpServer {
+ public:
+  using Handler = std::function<HttpResponse(HttpExchange& exchange)>;
+
+  // Listens on every address of `endpoint.host`. Throws InvalidInput if one is not a loopback address and there is
+  // no TLS.
+  HttpServer(const Endpoint& endpoint, const TlsFiles& tls, Handler handler);
+  // Closes the connections, and waits for the handlers.
+  ~HttpServer();
+  HttpServer(const HttpServer&) = delete;
+  HttpServer& operator=(const HttpServer&) = delete;
+
+  [[nodiscard]] uint16_t get_port() const;
+
+ private:
+  class Implementation;
+  std::unique_ptr<Implementation> implementation_;
+};
+
+}  // namespace paulimesh

@@ -1,0 +1,134 @@
+#include <fmt/format.h>
+
+#include "api/routes.h"
+#include "circuit/input_limits.h"
+#include "circuit/job_reader.h"
+#include "coordinator/job_commands.h"
+#include "coordinator/job_queries.h"
+#include "coordinator/request_error.h"
+#include "job/operator_writer.h"
+#include "worker/operator_export.h"
+
+namespace paulimesh {
+namespace {
+
+constexpr int64_t kDefaultPageSize = 100;
+constexpr int64_t kMaxPageSize = 5000;
+constexpr int64_t kMaxLargestCount = 10'000'000;  // The coordinator holds that many terms in memory.
+
+// Returns the user that the request is for, which only the administrator may choose.
+std::optional<std::string> select_user(const RouteContext& context) {
+  const std::optional<std::string> user = context.arguments.find_text("user");
+  if (context.principal.is_administrator) return user;
+  if (user && *user != context.principal.user) {
+    throw RequestError(RequestErrorKind::kForbidden, fmt::format("user '{}' needs the administrator's token", *user));
+  }
+  return context.principal.user;
+}
+
+JobStatus wait_for_status(RouteContext& context) {
+  const double wait_seconds = std::min(context.arguments.get_number("wait"), kMaxWaitSeconds);
+  return read_job_status(context.leader, context.principal, context.id, wait_seconds);
+}
+
+HttpResponse handle_submit(RouteContext& context) {
+  const Submission submission{.user = select_user(context).value_or(kAdministratorName),
+                              .request_id = context.arguments.find_text("request_id").value_or(""),
+                              .priority = context.arguments.find_integer("priority", -kMaxPriority, kMaxPriority),
+                              .text = context.exchange.get_request().body};
+  return make_json_response(submit_job(context.leader, submission), 201);
+}
+
+HttpResponse handle_list(RouteContext& context) {
+  JobFilter filter;
+  filter.user = select_user(context);
+  filter.limit = context.arguments.find_integer("limit", 1, kMaxPageSize).value_or(kDefaultPageSize);
+  filter.before = context.arguments.find_integer("before", 0, INT64_MAX).value_or(INT64_MAX);
+  if (const auto state = context.arguments.find_text("state")) {
+    filter.state = parse_job_state(*state);
+    filter.is_active_only = filter.state ? is_active(*filter.state) : *state == "active";
+    if (!filter.state && !filter.is_active_only) {
+      throw InvalidInput(fmt::format("state: expected a job state or 'active', got '{}'", *state));
+    }
+  }
+  const JobPage page = list_jobs(context.leader, filter);
+  nlohmann::json body;
+  body["jobs"] = page.jobs;
+  body["next_before"] = page.next_before;
+  return make_json_response(body);
+}
+
+HttpResponse handle_status(RouteContext& context) { return make_json_response(wait_for_status(context)); }
+
+HttpResponse handle_result(RouteContext& context) {
+  const JobStatus status = wait_for_status(context);
+  if (status.state != JobState::kSucceeded && status.state != JobState::kRefused) {
+    return make_json_response(status, is_active(status.state) ? 202 : 409);
+  }
+  return {200, read_job_result(context.leader, context.principal, context.id)};
+}
+
+HttpResponse handle_progress(RouteContext& context) {
+  return {200, read_job_progress(context.leader, context.principal, context.id)};
+}
+
+HttpResponse handle_input(RouteContext& context) {
+  return {200, read_job_input(context.leader, context.principal, context.id)};
+}
+
+HttpResponse handle_cancel(RouteContext& context) {
+  return make_json_response(cancel_job(context.leader, context.principal, context.id));
+}
+
+HttpResponse handle_resume(RouteContext& context) {
+  return make_json_response(resume_job(context.leader, context.principal, context.id,
+                                       context.arguments.find_integer("partition_capacity", 1, INT64_MAX),
+                                       context.arguments.get_flag("from_start")));
+}
+
+HttpResponse handle_extend(RouteContext& context) {
+  const int64_t repeat = context.arguments.get_integer("repeat", 1, kMaxRepeat);
+  return make_json_response(extend_job(context.leader, context.principal, context.id, repeat));
+}
+
+HttpResponse handle_priority(RouteContext& context) {
+  const auto priority = static_cast<int32_t>(context.arguments.get_integer("priority", -kMaxPriority, kMaxPriority));
+  return make_json_response(set_job_priority(context.leader, context.principal, context.id, priority));
+}
+
+HttpResponse handle_delete(RouteContext& context) {
+  delete_job(context.leader, context.principal, context.id);
+  return {200, "{}"};
+}
+
+HttpResponse handle_export(RouteContext& context) {
+  const uint32_t run_index = context.arguments.find_integer("point", 0, UINT32_MAX).value_or(0);
+  const std::optional<uint64_t> largest_count = context.arguments.find_integer("largest", 1, kMaxLargestCount);
+  const KeptOperator kept = find_kept_operator(context.leader, context.principal, context.id, run_index);
+  const Job job = parse_job(kept.job_text, context.id);
+  const auto program = std::make_shared<const Program>(compile_program(job, list_runs(job).at(run_index)));
+  OperatorWriter writer([&](std::string_view text) { context.exchange.write_chunk(text); }, job.qubit_count, largest_count);
+  visit_saved_terms(context.leader.get_tls_context(), program, kept.checkpoint,
+                    [&](const SparsePauli& pauli, double coefficient) { writer.add_term(pauli, coefficient); });
+  writer.finish_document();
+  return {};
+}
+
+}  // namespace
+
+std::vector<Route> list_job_routes() {
+  return {{"POST", "/v1/jobs", Access::kUser, handle_submit, {"request_id", "user", "priority"}, kMaxInputBytes},
+          {"GET", "/v1/jobs", Access::kUser, handle_list, {"user", "state", "limit", "before"}},
+          {"GET", "/v1/jobs/{id}", Access::kUser, handle_status, {"wait"}},
+          {"DELETE", "/v1/jobs/{id}", Access::kUser, handle_delete},
+          {"GET", "/v1/jobs/{id}/result", Access::kUser, handle_result, {"wait"}},
+          {"GET", "/v1/jobs/{id}/progress", Access::kUser, handle_progress},
+          {"GET", "/v1/jobs/{id}/input", Access::kUser, handle_input},
+          {"GET", "/v1/jobs/{id}/operator", Access::kUser, handle_export, {"point", "largest"}},
+          {"POST", "/v1/jobs/{id}/cancel", Access::kUser, handle_cancel},
+          {"POST", "/v1/jobs/{id}/resume", Access::kUser, handle_resume, {"partition_capacity", "from_start"}},
+          {"POST", "/v1/jobs/{id}/extend", Access::kUser, handle_extend, {"repeat"}},
+          {"POST", "/v1/jobs/{id}/priority", Access::kUser, handle_priority, {"priority"}}};
+}
+
+}  // namespace paulimesh
