@@ -35,11 +35,10 @@ void apply_plan(ClusterState& state, Attempt& attempt, AttemptPlan plan) {
     member.share = planned.share;
     member.is_joining = planned.is_joining;
     member.planned_memory_bytes = 0;
-    member.busy_fraction_sum = member.sample_count = 0;
     member.worker->attempt_ids.insert(plan.attempt_id);
   }
   attempt.plan = std::make_shared<const AttemptPlan>(std::move(plan));
-  attempt.epoch_started_at = attempt.sampled_at = attempt.contended_since = state.now;
+  attempt.epoch_started_at = attempt.contended_since = state.now;
   attempt.ignore_memory_estimate = false;
   mark_members_changed(state, attempt);
 }
@@ -70,6 +69,23 @@ void apply_placement(ClusterState& state, Attempt& attempt, AttemptPlan plan, co
   }
 }
 
+// Rank i restores about the i-th part of the term files, so it should be a worker that has that file on its disk.
+void order_by_held_files(Placement& placement, const CheckpointSource& checkpoint) {
+  std::map<std::string_view, Assignment> unranked;
+  for (const Assignment& assignment : placement) unranked[assignment.worker->get_name()] = assignment;
+  std::ranges::fill(placement, Assignment());
+  for (size_t holder_index = 0; holder_index < 2; ++holder_index) {
+    for (size_t rank = 0; rank < placement.size(); ++rank) {
+      const auto& holders = checkpoint.term_files[rank * checkpoint.term_files.size() / placement.size()].holders;
+      if (placement[rank].worker != nullptr || holder_index >= holders.size()) continue;
+      if (const auto node = unranked.extract(holders[holder_index].name)) placement[rank] = node.mapped();
+    }
+  }
+  for (Assignment& assignment : placement) {
+    if (assignment.worker == nullptr) assignment = unranked.extract(unranked.begin()).mapped();
+  }
+}
+
 void add_attempt_event(ClusterState& state, std::string name, const Attempt& attempt, nlohmann::json fields) {
   const AttemptPlan& plan = *attempt.plan;
   const auto worker_count = std::ranges::count_if(plan.members, [](const Member& member) { return member.share > 0; });
@@ -79,7 +95,7 @@ void add_attempt_event(ClusterState& state, std::string name, const Attempt& att
 
 }  // namespace
 
-Attempt& start_attempt(ClusterState& state, ActiveJob& job, uint32_t run_index, const Placement& placement) {
+Attempt& start_attempt(ClusterState& state, ActiveJob& job, uint32_t run_index, Placement placement) {
   JobRecord& record = *job.record;
   RunState& run = job.runs[run_index];
   AttemptPlan plan;
@@ -90,7 +106,10 @@ Attempt& start_attempt(ClusterState& state, ActiveJob& job, uint32_t run_index, 
   plan.file_prefix = make_file_name(state, record.id, fmt::format("{:x}-", plan.attempt_id));
   if (run.refusal) plan.stop_step_index = run.refusal->step_index;
   const CheckpointRecord* checkpoint = find_latest_checkpoint(state, job, run_index);
-  if (checkpoint != nullptr) plan.checkpoint = locate_checkpoint(state, *checkpoint);
+  if (checkpoint != nullptr) {
+    plan.checkpoint = locate_checkpoint(state, *checkpoint);
+    order_by_held_files(placement, *plan.checkpoint);
+  }
   Attempt& attempt = state.attempts[plan.attempt_id];
   attempt.started_at = state.now;
   apply_placement(state, attempt, std::move(plan), placement);

@@ -19,7 +19,7 @@ struct Assignment {
 using Placement = std::vector<Assignment>;
 
 // Starts the run from its latest checkpoint, if it has one.
-Attempt& start_attempt(ClusterState& state, ActiveJob& job, uint32_t run_index, const Placement& placement);
+Attempt& start_attempt(ClusterState& state, ActiveJob& job, uint32_t run_index, Placement placement);
 // Moves a steady attempt to `placement`; members that it omits leave.
 void resize_attempt(ClusterState& state, Attempt& attempt, const Placement& placement, const std::string& reason);
 void suspend_attempt(ClusterState& state, Attempt& attempt, const std::string& reason);

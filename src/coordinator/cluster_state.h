@@ -60,9 +60,6 @@ struct MemberState {
   uint32_t thread_count = 1;
   uint64_t memory_bytes = 0;
   std::optional<AttemptReport> report;  // Without the result.
-  double speed = 1;                     // Per thread, relative to the other members.
-  double busy_fraction_sum = 0;         // Of the step time, over the steps reported since Attempt::sampled_at.
-  uint32_t sample_count = 0;
 };
 
 struct Attempt {
@@ -83,10 +80,6 @@ struct Attempt {
   std::optional<uint64_t> collected_step_index;
   uint64_t settled_step_index = 0;
   std::set<std::string> reported_files;  // Other files with the attempt's prefix may belong to a save in progress.
-
-  // Straggler detection.
-  double sampled_at = 0;
-  std::string suspected_straggler;
 };
 
 // A run that has started and has no outcome yet.

@@ -96,13 +96,9 @@ bool apply_attempt_report(ClusterState& state, const WorkerState& worker, Attemp
   }
   report.result.reset();
   if (report.saved_part) collect_saved_part(state, attempt, run->second, *report.saved_part);
-  if (report.step_index != previous.step_index && previous.epoch == attempt.plan->epoch && report.step_seconds > 0) {
-    member.busy_fraction_sum += report.busy_seconds / report.step_seconds;
-    ++member.sample_count;
-  }
   member.report = report;
   return report.phase != previous.phase || report.epoch != previous.epoch || report.term_count > 1.5 * previous.term_count ||
-         report.required_memory_bytes > member.memory_bytes;
+         report.required_memory_bytes > member.memory_bytes || report.straggler != previous.straggler;
 }
 
 WorkerState& get_worker(ClusterState& state, const std::string& name) {

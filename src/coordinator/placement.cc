@@ -33,10 +33,9 @@ std::vector<Candidate> list_candidates(const ClusterState& state, ClusterLoad& l
   for (WorkerLoad& worker : load.workers) {
     if (!can_join(worker, *request.record, request.attempt)) continue;
     int64_t free_bytes = worker.free_bytes;
-    double weight = worker.worker->get_identity().thread_count;
+    const double weight = worker.worker->get_identity().thread_count;
     if (const auto member = members.find(worker.worker); member != members.end()) {
       free_bytes += get_reserved_bytes(*request.attempt, *member->second);
-      weight *= member->second->speed;
     }
     const int64_t bytes = request.may_displace ? worker.unclaimed_bytes : std::min(worker.unclaimed_bytes, free_bytes);
     const bool is_preferred = request.preferred_workers.contains(worker.worker) && worker.worker->slow_until <= state.now;
@@ -45,7 +44,7 @@ std::vector<Candidate> list_candidates(const ClusterState& state, ClusterLoad& l
   return candidates;
 }
 
-// Shares follow the workers' speeds if memory allows, and else their memory.
+// Shares follow the workers' threads if memory allows, and else their memory.
 Placement assign_shares(const std::vector<Candidate>& candidates, double memory_bytes) {
   double total_weight = 0;
   double total_bytes = 0;

@@ -14,12 +14,8 @@ constexpr double kMoveSecondsPerTerm = 3e-7;  // What moving a member's terms mu
 constexpr double kContentionSeconds = 10;
 constexpr double kMemorySlack = 1.25;
 
-constexpr double kSampleSeconds = 2;
-constexpr uint32_t kMinSampleCount = 2;
-constexpr double kStragglerRatio = 1.6;
-constexpr double kEvictionSpeed = 0.35;
-constexpr size_t kMinEvictionWorkerCount = 4;
-constexpr double kSlowWorkerSeconds = 120;
+constexpr size_t kMinFixedEvictionWorkerCount = 4;
+constexpr double kSlowWorkerSeconds = 180;
 
 double get_total_bytes(const Attempt& attempt) {
   double bytes = 0;
@@ -36,7 +32,7 @@ bool is_worth_resizing(const ClusterState& state, const RunningAttempt& running)
          get_remaining_seconds(*running.run) > kMinRemainingSeconds + kMoveSecondsPerTerm * member_term_count;
 }
 
-// Resizes the attempt to `workers`, with shares by speed, if their memory allows.
+// Resizes the attempt to `workers`, with shares by threads, if their memory allows.
 bool move_to_workers(ClusterState& state, ClusterLoad& load, const RunningAttempt& running,
                      const std::vector<WorkerState*>& workers, const std::string& reason) {
   Attempt& attempt = *running.attempt;
@@ -45,8 +41,7 @@ bool move_to_workers(ClusterState& state, ClusterLoad& load, const RunningAttemp
   Placement placement;
   double total_weight = 0;
   for (WorkerState* worker : workers) {
-    const MemberState* member = members[worker];
-    placement.push_back({worker, worker->get_identity().thread_count * (member != nullptr ? member->speed : 1)});
+    placement.push_back({worker, static_cast<double>(worker->get_identity().thread_count)});
     total_weight += placement.back().share;
   }
   const double total_bytes = get_total_bytes(attempt);
@@ -70,54 +65,20 @@ std::vector<WorkerState*> list_workers(const Attempt& attempt) {
   return workers;
 }
 
-// A member's time for each term shows its speed. Two samples in a row must single out the same member.
-bool relieve_straggler(ClusterState& state, ClusterLoad& load, const RunningAttempt& running) {
-  Attempt& attempt = *running.attempt;
-  if (attempt.members.size() < 2 || state.now < attempt.sampled_at + kSampleSeconds ||
-      std::ranges::any_of(attempt.members, [](auto& member) { return member.sample_count < kMinSampleCount; })) {
+// The members shift terms off a slow one by themselves, and name it if it still delays every exchange.
+bool evict_straggler(ClusterState& state, ClusterLoad& load, const RunningAttempt& running) {
+  const Attempt& attempt = *running.attempt;
+  if (!is_steady(attempt) || attempt.members.front().report->straggler.empty()) return false;
+  const std::string name = attempt.members.front().report->straggler;
+  std::vector<WorkerState*> workers = list_workers(attempt);
+  const size_t min_count = running.job->record->settings.worker_count ? kMinFixedEvictionWorkerCount : 2;
+  if (workers.size() < min_count || workers.size() <= running.run->min_worker_count ||
+      std::erase_if(workers, [&](const WorkerState* worker) { return worker->get_name() == name; }) == 0 ||
+      !move_to_workers(state, load, running, workers, "straggler " + name)) {
     return false;
   }
-  attempt.sampled_at = state.now;
-  std::vector<double> busy_fractions;
-  for (MemberState& member : attempt.members) {
-    busy_fractions.push_back(std::exchange(member.busy_fraction_sum, 0) / std::exchange(member.sample_count, 0));
-  }
-  std::vector<double> sorted_fractions = busy_fractions;
-  std::ranges::sort(sorted_fractions);
-  const double typical_fraction = sorted_fractions[(sorted_fractions.size() - 1) / 2];
-  MemberState* suspect = nullptr;
-  double suspect_speed = 1;
-  double largest_ratio = kStragglerRatio;
-  for (size_t index = 0; index < busy_fractions.size(); ++index) {
-    MemberState& member = attempt.members[index];
-    // A member that was slow and has recovered is measured against the busiest one.
-    const bool is_slow = busy_fractions[index] > typical_fraction;
-    const double reference_fraction = is_slow ? typical_fraction : sorted_fractions[sorted_fractions.size() / 2];
-    const double speed = std::min(1.0, member.speed * reference_fraction / std::max(busy_fractions[index], 1e-6));
-    const double ratio = std::max(speed / member.speed, member.speed / speed);
-    // A member that mostly waits is not what delays the step.
-    if (ratio > largest_ratio && (!is_slow || busy_fractions[index] > 0.5)) {
-      std::tie(suspect, suspect_speed, largest_ratio) = std::tuple(&member, speed, ratio);
-    }
-  }
-  const std::string name = suspect != nullptr ? suspect->worker->get_name() : "";
-  if (std::exchange(attempt.suspected_straggler, name) != name || suspect == nullptr) return false;
-  attempt.suspected_straggler.clear();
-  WorkerState* worker = suspect->worker;
-  std::vector<WorkerState*> workers = list_workers(attempt);
-  if (suspect_speed < kEvictionSpeed && workers.size() >= kMinEvictionWorkerCount &&
-      workers.size() > running.run->min_worker_count && !running.job->record->settings.worker_count) {
-    std::erase(workers, worker);
-    if (move_to_workers(state, load, running, workers, "straggler " + name)) {
-      worker->slow_until = state.now + kSlowWorkerSeconds;
-      return true;
-    }
-  }
-  constexpr double kMinSpeed = 0.02;
-  const double previous_speed = std::exchange(suspect->speed, std::max(suspect_speed, kMinSpeed));
-  if (move_to_workers(state, load, running, list_workers(attempt), "speed of " + name)) return true;
-  suspect->speed = previous_speed;
-  return false;
+  state.workers.at(name).slow_until = state.now + kSlowWorkerSeconds;
+  return true;
 }
 
 // A run that has lost most of its workers' threads to other jobs is more efficient on half as many workers.
@@ -183,7 +144,7 @@ void rebalance_attempts(ClusterState& state, ClusterLoad& load) {
     for (auto& [run_index, run] : job.runs) {
       if (run.attempt_id == 0) continue;
       const RunningAttempt running{&job, &run, &state.attempts.at(run.attempt_id)};
-      if (!is_worth_resizing(state, running) || relieve_straggler(state, load, running)) continue;
+      if (evict_straggler(state, load, running) || !is_worth_resizing(state, running)) continue;
       if (job.record->settings.worker_count || !gather_attempt(state, load, running)) candidates.push_back(running);
     }
   }

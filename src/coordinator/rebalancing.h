@@ -5,7 +5,7 @@
 namespace paulimesh {
 
 // Resizes attempts for speed: moves or spreads them onto idle workers, gathers them when their workers are contended,
-// and takes load off stragglers. Call it after plan_threads.
+// and evicts stragglers. Call it after plan_threads.
 void rebalance_attempts(ClusterState& state, ClusterLoad& load);
 
 }  // namespace paulimesh
