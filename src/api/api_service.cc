@@ -2,8 +2,8 @@
 
 #include <algorithm>
 
-#include <boost/algorithm/string/predicate.hpp>
 #include <fmt/format.h>
+#include <boost/algorithm/string/predicate.hpp>
 
 #include "api/static_files.h"
 #include "coordinator/request_error.h"
@@ -48,9 +48,10 @@ const CoordinatorOptions& check_options(const CoordinatorOptions& options) {
   // Without ca_file, any certificate of a public authority would pass as a daemon's.
   const bool has_tls_files = config.tls.has_identity() && !config.tls.ca_file.empty();
   if (parse_endpoint(options.url).uses_tls ? !has_tls_files : config.tls.has_identity()) {
-    throw InvalidInput(fmt::format("url '{}': https needs tls.ca_file, certificate_file and key_file, and http allows no "
-                                   "certificate_file",
-                                   options.url));
+    throw InvalidInput(
+        fmt::format("url '{}': https needs tls.ca_file, certificate_file and key_file, and http allows no "
+                    "certificate_file",
+                    options.url));
   }
   return options;
 }
@@ -122,7 +123,8 @@ std::optional<Principal> ApiService::authenticate_request(const HttpExchange& ex
   if (token_sha256 == administrator_token_sha256_) return Principal{kAdministratorName, true};
   if (leader == nullptr) return std::nullopt;
   Principal principal = find_token_user(*leader->get_shared_state().lock_as_leader(), token_sha256);
-  if (access != Access::kUser) throw RequestError(RequestErrorKind::kForbidden, "this route needs the administrator's token");
+  if (access != Access::kUser)
+    throw RequestError(RequestErrorKind::kForbidden, "this route needs the administrator's token");
   return principal;
 }
 
@@ -149,7 +151,8 @@ HttpResponse ApiService::forward_request(HttpExchange& exchange, const Route& ro
 }
 
 HttpResponse ApiService::serve_metrics(HttpExchange& exchange, const Leadership& leadership) {
-  if (!authenticate_request(exchange, Access::kUser, leadership.term.get())) check_token_with_leader(exchange, leadership);
+  if (!authenticate_request(exchange, Access::kUser, leadership.term.get()))
+    check_token_with_leader(exchange, leadership);
   return {200, metrics_.format_metrics(leadership.term.get()), {{"content-type", "text/plain; version=0.0.4"}}};
 }
 
@@ -172,13 +175,18 @@ HttpResponse ApiService::dispatch_request(HttpExchange& exchange, std::string& r
   }
   const auto route = std::ranges::find_if(
       routes_, [&](const Route& item) { return item.method == request.method && match_path(item.pattern, path); });
-  if (route == routes_.end()) return make_error_response(404, fmt::format("there is no route {} {}", request.method, path));
+  if (route == routes_.end())
+    return make_error_response(404, fmt::format("there is no route {} {}", request.method, path));
   route_name = fmt::format("{} {}", route->method, route->pattern);
   if (!leadership.term) return forward_request(exchange, *route, leadership);
 
   Leader& leader = *leadership.term;
-  RouteContext context{leader, name, exchange, *authenticate_request(exchange, route->access, &leader),
-                       decode_percent_escapes(*match_path(route->pattern, path)), {}};
+  RouteContext context{leader,
+                       name,
+                       exchange,
+                       *authenticate_request(exchange, route->access, &leader),
+                       decode_percent_escapes(*match_path(route->pattern, path)),
+                       {}};
   const std::string& body = read_route_body(exchange, *route);
   context.arguments.add_query(target.substr(std::min(path.size() + 1, target.size())), route->argument_names);
   if (route->max_document_bytes == 0) context.arguments.add_json_body(body, route->argument_names);

@@ -38,7 +38,8 @@ HttpResponse handle_cluster(RouteContext& context) {
 }
 
 HttpResponse handle_whoami(RouteContext& context) {
-  return make_json_response({{"user", context.principal.user}, {"is_administrator", context.principal.is_administrator}});
+  return make_json_response(
+      {{"user", context.principal.user}, {"is_administrator", context.principal.is_administrator}});
 }
 
 template <bool kIsDraining>

@@ -8,9 +8,9 @@
 #include <set>
 #include <thread>
 
+#include <fmt/format.h>
 #include <boost/asio/io_context.hpp>
 #include <boost/asio/ip/tcp.hpp>
-#include <fmt/format.h>
 
 #include "circuit/job.h"
 #include "protocol/json_text.h"
@@ -69,8 +69,9 @@ bool HttpExchange::finish_response(HttpResponse response) {
 
 HttpResponse make_error_response(int status, const std::string& message) {
   static const std::map<int, const char*> codes = {
-      {400, "invalid_input"}, {401, "unauthorized"},  {403, "forbidden"}, {404, "not_found"},      {409, "conflict"},
-      {413, "too_large"},     {429, "too_many_jobs"}, {431, "too_large"}, {500, "internal_error"}, {503, "unavailable"}};
+      {400, "invalid_input"},  {401, "unauthorized"}, {403, "forbidden"},     {404, "not_found"},
+      {409, "conflict"},       {413, "too_large"},    {429, "too_many_jobs"}, {431, "too_large"},
+      {500, "internal_error"}, {503, "unavailable"}};
   HttpResponse response{status, dump_json({{"error", {{"code", codes.at(status)}, {"message", message}}}})};
   if (status == 401) response.headers["www-authenticate"] = "Bearer";
   return response;
@@ -93,7 +94,8 @@ class HttpServer::Implementation {
       } catch (const boost::system::system_error& error) {
         // A host's IPv6 address, which sorts last, may be disabled.
         if (address.address().is_v6() && !acceptors_.empty()) continue;
-        throw std::runtime_error(fmt::format("cannot listen on {}:{}: {}", endpoint.host, endpoint.port, error.code().message()));
+        throw std::runtime_error(
+            fmt::format("cannot listen on {}:{}: {}", endpoint.host, endpoint.port, error.code().message()));
       }
     }
     for (ip::tcp::acceptor& acceptor : acceptors_) {

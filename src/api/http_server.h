@@ -12,7 +12,8 @@ namespace paulimesh {
 // One request. Its body is read on demand, so that a request can be rejected before a large body arrives.
 class HttpExchange {
  public:
-  HttpExchange(HttpConnection& connection, HttpRequest request) : connection_(connection), request_(std::move(request)) {}
+  HttpExchange(HttpConnection& connection, HttpRequest request)
+      : connection_(connection), request_(std::move(request)) {}
 
   [[nodiscard]] const HttpRequest& get_request() const { return request_; }
   [[nodiscard]] std::string get_header(const std::string& name) const;

@@ -107,7 +107,8 @@ HttpResponse handle_export(RouteContext& context) {
   const KeptOperator kept = find_kept_operator(context.leader, context.principal, context.id, run_index);
   const Job job = parse_job(kept.job_text, context.id);
   const auto program = std::make_shared<const Program>(compile_program(job, list_runs(job).at(run_index)));
-  OperatorWriter writer([&](std::string_view text) { context.exchange.write_chunk(text); }, job.qubit_count, largest_count);
+  OperatorWriter writer([&](std::string_view text) { context.exchange.write_chunk(text); }, job.qubit_count,
+                        largest_count);
   visit_saved_terms(context.leader.get_tls_context(), program, kept.checkpoint,
                     [&](const SparsePauli& pauli, double coefficient) { writer.add_term(pauli, coefficient); });
   writer.finish_document();

@@ -31,16 +31,19 @@ void add_cluster_gauges(prometheus::Registry& registry, Leader& leader) {
   auto& workers = add_gauge(registry, "workers", "Known workers.");
   for (const char* state : {"up", "draining", "drained", "isolated", "down"}) workers.Add({{"state", state}});
   for (const nlohmann::json& worker : status.at("workers")) workers.Add({{"state", worker.at("state")}}).Increment();
-  for (const std::string field : {"thread_count", "used_thread_count", "memory_bytes", "memory_used_bytes", "disk_free_bytes"}) {
+  for (const std::string field :
+       {"thread_count", "used_thread_count", "memory_bytes", "memory_used_bytes", "disk_free_bytes"}) {
     auto& family = add_gauge(registry, "worker_" + field, "The field " + field + " of GET /v1/cluster.");
-    for (const nlohmann::json& worker : status.at("workers")) family.Add({{"worker", worker.at("name")}}).Set(worker.at(field));
+    for (const nlohmann::json& worker : status.at("workers"))
+      family.Add({{"worker", worker.at("name")}}).Set(worker.at(field));
   }
 }
 
 }  // namespace
 
 Metrics::Metrics()
-    : request_counts_(prometheus::BuildCounter().Name("paulimesh_requests_total").Help("HTTP requests.").Register(registry_)),
+    : request_counts_(
+          prometheus::BuildCounter().Name("paulimesh_requests_total").Help("HTTP requests.").Register(registry_)),
       request_seconds_(prometheus::BuildHistogram()
                            .Name("paulimesh_request_seconds")
                            .Help("Time to answer a request, a requested wait included.")

@@ -60,7 +60,8 @@ void RequestArguments::add_json_body(const std::string& body, const std::vector<
   const nlohmann::json object = nlohmann::json::parse(body, nullptr, false);
   if (!object.is_object()) throw InvalidInput("the request body is not a JSON object");
   for (const auto& [name, value] : object.items()) {
-    if (value.is_structured()) throw InvalidInput(fmt::format("{}: expected a single value, got an {}", name, value.type_name()));
+    if (value.is_structured())
+      throw InvalidInput(fmt::format("{}: expected a single value, got an {}", name, value.type_name()));
     if (!value.is_null()) add_value(name, value.is_string() ? value.get<std::string>() : value.dump(), known_names);
   }
 }
@@ -86,13 +87,15 @@ int64_t RequestArguments::get_integer(const std::string& name, int64_t minimum, 
 double RequestArguments::get_number(const std::string& name) const {
   const std::string text = find_text(name).value_or("0");
   const auto number = parse_number<double>(text);
-  if (!number || !(*number >= 0)) throw InvalidInput(fmt::format("{}: expected a number of at least 0, got '{}'", name, text));
+  if (!number || !(*number >= 0))
+    throw InvalidInput(fmt::format("{}: expected a number of at least 0, got '{}'", name, text));
   return *number;
 }
 
 bool RequestArguments::get_flag(const std::string& name) const {
   const std::string text = find_text(name).value_or("false");
-  if (text != "true" && text != "false") throw InvalidInput(fmt::format("{}: expected true or false, got '{}'", name, text));
+  if (text != "true" && text != "false")
+    throw InvalidInput(fmt::format("{}: expected true or false, got '{}'", name, text));
   return text == "true";
 }
 

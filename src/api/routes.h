@@ -40,6 +40,8 @@ struct Route {
 std::vector<Route> list_job_routes();
 std::vector<Route> list_cluster_routes();
 
-inline HttpResponse make_json_response(const nlohmann::json& body, int status = 200) { return {status, dump_json(body)}; }
+inline HttpResponse make_json_response(const nlohmann::json& body, int status = 200) {
+  return {status, dump_json(body)};
+}
 
 }  // namespace paulimesh

@@ -1,5 +1,6 @@
 add_component(cli LIBRARIES
   paulimesh_client
+  paulimesh_api
   paulimesh_job
   paulimesh_worker
   paulimesh_launcher

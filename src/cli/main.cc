@@ -14,6 +14,7 @@ void register_commands(CLI::App& app) {
   register_estimate_command(app);
   register_export_command(app);
   register_plot_command(app);
+  register_coordinator_command(app);
   register_worker_command(app);
   register_submit_commands(app);
   register_job_commands(app);

@@ -47,7 +47,8 @@ void revoke_token(ClusterState& state, const std::string& token_id) {
 
 Principal find_token_user(const ClusterState& state, const std::string& token_sha256) {
   const auto token = state.tokens.find(token_sha256);
-  if (token == state.tokens.end()) throw RequestError(RequestErrorKind::kUnauthorized, "the token is unknown or revoked");
+  if (token == state.tokens.end())
+    throw RequestError(RequestErrorKind::kUnauthorized, "the token is unknown or revoked");
   return {token->second.user, false};
 }
 

@@ -197,7 +197,8 @@ RunState& get_run(ClusterState& state, const Attempt& attempt) {
 }
 
 bool has_entered_epoch(const Attempt& attempt, const MemberState& member) {
-  return member.report && member.report->epoch == attempt.plan->epoch && member.report->phase != AttemptPhase::kStarting;
+  return member.report && member.report->epoch == attempt.plan->epoch &&
+         member.report->phase != AttemptPhase::kStarting;
 }
 
 bool is_steady(const Attempt& attempt) {

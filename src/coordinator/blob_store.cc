@@ -93,8 +93,9 @@ std::shared_ptr<const StagedBlob> BlobStore::upload_blob(const std::string& name
     if (worker != state->workers.end()) add_holder(*state, worker->second, name);
   }
   if (stored_count < copy_count) {
-    throw_unavailable(fmt::format("a file of {} bytes needs workers on {} machines to store it", contents.size(), copy_count),
-                      reasons);
+    throw_unavailable(
+        fmt::format("a file of {} bytes needs workers on {} machines to store it", contents.size(), copy_count),
+        reasons);
   }
   return blob;
 }

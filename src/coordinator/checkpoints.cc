@@ -26,7 +26,8 @@ void settle_step(ClusterState& state, Attempt& attempt, uint64_t step_index) {
 }
 
 // Returns nothing unless every part was saved.
-std::optional<CheckpointRecord> assemble_checkpoint(const AttemptPlan& plan, const std::map<uint32_t, SavedPart>& parts) {
+std::optional<CheckpointRecord> assemble_checkpoint(const AttemptPlan& plan,
+                                                    const std::map<uint32_t, SavedPart>& parts) {
   const SavedPart& first_part = parts.begin()->second;
   CheckpointRecord checkpoint{.job_id = plan.job_id,
                               .run_index = plan.run_index,

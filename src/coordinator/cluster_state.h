@@ -84,14 +84,14 @@ struct Attempt {
 
 // A run that has started and has no outcome yet.
 struct RunState {
-  uint64_t attempt_id = 0;  // 0 while it waits.
-  AttemptReport progress;   // From the first member of the present or last attempt.
+  uint64_t attempt_id = 0;                  // 0 while it waits.
+  AttemptReport progress;                   // From the first member of the present or last attempt.
   std::shared_ptr<const RunResult> result;  // The repetitions so far.
   uint64_t result_attempt_id = 0;
   std::optional<CheckpointRecord> pending_checkpoint;  // Complete, but still without enough copies.
   double pending_since = 0;
-  std::optional<RunOutcome> pending_outcome;           // Waits for `pending_checkpoint`.
-  std::optional<CapacityError> refusal;                // The next attempt replays the run up to this error's step.
+  std::optional<RunOutcome> pending_outcome;  // Waits for `pending_checkpoint`.
+  std::optional<CapacityError> refusal;       // The next attempt replays the run up to this error's step.
 
   // What the next attempt needs.
   uint64_t memory_bytes = 0;
@@ -101,7 +101,7 @@ struct RunState {
   uint32_t previous_worker_count = 1;
   uint64_t insufficient_memory_bytes = 0;  // All live workers together had this much, and it was too little.
 
-  bool awaits_turn = false;  // It restarts in fair-share order, like a new run, and not as soon as memory allows.
+  bool awaits_turn = false;    // It restarts in fair-share order, like a new run, and not as soon as memory allows.
   bool is_recovering = false;  // Its attempt was lost, and the next one has not had to wait for memory.
   double waiting_since = 0;
   double retry_at = 0;

@@ -16,8 +16,8 @@ constexpr std::chrono::milliseconds kRetryDelay{100};
 
 std::string decode_base64(const std::string& text) {
   std::string bytes(text.size() / 4 * 3, '\0');
-  if (EVP_DecodeBlock(reinterpret_cast<unsigned char*>(bytes.data()), reinterpret_cast<const unsigned char*>(text.data()),
-                      static_cast<int>(text.size())) < 0) {
+  if (EVP_DecodeBlock(reinterpret_cast<unsigned char*>(bytes.data()),
+                      reinterpret_cast<const unsigned char*>(text.data()), static_cast<int>(text.size())) < 0) {
     throw EtcdError("etcd returned invalid Base64");
   }
   bytes.resize(bytes.size() - (text.ends_with("==") ? 2 : text.ends_with('=') ? 1 : 0));
@@ -38,7 +38,9 @@ std::string encode_base64(std::string_view bytes) {
   return text;
 }
 
-int64_t get_etcd_integer(const nlohmann::json& object, const char* field) { return std::stoll(object.value(field, "0")); }
+int64_t get_etcd_integer(const nlohmann::json& object, const char* field) {
+  return std::stoll(object.value(field, "0"));
+}
 
 std::optional<EtcdEntry> parse_first_entry(const nlohmann::json& range_response) {
   if (!range_response.contains("kvs")) return std::nullopt;
@@ -50,7 +52,8 @@ EtcdClient::EtcdClient(const ClusterConfig& config, std::chrono::milliseconds ti
 
 nlohmann::json EtcdClient::call_method(std::string_view method, const nlohmann::json& request) {
   // With this header a member that has no leader fails at once.
-  const HttpRequest http_request{"POST", fmt::format("/v3/{}", method), request.dump(), {{"grpc-metadata-hasleader", "true"}}};
+  const HttpRequest http_request{
+      "POST", fmt::format("/v3/{}", method), request.dump(), {{"grpc-metadata-hasleader", "true"}}};
   std::string message;
   for (size_t count = 0; count < urls_.size(); ++count) {
     try {
@@ -95,7 +98,8 @@ void EtcdClient::read_prefix(std::string_view prefix, const std::function<void(s
     has_more = response.value("more", false);
     std::vector<EtcdEntry> page;
     size_t byte_count = 1;
-    for (const nlohmann::json& entry : response.at("kvs")) byte_count += page.emplace_back(parse_entry(entry)).value.size();
+    for (const nlohmann::json& entry : response.at("kvs"))
+      byte_count += page.emplace_back(parse_entry(entry)).value.size();
     start_key = page.back().key + '\0';
     limit = std::clamp<size_t>(kTargetPageBytes * page.size() / byte_count, 1, std::min(4 * limit, kMaxPageEntryCount));
     visit_page(std::move(page));

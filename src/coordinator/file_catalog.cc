@@ -58,7 +58,8 @@ void clear_inventory(ClusterState& state, WorkerState& worker) {
 
 FileLocation locate_file(const ClusterState& state, const FileReference& file) {
   std::vector<WorkerState*> holders = list_holders(state, file.name);
-  std::ranges::stable_partition(holders, [&](const WorkerState* holder) { return holder->isolated_until <= state.now; });
+  std::ranges::stable_partition(holders,
+                                [&](const WorkerState* holder) { return holder->isolated_until <= state.now; });
   FileLocation location{.file = file, .holders = {}};
   for (const WorkerState* holder : holders) location.holders.push_back(holder->get_identity().worker);
   return location;

@@ -55,7 +55,8 @@ ParsedJob parse_job_text(std::string_view text) {
 
 void check_active_job_count(const ClusterState& state, const std::string& user) {
   if (state.active_jobs.size() < kMaxActiveJobCountPerUser) return;
-  const size_t count = std::ranges::count_if(state.active_jobs, [&](auto& job) { return job.second.record->user == user; });
+  const size_t count =
+      std::ranges::count_if(state.active_jobs, [&](auto& job) { return job.second.record->user == user; });
   if (count >= kMaxActiveJobCountPerUser) {
     throw RequestError(RequestErrorKind::kTooManyJobs, fmt::format("user '{}' has {} active jobs", user, count));
   }
@@ -109,7 +110,8 @@ JobStatus submit_job(Leader& leader, const Submission& submission) {
   record.layer_count = parsed.layer_count;
   record.priority = submission.priority.value_or(parsed.priority);
   leader.preload_job(record.id);
-  const auto input = leader.get_blob_store().stage_blob(record.id, "input", submission.text, record.settings.copy_count);
+  const auto input =
+      leader.get_blob_store().stage_blob(record.id, "input", submission.text, record.settings.copy_count);
 
   auto state = leader.get_shared_state().lock_as_leader();
   if (!state->jobs.contains(record.id)) {
@@ -119,7 +121,8 @@ JobStatus submit_job(Leader& leader, const Submission& submission) {
   }
   const JobEntry& job = state->jobs.at(record.id);
   if (job.record.input_digest != record.input_digest || job.record.user != record.user) {
-    throw RequestError(RequestErrorKind::kConflict, fmt::format("request_id '{}' was used for another job", request_id));
+    throw RequestError(RequestErrorKind::kConflict,
+                       fmt::format("request_id '{}' was used for another job", request_id));
   }
   return commit_job(state, job);
 }
@@ -155,7 +158,8 @@ JobStatus resume_job(Leader& leader, const Principal& principal, const std::stri
   const TextEdit set_capacity = [&](nlohmann::ordered_json& document) {
     document["resources"]["partition_capacity"] = *partition_capacity;
   };
-  return restart_with_text(leader, principal, std::move(record), partition_capacity ? set_capacity : nullptr, from_start);
+  return restart_with_text(leader, principal, std::move(record), partition_capacity ? set_capacity : nullptr,
+                           from_start);
 }
 
 JobStatus extend_job(Leader& leader, const Principal& principal, const std::string& job_id, uint64_t repeat) {

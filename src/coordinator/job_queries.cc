@@ -31,7 +31,8 @@ std::vector<const JobEntry*> select_jobs(ClusterState& state, const JobFilter& f
   if (filter.is_active_only) {
     for (const auto& [job_id, job] : state.active_jobs) {
       const JobRecord& record = *job.record;
-      if (record.sequence_number < filter.before && (!filter.user || record.user == *filter.user) && has_state(record)) {
+      if (record.sequence_number < filter.before && (!filter.user || record.user == *filter.user) &&
+          has_state(record)) {
         jobs.push_back(&state.jobs.at(job_id));
       }
     }
@@ -66,7 +67,8 @@ JobStatus read_job_status(Leader& leader, const Principal& principal, const std:
 
 JobPage list_jobs(Leader& leader, const JobFilter& filter) {
   auto state = leader.get_shared_state().lock_as_leader();
-  if (!state.wait_for_commit(kLoadTimeoutSeconds, [&] { return filter.is_active_only || state->has_loaded_finished_jobs; })) {
+  if (!state.wait_for_commit(kLoadTimeoutSeconds,
+                             [&] { return filter.is_active_only || state->has_loaded_finished_jobs; })) {
     throw RequestError(RequestErrorKind::kUnavailable, "the leader is loading the finished jobs");
   }
   const std::vector<const JobEntry*> jobs = select_jobs(*state, filter);
@@ -122,7 +124,8 @@ std::string read_job_result(Leader& leader, const Principal& principal, const st
   return leader.get_blob_store().read_blob(*record.result);
 }
 
-KeptOperator find_kept_operator(Leader& leader, const Principal& principal, const std::string& job_id, uint32_t run_index) {
+KeptOperator find_kept_operator(Leader& leader, const Principal& principal, const std::string& job_id,
+                                uint32_t run_index) {
   KeptOperator kept;
   {
     const auto state = leader.get_shared_state().lock_as_leader();

@@ -41,6 +41,7 @@ std::string read_job_input(Leader& leader, const Principal& principal, const std
 // Returns the result document of a job that has one, and otherwise a document with the repetitions so far.
 std::string read_job_progress(Leader& leader, const Principal& principal, const std::string& job_id);
 std::string read_job_result(Leader& leader, const Principal& principal, const std::string& job_id);
-KeptOperator find_kept_operator(Leader& leader, const Principal& principal, const std::string& job_id, uint32_t run_index);
+KeptOperator find_kept_operator(Leader& leader, const Principal& principal, const std::string& job_id,
+                                uint32_t run_index);
 
 }  // namespace paulimesh

@@ -23,9 +23,9 @@ JobState get_active_state(const ActiveJob& job) {
   }
   if (!job.task_error.empty() || (!get_blocker(job).empty() && job.record->started_at)) return JobState::kPaused;
   // A recovery, and the storing of the result, are part of running.
-  const bool is_in_transit = job.runs.empty() ? job.outcomes.size() >= job.end_run_index
-                                              : job.runs.begin()->second.is_recovering ||
-                                                    job.runs.begin()->second.pending_outcome.has_value();
+  const bool is_in_transit =
+      job.runs.empty() ? job.outcomes.size() >= job.end_run_index
+                       : job.runs.begin()->second.is_recovering || job.runs.begin()->second.pending_outcome.has_value();
   return is_in_transit ? JobState::kRunning : JobState::kQueued;
 }
 
@@ -104,7 +104,8 @@ void add_active_status(const ClusterState& state, const ActiveJob& job, JobStatu
   status.term_count = 0;
   for (const auto& [run_index, run] : job.runs) {
     if (run.progress.step_count > 0) {
-      completed_run_count += static_cast<double>(run.progress.step_index) / static_cast<double>(run.progress.step_count);
+      completed_run_count +=
+          static_cast<double>(run.progress.step_index) / static_cast<double>(run.progress.step_count);
     }
     status.term_count += run.progress.term_count;
     if (run.attempt_id == 0) continue;
@@ -130,7 +131,8 @@ void add_active_status(const ClusterState& state, const ActiveJob& job, JobStatu
     status.term_count = steps.empty() ? 0 : steps.back().term_count;
   }
   const CheckpointRecord* checkpoint = find_checkpoint(state, status.id, run_index);
-  status.saved_layer = checkpoint != nullptr && checkpoint->is_replicated ? std::optional(checkpoint->layer) : std::nullopt;
+  status.saved_layer =
+      checkpoint != nullptr && checkpoint->is_replicated ? std::optional(checkpoint->layer) : std::nullopt;
 }
 
 const char* get_worker_state_name(const ClusterState& state, const WorkerState& worker) {

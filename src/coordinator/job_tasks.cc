@@ -35,9 +35,8 @@ std::shared_ptr<const StagedBlob> stage_outcomes(BlobStore& blobs, const TaskInp
 }
 
 Completion save_outcomes(BlobStore& blobs, const TaskInput& input) {
-  return [batch = stage_outcomes(blobs, input), count = input.unsaved_outcomes.size()](ClusterState& state, ActiveJob& job) {
-    add_outcome_batch(state, job, *batch, count);
-  };
+  return [batch = stage_outcomes(blobs, input), count = input.unsaved_outcomes.size()](
+             ClusterState& state, ActiveJob& job) { add_outcome_batch(state, job, *batch, count); };
 }
 
 Completion load_outcomes(BlobStore& blobs, const TaskInput& input) {
@@ -54,11 +53,14 @@ Completion load_outcomes(BlobStore& blobs, const TaskInput& input) {
       if (input.waiting_seconds < kLoadTimeoutSeconds) throw;
     }
   }
-  return [outcomes = std::move(outcomes)](ClusterState& state, ActiveJob& job) { add_loaded_outcomes(state, job, outcomes); };
+  return [outcomes = std::move(outcomes)](ClusterState& state, ActiveJob& job) {
+    add_loaded_outcomes(state, job, outcomes);
+  };
 }
 
 Completion store_result(SharedState& shared, BlobStore& blobs, const TaskInput& input) {
-  const bool is_refused = std::ranges::any_of(input.outcomes, [](auto& entry) { return entry.second->error.has_value(); });
+  const bool is_refused =
+      std::ranges::any_of(input.outcomes, [](auto& entry) { return entry.second->error.has_value(); });
   const JobState final_state = is_refused ? JobState::kRefused : JobState::kSucceeded;
   const nlohmann::ordered_json document = build_job_document(*load_job_description(shared, blobs, input.record),
                                                              input.record, final_state, input.outcomes, input.now);

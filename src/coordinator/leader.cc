@@ -1,8 +1,8 @@
 #include "coordinator/leader.h"
 
+#include <fmt/format.h>
 #include <boost/asio/post.hpp>
 #include <boost/asio/thread_pool.hpp>
-#include <fmt/format.h>
 
 #include "coordinator/control_loop.h"
 #include "coordinator/job_tasks.h"
@@ -29,7 +29,8 @@ std::unique_ptr<TlsContext> make_tls_context(const TlsFiles& files) {
 
 }  // namespace
 
-Leader::Leader(const ClusterConfig& config, const ControlOptions& options, int64_t leader_revision, EventSink event_sink)
+Leader::Leader(const ClusterConfig& config, const ControlOptions& options, int64_t leader_revision,
+               EventSink event_sink)
     : tls_(make_tls_context(config.tls)),
       shared_(options, std::move(event_sink)),
       metadata_(config, leader_revision),
@@ -180,7 +181,8 @@ std::string Leader::read_job_text(const JobTextRequest& request) {
 }
 
 void Leader::preload_job(const std::string& job_id) {
-  if (const auto state = shared_.lock_as_leader(); state->has_loaded_finished_jobs || state->jobs.contains(job_id)) return;
+  if (const auto state = shared_.lock_as_leader(); state->has_loaded_finished_jobs || state->jobs.contains(job_id))
+    return;
   try {
     if (std::optional<JobRecord> record = metadata_.read_finished_job(job_id)) {
       if (const auto state = shared_.lock_as_leader(); !state->has_loaded_finished_jobs) {

@@ -39,10 +39,12 @@ void evict_worker(ClusterState& state, WorkerState& worker) {
 void check_registration(const ClusterState& state, const SessionKey& key, const Registration& registration) {
   const WorkerIdentity& identity = registration.identity;
   if (registration.protocol_version != kControlProtocolVersion) {
-    throw RequestError(RequestErrorKind::kConflict, fmt::format("protocol_version is {}, expected {}",
-                                                                registration.protocol_version, kControlProtocolVersion));
+    throw RequestError(
+        RequestErrorKind::kConflict,
+        fmt::format("protocol_version is {}, expected {}", registration.protocol_version, kControlProtocolVersion));
   }
-  if (key.name.empty() || key.name != identity.worker.name || identity.thread_count == 0 || identity.memory_bytes == 0) {
+  if (key.name.empty() || key.name != identity.worker.name || identity.thread_count == 0 ||
+      identity.memory_bytes == 0) {
     throw InvalidInput("a worker's name, thread_count and memory_bytes must not be empty or 0");
   }
   const auto known = state.workers.find(key.name);
@@ -62,8 +64,8 @@ WorkerState& register_worker(ClusterState& state, const SessionKey& key, const R
     clear_inventory(state, worker);
   } else {
     if (worker.is_up) end_session(state, worker);
-    const bool has_changed = !worker.record.was_up ||
-                             nlohmann::json(worker.record.identity) != nlohmann::json(registration.identity);
+    const bool has_changed =
+        !worker.record.was_up || nlohmann::json(worker.record.identity) != nlohmann::json(registration.identity);
     worker.record.identity = registration.identity;
     worker.record.was_up = worker.is_up = true;
     worker.incarnation = key.incarnation;
@@ -97,8 +99,9 @@ bool apply_attempt_report(ClusterState& state, const WorkerState& worker, Attemp
   report.result.reset();
   if (report.saved_part) collect_saved_part(state, attempt, run->second, *report.saved_part);
   member.report = report;
-  return report.phase != previous.phase || report.epoch != previous.epoch || report.term_count > 1.5 * previous.term_count ||
-         report.required_memory_bytes > member.memory_bytes || report.straggler != previous.straggler;
+  return report.phase != previous.phase || report.epoch != previous.epoch ||
+         report.term_count > 1.5 * previous.term_count || report.required_memory_bytes > member.memory_bytes ||
+         report.straggler != previous.straggler;
 }
 
 WorkerState& get_worker(ClusterState& state, const std::string& name) {
@@ -231,7 +234,8 @@ void isolate_unreachable_worker(ClusterState& state, const Attempt& attempt) {
   WorkerState& worker =
       state.workers.at(std::ranges::max_element(scores, {}, [](const auto& score) { return score.second; })->first);
   if (state.now > worker.isolated_until + kIsolationHistorySeconds) worker.isolation_count = 0;
-  const double seconds = std::ldexp(kMinIsolationSeconds, std::min(worker.isolation_count++, kMaxIsolationDoublingCount));
+  const double seconds =
+      std::ldexp(kMinIsolationSeconds, std::min(worker.isolation_count++, kMaxIsolationDoublingCount));
   worker.isolated_until = state.now + seconds;
   add_event(state, "worker_isolated", {{"worker", worker.get_name()}, {"seconds", seconds}});
 }

@@ -14,7 +14,8 @@ HeartbeatReply apply_heartbeat(ClusterState& state, Heartbeat heartbeat, bool& n
 
 // Returns null unless `key` is that of the worker's present session.
 WorkerState* find_session(ClusterState& state, const SessionKey& key);
-DesiredState build_desired_state(ClusterState& state, const WorkerState& worker, const std::vector<uint64_t>& known_epochs);
+DesiredState build_desired_state(ClusterState& state, const WorkerState& worker,
+                                 const std::vector<uint64_t>& known_epochs);
 
 // Makes a new leader wait for the workers that were up, and adopt their attempts.
 void begin_adoption(ClusterState& state);

@@ -21,7 +21,8 @@ std::vector<ActiveJob*> order_started_jobs(ClusterState& state) {
   for (auto& [job_id, job] : state.active_jobs) {
     if (!job.runs.empty()) jobs.push_back(&job);
   }
-  std::ranges::sort(jobs, {}, [](auto* job) { return std::pair(job->record->started_at, job->record->sequence_number); });
+  std::ranges::sort(jobs, {},
+                    [](auto* job) { return std::pair(job->record->started_at, job->record->sequence_number); });
   std::map<std::string_view, std::multimap<int32_t, ActiveJob*, std::greater<>>> user_jobs;
   for (ActiveJob* job : jobs) user_jobs[job->record->user].emplace(job->record->priority, job);
   for (ActiveJob*& job : jobs) {
@@ -36,8 +37,8 @@ int64_t get_needed_bytes(const RunningAttempt& running, const MemberState& membe
   if (!has_entered_epoch(*running.attempt, member) || has_ended(member.report->phase)) return reserved_bytes;
   const double min_bytes = std::min(member.share * static_cast<double>(running.run->min_memory_bytes),
                                     static_cast<double>(member.worker->get_identity().memory_bytes));
-  return std::max({reserved_bytes, static_cast<int64_t>(member.report->required_memory_bytes),
-                   static_cast<int64_t>(min_bytes)});
+  return std::max(
+      {reserved_bytes, static_cast<int64_t>(member.report->required_memory_bytes), static_cast<int64_t>(min_bytes)});
 }
 
 // Claims `bytes`, and raises the member's limit to it if that much is free. Returns whether it is.
@@ -174,12 +175,14 @@ void plan_memory(ClusterState& state, ClusterLoad& load) {
 
 void grant_headroom(ClusterState& state, ClusterLoad& load) {
   for (WorkerLoad& worker : load.workers) {
-    const auto free_bytes = static_cast<double>(std::max<int64_t>(0, std::min(worker.free_bytes, worker.unclaimed_bytes)));
+    const auto free_bytes =
+        static_cast<double>(std::max<int64_t>(0, std::min(worker.free_bytes, worker.unclaimed_bytes)));
     for (const auto& [running, member] : worker.members) {
       if (worker.members.size() > 1) running.attempt->shared_step_index = running.run->progress.step_index;
       const double headroom = kHeadroomFraction * free_bytes / static_cast<double>(worker.members.size());
       const double limit = static_cast<double>(get_reserved_bytes(*running.attempt, *member)) + headroom;
-      const bool is_close = std::abs(limit - static_cast<double>(member->memory_bytes)) <= kHeadroomTolerance * headroom;
+      const bool is_close =
+          std::abs(limit - static_cast<double>(member->memory_bytes)) <= kHeadroomTolerance * headroom;
       if (is_close || running.attempt->ignore_memory_estimate) continue;
       member->memory_bytes = static_cast<uint64_t>(limit);
       mark_worker_changed(state, *worker.worker);

@@ -95,8 +95,9 @@ void MetadataStore::write_batch(const std::vector<MetadataWrite>& batch) {
   const std::string next_id = fmt::format("{}.{}", leader_revision_, transaction_count_ + 1);
   const std::string transaction_key = encode_base64(kTransactionKey);
   nlohmann::json transaction;
-  transaction["compare"].push_back(
-      {{"key", encode_base64(kLeaderKey)}, {"target", "CREATE"}, {"create_revision", std::to_string(leader_revision_)}});
+  transaction["compare"].push_back({{"key", encode_base64(kLeaderKey)},
+                                    {"target", "CREATE"},
+                                    {"create_revision", std::to_string(leader_revision_)}});
   transaction["compare"].push_back(
       transaction_id_.empty()
           ? nlohmann::json{{"key", transaction_key}, {"target", "CREATE"}, {"create_revision", 0}}
@@ -108,7 +109,8 @@ void MetadataStore::write_batch(const std::vector<MetadataWrite>& batch) {
   std::map<std::string_view, const MetadataWrite*> last_writes;
   for (const MetadataWrite& write : batch) last_writes[write.key] = &write;
   for (const auto& [key, write] : last_writes) {
-    operations.push_back(write->value ? make_put(write->key, *write->value) : make_range("request_delete_range", write->key));
+    operations.push_back(write->value ? make_put(write->key, *write->value)
+                                      : make_range("request_delete_range", write->key));
   }
   const nlohmann::json response = etcd_.call_method("kv/txn", transaction);
   if (!response.value("succeeded", false)) {

@@ -14,7 +14,8 @@ constexpr double kTermsPerEfficientThread = 200'000;
 constexpr uint64_t kBytesPerTerm = 40;
 constexpr uint64_t kBytesPerTermWithGradient = 60;
 constexpr uint64_t kMaxInitialBytes = uint64_t{32} << 20;
-constexpr uint64_t kInitialRunsPerThread = 8;  // On a worker with little memory, this many new runs fit for each thread.
+constexpr uint64_t kInitialRunsPerThread =
+    8;  // On a worker with little memory, this many new runs fit for each thread.
 constexpr double kMemorySlack = 1.25;
 
 struct Candidate {
@@ -38,7 +39,8 @@ std::vector<Candidate> list_candidates(const ClusterState& state, ClusterLoad& l
       free_bytes += get_reserved_bytes(*request.attempt, *member->second);
     }
     const int64_t bytes = request.may_displace ? worker.unclaimed_bytes : std::min(worker.unclaimed_bytes, free_bytes);
-    const bool is_preferred = request.preferred_workers.contains(worker.worker) && worker.worker->slow_until <= state.now;
+    const bool is_preferred =
+        request.preferred_workers.contains(worker.worker) && worker.worker->slow_until <= state.now;
     if (bytes > 0) candidates.push_back({&worker, static_cast<double>(bytes), weight, is_preferred});
   }
   return candidates;
@@ -69,7 +71,8 @@ uint64_t get_initial_bytes(const ClusterLoad& load) {
   uint64_t bytes = kMaxInitialBytes;
   for (const WorkerLoad& worker : load.workers) {
     const WorkerIdentity& identity = worker.worker->get_identity();
-    if (worker.is_usable) bytes = std::min(bytes, identity.memory_bytes / identity.thread_count / kInitialRunsPerThread);
+    if (worker.is_usable)
+      bytes = std::min(bytes, identity.memory_bytes / identity.thread_count / kInitialRunsPerThread);
   }
   return bytes;
 }

@@ -48,9 +48,9 @@ struct PlacementRequest {
   const JobRecord* record = nullptr;
   uint64_t memory_bytes = 0;
   uint32_t min_worker_count = 1;
-  const Attempt* attempt = nullptr;             // If it is to be resized; its own memory then counts as free.
+  const Attempt* attempt = nullptr;                  // If it is to be resized; its own memory then counts as free.
   std::set<const WorkerState*> preferred_workers{};  // Present members, or holders of the checkpoint.
-  bool may_displace = false;                    // Whether to count the memory of runs that are later in precedence.
+  bool may_displace = false;  // Whether to count the memory of runs that are later in precedence.
 };
 
 // Returns as few workers as can hold `memory_bytes`, with some slack if possible; empty if they cannot.

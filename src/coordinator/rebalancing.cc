@@ -119,8 +119,9 @@ void use_idle_workers(ClusterState& state, ClusterLoad& load, const RunningAttem
     return;
   }
   if (running.job->record->settings.worker_count) return;
-  const double useful_thread_count = std::min(2 * get_efficient_thread_count(*running.run),
-                                              thread_count * running.run->progress.step_seconds / kMinSpreadStepSeconds);
+  const double useful_thread_count =
+      std::min(2 * get_efficient_thread_count(*running.run),
+               thread_count * running.run->progress.step_seconds / kMinSpreadStepSeconds);
   idle_workers.resize((idle_workers.size() + competitor_count - 1) / competitor_count);
   double new_thread_count = thread_count;
   size_t added_count = 0;
@@ -148,11 +149,13 @@ void rebalance_attempts(ClusterState& state, ClusterLoad& load) {
       if (job.record->settings.worker_count || !gather_attempt(state, load, running)) candidates.push_back(running);
     }
   }
-  if (std::ranges::none_of(load.workers, [](auto& worker) { return worker.is_usable && worker.spare_thread_count > 0; })) {
+  if (std::ranges::none_of(load.workers,
+                           [](auto& worker) { return worker.is_usable && worker.spare_thread_count > 0; })) {
     return;
   }
   constexpr size_t kMaxCandidateCount = 32;
-  std::ranges::sort(candidates, std::greater(), [](const RunningAttempt& item) { return get_remaining_seconds(*item.run); });
+  std::ranges::sort(candidates, std::greater(),
+                    [](const RunningAttempt& item) { return get_remaining_seconds(*item.run); });
   candidates.resize(std::min(candidates.size(), kMaxCandidateCount));
   for (size_t index = 0; index < candidates.size(); ++index) {
     // Only attempts with a comparable time to go compete for the idle workers.

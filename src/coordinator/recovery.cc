@@ -171,7 +171,8 @@ nlohmann::json update_attempt(ClusterState& state, ActiveJob& job, uint32_t run_
     return {{"code", "invalid_input"}, {"message", member->report->message}};
   }
   if (const MemberState* member = find_phase(attempt, AttemptPhase::kFailed)) {
-    if (++run.failure_count >= kMaxFailureCount) return {{"code", "internal_error"}, {"message", describe_report(*member)}};
+    if (++run.failure_count >= kMaxFailureCount)
+      return {{"code", "internal_error"}, {"message", describe_report(*member)}};
     recover_run(state, job, run_index, describe_report(*member));
   } else if (const MemberState* limited = find_phase(attempt, AttemptPhase::kCapacityExceeded)) {
     handle_capacity_report(state, job, run_index, *limited->report);

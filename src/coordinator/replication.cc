@@ -127,7 +127,8 @@ void order_copies(ClusterState& state, const FileReference& reference, FileState
       file.failed_targets.clear();
       continue;
     }
-    if (target == nullptr || (!is_active(record.state) && target->files_to_copy.size() >= kMaxBackgroundCopyCount)) break;
+    if (target == nullptr || (!is_active(record.state) && target->files_to_copy.size() >= kMaxBackgroundCopyCount))
+      break;
     file.copy_orders[target] =
         state.now + kCopyTimeoutSeconds + static_cast<double>(reference.size) / kMinCopyBytesPerSecond;
     target->files_to_copy[reference.name] = location;

@@ -35,8 +35,8 @@ void SharedState::Lock::notify_changes() {
 bool SharedState::Lock::wait_until(std::condition_variable& condition, double seconds,
                                    const std::function<bool()>& is_done) {
   notify_changes();
-  const bool has_woken =
-      condition.wait_for(lock_, std::chrono::duration<double>(seconds), [&] { return shared_.has_ended_ || is_done(); });
+  const bool has_woken = condition.wait_for(lock_, std::chrono::duration<double>(seconds),
+                                            [&] { return shared_.has_ended_ || is_done(); });
   shared_.state_.now = get_seconds<Clock>() + shared_.clock_offset_seconds_;
   return has_woken && !shared_.has_ended_;
 }
@@ -46,7 +46,8 @@ bool SharedState::Lock::wait_for_write(double seconds) {
 }
 
 bool SharedState::Lock::wait_for_update_request(double seconds) {
-  return wait_until(shared_.update_requested_, seconds, [&] { return std::exchange(shared_.is_update_requested_, false); });
+  return wait_until(shared_.update_requested_, seconds,
+                    [&] { return std::exchange(shared_.is_update_requested_, false); });
 }
 
 bool SharedState::Lock::wait_for_commit(double seconds, const std::function<bool()>& is_done) {
@@ -79,7 +80,8 @@ SharedState::SharedState(const ControlOptions& options, EventSink event_sink)
 
 void SharedState::check_lease() const {
   if (!has_lease()) {
-    throw RequestError(RequestErrorKind::kUnavailable, "the leader cannot renew its lease: etcd has no quorum or is unreachable");
+    throw RequestError(RequestErrorKind::kUnavailable,
+                       "the leader cannot renew its lease: etcd has no quorum or is unreachable");
   }
 }
 

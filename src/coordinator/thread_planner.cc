@@ -73,9 +73,11 @@ class ThreadPlanner {
     ActiveJob* first_job = nullptr;
     bool is_busy = !list_attempts().empty();
     for (auto& [job_id, job] : state_.active_jobs) {
-      is_busy |= !job.runs.empty() && job.runs.begin()->second.is_recovering && job.runs.begin()->second.blocker.empty();
+      is_busy |=
+          !job.runs.empty() && job.runs.begin()->second.is_recovering && job.runs.begin()->second.blocker.empty();
       if (job.runs.empty()) job.wait_reason = WaitReason::kEarlierJobs;
-      if (find_next_run(job) && (first_job == nullptr || job.record->sequence_number < first_job->record->sequence_number)) {
+      if (find_next_run(job) &&
+          (first_job == nullptr || job.record->sequence_number < first_job->record->sequence_number)) {
         first_job = &job;
       }
     }
@@ -102,7 +104,8 @@ class ThreadPlanner {
     for (WorkerLoad& worker : load_.workers) {
       for (const auto& [running, member] : worker.members) {
         const uint32_t thread_count = get_thread_count(*member);
-        if (std::exchange(member->thread_count, thread_count) != thread_count) mark_worker_changed(state_, *worker.worker);
+        if (std::exchange(member->thread_count, thread_count) != thread_count)
+          mark_worker_changed(state_, *worker.worker);
       }
     }
     const double weight = 1 - std::exp((state_.updated_at - state_.now) / kUsageTimeConstantSeconds);
@@ -232,7 +235,8 @@ class ThreadPlanner {
              other_user.thread_count + other_user.recent_thread_count;
     };
     if (std::ranges::none_of(attempts, is_outranked) || start_next_run(user, **job, 1)) return;
-    if ((*job)->wait_reason == WaitReason::kMemory || state_.now < (*job)->waiting_since + kPreemptionDelaySeconds) return;
+    if ((*job)->wait_reason == WaitReason::kMemory || state_.now < (*job)->waiting_since + kPreemptionDelaySeconds)
+      return;
     const bool is_light = user.thread_count == 0 && user.recent_thread_count < kLightUsage;
     const RunningAttempt* victim = nullptr;
     for (const RunningAttempt& running : attempts) {

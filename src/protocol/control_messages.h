@@ -52,7 +52,7 @@ struct HeartbeatReply {
 
 struct PollRequest {
   SessionKey key;
-  uint64_t version = 0;               // The leader answers when its version differs.
+  uint64_t version = 0;                // The leader answers when its version differs.
   std::vector<uint64_t> known_epochs;  // Their plans are abbreviated to `epoch`, since a plan lists every member.
 };
 
@@ -82,8 +82,8 @@ PAULIMESH_JSON_FIELDS(AttemptOrder, plan, directive, thread_count, memory_bytes,
 PAULIMESH_JSON_FIELDS(DesiredState, attempts, files_to_copy, files_to_delete)
 PAULIMESH_JSON_FIELDS(SavedPart, epoch, step_index, layer, term_count, part_index, part_count, term_file, state_file)
 PAULIMESH_JSON_FIELDS(AttemptReport, attempt_id, epoch, phase, message, step_index, step_count, layer, layer_count,
-                      term_count, memory_bytes, required_memory_bytes, step_seconds, busy_seconds, straggler, saved_part,
-                      capacity_error, result, statistics)
+                      term_count, memory_bytes, required_memory_bytes, step_seconds, busy_seconds, straggler,
+                      saved_part, capacity_error, result, statistics)
 PAULIMESH_JSON_FIELDS(WorkerIdentity, worker, machine, disk_id, arithmetic_version, thread_count, memory_bytes)
 PAULIMESH_JSON_FIELDS(WorkerReport, attempts, memory_used_bytes, disk_free_bytes, disk_error, unreachable_peers)
 PAULIMESH_JSON_FIELDS(SessionKey, name, incarnation, leader_term)

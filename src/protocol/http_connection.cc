@@ -3,11 +3,11 @@
 #include <array>
 #include <optional>
 
+#include <fmt/format.h>
 #include <boost/algorithm/string/case_conv.hpp>
 #include <boost/asio/ssl.hpp>
 #include <boost/beast/core/flat_buffer.hpp>
 #include <boost/beast/http.hpp>
-#include <fmt/format.h>
 
 #include "circuit/job.h"
 #include "protocol/timed_socket.h"
@@ -161,7 +161,9 @@ HttpConnection::HttpConnection(const HttpTlsContext& tls) : implementation_(std:
 
 HttpConnection::~HttpConnection() = default;
 
-void HttpConnection::set_timeout(std::chrono::milliseconds timeout) { implementation_->stream.socket.timeout = timeout; }
+void HttpConnection::set_timeout(std::chrono::milliseconds timeout) {
+  implementation_->stream.socket.timeout = timeout;
+}
 
 void HttpConnection::abort_connection() { implementation_->stream.socket.abort_socket(); }
 
@@ -191,7 +193,8 @@ void HttpConnection::write_request(const HttpRequest& request, const Endpoint& e
   message.method_string(request.method);
   message.target(request.target);
   const bool is_ipv6 = endpoint.host.find(':') != std::string::npos;
-  message.set(http::field::host, fmt::format("{}:{}", is_ipv6 ? "[" + endpoint.host + "]" : endpoint.host, endpoint.port));
+  message.set(http::field::host,
+              fmt::format("{}:{}", is_ipv6 ? "[" + endpoint.host + "]" : endpoint.host, endpoint.port));
   message.content_length(request.body.size());
   implementation_->write_message(message, request.headers, request.body);
 }
@@ -199,7 +202,8 @@ void HttpConnection::write_request(const HttpRequest& request, const Endpoint& e
 HttpResponse HttpConnection::read_response(const BodySink& sink) {
   http::response_parser<http::buffer_body> parser;
   implementation_->read_header(parser);
-  HttpResponse response{.status = static_cast<int>(parser.get().result_int()), .headers = convert_headers(parser.get())};
+  HttpResponse response{.status = static_cast<int>(parser.get().result_int()),
+                        .headers = convert_headers(parser.get())};
   const BodySink append_data = [&](std::string_view data) { response.body += data; };
   implementation_->read_body(parser, sink && response.status == 200 ? sink : append_data);
   return response;

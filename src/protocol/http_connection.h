@@ -23,7 +23,8 @@ HttpTlsContext make_http_tls_context(const TlsFiles& files);
 // The connection failed or was closed.
 class HttpConnectionError : public std::runtime_error {
  public:
-  HttpConnectionError(const std::string& message, bool timed_out) : std::runtime_error(message), is_timeout(timed_out) {}
+  HttpConnectionError(const std::string& message, bool timed_out)
+      : std::runtime_error(message), is_timeout(timed_out) {}
   bool is_timeout;
 };
 

@@ -123,13 +123,14 @@ struct AttemptReport {
   uint64_t layer_count = 0;
   uint64_t term_count = 0;  // Of all members.
   uint64_t memory_bytes = 0;
-  uint64_t required_memory_bytes = 0;  // This member's estimate of its peak in the next step, a save included.
-  double step_seconds = 0;             // Wall time of the last step.
-  double busy_seconds = 0;             // This member's part of it outside Communicator::receive_message.
-  std::string straggler;               // A member that stays several times slower than the others.
+  uint64_t required_memory_bytes = 0;   // This member's estimate of its peak in the next step, a save included.
+  double step_seconds = 0;              // Wall time of the last step.
+  double busy_seconds = 0;              // This member's part of it outside Communicator::receive_message.
+  std::string straggler;                // A member that stays several times slower than the others.
   std::optional<SavedPart> saved_part;  // The latest.
   std::optional<CapacityError> capacity_error;
-  // Only from the first member with a positive share: the repetitions so far. WorkerSession limits how often it is sent.
+  // Only from the first member with a positive share: the repetitions so far. WorkerSession limits how often it is
+  // sent.
   std::optional<RunResult> result;
   RunStatistics statistics;
 };

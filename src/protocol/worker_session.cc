@@ -40,8 +40,8 @@ struct SentResult {
 
 class WorkerSession::Implementation {
  public:
-  Implementation(const ClusterConfig& config, const WorkerIdentity& identity, const std::vector<std::string>& file_names,
-                 WorkerDelegate& delegate)
+  Implementation(const ClusterConfig& config, const WorkerIdentity& identity,
+                 const std::vector<std::string>& file_names, WorkerDelegate& delegate)
       : identity_(identity),
         delegate_(delegate),
         client_(config.coordinators, config.tls, config.token),

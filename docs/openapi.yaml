@@ -1,0 +1,446 @@
+openapi: 3.1.0
+info:
+  title: paulimesh
+  version: "1"
+  description: Pauli propagation jobs on a cluster. Times are Unix seconds. On status 503, retry on any coordinator.
+security:
+  - token: []
+paths:
+  /v1/jobs:
+    post:
+      operationId: submitJob
+      summary: Submit a job
+      parameters:
+        - $ref: "#/components/parameters/request_id"
+        - $ref: "#/components/parameters/user"
+        - $ref: "#/components/parameters/priority"
+      requestBody:
+        content: {application/json: {schema: {$ref: "#/components/schemas/Job"}}}
+      responses:
+        "201": {$ref: "#/components/responses/Status"}
+        default: {$ref: "#/components/responses/Error"}
+    get:
+      operationId: listJobs
+      summary: List jobs, newest first
+      parameters:
+        - $ref: "#/components/parameters/user"
+        - $ref: "#/components/parameters/state"
+        - $ref: "#/components/parameters/limit"
+        - $ref: "#/components/parameters/before"
+      responses:
+        "200": {$ref: "#/components/responses/JobPage"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/jobs/{id}:
+    parameters: [{$ref: "#/components/parameters/id"}]
+    get:
+      operationId: getStatus
+      summary: Get a job's status
+      parameters:
+        - $ref: "#/components/parameters/wait"
+      responses:
+        "200": {$ref: "#/components/responses/Status"}
+        default: {$ref: "#/components/responses/Error"}
+    delete:
+      operationId: deleteJob
+      summary: Delete a job that is not active, with its result and files
+      responses:
+        "200": {$ref: "#/components/responses/Empty"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/jobs/{id}/result:
+    parameters: [{$ref: "#/components/parameters/id"}]
+    get:
+      operationId: getResult
+      summary: Get the result (200), or the status of a job that is active (202), failed or cancelled (409)
+      parameters:
+        - $ref: "#/components/parameters/wait"
+      responses:
+        "200": {$ref: "#/components/responses/Result"}
+        "202": {$ref: "#/components/responses/Status"}
+        "409": {$ref: "#/components/responses/Status"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/jobs/{id}/progress:
+    parameters: [{$ref: "#/components/parameters/id"}]
+    get:
+      operationId: getProgress
+      summary: Get the repetitions completed so far
+      responses:
+        "200": {$ref: "#/components/responses/Result"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/jobs/{id}/input:
+    parameters: [{$ref: "#/components/parameters/id"}]
+    get:
+      operationId: getInput
+      summary: Get the job file
+      responses:
+        "200": {$ref: "#/components/responses/Job"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/jobs/{id}/operator:
+    parameters: [{$ref: "#/components/parameters/id"}]
+    get:
+      operationId: exportOperator
+      summary: Stream a kept or refused operator
+      parameters:
+        - $ref: "#/components/parameters/point"
+        - $ref: "#/components/parameters/largest"
+      responses:
+        "200": {$ref: "#/components/responses/Operator"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/jobs/{id}/cancel:
+    parameters: [{$ref: "#/components/parameters/id"}]
+    post:
+      operationId: cancelJob
+      summary: Cancel an active job
+      responses:
+        "200": {$ref: "#/components/responses/Status"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/jobs/{id}/resume:
+    parameters: [{$ref: "#/components/parameters/id"}]
+    post:
+      operationId: resumeJob
+      summary: Resume a refused, paused, failed or cancelled job
+      requestBody:
+        content: {application/json: {schema: {$ref: "#/components/schemas/Resumption"}}}
+      responses:
+        "200": {$ref: "#/components/responses/Status"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/jobs/{id}/extend:
+    parameters: [{$ref: "#/components/parameters/id"}]
+    post:
+      operationId: extendJob
+      summary: Add repetitions to a job that kept its operator
+      requestBody:
+        content: {application/json: {schema: {$ref: "#/components/schemas/Extension"}}}
+      responses:
+        "200": {$ref: "#/components/responses/Status"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/jobs/{id}/priority:
+    parameters: [{$ref: "#/components/parameters/id"}]
+    post:
+      operationId: setPriority
+      summary: Change a job's priority
+      requestBody:
+        content: {application/json: {schema: {$ref: "#/components/schemas/Priority"}}}
+      responses:
+        "200": {$ref: "#/components/responses/Status"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/cluster:
+    get:
+      operationId: getCluster
+      summary: Get the workers and totals
+      responses:
+        "200": {$ref: "#/components/responses/Cluster"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/workers/{id}:
+    parameters: [{$ref: "#/components/parameters/id"}]
+    delete:
+      operationId: forgetWorker
+      summary: Forget a worker that is down (administrator)
+      responses:
+        "200": {$ref: "#/components/responses/Empty"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/workers/{id}/drain:
+    parameters: [{$ref: "#/components/parameters/id"}]
+    post:
+      operationId: drainWorker
+      summary: Move jobs and files off a worker (administrator)
+      responses:
+        "200": {$ref: "#/components/responses/Empty"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/workers/{id}/undrain:
+    parameters: [{$ref: "#/components/parameters/id"}]
+    post:
+      operationId: undrainWorker
+      summary: Use a drained worker again (administrator)
+      responses:
+        "200": {$ref: "#/components/responses/Empty"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/tokens:
+    post:
+      operationId: issueToken
+      summary: Issue a token (administrator)
+      requestBody:
+        content: {application/json: {schema: {$ref: "#/components/schemas/TokenRequest"}}}
+      responses:
+        "201": {$ref: "#/components/responses/Token"}
+        default: {$ref: "#/components/responses/Error"}
+    get:
+      operationId: listTokens
+      summary: List the tokens (administrator)
+      responses:
+        "200": {$ref: "#/components/responses/TokenList"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/tokens/{id}:
+    parameters: [{$ref: "#/components/parameters/id"}]
+    delete:
+      operationId: revokeToken
+      summary: Revoke a token (administrator)
+      responses:
+        "200": {$ref: "#/components/responses/Empty"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/whoami:
+    get:
+      operationId: getAccount
+      summary: Get the token's user
+      responses:
+        "200": {$ref: "#/components/responses/Account"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/health:
+    get:
+      operationId: getHealth
+      summary: Get this coordinator's role
+      security: []
+      responses:
+        "200": {$ref: "#/components/responses/Health"}
+        default: {$ref: "#/components/responses/Error"}
+  /metrics:
+    get:
+      operationId: getMetrics
+      summary: Get this coordinator's Prometheus metrics
+      responses:
+        "200": {description: Prometheus text format, content: {text/plain: {schema: {type: string}}}}
+        default: {$ref: "#/components/responses/Error"}
+components:
+  securitySchemes:
+    token: {type: http, scheme: bearer}
+  parameters:
+    id: {name: id, in: path, required: true, description: A job's or token's id or a worker's name, schema: {type: string}}
+    request_id:
+      name: request_id
+      in: query
+      description: Submissions of one user with the same value create one job
+      schema: {type: string}
+    user:
+      name: user
+      in: query
+      description: Only the administrator may name another user
+      schema: {type: string, maxLength: 64}
+    priority:
+      name: priority
+      in: query
+      description: Replaces the job file's priority
+      schema: {type: integer, minimum: -1000000, maximum: 1000000}
+    state:
+      name: state
+      in: query
+      description: A job state, or active for the first three
+      schema: {enum: [queued, running, paused, refused, succeeded, failed, cancelled, active]}
+    limit:
+      name: limit
+      in: query
+      description: Page size
+      schema: {type: integer, minimum: 1, maximum: 5000, default: 100}
+    before:
+      name: before
+      in: query
+      description: The previous page's next_before
+      schema: {type: integer}
+    wait:
+      name: wait
+      in: query
+      description: Seconds to wait for the job to end; more than 60 counts as 60
+      schema: {type: number, minimum: 0, default: 0}
+    point:
+      name: point
+      in: query
+      description: Index into the result's points
+      schema: {type: integer, minimum: 0, default: 0}
+    largest:
+      name: largest
+      in: query
+      description: Only this many terms, by descending magnitude
+      schema: {type: integer, minimum: 1, maximum: 10000000}
+  responses:
+    Status:
+      description: The job's status
+      content: {application/json: {schema: {$ref: "#/components/schemas/Status"}}}
+    JobPage:
+      description: One page of jobs
+      content: {application/json: {schema: {$ref: "#/components/schemas/JobPage"}}}
+    Empty:
+      description: Done
+      content: {application/json: {schema: {$ref: "#/components/schemas/Empty"}}}
+    Result:
+      description: The result document
+      content: {application/json: {schema: {$ref: "#/components/schemas/Result"}}}
+    Job:
+      description: The job file
+      content: {application/json: {schema: {$ref: "#/components/schemas/Job"}}}
+    Operator:
+      description: The operator's terms
+      content: {application/json: {schema: {$ref: "#/components/schemas/Operator"}}}
+    Cluster:
+      description: The cluster's status
+      content: {application/json: {schema: {$ref: "#/components/schemas/Cluster"}}}
+    Token:
+      description: The new token
+      content: {application/json: {schema: {$ref: "#/components/schemas/Token"}}}
+    TokenList:
+      description: The tokens without their secrets
+      content: {application/json: {schema: {$ref: "#/components/schemas/TokenList"}}}
+    Account:
+      description: The caller
+      content: {application/json: {schema: {$ref: "#/components/schemas/Account"}}}
+    Health:
+      description: The coordinator's role
+      content: {application/json: {schema: {$ref: "#/components/schemas/Health"}}}
+    Error:
+      description: An error
+      content: {application/json: {schema: {$ref: "#/components/schemas/Error"}}}
+  schemas:
+    Empty: {type: object}
+    Job: {type: object, description: "See job-format.md. OpenQASM must be inlined as circuit.qasm_source."}
+    State: {enum: [queued, running, paused, refused, succeeded, failed, cancelled]}
+    Status:
+      type: object
+      properties:
+        id: {type: string}
+        name: {type: string}
+        user: {type: string}
+        priority: {type: integer}
+        state: {$ref: "#/components/schemas/State"}
+        message: {type: string}
+        layer: {type: integer}
+        layer_count: {type: integer}
+        saved_layer: {type: [integer, "null"]}
+        term_count: {type: integer}
+        workers: {type: array, items: {type: string}}
+        thread_count: {type: integer}
+        memory_bytes: {type: integer}
+        run_count: {type: integer}
+        finished_run_count: {type: integer}
+        progress: {type: number}
+        recovery_count: {type: integer}
+        submitted_at: {type: number}
+        started_at: {type: [number, "null"]}
+        finished_at: {type: [number, "null"]}
+        estimated_end_at: {type: [number, "null"]}
+        error: {oneOf: [{type: "null"}, {$ref: "#/components/schemas/JobError"}]}
+    JobError:
+      type: object
+      required: [code, message]
+      properties:
+        code: {enum: [capacity_exceeded, invalid_input, internal_error]}
+        message: {type: string}
+        kind: {enum: [partition_capacity, index_ceiling, memory]}
+        point: {type: integer}
+        layer: {type: integer}
+        partition: {type: integer}
+        term_count: {type: integer}
+        required_count: {type: integer}
+        capacity: {type: integer}
+    JobPage:
+      type: object
+      properties:
+        jobs: {type: array, items: {$ref: "#/components/schemas/Status"}}
+        next_before: {type: [integer, "null"]}
+    Result:
+      type: object
+      required: [state, points, statistics]
+      properties:
+        format_version: {type: integer}
+        name: {type: string}
+        state: {$ref: "#/components/schemas/State"}
+        error: {$ref: "#/components/schemas/JobError"}
+        points: {type: array, items: {$ref: "#/components/schemas/Point"}}
+        convergence: {type: array, items: {type: object}}
+        statistics: {type: object}
+    Point:
+      type: object
+      properties:
+        observable: {type: string}
+        cutoff: {type: number}
+        parameters: {type: object, additionalProperties: {type: number}}
+        finished: {type: boolean}
+        values: {type: array, items: {type: array, items: {type: number}}}
+        gradients: {type: array, items: {type: object, additionalProperties: {type: number}}}
+        steps: {type: array, items: {$ref: "#/components/schemas/Step"}}
+        operator_digest: {type: [string, "null"]}
+    Step:
+      type: object
+      properties:
+        term_count: {type: integer}
+        retained_fraction: {type: number}
+        retained_norm_squared: {type: number}
+        truncated_norm_squared: {type: number}
+        truncated_l1: {type: number}
+        damped_norm_squared: {type: number}
+    Operator:
+      type: object
+      properties:
+        format_version: {type: integer}
+        qubits: {type: integer}
+        terms: {type: array, items: {type: array, prefixItems: [{type: string}, {type: array}, {type: number}]}}
+    Resumption:
+      type: object
+      properties:
+        partition_capacity: {type: [integer, "null"]}
+        from_start: {type: boolean}
+    Extension:
+      type: object
+      required: [repeat]
+      properties:
+        repeat: {type: integer}
+    Priority:
+      type: object
+      required: [priority]
+      properties:
+        priority: {type: integer}
+    Cluster:
+      type: object
+      properties:
+        leader: {type: string}
+        policy: {enum: [fair, fifo]}
+        job_counts: {type: object, additionalProperties: {type: integer}}
+        under_replicated_job_count: {type: integer}
+        workers: {type: array, items: {$ref: "#/components/schemas/Worker"}}
+    Worker:
+      type: object
+      properties:
+        name: {type: string}
+        address: {type: string}
+        machine: {type: string}
+        incarnation: {type: string}
+        arithmetic_version: {type: integer}
+        state: {enum: [up, draining, drained, isolated, down]}
+        message: {type: string}
+        thread_count: {type: integer}
+        used_thread_count: {type: integer}
+        memory_bytes: {type: integer}
+        memory_used_bytes: {type: integer}
+        disk_free_bytes: {type: integer}
+        attempt_count: {type: integer}
+        file_count: {type: integer}
+    TokenRequest:
+      type: object
+      required: [user]
+      properties:
+        user: {type: string}
+    Token:
+      type: object
+      required: [id, user, created_at]
+      properties:
+        id: {type: string}
+        user: {type: string}
+        created_at: {type: number}
+        token: {type: string}
+    TokenList:
+      type: object
+      properties:
+        tokens: {type: array, items: {$ref: "#/components/schemas/Token"}}
+    Account:
+      type: object
+      properties:
+        user: {type: string}
+        is_administrator: {type: boolean}
+    Health:
+      type: object
+      properties:
+        name: {type: string}
+        is_leader: {type: boolean}
+        leader: {type: [string, "null"]}
+        message: {type: string}
+    Error:
+      type: object
+      required: [error]
+      properties:
+        error: {type: object, properties: {code: {type: string}, message: {type: string}}}
