@@ -2,8 +2,6 @@
 
 #include <algorithm>
 
-#include "circuit/job_reader.h"
-#include "circuit/text.h"
 #include "job/system_resources.h"
 
 namespace paulimesh {
@@ -12,10 +10,6 @@ namespace {
 constexpr uint32_t kMaxThreadCount = 1024;
 
 }  // namespace
-
-Job LocalArguments::read_job() const {
-  return job_path == "-" ? parse_job(read_input_file("/dev/stdin"), "standard input") : read_job_file(job_path);
-}
 
 ProgressStyle LocalArguments::get_progress_style() const {
   if (has_json_progress) return ProgressStyle::kJson;

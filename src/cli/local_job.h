@@ -18,8 +18,6 @@ struct LocalArguments {
   bool is_quiet = false;
   bool has_json_progress = false;
 
-  // Reads the job file, or standard input for the path "-". Throws InvalidInput.
-  [[nodiscard]] Job read_job() const;
   [[nodiscard]] ProgressStyle get_progress_style() const;
   // Applies the defaults and sends progress to `printer`. The engine's memory excludes what the process already uses.
   [[nodiscard]] LocalOptions make_local_options(ProgressPrinter& printer) const;

@@ -1,5 +1,6 @@
 #include <memory>
 
+#include "circuit/job_reader.h"
 #include "cli/commands.h"
 #include "cli/local_job.h"
 #include "cli/output.h"
@@ -14,7 +15,7 @@ struct RunArguments {
 };
 
 ExitCode run_job(const RunArguments& arguments) {
-  const CompletedJob completed = run_local_job(arguments.local.read_job(), arguments.local);
+  const CompletedJob completed = run_local_job(read_job_file(arguments.local.job_path), arguments.local);
   nlohmann::ordered_json document = build_result_document(completed.job, completed.outcome);
   document["statistics"]["peak_memory_bytes"] = get_peak_resident_bytes();
   print_result(document, arguments.has_json_flag);

@@ -109,6 +109,7 @@ Json build_result_document(const Job& job, const JobOutcome& outcome) {
   document["format_version"] = kResultFormatVersion;
   document["name"] = job.name;
   document["state"] = outcome.state;
+  if (job.time_step) document["time_step"] = *job.time_step;
   if (!error.is_null()) document["error"] = std::move(error);
   document["points"] = std::move(points);
   if (job.truncations.size() > 1) document["convergence"] = build_convergence_tables(job, results);
