@@ -67,9 +67,9 @@ def build_ising_circuit(step_count: int) -> QuantumCircuit:
     circuit = QuantumCircuit(100)
     for _ in range(step_count):
         for qubit in [*range(0, 100, 2), *range(1, 100, 2)]:
-            circuit.rzz(0.02, qubit, (qubit + 1) % 100)
-        circuit.rx(0.02, circuit.qubits)
-        circuit.rz(0.01, circuit.qubits)
+            circuit.rzz(0.004, qubit, (qubit + 1) % 100)
+        circuit.rx(0.004, circuit.qubits)
+        circuit.rz(0.002, circuit.qubits)
     return circuit
 
 

@@ -141,7 +141,7 @@ def draw_table(table: ConvergenceTable, axes: Axes) -> None:
     cells = [
         [
             str(row + 1),
-            *(f"{value:.6g}" for value in table.values[row]),
+            *(f"{value:#.6g}" for value in table.values[row]),
             f"{table.spread[row]:.1e}",
             f"{table.retained_fractions[row, finest_index]:.6f}",
         ]
@@ -151,6 +151,9 @@ def draw_table(table: ConvergenceTable, axes: Axes) -> None:
     drawn_table = axes.table(
         cells, cellColours=colors, colLabels=header, colColours=["0.92"] * len(header), loc="upper center"
     )
+    drawn_table.auto_set_font_size(False)
+    drawn_table.set_fontsize(9)
+    drawn_table.auto_set_column_width(range(len(header)))
     drawn_table.scale(1, 1.2)
     for cell in drawn_table.get_celld().values():
         cell.set_edgecolor("0.8")
