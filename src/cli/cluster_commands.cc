@@ -88,7 +88,10 @@ ExitCode start_machine(const MachineArguments& arguments) {
   if (arguments.is_background) {
     std::vector<std::string> command_line = {get_executable_path(),     "machine", "start",
                                              arguments.deployment_path, "--name",  machine.name};
-    if (arguments.forces_new_cluster) command_line.emplace_back("--force-new-cluster");
+    if (arguments.forces_new_cluster) {
+      stop_machine(machine);
+      command_line.emplace_back("--force-new-cluster");
+    }
     spawn_supervisor(machine, command_line);
   } else {
     supervise_machine(deployment, machine, arguments.forces_new_cluster);

@@ -1,0 +1,36 @@
+import shutil
+
+import pytest
+from local_cluster import LocalCluster
+
+
+def stop_and_inspect(cluster):
+    cluster.stop_processes()
+    for name in cluster.list_names("etcd"):  # Each member preallocates 128 MB.
+        shutil.rmtree(cluster.directory / name, ignore_errors=True)
+        shutil.rmtree(cluster.directory / "backups" / name, ignore_errors=True)
+    assert cluster.find_crash_reports() == []
+
+
+@pytest.fixture
+def start_cluster(tmp_path):
+    """A function that starts a cluster, which is stopped after the test."""
+    clusters = []
+
+    def start(worker_count, *arguments):
+        clusters.append(LocalCluster(tmp_path / f"cluster-{len(clusters)}", worker_count, *arguments))
+        return clusters[-1]
+
+    yield start
+    for cluster in clusters:
+        cluster.stop_processes()
+    for cluster in clusters:
+        stop_and_inspect(cluster)
+
+
+@pytest.fixture(scope="session")
+def shared_cluster(tmp_path_factory):
+    """A cluster of five workers for tests that inject no fault."""
+    cluster = LocalCluster(tmp_path_factory.mktemp("shared-cluster"), 5)
+    yield cluster
+    stop_and_inspect(cluster)

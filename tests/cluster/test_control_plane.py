@@ -1,0 +1,151 @@
+"""Faults of coordinators and etcd members, and `cluster up` itself."""
+
+import json
+import subprocess
+
+import pytest
+from cluster_jobs import compute_reference, distribute_job, get_binary, make_chain_job
+from job_scenarios import assert_job_recovers, start_saved_job
+from local_cluster import is_alive, run_binary, wait_until
+
+
+def list_etcd_members(cluster):
+    return {member["name"]: member for member in cluster.call_etcd("cluster/member/list", {})["members"]}
+
+
+def get_pids(cluster):
+    return {name: entry["pid"] for name, entry in cluster.get_processes().items()}
+
+
+def test_up_restarts_only_dead_processes_and_down_keeps_data(start_cluster):
+    cluster = start_cluster(2)
+    assert [entry["role"] for entry in cluster.get_processes().values()] == (
+        ["etcd"] * 3 + ["coordinator"] * 3 + ["worker"] * 2
+    )
+    job_id = cluster.submit_job(make_chain_job(repeat=2))
+    result = cluster.wait_for_result(job_id)
+    first_pids = get_pids(cluster)
+    killed_names = {"etcd-1", "coordinator-2", "worker-0"}
+    cluster.kill_processes(*killed_names)
+    cluster.start_processes()
+    pids = get_pids(cluster)
+    assert {name for name in pids if pids[name] != first_pids[name]} == killed_names
+    cluster.stop_processes()
+    assert not any(map(is_alive, pids.values()))
+    assert (
+        "no coordinator responds"
+        in run_binary("jobs", "--cluster", cluster.config_path, "--timeout", 0, exit_code=1).stderr
+    )
+    cluster.start_processes()
+    assert cluster.wait_for_result(job_id) == result
+
+
+def test_up_with_fewer_workers_drains_the_rest(start_cluster):
+    cluster = start_cluster(4)
+    job_id = cluster.submit_job(distribute_job(make_chain_job(repeat=5, checkpoint={"keep_operator": True}), 4))
+    cluster.wait_for_result(job_id)
+    cluster.start_processes("--workers", 2)
+    assert list(cluster.get_workers()) == cluster.list_names("worker") == ["worker-0", "worker-1"]
+    cluster.run_command("extend", job_id, "--repeat", 20)
+    assert cluster.wait_for_result(job_id)["points"] == compute_reference(make_chain_job())["points"]
+
+
+@pytest.mark.parametrize(
+    ("option", "expected_text"),
+    [("--etcd-program=/missing/etcd", "/missing/etcd"), ("--worker-option=--unknown", "--unknown")],
+)
+def test_failed_first_start_names_cause_and_leaves_no_process(tmp_path, option, expected_text):
+    assert expected_text in run_binary("cluster", "up", "--directory", tmp_path, option, exit_code=1).stderr
+    processes = json.loads((tmp_path / "cluster.json").read_text())["processes"]
+    assert not any(entry["pid"] and is_alive(entry["pid"]) for entry in processes)
+
+
+def test_leader_crash_does_not_interrupt_job(start_cluster):
+    cluster = start_cluster(2)
+    job, job_id = start_saved_job(cluster, 2)
+    cluster.kill_processes(cluster.get_leader())
+    result = cluster.wait_for_result(job_id)
+    assert result["points"] == compute_reference(job)["points"]
+    assert result["statistics"]["recovery_count"] == 0
+
+
+def test_paused_leader_is_fenced(start_cluster):
+    cluster = start_cluster(2)
+    job_id = cluster.submit_job(distribute_job(make_chain_job(repeat=100_000), 2))
+    cluster.wait_for_save(job_id)
+    leader = cluster.get_leader()
+    leader_index = cluster.list_names("coordinator").index(leader)
+    with cluster.pause_processes(leader):
+        cluster.run_command("cancel", job_id)
+        later_job_id = cluster.submit_job(make_chain_job(repeat=2))
+
+    def get_definite_response():
+        response = cluster.api.send_once(leader_index, "GET", f"/v1/jobs/{job_id}")
+        return response.is_definite and response
+
+    assert wait_until(get_definite_response, "the former leader answers").body["state"] == "cancelled"
+    cluster.stop_processes()
+    cluster.start_processes()
+    assert cluster.get_status(job_id)["state"] == "cancelled"
+    assert cluster.wait_for_result(later_job_id)["state"] == "succeeded"
+
+
+def test_nothing_is_accepted_without_quorum_and_submit_retries_once(start_cluster, tmp_path):
+    cluster = start_cluster(2)
+    job_path = tmp_path / "job.json"
+    job_path.write_text(json.dumps(make_chain_job(repeat=2)))
+    arguments = ["submit", str(job_path), "--cluster", str(cluster.config_path), "--request-id", "retried"]
+    with cluster.pause_processes("etcd-0", "etcd-1"):
+        process = run_binary(*arguments, "--timeout", 1, exit_code=1)
+        assert process.stdout == ""
+        wait_until(
+            lambda: "quorum" in json.dumps(cluster.api.send_once(0, "GET", "/v1/jobs").body), "the reason is given"
+        )
+        retry = subprocess.Popen([get_binary(), *arguments, "--timeout", "180"], stdout=subprocess.PIPE, text=True)
+    job_id = retry.communicate()[0].strip()
+    assert [status["id"] for status in cluster.run_json_command("jobs")["jobs"]] == [job_id]
+
+
+def test_whole_cluster_crash_resumes_from_saved_layer(start_cluster):
+    cluster = start_cluster(3)
+    job, job_id = start_saved_job(cluster, 3)
+    saved_layer = cluster.get_status(job_id)["saved_layer"]
+    cluster.kill_processes(*cluster.list_names())
+    cluster.start_processes()
+    status = cluster.get_status(job_id)
+    assert min(status["layer"], status["saved_layer"]) >= saved_layer
+    assert_job_recovers(cluster, job, job_id)
+
+
+@pytest.mark.parametrize("replace_disk", ["erase_disk", "restore_disk"])
+def test_etcd_member_rejoins_under_new_identity(start_cluster, replace_disk):
+    cluster = start_cluster(1)
+    with cluster.pause_processes("etcd-2"):
+        cluster.back_up_disk("etcd-2")
+    previous_id = list_etcd_members(cluster)["etcd-2"]["ID"]
+    job_id = cluster.submit_job(make_chain_job(repeat=2))
+    cluster.kill_processes("etcd-2")
+    getattr(cluster, replace_disk)("etcd-2")
+    cluster.start_processes()
+    members = list_etcd_members(cluster)
+    assert len(members) == 3
+    assert previous_id not in [member["ID"] for member in members.values()]
+    cluster.kill_processes("etcd-0")  # The quorum now needs the new member's vote.
+    cluster.wait_for_result(cluster.submit_job(make_chain_job(repeat=2)))
+    assert cluster.wait_for_result(job_id)["state"] == "succeeded"
+
+
+@pytest.mark.parametrize("replace_disk", ["erase_disk", "restore_disk"])
+def test_write_survives_on_one_etcd_disk(start_cluster, replace_disk):
+    """The job reaches only etcd-1 and etcd-2, and etcd-1 then loses it. A quorum of the first two would drop it."""
+    cluster = start_cluster(1)
+    cluster.kill_processes("etcd-0")
+    cluster.submit_job(make_chain_job(repeat=2))
+    with cluster.pause_processes("etcd-1"):
+        cluster.back_up_disk("etcd-1")
+    job_id = cluster.submit_job(make_chain_job(repeat=2))
+    cluster.kill_processes(*cluster.list_names())
+    getattr(cluster, replace_disk)("etcd-1")
+    cluster.start_processes()
+    assert cluster.wait_for_result(job_id)["state"] == "succeeded"
+    assert len(list_etcd_members(cluster)) == 3
