@@ -14,6 +14,16 @@ using Clock = std::chrono::steady_clock;
 constexpr size_t kReadAheadMessageSize = 64 << 10;
 constexpr int kProbesPerTimeout = 4;
 constexpr std::chrono::milliseconds kFlushPollInterval{1};
+constexpr std::chrono::microseconds kSpinTimeout{200};
+
+// Peers in lock-step mostly answer within the time that an idle processor takes to wake up. Yielding keeps the wait
+// cheap if other threads need the processor.
+bool spin_for_message(PeerLink& link) {
+  for (const auto deadline = Clock::now() + kSpinTimeout; !link.read_available(); std::this_thread::yield()) {
+    if (Clock::now() > deadline) return false;
+  }
+  return true;
+}
 
 }  // namespace
 
@@ -62,7 +72,7 @@ void SocketCommunicator::send_message(uint32_t peer, std::string message) {
 std::string SocketCommunicator::receive_message(uint32_t peer) {
   connect_lazily(peer);
   PeerLink& link = links_[peer];
-  if (!link.read_available()) {
+  if (!spin_for_message(link)) {
     wait_for_peer(peer, true, [&] {
       poll_links(peer);
       return link.can_take_message();

@@ -6,18 +6,18 @@
 namespace paulimesh {
 namespace {
 
-constexpr int kCompressionLevel = 1;
 constexpr size_t kSplitRecordSize = 1 << 20;
 constexpr size_t kMaxContentSize = kMaxRecordSize / 2;
 
 }  // namespace
 
-std::string compress_record(std::string_view content) {
+std::string compress_record(std::string_view content, Compression compression) {
   if (content.size() > kMaxContentSize) {
     throw std::length_error(fmt::format("a record of {} bytes exceeds {} bytes", content.size(), kMaxContentSize));
   }
   std::string record(ZSTD_compressBound(content.size()), '\0');
-  const size_t size = ZSTD_compress(record.data(), record.size(), content.data(), content.size(), kCompressionLevel);
+  const int level = compression == Compression::kCompact ? 1 : ZSTD_minCLevel();
+  const size_t size = ZSTD_compress(record.data(), record.size(), content.data(), content.size(), level);
   if (ZSTD_isError(size) != 0) throw std::runtime_error(fmt::format("zstd: {}", ZSTD_getErrorName(size)));
   record.resize(size);
   return record;

@@ -16,8 +16,11 @@ class InvalidFile : public std::runtime_error {
 
 inline constexpr size_t kMaxRecordSize = 64 << 20;
 
+// For terms, kCompact saves 16-36% of the bytes at about 80 ns per term (journal/checkpoint-files.md).
+enum class Compression : uint8_t { kFastest, kCompact };
+
 // A record is one zstd frame. It is stored and transferred in that form.
-std::string compress_record(std::string_view content);
+std::string compress_record(std::string_view content, Compression compression = Compression::kCompact);
 // Throws InvalidFile.
 std::string decompress_record(std::string_view record);
 

@@ -8,15 +8,18 @@
 namespace paulimesh {
 namespace {
 
+// A disk holds two generations of a worker's own files and of its partner's, and operators grow.
+constexpr uint64_t kAmpleDiskBytesPerMemoryByte = 16;
+
 // Throws the first failure after export_terms has returned, and not through the engine's threads.
-void write_terms(Propagation& propagation, RecordFileWriter& writer, const std::atomic<bool>& cancelled) {
+void write_terms(Propagation& propagation, RecordFileWriter& writer, Compression compression, const std::atomic<bool>& cancelled) {
   std::atomic<bool> has_failed = false;
   std::exception_ptr failure;
   propagation.export_terms([&](std::string_view chunk) {
     if (has_failed) return;
     try {
       if (cancelled) throw Interrupted("the attempt was cancelled");
-      writer.append_record(compress_record(chunk));
+      writer.append_record(compress_record(chunk, compression));
     } catch (const std::exception&) {
       if (!has_failed.exchange(true)) failure = std::current_exception();
     }
@@ -50,7 +53,9 @@ void CheckpointWriter::start_save(Propagation& propagation, const AttemptPlan& p
                          [&](const std::string& record) { state_writer->append_record(record); });
     }
     term_writer = context_.store.create_file(stem + ".terms");
-    write_terms(propagation, *term_writer, state_.get_cancellation_flag());
+    const bool has_ample_space =
+        context_.store.get_free_bytes() / kAmpleDiskBytesPerMemoryByte > context_.memory.get_used_bytes();
+    write_terms(propagation, *term_writer, has_ample_space ? Compression::kFastest : Compression::kCompact, state_.get_cancellation_flag());
   } catch (const std::system_error& error) {
     publish_failure(part, error.what(), policy);
     return;
