@@ -12,7 +12,8 @@ namespace {
 constexpr uint64_t kAmpleDiskBytesPerMemoryByte = 16;
 
 // Throws the first failure after export_terms has returned, and not through the engine's threads.
-void write_terms(Propagation& propagation, RecordFileWriter& writer, Compression compression, const std::atomic<bool>& cancelled) {
+void write_terms(Propagation& propagation, RecordFileWriter& writer, Compression compression,
+                 const std::atomic<bool>& cancelled) {
   std::atomic<bool> has_failed = false;
   std::exception_ptr failure;
   propagation.export_terms([&](std::string_view chunk) {
@@ -55,7 +56,8 @@ void CheckpointWriter::start_save(Propagation& propagation, const AttemptPlan& p
     term_writer = context_.store.create_file(stem + ".terms");
     const bool has_ample_space =
         context_.store.get_free_bytes() / kAmpleDiskBytesPerMemoryByte > context_.memory.get_used_bytes();
-    write_terms(propagation, *term_writer, has_ample_space ? Compression::kFastest : Compression::kCompact, state_.get_cancellation_flag());
+    write_terms(propagation, *term_writer, has_ample_space ? Compression::kFastest : Compression::kCompact,
+                state_.get_cancellation_flag());
   } catch (const std::system_error& error) {
     publish_failure(part, error.what(), policy);
     return;

@@ -111,6 +111,10 @@ StepDecision StepLoop::make_decision(const std::vector<MemberStatus>& statuses) 
   const auto shares = balancer_->record_step(loads);
   if (!shares) return {action};
   log_event("shares_changed", {{"job", plan.job_id}, {"layer", progress.layer}, {"shares", *shares}});
+  const auto straggler = balancer_->find_straggler();
+  state_.update_report(
+      [&](AttemptReport& report) { report.straggler = straggler ? plan.members[*straggler].worker.name : ""; });
+  context_.leader.request_heartbeat();
   return {StepAction::kRebalance, *shares};
 }
 
@@ -151,6 +155,7 @@ std::optional<AttemptPhase> StepLoop::apply_decision(const StepDecision& decisio
 void StepLoop::enter_epoch() {
   balancer_.emplace(membership_.list_shares());
   has_unbalanced_step_ = false;
+  state_.update_report([](AttemptReport& report) { report.straggler.clear(); });
   publish_progress(AttemptPhase::kRunning);
 }
 
