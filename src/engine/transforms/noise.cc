@@ -47,9 +47,25 @@ std::vector<RecordBatch> exchange_records(WorkerOperator& state, std::deque<Nois
   return batches;
 }
 
+// Returns the terms that a damping turns into the identity, in ascending order.
+std::vector<TermId> find_damped_z_terms(WorkerOperator& state, const NoiseTable& noise) {
+  std::vector<TermId> ids;
+  LongKeyWords long_words;
+  for (const NoiseField& field : noise.fields) {
+    if (field.damping == nullptr) continue;
+    state.table->ensure_index();
+    const PackedKey key = state.format.pack_modes(field.damping->z_modes, long_words.data());
+    ids.push_back(state.table->find_term(key, state.format.hash_key(key)));
+  }
+  std::ranges::sort(ids);
+  return ids;
+}
+
 void apply_noise_table(WorkerOperator& state, const NoiseTable& noise) {
+  const std::vector<TermId> damped_z_ids = find_damped_z_terms(state, noise);
   std::deque<NoiseWalker> walkers;
-  for (uint32_t index = 0; index < state.pool.get_thread_count(); ++index) walkers.emplace_back(state, noise, index);
+  for (uint32_t index = 0; index < state.pool.get_thread_count(); ++index)
+    walkers.emplace_back(state, noise, damped_z_ids, index);
   if (noise.max_gamma == 0) {
     state.table->visit_blocks(
         [&](TermId block, uint32_t thread_index) { walkers[thread_index].apply_channels(block); });

@@ -88,16 +88,15 @@ class NoiseTableBuilder {
       }
     }
     table_.masks = LinearTable<uint64_t>(format, rows, stride);
+    if (std::ranges::none_of(table_.fields, &NoiseField::split_channel)) build_byte_effects();
     table_.channel_count = channel_count;
     return std::move(table_);
   }
 
  private:
   NoiseField& add_field(std::vector<ModeList> strings) {
-    if (strings_.size() + strings.size() > 64 * get_word_count()) {
-      strings_.resize(64 * get_word_count());
-      table_.field_of_bit.emplace_back();
-    }
+    if (strings_.size() % 8 + strings.size() > 8) strings_.resize((strings_.size() + 7) / 8 * 8);
+    if (strings_.size() == 64 * get_word_count()) table_.field_of_bit.emplace_back();
     NoiseField field{.shift = static_cast<uint32_t>(strings_.size() % 64),
                      .first_value = static_cast<uint32_t>(table_.values.size())};
     for (ModeList& modes : strings) {
@@ -108,8 +107,31 @@ class NoiseTableBuilder {
     return table_.fields.emplace_back(field);
   }
 
+  // Each field multiplies the number of entries of its byte by the number of its own values.
+  void build_byte_effects() {
+    table_.byte_effects.assign(8 * get_word_count(), {ByteEffect()});
+    for (size_t bit = 0; bit < strings_.size(); ++bit) {
+      const NoiseField& field = table_.fields[table_.field_of_bit[bit / 64][bit % 64]];
+      if (strings_[bit].empty() || field.shift != bit % 64) continue;
+      std::vector<ByteEffect>& effects = table_.byte_effects[bit / 8];
+      const size_t earlier_count = effects.size();
+      for (uint64_t value = 1; value <= field.bits >> field.shift; ++value) {
+        for (size_t earlier = 0; earlier < earlier_count; ++earlier) {
+          ByteEffect effect = effects[earlier];
+          if (field.damping != nullptr && value == kDampedZValue) {
+            const double branch = field.damping->gamma * effect.factor;
+            effect.branch_norm += branch * branch;
+            ++effect.branch_count;
+          }
+          effect.factor *= table_.values[field.first_value + value];
+          effects.push_back(effect);
+        }
+      }
+    }
+  }
+
   NoiseTable table_;
-  std::vector<ModeList> strings_;  // By mask bit; empty for the padding at the end of a word.
+  std::vector<ModeList> strings_;  // By mask bit; empty for the padding at the end of a byte.
 };
 
 }  // namespace

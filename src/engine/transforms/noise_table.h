@@ -13,7 +13,7 @@ namespace paulimesh {
 
 using NoiseChannel = std::variant<CompiledPauliChannel, CompiledDamping>;
 
-// Consecutive bits of one mask word. Each says whether a key anticommutes with one string of a channel.
+// Consecutive bits of one mask byte. Each says whether a key anticommutes with one string of a channel.
 struct NoiseField {
   uint64_t bits = 0;  // The field's bits in its word.
   uint32_t shift = 0;
@@ -28,6 +28,13 @@ struct NoiseField {
 // The value of a damping's field for a string with Z on the qubit.
 inline constexpr uint64_t kDampedZValue = 1;
 
+// What the fields of one mask byte do to a coefficient of 1 whose branches are all truncated.
+struct ByteEffect {
+  double factor = 1;
+  double branch_norm = 0;  // Squared.
+  uint32_t branch_count = 0;
+};
+
 // The channels that one pass over the terms applies. Fields are in the order of application.
 struct NoiseTable {
   LinearTable<uint64_t> masks;
@@ -35,6 +42,8 @@ struct NoiseTable {
   std::vector<std::array<uint32_t, 64>> field_of_bit;  // One element for each word that holds fields.
   std::vector<double> values;
   std::vector<uint64_t> z_masks;
+  // [mask byte][its value]; empty if a channel has several fields.
+  std::vector<std::vector<ByteEffect>> byte_effects;
   size_t channel_count = 0;
   double max_gamma = 0;
 };

@@ -1,5 +1,7 @@
 #include "engine/transforms/noise_walker.h"
 
+#include <emmintrin.h>
+
 #include <algorithm>
 #include <bit>
 #include <iterator>
@@ -28,15 +30,56 @@ double multiply_commuting_strings(Algebra algebra, const ModeList& left, const M
   return (exponent & 2) != 0 ? -1 : 1;
 }
 
+// Returns one bit for each of up to 64 bytes. The bytes from `byte_count` to the next multiple of 16 are zero.
+uint64_t find_nonzero_bytes(const uint8_t* bytes, size_t byte_count) {
+  uint64_t bits = 0;
+  for (size_t first = 0; first < std::min<size_t>(byte_count, 64); first += 16) {
+    const __m128i part = _mm_loadu_si128(reinterpret_cast<const __m128i*>(bytes + first));
+    bits |= static_cast<uint64_t>(_mm_movemask_epi8(_mm_cmpeq_epi8(part, _mm_setzero_si128())) ^ 0xffff) << first;
+  }
+  return bits;
+}
+
 }  // namespace
 
-NoiseWalker::NoiseWalker(WorkerOperator& state, const NoiseTable& noise, uint32_t thread_index)
-    : state_(state), noise_(noise), thread_index_(thread_index), workspace_(state.workspaces[thread_index]) {
+NoiseWalker::NoiseWalker(WorkerOperator& state, const NoiseTable& noise, std::span<const TermId> damped_z_ids,
+                         uint32_t thread_index)
+    : state_(state),
+      noise_(noise),
+      damped_z_ids_(damped_z_ids),
+      thread_index_(thread_index),
+      workspace_(state.workspaces[thread_index]) {
   for (uint32_t rank = 0; rank < state.workers.get_size(); ++rank) records_.emplace_back(state.budget);
 }
 
-template <typename ModeGetter>
-double NoiseWalker::walk_fields(const uint64_t* mask, size_t first_bit, double value, const ModeGetter& get_modes) {
+void NoiseWalker::tally_truncated_branches(double norm, uint64_t count) {
+  Tally& tally = workspace_.tally;
+  const FixedPoint dropped_norm = convert_to_fixed_point(norm);
+  tally.dropped_norm += dropped_norm;
+  tally.damped_norm -= dropped_norm;
+  tally.dropped_count += count;
+}
+
+double NoiseWalker::apply_byte_effects(const uint64_t* mask, double value) {
+  const auto* bytes = reinterpret_cast<const uint8_t*>(mask);
+  const size_t byte_count = noise_.byte_effects.size();
+  double skipped_norm = 0;
+  uint64_t skipped_count = 0;
+  for (size_t first = 0; first < byte_count; first += 64) {
+    for (uint64_t nonzero = find_nonzero_bytes(bytes + first, byte_count - first); nonzero != 0;
+         nonzero &= nonzero - 1) {
+      const size_t index = first + std::countr_zero(nonzero);
+      const ByteEffect& effect = noise_.byte_effects[index][bytes[index]];
+      skipped_norm += value * value * effect.branch_norm;
+      skipped_count += effect.branch_count;
+      value *= effect.factor;
+    }
+  }
+  if (skipped_norm != 0) tally_truncated_branches(skipped_norm, skipped_count);
+  return value;
+}
+
+double NoiseWalker::walk_fields(const ModeList& modes, const uint64_t* mask, size_t first_bit, double value) {
   const double branch_cutoff = state_.truncation.branch_cutoff;
   const size_t word_count = noise_.field_of_bit.size();
   const CompiledPauliChannel* split_channel = nullptr;
@@ -60,11 +103,9 @@ double NoiseWalker::walk_fields(const uint64_t* mask, size_t first_bit, double v
       }
       const bool has_branch = field.damping != nullptr && field_value == kDampedZValue;
       const double branch = has_branch ? field.damping->gamma * value : 0;
-      // The identity term is never truncated. Equal masks rule out most other products without unpacking the key.
-      if (std::abs(branch) > branch_cutoff ||
-          (has_branch && std::equal(mask, mask + word_count, &noise_.z_masks[field.first_z_mask_word]) &&
-           get_modes() == field.damping->z_modes)) {
-        push_branch(get_modes(), mask, field, 64 * word + field.shift + 2, branch);
+      // The identity term is never truncated.
+      if (std::abs(branch) > branch_cutoff || (has_branch && modes == field.damping->z_modes)) {
+        push_branch(modes, mask, field, 64 * word + field.shift + 2, branch);
       } else {
         skipped_norm += branch * branch;
         skipped_count += branch != 0 ? 1 : 0;
@@ -72,25 +113,24 @@ double NoiseWalker::walk_fields(const uint64_t* mask, size_t first_bit, double v
       value *= entry;
     }
   }
-  Tally& tally = workspace_.tally;
-  const FixedPoint dropped_norm = convert_to_fixed_point(skipped_norm);
-  tally.dropped_norm += dropped_norm;
-  tally.damped_norm -= dropped_norm;
-  tally.dropped_count += skipped_count;
+  tally_truncated_branches(skipped_norm, skipped_count);
   return value * (1 - 2 * split_probability);
 }
 
 void NoiseWalker::apply_channels(TermId block) {
   const TermTable& table = *state_.table;
+  const std::span z_ids(std::ranges::lower_bound(damped_z_ids_, block),
+                        std::ranges::upper_bound(damped_z_ids_, block + (kBlockSize - 1)));
   visit_masks(state_, noise_.masks, block, thread_index_, [&](TermId id, const uint64_t* mask) {
     double& coefficient = table.get_store().get_columns(id)[kCoefficientColumn];
-    bool is_unpacked = false;
-    const auto get_modes = [&]() -> const ModeList& {
-      if (!std::exchange(is_unpacked, true))
-        state_.format.unpack_modes(table.get_store().get_key(id), workspace_.modes);
-      return workspace_.modes;
-    };
-    const double previous = std::exchange(coefficient, walk_fields(mask, 0, coefficient, get_modes));
+    const double previous = coefficient;
+    if (noise_.byte_effects.empty() || std::abs(previous) * noise_.max_gamma > state_.truncation.branch_cutoff ||
+        std::ranges::binary_search(z_ids, id)) {
+      state_.format.unpack_modes(table.get_store().get_key(id), workspace_.modes);
+      coefficient = walk_fields(workspace_.modes, mask, 0, previous);
+    } else {
+      coefficient = apply_byte_effects(mask, previous);
+    }
     workspace_.tally.damped_norm +=
         convert_to_fixed_point(previous * previous) - convert_to_fixed_point(coefficient * coefficient);
     table.update_level(id);
@@ -120,8 +160,7 @@ void NoiseWalker::walk_pending_branches() {
   LongKeyWords long_words;
   while (pending_count_ != 0) {
     std::swap(current_, pending_[--pending_count_]);
-    const double value = walk_fields(current_.mask.data(), current_.first_bit, current_.value,
-                                     [&]() -> const ModeList& { return current_.modes; });
+    const double value = walk_fields(current_.modes, current_.mask.data(), current_.first_bit, current_.value);
     if (value == 0) continue;
     const uint32_t owner = records_.size() == 1
                                ? rank

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <span>
 #include <vector>
 
 #include "engine/transforms/branch_merger.h"
@@ -21,7 +22,9 @@ struct RecordBuffer {
 // damping above the branch cutoff continues through the remaining channels, and then becomes a record for its owner.
 class NoiseWalker {
  public:
-  NoiseWalker(WorkerOperator& state, const NoiseTable& noise, uint32_t thread_index);
+  // `damped_z_ids` are the terms that equal the Z of a damped qubit, in ascending order.
+  NoiseWalker(WorkerOperator& state, const NoiseTable& noise, std::span<const TermId> damped_z_ids,
+              uint32_t thread_index);
 
   void apply_channels(TermId block);
 
@@ -38,15 +41,18 @@ class NoiseWalker {
     double value = 0;
   };
 
-  // Returns `value` after the fields from `first_bit` on. Calls get_modes only for a string that may branch.
-  template <typename ModeGetter>
-  double walk_fields(const uint64_t* mask, size_t first_bit, double value, const ModeGetter& get_modes);
+  // Returns `value` after all fields, for a term whose branches are all truncated.
+  double apply_byte_effects(const uint64_t* mask, double value);
+  // Returns `value` after the fields from `first_bit` on.
+  double walk_fields(const ModeList& modes, const uint64_t* mask, size_t first_bit, double value);
+  void tally_truncated_branches(double norm, uint64_t count);
   void push_branch(const ModeList& modes, const uint64_t* mask, const NoiseField& field, size_t first_bit,
                    double value);
   void walk_pending_branches();
 
   WorkerOperator& state_;
   const NoiseTable& noise_;
+  std::span<const TermId> damped_z_ids_;
   uint32_t thread_index_;
   Workspace& workspace_;
   std::vector<RecordBuffer> records_;
