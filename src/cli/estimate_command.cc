@@ -56,7 +56,7 @@ std::string format_estimate(const Json& document) {
   };
   for (const Json& pilot : document["pilots"]) add_row("pilot", pilot);
   add_row("job", document);
-  return fmt::format("{}\n{} Times are for {} threads of this machine.\n", format_table(table),
+  return fmt::format("{}\n{} The job's time is for {} threads of this machine.\n", format_table(table),
                      document["message"].get<std::string>(), document["thread_count"].get<uint32_t>());
 }
 

@@ -8,6 +8,7 @@ namespace paulimesh {
 namespace {
 
 constexpr uint32_t kMaxThreadCount = 1024;
+constexpr uint64_t kUntrackedBytes = 8 << 20;  // Stacks, code pages and allocator slack.
 
 }  // namespace
 
@@ -20,7 +21,8 @@ LocalOptions LocalArguments::make_local_options(ProgressPrinter& printer) const 
   LocalOptions options;
   options.thread_count = thread_count != 0 ? thread_count : get_default_thread_count();
   const uint64_t process_bytes = memory_bytes != 0 ? memory_bytes : get_default_memory_bytes();
-  options.memory_bytes = process_bytes - std::min(get_peak_resident_bytes(), process_bytes / 2);
+  const uint64_t reserved_bytes = get_peak_resident_bytes() + kUntrackedBytes + process_bytes / 64;
+  options.memory_bytes = process_bytes - std::min(reserved_bytes, process_bytes / 2);
   options.report_progress = [&printer](const JobProgress& progress) {
     ProgressUpdate update;
     update.layer = progress.layer;

@@ -18,6 +18,7 @@ constexpr double kMinPowerLawTermCount = 30'000;
 constexpr double kMinObservableGrowth = 10;
 // Smaller pilots are cheap, and fixed costs dominate their time and memory.
 constexpr double kSufficientPilotSeconds = 0.5;
+constexpr double kPilotTermsPerThread = 200'000;
 constexpr size_t kMaxSampledObservableCount = 8;
 constexpr size_t kMinSampledRunCount = 32;
 
@@ -64,7 +65,8 @@ class PilotRunner {
     keep_evenly_spaced(job_.observables,
                        std::max(kMaxSampledObservableCount, sample_size / job_.parameter_points.size()));
     keep_evenly_spaced(job_.parameter_points, std::max<size_t>(1, sample_size / job_.observables.size()));
-    sampling_ratio_ = run_count / static_cast<double>(list_runs(job_).size());
+    sample_count_ = static_cast<double>(list_runs(job_).size());
+    sampling_ratio_ = run_count / sample_count_;
     job_.resources.partition_capacity.reset();
   }
 
@@ -73,13 +75,15 @@ class PilotRunner {
     while (cutoff && run_pilot(*cutoff)) cutoff = select_next_cutoff();
 
     Estimate estimate = {.method = EstimateMethod::kLowerBound, .cost = {}, .pilots = pilots_};
-    if (!pilots_.empty()) estimate.cost = pilots_.back();
+    if (pilots_.empty()) return estimate;
+    estimate.cost = pilots_.back();
     if (is_target_reached()) {
       estimate.method = EstimateMethod::kMeasured;
     } else if (can_extrapolate()) {
       estimate.method = is_extrapolation_reliable() ? EstimateMethod::kExtrapolated : EstimateMethod::kUncertain;
-      estimate.cost = predict_cost(target_cutoff_);
+      estimate.cost = predict_size(target_cutoff_);
     }
+    if (!is_target_reached()) estimate.cost.seconds = predict_seconds(estimate.cost, options_.thread_count);
     estimate.cost.cutoff = target_cutoff_;
     estimate.cost.work *= sampling_ratio_;
     estimate.cost.seconds *= sampling_ratio_;
@@ -100,15 +104,27 @@ class PilotRunner {
     }
     const double term_count = pilots_.back().term_count;
     return term_count >= min_term_count &&
-           predict_cost(target_cutoff_).term_count <= kMaxExtrapolationFactor * term_count;
+           predict_size(target_cutoff_).term_count <= kMaxExtrapolationFactor * term_count;
   }
 
   [[nodiscard]] double get_remaining_seconds() const {
     return limits_.seconds - std::chrono::duration<double>(Clock::now() - start_time_).count();
   }
 
-  [[nodiscard]] JobCost predict_cost(double cutoff) const {
-    return extrapolate_cost(pilots_, cutoff, std::pow(4.0, job_.qubit_count));
+  [[nodiscard]] JobCost predict_size(double cutoff) const {
+    return extrapolate_size(pilots_, cutoff, std::pow(4.0, job_.qubit_count));
+  }
+
+  [[nodiscard]] double predict_seconds(const JobCost& size, uint32_t thread_count) const {
+    return extrapolate_seconds(pilots_, size.work, predict_speedup(thread_count, sample_count_, size.term_count));
+  }
+
+  // A coarse pilot gets only the threads that it keeps busy, so that barriers do not distort its rate.
+  [[nodiscard]] uint32_t select_thread_count(double cutoff) const {
+    if (cutoff == target_cutoff_) return options_.thread_count;
+    const double term_count = pilots_.empty() ? 0 : predict_size(cutoff).term_count;
+    const double threads_per_run = std::max(1.0, std::floor(term_count / kPilotTermsPerThread));
+    return static_cast<uint32_t>(std::min<double>(options_.thread_count, sample_count_ * threads_per_run));
   }
 
   [[nodiscard]] std::optional<double> select_next_cutoff() const {
@@ -121,7 +137,8 @@ class PilotRunner {
     const double exponent = pilots_.size() < kMinFitPilotCount ? 2 : fit_term_exponent(pilots_);
     const double cutoff =
         std::max(target_cutoff_, last.cutoff / std::min(std::pow(growth, 1 / exponent), kMaxCutoffRatio));
-    if (predict_cost(cutoff).seconds > get_remaining_seconds()) return std::nullopt;
+    if (predict_seconds(predict_size(cutoff), select_thread_count(cutoff)) > get_remaining_seconds())
+      return std::nullopt;
     return cutoff < 1e-16 * coarsest_cutoff_ ? target_cutoff_ : cutoff;
   }
 
@@ -145,6 +162,7 @@ class PilotRunner {
   bool run_pilot(double cutoff) {
     coarsen_truncations(cutoff);
     LocalOptions options = options_;
+    options.thread_count = select_thread_count(cutoff);
     options.report_progress = [this](const JobProgress& progress) {
       if (get_remaining_seconds() < 0) throw Interrupted("the time limit of the pilots has expired");
       if (options_.report_progress) options_.report_progress(progress);
@@ -164,6 +182,7 @@ class PilotRunner {
       cost.work += static_cast<double>(statistics.branch_count) +
                    kSweptTermWork * static_cast<double>(statistics.swept_term_count);
     }
+    cost.speedup = predict_speedup(options.thread_count, sample_count_, cost.term_count);
     pilots_.push_back(cost);
     return true;
   }
@@ -175,6 +194,7 @@ class PilotRunner {
   const double coarsest_cutoff_;
   const double target_cutoff_;
   const Clock::time_point start_time_ = Clock::now();
+  double sample_count_ = 1;
   double sampling_ratio_ = 1;
   std::vector<JobCost> pilots_;
 };

@@ -8,8 +8,11 @@ namespace {
 
 // Exponents drift with the size, so fits use only the pilots within about this factor of the last one's terms.
 constexpr double kFitRange = 5;
-// Bounds the effect of timing noise and of stepwise table growth on a marginal cost.
-constexpr double kMinMarginalShare = 0.25;
+// Buffers add this share to the memory of a small operator, and stop growing at about this term count.
+constexpr double kBufferShare = 0.7;
+constexpr double kBufferTermCount = 1e6;
+// With this many terms for each thread, barriers take as long as the work between them.
+constexpr double kBarrierTermCount = 20'000;
 
 const JobCost& select_reference_pilot(std::span<const JobCost> pilots) {
   constexpr size_t kMaxDistance = 3;
@@ -28,15 +31,8 @@ double fit_exponent(std::span<const JobCost> pilots, double JobCost::*quantity) 
   return std::log(last.*quantity / reference.*quantity) / std::log(reference.cutoff / last.cutoff);
 }
 
-// Returns `cost` at `target_size` as a fixed part plus a marginal cost for each unit of `size`.
-double extrapolate_linearly(std::span<const JobCost> pilots, double JobCost::*cost, double JobCost::*size,
-                            double target_size) {
-  const JobCost& reference = select_reference_pilot(pilots);
-  const JobCost& last = pilots.back();
-  if (last.*size <= reference.*size) return last.*cost;
-  const double mean_cost = last.*cost / last.*size;
-  const double marginal_cost = (last.*cost - reference.*cost) / (last.*size - reference.*size);
-  return last.*cost + std::clamp(marginal_cost, kMinMarginalShare * mean_cost, mean_cost) * (target_size - last.*size);
+double compute_relative_memory(double term_count) {
+  return (term_count + 1) * (1 + kBufferShare / (1 + term_count / kBufferTermCount));
 }
 
 }  // namespace
@@ -46,7 +42,7 @@ double fit_term_exponent(std::span<const JobCost> pilots) {
   return std::min(fit_exponent(pilots, &JobCost::term_count), fit_exponent(pilots, &JobCost::work));
 }
 
-JobCost extrapolate_cost(std::span<const JobCost> pilots, double cutoff, double max_term_count) {
+JobCost extrapolate_size(std::span<const JobCost> pilots, double cutoff, double max_term_count) {
   const JobCost& last = pilots.back();
   const double term_exponent = fit_term_exponent(pilots);
   double cutoff_ratio = last.cutoff / cutoff;
@@ -56,9 +52,22 @@ JobCost extrapolate_cost(std::span<const JobCost> pilots, double cutoff, double 
   JobCost cost = {.cutoff = cutoff,
                   .term_count = last.term_count * std::pow(cutoff_ratio, term_exponent),
                   .work = last.work * std::pow(cutoff_ratio, fit_exponent(pilots, &JobCost::work))};
-  cost.memory_bytes = extrapolate_linearly(pilots, &JobCost::memory_bytes, &JobCost::term_count, cost.term_count);
-  cost.seconds = extrapolate_linearly(pilots, &JobCost::seconds, &JobCost::work, cost.work);
+  cost.memory_bytes =
+      last.memory_bytes * compute_relative_memory(cost.term_count) / compute_relative_memory(last.term_count);
   return cost;
+}
+
+double extrapolate_seconds(std::span<const JobCost> pilots, double work, double speedup) {
+  const JobCost& last = pilots.back();
+  const double fixed_seconds = std::ranges::min(pilots, {}, &JobCost::seconds).seconds;
+  if (last.work <= 0) return fixed_seconds;
+  return fixed_seconds + (last.seconds - fixed_seconds) * (work / last.work) * (last.speedup / speedup);
+}
+
+double predict_speedup(double thread_count, double run_count, double term_count) {
+  if (thread_count <= run_count) return thread_count;
+  const double threads_per_run = thread_count / run_count;
+  return thread_count / (1 + (threads_per_run - 1) * kBarrierTermCount / (term_count + kBarrierTermCount));
 }
 
 }  // namespace paulimesh
