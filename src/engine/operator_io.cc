@@ -63,7 +63,9 @@ std::string compute_operator_digest(WorkerOperator& state) {
   state.table->visit_blocks([&](TermId block, uint32_t thread_index) {
     std::array<uint64_t, 2> digest = thread_digests[thread_index];
     store.visit_block(block, [&](TermId id) {
-      add_to_digest(state.format.hash_key(store.get_key(id)), store.get_columns(id)[kCoefficientColumn], digest);
+      add_to_digest(
+          KeyFormat::hash_words(store.get_key_words(id), state.format.get_word_count(store.get_size_class(id))),
+          store.get_columns(id)[kCoefficientColumn], digest);
     });
     thread_digests[thread_index] = digest;
   });

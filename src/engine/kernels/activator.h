@@ -63,27 +63,52 @@ class GateLists {
 
   // For each item of the first `key_count` lists, stores the attenuation of the partner less that of the key.
   void compute_attenuation_changes(size_t key_count, const GateItem* items, Attenuation* changes) const {
-    const GateTable* gates = context_.round.gates.data();
-    const NeighborGroup* groups = context_.round.neighbor_groups.data();
-    if (context_.round.neighbor_groups.empty()) {
-      std::fill(changes + item_offsets_[0], changes + item_offsets_[key_count], 0);
-      return;
+    switch (context_.round.padded_group_count) {
+      case 2:
+        return sum_neighbor_groups<2>(key_count, items, changes);
+      case 4:
+        return sum_neighbor_groups<4>(key_count, items, changes);
+      case 6:
+        return sum_neighbor_groups<6>(key_count, items, changes);
+      case 8:
+        return sum_neighbor_groups<8>(key_count, items, changes);
+      default:
+        if (!context_.round.neighbor_groups.empty()) return sum_neighbor_groups<0>(key_count, items, changes);
+        std::fill(changes + item_offsets_[0], changes + item_offsets_[key_count], 0);
     }
-    // One loop over all items avoids a mispredicted loop exit for each key.
-    size_t index = 0;
-    for (uint32_t item = item_offsets_[0]; item < item_offsets_[key_count]; ++item) {
-      index += static_cast<size_t>(item == item_offsets_[index + 1]);
-      while (item == item_offsets_[index + 1]) [[unlikely]]++ index;
+  }
+
+ private:
+  // kGroupCount is RoundTable::padded_group_count.
+  template <size_t kGroupCount>
+  void sum_neighbor_groups(size_t key_count, const GateItem* items, Attenuation* changes) const {
+    // One loop over all items avoids a mispredicted loop exit for each key. It reads each item's mask from its result.
+    for (size_t index = 0; index < key_count; ++index) {
+      const Words address = Words{} + std::bit_cast<uint64_t>(masks_[index].words.data());
+      uint32_t item = item_offsets_[index];
+      do {
+        for (size_t offset = 0; offset < 16; offset += kRealsPerVector) store_value(changes + item + offset, address);
+        item += 16;
+      } while (item < item_offsets_[index + 1]);
+    }
+    const GateTable* gates = context_.round.gates.data();
+    const NeighborGroup* all_groups = context_.round.neighbor_groups.data();
+    const size_t end_item = item_offsets_[key_count];
+    for (size_t item = item_offsets_[0]; item < end_item; ++item) {
+      const auto* mask = std::bit_cast<const uint64_t*>(changes[item]);
       const GateTable& gate = gates[items[item] & kGateIndexMask];
+      const NeighborGroup* groups = all_groups + gate.first_neighbor_group;
+      const size_t group_count = kGroupCount != 0 ? kGroupCount : gate.neighbor_group_count;
       Attenuation change = gate.neighbor_attenuation;
-      for (const NeighborGroup& group : std::span(groups + gate.first_neighbor_group, gate.neighbor_group_count)) {
-        change -= std::popcount(masks_[index].words[group.word] & group.bits) * group.doubled_attenuation;
+#pragma GCC unroll 8
+      for (size_t group = 0; group < group_count; ++group) {
+        change -= static_cast<uint64_t>(std::popcount(mask[groups[group].word] & groups[group].bits)) *
+                  groups[group].doubled_attenuation;
       }
       changes[item] = change;
     }
   }
 
- private:
   // Appends an item for each set bit of `gates`, and returns the new end. It may overwrite 64 elements.
   static PAULIMESH_INLINE GateItem* append_gate_items(uint64_t gates, uint32_t first_index, uint64_t negative_gates,
                                                       uint64_t crossing_gates, GateItem* output) {
@@ -168,7 +193,7 @@ class Activator {
       if (item == end_item) continue;
       items[end_item - 1] |= kLastGateFlag;
       const TermId id = activations[index].id;
-      *output = {store_.get_columns(id), attenuation, id, item, keys[index].size_class, 0};
+      *output = {store_.get_columns(id), attenuation, id, item, 0, static_cast<uint16_t>(keys[index].size_class), 0};
       if (context_.routing != nullptr) {
         output->label = lists.get_label(index);
         lane_.max_crossing_count = std::max(lane_.max_crossing_count, lists.count_crossing_gates(index));

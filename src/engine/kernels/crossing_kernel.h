@@ -12,81 +12,68 @@ namespace paulimesh::PAULIMESH_TARGET {
 template <uint32_t kColumnCount>
 class CrossingKernel : LaneKernel<kColumnCount> {
   using Base = LaneKernel<kColumnCount>;
-  using Base::context_, Base::keys_, Base::lane_, Base::table_, Base::workspace_;
-  using typename Base::Batch;
+  using Base::context_, Base::keys_, Base::lane_, Base::pairs_, Base::table_, Base::targets_, Base::workspace_;
 
  public:
   CrossingKernel(const RoundContext& context, const KeyKernel& keys, Lane& lane, Workspace& workspace)
       : Base(context, keys, lane, workspace), routing_(*context.routing), codec_(table_.get_format(), kColumnCount) {}
 
-  void write_requests() const {
+  void write_requests() {
     std::swap(lane_.running, lane_.blocked);
-    this->select_branching_terms();
+    this->select_sources();
     separate_remote_sources();
     workspace_.tally.sent_count += lane_.waiting.size();
 
-    const size_t count = lane_.waiting.size();
-    const Batch batch(workspace_.columns, count);
-    PackedKey* keys = workspace_.keys.reset_size(count);
-    size_t max_byte_count = 0;
-    for (size_t pair = 0; pair < count; ++pair) {
-      const ActiveTerm& term = lane_.waiting[pair];
-      batch.source.attenuations[pair] = term.attenuation;
-      keys_.multiply_key(Base::get_key_words(term), term.size_class, this->get_gate(lane_.items[term.item_index]),
-                         lane_.long_keys, keys + pair);
-    }
-    store_value(batch.source.attenuations + count, Words{});
-    double* factors = batch.cosines;
-    for (size_t first = 0; first < count; first += kRealsPerVector) {
-      store_value(factors + first, compute_factors(load_value<Words>(batch.source.attenuations + first)));
-    }
-    for (size_t pair = 0; pair < count; ++pair) max_byte_count += codec_.get_max_bytes(keys[pair]);
-
-    char* output = lane_.output.reset_size(max_byte_count);
+    lane_.output.clear();
     lane_.output_offsets.assign(routing_.worker_count + 1, 0);
-    size_t pair = 0;
-    for (uint32_t peer = 0; peer < routing_.worker_count; ++peer) {
-      for (const size_t end = pair + lane_.request_counts[peer]; pair < end; ++pair) {
+    const size_t max_record_bytes = codec_.get_max_bytes(KeyFormat::make_long_key(nullptr));
+    uint32_t peer = 0;
+    size_t peer_end = lane_.request_counts[0];
+    for (size_t first = 0; first < lane_.waiting.size(); first += kPairBatchSize) {
+      const std::span<const ActiveTerm> sources(&lane_.waiting[first],
+                                                std::min(kPairBatchSize, lane_.waiting.size() - first));
+      this->set_sources(sources);
+      this->multiply_keys(sources);
+      store_value(&pairs_.source.attenuations[sources.size()], Words{});
+      replace_with_factors(pairs_.source.attenuations.data(), sources.size());
+      char* output = lane_.output.reserve_tail(sources.size() * max_record_bytes);
+      for (size_t pair = 0; pair < sources.size(); ++pair) {
+        for (; first + pair == peer_end; peer_end += lane_.request_counts[peer])
+          lane_.output_offsets[++peer] = output - lane_.output.data();
         std::array<double, kColumnCount> coefficients;
         for (uint32_t column = 0; column < kColumnCount; ++column) {
-          coefficients[column] = lane_.waiting[pair].columns[column] * factors[pair];
+          coefficients[column] =
+              pairs_.source.stored[column][pair] * std::bit_cast<double>(pairs_.source.attenuations[pair]);
         }
-        output = codec_.write_record(keys[pair], coefficients.data(), output);
+        output = codec_.write_record(targets_.keys[pair], coefficients.data(), output);
       }
-      lane_.output_offsets[peer + 1] = output - lane_.output.data();
+      lane_.output.set_end(output);
     }
+    std::fill(lane_.output_offsets.begin() + peer + 1, lane_.output_offsets.end(), lane_.output.size());
     this->rotate_local_pairs();
   }
 
-  void serve_requests(uint32_t crossing_index) const {
-    size_t max_count = 0;
-    for (const Section& section : lane_.input) max_count += section.bytes.size() / (2 + kColumnBytes);
-    const Batch batch(workspace_.columns, max_count);
-    PackedKey* keys = workspace_.keys.reset_size(max_count);
+  void serve_requests(uint32_t crossing_index) {
+    workspace_.small_values.clear();
+    workspace_.replies.clear();
     std::vector<size_t> section_ends;
     size_t count = 0;
     for (const Section& section : lane_.input) {
       const char* end = section.bytes.data() + section.bytes.size();
-      for (const char* input = section.bytes.data(); input != end; ++count) {
+      for (const char* input = section.bytes.data(); input != end;) {
         std::array<double, kColumnCount> coefficients;
-        input = codec_.read_record(input, end, keys[count], coefficients.data(), lane_.long_keys);
-        Batch::set_columns(batch.source, count, coefficients.data());
+        input = codec_.read_record(input, end, targets_.keys[count], coefficients.data(), lane_.long_keys);
+        pairs_.source.set_columns(count, coefficients.data());
+        if (++count == kPairBatchSize) serve_batch(std::exchange(count, 0), crossing_index);
       }
-      section_ends.push_back(count);
+      section_ends.push_back(workspace_.small_values.size() + count);
     }
-    workspace_.tally.served_count += count;
-    workspace_.items.reset_size(count);
-    this->find_targets(batch, count,
-                       [&](size_t begin, size_t end) { locate_gates(batch, begin, end, crossing_index); });
-    batch.template rotate_pairs<PairSides::kTarget>(context_, count, workspace_.tally);
-    write_replies(batch, section_ends);
-    this->template write_pairs<PairSides::kTarget>(batch, count);
+    if (count != 0) serve_batch(count, crossing_index);
+    write_replies(section_ends);
   }
 
-  void apply_replies() const {
-    const Batch batch(workspace_.columns, lane_.waiting.size());
-    ActiveTerm* sources = workspace_.branching.reset_size(lane_.waiting.size());
-    workspace_.items.reset_size(lane_.waiting.size());
+  void apply_replies() {
+    std::array<ActiveTerm, kPairBatchSize> sources;
     const ActiveTerm* term = lane_.waiting.data();
     auto section = lane_.input.begin();
     size_t count = 0;
@@ -102,18 +89,16 @@ class CrossingKernel : LaneKernel<kColumnCount> {
         const size_t has_value = status & kValueFollows;
         if (offset + has_value * kColumnBytes > bytes.size()) throw_count_mismatch();
         const std::array<const void*, 2> origins = {kZeros.data(), bytes.data() + offset};
-        Batch::set_columns(batch.target, count,
-                           load_value<std::array<double, kColumnCount>>(origins[has_value]).data());
+        pairs_.target.set_columns(count, load_value<std::array<double, kColumnCount>>(origins[has_value]).data());
         offset += has_value * kColumnBytes;
         sources[count] = *term;
-        this->set_source(batch, count, *term);
         count += static_cast<size_t>((status & kRequestFollows) == 0);
+        if (count == kPairBatchSize) apply_batch({sources.data(), std::exchange(count, 0)});
       }
       if (offset != bytes.size()) throw_count_mismatch();
     }
     if (section != lane_.input.end()) throw_count_mismatch();
-    batch.template rotate_pairs<PairSides::kSource>(context_, count, workspace_.tally);
-    this->template write_pairs<PairSides::kSource>(batch, count);
+    apply_batch({sources.data(), count});
     lane_.waiting.clear();
   }
 
@@ -128,32 +113,67 @@ class CrossingKernel : LaneKernel<kColumnCount> {
     throw AccountingError("the replies that a worker received do not match the requests that it sent");
   }
 
-  // Moves the sources whose targets other workers own from Workspace::branching to Lane::waiting, sorted by owner.
-  void separate_remote_sources() const {
-    const size_t count = workspace_.branching.size();
-    uint32_t* owners = workspace_.positions.reset_size(count);
+  // Moves the sources whose targets other workers own from Workspace::sources to Lane::waiting, sorted by owner.
+  void separate_remote_sources() {
+    const size_t count = workspace_.sources[0].size() + workspace_.sources[1].size();
+    uint16_t* owner = workspace_.small_values.reset_size(count);
     lane_.request_counts.assign(routing_.worker_count, 0);
-    for (size_t index = 0; index < count; ++index) {
-      const ActiveTerm& term = workspace_.branching[index];
-      owners[index] =
-          routing_.owner_of_label[term.label ^ routing_.gate_labels[lane_.items[term.item_index] & kGateIndexMask]];
-      ++lane_.request_counts[owners[index]];
+    for (const Buffer<ActiveTerm>& sources : workspace_.sources) {
+      for (const ActiveTerm& term : sources) {
+        *owner =
+            routing_.owner_of_label[term.label ^ routing_.gate_labels[lane_.items[term.item_index] & kGateIndexMask]];
+        ++lane_.request_counts[*owner++];
+      }
     }
     const size_t local_count = std::exchange(lane_.request_counts[routing_.rank], 0);
     std::vector<ActiveTerm*> outputs(routing_.worker_count);
     ActiveTerm* next = lane_.waiting.reset_size(count - local_count);
     for (uint32_t peer = 0; peer < routing_.worker_count; next += lane_.request_counts[peer++]) outputs[peer] = next;
-    outputs[routing_.rank] = workspace_.branching.data();
-    for (size_t index = 0; index < count; ++index) *outputs[owners[index]]++ = workspace_.branching[index];
-    workspace_.branching.set_end(outputs[routing_.rank]);
+    owner = workspace_.small_values.data();
+    for (Buffer<ActiveTerm>& sources : workspace_.sources) {
+      outputs[routing_.rank] = sources.data();
+      for (const ActiveTerm& term : sources) *outputs[*owner++]++ = term;
+      sources.set_end(outputs[routing_.rank]);
+    }
+  }
+
+  // Rotates the targets of the requests in the batch, and appends their statuses and values to the workspace.
+  void serve_batch(size_t count, uint32_t crossing_index) {
+    for (size_t begin = 0; begin < count; begin += kKeyBatchSize)
+      locate_gates(begin, std::min(begin + kKeyBatchSize, count), crossing_index);
+    const uint64_t present = targets_.find_targets(table_, count, pairs_.target);
+    const PairOutcomes outcomes =
+        pairs_.template rotate_pairs<PairSides::kTarget>(context_, count, present, workspace_.tally);
+    this->write_targets(count, outcomes);
+    this->add_derivatives(count);
+    workspace_.tally.served_count += count;
+
+    const uint64_t with_value = present & ~outcomes.branching_targets;
+    uint16_t* statuses = workspace_.small_values.reserve_tail(count);
+    for (size_t pair = 0; pair < count; ++pair) {
+      *statuses++ = static_cast<uint16_t>((with_value >> pair & 1) * kValueFollows +
+                                          (outcomes.branching_targets >> pair & 1) * kRequestFollows);
+    }
+    workspace_.small_values.set_end(statuses);
+    double* values = workspace_.replies.reserve_tail(count * kColumnCount);
+    visit_bits(with_value,
+               [&](size_t pair) { pairs_.source.get_columns(pair, std::exchange(values, values + kColumnCount)); });
+    workspace_.replies.set_end(values);
+  }
+
+  void apply_batch(std::span<const ActiveTerm> sources) {
+    this->set_sources(sources);
+    this->write_sources(
+        sources, pairs_.template rotate_pairs<PairSides::kSource>(context_, sources.size(), 0, workspace_.tally));
+    this->add_derivatives(sources.size());
   }
 
   // Finds the gate of each request in a range, and the target's attenuation before it.
-  void locate_gates(const Batch& batch, size_t begin, size_t end, uint32_t crossing_index) const {
+  void locate_gates(size_t begin, size_t end, uint32_t crossing_index) {
     const KeyFormat& format = table_.get_format();
     std::array<StoredKey, kKeyBatchSize> keys;
     for (size_t pair = begin; pair < end; ++pair) {
-      keys[pair - begin] = {format.get_words(workspace_.keys[pair]), format.get_size_class(workspace_.keys[pair])};
+      keys[pair - begin] = {format.get_words(targets_.keys[pair]), format.get_size_class(targets_.keys[pair])};
     }
     Buffer<GateItem>& items = workspace_.gate_lists;
     items.clear();
@@ -169,34 +189,32 @@ class CrossingKernel : LaneKernel<kColumnCount> {
         if (crossing_count > crossing_index) break;
         attenuation += this->get_gate(items[item]).constants.attenuation;
       }
-      workspace_.items[pair] = items[item];
       // The branch from the source has the opposite sign of the branch from the target.
-      batch.set_gate(pair, this->get_gate(items[item]), items[item] ^ kNegativeGateFlag);
-      batch.target.attenuations[pair] = attenuation;
+      pairs_.set_gate(pair, this->get_gate(items[item]), items[item] ^ kNegativeGateFlag);
+      pairs_.target.attenuations[pair] = attenuation;
     }
   }
 
-  void write_replies(const Batch& batch, const std::vector<size_t>& section_ends) const {
-    const size_t count = section_ends.empty() ? 0 : section_ends.back();
-    char* output = lane_.output.reset_size(count * (kColumnBytes + 1));
+  void write_replies(const std::vector<size_t>& section_ends) {
+    const uint16_t* statuses = workspace_.small_values.data();
+    const double* values = workspace_.replies.data();
+    char* output = lane_.output.reset_size(workspace_.small_values.size() + workspace_.replies.size() * sizeof(double));
     lane_.output_offsets.assign(routing_.worker_count + 1, 0);
     size_t first = 0;
     for (size_t section = 0; section < section_ends.size(); first = section_ends[section++]) {
       const size_t request_count = section_ends[section] - first;
-      char* statuses = output;
-      output = std::fill_n(statuses, (request_count + 3) / 4, 0);
+      auto* packed = reinterpret_cast<uint8_t*>(output);
+      std::fill_n(packed, (request_count + 3) / 4, 0);
+      size_t value_count = 0;
       for (size_t request = 0; request < request_count; ++request) {
-        const size_t pair = first + request;
-        const uint64_t branches = batch.actions[pair] / kTargetBranches & 1;
-        const uint64_t has_value = batch.target_exists[pair] & ~branches & 1;
-        statuses[request / 4] = static_cast<char>(
-            statuses[request / 4] | (has_value * kValueFollows + branches * kRequestFollows) << (request % 4 * 2));
-        std::array<double, kColumnCount> coefficients;
-        Batch::get_columns(batch.source, pair, coefficients.data());
-        store_value(output, coefficients);
-        output += has_value * kColumnBytes;
+        packed[request / 4] |= statuses[first + request] << (request % 4 * 2);
+        value_count += statuses[first + request] & kValueFollows;
       }
-      lane_.output_offsets[lane_.input[section].peer + 1] = output - statuses;
+      std::copy_n(reinterpret_cast<const char*>(values), value_count * kColumnBytes, output + (request_count + 3) / 4);
+      values += value_count * kColumnCount;
+      const size_t byte_count = (request_count + 3) / 4 + value_count * kColumnBytes;
+      lane_.output_offsets[lane_.input[section].peer + 1] = byte_count;
+      output += byte_count;
     }
     std::partial_sum(lane_.output_offsets.begin(), lane_.output_offsets.end(), lane_.output_offsets.begin());
   }

@@ -19,14 +19,10 @@ namespace paulimesh {
 // The memory and the sums of one thread.
 struct alignas(kCacheLineBytes) Workspace {
   explicit Workspace(MemoryBudget& budget)
-      : branching(budget),
-        keys(budget),
-        hashes(budget),
+      : sources{Buffer<ActiveTerm>(budget), Buffer<ActiveTerm>(budget)},
         target_ids(budget),
-        items(budget),
-        positions(budget),
-        columns(budget),
-        activations(budget),
+        small_values(budget),
+        replies(budget),
         key_rows(budget),
         gate_lists(budget),
         mode_rows(budget),
@@ -39,16 +35,10 @@ struct alignas(kCacheLineBytes) Workspace {
   ModeList modes;
   PauliString product;
 
-  // One element for each pair of a sub-round.
-  Buffer<ActiveTerm> branching;
-  Buffer<PackedKey> keys;
-  Buffer<uint64_t> hashes;
+  std::array<Buffer<ActiveTerm>, 2> sources;  // Of a sub-round, with positive and with negative branches.
   Buffer<TermId> target_ids;
-  Buffer<GateItem> items;
-  Buffer<uint32_t> positions;
-  Buffer<double> columns;
-  Buffer<Activation> activations;
-
+  Buffer<uint16_t> small_values;  // Lanes or owners of terms, or statuses of replies.
+  Buffer<double> replies;
   Buffer<uint16_t> key_rows;
   Buffer<GateItem> gate_lists;
   Buffer<uint64_t> mode_rows;
@@ -101,10 +91,8 @@ class Kernels {
   virtual void evaluate_terms(const TermTable& table, const LinearTable<uint64_t>& function,
                               std::span<const TermId> ids, uint64_t* words, Workspace& workspace) const = 0;
 
-  // Adds those of `ids` that can branch in the round to `lane`.
-  virtual void activate_terms(const RoundContext& context, std::span<const TermId> ids, Lane& lane,
-                              Workspace& workspace) const = 0;
-  // Runs sub-rounds until every active term has finished or is blocked. Returns false if the index has to grow first.
+  // Starts the terms of Lane::activations, and runs sub-rounds until every active term has finished or is blocked.
+  // Returns false if the index has to grow first.
   virtual bool run_lane(const RoundContext& context, Lane& lane, Workspace& workspace) const = 0;
   // The three phases of a crossing sub-round. They communicate through Lane::output and Lane::input.
   virtual void write_requests(const RoundContext& context, Lane& lane, Workspace& workspace) const = 0;

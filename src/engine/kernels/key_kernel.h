@@ -1,15 +1,9 @@
 #pragma once
 
-#include "engine/kernels/vectors.h"
+#include "engine/kernels/sparse_fields.h"
 
-// Vectorized operations on one key: unpacking, multiplication by a generator, and linear functions.
+// Operations on batches of keys: multiplication by a generator, and linear functions.
 namespace paulimesh::PAULIMESH_TARGET {
-
-// A key as the store holds it.
-struct StoredKey {
-  const uint64_t* words;
-  SizeClass size_class;
-};
 
 // The rows of a LinearTable that a key selects.
 using KeyRows = std::span<const uint16_t>;
@@ -68,23 +62,17 @@ PAULIMESH_INLINE Attenuation sum_attenuations(const Window& window, const Attenu
 
 class KeyKernel {
  public:
-  explicit KeyKernel(const KeyFormat& format) : format_(format), group_bytes_(format.get_field_bits() / 2) {
+  explicit KeyKernel(const KeyFormat& format) : codec_(std::max(format.get_field_bits(), 8U)), format_(format) {
     for (SizeClass size_class = 0; size_class < kLongClass; ++size_class) {
       const uint32_t length = format.get_max_length(size_class);
       row_counts_[size_class] = format.is_sparse() ? length : (length + 3) / 4;
       const uint32_t spare_field_count = format.get_max_length(kLongClass - 1) - length;
       max_generator_lengths_[size_class] = std::min<uint32_t>(spare_field_count, sizeof(PackedKey) / sizeof(uint16_t));
     }
-    for (uint32_t byte = 0; byte < 64 && format.is_sparse(); ++byte) {
-      spread_indices_[byte] = static_cast<uint8_t>(std::min(byte / 8 * group_bytes_ + byte % 8, 63U));
-      gather_indices_[byte] = static_cast<uint8_t>(std::min(byte / group_bytes_ * 8 + byte % group_bytes_, 63U));
-      field_offsets_[byte] = static_cast<uint8_t>(byte % 8 / 2 * format.get_field_bits() + byte % 2 * 8);
-    }
   }
 
   [[nodiscard]] const KeyFormat& get_format() const { return format_; }
-  // The number of rows of any key of a size class other than kLongClass.
-  [[nodiscard]] uint32_t get_row_count(SizeClass size_class) const { return row_counts_[size_class]; }
+  [[nodiscard]] const FieldCodec& get_codec() const { return codec_; }
 
   // Stores the rows of the stored key `words` and returns their number. It may overwrite 64 further elements.
   PAULIMESH_INLINE uint32_t list_rows(const uint64_t* words, SizeClass size_class, uint16_t* rows) const {
@@ -96,7 +84,7 @@ class KeyKernel {
       return static_cast<uint32_t>(end - rows);
     }
     if (format_.is_sparse()) {
-      store_value(rows, unpack_fields(words, size_class));
+      store_value(rows, codec_.unpack_fields({words, size_class}));
     } else {
       list_dense_rows(words, 0, rows);
       if (size_class != 0) list_dense_rows(KeyFormat::load_key(words, size_class).words.data(), 2, rows);
@@ -110,15 +98,7 @@ class KeyKernel {
     uint32_t count = 0;
     if (format_.is_sparse() && size_class != kLongClass) {
       const auto fields = load_value<Fields>(rows);
-      for (size_t part = 0; part < kFieldPartCount; ++part) {
-        // Fields are mode + 1 in descending order, so the modes of one qubit are an even field and its successor.
-        const FieldPart current = fields.parts[part];
-        const auto counted =
-            algebra == Algebra::kMajorana ? current != 0 : get_next_fields(fields, part) == ((current & -2) - 1);
-        count += std::popcount(
-                     get_byte_mask(counted & (algebra == Algebra::kMajorana ? FieldPart{} == 0 : (current & 1) == 0))) /
-                 2;
-      }
+      count = algebra == Algebra::kMajorana ? count_fields(fields) : count_qubit_pairs(fields);
     } else {
       for (const uint64_t word : std::span(words, format_.get_word_count(size_class))) {
         count += std::popcount(algebra == Algebra::kMajorana ? word : word & word >> 1 & 0x5555555555555555);
@@ -127,80 +107,44 @@ class KeyKernel {
     return (count & (algebra == Algebra::kMajorana ? 2 : 1)) != 0;
   }
 
-  // Stores the key of the product of a stored key and a generator. It may overwrite the 8 bytes after `product`.
-  PAULIMESH_INLINE void multiply_key(const uint64_t* words, SizeClass size_class, const GateTable& gate,
-                                     std::pmr::memory_resource& long_keys, PackedKey* product) const {
+  // Stores the key of the product of each term and the generator of its item. It may overwrite one further key.
+  template <uint32_t kColumnCount>
+  void multiply_keys(std::span<const ActiveTerm> terms, const GateItem* items, const RoundTable& round,
+                     std::pmr::memory_resource& long_keys, PackedKey* products) const {
+    const GateTable* gates = round.gates.data();
+    const auto multiply_all = [&](const auto& multiply_key) {
+      for (size_t index = 0; index < terms.size(); ++index) {
+        const StoredKey key{reinterpret_cast<const uint64_t*>(terms[index].columns + kColumnCount),
+                            terms[index].size_class};
+        multiply_key(key, gates[items[index] & kGateIndexMask], products + index);
+      }
+    };
     if (!format_.is_sparse()) {
-      store_value(product, load_key_vector(words, size_class) ^ load_value<KeyVector>(&gate.generator));
-      return;
+      return multiply_all([](StoredKey key, const GateTable& gate, PackedKey* product) {
+        store_value(product, load_key_vector(key.words, key.size_class) ^ load_value<KeyVector>(&gate.generator));
+      });
     }
-    if (gate.generator_length > max_generator_lengths_[size_class]) [[unlikely]] {
-      void* long_words = long_keys.allocate(format_.get_word_count(kLongClass) * sizeof(uint64_t));
-      *product = format_.toggle_modes(KeyFormat::load_key(words, size_class), gate.source->generator,
-                                      static_cast<uint64_t*>(long_words));
-      return;
-    }
-    const Fields original = unpack_fields(words, size_class);
-    Fields fields = original;
-    for (uint32_t index = 0; index < gate.generator_length; ++index) {
-      const FieldPart values =
-          FieldPart{} + load_value<int16_t>(reinterpret_cast<const char*>(&gate.generator) + 2 * index);
-      // The modes of a generator are distinct, so this test need not wait for the earlier toggles.
-      fields = toggle_field(fields, values, has_field(original, values));
-    }
-    pack_fields(fields, product);
-  }
-
-  // Returns whether `key` equals the stored key `words`.
-  [[nodiscard]] PAULIMESH_INLINE bool matches_key(const PackedKey& key, const uint64_t* words,
-                                                  SizeClass size_class) const {
-#if PAULIMESH_VECTOR_BYTES > 16
-    // A short stored key never equals a long `key`, whose first word is zero and whose second is not.
-    if (size_class != kLongClass) [[likely]] {
-      const auto difference = __m256i(load_key_vector(words, size_class) ^ load_value<KeyVector>(&key));
-      return _mm256_testz_si256(difference, difference) != 0;
-    }
-#endif
-    return format_.is_same_key(key, KeyFormat::load_key(words, size_class));
+    const FieldCodec codec = codec_;
+    const auto max_lengths = max_generator_lengths_;
+    const auto multiply_sparse = [&](auto get_length) {
+      multiply_all([&](StoredKey key, const GateTable& gate, PackedKey* product) {
+        if (get_length(gate) > max_lengths[key.size_class]) [[unlikely]]
+          return multiply_long_key(key, gate, long_keys, product);
+        codec.pack_fields(toggle_fields(codec.unpack_fields(key), gate.generator, get_length(gate)), product);
+      });
+    };
+    // Constant lengths unroll the toggles; the zeros after a shorter generator change nothing.
+    if (round.max_generator_length <= 2) return multiply_sparse([](const GateTable&) { return 2U; });
+    if (round.max_generator_length <= 4) return multiply_sparse([](const GateTable&) { return 4U; });
+    multiply_sparse([](const GateTable& gate) { return gate.generator_length; });
   }
 
  private:
-#if PAULIMESH_VECTOR_BYTES == 16
-  // The baseline has no register for a whole key.
-  struct KeyVector : PackedKey {
-    KeyVector operator^(KeyVector other) const {
-      for (uint32_t word = 0; word < kPackedWordCount; ++word) other.words[word] ^= words[word];
-      return other;
-    }
-  };
-#else
-  using KeyVector = Vector<uint64_t, sizeof(PackedKey)>;
-#endif
-  using FieldPart = Vector<int16_t>;
-  static constexpr size_t kFieldsPerPart = kVectorBytes / sizeof(int16_t);
-  static constexpr size_t kFieldPartCount = 32 / kFieldsPerPart;
-
-  // The fields of a sparse key, widened to 16 bits.
-  struct Fields {
-    FieldPart parts[kFieldPartCount];  // NOLINT(modernize-avoid-c-arrays): std::array would drop the vector attribute.
-  };
-
-  static PAULIMESH_INLINE KeyVector load_key_vector(const uint64_t* words, SizeClass size_class) {
-#if PAULIMESH_VECTOR_BYTES == 16
-    return {KeyFormat::load_key(words, size_class)};
-#else
-    // Even a masked load waits for every cache line that it spans, so the second half rereads the first if it is
-    // absent.
-    const uint64_t* high = words + 2 * static_cast<size_t>(size_class != 0);
-#if PAULIMESH_VECTOR_BYTES == 64
-    const __m128i high_words = _mm_maskz_loadu_epi64(static_cast<__mmask8>((1U << size_class) - 1), high);
-#else
-    const auto is_stored = Vector<int64_t, 16>{0, 1} < static_cast<int64_t>(size_class);
-    const __m128i high_words =
-        _mm_maskload_epi64(reinterpret_cast<const long long*>(high), __m128i(is_stored));  // NOLINT
-#endif
-    return KeyVector(_mm256_set_m128i(high_words, load_value<__m128i>(words)));
-#endif
+  __attribute__((noinline)) void multiply_long_key(StoredKey key, const GateTable& gate,
+                                                   std::pmr::memory_resource& long_keys, PackedKey* product) const {
+    void* long_words = long_keys.allocate(format_.get_word_count(kLongClass) * sizeof(uint64_t));
+    *product = format_.toggle_modes(KeyFormat::load_key(key.words, key.size_class), gate.source->generator,
+                                    static_cast<uint64_t*>(long_words));
   }
 
   // Lists the rows of two words of a dense key.
@@ -215,101 +159,11 @@ class KeyKernel {
     store_value(rows + size_t{first_word} * 16, row_pairs);
   }
 
-  [[nodiscard]] PAULIMESH_INLINE Fields unpack_fields(const uint64_t* words, SizeClass size_class) const {
-    const uint32_t bits = format_.get_field_bits();
-    Fields fields;
-#if PAULIMESH_VECTOR_BYTES == 64
-    const __m512i packed = _mm512_maskz_inserti64x4(0xf, __m512i{}, __m256i(load_key_vector(words, size_class)), 0);
-    const __m512i groups = _mm512_maskz_permutexvar_epi8(UINT64_MAX, load_value<__m512i>(&spread_indices_), packed);
-    fields.parts[0] =
-        FieldPart(_mm512_maskz_multishift_epi64_epi8(UINT64_MAX, load_value<__m512i>(&field_offsets_), groups)) &
-        static_cast<int16_t>((1 << bits) - 1);
-#else
-    // Each group of four fields starts at a byte boundary.
-    std::array<char, 2 * sizeof(PackedKey)> bytes{};
-    store_value(bytes.data(), load_key_vector(words, size_class));
-    for (size_t part = 0; part < kFieldPartCount; ++part) {
-      Words groups{};
-      for (size_t group = 0; group < kRealsPerVector; ++group) {
-        groups[group] = load_value<uint64_t>(&bytes[(part * kRealsPerVector + group) * group_bytes_]);
-      }
-      const uint64_t pair_mask = (uint64_t{1} << 2 * bits) - 1;
-      const auto pairs = Vector<uint32_t>((groups & pair_mask) | (groups >> 2 * bits & pair_mask) << 32);
-      fields.parts[part] = FieldPart((pairs & ((1U << bits) - 1)) | pairs >> bits << 16);
-    }
-#endif
-    return fields;
-  }
-
-  PAULIMESH_INLINE void pack_fields(const Fields& fields, PackedKey* key) const {
-    const uint32_t bits = format_.get_field_bits();
-    for (size_t part = 0; part < kFieldPartCount; ++part) {
-      const auto halves = Vector<uint32_t>(fields.parts[part]);
-      const auto pairs = Words((halves & 0xffff) | halves >> 16 << bits);
-      const Words groups = (pairs & 0xffffffff) | pairs >> 32 << 2 * bits;
-#if PAULIMESH_VECTOR_BYTES == 64
-      const auto packed =
-          Words(_mm512_maskz_permutexvar_epi8(UINT64_MAX, load_value<__m512i>(&gather_indices_), __m512i(groups)));
-      store_value(key, __builtin_shufflevector(packed, packed, 0, 1, 2, 3));
-#else
-      for (size_t group = 0; group < kRealsPerVector; ++group) {
-        // Groups past the key are zero.
-        const size_t offset = std::min((part * kRealsPerVector + group) * group_bytes_, sizeof(PackedKey));
-        store_value<uint64_t>(reinterpret_cast<char*>(key) + offset, groups[group]);
-      }
-#endif
-    }
-  }
-
-  // Returns the elements from kOffset on of the concatenation of `low` and `high`.
-  template <size_t kOffset, size_t... kIndices>
-  static FieldPart extract_part(FieldPart low, FieldPart high, std::index_sequence<kIndices...> /*indices*/) {
-    return __builtin_shufflevector(low, high, (kIndices + kOffset)...);
-  }
-  static FieldPart get_previous_fields(const Fields& fields, size_t part) {
-    const FieldPart before = part == 0 ? FieldPart{} + INT16_MAX : fields.parts[part - 1];
-    return extract_part<kFieldsPerPart - 1>(before, fields.parts[part], std::make_index_sequence<kFieldsPerPart>());
-  }
-  static FieldPart get_next_fields(const Fields& fields, size_t part) {
-    const FieldPart after = part + 1 == kFieldPartCount ? FieldPart{} : fields.parts[part + 1];
-    return extract_part<1>(fields.parts[part], after, std::make_index_sequence<kFieldsPerPart>());
-  }
-
-  static PAULIMESH_INLINE bool has_field(const Fields& fields, FieldPart values) {
-#if PAULIMESH_VECTOR_BYTES == 64
-    return _mm512_cmpeq_epi16_mask(__m512i(fields.parts[0]), __m512i(values)) != 0;
-#else
-    FieldPart matches{};
-#pragma GCC unroll 4
-    for (const FieldPart& part : fields.parts) matches |= part == values;
-    return get_byte_mask(matches) != 0;
-#endif
-  }
-
-  // Removes the value in all elements of `values` from the descending fields, or inserts it, without a branch.
-  static PAULIMESH_INLINE Fields toggle_field(const Fields& fields, FieldPart values, bool removes) {
-    const auto is_present = FieldPart(Vector<int32_t>{} - static_cast<int32_t>(removes));
-    Fields result;
-#pragma GCC unroll 4
-    for (size_t part = 0; part < kFieldPartCount; ++part) {
-      const FieldPart current = fields.parts[part];
-      const FieldPart previous = get_previous_fields(fields, part);
-      const FieldPart inserted = previous < values ? previous : values;
-      const FieldPart shifted = (get_next_fields(fields, part) & is_present) | (inserted & ~is_present);
-      result.parts[part] = current > values ? current : shifted;
-    }
-    return result;
-  }
-
+  FieldCodec codec_;
   KeyFormat format_;
-  uint32_t group_bytes_;
+
   std::array<uint32_t, kSizeClassCount> row_counts_{};
   std::array<uint32_t, kSizeClassCount> max_generator_lengths_{};  // For which the product is surely a sparse key.
-  // Byte permutations between packed fields and one group of four fields in each word, and each byte's bit offset
-  // there.
-  alignas(kCacheLineBytes) std::array<uint8_t, 64> spread_indices_{};
-  std::array<uint8_t, 64> gather_indices_{};
-  std::array<uint8_t, 64> field_offsets_{};
 };
 
 // The rows of at most kKeyBatchSize keys.

@@ -1,234 +1,202 @@
 #pragma once
 
 #include "engine/kernels/activator.h"
-#include "engine/kernels/pair_kernel.h"
+#include "engine/kernels/target_batch.h"
 
 namespace paulimesh::PAULIMESH_TARGET {
 
-// The sub-rounds of a lane. Each is a sequence of loops over all of its pairs, so that the loops can be vectorized or
-// overlap their cache misses, and so that all old values are read before any new one is written.
+// The sub-rounds of a lane.
+//
+// The branches of the two terms of a pair have opposite signs. A sub-round first rotates the pairs of the sources with
+// positive branches, and then those of the sources with negative branches that the first half has not reached. So each
+// pair is looked up once, and within each half the pairs are independent.
 template <uint32_t kColumnCount>
 class LaneKernel {
  public:
   LaneKernel(const RoundContext& context, const KeyKernel& keys, Lane& lane, Workspace& workspace)
       : context_(context),
         table_(context.table),
-        store_(table_.get_store()),
         gates_(context.round.gates.data()),
         keys_(keys),
         lane_(lane),
-        workspace_(workspace),
-        activator_(context, keys, lane, workspace) {}
+        workspace_(workspace) {}
 
-  bool run_local_gates() const {
+  bool run_local_gates() {
     while (insert_new_terms()) {
+      Activator<kColumnCount>(context_, keys_, lane_, workspace_).activate_terms(lane_.activations);
+      lane_.activations.clear();
       if (lane_.running.empty()) return true;
       if (context_.routing != nullptr) block_crossing_terms();
-      select_branching_terms();
+      select_sources();
       rotate_local_pairs();
     }
     return false;
   }
 
  protected:
-  using Batch = PairBatch<kColumnCount>;
-
   [[nodiscard]] const GateTable& get_gate(GateItem item) const { return gates_[item & kGateIndexMask]; }
-  [[nodiscard]] static const uint64_t* get_key_words(const ActiveTerm& term) {
-    return reinterpret_cast<const uint64_t*>(term.columns + kColumnCount);
-  }
 
-  // Copies the running terms that pass the branch test of their next gate to Workspace::branching, and keeps those that
+  // Copies the running terms that pass the branch test of their next gate to Workspace::sources, and keeps those that
   // remain active after that gate.
-  void select_branching_terms() const {
-    ActiveTerm* const terms = lane_.running.data();
-    const size_t count = lane_.running.size();
-    double* magnitudes = workspace_.columns.reset_size(2 * (count + kRealsPerVector));
-    auto* attenuations = reinterpret_cast<Attenuation*>(magnitudes + count + kRealsPerVector);
-    for (size_t index = 0; index < count; ++index) {
-      magnitudes[index] = get_magnitude<kColumnCount>(terms[index].columns);
-      attenuations[index] = terms[index].attenuation;
-    }
-    store_value(magnitudes + count, Reals{});
-    store_value(attenuations + count, Words{});
-    for (size_t first = 0; first < count; first += kRealsPerVector) {
-      store_value(magnitudes + first,
-                  load_value<Reals>(magnitudes + first) * compute_factors(load_value<Words>(attenuations + first)));
-    }
-
+  void select_sources() {
+    const std::span<const ActiveTerm> running = lane_.running;
     const double branch_cutoff = context_.truncation.branch_cutoff;
     const double max_strength = context_.round.max_strength;
+    const GateTable* gates = gates_;
     const GateItem* items = lane_.items.data();
-    ActiveTerm* branching = workspace_.branching.reset_size(count);
-    ActiveTerm* remaining = terms;
-    for (size_t index = 0; index < count; ++index) {
-      const ActiveTerm& term = terms[index];
-      const GateItem item = items[term.item_index];
-      const GateTable& gate = get_gate(item);
-      *branching = term;
-      const Attenuation next_attenuation = term.attenuation + gate.constants.attenuation;
-      const uint32_t next_item_index = term.item_index + 1;
-      *remaining = term;
-      remaining->attenuation = next_attenuation;
-      remaining->item_index = next_item_index;
-      branching += static_cast<size_t>(magnitudes[index] * gate.strength > branch_cutoff);
-      remaining += static_cast<size_t>(magnitudes[index] * max_strength > branch_cutoff) &
-                   static_cast<size_t>((item & kLastGateFlag) == 0);
-    }
-    workspace_.branching.set_end(branching);
-    lane_.running.set_end(remaining);
-    workspace_.tally.branch_count += workspace_.branching.size();
-  }
-
-  // Describes the source and the gate of a pair.
-  PAULIMESH_INLINE void set_source(const Batch& batch, size_t pair, const ActiveTerm& term) const {
-    const GateItem item = lane_.items[term.item_index];
-    workspace_.items[pair] = item;
-    batch.set_gate(pair, get_gate(item), item);
-    Batch::set_columns(batch.source, pair, term.columns);
-    batch.source.attenuations[pair] = term.attenuation;
-  }
-
-  // Rotates the pairs of Workspace::branching, whose targets are on this worker.
-  void rotate_local_pairs() const {
-    const size_t count = workspace_.branching.size();
-    const ActiveTerm* sources = workspace_.branching.data();
-    const Batch batch(workspace_.columns, count);
-    PackedKey* keys = workspace_.keys.reset_size(count);
-    workspace_.items.reset_size(count);
-    const GateItem* items = workspace_.items.data();
-    const Attenuation* changes = lane_.attenuation_changes.data();
-    find_targets(batch, count, [&](size_t begin, size_t end) {
-      for (size_t pair = begin; pair < end; ++pair) {
-        set_source(batch, pair, sources[pair]);
-        batch.target.attenuations[pair] = sources[pair].attenuation + changes[sources[pair].item_index];
+    ActiveTerm* remaining = lane_.running.data();
+    for (Buffer<ActiveTerm>& sources : workspace_.sources) sources.clear();
+    alignas(kCacheLineBytes) std::array<double, kPairBatchSize> magnitudes{};
+    std::array<Attenuation, kPairBatchSize> attenuations{};
+    std::array<double, kPairBatchSize> strengths{};
+    std::array<uint64_t, kPairBatchSize> batch_items{};
+    for (size_t first = 0; first < running.size(); first += kPairBatchSize) {
+      const size_t count = std::min(kPairBatchSize, running.size() - first);
+      ActiveTerm* terms = &lane_.running[first];
+      for (size_t index = 0; index < count; ++index) {
+        const GateItem item = items[terms[index].item_index];
+        magnitudes[index] = get_magnitude<kColumnCount>(terms[index].columns);
+        attenuations[index] = terms[index].attenuation;
+        strengths[index] = gates[item & kGateIndexMask].strength;
+        batch_items[index] = item;
+        terms[index].signature = get_signature(terms[index].columns);
       }
-      for (size_t pair = begin; pair < end; ++pair) {
-        keys_.multiply_key(get_key_words(sources[pair]), sources[pair].size_class, get_gate(items[pair]),
-                           lane_.long_keys, keys + pair);
+      uint64_t branching = 0;
+      uint64_t negative = 0;
+      uint64_t staying = 0;
+      for (size_t index = 0; index < count; index += kRealsPerVector) {
+        const Reals scaled =
+            load_value<Reals>(&magnitudes[index]) * compute_factors(load_value<Words>(&attenuations[index]));
+        const auto flags = load_value<Words>(&batch_items[index]);
+        branching |= find_greater(scaled * load_value<Reals>(&strengths[index]), Reals{} + branch_cutoff) << index;
+        negative |= find_equal(flags & kNegativeGateFlag, Words{} + kNegativeGateFlag) << index;
+        staying |=
+            (find_greater(scaled * max_strength, Reals{} + branch_cutoff) & find_equal(flags & kLastGateFlag, Words{}))
+            << index;
       }
-    });
-    batch.template rotate_pairs<PairSides::kBoth>(context_, count, workspace_.tally);
-    write_pairs<PairSides::kBoth>(batch, count);
-  }
-
-  // Calls `prepare_pairs` for ranges of pairs to produce Workspace::keys, looks them up, and reads their stored values.
-  // The ranges form a software pipeline: each stage prefetches what the next one reads an iteration later. A prefetch
-  // waits for its address translation, so prefetches are issued in loops of their own, where many translations overlap.
-  template <typename Preparer>
-  void find_targets(const Batch& batch, size_t count, const Preparer& prepare_pairs) const {
-    const TermIndex& index = table_.get_index();
-    const TermStore& store = store_;
-    const PackedKey* keys = workspace_.keys.data();
-    uint64_t* hashes = workspace_.hashes.reset_size(count);
-    TermId* ids = workspace_.target_ids.reset_size(count);
-    uint64_t* has_other_candidates = batch.actions;
-    uint32_t* const unresolved_begin = workspace_.positions.reset_size(count);
-    uint32_t* unresolved_end = unresolved_begin;
-    std::array<const void*, 2 * kKeyBatchSize> addresses;
-
-    const auto clamp_pair = [&](size_t pair, size_t delay) {
-      return std::min(pair - std::min(pair, delay * kKeyBatchSize), count);
-    };
-    for (size_t first = 0; first < count + 2 * kKeyBatchSize; first += kKeyBatchSize) {
-      size_t begin = clamp_pair(first, 0);
-      size_t end = clamp_pair(first + kKeyBatchSize, 0);
-      prepare_pairs(begin, end);
-      for (size_t pair = begin; pair < end; ++pair) {
-        hashes[pair] = table_.get_format().hash_key(keys[pair]);
-        addresses[pair - begin] = index.get_home_bucket(hashes[pair]);
-      }
-      for (const void* address : std::span(addresses.data(), end - begin)) prefetch_address(address);
-
-      begin = clamp_pair(first, 2);
-      end = clamp_pair(first + kKeyBatchSize, 2);
-      for (size_t pair = begin; pair < end; ++pair) {
-        const TermId id = ids[pair];
-        const bool is_found = keys_.matches_key(keys[pair], store.get_key_words(id), store.get_size_class(id));
-        set_target(batch, pair, id & -static_cast<uint32_t>(is_found));
-        *unresolved_end = static_cast<uint32_t>(pair);
-        unresolved_end += static_cast<size_t>(!is_found) & has_other_candidates[pair];
-      }
-
-      begin = clamp_pair(first, 1);
-      end = clamp_pair(first + kKeyBatchSize, 1);
-      for (size_t pair = begin; pair < end; ++pair) {
-        const TermIndex::Bucket* bucket = index.get_home_bucket(hashes[pair]);
-        const uint32_t matches = bucket->match_tags(TermIndex::get_tag(hashes[pair]));
-        const int entry = std::countr_zero(matches | 1U << (TermIndex::kBucketSize - 1));
-        const TermId id = bucket->ids[entry].load(std::memory_order_acquire) & -static_cast<uint32_t>(matches != 0);
-        ids[pair] = id;
-        has_other_candidates[pair] = static_cast<uint64_t>((matches & (matches - 1)) != 0) |
-                                     static_cast<uint64_t>(bucket->may_have_overflowed(hashes[pair]));
-        const double* columns = store.get_columns(id);
-        addresses[2 * (pair - begin)] = columns;
-        addresses[2 * (pair - begin) + 1] = columns + store.get_stride(id) - 1;
-      }
-      for (const void* address : std::span(addresses.data(), 2 * (end - begin))) prefetch_address(address);
-    }
-
-    for (const uint32_t* pair = unresolved_begin; pair != unresolved_end; ++pair) {
-      prefetch_address(index.get_home_bucket(hashes[*pair]) + 1);
-    }
-    const std::span<const uint32_t> unresolved(unresolved_begin, unresolved_end);
-    for (const uint32_t pair : unresolved) {
-      index.find_id(hashes[pair], [&](TermId id) {
-        prefetch_term(store_, id);
-        return false;
+      const uint64_t valid = UINT64_MAX >> (kPairBatchSize - count);
+      append_terms(terms, branching & valid & ~negative, workspace_.sources[0]);
+      append_terms(terms, branching & valid & negative, workspace_.sources[1]);
+      visit_bits(staying & valid, [&](size_t index) {
+        const uint32_t next_item_index = terms[index].item_index + 1;
+        *remaining = terms[index];
+        remaining->attenuation = attenuations[index] + gates[batch_items[index] & kGateIndexMask].constants.attenuation;
+        remaining++->item_index = next_item_index;
       });
     }
-    for (const uint32_t pair : unresolved) set_target(batch, pair, table_.find_term(keys[pair], hashes[pair]));
+    lane_.running.set_end(remaining);
+    workspace_.tally.branch_count += workspace_.sources[0].size() + workspace_.sources[1].size();
   }
 
-  // Stores the results of rotate_pairs. The sources, if they are on this worker, are Workspace::branching.
-  template <PairSides kSides>
-  void write_pairs(const Batch& batch, size_t count) const {
-    constexpr uint64_t kRareActions = kCreateTarget | kActivateTarget | kRaiseTargetLevel | kRaiseSourceLevel;
-    const ActiveTerm* sources = workspace_.branching.data();
-    const TermId* target_ids = workspace_.target_ids.data();
-    uint32_t* const rare_begin = workspace_.positions.reset_size(count);
-    uint32_t* rare_end = rare_begin;
-    std::array<double, kColumnCount> discarded;
-    for (size_t pair = 0; pair < count; ++pair) {
-      const uint64_t actions = batch.actions[pair];
-      if constexpr (kSides != PairSides::kTarget) Batch::get_columns(batch.source, pair, sources[pair].columns);
-      if constexpr (kSides != PairSides::kSource) {
-        const std::array<double*, 2> destinations = {discarded.data(), store_.get_columns(target_ids[pair])};
-        Batch::get_columns(batch.target, pair, destinations[actions & kWriteTarget]);
-      }
-      *rare_end = static_cast<uint32_t>(pair);
-      rare_end += static_cast<size_t>((actions & kRareActions) != 0);
-    }
-    if (kColumnCount > 1 && context_.is_backward) {
-      FixedPoint* sums = workspace_.sums.data() + size_t{context_.round.first_word} * 64;
-      for (size_t pair = 0; pair < count; ++pair)
-        sums[workspace_.items[pair] & kGateIndexMask] += batch.derivatives[pair];
-    }
+  // Rotates the pairs of Workspace::sources, whose targets are on this worker.
+  void rotate_local_pairs() {
+    Buffer<TermId>& unmarked = workspace_.target_ids;
+    unmarked.clear();
+    rotate_sources(workspace_.sources[0]);
 
-    Activation* activations = workspace_.activations.reset_size(rare_end - rare_begin);
-    for (const uint32_t pair : std::span(rare_begin, rare_end)) {
-      const uint64_t actions = batch.actions[pair];
-      if ((actions & kRaiseSourceLevel) != 0) table_.update_level(sources[pair].id);
-      if ((actions & kCreateTarget) != 0) {
-        create_target(batch, pair);
-        continue;
-      }
-      if ((actions & kRaiseTargetLevel) != 0) table_.update_level(target_ids[pair]);
-      *activations = {target_ids[pair], (workspace_.items[pair] & kGateIndexMask) + 1U};
-      activations += static_cast<size_t>((actions & kActivateTarget) != 0);
+    // A source that was a target has another signature now, or else is in `unmarked`.
+    std::sort(unmarked.begin(), unmarked.end());
+    const bool has_unmarked = !unmarked.empty();
+    ActiveTerm* remaining = workspace_.sources[1].data();
+    for (const ActiveTerm& source : workspace_.sources[1]) {
+      bool is_pending = source.signature == get_signature(source.columns);
+      if (has_unmarked) [[unlikely]]
+        is_pending = is_pending && !std::binary_search(unmarked.begin(), unmarked.end(), source.id);
+      *remaining = source;
+      remaining += static_cast<size_t>(is_pending);
     }
-    activator_.activate_terms({workspace_.activations.data(), activations});
+    rotate_sources({workspace_.sources[1].data(), remaining});
   }
 
+  // Describes the sources and the gates of a batch.
+  void set_sources(std::span<const ActiveTerm> sources) {
+    const GateTable* gates = gates_;
+    const GateItem* items = lane_.items.data();
+    const Attenuation* changes = lane_.attenuation_changes.data();
+    for (size_t pair = 0; pair < sources.size(); ++pair) {
+      const ActiveTerm source = sources[pair];
+      const GateItem item = items[source.item_index];
+      pairs_.set_gate(pair, gates[item & kGateIndexMask], item);
+      pairs_.source.set_columns(pair, source.columns);
+      pairs_.source.attenuations[pair] = source.attenuation;
+      pairs_.target.attenuations[pair] = source.attenuation + changes[source.item_index];
+    }
+  }
+
+  // Computes the keys of the targets, after set_sources.
+  void multiply_keys(std::span<const ActiveTerm> sources) {
+    keys_.template multiply_keys<kColumnCount>(sources, pairs_.items.data(), context_.round, lane_.long_keys,
+                                               targets_.keys.data());
+  }
+
+  void write_sources(std::span<const ActiveTerm> sources, const PairOutcomes& outcomes) {
+    for (size_t pair = 0; pair < sources.size(); ++pair) pairs_.source.get_columns(pair, sources[pair].columns);
+    visit_bits(outcomes.raised_sources, [&](size_t pair) { table_.update_level(sources[pair].id); });
+  }
+
+  void write_targets(size_t count, const PairOutcomes& outcomes) {
+    for (size_t pair = 0; pair < count; ++pair) pairs_.target.get_columns(pair, targets_.columns[pair]);
+    visit_bits(outcomes.raised_targets, [&](size_t pair) { table_.update_level(targets_.ids[pair]); });
+    Activation* activations = lane_.activations.reserve_tail(count);
+    visit_bits(outcomes.activated_targets & ~outcomes.created_targets, [&](size_t pair) {
+      *activations++ = {targets_.ids[pair], (pairs_.items[pair] & kGateIndexMask) + 1U};
+    });
+    lane_.activations.set_end(activations);
+    NewTerm* term = lane_.new_terms.reserve_tail(count);
+    visit_bits(outcomes.created_targets, [&](size_t pair) {
+      term->key = targets_.keys[pair];
+      term->hash = targets_.hashes[pair];
+      pairs_.target.get_columns(pair, term->columns.data());
+      term->coefficient = pairs_.target_coefficients[pair];
+      term->gate_index = pairs_.items[pair] & kGateIndexMask;
+      term++->is_active = (outcomes.activated_targets >> pair & 1) != 0;
+    });
+    lane_.new_terms.set_end(term);
+  }
+
+  void add_derivatives(size_t count) {
+    if (kColumnCount == 1 || !context_.is_backward) return;
+    FixedPoint* sums = workspace_.sums.data() + size_t{context_.round.first_word} * 64;
+    for (size_t pair = 0; pair < count; ++pair) sums[pairs_.items[pair] & kGateIndexMask] += pairs_.derivatives[pair];
+  }
+
+  PairBatch<kColumnCount> pairs_;
+  TargetBatch<kColumnCount> targets_;
   const RoundContext& context_;
   TermTable& table_;
-  const TermStore& store_;
   const GateTable* gates_;
   const KeyKernel& keys_;
   Lane& lane_;
   Workspace& workspace_;
 
  private:
+  static PAULIMESH_INLINE uint32_t get_signature(const double* columns) {
+    const uint64_t tangent_bits = kColumnCount > 1 ? std::bit_cast<uint64_t>(columns[kTangentColumn]) : 0;
+    return static_cast<uint32_t>(compute_signature(std::bit_cast<uint64_t>(columns[kCoefficientColumn]), tangent_bits));
+  }
+
+  static PAULIMESH_INLINE void append_terms(const ActiveTerm* terms, uint64_t selected, Buffer<ActiveTerm>& list) {
+    ActiveTerm* output = list.reserve_tail(kPairBatchSize);
+    visit_bits(selected, [&](size_t index) { *output++ = terms[index]; });
+    list.set_end(output);
+  }
+
+  void rotate_sources(std::span<const ActiveTerm> all_sources) {
+    for (size_t first = 0; first < all_sources.size(); first += kPairBatchSize) {
+      const auto sources = all_sources.subspan(first, std::min(kPairBatchSize, all_sources.size() - first));
+      set_sources(sources);
+      multiply_keys(sources);
+      const uint64_t present = targets_.find_targets(table_, sources.size(), pairs_.target);
+      const PairOutcomes outcomes =
+          pairs_.template rotate_pairs<PairSides::kBoth>(context_, sources.size(), present, workspace_.tally);
+      write_sources(sources, outcomes);
+      write_targets(sources.size(), outcomes);
+      add_derivatives(sources.size());
+      visit_bits(outcomes.branching_targets & outcomes.same_signatures,
+                 [&](size_t pair) { workspace_.target_ids.push_back(targets_.ids[pair]); });
+    }
+  }
+
   void block_crossing_terms() const {
     ActiveTerm* running = lane_.running.data();
     ActiveTerm* blocked = lane_.blocked.reserve_tail(lane_.running.size());
@@ -241,23 +209,6 @@ class LaneKernel {
     }
     lane_.running.set_end(running);
     lane_.blocked.set_end(blocked);
-  }
-
-  PAULIMESH_INLINE void set_target(const Batch& batch, size_t pair, TermId id) const {
-    workspace_.target_ids[pair] = id;
-    Batch::set_columns(batch.target, pair, store_.get_columns(id));
-    batch.target_exists[pair] = -static_cast<uint64_t>(id != kNoTerm);
-  }
-
-  void create_target(const Batch& batch, size_t pair) const {
-    NewTerm term{workspace_.keys[pair],
-                 workspace_.hashes[pair],
-                 {},
-                 batch.target_coefficients[pair],
-                 static_cast<uint16_t>(workspace_.items[pair] & kGateIndexMask),
-                 (batch.actions[pair] & kActivateTarget) != 0};
-    Batch::get_columns(batch.target, pair, term.columns.data());
-    lane_.new_terms.push_back(term);
   }
 
   void drop_heavy_new_terms() const {
@@ -304,20 +255,18 @@ class LaneKernel {
       }
       for (size_t index = 0; index < count; ++index)
         table_.get_index().insert_id(lane_.new_terms[index].hash, ids[index]);
-      Activation* activations = workspace_.activations.reset_size(count);
+      Activation* activations = lane_.activations.reserve_tail(count);
       for (size_t index = 0; index < count; ++index) {
         *activations = {ids[index], lane_.new_terms[index].gate_index + 1U};
         activations += static_cast<size_t>(lane_.new_terms[index].is_active);
       }
-      activator_.activate_terms({workspace_.activations.data(), activations});
+      lane_.activations.set_end(activations);
       workspace_.tally.created_count += count;
       lane_.new_terms.clear();
     }
     lane_.long_keys.release();
     return true;
   }
-
-  Activator<kColumnCount> activator_;
 };
 
 }  // namespace paulimesh::PAULIMESH_TARGET

@@ -1,86 +1,94 @@
 #pragma once
 
-#include "engine/kernels/vectors.h"
+#include "engine/kernels/key_kernel.h"
 
 namespace paulimesh::PAULIMESH_TARGET {
+
+// A batch and the cache lines that it touches fit the first-level cache, and a word has one bit for each of its pairs.
+inline constexpr size_t kPairBatchSize = 64;
 
 // Which terms of the pairs this worker holds. The source passed the branch test; the target is its partner.
 enum class PairSides : uint8_t { kBoth, kSource, kTarget };
 
-// What has to follow the rotation of a pair.
-inline constexpr uint64_t kWriteTarget = 1;
-inline constexpr uint64_t kCreateTarget = 2;
-inline constexpr uint64_t kActivateTarget = 4;
-inline constexpr uint64_t kRaiseTargetLevel = 8;
-inline constexpr uint64_t kRaiseSourceLevel = 16;
-inline constexpr uint64_t kTargetBranches = 32;  // The target is the source of the same pair in the other direction.
+// The outcome of a rotation, with one bit for each pair.
+struct PairOutcomes {
+  uint64_t created_targets = 0;
+  uint64_t activated_targets = 0;
+  uint64_t branching_targets = 0;  // They pass the branch test of the same gate.
+  uint64_t same_signatures = 0;    // Targets whose signature did not change.
+  uint64_t raised_targets = 0;     // Their level needs an update.
+  uint64_t raised_sources = 0;
+};
 
-// The pairs of one sub-round as a structure of arrays, and their rotation.
+// 32 bits that nearly always change when a term is rotated. `Integer` is uint64_t or Words.
+template <typename Integer>
+PAULIMESH_INLINE Integer compute_signature(Integer coefficient_bits, Integer tangent_bits) {
+  const Integer sum = coefficient_bits + tangent_bits;
+  return (sum ^ sum >> 32) & UINT32_MAX;
+}
+
+// Disjoint pairs as a structure of arrays, and their rotation.
 //
 // A term's coefficient is its stored value times its factor. A term on another worker has its coefficient as the stored
-// value and attenuation 0. Each side's update uses only its own stored value and factor and the other's coefficient, so
-// its bits do not depend on which side is the source or on where the other side is.
+// value. Each side's update uses only its own stored value and factor and the other's coefficient, so its bits do not
+// depend on which side is the source or on where the other side is.
 template <uint32_t kColumnCount>
-class PairBatch {
+class alignas(kCacheLineBytes) PairBatch {
  public:
+  template <typename T>
+  using Array = std::array<T, kPairBatchSize + 8>;
+
   struct Side {
-    std::array<double*, kColumnCount> stored;  // rotate_pairs replaces the old values with the new ones.
-    Attenuation* attenuations;
+    std::array<Array<double>, kColumnCount> stored;  // rotate_pairs replaces the old values with the new ones.
+    Array<Attenuation> attenuations;
+
+    PAULIMESH_INLINE void set_columns(size_t pair, const double* columns) {
+      for (uint32_t column = 0; column < kColumnCount; ++column) stored[column][pair] = columns[column];
+    }
+    PAULIMESH_INLINE void get_columns(size_t pair, double* columns) const {
+      for (uint32_t column = 0; column < kColumnCount; ++column) columns[column] = stored[column][pair];
+    }
   };
 
-  PairBatch(Buffer<double>& memory, size_t max_count) {
-    constexpr size_t kArrayCount = 2 * kColumnCount + 9;
-    // An odd number of cache lines spreads the arrays over the sets of the cache.
-    const size_t stride = ((max_count + 15) / 8 | 1) * 8;
-    double* next = memory.reset_size(kArrayCount * stride) - stride;
-    for (Side* side : {&source, &target}) {
-      for (double*& column : side->stored) column = next += stride;
-      side->attenuations = reinterpret_cast<Attenuation*>(next += stride);
-    }
-    for (double** array : {&sines, &cosines, &probes, &target_coefficients}) *array = next += stride;
-    for (uint64_t** array : {&target_exists, &actions, &derivatives})
-      *array = reinterpret_cast<uint64_t*>(next += stride);
+  // The sign of `item` is that of the branch from the source.
+  PAULIMESH_INLINE void set_gate(size_t pair, const GateTable& gate, GateItem item) {
+    items[pair] = item;
+    sines_[pair] = gate.constants.sine;
+    cosines_[pair] = gate.constants.cosine;
+    if constexpr (kColumnCount > 1) probes_[pair] = gate.probe;
   }
 
-  void set_gate(size_t pair, const GateTable& gate, GateItem item) const {
-    const uint64_t sign = static_cast<uint64_t>(item & kNegativeGateFlag) << 48;
-    sines[pair] = std::bit_cast<double>(std::bit_cast<uint64_t>(gate.constants.sine) ^ sign);
-    cosines[pair] = gate.constants.cosine;
-    if constexpr (kColumnCount > 1) probes[pair] = std::bit_cast<double>(std::bit_cast<uint64_t>(gate.probe) ^ sign);
-    if constexpr (kColumnCount > 1) derivatives[pair] = sign;
-  }
-  static void set_columns(const Side& side, size_t pair, const double* columns) {
-    for (uint32_t column = 0; column < kColumnCount; ++column) side.stored[column][pair] = columns[column];
-  }
-  static void get_columns(const Side& side, size_t pair, double* columns) {
-    for (uint32_t column = 0; column < kColumnCount; ++column) columns[column] = side.stored[column][pair];
-  }
-
-  // With PairSides::kTarget, the source's arrays receive the target's old coefficients, for the reply.
+  // `present_targets` has a bit for each target that is stored. With PairSides::kTarget, the source's arrays receive
+  // the target's old coefficients, for the reply.
   template <PairSides kSides>
-  void rotate_pairs(const RoundContext& context, size_t count, Tally& tally) const {
+  PairOutcomes rotate_pairs(const RoundContext& context, size_t count, uint64_t present_targets, Tally& tally) {
     pad_pairs(count);
-    const Truncation& truncation = context.truncation;
+    if constexpr (kSides != PairSides::kTarget) replace_with_factors(source.attenuations.data(), count);
+    if constexpr (kSides != PairSides::kSource) replace_with_factors(target.attenuations.data(), count);
+    const double cutoff = context.truncation.cutoff;
+    const double branch_cutoff = context.truncation.branch_cutoff;
+    const double max_strength = context.round.max_strength;
     const Reals level_threshold =
-        get_level_bounds(Reals{} + get_selection_threshold(truncation.branch_cutoff, context.round.max_later_strength));
+        get_level_bounds(Reals{} + get_selection_threshold(branch_cutoff, context.round.max_later_strength));
+    PairOutcomes outcomes;
     Words skipped_norms{};
     Words dropped_norms{};
-    Words dropped_counts{};
+    uint64_t dropped_targets = 0;
     for (size_t first = 0; first < count; first += kRealsPerVector) {
-      const Gates gates{load_value<Reals>(sines + first), load_value<Reals>(cosines + first),
-                        kColumnCount > 1 ? load_value<Reals>(probes + first) : Reals{}};
+      const Words signs =
+          __builtin_convertvector(load_value<Vector<GateItem, kVectorBytes / 4>>(&items[first]), Words) >> 15 << 63;
+      const Gates gates{Reals(load_value<Words>(&sines_[first]) ^ signs), load_value<Reals>(&cosines_[first]),
+                        kColumnCount > 1 ? Reals(load_value<Words>(&probes_[first]) ^ signs) : Reals{}};
       const Terms sources = load_terms<kSides != PairSides::kTarget>(source, first);
       const Terms targets = load_terms<kSides != PairSides::kSource>(target, first);
-      Words flags{};
       Words derivative{};
-      const Words signs = kColumnCount > 1 ? load_value<Words>(derivatives + first) : Words{};
 
       if constexpr (kSides != PairSides::kTarget) {
         const Update update = update_terms(sources, targets.coefficients, {-gates.sines, gates.cosines, -gates.probes});
         store_columns(source, first, update.stored);
         skipped_norms += update.skipped_norms;
-        flags |= Words(raises_level(sources.stored, update.stored, level_threshold)) & kRaiseSourceLevel;
-        derivative += get_derivatives(sources, targets, ~signs);
+        outcomes.raised_sources |= find_raised_levels(sources.stored, update.stored, level_threshold) << first;
+        derivative -= get_derivatives(sources, targets, signs);
       } else {
         store_columns(source, first, targets.coefficients);
       }
@@ -88,57 +96,55 @@ class PairBatch {
       if constexpr (kSides != PairSides::kSource) {
         const Update update = update_terms(targets, sources.coefficients, gates);
         store_columns(target, first, update.stored);
+        store_value(&target_coefficients[first], update.coefficients.columns[kCoefficientColumn]);
         const Reals old_magnitudes = targets.coefficients.get_magnitudes();
-        const Reals strengths = get_maximum(get_absolute(gates.sines), get_absolute(gates.probes));
-        const Mask branches = old_magnitudes * strengths > truncation.branch_cutoff;
-        const Mask exists = load_value<Mask>(target_exists + first);
-        const Mask written = kSides == PairSides::kBoth ? exists & ~branches : exists;
+        const Reals strengths = kColumnCount > 1 ? get_maximum(get_absolute(gates.sines), get_absolute(gates.probes))
+                                                 : get_absolute(gates.sines);
+        outcomes.branching_targets |= find_greater(old_magnitudes * strengths, Reals{} + branch_cutoff) << first;
+        outcomes.same_signatures |= find_equal(get_signatures(targets.stored), get_signatures(update.stored)) << first;
+        outcomes.raised_targets |= find_raised_levels(targets.stored, update.stored, level_threshold) << first;
 
         // The cutoff applies to the exact sine branch, not to its value after division by the factor.
         Columns branch = update.coefficients;
         branch.columns[kCoefficientColumn] = gates.sines * sources.coefficients.columns[kCoefficientColumn];
-        const Mask created = ~exists & (branch.get_magnitudes() > truncation.cutoff);
-        const Mask dropped = ~exists & ~created & (branch.columns[kCoefficientColumn] != 0);
-        store_value(target_coefficients + first, update.coefficients.columns[kCoefficientColumn]);
-        skipped_norms += update.skipped_norms & Words(written | created);
-        dropped_norms += branch.get_norms() & Words(dropped);
-        dropped_counts -= Words(dropped);
+        const uint64_t kept = present_targets >> first | find_greater(branch.get_magnitudes(), Reals{} + cutoff);
+        outcomes.created_targets |= (kept & ((1U << kRealsPerVector) - 1)) << first;
+        skipped_norms = add_where(kept, skipped_norms, update.skipped_norms);
+        if (const uint64_t dropped = ~kept & find_greater(get_absolute(branch.columns[kCoefficientColumn]), Reals{});
+            dropped != 0) {
+          dropped_norms = add_where(dropped, dropped_norms, branch.get_norms());
+          dropped_targets |= dropped << first;
+        }
 
         // A target that was large enough for the round's strongest gate is active already. Otherwise it becomes active
         // if it may be now; the exact test follows in the next sub-round.
-        const double strength = context.round.max_strength;
-        const Mask activated =
-            ~(old_magnitudes * strength > truncation.branch_cutoff) &
-            (update.coefficients.get_magnitudes() * (strength * (1 + 0x1p-40)) > truncation.branch_cutoff);
-        flags |= (Words(written) & kWriteTarget) | (Words(created) & kCreateTarget) |
-                 (Words(branches) & kTargetBranches) | (Words(activated & (written | created)) & kActivateTarget) |
-                 (Words(written & raises_level(targets.stored, update.stored, level_threshold)) & kRaiseTargetLevel);
-        derivative += get_derivatives(targets, sources, signs) & Words(written);
+        const uint64_t was_active = find_greater(old_magnitudes * max_strength, Reals{} + branch_cutoff);
+        const uint64_t may_be_active = find_greater(
+            update.coefficients.get_magnitudes() * (max_strength * (1 + 0x1p-40)), Reals{} + branch_cutoff);
+        outcomes.activated_targets |= (kept & may_be_active & ~was_active) << first;
+        derivative += get_derivatives(targets, sources, signs);
       }
-      store_value(actions + first, flags);
-      if constexpr (kColumnCount > 1) store_value(derivatives + first, derivative);
+      if constexpr (kColumnCount > 1) store_value(&derivatives[first], derivative);
     }
+    outcomes.created_targets &= ~present_targets;
+    outcomes.raised_targets &= present_targets;
     tally.skipped_norm += add_elements(skipped_norms);
     tally.dropped_norm += add_elements(dropped_norms);
-    tally.dropped_count += add_elements(dropped_counts);
+    tally.dropped_count += std::popcount(dropped_targets);
+    return outcomes;
   }
 
   Side source;
   Side target;
-  double* sines;  // Signed, so that the target gains the sine times the source's coefficient.
-  double* cosines;
-  double* probes;
-  uint64_t* target_exists;  // All ones or zero.
-  double* target_coefficients;
-  uint64_t* actions;
-  // The pair's part of the derivative by the gate's angle, in fixed point. Before rotate_pairs, the sign of the branch.
-  uint64_t* derivatives;
+  Array<double> target_coefficients;  // After the rotation.
+  Array<FixedPoint> derivatives;      // The pair's part of the derivative by the gate's angle.
+  Array<GateItem> items;
 
  private:
   using Columns = ColumnVectors<kColumnCount>;
 
   struct Gates {
-    Reals sines;
+    Reals sines;  // Signed, so that a term gains the sine times its partner's coefficient.
     Reals cosines;
     Reals probes;
   };
@@ -154,34 +160,36 @@ class PairBatch {
   };
 
   // Fills the last vector with pairs that change nothing.
-  void pad_pairs(size_t count) const {
-    for (const Side* side : {&source, &target}) {
-      for (double* column : side->stored) store_value(column + count, Reals{});
-      store_value(side->attenuations + count, Words{});
+  void pad_pairs(size_t count) {
+    if (count % kRealsPerVector == 0) return;
+    for (Side* side : {&source, &target}) {
+      for (Array<double>& column : side->stored) store_value(&column[count], Reals{});
+      store_value(&side->attenuations[count], Words{});
     }
-    for (double* array : {sines, probes}) store_value(array + count, Reals{});
-    for (uint64_t* array : {target_exists, derivatives}) store_value(array + count, Words{});
-    store_value(cosines + count, Reals{} + 1.0);
+    store_value(&sines_[count], Reals{});
+    store_value(&probes_[count], Reals{});
+    store_value(&cosines_[count], Reals{} + 1.0);
+    store_value(&items[count], Vector<GateItem, kVectorBytes / 4>{});
   }
 
   template <bool kIsLocal>
-  static Terms load_terms(const Side& side, size_t first) {
+  static PAULIMESH_INLINE Terms load_terms(const Side& side, size_t first) {
     Terms terms;
     for (uint32_t column = 0; column < kColumnCount; ++column) {
-      terms.stored.columns[column] = load_value<Reals>(side.stored[column] + first);
+      terms.stored.columns[column] = load_value<Reals>(&side.stored[column][first]);
     }
-    terms.factors = kIsLocal ? compute_factors(load_value<Words>(side.attenuations + first)) : Reals{} + 1.0;
+    terms.factors = kIsLocal ? load_value<Reals>(&side.attenuations[first]) : Reals{} + 1.0;
     terms.coefficients = terms.stored.multiply_columns(terms.factors);
     return terms;
   }
 
-  static void store_columns(const Side& side, size_t first, const Columns& values) {
+  static PAULIMESH_INLINE void store_columns(Side& side, size_t first, const Columns& values) {
     for (uint32_t column = 0; column < kColumnCount; ++column)
-      store_value(side.stored[column] + first, values.columns[column]);
+      store_value(&side.stored[column][first], values.columns[column]);
   }
 
   // Each coefficient becomes cosine x itself + sine x its partner. The cosine is lazy, so it goes into the factor.
-  static Update update_terms(const Terms& terms, Columns partners, const Gates& gates) {
+  static PAULIMESH_INLINE Update update_terms(const Terms& terms, Columns partners, const Gates& gates) {
     const Reals new_factors = terms.factors * gates.cosines;
     Update update{terms.stored, {}, {}};
     if constexpr (kColumnCount > 1) {
@@ -199,24 +207,38 @@ class PairBatch {
   }
 
   // Returns the terms' adjoints times their partners' coefficients, negated where `signs` has its sign bit.
-  static Words get_derivatives(const Terms& terms, const Terms& partners, Words signs) {
+  // Rounding to fixed point is symmetric, so negating the result equals negating the product.
+  static PAULIMESH_INLINE Words get_derivatives(const Terms& terms, const Terms& partners, Words signs) {
     if constexpr (kColumnCount == 1) {
       return Words{};
     } else {
       const Reals products =
           terms.coefficients.columns[kAdjointColumn] * partners.coefficients.columns[kCoefficientColumn];
-      return convert_to_fixed_point(Reals(Words(products) ^ (signs & (uint64_t{1} << 63))));
+      return convert_to_fixed_point(Reals(Words(products) ^ signs));
     }
   }
 
+  static PAULIMESH_INLINE Words get_signatures(const Columns& values) {
+    Words tangent_bits{};
+    if constexpr (kColumnCount > 1) tangent_bits = Words(values.columns[kTangentColumn]);
+    return compute_signature(Words(values.columns[kCoefficientColumn]), tangent_bits);
+  }
+
   // Returns the smallest magnitude with the same level.
-  static Reals get_level_bounds(Reals magnitudes) { return Reals(Words(magnitudes) >> kLevelShift << kLevelShift); }
+  static PAULIMESH_INLINE Reals get_level_bounds(Reals magnitudes) {
+    return Reals(Words(magnitudes) & (UINT64_MAX << kLevelShift));
+  }
 
   // Levels below `threshold` need no update: no later round of the window selects them, and the fold sets all levels.
-  static Mask raises_level(const Columns& old_values, const Columns& new_values, Reals threshold) {
+  static PAULIMESH_INLINE uint64_t find_raised_levels(const Columns& old_values, const Columns& new_values,
+                                                      Reals threshold) {
     const Reals bounds = get_level_bounds(new_values.get_magnitudes());
-    return (bounds >= threshold) & (bounds > old_values.get_magnitudes());
+    return find_greater(bounds, old_values.get_magnitudes()) & ~find_greater(threshold, bounds);
   }
+
+  alignas(kCacheLineBytes) Array<double> sines_;
+  Array<double> cosines_;
+  Array<double> probes_;
 };
 
 }  // namespace paulimesh::PAULIMESH_TARGET

@@ -65,13 +65,6 @@ class TargetKernels final : public Kernels {
     });
   }
 
-  void activate_terms(const RoundContext& context, std::span<const TermId> ids, Lane& lane,
-                      Workspace& workspace) const override {
-    Activation* activations = workspace.activations.reset_size(ids.size());
-    for (const TermId id : ids) *activations++ = {id, 0};
-    Activator<kColumnCount>(context, keys_, lane, workspace).activate_terms(workspace.activations);
-  }
-
   bool run_lane(const RoundContext& context, Lane& lane, Workspace& workspace) const override {
     return LaneKernel<kColumnCount>(context, keys_, lane, workspace).run_local_gates();
   }

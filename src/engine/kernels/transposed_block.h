@@ -22,7 +22,7 @@ class TransposedBlock {
     std::fill_n(rows_, workspace.mode_rows.size(), 0);
     const SizeClass size_class = store.get_size_class(block);
     if (format.is_sparse() && size_class != kLongClass) {
-      scatter_fields(keys, store.get_key_words(block), store.get_stride(block), size_class, slot_count);
+      scatter_fields(keys.get_codec(), store.get_key_words(block), store.get_stride(block), size_class);
       return;
     }
     for (size_t word = 0; word < std::min<size_t>(format.get_word_count(size_class), dense_word_count); ++word) {
@@ -92,29 +92,31 @@ class TransposedBlock {
     Words members[kGroupSize];  // NOLINT(modernize-avoid-c-arrays): std::array would drop the vector attribute.
   };
 
-  void scatter_fields(const KeyKernel& keys, const uint64_t* words, size_t stride, SizeClass size_class,
-                      uint32_t slot_count) const {
-    constexpr size_t kFieldCount = 32;
+  void scatter_fields(const FieldCodec codec, const uint64_t* words, size_t stride, SizeClass size_class) const {
     auto* const bytes = reinterpret_cast<uint8_t*>(rows_);
-    const size_t byte_count = slot_count / 8;
-    const uint32_t field_count = keys.get_row_count(size_class);
-    alignas(kCacheLineBytes) std::array<uint16_t, kBlockSize / 8 * kFieldCount> fields;
+    const size_t byte_count = word_count_ * 8;
+    std::array<Fields, kBlockSize / 8> keys;
     // Successive terms go to different bytes of a row, so that their updates do not wait for each other.
     for (uint32_t bit = 0; bit < 8; ++bit) {
+      Fields any_fields{};
       for (size_t byte = 0; byte < byte_count; ++byte) {
-        keys.list_rows(words + (byte * 8 + bit) * stride, size_class, &fields[byte * kFieldCount]);
+        keys[byte] = codec.unpack_fields({words + (byte * 8 + bit) * stride, size_class});
+        for (size_t part = 0; part < kFieldPartCount; ++part) any_fields.parts[part] |= keys[byte].parts[part];
       }
+      // The same thread most likely folds the next block, so an eighth of it is loaded meanwhile.
+      const uint64_t* ahead = words + (kBlockSize + bit * kBlockSize / 8) * stride;
+      const uint64_t* ahead_end = ahead + kBlockSize / 8 * stride;
       const auto mask = static_cast<uint8_t>(1 << bit);
+      const uint32_t field_count = count_fields(any_fields);
       for (uint32_t field = 0; field < field_count; ++field) {
-        // Fields descend, so once one is empty in all keys, so are the rest.
-        size_t any_rows = 0;
+        const char* rows = reinterpret_cast<const char*>(keys.data()) + field * sizeof(uint16_t);
+        for (uint8_t* column = bytes; column != bytes + byte_count; column += 8, rows += 8 * sizeof(Fields)) {
 #pragma GCC unroll 8
-        for (size_t byte = 0; byte < byte_count; ++byte) {
-          const size_t row = fields[byte * kFieldCount + field];
-          bytes[row * kCacheLineBytes + byte] |= mask;
-          any_rows |= row;
+          for (size_t byte = 0; byte < 8; ++byte)
+            column[load_value<uint16_t>(rows + byte * sizeof(Fields)) * kCacheLineBytes + byte] |= mask;
+          prefetch_address(ahead);
+          ahead = std::min(ahead + 4, ahead_end);
         }
-        if (any_rows == 0) break;
       }
     }
     std::fill_n(rows_, kRowWordCount, 0);

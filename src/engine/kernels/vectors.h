@@ -56,8 +56,34 @@ inline uint64_t add_elements(Words words) {
   return quarter[0] + quarter[1];
 }
 
+// The comparisons return one bit for each element.
+PAULIMESH_INLINE uint64_t find_greater(Reals left, Reals right) {
+#if PAULIMESH_VECTOR_BYTES == 64
+  return _mm512_cmp_pd_mask(left, right, _CMP_GT_OQ);
+#elif PAULIMESH_VECTOR_BYTES == 32
+  return _mm256_movemask_pd(Reals(left > right));
+#else
+  return _mm_movemask_pd(Reals(left > right));
+#endif
+}
+
+PAULIMESH_INLINE uint64_t find_equal(Words left, Words right) {
+#if PAULIMESH_VECTOR_BYTES == 64
+  return _mm512_cmpeq_epi64_mask(__m512i(left), __m512i(right));
+#elif PAULIMESH_VECTOR_BYTES == 32
+  return _mm256_movemask_pd(Reals(left == right));
+#else
+  return _mm_movemask_pd(Reals(left == right));
+#endif
+}
+
+template <typename Visitor>
+PAULIMESH_INLINE void visit_bits(uint64_t bits, const Visitor& visit_position) {
+  for (; bits != 0; bits &= bits - 1) visit_position(static_cast<size_t>(std::countr_zero(bits)));
+}
+
 // Adds `addends` to the elements of `sums` whose bit is set in the low bits of `bits`.
-PAULIMESH_INLINE Words add_where(uint32_t bits, Words sums, Words addends) {
+PAULIMESH_INLINE Words add_where(uint64_t bits, Words sums, Words addends) {
 #if PAULIMESH_VECTOR_BYTES == 64
   return Words(_mm512_mask_add_epi64(__m512i(sums), static_cast<__mmask8>(bits), __m512i(sums), __m512i(addends)));
 #else
@@ -117,7 +143,7 @@ using paulimesh::convert_to_fixed_point;
 PAULIMESH_DEFINE_CONVERT_TO_FIXED_POINT(Reals, Words)
 
 // Returns the product of cosines with each attenuation; exactly 1 for 0.
-inline Reals compute_factors(Words attenuations) {
+PAULIMESH_INLINE Reals compute_factors(Words attenuations) {
   constexpr int kDegree = 13;
   constexpr auto kTaylorCoefficients = [] {
     std::array<double, kDegree + 1> coefficients{};
@@ -142,6 +168,13 @@ inline Reals compute_factors(Words attenuations) {
   }
   const Reals power = 1.0 + ((odd * square + kTaylorCoefficients[1]) * fraction + even * square);
   return Reals(Words(power) - (rounded & ~(kAttenuationUnit - 1)));
+}
+
+// Overwrites attenuations with the bits of their factors, up to a multiple of kRealsPerVector.
+inline void replace_with_factors(Attenuation* attenuations, size_t count) {
+  for (size_t first = 0; first < count; first += kRealsPerVector) {
+    store_value(attenuations + first, compute_factors(load_value<Words>(attenuations + first)));
+  }
 }
 
 // The columns of kRealsPerVector terms.

@@ -44,7 +44,7 @@ void CandidateList::group_terms(WorkerOperator& state, const RoundTable& round, 
       return;
     }
     Workspace& workspace = state.workspaces[thread_index];
-    uint16_t* lanes = workspace.items.reset_size(count);
+    uint16_t* lanes = workspace.small_values.reset_size(count);
     TermId* unsorted = workspace.target_ids.reset_size(count);
     std::copy_n(slice.ids.data(), count, unsorted);
     state.kernels->hash_terms(*state.table, round.class_hashes, {unsorted, count}, lanes, workspace);
@@ -60,18 +60,18 @@ void CandidateList::group_terms(WorkerOperator& state, const RoundTable& round, 
   for (size_t index = 0; index < slice_count_; ++index) group_slice(index, 0);
 }
 
-void CandidateList::gather_lane(uint32_t lane_index, Buffer<TermId>& ids) const {
+void CandidateList::gather_lane(uint32_t lane_index, Buffer<Activation>& activations) const {
   size_t count = 0;
   for (size_t index = 0; index < slice_count_; ++index) {
     const uint32_t* offsets = slices_[index].lane_offsets.data() + lane_index;
     __builtin_prefetch(slices_[index].ids.data() + offsets[0]);
     count += offsets[1] - offsets[0];
   }
-  TermId* output = ids.reset_size(count);
+  Activation* output = activations.reset_size(count);
   for (size_t index = 0; index < slice_count_; ++index) {
     const Slice& slice = slices_[index];
-    output = std::copy(slice.ids.data() + slice.lane_offsets[lane_index],
-                       slice.ids.data() + slice.lane_offsets[lane_index + 1], output);
+    const uint32_t* offsets = slice.lane_offsets.data() + lane_index;
+    for (const TermId id : std::span(slice.ids.data() + offsets[0], offsets[1] - offsets[0])) *output++ = {id, 0};
   }
 }
 

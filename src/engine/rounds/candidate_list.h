@@ -18,8 +18,8 @@ class CandidateList {
   // Selects the terms whose stored magnitude may exceed `threshold`, and returns their number.
   uint64_t select_terms(WorkerOperator& state, double threshold);
   void group_terms(WorkerOperator& state, const RoundTable& round, uint32_t lane_count);
-  // Replaces `ids` with the terms of one lane.
-  void gather_lane(uint32_t lane_index, Buffer<TermId>& ids) const;
+  // Replaces `activations` with the terms of one lane.
+  void gather_lane(uint32_t lane_index, Buffer<Activation>& activations) const;
 
  private:
   // The candidates of an interleaved subset of the blocks. Old blocks have most of the large terms.

@@ -21,12 +21,13 @@ inline constexpr GateItem kCrossingGateFlag = 1 << 14;  // The gate maps some pa
 inline constexpr GateItem kNegativeGateFlag = 1 << 15;  // i G P is minus the partner's string.
 
 // A term that is large enough to branch at some gate of the round, at a position in its list of gates.
-struct ActiveTerm {
+struct alignas(32) ActiveTerm {
   double* columns;
   Attenuation attenuation;  // Before the gate at `item_index`.
   TermId id;
   uint32_t item_index;
-  SizeClass size_class;
+  uint32_t signature;  // Of the stored values at the start of the sub-round.
+  uint16_t size_class;
   Label label;
 };
 
@@ -63,6 +64,7 @@ struct alignas(kCacheLineBytes) Lane {
         items(budget),
         attenuation_changes(budget),
         new_terms(budget),
+        activations(budget),
         output(budget) {}
 
   Buffer<ActiveTerm> running;
@@ -71,6 +73,7 @@ struct alignas(kCacheLineBytes) Lane {
   Buffer<GateItem> items;
   Buffer<Attenuation> attenuation_changes;  // For each item, the partner's attenuation less the term's.
   Buffer<NewTerm> new_terms;
+  Buffer<Activation> activations;  // They join `running` before the next sub-round.
   std::pmr::monotonic_buffer_resource long_keys;
   uint32_t max_crossing_count = 0;  // Over the lists of all active terms.
 

@@ -59,12 +59,11 @@ void RoundRunner::run_round(const Window& window, const RoundTable& round, bool 
   if (budget_.get_used_bytes() > std::max(kMaxIdleLaneBytes, state_.budget.get_used_bytes() / 4)) lanes_.clear();
 }
 
-void RoundRunner::load_lane(const RoundContext& context, uint32_t lane_index, Lane& lane, Workspace& workspace) const {
+void RoundRunner::load_lane(uint32_t lane_index, Lane& lane) const {
   lane.items.clear();
   lane.attenuation_changes.clear();
   lane.max_crossing_count = 0;
-  candidates_.gather_lane(lane_index, workspace.target_ids);
-  state_.kernels->activate_terms(context, workspace.target_ids, lane, workspace);
+  candidates_.gather_lane(lane_index, lane.activations);
 }
 
 void RoundRunner::run_local_round(const RoundContext& context, uint64_t candidate_count) {
@@ -86,7 +85,7 @@ void RoundRunner::run_local_round(const RoundContext& context, uint64_t candidat
         if (is_index_full) return;
         const uint32_t lane_index = next_lane++;
         if (lane_index >= lane_count) return;
-        load_lane(context, lane_index, lane, workspace);
+        load_lane(lane_index, lane);
       }
       is_index_full = true;
     });
@@ -118,10 +117,7 @@ void RoundRunner::run_wave(const RoundContext& context, uint32_t first_lane, uin
   const Kernels& kernels = *state_.kernels;
   advance_lanes(
       context, lane_count,
-      [&](Lane& lane, size_t index, Workspace& workspace) {
-        load_lane(context, first_lane + static_cast<uint32_t>(index), lane, workspace);
-      },
-      true);
+      [&](Lane& lane, size_t index, Workspace&) { load_lane(first_lane + static_cast<uint32_t>(index), lane); }, true);
 
   // Terms that become active later have the same lists as terms that are active now, so this count is final once the
   // first exchange has taken its maximum over the workers.

@@ -26,7 +26,7 @@ class RoundRunner {
   void run_crossing_round(const RoundContext& context, uint64_t candidate_count);
   // Runs the lanes from `first_lane` on through all crossing sub-rounds, together with the other workers.
   void run_wave(const RoundContext& context, uint32_t first_lane, uint32_t lane_count);
-  void load_lane(const RoundContext& context, uint32_t lane_index, Lane& lane, Workspace& workspace) const;
+  void load_lane(uint32_t lane_index, Lane& lane) const;
   // For each lane: calls `prepare_lane`, runs its local gates and, if `sends_requests`, writes its requests.
   void advance_lanes(const RoundContext& context, uint32_t lane_count, const LaneTask& prepare_lane,
                      bool sends_requests);

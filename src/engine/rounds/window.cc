@@ -51,6 +51,7 @@ RoundTable list_gates(const RoundReference& reference, bool is_inverse, const Ke
     gate.strength = std::max(std::abs(gate.constants.sine), std::abs(gate.probe));
     round.max_strength = std::max(round.max_strength, gate.strength);
     gate.generator_length = static_cast<uint32_t>(source.generator.size());
+    round.max_generator_length = std::max(round.max_generator_length, gate.generator_length);
     if (format.is_sparse()) {
       std::array<uint16_t, sizeof(PackedKey) / sizeof(uint16_t)> fields{};
       for (size_t field = 0; field < std::min(fields.size(), source.generator.size()); ++field) {
@@ -127,6 +128,8 @@ void build_neighbor_groups(RoundTable& round, std::span<const uint64_t> mask_row
     round.neighbor_groups = std::move(groups);
     return;
   }
+  max_group_count += max_group_count % 2;
+  round.padded_group_count = static_cast<uint32_t>(max_group_count);
   round.neighbor_groups.resize(round.gates.size() * max_group_count);
   for (size_t index = 0; index < round.gates.size(); ++index) {
     GateTable& gate = round.gates[index];

@@ -22,17 +22,18 @@ struct NeighborGroup {
   uint32_t word = 0;
 };
 
-struct GateTable {
+// The first cache line has all that a branch without a gradient reads.
+struct alignas(kCacheLineBytes) GateTable {
   GateConstants constants;
-  double probe = 0;     // The gate's component of the direction along which the tangent column differentiates.
   double strength = 0;  // A term branches if its magnitude times this exceeds the branch cutoff.
+  // With sparse keys: mode + 1 for the first modes of the generator, in 16-bit fields, then zeros. Otherwise its key.
+  PackedKey generator{};
+  double probe = 0;  // The gate's component of the direction along which the tangent column differentiates.
   // Multiplying a term by the generator changes its attenuation by this sum over all neighbor groups, less the doubled
   // attenuation of each neighbor that the term anticommutes with.
   Attenuation neighbor_attenuation = 0;
   uint32_t first_neighbor_group = 0;
   uint32_t neighbor_group_count = 0;
-  // With sparse keys: mode + 1 for the first modes of the generator, in 16-bit fields. Otherwise its key.
-  PackedKey generator{};
   uint32_t generator_length = 0;
   const CompiledGate* source = nullptr;
 };
@@ -56,6 +57,8 @@ struct RoundTable {
   std::vector<NeighborGroup> neighbor_groups;
   uint32_t first_word = 0;  // Of the round's bits in the window's masks.
   uint32_t word_count = 0;
+  uint32_t max_generator_length = 0;
+  uint32_t padded_group_count = 0;  // If not 0, every gate has this many neighbor groups, in the order of the gates.
   AttenuationWeights earlier_rounds;
   // Bit g is the sign of reordering the modes in the product of a term and generator g.
   LinearTable<uint64_t> reordering_signs;

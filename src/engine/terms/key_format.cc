@@ -19,8 +19,8 @@ KeyFormat::KeyFormat(uint32_t mode_count)
   }
 }
 
-uint64_t KeyFormat::hash_long_key(const PackedKey& key) const {
-  return XXH3_64bits(get_words(key), dense_word_count_ * sizeof(uint64_t));
+uint64_t KeyFormat::hash_words(const uint64_t* words, uint32_t word_count) {
+  return XXH3_64bits(words, word_count * sizeof(uint64_t));
 }
 
 uint32_t KeyFormat::get_field(const PackedKey& key, uint32_t index) const {

@@ -81,13 +81,15 @@ class KeyFormat {
     return difference == 0;
   }
 
+  // A quick hash for the index. Its low byte is not zero.
   [[nodiscard]] uint64_t hash_key(const PackedKey& key) const {
-    if (is_long(key)) [[unlikely]]
-      return hash_long_key(key);
-    const uint64_t low = multiply_and_fold(key.words[0] ^ 0x9e3779b97f4a7c15, key.words[1] ^ 0xd1b54a32d192ed03);
-    const uint64_t high = multiply_and_fold(key.words[2] ^ 0xa0761d6478bd642f, key.words[3] ^ 0xe7037ed1a0b428db);
-    return multiply_and_fold(low ^ high, 0x8ebc6af09c88c6e3);
+    uint64_t hash = multiply_and_fold(key.words[0] + key.words[2] * 0xa0761d6478bd642f + 0x9e3779b97f4a7c15,
+                                      key.words[1] + key.words[3] * 0xe7037ed1a0b428db + 0xd1b54a32d192ed03);
+    if (key.words[0] == 0 && is_sparse_) [[unlikely]]
+      hash = hash_words(get_words(key), dense_word_count_);
+    return hash + static_cast<uint64_t>(static_cast<uint8_t>(hash) == 0);
   }
+  [[nodiscard]] static uint64_t hash_words(const uint64_t* words, uint32_t word_count);
 
   // A long result refers to `long_words`, which has room for a key of kLongClass.
   [[nodiscard]] PackedKey pack_modes(std::span<const Mode> modes, uint64_t* long_words) const;
@@ -100,7 +102,7 @@ class KeyFormat {
     const __uint128_t product = static_cast<__uint128_t>(left) * right;
     return static_cast<uint64_t>(product) ^ static_cast<uint64_t>(product >> 64);
   }
-  [[nodiscard]] uint64_t hash_long_key(const PackedKey& key) const;
+
   [[nodiscard]] uint32_t get_field(const PackedKey& key, uint32_t index) const;
   void set_field(PackedKey& key, uint32_t index, uint64_t field) const;
   [[nodiscard]] PackedKey pack_dense_words(const uint64_t* words) const;

@@ -36,9 +36,22 @@ class TermIndex {
              ((1 << kBucketSize) - 1);
 #endif
     }
+    // Returns the id of the first entry with `tag`, or kNoTerm, without a branch.
+    [[nodiscard]] TermId find_first_id(uint8_t tag) const {
+      const uint32_t matches = match_tags(tag);
+      const int entry = std::countr_zero(matches | 1U << (kBucketSize - 1));
+      return ids[entry].load(std::memory_order_acquire) & -static_cast<uint32_t>(matches != 0);
+    }
     [[nodiscard]] bool may_have_overflowed(uint64_t hash) const {
       return (overflow_bits.load(std::memory_order_relaxed) & get_overflow_bit(hash)) != 0;
     }
+  };
+
+  // A copy of the table's address and size, which a loop can keep in registers.
+  struct Buckets {
+    Bucket* first;
+    uint64_t count;
+    [[nodiscard]] Bucket* get_home_bucket(uint64_t hash) const { return first + ((hash >> 32) * count >> 32); }
   };
 
   explicit TermIndex(MemoryBudget& budget) : reservation_(budget) {}
@@ -47,8 +60,10 @@ class TermIndex {
   void reset_buckets(uint64_t bucket_count, ThreadPool& pool);
   [[nodiscard]] uint64_t get_bucket_count() const { return bucket_count_; }
 
-  [[nodiscard]] static uint8_t get_tag(uint64_t hash) { return std::max<uint8_t>(static_cast<uint8_t>(hash), 1); }
-  [[nodiscard]] Bucket* get_home_bucket(uint64_t hash) const { return buckets_ + ((hash >> 32) * bucket_count_ >> 32); }
+  // KeyFormat::hash_key never returns a zero tag.
+  [[nodiscard]] static uint8_t get_tag(uint64_t hash) { return static_cast<uint8_t>(hash); }
+  [[nodiscard]] Buckets get_buckets() const { return {buckets_, bucket_count_}; }
+  [[nodiscard]] Bucket* get_home_bucket(uint64_t hash) const { return get_buckets().get_home_bucket(hash); }
   [[nodiscard]] Bucket* get_next_bucket(Bucket* bucket) const {
     return bucket + 1 == buckets_ + bucket_count_ ? buckets_ : bucket + 1;
   }

@@ -20,7 +20,7 @@ class RecordCodec {
 
   // The room that write_record needs; it may write past the record that it returns.
   [[nodiscard]] size_t get_max_bytes(const PackedKey& key) const {
-    return 1 + (format_.is_long(key) ? get_long_bytes() : sizeof(PackedKey)) + column_bytes_;
+    return 1 + std::max(format_.is_long(key) ? get_long_bytes() : 0, sizeof(PackedKey)) + column_bytes_;
   }
 
   // Returns the end of the record.

@@ -106,7 +106,7 @@ class TermStore {
   static constexpr uint32_t kSegmentSize = 1 << 24;
   static constexpr uint32_t kSegmentCount = 256;
 
-  struct Segment {
+  struct alignas(32) Segment {
     double* slots = nullptr;
     uint8_t* levels = nullptr;
     BlockBitmap* bitmaps = nullptr;
