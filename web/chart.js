@@ -16,8 +16,8 @@ function listTicks(minimum, maximum, minimumSpacing) {
   const span = Math.max(maximum - minimum, 1e-4 * Math.abs(maximum)) || 1;
   const power = 10 ** Math.floor(Math.log10(span / 5));
   const spacing = Math.max(minimumSpacing, power * [1, 2, 5, 10].find((factor) => factor * power >= span / 5));
-  const first = Math.floor(minimum / spacing);
-  const last = Math.max(Math.ceil(maximum / spacing), first + 1);
+  const last = Math.ceil(maximum / spacing);
+  const first = Math.min(Math.floor(minimum / spacing), last - 1);
   return Array.from({length: last - first + 1}, (_, index) => (first + index) * spacing);
 }
 

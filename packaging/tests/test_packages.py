@@ -14,7 +14,7 @@ REPOSITORY_DIRECTORY = Path(__file__).resolve().parents[2]
 BUILD_DIRECTORY = Path(os.environ.get("PAULIMESH_BINARY", REPOSITORY_DIRECTORY / "build/bin/paulimesh")).parents[1]
 CLEAN_ENVIRONMENT = {
     name: value for name, value in os.environ.items() if not name.startswith(("PAULIMESH_", "PYTHON", "MPL"))
-}
+} | {"CMAKE_CXX_COMPILER_LAUNCHER": "ccache"}
 HUBBARD_JOB = {
     "model": {"type": "hubbard", "size": [12, 12], "interaction": 4, "time_step": 0.025, "steps": 20},
     "observable": [{"pauli": "Z78", "coefficient": 1}],

@@ -2,6 +2,7 @@ import json
 import os
 import pickle
 import signal
+import socket
 import subprocess
 import sys
 from pathlib import Path
@@ -134,6 +135,16 @@ def test_unknown_job_id(cluster_path):
 def test_unknown_token(write_cluster_file):
     with pytest.raises(paulimesh.AuthorizationError):
         paulimesh.run(build_rotation_job(), write_cluster_file("unknown-token.json", token="unknown"))
+
+
+def test_unreachable_cluster(write_cluster_file):
+    with socket.socket() as reserved_socket:  # Bound but not listening, so connections are refused.
+        reserved_socket.bind(("127.0.0.1", 0))
+        path = write_cluster_file(
+            "unreachable.json", coordinators=[f"https://127.0.0.1:{reserved_socket.getsockname()[1]}"]
+        )
+        with pytest.raises(paulimesh.ClusterUnavailableError):
+            paulimesh.run(build_rotation_job(), path)
 
 
 def test_dataframe_has_a_row_for_each_value(tmp_path):

@@ -4,11 +4,12 @@ import json
 import os
 import re
 import shutil
+import signal
 from pathlib import Path
 
 import pytest
 from playwright.sync_api import expect, sync_playwright
-from sample_jobs import build_ising_job, build_long_job, build_rotation_job
+from sample_jobs import build_ising_job, build_long_job, build_rotation_job, wait_until
 
 import paulimesh
 
@@ -38,11 +39,15 @@ def page(browser, config, request):
     page.on("request", lambda sent: requested_urls.append(sent.url))
     page.goto("/")
     yield page
-    if directory := os.environ.get("PAULIMESH_SCREENSHOT_DIRECTORY"):
-        page.screenshot(path=Path(directory, f"{request.node.name}.png"), full_page=True)
+    save_screenshot(page, request.node.name)
     page.close()
     assert errors == []
     assert [requested for requested in requested_urls if not requested.startswith(url)] == []
+
+
+def save_screenshot(page, name):
+    if directory := os.environ.get("PAULIMESH_SCREENSHOT_DIRECTORY"):
+        page.screenshot(path=Path(directory, f"{name}.png"), full_page=True)
 
 
 def sign_in(page, token):
@@ -70,6 +75,29 @@ def test_running_job_is_updated_live(page, config, cluster_path):
         expect(find_fact(page, "Recoveries")).to_have_text("0")
         curve = page.locator("svg[aria-label='Value'] polyline")
         expect(curve).not_to_have_attribute("points", curve.get_attribute("points"))
+    finally:
+        handle.cancel()
+
+
+def test_lost_workers_pause_the_job_until_it_recovers(page, config, cluster_path):
+    handle = paulimesh.submit(build_long_job(name="interrupted", checkpoint={"interval_layers": 6}), cluster_path)
+    worker_ids = [process["pid"] for process in config["processes"] if process["role"] == "worker"]
+    try:
+        wait_until(lambda: handle.status().saved_layer)
+        page.goto(f"/#{handle.id}")
+        sign_in(page, config["token"])
+        try:
+            for process_id in worker_ids:
+                os.kill(process_id, signal.SIGSTOP)
+            expect(find_fact(page, "State")).to_have_text("paused")
+            expect(page.locator("#workers .state")).to_have_text(["down", "down"])
+            expect(page.locator("#job-message")).to_contain_text("worker")
+            save_screenshot(page, "paused")
+        finally:
+            for process_id in worker_ids:
+                os.kill(process_id, signal.SIGCONT)
+        expect(find_fact(page, "State")).to_have_text("running")
+        expect(find_fact(page, "Recoveries")).not_to_have_text("0")
     finally:
         handle.cancel()
 
