@@ -14,7 +14,9 @@ REPOSITORY_DIRECTORY = Path(__file__).resolve().parents[2]
 BUILD_DIRECTORY = Path(os.environ.get("PAULIMESH_BINARY", REPOSITORY_DIRECTORY / "build/bin/paulimesh")).parents[1]
 CLEAN_ENVIRONMENT = {
     name: value for name, value in os.environ.items() if not name.startswith(("PAULIMESH_", "PYTHON", "MPL"))
-} | {"CMAKE_CXX_COMPILER_LAUNCHER": "ccache"}
+}
+# With the main build's compiler name and relative paths, ccache reuses its object files.
+CLEAN_ENVIRONMENT |= {"CXX": os.environ.get("CXX", "c++"), "CMAKE_CXX_COMPILER_LAUNCHER": "ccache"}
 HUBBARD_JOB = {
     "model": {"type": "hubbard", "size": [12, 12], "interaction": 4, "time_step": 0.025, "steps": 20},
     "observable": [{"pauli": "Z78", "coefficient": 1}],
@@ -70,7 +72,6 @@ def test_wheel(tmp_path):
 def test_git_url(tmp_path):
     python = create_environment(tmp_path)
     pip_install = [python, "-m", "pip", "install", f"git+{REPOSITORY_DIRECTORY.as_uri()}"]
-    # Paths relative to CCACHE_BASEDIR equal those of the main build, so ccache reuses its object files.
     run_command(*pip_install, directory=tmp_path, TMPDIR=tmp_path, CCACHE_BASEDIR=tmp_path)
     assert_installation_works(python.with_name("paulimesh"), python, tmp_path)
 

@@ -14,22 +14,26 @@ ACTIVE_STATES = ("queued", "running", "paused")
 class Cluster:
     """The cluster that the file `path` describes; by default, the file in $PAULIMESH_CLUSTER.
 
-    With the administrator's token, `user` submits jobs in that user's name.
+    With the administrator's token, `user` submits jobs in that user's name. `timeout` is the number of seconds for
+    which a request is retried while the cluster is unavailable; the default is that of the command line.
     """
 
-    def __init__(self, path: str | os.PathLike[str] | None = None, *, user: str | None = None) -> None:
+    def __init__(
+        self, path: str | os.PathLike[str] | None = None, *, user: str | None = None, timeout: float | None = None
+    ) -> None:
         path = path or os.environ.get("PAULIMESH_CLUSTER")
         if not path:
             raise InvalidInputError("Cluster needs a path, because PAULIMESH_CLUSTER is not set")
         self.path = os.path.abspath(path)
         self.user = user
+        self.command_options = ["--json", *format_options(cluster=self.path, timeout=timeout)]
 
     def __repr__(self) -> str:
         return f"Cluster({self.path!r})"
 
     def submit_job(self, job: JobSource) -> "ClusterJob":
         """Return once the job is durable. It then runs whether or not this process continues."""
-        command = Command(["submit", "--json", *format_options(cluster=self.path, user=self.user)], job)
+        command = Command(["submit", *self.command_options, *format_options(user=self.user)], job)
         return self.get_job(json.loads(command.read_output(ClusterError))["id"])
 
     def get_job(self, job_id: str) -> "ClusterJob":
@@ -48,7 +52,7 @@ class ClusterJob(JobHandle):
         return f"ClusterJob({self.cluster!r}, {self.id!r})"
 
     def _start_command(self, *arguments: str) -> Command:
-        return Command([*arguments, "--json", *format_options(cluster=self.cluster.path), "--", self.id])
+        return Command([*arguments, *self.cluster.command_options, "--", self.id])
 
     def status(self) -> JobStatus:
         return parse_status(json.loads(self._start_command("status").read_output(ClusterError)))

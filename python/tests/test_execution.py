@@ -144,7 +144,7 @@ def test_unreachable_cluster(write_cluster_file):
             "unreachable.json", coordinators=[f"https://127.0.0.1:{reserved_socket.getsockname()[1]}"]
         )
         with pytest.raises(paulimesh.ClusterUnavailableError):
-            paulimesh.run(build_rotation_job(), path)
+            paulimesh.run(build_rotation_job(), paulimesh.Cluster(path, timeout=1))
 
 
 def test_dataframe_has_a_row_for_each_value(tmp_path):
