@@ -16,7 +16,7 @@ from pathlib import Path
 from api_session import ApiSession
 from cluster_jobs import get_binary
 
-TIMEOUT_SECONDS = 180
+TIMEOUT_SECONDS = int(os.environ.get("PAULIMESH_TEST_TIMEOUT", "180"))
 SANITIZER_REPORTS = ("ERROR: AddressSanitizer", "ERROR: LeakSanitizer", "WARNING: ThreadSanitizer", ": runtime error: ")
 FILE_DAMAGES = ("flipped_bit", "torn", "missing")
 CRASH_REPORTS = (*SANITIZER_REPORTS, "terminate called", "Assertion '")

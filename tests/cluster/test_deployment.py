@@ -37,6 +37,7 @@ class Deployment:
     def start_machines(self, names, *arguments):
         for name in names:
             self.started_names.add(name)
+            (self.directory / "data" / name / "logs/supervisor.log").unlink(missing_ok=True)
             run_binary("machine", "start", self.path, "--name", name, "--background", *arguments)
 
     def stop_machines(self, names):
@@ -60,7 +61,7 @@ class Deployment:
     def wait_until_ready(self, names):
         def is_voting(name):
             lines = (self.directory / "data" / name / "logs/supervisor.log").read_text().splitlines()
-            return "etcd_member_voting" in [line for line in lines if "etcd" in line or "stopped" in line][-1]
+            return any("etcd_member_voting" in line for line in lines)
 
         def list_live_workers():
             return {name for name, worker in self.client.get_workers().items() if worker["state"] == "up"}

@@ -11,7 +11,7 @@ from history_recorder import History, HistoryRecorder, make_workload
 from local_cluster import TIMEOUT_SECONDS
 
 SEEDS = range(*map(int, os.environ.get("PAULIMESH_FAULT_SEEDS", "0:2").split(":")))
-FAULT_COUNT = 4
+FAULT_COUNT = 6
 
 
 @pytest.mark.parametrize("seed", SEEDS)
