@@ -62,21 +62,29 @@ void RequestArguments::add_json_body(const std::string& body, const std::vector<
   for (const auto& [name, value] : object.items()) {
     if (value.is_structured())
       throw InvalidInput(fmt::format("{}: expected a single value, got an {}", name, value.type_name()));
+    is_json_string_[name] = value.is_string();
     if (!value.is_null()) add_value(name, value.is_string() ? value.get<std::string>() : value.dump(), known_names);
   }
 }
 
-std::optional<std::string> RequestArguments::find_text(const std::string& name) const {
+std::optional<std::string> RequestArguments::find_value(const std::string& name, bool expects_string) const {
   const auto value = values_.find(name);
-  return value == values_.end() ? std::nullopt : std::optional(value->second);
+  if (value == values_.end()) return std::nullopt;
+  if (const auto type = is_json_string_.find(name); type != is_json_string_.end() && type->second != expects_string) {
+    throw InvalidInput(
+        fmt::format("{}: '{}' must {}be a JSON string", name, value->second, expects_string ? "" : "not "));
+  }
+  return value->second;
 }
+
+std::optional<std::string> RequestArguments::find_text(const std::string& name) const { return find_value(name, true); }
 
 std::optional<int64_t> RequestArguments::find_integer(const std::string& name, int64_t minimum, int64_t maximum) const {
   return values_.contains(name) ? std::optional(get_integer(name, minimum, maximum)) : std::nullopt;
 }
 
 int64_t RequestArguments::get_integer(const std::string& name, int64_t minimum, int64_t maximum) const {
-  const std::string text = find_text(name).value_or("");
+  const std::string text = find_value(name, false).value_or("");
   const auto integer = parse_number<int64_t>(text);
   if (!integer || *integer < minimum || *integer > maximum) {
     throw InvalidInput(fmt::format("{}: expected an integer from {} to {}, got '{}'", name, minimum, maximum, text));
@@ -85,7 +93,7 @@ int64_t RequestArguments::get_integer(const std::string& name, int64_t minimum, 
 }
 
 double RequestArguments::get_number(const std::string& name) const {
-  const std::string text = find_text(name).value_or("0");
+  const std::string text = find_value(name, false).value_or("0");
   const auto number = parse_number<double>(text);
   if (!number || !(*number >= 0))
     throw InvalidInput(fmt::format("{}: expected a number of at least 0, got '{}'", name, text));
@@ -93,7 +101,7 @@ double RequestArguments::get_number(const std::string& name) const {
 }
 
 bool RequestArguments::get_flag(const std::string& name) const {
-  const std::string text = find_text(name).value_or("false");
+  const std::string text = find_value(name, false).value_or("false");
   if (text != "true" && text != "false")
     throw InvalidInput(fmt::format("{}: expected true or false, got '{}'", name, text));
   return text == "true";

@@ -24,9 +24,11 @@ class RequestArguments {
   [[nodiscard]] bool get_flag(const std::string& name) const;
 
  private:
+  [[nodiscard]] std::optional<std::string> find_value(const std::string& name, bool expects_string) const;
   void add_value(const std::string& name, std::string value, const std::vector<std::string_view>& known_names);
 
   std::map<std::string, std::string> values_;
+  std::map<std::string, bool> is_json_string_;  // For the body's values; a query's have no type.
 };
 
 // Replaces each %XX. Throws InvalidInput.

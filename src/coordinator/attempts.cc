@@ -114,8 +114,8 @@ Attempt& start_attempt(ClusterState& state, ActiveJob& job, uint32_t run_index, 
   attempt.started_at = state.now;
   apply_placement(state, attempt, std::move(plan), placement);
   run.awaits_turn = run.is_recovering = false;
-  if (!record.started_at) {
-    record.started_at = state.now;
+  if (!std::exchange(record.is_computing, true)) {
+    record.started_at = record.started_at.value_or(state.now);
     store_job(state, record);
   }
   add_attempt_event(state, "attempt_started", attempt, {{"layer", checkpoint != nullptr ? checkpoint->layer : 0}});
@@ -205,6 +205,10 @@ bool is_steady(const Attempt& attempt) {
   return attempt.directive == Directive::kRun && std::ranges::all_of(attempt.members, [&](const MemberState& member) {
            return member.share > 0 && has_entered_epoch(attempt, member) && !has_ended(member.report->phase);
          });
+}
+
+bool has_attempt(const ActiveJob& job) {
+  return std::ranges::any_of(job.runs, [](const auto& entry) { return entry.second.attempt_id != 0; });
 }
 
 uint32_t count_threads(const Attempt& attempt) {

@@ -36,6 +36,7 @@ RunState& get_run(ClusterState& state, const Attempt& attempt);
 bool has_entered_epoch(const Attempt& attempt, const MemberState& member);
 // Whether all members are computing, or waiting for memory, in the present epoch, and none has to stop.
 bool is_steady(const Attempt& attempt);
+bool has_attempt(const ActiveJob& job);
 uint32_t count_threads(const Attempt& attempt);
 // Assumes that the remaining steps take as long as the last one.
 double get_remaining_seconds(const RunState& run);

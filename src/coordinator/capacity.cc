@@ -10,6 +10,7 @@ namespace paulimesh {
 namespace {
 
 constexpr double kMemoryGrowthFactor = 1.5;
+constexpr double kPlannableFraction = 0.85;
 
 // Keeps the `count` largest values, and returns their sum.
 uint64_t sum_largest(std::vector<uint64_t>& values, size_t count) {
@@ -22,15 +23,18 @@ uint64_t sum_largest(std::vector<uint64_t>& values, size_t count) {
 
 }  // namespace
 
+int64_t get_plannable_bytes(const WorkerState& worker) {
+  return static_cast<int64_t>(kPlannableFraction * static_cast<double>(worker.get_identity().memory_bytes));
+}
+
 JobCapacity get_job_capacity(const ClusterState& state, const JobRecord& record) {
   std::vector<uint64_t> usable_sizes;
   std::vector<uint64_t> all_sizes;
   for (const auto& [name, worker] : state.workers) {
-    const WorkerIdentity& identity = worker.get_identity();
-    if (identity.arithmetic_version != record.arithmetic_version) continue;
+    if (worker.get_identity().arithmetic_version != record.arithmetic_version) continue;
     // A draining worker counts, since maintenance is no reason to refuse a job.
-    all_sizes.push_back(identity.memory_bytes);
-    if (is_usable(state, worker)) usable_sizes.push_back(identity.memory_bytes);
+    all_sizes.push_back(get_plannable_bytes(worker));
+    if (is_usable(state, worker)) usable_sizes.push_back(get_plannable_bytes(worker));
   }
   const uint32_t max_worker_count = record.settings.worker_count.value_or(UINT32_MAX);
   JobCapacity capacity;
@@ -48,7 +52,7 @@ void handle_capacity_error(ClusterState& state, const JobRecord& record, RunStat
   for (const MemberState& member : attempt.members) {
     if (member.is_joining && !(member.report && member.report->epoch == attempt.plan->epoch)) continue;
     ++worker_count;
-    worker_memory_bytes += member.worker->get_identity().memory_bytes;
+    worker_memory_bytes += get_plannable_bytes(*member.worker);
     granted_bytes += std::max(member.memory_bytes, member.report ? member.report->required_memory_bytes : 0);
   }
   const JobCapacity capacity = get_job_capacity(state, record);

@@ -8,6 +8,9 @@
 
 namespace paulimesh {
 
+// Returns the part of the worker's memory that is planned with. The rest absorbs steps that outgrow their estimate.
+int64_t get_plannable_bytes(const WorkerState& worker);
+
 // The workers that the job could use if it were alone.
 struct JobCapacity {
   uint32_t worker_count = 0;

@@ -67,6 +67,7 @@ struct Attempt {
   std::vector<MemberState> members;  // Those of the plan that have not left.
   Directive directive = Directive::kRun;
   bool ignore_memory_estimate = false;
+  double prefetched_until = 0;  // Until then it is a short run that shares another's thread.
   double started_at = 0;
   double epoch_started_at = 0;
   std::optional<uint64_t> resized_step_index;
@@ -126,6 +127,7 @@ struct ActiveJob {
   uint32_t refused_run_count = 0;
   double finished_thread_seconds = 0;
   uint32_t timed_run_count = 0;
+  std::optional<double> last_run_seconds;
   double waiting_since = 0;
   WaitReason wait_reason = WaitReason::kThreads;
   std::string blocker;

@@ -179,9 +179,7 @@ JobStatus extend_job(Leader& leader, const Principal& principal, const std::stri
   const TextEdit set_repeat = [&](nlohmann::ordered_json& document) {
     (document.contains("model") ? document["model"]["steps"] : document["circuit"]["repeat"]) = repeat;
   };
-  // A gradient's backward pass has rewound the operator, so it cannot be continued.
-  const bool discards_checkpoints = record.settings.has_gradient;
-  return restart_with_text(leader, principal, std::move(record), set_repeat, discards_checkpoints);
+  return restart_with_text(leader, principal, std::move(record), set_repeat, false);
 }
 
 JobStatus set_job_priority(Leader& leader, const Principal& principal, const std::string& job_id, int32_t priority) {

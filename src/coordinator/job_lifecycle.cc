@@ -125,6 +125,7 @@ void restart_job(ClusterState& state, JobRecord updated) {
   deactivate_job(state, record.id);
   ++updated.revision;
   updated.state = JobState::kQueued;
+  updated.is_computing = false;
   updated.finished_at.reset();
   updated.result.reset();
   updated.error = nullptr;

@@ -135,16 +135,15 @@ KeptOperator find_kept_operator(Leader& leader, const Principal& principal, cons
     }
     const CheckpointRecord* checkpoint = find_checkpoint(*state, job_id, run_index);
     const bool is_refused = record.state == JobState::kRefused;
-    // A gradient's backward pass rewinds the operator.
-    const bool is_final_kept = record.settings.keep_operator && !record.settings.has_gradient;
-    const bool is_kept = checkpoint != nullptr && (is_refused || record.state == JobState::kSucceeded) &&
-                         (is_refused && record.error.at("point") == run_index
-                              ? checkpoint->layer == record.layer
-                              : is_final_kept && (!is_refused || checkpoint->layer == record.layer_count));
+    const bool is_kept =
+        checkpoint != nullptr && (is_refused || record.state == JobState::kSucceeded) &&
+        (is_refused && record.error.at("point") == run_index
+             ? checkpoint->layer == record.layer
+             : record.settings.keep_operator && (!is_refused || checkpoint->layer == record.layer_count));
     if (!is_kept) {
       throw RequestError(RequestErrorKind::kConflict,
                          fmt::format("job {} has no operator for point {}: one is kept after a refusal, and after "
-                                     "success with checkpoint.keep_operator and no gradient",
+                                     "success with checkpoint.keep_operator",
                                      job_id, run_index));
     }
     if (const std::string missing = describe_missing_files(*state, *checkpoint); !missing.empty()) {

@@ -17,10 +17,9 @@ const std::string& get_blocker(const ActiveJob& job) {
   return job.blocker.empty() && run != job.runs.end() ? run->second.blocker : job.blocker;
 }
 
-JobState get_active_state(const ActiveJob& job) {
-  if (std::ranges::any_of(job.runs, [](const auto& entry) { return entry.second.attempt_id != 0; })) {
-    return JobState::kRunning;
-  }
+JobState get_active_state(const ClusterState& state, const ActiveJob& job) {
+  if (state.adoption_deadline && job.record->is_computing) return JobState::kRunning;
+  if (has_attempt(job)) return JobState::kRunning;
   if (!job.task_error.empty() || (!get_blocker(job).empty() && job.record->started_at)) return JobState::kPaused;
   // A recovery, and the storing of the result, are part of running.
   const bool is_in_transit =
@@ -96,7 +95,7 @@ std::optional<double> estimate_remaining_seconds(const ActiveJob& job, uint32_t 
 }
 
 void add_active_status(const ClusterState& state, const ActiveJob& job, JobStatus& status) {
-  status.state = get_active_state(job);
+  status.state = get_active_state(state, job);
   status.message = describe_job(state, job, status.state);
   status.finished_run_count = job.outcomes.size() - job.refused_run_count;
   double completed_run_count = status.finished_run_count;
@@ -144,7 +143,7 @@ const char* get_worker_state_name(const ClusterState& state, const WorkerState& 
 }  // namespace
 
 JobState get_job_state(const ClusterState& state, const JobRecord& record) {
-  return is_active(record.state) ? get_active_state(state.active_jobs.at(record.id)) : record.state;
+  return is_active(record.state) ? get_active_state(state, state.active_jobs.at(record.id)) : record.state;
 }
 
 JobStatus build_job_status(const ClusterState& state, const JobRecord& record) {
@@ -175,7 +174,7 @@ nlohmann::json build_cluster_status(const ClusterState& state) {
   std::map<std::string, size_t> job_counts{{"queued", 0}, {"running", 0}, {"paused", 0}};
   std::map<const WorkerState*, std::pair<uint32_t, uint32_t>> attempt_and_thread_counts;
   for (const auto& [job_id, job] : state.active_jobs) {
-    ++job_counts[format_job_state(get_active_state(job))];
+    ++job_counts[format_job_state(get_active_state(state, job))];
     for (const auto& [run_index, run] : job.runs) {
       if (run.attempt_id == 0) continue;
       for (const MemberState& member : state.attempts.at(run.attempt_id).members) {

@@ -128,6 +128,14 @@ void end_adoption(ClusterState& state) {
     }
     for (const WorkerState* worker : departed_workers) remove_member(state, attempt, *worker);
   }
+  for (auto& [job_id, job] : state.active_jobs) {
+    if (!job.record->is_computing || has_attempt(job)) continue;
+    for (auto& [run_index, run] : job.runs) run.is_recovering = true;
+    job.record->is_computing = false;
+    ++job.record->recovery_count;
+    store_job(state, *job.record);
+    add_event(state, "recovery_started", {{"job", job_id}, {"reason", "no worker reported the job to the new leader"}});
+  }
   for (auto& [name, worker] : state.workers) {
     if (worker.record.was_up && !worker.is_up) evict_worker(state, worker);
     mark_worker_changed(state, worker);
@@ -222,7 +230,7 @@ void isolate_unreachable_worker(ClusterState& state, const Attempt& attempt) {
       const auto peer = state.workers.find(name);
       // The report may be about a process that has since been restarted or evicted.
       if (peer == state.workers.end() || !peer->second.is_up || peer->second.isolated_until > state.now ||
-          peer->second.heartbeat_at < attempt.interrupted_at ||
+          peer->second.heartbeat_at < state.now - state.options.worker_timeout_seconds / 2 ||
           peer->second.registered_at > state.now - kMinIsolationSeconds) {
         continue;
       }

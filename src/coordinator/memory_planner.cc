@@ -8,8 +8,6 @@
 namespace paulimesh {
 namespace {
 
-// A run that waits for its turn this long restarts whether or not a thread is free.
-constexpr double kStarvationSeconds = 60;
 constexpr double kHeadroomFraction = 0.75;
 constexpr double kHeadroomTolerance = 0.25;
 constexpr double kShareTolerance = 0.1;
@@ -36,7 +34,7 @@ int64_t get_needed_bytes(const RunningAttempt& running, const MemberState& membe
   const int64_t reserved_bytes = get_reserved_bytes(*running.attempt, member);
   if (!has_entered_epoch(*running.attempt, member) || has_ended(member.report->phase)) return reserved_bytes;
   const double min_bytes = std::min(member.share * static_cast<double>(running.run->min_memory_bytes),
-                                    static_cast<double>(member.worker->get_identity().memory_bytes));
+                                    static_cast<double>(get_plannable_bytes(*member.worker)));
   return std::max(
       {reserved_bytes, static_cast<int64_t>(member.report->required_memory_bytes), static_cast<int64_t>(min_bytes)});
 }
@@ -73,7 +71,7 @@ bool is_same_placement(const Attempt& attempt, const Placement& placement, bool 
 // workers, it gets them whole and tries the step.
 void claim_whole_workers(ClusterState& state, ClusterLoad& load, Attempt& attempt) {
   const bool is_first = std::ranges::all_of(attempt.members, [&](const MemberState& member) {
-    return std::cmp_equal(load.get_load(member.worker).unclaimed_bytes, member.worker->get_identity().memory_bytes);
+    return load.get_load(member.worker).unclaimed_bytes == get_plannable_bytes(*member.worker);
   });
   if (!is_first) return suspend_attempt(state, attempt, "for lack of memory");
   bool is_granted = true;
@@ -134,18 +132,16 @@ void plan_attempt(ClusterState& state, ClusterLoad& load, const RunningAttempt& 
   if (std::exchange(attempt.ignore_memory_estimate, false)) mark_members_changed(state, attempt);
 }
 
-// Returns whether the run has started.
-bool plan_waiting_run(ClusterState& state, ClusterLoad& load, ActiveJob& job, uint32_t run_index) {
+void plan_waiting_run(ClusterState& state, ClusterLoad& load, ActiveJob& job, uint32_t run_index) {
   PlacementRequest request = make_start_request(state, load, job, run_index);
   if (const Placement placement = find_placement(state, load, request); !placement.empty()) {
     start_run(state, load, job, run_index, placement);
-    return true;
+    return;
   }
   request.may_displace = true;
   claim_placement(load, find_placement(state, load, request));
   job.runs.at(run_index).is_recovering = false;
   job.wait_reason = WaitReason::kMemory;
-  return false;
 }
 
 }  // namespace
@@ -160,14 +156,11 @@ bool is_ready(const ClusterState& state, const ActiveJob& job, const RunState& r
 void plan_memory(ClusterState& state, ClusterLoad& load) {
   for (ActiveJob* job : order_started_jobs(state)) {
     job->wait_reason = WaitReason::kThreads;
-    bool has_attempt = std::ranges::any_of(job->runs, [](const auto& entry) { return entry.second.attempt_id != 0; });
     for (auto& [run_index, run] : job->runs) {
-      const bool is_starved = !has_attempt && state.now > run.waiting_since + kStarvationSeconds;
       if (run.attempt_id != 0) {
         plan_attempt(state, load, {job, &run, &state.attempts.at(run.attempt_id)});
-      } else if (is_ready(state, *job, run) && (!run.awaits_turn || is_starved) &&
-                 job->wait_reason != WaitReason::kMemory) {
-        has_attempt |= plan_waiting_run(state, load, *job, run_index);
+      } else if (is_ready(state, *job, run) && !run.awaits_turn && job->wait_reason != WaitReason::kMemory) {
+        plan_waiting_run(state, load, *job, run_index);
       }
     }
   }

@@ -17,6 +17,8 @@ constexpr uint64_t kMaxInitialBytes = uint64_t{32} << 20;
 constexpr uint64_t kInitialRunsPerThread =
     8;  // On a worker with little memory, this many new runs fit for each thread.
 constexpr double kMemorySlack = 1.25;
+// Without it, a run would move into memory that an earlier run claims a step later.
+constexpr double kGrowthMargin = 0.5;
 
 struct Candidate {
   WorkerLoad* load = nullptr;
@@ -38,7 +40,10 @@ std::vector<Candidate> list_candidates(const ClusterState& state, ClusterLoad& l
     if (const auto member = members.find(worker.worker); member != members.end()) {
       free_bytes += get_reserved_bytes(*request.attempt, *member->second);
     }
-    const int64_t bytes = request.may_displace ? worker.unclaimed_bytes : std::min(worker.unclaimed_bytes, free_bytes);
+    int64_t bytes = worker.unclaimed_bytes;
+    if (request.leaves_margin)
+      bytes -= static_cast<int64_t>(kGrowthMargin * static_cast<double>(get_plannable_bytes(*worker.worker) - bytes));
+    if (!request.may_displace) bytes = std::min(bytes, free_bytes);
     const bool is_preferred =
         request.preferred_workers.contains(worker.worker) && worker.worker->slow_until <= state.now;
     if (bytes > 0) candidates.push_back({&worker, static_cast<double>(bytes), weight, is_preferred});
@@ -86,7 +91,7 @@ ClusterLoad::ClusterLoad(ClusterState& state) {
     WorkerLoad& load = workers.emplace_back();
     load.worker = &worker;
     load.is_usable = is_usable(state, worker);
-    load.free_bytes = load.unclaimed_bytes = static_cast<int64_t>(worker.get_identity().memory_bytes);
+    load.free_bytes = load.unclaimed_bytes = get_plannable_bytes(worker);
     load.free_thread_count = static_cast<int32_t>(worker.get_identity().thread_count);
   }
   for (auto& [job_id, job] : state.active_jobs) {
@@ -153,6 +158,7 @@ PlacementRequest make_start_request(const ClusterState& state, ClusterLoad& load
   PlacementRequest request{.record = &record, .memory_bytes = get_initial_bytes(load)};
   if (state.options.policy == SchedulingPolicy::kFirstInFirstOut) request.min_worker_count = UINT32_MAX;
   const auto entry = job.runs.find(run_index);
+  request.leaves_margin = entry != job.runs.end();
   if (entry == job.runs.end()) return request;
   const RunState& run = entry->second;
   request.memory_bytes = std::max({request.memory_bytes, run.memory_bytes, run.min_memory_bytes});
@@ -170,6 +176,8 @@ PlacementRequest make_start_request(const ClusterState& state, ClusterLoad& load
         load.workers, [](const WorkerLoad& worker) { return worker.is_usable && worker.members.empty(); });
     request.min_worker_count = std::max(request.min_worker_count, std::min(run.previous_worker_count, idle_count));
   }
+  if (!run.is_recovering)
+    request.memory_bytes += static_cast<uint64_t>(kGrowthMargin * static_cast<double>(request.memory_bytes));
   // An estimate refuses nothing: a run that seems too large gets the whole cluster.
   request.memory_bytes = std::min(request.memory_bytes, get_job_capacity(state, record).memory_bytes);
   return request;

@@ -50,6 +50,7 @@ struct PlacementRequest {
   uint32_t min_worker_count = 1;
   const Attempt* attempt = nullptr;                  // If it is to be resized; its own memory then counts as free.
   std::set<const WorkerState*> preferred_workers{};  // Present members, or holders of the checkpoint.
+  bool leaves_margin = true;  // Whether the runs that are earlier in precedence keep room to grow.
   bool may_displace = false;  // Whether to count the memory of runs that are later in precedence.
 };
 

@@ -64,6 +64,7 @@ struct JobRecord {
   double submitted_at = 0;
   std::optional<double> started_at;
   std::optional<double> finished_at;
+  bool is_computing = false;  // It has started and is not suspended, so a new leader expects to adopt an attempt.
   uint64_t recovery_count = 0;
   uint64_t layer_count = 0;
 

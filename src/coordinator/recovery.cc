@@ -90,6 +90,7 @@ void recover_run(ClusterState& state, ActiveJob& job, uint32_t run_index, const 
   run.is_recovering = true;
   run.message = "recovering: " + reason;
   ++job.record->recovery_count;
+  job.record->is_computing = has_attempt(job);
   store_job(state, *job.record);
   add_event(state, "recovery_started", {{"job", job.record->id}, {"run", run_index}, {"reason", reason}});
 }
@@ -137,7 +138,8 @@ void complete_run(ClusterState& state, ActiveJob& job, uint32_t run_index, const
     run.pending_outcome = std::move(outcome);
     return end_attempt(state, run);
   }
-  if (!is_refused && state.now - attempt.started_at > get_outcome_interval_seconds(job)) {
+  job.last_run_seconds = state.now - attempt.started_at;
+  if (!is_refused && job.last_run_seconds > get_outcome_interval_seconds(job)) {
     job.retained_attempt_ids.push_back(std::exchange(run.attempt_id, 0));
   }
   add_outcome(state, job, run_index, std::move(outcome));
@@ -184,6 +186,8 @@ nlohmann::json update_attempt(ClusterState& state, ActiveJob& job, uint32_t run_
     } else {
       end_attempt(state, run);
       run.retry_at = state.now + kMinSuspensionSeconds;
+      job.record->is_computing = has_attempt(job);
+      store_job(state, *job.record);
     }
   } else if (const auto reason = find_interruption(state, attempt)) {
     recover_run(state, job, run_index, *reason);
@@ -222,9 +226,8 @@ std::string find_run_blocker(ClusterState& state, const ActiveJob& job, uint32_t
     return {};
   }
   return append_missing_workers(
-      state, fmt::format("the {} live workers, with {} bytes of memory, cannot hold the operator; the job resumes when "
-                         "more are up",
-                         capacity.worker_count, capacity.memory_bytes));
+      state, fmt::format("the {} live workers lack the memory for the operator; the job resumes when more are up",
+                         capacity.worker_count));
 }
 
 // Returns the job's error if it has failed.

@@ -14,6 +14,8 @@ constexpr double kUsageTimeConstantSeconds = 60;
 constexpr double kUsageResolution = 0.25;  // Smaller differences in usage move no threads.
 constexpr size_t kMaxStartCountPerPass = 512;
 constexpr int32_t kThreadsPerExtraRun = 4;  // A full worker takes one more run for this many threads.
+constexpr double kShortRunSeconds = 0.05;
+constexpr size_t kPrefetchCount = 3;
 constexpr double kLightUsage = 0.1;
 constexpr double kPreemptionDelaySeconds = 1;
 constexpr double kMinTimeSliceSeconds = 3;
@@ -43,7 +45,13 @@ class ThreadPlanner {
       user.recent_thread_count = state.recent_thread_counts[std::string(name)];
     }
     for (WorkerLoad& worker : load.workers) {
-      for (const auto& [running, member] : worker.members) ++users_[running.job->record->user].thread_count;
+      for (const auto& [running, member] : worker.members) {
+        if (running.attempt->prefetched_until > state.now) {
+          ++worker.free_thread_count;
+        } else {
+          ++users_[running.job->record->user].thread_count;
+        }
+      }
     }
   }
 
@@ -199,6 +207,8 @@ class ThreadPlanner {
       return load_.get_load(assignment.worker).free_thread_count + extra_count > 0;
     });
     if (!has_thread) {
+      // It is this run's turn, so from now on the memory planner reserves memory for it.
+      if (placement.empty() && job.runs.contains(*run_index)) job.runs.at(*run_index).awaits_turn = false;
       // With a limit of 0 a thread is free somewhere, but not the memory beside it.
       job.wait_reason = placement.empty() || extra_run_limit == 0 ? WaitReason::kMemory : WaitReason::kThreads;
       return false;
@@ -206,7 +216,24 @@ class ThreadPlanner {
     start_run(state_, load_, job, *run_index, placement);
     user.thread_count += placement.size();
     ++start_count_;
+    if (placement.size() == 1) prefetch_runs(job, placement);
     return true;
+  }
+
+  // A run that is shorter than a round trip to the leader would leave its thread idle most of the time.
+  void prefetch_runs(ActiveJob& job, const Placement& placement) {
+    if (!job.last_run_seconds || job.last_run_seconds > kShortRunSeconds) return;
+    WorkerLoad& worker = load_.get_load(placement.front().worker);
+    const size_t max_member_count = (kPrefetchCount + 1) * worker.worker->get_identity().thread_count;
+    for (size_t count = 0; count < kPrefetchCount && worker.members.size() < max_member_count; ++count) {
+      const std::optional<uint32_t> run_index = find_new_run(job);
+      if (!run_index ||
+          std::cmp_less(std::min(worker.free_bytes, worker.unclaimed_bytes), placement.front().memory_bytes))
+        return;
+      start_run(state_, load_, job, *run_index, placement).attempt->prefetched_until =
+          state_.now + 2 * kShortRunSeconds;
+      ++worker.free_thread_count;
+    }
   }
 
   bool give_thread(UserQueue& user) {

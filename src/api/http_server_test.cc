@@ -1,0 +1,120 @@
+#include "api/http_server.h"
+
+#include <future>
+#include <latch>
+
+#include <fmt/format.h>
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include "api/api_service.h"
+#include "api/static_files.h"
+#include "circuit/job.h"
+
+namespace paulimesh {
+namespace {
+
+constexpr std::chrono::seconds kTimeout{30};
+constexpr uint64_t kMaxBodyBytes = 1 << 20;
+
+std::unique_ptr<HttpServer> start_server(HttpServer::Handler handler, uint16_t port = 0) {
+  return std::make_unique<HttpServer>(Endpoint{false, "127.0.0.1", port}, TlsFiles(), std::move(handler));
+}
+
+std::string get_url(const HttpServer& server) { return fmt::format("http://127.0.0.1:{}", server.get_port()); }
+
+HttpResponse echo_body(HttpExchange& exchange) { return {200, exchange.read_body(kMaxBodyBytes)}; }
+
+TEST(HttpServerTest, AcceptsABodyUpToTheLimit) {
+  const auto server = start_server(echo_body);
+  HttpClient client({get_url(*server)}, {}, "");
+  for (const uint64_t size : {uint64_t{0}, uint64_t{70'000}, kMaxBodyBytes}) {
+    EXPECT_EQ(client.send_request({"POST", "/", std::string(size, 'x')}, kTimeout).body, std::string(size, 'x'));
+  }
+  EXPECT_EQ(client.send_request({"POST", "/", std::string(kMaxBodyBytes + 1, 'x')}, kTimeout).status, 413);
+}
+
+TEST(HttpServerTest, RejectsMalformedAndOversizedHeaders) {
+  const auto server = start_server(echo_body);
+  HttpClient client({get_url(*server)}, {}, "");
+  EXPECT_EQ(client.send_request({"GET", "/a b"}, kTimeout).status, 400);
+  EXPECT_EQ(client.send_request({"GET", std::string(20'000, '/')}, kTimeout).status, 431);
+  EXPECT_EQ(client.send_request({"GET", "/"}, kTimeout).status, 200);
+}
+
+TEST(HttpServerTest, RefusesPlainTextBeyondLoopback) {
+  EXPECT_THROW(HttpServer({false, "0.0.0.0", 0}, {}, echo_body), InvalidInput);
+}
+
+TEST(HttpClientTest, FailsOverPastUnavailableAndSilentServers) {
+  std::latch release(1);
+  const auto unavailable_server = start_server([](HttpExchange&) { return make_error_response(503, "no leader"); });
+  const auto silent_server = start_server([&](HttpExchange&) {
+    release.wait();
+    return HttpResponse();
+  });
+  const auto server = start_server([](HttpExchange& exchange) {
+    return HttpResponse{200, exchange.get_header("authorization")};
+  });
+  HttpClient client({get_url(*unavailable_server), get_url(*silent_server), get_url(*server)}, {}, "secret");
+  EXPECT_EQ(client.send_request({"GET", "/"}, std::chrono::milliseconds(200), kTimeout).body, "Bearer secret");
+  EXPECT_EQ(client.get_preferred_url(), get_url(*server));
+  release.count_down();
+}
+
+TEST(HttpClientTest, ReconnectsToARestartedServer) {
+  auto server = start_server(echo_body);
+  const uint16_t port = server->get_port();
+  HttpClient client({get_url(*server)}, {}, "");
+  EXPECT_EQ(client.send_request({"POST", "/", "a"}, kTimeout).body, "a");
+  server.reset();
+  server = start_server(echo_body, port);
+  EXPECT_EQ(client.send_request({"POST", "/", "b"}, kTimeout).body, "b");
+}
+
+TEST(HttpClientTest, DetectsAnIncompleteStream) {
+  const auto server = start_server([](HttpExchange& exchange) {
+    exchange.read_body(0);
+    exchange.write_chunk("terms");
+    return HttpResponse{exchange.get_request().target == "/complete" ? 200 : 500};
+  });
+  HttpClient client({get_url(*server)}, {}, "");
+  std::string text;
+  const BodySink append_data = [&](std::string_view data) { text += data; };
+  EXPECT_EQ(client.stream_response({"GET", "/complete"}, append_data, kTimeout).status, 200);
+  EXPECT_THROW(client.stream_response({"GET", "/failing"}, append_data, kTimeout, kTimeout), HttpUnavailable);
+  EXPECT_EQ(text, "termsterms");
+}
+
+TEST(HttpClientTest, AbortsARequestInProgress) {
+  std::latch arrived(1);
+  std::latch release(1);
+  const auto server = start_server([&](HttpExchange&) {
+    arrived.count_down();
+    release.wait();
+    return HttpResponse();
+  });
+  HttpClient client({get_url(*server)}, {}, "");
+  auto response = std::async(std::launch::async, [&] { return client.send_request({"GET", "/"}, kTimeout, kTimeout); });
+  arrived.wait();
+  client.abort_requests();
+  EXPECT_THROW(response.get(), HttpUnavailable);
+  release.count_down();
+}
+
+TEST(OpenApiTest, DescribesEveryPublicRouteAndArgument) {
+  const std::string text = find_static_file("/v1/openapi.yaml").value().body;
+  for (const Route& route : list_routes()) {
+    if (route.access == Access::kDaemon) continue;
+    const size_t start = text.find(fmt::format("\n  {}:\n", route.pattern));
+    ASSERT_NE(start, std::string::npos) << route.pattern;
+    std::string method(route.method);
+    std::ranges::transform(method, method.begin(), [](unsigned char letter) { return std::tolower(letter); });
+    EXPECT_THAT(text.substr(start, text.find("\n  /", start + 1) - start), testing::HasSubstr("    " + method + ":"));
+    for (const std::string_view name : route.argument_names)
+      EXPECT_THAT(text, testing::HasSubstr(fmt::format(" {}:", name)));
+  }
+}
+
+}  // namespace
+}  // namespace paulimesh
