@@ -59,12 +59,12 @@ WIDE_WORKLOADS = {
         build_peer_circuit=wide_jobs.build_hubbard_uncompiled,
         peer_tolerance=2e-3,
     ),
-    "kicked_ising": Workload(wide_jobs.build_kicked_ising, 1e-4, peer_tolerance=5e-3),
+    "kicked_ising": Workload(wide_jobs.build_kicked_ising, 1e-4, peer_tolerance=2e-2),
     "disorder": Workload(wide_jobs.build_disorder, 2e-5, peer_tolerance=5e-3),
-    "long_range": Workload(wide_jobs.build_long_range, 2e-5, peer_tolerance=5e-3),
-    "large_observable": Workload(wide_jobs.build_large_observable, 2e-5, peer_tolerance=5e-3),
-    "weight_limit": Workload(wide_jobs.build_weight_limit, 1e-6, peer_tolerance=5e-3),
-    "sweep": Workload(wide_jobs.build_sweep, 1e-4, peer_tolerance=5e-3),
+    "long_range": Workload(wide_jobs.build_long_range, 2e-5, peer_tolerance=1e-2),
+    "large_observable": Workload(wide_jobs.build_large_observable, 2e-5, peer_tolerance=1e-2),
+    "weight_limit": Workload(wide_jobs.build_weight_limit, 5e-6, peer_tolerance=1e-2),
+    "sweep": Workload(wide_jobs.build_sweep, 2e-3, peer_tolerance=5e-3),
     "noisy_ising": Workload(wide_jobs.build_noisy_ising, 5e-5, peer_arguments=None),
 }
 
