@@ -13,6 +13,12 @@
 namespace paulimesh {
 namespace {
 
+// A bijection that is not linear, so labels that a conserved parity confines to a subspace still spread evenly.
+uint32_t mix_label(uint32_t label) {
+  for (const uint32_t multiplier : {0x9e37U, 0x6b2dU, 0xc4a5U}) label = (label ^ label >> 7) * multiplier % kLabelCount;
+  return label ^ label >> 8;
+}
+
 // Gives each of `partitions`, in order, to the worker with the largest deficit, and updates `deficits`.
 void fill_deficits(PartitionMap& map, std::span<const uint32_t> partitions, std::span<const double> weights,
                    std::span<const double> fractions, std::vector<double>& deficits) {
@@ -36,17 +42,15 @@ PartitionMap make_random_map(uint32_t mode_count, uint32_t partition_count, std:
     throw std::invalid_argument(
         fmt::format("partition_count must be between 1 and {}, but is {}", kLabelCount, partition_count));
   }
-  // Only the generator's raw output is specified by the standard; its distributions and std::shuffle are not.
+  // Only the generator's raw output is specified by the standard; its distributions are not.
   std::mt19937_64 random(mode_count);
   PartitionMap map;
   map.mode_labels.resize(mode_count);
   for (Label& label : map.mode_labels) label = static_cast<Label>(random());
 
-  // A random permutation is not linear, so labels that a conserved parity confines to a subspace still spread evenly.
   map.partition_of_label.resize(kLabelCount);
   for (uint32_t label = 0; label < kLabelCount; ++label) {
-    map.partition_of_label[label] = static_cast<uint16_t>(label % partition_count);
-    std::swap(map.partition_of_label[label], map.partition_of_label[random() % (label + 1)]);
+    map.partition_of_label[label] = static_cast<uint16_t>(mix_label(label) * partition_count / kLabelCount);
   }
 
   map.owner_of_partition.assign(partition_count, UINT16_MAX);

@@ -21,7 +21,7 @@ constexpr double kInformationValue = 2;
 
 size_t get_bit(Label label, int bit) { return label >> bit & 1; }
 
-// Few workers can often do with one parity for each level of the tree. That halves the sub-rounds between them and is
+// Few workers can often do with one parity for each level of the tree. That saves sub-rounds between them and is
 // worth some imbalance. Many workers need every label bit anyway.
 double choose_slack_fraction(double worker_count) { return std::clamp(0.14 / std::sqrt(worker_count), 0.04, 0.07); }
 double choose_crossing_gate_cost(double worker_count) {
@@ -159,7 +159,8 @@ class OwnerTreeBuilder {
       if (side_counts[0] == 0 || side_counts[1] == 0) continue;
       Split split = {bit, divide_quotas(node.quotas, owned_counts, side_counts)};
       const double moved_count = std::max(0.0, stationary_count - split.division.stationary_count);
-      split.cost = traffic_costs[bit] + kMovementCost * moved_count / term_count_;
+      // The charge for crossing gates must not outweigh that for moving terms.
+      split.cost = traffic_costs[bit] + kMovementCost * (1 + crossing_gate_cost_) * moved_count / term_count_;
       split.information = information - compute_owner_information(split.division.sides[0]) -
                           compute_owner_information(split.division.sides[1]);
       if (split.information > 0) splits.push_back(std::move(split));

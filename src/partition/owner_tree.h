@@ -10,7 +10,7 @@
 namespace paulimesh {
 
 // Moving a fraction of the terms is taken to cost as much as this times that fraction of the branches crossing.
-inline constexpr double kMovementCost = 0.1;
+inline constexpr double kMovementCost = 0.2;
 
 struct LabeledTerm {
   Label label = 0;

@@ -13,14 +13,15 @@ namespace {
 // The operators here are large enough for the engine to plan its partition map.
 class BalanceTest : public ::testing::Test {
  protected:
-  static constexpr uint64_t kPlannedStepCount = 9;
+  static constexpr uint64_t kPlannedStepCount = 7;
 
   static double compute_load(ThreadCluster& cluster, uint32_t rank) {
     const Progress& progress = cluster.get_worker().get_progress();
     return static_cast<double>(progress.worker_term_counts.at(rank)) / static_cast<double>(progress.term_count);
   }
 
-  std::shared_ptr<const Program> program_ = compile_job(make_hubbard_job({.time_step = 0.07, .step_count = 12}, 4e-4));
+  std::shared_ptr<const Program> program_ =
+      compile_job(make_hubbard_job({.size = 6, .time_step = 0.1, .step_count = 10}, 7e-4));
   RunResult expected_ = run_program(program_);
 };
 
@@ -63,6 +64,23 @@ TEST_F(BalanceTest, PlannedMapSurvivesResizingAndRestoring) {
   cluster.advance_steps(1);
   const SavedOperator saved = cluster.save_operator();
   expect_identical_results(ThreadCluster(program_, make_cluster_options(5), &saved).finish_run(), expected_);
+}
+
+TEST(PlannedGradientTest, LargeAnglesCliffordGatesAndBackwardPassGiveTheSameBits) {
+  RandomJobOptions options;
+  options.qubit_count = 9;
+  options.layer_count = 5;
+  options.repeat = 4;
+  options.clifford_fraction = 0.15;
+  options.parameter_count = 7;
+  options.state_count = 1;
+  options.cutoff = 2e-3;
+  const auto program = compile_job(make_random_job(options, 3));
+  ThreadCluster cluster(program, make_cluster_options(3));
+  expect_identical_results(cluster.finish_run(), run_program(program));
+  const RunStatistics& statistics = cluster.get_worker().get_statistics();
+  EXPECT_GT(statistics.peak_term_count, 40000U);
+  EXPECT_LE(statistics.max_worker_imbalance, 1.25);
 }
 
 }  // namespace

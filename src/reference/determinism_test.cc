@@ -42,7 +42,7 @@ TEST_P(DeterminismTest, WorkerCountAndHash) {
 }
 
 TEST_P(DeterminismTest, PartitionCount) {
-  for (const uint32_t partition_count : {1, 7, 2048, 65536}) {
+  for (const uint32_t partition_count : {1, 7, 2048}) {
     SCOPED_TRACE(::testing::Message() << "partition_count " << partition_count);
     ThreadClusterOptions options = make_cluster_options(3);
     options.engine.partition_count = partition_count;

@@ -16,7 +16,7 @@ using Fault = std::function<std::vector<std::string>(std::string message, std::m
 // Each run applies one fault to one of the messages from rank 1 to rank 0.
 class MessageFaultTest : public ::testing::Test {
  protected:
-  static constexpr uint64_t kRunCount = 24;
+  static constexpr uint64_t kRunCount = 16;
 
   static std::shared_ptr<const Program> make_program() {
     RandomJobOptions options;

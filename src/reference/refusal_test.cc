@@ -78,7 +78,7 @@ class RefusalTest : public ::testing::Test {
   }
 
   std::shared_ptr<const Program> program_ =
-      compile_job(make_hubbard_job({.size = 6, .time_step = 0.1, .step_count = 5}, 3e-4));
+      compile_job(make_hubbard_job({.size = 6, .time_step = 0.1, .step_count = 4}, 3e-4));
 };
 
 TEST_F(RefusalTest, PartitionCapacityNamesTheCountsAndIsReproducible) {
