@@ -68,13 +68,13 @@ TEST_F(BalanceTest, PlannedMapSurvivesResizingAndRestoring) {
 
 TEST(PlannedGradientTest, LargeAnglesCliffordGatesAndBackwardPassGiveTheSameBits) {
   RandomJobOptions options;
-  options.qubit_count = 9;
-  options.layer_count = 5;
+  options.qubit_count = 10;
+  options.layer_count = 7;
   options.repeat = 4;
   options.clifford_fraction = 0.15;
   options.parameter_count = 7;
   options.state_count = 1;
-  options.cutoff = 2e-3;
+  options.cutoff = 3e-4;
   const auto program = compile_job(make_random_job(options, 3));
   ThreadCluster cluster(program, make_cluster_options(3));
   expect_identical_results(cluster.finish_run(), run_program(program));
