@@ -1,0 +1,191 @@
+"""Measures the control plane on a local cluster with TLS: first with a history of finished jobs, then under load.
+
+    python3 -m benchmarks.control_plane --finished-jobs 110000 --workers 1000 --queued-jobs 3000 --clients 40
+
+The finished jobs run on three real workers. The load comes from model workers, which speak the control protocol and
+compute nothing.
+"""
+
+import argparse
+import asyncio
+import json
+import multiprocessing
+import os
+import random
+import resource
+import signal
+import subprocess
+import tempfile
+import time
+from collections import defaultdict
+from pathlib import Path
+from typing import Any
+
+from benchmarks.control_clients import ApiConnection, run_model_workers
+
+MODEL_WORKER_PROCESS_COUNT = 4
+SUBMITTER_COUNT = 32
+POLL_INTERVAL_SECONDS = 0.2
+
+
+def make_job(index: int) -> dict[str, Any]:
+    """Returns a job of a few microseconds whose result has 40 values."""
+    layers = [[{"pauli": "X0 X1", "angle": 0.1 + index * 1e-6}], [{"pauli": "Z0 Y1", "angle": 0.3}]]
+    return {
+        "qubits": 2,
+        "circuit": {"layers": layers, "repeat": 40},
+        "observable": [{"pauli": "Z0", "coefficient": 1}],
+        "initial_states": ["00"],
+        "truncation": {"cutoff": 0},
+    }
+
+
+def format_latencies(seconds: list[float]) -> str:
+    ordered = sorted(seconds)
+    median, tail, maximum = (1e3 * ordered[int(fraction * (len(ordered) - 1))] for fraction in (0.5, 0.99, 1))
+    return f"median {median:.1f} ms, p99 {tail:.1f} ms, max {maximum:.0f} ms, n={len(ordered)}"
+
+
+def find_process(config: dict[str, Any], name: str) -> int:
+    return int(next(process["pid"] for process in config["processes"] if process["name"] == name))
+
+
+def read_usage(pid: int) -> tuple[float, int]:
+    """Returns the process's CPU seconds and resident MiB."""
+    fields = Path(f"/proc/{pid}/stat").read_text().rsplit(")", 1)[1].split()
+    return (int(fields[11]) + int(fields[12])) / os.sysconf("SC_CLK_TCK"), int(fields[21]) * resource.getpagesize() >> 20
+
+
+async def run_job(api: ApiConnection, index: int) -> str:
+    job_id = (await api.fetch_json("POST", f"/v1/jobs?user=user{index % 40}", make_job(index)))["id"]
+    state = (await api.fetch_json("GET", f"/v1/jobs/{job_id}/result?wait=60"))["state"]
+    if state != "succeeded":
+        raise RuntimeError(f"job {job_id} is {state}")
+    return str(job_id)
+
+
+async def time_small_jobs(api: ApiConnection, label: str) -> None:
+    seconds = []
+    for index in range(200):
+        start = time.monotonic()
+        await run_job(api, index)
+        seconds.append(time.monotonic() - start)
+    print(f"submit to result, {label}: {format_latencies(seconds)}")
+
+
+async def measure_history(config: dict[str, Any], job_count: int) -> None:
+    api = ApiConnection(config)
+    first_id = await run_job(api, 0)
+    first_result = await api.fetch_json("GET", f"/v1/jobs/{first_id}/result")
+    await time_small_jobs(api, "new cluster")
+    indices = iter(range(job_count))
+
+    async def submit_jobs() -> None:
+        connection = ApiConnection(config)
+        for index in indices:
+            await run_job(connection, index)
+
+    start = time.monotonic()
+    await asyncio.gather(*(submit_jobs() for _ in range(SUBMITTER_COUNT)))
+    print(f"{job_count} jobs in {time.monotonic() - start:.0f} s")
+    await time_small_jobs(api, "after them")
+    cluster = await api.fetch_json("GET", "/v1/cluster")
+    etcd_status = await ApiConnection(config, "etcd_endpoints").fetch_json("POST", "/v3/maintenance/status", {})
+    leader_pid = find_process(config, cluster["leader"])
+    print(
+        f"etcd: {int(etcd_status['dbSize']) >> 20} MiB, {int(etcd_status['dbSizeInUse']) >> 20} MiB in use; "
+        f"files: {sum(worker['file_count'] for worker in cluster['workers'])}; leader: {read_usage(leader_pid)[1]} MiB"
+    )
+    os.kill(leader_pid, signal.SIGKILL)
+    start = time.monotonic()
+    await run_job(api, 0)
+    print(f"leader killed: next job done after {time.monotonic() - start:.1f} s", end="")
+    if await api.fetch_json("GET", f"/v1/jobs/{first_id}/result") != first_result:
+        raise RuntimeError(f"the result of job {first_id} has changed")
+    await api.fetch_json("GET", "/v1/jobs")
+    print(f", all jobs listed after {time.monotonic() - start:.1f} s")
+
+
+async def run_client(config: dict[str, Any], job_count: int, barrier: asyncio.Barrier, options: argparse.Namespace,
+                     user: str, latencies: dict[str, list[float]]) -> None:
+    token = (await ApiConnection(config).fetch_json("POST", "/v1/tokens", {"user": user}))["token"]
+    api = ApiConnection(config | {"token": token})
+    job_ids = [(await api.fetch_json("POST", "/v1/jobs", make_job(index)))["id"] for index in range(job_count)]
+    await barrier.wait()
+    end = time.monotonic() + options.seconds
+    while time.monotonic() < end:
+        await asyncio.sleep(random.uniform(0, 2 * POLL_INTERVAL_SECONDS))
+        requests = {
+            "status": ("GET", f"/v1/jobs/{random.choice(job_ids)}", None),
+            "list": ("GET", "/v1/jobs", None),
+            "submit": ("POST", "/v1/jobs", make_job(0)),
+            "cluster": ("GET", "/v1/cluster", None),
+        }
+        kind = random.choices(list(requests), [60, 25, 10, 5])[0]
+        start = time.monotonic()
+        await api.send_request(*requests[kind])
+        latencies[kind].append(time.monotonic() - start)
+
+
+async def measure_load(config: dict[str, Any], options: argparse.Namespace) -> None:
+    api = ApiConnection(config)
+    while sum(worker["state"] == "up" for worker in (await api.fetch_json("GET", "/v1/cluster"))["workers"]) != options.workers:
+        await asyncio.sleep(1)
+    latencies: dict[str, list[float]] = defaultdict(list)
+    barrier = asyncio.Barrier(options.clients + 1)
+    job_count = (options.workers + options.queued_jobs) // options.clients
+    clients = asyncio.gather(
+        *(run_client(config, job_count, barrier, options, f"user{index}", latencies) for index in range(options.clients))
+    )
+    await barrier.wait()
+    before = await api.fetch_json("GET", "/v1/cluster")
+    leader_pid = find_process(config, before["leader"])
+    cpu_seconds = read_usage(leader_pid)[0]
+    await clients
+    after = await api.fetch_json("GET", "/v1/cluster")
+    print(f"jobs: {before['job_counts']} to {after['job_counts']}; leader: {before['leader']} to {after['leader']}")
+    print(f"leader: {(read_usage(leader_pid)[0] - cpu_seconds) / options.seconds:.2f} cores, {read_usage(leader_pid)[1]} MiB")
+    for kind, seconds in sorted(latencies.items()):
+        print(f"{kind}: {format_latencies(seconds)}")
+    print(f"all requests: {format_latencies([value for seconds in latencies.values() for value in seconds])}")
+
+
+def run_load(config: dict[str, Any], options: argparse.Namespace) -> None:
+    for process in config["processes"]:
+        if process["role"] == "worker":
+            os.kill(process["pid"], signal.SIGTERM)
+    names = [f"model-{index}" for index in range(options.workers)]
+    with multiprocessing.Pool(MODEL_WORKER_PROCESS_COUNT) as pool:
+        for index in range(MODEL_WORKER_PROCESS_COUNT):
+            pool.apply_async(run_model_workers, (config, names[index::MODEL_WORKER_PROCESS_COUNT]), error_callback=print)
+        asyncio.run(measure_load(config, options))
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
+    parser.add_argument("--binary", default=os.environ.get("PAULIMESH_BINARY", "build/bin/paulimesh"))
+    parser.add_argument("--finished-jobs", type=int, default=110_000)
+    parser.add_argument("--workers", type=int, default=1000)
+    parser.add_argument("--queued-jobs", type=int, default=3000)
+    parser.add_argument("--clients", type=int, default=40)
+    parser.add_argument("--seconds", type=float, default=30, help="duration of the load")
+    options = parser.parse_args()
+    _, descriptor_limit = resource.getrlimit(resource.RLIMIT_NOFILE)
+    resource.setrlimit(resource.RLIMIT_NOFILE, (descriptor_limit, descriptor_limit))
+    with tempfile.TemporaryDirectory() as directory:
+
+        def start_cluster() -> dict[str, Any]:
+            command = [options.binary, "cluster", "up", "--directory", directory, "--threads", "2", "--memory", "1GiB"]
+            config: dict[str, Any] = json.loads(Path(subprocess.check_output(command, text=True).strip()).read_text())
+            return config
+
+        try:
+            if options.finished_jobs > 0:
+                asyncio.run(measure_history(start_cluster(), options.finished_jobs))
+            run_load(start_cluster(), options)
+        finally:
+            subprocess.run([options.binary, "cluster", "down", "--directory", directory], check=True)
+
+
+if __name__ == "__main__":
+    main()
