@@ -12,7 +12,7 @@
 namespace paulimesh {
 namespace {
 
-constexpr double kLoadTimeoutSeconds = 10;
+constexpr double kLoadTimeoutSeconds = 5;
 
 JobRecord read_durable_record(Leader& leader, const Principal& principal, const std::string& job_id) {
   auto state = leader.get_shared_state().lock_as_leader();
@@ -60,6 +60,14 @@ JobStatus get_durable_status(SharedState::Lock& state, const JobEntry& job) {
 JobStatus read_job_status(Leader& leader, const Principal& principal, const std::string& job_id, double wait_seconds) {
   auto state = leader.get_shared_state().lock_as_leader();
   get_accessible_job(*state, principal, job_id);
+  // Until then, a new leader would report finished runs as unfinished.
+  const auto has_outcomes = [&] {
+    const auto job = state->active_jobs.find(job_id);
+    return job == state->active_jobs.end() || job->second.has_loaded_outcomes;
+  };
+  if (!state.wait_for_commit(kLoadTimeoutSeconds, has_outcomes)) {
+    throw RequestError(RequestErrorKind::kUnavailable, "the leader is loading the job's finished runs");
+  }
   if (wait_seconds > 0) state.wait_for_commit(wait_seconds, [&] { return !state->active_jobs.contains(job_id); });
   leader.get_shared_state().check_lease();
   return get_durable_status(state, get_accessible_job(*state, principal, job_id));

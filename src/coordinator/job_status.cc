@@ -101,7 +101,7 @@ void add_active_status(const ClusterState& state, const ActiveJob& job, JobStatu
   double completed_run_count = status.finished_run_count;
   std::set<std::string> workers;
   status.term_count = 0;
-  for (const auto& [run_index, run] : job.runs) {
+  for (const auto& [index, run] : job.runs) {
     if (run.progress.step_count > 0) {
       completed_run_count +=
           static_cast<double>(run.progress.step_index) / static_cast<double>(run.progress.step_count);
@@ -119,11 +119,12 @@ void add_active_status(const ClusterState& state, const ActiveJob& job, JobStatu
   if (const auto seconds = estimate_remaining_seconds(job, status.thread_count, state)) {
     status.estimated_end_at = state.now + *seconds;
   }
-  uint32_t run_index = std::min(job.end_run_index, status.run_count - 1);
+  uint32_t run_index = job.runs.empty() ? job.next_run_index : std::min(job.next_run_index, job.runs.begin()->first);
+  while (run_index < job.end_run_index && job.outcomes.contains(run_index)) ++run_index;
+  run_index = std::min({run_index, job.end_run_index, status.run_count - 1});
   status.layer = 0;
-  if (!job.runs.empty()) {
-    run_index = job.runs.begin()->first;
-    status.layer = job.runs.begin()->second.progress.layer;
+  if (const auto run = job.runs.find(run_index); run != job.runs.end()) {
+    status.layer = run->second.progress.layer;
   } else if (const auto outcome = job.outcomes.find(run_index); outcome != job.outcomes.end()) {
     const std::vector<StepRecord>& steps = outcome->second->result.steps;
     status.layer = outcome->second->error ? outcome->second->error->layer : status.layer_count;

@@ -88,6 +88,7 @@ void run_task(SharedState& shared, const JobRecord& record, const std::function<
   if (complete_task) {
     complete_task(*state, *job);
     state.request_update();
+    state.notify_commit();
   } else {
     job->task_retry_at = state->now + kRetrySeconds;
   }
@@ -102,7 +103,7 @@ std::vector<std::function<void()>> take_job_tasks(ClusterState& state, SharedSta
     const bool is_complete = job.runs.empty() && !find_new_run(job);
     const bool is_save_due =
         !job.unsaved_outcomes.empty() && state.now > job.outcomes_saved_at + get_outcome_interval_seconds(job);
-    if (job.has_loaded_outcomes && !is_complete && !is_save_due) continue;
+    if (job.has_loaded_outcomes && (state.adoption_deadline || !(is_complete || is_save_due))) continue;
     job.has_task = true;
     TaskInput input{*job.record, job.outcomes, job.unsaved_outcomes, state.now, state.now - job.waiting_since};
     tasks.emplace_back([&shared, &blobs, input = std::move(input), is_complete, is_loaded = job.has_loaded_outcomes] {

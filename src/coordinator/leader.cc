@@ -103,9 +103,7 @@ void Leader::run_update_loop() {
     if (!shared_.has_lease()) continue;
     const auto start_time = SharedState::Clock::now();
     update_cluster(*state);
-    if (!state->adoption_deadline) {
-      for (auto& task : take_job_tasks(*state, shared_, blobs_)) boost::asio::post(task_pool, std::move(task));
-    }
+    for (auto& task : take_job_tasks(*state, shared_, blobs_)) boost::asio::post(task_pool, std::move(task));
     const std::chrono::duration<double> duration = SharedState::Clock::now() - start_time;
     pause_seconds = std::min(kUpdatePauseFactor * duration.count(), kMaxUpdatePauseSeconds);
   }
