@@ -76,9 +76,10 @@ std::string format_cluster(const Json& response) {
          format_field(worker, "message")});
   }
   const Json& counts = response.at("job_counts");
-  return format_table(table) + fmt::format("\nleader {}; jobs: {} running, {} queued, {} paused\n",
-                                           format_field(response, "leader"), format_field(counts, "running"),
-                                           format_field(counts, "queued"), format_field(counts, "paused"));
+  return format_table(table) +
+         fmt::format("\nleader {}; jobs: {} running, {} queued, {} paused, {} with missing copies\n",
+                     format_field(response, "leader"), format_field(counts, "running"), format_field(counts, "queued"),
+                     format_field(counts, "paused"), format_field(response, "under_replicated_job_count"));
 }
 
 std::string format_token_list(const Json& response) {

@@ -1,5 +1,6 @@
 """The procedures of docs/operations.md, with one `paulimesh machine` supervisor for each simulated machine."""
 
+import collections
 import json
 import random
 import shutil
@@ -69,6 +70,14 @@ class Deployment:
         wait_until(lambda: list_live_workers() >= set(names), f"the workers of {names} are up")
         wait_until(lambda: all(map(is_voting, set(names) - {"w"})), f"the etcd members of {names} vote")
 
+    def wait_until_repaired(self, lost_name):
+        wait_until(lambda: self.client.get_workers()[lost_name]["state"] == "down", f"{lost_name} is down")
+
+        def count_file_holders():
+            return collections.Counter(path.name for path in self.directory.glob("data/*/*/files/[!_]*"))
+
+        wait_until(lambda: min(count_file_holders().values()) >= 2, "every file has two copies")
+
     def run_job(self, worker_count):
         job = distribute_job(make_chain_job(repeat=5, checkpoint={"keep_operator": True}), worker_count)
         job_id = self.client.submit_job(job)
@@ -119,6 +128,7 @@ def test_replace_destroyed_machine_under_another_name(deployment):
             deployment.start_machines(name)
         deployment.client = ClusterClient(deployment.client.config_path)
         deployment.wait_until_ready(name)
+    deployment.wait_until_repaired("c")
     deployment.crash_machines("a")
     deployment.assert_job_extends(job_id)
 
