@@ -14,6 +14,7 @@ import numpy as np
 from matplotlib import pyplot as plt
 from openfermion import QubitOperator
 from qiskit import QuantumCircuit, qasm3
+from qiskit.circuit import Parameter
 from qiskit.circuit.library import PauliEvolutionGate, efficient_su2
 from qiskit.quantum_info import SparseObservable, SparsePauliOp
 
@@ -62,14 +63,14 @@ def build_hubbard_circuit() -> QuantumCircuit:
     return circuit
 
 
-def build_ising_circuit(step_count: int) -> QuantumCircuit:
+def build_ising_circuit(step_count: int, time_step: Any = 0.002) -> QuantumCircuit:
     """Return a ring of 100 qubits with 300 gates in each step."""
     circuit = QuantumCircuit(100)
     for _ in range(step_count):
         for qubit in [*range(0, 100, 2), *range(1, 100, 2)]:
-            circuit.rzz(0.004, qubit, (qubit + 1) % 100)
-        circuit.rx(0.004, circuit.qubits)
-        circuit.rz(0.002, circuit.qubits)
+            circuit.rzz(2 * time_step, qubit, (qubit + 1) % 100)
+        circuit.rx(2 * time_step, circuit.qubits)
+        circuit.rz(time_step, circuit.qubits)
     return circuit
 
 
@@ -82,6 +83,8 @@ def list_cases(threads: int) -> Iterator[Case]:
     small_circuit = build_ising_circuit(1)
     yield create_case("Qiskit, 300 gates", small_circuit, "Z50", cutoff=1e-6)
     yield create_case("Qiskit, 96,000 standard gates", build_ising_circuit(320), "Z50", cutoff=1e-6)
+    symbolic_circuit = build_ising_circuit(320, Parameter("t"))
+    yield create_case("Qiskit, 96,000 gates with expressions", symbolic_circuit, "Z50", cutoff=1e-6, parameters=[0.002])
     yield create_case("Qiskit, 96,000 Hubbard rotations", build_hubbard_circuit(), "Z78", cutoff=1e-4)
     yield create_case("OpenQASM 3, 300 gates", qasm3.dumps(small_circuit), "Z50", cutoff=1e-6)
     yield create_case("OpenQASM 3, 96,000 gates", qasm3.dumps(build_ising_circuit(320)), "Z50", cutoff=1e-6)

@@ -53,6 +53,8 @@ def main() -> None:
     arguments = parse_arguments()
     try:
         write_plot(arguments)
+    except ModuleNotFoundError as error:
+        sys.exit(f"{MESSAGE_PREFIX}plot needs Matplotlib (Debian: python3-matplotlib): {error}")
     except (OSError, ValueError) as error:
         print(f"{MESSAGE_PREFIX}{error}", file=sys.stderr)
         sys.exit(EXIT_INVALID_INPUT)

@@ -1,19 +1,27 @@
 """Matplotlib figures of a result."""
 
 from collections.abc import Sequence
+from typing import Any, NamedTuple
 
 import numpy as np
 from matplotlib import pyplot as plt
 from matplotlib.axes import Axes
 from matplotlib.figure import Figure
+from numpy.typing import NDArray
 
 from paulimesh.errors import InvalidInputError
 from paulimesh.result import ConvergenceTable, Point, Result
 
-MAX_LEGEND_ENTRY_COUNT = 10
+MAX_LEGEND_ENTRY_COUNT = 20
 MAX_LABEL_PARAMETER_COUNT = 3
 MAX_TABLE_ROW_COUNT = 12
 MAX_MARKER_COUNT = 30
+
+
+class Series(NamedTuple):
+    label: str
+    x: NDArray[Any]
+    y: NDArray[Any]
 
 
 def plot_values(result: Result, axes: Axes | None = None, *, time_step: float | None = None) -> Axes:
@@ -23,14 +31,19 @@ def plot_values(result: Result, axes: Axes | None = None, *, time_step: float | 
     """
     axes = axes or create_axes()
     time_step = time_step or result.document.get("time_step")
-    for point, label in zip(result.points, format_labels(result.points), strict=True):
-        times = np.arange(1, len(point.steps) + 1) * (time_step or 1)
-        for state, values in enumerate(point.values):
-            state_label = f"{label}, state {state}" if len(point.values) > 1 else label
-            axes.plot(times, values, marker=select_marker(point), label=state_label)
+    series = [
+        Series(
+            f"{label}, state {state}" if len(point.values) > 1 else label,
+            np.arange(1, len(values) + 1) * (time_step or 1),
+            values,
+        )
+        for point, label in zip(result.points, format_labels(result.points), strict=True)
+        for state, values in enumerate(point.values)
+    ]
+    draw_series(axes, series)
     axes.set(xlabel="Time" if time_step else "Repetition", ylabel="Expectation value")
     axes.locator_params(axis="x", integer=not time_step)
-    return add_legend(axes)
+    return axes
 
 
 def plot_term_counts(result: Result, axes: Axes | None = None) -> Axes:
@@ -58,13 +71,12 @@ def plot_convergence(result: Result, axes: Axes | None = None, *, table_index: i
     table = result.convergence[table_index]
     axes = axes or create_axes()
     axes.set_axis_off()
-    point = table.points[0]
-    subject = f"{escape_text(point.observable)}: c" if point.observable else "C"
-    axes.set_title(
-        f"{subject}utoffs agree within {table.tolerance:g} for {table.last_agreeing_step} of {len(table.spread)} "
-        "repetitions\n(evidence of convergence, not proof)",
-        fontsize="medium",
-    )
+    title_lines = [
+        escape_text(table.points[0].observable),
+        f"Cutoffs agree within {table.tolerance:g} for {table.last_agreeing_step} of {len(table.spread)} repetitions",
+        "(evidence of convergence, not proof)",
+    ]
+    axes.set_title("\n".join(filter(None, title_lines)), fontsize="medium")
     if len(table.spread) > 0:
         draw_table(table, axes)
     return axes
@@ -92,10 +104,6 @@ def escape_text(text: str) -> str:
     return text.replace("$", r"\$")
 
 
-def select_marker(point: Point) -> str:
-    return "." if len(point.steps) <= MAX_MARKER_COUNT else ""
-
-
 def format_labels(points: Sequence[Point]) -> list[str]:
     """Label each point with its observable, its cutoff and the parameters that differ between points."""
     varying_names = [
@@ -113,20 +121,28 @@ def format_cutoff(point: Point) -> str:
     return np.format_float_scientific(point.cutoff, precision=3, trim="-", exp_digits=1) if point.cutoff else "0"
 
 
-def add_legend(axes: Axes) -> Axes:
+def draw_series(axes: Axes, series: Sequence[Series]) -> None:
     axes.grid(alpha=0.3)
-    if len(axes.lines) <= MAX_LEGEND_ENTRY_COUNT:
+    marker = "." if all(len(line.x) <= MAX_MARKER_COUNT for line in series) else ""
+    if len(series) <= MAX_LEGEND_ENTRY_COUNT:
+        for index, line in enumerate(series):  # Matplotlib cycles through 10 colours.
+            axes.plot(line.x, line.y, marker=marker, label=line.label, linestyle="-" if index < 10 else "--")
         axes.legend(fontsize="small")
-    return axes
+        return
+    # One artist with NaN between the series, because an artist for each costs about a millisecond.
+    x = np.concatenate([np.append(line.x, np.nan) for line in series])
+    y = np.concatenate([np.append(line.y, np.nan) for line in series])
+    axes.plot(x, y, marker=marker, linewidth=0.7, label=f"{len(series)} series")
+    axes.legend(fontsize="small", loc="upper right")
 
 
 def plot_step_field(result: Result, axes: Axes | None, field_name: str) -> Axes:
     axes = axes or create_axes()
-    for point, label in zip(result.points, format_labels(result.points), strict=True):
-        axes.plot(point.steps["layer"], point.steps[field_name], marker=select_marker(point), label=label)
+    labeled_points = zip(result.points, format_labels(result.points), strict=True)
+    draw_series(axes, [Series(label, point.steps["layer"], point.steps[field_name]) for point, label in labeled_points])
     axes.set(xlabel="Layer")
     axes.locator_params(axis="x", integer=True)
-    return add_legend(axes)
+    return axes
 
 
 def draw_table(table: ConvergenceTable, axes: Axes) -> None:

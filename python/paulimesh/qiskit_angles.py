@@ -10,14 +10,17 @@ from paulimesh.errors import InvalidInputError, NonlinearParameterError
 Angle = float | dict[str, Any]
 
 
-def convert_angle(value: Any) -> Angle:
+def convert_angle(cache: dict[object, Angle], value: Any) -> Angle:
     """Return a number, or `{"parameters": {name: scale}, "offset": number}` for a linear expression."""
     if isinstance(value, float):
         return value
     if isinstance(value, Parameter):
         return {"parameters": {value.name: 1.0}}
-    if isinstance(value, ParameterExpression) and value.parameters:
-        return convert_linear_expression(value)
+    if isinstance(value, ParameterExpression) and (parameters := value.parameters):
+        key = (str(value), *parameters)  # The text is exact, whereas == on expressions has a tolerance.
+        if key not in cache:
+            cache[key] = convert_linear_expression(value)
+        return cache[key]
     return convert_real_number(value)
 
 

@@ -1,6 +1,7 @@
 """Converts Qiskit circuits to the gate entries of a job file."""
 
 from collections.abc import Sequence
+from functools import partial
 from typing import Any
 
 from qiskit import QuantumCircuit, transpile
@@ -54,6 +55,7 @@ class CircuitConverter:
     def __init__(self, allows_measurements: bool) -> None:
         self.entries: list[GateEntry] = []
         self._allows_measurements = allows_measurements
+        self._convert_angle = partial(convert_angle, {})
         self._measured_qubits: set[int] = set()
         # A Trotter circuit appends one gate object many times. A value retains its object, so the id stays unique.
         self._expansions: dict[tuple[int, ...], tuple[Any, list[GateEntry]]] = {}
@@ -77,7 +79,7 @@ class CircuitConverter:
             elif name in NAMED_GATES:
                 entry = {"gate": name, "qubits": targets}
                 if parameters := instruction.params:
-                    entry["angles"] = list(map(convert_angle, parameters))
+                    entry["angles"] = list(map(self._convert_angle, parameters))
                 self.entries.append(entry)
             elif name not in IDENTITY_GATES:
                 self._append_operation(instruction.operation, targets)
@@ -85,7 +87,7 @@ class CircuitConverter:
     def _append_rotation(self, letters: str, qubits: Sequence[int], angle: Any) -> None:
         if letters:  # The identity gives a global phase.
             pauli = " ".join([f"{letter}{qubit}" for letter, qubit in zip(letters, qubits, strict=True)])
-            self.entries.append({"pauli": pauli, "angle": convert_angle(angle)})
+            self.entries.append({"pauli": pauli, "angle": self._convert_angle(angle)})
 
     def _append_cached_operation(self, operation: Any, qubits: list[int]) -> None:
         key = (id(operation), *qubits)

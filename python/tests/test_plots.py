@@ -44,6 +44,18 @@ def test_step_fields_against_layer(result, plot, field):
     np.testing.assert_array_equal(plot(result).lines[1].get_xydata(), expected)
 
 
+def test_many_series_share_one_line():
+    sweep = paulimesh.run(build_rotation_job(initial_states=["0", "1", "r"] * 10))
+    (line,) = plots.plot_values(sweep).lines
+    np.testing.assert_array_equal(line.get_ydata().reshape(30, 5)[:, :4], sweep.values[0])
+
+
+def test_time_step_defaults_to_that_of_the_model():
+    model = {"type": "hubbard", "size": [1, 2], "interaction": 4, "time_step": 0.25, "steps": 2}
+    quench = paulimesh.run({"model": model, "observable": {"quantity": "energy"}, "truncation": {"cutoff": 0}})
+    assert plots.plot_values(quench).lines[0].get_xdata().tolist() == [0.25, 0.5]
+
+
 def test_convergence_table_marks_the_end_of_agreement(result):
     agreeing_count = result.convergence[0].last_agreeing_step
     assert 0 < agreeing_count < 20
