@@ -41,12 +41,13 @@ bool Ownership::is_crossing(Label gate_label) {
   return *result;
 }
 
-std::optional<RoundRouting> Ownership::route_round(const RoundTable& round, uint32_t rank, uint32_t worker_count) {
+std::optional<RoundRouting> Ownership::route_gates(const RoundTable& round, GateRange gates, uint32_t rank,
+                                                   uint32_t worker_count) {
   RoundRouting routing{rank, worker_count, &labels_, owner_of_label_.data(), {}, {}};
   bool has_crossing_gate = false;
   for (size_t index = 0; index < round.gates.size(); ++index) {
     const Label label = routing.gate_labels.emplace_back(map_.get_label(round.gates[index].source->generator));
-    if (!is_crossing(label)) continue;
+    if (index < gates.begin || index >= gates.end || !is_crossing(label)) continue;
     routing.crossing_gates[index / 64] |= uint64_t{1} << (index % 64);
     has_crossing_gate = true;
   }

@@ -23,8 +23,9 @@ class Ownership {
   [[nodiscard]] const LinearTable<Label>& get_labels() const { return labels_; }
   [[nodiscard]] uint32_t get_owner(Label label) const { return owner_of_label_[label]; }
 
-  // Returns nothing if no gate of `round` maps any label to another worker.
-  std::optional<RoundRouting> route_round(const RoundTable& round, uint32_t rank, uint32_t worker_count);
+  // Returns nothing if none of `gates` maps any label to another worker.
+  std::optional<RoundRouting> route_gates(const RoundTable& round, GateRange gates, uint32_t rank,
+                                          uint32_t worker_count);
 
  private:
   bool is_crossing(Label gate_label);

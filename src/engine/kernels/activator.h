@@ -24,11 +24,14 @@ class GateLists {
     const std::array<uint64_t, kMaxRoundWordCount> crossing_gates =
         context.routing != nullptr ? context.routing->crossing_gates : std::array<uint64_t, kMaxRoundWordCount>{};
     const uint32_t first_word = round.first_word;
-    const uint32_t word_count = round.word_count;
+    // The gates before the range stay in the lists, because they count toward the attenuation.
+    const uint32_t word_count = (context.gates.end + 63) / 64;
+    const uint64_t last_word_gates = UINT64_MAX >> (word_count * 64 - context.gates.end);
     GateItem* end = items.reserve_tail(batch.size() * round.gates.size());
     const GateItem* begin = items.data();
     item_offsets_[0] = static_cast<uint32_t>(end - begin);
     for (size_t index = 0; index < batch.size(); ++index) {
+      masks_[index].words[first_word + word_count - 1] &= last_word_gates;
       for (uint32_t word = 0; word < word_count; ++word) {
         // With h from has_imaginary_phase, i G P is the partner's string times -(-1)^(reordering + (h(G) or h(P))).
         const uint64_t negative_gates =

@@ -61,6 +61,8 @@ struct RoundContext {
   TermTable& table;
   const Window& window;
   const RoundTable& round;
+  GateRange gates;               // Those to apply; normally the whole round.
+  double max_later_strength;     // Over the window's gates after them.
   const Truncation& truncation;  // Scaled like the operator.
   Algebra algebra;
   bool is_backward;

@@ -69,7 +69,7 @@ class alignas(kCacheLineBytes) PairBatch {
     const double branch_cutoff = context.truncation.branch_cutoff;
     const double max_strength = context.round.max_strength;
     const Reals level_threshold =
-        get_level_bounds(Reals{} + get_selection_threshold(branch_cutoff, context.round.max_later_strength));
+        get_level_bounds(Reals{} + get_selection_threshold(branch_cutoff, context.max_later_strength));
     PairOutcomes outcomes;
     Words skipped_norms{};
     Words dropped_norms{};

@@ -33,7 +33,7 @@ uint64_t CandidateList::select_terms(WorkerOperator& state, double threshold) {
   return count;
 }
 
-void CandidateList::group_terms(WorkerOperator& state, const RoundTable& round, uint32_t lane_count) {
+void CandidateList::group_terms(WorkerOperator& state, const LinearTable<uint16_t>& class_hashes, uint32_t lane_count) {
   const auto group_slice = [&](size_t slice_index, uint32_t thread_index) {
     Slice& slice = slices_[slice_index];
     const size_t count = slice.ids.size();
@@ -47,7 +47,7 @@ void CandidateList::group_terms(WorkerOperator& state, const RoundTable& round, 
     uint16_t* lanes = workspace.small_values.reset_size(count);
     TermId* unsorted = workspace.target_ids.reset_size(count);
     std::copy_n(slice.ids.data(), count, unsorted);
-    state.kernels->hash_terms(*state.table, round.class_hashes, {unsorted, count}, lanes, workspace);
+    state.kernels->hash_terms(*state.table, class_hashes, {unsorted, count}, lanes, workspace);
     // A counting sort: offsets[lane + 1] starts at the lane's first position and ends at the next lane's.
     for (size_t index = 0; index < count; ++index) {
       lanes[index] = static_cast<uint16_t>(lanes[index] * lane_count >> 16);
@@ -60,7 +60,16 @@ void CandidateList::group_terms(WorkerOperator& state, const RoundTable& round, 
   for (size_t index = 0; index < slice_count_; ++index) group_slice(index, 0);
 }
 
-void CandidateList::gather_lane(uint32_t lane_index, Buffer<Activation>& activations) const {
+std::vector<uint64_t> CandidateList::count_lane_terms(uint32_t lane_count) const {
+  std::vector<uint64_t> counts(lane_count);
+  for (size_t index = 0; index < slice_count_; ++index) {
+    const uint32_t* offsets = slices_[index].lane_offsets.data();
+    for (size_t lane = 0; lane < lane_count; ++lane) counts[lane] += offsets[lane + 1] - offsets[lane];
+  }
+  return counts;
+}
+
+void CandidateList::gather_lane(uint32_t lane_index, uint32_t first_gate_index, Buffer<Activation>& activations) const {
   size_t count = 0;
   for (size_t index = 0; index < slice_count_; ++index) {
     const uint32_t* offsets = slices_[index].lane_offsets.data() + lane_index;
@@ -71,7 +80,8 @@ void CandidateList::gather_lane(uint32_t lane_index, Buffer<Activation>& activat
   for (size_t index = 0; index < slice_count_; ++index) {
     const Slice& slice = slices_[index];
     const uint32_t* offsets = slice.lane_offsets.data() + lane_index;
-    for (const TermId id : std::span(slice.ids.data() + offsets[0], offsets[1] - offsets[0])) *output++ = {id, 0};
+    for (const TermId id : std::span(slice.ids.data() + offsets[0], offsets[1] - offsets[0]))
+      *output++ = {id, first_gate_index};
   }
 }
 

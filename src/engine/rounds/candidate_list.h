@@ -17,9 +17,10 @@ class CandidateList {
 
   // Selects the terms whose stored magnitude may exceed `threshold`, and returns their number.
   uint64_t select_terms(WorkerOperator& state, double threshold);
-  void group_terms(WorkerOperator& state, const RoundTable& round, uint32_t lane_count);
+  void group_terms(WorkerOperator& state, const LinearTable<uint16_t>& class_hashes, uint32_t lane_count);
+  [[nodiscard]] std::vector<uint64_t> count_lane_terms(uint32_t lane_count) const;
   // Replaces `activations` with the terms of one lane.
-  void gather_lane(uint32_t lane_index, Buffer<Activation>& activations) const;
+  void gather_lane(uint32_t lane_index, uint32_t first_gate_index, Buffer<Activation>& activations) const;
 
  private:
   // The candidates of an interleaved subset of the blocks. Old blocks have most of the large terms.

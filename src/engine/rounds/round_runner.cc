@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <atomic>
+#include <numeric>
 
 #include "engine/support/bytes.h"
 
@@ -15,13 +16,18 @@ constexpr uint64_t kCrossingLaneSize = 4096;
 constexpr uint64_t kMinLaneSize = 128;
 constexpr uint64_t kMinLanesPerThread = 4;
 
-// The crossing lanes that run together are a wave. Their state and messages take about 250 bytes for each candidate, so
-// this many terms for each candidate bound them at a fifth of the operator's size.
-constexpr uint64_t kTermsPerWaveCandidate = 40;
-constexpr uint64_t kCandidateBytes = 250;
-constexpr uint64_t kMinWaveSize = 1 << 17;
+// Lanes and messages get this fraction of the operator's size, at least kMinLaneBytes, and at most a third of the free
+// memory. The rest of the free memory stays for the new terms.
+constexpr uint64_t kLaneMemoryDivisor = 7;
+constexpr uint64_t kMinLaneBytes = 24 << 20;
+// The memory that a candidate takes in a crossing lane depends on the circuit, so each wave measures it.
+constexpr double kMinCandidateBytes = 200;
+constexpr double kCandidateBytesMargin = 1.25;
+constexpr double kCandidateBytesDecay = 0.99;
 
-constexpr uint64_t kMaxIdleLaneBytes = 64 << 20;
+// A round is split if one lane has too many candidates for the memory or for the threads, and at least this many.
+constexpr uint64_t kMinSplitLaneSize = 8192;
+constexpr uint64_t kMinSerialLaneSize = 65536;
 
 uint64_t choose_lane_count(uint64_t candidate_count, uint64_t lane_size, uint64_t thread_count) {
   const uint64_t parallel_count =
@@ -36,40 +42,86 @@ RoundRunner::RoundRunner(WorkerOperator& state)
 
 void RoundRunner::run_round(const Window& window, const RoundTable& round, bool is_backward) {
   if (round.max_strength == 0) return;
-  std::optional<RoundRouting> routing;
-  if (state_.workers.get_size() > 1) {
-    routing = state_.ownership->route_round(round, state_.workers.get_rank(), state_.workers.get_size());
-  }
-  const RoundContext context{*state_.table,
-                             window,
-                             round,
-                             state_.truncation,
-                             state_.algebra,
-                             is_backward,
-                             routing ? &*routing : nullptr,
-                             round.weight_basis != nullptr ? &state_.get_weight_table(*round.weight_basis) : nullptr};
   state_.table->ensure_index();
-  const uint64_t candidate_count =
-      candidates_.select_terms(state_, get_selection_threshold(state_.truncation.branch_cutoff, round.max_strength));
-  if (routing) {
-    run_crossing_round(context, candidate_count);
-  } else if (candidate_count != 0) {
-    run_local_round(context, candidate_count);
-  }
-  if (budget_.get_used_bytes() > std::max(kMaxIdleLaneBytes, state_.budget.get_used_bytes() / 4)) lanes_.clear();
+  run_gates(window, round, {0, static_cast<uint32_t>(round.gates.size())}, is_backward);
 }
 
-void RoundRunner::load_lane(uint32_t lane_index, Lane& lane) const {
+void RoundRunner::run_gates(const Window& window, const RoundTable& round, GateRange gates, bool is_backward) {
+  std::optional<RoundRouting> routing;
+  if (state_.workers.get_size() > 1) {
+    routing = state_.ownership->route_gates(round, gates, state_.workers.get_rank(), state_.workers.get_size());
+  }
+  const bool ends_round = gates.end == round.gates.size();
+  const RoundContext context{
+      .table = *state_.table,
+      .window = window,
+      .round = round,
+      .gates = gates,
+      .max_later_strength = std::max(round.max_later_strength, ends_round ? 0 : round.max_strength),
+      .truncation = state_.truncation,
+      .algebra = state_.algebra,
+      .is_backward = is_backward,
+      .routing = routing ? &*routing : nullptr,
+      .weights = round.weight_basis != nullptr ? &state_.get_weight_table(*round.weight_basis) : nullptr};
+  const uint64_t candidate_count =
+      candidates_.select_terms(state_, get_selection_threshold(state_.truncation.branch_cutoff, round.max_strength));
+  if (routing ? run_crossing_gates(context, candidate_count) : run_local_gates(context, candidate_count)) {
+    if (budget_.get_used_bytes() > get_lane_allowance()) release_lanes();
+    return;
+  }
+  // Fewer gates connect fewer strings. The arithmetic does not depend on the split.
+  const uint32_t middle = (gates.begin + gates.end) / 2;
+  run_gates(window, round, {gates.begin, middle}, is_backward);
+  run_gates(window, round, {middle, gates.end}, is_backward);
+}
+
+uint64_t RoundRunner::get_lane_allowance() const {
+  const uint64_t lane_bytes = budget_.get_used_bytes();
+  return std::min(std::max((state_.budget.get_used_bytes() - lane_bytes) / kLaneMemoryDivisor, kMinLaneBytes),
+                  state_.budget.get_free_bytes() / 3 + lane_bytes / 3);
+}
+
+void RoundRunner::release_lanes() {
+  lanes_.clear();
+  for (Workspace& workspace : state_.workspaces) {
+    for (Buffer<ActiveTerm>& sources : workspace.sources) sources = Buffer<ActiveTerm>(state_.budget);
+  }
+}
+
+std::vector<uint64_t> RoundRunner::group_candidates(const RoundContext& context, uint64_t candidate_count,
+                                                    uint32_t lane_count) {
+  const bool is_whole_round = context.gates.end - context.gates.begin == context.round.gates.size();
+  candidates_.group_terms(state_,
+                          is_whole_round
+                              ? context.round.class_hashes
+                              : build_class_hashes(context.round, context.gates, state_.format, state_.algebra),
+                          lane_count);
+  return candidate_count >= kMinSplitLaneSize || context.routing != nullptr ? candidates_.count_lane_terms(lane_count)
+                                                                            : std::vector<uint64_t>();
+}
+
+bool RoundRunner::needs_split(const RoundContext& context, std::span<const uint64_t> lane_sizes) const {
+  if (lane_sizes.empty() || context.gates.end - context.gates.begin == 1) return false;
+  const uint64_t largest = *std::max_element(lane_sizes.begin(), lane_sizes.end());
+  const uint64_t total = std::accumulate(lane_sizes.begin(), lane_sizes.end(), uint64_t{0});
+  const auto memory_limit = static_cast<uint64_t>(static_cast<double>(get_lane_allowance()) / candidate_bytes_);
+  const uint64_t serial_limit = std::max(kMinSerialLaneSize, 2 * total / state_.pool.get_thread_count());
+  // All lanes of a very large operator are large, and a split would not change that.
+  return largest > std::max({kMinSplitLaneSize, std::min(memory_limit, serial_limit), 2 * total / lane_sizes.size()});
+}
+
+void RoundRunner::load_lane(const RoundContext& context, uint32_t lane_index, Lane& lane) const {
   lane.items.clear();
   lane.attenuation_changes.clear();
   lane.max_crossing_count = 0;
-  candidates_.gather_lane(lane_index, lane.activations);
+  candidates_.gather_lane(lane_index, context.gates.begin, lane.activations);
 }
 
-void RoundRunner::run_local_round(const RoundContext& context, uint64_t candidate_count) {
+bool RoundRunner::run_local_gates(const RoundContext& context, uint64_t candidate_count) {
+  if (candidate_count == 0) return true;
   const uint32_t thread_count = state_.pool.get_thread_count();
   const auto lane_count = static_cast<uint32_t>(choose_lane_count(candidate_count, kLocalLaneSize, thread_count));
-  candidates_.group_terms(state_, context.round, lane_count);
+  if (needs_split(context, group_candidates(context, candidate_count, lane_count))) return false;
 
   // Each task reuses one Lane for one lane after another. If the index fills up, all tasks stop, and resume afterwards.
   const uint32_t task_count = std::min(lane_count, thread_count);
@@ -85,43 +137,72 @@ void RoundRunner::run_local_round(const RoundContext& context, uint64_t candidat
         if (is_index_full) return;
         const uint32_t lane_index = next_lane++;
         if (lane_index >= lane_count) return;
-        load_lane(lane_index, lane);
+        load_lane(context, lane_index, lane);
       }
       is_index_full = true;
     });
   } while (is_index_full);
+  return true;
 }
 
-void RoundRunner::run_crossing_round(const RoundContext& context, uint64_t candidate_count) {
-  const uint64_t term_count = state_.table->get_store().get_blocks().size() * kBlockSize;
-  const uint64_t free_bytes = state_.budget.get_free_bytes() / 2 + budget_.get_used_bytes();
-  // Half of the free memory stays for the new terms.
-  const uint64_t wave_size =
-      std::max(std::min(std::max(term_count / kTermsPerWaveCandidate, kMinWaveSize), free_bytes / kCandidateBytes),
-               kMinLaneSize);
-  const uint64_t lane_size = std::min(kCrossingLaneSize, wave_size);
-  std::vector<uint64_t> counts = {choose_lane_count(candidate_count, lane_size, state_.pool.get_thread_count()),
-                                  (candidate_count + wave_size - 1) / wave_size};
-  state_.workers.maximize_words(counts);
-  const auto lane_count = static_cast<uint32_t>(counts[0]);
-  const uint64_t wave_count = std::min(counts[0], counts[1]);
-  candidates_.group_terms(state_, context.round, lane_count);
-  for (uint64_t wave = 0; wave < wave_count; ++wave) {
-    const auto first_lane = static_cast<uint32_t>(lane_count * wave / wave_count);
-    run_wave(context, first_lane, static_cast<uint32_t>(lane_count * (wave + 1) / wave_count) - first_lane);
+bool RoundRunner::run_crossing_gates(const RoundContext& context, uint64_t candidate_count) {
+  const uint32_t thread_count = state_.pool.get_thread_count();
+  const auto get_wave_size = [&] {
+    return static_cast<uint64_t>(static_cast<double>(get_lane_allowance()) / candidate_bytes_);
+  };
+  const uint64_t lane_size =
+      std::clamp(get_wave_size() / kMinLanesPerThread / thread_count, kMinLaneSize, kCrossingLaneSize);
+  std::vector<uint64_t> demands = {choose_lane_count(candidate_count, lane_size, thread_count),
+                                   candidate_count > get_wave_size() ? 1U : 0U, candidate_count};
+  state_.workers.maximize_words(demands);
+  if (demands[2] == 0) return true;
+  const auto lane_count = static_cast<uint32_t>(demands[0]);
+  const bool needs_several_waves = demands[1] != 0;
+  const std::vector<uint64_t> lane_sizes = group_candidates(context, candidate_count, lane_count);
+
+  for (uint32_t first_lane = 0; first_lane < lane_count;) {
+    uint32_t end_lane = lane_count;
+    if (needs_several_waves) {
+      // The wave ends where the first worker's allowance does.
+      uint64_t wave_size = lane_sizes[first_lane];
+      const uint64_t max_wave_size = get_wave_size();
+      for (end_lane = first_lane + 1; end_lane < lane_count && (wave_size += lane_sizes[end_lane]) <= max_wave_size;)
+        ++end_lane;
+      demands = {lane_count - end_lane, first_lane == 0 && needs_split(context, lane_sizes) ? 1U : 0U};
+      state_.workers.maximize_words(demands);
+      if (demands[1] != 0) return false;
+      end_lane = lane_count - static_cast<uint32_t>(demands[0]);
+    }
+    const bool has_new_lanes = lanes_.empty();
+    const uint64_t wave_bytes = run_wave(context, first_lane, end_lane - first_lane);
+    const uint64_t wave_size =
+        std::accumulate(lane_sizes.begin() + first_lane, lane_sizes.begin() + end_lane, uint64_t{0});
+    // Lanes keep the capacity of earlier waves, so only new lanes give a measurement.
+    const double measured_bytes = static_cast<double>(wave_bytes) / static_cast<double>(wave_size + 1);
+    const bool is_too_large = wave_bytes > get_lane_allowance();
+    candidate_bytes_ = has_new_lanes && is_too_large
+                           ? std::clamp(measured_bytes * kCandidateBytesMargin, candidate_bytes_, 2 * candidate_bytes_)
+                           : std::max(kMinCandidateBytes, candidate_bytes_ * kCandidateBytesDecay);
+    if (is_too_large) release_lanes();
+    first_lane = end_lane;
   }
+  return true;
 }
 
-void RoundRunner::run_wave(const RoundContext& context, uint32_t first_lane, uint32_t lane_count) {
+uint64_t RoundRunner::run_wave(const RoundContext& context, uint32_t first_lane, uint32_t lane_count) {
   while (lanes_.size() < lane_count) lanes_.emplace_back(budget_);
   const Kernels& kernels = *state_.kernels;
   advance_lanes(
       context, lane_count,
-      [&](Lane& lane, size_t index, Workspace&) { load_lane(first_lane + static_cast<uint32_t>(index), lane); }, true);
+      [&](Lane& lane, size_t index, Workspace&) {
+        load_lane(context, first_lane + static_cast<uint32_t>(index), lane);
+      },
+      true);
 
   // Terms that become active later have the same lists as terms that are active now, so this count is final once the
   // first exchange has taken its maximum over the workers.
   uint32_t crossing_count = 0;
+  uint64_t peak_bytes = 0;
   for (uint32_t index = 0; index < lane_count; ++index)
     crossing_count = std::max(crossing_count, lanes_[index].max_crossing_count);
   for (uint32_t crossing_index = 0; crossing_index == 0 || crossing_index < crossing_count; ++crossing_index) {
@@ -142,7 +223,9 @@ void RoundRunner::run_wave(const RoundContext& context, uint32_t first_lane, uin
         context, lane_count,
         [&](Lane& lane, size_t, Workspace& workspace) { kernels.apply_replies(context, lane, workspace); },
         crossing_index + 1 < crossing_count);
+    peak_bytes = std::max(peak_bytes, budget_.get_used_bytes());
   }
+  return peak_bytes;
 }
 
 void RoundRunner::advance_lanes(const RoundContext& context, uint32_t lane_count, const LaneTask& prepare_lane,

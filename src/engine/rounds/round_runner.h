@@ -22,11 +22,18 @@ class RoundRunner {
  private:
   using LaneTask = std::function<void(Lane& lane, size_t lane_index, Workspace& workspace)>;
 
-  void run_local_round(const RoundContext& context, uint64_t candidate_count);
-  void run_crossing_round(const RoundContext& context, uint64_t candidate_count);
-  // Runs the lanes from `first_lane` on through all crossing sub-rounds, together with the other workers.
-  void run_wave(const RoundContext& context, uint32_t first_lane, uint32_t lane_count);
-  void load_lane(uint32_t lane_index, Lane& lane) const;
+  void run_gates(const Window& window, const RoundTable& round, GateRange gates, bool is_backward);
+  // These return false, and change no term, if the range of gates has to be split.
+  bool run_local_gates(const RoundContext& context, uint64_t candidate_count);
+  bool run_crossing_gates(const RoundContext& context, uint64_t candidate_count);
+  // Returns the number of candidates in each lane, or nothing if they are too few to matter.
+  std::vector<uint64_t> group_candidates(const RoundContext& context, uint64_t candidate_count, uint32_t lane_count);
+  [[nodiscard]] bool needs_split(const RoundContext& context, std::span<const uint64_t> lane_sizes) const;
+  [[nodiscard]] uint64_t get_lane_allowance() const;
+  void release_lanes();
+  // A wave is the crossing lanes that run together, on all workers. Returns the memory that it took.
+  uint64_t run_wave(const RoundContext& context, uint32_t first_lane, uint32_t lane_count);
+  void load_lane(const RoundContext& context, uint32_t lane_index, Lane& lane) const;
   // For each lane: calls `prepare_lane`, runs its local gates and, if `sends_requests`, writes its requests.
   void advance_lanes(const RoundContext& context, uint32_t lane_count, const LaneTask& prepare_lane,
                      bool sends_requests);
@@ -38,6 +45,7 @@ class RoundRunner {
   MemoryBudget budget_;
   CandidateList candidates_;
   std::deque<Lane> lanes_;
+  double candidate_bytes_ = 400;  // The estimated memory for each candidate in a wave.
 };
 
 }  // namespace paulimesh

@@ -85,21 +85,6 @@ void build_signs(RoundTable& round, const KeyFormat& format, Algebra algebra) {
   round.reordering_signs = LinearTable<uint64_t>(format, rows, stride);
 }
 
-void build_class_hashes(RoundTable& round, const KeyFormat& format, Algebra algebra) {
-  // The gates commute, so they change neither the set of gates that a string anticommutes with nor the modes outside
-  // all generators.
-  std::vector<uint16_t> hashes(format.get_mode_count());
-  for (size_t mode = 0; mode < hashes.size(); ++mode) hashes[mode] = static_cast<uint16_t>(mix_bits(~mode));
-  for (const GateTable& gate : round.gates) {
-    for (const Mode mode : gate.source->generator) hashes[mode] = 0;
-  }
-  for (size_t index = 0; index < round.gates.size(); ++index) {
-    visit_anticommuting_modes(round.gates[index].source->generator, algebra, format.get_mode_count(),
-                              [&](uint32_t mode) { hashes[mode] ^= static_cast<uint16_t>(mix_bits(index + 1)); });
-  }
-  round.class_hashes = LinearTable<uint16_t>(format, hashes);
-}
-
 // `attenuations` has one element for each bit of a mask.
 void build_neighbor_groups(RoundTable& round, std::span<const uint64_t> mask_rows, uint32_t stride,
                            std::span<const Attenuation> attenuations) {
@@ -211,6 +196,22 @@ void select_rounds(Window& window, std::span<const RoundReference> rounds, bool 
 
 }  // namespace
 
+LinearTable<uint16_t> build_class_hashes(const RoundTable& round, GateRange gates, const KeyFormat& format,
+                                         Algebra algebra) {
+  // The gates commute, so they change neither the set of gates that a string anticommutes with nor the modes outside
+  // all generators.
+  std::vector<uint16_t> hashes(format.get_mode_count());
+  for (size_t mode = 0; mode < hashes.size(); ++mode) hashes[mode] = static_cast<uint16_t>(mix_bits(~mode));
+  for (size_t index = gates.begin; index < gates.end; ++index) {
+    for (const Mode mode : round.gates[index].source->generator) hashes[mode] = 0;
+  }
+  for (size_t index = gates.begin; index < gates.end; ++index) {
+    visit_anticommuting_modes(round.gates[index].source->generator, algebra, format.get_mode_count(),
+                              [&](uint32_t mode) { hashes[mode] ^= static_cast<uint16_t>(mix_bits(index + 1)); });
+  }
+  return {format, hashes};
+}
+
 size_t Window::get_byte_count() const {
   size_t byte_count = masks.get_byte_count() + mixed_words.size() * sizeof(MixedWord) + single_gates.get_byte_count();
   for (const GateClass& gate_class : gate_classes) byte_count += gate_class.gates.get_byte_count();
@@ -240,7 +241,7 @@ Window build_window(std::span<const RoundReference> rounds, bool is_inverse, con
                                 });
     }
     build_signs(round, format, algebra);
-    build_class_hashes(round, format, algebra);
+    round.class_hashes = build_class_hashes(round, {0, static_cast<uint32_t>(round.gates.size())}, format, algebra);
     build_neighbor_groups(round, mask_rows, stride, attenuations);
   }
   classify_gates(window, format, algebra);

@@ -70,6 +70,16 @@ struct RoundTable {
   const Basis* weight_basis = nullptr;
 };
 
+// Indices into RoundTable::gates.
+struct GateRange {
+  uint32_t begin = 0;
+  uint32_t end = 0;
+};
+
+// Returns RoundTable::class_hashes for a part of the round.
+LinearTable<uint16_t> build_class_hashes(const RoundTable& round, GateRange gates, const KeyFormat& format,
+                                         Algebra algebra);
+
 // Many gates with one attenuation. The fold counts those that a term anticommutes with.
 struct GateClass {
   ParitySet gates;

@@ -60,7 +60,8 @@ TermId TermStore::acquire_block(SizeClass size_class) {
   SegmentMemory& memory = *memory_[blocks.last_segment];
   const size_t block_bytes = sizeof(uint64_t) * kBlockSize * segments_[blocks.last_segment].stride;
   const size_t used_bytes = (memory.block_count + 1) * block_bytes;
-  const size_t lookahead_bytes = std::min(used_bytes / kLookaheadDivisor, kMaxLookaheadBytes);
+  const size_t lookahead_bytes =
+      std::min({used_bytes / kLookaheadDivisor, kMaxLookaheadBytes, budget_.get_free_bytes() / kLookaheadDivisor});
   const size_t populated_begin = std::max(memory.populated_bytes, kHugePageBytes);
   const size_t populated_end =
       std::max(memory.populated_bytes,

@@ -96,7 +96,11 @@ void TermTable::build_index(uint64_t extra_count) {
         fmt::format("{} terms are required and the index ceiling is {} terms", required_count, index_ceiling_),
         required_count, index_ceiling_);
   }
-  entry_capacity_ = std::min(choose_entry_capacity(required_count), index_ceiling_);
+  // Close to the memory limit, the index takes no more room for growth than the store has.
+  const uint64_t free_bytes = budget_.get_free_bytes();
+  const uint64_t tight_capacity = required_count + required_count / 8 +
+                                  free_bytes / (sizeof(double) * store_.get_column_count() + sizeof(PackedKey));
+  entry_capacity_ = std::min({choose_entry_capacity(required_count), tight_capacity, index_ceiling_});
   index_.reset_buckets(entry_capacity_ / kMaxEntriesPerBucket + 1, pool_);
   visit_blocks([&](TermId block, uint32_t) {
     std::array<TermId, kBlockSize> ids;
