@@ -74,7 +74,7 @@ TEST(PlannedGradientTest, LargeAnglesCliffordGatesAndBackwardPassGiveTheSameBits
   options.clifford_fraction = 0.15;
   options.parameter_count = 7;
   options.state_count = 1;
-  options.cutoff = 3e-4;
+  options.cutoff = 1.5e-3;
   const auto program = compile_job(make_random_job(options, 3));
   ThreadCluster cluster(program, make_cluster_options(3));
   expect_identical_results(cluster.finish_run(), run_program(program));

@@ -164,6 +164,7 @@ SequentialResult propagate_sequentially(const Program& program, const PartitionM
 
 ModeList decompose_string(const Basis& basis, const PauliString& string) {
   std::vector<bool> anticommutes;
+  anticommutes.reserve(basis.modes.size());
   for (const PauliString& mode : basis.modes) anticommutes.push_back(string.anticommutes_with(mode));
   // An even product of Majorana modes anticommutes with its factors, and an odd one with all other modes.
   const bool is_odd = std::count(anticommutes.begin(), anticommutes.end(), true) % 2 == 1;
