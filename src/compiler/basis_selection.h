@@ -7,9 +7,6 @@
 
 namespace paulimesh {
 
-// The engine is fastest for generators of at most this many modes.
-inline constexpr double kShortGeneratorLength = 4;
-
 // Returns the encoding in which the products of `observable` strings with `generators` are expected to have the fewest
 // modes. The candidates are the most frequent pair of Pauli letters on each qubit, and Jordan-Wigner Majorana modes,
 // either in qubit order or in the order that the generators imply.

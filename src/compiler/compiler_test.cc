@@ -96,6 +96,12 @@ TEST(CompilerTest, NoiseAfterEachGateFormsOneLayer) {
   EXPECT_THAT(count_step_operations<Round>(program), ElementsAre(1));
 }
 
+TEST(CompilerTest, ConsecutiveChannelsStayInOneLayer) {
+  Layers layers = make_alternating_layers(2);
+  layers.insert(layers.begin(), {AmplitudeDamping{0, 0.1}, AmplitudeDamping{1, 0.1}});
+  EXPECT_THAT(count_step_operations<NoiseLayer>(compile_program(make_circuit_job(2, layers), {})), ElementsAre(1));
+}
+
 TEST(CompilerTest, WeightIsNotMeasuredInsideAGate) {
   Job job = make_circuit_job(2, {{make_named_gate("crz", {0, 1}, {0.3}), make_named_gate("rx", {0}, {0.1})}});
   job.truncations.front().limits.max_weight = 1;

@@ -11,8 +11,10 @@
 namespace paulimesh {
 namespace {
 
-// A basis change costs about two sweeps, so it has to shorten the generators by at least this factor.
-constexpr double kMinBasisChangeGain = 1.5;
+// A basis change costs several sweeps, and rounds slow down little with the length of their generators. So it waits
+// until their mean length exceeds this, and has to shorten them by this factor (journal/basis-choice.md).
+constexpr double kMaxMeanGeneratorLength = 24;
+constexpr double kMinBasisChangeGain = 2;
 // After this many different repetitions, a change to the initial basis makes the program periodic.
 constexpr size_t kMaxDistinctRepetitionCount = 64;
 
@@ -69,7 +71,7 @@ size_t RepetitionCompiler::find_or_add_repetition(const Tableau& start) {
 
 Encoding RepetitionCompiler::select_segment_encoding(const Segment& segment, const Encoding& current) const {
   const double current_length = estimate_mean_length(current, segment.generators);
-  if (current_length <= kShortGeneratorLength) return current;
+  if (current_length <= kMaxMeanGeneratorLength) return current;
   // The preferred encoding can hold on the user's qubits at the start of the segment or at its end.
   const Encoding& at_start = plan_.preferred_encoding;
   const Encoding at_end{at_start.algebra, at_start.tableau.compose_after(segment.frame.compute_inverse())};

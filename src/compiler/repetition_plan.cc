@@ -15,6 +15,7 @@ namespace {
 constexpr uint32_t kRoundsPerStep = 5;
 constexpr uint32_t kMaxTrailingRoundCount = 2;  // So few rounds at the end of a repetition join the step before them.
 constexpr size_t kMaxOverlappingRoundCount = 64;
+constexpr double kShortGeneratorLength = 4;  // In modes, on average.
 
 constexpr size_t kMaxPooledGeneratorCount = 16384;
 
@@ -165,6 +166,13 @@ std::vector<BlockString> pool_generators(std::span<const PlannedSegment> segment
   return generators;
 }
 
+std::vector<BlockString> list_generators_of_two_repetitions(const Segment& repetition) {
+  std::vector<BlockString> generators = repetition.generators;
+  for (const BlockString& generator : repetition.generators)
+    repetition.frame.map_pauli(generator, generators.emplace_back());
+  return generators;
+}
+
 }  // namespace
 
 RepetitionPlan plan_repetition(const PlanInput& input) {
@@ -187,6 +195,11 @@ RepetitionPlan plan_repetition(const PlanInput& input) {
   }
   if (!encoding || (!suits_all_gates && segments.size() > 1)) {
     encoding = select_encoding(input.qubit_count, pool_generators(segments), input.observable);
+  } else if (segments.size() == 1 && segments.front().steps.size() == 1 &&
+             segments.front().segment.frame != Tableau(input.qubit_count)) {
+    // Otherwise a basis that suits only the first repetition would have to change at every sweep.
+    encoding = select_encoding(input.qubit_count, list_generators_of_two_repetitions(segments.front().segment),
+                               input.observable);
   }
   return {std::move(layers.gates), std::move(segments), std::move(*encoding)};
 }

@@ -97,11 +97,13 @@ std::vector<ScheduledGroup> schedule_instructions(const Segment& segment, bool k
   std::vector<ScheduledGroup> groups;
   for (uint32_t first = 0; first < instructions.size();) {
     const bool is_noise = instructions[first].rotation == nullptr;
+    // Consecutive channels share a slot, because each slot with noise costs a pass over the operator.
+    const auto joins_first = [&](const Instruction& instruction) {
+      if (is_noise) return instruction.rotation == nullptr;
+      return keep_gates_whole && instruction.gate_index == instructions[first].gate_index;
+    };
     uint32_t end = first + 1;
-    while ((is_noise || keep_gates_whole) && end < instructions.size() &&
-           instructions[end].gate_index == instructions[first].gate_index) {
-      ++end;
-    }
+    while (end < instructions.size() && joins_first(instructions[end])) ++end;
     const std::span group = instructions.subspan(first, end - first);
     uint32_t conflict = 0;
     for (const Instruction& instruction : group) {
@@ -113,8 +115,12 @@ std::vector<ScheduledGroup> schedule_instructions(const Segment& segment, bool k
       uint32_t& last_slot = last_slots[is_noise ? 1 : 0][instruction.generator];
       if (std::exchange(last_slot, slot) != slot) table.add_string(segment.get_string(instruction), slot);
     }
-    groups.push_back({first, end - first, slot});
-    first = end;
+    for (groups.push_back({first, 0, slot}); first < end; ++first) {
+      const bool starts_gate =
+          instructions[first].gate_index != instructions[groups.back().first_instruction].gate_index;
+      if (starts_gate) groups.push_back({first, 0, slot});
+      ++groups.back().instruction_count;
+    }
   }
   return groups;
 }

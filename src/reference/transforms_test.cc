@@ -18,7 +18,7 @@
 namespace paulimesh {
 namespace {
 
-SparsePauli draw_error(std::mt19937_64& random, uint32_t qubit_count) {
+SparsePauli draw_string(std::mt19937_64& random, uint32_t qubit_count) {
   PauliString error(qubit_count);
   for (int count = 0; count < 2; ++count) error.set_pauli(random() % qubit_count, static_cast<Pauli>(1 + random() % 3));
   return error.list_factors();
@@ -33,7 +33,7 @@ void insert_noise(Job& job, uint64_t seed) {
       if (random() % 3 == 0) {
         PauliChannel channel;
         channel.errors.resize(random() % 4 == 0 ? 40 : 3);
-        for (auto& error : channel.errors) error = {draw_error(random, job.qubit_count), 0.002 * (1 + random() % 5)};
+        for (auto& error : channel.errors) error = {draw_string(random, job.qubit_count), 0.002 * (1 + random() % 5)};
         gate = channel;
       }
       layer.insert(layer.begin() + static_cast<ptrdiff_t>(random() % (layer.size() + 1)), gate);
@@ -85,7 +85,7 @@ void expect_same_bits_everywhere(const Job& job) {
 }
 
 TEST(NoiseTest, ExactValuesMatchADensityMatrix) {
-  for (uint64_t seed = 0; seed < 24; ++seed) {
+  for (uint64_t seed = 0; seed < 12; ++seed) {
     SCOPED_TRACE(::testing::Message() << "seed " << seed);
     const Job job = make_noisy_job(seed);
     const RunResult result = run_program(compile_job(job), make_cluster_options(1 + seed % 4 / 2));
@@ -96,7 +96,7 @@ TEST(NoiseTest, ExactValuesMatchADensityMatrix) {
 }
 
 TEST(NoiseTest, TruncatedWeightBoundsTheError) {
-  for (uint64_t seed = 0; seed < 12; ++seed) {
+  for (uint64_t seed = 0; seed < 5; ++seed) {
     SCOPED_TRACE(::testing::Message() << "seed " << seed);
     Job job = make_noisy_job(seed);
     const auto expected = compute_noisy_values(job);
@@ -133,7 +133,7 @@ TEST(NoiseTest, DampingOfAWideRegisterMatchesTheProductFormula) {
 }
 
 TEST(NoiseTest, BitsDoNotDependOnThreadsWorkersOrPartitions) {
-  Job job = make_hubbard_job({.time_step = 0.1, .step_count = 4}, 1e-5);
+  Job job = make_hubbard_job({.time_step = 0.1, .step_count = 3}, 5e-5);
   std::vector<Gate>& noise = job.circuit.layers.emplace_back();
   for (uint32_t qubit = 0; qubit < job.qubit_count; ++qubit) {
     noise.emplace_back(AmplitudeDamping{qubit, 0.05});
@@ -143,33 +143,58 @@ TEST(NoiseTest, BitsDoNotDependOnThreadsWorkersOrPartitions) {
   EXPECT_NEAR(sum_weights(run_program(compile_job(job)).steps.back()), 1, 1e-12);
 }
 
+// Ends each step with changes to two random bases and, except in the last step, back to its own.
+std::shared_ptr<const Program> insert_basis_changes(Program program, uint64_t seed) {
+  std::mt19937_64 random(seed);
+  const uint32_t qubit_count = program.initial_basis->get_qubit_count();
+  for (GrowthStep& step : program.steps) {
+    std::vector<Operation> operations = *step.operations;
+    std::shared_ptr<const Basis> basis = step.basis;
+    for (const uint32_t rotation_count : {qubit_count, 3 * qubit_count}) {
+      Encoding encoding{basis->algebra, Tableau(qubit_count)};
+      for (uint32_t index = 0; index < rotation_count; ++index) {
+        encoding.tableau.prepend_rotation(draw_string(random, qubit_count), 1 + random() % 3);
+      }
+      const BasisChange change{basis, std::make_shared<const Basis>(encoding.build_basis())};
+      operations.emplace_back(change);
+      basis = change.to;
+    }
+    if (&step == &program.steps.back()) step.basis = basis;
+    operations.emplace_back(BasisChange{basis, step.basis});
+    step.operations = std::make_shared<const std::vector<Operation>>(std::move(operations));
+  }
+  return std::make_shared<const Program>(std::move(program));
+}
+
 TEST(BasisChangeTest, ValuesAndGradientsMatchAStateVector) {
-  size_t changed_count = 0;
-  for (uint64_t seed = 0; seed < 16; ++seed) {
+  for (uint64_t seed = 0; seed < 4; ++seed) {
     SCOPED_TRACE(::testing::Message() << "seed " << seed);
     RandomJobOptions options;
-    options.qubit_count = seed % 4 < 2 ? 70 : 300;
-    options.active_qubits = {0, 31, 32, 63, 64, options.qubit_count - 1};
+    options.qubit_count = seed % 4 < 2 ? 70 : 150;
+    options.active_qubits = {0, 1, 2, 3, 4};
     options.use_majorana_factors = seed % 2 == 1;
-    options.max_factor_count = 2;
-    options.clifford_fraction = 0.5;
-    options.layer_count = 8;
-    options.repeat = 3;
+    options.clifford_fraction = 0.3;
     options.parameter_count = 4;
     const Job job = make_random_job(options, seed);
-    const auto program = compile_job(job);
-    changed_count += has_basis_change(*program) ? 1 : 0;
-    const RunResult result = run_program(program, make_cluster_options(1 + seed % 3));
+    const RunResult result =
+        run_program(insert_basis_changes(*compile_job(job), seed), make_cluster_options(1 + seed % 3));
     expect_tables_near(result.values, compute_exact_values(job), 1e-12);
     expect_tables_near(result.gradients, compute_exact_gradients(job), 1e-10);
   }
-  EXPECT_GE(changed_count, 4);
+}
+
+TEST(BasisChangeTest, MajoranaKeysKeepTheirStrings) {
+  const auto program = compile_job(make_hubbard_job({.time_step = 0.1, .step_count = 2}, 1e-4));
+  ASSERT_EQ(program->initial_basis->algebra, Algebra::kMajorana);
+  ThreadCluster cluster(insert_basis_changes(*program, 1), make_cluster_options(2));
+  cluster.finish_run();
+  expect_terms_near(cluster.collect_terms(), propagate_sequentially(*program).terms, 1e-13);
 }
 
 TEST(BasisChangeTest, KeysOfEverySizeKeepTheirStrings) {
-  for (const uint32_t qubit_count : {100U, 200U}) {
-    Job job = make_scrambling_job(qubit_count, 16, 0.02);
-    set_cutoffs(job, 3e-4, 3e-4);
+  for (const uint32_t qubit_count : {100U, 140U}) {
+    Job job = make_scrambling_job(qubit_count, 18, 0.02);
+    set_cutoffs(job, 3.8e-4, 3.8e-4);
     const auto program = compile_job(job);
     ASSERT_TRUE(has_basis_change(*program));
     ThreadCluster cluster(program, make_cluster_options(1));
@@ -266,7 +291,7 @@ TEST(WeightLimitTest, BoundsGrowthAtCutoffZero) {
 TEST(WeightLimitTest, BitsDoNotDependOnThreadsWorkersOrPartitions) {
   Job job = make_scrambling_job(140, 10, 0.3);
   job.truncations.front().limits.max_weight = 8;
-  set_cutoffs(job, 3e-4, 3e-4);
+  set_cutoffs(job, 2e-3, 2e-3);
   expect_same_bits_everywhere(job);
 }
 

@@ -95,6 +95,8 @@ class KeyFormat {
   [[nodiscard]] PackedKey pack_modes(std::span<const Mode> modes, uint64_t* long_words) const;
   // Returns the key of the symmetric difference of `key` and `modes`, like pack_modes.
   [[nodiscard]] PackedKey toggle_modes(const PackedKey& key, std::span<const Mode> modes, uint64_t* long_words) const;
+  // `words` has one bit for each mode. A long result refers to it.
+  [[nodiscard]] PackedKey pack_dense_words(const uint64_t* words) const;
   void unpack_modes(const PackedKey& key, ModeList& modes) const;
 
  private:
@@ -105,7 +107,6 @@ class KeyFormat {
 
   [[nodiscard]] uint32_t get_field(const PackedKey& key, uint32_t index) const;
   void set_field(PackedKey& key, uint32_t index, uint64_t field) const;
-  [[nodiscard]] PackedKey pack_dense_words(const uint64_t* words) const;
 
   uint32_t mode_count_;
   uint32_t dense_word_count_;

@@ -23,10 +23,9 @@ class KeyRewriter {
     for (const SignedModeList& image : express_modes(from, to)) add_image(image);
   }
 
-  // Replaces `modes` with the modes of the same string in the new basis. Returns true if its sign changes.
-  bool rewrite_modes(ModeList& modes) const {
+  // Stores the same string in the new basis in `product`, with one bit for each mode. Returns true if its sign changes.
+  bool rewrite_modes(const ModeList& modes, LongKeyWords& product) const {
     const uint32_t word_count = format_.get_word_count(kLongClass);
-    LongKeyWords product;
     std::fill_n(product.begin(), word_count, 0);
     uint32_t exponent = has_imaginary_phase(algebra_, modes) ? 1 : 0;
     uint64_t exchanged = 0;
@@ -38,13 +37,8 @@ class KeyRewriter {
         product[word.index] ^= word.modes;
       }
     }
-    modes.clear();
-    for (uint32_t word = 0; word < word_count; ++word) {
-      for (uint64_t bits = product[word]; bits != 0; bits &= bits - 1) {
-        modes.push_back(static_cast<Mode>(word * 64 + std::countr_zero(bits)));
-      }
-    }
-    exponent += 2 * __builtin_parityll(exchanged) + (has_imaginary_phase(algebra_, modes) ? 3 : 0);
+    // The string is Hermitian, so an odd exponent is the imaginary phase of the product's own modes.
+    exponent += 2 * __builtin_parityll(exchanged);
     return (exponent & 2) != 0;
   }
 
@@ -112,9 +106,9 @@ void change_basis(WorkerOperator& state, const Basis& from, const Basis& to) {
     LongKeyWords long_words;
     store.visit_block(block, [&](TermId id) {
       state.format.unpack_modes(store.get_key(id), modes);
-      const double sign = rewriter.rewrite_modes(modes) ? -1 : 1;
+      const double sign = rewriter.rewrite_modes(modes, long_words) ? -1 : 1;
       for (double& column : std::span(store.get_columns(id), state.column_count)) column *= sign;
-      const PackedKey key = state.format.pack_modes(modes, long_words.data());
+      const PackedKey key = state.format.pack_dense_words(long_words.data());
       if (state.format.get_size_class(key) == size_class) {
         state.format.store_key(key, size_class, store.get_key_words(id));
       } else {
