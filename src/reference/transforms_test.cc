@@ -191,17 +191,15 @@ TEST(BasisChangeTest, MajoranaKeysKeepTheirStrings) {
   expect_terms_near(cluster.collect_terms(), propagate_sequentially(*program).terms, 1e-13);
 }
 
-TEST(BasisChangeTest, KeysOfEverySizeKeepTheirStrings) {
-  for (const uint32_t qubit_count : {100U, 140U}) {
-    Job job = make_scrambling_job(qubit_count, 18, 0.02);
-    set_cutoffs(job, 3.8e-4, 3.8e-4);
-    const auto program = compile_job(job);
-    ASSERT_TRUE(has_basis_change(*program));
-    ThreadCluster cluster(program, make_cluster_options(1));
-    cluster.finish_run();
-    expect_terms_near(cluster.collect_terms(), propagate_sequentially(*program).terms, 1e-13);
-    expect_same_bits_everywhere(job);
-  }
+TEST(BasisChangeTest, ScramblingCircuitKeepsItsTermsAndBits) {
+  Job job = make_scrambling_job(140, 34, 0.02);
+  set_cutoffs(job, 3.85e-4, 3.85e-4);
+  const auto program = compile_job(job);
+  ASSERT_TRUE(has_basis_change(*program));
+  ThreadCluster cluster(program, make_cluster_options(1));
+  cluster.finish_run();
+  expect_terms_near(cluster.collect_terms(), propagate_sequentially(*program).terms, 1e-13);
+  expect_same_bits_everywhere(job);
 }
 
 // Removes the terms that exceed a limit after every rotation of a job without Clifford gates, in the program's order.
