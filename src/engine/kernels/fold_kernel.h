@@ -37,16 +37,20 @@ class FoldKernel {
       }
     }
 
-    const Window& window = context_.window;
-    const uint64_t max_length = context_.table.get_format().get_max_length(size_class_);
     Tally& tally = workspace_.tally;
-    tally.max_skipped_count += term_count * std::min<uint64_t>(window.gate_count, max_length * window.max_mode_degree);
+    tally.max_skipped_count += term_count * get_max_gate_count();
     tally.swept_count += term_count;
     tally.erased_count += removed_count;
     tally.retained_count += term_count - removed_count;
   }
 
  private:
+  // A bound on the number of the window's gates that a term of this block anticommutes with.
+  [[nodiscard]] uint64_t get_max_gate_count() const {
+    const uint64_t max_length = context_.table.get_format().get_max_length(size_class_);
+    return std::min<uint64_t>(context_.window.gate_count, max_length * context_.window.max_mode_degree);
+  }
+
   // Gathers the stored values and the attenuations, and finds the slots that may have an expectation value.
   void read_terms() {
     const uint32_t slot_count = slot_count_;
@@ -55,7 +59,7 @@ class FoldKernel {
         columns_[column][slot] = slots_[slot * stride_ + column];
     }
     const TransposedBlock transposed(context_.table, keys_, block_, slot_count, workspace_);
-    transposed.sum_attenuations(context_.window, attenuations_.data());
+    transposed.sum_attenuations(context_.window, get_max_gate_count(), attenuations_.data());
     if (context_.evaluator == nullptr) return;
     for (const ParitySet& checks : context_.evaluator->get_checks()) {
       const BlockBitmap rejected = transposed.find_odd_slots(checks);

@@ -47,7 +47,8 @@ class TransposedBlock {
   }
 
   // Stores each slot's attenuation under all gates of `window`, up to a multiple of 64 slots.
-  void sum_attenuations(const Window& window, Attenuation* attenuations) const {
+  // No term anticommutes with more than `max_gate_count` of them.
+  void sum_attenuations(const Window& window, uint64_t max_gate_count, Attenuation* attenuations) const {
     // Each addend is a row of slots and the attenuation that they gain.
     const size_t max_count = window.single_attenuations.size() + window.gate_classes.size() * kCountBitCount;
     uint64_t* const rows = workspace_.addend_rows.reset_size(max_count * (kRowWordCount + 1));
@@ -75,11 +76,18 @@ class TransposedBlock {
       }
     }
     keep_addends(window.single_attenuations.size(), [&](size_t index) { return window.single_attenuations[index]; });
+    const bool has_short_counts = max_gate_count >> kShortCountBitCount == 0;
     for (const GateClass& gate_class : window.gate_classes) {
       for (size_t word = 0; word < word_count_; word += kRealsPerVector) {
-        count_odd_parities(gate_class.gates, word, rows + count * kRowWordCount + word);
+        uint64_t* output = rows + count * kRowWordCount + word;
+        if (has_short_counts) {
+          count_odd_parities<kShortCountBitCount>(gate_class.gates, word, output);
+        } else {
+          count_odd_parities<kCountBitCount>(gate_class.gates, word, output);
+        }
       }
-      keep_addends(kCountBitCount, [&](size_t bit) { return gate_class.attenuation << bit; });
+      keep_addends(has_short_counts ? kShortCountBitCount : kCountBitCount,
+                   [&](size_t bit) { return gate_class.attenuation << bit; });
     }
     add_weights(rows, {weights, count}, attenuations);
   }
@@ -87,6 +95,8 @@ class TransposedBlock {
  private:
   static constexpr size_t kGroupSize = ParitySet::kGroupSize;
   static constexpr size_t kCountBitCount = std::bit_width(kMaxWindowWordCount * 64);
+
+  static constexpr size_t kShortCountBitCount = 7;
 
   struct Group {
     Words members[kGroupSize];  // NOLINT(modernize-avoid-c-arrays): std::array would drop the vector attribute.
@@ -157,14 +167,15 @@ class TransposedBlock {
 
   // Adds `first` and `second` to `sum`, bit by bit, and returns the carries.
   static PAULIMESH_INLINE Words add_bits(Words& sum, Words first, Words second) {
-    const Words carries = (first & second) | ((first ^ second) & sum);
-    sum ^= first ^ second;
+    const Words carries = (first & second) | (sum & (first | second));
+    sum = sum ^ first ^ second;
     return carries;
   }
 
   // Stores row b of the number of odd parities in each slot, in binary, at output + b x kRowWordCount.
+  template <size_t kBitCount>
   void count_odd_parities(const ParitySet& parities, size_t word, uint64_t* output) const {
-    Words bits[kCountBitCount] = {};  // NOLINT(modernize-avoid-c-arrays): std::array would drop the vector attribute.
+    Words bits[kBitCount] = {};  // NOLINT(modernize-avoid-c-arrays): std::array would drop the vector attribute.
     for (size_t group = 0; group < parities.get_group_count(); ++group) {
       const Group values = evaluate_group(parities.get_group(group), word);
       const auto& members = values.members;
@@ -174,10 +185,10 @@ class TransposedBlock {
       const Words high_fours = add_bits(bits[1], high_twos, add_bits(bits[0], members[6], members[7]));
       Words carries = add_bits(bits[2], low_fours, high_fours);
 #pragma GCC unroll 16
-      for (size_t bit = 3; bit < kCountBitCount; ++bit) carries = add_bits(bits[bit], carries, Words{});
+      for (size_t bit = 3; bit < kBitCount; ++bit) carries = add_bits(bits[bit], carries, Words{});
     }
 #pragma GCC unroll 16
-    for (size_t bit = 0; bit < kCountBitCount; ++bit) store_value(output + bit * kRowWordCount, bits[bit]);
+    for (size_t bit = 0; bit < kBitCount; ++bit) store_value(output + bit * kRowWordCount, bits[bit]);
   }
 
   void add_weights(const uint64_t* rows, std::span<const Attenuation> weights, Attenuation* attenuations) const {

@@ -11,7 +11,7 @@ namespace {
 
 // Candidates in a lane. The state of a local lane and the terms that it touches fit a core's L2 cache. Crossing lanes
 // are larger because each adds a section to every message.
-constexpr uint64_t kLocalLaneSize = 1024;
+constexpr uint64_t kLocalLaneSize = 320;
 constexpr uint64_t kCrossingLaneSize = 4096;
 constexpr uint64_t kMinLaneSize = 128;
 constexpr uint64_t kMinLanesPerThread = 4;
