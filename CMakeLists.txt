@@ -33,9 +33,6 @@ endif()
 # Defines the library paulimesh_NAME from the sources in the current directory, and NAME_test from its *_test.cc files.
 function(add_component name)
   cmake_parse_arguments(ARG "" "" "LIBRARIES;TEST_LIBRARIES" ${ARGN})
-  # A component that is not in the tree yet is left out of the link.
-  list(TRANSFORM ARG_LIBRARIES REPLACE "^(paulimesh_.*)$" "$<TARGET_NAME_IF_EXISTS:\\1>")
-  list(TRANSFORM ARG_TEST_LIBRARIES REPLACE "^(paulimesh_.*)$" "$<TARGET_NAME_IF_EXISTS:\\1>")
   file(GLOB_RECURSE sources CONFIGURE_DEPENDS *.cc)
   set(tests ${sources})
   list(FILTER tests INCLUDE REGEX "_test\\.cc$")
