@@ -43,7 +43,9 @@ class ApiConnection:
         deadline = time.monotonic() + RETRY_SECONDS
         while True:
             try:
-                status, text = await self._exchange_messages(method, target, b"" if body is None else json.dumps(body).encode())
+                status, text = await self._exchange_messages(
+                    method, target, b"" if body is None else json.dumps(body).encode()
+                )
             except (OSError, asyncio.IncompleteReadError) as error:
                 status, text = 503, str(error).encode()
             if status < 300:

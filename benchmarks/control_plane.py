@@ -53,11 +53,13 @@ def find_process(config: dict[str, Any], name: str) -> int:
 def read_usage(pid: int) -> tuple[float, int]:
     """Returns the process's CPU seconds and resident MiB."""
     fields = Path(f"/proc/{pid}/stat").read_text().rsplit(")", 1)[1].split()
-    return (int(fields[11]) + int(fields[12])) / os.sysconf("SC_CLK_TCK"), int(fields[21]) * resource.getpagesize() >> 20
+    return (int(fields[11]) + int(fields[12])) / os.sysconf("SC_CLK_TCK"), int(
+        fields[21]
+    ) * resource.getpagesize() >> 20
 
 
-async def run_job(api: ApiConnection, index: int) -> str:
-    job_id = (await api.fetch_json("POST", f"/v1/jobs?user=user{index % 40}", make_job(index)))["id"]
+async def run_job(api: ApiConnection, job: dict[str, Any]) -> str:
+    job_id = (await api.fetch_json("POST", f"/v1/jobs?user=user{random.randrange(40)}", job))["id"]
     state = (await api.fetch_json("GET", f"/v1/jobs/{job_id}/result?wait=60"))["state"]
     if state != "succeeded":
         raise RuntimeError(f"job {job_id} is {state}")
@@ -68,14 +70,26 @@ async def time_small_jobs(api: ApiConnection, label: str) -> None:
     seconds = []
     for index in range(200):
         start = time.monotonic()
-        await run_job(api, index)
+        await run_job(api, make_job(index))
         seconds.append(time.monotonic() - start)
     print(f"submit to result, {label}: {format_latencies(seconds)}")
 
 
+async def measure_sweep(config: dict[str, Any]) -> None:
+    api = ApiConnection(config)
+    job = make_job(0) | {"parameters": [{"angle": index / 1000} for index in range(1000)]}
+    job["circuit"] = {"layers": [[{"pauli": "X0 X1", "parameter": "angle"}]]}
+    seconds = []
+    for _ in range(5):
+        start = time.monotonic()
+        await run_job(api, job)
+        seconds.append(time.monotonic() - start)
+    print(f"sweep of 1,000 points: {format_latencies(seconds)}")
+
+
 async def measure_history(config: dict[str, Any], job_count: int) -> None:
     api = ApiConnection(config)
-    first_id = await run_job(api, 0)
+    first_id = await run_job(api, make_job(0))
     first_result = await api.fetch_json("GET", f"/v1/jobs/{first_id}/result")
     await time_small_jobs(api, "new cluster")
     indices = iter(range(job_count))
@@ -83,7 +97,7 @@ async def measure_history(config: dict[str, Any], job_count: int) -> None:
     async def submit_jobs() -> None:
         connection = ApiConnection(config)
         for index in indices:
-            await run_job(connection, index)
+            await run_job(connection, make_job(index))
 
     start = time.monotonic()
     await asyncio.gather(*(submit_jobs() for _ in range(SUBMITTER_COUNT)))
@@ -98,7 +112,7 @@ async def measure_history(config: dict[str, Any], job_count: int) -> None:
     )
     os.kill(leader_pid, signal.SIGKILL)
     start = time.monotonic()
-    await run_job(api, 0)
+    await run_job(api, make_job(0))
     print(f"leader killed: next job done after {time.monotonic() - start:.1f} s", end="")
     if await api.fetch_json("GET", f"/v1/jobs/{first_id}/result") != first_result:
         raise RuntimeError(f"the result of job {first_id} has changed")
@@ -106,8 +120,14 @@ async def measure_history(config: dict[str, Any], job_count: int) -> None:
     print(f", all jobs listed after {time.monotonic() - start:.1f} s")
 
 
-async def run_client(config: dict[str, Any], job_count: int, barrier: asyncio.Barrier, options: argparse.Namespace,
-                     user: str, latencies: dict[str, list[float]]) -> None:
+async def run_client(
+    config: dict[str, Any],
+    job_count: int,
+    barrier: asyncio.Barrier,
+    options: argparse.Namespace,
+    user: str,
+    latencies: dict[str, list[float]],
+) -> None:
     token = (await ApiConnection(config).fetch_json("POST", "/v1/tokens", {"user": user}))["token"]
     api = ApiConnection(config | {"token": token})
     job_ids = [(await api.fetch_json("POST", "/v1/jobs", make_job(index)))["id"] for index in range(job_count)]
@@ -129,13 +149,19 @@ async def run_client(config: dict[str, Any], job_count: int, barrier: asyncio.Ba
 
 async def measure_load(config: dict[str, Any], options: argparse.Namespace) -> None:
     api = ApiConnection(config)
-    while sum(worker["state"] == "up" for worker in (await api.fetch_json("GET", "/v1/cluster"))["workers"]) != options.workers:
+    while (
+        sum(worker["state"] == "up" for worker in (await api.fetch_json("GET", "/v1/cluster"))["workers"])
+        != options.workers
+    ):
         await asyncio.sleep(1)
     latencies: dict[str, list[float]] = defaultdict(list)
     barrier = asyncio.Barrier(options.clients + 1)
     job_count = (options.workers + options.queued_jobs) // options.clients
     clients = asyncio.gather(
-        *(run_client(config, job_count, barrier, options, f"user{index}", latencies) for index in range(options.clients))
+        *(
+            run_client(config, job_count, barrier, options, f"user{index}", latencies)
+            for index in range(options.clients)
+        )
     )
     await barrier.wait()
     before = await api.fetch_json("GET", "/v1/cluster")
@@ -144,7 +170,9 @@ async def measure_load(config: dict[str, Any], options: argparse.Namespace) -> N
     await clients
     after = await api.fetch_json("GET", "/v1/cluster")
     print(f"jobs: {before['job_counts']} to {after['job_counts']}; leader: {before['leader']} to {after['leader']}")
-    print(f"leader: {(read_usage(leader_pid)[0] - cpu_seconds) / options.seconds:.2f} cores, {read_usage(leader_pid)[1]} MiB")
+    print(
+        f"leader: {(read_usage(leader_pid)[0] - cpu_seconds) / options.seconds:.2f} cores, {read_usage(leader_pid)[1]} MiB"
+    )
     for kind, seconds in sorted(latencies.items()):
         print(f"{kind}: {format_latencies(seconds)}")
     print(f"all requests: {format_latencies([value for seconds in latencies.values() for value in seconds])}")
@@ -157,7 +185,9 @@ def run_load(config: dict[str, Any], options: argparse.Namespace) -> None:
     names = [f"model-{index}" for index in range(options.workers)]
     with multiprocessing.Pool(MODEL_WORKER_PROCESS_COUNT) as pool:
         for index in range(MODEL_WORKER_PROCESS_COUNT):
-            pool.apply_async(run_model_workers, (config, names[index::MODEL_WORKER_PROCESS_COUNT]), error_callback=print)
+            pool.apply_async(
+                run_model_workers, (config, names[index::MODEL_WORKER_PROCESS_COUNT]), error_callback=print
+            )
         asyncio.run(measure_load(config, options))
 
 
@@ -180,9 +210,11 @@ def main() -> None:
             return config
 
         try:
+            asyncio.run(measure_sweep(start_cluster()))
             if options.finished_jobs > 0:
                 asyncio.run(measure_history(start_cluster(), options.finished_jobs))
-            run_load(start_cluster(), options)
+            if options.workers > 0:
+                run_load(start_cluster(), options)
         finally:
             subprocess.run([options.binary, "cluster", "down", "--directory", directory], check=True)
 

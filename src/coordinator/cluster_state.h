@@ -199,6 +199,7 @@ struct ClusterState {
   std::deque<MetadataWrite> writes;
   uint64_t write_count = 0;
   uint64_t durable_write_count = 0;
+  std::string write_error;            // While etcd rejects the next write.
   uint64_t deletion_write_count = 0;  // As JobEntry::write_count, for all deleted jobs.
   std::vector<ControlEvent> events;
   std::set<const WorkerState*> changed_workers;

@@ -69,11 +69,13 @@ bool Leader::commit_writes() {
       break;
     } catch (const EtcdError& error) {
       if (!has_failed) log_warning("etcd_write_failed", {{"message", error.what()}});
+      shared_.lock_state()->write_error = error.what();
       if (!shared_.sleep_for(kRetrySeconds)) return false;
     }
   }
   auto state = shared_.lock_state();
   state->durable_write_count += batch.size();
+  state->write_error.clear();
   state.notify_commit();
   return true;
 }

@@ -118,11 +118,13 @@ void use_idle_workers(ClusterState& state, ClusterLoad& load, const RunningAttem
     }
     return;
   }
-  if (running.job->record->settings.worker_count) return;
+  const size_t max_worker_count = running.job->record->settings.worker_count.value_or(UINT32_MAX);
+  if (workers.size() >= max_worker_count) return;
   const double useful_thread_count =
       std::min(2 * get_efficient_thread_count(*running.run),
                thread_count * running.run->progress.step_seconds / kMinSpreadStepSeconds);
-  idle_workers.resize((idle_workers.size() + competitor_count - 1) / competitor_count);
+  idle_workers.resize(
+      std::min((idle_workers.size() + competitor_count - 1) / competitor_count, max_worker_count - workers.size()));
   double new_thread_count = thread_count;
   size_t added_count = 0;
   for (const WorkerLoad* worker : idle_workers) {

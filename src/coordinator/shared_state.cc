@@ -60,8 +60,10 @@ bool SharedState::Lock::wait_for_worker(const std::string& name, double seconds,
 
 void SharedState::Lock::wait_until_durable(uint64_t write_count) {
   if (!wait_for_commit(kCommitTimeoutSeconds, [&] { return shared_.state_.durable_write_count >= write_count; })) {
+    const std::string& error = shared_.state_.write_error;
     throw RequestError(RequestErrorKind::kUnavailable,
-                       "etcd has not confirmed a write: it has no quorum, or the leader has changed");
+                       "etcd has not confirmed a write: it has no quorum or space, or the leader has changed" +
+                           (error.empty() ? "" : " (" + error + ")"));
   }
 }
 
