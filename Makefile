@@ -1,6 +1,6 @@
 # docs/development.md describes the targets and variables.
 JOBS ?= $(shell nproc)
-# Each test stage starts clusters of several processes, so one stage runs at a time for every 8 cores.
+# The number of parallel test stages, and of parallel tests in a stage. A test may start a dozen processes.
 STAGE_JOBS ?= $(shell expr \( $(JOBS) + 7 \) / 8)
 PYTHON ?= python3
 MONOPROP_PYTHON ?= build-monoprop/bin/python
@@ -110,7 +110,8 @@ $(addprefix test-unit-,$(VARIANTS)): test-unit-%: compile-%
 	$(PREFIX_$*) ctest --test-dir $(DIRECTORY_$*) --output-on-failure --no-tests=error --parallel $(STAGE_JOBS)
 
 $(addprefix test-system-,$(VARIANTS)): test-system-%: compile-% .venv/installed
-	PAULIMESH_BINARY=$(CURDIR)/$(DIRECTORY_$*)/bin/paulimesh $(PREFIX_$*) $(PYTEST) tests
+	PAULIMESH_BINARY=$(CURDIR)/$(DIRECTORY_$*)/bin/paulimesh $(PREFIX_$*) $(PYTEST) \
+	  --numprocesses=$(STAGE_JOBS) tests
 
 test-python: compile-release .venv/installed
 	$(PYTEST) python/tests
