@@ -170,9 +170,8 @@ async def measure_load(config: dict[str, Any], options: argparse.Namespace) -> N
     await clients
     after = await api.fetch_json("GET", "/v1/cluster")
     print(f"jobs: {before['job_counts']} to {after['job_counts']}; leader: {before['leader']} to {after['leader']}")
-    print(
-        f"leader: {(read_usage(leader_pid)[0] - cpu_seconds) / options.seconds:.2f} cores, {read_usage(leader_pid)[1]} MiB"
-    )
+    final_cpu_seconds, resident_size = read_usage(leader_pid)
+    print(f"leader: {(final_cpu_seconds - cpu_seconds) / options.seconds:.2f} cores, {resident_size} MiB")
     for kind, seconds in sorted(latencies.items()):
         print(f"{kind}: {format_latencies(seconds)}")
     print(f"all requests: {format_latencies([value for seconds in latencies.values() for value in seconds])}")
