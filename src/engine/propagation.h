@@ -56,7 +56,7 @@ struct Progress {
   uint64_t term_count = 0;
   // By rank, for the last step. Equal on all workers.
   std::vector<uint64_t> worker_term_counts;
-  std::vector<double> worker_busy_seconds;  // Time outside Communicator::receive_message.
+  std::vector<double> worker_busy_seconds;  // Time outside the Communicator.
 };
 
 // One worker's part of one propagation. "Collective" methods are called by all workers in the same order.

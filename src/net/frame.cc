@@ -17,10 +17,19 @@ uint64_t compute_frame_checksum(const Frame& frame) {
 
 }  // namespace
 
+uint64_t get_monotonic_nanoseconds() {
+  return std::chrono::nanoseconds(std::chrono::steady_clock::now().time_since_epoch()).count();
+}
+
 Frame make_frame(FrameType type, std::string payload, const StreamId& stream, uint64_t sequence) {
   if (payload.size() > UINT32_MAX) throw NetworkError(fmt::format("a frame cannot hold {} bytes", payload.size()));
   const auto payload_size = static_cast<uint32_t>(payload.size());
-  Frame frame{{.type = type, .payload_size = payload_size, .stream = stream, .sequence = sequence}, std::move(payload)};
+  Frame frame{{.type = type,
+               .payload_size = payload_size,
+               .stream = stream,
+               .sequence = sequence,
+               .send_time = get_monotonic_nanoseconds()},
+              std::move(payload)};
   frame.header.checksum = compute_frame_checksum(frame);
   return frame;
 }

@@ -39,14 +39,17 @@ struct FrameHeader {
   uint32_t payload_size = 0;
   StreamId stream{};
   uint64_t sequence = 0;
-  uint64_t checksum = 0;  // Covers the fields above and the payload.
+  uint64_t send_time = 0;  // From get_monotonic_nanoseconds.
+  uint64_t checksum = 0;   // Covers the fields above and the payload.
 };
-static_assert(sizeof(FrameHeader) == 48);
+static_assert(sizeof(FrameHeader) == 56);
 
 struct Frame {
   FrameHeader header;
   std::string payload;
 };
+
+uint64_t get_monotonic_nanoseconds();
 
 Frame make_frame(FrameType type, std::string payload, const StreamId& stream = {}, uint64_t sequence = 0);
 

@@ -62,16 +62,17 @@ bool PeerLink::read_available() {
                                      stream_.run, stream_.epoch));
     }
     ++received_count_;
-    message_ = std::move(frame->payload);
+    message_ = std::move(frame);
   } catch (const NetworkError&) {
     receive_error_ = std::current_exception();
   }
   return true;
 }
 
-std::string PeerLink::take_message() {
+std::string PeerLink::take_message(uint64_t wait_start_time) {
   if (!message_) std::rethrow_exception(receive_error_);
-  std::string message = std::move(*message_);
+  transit_meter_.record_message(message_->header.send_time, wait_start_time, get_monotonic_nanoseconds());
+  std::string message = std::move(message_->payload);
   message_.reset();
   return message;
 }

@@ -10,6 +10,7 @@
 #include <string>
 
 #include "net/frame.h"
+#include "net/transit_meter.h"
 
 namespace paulimesh {
 
@@ -33,7 +34,8 @@ class PeerLink {
   // Reads until one message is complete or the socket would block. Returns whether take_message can be called.
   bool read_available();
   // Throws NetworkError if the link failed before the message was complete.
-  std::string take_message();
+  std::string take_message(uint64_t wait_start_time);
+  double take_transit_seconds() { return transit_meter_.take_seconds(); }
   [[nodiscard]] bool can_take_message() const { return message_ || receive_error_; }
   [[nodiscard]] uint64_t get_received_count() const { return received_count_; }
   [[nodiscard]] size_t get_partial_size() const { return reader_.get_received_size(); }
@@ -51,7 +53,8 @@ class PeerLink {
   std::condition_variable connected_;
 
   FrameReader reader_;
-  std::optional<std::string> message_;
+  std::optional<Frame> message_;
+  TransitMeter transit_meter_;
   std::exception_ptr receive_error_;
   uint64_t received_count_ = 0;
 };

@@ -15,27 +15,13 @@ constexpr size_t kReadAheadMessageSize = 64 << 10;
 constexpr int kProbesPerTimeout = 4;
 constexpr std::chrono::milliseconds kFlushPollInterval{1};
 constexpr std::chrono::microseconds kSpinTimeout{200};
-
-// Peers in lock-step mostly answer within the time that an idle processor takes to wake up. Yielding keeps the wait
-// cheap if other threads need the processor.
-bool spin_for_message(PeerLink& link) {
-  for (const auto deadline = Clock::now() + kSpinTimeout; !link.read_available(); std::this_thread::yield()) {
-    if (Clock::now() > deadline) return false;
-  }
-  return true;
-}
+constexpr std::chrono::milliseconds kSpinBackoff{100};
 
 }  // namespace
 
 SocketCommunicator::SocketCommunicator(StreamRouter& router, const StreamId& stream, std::vector<PeerAddress> peers,
                                        uint32_t rank, const TlsContext* tls, const WaitOptions& wait)
-    : router_(router),
-      stream_(stream),
-      peers_(std::move(peers)),
-      rank_(rank),
-      tls_(tls),
-      wait_(wait),
-      transfer_seconds_(peers_.size()) {
+    : router_(router), stream_(stream), peers_(std::move(peers)), rank_(rank), tls_(tls), wait_(wait) {
   for (size_t peer = 0; peer < peers_.size(); ++peer) links_.emplace_back(stream_);
   router_.register_stream(stream_, *this);
 }
@@ -72,6 +58,7 @@ void SocketCommunicator::send_message(uint32_t peer, std::string message) {
 std::string SocketCommunicator::receive_message(uint32_t peer) {
   connect_lazily(peer);
   PeerLink& link = links_[peer];
+  const uint64_t wait_start_time = get_monotonic_nanoseconds();
   if (!spin_for_message(link)) {
     wait_for_peer(peer, true, [&] {
       poll_links(peer);
@@ -79,12 +66,25 @@ std::string SocketCommunicator::receive_message(uint32_t peer) {
     });
   }
   try {
-    std::string message = link.take_message();
+    std::string message = link.take_message(wait_start_time);
     if (message.size() >= kReadAheadMessageSize) read_ahead_peers_.insert(peer);
     return message;
   } catch (const NetworkError& error) {
     throw_peer_error(peer, error);
   }
+}
+
+// Peers in lock-step mostly answer within the time that an idle processor takes to wake up.
+bool SocketCommunicator::spin_for_message(PeerLink& link) {
+  const auto start_time = Clock::now();
+  for (auto now = start_time; !link.read_available();) {
+    if (now < next_spin_time_ || now > start_time + kSpinTimeout) return false;
+    std::this_thread::yield();
+    const auto yield_time = std::exchange(now, Clock::now());
+    // A long yield shows that the processor is contended. A thread that sleeps then runs again sooner.
+    if (now > yield_time + kSpinTimeout) next_spin_time_ = now + kSpinBackoff;
+  }
+  return true;
 }
 
 void SocketCommunicator::flush_messages() {
@@ -97,8 +97,14 @@ void SocketCommunicator::flush_messages() {
   }
 }
 
-std::vector<double> SocketCommunicator::take_transfer_seconds() {
-  return std::exchange(transfer_seconds_, std::vector<double>(peers_.size()));
+TransitSummary SocketCommunicator::take_transit_summary() {
+  TransitSummary summary;
+  for (uint32_t peer = 0; peer < get_size(); ++peer) {
+    const double seconds = links_[peer].take_transit_seconds();
+    summary.other_seconds += std::min(seconds, summary.slowest_seconds);
+    if (seconds > summary.slowest_seconds) summary = {peer, seconds, summary.other_seconds};
+  }
+  return summary;
 }
 
 void SocketCommunicator::poll_links(uint32_t peer) {
@@ -114,13 +120,9 @@ void SocketCommunicator::poll_links(uint32_t peer) {
     polled_peers.push_back(other);
     entries.push_back({links_[other].get_descriptor(), POLLIN, 0});
   }
-  const auto start = Clock::now();
   const int ready_count = poll(entries.data(), entries.size(), static_cast<int>(kCancellationPollInterval.count()));
-  const double seconds = std::chrono::duration<double>(Clock::now() - start).count();
   for (size_t index = 0; index < entries.size(); ++index) {
-    PeerLink& polled = links_[polled_peers[index]];
-    if (polled.get_partial_size() > 0) transfer_seconds_[polled_peers[index]] += seconds;
-    if (entries[index].revents != 0 || ready_count == 0) polled.read_available();
+    if (entries[index].revents != 0 || ready_count == 0) links_[polled_peers[index]].read_available();
   }
 }
 

@@ -46,8 +46,8 @@ class SocketCommunicator final : public Communicator {
 
   // Waits until the kernel has all queued messages, which the destructor would discard.
   void flush_messages();
-  // Returns, by peer, the time since the last call during which an awaited message had arrived only in part.
-  std::vector<double> take_transfer_seconds();
+  // Covers the time since the last call.
+  TransitSummary take_transit_summary();
 
   // For StreamRouter, on any thread. `peer` is not validated yet.
   void attach_connection(uint64_t peer, Connection connection);
@@ -57,6 +57,7 @@ class SocketCommunicator final : public Communicator {
   void connect_lazily(uint32_t peer);
   // Repeats `make_progress`, which waits for at most kCancellationPollInterval, until it returns true.
   void wait_for_peer(uint32_t peer, bool is_receiving, const std::function<bool()>& make_progress);
+  bool spin_for_message(PeerLink& link);
   void poll_links(uint32_t peer);
   // Returns whether `peer` is reachable and, if `is_receiving`, has sent no message that is still missing here.
   bool probe_peer(uint32_t peer, bool is_receiving, std::chrono::milliseconds timeout);
@@ -70,7 +71,7 @@ class SocketCommunicator final : public Communicator {
   WaitOptions wait_;
   std::deque<PeerLink> links_;
   std::set<uint32_t> read_ahead_peers_;
-  std::vector<double> transfer_seconds_;
+  std::chrono::steady_clock::time_point next_spin_time_;
   BackgroundWriter writer_;
 };
 

@@ -91,7 +91,7 @@ TEST_P(SocketCommunicatorTest, DeliversAllToAllExchangesInOrder) {
   for (uint32_t rank = 0; rank < kSize; ++rank) {
     threads.emplace_back([&, rank] {
       const auto communicator = make_communicator(rank);
-      for (const size_t size : {0, 1, 16336, 16337, 3'000'000, 0, 70'000, 3'000'000, 5}) {
+      for (const size_t size : {0, 1, 16328, 16329, 3'000'000, 0, 70'000, 3'000'000, 5}) {
         for (uint32_t step = 1; step < kSize; ++step) {
           communicator->send_message((rank + step) % kSize, make_message(rank, (rank + step) % kSize, size));
         }

@@ -8,20 +8,26 @@ namespace paulimesh {
 namespace {
 
 // Hysteresis: a member's cost must be out of range in each of several consecutive windows.
-constexpr size_t kWindowCount = 3;
+constexpr size_t kWindowCount = 4;
 constexpr double kWindowSeconds = 0.1;
-constexpr double kSlowRatio = 1.75;
-constexpr double kRecoveredRatio = 0.6;
-constexpr double kTargetRatio = 0.9;
+constexpr double kSlowRatio = 1.6;
+constexpr double kRecoveredRatio = 0.55;
 constexpr double kMinSpeed = 0.05;
 // Below this mean, a step's cost does not depend on the shares.
 constexpr uint64_t kMinTermCountPerMember = 2000;
-constexpr double kStragglerSpeed = 0.4;
+constexpr double kStragglerSpeed = 0.34;
 constexpr double kStragglerShare = 0.05;
 constexpr double kMemoryFill = 0.9;
 constexpr double kMinShareChange = 0.05;
 
 double compute_sum(const std::vector<double>& values) { return std::reduce(values.begin(), values.end()); }
+
+// Returns the element at `fraction` of the sorted `values`, with the index rounded down.
+double compute_quantile(std::vector<double> values, double fraction) {
+  const auto selected = values.begin() + static_cast<ptrdiff_t>(fraction * static_cast<double>(values.size() - 1));
+  std::ranges::nth_element(values, selected);
+  return *selected;
+}
 
 std::vector<double> normalize_shares(std::vector<double> shares) {
   const double sum = compute_sum(shares);
@@ -46,13 +52,6 @@ std::vector<double> cap_shares(std::vector<double> shares, const std::vector<dou
 }
 
 }  // namespace
-
-double compute_median(std::vector<double> values) {
-  if (values.empty()) return 0;
-  const auto middle = values.begin() + (std::ssize(values) - 1) / 2;
-  std::ranges::nth_element(values, middle);
-  return *middle;
-}
 
 ShareBalancer::ShareBalancer(const std::vector<double>& base_shares)
     : base_shares_(normalize_shares(base_shares)),
@@ -82,12 +81,18 @@ std::optional<std::vector<double>> ShareBalancer::record_step(const std::vector<
 }
 
 bool ShareBalancer::accumulate_costs(const std::vector<MemberLoad>& loads) {
-  for (size_t rank = 0; rank < loads.size(); ++rank) window_costs_[rank] += loads[rank].cost_seconds;
+  // A slow network delays all links of its worker, and only the slowest link of each other worker.
+  for (size_t rank = 0; rank < loads.size(); ++rank) {
+    const TransitSummary& transit = loads[rank].transit;
+    window_costs_[rank] += loads[rank].busy_seconds + transit.other_seconds;
+    window_costs_.at(transit.slowest_peer) += transit.slowest_seconds / static_cast<double>(loads.size() - 1);
+  }
   if (std::ranges::max(window_costs_) < kWindowSeconds) return false;
-  const double median = compute_median(window_costs_);
+  // Unlike the median, the upper quartile rises with the noise that all members have.
+  const double quartile = compute_quantile(window_costs_, 0.75);
   std::vector<double>& ratios = cost_ratios_.emplace_back();
   for (size_t rank = 0; rank < loads.size(); ++rank) {
-    const double reference = loads.size() == 2 ? window_costs_[1 - rank] : median;
+    const double reference = loads.size() == 2 ? window_costs_[1 - rank] : quartile;
     ratios.push_back(reference > 0 ? window_costs_[rank] / reference : 1);
   }
   std::ranges::fill(window_costs_, 0);
@@ -102,7 +107,7 @@ bool ShareBalancer::update_speeds() {
     for (const auto& window : cost_ratios_) ratios.push_back(window[rank]);
     const auto [lowest, highest] = std::ranges::minmax(ratios);
     if (lowest > kSlowRatio || highest < kRecoveredRatio) {
-      speeds_[rank] = std::clamp(speeds_[rank] * kTargetRatio / compute_median(ratios), kMinSpeed, 1.0);
+      speeds_[rank] = std::clamp(speeds_[rank] / compute_quantile(ratios, 0.5), kMinSpeed, 1.0);
     }
   }
   return speeds_ != previous_speeds;

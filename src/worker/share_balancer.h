@@ -5,12 +5,15 @@
 #include <optional>
 #include <vector>
 
+#include "net/transit_meter.h"
+
 namespace paulimesh {
 
 // One member in one step.
 struct MemberLoad {
   uint64_t term_count = 0;
-  double cost_seconds = 0;  // Computing and transferring, without waiting for others.
+  double busy_seconds = 0;
+  TransitSummary transit;
   uint64_t required_memory_bytes = 0;
   uint64_t available_memory_bytes = 0;
 };
@@ -36,10 +39,7 @@ class ShareBalancer {
   std::vector<double> shares_;  // In effect; they sum to 1.
   std::vector<double> speeds_;  // Relative to the leader's assumption; at most 1.
   std::vector<double> window_costs_;
-  std::deque<std::vector<double>> cost_ratios_;  // [window][rank]: the member's cost over the median of the others.
+  std::deque<std::vector<double>> cost_ratios_;  // [window][rank]: the member's cost over that of a typical one.
 };
-
-// Returns the lower median, or 0 for no values.
-double compute_median(std::vector<double> values);
 
 }  // namespace paulimesh

@@ -20,7 +20,8 @@ struct Simulation {
       for (size_t rank = 0; rank < kMemberCount; ++rank) {
         const auto term_count = static_cast<uint64_t>(kTermCount * shares[rank]);
         const double noise = std::uniform_real_distribution(0.8, 1.25)(random) * (random() % 100 == 0 ? 5 : 1);
-        loads.push_back({term_count, 16 * shares[rank] / speeds[rank] * noise, term_count, available_bytes[rank]});
+        loads.push_back(
+            {term_count, 16 * shares[rank] / speeds[rank] * noise, transits[rank], term_count, available_bytes[rank]});
       }
       if (const auto new_shares = balancer.record_step(loads)) {
         shares = *new_shares;
@@ -33,6 +34,7 @@ struct Simulation {
   std::vector<double> shares = std::vector(kMemberCount, 1.0 / kMemberCount);
   std::vector<double> speeds = std::vector(kMemberCount, 1.0);
   std::vector<uint64_t> available_bytes = std::vector<uint64_t>(kMemberCount, UINT32_MAX);
+  std::vector<TransitSummary> transits = std::vector<TransitSummary>(kMemberCount);
   ShareBalancer balancer{shares};
   std::mt19937 random{1};
 };
@@ -53,6 +55,14 @@ TEST(ShareBalancerTest, LoadLeavesASlowMemberAndReturnsWhenItRecovers) {
   simulation.run_steps(100);
   EXPECT_GT(simulation.shares[3] / simulation.shares[0], 0.7);
   EXPECT_EQ(simulation.balancer.find_straggler(), std::nullopt);
+}
+
+TEST(ShareBalancerTest, ASlowLinkCountsAgainstTheMemberThatAllOthersWaitFor) {
+  Simulation simulation;
+  simulation.transits.assign(kMemberCount, {.slowest_peer = 7, .slowest_seconds = 4});
+  simulation.transits[7] = {};
+  EXPECT_EQ(simulation.run_steps(5), 1);
+  EXPECT_EQ(simulation.balancer.find_straggler(), 7);
 }
 
 TEST(ShareBalancerTest, SharesRespectMemory) {

@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "engine/communicator.h"
+#include "net/transit_meter.h"
 
 namespace paulimesh {
 
@@ -14,7 +15,7 @@ struct MemberStatus {
   uint64_t ordered_epoch = 0;
   uint64_t required_memory_bytes = 0;   // For the next step.
   uint64_t available_memory_bytes = 0;  // What the attempt could hold at most on this worker.
-  double transfer_seconds = 0;          // Of the last step: the median over this member's links.
+  TransitSummary transit;               // Of the last step.
   uint8_t is_suspend_ordered = 0;
   uint8_t is_save_due = 0;
   uint8_t can_save = 0;

@@ -83,7 +83,7 @@ MemberStatus StepLoop::make_status(const AttemptOrder& order) {
   status.required_memory_bytes = estimate_required_memory();
   status.available_memory_bytes =
       limit_bytes - std::min(limit_bytes, context_.memory.get_used_bytes()) + budget_.get_used_bytes();
-  status.transfer_seconds = transfer_seconds_;
+  status.transit = transit_;
   status.is_suspend_ordered = order.directive == Directive::kSuspend;
   status.is_save_due = schedule_.is_save_due(progress.layer, step_seconds_, Clock::now());
   status.can_save = !writer_.is_saving() && last_save_step_ != progress.step_index &&
@@ -105,7 +105,7 @@ StepDecision StepLoop::make_decision(const std::vector<MemberStatus>& statuses) 
   for (size_t rank = 0; rank < statuses.size(); ++rank) {
     const MemberStatus& status = statuses[rank];
     loads.push_back({get_element_or_zero(progress.worker_term_counts, rank),
-                     get_element_or_zero(progress.worker_busy_seconds, rank) + status.transfer_seconds,
+                     get_element_or_zero(progress.worker_busy_seconds, rank), status.transit,
                      status.required_memory_bytes, status.available_memory_bytes});
   }
   const auto shares = balancer_->record_step(loads);
@@ -161,15 +161,14 @@ void StepLoop::enter_epoch() {
 
 void StepLoop::advance_step() {
   SocketCommunicator* communicator = membership_.get_communicator();
-  if (communicator != nullptr) communicator->take_transfer_seconds();
+  if (communicator != nullptr) communicator->take_transit_summary();
   const auto previous_term_count = static_cast<double>(std::max<uint64_t>(propagation_.get_progress().term_count, 1));
   const auto start_time = Clock::now();
   propagation_.advance_step();
   step_seconds_ = std::chrono::duration<double>(Clock::now() - start_time).count();
   term_growth_ = std::clamp(static_cast<double>(propagation_.get_progress().term_count) / previous_term_count, 1.0,
                             kMaxTermGrowth);
-  // A slow network delays all links of its worker, and only one link of each other worker.
-  transfer_seconds_ = communicator == nullptr ? 0 : compute_median(communicator->take_transfer_seconds());
+  transit_ = communicator == nullptr ? TransitSummary() : communicator->take_transit_summary();
   has_unbalanced_step_ = true;
   if (propagation_.is_finished() || membership_.get_plan().stop_step_index) publish_progress(AttemptPhase::kRunning);
 }

@@ -49,7 +49,7 @@ class StepLoop {
   bool has_unbalanced_step_ = false;  // The balancer has not seen the last step yet.
   double term_growth_ = 1;
   double step_seconds_ = 0;
-  double transfer_seconds_ = 0;
+  TransitSummary transit_;
   uint64_t announced_term_count_ = 0;
 };
 

@@ -1,14 +1,13 @@
 #include "worker/worker_daemon.h"
 
 #include <fmt/format.h>
-#include <sys/resource.h>
 #include <unistd.h>
 
 #include <array>
 #include <climits>
-#include <csignal>
 #include <optional>
 
+#include "protocol/daemon_process.h"
 #include "protocol/log.h"
 #include "worker/worker.h"
 
@@ -26,23 +25,6 @@ std::string get_host_name() {
   std::array<char, HOST_NAME_MAX + 1> name{};
   gethostname(name.data(), name.size() - 1);
   return name.data();
-}
-
-// Returns the signals that stop the daemon. All threads inherit the mask that blocks them.
-sigset_t configure_process() {
-  std::signal(SIGPIPE, SIG_IGN);
-  std::signal(SIGXFSZ, SIG_IGN);
-  // A member has one connection for each peer.
-  rlimit descriptor_limit{};
-  getrlimit(RLIMIT_NOFILE, &descriptor_limit);
-  descriptor_limit.rlim_cur = descriptor_limit.rlim_max;
-  setrlimit(RLIMIT_NOFILE, &descriptor_limit);
-  sigset_t signals;
-  sigemptyset(&signals);
-  sigaddset(&signals, SIGTERM);
-  sigaddset(&signals, SIGINT);
-  pthread_sigmask(SIG_BLOCK, &signals, nullptr);
-  return signals;
 }
 
 WorkerSettings make_settings(const WorkerOptions& options) {
@@ -80,7 +62,7 @@ uint64_t compute_attempt_memory_bytes(uint64_t memory_bytes, uint32_t thread_cou
 }
 
 void run_worker_daemon(const WorkerOptions& options) {
-  const sigset_t stop_signals = configure_process();
+  configure_daemon_process();
   const WorkerSettings settings = make_settings(options);
   const ClusterConfig config = read_cluster_config(options.config_file);
   std::optional<TlsContext> tls;
@@ -114,8 +96,7 @@ void run_worker_daemon(const WorkerOptions& options) {
                                {"disk_id", identity.disk_id},
                                {"thread_count", identity.thread_count},
                                {"memory_bytes", identity.memory_bytes}});
-  int signal_number = 0;
-  sigwait(&stop_signals, &signal_number);
+  const int signal_number = wait_for_stop_signal();
   log_event("worker_stopping", {{"signal", signal_number}});
   session.stop_threads();
 }

@@ -60,7 +60,10 @@ double WorkerGroup::take_waiting_seconds() { return std::exchange(waiting_second
 void WorkerGroup::send_message(uint32_t peer, std::string message) {
   append_value(message, XXH3_64bits_withSeed(message.data(), message.size(), sent_counts_[peer]++));
   sent_bytes_ += message.size();
+  // A receiver on the same machine may preempt its sender, which says nothing about the sender's speed.
+  const auto start_time = std::chrono::steady_clock::now();
   communicator_->send_message(peer, std::move(message));
+  waiting_seconds_ += std::chrono::duration<double>(std::chrono::steady_clock::now() - start_time).count();
 }
 
 std::string WorkerGroup::receive_message(uint32_t peer) {
