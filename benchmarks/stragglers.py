@@ -51,7 +51,9 @@ def repeat_pauses(pids: list[int], seconds: float, get_gap_seconds: Callable[[],
 
 
 def run_command(*arguments: object, input_text: str | None = None) -> str:
-    return subprocess.run(list(map(str, arguments)), input=input_text, capture_output=True, text=True, check=True).stdout
+    return subprocess.run(
+        list(map(str, arguments)), input=input_text, capture_output=True, text=True, check=True
+    ).stdout
 
 
 @contextlib.contextmanager
