@@ -6,7 +6,7 @@ namespace paulimesh {
 
 WorkerOperator::WorkerOperator(const Program& program, const EngineOptions& options, double scale, MemoryBudget& budget)
     : algebra(program.initial_basis->algebra),
-      format(static_cast<uint32_t>(program.initial_basis->modes.size())),
+      format(static_cast<uint32_t>(program.initial_basis->modes.size()), algebra),
       column_count(program.gradient ? kMaxColumnCount : 1),
       index_ceiling(options.index_ceiling),
       truncation{program.truncation.cutoff * scale, program.truncation.branch_cutoff * scale,
@@ -19,8 +19,7 @@ WorkerOperator::WorkerOperator(const Program& program, const EngineOptions& opti
 
 void WorkerOperator::clear_terms() {
   table.reset();
-  table = std::make_unique<TermTable>(format.get_mode_count(), column_count, truncation.branch_cutoff, index_ceiling,
-                                      budget, pool);
+  table = std::make_unique<TermTable>(format, column_count, truncation.branch_cutoff, index_ceiling, budget, pool);
 }
 
 void WorkerOperator::set_thread_count(uint32_t thread_count) {

@@ -62,10 +62,10 @@ PAULIMESH_INLINE Attenuation sum_attenuations(const Window& window, const Attenu
 
 class KeyKernel {
  public:
-  explicit KeyKernel(const KeyFormat& format) : codec_(std::max(format.get_field_bits(), 8U)), format_(format) {
+  explicit KeyKernel(const KeyFormat& format) : codec_(format.get_field_bits()), format_(format) {
     for (SizeClass size_class = 0; size_class < kLongClass; ++size_class) {
       const uint32_t length = format.get_max_length(size_class);
-      row_counts_[size_class] = format.is_sparse() ? length : (length + 3) / 4;
+
       const uint32_t spare_field_count = format.get_max_length(kLongClass - 1) - length;
       max_generator_lengths_[size_class] = std::min<uint32_t>(spare_field_count, sizeof(PackedKey) / sizeof(uint16_t));
     }
@@ -85,11 +85,13 @@ class KeyKernel {
     }
     if (format_.is_sparse()) {
       store_value(rows, codec_.unpack_fields({words, size_class}));
-    } else {
-      list_dense_rows(words, 0, rows);
-      if (size_class != 0) list_dense_rows(KeyFormat::load_key(words, size_class).words.data(), 2, rows);
+      return format_.get_max_length(size_class);
     }
-    return row_counts_[size_class];
+    uint16_t* end = append_dense_rows(words, 0, rows);
+    if (size_class != 0) end = append_dense_rows(KeyFormat::load_key(words, size_class).words.data(), 2, end);
+    // Fewer distinct counts make the loops over rows more predictable. Row 0 is zero.
+    store_value(end, uint64_t{0});
+    return (static_cast<uint32_t>(end - rows) + 3) / 4 * 4;
   }
 
   // See paulimesh::has_imaginary_phase. `rows` are those of `key`.
@@ -147,22 +149,31 @@ class KeyKernel {
                                     static_cast<uint64_t*>(long_words));
   }
 
-  // Lists the rows of two words of a dense key.
-  static void list_dense_rows(const uint64_t* words, uint32_t first_word, uint16_t* rows) {
-    const auto bytes = load_value<std::array<uint8_t, 16>>(words + first_word);
-    std::array<uint32_t, 16> row_pairs;
-    for (uint32_t byte = 0; byte < 16; ++byte) {
-      const uint32_t first_row = (first_word * 8 + byte) * 32;
-      row_pairs[byte] =
-          ((bytes[byte] | uint32_t{bytes[byte]} << 12) & 0x000f000f) + (first_row | (first_row + 16) << 16);
+  // Appends the rows for the nonzero groups of four bits in two words of a dense key, and returns the new end.
+  static PAULIMESH_INLINE uint16_t* append_dense_rows(const uint64_t* words, uint32_t first_word, uint16_t* rows) {
+#if PAULIMESH_VECTOR_BYTES == 64
+    const auto bytes =
+        Vector<uint32_t>(_mm512_maskz_cvtepu8_epi32(UINT16_MAX, load_value<__m128i>(words + first_word)));
+    const auto groups = Vector<uint16_t>((bytes | bytes << 12) & 0x000f000f);
+    const auto positions = __builtin_convertvector(
+        load_value<Vector<uint8_t, 32>>(kBytePositions.data() + size_t{first_word} * 16), Vector<uint16_t>);
+    const __mmask32 nonzero = _mm512_test_epi16_mask(__m512i(groups), __m512i(groups));
+    store_value(rows, _mm512_maskz_compress_epi16(nonzero, __m512i(groups + (positions << 4))));
+    return rows + std::popcount(nonzero);
+#else
+    for (uint32_t word = first_word; word < first_word + 2; ++word) {
+      const uint64_t bits = words[word];
+      visit_bits((bits | bits >> 1 | bits >> 2 | bits >> 3) & 0x1111111111111111, [&](size_t bit) {
+        *rows++ = static_cast<uint16_t>(word * size_t{256} + bit * 4 + (bits >> bit & 15));
+      });
     }
-    store_value(rows + size_t{first_word} * 16, row_pairs);
+    return rows;
+#endif
   }
 
   FieldCodec codec_;
   KeyFormat format_;
 
-  std::array<uint32_t, kSizeClassCount> row_counts_{};
   std::array<uint32_t, kSizeClassCount> max_generator_lengths_{};  // For which the product is surely a sparse key.
 };
 

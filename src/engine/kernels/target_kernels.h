@@ -39,14 +39,22 @@ class TargetKernels final : public Kernels {
 
   void select_terms(const TermStore& store, TermId block, uint8_t min_level, Buffer<TermId>& ids) const override {
     const uint8_t* levels = store.get_level(block);
+    BlockBitmap selected;
+    uint64_t any_selected = 0;
+    for (size_t word = 0; word < selected.size(); ++word)
+      any_selected |= selected[word] = find_bytes_at_least(levels + word * 64, min_level);
+    if (any_selected == 0) return;
     std::array<uint16_t, kBlockSize + 64> offsets;
     uint16_t* offsets_end = offsets.data();
-    for (uint32_t first = 0; first < kBlockSize; first += 64) {
-      offsets_end = append_bit_positions(find_bytes_at_least(levels + first, min_level), first, offsets_end);
+    for (uint32_t word = 0; word < selected.size(); ++word)
+      offsets_end = append_bit_positions(selected[word], word * 64, offsets_end);
+    // Whole groups of 16 keep the loop short and its exit predictable.
+    const size_t count = offsets_end - offsets.data();
+    TermId* output = ids.reserve_tail(count);
+    for (size_t first = 0; first < count; first += 16) {
+      for (size_t index = first; index < first + 16; ++index) output[index] = block + offsets[index];
     }
-    TermId* output = ids.reserve_tail(offsets_end - offsets.data());
-    for (const uint16_t* offset = offsets.data(); offset != offsets_end; ++offset) *output++ = block + *offset;
-    ids.set_end(output);
+    ids.set_end(output + count);
   }
 
   void hash_terms(const TermTable& table, const LinearTable<uint16_t>& function, std::span<const TermId> ids,
@@ -55,6 +63,23 @@ class TargetKernels final : public Kernels {
       for (size_t index = 0; index < count; ++index)
         hashes[first + index] = evaluate_scalar(function, rows.get_rows(index));
     });
+  }
+
+  size_t classify_terms(const TermTable& table, const ClassFunction& classes, std::span<const TermId> ids,
+                        TermId* kept_ids, uint16_t* hashes, Workspace& workspace) const override {
+    const uint64_t min_value = classes.lists_gates ? UINT16_MAX + 1 : 0;
+    size_t kept_count = 0;
+    visit_batches(table.get_store(), ids, workspace, [&](const RowBatch& rows, size_t first, size_t count) {
+      std::array<uint64_t, kKeyBatchSize> values;
+      for (size_t index = 0; index < count; ++index)
+        values[index] = evaluate_scalar(classes.table, rows.get_rows(index));
+      for (size_t index = 0; index < count; ++index) {
+        kept_ids[kept_count] = ids[first + index];
+        hashes[kept_count] = static_cast<uint16_t>(values[index]);
+        kept_count += static_cast<size_t>(values[index] >= min_value);
+      }
+    });
+    return kept_count;
   }
 
   void evaluate_terms(const TermTable& table, const LinearTable<uint64_t>& function, std::span<const TermId> ids,

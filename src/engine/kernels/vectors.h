@@ -126,13 +126,13 @@ inline uint64_t find_bytes_at_least(const uint8_t* bytes, uint8_t minimum) {
 // Appends `first` + the position of each set bit, and returns the new end. It may overwrite 64 elements.
 inline uint16_t* append_bit_positions(uint64_t bits, uint32_t first, uint16_t* output) {
 #if PAULIMESH_VECTOR_BYTES == 64
-  constexpr Vector<uint16_t> kPositions = {0,  1,  2,  3,  4,  5,  6,  7,  8,  9,  10, 11, 12, 13, 14, 15,
-                                           16, 17, 18, 19, 20, 21, 22, 23, 24, 25, 26, 27, 28, 29, 30, 31};
-  for (uint32_t offset = 0; offset < 64; offset += 32) {
-    const auto half = static_cast<uint32_t>(bits >> offset);
-    store_value(output, _mm512_maskz_compress_epi16(half, __m512i(kPositions + static_cast<uint16_t>(first + offset))));
-    output += std::popcount(half);
-  }
+  const auto positions = Words(_mm512_maskz_compress_epi8(bits, load_value<__m512i>(kBytePositions.data())));
+  const auto store_half = [&](Vector<uint64_t, 32> half, uint16_t* destination) {
+    store_value(destination, Vector<uint16_t>(_mm512_cvtepu8_epi16(__m256i(half))) + static_cast<uint16_t>(first));
+  };
+  store_half(__builtin_shufflevector(positions, positions, 0, 1, 2, 3), output);
+  if (std::popcount(bits) > 32) store_half(__builtin_shufflevector(positions, positions, 4, 5, 6, 7), output + 32);
+  output += std::popcount(bits);
 #else
   for (; bits != 0; bits &= bits - 1) *output++ = static_cast<uint16_t>(first + std::countr_zero(bits));
 #endif

@@ -33,21 +33,20 @@ uint64_t CandidateList::select_terms(WorkerOperator& state, double threshold) {
   return count;
 }
 
-void CandidateList::group_terms(WorkerOperator& state, const LinearTable<uint16_t>& class_hashes, uint32_t lane_count) {
+void CandidateList::group_terms(WorkerOperator& state, const ClassFunction& classes, uint32_t lane_count) {
   const auto group_slice = [&](size_t slice_index, uint32_t thread_index) {
     Slice& slice = slices_[slice_index];
-    const size_t count = slice.ids.size();
+    size_t count = slice.ids.size();
     uint32_t* offsets = slice.lane_offsets.reset_size(lane_count + 2);
     std::fill_n(offsets, lane_count + 2, 0);
-    if (lane_count == 1) {
+    if (lane_count == 1 && !classes.lists_gates) {
       offsets[1] = static_cast<uint32_t>(count);
       return;
     }
     Workspace& workspace = state.workspaces[thread_index];
     uint16_t* lanes = workspace.small_values.reset_size(count);
     TermId* unsorted = workspace.target_ids.reset_size(count);
-    std::copy_n(slice.ids.data(), count, unsorted);
-    state.kernels->hash_terms(*state.table, class_hashes, {unsorted, count}, lanes, workspace);
+    count = state.kernels->classify_terms(*state.table, classes, slice.ids, unsorted, lanes, workspace);
     // A counting sort: offsets[lane + 1] starts at the lane's first position and ends at the next lane's.
     for (size_t index = 0; index < count; ++index) {
       lanes[index] = static_cast<uint16_t>(lanes[index] * lane_count >> 16);

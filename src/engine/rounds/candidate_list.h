@@ -17,7 +17,8 @@ class CandidateList {
 
   // Selects the terms whose stored magnitude may exceed `threshold`, and returns their number.
   uint64_t select_terms(WorkerOperator& state, double threshold);
-  void group_terms(WorkerOperator& state, const LinearTable<uint16_t>& class_hashes, uint32_t lane_count);
+  // Also discards the candidates that `classes` shows to commute with all gates.
+  void group_terms(WorkerOperator& state, const ClassFunction& classes, uint32_t lane_count);
   [[nodiscard]] std::vector<uint64_t> count_lane_terms(uint32_t lane_count) const;
   // Replaces `activations` with the terms of one lane.
   void gather_lane(uint32_t lane_index, uint32_t first_gate_index, Buffer<Activation>& activations) const;

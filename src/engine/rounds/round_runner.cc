@@ -91,11 +91,10 @@ void RoundRunner::release_lanes() {
 std::vector<uint64_t> RoundRunner::group_candidates(const RoundContext& context, uint64_t candidate_count,
                                                     uint32_t lane_count) {
   const bool is_whole_round = context.gates.end - context.gates.begin == context.round.gates.size();
-  candidates_.group_terms(state_,
-                          is_whole_round
-                              ? context.round.class_hashes
-                              : build_class_hashes(context.round, context.gates, state_.format, state_.algebra),
-                          lane_count);
+  const ClassFunction partial_classes =
+      is_whole_round ? ClassFunction()
+                     : build_class_function(context.round, context.gates, state_.format, state_.algebra);
+  candidates_.group_terms(state_, is_whole_round ? context.round.classes : partial_classes, lane_count);
   return candidate_count >= kMinSplitLaneSize || context.routing != nullptr ? candidates_.count_lane_terms(lane_count)
                                                                             : std::vector<uint64_t>();
 }

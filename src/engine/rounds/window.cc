@@ -196,20 +196,22 @@ void select_rounds(Window& window, std::span<const RoundReference> rounds, bool 
 
 }  // namespace
 
-LinearTable<uint16_t> build_class_hashes(const RoundTable& round, GateRange gates, const KeyFormat& format,
-                                         Algebra algebra) {
+ClassFunction build_class_function(const RoundTable& round, GateRange gates, const KeyFormat& format, Algebra algebra) {
   // The gates commute, so they change neither the set of gates that a string anticommutes with nor the modes outside
   // all generators.
-  std::vector<uint16_t> hashes(format.get_mode_count());
+  const bool lists_gates = gates.end - gates.begin <= ClassFunction::kMaxListedGateCount;
+  std::vector<uint64_t> hashes(format.get_mode_count());
   for (size_t mode = 0; mode < hashes.size(); ++mode) hashes[mode] = static_cast<uint16_t>(mix_bits(~mode));
   for (size_t index = gates.begin; index < gates.end; ++index) {
     for (const Mode mode : round.gates[index].source->generator) hashes[mode] = 0;
   }
   for (size_t index = gates.begin; index < gates.end; ++index) {
+    const uint64_t value =
+        (mix_bits(index + 1) & UINT16_MAX) | (lists_gates ? uint64_t{1} << (16 + index - gates.begin) : 0);
     visit_anticommuting_modes(round.gates[index].source->generator, algebra, format.get_mode_count(),
-                              [&](uint32_t mode) { hashes[mode] ^= static_cast<uint16_t>(mix_bits(index + 1)); });
+                              [&](uint32_t mode) { hashes[mode] ^= value; });
   }
-  return {format, hashes};
+  return {{format, hashes}, lists_gates};
 }
 
 size_t Window::get_byte_count() const {
@@ -217,7 +219,7 @@ size_t Window::get_byte_count() const {
   for (const GateClass& gate_class : gate_classes) byte_count += gate_class.gates.get_byte_count();
   for (const RoundTable& round : rounds) {
     byte_count += sizeof(round) + round.gates.size() * sizeof(GateTable) + round.reordering_signs.get_byte_count() +
-                  round.neighbor_groups.size() * sizeof(NeighborGroup) + round.class_hashes.get_byte_count();
+                  round.neighbor_groups.size() * sizeof(NeighborGroup) + round.classes.table.get_byte_count();
   }
   return byte_count;
 }
@@ -241,7 +243,7 @@ Window build_window(std::span<const RoundReference> rounds, bool is_inverse, con
                                 });
     }
     build_signs(round, format, algebra);
-    round.class_hashes = build_class_hashes(round, {0, static_cast<uint32_t>(round.gates.size())}, format, algebra);
+    round.classes = build_class_function(round, {0, static_cast<uint32_t>(round.gates.size())}, format, algebra);
     build_neighbor_groups(round, mask_rows, stride, attenuations);
   }
   classify_gates(window, format, algebra);

@@ -52,6 +52,14 @@ struct MixedWord {
   std::array<std::array<Attenuation, 16>, 16> sums{};
 };
 
+// The low 16 bits of a key's value are a hash that is equal for all strings that some gates connect. With at most
+// kMaxListedGateCount gates, each higher bit tells whether the key anticommutes with one of them.
+struct ClassFunction {
+  static constexpr uint32_t kMaxListedGateCount = 48;
+  LinearTable<uint64_t> table;
+  bool lists_gates = false;
+};
+
 struct RoundTable {
   std::vector<GateTable> gates;
   std::vector<NeighborGroup> neighbor_groups;
@@ -63,8 +71,7 @@ struct RoundTable {
   // Bit g is the sign of reordering the modes in the product of a term and generator g.
   LinearTable<uint64_t> reordering_signs;
   std::array<uint64_t, kMaxRoundWordCount> imaginary_generators{};  // See has_imaginary_phase.
-  // A hash that is equal for all strings that the round's gates connect.
-  LinearTable<uint16_t> class_hashes;
+  ClassFunction classes;
   double max_strength = 0;
   double max_later_strength = 0;  // Over the later rounds of the window.
   const Basis* weight_basis = nullptr;
@@ -76,9 +83,8 @@ struct GateRange {
   uint32_t end = 0;
 };
 
-// Returns RoundTable::class_hashes for a part of the round.
-LinearTable<uint16_t> build_class_hashes(const RoundTable& round, GateRange gates, const KeyFormat& format,
-                                         Algebra algebra);
+// Returns RoundTable::classes for a part of the round.
+ClassFunction build_class_function(const RoundTable& round, GateRange gates, const KeyFormat& format, Algebra algebra);
 
 // Many gates with one attenuation. The fold counts those that a term anticommutes with.
 struct GateClass {

@@ -15,7 +15,8 @@ inline constexpr uint32_t kPackedWordCount = 4;
 inline constexpr uint32_t kMaxDenseWordCount = 2 * kMaxQubitCount / 64;
 
 // A nonempty mode list in one of three forms, which the KeyFormat and the list's length determine:
-// - dense:  one bit for each mode, if there are at most 256 modes;
+// - dense:  one bit for each mode, if there are at most 256 modes, or 128 in the Majorana algebra, whose keys are
+// short;
 // - sparse: fields that hold mode + 1 in descending order, followed by zeros;
 // - long:   a list that does not fit the sparse form. Word 0 is zero, and word 1 is the address of its dense bits.
 struct PackedKey {
@@ -32,7 +33,7 @@ using LongKeyWords = std::array<uint64_t, kMaxDenseWordCount>;
 
 class KeyFormat {
  public:
-  explicit KeyFormat(uint32_t mode_count);
+  KeyFormat(uint32_t mode_count, Algebra algebra);
 
   [[nodiscard]] uint32_t get_mode_count() const { return mode_count_; }
   [[nodiscard]] bool is_sparse() const { return is_sparse_; }
@@ -100,6 +101,8 @@ class KeyFormat {
   void unpack_modes(const PackedKey& key, ModeList& modes) const;
 
  private:
+  static constexpr uint32_t kMinFieldBits = 10;  // The kernels need a zero after the last of at most 31 fields.
+
   static uint64_t multiply_and_fold(uint64_t left, uint64_t right) {
     const __uint128_t product = static_cast<__uint128_t>(left) * right;
     return static_cast<uint64_t>(product) ^ static_cast<uint64_t>(product >> 64);

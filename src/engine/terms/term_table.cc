@@ -12,8 +12,9 @@ constexpr uint64_t kMinEntryCapacity = 1024;
 constexpr uint64_t kSmallTermCount = 1 << 21;
 constexpr size_t kMinBlocksPerRange = 4;
 
-uint64_t choose_entry_capacity(uint64_t term_count) {
-  return std::max(kMinEntryCapacity, term_count + std::max(term_count / 2, 2 * std::min(term_count, kSmallTermCount)));
+uint64_t choose_entry_capacity(uint64_t term_count, bool grows_quickly) {
+  const uint64_t spare_count = grows_quickly ? term_count * 3 / 2 : term_count / 2;
+  return std::max(kMinEntryCapacity, term_count + std::max(spare_count, 2 * std::min(term_count, kSmallTermCount)));
 }
 
 // Stores the hashes of the terms `ids` and starts to load their buckets.
@@ -26,9 +27,9 @@ void hash_terms(const TermTable& table, std::span<const TermId> ids, uint64_t* h
 
 }  // namespace
 
-TermTable::TermTable(uint32_t mode_count, uint32_t column_count, double level_floor, uint64_t index_ceiling,
+TermTable::TermTable(const KeyFormat& format, uint32_t column_count, double level_floor, uint64_t index_ceiling,
                      MemoryBudget& budget, ThreadPool& pool)
-    : format_(mode_count),
+    : format_(format),
       store_(format_, column_count, budget),
       index_(budget),
       level_offset_((std::bit_cast<int64_t>(level_floor) >> kLevelShift) - 1),
@@ -77,7 +78,10 @@ bool TermTable::reserve_entries(uint64_t count) {
   return false;
 }
 
-void TermTable::grow_index() { build_index(denied_count_); }
+void TermTable::grow_index() {
+  build_index(denied_count_);
+  has_grown_since_sweep_ = true;
+}
 
 void TermTable::drop_index() {
   index_.reset_buckets(0, pool_);
@@ -100,7 +104,8 @@ void TermTable::build_index(uint64_t extra_count) {
   const uint64_t free_bytes = budget_.get_free_bytes();
   const uint64_t tight_capacity = required_count + required_count / 8 +
                                   free_bytes / (sizeof(double) * store_.get_column_count() + sizeof(PackedKey));
-  entry_capacity_ = std::min({choose_entry_capacity(required_count), tight_capacity, index_ceiling_});
+  entry_capacity_ =
+      std::min({choose_entry_capacity(required_count, has_grown_since_sweep_), tight_capacity, index_ceiling_});
   index_.reset_buckets(entry_capacity_ / kMaxEntriesPerBucket + 1, pool_);
   visit_blocks([&](TermId block, uint32_t) {
     std::array<TermId, kBlockSize> ids;
@@ -126,6 +131,7 @@ void TermTable::reopen_blocks() {
 }
 
 void TermTable::reclaim_slots() {
+  has_grown_since_sweep_ = false;
   const uint64_t term_count = index_.get_bucket_count() != 0 ? entry_count_.load() : count_terms();
   const uint64_t cursor_block_count = 2 * kSizeClassCount * cursors_.size();
   if (store_.get_blocks().size() > term_count * 4 / 3 / kBlockSize + cursor_block_count) {

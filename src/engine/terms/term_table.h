@@ -25,7 +25,7 @@ class TermTable {
   using BlockVisitor = std::function<void(TermId block, uint32_t thread_index)>;
 
   // Magnitudes up to `level_floor` have the lowest level.
-  TermTable(uint32_t mode_count, uint32_t column_count, double level_floor, uint64_t index_ceiling,
+  TermTable(const KeyFormat& format, uint32_t column_count, double level_floor, uint64_t index_ceiling,
             MemoryBudget& budget, ThreadPool& pool);
 
   [[nodiscard]] const KeyFormat& get_format() const { return format_; }
@@ -104,6 +104,7 @@ class TermTable {
   ThreadPool& pool_;
   std::vector<ThreadCursor> cursors_;
   uint64_t entry_capacity_ = 0;
+  bool has_grown_since_sweep_ = false;
   alignas(kCacheLineBytes) std::atomic<uint64_t> entry_count_ = 0;
   std::atomic<uint64_t> denied_count_ = 0;  // Entries that reserve_entries refused since the index was built.
   std::atomic<uint64_t> erased_count_ = 0;  // Since the index was built.
