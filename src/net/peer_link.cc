@@ -18,9 +18,15 @@ void PeerLink::attach_connection(Connection connection) {
   connected_.notify_all();
 }
 
+void PeerLink::record_connect_error(std::exception_ptr error) {
+  const std::scoped_lock lock(mutex_);
+  send_error_ = std::move(error);
+  connected_.notify_all();
+}
+
 void PeerLink::wait_for_connection(std::chrono::milliseconds timeout) {
   std::unique_lock lock(mutex_);
-  connected_.wait_for(lock, timeout, [&] { return connection_.has_value(); });
+  connected_.wait_for(lock, timeout, [&] { return connection_ || send_error_; });
 }
 
 void PeerLink::queue_message(std::string message) {
@@ -31,7 +37,7 @@ void PeerLink::queue_message(std::string message) {
 
 bool PeerLink::write_queued_messages() {
   const std::scoped_lock lock(mutex_);
-  if (!connection_) return send_queue_.empty();
+  if (!connection_ && !send_error_) return send_queue_.empty();
   try {
     while (!send_error_ && !send_queue_.empty()) {
       if (!write_frame_available(*connection_, send_queue_.front(), written_size_)) return false;
@@ -48,9 +54,8 @@ bool PeerLink::write_queued_messages() {
 bool PeerLink::read_available() {
   if (can_take_message()) return true;
   const std::scoped_lock lock(mutex_);
-  if (!connection_) return false;
   try {
-    std::optional<Frame> frame = reader_.read_frame(*connection_);
+    std::optional<Frame> frame = connection_ ? reader_.read_frame(*connection_) : std::nullopt;
     if (!frame) {
       receive_error_ = send_error_;
       return can_take_message();

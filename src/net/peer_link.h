@@ -22,6 +22,8 @@ class PeerLink {
 
   // Has no effect if the link already has a connection.
   void attach_connection(Connection connection);
+  // The connection could not be opened.
+  void record_connect_error(std::exception_ptr error);
   // Returns -1 without a connection.
   [[nodiscard]] int get_descriptor() const { return descriptor_; }
   void wait_for_connection(std::chrono::milliseconds timeout);

@@ -38,15 +38,19 @@ uint64_t SocketCommunicator::get_sent_count(uint64_t peer) const {
   return peer < links_.size() ? links_[peer].get_sent_count() : 0;
 }
 
+// Each handshake takes several round trips, so those of one exchange run in parallel.
 void SocketCommunicator::connect_lazily(uint32_t peer) {
-  if (peer < rank_ || links_[peer].get_descriptor() >= 0) return;
-  try {
-    Connection connection = Connection::connect_to(peers_[peer].address, tls_, wait_);
-    send_frame(connection, make_frame(FrameType::kOpenStream, {}, stream_, rank_), wait_);
-    links_[peer].attach_connection(std::move(connection));
-  } catch (const NetworkError& error) {
-    throw_peer_error(peer, error);
-  }
+  if (peer < rank_ || links_[peer].get_descriptor() >= 0 || !dialed_peers_.insert(peer).second) return;
+  dialers_.start_task([this, peer] {
+    try {
+      Connection connection = Connection::connect_to(peers_[peer].address, tls_, wait_);
+      send_frame(connection, make_frame(FrameType::kOpenStream, {}, stream_, rank_), wait_);
+      links_[peer].attach_connection(std::move(connection));
+      writer_.write_messages(links_[peer]);
+    } catch (const std::exception&) {
+      links_[peer].record_connect_error(std::current_exception());
+    }
+  });
 }
 
 void SocketCommunicator::send_message(uint32_t peer, std::string message) {
@@ -111,6 +115,7 @@ void SocketCommunicator::poll_links(uint32_t peer) {
   PeerLink& link = links_[peer];
   if (link.get_descriptor() < 0) {
     link.wait_for_connection(kCancellationPollInterval);
+    link.read_available();
     return;
   }
   std::vector<uint32_t> polled_peers{peer};

@@ -10,6 +10,7 @@
 #include "net/background_writer.h"
 #include "net/peer_link.h"
 #include "net/stream_router.h"
+#include "net/thread_group.h"
 
 namespace paulimesh {
 
@@ -73,6 +74,8 @@ class SocketCommunicator final : public Communicator {
   std::set<uint32_t> read_ahead_peers_;
   std::chrono::steady_clock::time_point next_spin_time_;
   BackgroundWriter writer_;
+  std::set<uint32_t> dialed_peers_;
+  ThreadGroup dialers_;
 };
 
 }  // namespace paulimesh

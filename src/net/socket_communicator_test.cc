@@ -146,7 +146,10 @@ TEST_P(SocketCommunicatorTest, RejectsStaleReorderedAndCorruptFrames) {
 TEST_P(SocketCommunicatorTest, DeliversTheLastMessageOfAPeerThatClosed) {
   start_nodes(2);
   const auto receiver = make_communicator(1);
-  make_communicator(0)->send_message(1, "last");
+  auto sender = make_communicator(0);
+  sender->send_message(1, "last");
+  sender->flush_messages();
+  sender.reset();
   EXPECT_EQ(receiver->receive_message(0), "last");
   EXPECT_THAT([&] { receiver->receive_message(0); },
               testing::Throws<PeerError>(testing::Field(&PeerError::is_closed, true)));
@@ -171,6 +174,15 @@ TEST_P(SocketCommunicatorTest, NamesAPeerWhoseMessagesDoNotArrive) {
   EXPECT_THAT([&] { receiver->receive_message(0); },
               testing::Throws<PeerError>(testing::AllOf(testing::Field(&PeerError::peer_name, "worker-0"),
                                                         testing::Field(&PeerError::is_closed, false))));
+}
+
+TEST_P(SocketCommunicatorTest, NamesAPeerWithAnInvalidAddress) {
+  start_nodes(2);
+  peers_[1].address = "no port";
+  const auto sender = make_communicator(0);
+  sender->send_message(1, "lost");
+  EXPECT_THAT([&] { sender->receive_message(1); },
+              testing::Throws<PeerError>(testing::Field(&PeerError::peer_name, "worker-1")));
 }
 
 TEST_P(SocketCommunicatorTest, CancellationEndsAWait) {

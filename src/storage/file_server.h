@@ -3,8 +3,8 @@
 #include <atomic>
 
 #include "net/frame.h"
+#include "net/thread_group.h"
 #include "storage/file_store.h"
-#include "storage/thread_group.h"
 
 namespace paulimesh {
 

@@ -6,8 +6,8 @@
 #include <mutex>
 #include <thread>
 
+#include "net/thread_group.h"
 #include "protocol/messages.h"
-#include "storage/thread_group.h"
 #include "worker/worker_context.h"
 
 namespace paulimesh {

@@ -25,6 +25,12 @@ std::vector<double> Membership::list_shares() const {
   return shares;
 }
 
+void Membership::move_terms(Propagation& propagation, const std::vector<double>& shares) {
+  const auto start_time = std::chrono::steady_clock::now();
+  propagation.join_workers(communicator_.get(), shares);
+  move_seconds_ = std::chrono::duration<double>(std::chrono::steady_clock::now() - start_time).count();
+}
+
 void Membership::flush_messages() {
   if (communicator_) communicator_->flush_messages();
 }
@@ -55,7 +61,7 @@ void Membership::start_attempt(Propagation& propagation, const AttemptPlan& plan
   } else {
     propagation.load_observable(rank_);
   }
-  if (plan.checkpoint || communicator_) propagation.join_workers(communicator_.get(), list_shares());
+  if (plan.checkpoint || communicator_) move_terms(propagation, list_shares());
 }
 
 void Membership::import_checkpoint(Propagation& propagation, const CheckpointSource& checkpoint) {
@@ -80,13 +86,13 @@ bool Membership::resize_attempt(Propagation& propagation, const AttemptPlan& pla
   const std::string state =
       WorkerGroup(communicator_.get()).broadcast_value(rank_ == 0 ? propagation.save_state() : "");
   if (plan.members[rank_].is_joining) propagation.restore_state(state);
-  propagation.join_workers(communicator_.get(), list_shares());
+  move_terms(propagation, list_shares());
   if (plan.members[rank_].share == 0) return false;
 
   AttemptPlan remaining = plan;
   if (std::erase_if(remaining.members, [](const Member& member) { return member.share == 0; }) > 0) {
     previous_communicator = connect_members(std::move(remaining), 1);
-    propagation.join_workers(communicator_.get(), list_shares());
+    move_terms(propagation, list_shares());
   }
   return true;
 }

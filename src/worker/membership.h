@@ -20,6 +20,7 @@ class Membership {
   void start_attempt(Propagation& propagation, const AttemptPlan& plan);
   // For present and joining members. Returns false for a member that has handed over its terms and left.
   bool resize_attempt(Propagation& propagation, const AttemptPlan& plan);
+  void move_terms(Propagation& propagation, const std::vector<double>& shares);
   void flush_messages();
 
   // Lists only the members with a positive share.
@@ -28,6 +29,8 @@ class Membership {
   // Null for a single member.
   [[nodiscard]] SocketCommunicator* get_communicator() const { return communicator_.get(); }
   [[nodiscard]] std::vector<double> list_shares() const;
+  // The duration of the last move_terms.
+  [[nodiscard]] double get_move_seconds() const { return move_seconds_; }
 
  private:
   // Returns the previous communicator, which the Propagation refers to until its next join_workers.
@@ -38,6 +41,7 @@ class Membership {
   const std::atomic<bool>& cancelled_;
   AttemptPlan plan_;
   uint32_t rank_ = 0;
+  double move_seconds_ = 0;
   std::unique_ptr<SocketCommunicator> communicator_;
 };
 

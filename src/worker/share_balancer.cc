@@ -11,6 +11,10 @@ namespace {
 constexpr size_t kWindowCount = 4;
 constexpr double kWindowSeconds = 0.1;
 constexpr double kSlowRatio = 1.6;
+// A member is slow only if its excess cost is this much of the wall time, which latency may dominate.
+constexpr double kMinDelayFraction = 0.2;
+// Before the first move of terms, the time that one would take.
+constexpr double kMinMoveSecondsPerMember = 0.02;
 constexpr double kRecoveredRatio = 0.55;
 constexpr double kMinSpeed = 0.05;
 // Below this mean, a step's cost does not depend on the shares.
@@ -57,13 +61,15 @@ ShareBalancer::ShareBalancer(const std::vector<double>& base_shares)
     : base_shares_(normalize_shares(base_shares)),
       shares_(base_shares_),
       speeds_(base_shares.size(), 1),
-      window_costs_(base_shares.size()) {}
+      window_costs_(base_shares.size()),
+      delay_seconds_(base_shares.size()) {}
 
-std::optional<std::vector<double>> ShareBalancer::record_step(const std::vector<MemberLoad>& loads) {
+std::optional<std::vector<double>> ShareBalancer::record_step(const std::vector<MemberLoad>& loads, double step_seconds,
+                                                              double move_seconds) {
   uint64_t term_count = 0;
   for (const MemberLoad& load : loads) term_count += load.term_count;
   if (loads.size() < 2 || term_count < kMinTermCountPerMember * loads.size()) return std::nullopt;
-  const bool has_new_speeds = accumulate_costs(loads) && update_speeds();
+  const bool has_new_speeds = accumulate_costs(loads, step_seconds) && update_speeds(move_seconds);
   const bool lacks_memory = std::ranges::any_of(
       loads, [](const MemberLoad& load) { return load.required_memory_bytes > load.available_memory_bytes; });
   if (!has_new_speeds && !lacks_memory) return std::nullopt;
@@ -76,11 +82,14 @@ std::optional<std::vector<double>> ShareBalancer::record_step(const std::vector<
   if (!has_change) return std::nullopt;
   cost_ratios_.clear();
   std::ranges::fill(window_costs_, 0);
+  std::ranges::fill(delay_seconds_, 0);
+  window_seconds_ = 0;
   shares_ = shares;
   return shares;
 }
 
-bool ShareBalancer::accumulate_costs(const std::vector<MemberLoad>& loads) {
+bool ShareBalancer::accumulate_costs(const std::vector<MemberLoad>& loads, double step_seconds) {
+  window_seconds_ += step_seconds;
   // A slow network delays all links of its worker, and only the slowest link of each other worker.
   for (size_t rank = 0; rank < loads.size(); ++rank) {
     const TransitSummary& transit = loads[rank].transit;
@@ -94,19 +103,25 @@ bool ShareBalancer::accumulate_costs(const std::vector<MemberLoad>& loads) {
   for (size_t rank = 0; rank < loads.size(); ++rank) {
     const double reference = loads.size() == 2 ? window_costs_[1 - rank] : quartile;
     ratios.push_back(reference > 0 ? window_costs_[rank] / reference : 1);
+    const double excess = window_costs_[rank] - reference;
+    const bool is_slow = ratios.back() > kSlowRatio && excess > kMinDelayFraction * window_seconds_;
+    delay_seconds_[rank] = is_slow ? delay_seconds_[rank] + excess : 0;
+    if (!is_slow) ratios.back() = std::min(ratios.back(), 1.0);
   }
+  window_seconds_ = 0;
   std::ranges::fill(window_costs_, 0);
   if (cost_ratios_.size() > kWindowCount) cost_ratios_.pop_front();
   return cost_ratios_.size() == kWindowCount;
 }
 
-bool ShareBalancer::update_speeds() {
+bool ShareBalancer::update_speeds(double move_seconds) {
+  const double min_delay = std::max(move_seconds, kMinMoveSecondsPerMember * static_cast<double>(speeds_.size()));
   const std::vector<double> previous_speeds = speeds_;
   for (size_t rank = 0; rank < speeds_.size(); ++rank) {
     std::vector<double> ratios;
     for (const auto& window : cost_ratios_) ratios.push_back(window[rank]);
     const auto [lowest, highest] = std::ranges::minmax(ratios);
-    if (lowest > kSlowRatio || highest < kRecoveredRatio) {
+    if ((lowest > kSlowRatio && delay_seconds_[rank] > min_delay) || highest < kRecoveredRatio) {
       speeds_[rank] = std::clamp(speeds_[rank] / compute_quantile(ratios, 0.5), kMinSpeed, 1.0);
     }
   }

@@ -23,7 +23,7 @@ struct Simulation {
         loads.push_back(
             {term_count, 16 * shares[rank] / speeds[rank] * noise, transits[rank], term_count, available_bytes[rank]});
       }
-      if (const auto new_shares = balancer.record_step(loads)) {
+      if (const auto new_shares = balancer.record_step(loads, step_seconds, move_seconds)) {
         shares = *new_shares;
         ++change_count;
       }
@@ -35,6 +35,8 @@ struct Simulation {
   std::vector<double> speeds = std::vector(kMemberCount, 1.0);
   std::vector<uint64_t> available_bytes = std::vector<uint64_t>(kMemberCount, UINT32_MAX);
   std::vector<TransitSummary> transits = std::vector<TransitSummary>(kMemberCount);
+  double step_seconds = 2;
+  double move_seconds = 1;
   ShareBalancer balancer{shares};
   std::mt19937 random{1};
 };
@@ -63,6 +65,17 @@ TEST(ShareBalancerTest, ASlowLinkCountsAgainstTheMemberThatAllOthersWaitFor) {
   simulation.transits[7] = {};
   EXPECT_EQ(simulation.run_steps(5), 1);
   EXPECT_EQ(simulation.balancer.find_straggler(), 7);
+}
+
+TEST(ShareBalancerTest, ASlowMemberStaysUntilItHasCostMoreThanAMove) {
+  Simulation simulation;
+  simulation.speeds[3] = 0.2;
+  simulation.step_seconds = 200;
+  EXPECT_EQ(simulation.run_steps(100), 0);
+  simulation.step_seconds = 5;
+  simulation.move_seconds = 100;
+  EXPECT_EQ(simulation.run_steps(10), 0);
+  EXPECT_EQ(simulation.run_steps(50), 1);
 }
 
 TEST(ShareBalancerTest, SharesRespectMemory) {

@@ -11,6 +11,7 @@ using Clock = std::chrono::steady_clock;
 
 constexpr std::chrono::milliseconds kWaitInterval{10};
 constexpr std::chrono::milliseconds kSaveRetryInterval{2000};
+constexpr double kMinLoggedStepSeconds = 0.1;
 constexpr double kMaxTermGrowth = 8;
 constexpr double kBytesPerTerm = 48;
 // Buffers and lists during a step, as a fraction of the operator's size.
@@ -108,7 +109,7 @@ StepDecision StepLoop::make_decision(const std::vector<MemberStatus>& statuses) 
                      get_element_or_zero(progress.worker_busy_seconds, rank), status.transit,
                      status.required_memory_bytes, status.available_memory_bytes});
   }
-  const auto shares = balancer_->record_step(loads);
+  const auto shares = balancer_->record_step(loads, step_seconds_, membership_.get_move_seconds());
   if (!shares) return {action};
   log_event("shares_changed", {{"job", plan.job_id}, {"layer", progress.layer}, {"shares", *shares}});
   const auto straggler = balancer_->find_straggler();
@@ -131,7 +132,7 @@ std::optional<AttemptPhase> StepLoop::apply_decision(const StepDecision& decisio
       start_save();
       break;
     case StepAction::kRebalance:
-      propagation_.join_workers(membership_.get_communicator(), decision.shares);
+      membership_.move_terms(propagation_, decision.shares);
       break;
     case StepAction::kResize:
       if (!membership_.resize_attempt(propagation_, order.plan)) return AttemptPhase::kLeft;
@@ -170,6 +171,15 @@ void StepLoop::advance_step() {
                             kMaxTermGrowth);
   transit_ = communicator == nullptr ? TransitSummary() : communicator->take_transit_summary();
   has_unbalanced_step_ = true;
+  if (communicator != nullptr && membership_.get_rank() == 0 && step_seconds_ >= kMinLoggedStepSeconds) {
+    const Progress& progress = propagation_.get_progress();
+    log_event("step_finished", {{"job", membership_.get_plan().job_id},
+                                {"layer", progress.layer},
+                                {"seconds", step_seconds_},
+                                {"term_counts", progress.worker_term_counts},
+                                {"busy_seconds", progress.worker_busy_seconds},
+                                {"statistics", propagation_.get_statistics()}});
+  }
   if (propagation_.is_finished() || membership_.get_plan().stop_step_index) publish_progress(AttemptPhase::kRunning);
 }
 
@@ -178,7 +188,11 @@ void StepLoop::start_save() {
   const auto start_time = Clock::now();
   writer_.start_save(propagation_, membership_.get_plan(), membership_.get_rank(),
                      CheckpointWriter::FailurePolicy::kAbandon);
-  schedule_.record_save(progress.layer, start_time, Clock::now());
+  const auto end_time = Clock::now();
+  log_event("checkpoint_exported", {{"job", membership_.get_plan().job_id},
+                                    {"layer", progress.layer},
+                                    {"seconds", std::chrono::duration<double>(end_time - start_time).count()}});
+  schedule_.record_save(progress.layer, start_time, end_time);
   last_save_step_ = progress.step_index;
   last_save_epoch_ = membership_.get_plan().epoch;
 }

@@ -12,6 +12,7 @@ class ThreadGroup {
  public:
   template <typename Task>
   void start_task(Task task) {
+    count_running_tasks();
     tasks_.push_back(std::async(std::launch::async, std::move(task)));
   }
 
