@@ -18,7 +18,7 @@ constexpr int64_t kMaxLargestCount = 10'000'000;  // The coordinator holds that 
 
 // Returns the user that the request is for, which only the administrator may choose.
 std::optional<std::string> select_user(const RouteContext& context) {
-  const std::optional<std::string> user = context.arguments.find_text("user");
+  std::optional<std::string> user = context.arguments.find_text("user");
   if (context.principal.is_administrator) return user;
   if (user && *user != context.principal.user) {
     throw RequestError(RequestErrorKind::kForbidden, fmt::format("user '{}' needs the administrator's token", *user));

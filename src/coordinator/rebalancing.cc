@@ -7,8 +7,7 @@ namespace paulimesh {
 namespace {
 
 constexpr double kMinEpochSeconds = 1;
-// Shorter steps are dominated by network round trips, so more workers would not shorten them.
-constexpr double kMinSpreadStepSeconds = 0.15;
+constexpr double kMinNetworkSeconds = 0.15;  // What a step of a spread run is assumed to wait at least.
 constexpr double kMinRemainingSeconds = 2;
 constexpr double kMoveSecondsPerTerm = 3e-7;  // What moving a member's terms must be able to save.
 constexpr double kContentionSeconds = 10;
@@ -95,6 +94,16 @@ bool gather_attempt(ClusterState& state, ClusterLoad& load, const RunningAttempt
   return move_to_workers(state, load, running, workers, "contention");
 }
 
+// More threads stop paying once a step computes for less time than it waits for the network.
+double get_useful_thread_count(const RunningAttempt& running) {
+  double busy_seconds = 0;
+  for (const MemberState& member : running.attempt->members)
+    busy_seconds = std::max(busy_seconds, member.report->busy_seconds);
+  const double wait_seconds = std::max(kMinNetworkSeconds, running.run->progress.step_seconds - busy_seconds);
+  return std::min(2 * get_efficient_thread_count(*running.run),
+                  count_threads(*running.attempt) * busy_seconds / wait_seconds);
+}
+
 // `competitor_count` attempts, this one included, have yet to take their part of the idle workers.
 void use_idle_workers(ClusterState& state, ClusterLoad& load, const RunningAttempt& running, size_t competitor_count) {
   const Attempt& attempt = *running.attempt;
@@ -120,9 +129,7 @@ void use_idle_workers(ClusterState& state, ClusterLoad& load, const RunningAttem
   }
   const size_t max_worker_count = running.job->record->settings.worker_count.value_or(UINT32_MAX);
   if (workers.size() >= max_worker_count) return;
-  const double useful_thread_count =
-      std::min(2 * get_efficient_thread_count(*running.run),
-               thread_count * running.run->progress.step_seconds / kMinSpreadStepSeconds);
+  const double useful_thread_count = get_useful_thread_count(running);
   idle_workers.resize(
       std::min((idle_workers.size() + competitor_count - 1) / competitor_count, max_worker_count - workers.size()));
   double new_thread_count = thread_count;

@@ -221,7 +221,7 @@ void SimulatedCluster::report_run(Run& run, AttemptPhase phase) {
     report.term_count = get_term_count(run, run.step_index);
     report.memory_bytes = run.has_ended ? 0 : member.share * kSimulatedBytesPerTerm * report.term_count;
     report.required_memory_bytes = member.share * kSimulatedBytesPerTerm * get_term_count(run, run.step_index + 1);
-    report.step_seconds = run.step_seconds;
+    report.step_seconds = report.busy_seconds = run.step_seconds;
     report.result.emplace().operator_digest = run.has_ended ? "digest" : "";
     if (phase == AttemptPhase::kCapacityExceeded) {
       report.capacity_error = {
