@@ -42,8 +42,8 @@ wheel share one code path with few dependencies.
 - `Statevector` applies a `PauliEvolutionGate` as the exact exponential, and hardware applies its product formula. The
   client follows the product formula.
 - The default two-qubit decomposition snaps to special cases at a fidelity of 1 - 1e-9, which drops small interaction
-  angles. The client calls `TwoQubitWeylDecomposition` with `fidelity=None`. Unitaries on three or more qubits still use
-  Qiskit's own decomposition, with its tolerances.
+  angles (matrix errors up to 3e-5 near the identity). The client calls `TwoQubitWeylDecomposition` with `fidelity=None`. Unitaries on three or more qubits still use
+  Qiskit's own decomposition, whose largest error on 15 such matrices was 4e-11.
 
 ## Wheel
 
