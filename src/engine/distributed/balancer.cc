@@ -66,8 +66,11 @@ bool Balancer::rebalance_terms(const Progress& progress, size_t step_index) {
   const bool is_uneven = compute_imbalance(progress.worker_term_counts) > kMaxImbalance;
   if (!has_grown && !(is_uneven && steps_since_plan_ >= min_steps_between_plans_)) return false;
   // If a plan does not last, for example with few partitions, the next attempt waits twice as long.
+  // An operator that has grown by a tenth has outdated the plan, which is no reason to wait.
   min_steps_between_plans_ =
-      !has_grown && steps_since_plan_ == min_steps_between_plans_ ? 2 * min_steps_between_plans_ : 1;
+      !has_grown && 10 * progress.term_count < 11 * planned_term_count_ && steps_since_plan_ == min_steps_between_plans_
+          ? 2 * min_steps_between_plans_
+          : 1;
   plan_map(progress.term_count, step_index);
   return true;
 }
