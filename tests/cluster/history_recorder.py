@@ -157,6 +157,8 @@ class HistoryRecorder:
             response = session.send_once(operation, "GET", path + f"/{operation}" * (operation != "status"), name=name)
             if response.status == 404:
                 return
+            if response.body.get("state") == "paused":
+                session.send_once("result", "GET", f"{path}/result", name=name)
             if response.is_definite and response.body.get("state", "queued") not in ACTIVE_STATES:
                 state = session.send_until_definite("result", "GET", f"{path}/result", name=name).body.get("state")
                 if state == "refused":
