@@ -23,3 +23,8 @@ At 4,096 qubits the rest is mostly the dense `Basis` of each step (8 MB).
 Not built: cutting whenever a step would need a sixth round. For gates listed one per layer along a lattice, that gives
 a sweep every few gates. Sweeps follow the depth of the whole repetition instead. OpenQASM is layered by rounds rather
 than cut in file order, because Qiskit writes gates in a topological order that interleaves Trotter steps.
+
+## After raising the basis-change limit
+
+Longer generators and denser bases raised the `cx` times to 0.92, 0.94 and 1.9 s, under a load of 33. The ZZ circuit on
+4,096 qubits took 2.5 s in that run, over the target.
