@@ -7,7 +7,7 @@ import pytest
 from benchmarks.workloads import WIDE_WORKLOADS, build_job, list_check_failures
 
 
-@pytest.mark.parametrize("name", ["hubbard_2x2", "hubbard_coarse"])
+@pytest.mark.parametrize("name", ["hubbard_2x2", pytest.param("hubbard_coarse", marks=pytest.mark.large)])
 def test_check_values_hold(run_job, name):
     assert list_check_failures(name, run_job(build_job(name))) == []
 
@@ -17,6 +17,7 @@ def test_checks_detect_a_wrong_value_and_excess_truncation():
     assert len(list_check_failures("hubbard_coarse", result)) == 2
 
 
+@pytest.mark.large
 @pytest.mark.parametrize("name", WIDE_WORKLOADS)
 def test_wide_workload_runs_at_a_coarse_cutoff(run_job, name):
     job = build_job(name, cutoff=2e-3)

@@ -3,6 +3,7 @@ import pytest
 from benchmarks.workloads import build_job
 
 
+@pytest.mark.large
 @pytest.mark.parametrize(("name", "cutoff"), [("heisenberg", 3e-4), ("hubbard_chain", 1.5e-4)])
 def test_term_count_is_within_2x_from_pilots_100_times_smaller(run_job, name, cutoff):
     job = build_job(name, cutoff)
