@@ -101,12 +101,17 @@ def measure_run(arguments: argparse.Namespace, scenario: str) -> tuple[Json, Jso
                 result = json.loads(run_command(*submit, input_text=json.dumps(job)))
                 seconds = time.monotonic() - start
             resizes = read_events(Path(directory), "attempt_resized")
+            # Workers log only the steps of at least 0.1 s.
+            steps = sorted(round(event["seconds"], 2) for event in read_events(Path(directory), "step_finished"))
             return {
                 "scenario": scenario,
                 "seconds": round(seconds, 2),
                 "paused_seconds": round(sum(pauses) / (len(pids) if scenario == "stalls" else 1), 2),
                 "moves_at_layers": sorted(event["layer"] for event in read_events(Path(directory), "shares_changed")),
                 "final_workers": min((event["member_count"] for event in resizes), default=arguments.workers),
+                "logged_steps": {"count": len(steps), "median": steps[len(steps) // 2], "max": steps[-1]}
+                if steps
+                else None,
                 "imbalance": round(result["statistics"]["max_worker_imbalance"], 2),
             }, result["points"]
         finally:

@@ -119,6 +119,7 @@ bool ShareBalancer::update_speeds(double move_seconds) {
   const std::vector<double> previous_speeds = speeds_;
   for (size_t rank = 0; rank < speeds_.size(); ++rank) {
     std::vector<double> ratios;
+    ratios.reserve(cost_ratios_.size());
     for (const auto& window : cost_ratios_) ratios.push_back(window[rank]);
     const auto [lowest, highest] = std::ranges::minmax(ratios);
     if ((lowest > kSlowRatio && delay_seconds_[rank] > min_delay) || highest < kRecoveredRatio) {

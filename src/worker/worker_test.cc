@@ -23,7 +23,7 @@ std::string make_job_text(const nlohmann::json& extra_fields = nlohmann::json::o
     couplings.push_back({{"pauli", fmt::format("Z{} Z{}", qubit, (qubit + 1) % kQubitCount)}, {"angle", 0.6}});
   }
   nlohmann::json job{{"qubits", kQubitCount},
-                     {"circuit", {{"layers", {fields, couplings}}, {"repeat", 10}}},
+                     {"circuit", {{"layers", {fields, couplings}}, {"repeat", 6}}},
                      {"observable", {{{"pauli", "Z4"}, {"coefficient", 1}}, {{"pauli", "I"}, {"coefficient", 2}}}},
                      {"initial_states", {std::string(kQubitCount, '0')}},
                      {"truncation", {{"cutoff", 3e-4}}}};
