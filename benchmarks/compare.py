@@ -43,7 +43,11 @@ def run_paulimesh(binary: Path, job_path: Path, thread_count: int) -> tuple[Meas
 
 def run_monoprop(job_path: Path, thread_count: int, peer_arguments: tuple[str, ...]) -> Measurement:
     command = [sys.executable, "-m", "benchmarks.time_monoprop", str(job_path), f"--threads={thread_count}"]
-    return Measurement(**json.loads(subprocess.check_output([*command, *peer_arguments], cwd=REPOSITORY)))
+    # monoprop logs its thread placement to standard error, which would interrupt the table.
+    process = subprocess.run([*command, *peer_arguments], cwd=REPOSITORY, capture_output=True, text=True)
+    if process.returncode != 0:
+        sys.exit(f"monoprop failed with exit code {process.returncode}:\n{process.stderr}")
+    return Measurement(**json.loads(process.stdout))
 
 
 def get_median_seconds(measurements: list[Measurement]) -> float:
