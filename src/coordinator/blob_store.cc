@@ -17,8 +17,9 @@ namespace {
 
 constexpr size_t kMaxInlineBytes = size_t{512} << 10;
 constexpr uint64_t kMaxTotalInlineBytes = uint64_t{128} << 20;
-constexpr size_t kMaxArchiveCount = 2000;
-constexpr size_t kArchiveThreadCount = 8;
+constexpr size_t kMaxArchiveJobCount = 2000;
+constexpr size_t kNameByteCount = 6;
+constexpr size_t kArchiveThreadCount = 16;
 
 std::string compress_text(std::string_view text) {
   const std::unique_ptr<ZSTD_CCtx, decltype(&ZSTD_freeCCtx)> context(ZSTD_createCCtx(), ZSTD_freeCCtx);
@@ -53,9 +54,9 @@ std::shared_ptr<const StagedBlob> BlobStore::stage_blob(const std::string& job_i
   std::string name;
   {
     const auto state = shared_.lock_as_leader();
-    name = make_file_name(*state, job_id, fmt::format("{}-{}", kind, generate_random_id(6)));
+    name = make_file_name(*state, job_id, fmt::format("{}-{}", kind, generate_random_id(kNameByteCount)));
     if (contents->size() <= kMaxInlineBytes && state->inline_blob_bytes < kMaxTotalInlineBytes) {
-      return std::make_shared<const StagedBlob>(StagedBlob{{name, contents->size(), 0}, contents});
+      return std::make_shared<const StagedBlob>(StagedBlob{{name + kInlineSuffix, contents->size(), 0}, contents});
     }
   }
   return upload_blob(name, *contents, copy_count, 1);
@@ -100,20 +101,22 @@ std::shared_ptr<const StagedBlob> BlobStore::upload_blob(const std::string& name
   return blob;
 }
 
-std::string BlobStore::read_blob(const FileReference& reference) {
-  std::shared_ptr<const std::string> contents;
-  FileLocation location;
-  std::vector<std::string> reasons;
+std::string BlobStore::read_inline_blob(const std::string& name) {
   {
     const auto state = shared_.lock_as_leader();
-    if (const auto blob = state->inline_blobs.find(reference.name); blob != state->inline_blobs.end()) {
-      contents = blob->second;
-    } else {
-      location = locate_file(*state, reference);
-      reasons.push_back(describe_missing_workers(*state));
-    }
+    if (const auto blob = state->cached_blobs.find(name); blob != state->cached_blobs.end()) return *blob->second;
   }
-  if (contents) return decompress_text(*contents);
+  try {
+    return metadata_.read_blob(name);
+  } catch (const EtcdError& error) {
+    throw_unavailable("etcd cannot supply a blob", {error.what()});
+  }
+}
+
+std::string BlobStore::read_blob(const FileReference& reference) {
+  if (is_inline(reference)) return decompress_text(read_inline_blob(reference.name));
+  const FileLocation location = locate_file(*shared_.lock_as_leader(), reference);
+  std::vector<std::string> reasons;
   for (const WorkerAddress& holder : location.holders) {
     try {
       return decompress_text(download_file(tls_, holder.address, reference));
@@ -121,64 +124,54 @@ std::string BlobStore::read_blob(const FileReference& reference) {
       reasons.push_back(fmt::format("{}: {}", holder.name, error.what()));
     }
   }
+  reasons.push_back(describe_missing_workers(*shared_.lock_as_leader()));
   throw_unavailable(fmt::format("no live worker can supply the file {}", reference.name), reasons);
 }
 
-void BlobStore::archive_blob(const std::string& name) {
-  std::shared_ptr<const std::string> contents;
-  uint32_t copy_count = 0;
+void BlobStore::archive_job(const std::string& job_id) {
+  JobRecord record;
   uint32_t min_copy_count = 2;
-  // Returns null, and deletes the blob, if no record refers to it.
-  const auto find_reference = [&](ClusterState& state) -> FileReference* {
-    if (const auto job = state.jobs.find(get_file_job_id(state, name)); job != state.jobs.end()) {
-      copy_count = job->second.record.settings.copy_count;
-      for (FileReference* blob : list_blobs(job->second.record)) {
-        if (blob->name == name) return is_active(job->second.record.state) ? nullptr : blob;
-      }
-    }
-    delete_blob(state, name);
-    return nullptr;
-  };
   {
     const auto state = shared_.lock_as_leader();
-    if (find_reference(*state) == nullptr) return;
-    contents = state->inline_blobs.at(name);
+    if (!state->jobs.contains(job_id)) return;
+    record = state->jobs.at(job_id).record;
     // On a cluster of one machine, etcd is the safer place for as long as it has room.
     if (state->inline_blob_bytes > kMaxTotalInlineBytes / 2) min_copy_count = 1;
   }
-  const auto blob = upload_blob(name, *contents, copy_count, min_copy_count);
-  const auto state = shared_.lock_as_leader();
-  if (FileReference* reference = find_reference(*state)) {
-    *reference = blob->reference;
-    store_job(*state, state->jobs.at(get_file_job_id(*state, name)).record);
-    delete_blob(*state, name);
+  std::map<std::string, std::shared_ptr<const StagedBlob>> uploads;
+  for (const FileReference* blob : list_blobs(record)) {
+    if (!is_inline(*blob)) continue;
+    // A new name, since the files of an earlier, failed try may be about to be deleted.
+    const std::string name = blob->name.substr(0, blob->name.rfind('-') + 1) + generate_random_id(kNameByteCount);
+    uploads[blob->name] = upload_blob(name, read_inline_blob(blob->name), record.settings.copy_count, min_copy_count);
   }
+  const auto state = shared_.lock_as_leader();
+  const auto job = state->jobs.find(job_id);
+  if (job == state->jobs.end() || is_active(job->second.record.state)) return;
+  record = job->second.record;
+  for (FileReference* blob : list_blobs(record)) {
+    if (uploads.contains(blob->name)) *blob = uploads.at(blob->name)->reference;
+  }
+  replace_record(*state, job->second.record, std::move(record));
 }
 
 void BlobStore::archive_blobs() {
-  std::multimap<uint64_t, std::pair<std::string, size_t>> blobs;  // Name and size, by the job's sequence number.
-  int64_t excess_bytes = 0;
+  std::vector<std::string> job_ids;
   {
     const auto state = shared_.lock_as_leader();
-    const uint64_t threshold_bytes = state->options.archive_threshold_bytes;
-    if (!state->has_loaded_finished_jobs || state->inline_blob_bytes <= threshold_bytes) return;
-    excess_bytes = static_cast<int64_t>(state->inline_blob_bytes - threshold_bytes / 4 * 3);
-    for (const auto& [name, contents] : state->inline_blobs) {
-      const auto job = state->jobs.find(get_file_job_id(*state, name));
-      if (job != state->jobs.end() && is_active(job->second.record.state)) continue;
-      blobs.insert({job == state->jobs.end() ? 0 : job->second.record.sequence_number, {name, contents->size()}});
-      if (blobs.size() > kMaxArchiveCount) blobs.erase(std::prev(blobs.end()));
+    uint64_t byte_count = state->inline_blob_bytes;
+    for (const auto& [sequence_number, job_id] : state->archive_queue) {
+      if (byte_count <= state->options.archive_threshold_bytes || job_ids.size() == kMaxArchiveJobCount) break;
+      job_ids.push_back(job_id);
+      for (const FileReference* blob : list_blobs(state->jobs.at(job_id).record)) {
+        byte_count -= is_inline(*blob) ? blob->size : 0;
+      }
     }
   }
-  std::vector<std::string> names;
-  for (auto blob = blobs.begin(); blob != blobs.end() && excess_bytes > 0; ++blob) {
-    names.push_back(blob->second.first);
-    excess_bytes -= static_cast<int64_t>(blob->second.second);
-  }
   std::vector<std::future<void>> results;
-  for (size_t first = 0; first < std::min(names.size(), kArchiveThreadCount); ++first) {
+  for (size_t first = 0; first < std::min(job_ids.size(), kArchiveThreadCount); ++first) {
     results.push_back(std::async(std::launch::async, [&, first] {
-      for (size_t index = first; index < names.size(); index += kArchiveThreadCount) archive_blob(names[index]);
+      for (size_t index = first; index < job_ids.size(); index += kArchiveThreadCount) archive_job(job_ids[index]);
     }));
   }
   for (std::future<void>& result : results) result.get();

@@ -5,6 +5,7 @@
 #include <string_view>
 
 #include "coordinator/job_lifecycle.h"
+#include "coordinator/metadata_store.h"
 #include "coordinator/shared_state.h"
 #include "net/tls_context.h"
 
@@ -16,7 +17,8 @@ namespace paulimesh {
 class BlobStore {
  public:
   // `tls` is null for plain TCP.
-  BlobStore(SharedState& shared, const TlsContext* tls) : shared_(shared), tls_(tls) {}
+  BlobStore(SharedState& shared, MetadataStore& metadata, const TlsContext* tls)
+      : shared_(shared), metadata_(metadata), tls_(tls) {}
 
   // The files of an uploaded blob are safe from deletion until the result is destroyed, also without the lock.
   std::shared_ptr<const StagedBlob> stage_blob(const std::string& job_id, std::string_view kind, std::string_view text,
@@ -28,9 +30,11 @@ class BlobStore {
  private:
   std::shared_ptr<const StagedBlob> upload_blob(const std::string& name, std::string_view contents, uint32_t copy_count,
                                                 uint32_t min_copy_count);
-  void archive_blob(const std::string& name);
+  std::string read_inline_blob(const std::string& name);
+  void archive_job(const std::string& job_id);
 
   SharedState& shared_;
+  MetadataStore& metadata_;
   const TlsContext* tls_;
 };
 

@@ -132,7 +132,6 @@ struct ActiveJob {
   WaitReason wait_reason = WaitReason::kThreads;
   std::string blocker;
 
-  bool has_inline_input = false;  // Only finished jobs' blobs leave etcd, so this does not change.
   bool has_loaded_outcomes = true;
   std::vector<uint32_t> unsaved_outcomes;
   // Finished attempts that stay on their workers, for a new leader, until their outcomes are stored.
@@ -187,7 +186,8 @@ struct ClusterState {
   std::map<std::string, TokenRecord> tokens;                                // By SHA-256.
   std::map<std::string, double> recent_thread_counts;                       // By user; a moving average.
 
-  std::map<std::string, std::shared_ptr<const std::string>> inline_blobs;
+  std::map<std::string, std::shared_ptr<const std::string>> cached_blobs;  // The inline blobs written in this term.
+  std::map<uint64_t, std::string> archive_queue;  // Finished jobs that may have inline blobs, by sequence number.
   uint64_t inline_blob_bytes = 0;
   std::unordered_map<std::string, std::map<std::string, FileState>> files;  // By job and name.
   std::set<std::string> pinned_files;                                       // Uploads that no record names yet.

@@ -77,7 +77,7 @@ std::optional<EtcdEntry> EtcdClient::read_entry(std::string_view key) {
 }
 
 void EtcdClient::read_prefix(std::string_view prefix, const std::function<void(std::vector<EtcdEntry>)>& visit_page,
-                             const std::function<bool()>& is_cancelled) {
+                             const std::function<bool()>& is_cancelled, bool keys_only) {
   std::string start_key(prefix);
   std::string end_key(prefix);
   ++end_key.back();
@@ -86,8 +86,10 @@ void EtcdClient::read_prefix(std::string_view prefix, const std::function<void(s
     if (is_cancelled()) throw EtcdError(fmt::format("reading {} was cancelled", prefix));
     nlohmann::json response;
     try {
-      response = call_method(
-          "kv/range", {{"key", encode_base64(start_key)}, {"range_end", encode_base64(end_key)}, {"limit", limit}});
+      response = call_method("kv/range", {{"key", encode_base64(start_key)},
+                                          {"range_end", encode_base64(end_key)},
+                                          {"limit", limit},
+                                          {"keys_only", keys_only}});
     } catch (const EtcdError&) {
       // The page may have exceeded the gateway's message size.
       limit = std::max<size_t>(1, limit / 4);

@@ -40,7 +40,7 @@ class EtcdClient {
   std::optional<EtcdEntry> read_entry(std::string_view key);
   // Reads in pages, in the order of the keys, and repeats a page that fails until `is_cancelled` returns true.
   void read_prefix(std::string_view prefix, const std::function<void(std::vector<EtcdEntry> page)>& visit_page,
-                   const std::function<bool()>& is_cancelled);
+                   const std::function<bool()>& is_cancelled, bool keys_only = false);
   void shut_down() { client_.shut_down(); }
 
  private:

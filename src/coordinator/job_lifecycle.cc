@@ -4,6 +4,7 @@
 
 #include "coordinator/attempts.h"
 #include "coordinator/checkpoints.h"
+#include "coordinator/file_catalog.h"
 #include "coordinator/job_status.h"
 
 namespace paulimesh {
@@ -14,7 +15,6 @@ JobEntry& insert_job(ClusterState& state, JobRecord record) {
   entry.record = std::move(record);
   state.jobs_by_sequence[entry.record.sequence_number] = &entry;
   state.jobs_by_user[entry.record.user][entry.record.sequence_number] = &entry;
-  if (state.files.contains(entry.record.id)) state.jobs_with_changed_files.insert(entry.record.id);
   return entry;
 }
 
@@ -23,7 +23,6 @@ ActiveJob& activate_job(ClusterState& state, JobRecord& record) {
   job.record = &record;
   job.end_run_index = record.settings.run_count;
   job.waiting_since = job.outcomes_saved_at = state.now;
-  job.has_inline_input = state.inline_blobs.contains(record.input.name);
   job.has_loaded_outcomes = record.outcome_batches.empty();
   if (const auto checkpoints = state.checkpoints.find(record.id); checkpoints != state.checkpoints.end()) {
     for (const auto& [run_index, checkpoint] : checkpoints->second) {
@@ -46,12 +45,19 @@ void deactivate_job(ClusterState& state, const std::string& job_id) {
   for (const uint64_t attempt_id : node.mapped().retained_attempt_ids) remove_attempt(state, attempt_id);
 }
 
-void replace_record(ClusterState& state, JobRecord& record, JobRecord updated) {
-  std::swap(record, updated);
-  store_job(state, record);
-  const std::vector<FileReference*> blobs = list_blobs(record);
-  for (const FileReference* blob : list_blobs(updated)) {
-    if (std::ranges::count(blobs, blob->name, &FileReference::name) == 0) delete_blob(state, blob->name);
+void delete_blob(ClusterState& state, const FileReference& blob) {
+  if (!is_inline(blob)) return;
+  state.cached_blobs.erase(blob.name);
+  state.inline_blob_bytes -= blob.size;
+  queue_deletion(state, kBlobPrefix + blob.name);
+}
+
+void queue_for_archive(ClusterState& state, JobRecord& record) {
+  if (!is_active(record.state) &&
+      std::ranges::any_of(list_blobs(record), [](auto* blob) { return is_inline(*blob); })) {
+    state.archive_queue[record.sequence_number] = record.id;
+  } else {
+    state.archive_queue.erase(record.sequence_number);
   }
 }
 
@@ -75,23 +81,32 @@ std::vector<FileReference*> list_blobs(JobRecord& record) {
 
 FileReference add_blob(ClusterState& state, const StagedBlob& blob) {
   if (blob.contents) {
-    state.inline_blobs[blob.reference.name] = blob.contents;
-    state.inline_blob_bytes += blob.contents->size();
+    state.cached_blobs[blob.reference.name] = blob.contents;
+    state.inline_blob_bytes += blob.reference.size;
     queue_put(state, kBlobPrefix + blob.reference.name, *blob.contents);
   }
   return blob.reference;
 }
 
-void delete_blob(ClusterState& state, const std::string& name) {
-  const auto node = state.inline_blobs.extract(name);
-  if (node.empty()) return;
-  state.inline_blob_bytes -= node.mapped()->size();
-  queue_deletion(state, kBlobPrefix + node.key());
+void replace_record(ClusterState& state, JobRecord& record, JobRecord updated) {
+  std::swap(record, updated);
+  store_job(state, record);
+  queue_for_archive(state, record);
+  const std::vector<FileReference*> blobs = list_blobs(record);
+  for (const FileReference* blob : list_blobs(updated)) {
+    if (std::ranges::count(blobs, blob->name, &FileReference::name) == 0) delete_blob(state, *blob);
+  }
 }
 
 void load_job(ClusterState& state, JobRecord record) {
   if (state.jobs.contains(record.id) || state.deleted_job_ids.contains(record.id)) return;
   JobEntry& entry = insert_job(state, std::move(record));
+  for (const FileReference* blob : list_blobs(entry.record)) {
+    state.inline_blob_bytes += is_inline(*blob) ? blob->size : 0;
+    if (!is_inline(*blob) || state.files.contains(entry.record.id))
+      state.jobs_with_changed_files.insert(entry.record.id);
+  }
+  queue_for_archive(state, entry.record);
   if (is_active(entry.record.state)) activate_job(state, entry.record);
 }
 
@@ -106,6 +121,13 @@ void finish_loading(ClusterState& state) {
   for (const std::string& job_id : obsolete_job_ids) delete_checkpoints(state, job_id);
   for (const auto& [job_id, files] : state.files) {
     if (!state.jobs.contains(job_id)) state.jobs_with_changed_files.insert(job_id);
+  }
+}
+
+void delete_orphan_blob(ClusterState& state, const std::string& name) {
+  const auto job = state.jobs.find(get_file_job_id(state, name));
+  if (job == state.jobs.end() || std::ranges::count(list_blobs(job->second.record), name, &FileReference::name) == 0) {
+    queue_deletion(state, kBlobPrefix + name);
   }
 }
 
@@ -159,10 +181,11 @@ void delete_job(ClusterState& state, const std::string& job_id) {
   auto node = state.jobs.extract(job_id);
   JobRecord& record = node.mapped().record;
   state.jobs_by_sequence.erase(record.sequence_number);
+  state.archive_queue.erase(record.sequence_number);
   state.jobs_by_user[record.user].erase(record.sequence_number);
   if (!state.has_loaded_finished_jobs) state.deleted_job_ids.insert(record.id);
   queue_deletion(state, kFinishedJobPrefix + record.id);
-  for (const FileReference* blob : list_blobs(record)) delete_blob(state, blob->name);
+  for (const FileReference* blob : list_blobs(record)) delete_blob(state, *blob);
   delete_checkpoints(state, record.id);
   state.deletion_write_count = state.write_count;
   state.jobs_with_changed_files.insert(record.id);

@@ -24,16 +24,18 @@ using RunOutcomes = std::map<uint32_t, std::shared_ptr<const RunOutcome>>;
 std::vector<FileReference*> list_blobs(JobRecord& record);
 // Queues the blob's write, which has to precede that of the record that refers to it.
 FileReference add_blob(ClusterState& state, const StagedBlob& blob);
-void delete_blob(ClusterState& state, const std::string& name);
+// Stores `updated` in place of `record`, and deletes the blobs that it no longer refers to.
+void replace_record(ClusterState& state, JobRecord& record, JobRecord updated);
 
 // Adds a stored record to the state, unless the state has or had that job.
 void load_job(ClusterState& state, JobRecord record);
-// Removes what an earlier leader had no time to delete.
+// These remove what an earlier leader had no time to delete. Call them once all jobs are loaded.
 void finish_loading(ClusterState& state);
+void delete_orphan_blob(ClusterState& state, const std::string& name);
 
 // Stores a new job, and sets its sequence number and submission time.
 ActiveJob& add_job(ClusterState& state, JobRecord record);
-// Makes the job active with a new revision, and deletes the blobs that `updated` no longer refers to.
+// Makes the job active with a new revision.
 void restart_job(ClusterState& state, JobRecord updated);
 // Sets the final state, which `error` explains. `result` and `outcome_batch` are new blobs.
 void finish_job(ClusterState& state, ActiveJob& job, JobState final_state, nlohmann::json error,

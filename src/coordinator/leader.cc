@@ -34,7 +34,7 @@ Leader::Leader(const ClusterConfig& config, const ControlOptions& options, int64
     : tls_(make_tls_context(config.tls)),
       shared_(options, std::move(event_sink)),
       metadata_(config, leader_revision),
-      blobs_(shared_, tls_.get()) {
+      blobs_(shared_, metadata_, tls_.get()) {
   for (const auto function : {&Leader::run_commit_loop, &Leader::run_update_loop, &Leader::run_maintenance_loop}) {
     threads_.emplace_back([this, function] { run_thread(function); });
   }
@@ -126,6 +126,8 @@ void Leader::run_maintenance_loop() {
     add_event(*state, "jobs_loaded", {{"job_count", state->jobs.size()}});
     state.notify_commit();
   }
+  metadata_.read_blob_names([&](const std::string& name) { delete_orphan_blob(*shared_.lock_state(), name); },
+                            [&] { return shared_.has_ended(); });
   auto compaction_time = SharedState::Clock::now();
   std::string last_message;
   while (shared_.sleep_for(kArchiveIntervalSeconds)) {

@@ -62,11 +62,6 @@ void MetadataStore::load_state(ClusterState& state, const std::function<bool()>&
     const auto record = decode_record<TokenRecord>(entry.value);
     state.tokens[record.sha256] = record;
   });
-  read_entries(kBlobPrefix, [&](EtcdEntry& entry) {
-    state.inline_blob_bytes += entry.value.size();
-    state.inline_blobs[entry.key.substr(std::strlen(kBlobPrefix))] =
-        std::make_shared<const std::string>(std::move(entry.value));
-  });
   read_entries(kCheckpointPrefix, [&](EtcdEntry& entry) {
     const auto record = decode_record<CheckpointRecord>(entry.value);
     state.checkpoints[record.job_id][record.run_index] = record;
@@ -89,6 +84,20 @@ void MetadataStore::read_finished_jobs(const std::function<void(std::vector<JobR
 std::optional<JobRecord> MetadataStore::read_finished_job(const std::string& job_id) {
   const std::optional<EtcdEntry> entry = etcd_.read_entry(kFinishedJobPrefix + job_id);
   return entry ? std::optional(decode_record<JobRecord>(entry->value)) : std::nullopt;
+}
+
+void MetadataStore::read_blob_names(const std::function<void(const std::string&)>& visit_name,
+                                    const std::function<bool()>& is_cancelled) {
+  const auto visit_page = [&](const std::vector<EtcdEntry>& page) {
+    for (const EtcdEntry& entry : page) visit_name(entry.key.substr(std::strlen(kBlobPrefix)));
+  };
+  etcd_.read_prefix(kBlobPrefix, visit_page, is_cancelled, true);
+}
+
+std::string MetadataStore::read_blob(const std::string& name) {
+  std::optional<EtcdEntry> entry = etcd_.read_entry(kBlobPrefix + name);
+  if (!entry) throw EtcdError(fmt::format("the blob {} has been moved or deleted", name));
+  return std::move(entry->value);
 }
 
 void MetadataStore::write_batch(const std::vector<MetadataWrite>& batch) {

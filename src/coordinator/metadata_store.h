@@ -25,11 +25,14 @@ class MetadataStore {
  public:
   MetadataStore(const ClusterConfig& config, int64_t leader_revision);
 
-  // Starts a leader term, and loads everything but the finished jobs.
+  // Starts a leader term, and loads everything but the finished jobs and the blobs.
   void load_state(ClusterState& state, const std::function<bool()>& is_cancelled);
   void read_finished_jobs(const std::function<void(std::vector<JobRecord> records)>& visit_page,
                           const std::function<bool()>& is_cancelled);
   std::optional<JobRecord> read_finished_job(const std::string& job_id);
+  void read_blob_names(const std::function<void(const std::string& name)>& visit_name,
+                       const std::function<bool()>& is_cancelled);
+  std::string read_blob(const std::string& name);
 
   // Applies `batch` exactly once, even if an earlier try is still in transit: after EtcdError, call it again with the
   // same batch. Throws LeadershipLost. One thread calls it.

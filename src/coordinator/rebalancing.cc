@@ -60,6 +60,7 @@ bool move_to_workers(ClusterState& state, ClusterLoad& load, const RunningAttemp
 
 std::vector<WorkerState*> list_workers(const Attempt& attempt) {
   std::vector<WorkerState*> workers;
+  workers.reserve(attempt.members.size());
   for (const MemberState& member : attempt.members) workers.push_back(member.worker);
   return workers;
 }

@@ -26,6 +26,11 @@ inline constexpr const char* kBlobPrefix = "paulimesh/blobs/";
 inline constexpr const char* kWorkerPrefix = "paulimesh/workers/";
 inline constexpr const char* kTokenPrefix = "paulimesh/tokens/";
 
+// Ends the name of a blob that is in etcd, under kBlobPrefix. Every other blob is a file on the workers.
+inline constexpr const char* kInlineSuffix = ".etcd";
+
+[[nodiscard]] inline bool is_inline(const FileReference& blob) { return blob.name.ends_with(kInlineSuffix); }
+
 enum class JobState : uint8_t { kQueued, kRunning, kPaused, kRefused, kSucceeded, kFailed, kCancelled };
 
 [[nodiscard]] inline bool is_active(JobState state) { return state <= JobState::kPaused; }
@@ -68,7 +73,7 @@ struct JobRecord {
   uint64_t recovery_count = 0;
   uint64_t layer_count = 0;
 
-  // Blobs: compressed texts that are in etcd under kBlobPrefix, or else in files on the workers.
+  // Blobs, which are compressed texts.
   FileReference input;
   std::optional<FileReference> result;
   std::vector<FileReference> outcome_batches;  // Finished runs of a job that has not succeeded yet.

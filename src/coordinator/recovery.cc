@@ -270,7 +270,7 @@ void update_runs(ClusterState& state) {
     } else if (!versions.contains(record.arithmetic_version)) {
       job.blocker = fmt::format("no worker has the job's arithmetic version {}; `resume --from-start` recomputes it",
                                 record.arithmetic_version);
-    } else if (!job.has_inline_input && count_copies(state, record.input.name) == 0) {
+    } else if (!is_inline(record.input) && count_copies(state, record.input.name) == 0) {
       job.blocker = append_missing_workers(state, "the job file " + record.input.name + " is on no live worker");
     } else {
       job.blocker.clear();

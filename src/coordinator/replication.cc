@@ -17,7 +17,6 @@ constexpr double kMinCopyBytesPerSecond = 2e6;
 
 struct JobFiles {
   std::map<std::string, FileReference> replicated;
-  std::set<std::string> retained;  // Not to be deleted, and not worth copying.
   std::vector<const Attempt*> attempts;
 };
 
@@ -27,11 +26,7 @@ JobFiles list_job_files(ClusterState& state, const std::string& job_id) {
   const auto job = state.jobs.find(job_id);
   if (job == state.jobs.end()) return files;
   for (const FileReference* blob : list_blobs(job->second.record)) {
-    if (state.inline_blobs.contains(blob->name)) {
-      files.retained.insert(blob->name);
-    } else {
-      add_file(*blob);
-    }
+    if (!is_inline(*blob)) add_file(*blob);
   }
   if (const auto checkpoints = state.checkpoints.find(job_id); checkpoints != state.checkpoints.end()) {
     for (const auto& [index, checkpoint] : checkpoints->second) std::ranges::for_each(checkpoint.files, add_file);
@@ -53,7 +48,7 @@ JobFiles list_job_files(ClusterState& state, const std::string& job_id) {
 }
 
 bool is_garbage(const ClusterState& state, const JobFiles& files, const std::string& name) {
-  return !files.replicated.contains(name) && !files.retained.contains(name) && !state.pinned_files.contains(name) &&
+  return !files.replicated.contains(name) && !state.pinned_files.contains(name) &&
          std::ranges::none_of(files.attempts, [&](const Attempt* attempt) {
            return name.starts_with(attempt->plan->file_prefix) && !attempt->reported_files.contains(name);
          });
@@ -140,12 +135,14 @@ void order_copies(ClusterState& state, const FileReference& reference, FileState
 // Returns false if the job has to be looked at again, since a deletion depends on a write that is not durable yet.
 bool reconcile_job_files(ClusterState& state, const std::string& job_id) {
   state.jobs_with_missing_copies.erase(job_id);
-  const auto job_files = state.files.find(job_id);
+
   const auto job = state.jobs.find(job_id);
-  if (job_files == state.files.end() || (job == state.jobs.end() && !state.has_loaded_finished_jobs)) return true;
+  if (job == state.jobs.end() && !state.has_loaded_finished_jobs) return true;
   const uint64_t write_count = job == state.jobs.end() ? state.deletion_write_count : job->second.write_count;
   const bool is_durable = write_count <= state.durable_write_count;
   const JobFiles files = list_job_files(state, job_id);
+  const auto job_files = state.files.try_emplace(job_id).first;
+  for (const auto& [name, reference] : files.replicated) job_files->second.try_emplace(name);
   for (auto& [name, file] : job_files->second) {
     if (const auto reference = files.replicated.find(name); reference != files.replicated.end()) {
       const bool lacks_copies = count_copies(state, name, false) < job->second.record.settings.copy_count;
@@ -165,7 +162,7 @@ bool reconcile_job_files(ClusterState& state, const std::string& job_id) {
   }
   std::erase_if(job_files->second, [](const auto& entry) { return entry.second.holders.empty(); });
   if (job_files->second.empty()) state.files.erase(job_files);
-  return is_durable;
+  return is_durable || !state.files.contains(job_id);
 }
 
 // Queues the next jobs whose copies may have timed out or become possible.

@@ -33,7 +33,8 @@ std::string SimulatedCluster::submit_job(const SimulatedJob& job) {
   record.priority = job.priority;
   record.settings = job.settings;
   record.arithmetic_version = 1;
-  record.input = add_blob(state, {{make_file_name(state, record.id, "input")}, std::make_shared<std::string>("{}")});
+  record.input = add_blob(
+      state, {{make_file_name(state, record.id, "input") + kInlineSuffix}, std::make_shared<std::string>("{}")});
   jobs_[record.id] = job;
   return add_job(state, record).record->id;
 }
@@ -67,8 +68,6 @@ void SimulatedCluster::replace_leader() {
     } else if (key.starts_with(kCheckpointPrefix)) {
       const auto record = decode_record<CheckpointRecord>(value);
       state.checkpoints[record.job_id][record.run_index] = record;
-    } else if (key.starts_with(kBlobPrefix)) {
-      state.inline_blobs[key.substr(key.rfind('/') + 1)] = std::make_shared<std::string>(value);
     }
   }
   for (const auto& [key, value] : etcd) {

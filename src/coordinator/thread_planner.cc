@@ -71,6 +71,7 @@ class ThreadPlanner {
   void start_urgent_runs() {
     if (has_free_thread()) return;
     std::vector<QueueEntry> entries;
+    entries.reserve(users_.size());
     for (auto& [name, user] : users_) entries.push_back(make_entry(user));
     std::ranges::sort(entries);
     std::vector<RunningAttempt> attempts = list_attempts();
