@@ -70,3 +70,12 @@ Rebalancing between the rounds of a step is untried, and would probably keep bot
 
 Labels go to partitions through a non-linear bijection, so a conserved parity leaves no partition empty. A Fisher-Yates
 table did the same, but took 8% of the time of the engine's tests.
+
+## In the engine
+
+The engine doubled its wait between plans whenever a plan lasted only until the next attempt. `ising` with 64 workers
+drifts past 1.15 in nearly every step, so it reached an imbalance of 1.95. Not waiting once the operator has grown by a
+tenth gave 1.25.
+
+On `hubbard` with 64 workers a crossing branch costs 28.2 bytes, just over the target of 28, and 34.9 bytes at cutoff
+3e-5. With 4 workers it is 26.9 and 25.5. The rest is presumably headers and reductions; no attempt was made to cut it.
