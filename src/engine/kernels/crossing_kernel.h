@@ -12,7 +12,7 @@ namespace paulimesh::PAULIMESH_TARGET {
 template <uint32_t kColumnCount>
 class CrossingKernel : LaneKernel<kColumnCount> {
   using Base = LaneKernel<kColumnCount>;
-  using Base::context_, Base::keys_, Base::lane_, Base::pairs_, Base::table_, Base::targets_, Base::workspace_;
+  using Base::context_, Base::keys_, Base::lane_, Base::batch_, Base::table_, Base::workspace_;
 
  public:
   CrossingKernel(const RoundContext& context, const KeyKernel& keys, Lane& lane, Workspace& workspace)
@@ -32,10 +32,10 @@ class CrossingKernel : LaneKernel<kColumnCount> {
     for (size_t first = 0; first < lane_.waiting.size(); first += kPairBatchSize) {
       const std::span<const ActiveTerm> sources(&lane_.waiting[first],
                                                 std::min(kPairBatchSize, lane_.waiting.size() - first));
-      this->set_sources(sources);
-      this->multiply_keys(sources);
-      store_value(&pairs_.source.attenuations[sources.size()], Words{});
-      replace_with_factors(pairs_.source.attenuations.data(), sources.size());
+      this->set_sources(batch_, sources);
+      this->multiply_keys(batch_, sources);
+      store_value(&batch_.pairs.source.attenuations[sources.size()], Words{});
+      replace_with_factors(batch_.pairs.source.attenuations.data(), sources.size());
       char* output = lane_.output.reserve_tail(sources.size() * max_record_bytes);
       for (size_t pair = 0; pair < sources.size(); ++pair) {
         for (; first + pair == peer_end; peer_end += lane_.request_counts[peer])
@@ -43,9 +43,9 @@ class CrossingKernel : LaneKernel<kColumnCount> {
         std::array<double, kColumnCount> coefficients;
         for (uint32_t column = 0; column < kColumnCount; ++column) {
           coefficients[column] =
-              pairs_.source.stored[column][pair] * std::bit_cast<double>(pairs_.source.attenuations[pair]);
+              batch_.pairs.source.stored[column][pair] * std::bit_cast<double>(batch_.pairs.source.attenuations[pair]);
         }
-        output = codec_.write_record(targets_.keys[pair], coefficients.data(), output);
+        output = codec_.write_record(batch_.targets.keys[pair], coefficients.data(), output);
       }
       lane_.output.set_end(output);
     }
@@ -62,8 +62,8 @@ class CrossingKernel : LaneKernel<kColumnCount> {
       const char* end = section.bytes.data() + section.bytes.size();
       for (const char* input = section.bytes.data(); input != end;) {
         std::array<double, kColumnCount> coefficients;
-        input = codec_.read_record(input, end, targets_.keys[count], coefficients.data(), lane_.long_keys);
-        pairs_.source.set_columns(count, coefficients.data());
+        input = codec_.read_record(input, end, batch_.targets.keys[count], coefficients.data(), lane_.long_keys);
+        batch_.pairs.source.set_columns(count, coefficients.data());
         if (++count == kPairBatchSize) serve_batch(std::exchange(count, 0), crossing_index);
       }
       section_ends.push_back(workspace_.small_values.size() + count);
@@ -89,7 +89,7 @@ class CrossingKernel : LaneKernel<kColumnCount> {
         const size_t has_value = status & kValueFollows;
         if (offset + has_value * kColumnBytes > bytes.size()) throw_count_mismatch();
         const std::array<const void*, 2> origins = {kZeros.data(), bytes.data() + offset};
-        pairs_.target.set_columns(count, load_value<std::array<double, kColumnCount>>(origins[has_value]).data());
+        batch_.pairs.target.set_columns(count, load_value<std::array<double, kColumnCount>>(origins[has_value]).data());
         offset += has_value * kColumnBytes;
         sources[count] = *term;
         count += static_cast<size_t>((status & kRequestFollows) == 0);
@@ -139,13 +139,19 @@ class CrossingKernel : LaneKernel<kColumnCount> {
 
   // Rotates the targets of the requests in the batch, and appends their statuses and values to the workspace.
   void serve_batch(size_t count, uint32_t crossing_index) {
-    for (size_t begin = 0; begin < count; begin += kKeyBatchSize)
-      locate_gates(begin, std::min(begin + kKeyBatchSize, count), crossing_index);
-    const uint64_t present = targets_.find_targets(table_, count, pairs_.target);
+    // The halves of locate_gates fill the waits for memory.
+    static_assert(kPairBatchSize == 2 * kKeyBatchSize);
+    const size_t middle = count / 2;
+    batch_.targets.hash_keys(table_, count);
+    locate_gates(0, middle, crossing_index);
+    batch_.targets.match_tags(table_.get_store());
+    locate_gates(middle, count, crossing_index);
+    batch_.targets.prefetch_other_candidates(table_);
+    const uint64_t present = batch_.targets.read_targets(table_, batch_.pairs.target);
     const PairOutcomes outcomes =
-        pairs_.template rotate_pairs<PairSides::kTarget>(context_, count, present, workspace_.tally);
-    this->write_targets(count, outcomes);
-    this->add_derivatives(count);
+        batch_.pairs.template rotate_pairs<PairSides::kTarget>(context_, count, present, workspace_.tally);
+    this->write_targets(batch_, count, outcomes);
+    this->add_derivatives(batch_, count);
     workspace_.tally.served_count += count;
 
     const uint64_t with_value = present & ~outcomes.branching_targets;
@@ -156,16 +162,18 @@ class CrossingKernel : LaneKernel<kColumnCount> {
     }
     workspace_.small_values.set_end(statuses);
     double* values = workspace_.replies.reserve_tail(count * kColumnCount);
-    visit_bits(with_value,
-               [&](size_t pair) { pairs_.source.get_columns(pair, std::exchange(values, values + kColumnCount)); });
+    visit_bits(with_value, [&](size_t pair) {
+      batch_.pairs.source.get_columns(pair, std::exchange(values, values + kColumnCount));
+    });
     workspace_.replies.set_end(values);
   }
 
   void apply_batch(std::span<const ActiveTerm> sources) {
-    this->set_sources(sources);
+    this->set_sources(batch_, sources);
     this->write_sources(
-        sources, pairs_.template rotate_pairs<PairSides::kSource>(context_, sources.size(), 0, workspace_.tally));
-    this->add_derivatives(sources.size());
+        batch_, sources,
+        batch_.pairs.template rotate_pairs<PairSides::kSource>(context_, sources.size(), 0, workspace_.tally));
+    this->add_derivatives(batch_, sources.size());
   }
 
   // Finds the gate of each request in a range, and the target's attenuation before it.
@@ -173,7 +181,8 @@ class CrossingKernel : LaneKernel<kColumnCount> {
     const KeyFormat& format = table_.get_format();
     std::array<StoredKey, kKeyBatchSize> keys;
     for (size_t pair = begin; pair < end; ++pair) {
-      keys[pair - begin] = {format.get_words(targets_.keys[pair]), format.get_size_class(targets_.keys[pair])};
+      keys[pair - begin] = {format.get_words(batch_.targets.keys[pair]),
+                            format.get_size_class(batch_.targets.keys[pair])};
     }
     Buffer<GateItem>& items = workspace_.gate_lists;
     items.clear();
@@ -190,8 +199,8 @@ class CrossingKernel : LaneKernel<kColumnCount> {
         attenuation += this->get_gate(items[item]).constants.attenuation;
       }
       // The branch from the source has the opposite sign of the branch from the target.
-      pairs_.set_gate(pair, this->get_gate(items[item]), items[item] ^ kNegativeGateFlag);
-      pairs_.target.attenuations[pair] = attenuation;
+      batch_.pairs.set_gate(pair, this->get_gate(items[item]), items[item] ^ kNegativeGateFlag);
+      batch_.pairs.target.attenuations[pair] = attenuation;
     }
   }
 

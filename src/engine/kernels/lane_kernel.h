@@ -34,6 +34,11 @@ class LaneKernel {
   }
 
  protected:
+  struct Batch {
+    PairBatch<kColumnCount> pairs;
+    TargetBatch<kColumnCount> targets;
+  };
+
   [[nodiscard]] const GateTable& get_gate(GateItem item) const { return gates_[item & kGateIndexMask]; }
 
   // Copies the running terms that pass the branch test of their next gate to Workspace::sources, and keeps those that
@@ -109,59 +114,60 @@ class LaneKernel {
   }
 
   // Describes the sources and the gates of a batch.
-  void set_sources(std::span<const ActiveTerm> sources) {
+  void set_sources(Batch& batch, std::span<const ActiveTerm> sources) {
     const GateTable* gates = gates_;
     const GateItem* items = lane_.items.data();
     const Attenuation* changes = lane_.attenuation_changes.data();
     for (size_t pair = 0; pair < sources.size(); ++pair) {
       const ActiveTerm source = sources[pair];
       const GateItem item = items[source.item_index];
-      pairs_.set_gate(pair, gates[item & kGateIndexMask], item);
-      pairs_.source.set_columns(pair, source.columns);
-      pairs_.source.attenuations[pair] = source.attenuation;
-      pairs_.target.attenuations[pair] = source.attenuation + changes[source.item_index];
+      batch.pairs.set_gate(pair, gates[item & kGateIndexMask], item);
+      batch.pairs.source.set_columns(pair, source.columns);
+      batch.pairs.source.attenuations[pair] = source.attenuation;
+      batch.pairs.target.attenuations[pair] = source.attenuation + changes[source.item_index];
     }
   }
 
   // Computes the keys of the targets, after set_sources.
-  void multiply_keys(std::span<const ActiveTerm> sources) {
-    keys_.template multiply_keys<kColumnCount>(sources, pairs_.items.data(), context_.round, lane_.long_keys,
-                                               targets_.keys.data());
+  void multiply_keys(Batch& batch, std::span<const ActiveTerm> sources) {
+    keys_.template multiply_keys<kColumnCount>(sources, batch.pairs.items.data(), context_.round, lane_.long_keys,
+                                               batch.targets.keys.data());
   }
 
-  void write_sources(std::span<const ActiveTerm> sources, const PairOutcomes& outcomes) {
-    for (size_t pair = 0; pair < sources.size(); ++pair) pairs_.source.get_columns(pair, sources[pair].columns);
+  void write_sources(const Batch& batch, std::span<const ActiveTerm> sources, const PairOutcomes& outcomes) {
+    for (size_t pair = 0; pair < sources.size(); ++pair) batch.pairs.source.get_columns(pair, sources[pair].columns);
     visit_bits(outcomes.raised_sources, [&](size_t pair) { table_.update_level(sources[pair].id); });
   }
 
-  void write_targets(size_t count, const PairOutcomes& outcomes) {
-    for (size_t pair = 0; pair < count; ++pair) pairs_.target.get_columns(pair, targets_.columns[pair]);
-    visit_bits(outcomes.raised_targets, [&](size_t pair) { table_.update_level(targets_.ids[pair]); });
+  void write_targets(const Batch& batch, size_t count, const PairOutcomes& outcomes) {
+    for (size_t pair = 0; pair < count; ++pair) batch.pairs.target.get_columns(pair, batch.targets.columns[pair]);
+    visit_bits(outcomes.raised_targets, [&](size_t pair) { table_.update_level(batch.targets.ids[pair]); });
     Activation* activations = lane_.activations.reserve_tail(count);
     visit_bits(outcomes.activated_targets & ~outcomes.created_targets, [&](size_t pair) {
-      *activations++ = {targets_.ids[pair], (pairs_.items[pair] & kGateIndexMask) + 1U};
+      *activations++ = {batch.targets.ids[pair], (batch.pairs.items[pair] & kGateIndexMask) + 1U};
     });
     lane_.activations.set_end(activations);
     NewTerm* term = lane_.new_terms.reserve_tail(count);
     visit_bits(outcomes.created_targets, [&](size_t pair) {
-      term->key = targets_.keys[pair];
-      term->hash = targets_.hashes[pair];
-      pairs_.target.get_columns(pair, term->columns.data());
-      term->coefficient = pairs_.target_coefficients[pair];
-      term->gate_index = pairs_.items[pair] & kGateIndexMask;
+      term->key = batch.targets.keys[pair];
+      term->hash = batch.targets.hashes[pair];
+      batch.pairs.target.get_columns(pair, term->columns.data());
+      term->coefficient = batch.pairs.target_coefficients[pair];
+      term->gate_index = batch.pairs.items[pair] & kGateIndexMask;
       term++->is_active = (outcomes.activated_targets >> pair & 1) != 0;
     });
     lane_.new_terms.set_end(term);
   }
 
-  void add_derivatives(size_t count) {
+  void add_derivatives(const Batch& batch, size_t count) {
     if (kColumnCount == 1 || !context_.is_backward) return;
     FixedPoint* sums = workspace_.sums.data() + size_t{context_.round.first_word} * 64;
-    for (size_t pair = 0; pair < count; ++pair) sums[pairs_.items[pair] & kGateIndexMask] += pairs_.derivatives[pair];
+    for (size_t pair = 0; pair < count; ++pair)
+      sums[batch.pairs.items[pair] & kGateIndexMask] += batch.pairs.derivatives[pair];
   }
 
-  PairBatch<kColumnCount> pairs_;
-  TargetBatch<kColumnCount> targets_;
+  Batch batch_;
+  Batch other_batch_;
   const RoundContext& context_;
   TermTable& table_;
   const GateTable* gates_;
@@ -181,19 +187,34 @@ class LaneKernel {
     list.set_end(output);
   }
 
+  // Two batches alternate, so that one computes while the other waits for memory.
   void rotate_sources(std::span<const ActiveTerm> all_sources) {
-    for (size_t first = 0; first < all_sources.size(); first += kPairBatchSize) {
-      const auto sources = all_sources.subspan(first, std::min(kPairBatchSize, all_sources.size() - first));
-      set_sources(sources);
-      multiply_keys(sources);
-      const uint64_t present = targets_.find_targets(table_, sources.size(), pairs_.target);
+    const auto get_sources = [&](size_t first) {
+      first = std::min(first, all_sources.size());
+      return all_sources.subspan(first, std::min(kPairBatchSize, all_sources.size() - first));
+    };
+    Batch* current = &batch_;
+    Batch* next = &other_batch_;
+    set_sources(*current, get_sources(0));
+    multiply_keys(*current, get_sources(0));
+    current->targets.hash_keys(table_, get_sources(0).size());
+    for (size_t first = 0; first < all_sources.size(); first += kPairBatchSize, std::swap(current, next)) {
+      const auto sources = get_sources(first);
+      const auto next_sources = get_sources(first + kPairBatchSize);
+      set_sources(*next, next_sources);
+      current->targets.match_tags(table_.get_store());
+      multiply_keys(*next, next_sources);
+      current->targets.prefetch_other_candidates(table_);
+      next->targets.hash_keys(table_, next_sources.size());
+
+      const uint64_t present = current->targets.read_targets(table_, current->pairs.target);
       const PairOutcomes outcomes =
-          pairs_.template rotate_pairs<PairSides::kBoth>(context_, sources.size(), present, workspace_.tally);
-      write_sources(sources, outcomes);
-      write_targets(sources.size(), outcomes);
-      add_derivatives(sources.size());
+          current->pairs.template rotate_pairs<PairSides::kBoth>(context_, sources.size(), present, workspace_.tally);
+      write_sources(*current, sources, outcomes);
+      write_targets(*current, sources.size(), outcomes);
+      add_derivatives(*current, sources.size());
       visit_bits(outcomes.branching_targets & outcomes.same_signatures,
-                 [&](size_t pair) { workspace_.target_ids.push_back(targets_.ids[pair]); });
+                 [&](size_t pair) { workspace_.target_ids.push_back(current->targets.ids[pair]); });
     }
   }
 

@@ -40,7 +40,7 @@ void CandidateList::group_terms(WorkerOperator& state, const ClassFunction& clas
     uint32_t* offsets = slice.lane_offsets.reset_size(lane_count + 2);
     std::fill_n(offsets, lane_count + 2, 0);
     if (lane_count == 1 && !classes.lists_gates) {
-      offsets[1] = static_cast<uint32_t>(count);
+      offsets[1] = slice.max_lane_size = static_cast<uint32_t>(count);
       return;
     }
     Workspace& workspace = state.workspaces[thread_index];
@@ -52,11 +52,18 @@ void CandidateList::group_terms(WorkerOperator& state, const ClassFunction& clas
       lanes[index] = static_cast<uint16_t>(lanes[index] * lane_count >> 16);
       ++offsets[lanes[index] + 2];
     }
+    slice.max_lane_size = *std::max_element(offsets, offsets + lane_count + 2);
     std::partial_sum(offsets, offsets + lane_count + 2, offsets);
     for (size_t index = 0; index < count; ++index) slice.ids[offsets[lanes[index] + 1]++] = unsorted[index];
   };
   if (lane_count > 1) return state.pool.run_tasks(slice_count_, group_slice);
   for (size_t index = 0; index < slice_count_; ++index) group_slice(index, 0);
+}
+
+uint64_t CandidateList::bound_lane_size() const {
+  uint64_t bound = 0;
+  for (size_t index = 0; index < slice_count_; ++index) bound += slices_[index].max_lane_size;
+  return bound;
 }
 
 std::vector<uint64_t> CandidateList::count_lane_terms(uint32_t lane_count) const {

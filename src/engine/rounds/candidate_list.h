@@ -19,6 +19,8 @@ class CandidateList {
   uint64_t select_terms(WorkerOperator& state, double threshold);
   // Also discards the candidates that `classes` shows to commute with all gates.
   void group_terms(WorkerOperator& state, const ClassFunction& classes, uint32_t lane_count);
+  // A quick upper bound on the results of count_lane_terms.
+  [[nodiscard]] uint64_t bound_lane_size() const;
   [[nodiscard]] std::vector<uint64_t> count_lane_terms(uint32_t lane_count) const;
   // Replaces `activations` with the terms of one lane.
   void gather_lane(uint32_t lane_index, uint32_t first_gate_index, Buffer<Activation>& activations) const;
@@ -29,6 +31,7 @@ class CandidateList {
     explicit Slice(MemoryBudget& budget) : ids(budget), lane_offsets(budget) {}
     Buffer<TermId> ids;
     Buffer<uint32_t> lane_offsets;
+    uint32_t max_lane_size = 0;
   };
 
   MemoryBudget& budget_;

@@ -11,7 +11,7 @@ namespace {
 
 // Candidates in a lane. The state of a local lane and the terms that it touches fit a core's L2 cache. Crossing lanes
 // are larger because each adds a section to every message.
-constexpr uint64_t kLocalLaneSize = 320;
+constexpr uint64_t kLocalLaneSize = 640;
 constexpr uint64_t kCrossingLaneSize = 4096;
 constexpr uint64_t kMinLaneSize = 128;
 constexpr uint64_t kMinLanesPerThread = 4;
@@ -88,15 +88,15 @@ void RoundRunner::release_lanes() {
   }
 }
 
-std::vector<uint64_t> RoundRunner::group_candidates(const RoundContext& context, uint64_t candidate_count,
-                                                    uint32_t lane_count) {
+std::vector<uint64_t> RoundRunner::group_candidates(const RoundContext& context, uint32_t lane_count) {
   const bool is_whole_round = context.gates.end - context.gates.begin == context.round.gates.size();
   const ClassFunction partial_classes =
       is_whole_round ? ClassFunction()
                      : build_class_function(context.round, context.gates, state_.format, state_.algebra);
   candidates_.group_terms(state_, is_whole_round ? context.round.classes : partial_classes, lane_count);
-  return candidate_count >= kMinSplitLaneSize || context.routing != nullptr ? candidates_.count_lane_terms(lane_count)
-                                                                            : std::vector<uint64_t>();
+  return candidates_.bound_lane_size() > kMinSplitLaneSize || context.routing != nullptr
+             ? candidates_.count_lane_terms(lane_count)
+             : std::vector<uint64_t>();
 }
 
 bool RoundRunner::needs_split(const RoundContext& context, std::span<const uint64_t> lane_sizes) const {
@@ -120,7 +120,7 @@ bool RoundRunner::run_local_gates(const RoundContext& context, uint64_t candidat
   if (candidate_count == 0) return true;
   const uint32_t thread_count = state_.pool.get_thread_count();
   const auto lane_count = static_cast<uint32_t>(choose_lane_count(candidate_count, kLocalLaneSize, thread_count));
-  if (needs_split(context, group_candidates(context, candidate_count, lane_count))) return false;
+  if (needs_split(context, group_candidates(context, lane_count))) return false;
 
   // Each task reuses one Lane for one lane after another. If the index fills up, all tasks stop, and resume afterwards.
   const uint32_t task_count = std::min(lane_count, thread_count);
@@ -157,7 +157,7 @@ bool RoundRunner::run_crossing_gates(const RoundContext& context, uint64_t candi
   if (demands[2] == 0) return true;
   const auto lane_count = static_cast<uint32_t>(demands[0]);
   const bool needs_several_waves = demands[1] != 0;
-  const std::vector<uint64_t> lane_sizes = group_candidates(context, candidate_count, lane_count);
+  const std::vector<uint64_t> lane_sizes = group_candidates(context, lane_count);
 
   for (uint32_t first_lane = 0; first_lane < lane_count;) {
     uint32_t end_lane = lane_count;

@@ -36,9 +36,8 @@ class TermIndex {
              ((1 << kBucketSize) - 1);
 #endif
     }
-    // Returns the id of the first entry with `tag`, or kNoTerm, without a branch.
-    [[nodiscard]] TermId find_first_id(uint8_t tag) const {
-      const uint32_t matches = match_tags(tag);
+    // Returns the id of the first entry in `matches`, or kNoTerm, without a branch.
+    [[nodiscard]] TermId get_first_id(uint32_t matches) const {
       const int entry = std::countr_zero(matches | 1U << (kBucketSize - 1));
       return ids[entry].load(std::memory_order_acquire) & -static_cast<uint32_t>(matches != 0);
     }
