@@ -76,6 +76,8 @@ def test_paused_leader_is_fenced(start_cluster):
     leader = cluster.get_leader()
     leader_index = cluster.list_names("coordinator").index(leader)
     with cluster.pause_processes(leader):
+        # A request that is forwarded to the paused leader would reach it when it wakes.
+        wait_until(lambda: cluster.get_leader() != leader, "another leader is elected")
         cluster.run_command("cancel", job_id)
         later_job_id = cluster.submit_job(make_chain_job(repeat=2))
 
