@@ -20,6 +20,9 @@ constexpr uint64_t kMinLanesPerThread = 4;
 // memory. The rest of the free memory stays for the new terms.
 constexpr uint64_t kLaneMemoryDivisor = 7;
 constexpr uint64_t kMinLaneBytes = 24 << 20;
+// Each wave repeats all exchanges of a round, and their cost grows with the peers. See journal/scaling.md.
+constexpr uint64_t kMinLaneBytesPerPeer = 8 << 20;
+constexpr uint64_t kMaxCountedPeers = 63;
 // The memory that a candidate takes in a crossing lane depends on the circuit, so each wave measures it.
 constexpr double kMinCandidateBytes = 200;
 constexpr double kCandidateBytesMargin = 1.25;
@@ -77,7 +80,9 @@ void RoundRunner::run_gates(const Window& window, const RoundTable& round, GateR
 
 uint64_t RoundRunner::get_lane_allowance() const {
   const uint64_t lane_bytes = budget_.get_used_bytes();
-  return std::min(std::max((state_.budget.get_used_bytes() - lane_bytes) / kLaneMemoryDivisor, kMinLaneBytes),
+  const uint64_t peer_count = std::min<uint64_t>(state_.workers.get_size() - 1, kMaxCountedPeers);
+  const uint64_t min_bytes = std::max(kMinLaneBytes, peer_count * kMinLaneBytesPerPeer);
+  return std::min(std::max((state_.budget.get_used_bytes() - lane_bytes) / kLaneMemoryDivisor, min_bytes),
                   state_.budget.get_free_bytes() / 3 + lane_bytes / 3);
 }
 
