@@ -76,8 +76,7 @@ class GateLists {
       case 8:
         return sum_neighbor_groups<8>(key_count, items, changes);
       default:
-        if (!context_.round.neighbor_groups.empty()) return sum_neighbor_groups<0>(key_count, items, changes);
-        std::fill(changes + item_offsets_[0], changes + item_offsets_[key_count], 0);
+        return sum_neighbor_groups<0>(key_count, items, changes);
     }
   }
 
@@ -180,9 +179,12 @@ class Activator {
   void activate_batch(const Activation* activations, std::span<const StoredKey> keys) const {
     const GateLists lists(context_, keys_, keys, workspace_, lane_.items);
     GateItem* items = lane_.items.data();
-    lane_.attenuation_changes.reserve_tail(lane_.items.size() - lane_.attenuation_changes.size());
-    lane_.attenuation_changes.set_end(lane_.attenuation_changes.data() + lane_.items.size());
-    lists.compute_attenuation_changes(keys.size(), items, lane_.attenuation_changes.data());
+    if (!context_.round.neighbor_groups.empty()) {
+      Buffer<Attenuation>& changes = lane_.attenuation_changes;
+      changes.reserve_tail(lane_.items.size() - changes.size());
+      changes.set_end(changes.data() + lane_.items.size());
+      lists.compute_attenuation_changes(keys.size(), items, changes.data());
+    }
 
     const GateTable* gates = context_.round.gates.data();
     ActiveTerm* output = lane_.running.reserve_tail(keys.size());

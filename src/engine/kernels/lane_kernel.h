@@ -118,13 +118,14 @@ class LaneKernel {
     const GateTable* gates = gates_;
     const GateItem* items = lane_.items.data();
     const Attenuation* changes = lane_.attenuation_changes.data();
+    const bool has_changes = !lane_.attenuation_changes.empty();
     for (size_t pair = 0; pair < sources.size(); ++pair) {
       const ActiveTerm source = sources[pair];
       const GateItem item = items[source.item_index];
       batch.pairs.set_gate(pair, gates[item & kGateIndexMask], item);
       batch.pairs.source.set_columns(pair, source.columns);
       batch.pairs.source.attenuations[pair] = source.attenuation;
-      batch.pairs.target.attenuations[pair] = source.attenuation + changes[source.item_index];
+      batch.pairs.target.attenuations[pair] = source.attenuation + (has_changes ? changes[source.item_index] : 0);
     }
   }
 

@@ -71,7 +71,8 @@ struct alignas(kCacheLineBytes) Lane {
   Buffer<ActiveTerm> blocked;  // Their next gate is a crossing one.
   Buffer<ActiveTerm> waiting;  // For a reply, in the order of their requests.
   Buffer<GateItem> items;
-  Buffer<Attenuation> attenuation_changes;  // For each item, the partner's attenuation less the term's.
+  // For each item, the partner's attenuation less the term's. Empty if the round has no neighbor groups.
+  Buffer<Attenuation> attenuation_changes;
   Buffer<NewTerm> new_terms;
   Buffer<Activation> activations;  // They join `running` before the next sub-round.
   std::pmr::monotonic_buffer_resource long_keys;

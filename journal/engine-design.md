@@ -1,0 +1,47 @@
+# The engine's round structure and table
+
+## Problem
+
+The starting design sent every branch, also between threads, as a message to a single-writer partition, with two
+barriers for each of 5,000 sub-rounds. Prototype figures for it on `hubbard`, 32 cores: 16.6 s (15.7-19.4) against
+monoprop's 78 s (70-114), about 100 ns per branch and 50 ns per swept term. Merging every branch by class took 276 s on 16
+cores in another prototype, against 27 s. A paper estimate of 25 ns per branch had been wrong by 4x. The target is 7.8 s.
+
+## Options considered on paper only
+
+- **Messages between threads.** About 56 more bytes cross cores for each branch, and ownership is static, so one
+  descheduled thread stalls 10,000 barriers. Not built.
+- **Slots inside the hash table.** One random access instead of two, but terms move when the table grows, which
+  invalidates the lists of active terms, and the load factor multiplies the 24 bytes.
+- **BCH syndromes as keys.** Linear and as short as sorted indices, so a product is one XOR. The fold needs the indices,
+  and decoding takes microseconds.
+- **Stale index entries after pruning.** Saves a random access for each removal, but a reader could match a half-written
+  key in a reused slot. Rejected for correctness.
+- **Caching partner slots between equal steps.** 7 bytes for each branch is 4.5 bytes per term on `hubbard` and 35 on
+  `ising`, against a limit of 40 in all.
+
+## Choice
+
+One table for all threads of a worker, and lanes of independent classes (docs/architecture.md). A round has three
+parallel loops and no barrier between sub-rounds. Integer attenuations make a term's factor independent of the path
+that computed it; that is why lanes, waves and split rounds can be sized freely without changing a bit.
+
+The same structure gives the remedy that the design listed as untried: only crossing gates need an exchange. On
+`hubbard` at cutoff 3e-5 with 4 workers there are 12-15 one-way phases per layer, reductions included, against 22.5
+with a random hash, where every gate crosses.
+
+## Memory of crossing lanes
+
+1. A fixed 250 bytes per candidate and at least 131,072 candidates per wave. Wrong: a Hubbard candidate takes about 470
+   bytes and a dense one at cutoff 0 more. A dense job with 63 MiB per worker was refused at 257 bytes per term, and
+   `heisenberg` on 4 workers took 55 bytes per term against 34 on one.
+2. Measuring the bytes per candidate in every wave. Lanes keep their capacity from earlier waves, so the estimate only
+   rose; waves shrank to one lane and a random hash needed 1,640 phases per layer.
+3. Measuring only waves whose lanes are new: 22.5 phases per layer, the dense job fits, and `heisenberg` on 4 workers
+   takes 45 bytes per term. The minimum of 24 MiB per worker accounts for 5 of them.
+
+## One very large class
+
+Z on 22 qubits under 22 X rotations at cutoff 0 is one class of 4.2e6 terms: 644 bytes per term on one thread. Applying
+such a round in halves fixes every round that starts with a large class. The first round grows from one term, which
+nothing announces, and still peaks at 412 bytes per term.

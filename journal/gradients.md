@@ -1,0 +1,29 @@
+# Gradients
+
+## Problem
+
+Reverse mode with memory independent of depth. Two traps were known: dividing by a small cosine, and angles at zero,
+whose derivative sits on strings that the value does not need. A third is a mirrored circuit, where those strings have
+coefficients that cancel exactly.
+
+## Options
+
+- **Checkpoint and recompute** needs memory or time that grows with depth. Not built.
+- **Rewinding** with inverse rotations is stable, since a truncated pair is multiplied by its cosine again and never
+  divided. It needs the adjoint on every string that some derivative passes through.
+
+A tangent column selects those strings: it is the derivative along one pseudorandom direction, and the truncation rule
+tests the larger of coefficient and tangent. It covers zero angles and cancellation in one mechanism, at 16 more bytes
+per term together with the adjoint.
+
+## The size of the probe
+
+1. 2^-8 for all gates. Exact at cutoff 0, but the error was 300-9,000 times the cutoff near Clifford angles: with all
+   angles 0, a derivative of 0.7 was off by 0.5 at cutoff 1e-4.
+2. 2^-3 for angles below 2^-7, otherwise a quarter of the angle up to 2^-5, each times a factor in [0.5, 1.5). `ansatz`
+   then peaks at 2.67e7 terms in place of 2.49e7.
+
+## Noise
+
+Rewinding a channel divides by its damping factors and amplifies the truncation error, so `gradient` with noise is
+refused as invalid input.

@@ -1,0 +1,56 @@
+#include "engine/run_state.h"
+
+#include <gtest/gtest.h>
+
+#include "engine/propagation.h"
+
+namespace paulimesh {
+namespace {
+
+class NormLedgerTest : public testing::Test {
+ protected:
+  void add_tally() { ledger_.add_tally(tally_, 10, {.cutoff = 1e-3, .branch_cutoff = 1e-3, .limits = {}}); }
+
+  NormLedger ledger_{.term_count = 5, .retained_norm = convert_to_fixed_point(0.5)};
+  Tally tally_{.retained_norm = convert_to_fixed_point(0.25),
+               .skipped_norm = convert_to_fixed_point(0.125),
+               .dropped_norm = convert_to_fixed_point(0.125),
+               .created_count = 3,
+               .erased_count = 1,
+               .retained_count = 7,
+               .sent_count = 4,
+               .served_count = 4};
+};
+
+TEST_F(NormLedgerTest, RecordsABalancedTally) {
+  add_tally();
+  const StepRecord record = ledger_.make_record(1, 0.5);
+  EXPECT_EQ(record.term_count, 7);
+  EXPECT_EQ(record.retained_norm_squared, 1.0);
+  EXPECT_EQ(record.truncated_norm_squared, 1.0);
+}
+
+TEST_F(NormLedgerTest, RejectsMissingNorm) {
+  tally_.retained_norm -= convert_to_fixed_point(1e-12);
+  EXPECT_THROW(add_tally(), AccountingError);
+}
+
+TEST_F(NormLedgerTest, RejectsAMissingTerm) {
+  --tally_.retained_count;
+  EXPECT_THROW(add_tally(), AccountingError);
+}
+
+TEST_F(NormLedgerTest, RejectsAMissingBranch) {
+  --tally_.served_count;
+  EXPECT_THROW(add_tally(), AccountingError);
+}
+
+TEST(RunStateTest, RejectsAnotherArithmeticVersion) {
+  nlohmann::json document = nlohmann::json::parse(encode_run_state({}));
+  EXPECT_NO_THROW(decode_run_state(document.dump()));
+  document["arithmetic_version"] = kArithmeticVersion + 1;
+  EXPECT_THROW(decode_run_state(document.dump()), std::runtime_error);
+}
+
+}  // namespace
+}  // namespace paulimesh

@@ -1,0 +1,63 @@
+#include "engine/terms/term_table.h"
+
+#include <gtest/gtest.h>
+
+namespace paulimesh {
+namespace {
+
+class TermTableTest : public testing::Test {
+ protected:
+  static constexpr uint64_t kTermCount = 300000;
+
+  void SetUp() override {
+    pool_.set_thread_count(3);
+    table_.add_cursors();
+    pool_.run_ranges(kTermCount, 1000, [&](size_t begin, size_t end, uint32_t thread_index) {
+      for (size_t number = begin; number < end; ++number) {
+        const std::array<double, kMaxColumnCount> columns = {static_cast<double>(number)};
+        table_.store_term(make_key(number), columns.data(), thread_index);
+      }
+    });
+    table_.ensure_index();
+  }
+
+  // The keys are of three size classes.
+  static PackedKey make_key(uint64_t number) { return {{number + 1, 0, number % 2, number % 3 == 0 ? 1U : 0U}}; }
+
+  [[nodiscard]] std::optional<double> find_coefficient(uint64_t number) const {
+    const TermId id = table_.find_term(make_key(number), table_.get_format().hash_key(make_key(number)));
+    return id == kNoTerm ? std::nullopt : std::optional(*table_.get_store().get_columns(id));
+  }
+
+  MemoryBudget budget_;
+  ThreadPool pool_;
+  TermTable table_{KeyFormat(256, Algebra::kPauli), 1, 0, UINT32_MAX, budget_, pool_};
+};
+
+TEST_F(TermTableTest, FindsExactlyTheStoredTerms) {
+  EXPECT_EQ(table_.count_terms(), kTermCount);
+  for (uint64_t number = 0; number < kTermCount; ++number) {
+    ASSERT_EQ(find_coefficient(number), static_cast<double>(number));
+    ASSERT_EQ(find_coefficient(number + kTermCount), std::nullopt);
+  }
+}
+
+TEST_F(TermTableTest, CompactionKeepsTheRemainingTermsAndReleasesMemory) {
+  const uint64_t full_bytes = budget_.get_used_bytes();
+  table_.visit_blocks([&](TermId block, uint32_t) {
+    std::vector<TermId> ids;
+    table_.get_store().visit_block(block, [&](TermId id) {
+      if (static_cast<uint64_t>(*table_.get_store().get_columns(id)) % 7 != 0) ids.push_back(id);
+    });
+    table_.erase_terms(ids);
+  });
+  table_.reclaim_slots();
+  table_.ensure_index();
+  EXPECT_LT(budget_.get_used_bytes(), full_bytes / 3);
+  for (uint64_t number = 0; number < kTermCount; ++number) {
+    ASSERT_EQ(find_coefficient(number), number % 7 == 0 ? std::optional(static_cast<double>(number)) : std::nullopt);
+  }
+}
+
+}  // namespace
+}  // namespace paulimesh
