@@ -74,6 +74,18 @@ class FieldCodec {
       field_mask_[byte / 2] =
           static_cast<int16_t>(byte / 2 < 8 * sizeof(PackedKey) / field_bits ? (1 << field_bits) - 1 : 0);
     }
+#elif PAULIMESH_VECTOR_BYTES == 32
+    // Each 16-byte half of a part has two groups, which are `field_bits` bytes of the packed form.
+    const uint32_t group_bytes = field_bits / 2;
+    for (uint32_t byte = 0; byte < 64; ++byte) {
+      const uint32_t first_dword = byte / 16 * field_bits / 4;
+      const uint32_t source = byte / 8 * group_bytes + byte % 8;
+      const bool is_used = byte % 8 < group_bytes && source < sizeof(PackedKey);
+      dword_indices_[byte / 32][byte % 32 / 4] = first_dword + byte % 16 / 4;
+      spread_indices_[byte / 32][byte % 32] = static_cast<uint8_t>(is_used ? source - 4 * first_dword : 0x80);
+      gather_indices_[byte % 32] =
+          static_cast<uint8_t>(byte % 16 < field_bits ? byte % 16 / group_bytes * 8 + byte % 16 % group_bytes : 0x80);
+    }
 #endif
   }
 
@@ -85,13 +97,10 @@ class FieldCodec {
     fields.parts[0] =
         FieldPart(_mm512_maskz_multishift_epi64_epi8(UINT64_MAX, __m512i(field_offsets_), groups)) & field_mask_;
 #else
-    std::array<char, 2 * sizeof(PackedKey)> bytes{};
-    store_value(bytes.data(), load_key_vector(key.words, key.size_class));
+    const KeyVector packed = load_key_vector(key.words, key.size_class);
+#pragma GCC unroll 4
     for (size_t part = 0; part < kFieldPartCount; ++part) {
-      Words groups{};
-      for (size_t group = 0; group < kRealsPerVector; ++group) {
-        groups[group] = load_value<uint64_t>(&bytes[(part * kRealsPerVector + group) * (bits_ / 2)]);
-      }
+      const Words groups = spread_groups(packed, part);
       const uint64_t pair_mask = (uint64_t{1} << 2 * bits_) - 1;
       const auto pairs = Vector<uint32_t>((groups & pair_mask) | (groups >> 2 * bits_ & pair_mask) << 32);
       fields.parts[part] = FieldPart((pairs & ((1U << bits_) - 1)) | pairs >> bits_ << 16);
@@ -100,7 +109,7 @@ class FieldCodec {
     return fields;
   }
 
-  // It may overwrite the 8 bytes after `key`.
+  // It may overwrite the 16 bytes after `key`.
   PAULIMESH_INLINE void pack_fields(const Fields& fields, PackedKey* key) const {
     for (size_t part = 0; part < kFieldPartCount; ++part) {
       const Words pairs =
@@ -109,6 +118,12 @@ class FieldCodec {
 #if PAULIMESH_VECTOR_BYTES == 64
       const auto packed = Words(_mm512_maskz_permutexvar_epi8(UINT64_MAX, __m512i(gather_indices_), __m512i(groups)));
       store_value(key, __builtin_shufflevector(packed, packed, 0, 1, 2, 3));
+#elif PAULIMESH_VECTOR_BYTES == 32
+      const auto halves = Words(_mm256_shuffle_epi8(__m256i(groups), __m256i(gather_indices_)));
+      char* bytes = reinterpret_cast<char*>(key);
+      store_value(bytes + std::min(2 * part * bits_, sizeof(PackedKey)), __builtin_shufflevector(halves, halves, 0, 1));
+      store_value(bytes + std::min((2 * part + 1) * bits_, sizeof(PackedKey)),
+                  __builtin_shufflevector(halves, halves, 2, 3));
 #else
       for (size_t group = 0; group < kRealsPerVector; ++group) {
         // Groups past the key are zero.
@@ -120,6 +135,20 @@ class FieldCodec {
   }
 
  private:
+#if PAULIMESH_VECTOR_BYTES < 64
+  // Returns the groups of one part, one in the low bits of each word.
+  [[nodiscard]] PAULIMESH_INLINE Words spread_groups(KeyVector packed, size_t part) const {
+#if PAULIMESH_VECTOR_BYTES == 32
+    return Words(_mm256_shuffle_epi8(_mm256_permutevar8x32_epi32(__m256i(packed), __m256i(dword_indices_[part])),
+                                     __m256i(spread_indices_[part])));
+#else
+    std::array<char, 2 * sizeof(PackedKey)> bytes{};
+    store_value(bytes.data(), packed);
+    return Words{load_value<uint64_t>(&bytes[part * bits_]), load_value<uint64_t>(&bytes[part * bits_ + bits_ / 2])};
+#endif
+  }
+#endif
+
   // Multiplies the 16-bit elements and adds adjacent products.
   static PAULIMESH_INLINE Words multiply_and_add(FieldPart left, FieldPart right) {
 #if PAULIMESH_VECTOR_BYTES == 64
@@ -137,6 +166,12 @@ class FieldCodec {
   Vector<uint8_t> gather_indices_{};
   Vector<uint8_t> field_offsets_{};
   FieldPart field_mask_{};
+#elif PAULIMESH_VECTOR_BYTES == 32
+  // NOLINTBEGIN(modernize-avoid-c-arrays): std::array would drop the vector attribute.
+  Vector<uint32_t> dword_indices_[kFieldPartCount]{};
+  Vector<uint8_t> spread_indices_[kFieldPartCount]{};
+  // NOLINTEND(modernize-avoid-c-arrays)
+  Vector<uint8_t> gather_indices_{};
 #endif
   uint32_t bits_;
 };
