@@ -28,18 +28,19 @@ void expect_exact_gradients(const Job& job, const ThreadClusterOptions& options 
   expect_tables_near(result.gradients, compute_exact_gradients(job), kExactTolerance);
 }
 
-// The error may be `error_factor` times the cutoff. The gradient must be large enough that 0 would fail.
+// The error may be `error_factor` times the cutoff. The gradient must be so large that 0 fails at every cutoff.
 void expect_convergence(Job job, double error_factor) {
   const auto expected = compute_exact_gradients(job);
   double largest_derivative = 0;
   for (const auto& gradient : expected) {
     for (const double derivative : gradient) largest_derivative = std::max(largest_derivative, std::abs(derivative));
   }
-  ASSERT_GT(largest_derivative, 0.01);
-  for (const double cutoff : {1e-3, 1e-5, 1e-8, 0.0}) {
+  for (const double cutoff : {1e-3, 1e-4, 1e-5, 1e-8, 0.0}) {
     SCOPED_TRACE(::testing::Message() << "cutoff " << cutoff);
+    const double tolerance = error_factor * cutoff + kExactTolerance;
+    ASSERT_GT(largest_derivative, 5 * tolerance);
     set_cutoffs(job, cutoff, cutoff);
-    expect_tables_near(run_program(compile_job(job)).gradients, expected, error_factor * cutoff + kExactTolerance);
+    expect_tables_near(run_program(compile_job(job)).gradients, expected, tolerance);
   }
 }
 
@@ -144,14 +145,15 @@ TEST(GradientTest, ConvergesOnMirroredCircuits) {
     job.circuit.layers.push_back(mirrored_layer);
   }
   job.parameter_names.resize(values.size());
-  // The derivatives rest on terms whose coefficients cancel, and those are resolved more coarsely.
-  expect_convergence(job, 1000);
+  // Only its tangent keeps a term whose coefficient cancels. Probes at generic angles go down to 1/64, so one removed
+  // term can hold a derivative of 64 times the cutoff; the factor allows for two.
+  expect_convergence(job, 128);
 }
 
 TEST(GradientTest, ConvergesOnFourHundredLayers) {
   std::vector<double> values = make_generic_values(200, 1.5);
   for (size_t index = 0; index < values.size(); index += 7) values[index] = 0;
-  expect_convergence(make_chain_ansatz(3, 400, values), 1000);
+  expect_convergence(make_chain_ansatz(3, 400, values), 500);
 }
 
 TEST(GradientTest, StaysBoundedWhenMostOfTheOperatorIsTruncated) {
@@ -165,10 +167,14 @@ TEST(GradientTest, StaysBoundedWhenMostOfTheOperatorIsTruncated) {
 
 TEST(GradientTest, TermsKeptForTheGradientChangeTheValueByAboutTheCutoff) {
   Job job = make_chain_ansatz(7, 12, make_generic_values(80, 1));
-  set_cutoffs(job, 2e-3, 2e-3);
+  constexpr double kCutoff = 2e-3;
+  set_cutoffs(job, kCutoff, kCutoff);
   const RunResult with_gradient = run_program(compile_job(job));
   job.gradient = false;
-  expect_tables_near(with_gradient.values, run_program(compile_job(job)).values, 1e-2);
+  const RunResult without_gradient = run_program(compile_job(job));
+  EXPECT_GT(with_gradient.steps.back().term_count, without_gradient.steps.back().term_count);
+  // The truncation error of either value is about 5 times the cutoff.
+  expect_tables_near(with_gradient.values, without_gradient.values, kCutoff);
 }
 
 }  // namespace
