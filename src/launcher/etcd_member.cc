@@ -15,6 +15,7 @@ using nlohmann::json;
 constexpr std::chrono::milliseconds kRequestTimeout(1000);
 // How long a member waits for unreachable members before it starts from a disk that has a valid identity marker.
 constexpr std::chrono::seconds kUnreachableMemberTimeout(10);
+constexpr const char* kAbsentKey = "cQ==";  // "q" in Base64.
 
 std::filesystem::path get_join_marker_path(const ManagedProcess& process) { return process.data_directory / "joining"; }
 
@@ -111,8 +112,8 @@ std::optional<json> EtcdMember::call_peers(const std::string& path, const json& 
   return std::nullopt;
 }
 
-// A range request is linearizable, so only a quorum answers it. The key is "q" in base64.
-bool EtcdMember::has_peer_quorum() { return call_peers("kv/range", {{"key", "cQ=="}}).has_value(); }
+// A range request is linearizable, so only a quorum answers it.
+bool EtcdMember::has_peer_quorum() { return call_peers("kv/range", {{"key", kAbsentKey}}).has_value(); }
 
 // Removes this member's previous identity or, if it has none, the members of machines that are no longer configured.
 bool EtcdMember::remove_previous_members() {
@@ -148,12 +149,17 @@ void EtcdMember::join_as_learner(ManagedProcess& process) {
 
 // etcd refuses the promotion until the learner has caught up with the leader.
 bool EtcdMember::promote_learner() {
+  // A listing is not linearizable. The read first brings the peer past the removal of this member's previous identity.
+  if (!has_peer_quorum()) return false;
   const std::optional<json> listing = call_peers("cluster/member/list", json::object());
-  return listing && std::ranges::any_of(listing->at("members"), [&](const json& member) {
-           return get_member_peer_url(member) == get_peer_url() &&
-                  (!member.value("isLearner", false) ||
-                   call_peers("cluster/member/promote", {{"ID", member.at("ID")}}));
-         });
+  const auto promote_member = [&](const json& member) {
+    return get_member_peer_url(member) == get_peer_url() &&
+           (!member.value("isLearner", false) || call_peers("cluster/member/promote", {{"ID", member.at("ID")}}));
+  };
+  // etcd syncs its commit index only with the next log entry, and after a crash applies no membership change beyond
+  // that index. Deleting an absent key appends such an entry.
+  return listing && std::ranges::any_of(listing->at("members"), promote_member) &&
+         call_peers("kv/deleterange", {{"key", kAbsentKey}});
 }
 
 void EtcdMember::start_without_quorum(ManagedProcess& process, const EtcdStatuses& statuses) {

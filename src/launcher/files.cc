@@ -10,6 +10,8 @@
 
 #include <fmt/format.h>
 
+#include "storage/file_system.h"
+
 namespace paulimesh {
 namespace {
 
@@ -46,7 +48,7 @@ std::string read_text_file(const std::filesystem::path& path) {
 void write_private_file(const std::filesystem::path& path, std::string_view contents) {
   const std::filesystem::path directory = std::filesystem::absolute(path).parent_path();
   const std::filesystem::path temporary_path = path.string() + ".tmp";
-  std::filesystem::create_directories(directory);
+  create_synced_directory(directory);
   std::filesystem::remove(temporary_path);
   write_and_sync(temporary_path, O_WRONLY | O_CREAT | O_EXCL, contents);
   std::filesystem::rename(temporary_path, path);

@@ -12,6 +12,7 @@
 #include "launcher/etcd_member.h"
 #include "launcher/files.h"
 #include "launcher/local_layout.h"
+#include "storage/file_system.h"
 
 namespace paulimesh {
 namespace {
@@ -233,7 +234,7 @@ class LocalCluster {
 }  // namespace
 
 std::filesystem::path start_local_cluster(const LocalClusterOptions& options) {
-  std::filesystem::create_directories(options.directory);
+  create_synced_directory(options.directory);
   const std::filesystem::path directory = std::filesystem::canonical(options.directory);
   const FileLock lock(directory / kLockName);
   lock.acquire_lock();

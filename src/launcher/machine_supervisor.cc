@@ -15,6 +15,7 @@
 #include "launcher/etcd_status_exchange.h"
 #include "launcher/files.h"
 #include "protocol/log.h"
+#include "storage/file_system.h"
 
 namespace paulimesh {
 namespace {
@@ -168,7 +169,7 @@ void supervise_machine(const Deployment& deployment, const MachineConfig& machin
   sigaddset(&stop_signals, SIGINT);
   pthread_sigmask(SIG_BLOCK, &stop_signals, nullptr);
 
-  std::filesystem::create_directories(machine.get_directory());
+  create_synced_directory(machine.get_directory());
   const FileLock lock(machine.get_directory() / "supervisor.lock");
   if (!lock.try_acquire_lock()) throw std::runtime_error(fmt::format("{} already has a supervisor", machine.name));
   MachineSupervisor supervisor(deployment, machine);

@@ -4,6 +4,8 @@
 
 #include <fmt/format.h>
 
+#include "storage/file_system.h"
+
 namespace paulimesh {
 namespace {
 
@@ -26,7 +28,7 @@ void ManagedProcess::start_process(const std::vector<std::string>& extra_argumen
   ++start_count;
   std::vector<std::string> all_arguments = arguments;
   all_arguments.insert(all_arguments.end(), extra_arguments.begin(), extra_arguments.end());
-  std::filesystem::create_directories(data_directory);
+  create_synced_directory(data_directory);
   std::filesystem::permissions(data_directory, std::filesystem::perms::owner_all);
   handle = spawn_process(all_arguments, log_path);
 }

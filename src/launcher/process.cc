@@ -7,6 +7,7 @@
 
 #include <algorithm>
 #include <csignal>
+#include <cstring>
 #include <fstream>
 #include <iterator>
 #include <optional>
@@ -15,6 +16,8 @@
 #include <thread>
 
 #include <fmt/format.h>
+
+#include "storage/file_system.h"
 
 namespace paulimesh {
 namespace {
@@ -72,10 +75,21 @@ bool wait_for_exit(const std::vector<ProcessHandle>& processes, std::chrono::mil
   return true;
 }
 
+// etcd would send its traffic to a proxy, and takes ETCD_* variables as options or exits if they repeat one.
+std::vector<char*> make_daemon_environment() {
+  std::vector<char*> entries;
+  for (char** entry = environ; *entry != nullptr; ++entry) {
+    const std::string_view name(*entry, std::strcspn(*entry, "="));
+    if (!name.starts_with("ETCD_") && !name.ends_with("_PROXY") && !name.ends_with("_proxy")) entries.push_back(*entry);
+  }
+  entries.push_back(nullptr);
+  return entries;
+}
+
 }  // namespace
 
 ProcessHandle spawn_process(const std::vector<std::string>& arguments, const std::filesystem::path& log_path) {
-  std::filesystem::create_directories(log_path.parent_path());
+  create_synced_directory(log_path.parent_path());
   posix_spawn_file_actions_t actions;
   posix_spawn_file_actions_init(&actions);
   posix_spawn_file_actions_addopen(&actions, STDIN_FILENO, "/dev/null", O_RDONLY, 0);
@@ -94,7 +108,8 @@ ProcessHandle spawn_process(const std::vector<std::string>& arguments, const std
   std::vector<char*> argument_pointers(arguments.size() + 1, nullptr);
   std::ranges::transform(argument_copies, argument_pointers.begin(), [](std::string& text) { return text.data(); });
   pid_t pid = 0;
-  const int error = posix_spawnp(&pid, argument_pointers[0], &actions, &attributes, argument_pointers.data(), environ);
+  const int error = posix_spawnp(&pid, argument_pointers[0], &actions, &attributes, argument_pointers.data(),
+                                 make_daemon_environment().data());
   posix_spawnattr_destroy(&attributes);
   posix_spawn_file_actions_destroy(&actions);
   if (error != 0) throw std::system_error(error, std::generic_category(), fmt::format("cannot start {}", arguments[0]));

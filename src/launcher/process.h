@@ -24,7 +24,7 @@ enum class ProcessState : uint8_t {
 };
 
 // Starts `arguments` in a new session, with both output streams appended to `log_path`.
-// The program is searched in PATH if its name has no slash.
+// The program is searched in PATH if its name has no slash. It inherits neither proxy nor ETCD_* variables.
 ProcessHandle spawn_process(const std::vector<std::string>& arguments, const std::filesystem::path& log_path);
 
 ProcessHandle get_process_handle(pid_t pid);

@@ -41,13 +41,6 @@ FileDescriptor open_directory(const fs::path& path) {
   return FileDescriptor(check_result(open(path.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC), "open", path));
 }
 
-void create_synced_directory(const fs::path& path) {
-  if (fs::exists(path)) return;
-  create_synced_directory(path.parent_path());
-  fs::create_directory(path);
-  check_result(fsync(open_directory(path.parent_path()).get_value()), "sync", path.parent_path());
-}
-
 class PosixFile final : public File {
  public:
   PosixFile(int descriptor, fs::path path)
@@ -139,6 +132,14 @@ class PosixFileSystem final : public FileSystem {
 };
 
 }  // namespace
+
+void create_synced_directory(const fs::path& path) {
+  if (fs::exists(path)) return;
+  const fs::path parent_path = fs::absolute(path).parent_path();
+  create_synced_directory(parent_path);
+  fs::create_directory(path);
+  check_result(fsync(open_directory(parent_path).get_value()), "sync", parent_path);
+}
 
 std::unique_ptr<FileSystem> open_posix_file_system(const fs::path& directory) {
   return std::make_unique<PosixFileSystem>(directory);

@@ -2,6 +2,7 @@
 
 import json
 import subprocess
+from pathlib import Path
 
 import pytest
 from cluster_jobs import compute_reference, distribute_job, get_binary, make_chain_job
@@ -151,3 +152,26 @@ def test_write_survives_on_one_etcd_disk(start_cluster, replace_disk):
     cluster.start_processes()
     assert cluster.wait_for_result(job_id)["state"] == "succeeded"
     assert len(list_etcd_members(cluster)) == 3
+
+
+def test_promotion_survives_crash_of_idle_cluster(start_cluster):
+    """Unless the promotion of etcd-1 is durable, etcd-0 and etcd-1 wait for the vote of etcd-2."""
+    cluster = start_cluster(1)
+    job_id = cluster.submit_job(make_chain_job(repeat=2))
+    result = cluster.wait_for_result(job_id)
+    cluster.kill_processes("etcd-1")
+    cluster.start_processes()
+    cluster.kill_processes(*cluster.list_names())
+    cluster.erase_disk("etcd-2")
+    cluster.start_processes()
+    assert cluster.wait_for_result(job_id) == result
+
+
+def test_etcd_inherits_no_proxy_and_no_options(start_cluster, monkeypatch):
+    variables = {"ETCD_NAME": "other", "HTTPS_PROXY": "invalid", "https_proxy": "invalid"}
+    for name, value in variables.items():
+        monkeypatch.setenv(name, value)
+    entries = Path(f"/proc/{start_cluster(1).get_pid('etcd-0')}/environ").read_text().split("\0")
+    names = {entry.partition("=")[0] for entry in entries}
+    assert "PATH" in names
+    assert names.isdisjoint(variables)
