@@ -61,12 +61,16 @@ Connection Connection::adopt_accepted_socket(FileDescriptor socket, const TlsCon
 }
 
 size_t Connection::read_available(std::span<char> buffer) {
-  if (session_) return check_tls_result(SSL_read(session_.get(), buffer.data(), clamp_to_int(buffer.size())));
+  if (session_) {
+    ERR_clear_error();  // SSL_get_error would report an earlier, unrelated error of this thread.
+    return check_tls_result(SSL_read(session_.get(), buffer.data(), clamp_to_int(buffer.size())));
+  }
   return check_socket_result(recv(get_descriptor(), buffer.data(), buffer.size(), 0), POLLIN);
 }
 
 size_t Connection::write_available(std::string_view head, std::string_view body) {
   if (session_) {
+    ERR_clear_error();
     if (head.empty()) return check_tls_result(SSL_write(session_.get(), body.data(), clamp_to_int(body.size())));
     // One TLS record, and so one packet, for a short frame.
     std::string record(head);

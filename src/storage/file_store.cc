@@ -4,6 +4,9 @@
 
 #include <algorithm>
 #include <cctype>
+#include <cerrno>
+#include <system_error>
+#include <utility>
 
 #include "protocol/log.h"
 #include "protocol/random_id.h"
@@ -18,6 +21,7 @@ constexpr std::string_view kTemporaryPrefix = "_partial-";
 constexpr size_t kDiskIdSize = 16;
 constexpr size_t kMaxNameSize = 200;
 constexpr std::chrono::hours kVerificationInterval{24};
+constexpr std::chrono::minutes kUnreadableRetryInterval{1};
 
 struct ScrubCancelled {};
 
@@ -27,6 +31,11 @@ bool is_valid_name(const std::string& name) {
   };
   return !name.empty() && name.size() <= kMaxNameSize && std::isalnum(static_cast<unsigned char>(name[0])) != 0 &&
          std::ranges::all_of(name, is_allowed);
+}
+
+// EBADMSG and EUCLEAN are how Linux file systems report a failed checksum and damaged metadata.
+bool is_media_error(const std::error_code& code) {
+  return code.value() == EIO || code.value() == EBADMSG || code.value() == EUCLEAN;
 }
 
 std::string load_disk_id(FileSystem& file_system) {
@@ -64,13 +73,16 @@ std::vector<std::string> FileStore::list_file_names() const {
   const std::scoped_lock lock(mutex_);
   std::vector<std::string> names;
   names.reserve(inventory_.size());
-  for (const auto& [name, entry] : inventory_) names.push_back(name);
+  for (const auto& [name, entry] : inventory_) {
+    if (entry.is_readable) names.push_back(name);
+  }
   return names;
 }
 
 bool FileStore::has_file(const std::string& name) const {
   const std::scoped_lock lock(mutex_);
-  return inventory_.contains(name);
+  const auto entry = inventory_.find(name);
+  return entry != inventory_.end() && entry->second.is_readable;
 }
 
 std::unique_ptr<RecordFileWriter> FileStore::create_file(const std::string& name) {
@@ -88,12 +100,29 @@ FileReference FileStore::commit_file(RecordFileWriter& writer) {
   return reference;
 }
 
+void FileStore::set_readability(const std::string& name, std::string_view error_message) {
+  const bool is_readable = error_message.empty();
+  const std::scoped_lock lock(mutex_);
+  const auto entry = inventory_.find(name);
+  if (entry == inventory_.end()) return;
+  if (!is_readable) entry->second.verification_due = Clock::now() + kUnreadableRetryInterval;
+  if (std::exchange(entry->second.is_readable, is_readable) == is_readable) return;
+  if (!is_readable) log_warning("copy_unreadable", {{"file", name}, {"message", error_message}});
+  if (observer_) observer_(name, is_readable);
+}
+
 void FileStore::open_checked_file(const std::string& name, const std::function<void(File&)>& read_file) {
-  if (!has_file(name)) throw InvalidFile(fmt::format("file {:?} is not on this worker", name));
   try {
     const std::unique_ptr<File> file = file_system_.open_file(name);
     if (!file) throw InvalidFile(fmt::format("file {} is missing", name));
     read_file(*file);
+  } catch (const std::system_error& error) {
+    if (!is_media_error(error.code())) throw;
+    set_readability(name, error.what());
+    throw UnreadableFile(error.what());
+  } catch (const UnreadableFile& error) {
+    set_readability(name, error.what());
+    throw;
   } catch (const InvalidFile& error) {
     if (has_file(name)) log_warning("copy_discarded", {{"file", name}, {"message", error.what()}});
     remove_file(name);
@@ -102,6 +131,7 @@ void FileStore::open_checked_file(const std::string& name, const std::function<v
 }
 
 void FileStore::read_records(const FileReference& reference, RecordRange range, const RecordSink& sink) {
+  if (!has_file(reference.name)) throw InvalidFile(fmt::format("file {:?} is not on this worker", reference.name));
   open_checked_file(reference.name, [&](File& file) { read_record_file(file, reference, range, sink); });
 }
 
@@ -138,6 +168,7 @@ void FileStore::scrub_files(const std::atomic<bool>& cancelled) {
           if (cancelled) throw ScrubCancelled();
         });
       });
+      set_readability(name, "");
     } catch (const InvalidFile&) {
       continue;
     } catch (const ScrubCancelled&) {

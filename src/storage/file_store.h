@@ -34,7 +34,7 @@ class FileStore {
   // or digit.
   std::unique_ptr<RecordFileWriter> create_file(const std::string& name);
   FileReference commit_file(RecordFileWriter& writer);
-  // Throws InvalidFile, after removing the file so that it is copied again.
+  // Throws InvalidFile, after dropping the file from the inventory so that it is copied again.
   void read_records(const FileReference& reference, RecordRange range, const RecordSink& sink);
   void remove_file(const std::string& name);
 
@@ -46,9 +46,13 @@ class FileStore {
   struct Entry {
     std::chrono::steady_clock::time_point verification_due{};
     std::optional<FileStatus> status{};  // As scrub_files last saw it.
+    bool is_readable = true;
   };
 
-  // Calls `read_file` with the open file, and removes the file if that throws InvalidFile.
+  // An unreadable file stays on the disk, since it may be the last copy, but counts as absent until a scrub succeeds.
+  // `error_message` is empty for a readable file.
+  void set_readability(const std::string& name, std::string_view error_message);
+  // Calls `read_file` with the open file, and removes the file if that proves it invalid.
   void open_checked_file(const std::string& name, const std::function<void(File&)>& read_file);
 
   FileSystem& file_system_;

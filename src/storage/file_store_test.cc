@@ -117,6 +117,34 @@ TEST(FileStoreTest, ScrubbingDropsMissingModifiedAndMisnamedFiles) {
   EXPECT_THAT(store.list_file_names(), ElementsAre("intact"));
 }
 
+TEST(FileStoreTest, ReadErrorsHideACopyUntilItIsReadable) {
+  SimulatedFileSystem disk;
+  FileStore store(disk);
+  const FileReference reference = write_file(store, "a");
+  const std::atomic<bool> cancelled = false;
+  store.scrub_files(cancelled);
+  std::vector<bool> presence_changes;
+  store.set_inventory_observer([&](const std::string&, bool is_present) { presence_changes.push_back(is_present); });
+  disk.has_read_errors = true;
+  EXPECT_THROW(read_file(store, reference), InvalidFile);
+  EXPECT_THAT(store.list_file_names(), IsEmpty());
+  disk.has_read_errors = false;
+  disk.set_contents("a", disk.get_contents("a"));  // A new modification time makes the scrub due.
+  store.scrub_files(cancelled);
+  EXPECT_EQ(read_file(store, reference), kRecords);
+  EXPECT_THAT(presence_changes, ElementsAre(false, true));
+}
+
+TEST(FileStoreTest, ScrubbingKeepsAFileOfALaterVersion) {
+  SimulatedFileSystem disk;
+  const std::string contents("PMRF\2\0\0\0 and another layout", 27);
+  disk.set_contents("a", contents);
+  FileStore store(disk);
+  store.scrub_files(std::atomic<bool>(false));
+  EXPECT_FALSE(store.has_file("a"));
+  EXPECT_EQ(disk.get_contents("a"), contents);
+}
+
 TEST(FileStoreTest, AFullDiskLeavesNoPartialFile) {
   SimulatedFileSystem disk;
   FileStore store(disk);

@@ -14,6 +14,12 @@ class InvalidFile : public std::runtime_error {
   using std::runtime_error::runtime_error;
 };
 
+// The disk fails to return the file, or it has another format version. Its contents may be intact.
+class UnreadableFile : public InvalidFile {
+ public:
+  using InvalidFile::InvalidFile;
+};
+
 inline constexpr size_t kMaxRecordSize = 64 << 20;
 
 // For terms, kCompact saves 16-36% of the bytes at about 80 ns per term (journal/checkpoint-files.md).

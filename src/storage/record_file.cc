@@ -14,6 +14,7 @@ namespace {
 
 // The last four bytes are the format version.
 constexpr std::string_view kFileHeader{"PMRF\1\0\0\0", 8};
+constexpr size_t kMagicSize = 4;
 
 struct RecordHeader {
   uint64_t size = 0;
@@ -79,8 +80,13 @@ void RecordFileWriter::commit_file() {
 
 FileReference read_file_reference(File& file, const std::string& name) {
   const uint64_t size = file.get_size();
-  if (size < kFileHeader.size() + sizeof(uint64_t) || file.read_bytes(0, kFileHeader.size()) != kFileHeader) {
-    throw InvalidFile(fmt::format("file {} has no header of format version 1", name));
+  const std::string header = file.read_bytes(0, kFileHeader.size());
+  if (size < kFileHeader.size() + sizeof(uint64_t) || !header.starts_with(kFileHeader.substr(0, kMagicSize))) {
+    throw InvalidFile(fmt::format("file {} has no valid header", name));
+  }
+  if (header != kFileHeader) {
+    throw UnreadableFile(
+        fmt::format("file {} has format version {}, expected 1", name, read_object<uint32_t>(file, name, kMagicSize)));
   }
   return {name, size, read_object<uint64_t>(file, name, size - sizeof(uint64_t))};
 }

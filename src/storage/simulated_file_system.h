@@ -66,6 +66,7 @@ class SimulatedFileSystem final : public FileSystem {
   }
 
   std::atomic<bool> is_full = false;
+  std::atomic<bool> has_read_errors = false;
   std::atomic<int64_t> remaining_write_count = INT64_MAX;  // Later modifications fail.
 
  private:
@@ -87,6 +88,7 @@ class SimulatedFileSystem final : public FileSystem {
 
     std::string read_bytes(uint64_t offset, size_t size) override {
       const std::scoped_lock lock(owner_.mutex_);
+      if (owner_.has_read_errors) throw std::system_error(EIO, std::generic_category());
       return offset < inode_->bytes.size() ? inode_->bytes.substr(offset, size) : "";
     }
 
