@@ -13,6 +13,8 @@ IDENTITY = "I"
 HERMITICITY_TOLERANCE = 1e-12
 # A term with k projectors expands to 2^k Pauli strings.
 MAX_EXPANDED_TERM_COUNT = 2**24
+# OpenFermion's sums drop coefficients below 1e-8. This exact factor lowers that threshold to 1e-14.
+JORDAN_WIGNER_SCALE = 2.0**20
 
 
 def get_library_names(value: object) -> set[str]:
@@ -90,12 +92,14 @@ def list_qiskit_terms(observable: Any) -> Iterable[tuple[str, complex]]:
 def list_openfermion_terms(operator: Any) -> Iterable[tuple[str, complex]]:
     from openfermion import IsingOperator, QubitOperator, jordan_wigner
 
+    scale = 1.0
     if not isinstance(operator, QubitOperator | IsingOperator):
+        scale = JORDAN_WIGNER_SCALE
         try:
-            operator = jordan_wigner(operator)
+            operator = jordan_wigner(operator * scale)
         except TypeError as error:
             raise InvalidInputError(f"unsupported observable of type {type(operator).__name__}: {error}") from error
     return [
-        (" ".join([f"{letter}{qubit}" for qubit, letter in factors]), coefficient)
+        (" ".join([f"{letter}{qubit}" for qubit, letter in factors]), coefficient / scale)
         for factors, coefficient in operator.terms.items()
     ]

@@ -9,13 +9,12 @@ from qiskit.circuit import ControlFlowOp, Gate
 from qiskit.circuit.library import PauliEvolutionGate, UnitaryGate
 from qiskit.exceptions import QiskitError
 from qiskit.quantum_info import SparseObservable
-from qiskit.synthesis import OneQubitEulerDecomposer, ProductFormula, TwoQubitWeylDecomposition
+from qiskit.synthesis import ProductFormula
 
 from paulimesh.errors import InvalidInputError
 from paulimesh.observables import IDENTITY, expand_projectors
 from paulimesh.qiskit_angles import convert_angle
-
-GateEntry = dict[str, Any]
+from paulimesh.unitary_synthesis import GateEntry, decompose_unitary
 
 # Standard gates that the engine knows by Qiskit's name. Every other gate is replaced by its definition.
 NAMED_GATES = frozenset(
@@ -111,12 +110,12 @@ class CircuitConverter:
                 self.entries[start:] = [{"sequence": parts}]
 
     def _append_decomposition(self, operation: Any, qubits: list[int]) -> None:
-        if isinstance(operation, UnitaryGate) and len(qubits) <= 2:
-            self._append_matrix(operation.to_matrix(), qubits)
+        if isinstance(operation, UnitaryGate):
+            self.entries += decompose_unitary(operation.to_matrix(), qubits)
         elif (definition := getattr(operation, "definition", None)) is not None:
             self.append_circuit(definition, qubits)
         elif isinstance(operation, Gate) and hasattr(operation, "__array__") and len(qubits) <= 2:
-            self._append_matrix(operation.to_matrix(), qubits)
+            self.entries += decompose_unitary(operation.to_matrix(), qubits)
         else:
             self.append_circuit(synthesize_operation(operation, qubits), qubits)
 
@@ -130,19 +129,6 @@ class CircuitConverter:
             for pauli_letters, pauli_indices, coefficient in expand_projectors(term).to_sparse_list():
                 targets = [qubits[index] for index in pauli_indices]
                 self._append_rotation(pauli_letters, targets, angle * coefficient.real)
-
-    def _append_matrix(self, matrix: Any, qubits: list[int]) -> None:
-        if len(qubits) == 1:
-            self.entries.append({"gate": "u", "qubits": qubits, "angles": OneQubitEulerDecomposer("U").angles(matrix)})
-            return
-        # UnitaryGate.definition would round interaction angles below about 1e-4 to zero.
-        weyl = TwoQubitWeylDecomposition(matrix, fidelity=None)
-        self._append_matrix(weyl.K2r, qubits[:1])
-        self._append_matrix(weyl.K2l, qubits[1:])
-        for letters, coordinate in (("XX", weyl.a), ("YY", weyl.b), ("ZZ", weyl.c)):
-            self._append_rotation(letters, qubits, -2 * coordinate)
-        self._append_matrix(weyl.K1r, qubits[:1])
-        self._append_matrix(weyl.K1l, qubits[1:])
 
     def _append_control_flow(self, operation: ControlFlowOp, qubits: list[int]) -> None:
         if operation.name == "box":

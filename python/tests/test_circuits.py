@@ -11,6 +11,7 @@ from qiskit.quantum_info import (
     Statevector,
     pauli_basis,
     random_clifford,
+    random_hermitian,
     random_unitary,
 )
 from qiskit.synthesis import MatrixExponential, SuzukiTrotter
@@ -71,6 +72,11 @@ OPERATIONS = {
     "unitary_2": library.UnitaryGate(random_unitary(4, seed=2)),
     "unitary_3": library.UnitaryGate(random_unitary(8, seed=3)),
     "unitary_near_identity": library.UnitaryGate(expm(-1e-5j * SparsePauliOp(["XY", "ZZ"], [1, 0.3]).to_matrix())),
+    "unitary_3_weakly_entangling": library.UnitaryGate(
+        np.kron(expm(-1e-7j * random_hermitian(4, seed=1).data), random_unitary(2, seed=2).data)
+    ),
+    "unitary_3_degenerate": library.UnitaryGate(library.CCXGate().to_matrix()),
+    "unitary_4": library.UnitaryGate(random_unitary(16, seed=4)),
     "unitary_swap": library.UnitaryGate(library.SwapGate().to_matrix()),
     "matrix_only": MatrixOnlyGate(),
     "open_control": library.CXGate(ctrl_state=0),

@@ -53,6 +53,11 @@ def test_openfermion_operator(convert_operator):
     assert compute_value(convert_operator(FERMION_OPERATOR)) == pytest.approx(expected, abs=1e-12)
 
 
+def test_small_fermionic_coefficient_is_kept():
+    expected = 1e-9 * compute_value(openfermion.FermionOperator("0^ 0"))
+    assert compute_value(openfermion.FermionOperator("0^ 0", 1e-9)) == pytest.approx(expected, rel=1e-12, abs=0)
+
+
 def test_named_observables():
     job = paulimesh.build_job(QuantumCircuit(2), observables={"a": "Z0", "b": "Z1"}, initial_states="01", cutoff=0)
     assert {point.observable: point.values.item() for point in paulimesh.run(job).points} == {"a": 1, "b": -1}
