@@ -48,6 +48,12 @@ def assert_installation_works(command, python, directory, **variables):
     assert Path(package_path).is_relative_to(directory)
 
 
+def assert_has_licenses(directory, *packages):
+    for package in ("libboost1.81-dev", "libcli11-dev", "nlohmann-json3-dev", "tao-pegtl-dev", *packages):
+        assert "Copyright" in (directory / f"{package}.txt").read_text()
+    assert "Apache License" in (directory / "common-licenses/Apache-2.0").read_text()
+
+
 def create_environment(directory):
     """Return the interpreter of a new virtual environment, which shares NumPy and Matplotlib with this one."""
     run_command(sys.executable, "-m", "venv", "--without-pip", "environment", directory=directory)
@@ -67,6 +73,7 @@ def test_wheel(tmp_path):
     library_paths = map(Path, re.findall(r"=> (\S+)", run_command("ldd", binary, directory=tmp_path)))
     system_libraries = {path.name for path in library_paths if not path.is_relative_to(tmp_path)}
     assert system_libraries <= {"libc.so.6", "libm.so.6"}
+    assert_has_licenses(binary.parents[1] / "licenses", "libssl3", "libstdc++6", "zlib1g")
 
 
 def test_git_url(tmp_path):
@@ -86,6 +93,7 @@ def test_debian_package(tmp_path):
     # Extracted and not installed, so that the test needs no privileges and leaves the machine unchanged.
     run_command("dpkg-deb", "--extract", package, "root", directory=tmp_path)
     prefix = tmp_path / "root/usr"
+    assert_has_licenses(prefix / "share/doc/paulimesh/licenses")
     variables = {"PATH": f"{prefix}/bin:/usr/bin:/bin", "PYTHONPATH": prefix / "lib/python3/dist-packages"}
     # Debian's Matplotlib conflicts with the Boost headers of the build, so the plot uses this interpreter's.
     assert_installation_works("paulimesh", "python3", tmp_path, PAULIMESH_PYTHON=sys.executable, **variables)
