@@ -9,6 +9,8 @@ inline constexpr uint64_t kMaxInputBytes = uint64_t{256} << 20;
 inline constexpr uint32_t kMaxJsonDepth = 32;
 // Products and sums of squares of such numbers stay finite.
 inline constexpr double kMaxMagnitude = 1e100;
+// Of the identity's coefficient to the largest other one of an observable.
+inline constexpr double kMaxIdentityRatio = 1e200;
 // Rotations and noise terms in one repetition, after decomposition.
 inline constexpr uint64_t kMaxOperationCount = 16'000'000;
 inline constexpr uint64_t kMaxLayerCount = 16'000'000;

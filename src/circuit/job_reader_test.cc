@@ -99,6 +99,8 @@ TEST(JobReaderTest, NamesFieldAndValueOfInvalidJobs) {
       {R"({"truncation": {"cutoff": [0, 0]}})", "truncation.cutoff[1]: cutoff 0 is repeated"},
       {R"({"truncation": {"tolerance": 0.1}})", "truncation.tolerance: requires a list"},
       {R"({"truncation": {"branch_cutoff": [0, 0]}})", "truncation.branch_cutoff: expected an array of length 1"},
+      {R"({"observable": [{"pauli": "I", "coefficient": 1e100}, {"pauli": "Z0", "coefficient": 1e-300}]})",
+       "observable: the identity's coefficient 1e+100 exceeds 1e+200 times"},
       {R"({"qubits": 4097})", "qubits: expected an integer from 1 to 4096, got 4097"},
       {R"({"qubits": 2.5})", "qubits: expected an integer from 1 to 4096, got 2.5"},
       {R"({"gradient": true, "checkpoint": {"keep_operator": true}})", "gradient: true rewinds the operator"},

@@ -2,8 +2,11 @@
 
 #include <fmt/format.h>
 
+#include <algorithm>
+#include <cmath>
 #include <unordered_set>
 
+#include "circuit/input_limits.h"
 #include "circuit/pauli_reader.h"
 #include "circuit/pauli_sum.h"
 #include "circuit/quantity_reader.h"
@@ -11,6 +14,20 @@
 
 namespace paulimesh {
 namespace {
+
+// The engine scales the other terms to a norm near 1, and the identity term must stay finite under that scale.
+void check_identity_ratio(const JsonField& field, const PauliSum& sum) {
+  double identity_magnitude = 0;
+  double max_magnitude = 0;
+  for (const ObservableTerm& term : sum) {
+    double& magnitude = term.pauli.empty() ? identity_magnitude : max_magnitude;
+    magnitude = std::max(magnitude, std::abs(term.coefficient));
+  }
+  if (max_magnitude > 0 && identity_magnitude > kMaxIdentityRatio * max_magnitude) {
+    field.throw_error(fmt::format("the identity's coefficient {} exceeds {} times the largest other one, {}",
+                                  identity_magnitude, kMaxIdentityRatio, max_magnitude));
+  }
+}
 
 PauliSum read_terms(const JsonField& field, uint32_t qubit_count) {
   PauliSum sum;
@@ -21,7 +38,9 @@ PauliSum read_terms(const JsonField& field, uint32_t qubit_count) {
     const double coefficient = term.get_member("coefficient").get_number();
     sum.push_back({std::move(pauli), coefficient});
   });
-  return merge_terms(std::move(sum));
+  sum = merge_terms(std::move(sum));
+  check_identity_ratio(field, sum);
+  return sum;
 }
 
 Observable read_model_quantity(const JsonField& field, const std::optional<HubbardModel>& model) {
