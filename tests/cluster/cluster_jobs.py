@@ -5,6 +5,7 @@ import json
 import math
 import os
 import random
+import re
 import subprocess
 import time
 from pathlib import Path
@@ -16,8 +17,15 @@ def get_binary():
     return str(Path(os.environ.get("PAULIMESH_BINARY", DEFAULT_BINARY)).resolve())
 
 
-def make_chain_job(seed=0, qubit_count=7, repeat=20, cutoff=1e-4, **fields):
+@functools.cache
+def get_default_qubit_count():
+    """Jobs have a sixteenth of the terms under a sanitizer."""
+    return 5 if re.search(rb"__[at]san_init", Path(get_binary()).read_bytes()) else 7
+
+
+def make_chain_job(seed=0, qubit_count=None, repeat=20, cutoff=1e-4, **fields):
     """Return a disordered XYZ chain in a field. Its operator saturates near 4**qubit_count terms."""
+    qubit_count = qubit_count or get_default_qubit_count()
     generator = random.Random(seed)
     layers = [
         [

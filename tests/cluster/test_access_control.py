@@ -15,7 +15,7 @@ from api_session import ApiSession
 from cluster_jobs import compute_reference, distribute_job, make_chain_job
 from local_cluster import ClusterClient, is_alive, run_binary
 
-FRAME_HEADER = struct.Struct("<HBBI40x")
+FRAME_HEADER = struct.Struct("<HBBI48x")
 FRAME_MAGIC = 0x4D50
 
 

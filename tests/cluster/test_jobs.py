@@ -3,7 +3,14 @@
 import json
 
 import pytest
-from cluster_jobs import compute_reference, distribute_job, make_chain_job, make_gradient_job, remove_capacity
+from cluster_jobs import (
+    compute_reference,
+    distribute_job,
+    get_default_qubit_count,
+    make_chain_job,
+    make_gradient_job,
+    remove_capacity,
+)
 from local_cluster import run_binary, wait_until
 
 ENDLESS_REPEAT = 100_000
@@ -36,12 +43,14 @@ def test_gradient_sweep_equals_local_run(shared_cluster):
 
 
 def test_refusal_keeps_operator_and_resume_completes(shared_cluster):
-    job = distribute_job(make_chain_job(resources={"partitions": 8, "partition_capacity": 1500}), 3, interval_layers=6)
+    capacity = 4 ** get_default_qubit_count() // 11
+    resources = {"partitions": 8, "partition_capacity": capacity}
+    job = distribute_job(make_chain_job(resources=resources), 3, interval_layers=6)
     job_id = shared_cluster.submit_job(job)
     refusal = shared_cluster.wait_for_result(job_id, exit_code=3)
     error = refusal["error"]
     assert error == compute_reference(job)["error"]
-    assert error["term_count"] <= error["capacity"] == 1500 < error["required_count"]
+    assert error["term_count"] <= error["capacity"] == capacity < error["required_count"]
     completed_repeat, remainder = divmod(error["layer"], len(job["circuit"]["layers"]))
     assert remainder == 0
     assert (

@@ -9,14 +9,10 @@ import time
 from pathlib import Path
 
 import pytest
-from cluster_jobs import compute_reference, distribute_job, get_binary, make_chain_job
+from cluster_jobs import compute_reference, distribute_job, make_chain_job
 
 MEBIBYTE = 2**20
-MEMORY_LIMIT_BYTES = 96 * MEBIBYTE
-
-
-def is_sanitized():
-    return re.search(rb"__[at]san_init", Path(get_binary()).read_bytes()) is not None
+MEMORY_LIMIT_BYTES = 80 * MEBIBYTE
 
 
 def read_peak_resident_bytes(pid):
@@ -54,7 +50,7 @@ def assert_peaks_within_limit(cluster):
     return peaks
 
 
-@pytest.mark.skipif(is_sanitized(), reason="shadow memory counts toward the resident set")
+@pytest.mark.large
 def test_worst_case_exchange_stays_within_memory_limit(start_cluster):
     cluster = start_cluster(2, "--memory", MEMORY_LIMIT_BYTES, "--worker-option=--random-hash")
     job = distribute_job(make_dense_job(qubit_count=10, repeat=8), 2, interval_layers=3)
@@ -65,7 +61,7 @@ def test_worst_case_exchange_stays_within_memory_limit(start_cluster):
     assert max(assert_peaks_within_limit(cluster)) > 0.7 * MEMORY_LIMIT_BYTES
 
 
-@pytest.mark.skipif(is_sanitized(), reason="shadow memory counts toward the resident set")
+@pytest.mark.large
 def test_job_beyond_cluster_memory_is_refused(start_cluster):
     cluster = start_cluster(2, "--memory", MEMORY_LIMIT_BYTES)
     refusal = cluster.wait_for_result(cluster.submit_job(make_dense_job(qubit_count=14, repeat=8)), exit_code=3)
@@ -77,14 +73,17 @@ def test_job_beyond_cluster_memory_is_refused(start_cluster):
 
 def test_index_ceiling_refuses_job_until_it_is_raised(start_cluster):
     cluster = start_cluster(2, "--worker-option=--index-ceiling=4096")
-    job_id = cluster.submit_job(make_chain_job())
+    job_id = cluster.submit_job(make_chain_job(qubit_count=7, repeat=6))
     refusal = cluster.wait_for_result(job_id, exit_code=3)
     error = refusal["error"]
     assert (error["code"], error["kind"], error["capacity"]) == ("capacity_exceeded", "index_ceiling", 4096)
     assert error["required_count"] > error["capacity"]
-    expected = compute_reference(make_chain_job(repeat=error["layer"] // 3))
+    expected = compute_reference(make_chain_job(qubit_count=7, repeat=error["layer"] // 3))
     assert refusal["points"][0]["operator_digest"] == expected["points"][0]["operator_digest"]
     cluster.stop_processes()
     cluster.start_processes("--worker-option=--index-ceiling=1000000")
     cluster.run_command("resume", job_id)
-    assert cluster.wait_for_result(job_id)["points"] == compute_reference(make_chain_job())["points"]
+    assert (
+        cluster.wait_for_result(job_id)["points"]
+        == compute_reference(make_chain_job(qubit_count=7, repeat=6))["points"]
+    )

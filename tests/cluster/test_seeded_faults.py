@@ -5,6 +5,7 @@ import os
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
+from cluster_jobs import get_default_qubit_count
 from fault_injector import FaultInjector
 from history_checker import find_violations, read_history, summarize_history
 from history_recorder import History, HistoryRecorder, make_workload
@@ -19,7 +20,8 @@ def test_history_keeps_promises(start_cluster, tmp_path, seed):
     worker_count = 3 + seed % 2
     cluster = start_cluster(worker_count)
     history = History(tmp_path / "history.jsonl")
-    recorder = HistoryRecorder(cluster.config_path, history, make_workload(repeat=200, qubit_count=6), worker_count)
+    workload = make_workload(repeat=200, qubit_count=get_default_qubit_count() - 1)
+    recorder = HistoryRecorder(cluster.config_path, history, workload, worker_count)
     with ThreadPoolExecutor(1) as executor:
         recording = executor.submit(recorder.record_clients, seed, client_count=2)
         try:
