@@ -1,5 +1,2 @@
 find_package(OpenSSL REQUIRED)
-find_package(PkgConfig REQUIRED)
-pkg_check_modules(httplib REQUIRED IMPORTED_TARGET GLOBAL cpp-httplib)
-add_component(launcher LIBRARIES paulimesh_client paulimesh_circuit paulimesh_job paulimesh_storage OpenSSL::SSL)
-target_link_libraries(paulimesh_launcher PRIVATE PkgConfig::httplib)
+add_component(launcher LIBRARIES paulimesh_api paulimesh_client paulimesh_circuit paulimesh_job paulimesh_storage OpenSSL::SSL)

@@ -66,10 +66,10 @@ class MachineSupervisor {
 
   void run_until_signal(const sigset_t& stop_signals) {
     constexpr timespec kPollInterval{.tv_sec = 0, .tv_nsec = 200'000'000};
-    std::optional<EtcdStatusServer> status_server;
+    std::unique_ptr<HttpServer> status_server;
     if (etcd_member_) {
       published_etcd_process_ = processes_.front();
-      status_server.emplace(machine_.listen_host, machine_.ports.etcd_status, tls_, [this] {
+      status_server = serve_etcd_status(machine_.listen_host, machine_.ports.etcd_status, tls_, [this] {
         const std::scoped_lock lock(mutex_);
         return read_etcd_member_status(published_etcd_process_);
       });

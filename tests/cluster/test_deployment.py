@@ -8,10 +8,12 @@ import subprocess
 from pathlib import Path
 
 import pytest
+from api_session import ApiSession
 from cluster_jobs import compute_reference, distribute_job, get_binary, make_chain_job
 from local_cluster import CRASH_REPORTS, ClusterClient, is_alive, kill_pids, run_binary, wait_until
 
 ALL_ROLES = ["etcd", "coordinator", "worker"]
+ETCD_STATUS_PORT = 7704
 
 
 class Deployment:
@@ -102,6 +104,15 @@ def deployment(tmp_path):
         shutil.rmtree(path)
     logs = {path: path.read_text(errors="replace") for path in tmp_path.glob("data/*/logs/*")}
     assert [path for path, text in logs.items() if any(marker in text for marker in CRASH_REPORTS)] == []
+
+
+def test_etcd_status_requires_machine_certificate(deployment):
+    api = ApiSession(deployment.client.config_path)
+    api.addresses = [(api.addresses[0][0], ETCD_STATUS_PORT)]
+    assert api.send_request("GET", "/v1/etcd-status").status == 401
+    files = deployment.directory / "credentials/machines/b"
+    api.tls_context.load_cert_chain(files / "machine.pem", files / "machine.key")
+    assert api.send_request("GET", "/v1/etcd-status").body["is_running"]
 
 
 def test_add_worker_and_restart_machines_in_turn(deployment):

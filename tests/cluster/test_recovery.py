@@ -123,7 +123,7 @@ def test_single_worker_reports_no_saved_layer(start_cluster):
 
 def test_gradient_sweep_survives_crash_in_backward_pass(start_cluster):
     cluster = start_cluster(3)
-    job = distribute_job(make_gradient_job(repeat=choose_repeat(seconds=0.5)), 3)
+    job = distribute_job(make_gradient_job(repeat=choose_repeat(seconds=0.2)), 3)
     forward_layer_count = 3 * job["circuit"]["repeat"]
     job_id = cluster.submit_job(job)
     cluster.wait_for_save(job_id, after_layer=forward_layer_count)
