@@ -24,7 +24,7 @@ class Cluster:
         path = path or os.environ.get("PAULIMESH_CLUSTER")
         if not path:
             raise InvalidInputError("Cluster needs a path, because PAULIMESH_CLUSTER is not set")
-        self.path = os.path.abspath(path)
+        self.path = os.path.abspath(os.path.expanduser(path))
         self.user = user
         self.command_options = ["--json", *format_options(cluster=self.path, timeout=timeout)]
 

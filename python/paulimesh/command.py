@@ -89,7 +89,7 @@ class Command:
                 input_file.seek(0)
                 arguments = [*arguments, "-"]
             elif job is not None:
-                arguments = [*arguments, os.path.abspath(job)]
+                arguments = [*arguments, os.path.abspath(os.path.expanduser(job))]
             self._output = tempfile.TemporaryFile()  # noqa: SIM115
             try:
                 self._process = subprocess.Popen(

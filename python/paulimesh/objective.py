@@ -13,6 +13,11 @@ from paulimesh.job_builder import convert_parameter_points
 from paulimesh.result import FloatArray, Result
 
 
+def count_initial_states(job: Mapping[str, Any]) -> int:
+    states = job["model"].get("occupations") if "model" in job else job.get("initial_states")
+    return 1 if states is None or isinstance(states, str | Mapping) else len(states)
+
+
 class Objective:
     """A function for `scipy.optimize.minimize(objective, objective.initial_values, jac=True)`.
 
@@ -28,11 +33,13 @@ class Objective:
         threads: int | None = None,
         memory: int | str | None = None,
     ) -> None:
+        if not isinstance(job, Mapping):
+            raise InvalidInputError(f"Objective requires the job as a dictionary, got {job!r}")
         counts = {
             "parameter points": len(job.get("parameters", [])),
             "observables": len(job.get("observables", [None])),
             "cutoffs": np.size(job.get("truncation", {}).get("cutoff")),
-            "initial states": len(job.get("initial_states", [None])),
+            "initial states": count_initial_states(job),
         }
         for description, count in counts.items():
             if count != 1:

@@ -59,7 +59,3 @@ def main() -> None:
         print(f"{MESSAGE_PREFIX}{error}", file=sys.stderr)
         sys.exit(EXIT_INVALID_INPUT)
     print(f"Wrote {arguments.output}", file=sys.stderr)
-
-
-if __name__ == "__main__":
-    main()

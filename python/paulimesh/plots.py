@@ -90,6 +90,10 @@ def plot_summary(result: Result, *, time_step: float | None = None, table_index:
     plot_values(result, axes["V"], time_step=time_step)
     plot_term_counts(result, axes["T"])
     plot_retained_norm(result, axes["N"])
+    # The panels share their colours, unless the values have a line for each of several initial states.
+    for name in "TN" if len(result.points[0].values) == 1 else "N":
+        if legend := axes[name].get_legend():
+            legend.remove()
     if result.convergence:
         plot_convergence(result, axes["C"], table_index=table_index)
     return figure

@@ -1,11 +1,16 @@
+import json
+import os
 import re
 import runpy
+import subprocess
+import sys
 from pathlib import Path
 
 import pytest
 from matplotlib import pyplot as plt
 
 EXAMPLE_DIRECTORY = Path(__file__).resolve().parents[2] / "examples"
+TUTORIAL_PAGE = EXAMPLE_DIRECTORY.parent / "docs/tutorial.md"
 
 
 @pytest.fixture
@@ -43,3 +48,20 @@ def test_manual(tmp_path, monkeypatch):
     exec("\n".join(blocks), variables)
     assert variables["pub_result"].data.evs[0] == pytest.approx(variables["result"].values[0, 0, 0])
     assert variables["optimum"].fun == pytest.approx(-1.5, abs=1e-6)
+
+
+def test_tutorial(tmp_path):
+    commands = "".join(re.findall(r"```sh\n(.*?)```", TUTORIAL_PAGE.read_text(), re.DOTALL))
+    (job,) = re.findall(r"```json\n(.*?)```", TUTORIAL_PAGE.read_text(), re.DOTALL)
+    (tmp_path / "doped.json").write_text(job)
+    environment = os.environ | {
+        "PATH": f"{Path(os.environ['PAULIMESH_BINARY']).parent}:{os.environ['PATH']}",
+        "PAULIMESH_PYTHON": sys.executable,
+    }
+    script = f"trap 'paulimesh cluster down --directory demo' EXIT\n{commands}"
+    subprocess.run(["bash", "-ec", script], cwd=tmp_path, env=environment, check=True)
+    local, remote = (json.loads((tmp_path / name).read_text()) for name in ("local.json", "remote.json"))
+    assert local["points"] == remote["points"]
+    assert local["convergence"][0]["last_agreeing_step"] == 6
+    assert local["points"][-1]["values"][0][-1] == pytest.approx(0.214, abs=5e-4)
+    assert (tmp_path / "doped.png").exists()

@@ -160,3 +160,10 @@ def test_dataframe_has_a_row_for_each_value(tmp_path):
     expected = np.cos(table["parameter:value"] * table["repetition"]) * (1 - 2 * table["initial_state"])
     np.testing.assert_allclose(table["value"], expected, atol=1e-14)
     np.testing.assert_array_equal(table["layer"], table["repetition"])
+
+
+def test_paths_may_start_with_a_tilde(tmp_path, monkeypatch):
+    monkeypatch.setenv("HOME", str(tmp_path))
+    (tmp_path / "job.json").write_text(json.dumps(build_rotation_job()))
+    assert paulimesh.run("~/job.json").values[0, 0, 0] == pytest.approx(np.cos(0.3))
+    assert paulimesh.Cluster("~/cluster.json").path == str(tmp_path / "cluster.json")

@@ -35,3 +35,17 @@ def test_minimize_finds_the_ground_state():
 def test_job_must_define_one_number():
     with pytest.raises(paulimesh.InvalidInputError, match="2 cutoffs"):
         paulimesh.Objective(JOB | {"truncation": {"cutoff": [1e-3, 1e-4]}})
+
+
+def test_model_must_have_one_initial_state():
+    model = {"type": "hubbard", "size": [1, 2], "interaction": {"parameter": "u"}, "time_step": 0.1, "steps": 1}
+    job = {"observable": {"quantity": "double_occupancy"}, "truncation": {"cutoff": 0}, "parameters": [{"u": 4}]}
+    occupations = {"up": [0], "down": [0]}
+    assert paulimesh.Objective(job | {"model": model | {"occupations": occupations}}).parameter_names == ["u"]
+    with pytest.raises(paulimesh.InvalidInputError, match="2 initial states"):
+        paulimesh.Objective(job | {"model": model | {"occupations": ["neel", occupations]}})
+
+
+def test_job_must_be_a_dictionary():
+    with pytest.raises(paulimesh.InvalidInputError, match=r"dictionary, got 'job\.json'"):
+        paulimesh.Objective("job.json")

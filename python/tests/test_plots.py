@@ -2,6 +2,7 @@ import json
 import os
 import subprocess
 import sys
+import venv
 
 import numpy as np
 import pytest
@@ -85,3 +86,12 @@ def test_command_rejects_a_job_file_and_a_missing_table(tmp_path):
     paulimesh.run(build_rotation_job()).save(tmp_path / "result.json")
     process = run_plot_command("result.json", "--kind", "convergence", cwd=tmp_path)
     assert (process.returncode, "several cutoffs" in process.stderr) == (2, True)
+
+
+def test_command_names_a_missing_package(tmp_path):
+    venv.create(tmp_path / "empty")
+    environment = {"PAULIMESH_PYTHON": tmp_path / "empty/bin/python"}
+    command = [os.environ["PAULIMESH_BINARY"], "plot", "result.json"]
+    process = subprocess.run(command, env=environment, cwd=tmp_path, capture_output=True, text=True)
+    assert process.returncode == 1
+    assert process.stderr.startswith("paulimesh: plot needs the Python package paulimesh")

@@ -9,11 +9,20 @@
 namespace paulimesh {
 namespace {
 
+constexpr const char* kPlotScript = R"(
+import sys
+try:
+    from paulimesh.plot_command import main
+except ImportError as error:
+    sys.exit(f"paulimesh: plot needs the Python package paulimesh in {sys.executable}: {error}. "
+             "Install it with pip, or set PAULIMESH_PYTHON to an interpreter that has it")
+main()
+)";
+
 // Replaces this process with the Python package's plot command.
 [[noreturn]] void execute_plot_module(const std::vector<std::string>& plot_arguments) {
   const char* interpreter = std::getenv("PAULIMESH_PYTHON");
-  std::vector<std::string> arguments = {interpreter != nullptr ? interpreter : "python3", "-m",
-                                        "paulimesh.plot_command"};
+  std::vector<std::string> arguments = {interpreter != nullptr ? interpreter : "python3", "-c", kPlotScript};
   arguments.insert(arguments.end(), plot_arguments.begin(), plot_arguments.end());
   std::vector<char*> pointers(arguments.size() + 1);
   for (size_t index = 0; index < arguments.size(); ++index) pointers[index] = arguments[index].data();

@@ -19,9 +19,11 @@ using namespace std::chrono_literals;
 std::string format_progress(const ProgressUpdate& update, double seconds) {
   constexpr uint64_t kBarWidth = 20;
   const uint64_t bar_length = kBarWidth * update.layer / std::max<uint64_t>(update.layer_count, 1);
-  std::string line = fmt::format("{} [{:<{}}] layer {}/{}, {} terms, {:.1f} s", update.state,
-                                 std::string(std::min(bar_length, kBarWidth), '#'), kBarWidth, update.layer,
-                                 update.layer_count, update.term_count, seconds);
+  std::string line =
+      fmt::format("{} [{:<{}}] layer {}/{}, {:.1f} s", update.state, std::string(std::min(bar_length, kBarWidth), '#'),
+                  kBarWidth, update.layer, update.layer_count, seconds);
+  // Only running points have a term count.
+  if (update.term_count > 0) line += fmt::format(", {} terms", update.term_count);
   if (update.point_count > 1) line += fmt::format(", {}/{} points", update.finished_point_count, update.point_count);
   if (!update.message.empty()) line += ": " + update.message;
   return escape_control_characters(line);

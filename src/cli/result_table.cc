@@ -87,12 +87,12 @@ std::string format_convergence(const Json& convergence, const Json& points) {
   }
   const auto last_step = convergence.at("last_agreeing_step").get<uint64_t>();
   const auto tolerance = convergence.at("tolerance").get<double>();
-  const std::string verdict = last_step == 0
+  const std::string summary = last_step == 0
                                   ? fmt::format("The cutoffs do not agree within {} at step 1.", tolerance)
                                   : fmt::format("The cutoffs agree within {} up to step {}.", tolerance, last_step);
   return fmt::format("Convergence for state {}{}\n{}{} {}\n", convergence.at("initial_state").get<size_t>(),
                      format_selection(points.at(convergence.at("points").at(0).get<size_t>())), format_table(table),
-                     verdict, convergence.at("note").get<std::string>());
+                     summary, convergence.at("note").get<std::string>());
 }
 
 }  // namespace
