@@ -35,13 +35,14 @@ void SocketCommunicator::attach_connection(uint64_t peer, Connection connection)
 }
 
 uint64_t SocketCommunicator::get_sent_count(uint64_t peer) const {
-  return peer < links_.size() ? links_[peer].get_sent_count() : 0;
+  // A connection that cannot be opened is reported by the rank that opens it.
+  return peer < links_.size() && links_[peer].get_descriptor() >= 0 ? links_[peer].get_sent_count() : 0;
 }
 
 // Each handshake takes several round trips, so those of one exchange run in parallel.
 void SocketCommunicator::connect_lazily(uint32_t peer) {
   if (peer < rank_ || links_[peer].get_descriptor() >= 0 || !dialed_peers_.insert(peer).second) return;
-  dialers_.start_task([this, peer] {
+  const auto dial_peer = [this, peer] {
     try {
       Connection connection = Connection::connect_to(peers_[peer].address, tls_, wait_);
       send_frame(connection, make_frame(FrameType::kOpenStream, {}, stream_, rank_), wait_);
@@ -50,7 +51,13 @@ void SocketCommunicator::connect_lazily(uint32_t peer) {
     } catch (const std::exception&) {
       links_[peer].record_connect_error(std::current_exception());
     }
-  });
+  };
+  // Over loopback a handshake takes only processor time, and hundreds of workers may share the processors.
+  if (peers_[peer].address.starts_with("127.")) {
+    dial_peer();
+  } else {
+    dialers_.start_task(dial_peer);
+  }
 }
 
 void SocketCommunicator::send_message(uint32_t peer, std::string message) {

@@ -52,7 +52,9 @@ class SocketCommunicatorTest : public testing::TestWithParam<bool> {
     if (GetParam()) tls_.emplace(make_authority_and_context());
     for (size_t rank = 0; rank < count; ++rank) {
       const uint16_t port = nodes_.emplace_back(get_tls()).listener.get_port();
-      peers_.push_back({fmt::format("worker-{}", rank), fmt::format("127.0.0.1:{}", port)});
+      // A numeric loopback address is dialed by the calling thread, and any other by a separate one.
+      peers_.push_back(
+          {fmt::format("worker-{}", rank), fmt::format("{}:{}", rank % 2 == 0 ? "127.0.0.1" : "localhost", port)});
     }
   }
 

@@ -2,8 +2,10 @@
 
 #include <fmt/format.h>
 #include <malloc.h>
+#include <unistd.h>
 
 #include <algorithm>
+#include <tuple>
 
 #include "job/job_result.h"
 #include "protocol/log.h"
@@ -14,6 +16,8 @@ namespace {
 
 constexpr std::chrono::milliseconds kReleasePollInterval{2};
 constexpr std::chrono::seconds kReleaseTimeout{10};
+// Heartbeats, probes, and an etcd member or coordinator on this machine must not wait behind the computation.
+constexpr int kComputeNiceIncrement = 5;
 
 // Forwards the leader's thread count to a Propagation for the lifetime of this object.
 class ThreadCountBinding {
@@ -50,6 +54,8 @@ Attempt::Attempt(WorkerContext& context, JobCache& jobs, const AttemptOrder& ord
       thread_([this, budgets = std::move(predecessor_budgets)] { run_thread(budgets); }) {}
 
 void Attempt::run_thread(const std::vector<std::shared_ptr<const MemoryBudget>>& predecessor_budgets) {
+  // On Linux this applies to the calling thread and to the threads that it starts.
+  std::ignore = nice(kComputeNiceIncrement);
   const auto order = state_.get_order();
   const AttemptPlan& plan = order->plan;
   log_event("attempt_started", {{"job", plan.job_id},

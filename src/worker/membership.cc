@@ -11,6 +11,12 @@
 #include "worker/restore_plan.h"
 
 namespace paulimesh {
+namespace {
+
+// Larger groups get a proportionally longer link timeout, since all their members connect at the same time.
+constexpr size_t kMembersPerLinkTimeout = 128;
+
+}  // namespace
 
 uint32_t find_rank(const AttemptPlan& plan, const std::string& name) {
   const auto found = std::ranges::find(plan.members, name, [](const Member& member) { return member.worker.name; });
@@ -45,8 +51,10 @@ std::unique_ptr<SocketCommunicator> Membership::connect_members(AttemptPlan plan
     peers.reserve(plan_.members.size());
     for (const Member& member : plan_.members) peers.push_back({member.worker.name, member.worker.address});
     const StreamId stream{compute_checksum(plan_.job_id), plan_.epoch, plan_.run_index, phase};
+    const std::chrono::milliseconds timeout =
+        context_.settings.link_timeout * (1 + peers.size() / kMembersPerLinkTimeout);
     communicator = std::make_unique<SocketCommunicator>(context_.router, stream, std::move(peers), rank_, context_.tls,
-                                                        WaitOptions{context_.settings.link_timeout, &cancelled_});
+                                                        WaitOptions{timeout, &cancelled_});
   }
   return std::exchange(communicator_, std::move(communicator));
 }

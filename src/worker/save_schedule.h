@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <chrono>
 
 #include "circuit/job.h"
@@ -21,6 +22,17 @@ class SaveSchedule {
     last_cost_seconds_ = std::chrono::duration<double>(end_time - start_time).count();
   }
 
+  // While a save is being synced and copied, a step's extra time for each term counts as its cost.
+  void record_step(double seconds, uint64_t term_count, bool is_save_pending) {
+    const auto terms = static_cast<double>(std::max<uint64_t>(term_count, 1));
+    if (is_save_pending) {
+      last_cost_seconds_ += std::max(0.0, seconds - undisturbed_seconds_ * std::max(1.0, terms / undisturbed_terms_));
+    } else {
+      undisturbed_seconds_ = seconds;
+      undisturbed_terms_ = terms;
+    }
+  }
+
   // By default a save comes early if the next step, as long as the last one, would end after the interval.
   [[nodiscard]] bool is_save_due(uint64_t layer, double step_seconds, Clock::time_point now) const {
     if (layer == last_layer_) return false;
@@ -28,18 +40,20 @@ class SaveSchedule {
     if (settings_.interval_layers && layer - last_layer_ >= *settings_.interval_layers) return true;
     if (settings_.interval_seconds) return seconds >= *settings_.interval_seconds;
     return !settings_.interval_layers && seconds + step_seconds >= kDefaultIntervalSeconds &&
-           seconds * kMaxBlockedFraction >= last_cost_seconds_;
+           seconds * kMaxCostFraction >= last_cost_seconds_;
   }
 
  private:
   static constexpr double kDefaultIntervalSeconds = 60;
-  // Half of the 10% that checkpoints may cost; syncing and copying in the background use the rest.
-  static constexpr double kMaxBlockedFraction = 0.05;
+  // Checkpoints may cost 10%, and the next one is larger than the last.
+  static constexpr double kMaxCostFraction = 0.07;
 
   CheckpointSettings settings_;
   uint64_t last_layer_;
   Clock::time_point last_time_;
   double last_cost_seconds_ = 0;
+  double undisturbed_seconds_ = 0;
+  double undisturbed_terms_ = 1;
 };
 
 }  // namespace paulimesh

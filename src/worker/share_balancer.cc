@@ -19,7 +19,6 @@ constexpr double kRecoveredRatio = 0.55;
 constexpr double kMinSpeed = 0.05;
 // Below this mean, a step's cost does not depend on the shares.
 constexpr uint64_t kMinTermCountPerMember = 2000;
-constexpr double kStragglerSpeed = 0.34;
 constexpr double kStragglerShare = 0.05;
 constexpr double kMemoryFill = 0.9;
 constexpr double kMinShareChange = 0.05;
@@ -149,7 +148,7 @@ std::vector<double> ShareBalancer::compute_shares(const std::vector<MemberLoad>&
 
 std::optional<size_t> ShareBalancer::find_straggler() const {
   const auto rank = static_cast<size_t>(std::ranges::min_element(speeds_) - speeds_.begin());
-  if (speeds_[rank] < kStragglerSpeed && shares_[rank] < kStragglerShare) return rank;
+  if (speeds_[rank] < 1 && shares_[rank] < kStragglerShare) return rank;
   return std::nullopt;
 }
 

@@ -76,6 +76,11 @@ AttemptPhase StepLoop::run_steps() {
   return *final_phase;
 }
 
+bool StepLoop::is_save_pending(const AttemptOrder& order) const {
+  return writer_.is_saving() ||
+         (last_save_epoch_ == membership_.get_plan().epoch && order.settled_step_index < last_save_step_);
+}
+
 MemberStatus StepLoop::make_status(const AttemptOrder& order) {
   const Progress& progress = propagation_.get_progress();
   const uint64_t limit_bytes = context_.memory.get_limit_bytes();
@@ -87,8 +92,7 @@ MemberStatus StepLoop::make_status(const AttemptOrder& order) {
   status.transit = transit_;
   status.is_suspend_ordered = order.directive == Directive::kSuspend;
   status.is_save_due = schedule_.is_save_due(progress.layer, step_seconds_, Clock::now());
-  status.can_save = !writer_.is_saving() && last_save_step_ != progress.step_index &&
-                    (last_save_epoch_ != membership_.get_plan().epoch || order.settled_step_index >= last_save_step_);
+  status.can_save = !is_save_pending(order) && last_save_step_ != progress.step_index;
   status.lacks_memory = status.required_memory_bytes > order.memory_bytes && !order.ignore_memory_estimate;
   publish_progress(status.lacks_memory ? AttemptPhase::kWaitingForMemory : AttemptPhase::kRunning);
   return status;
@@ -164,12 +168,14 @@ void StepLoop::advance_step() {
   SocketCommunicator* communicator = membership_.get_communicator();
   if (communicator != nullptr) communicator->take_transit_summary();
   const auto previous_term_count = static_cast<double>(std::max<uint64_t>(propagation_.get_progress().term_count, 1));
+  const bool overlaps_save = is_save_pending(*state_.get_order());
   const auto start_time = Clock::now();
   propagation_.advance_step();
   step_seconds_ = std::chrono::duration<double>(Clock::now() - start_time).count();
   term_growth_ = std::clamp(static_cast<double>(propagation_.get_progress().term_count) / previous_term_count, 1.0,
                             kMaxTermGrowth);
   transit_ = communicator == nullptr ? TransitSummary() : communicator->take_transit_summary();
+  schedule_.record_step(step_seconds_, propagation_.get_progress().term_count, overlaps_save);
   has_unbalanced_step_ = true;
   if (communicator != nullptr && membership_.get_rank() == 0 && step_seconds_ >= kMinLoggedStepSeconds) {
     const Progress& progress = propagation_.get_progress();

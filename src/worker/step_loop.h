@@ -25,6 +25,7 @@ class StepLoop {
  private:
   // Returns the final phase if the attempt ends at this boundary.
   std::optional<AttemptPhase> apply_decision(const StepDecision& decision, const AttemptOrder& order);
+  [[nodiscard]] bool is_save_pending(const AttemptOrder& order) const;
   MemberStatus make_status(const AttemptOrder& order);
   StepDecision make_decision(const std::vector<MemberStatus>& statuses);
   void enter_epoch();

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <chrono>
+#include <cstdio>
 #include <exception>
 #include <string>
 
@@ -39,6 +40,7 @@ RunResult measure_run(const std::shared_ptr<const Program>& program, const Saved
   const std::chrono::duration<double> elapsed = std::chrono::steady_clock::now() - start_time;
   fmt::print("imbalance {:.2f} at the start, {:.2f} at the peak: {:.2f} s\n", initial_imbalance,
              cluster.get_worker().get_statistics().max_worker_imbalance, elapsed.count());
+  std::fflush(stdout);
   return result;
 }
 
