@@ -8,6 +8,7 @@
 
 #include "circuit/job.h"
 #include "client/cluster_client.h"
+#include "job/system_resources.h"
 #include "launcher/credentials.h"
 #include "launcher/etcd_member.h"
 #include "launcher/files.h"
@@ -80,9 +81,14 @@ class LocalCluster {
       config_.coordinators.push_back(format_url(kLoopbackHost, layout_.get_coordinator_port(index)));
       processes_.push_back(context.make_coordinator(fmt::format("coordinator-{}", index), config_.coordinators.back()));
     }
+    // With a session each, many busy workers would leave etcd and the leader too little time to keep their leases.
+    constexpr size_t kMaxSessionsPerProcessor = 4;
+    const Session worker_session =
+        worker_count > kMaxSessionsPerProcessor * get_default_thread_count() ? Session::kInherited : Session::kNew;
     for (size_t index = 0; index < worker_count; ++index) {
       processes_.push_back(context.make_worker(fmt::format("worker-{}", index),
                                                format_address(kLoopbackHost, layout_.get_worker_port(index))));
+      processes_.back().session = worker_session;
     }
   }
 

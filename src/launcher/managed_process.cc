@@ -30,7 +30,7 @@ void ManagedProcess::start_process(const std::vector<std::string>& extra_argumen
   all_arguments.insert(all_arguments.end(), extra_arguments.begin(), extra_arguments.end());
   create_synced_directory(data_directory);
   std::filesystem::permissions(data_directory, std::filesystem::perms::owner_all);
-  handle = spawn_process(all_arguments, log_path);
+  handle = spawn_process(all_arguments, log_path, session);
 }
 
 ManagedProcess DaemonContext::make_process(const std::string& name, const std::string& role) const {

@@ -23,6 +23,7 @@ struct ManagedProcess {
   std::filesystem::path data_directory;
   std::filesystem::path log_path;
   std::vector<std::string> arguments{};
+  Session session = Session::kNew;
   ProcessHandle handle{};
   uint32_t start_count = 0;  // By this launcher process.
   std::chrono::steady_clock::time_point next_start_time{};

@@ -88,7 +88,8 @@ std::vector<char*> make_daemon_environment() {
 
 }  // namespace
 
-ProcessHandle spawn_process(const std::vector<std::string>& arguments, const std::filesystem::path& log_path) {
+ProcessHandle spawn_process(const std::vector<std::string>& arguments, const std::filesystem::path& log_path,
+                            Session session) {
   create_synced_directory(log_path.parent_path());
   posix_spawn_file_actions_t actions;
   posix_spawn_file_actions_init(&actions);
@@ -102,7 +103,8 @@ ProcessHandle spawn_process(const std::vector<std::string>& arguments, const std
   sigset_t blocked_signals;
   sigemptyset(&blocked_signals);
   posix_spawnattr_setsigmask(&attributes, &blocked_signals);
-  posix_spawnattr_setflags(&attributes, POSIX_SPAWN_SETSID | POSIX_SPAWN_SETSIGMASK);
+  posix_spawnattr_setflags(
+      &attributes, (session == Session::kNew ? POSIX_SPAWN_SETSID : POSIX_SPAWN_SETPGROUP) | POSIX_SPAWN_SETSIGMASK);
 
   std::vector<std::string> argument_copies = arguments;
   std::vector<char*> argument_pointers(arguments.size() + 1, nullptr);

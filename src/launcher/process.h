@@ -23,9 +23,13 @@ enum class ProcessState : uint8_t {
   kExited,
 };
 
-// Starts `arguments` in a new session, with both output streams appended to `log_path`.
+// Linux divides processor time equally among sessions, whatever the nice values in them are.
+enum class Session : uint8_t { kNew, kInherited };
+
+// Starts `arguments` in a new process group, with both output streams appended to `log_path`.
 // The program is searched in PATH if its name has no slash. It inherits neither proxy nor ETCD_* variables.
-ProcessHandle spawn_process(const std::vector<std::string>& arguments, const std::filesystem::path& log_path);
+ProcessHandle spawn_process(const std::vector<std::string>& arguments, const std::filesystem::path& log_path,
+                            Session session = Session::kNew);
 
 ProcessHandle get_process_handle(pid_t pid);
 
