@@ -94,4 +94,7 @@ PAULIMESH_JSON_FIELDS(PollRequest, key, version, known_epochs)
 PAULIMESH_JSON_FIELDS(PollReply, version, state)
 PAULIMESH_JSON_FIELDS(JobTextRequest, job_id, job_revision)
 
+// JSON has no infinity or NaN. An attempt with one is reported as failed, so that the other attempts' reports arrive.
+nlohmann::json encode_heartbeat(const Heartbeat& heartbeat);
+
 }  // namespace paulimesh

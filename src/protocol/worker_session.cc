@@ -144,7 +144,7 @@ class WorkerSession::Implementation {
     apply_lock.unlock();
     auto next_results = filter_results(heartbeat.report);
     const HeartbeatReply reply =
-        nlohmann::json::parse(post_message(client_, kHeartbeatPath, heartbeat, heartbeat_timeout_));
+        nlohmann::json::parse(post_message(client_, kHeartbeatPath, encode_heartbeat(heartbeat), heartbeat_timeout_));
     apply_lock.lock();
     const std::scoped_lock lock(mutex_);
     if (reply.leader_term < key_.leader_term) {

@@ -1,0 +1,51 @@
+# Control plane
+
+Problem: three coordinators have to carry 1,000 workers, 3,000 queued jobs and a year of finished ones, change their
+leader without interrupting a job, and add little to a job that computes for a millisecond.
+
+All figures are from `python3 -m benchmarks.control_plane` (TLS, three etcd members) on a 32-core machine that other
+work kept at a load average of 40 to 140. They are upper bounds, the tails above all.
+
+## Decisions
+
+- **Declarative messages.** Commands with acknowledgements need a recovery path for each command. Complete states need
+  none, and let a new leader rebuild attempts and file locations from the workers, so starting an attempt costs no etcd
+  write.
+- **One way to copy a file.** A member writes to its own disk, and the leader orders the partner to fetch it, exactly as
+  for a lost copy. A 0.4 MB checkpoint was committed 28 ms after its write began.
+- **Boost.Beast with a thread for each connection**, so that long polls can block. With 2,000 connections the leader used
+  0.9 cores and 330 to 380 MiB.
+- **Each transaction names its predecessor.** Fencing by the leader key alone lets a write that timed out be applied
+  after a later one of the same leader.
+- **Small blobs start in etcd.** A submission or result then costs one transaction and no worker: 11 to 29 ms from
+  submission to result at the median.
+
+## A year of jobs
+
+110,000 jobs were run in 6 to 10 minutes. The archiver moved only about 100 blobs a second, so etcd still held most of
+them: a worse state than a real year leaves.
+
+| Version | First job after the leader is killed | All jobs listed | Latency under load, median / p99 | Load average |
+|---|---|---|---|---|
+| The leader loads all blobs at its election; the archiver scans them under the lock | 20.4 s | 30.1 s | 7 / 339 ms | 42 |
+| Blobs are read on demand; the archiver has a queue | 4.0 s | 17.9 s | 13 / 229 ms | 125 |
+
+The first version assumed that etcd never holds more than the 16 MiB threshold. etcd's database was 406 and 363 MiB,
+history included, and the leader's memory 300 MiB.
+
+Without a history, the same load gave a p99 of 89, 141 and 158 ms in three runs at load averages above 100. The update
+pass is the busiest thread; most of its time is cache misses in five traversals of the active jobs, and it pauses for
+twice its duration. An index of started jobs is the next thing to try. Running the benchmark at nice -10 did not shield
+it from the other load.
+
+## Sweeps of small points
+
+A sweep of 1,000 one-gate points on 6 threads, alternating, median of five in each of three runs:
+
+| Runs sent for each thread | Seconds |
+|---|---|
+| 1 | 1.06, 0.95, 0.90 |
+| 4 | 0.76, 0.73, 0.65 |
+
+`paulimesh run` took 0.26 to 0.38 s for a similar sweep with gradients. An attempt that covers several runs would remove
+the thread and the messages for each run, but needs a second kind of attempt on both sides.
