@@ -40,6 +40,14 @@ with a random hash, where every gate crosses.
 3. Measuring only waves whose lanes are new: 22.5 phases per layer, the dense job fits, and `heisenberg` on 4 workers
    takes 45 bytes per term. The minimum of 24 MiB per worker accounts for 5 of them.
 
+## Exchanges for each wave
+
+On 64 separate machines, latency times waves bound the job: 450 exchanges for each step at 5e8 terms, with the last six
+of eleven sub-rounds of every wave nearly empty. A class has one list of gates, so lanes can be sorted by their number of
+crossing gates. `hubbard_converged` at cutoff 2.5e-7 on 4 workers went from 23.1 to 17.2 exchanges per layer (one run
+each; 35.7 to 31.9 with a random hash). Refining "crossing" for each class, from the labels that it can reach, would cost
+more than 100 table reads for each activation and was not built.
+
 ## One very large class
 
 Z on 22 qubits under 22 X rotations at cutoff 0 is one class of 4.2e6 terms: 644 bytes per term on one thread. Applying

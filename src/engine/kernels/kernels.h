@@ -70,6 +70,15 @@ struct RoundContext {
   const WeightTable* weights;   // Null unless the round has a weight_basis.
 };
 
+// Which hashes the candidates of a round get, and so which lanes.
+struct LaneOrder {
+  const RoundContext& context;
+  const ClassFunction& classes;
+  // If positive, hashes ascend with the number of crossing gates, up to this number. Each wave then takes only as many
+  // exchanges as its own classes need.
+  uint32_t max_crossing_count = 0;
+};
+
 struct FoldContext {
   TermTable& table;
   const Window& window;
@@ -89,10 +98,10 @@ class Kernels {
   virtual void select_terms(const TermStore& store, TermId block, uint8_t min_level, Buffer<TermId>& ids) const = 0;
   virtual void hash_terms(const TermTable& table, const LinearTable<uint16_t>& function, std::span<const TermId> ids,
                           uint16_t* hashes, Workspace& workspace) const = 0;
-  // Copies the terms that may anticommute with a gate of `classes`, stores their class hashes, and returns their
-  // number.
-  virtual size_t classify_terms(const TermTable& table, const ClassFunction& classes, std::span<const TermId> ids,
-                                TermId* kept_ids, uint16_t* hashes, Workspace& workspace) const = 0;
+  // Copies the terms that may anticommute with a gate of the order's classes, stores their class hashes, and returns
+  // their number.
+  virtual size_t classify_terms(const LaneOrder& order, std::span<const TermId> ids, TermId* kept_ids, uint16_t* hashes,
+                                Workspace& workspace) const = 0;
   // Stores function.get_stride() words for each term. The stride is a result of choose_stride.
   virtual void evaluate_terms(const TermTable& table, const LinearTable<uint64_t>& function,
                               std::span<const TermId> ids, uint64_t* words, Workspace& workspace) const = 0;

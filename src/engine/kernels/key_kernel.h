@@ -206,6 +206,19 @@ class RowBatch {
     evaluate_masks(table, word_count, reinterpret_cast<uint64_t*>(masks), kMaxWindowWordCount);
   }
 
+  // Stores each key's number of set bits among `gates`, which are the words of `table` from `first_word` on.
+  void count_gates(const LinearTable<uint64_t>& table, uint32_t first_word, std::span<const uint64_t> gates,
+                   uint32_t* counts) const {
+    constexpr size_t kStride = kMaxWindowWordCount + kMaxRoundWordCount;
+    std::array<uint64_t, kKeyBatchSize * kStride> masks;
+    evaluate_words<kMaxRoundWordCount>(table, first_word, masks.data(), kStride);
+    for (size_t index = 0; index < count_; ++index) {
+      counts[index] = 0;
+      for (size_t word = 0; word < gates.size(); ++word)
+        counts[index] += std::popcount(masks[index * kStride + first_word + word] & gates[word]);
+    }
+  }
+
  private:
   template <size_t kWordCount>
   void evaluate_words(const LinearTable<uint64_t>& table, size_t first_word, uint64_t* output,

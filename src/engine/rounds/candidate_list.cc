@@ -7,7 +7,10 @@ namespace paulimesh {
 namespace {
 
 constexpr size_t kMinBlocksPerSlice = 16;
-constexpr size_t kMaxBlocksPerSlice = 2048;  // Bounds the scratch memory of group_terms.
+// More slices than threads bound the scratch memory of group_terms, but each lane has to visit every slice.
+constexpr size_t kPreferredBlocksPerSlice = 2048;
+constexpr size_t kMaxSlicesPerThread = 4;
+constexpr size_t kMinSliceLimit = 32;
 constexpr size_t kBlocksPerRun = 4;
 
 }  // namespace
@@ -17,13 +20,18 @@ uint64_t CandidateList::select_terms(WorkerOperator& state, double threshold) {
   const std::vector<TermId>& blocks = store.get_blocks();
   const uint8_t min_level = state.table->compute_level(threshold);
   slice_count_ = std::max(std::min<size_t>(blocks.size() / kMinBlocksPerSlice, state.pool.get_thread_count()),
-                          blocks.size() / kMaxBlocksPerSlice + 1);
+                          std::min(blocks.size() / kPreferredBlocksPerSlice + 1,
+                                   std::max(kMaxSlicesPerThread * state.pool.get_thread_count(), kMinSliceLimit)));
   while (slices_.size() < slice_count_) slices_.emplace_back(budget_);
   state.pool.run_tasks(slice_count_, [&](size_t slice_index, uint32_t) {
     Buffer<TermId>& ids = slices_[slice_index].ids;
     ids.clear();
     for (size_t first = slice_index * kBlocksPerRun; first < blocks.size(); first += slice_count_ * kBlocksPerRun) {
       for (size_t index = first; index < std::min(first + kBlocksPerRun, blocks.size()); ++index) {
+        const uint8_t* later_levels =
+            store.get_level(blocks[std::min(index + slice_count_ * kBlocksPerRun, blocks.size() - 1)]);
+        for (size_t offset = 0; offset < kBlockSize; offset += kCacheLineBytes)
+          __builtin_prefetch(later_levels + offset);
         state.kernels->select_terms(store, blocks[index], min_level, ids);
       }
     }
@@ -33,20 +41,20 @@ uint64_t CandidateList::select_terms(WorkerOperator& state, double threshold) {
   return count;
 }
 
-void CandidateList::group_terms(WorkerOperator& state, const ClassFunction& classes, uint32_t lane_count) {
+void CandidateList::group_terms(WorkerOperator& state, const LaneOrder& order, uint32_t lane_count) {
   const auto group_slice = [&](size_t slice_index, uint32_t thread_index) {
     Slice& slice = slices_[slice_index];
     size_t count = slice.ids.size();
     uint32_t* offsets = slice.lane_offsets.reset_size(lane_count + 2);
     std::fill_n(offsets, lane_count + 2, 0);
-    if (lane_count == 1 && !classes.lists_gates) {
+    if (lane_count == 1 && !order.classes.lists_gates) {
       offsets[1] = slice.max_lane_size = static_cast<uint32_t>(count);
       return;
     }
     Workspace& workspace = state.workspaces[thread_index];
     uint16_t* lanes = workspace.small_values.reset_size(count);
     TermId* unsorted = workspace.target_ids.reset_size(count);
-    count = state.kernels->classify_terms(*state.table, classes, slice.ids, unsorted, lanes, workspace);
+    count = state.kernels->classify_terms(order, slice.ids, unsorted, lanes, workspace);
     // A counting sort: offsets[lane + 1] starts at the lane's first position and ends at the next lane's.
     for (size_t index = 0; index < count; ++index) {
       lanes[index] = static_cast<uint16_t>(lanes[index] * lane_count >> 16);

@@ -1,5 +1,7 @@
 #include "engine/rounds/round_runner.h"
 
+#include <malloc.h>
+
 #include <algorithm>
 #include <atomic>
 #include <numeric>
@@ -27,6 +29,9 @@ constexpr uint64_t kMaxCountedPeers = 63;
 constexpr double kMinCandidateBytes = 200;
 constexpr double kCandidateBytesMargin = 1.25;
 constexpr double kCandidateBytesDecay = 0.99;
+
+// Lanes in the order of their crossing counts are uneven, so there are this many times more.
+constexpr uint64_t kOrderedLaneFactor = 2;
 
 // A round is split if one lane has too many candidates for the memory or for the threads, and at least this many.
 constexpr uint64_t kMinSplitLaneSize = 8192;
@@ -91,14 +96,18 @@ void RoundRunner::release_lanes() {
   for (Workspace& workspace : state_.workspaces) {
     for (Buffer<ActiveTerm>& sources : workspace.sources) sources = Buffer<ActiveTerm>(state_.budget);
   }
+  // Close to the limit, the budget is about to give these bytes to the terms, so the allocator must not keep them.
+  if (state_.budget.get_free_bytes() < state_.budget.get_used_bytes()) malloc_trim(0);
 }
 
-std::vector<uint64_t> RoundRunner::group_candidates(const RoundContext& context, uint32_t lane_count) {
+std::vector<uint64_t> RoundRunner::group_candidates(const RoundContext& context, uint32_t lane_count,
+                                                    uint32_t max_crossing_count) {
   const bool is_whole_round = context.gates.end - context.gates.begin == context.round.gates.size();
   const ClassFunction partial_classes =
       is_whole_round ? ClassFunction()
                      : build_class_function(context.round, context.gates, state_.format, state_.algebra);
-  candidates_.group_terms(state_, is_whole_round ? context.round.classes : partial_classes, lane_count);
+  candidates_.group_terms(
+      state_, {context, is_whole_round ? context.round.classes : partial_classes, max_crossing_count}, lane_count);
   return candidates_.bound_lane_size() > kMinSplitLaneSize || context.routing != nullptr
              ? candidates_.count_lane_terms(lane_count)
              : std::vector<uint64_t>();
@@ -125,7 +134,7 @@ bool RoundRunner::run_local_gates(const RoundContext& context, uint64_t candidat
   if (candidate_count == 0) return true;
   const uint32_t thread_count = state_.pool.get_thread_count();
   const auto lane_count = static_cast<uint32_t>(choose_lane_count(candidate_count, kLocalLaneSize, thread_count));
-  if (needs_split(context, group_candidates(context, lane_count))) return false;
+  if (needs_split(context, group_candidates(context, lane_count, 0))) return false;
 
   // Each task reuses one Lane for one lane after another. If the index fills up, all tasks stop, and resume afterwards.
   const uint32_t task_count = std::min(lane_count, thread_count);
@@ -157,12 +166,16 @@ bool RoundRunner::run_crossing_gates(const RoundContext& context, uint64_t candi
   const uint64_t lane_size =
       std::clamp(get_wave_size() / kMinLanesPerThread / thread_count, kMinLaneSize, kCrossingLaneSize);
   std::vector<uint64_t> demands = {choose_lane_count(candidate_count, lane_size, thread_count),
-                                   candidate_count > get_wave_size() ? 1U : 0U, candidate_count};
+                                   candidate_count > get_wave_size() ? 1U : 0U, candidate_count, max_crossing_count_};
   state_.workers.maximize_words(demands);
   if (demands[2] == 0) return true;
-  const auto lane_count = static_cast<uint32_t>(demands[0]);
   const bool needs_several_waves = demands[1] != 0;
-  const std::vector<uint64_t> lane_sizes = group_candidates(context, lane_count);
+  // The previous round's count only has to be of the right size.
+  const auto max_crossing_count = static_cast<uint32_t>(needs_several_waves ? demands[3] : 0);
+  max_crossing_count_ = 0;
+  const auto lane_count = static_cast<uint32_t>(
+      std::min<uint64_t>(demands[0] * (max_crossing_count > 0 ? kOrderedLaneFactor : 1), CandidateList::kMaxLaneCount));
+  const std::vector<uint64_t> lane_sizes = group_candidates(context, lane_count, max_crossing_count);
 
   for (uint32_t first_lane = 0; first_lane < lane_count;) {
     uint32_t end_lane = lane_count;
@@ -229,6 +242,7 @@ uint64_t RoundRunner::run_wave(const RoundContext& context, uint32_t first_lane,
         crossing_index + 1 < crossing_count);
     peak_bytes = std::max(peak_bytes, budget_.get_used_bytes());
   }
+  max_crossing_count_ = std::max(max_crossing_count_, crossing_count);
   return peak_bytes;
 }
 

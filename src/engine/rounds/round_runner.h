@@ -27,7 +27,7 @@ class RoundRunner {
   bool run_local_gates(const RoundContext& context, uint64_t candidate_count);
   bool run_crossing_gates(const RoundContext& context, uint64_t candidate_count);
   // Returns the number of candidates in each lane, or nothing if they are too few to matter.
-  std::vector<uint64_t> group_candidates(const RoundContext& context, uint32_t lane_count);
+  std::vector<uint64_t> group_candidates(const RoundContext& context, uint32_t lane_count, uint32_t max_crossing_count);
   [[nodiscard]] bool needs_split(const RoundContext& context, std::span<const uint64_t> lane_sizes) const;
   [[nodiscard]] uint64_t get_lane_allowance() const;
   void release_lanes();
@@ -45,7 +45,8 @@ class RoundRunner {
   MemoryBudget budget_;
   CandidateList candidates_;
   std::deque<Lane> lanes_;
-  double candidate_bytes_ = 400;  // The estimated memory for each candidate in a wave.
+  uint32_t max_crossing_count_ = 0;  // Over the waves of the latest crossing round.
+  double candidate_bytes_ = 400;     // The estimated memory for each candidate in a wave.
 };
 
 }  // namespace paulimesh

@@ -16,6 +16,7 @@ MappedRegion::MappedRegion(size_t byte_count, size_t huge_page_offset) : byte_co
   void* aligned = mapping_;
   address_ = static_cast<std::byte*>(std::align(kHugePageBytes, byte_count, aligned, mapped_bytes));
   // The hints of this class only affect speed, so their errors are ignored.
+  if (huge_page_offset > 0) madvise(address_, std::min(huge_page_offset, byte_count), MADV_NOHUGEPAGE);
   if (huge_page_offset < byte_count) madvise(address_ + huge_page_offset, byte_count - huge_page_offset, MADV_HUGEPAGE);
 }
 

@@ -45,12 +45,12 @@ class LinearTable {
   // `mode_rows` has `stride` elements for each mode.
   LinearTable(const KeyFormat& format, std::span<const T> mode_rows, uint32_t stride = 1) : stride_(stride) {
     if (format.is_sparse()) {
-      elements_.resize(stride + mode_rows.size());
+      elements_.resize(stride + mode_rows.size() + kPaddingCount);
       std::copy(mode_rows.begin(), mode_rows.end(), elements_.begin() + stride);
       return;
     }
     const size_t row_count = size_t{16} * ((format.get_mode_count() + 3) / 4);
-    elements_.resize(row_count * stride);
+    elements_.resize(row_count * stride + kPaddingCount);
     for (size_t row = 0; row < row_count; ++row) {
       const size_t mode = row / 16 * 4 + std::countr_zero(row % 16);
       if (row % 16 == 0 || mode >= format.get_mode_count()) continue;
@@ -66,6 +66,8 @@ class LinearTable {
   [[nodiscard]] size_t get_byte_count() const { return elements_.size() * sizeof(T); }
 
  private:
+  static constexpr size_t kPaddingCount = 8;  // Kernels may read this many elements from any position.
+
   AlignedVector<T> elements_;
   uint32_t stride_ = 0;
 };
