@@ -68,14 +68,14 @@ class alignas(kCacheLineBytes) TargetBatch {
       const auto* words = reinterpret_cast<const uint64_t*>(columns[pair] + kColumnCount);
       mismatches |= static_cast<uint64_t>(!matches_key(table.get_format(), keys[pair], words, size_classes_[pair]))
                     << pair;
-      side.set_columns(pair, columns[pair]);
     }
     visit_bits(mismatches & ~absent_, [&](size_t pair) {
       ids[pair] = table.find_term(keys[pair], hashes[pair]);
       absent_ |= static_cast<uint64_t>(ids[pair] == kNoTerm) << pair;
       columns[pair] = table.get_store().get_columns(ids[pair]);
-      side.set_columns(pair, columns[pair]);
     });
+    // A candidate with another key may belong to another thread's lane, so columns are read only after the comparison.
+    for (size_t pair = 0; pair < count; ++pair) side.set_columns(pair, columns[pair]);
     visit_bits(absent_, [&](size_t pair) { columns[pair] = discarded_columns_.data(); });
     return ~absent_ & UINT64_MAX >> (kPairBatchSize - count);
   }
