@@ -107,6 +107,7 @@ void Balancer::agree_on_map() {
 std::vector<uint64_t> Balancer::locate_partitions(PartitionMap& map) {
   std::vector<uint64_t> counts = state_.count_partition_terms();
   std::vector<PartitionLocation> locations;
+  locations.reserve(counts.size());
   for (const uint64_t count : counts) locations.push_back({count, count, state_.workers.get_rank()});
   std::string encoded;
   append_array(encoded, locations);
