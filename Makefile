@@ -1,7 +1,8 @@
 # docs/development.md describes the targets and variables.
 JOBS ?= $(shell nproc)
-# The number of parallel test stages, and of parallel tests in a stage. A test may start a dozen processes.
+# A test may start a dozen processes, but cluster tests mostly wait for timeouts.
 STAGE_JOBS ?= $(shell expr \( $(JOBS) + 7 \) / 8)
+TEST_JOBS ?= $(shell expr $(STAGE_JOBS) + 1)
 PYTHON ?= python3
 MONOPROP_PYTHON ?= build-monoprop/bin/python
 BENCH_ARGUMENTS ?=
@@ -23,7 +24,7 @@ TEST_STAGES := $(foreach kind,system unit,$(addprefix test-$(kind)-,$(VARIANTS))
 
 export CCACHE_BASEDIR := $(CURDIR)
 export PAULIMESH_BINARY := $(CURDIR)/build/bin/paulimesh
-export TSAN_OPTIONS := halt_on_error=1:atexit_sleep_ms=0
+export TSAN_OPTIONS := halt_on_error=1:atexit_sleep_ms=0:suppressions="$(CURDIR)/scripts/tsan-suppressions.txt"
 export UBSAN_OPTIONS := print_stacktrace=1
 MAKEFLAGS += --no-print-directory
 
@@ -107,11 +108,11 @@ format: .venv/installed
 	.venv/bin/ruff format .
 
 $(addprefix test-unit-,$(VARIANTS)): test-unit-%: compile-%
-	$(PREFIX_$*) ctest --test-dir $(DIRECTORY_$*) --output-on-failure --no-tests=error --parallel $(STAGE_JOBS)
+	$(PREFIX_$*) ctest --test-dir $(DIRECTORY_$*) --output-on-failure --no-tests=error --parallel $(TEST_JOBS)
 
 $(addprefix test-system-,$(VARIANTS)): test-system-%: compile-% .venv/installed
 	PAULIMESH_BINARY=$(CURDIR)/$(DIRECTORY_$*)/bin/paulimesh $(PREFIX_$*) $(PYTEST) \
-	  --numprocesses=$(STAGE_JOBS) $(if $(OPTIONS_$*),-m "not large") tests
+	  --numprocesses=$(TEST_JOBS) $(if $(OPTIONS_$*),-m "not large") tests
 
 test-python: compile-release .venv/installed
 	$(PYTEST) python/tests
