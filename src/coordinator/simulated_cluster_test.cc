@@ -33,8 +33,8 @@ std::string SimulatedCluster::submit_job(const SimulatedJob& job) {
   record.priority = job.priority;
   record.settings = job.settings;
   record.arithmetic_version = 1;
-  record.input = add_blob(
-      state, {{make_file_name(state, record.id, "input") + kInlineSuffix}, std::make_shared<std::string>("{}")});
+  const FileReference input_file{make_file_name(state, record.id, "input") + kInlineSuffix};
+  record.input = add_blob(state, {input_file, std::make_shared<std::string>("{}")});
   jobs_[record.id] = job;
   return add_job(state, record).record->id;
 }

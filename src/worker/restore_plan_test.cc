@@ -10,13 +10,21 @@ namespace {
 
 WorkerAddress make_address(size_t index) { return {std::to_string(index), ""}; }
 
+FileLocation make_location(uint64_t size, const std::vector<size_t>& holder_indices) {
+  FileLocation location;
+  location.file.size = size;
+  for (const size_t index : holder_indices) location.holders.push_back(make_address(index));
+  return location;
+}
+
 TEST(RestorePlanTest, CoversEveryByteOnceAndFollowsTheShares) {
   std::mt19937 random(1);
   for (int trial = 0; trial < 500; ++trial) {
     std::vector<FileLocation> files(1 + random() % 9);
     double total_size = 0;
     for (FileLocation& location : files) {
-      location = {{"", 16 + random() % 100'000}, {make_address(random() % 9), make_address(random() % 9)}};
+      const uint64_t size = 16 + random() % 100'000;
+      location = make_location(size, {random() % 9, random() % 9});
       total_size += static_cast<double>(location.file.size);
     }
     std::vector<Member> members(1 + random() % 9);
@@ -45,8 +53,7 @@ TEST(RestorePlanTest, CoversEveryByteOnceAndFollowsTheShares) {
 }
 
 TEST(RestorePlanTest, PrefersLocalCopies) {
-  const std::vector<FileLocation> files{
-      {{"", 100}, {make_address(1)}}, {{"", 100}, {make_address(0)}}, {{"", 200}, {make_address(9)}}};
+  const std::vector<FileLocation> files{make_location(100, {1}), make_location(100, {0}), make_location(200, {9})};
   const auto slices = plan_restore(files, {{make_address(0)}, {make_address(1)}});
   EXPECT_EQ(slices[0][0], (RestoreSlice{1, {0, 100}}));
   EXPECT_EQ(slices[1][0], (RestoreSlice{0, {0, 100}}));
