@@ -17,7 +17,7 @@ uint64_t create_epoch(ClusterState& state) {
 }
 
 // Makes the attempt's members those of `plan`, and keeps what is known of the present ones.
-void apply_plan(ClusterState& state, Attempt& attempt, AttemptPlan plan) {
+void apply_plan(ClusterState& state, ActiveAttempt& attempt, AttemptPlan plan) {
   std::map<const WorkerState*, MemberState> previous_members;
   for (MemberState& member : attempt.members) {
     member.worker->attempt_ids.erase(plan.attempt_id);
@@ -44,7 +44,7 @@ void apply_plan(ClusterState& state, Attempt& attempt, AttemptPlan plan) {
 }
 
 // Starts an epoch with the attempt's present members, in their order, followed by the new ones of `placement`.
-void apply_placement(ClusterState& state, Attempt& attempt, AttemptPlan plan, const Placement& placement) {
+void apply_placement(ClusterState& state, ActiveAttempt& attempt, AttemptPlan plan, const Placement& placement) {
   std::map<const WorkerState*, Assignment> assignments;
   double total_share = 0;
   for (const Assignment& assignment : placement) {
@@ -86,7 +86,7 @@ void order_by_held_files(Placement& placement, const CheckpointSource& checkpoin
   }
 }
 
-void add_attempt_event(ClusterState& state, std::string name, const Attempt& attempt, nlohmann::json fields) {
+void add_attempt_event(ClusterState& state, std::string name, const ActiveAttempt& attempt, nlohmann::json fields) {
   const AttemptPlan& plan = *attempt.plan;
   const auto worker_count = std::ranges::count_if(plan.members, [](const Member& member) { return member.share > 0; });
   fields.update({{"job", plan.job_id}, {"run", plan.run_index}, {"epoch", plan.epoch}, {"worker_count", worker_count}});
@@ -95,9 +95,9 @@ void add_attempt_event(ClusterState& state, std::string name, const Attempt& att
 
 }  // namespace
 
-Attempt& start_attempt(ClusterState& state, ActiveJob& job, uint32_t run_index, Placement placement) {
+ActiveAttempt& start_attempt(ClusterState& state, ActiveJob& job, uint32_t run_index, Placement placement) {
   JobRecord& record = *job.record;
-  RunState& run = job.runs[run_index];
+  ActiveRun& run = job.runs[run_index];
   AttemptPlan plan;
   plan.attempt_id = plan.epoch = run.attempt_id = create_epoch(state);
   plan.job_id = record.id;
@@ -110,7 +110,7 @@ Attempt& start_attempt(ClusterState& state, ActiveJob& job, uint32_t run_index, 
     plan.checkpoint = locate_checkpoint(state, *checkpoint);
     order_by_held_files(placement, *plan.checkpoint);
   }
-  Attempt& attempt = state.attempts[plan.attempt_id];
+  ActiveAttempt& attempt = state.attempts[plan.attempt_id];
   attempt.started_at = state.now;
   apply_placement(state, attempt, std::move(plan), placement);
   run.awaits_turn = run.is_recovering = false;
@@ -122,7 +122,8 @@ Attempt& start_attempt(ClusterState& state, ActiveJob& job, uint32_t run_index, 
   return attempt;
 }
 
-void resize_attempt(ClusterState& state, Attempt& attempt, const Placement& placement, const std::string& reason) {
+void resize_attempt(ClusterState& state, ActiveAttempt& attempt, const Placement& placement,
+                    const std::string& reason) {
   AttemptPlan plan = *attempt.plan;
   plan.epoch = create_epoch(state);
   plan.checkpoint.reset();
@@ -131,7 +132,7 @@ void resize_attempt(ClusterState& state, Attempt& attempt, const Placement& plac
   add_attempt_event(state, "attempt_resized", attempt, {{"reason", reason}});
 }
 
-void suspend_attempt(ClusterState& state, Attempt& attempt, const std::string& reason) {
+void suspend_attempt(ClusterState& state, ActiveAttempt& attempt, const std::string& reason) {
   attempt.directive = Directive::kSuspend;
   get_run(state, attempt).message = "suspended " + reason;
   mark_members_changed(state, attempt);
@@ -146,7 +147,7 @@ void remove_attempt(ClusterState& state, uint64_t attempt_id) {
   state.jobs_with_changed_files.insert(node.mapped().plan->job_id);
 }
 
-void remove_member(ClusterState& state, Attempt& attempt, const WorkerState& worker) {
+void remove_member(ClusterState& state, ActiveAttempt& attempt, const WorkerState& worker) {
   MemberState* member = find_member(attempt, worker);
   member->worker->attempt_ids.erase(attempt.plan->attempt_id);
   mark_worker_changed(state, *member->worker);
@@ -162,12 +163,12 @@ void adopt_attempt(ClusterState& state, WorkerState& worker, const AttemptOrder&
       plan.members.empty()) {
     return;
   }
-  RunState& run = job->second.runs[plan.run_index];
+  ActiveRun& run = job->second.runs[plan.run_index];
   if (run.attempt_id > plan.attempt_id) return;
   if (run.attempt_id < plan.attempt_id) remove_attempt(state, run.attempt_id);
   run.attempt_id = plan.attempt_id;
   run.awaits_turn = false;
-  Attempt& attempt = state.attempts[plan.attempt_id];
+  ActiveAttempt& attempt = state.attempts[plan.attempt_id];
   if (!attempt.plan || attempt.plan->epoch < plan.epoch) {
     attempt.started_at = state.now;
     attempt.shared_step_index = 0;
@@ -183,25 +184,25 @@ void adopt_attempt(ClusterState& state, WorkerState& worker, const AttemptOrder&
   }
 }
 
-void mark_members_changed(ClusterState& state, Attempt& attempt) {
+void mark_members_changed(ClusterState& state, ActiveAttempt& attempt) {
   for (MemberState& member : attempt.members) mark_worker_changed(state, *member.worker);
 }
 
-MemberState* find_member(Attempt& attempt, const WorkerState& worker) {
+MemberState* find_member(ActiveAttempt& attempt, const WorkerState& worker) {
   const auto member = std::ranges::find(attempt.members, &worker, &MemberState::worker);
   return member == attempt.members.end() ? nullptr : &*member;
 }
 
-RunState& get_run(ClusterState& state, const Attempt& attempt) {
+ActiveRun& get_run(ClusterState& state, const ActiveAttempt& attempt) {
   return state.active_jobs.at(attempt.plan->job_id).runs.at(attempt.plan->run_index);
 }
 
-bool has_entered_epoch(const Attempt& attempt, const MemberState& member) {
+bool has_entered_epoch(const ActiveAttempt& attempt, const MemberState& member) {
   return member.report && member.report->epoch == attempt.plan->epoch &&
          member.report->phase != AttemptPhase::kStarting;
 }
 
-bool is_steady(const Attempt& attempt) {
+bool is_steady(const ActiveAttempt& attempt) {
   return attempt.directive == Directive::kRun && std::ranges::all_of(attempt.members, [&](const MemberState& member) {
            return member.share > 0 && has_entered_epoch(attempt, member) && !has_ended(member.report->phase);
          });
@@ -211,13 +212,13 @@ bool has_attempt(const ActiveJob& job) {
   return std::ranges::any_of(job.runs, [](const auto& entry) { return entry.second.attempt_id != 0; });
 }
 
-uint32_t count_threads(const Attempt& attempt) {
+uint32_t count_threads(const ActiveAttempt& attempt) {
   uint32_t thread_count = 0;
   for (const MemberState& member : attempt.members) thread_count += member.thread_count;
   return thread_count;
 }
 
-double get_remaining_seconds(const RunState& run) {
+double get_remaining_seconds(const ActiveRun& run) {
   const AttemptReport& progress = run.progress;
   return progress.step_seconds * (static_cast<double>(progress.step_count) - static_cast<double>(progress.step_index));
 }

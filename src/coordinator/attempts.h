@@ -19,26 +19,26 @@ struct Assignment {
 using Placement = std::vector<Assignment>;
 
 // Starts the run from its latest checkpoint, if it has one.
-Attempt& start_attempt(ClusterState& state, ActiveJob& job, uint32_t run_index, Placement placement);
+ActiveAttempt& start_attempt(ClusterState& state, ActiveJob& job, uint32_t run_index, Placement placement);
 // Moves a steady attempt to `placement`; members that it omits leave.
-void resize_attempt(ClusterState& state, Attempt& attempt, const Placement& placement, const std::string& reason);
-void suspend_attempt(ClusterState& state, Attempt& attempt, const std::string& reason);
+void resize_attempt(ClusterState& state, ActiveAttempt& attempt, const Placement& placement, const std::string& reason);
+void suspend_attempt(ClusterState& state, ActiveAttempt& attempt, const std::string& reason);
 // Makes the workers abort or forget the attempt.
 void remove_attempt(ClusterState& state, uint64_t attempt_id);
-void remove_member(ClusterState& state, Attempt& attempt, const WorkerState& worker);
+void remove_member(ClusterState& state, ActiveAttempt& attempt, const WorkerState& worker);
 // Takes over an attempt that an earlier leader ordered `worker` to run, unless its job has changed since.
 void adopt_attempt(ClusterState& state, WorkerState& worker, const AttemptOrder& order);
 
-void mark_members_changed(ClusterState& state, Attempt& attempt);
-MemberState* find_member(Attempt& attempt, const WorkerState& worker);
-RunState& get_run(ClusterState& state, const Attempt& attempt);
+void mark_members_changed(ClusterState& state, ActiveAttempt& attempt);
+MemberState* find_member(ActiveAttempt& attempt, const WorkerState& worker);
+ActiveRun& get_run(ClusterState& state, const ActiveAttempt& attempt);
 // Whether the member has entered the attempt's present epoch and finished starting.
-bool has_entered_epoch(const Attempt& attempt, const MemberState& member);
+bool has_entered_epoch(const ActiveAttempt& attempt, const MemberState& member);
 // Whether all members are computing, or waiting for memory, in the present epoch, and none has to stop.
-bool is_steady(const Attempt& attempt);
+bool is_steady(const ActiveAttempt& attempt);
 bool has_attempt(const ActiveJob& job);
-uint32_t count_threads(const Attempt& attempt);
+uint32_t count_threads(const ActiveAttempt& attempt);
 // Assumes that the remaining steps take as long as the last one.
-double get_remaining_seconds(const RunState& run);
+double get_remaining_seconds(const ActiveRun& run);
 
 }  // namespace paulimesh

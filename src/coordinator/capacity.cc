@@ -44,7 +44,7 @@ JobCapacity get_job_capacity(const ClusterState& state, const JobRecord& record)
   return capacity;
 }
 
-void handle_capacity_error(ClusterState& state, const JobRecord& record, RunState& run, const Attempt& attempt,
+void handle_capacity_error(ClusterState& state, const JobRecord& record, ActiveRun& run, const ActiveAttempt& attempt,
                            const CapacityError& error) {
   uint32_t worker_count = 0;
   uint64_t worker_memory_bytes = 0;

@@ -21,7 +21,7 @@ struct JobCapacity {
 JobCapacity get_job_capacity(const ClusterState& state, const JobRecord& record);
 
 // Decides between more resources for the next attempt, a pause until workers return, and a refusal (`run.refusal`).
-void handle_capacity_error(ClusterState& state, const JobRecord& record, RunState& run, const Attempt& attempt,
+void handle_capacity_error(ClusterState& state, const JobRecord& record, ActiveRun& run, const ActiveAttempt& attempt,
                            const CapacityError& error);
 
 }  // namespace paulimesh

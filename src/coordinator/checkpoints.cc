@@ -18,7 +18,7 @@ std::string make_checkpoint_key(const std::string& job_id, uint32_t run_index) {
 }
 
 // Lets the members start their next save.
-void settle_step(ClusterState& state, Attempt& attempt, uint64_t step_index) {
+void settle_step(ClusterState& state, ActiveAttempt& attempt, uint64_t step_index) {
   state.jobs_with_changed_files.insert(attempt.plan->job_id);
   if (step_index <= attempt.settled_step_index) return;
   attempt.settled_step_index = step_index;
@@ -47,7 +47,7 @@ std::optional<CheckpointRecord> assemble_checkpoint(const AttemptPlan& plan,
 
 }  // namespace
 
-void collect_saved_part(ClusterState& state, Attempt& attempt, RunState& run, const SavedPart& part) {
+void collect_saved_part(ClusterState& state, ActiveAttempt& attempt, ActiveRun& run, const SavedPart& part) {
   if (attempt.collected_step_index >= part.step_index) return;
   const AttemptPlan& plan = *attempt.plan;
   auto& parts = attempt.parts[part.step_index];
@@ -71,7 +71,7 @@ void collect_saved_part(ClusterState& state, Attempt& attempt, RunState& run, co
   }
 }
 
-void settle_pending_checkpoint(ClusterState& state, const JobRecord& record, RunState& run) {
+void settle_pending_checkpoint(ClusterState& state, const JobRecord& record, ActiveRun& run) {
   if (!run.pending_checkpoint) return;
   CheckpointRecord& checkpoint = *run.pending_checkpoint;
   uint32_t copy_count = UINT32_MAX;

@@ -10,9 +10,9 @@
 namespace paulimesh {
 
 // The last part of a step makes it the run's pending checkpoint.
-void collect_saved_part(ClusterState& state, Attempt& attempt, RunState& run, const SavedPart& part);
+void collect_saved_part(ClusterState& state, ActiveAttempt& attempt, ActiveRun& run, const SavedPart& part);
 // Commits the pending checkpoint once every file has enough copies, and abandons it if a file has none.
-void settle_pending_checkpoint(ClusterState& state, const JobRecord& record, RunState& run);
+void settle_pending_checkpoint(ClusterState& state, const JobRecord& record, ActiveRun& run);
 void delete_checkpoint(ClusterState& state, const std::string& job_id, uint32_t run_index);
 void delete_checkpoints(ClusterState& state, const std::string& job_id);
 

@@ -62,7 +62,7 @@ struct MemberState {
   std::optional<AttemptReport> report;  // Without the result.
 };
 
-struct Attempt {
+struct ActiveAttempt {
   std::shared_ptr<const AttemptPlan> plan;
   std::vector<MemberState> members;  // Those of the plan that have not left.
   Directive directive = Directive::kRun;
@@ -84,7 +84,7 @@ struct Attempt {
 };
 
 // A run that has started and has no outcome yet.
-struct RunState {
+struct ActiveRun {
   uint64_t attempt_id = 0;                  // 0 while it waits.
   AttemptReport progress;                   // From the first member of the present or last attempt.
   std::shared_ptr<const RunResult> result;  // The repetitions so far.
@@ -120,7 +120,7 @@ enum class WaitReason : uint8_t { kThreads, kMemory, kEarlierJobs };
 struct ActiveJob {
   JobRecord* record = nullptr;
   std::shared_ptr<const Job> description;  // The parsed job without its gates and terms, once it is needed.
-  std::map<uint32_t, RunState> runs;
+  std::map<uint32_t, ActiveRun> runs;
   std::map<uint32_t, std::shared_ptr<const RunOutcome>> outcomes;
   uint32_t next_run_index = 0;  // All lower ones are in `runs` or `outcomes`.
   uint32_t end_run_index = 0;   // No run from this one on starts: the run count, or the first refused run.
@@ -177,7 +177,7 @@ struct ClusterState {
   uint64_t epoch_count = 0;
 
   std::map<std::string, WorkerState> workers;
-  std::map<uint64_t, Attempt> attempts;
+  std::map<uint64_t, ActiveAttempt> attempts;
   std::unordered_map<std::string, JobEntry> jobs;
   std::map<std::string, ActiveJob> active_jobs;
   std::map<uint64_t, const JobEntry*> jobs_by_sequence;

@@ -26,7 +26,7 @@ ActiveJob& activate_job(ClusterState& state, JobRecord& record) {
   job.has_loaded_outcomes = record.outcome_batches.empty();
   if (const auto checkpoints = state.checkpoints.find(record.id); checkpoints != state.checkpoints.end()) {
     for (const auto& [run_index, checkpoint] : checkpoints->second) {
-      RunState& run = job.runs[run_index];
+      ActiveRun& run = job.runs[run_index];
       run.awaits_turn = job.runs.size() > 1;
       run.waiting_since = state.now;
       run.previous_worker_count = checkpoint.files.size() - 1;
@@ -198,7 +198,7 @@ std::optional<uint32_t> find_new_run(ActiveJob& job) {
 }
 
 void add_outcome(ClusterState& state, ActiveJob& job, uint32_t run_index, RunOutcome outcome) {
-  const RunState& run = job.runs.at(run_index);
+  const ActiveRun& run = job.runs.at(run_index);
   job.finished_thread_seconds += run.thread_seconds;
   ++job.timed_run_count;
   job.waiting_since = state.now;

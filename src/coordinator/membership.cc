@@ -84,7 +84,7 @@ WorkerState& register_worker(ClusterState& state, const SessionKey& key, const R
 // Returns whether the report calls for a decision.
 bool apply_attempt_report(ClusterState& state, const WorkerState& worker, AttemptReport& report) {
   if (!worker.attempt_ids.contains(report.attempt_id)) return false;
-  Attempt& attempt = state.attempts.at(report.attempt_id);
+  ActiveAttempt& attempt = state.attempts.at(report.attempt_id);
   ActiveJob& job = state.active_jobs.at(attempt.plan->job_id);
   const auto run = job.runs.find(attempt.plan->run_index);
   if (run == job.runs.end() || run->second.attempt_id != report.attempt_id) return false;
@@ -183,7 +183,7 @@ DesiredState build_desired_state(ClusterState& state, const WorkerState& worker,
                                  const std::vector<uint64_t>& known_epochs) {
   DesiredState desired;
   for (const uint64_t attempt_id : worker.attempt_ids) {
-    Attempt& attempt = state.attempts.at(attempt_id);
+    ActiveAttempt& attempt = state.attempts.at(attempt_id);
     if (!attempt.lost_worker.empty()) continue;
     const MemberState& member = *find_member(attempt, worker);
     AttemptOrder& order = desired.attempts.emplace_back();
@@ -222,7 +222,7 @@ void update_membership(ClusterState& state) {
   if (!awaits_worker || state.now > *state.adoption_deadline) end_adoption(state);
 }
 
-void isolate_unreachable_worker(ClusterState& state, const Attempt& attempt) {
+void isolate_unreachable_worker(ClusterState& state, const ActiveAttempt& attempt) {
   // An accused worker weighs slightly more than its accuser.
   std::map<std::string, double> scores;
   for (const MemberState& member : attempt.members) {

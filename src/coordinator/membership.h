@@ -22,7 +22,7 @@ void begin_adoption(ClusterState& state);
 // Ends the adoption when it is due, and evicts silent workers.
 void update_membership(ClusterState& state);
 // Isolates the worker that most of the failed links reported by the attempt's members lead to or from.
-void isolate_unreachable_worker(ClusterState& state, const Attempt& attempt);
+void isolate_unreachable_worker(ClusterState& state, const ActiveAttempt& attempt);
 
 // These throw RequestError.
 void set_worker_draining(ClusterState& state, const std::string& name, bool is_draining);

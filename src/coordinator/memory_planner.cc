@@ -40,7 +40,8 @@ int64_t get_needed_bytes(const RunningAttempt& running, const MemberState& membe
 }
 
 // Claims `bytes`, and raises the member's limit to it if that much is free. Returns whether it is.
-bool claim_memory(ClusterState& state, WorkerLoad& load, const Attempt& attempt, MemberState& member, int64_t bytes) {
+bool claim_memory(ClusterState& state, WorkerLoad& load, const ActiveAttempt& attempt, MemberState& member,
+                  int64_t bytes) {
   load.unclaimed_bytes -= bytes;
   const int64_t reserved_bytes = get_reserved_bytes(attempt, member);
   if (bytes > reserved_bytes && bytes - reserved_bytes > load.free_bytes) return false;
@@ -58,7 +59,7 @@ void claim_placement(ClusterLoad& load, const Placement& placement) {
   }
 }
 
-bool is_same_placement(const Attempt& attempt, const Placement& placement, bool ignores_shares) {
+bool is_same_placement(const ActiveAttempt& attempt, const Placement& placement, bool ignores_shares) {
   std::map<const WorkerState*, double> shares;
   for (const MemberState& member : attempt.members) shares[member.worker] = member.share;
   return placement.size() == shares.size() && std::ranges::all_of(placement, [&](const Assignment& assignment) {
@@ -69,7 +70,7 @@ bool is_same_placement(const Attempt& attempt, const Placement& placement, bool 
 
 // The attempt has the best placement that there is, and its estimate still exceeds it. If no earlier run shares its
 // workers, it gets them whole and tries the step.
-void claim_whole_workers(ClusterState& state, ClusterLoad& load, Attempt& attempt) {
+void claim_whole_workers(ClusterState& state, ClusterLoad& load, ActiveAttempt& attempt) {
   const bool is_first = std::ranges::all_of(attempt.members, [&](const MemberState& member) {
     return load.get_load(member.worker).unclaimed_bytes == get_plannable_bytes(*member.worker);
   });
@@ -83,7 +84,7 @@ void claim_whole_workers(ClusterState& state, ClusterLoad& load, Attempt& attemp
 }
 
 void relocate_attempt(ClusterState& state, ClusterLoad& load, const RunningAttempt& running) {
-  Attempt& attempt = *running.attempt;
+  ActiveAttempt& attempt = *running.attempt;
   PlacementRequest request{.record = running.job->record, .attempt = &attempt};
   uint32_t staying_count = 0;
   for (const MemberState& member : attempt.members) {
@@ -117,7 +118,7 @@ void relocate_attempt(ClusterState& state, ClusterLoad& load, const RunningAttem
 }
 
 void plan_attempt(ClusterState& state, ClusterLoad& load, const RunningAttempt& running) {
-  Attempt& attempt = *running.attempt;
+  ActiveAttempt& attempt = *running.attempt;
   if (attempt.directive == Directive::kSuspend) return;
   const bool fits = std::ranges::all_of(attempt.members, [&](const MemberState& member) {
     return !member.worker->record.is_draining &&
@@ -148,7 +149,7 @@ void plan_waiting_run(ClusterState& state, ClusterLoad& load, ActiveJob& job, ui
 
 bool can_start_runs(const ActiveJob& job) { return job.blocker.empty() && job.has_loaded_outcomes; }
 
-bool is_ready(const ClusterState& state, const ActiveJob& job, const RunState& run) {
+bool is_ready(const ClusterState& state, const ActiveJob& job, const ActiveRun& run) {
   return can_start_runs(job) && run.attempt_id == 0 && run.blocker.empty() && !run.pending_outcome &&
          run.retry_at <= state.now;
 }

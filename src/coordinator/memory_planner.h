@@ -13,7 +13,7 @@ void plan_memory(ClusterState& state, ClusterLoad& load);
 void grant_headroom(ClusterState& state, ClusterLoad& load);
 
 // Whether the run waits, and nothing but resources keeps it from starting.
-bool is_ready(const ClusterState& state, const ActiveJob& job, const RunState& run);
+bool is_ready(const ClusterState& state, const ActiveJob& job, const ActiveRun& run);
 bool can_start_runs(const ActiveJob& job);
 
 }  // namespace paulimesh

@@ -111,7 +111,7 @@ void ClusterLoad::add_attempt(const RunningAttempt& running) {
   }
 }
 
-void ClusterLoad::remove_attempt(const Attempt& attempt) {
+void ClusterLoad::remove_attempt(const ActiveAttempt& attempt) {
   for (const MemberState& member : attempt.members) {
     WorkerLoad& load = get_load(member.worker);
     std::erase_if(load.members, [&](const auto& entry) { return entry.second == &member; });
@@ -160,7 +160,7 @@ PlacementRequest make_start_request(const ClusterState& state, ClusterLoad& load
   const auto entry = job.runs.find(run_index);
   request.leaves_margin = entry != job.runs.end();
   if (entry == job.runs.end()) return request;
-  const RunState& run = entry->second;
+  const ActiveRun& run = entry->second;
   request.memory_bytes = std::max({request.memory_bytes, run.memory_bytes, run.min_memory_bytes});
   request.min_worker_count = std::max(request.min_worker_count, run.min_worker_count);
   if (const CheckpointRecord* checkpoint = find_latest_checkpoint(state, job, run_index)) {
@@ -185,7 +185,7 @@ PlacementRequest make_start_request(const ClusterState& state, ClusterLoad& load
 
 RunningAttempt start_run(ClusterState& state, ClusterLoad& load, ActiveJob& job, uint32_t run_index,
                          const Placement& placement) {
-  Attempt& attempt = start_attempt(state, job, run_index, placement);
+  ActiveAttempt& attempt = start_attempt(state, job, run_index, placement);
   const RunningAttempt running{&job, &job.runs.at(run_index), &attempt};
   load.add_attempt(running);
   for (const Assignment& assignment : placement) {
@@ -201,7 +201,7 @@ void move_attempt(ClusterState& state, ClusterLoad& load, const RunningAttempt& 
   load.add_attempt(running);
 }
 
-bool can_join(const WorkerLoad& load, const JobRecord& record, const Attempt* attempt) {
+bool can_join(const WorkerLoad& load, const JobRecord& record, const ActiveAttempt* attempt) {
   const WorkerState& worker = *load.worker;
   // A worker that has left the attempt has to forget it first.
   const bool has_left = attempt != nullptr && worker.reported_attempt_ids.contains(attempt->plan->attempt_id) &&
@@ -209,7 +209,7 @@ bool can_join(const WorkerLoad& load, const JobRecord& record, const Attempt* at
   return load.is_usable && worker.get_identity().arithmetic_version == record.arithmetic_version && !has_left;
 }
 
-int64_t get_reserved_bytes(const Attempt& attempt, const MemberState& member) {
+int64_t get_reserved_bytes(const ActiveAttempt& attempt, const MemberState& member) {
   const uint64_t used_bytes = member.report ? member.report->memory_bytes : 0;
   if (member.report && has_ended(member.report->phase)) return 0;
   const uint64_t expected_bytes = has_entered_epoch(attempt, member)
@@ -218,7 +218,7 @@ int64_t get_reserved_bytes(const Attempt& attempt, const MemberState& member) {
   return static_cast<int64_t>(std::max(used_bytes, expected_bytes));
 }
 
-double get_efficient_thread_count(const RunState& run) {
+double get_efficient_thread_count(const ActiveRun& run) {
   // Within a long step, only the memory shows that the operator is growing.
   const uint64_t term_count = std::max(run.progress.term_count, run.progress.memory_bytes / (4 * kBytesPerTerm));
   return std::max(1.0, static_cast<double>(term_count) / kTermsPerEfficientThread);

@@ -15,8 +15,8 @@ namespace paulimesh {
 
 struct RunningAttempt {
   ActiveJob* job = nullptr;
-  RunState* run = nullptr;
-  Attempt* attempt = nullptr;
+  ActiveRun* run = nullptr;
+  ActiveAttempt* attempt = nullptr;
 };
 
 struct WorkerLoad {
@@ -35,7 +35,7 @@ class ClusterLoad {
   explicit ClusterLoad(ClusterState& state);
   // Enters an attempt that has just started, or whose members have changed, with one thread for each member.
   void add_attempt(const RunningAttempt& running);
-  void remove_attempt(const Attempt& attempt);
+  void remove_attempt(const ActiveAttempt& attempt);
   WorkerLoad& get_load(const WorkerState* worker) { return workers[indices_.at(worker)]; }
 
   std::vector<WorkerLoad> workers;
@@ -48,7 +48,7 @@ struct PlacementRequest {
   const JobRecord* record = nullptr;
   uint64_t memory_bytes = 0;
   uint32_t min_worker_count = 1;
-  const Attempt* attempt = nullptr;                  // If it is to be resized; its own memory then counts as free.
+  const ActiveAttempt* attempt = nullptr;            // If it is to be resized; its own memory then counts as free.
   std::set<const WorkerState*> preferred_workers{};  // Present members, or holders of the checkpoint.
   bool leaves_margin = true;  // Whether the runs that are earlier in precedence keep room to grow.
   bool may_displace = false;  // Whether to count the memory of runs that are later in precedence.
@@ -67,10 +67,10 @@ void move_attempt(ClusterState& state, ClusterLoad& load, const RunningAttempt& 
                   const std::string& reason);
 
 // Whether the attempt may be resized onto the worker.
-bool can_join(const WorkerLoad& load, const JobRecord& record, const Attempt* attempt);
+bool can_join(const WorkerLoad& load, const JobRecord& record, const ActiveAttempt* attempt);
 // What the member uses, or may use without asking.
-int64_t get_reserved_bytes(const Attempt& attempt, const MemberState& member);
+int64_t get_reserved_bytes(const ActiveAttempt& attempt, const MemberState& member);
 // The threads that the run can use without losing efficiency.
-double get_efficient_thread_count(const RunState& run);
+double get_efficient_thread_count(const ActiveRun& run);
 
 }  // namespace paulimesh

@@ -16,14 +16,14 @@ constexpr double kMemorySlack = 1.25;
 constexpr size_t kMinFixedEvictionWorkerCount = 4;
 constexpr double kSlowWorkerSeconds = 180;
 
-double get_total_bytes(const Attempt& attempt) {
+double get_total_bytes(const ActiveAttempt& attempt) {
   double bytes = 0;
   for (const MemberState& member : attempt.members) bytes += static_cast<double>(get_reserved_bytes(attempt, member));
   return bytes;
 }
 
 bool is_worth_resizing(const ClusterState& state, const RunningAttempt& running) {
-  const Attempt& attempt = *running.attempt;
+  const ActiveAttempt& attempt = *running.attempt;
   const double member_term_count = static_cast<double>(running.run->progress.term_count) / attempt.members.size();
   return is_steady(attempt) && !attempt.ignore_memory_estimate && running.run->min_memory_bytes == 0 &&
          state.now > attempt.epoch_started_at + kMinEpochSeconds &&
@@ -34,7 +34,7 @@ bool is_worth_resizing(const ClusterState& state, const RunningAttempt& running)
 // Resizes the attempt to `workers`, with shares by threads, if their memory allows.
 bool move_to_workers(ClusterState& state, ClusterLoad& load, const RunningAttempt& running,
                      const std::vector<WorkerState*>& workers, const std::string& reason) {
-  Attempt& attempt = *running.attempt;
+  ActiveAttempt& attempt = *running.attempt;
   std::map<const WorkerState*, const MemberState*> members;
   for (const MemberState& member : attempt.members) members[member.worker] = &member;
   Placement placement;
@@ -58,7 +58,7 @@ bool move_to_workers(ClusterState& state, ClusterLoad& load, const RunningAttemp
   return true;
 }
 
-std::vector<WorkerState*> list_workers(const Attempt& attempt) {
+std::vector<WorkerState*> list_workers(const ActiveAttempt& attempt) {
   std::vector<WorkerState*> workers;
   workers.reserve(attempt.members.size());
   for (const MemberState& member : attempt.members) workers.push_back(member.worker);
@@ -67,7 +67,7 @@ std::vector<WorkerState*> list_workers(const Attempt& attempt) {
 
 // The members shift terms off a slow one by themselves, and name it if it still delays every exchange.
 bool evict_straggler(ClusterState& state, ClusterLoad& load, const RunningAttempt& running) {
-  const Attempt& attempt = *running.attempt;
+  const ActiveAttempt& attempt = *running.attempt;
   if (!is_steady(attempt) || attempt.members.front().report->straggler.empty()) return false;
   const std::string name = attempt.members.front().report->straggler;
   std::vector<WorkerState*> workers = list_workers(attempt);
@@ -83,7 +83,7 @@ bool evict_straggler(ClusterState& state, ClusterLoad& load, const RunningAttemp
 
 // A run that has lost most of its workers' threads to other jobs is more efficient on half as many workers.
 bool gather_attempt(ClusterState& state, ClusterLoad& load, const RunningAttempt& running) {
-  Attempt& attempt = *running.attempt;
+  ActiveAttempt& attempt = *running.attempt;
   std::vector<WorkerState*> workers = list_workers(attempt);
   double available_count = 0;
   for (const WorkerState* worker : workers) available_count += 1.0 / load.get_load(worker).members.size();
@@ -107,7 +107,7 @@ double get_useful_thread_count(const RunningAttempt& running) {
 
 // `competitor_count` attempts, this one included, have yet to take their part of the idle workers.
 void use_idle_workers(ClusterState& state, ClusterLoad& load, const RunningAttempt& running, size_t competitor_count) {
-  const Attempt& attempt = *running.attempt;
+  const ActiveAttempt& attempt = *running.attempt;
   std::vector<WorkerLoad*> idle_workers;
   for (WorkerLoad& worker : load.workers) {
     if (2 * worker.spare_thread_count > static_cast<int32_t>(worker.worker->get_identity().thread_count) &&

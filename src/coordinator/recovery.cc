@@ -24,14 +24,14 @@ constexpr double kOrderTimeoutFactor = 10;  // Of the worker timeout.
 constexpr double kMinSuspensionSeconds = 1;
 constexpr double kSaveDelaySeconds = 5;
 
-const MemberState* find_phase(const Attempt& attempt, AttemptPhase phase) {
+const MemberState* find_phase(const ActiveAttempt& attempt, AttemptPhase phase) {
   const auto member = std::ranges::find_if(
       attempt.members, [&](const MemberState& item) { return item.report && item.report->phase == phase; });
   return member == attempt.members.end() ? nullptr : &*member;
 }
 
 // An attempt may end before a resize takes effect; the members that were to join then do not count.
-bool has_ended_in(const Attempt& attempt, AttemptPhase phase) {
+bool has_ended_in(const ActiveAttempt& attempt, AttemptPhase phase) {
   const MemberState* first = find_phase(attempt, phase);
   return first != nullptr && std::ranges::all_of(attempt.members, [&](const MemberState& member) {
            return (member.is_joining && first->report->epoch < attempt.plan->epoch) ||
@@ -39,7 +39,7 @@ bool has_ended_in(const Attempt& attempt, AttemptPhase phase) {
          });
 }
 
-void update_progress(ClusterState& state, JobRecord& record, RunState& run, Attempt& attempt) {
+void update_progress(ClusterState& state, JobRecord& record, ActiveRun& run, ActiveAttempt& attempt) {
   run.thread_seconds += count_threads(attempt) * (state.now - std::max(state.updated_at, attempt.started_at));
   const AttemptReport* latest = nullptr;
   uint64_t memory_bytes = 0;
@@ -63,7 +63,7 @@ void update_progress(ClusterState& state, JobRecord& record, RunState& run, Atte
   if (latest->step_index > run.limiting_step_index) run.min_memory_bytes = run.insufficient_memory_bytes = 0;
 }
 
-void release_departed_members(ClusterState& state, Attempt& attempt) {
+void release_departed_members(ClusterState& state, ActiveAttempt& attempt) {
   std::vector<const WorkerState*> workers;
   for (const MemberState& member : attempt.members) {
     if (member.share > 0 && !has_entered_epoch(attempt, member)) return;
@@ -72,8 +72,8 @@ void release_departed_members(ClusterState& state, Attempt& attempt) {
   for (const WorkerState* worker : workers) remove_member(state, attempt, *worker);
 }
 
-void end_attempt(ClusterState& state, RunState& run) {
-  const Attempt& attempt = state.attempts.at(run.attempt_id);
+void end_attempt(ClusterState& state, ActiveRun& run) {
+  const ActiveAttempt& attempt = state.attempts.at(run.attempt_id);
   run.previous_worker_count = std::ranges::count_if(attempt.members, [](auto& member) { return member.share > 0; });
   remove_attempt(state, run.attempt_id);
   run.attempt_id = 0;
@@ -81,7 +81,7 @@ void end_attempt(ClusterState& state, RunState& run) {
 }
 
 void recover_run(ClusterState& state, ActiveJob& job, uint32_t run_index, const std::string& reason) {
-  RunState& run = job.runs.at(run_index);
+  ActiveRun& run = job.runs.at(run_index);
   end_attempt(state, run);
   if (run.interruption_count > 0) {
     run.retry_at = state.now + std::min(kMinRetrySeconds * std::exp2(run.interruption_count), kMaxRetrySeconds);
@@ -100,7 +100,7 @@ std::string describe_report(const MemberState& member) {
 }
 
 // Returns why the attempt cannot go on, once it is clear which of its workers are alive.
-std::optional<std::string> find_interruption(ClusterState& state, Attempt& attempt) {
+std::optional<std::string> find_interruption(ClusterState& state, ActiveAttempt& attempt) {
   if (!attempt.lost_worker.empty()) return fmt::format("worker {} was lost", attempt.lost_worker);
   const MemberState* interrupted = find_phase(attempt, AttemptPhase::kInterrupted);
   if (interrupted == nullptr) {
@@ -121,8 +121,8 @@ std::optional<std::string> find_interruption(ClusterState& state, Attempt& attem
 
 // Handles an attempt that has finished its run, or the replay of a refused run.
 void complete_run(ClusterState& state, ActiveJob& job, uint32_t run_index, const MemberState& member) {
-  RunState& run = job.runs.at(run_index);
-  const Attempt& attempt = state.attempts.at(run.attempt_id);
+  ActiveRun& run = job.runs.at(run_index);
+  const ActiveAttempt& attempt = state.attempts.at(run.attempt_id);
   if (run.result_attempt_id != run.attempt_id || run.result->operator_digest.empty()) {
     return recover_run(state, job, run_index, "the result did not arrive");
   }
@@ -146,8 +146,8 @@ void complete_run(ClusterState& state, ActiveJob& job, uint32_t run_index, const
 }
 
 void handle_capacity_report(ClusterState& state, ActiveJob& job, uint32_t run_index, const AttemptReport& report) {
-  RunState& run = job.runs.at(run_index);
-  const Attempt& attempt = state.attempts.at(run.attempt_id);
+  ActiveRun& run = job.runs.at(run_index);
+  const ActiveAttempt& attempt = state.attempts.at(run.attempt_id);
   const CapacityError error = report.capacity_error.value_or(CapacityError());
   const bool is_replay_at_limit = run.refusal && error.step_index >= run.refusal->step_index;
   if (is_replay_at_limit && (error.kind == CapacityKind::kPartitionCapacity || ++run.failure_count > 1)) {
@@ -165,8 +165,8 @@ void handle_capacity_report(ClusterState& state, ActiveJob& job, uint32_t run_in
 
 // Returns the job's error if it has failed.
 nlohmann::json update_attempt(ClusterState& state, ActiveJob& job, uint32_t run_index) {
-  RunState& run = job.runs.at(run_index);
-  Attempt& attempt = state.attempts.at(run.attempt_id);
+  ActiveRun& run = job.runs.at(run_index);
+  ActiveAttempt& attempt = state.attempts.at(run.attempt_id);
   update_progress(state, *job.record, run, attempt);
   release_departed_members(state, attempt);
   if (const MemberState* member = find_phase(attempt, AttemptPhase::kInvalidInput)) {
@@ -200,7 +200,7 @@ std::string append_missing_workers(const ClusterState& state, const std::string&
   return workers.empty() ? text : fmt::format("{} ({})", text, workers);
 }
 
-std::string find_run_blocker(ClusterState& state, const ActiveJob& job, uint32_t run_index, RunState& run) {
+std::string find_run_blocker(ClusterState& state, const ActiveJob& job, uint32_t run_index, ActiveRun& run) {
   const JobRecord& record = *job.record;
   if (run.pending_outcome) {
     const bool is_delayed = state.now > run.waiting_since + kSaveDelaySeconds &&
@@ -242,7 +242,7 @@ nlohmann::json update_job(ClusterState& state, ActiveJob& job) {
       if (nlohmann::json error = update_attempt(state, job, run_index); !error.is_null()) return error;
       if (!job.runs.contains(run_index)) continue;
     }
-    RunState& run = entry->second;
+    ActiveRun& run = entry->second;
     if (run.pending_outcome && !run.pending_checkpoint) {
       add_outcome(state, job, run_index, std::move(*run.pending_outcome));
     } else if (run.attempt_id == 0) {

@@ -17,7 +17,7 @@ constexpr double kMinCopyBytesPerSecond = 2e6;
 
 struct JobFiles {
   std::map<std::string, FileReference> replicated;
-  std::vector<const Attempt*> attempts;
+  std::vector<const ActiveAttempt*> attempts;
 };
 
 JobFiles list_job_files(ClusterState& state, const std::string& job_id) {
@@ -49,7 +49,7 @@ JobFiles list_job_files(ClusterState& state, const std::string& job_id) {
 
 bool is_garbage(const ClusterState& state, const JobFiles& files, const std::string& name) {
   return !files.replicated.contains(name) && !state.pinned_files.contains(name) &&
-         std::ranges::none_of(files.attempts, [&](const Attempt* attempt) {
+         std::ranges::none_of(files.attempts, [&](const ActiveAttempt* attempt) {
            return name.starts_with(attempt->plan->file_prefix) && !attempt->reported_files.contains(name);
          });
 }

@@ -167,8 +167,8 @@ class ThreadPlanner {
   }
 
   // Members advance in lock-step, so they gain threads together, in proportion to their workers' sizes.
-  bool add_threads(UserQueue& user, const RunState& run) {
-    const Attempt& attempt = state_.attempts.at(run.attempt_id);
+  bool add_threads(UserQueue& user, const ActiveRun& run) {
+    const ActiveAttempt& attempt = state_.attempts.at(run.attempt_id);
     uint32_t thread_count = 0;
     double fraction = 1;
     for (const MemberState& member : attempt.members) {
