@@ -6,3 +6,7 @@ if(PAULIMESH_SANITIZERS MATCHES thread)
   # ThreadSanitizer ignores the fences that Asio puts around handlers, and GCC warns about each.
   target_compile_definitions(paulimesh_protocol PUBLIC BOOST_ASIO_DISABLE_FENCED_BLOCK)
 endif()
+if(PAULIMESH_SANITIZERS MATCHES address)
+  # GCC 12 gives false warnings of this kind inside the instrumented <regex>.
+  set_source_files_properties(cluster_config.cc PROPERTIES COMPILE_OPTIONS -Wno-maybe-uninitialized)
+endif()
