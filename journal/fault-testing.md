@@ -13,7 +13,7 @@ thread. The norm identity is also checked without an oracle. The tests were writ
 coordinator and the worker.
 
 - Faults at random times rarely hit a checkpoint write or a commit, which last milliseconds. The injector therefore
-  follows the logs and strikes on an event. 1,197 of the 1,200 faults below struck in the phase that the seed chose.
+  follows the logs and strikes on an event. In seeds 0-199, 1,197 of the 1,200 faults struck in the phase that the seed chose.
 - A client cannot see a layer that is committed with one copy, unless that disk is lost within the next milliseconds.
   The injector therefore pauses all workers and counts the copies of each committed manifest.
 - A fault budget (one worker that loses data, one etcd disk at a time) keeps every history inside the guarantees, so
@@ -27,12 +27,17 @@ Three or four workers, two clients and six faults for each seed, on 8 cores of a
 |---|---|
 | Seeds 24-123, first complete cluster | 7 failed, all in `check_saved_layers` |
 | Seeds 0-199 at e2582ed | All passed, in 723 s: 2,395 jobs, 66,439 requests (7,417 unanswered), 1,467 recoveries, 372 refusals, 106 paused jobs, 856 disk audits |
+| Seeds 200-299, after the launcher fixes of f6e8d7c | All passed, in 365 s: 1,229 jobs, 32,759 requests, 689 recoveries |
 
 The five of the seven failures that were examined had one cause. A new leader answered status requests for a parameter
 sweep before it had loaded the finished runs, and showed the `saved_layer` of another run. No data was lost, but clients
 saw a saved layer go back. Directed tests found that a restart of the whole cluster was not counted as a recovery, that
 `{"user": 5}` got a token, and that the worst-case exchange was refused at 257 bytes per term because its buffers did not
-shrink. All four were fixed in the system.
+shrink. All four were fixed in the system. The worst-case job then used only 65% of its 96 MiB, so its limit was lowered
+to 80 MiB to keep memory nearly full.
+
+The seeds missed one launcher bug that a separate review found: on an idle cluster, etcd could forget a promotion in a
+crash. The seeded clusters are never idle.
 
 ## Planted bugs
 
