@@ -2,7 +2,8 @@
 """Check a history from history_recorder.py against the promises in docs/guarantees.md.
 
 An event precedes another if it ended before the other started; overlapping events may take effect in either order.
-A response with status 503, or none, says nothing. A fault injector may add "outage" and "disk_audit" events.
+A response with status 503, or none, says nothing. A fault injector may add "disk_audit" events, and the
+intervals "outage", "quorum_loss" and "leader_loss".
 """
 
 import argparse
@@ -180,16 +181,33 @@ def check_final_states(job):
             yield event, "refused after an acknowledged resume"
 
 
+def select_during(events, interval):
+    return [event for event in events if interval["start"] < event["start"] and event["end"] < interval["end"]]
+
+
 def check_outages(events, jobs):
     """No job claims to run while the leader lists every worker as down."""
     for outage in select_events(events, "outage"):
-        for event in (event for job in jobs for event in job.list_observations()):
-            if (
-                outage["start"] < event["start"]
-                and event["end"] < outage["end"]
-                and event["body"]["state"] == "running"
-            ):
+        for event in (event for job in jobs for event in select_during(job.list_observations(), outage)):
+            if event["body"]["state"] == "running":
                 yield event, "running without any worker"
+
+
+def check_quorum_losses(events, _jobs):
+    """Nothing is accepted or confirmed while etcd has no quorum and the last leader's lease has expired."""
+    for quorum_loss in select_events(events, "quorum_loss"):
+        for event in select_during(events, quorum_loss):
+            if event.get("status") not in (None, 503):
+                yield event, f"HTTP status {event['status']} without an etcd quorum"
+
+
+def check_leader_losses(events, jobs):
+    """No job restarts in an interval whose only fault is the loss of the leader."""
+    for leader_loss in select_events(events, "leader_loss"):
+        for job in jobs:
+            statuses = select_events(select_during(job.list_observations(), leader_loss), "status")
+            if len({event["body"]["recovery_count"] for event in statuses}) > 1:
+                yield statuses[-1], "the loss of the leader restarted the job"
 
 
 def check_disk_audits(events, _jobs):
@@ -242,7 +260,15 @@ JOB_CHECKS = (
     check_acceptance,
     check_final_states,
 )
-HISTORY_CHECKS = (check_outages, check_disk_audits, check_listings, check_tokens, check_completion)
+HISTORY_CHECKS = (
+    check_outages,
+    check_quorum_losses,
+    check_leader_losses,
+    check_disk_audits,
+    check_listings,
+    check_tokens,
+    check_completion,
+)
 
 
 def find_violations(events):

@@ -18,7 +18,7 @@ RESULT = {"state": "succeeded", "points": POINTS}
 
 def make_status(state, layer=0, saved_layer=None, message=""):
     status = {"id": "1", "state": state, "layer": layer, "saved_layer": saved_layer, "message": message}
-    return {**status, "finished_run_count": 0}
+    return {**status, "finished_run_count": 0, "recovery_count": 0}
 
 
 def make_history():
@@ -42,6 +42,9 @@ def make_history():
         "revoke": {"operation": "revoke_token", "status": 200, "token_id": "t"},
         "revoked_read": {"operation": "foreign_read", "status": 401, "token_id": "t"},
         "list": {"operation": "list", "status": 200, "body": {"jobs": [{"name": "job"}]}},
+        "unanswered": {"operation": "status", "status": 503, "body": {}},
+        "quorum_loss": {"operation": "quorum_loss"},
+        "leader_loss": {"operation": "leader_loss"},
         "complete": {"operation": "complete"},
     }
     history = {
@@ -49,6 +52,8 @@ def make_history():
         for index, (label, event) in enumerate(events.items())
     }
     history["outage"]["start"] = history["audit"]["start"]
+    history["quorum_loss"]["start"] = history["list"]["end"]
+    history["leader_loss"]["start"] = 0
     return history
 
 
@@ -92,6 +97,8 @@ def test_overlapping_requests_may_take_effect_in_either_order():
         ("paused.body.state", "failed", "check_pauses"),
         ("paused.body.state", "cancelled", "check_pauses"),
         ("paused.body.state", "running", "check_outages"),
+        ("unanswered.status", 200, "check_quorum_losses"),
+        ("late_status.body.recovery_count", 1, "check_leader_losses"),
         ("retry.body.id", "2", "check_acceptance"),
         ("late_status.status", 404, "check_acceptance"),
         ("list.body.jobs", [], "check_listings"),
