@@ -38,7 +38,7 @@ def summarize_run(record: Json, events: list[Json]) -> Json:
         "max_busy_seconds": sum(max(step["busy_seconds"]) for step in steps),
         "checkpoint_count": len(save_seconds),
         "checkpoint_seconds": sum(save_seconds.values()),
-        "history": [[entry["seconds"], entry["term_count"], entry["saved_layer"]] for entry in record["history"]],
+        "history": [[entry["seconds"], entry["term_count"]] for entry in record["history"]],
     }
 
 
