@@ -14,7 +14,7 @@ struct LeaderInfo {
   // The leader key's creation revision, which the leader's writes are conditional on.
   int64_t revision = 0;
   bool is_self = false;
-  // If `is_self`: no other coordinator can be elected before this time.
+  // If `is_self`: the lease expires no earlier. etcd may still revoke it after a stall, so writes are fenced.
   std::chrono::steady_clock::time_point lease_deadline;
 };
 

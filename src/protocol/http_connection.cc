@@ -182,6 +182,10 @@ void HttpConnection::connect_to_server(const Endpoint& endpoint) {
   }
   check_error(error);
   if (stream.tls) {
+    // Server Name Indication, by which a reverse proxy selects its certificate, allows no IP address.
+    ErrorCode address_error;
+    asio::ip::make_address(endpoint.host, address_error);
+    if (address_error) SSL_set_tlsext_host_name(stream.tls->native_handle(), endpoint.host.c_str());
     stream.tls->set_verify_callback(asio::ssl::host_name_verification(endpoint.host));
     stream.tls->handshake(asio::ssl::stream_base::client, error);
     check_error(error);
