@@ -1,5 +1,6 @@
 #include "protocol/cluster_config.h"
 
+#include <algorithm>
 #include <fstream>
 #include <regex>
 
@@ -9,6 +10,19 @@
 #include "circuit/job.h"
 
 namespace paulimesh {
+namespace {
+
+void check_fields(const std::filesystem::path& path, const nlohmann::json& object,
+                  std::initializer_list<std::string_view> names) {
+  for (const auto& [name, value] : object.get_ref<const nlohmann::json::object_t&>()) {
+    if (std::ranges::count(names, name) == 0) {
+      throw InvalidInput(
+          fmt::format("{}: unknown field {:?}; the fields here are {}", path.string(), name, fmt::join(names, ", ")));
+    }
+  }
+}
+
+}  // namespace
 
 ClusterConfig read_cluster_config(const std::filesystem::path& path) {
   std::ifstream input(path);
@@ -21,6 +35,9 @@ ClusterConfig read_cluster_config(const std::filesystem::path& path) {
       throw InvalidInput(fmt::format("{}: version is {}, expected 1", path.string(), version));
     }
     const nlohmann::json tls = document.value("tls", nlohmann::json::object());
+    check_fields(path, document,
+                 {"version", "coordinators", "etcd_endpoints", "tls", "token", "processes", "launcher"});
+    check_fields(path, tls, {"ca_file", "certificate_file", "key_file"});
     const auto resolve_path = [&](const char* field) {
       return tls.contains(field) ? path.parent_path() / tls.at(field).get<std::string>() : std::filesystem::path();
     };

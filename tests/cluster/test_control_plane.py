@@ -175,3 +175,10 @@ def test_etcd_inherits_no_proxy_and_no_options(start_cluster, monkeypatch):
     names = {entry.partition("=")[0] for entry in entries}
     assert "PATH" in names
     assert names.isdisjoint(variables)
+
+
+@pytest.mark.parametrize("fields", [{"misspelt": "secret"}, {"tls": {"misspelt": "ca.pem"}}])
+def test_unknown_field_in_cluster_file_is_rejected(tmp_path, fields):
+    path = tmp_path / "cluster.json"
+    path.write_text(json.dumps({"coordinators": [], **fields}))
+    assert "misspelt" in run_binary("jobs", "--cluster", path, exit_code=2).stderr
