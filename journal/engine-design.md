@@ -48,6 +48,15 @@ crossing gates. `hubbard_converged` at cutoff 2.5e-7 on 4 workers went from 23.1
 each; 35.7 to 31.9 with a random hash). Refining "crossing" for each class, from the labels that it can reach, would cost
 more than 100 table reads for each activation and was not built.
 
+## Overlapping transfers with local pairs
+
+Commit 0aa8915 rotated the local pairs of a crossing gate between sending and receiving, half during the requests and
+half during the replies. On 4 loopback workers of one thread (`hubbard_converged` at cutoff 2e-7, loaded machine, five
+alternating runs) it took 18.1-22.5 s against 11.9-18.9 s without, although it used only 5% more processor time with an
+in-memory transport. My guess is that large messages stall while their receiver computes. The machine had no `netem`, so
+I could not measure the gain under latency that it was meant for, and the next commit removes it. It deserves a run on
+separate machines, with a receiver that reads in the background.
+
 ## One very large class
 
 Z on 22 qubits under 22 X rotations at cutoff 0 is one class of 4.2e6 terms: 644 bytes per term on one thread. Applying

@@ -90,42 +90,37 @@ std::string WorkerGroup::receive_with_maximum(uint32_t peer, uint32_t& maximum) 
   return message;
 }
 
-void WorkerGroup::exchange_messages(std::vector<std::string>& messages, uint32_t& maximum,
-                                    const OverlappedWork& do_work) {
-  if (size_ > kMaxDirectGroupSize) return exchange_through_grid(messages, maximum, do_work);
+void WorkerGroup::exchange_messages(std::vector<std::string>& messages, uint32_t& maximum) {
+  if (size_ > kMaxDirectGroupSize) return exchange_through_grid(messages, maximum);
   ++exchange_count_;
   // Each worker starts with its successor, so that they do not all send to one worker first.
   for (uint32_t distance = 1; distance < size_; ++distance) {
     const uint32_t peer = (rank_ + distance) % size_;
     send_with_maximum(peer, std::move(messages[peer]), maximum);
   }
-  do_work();
   for (uint32_t distance = 1; distance < size_; ++distance) {
     const uint32_t peer = (rank_ + size_ - distance) % size_;
     messages[peer] = receive_with_maximum(peer, maximum);
   }
 }
 
-void WorkerGroup::exchange_expected_messages(std::vector<std::string>& messages, const std::vector<bool>& is_expected,
-                                             const OverlappedWork& do_work) {
+void WorkerGroup::exchange_expected_messages(std::vector<std::string>& messages, const std::vector<bool>& is_expected) {
   if (size_ > kMaxDirectGroupSize) {
     uint32_t unused = 0;
-    return exchange_through_grid(messages, unused, do_work);
+    return exchange_through_grid(messages, unused);
   }
   ++exchange_count_;
   for (uint32_t distance = 1; distance < size_; ++distance) {
     const uint32_t peer = (rank_ + distance) % size_;
     if (!messages[peer].empty()) send_message(peer, std::move(messages[peer]));
   }
-  do_work();
   for (uint32_t distance = 1; distance < size_; ++distance) {
     const uint32_t peer = (rank_ + size_ - distance) % size_;
     messages[peer] = is_expected[peer] ? receive_message(peer) : std::string();
   }
 }
 
-void WorkerGroup::exchange_through_grid(std::vector<std::string>& messages, uint32_t& maximum,
-                                        const OverlappedWork& do_work) {
+void WorkerGroup::exchange_through_grid(std::vector<std::string>& messages, uint32_t& maximum) {
   exchange_count_ += 2;
   const auto width = static_cast<uint32_t>(std::ceil(std::sqrt(size_)));
   // The last row may be short; its missing relays are those of the row before it.
@@ -153,7 +148,6 @@ void WorkerGroup::exchange_through_grid(std::vector<std::string>& messages, uint
     if (column != rank_ % width) send_with_maximum(get_relay(rank_, column), std::move(row_bundles[column]), maximum);
   }
   for (const uint32_t peer : direct_peers) send_message(peer, std::exchange(messages[peer], {}));
-  do_work();
 
   std::vector<std::string> column_bundles((size_ + width - 1) / width);
   for (uint32_t source = rank_ / width * width; source < size_; ++source) {

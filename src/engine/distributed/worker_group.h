@@ -18,9 +18,6 @@ class WorkerGroup {
   // Merges the value of a higher subtree into that of a lower one.
   using Combiner = std::function<void(std::string& value, std::string_view other)>;
 
-  // Runs after this worker's messages are sent and before it waits for the others.
-  using OverlappedWork = std::function<void()>;
-
   // A null `communicator` makes a group of one.
   explicit WorkerGroup(Communicator* communicator = nullptr);
 
@@ -33,11 +30,9 @@ class WorkerGroup {
 
   // Sends messages[p] to each worker p, and replaces it with p's message to this worker. `maximum` becomes the largest
   // value that any worker passed.
-  void exchange_messages(
-      std::vector<std::string>& messages, uint32_t& maximum, const OverlappedWork& do_work = [] {});
+  void exchange_messages(std::vector<std::string>& messages, uint32_t& maximum);
   // Like exchange_messages, when each worker knows which of the messages to it are not empty.
-  void exchange_expected_messages(std::vector<std::string>& messages, const std::vector<bool>& is_expected,
-                                  const OverlappedWork& do_work);
+  void exchange_expected_messages(std::vector<std::string>& messages, const std::vector<bool>& is_expected);
 
   // Returns the combination of all workers' values on rank 0, and an arbitrary string elsewhere.
   std::string reduce_to_root(std::string value, const Combiner& combine);
@@ -52,7 +47,7 @@ class WorkerGroup {
   std::string receive_message(uint32_t peer);
   void send_with_maximum(uint32_t peer, std::string message, uint32_t maximum);
   std::string receive_with_maximum(uint32_t peer, uint32_t& maximum);
-  void exchange_through_grid(std::vector<std::string>& messages, uint32_t& maximum, const OverlappedWork& do_work);
+  void exchange_through_grid(std::vector<std::string>& messages, uint32_t& maximum);
   void reduce_words(std::vector<uint64_t>& words, uint64_t (*combine)(uint64_t, uint64_t));
 
   Communicator* communicator_;

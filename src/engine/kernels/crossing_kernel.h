@@ -19,10 +19,9 @@ class CrossingKernel : LaneKernel<kColumnCount> {
       : Base(context, keys, lane, workspace), routing_(*context.routing), codec_(table_.get_format(), kColumnCount) {}
 
   void write_requests() {
-    this->move_terms(lane_.blocked, lane_.running,
-                     [&](const ActiveTerm& term) { return get_target_owner(term) != routing_.rank; });
-    this->select_sources(lane_.running);
-    sort_sources_by_owner();
+    std::swap(lane_.running, lane_.blocked);
+    this->select_sources();
+    separate_remote_sources();
     workspace_.tally.sent_count += lane_.waiting.size();
 
     lane_.output.clear();
@@ -51,15 +50,7 @@ class CrossingKernel : LaneKernel<kColumnCount> {
       lane_.output.set_end(output);
     }
     std::fill(lane_.output_offsets.begin() + peer + 1, lane_.output_offsets.end(), lane_.output.size());
-  }
-
-  // Applies the same gate to the blocked terms whose partners this worker owns.
-  void rotate_blocked_terms() {
-    this->select_sources(lane_.blocked);
     this->rotate_local_pairs();
-    lane_.running.set_end(
-        std::copy(lane_.blocked.begin(), lane_.blocked.end(), lane_.running.reserve_tail(lane_.blocked.size())));
-    lane_.blocked.clear();
   }
 
   void serve_requests(uint32_t crossing_index) {
@@ -122,21 +113,27 @@ class CrossingKernel : LaneKernel<kColumnCount> {
     throw AccountingError("the replies that a worker received do not match the requests that it sent");
   }
 
-  [[nodiscard]] uint16_t get_target_owner(const ActiveTerm& term) const {
-    return routing_.owner_of_label[term.label ^ routing_.gate_labels[lane_.items[term.item_index] & kGateIndexMask]];
-  }
-
-  // Copies Workspace::sources to Lane::waiting, in the order of the owners of their targets.
-  void sort_sources_by_owner() {
+  // Moves the sources whose targets other workers own from Workspace::sources to Lane::waiting, sorted by owner.
+  void separate_remote_sources() {
+    const size_t count = workspace_.sources[0].size() + workspace_.sources[1].size();
+    uint16_t* owner = workspace_.small_values.reset_size(count);
     lane_.request_counts.assign(routing_.worker_count, 0);
     for (const Buffer<ActiveTerm>& sources : workspace_.sources) {
-      for (const ActiveTerm& term : sources) ++lane_.request_counts[get_target_owner(term)];
+      for (const ActiveTerm& term : sources) {
+        *owner =
+            routing_.owner_of_label[term.label ^ routing_.gate_labels[lane_.items[term.item_index] & kGateIndexMask]];
+        ++lane_.request_counts[*owner++];
+      }
     }
+    const size_t local_count = std::exchange(lane_.request_counts[routing_.rank], 0);
     std::vector<ActiveTerm*> outputs(routing_.worker_count);
-    ActiveTerm* next = lane_.waiting.reset_size(workspace_.sources[0].size() + workspace_.sources[1].size());
+    ActiveTerm* next = lane_.waiting.reset_size(count - local_count);
     for (uint32_t peer = 0; peer < routing_.worker_count; next += lane_.request_counts[peer++]) outputs[peer] = next;
-    for (const Buffer<ActiveTerm>& sources : workspace_.sources) {
-      for (const ActiveTerm& term : sources) *outputs[get_target_owner(term)]++ = term;
+    owner = workspace_.small_values.data();
+    for (Buffer<ActiveTerm>& sources : workspace_.sources) {
+      outputs[routing_.rank] = sources.data();
+      for (const ActiveTerm& term : sources) *outputs[*owner++]++ = term;
+      sources.set_end(outputs[routing_.rank]);
     }
   }
 

@@ -37,7 +37,7 @@ struct alignas(kCacheLineBytes) Workspace {
 
   std::array<Buffer<ActiveTerm>, 2> sources;  // Of a sub-round, with positive and with negative branches.
   Buffer<TermId> target_ids;
-  Buffer<uint16_t> small_values;  // Lanes of terms, or statuses of replies.
+  Buffer<uint16_t> small_values;  // Lanes or owners of terms, or statuses of replies.
   Buffer<double> replies;
   Buffer<uint16_t> key_rows;
   Buffer<GateItem> gate_lists;
@@ -109,9 +109,8 @@ class Kernels {
   // Starts the terms of Lane::activations, and runs sub-rounds until every active term has finished or is blocked.
   // Returns false if the index has to grow first.
   virtual bool run_lane(const RoundContext& context, Lane& lane, Workspace& workspace) const = 0;
-  // The phases of a crossing sub-round. They communicate through Lane::output and Lane::input.
+  // The three phases of a crossing sub-round. They communicate through Lane::output and Lane::input.
   virtual void write_requests(const RoundContext& context, Lane& lane, Workspace& workspace) const = 0;
-  virtual void rotate_blocked_terms(const RoundContext& context, Lane& lane, Workspace& workspace) const = 0;
   virtual void serve_requests(const RoundContext& context, uint32_t crossing_index, Lane& lane,
                               Workspace& workspace) const = 0;
   virtual void apply_replies(const RoundContext& context, Lane& lane, Workspace& workspace) const = 0;

@@ -26,11 +26,8 @@ class LaneKernel {
       Activator<kColumnCount>(context_, keys_, lane_, workspace_).activate_terms(lane_.activations);
       lane_.activations.clear();
       if (lane_.running.empty()) return true;
-      if (context_.routing != nullptr) {
-        move_terms(lane_.running, lane_.blocked,
-                   [&](const ActiveTerm& term) { return (lane_.items[term.item_index] & kCrossingGateFlag) != 0; });
-      }
-      select_sources(lane_.running);
+      if (context_.routing != nullptr) block_crossing_terms();
+      select_sources();
       rotate_local_pairs();
     }
     return false;
@@ -44,39 +41,23 @@ class LaneKernel {
 
   [[nodiscard]] const GateTable& get_gate(GateItem item) const { return gates_[item & kGateIndexMask]; }
 
-  // Moves the terms that `is_moved` accepts to the end of `destination`, without a branch.
-  template <typename Predicate>
-  static void move_terms(Buffer<ActiveTerm>& origin, Buffer<ActiveTerm>& destination, const Predicate& is_moved) {
-    ActiveTerm* kept = origin.data();
-    ActiveTerm* moved = destination.reserve_tail(origin.size());
-    for (const ActiveTerm term : origin) {
-      const auto moves = static_cast<size_t>(is_moved(term));
-      *kept = term;
-      *moved = term;
-      kept += 1 - moves;
-      moved += moves;
-    }
-    origin.set_end(kept);
-    destination.set_end(moved);
-  }
-
-  // Copies the terms of `list` that pass the branch test of their next gate to Workspace::sources, and keeps those that
+  // Copies the running terms that pass the branch test of their next gate to Workspace::sources, and keeps those that
   // remain active after that gate.
-  void select_sources(Buffer<ActiveTerm>& list) {
-    const size_t term_count = list.size();
+  void select_sources() {
+    const std::span<const ActiveTerm> running = lane_.running;
     const double branch_cutoff = context_.truncation.branch_cutoff;
     const double max_strength = context_.round.max_strength;
     const GateTable* gates = gates_;
     const GateItem* items = lane_.items.data();
-    ActiveTerm* remaining = list.data();
+    ActiveTerm* remaining = lane_.running.data();
     for (Buffer<ActiveTerm>& sources : workspace_.sources) sources.clear();
     alignas(kCacheLineBytes) std::array<double, kPairBatchSize> magnitudes{};
     std::array<Attenuation, kPairBatchSize> attenuations{};
     std::array<double, kPairBatchSize> strengths{};
     std::array<uint64_t, kPairBatchSize> batch_items{};
-    for (size_t first = 0; first < term_count; first += kPairBatchSize) {
-      const size_t count = std::min(kPairBatchSize, term_count - first);
-      ActiveTerm* terms = &list[first];
+    for (size_t first = 0; first < running.size(); first += kPairBatchSize) {
+      const size_t count = std::min(kPairBatchSize, running.size() - first);
+      ActiveTerm* terms = &lane_.running[first];
       for (size_t index = 0; index < count; ++index) {
         const GateItem item = items[terms[index].item_index];
         magnitudes[index] = get_magnitude<kColumnCount>(terms[index].columns);
@@ -108,7 +89,7 @@ class LaneKernel {
         remaining++->item_index = next_item_index;
       });
     }
-    list.set_end(remaining);
+    lane_.running.set_end(remaining);
     workspace_.tally.branch_count += workspace_.sources[0].size() + workspace_.sources[1].size();
   }
 
@@ -236,6 +217,20 @@ class LaneKernel {
       visit_bits(outcomes.branching_targets & outcomes.same_signatures,
                  [&](size_t pair) { workspace_.target_ids.push_back(current->targets.ids[pair]); });
     }
+  }
+
+  void block_crossing_terms() const {
+    ActiveTerm* running = lane_.running.data();
+    ActiveTerm* blocked = lane_.blocked.reserve_tail(lane_.running.size());
+    for (const ActiveTerm term : lane_.running) {
+      const auto is_crossing = static_cast<size_t>((lane_.items[term.item_index] & kCrossingGateFlag) != 0);
+      *running = term;
+      *blocked = term;
+      running += 1 - is_crossing;
+      blocked += is_crossing;
+    }
+    lane_.running.set_end(running);
+    lane_.blocked.set_end(blocked);
   }
 
   void drop_heavy_new_terms() const {

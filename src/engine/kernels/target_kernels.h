@@ -110,10 +110,6 @@ class TargetKernels final : public Kernels {
     CrossingKernel<kColumnCount>(context, keys_, lane, workspace).write_requests();
   }
 
-  void rotate_blocked_terms(const RoundContext& context, Lane& lane, Workspace& workspace) const override {
-    CrossingKernel<kColumnCount>(context, keys_, lane, workspace).rotate_blocked_terms();
-  }
-
   void serve_requests(const RoundContext& context, uint32_t crossing_index, Lane& lane,
                       Workspace& workspace) const override {
     CrossingKernel<kColumnCount>(context, keys_, lane, workspace).serve_requests(crossing_index);

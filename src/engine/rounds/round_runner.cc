@@ -227,22 +227,14 @@ uint64_t RoundRunner::run_wave(const RoundContext& context, uint32_t first_lane,
     std::vector<std::string> messages = collect_output(lane_count, reservation);
     std::vector<bool> awaits_reply(messages.size());
     for (size_t peer = 0; peer < messages.size(); ++peer) awaits_reply[peer] = !messages[peer].empty();
-    // Most pairs of a crossing gate are local. Half of the lanes rotate theirs while the requests are on their way, and
-    // the other half while the replies are.
-    const auto rotate_blocked_terms = [&](uint32_t begin, uint32_t end) {
-      state_.pool.run_tasks(end - begin, [&](size_t index, uint32_t thread_index) {
-        kernels.rotate_blocked_terms(context, lanes_[begin + index], state_.workspaces[thread_index]);
-      });
-    };
-    state_.workers.exchange_messages(messages, crossing_count, [&] { rotate_blocked_terms(0, lane_count / 2); });
+    state_.workers.exchange_messages(messages, crossing_count);
     distribute_input(messages, lane_count, reservation);
     state_.pool.run_tasks(lane_count, [&](size_t index, uint32_t thread_index) {
       kernels.serve_requests(context, crossing_index, lanes_[index], state_.workspaces[thread_index]);
     });
 
     messages = collect_output(lane_count, reservation);
-    state_.workers.exchange_expected_messages(messages, awaits_reply,
-                                              [&] { rotate_blocked_terms(lane_count / 2, lane_count); });
+    state_.workers.exchange_expected_messages(messages, awaits_reply);
     distribute_input(messages, lane_count, reservation);
     advance_lanes(
         context, lane_count,
