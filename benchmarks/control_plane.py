@@ -140,8 +140,9 @@ async def run_client(
             "list": ("GET", "/v1/jobs", None),
             "submit": ("POST", "/v1/jobs", make_job(0)),
             "cluster": ("GET", "/v1/cluster", None),
+            "health": ("GET", "/v1/health", None),  # Takes no lock, so it shows the noise of the machine.
         }
-        kind = random.choices(list(requests), [60, 25, 10, 5])[0]
+        kind = random.choices(list(requests), [50, 20, 10, 5, 15])[0]
         start = time.monotonic()
         await api.send_request(*requests[kind])
         latencies[kind].append(time.monotonic() - start)
@@ -174,7 +175,8 @@ async def measure_load(config: dict[str, Any], options: argparse.Namespace) -> N
     print(f"leader: {(final_cpu_seconds - cpu_seconds) / options.seconds:.2f} cores, {resident_size} MiB")
     for kind, seconds in sorted(latencies.items()):
         print(f"{kind}: {format_latencies(seconds)}")
-    print(f"all requests: {format_latencies([value for seconds in latencies.values() for value in seconds])}")
+    del latencies["health"]
+    print(f"all but health: {format_latencies([value for seconds in latencies.values() for value in seconds])}")
 
 
 def run_load(config: dict[str, Any], options: argparse.Namespace) -> None:

@@ -33,10 +33,19 @@ them: a worse state than a real year leaves.
 The first version assumed that etcd never holds more than the 16 MiB threshold. etcd's database was 406 and 363 MiB,
 history included, and the leader's memory 300 MiB.
 
-Without a history, the same load gave a p99 of 89, 141 and 158 ms in three runs at load averages above 100. The update
-pass is the busiest thread; most of its time is cache misses in five traversals of the active jobs, and it pauses for
-twice its duration. An index of started jobs is the next thing to try. Running the benchmark at nice -10 did not shield
-it from the other load.
+## Latency under load
+
+Without a history, three runs of each version, one version after the other. The update pass is the busiest thread; most
+of its time is cache misses in five traversals of the active jobs.
+
+| Pause after an update pass | Status request, p99 | Load average |
+|---|---|---|
+| 2 times its duration | 148, 141, 191 ms | 55 to 61 |
+| 8 times its duration | 74, 88, 38 ms | 41 to 54 |
+
+Wrong guess: that the tail was only the machine's noise. `/v1/health`, which takes no lock, had a p99 of 2 to 5 ms in
+the second three runs, so the tail is waiting for the state's mutex. An index of started jobs, and parsing heartbeats
+into a queue that one thread applies, are the next things to try. The year's figures above have the factor 2.
 
 ## Sweeps of small points
 

@@ -15,7 +15,7 @@ namespace {
 
 constexpr double kUpdateIntervalSeconds = 0.1;
 // The pause after an update, as a multiple of its duration, leaves the lock to the requests most of the time.
-constexpr double kUpdatePauseFactor = 2;
+constexpr double kUpdatePauseFactor = 8;
 constexpr double kMaxUpdatePauseSeconds = 0.1;
 constexpr double kRetrySeconds = 0.1;
 constexpr double kArchiveIntervalSeconds = 1;
