@@ -27,7 +27,13 @@ slow member whose remaining share is under 5% of the job is reported for evictio
    step), because messages are mostly one packet. Frames now carry the sender's clock, and the receiver counts its wait
    beyond the fastest recent message. A constant extra latency is not detected this way.
 4. **A worker with a slow network only lost part of its share** while eviction required a speed under a third, and the job
-   took 1.58 and 1.66 times as long (`hubbard`, 16 workers, 50 Mbit/s). That condition was removed.
+   took 1.58 and 1.66 times as long (`hubbard`, 16 workers, 50 Mbit/s). That condition was removed; a
+   smaller job (cutoff 2e-5) then took 1.26-1.30 times as long. The full job was not run again.
+
+A worker at a fifth of its CPU speed is evicted at layer 90-105, after the operator has passed the minimum size for
+balancing and the delay has exceeded the cost of a move. The steps before that cost 2-4 s, which is 1.02-1.06 times for a
+32 s job (third run lost to the harness's timeout) and 1.47-1.55 times for a 9 s one. The two were measured on different
+commits, before and after the compute threads got nice +5.
 
 ## 1,000 workers on one machine
 

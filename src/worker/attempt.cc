@@ -16,6 +16,7 @@ namespace {
 
 constexpr std::chrono::milliseconds kReleasePollInterval{2};
 constexpr std::chrono::seconds kReleaseTimeout{10};
+constexpr uint64_t kTrimDivisor = 16;
 // Heartbeats, probes, and an etcd member or coordinator on this machine must not wait behind the computation.
 constexpr int kComputeNiceIncrement = 5;
 
@@ -106,8 +107,8 @@ void Attempt::run_thread(const std::vector<std::shared_ptr<const MemoryBudget>>&
     report.memory_bytes = 0;
   });
   context_.leader.request_heartbeat();
-  // The allocator's free lists are outside the budget.
-  malloc_trim(0);
+  // The allocator's free lists are outside the budget. Trimming locks every arena, so small attempts skip it.
+  if (budget_->get_peak_bytes() > context_.memory.get_limit_bytes() / kTrimDivisor) malloc_trim(0);
   has_thread_ended_ = true;
 }
 
