@@ -263,36 +263,35 @@ void RoundRunner::advance_lanes(const RoundContext& context, uint32_t lane_count
   }
 }
 
-// A message is a sequence of sections: the lane's index in the wave, a byte count, and the bytes.
+// A message is a sequence of sections: the lane's index in the wave less that of the previous section, a byte count,
+// and the bytes.
 std::vector<std::string> RoundRunner::collect_output(uint32_t lane_count, Reservation& reservation) {
   std::vector<std::string> messages(state_.workers.get_size());
   size_t total_bytes = 0;
   for (uint32_t index = 0; index < lane_count; ++index) total_bytes += lanes_[index].output_offsets.back();
   reservation.set_bytes(reservation.get_bytes() + total_bytes);
   constexpr size_t kMinParallelBytes = 1 << 18;
-  state_.pool.run_ranges(messages.size(), total_bytes < kMinParallelBytes ? messages.size() : 1,
-                         [&](size_t begin, size_t end, uint32_t) {
-                           for (size_t peer = begin; peer < end; ++peer) {
-                             const auto get_section = [&](uint32_t index) {
-                               const Lane& lane = lanes_[index];
-                               return std::string_view(lane.output.data() + lane.output_offsets[peer],
-                                                       lane.output_offsets[peer + 1] - lane.output_offsets[peer]);
-                             };
-                             size_t byte_count = 0;
-                             for (uint32_t index = 0; index < lane_count; ++index)
-                               byte_count += get_section(index).size();
-                             if (byte_count == 0) continue;
-                             messages[peer].reserve(byte_count + lane_count * (sizeof(uint16_t) + sizeof(uint32_t)) +
-                                                    WorkerGroup::kTrailerBytes);
-                             for (uint32_t index = 0; index < lane_count; ++index) {
-                               const std::string_view section = get_section(index);
-                               if (section.empty()) continue;
-                               append_value(messages[peer], static_cast<uint16_t>(index));
-                               append_value(messages[peer], static_cast<uint32_t>(section.size()));
-                               messages[peer] += section;
-                             }
-                           }
-                         });
+  state_.pool.run_ranges(
+      messages.size(), total_bytes < kMinParallelBytes ? messages.size() : 1, [&](size_t begin, size_t end, uint32_t) {
+        for (size_t peer = begin; peer < end; ++peer) {
+          const auto get_section = [&](uint32_t index) {
+            const Lane& lane = lanes_[index];
+            return std::string_view(lane.output.data() + lane.output_offsets[peer],
+                                    lane.output_offsets[peer + 1] - lane.output_offsets[peer]);
+          };
+          size_t byte_count = 0;
+          for (uint32_t index = 0; index < lane_count; ++index) byte_count += get_section(index).size();
+          if (byte_count == 0) continue;
+          messages[peer].reserve(byte_count + kMaxVarintBytes * lane_count + WorkerGroup::kTrailerBytes);
+          for (uint32_t index = 0, previous_index = 0; index < lane_count; ++index) {
+            const std::string_view section = get_section(index);
+            if (section.empty()) continue;
+            append_varint(messages[peer], index - std::exchange(previous_index, index));
+            append_varint(messages[peer], section.size());
+            messages[peer] += section;
+          }
+        }
+      });
   return messages;
 }
 
@@ -302,10 +301,11 @@ void RoundRunner::distribute_input(const std::vector<std::string>& messages, uin
   size_t total_bytes = 0;
   for (uint32_t peer = 0; peer < messages.size(); ++peer) {
     total_bytes += messages[peer].size();
+    uint64_t index = 0;
     for (ByteReader reader(messages[peer]); !reader.is_at_end();) {
-      const auto index = reader.read_value<uint16_t>();
+      index += reader.read_varint();
       if (index >= lane_count) throw AccountingError("a message names a lane that is not in the wave");
-      lanes_[index].input.push_back({peer, reader.read_bytes(reader.read_value<uint32_t>())});
+      lanes_[index].input.push_back({peer, reader.read_bytes(reader.read_varint())});
     }
   }
   reservation.set_bytes(reservation.get_bytes() + total_bytes);

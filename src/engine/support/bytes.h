@@ -16,6 +16,14 @@ void append_value(std::string& output, const T& value) {
   output.append(reinterpret_cast<const char*>(&value), sizeof(value));
 }
 
+inline constexpr size_t kMaxVarintBytes = 10;
+
+// Appends seven bits in each byte, lowest first. The high bit marks all bytes but the last.
+inline void append_varint(std::string& output, uint64_t value) {
+  for (; value >= 0x80; value >>= 7) output += static_cast<char>(value | 0x80);
+  output += static_cast<char>(value);
+}
+
 // Appends the number of elements and the elements.
 template <typename T>
 void append_array(std::string& output, const std::vector<T>& values) {
@@ -23,7 +31,7 @@ void append_array(std::string& output, const std::vector<T>& values) {
   output.append(reinterpret_cast<const char*>(values.data()), values.size() * sizeof(T));
 }
 
-// Reads what append_value and append_array wrote. Throws std::runtime_error at the end of the input.
+// Reads what the append functions wrote. Throws std::runtime_error at the end of the input.
 class ByteReader {
  public:
   explicit ByteReader(std::string_view input) : input_(input) {}
@@ -42,6 +50,16 @@ class ByteReader {
     T value;
     std::memcpy(&value, read_bytes(sizeof(T)).data(), sizeof(T));
     return value;
+  }
+
+  uint64_t read_varint() {
+    uint64_t value = 0;
+    for (int shift = 0; shift < 64; shift += 7) {
+      const auto byte = read_value<uint8_t>();
+      value |= static_cast<uint64_t>(byte & 0x7f) << shift;
+      if (byte < 0x80) return value;
+    }
+    throw std::runtime_error("a message has an integer of more than 64 bits");
   }
 
   template <typename T>
