@@ -7,10 +7,10 @@ namespace paulimesh {
 void MemoryBudget::reserve_bytes(uint64_t byte_count) {
   const uint64_t required = used_bytes_.fetch_add(byte_count) + byte_count;
   try {
-    const uint64_t limit = limit_bytes_;
-    if (required > limit) {
-      throw LimitExceeded(fmt::format("{} bytes of memory are required and the limit is {} bytes", required, limit),
-                          required, limit);
+    if (required > limit_bytes_) {
+      throw LimitExceeded(
+          fmt::format("{} bytes of memory are required and the limit is {} bytes", required, limit_bytes_), required,
+          limit_bytes_);
     }
     if (parent_ != nullptr) parent_->reserve_bytes(byte_count);
   } catch (const LimitExceeded&) {
@@ -28,8 +28,7 @@ void MemoryBudget::release_bytes(uint64_t byte_count) {
 }
 
 uint64_t MemoryBudget::get_free_bytes() const {
-  const uint64_t limit = limit_bytes_;
-  const uint64_t free_bytes = limit - std::min<uint64_t>(used_bytes_, limit);
+  const uint64_t free_bytes = limit_bytes_ - std::min<uint64_t>(used_bytes_, limit_bytes_);
   return parent_ != nullptr ? std::min(free_bytes, parent_->get_free_bytes()) : free_bytes;
 }
 

@@ -24,7 +24,6 @@ class MemoryBudget {
   // Throws LimitExceeded, and then reserves nothing.
   void reserve_bytes(uint64_t byte_count);
   void release_bytes(uint64_t byte_count);
-  void set_limit_bytes(uint64_t limit_bytes) { limit_bytes_ = limit_bytes; }
   [[nodiscard]] uint64_t get_limit_bytes() const { return limit_bytes_; }
   [[nodiscard]] uint64_t get_used_bytes() const { return used_bytes_; }
   // What can be reserved now under this limit and those of the parents.
@@ -32,7 +31,7 @@ class MemoryBudget {
   [[nodiscard]] uint64_t get_peak_bytes() const { return peak_bytes_; }
 
  private:
-  std::atomic<uint64_t> limit_bytes_;
+  const uint64_t limit_bytes_;
   MemoryBudget* parent_;
   std::atomic<uint64_t> used_bytes_ = 0;
   std::atomic<uint64_t> peak_bytes_ = 0;

@@ -74,25 +74,28 @@ class Propagation::Implementation {
   // Runs `action`, and reports an exhausted limit as the refusal of the next step.
   template <typename Action>
   void refuse_on_limit(const Action& action) {
+    // Read first, since each fold within a step updates the counts.
+    const uint32_t rank = terms.workers.get_rank();
+    const uint64_t term_count = rank < progress.worker_term_counts.size() ? progress.worker_term_counts[rank] : 0;
     try {
       action();
     } catch (const IndexCeilingExceeded& error) {
-      throw make_refusal(CapacityKind::kIndexCeiling, error.what(), error.required, error.limit);
+      throw make_refusal(CapacityKind::kIndexCeiling, error.what(), term_count, error.required, error.limit);
     } catch (const LimitExceeded& error) {
       const uint64_t stored_count = terms.table->count_terms();
-      throw make_refusal(CapacityKind::kMemory, error.what(), stored_count + 1, stored_count);
+      throw make_refusal(CapacityKind::kMemory, error.what(), term_count, stored_count + 1, stored_count);
     } catch (const std::bad_alloc&) {
       const uint64_t stored_count = terms.table->count_terms();
-      throw make_refusal(CapacityKind::kMemory, "the system has no more memory", stored_count + 1, stored_count);
+      throw make_refusal(CapacityKind::kMemory, "the system has no more memory", term_count, stored_count + 1,
+                         stored_count);
     }
   }
 
-  [[nodiscard]] CapacityExceeded make_refusal(CapacityKind kind, std::string_view cause, uint64_t required_count,
-                                              uint64_t capacity) const {
+  [[nodiscard]] CapacityExceeded make_refusal(CapacityKind kind, std::string_view cause, uint64_t term_count,
+                                              uint64_t required_count, uint64_t capacity) const {
     const uint32_t rank = terms.workers.get_rank();
-    const uint64_t term_count = rank < progress.worker_term_counts.size() ? progress.worker_term_counts[rank] : 0;
     const std::string message = fmt::format(
-        "the step after layer {} would grow worker {} from {} to at least {} terms, and it has room for {}: {}",
+        "the step after layer {} would grow worker {} from {} to at least {} terms, and its capacity is {}: {}",
         progress.layer, rank, term_count, required_count, capacity, cause);
     return CapacityExceeded(
         {kind, message, progress.step_index, progress.layer, rank, term_count, required_count, capacity});

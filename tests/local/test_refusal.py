@@ -37,6 +37,20 @@ def test_memory_refusal_keeps_the_operator(run_job, build_hubbard_job):
     assert_operator_is_unchanged(run_job, build_hubbard_job, refused, 1e-6)
 
 
+def test_memory_refusal_names_the_term_count_before_the_step(run_job):
+    # Large angles end a window after each round, so the step has counted more terms when it runs out of memory.
+    qubits = range(12)
+    job = {
+        "qubits": len(qubits),
+        "circuit": {"layers": [[{"pauli": f"{letter}{qubit}", "angle": 0.7} for qubit in qubits] for letter in "ZX"]},
+        "observable": [{"pauli": " ".join(f"Z{qubit}" for qubit in qubits), "coefficient": 1}],
+        "initial_states": ["0" * len(qubits)],
+        "truncation": {"cutoff": 0},
+    }
+    error = run_job(job, "--memory", "12MiB", exit_code=3)["error"]
+    assert (error["kind"], error["layer"], error["term_count"]) == ("memory", 0, 1)
+
+
 def test_memory_too_small_for_the_observable_is_refused_at_layer_0(run_job, build_hubbard_job):
     refused = run_job(build_hubbard_job(), "--memory", "100", exit_code=3)
     assert (refused["error"]["layer"], refused["points"][0]["steps"]) == (0, [])

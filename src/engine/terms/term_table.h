@@ -32,7 +32,6 @@ class TermTable {
   [[nodiscard]] TermStore& get_store() { return store_; }
   [[nodiscard]] const TermStore& get_store() const { return store_; }
   [[nodiscard]] const TermIndex& get_index() const { return index_; }
-  [[nodiscard]] ThreadPool& get_pool() const { return pool_; }
   [[nodiscard]] MemoryBudget& get_budget() const { return budget_; }
   // Counts the terms in the store.
   [[nodiscard]] uint64_t count_terms() const;
