@@ -26,7 +26,7 @@ One table for all threads of a worker, and lanes of independent classes (docs/ar
 parallel loops and no barrier between sub-rounds. Integer attenuations make a term's factor independent of the path
 that computed it; that is why lanes, waves and split rounds can be sized freely without changing a bit.
 
-The same structure gives the remedy that the design listed as untried: only crossing gates need an exchange. On
+The same structure gives a remedy for network latency: only crossing gates need an exchange. On
 `hubbard` at cutoff 3e-5 with 4 workers there are 12-15 one-way phases per layer, reductions included, against 22.5
 with a random hash, where every gate crosses.
 

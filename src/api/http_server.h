@@ -24,7 +24,6 @@ class HttpExchange {
 
   // The first call sends the header of a JSON response with status 200.
   void write_chunk(std::string_view data);
-  [[nodiscard]] bool is_streaming() const { return is_streaming_; }
   // After write_chunk, ends the stream instead; an error status then leaves it incomplete. Returns whether the
   // connection can take another request.
   bool finish_response(HttpResponse response);

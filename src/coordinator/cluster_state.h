@@ -111,7 +111,7 @@ struct ActiveRun {
   uint32_t failure_count = 0;
   double thread_seconds = 0;
   std::optional<double> data_missing_since;
-  std::string blocker;  // Why it cannot run on the present workers; the job is then paused.
+  std::string pause_reason;  // Why it cannot run on the present workers; the job is then paused.
   std::string message;
 };
 
@@ -130,7 +130,7 @@ struct ActiveJob {
   std::optional<double> last_run_seconds;
   double waiting_since = 0;
   WaitReason wait_reason = WaitReason::kThreads;
-  std::string blocker;
+  std::string pause_reason;
 
   bool has_loaded_outcomes = true;
   std::vector<uint32_t> unsaved_outcomes;

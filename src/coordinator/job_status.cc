@@ -12,15 +12,15 @@
 namespace paulimesh {
 namespace {
 
-const std::string& get_blocker(const ActiveJob& job) {
-  const auto run = std::ranges::find_if(job.runs, [](const auto& entry) { return !entry.second.blocker.empty(); });
-  return job.blocker.empty() && run != job.runs.end() ? run->second.blocker : job.blocker;
+const std::string& get_pause_reason(const ActiveJob& job) {
+  const auto run = std::ranges::find_if(job.runs, [](const auto& entry) { return !entry.second.pause_reason.empty(); });
+  return job.pause_reason.empty() && run != job.runs.end() ? run->second.pause_reason : job.pause_reason;
 }
 
 JobState get_active_state(const ClusterState& state, const ActiveJob& job) {
   if (state.adoption_deadline && job.record->is_computing) return JobState::kRunning;
   if (has_attempt(job)) return JobState::kRunning;
-  if (!job.task_error.empty() || (!get_blocker(job).empty() && job.record->started_at)) return JobState::kPaused;
+  if (!job.task_error.empty() || (!get_pause_reason(job).empty() && job.record->started_at)) return JobState::kPaused;
   // A recovery, and the storing of the result, are part of running.
   const bool is_in_transit =
       job.runs.empty() ? job.outcomes.size() >= job.end_run_index
@@ -52,7 +52,7 @@ std::string describe_save_delay(const ClusterState& state, const CheckpointRecor
 std::string describe_job(const ClusterState& state, const ActiveJob& job, JobState job_state) {
   constexpr double kSaveDelaySeconds = 2;
   if (!job.task_error.empty()) return job.task_error;
-  if (!get_blocker(job).empty()) return get_blocker(job);
+  if (!get_pause_reason(job).empty()) return get_pause_reason(job);
   if (state.adoption_deadline) return "a new leader is waiting for the workers to report";
   for (const auto& [run_index, run] : job.runs) {
     if (job_state == JobState::kQueued && !run.message.empty()) return run.message + "; " + describe_wait(job);

@@ -43,7 +43,7 @@ Completion load_outcomes(BlobStore& blobs, const TaskInput& input) {
   RunOutcomes outcomes;
   for (const FileReference& reference : input.record.outcome_batches) {
     try {
-      const nlohmann::json batch = nlohmann::json::parse(blobs.read_blob(reference));
+      const nlohmann::json batch = parse_record(blobs.read_blob(reference));
       for (const nlohmann::json& run : batch.at("runs")) {
         outcomes[run.at("index")] =
             std::make_shared<const RunOutcome>(RunOutcome{run.at("result"), run.at("statistics"), std::nullopt});

@@ -156,11 +156,11 @@ HeartbeatReply Leader::handle_heartbeat(Heartbeat heartbeat) {
 
 PollReply Leader::handle_poll(const PollRequest& request) {
   auto state = shared_.lock_as_leader();
-  const auto has_news = [&] {
+  const auto has_new_state = [&] {
     const WorkerState* worker = find_session(*state, request.key);
     return worker == nullptr || (worker->version != request.version && !state->adoption_deadline);
   };
-  if (has_news() || state.wait_for_worker(request.key.name, kPollSeconds, has_news)) {
+  if (has_new_state() || state.wait_for_worker(request.key.name, kPollSeconds, has_new_state)) {
     if (const WorkerState* worker = find_session(*state, request.key); worker != nullptr && shared_.has_lease()) {
       return {worker->version, build_desired_state(*state, *worker, request.known_epochs)};
     }

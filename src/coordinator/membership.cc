@@ -223,7 +223,7 @@ void update_membership(ClusterState& state) {
 }
 
 void isolate_unreachable_worker(ClusterState& state, const ActiveAttempt& attempt) {
-  // An accused worker weighs slightly more than its accuser.
+  // The unreachable worker scores slightly higher than the one that reports it.
   std::map<std::string, double> scores;
   for (const MemberState& member : attempt.members) {
     for (const std::string& name : member.worker->report.unreachable_peers) {

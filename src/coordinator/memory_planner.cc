@@ -147,10 +147,10 @@ void plan_waiting_run(ClusterState& state, ClusterLoad& load, ActiveJob& job, ui
 
 }  // namespace
 
-bool can_start_runs(const ActiveJob& job) { return job.blocker.empty() && job.has_loaded_outcomes; }
+bool can_start_runs(const ActiveJob& job) { return job.pause_reason.empty() && job.has_loaded_outcomes; }
 
 bool is_ready(const ClusterState& state, const ActiveJob& job, const ActiveRun& run) {
-  return can_start_runs(job) && run.attempt_id == 0 && run.blocker.empty() && !run.pending_outcome &&
+  return can_start_runs(job) && run.attempt_id == 0 && run.pause_reason.empty() && !run.pending_outcome &&
          run.retry_at <= state.now;
 }
 

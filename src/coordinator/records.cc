@@ -39,6 +39,15 @@ PAULIMESH_JSON_FIELDS(CheckpointRecord, job_id, run_index, step_index, layer, te
 PAULIMESH_JSON_FIELDS(WorkerRecord, identity, is_draining, was_up)
 PAULIMESH_JSON_FIELDS(TokenRecord, id, user, sha256, created_at)
 
+nlohmann::json parse_record(std::string_view text) {
+  nlohmann::json json = nlohmann::json::parse(text);
+  if (const uint32_t version = json.at("version"); version > kRecordVersion) {
+    throw std::runtime_error(
+        fmt::format("a stored record has version {}, but this coordinator reads up to {}", version, kRecordVersion));
+  }
+  return json;
+}
+
 template <typename Record>
 std::string encode_record(const Record& record) {
   nlohmann::json json = record;
@@ -48,12 +57,7 @@ std::string encode_record(const Record& record) {
 
 template <typename Record>
 Record decode_record(std::string_view text) {
-  const nlohmann::json json = nlohmann::json::parse(text);
-  if (const uint32_t version = json.at("version"); version > kRecordVersion) {
-    throw std::runtime_error(
-        fmt::format("a record in etcd has version {}, but this coordinator reads up to {}", version, kRecordVersion));
-  }
-  return json.get<Record>();
+  return parse_record(text).get<Record>();
 }
 
 #define PAULIMESH_INSTANTIATE_RECORD(Record)         \

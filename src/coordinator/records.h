@@ -110,10 +110,12 @@ struct TokenRecord {
   double created_at = 0;
 };
 
+// Throws std::runtime_error for a later version.
+nlohmann::json parse_record(std::string_view text);
+
 // Defined for the record types above.
 template <typename Record>
 std::string encode_record(const Record& record);
-// Throws std::runtime_error for a later version.
 template <typename Record>
 Record decode_record(std::string_view text);
 

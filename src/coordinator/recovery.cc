@@ -200,7 +200,7 @@ std::string append_missing_workers(const ClusterState& state, const std::string&
   return workers.empty() ? text : fmt::format("{} ({})", text, workers);
 }
 
-std::string find_run_blocker(ClusterState& state, const ActiveJob& job, uint32_t run_index, ActiveRun& run) {
+std::string find_run_pause_reason(ClusterState& state, const ActiveJob& job, uint32_t run_index, ActiveRun& run) {
   const JobRecord& record = *job.record;
   if (run.pending_outcome) {
     const bool is_delayed = state.now > run.waiting_since + kSaveDelaySeconds &&
@@ -246,7 +246,7 @@ nlohmann::json update_job(ClusterState& state, ActiveJob& job) {
     if (run.pending_outcome && !run.pending_checkpoint) {
       add_outcome(state, job, run_index, std::move(*run.pending_outcome));
     } else if (run.attempt_id == 0) {
-      run.blocker = find_run_blocker(state, job, run_index, run);
+      run.pause_reason = find_run_pause_reason(state, job, run_index, run);
     }
   }
   return nullptr;
@@ -266,14 +266,15 @@ void update_runs(ClusterState& state) {
     if (nlohmann::json error = update_job(state, job); !error.is_null()) {
       finish_job(state, job, JobState::kFailed, std::move(error));
     } else if (versions.empty()) {
-      job.blocker = no_workers;
+      job.pause_reason = no_workers;
     } else if (!versions.contains(record.arithmetic_version)) {
-      job.blocker = fmt::format("no worker has the job's arithmetic version {}; `resume --from-start` recomputes it",
-                                record.arithmetic_version);
+      job.pause_reason =
+          fmt::format("no worker has the job's arithmetic version {}; `resume --from-start` recomputes it",
+                      record.arithmetic_version);
     } else if (!is_inline(record.input) && count_copies(state, record.input.name) == 0) {
-      job.blocker = append_missing_workers(state, "the job file " + record.input.name + " is on no live worker");
+      job.pause_reason = append_missing_workers(state, "the job file " + record.input.name + " is on no live worker");
     } else {
-      job.blocker.clear();
+      job.pause_reason.clear();
     }
   }
 }

@@ -62,7 +62,7 @@ class ThreadPlanner {
     while (!queue.empty() && has_free_thread()) {
       UserQueue& user = *std::get<UserQueue*>(queue.top());
       queue.pop();
-      if (give_thread(user)) queue.push(make_entry(user));
+      if (assign_thread(user)) queue.push(make_entry(user));
     }
   }
 
@@ -83,7 +83,7 @@ class ThreadPlanner {
     bool is_busy = !list_attempts().empty();
     for (auto& [job_id, job] : state_.active_jobs) {
       is_busy |=
-          !job.runs.empty() && job.runs.begin()->second.is_recovering && job.runs.begin()->second.blocker.empty();
+          !job.runs.empty() && job.runs.begin()->second.is_recovering && job.runs.begin()->second.pause_reason.empty();
       if (job.runs.empty()) job.wait_reason = WaitReason::kEarlierJobs;
       if (find_next_run(job) &&
           (first_job == nullptr || job.record->sequence_number < first_job->record->sequence_number)) {
@@ -159,7 +159,7 @@ class ThreadPlanner {
   std::optional<uint32_t> find_next_run(ActiveJob& job) {
     if (!can_start_runs(job)) return std::nullopt;
     for (const auto& [run_index, run] : job.runs) {
-      if (run.attempt_id != 0 || run.pending_outcome || !run.blocker.empty()) continue;
+      if (run.attempt_id != 0 || run.pending_outcome || !run.pause_reason.empty()) continue;
       // A run that has started goes before the new ones.
       return run.awaits_turn && is_ready(state_, job, run) ? std::optional(run_index) : std::nullopt;
     }
@@ -237,7 +237,7 @@ class ThreadPlanner {
     }
   }
 
-  bool give_thread(UserQueue& user) {
+  bool assign_thread(UserQueue& user) {
     for (; user.job_index < user.jobs.size(); ++user.job_index, user.run_index = 0) {
       ActiveJob& job = *user.jobs[user.job_index];
       for (auto run = job.runs.lower_bound(user.run_index); run != job.runs.end(); ++run) {

@@ -9,7 +9,7 @@
 #include <vector>
 
 #include "engine/run_result.h"
-#include "storage/file_reference.h"
+#include "protocol/file_reference.h"
 
 namespace paulimesh {
 

@@ -4,7 +4,7 @@
 #include <string_view>
 
 #include "net/connection.h"
-#include "storage/file_reference.h"
+#include "protocol/file_reference.h"
 #include "storage/record.h"
 
 // Requests to the FileServer at `address` ("host:port"). They throw NetworkError, also for an invalid or missing copy.

@@ -4,7 +4,7 @@
 #include <string_view>
 
 #include "net/frame.h"
-#include "storage/file_reference.h"
+#include "protocol/file_reference.h"
 #include "storage/record.h"
 
 namespace paulimesh {

@@ -4,7 +4,7 @@
 #include <string>
 #include <string_view>
 
-#include "storage/file_reference.h"
+#include "protocol/file_reference.h"
 #include "storage/file_system.h"
 #include "storage/record.h"
 
