@@ -20,10 +20,10 @@ constexpr uint64_t kMinLanesPerThread = 4;
 
 // Lanes and messages get this fraction of the operator's size, at least kMinLaneBytes, and at most a third of the free
 // memory. The rest of the free memory stays for the new terms.
-constexpr uint64_t kLaneMemoryDivisor = 7;
-constexpr uint64_t kMinLaneBytes = 24 << 20;
+constexpr uint64_t kLaneMemoryDivisor = 10;
+constexpr uint64_t kMinLaneBytes = 12 << 20;
 // Each wave repeats all exchanges of a round, and their cost grows with the peers. See journal/scaling.md.
-constexpr uint64_t kMinLaneBytesPerPeer = 8 << 20;
+constexpr uint64_t kMinLaneBytesPerPeer = 4 << 20;
 constexpr uint64_t kMaxCountedPeers = 63;
 // The memory that a candidate takes in a crossing lane depends on the circuit, so each wave measures it.
 constexpr double kMinCandidateBytes = 200;
