@@ -39,6 +39,10 @@ with a random hash, where every gate crosses.
    rose; waves shrank to one lane and a random hash needed 1,640 phases per layer.
 3. Measuring only waves whose lanes are new: 22.5 phases per layer, the dense job fits, and `heisenberg` on 4 workers
    takes 45 bytes per term. The minimum of 24 MiB per worker accounts for 5 of them.
+4. With a seventh of the operator and 24 MiB, lanes and candidate lists of that job still peaked at 43 MB on a worker with
+   a planned hash and 58 MB with a random one, beside about 150 MB of terms. With a tenth and 12 MiB they peak at 23 and
+   27 MB, and a layer takes 125 exchanges in place of 65. On one worker with 32 threads they take 27 of 695 MB. The floor
+   for each peer went from 8 to 4 MiB at the same time, for the full-size job's 260 GB; that job was not run again.
 
 ## Exchanges for each wave
 
