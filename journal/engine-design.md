@@ -66,3 +66,10 @@ separate machines, with a receiver that reads in the background.
 Z on 22 qubits under 22 X rotations at cutoff 0 is one class of 4.2e6 terms: 644 bytes per term on one thread. Applying
 such a round in halves fixes every round that starts with a large class. The first round grows from one term, which
 nothing announces, and still peaks at 412 bytes per term.
+
+## Bytes for each crossing branch
+
+A request is a length byte, the key without trailing zeros and the coefficient; a reply is two bits and mostly a
+coefficient. `hubbard` on 64 workers took 28.2 bytes against a target of 28, and 26.9 on 4. I blamed the six-byte section
+headers and made them varints: 28.0. So the rest of the difference is longer keys and more replies with values across the
+cuts of a fine partition. Sending the low byte of each mode with two counts for the high bits would save about 1.7 bytes.
