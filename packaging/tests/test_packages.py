@@ -73,7 +73,7 @@ def test_wheel(tmp_path):
     library_paths = map(Path, re.findall(r"=> (\S+)", run_command("ldd", binary, directory=tmp_path)))
     system_libraries = {path.name for path in library_paths if not path.is_relative_to(tmp_path)}
     assert system_libraries <= {"libc.so.6", "libm.so.6"}
-    assert_has_licenses(binary.parents[1] / "licenses", "libssl3", "libstdc++6", "zlib1g")
+    assert_has_licenses(binary.parents[1] / "licenses", "libssl3", "libstdc++6", "libzstd1")
 
 
 def test_git_url(tmp_path):

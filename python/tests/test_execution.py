@@ -81,7 +81,9 @@ def test_cancel_keeps_a_finished_result(cluster):
 
 def test_keyboard_interrupt_stops_a_local_run():
     script = f"""
-import os, paulimesh
+import signal, paulimesh
+# A process that a shell starts in the background inherits an ignored SIGINT.
+signal.signal(signal.SIGINT, signal.default_int_handler)
 handle = paulimesh.submit({build_long_job()!r}, threads=1)
 try:
     print("waiting", flush=True)
