@@ -13,6 +13,8 @@ from sample_jobs import build_ising_job, build_long_job, build_rotation_job, wai
 
 import paulimesh
 
+STORED_RESULT_PATHS = sorted(Path(__file__).resolve().parents[2].glob("tests/cluster/fixtures/*/results/*.json"))
+
 
 def test_run_returns_arrays(cluster):
     result = paulimesh.run(build_rotation_job(initial_states=["0", "1"]), cluster)
@@ -169,3 +171,11 @@ def test_paths_may_start_with_a_tilde(tmp_path, monkeypatch):
     (tmp_path / "job.json").write_text(json.dumps(build_rotation_job()))
     assert paulimesh.run("~/job.json").values[0, 0, 0] == pytest.approx(np.cos(0.3))
     assert paulimesh.Cluster("~/cluster.json").path == str(tmp_path / "cluster.json")
+
+
+@pytest.mark.parametrize("path", STORED_RESULT_PATHS, ids=lambda path: f"{path.parents[1].name}-{path.stem}")
+def test_results_of_released_versions_load(path):
+    document = json.loads(path.read_text())
+    result = paulimesh.load_result(path)
+    assert result.state == document["state"]
+    assert result.to_dataframe()["value"].tolist() == np.ravel(document["points"][0]["values"]).tolist()
