@@ -112,7 +112,7 @@ $(addprefix test-unit-,$(VARIANTS)): test-unit-%: compile-%
 
 $(addprefix test-system-,$(VARIANTS)): test-system-%: compile-% .venv/installed
 	PAULIMESH_BINARY=$(CURDIR)/$(DIRECTORY_$*)/bin/paulimesh $(PREFIX_$*) $(PYTEST) \
-	  --numprocesses=$(TEST_JOBS) $(if $(OPTIONS_$*),-m "not large") tests
+	  --numprocesses=$(TEST_JOBS) --dist=worksteal $(if $(OPTIONS_$*),-m "not large") tests
 
 test-python: compile-release .venv/installed
 	$(PYTEST) python/tests
