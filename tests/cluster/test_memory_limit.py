@@ -12,7 +12,9 @@ import pytest
 from cluster_jobs import compute_reference, distribute_job, make_chain_job
 
 MEBIBYTE = 2**20
-MEMORY_LIMIT_BYTES = 80 * MEBIBYTE
+MEMORY_LIMIT_BYTES = 60 * MEBIBYTE
+# Buffers grow with the limit, so only a refusal slightly below it shows that the operator nearly fills the memory.
+INSUFFICIENT_MEMORY_BYTES = 52 * MEBIBYTE
 
 
 def read_peak_resident_bytes(pid):
@@ -59,6 +61,9 @@ def test_worst_case_exchange_stays_within_memory_limit(start_cluster):
     assert result["points"] == compute_reference(job)["points"]
     assert result["statistics"]["remote_branch_count"] > 0.3 * result["statistics"]["branch_count"]
     assert max(assert_peaks_within_limit(cluster)) > 0.7 * MEMORY_LIMIT_BYTES
+    cluster.stop_processes()
+    cluster.start_processes("--memory", INSUFFICIENT_MEMORY_BYTES)
+    assert cluster.wait_for_result(cluster.submit_job(job), exit_code=3)["error"]["kind"] == "memory"
 
 
 @pytest.mark.large
