@@ -391,7 +391,7 @@ components:
         leader: {type: string}
         policy: {enum: [fair, fifo]}
         job_counts: {type: object, additionalProperties: {type: integer}}
-        under_replicated_job_count: {type: integer}
+        under_replicated_job_count: {type: [integer, "null"]}
         workers: {type: array, items: {$ref: "#/components/schemas/Worker"}}
     Worker:
       type: object

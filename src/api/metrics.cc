@@ -23,9 +23,9 @@ void add_cluster_gauges(prometheus::Registry& registry, Leader& leader) {
         .Add({})
         .Set(static_cast<double>(state->inline_blob_bytes));
   }
-  add_gauge(registry, "under_replicated_jobs", "Jobs with a file that has too few copies.")
-      .Add({})
-      .Set(status.at("under_replicated_job_count"));
+  if (const nlohmann::json& job_count = status.at("under_replicated_job_count"); !job_count.is_null()) {
+    add_gauge(registry, "under_replicated_jobs", "Jobs with a file that has too few copies.").Add({}).Set(job_count);
+  }
   auto& jobs = add_gauge(registry, "jobs", "Active jobs.");
   for (const auto& [state, count] : status.at("job_counts").items()) jobs.Add({{"state", state}}).Set(count);
   auto& workers = add_gauge(registry, "workers", "Known workers.");

@@ -193,6 +193,7 @@ struct ClusterState {
   std::set<std::string> pinned_files;                                       // Uploads that no record names yet.
   std::set<std::string> jobs_with_changed_files;
   std::set<std::string> jobs_with_missing_copies;
+  bool has_counted_copies = false;  // Whether jobs_with_missing_copies is complete.
   std::string repair_cursor;
   double repaired_at = 0;
 

@@ -205,7 +205,8 @@ nlohmann::json build_cluster_status(const ClusterState& state) {
   }
   nlohmann::json status = {{"policy", state.options.policy == SchedulingPolicy::kFairShare ? "fair" : "fifo"},
                            {"job_counts", job_counts},
-                           {"under_replicated_job_count", state.jobs_with_missing_copies.size()}};
+                           {"under_replicated_job_count", nullptr}};
+  if (state.has_counted_copies) status["under_replicated_job_count"] = state.jobs_with_missing_copies.size();
   status["workers"] = std::move(workers);
   return status;
 }

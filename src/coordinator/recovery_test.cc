@@ -176,6 +176,18 @@ TEST_F(RecoveryTest, KeptOperatorStaysUntilTheJobIsDeleted) {
   EXPECT_EQ(cluster.etcd.size(), cluster.workers.size());
 }
 
+TEST_F(RecoveryTest, NewLeaderReportsNoCompleteReplicationWhileCopiesAreMissing) {
+  SimulatedJob job;
+  job.settings.keep_operator = true;
+  start_job(2, job);
+  ASSERT_TRUE(cluster.run_until_state(job_id, JobState::kSucceeded));
+  cluster.kill_worker("w0");
+  cluster.replace_leader();
+  const auto is_replicated = [&] { return build_cluster_status(cluster.state).at("under_replicated_job_count") == 0; };
+  ASSERT_TRUE(cluster.run_until(is_replicated));
+  expect_two_copies();
+}
+
 TEST_F(RecoveryTest, DeletesOrphansOfItsOwnStoreOnly) {
   const std::string foreign_name = "ffffffff-0000000000000009-result";
   cluster.workers.at("w0").files = {foreign_name, make_file_name(cluster.state, "0000000000000009", "result")};

@@ -193,6 +193,7 @@ void reconcile_files(ClusterState& state) {
   for (size_t count = 0; count < kMaxJobCountPerUpdate && job_id != queue.end(); ++count) {
     job_id = reconcile_job_files(state, *job_id) ? queue.erase(job_id) : std::next(job_id);
   }
+  state.has_counted_copies = state.has_loaded_finished_jobs && job_id == queue.end();
 }
 
 std::vector<WorkerAddress> choose_upload_targets(ClusterState& state, const std::string& file_name, uint64_t size_bytes,
