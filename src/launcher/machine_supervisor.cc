@@ -5,6 +5,7 @@
 #include <csignal>
 #include <mutex>
 #include <optional>
+#include <system_error>
 #include <thread>
 
 #include <fmt/format.h>
@@ -78,6 +79,7 @@ class MachineSupervisor {
     do {
       // The other daemons first, since a step of the etcd member may wait for timeouts.
       for (auto process = processes_.rbegin(); process != processes_.rend(); ++process) reconcile_process(*process);
+      if (has_unpublished_state_) try_publish_state();
     } while (sigtimedwait(&stop_signals, nullptr, &kPollInterval) < 0);
     stop_processes(serialize_processes(processes_));
     log_event("machine_stopped", {{"name", machine_.name}});
@@ -131,9 +133,19 @@ class MachineSupervisor {
       }
       if (process.handle.pid == previous_pid) return;
       log_event("process_started", {{"name", process.name}, {"pid", process.handle.pid}, {"log", process.log_path}});
-      publish_state();
+      try_publish_state();
     } catch (const std::exception& error) {
       log_warning("process_start_failed", {{"name", process.name}, {"message", error.what()}});
+    }
+  }
+
+  // `machine stop` and the next supervisor find the daemons only through the state file, so a failed write is retried.
+  void try_publish_state() {
+    try {
+      publish_state();
+      has_unpublished_state_ = false;
+    } catch (const std::system_error& error) {
+      if (!std::exchange(has_unpublished_state_, true)) log_warning("state_not_stored", {{"message", error.what()}});
     }
   }
 
@@ -155,6 +167,7 @@ class MachineSupervisor {
   TlsFiles tls_;
   std::optional<EtcdMember> etcd_member_;
   std::optional<bool> is_etcd_voting_;
+  bool has_unpublished_state_ = false;
   std::vector<ManagedProcess> processes_;  // The etcd member, if any, is first.
   std::mutex mutex_;
   ManagedProcess published_etcd_process_;  // Guarded by mutex_.

@@ -2,6 +2,7 @@ import shutil
 
 import pytest
 from local_cluster import LocalCluster
+from small_disk import mount_small_disk
 
 
 def stop_and_inspect(cluster):
@@ -26,6 +27,13 @@ def start_cluster(tmp_path):
         cluster.stop_processes()
     for cluster in clusters:
         stop_and_inspect(cluster)
+
+
+@pytest.fixture
+def small_disk(tmp_path):
+    """A file system that can be filled. Request it before a cluster fixture, so that it outlives the cluster."""
+    with mount_small_disk(tmp_path / "small-disk") as disk:
+        yield disk
 
 
 @pytest.fixture(scope="session")

@@ -5,12 +5,13 @@ import json
 import random
 import shutil
 import subprocess
+import time
 from pathlib import Path
 
 import pytest
 from api_session import ApiSession
 from cluster_jobs import compute_reference, distribute_job, get_binary, make_chain_job
-from local_cluster import CRASH_REPORTS, ClusterClient, is_alive, kill_pids, run_binary, wait_until
+from local_cluster import CRASH_REPORTS, ClusterClient, is_alive, is_running, kill_pids, run_binary, wait_until
 
 ALL_ROLES = ["etcd", "coordinator", "worker"]
 ETCD_STATUS_PORT = 7704
@@ -40,7 +41,9 @@ class Deployment:
     def start_machines(self, names, *arguments):
         for name in names:
             self.started_names.add(name)
-            (self.directory / "data" / name / "logs/supervisor.log").unlink(missing_ok=True)
+            log_path = self.directory / "data" / name / "logs/supervisor.log"
+            if log_path.exists():  # wait_until_ready reads the current log, and the teardown all of them.
+                log_path.rename(log_path.with_name(f"supervisor-{time.time_ns()}.log"))
             run_binary("machine", "start", self.path, "--name", name, "--background", *arguments)
 
     def stop_machines(self, names):
@@ -73,12 +76,16 @@ class Deployment:
         wait_until(lambda: all(map(is_voting, set(names) - {"w"})), f"the etcd members of {names} vote")
 
     def wait_until_repaired(self, lost_name):
-        wait_until(lambda: self.client.get_workers()[lost_name]["state"] == "down", f"{lost_name} is down")
+        """Wait for the status that operators are told to wait for, and check it against the disks."""
 
-        def count_file_holders():
-            return collections.Counter(path.name for path in self.directory.glob("data/*/*/files/[!_]*"))
+        def is_repaired():
+            status = self.client.fetch_document("/v1/cluster")
+            states = {worker["name"]: worker["state"] for worker in status["workers"]}
+            return states[lost_name] == "down" and status["under_replicated_job_count"] == 0
 
-        wait_until(lambda: min(count_file_holders().values()) >= 2, "every file has two copies")
+        wait_until(is_repaired, f"{lost_name} is down and no job lacks copies")
+        copy_counts = collections.Counter(path.name for path in self.directory.glob("data/*/*/files/[!_]*"))
+        assert min(copy_counts.values()) >= 2
 
     def run_job(self, worker_count):
         job = distribute_job(make_chain_job(repeat=5, checkpoint={"keep_operator": True}), worker_count)
@@ -126,6 +133,20 @@ def test_add_worker_and_restart_machines_in_turn(deployment):
         deployment.start_machines(name)
         deployment.wait_until_ready(name)
     deployment.assert_job_extends(job_id)
+
+
+def test_supervisor_records_daemon_that_restarted_on_full_disk(small_disk, deployment):
+    small_disk.link_directory(deployment.directory / "data/w")
+    deployment.configure_machines("abc", worker_names="w")
+    deployment.start_machines("w")
+    deployment.wait_until_ready("w")
+    incarnation = deployment.client.get_workers()["w"]["incarnation"]
+    with small_disk.exhaust_space():
+        kill_pids(deployment.list_pids("w")[1:])
+        wait_until(lambda: deployment.client.get_workers()["w"]["incarnation"] != incarnation, "w restarts")
+    wait_until(
+        lambda: is_running(deployment.list_pids("w")[-1], deployment.directory), "processes.json names the new worker"
+    )
 
 
 def test_replace_destroyed_machine_under_another_name(deployment):
