@@ -52,3 +52,6 @@ apart.
 - `long_range` spends 40% on testing weak gates that fail. Terms could sleep until their next strong gate.
 - A dense butterfly path for large angles. With folds after every round, `heisenberg` spends its time on insertion and
   page faults, not on lookups, and its classes are sparse.
+
+The tag `baseline` is 676d76c, the first commit that ran a job on a cluster from start to finish. It already has the
+second row of the table of steps.
