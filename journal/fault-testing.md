@@ -66,7 +66,42 @@ sees one. `test_paused_leader_is_fenced` passed without fencing, apparently beca
 the paused leader and ran there on waking; it now waits for the next leader first, and fails with that bug.
 Starting etcd members from their disks in index order makes `test_write_survives_on_one_etcd_disk` lose its job.
 
+## Review of changed tests
+
+A reviewer (a model) who had written neither the code nor the tests read every change to `tests/cluster`, and ran the
+earlier versions of the memory, replacement, gradient and index ceiling tests on 0acd1d8.
+
+| Change | Evidence | Verdict |
+|---|---|---|
+| Memory limit from 96 to 80 MiB, after the check that the peak exceeds 70% had failed | That check fails at both limits (66.3 and 55.8 MiB), because buffers grow with the limit. Without the slow receiver, the job is refused at 52 and 56 MiB and succeeds at 60 to 72 | No fault hidden, but memory was never nearly full. The limit is now 60 MiB with the same checks, and the job must be refused at 52 MiB. It passed 4 of 4 runs |
+| Wait for repair before the second machine is lost | Without it the job never ends (3 of 3): the second loss comes seconds after the first, which the guarantees exclude | The wait is right, but it read the disks instead of the status that operators are told to wait for, and that **hid a fault**: a new leader reported `under_replicated_job_count` 0 while files had one copy. The count is now null until it is complete. The test waits for the status and then checks the disks |
+| The supervisor's log is deleted at each start | The teardown searches these logs for sanitizer reports | Weaker. Earlier logs are now kept |
+| Gradient job from 0.5 to 0.2 s; index ceiling job from 20 to 6 repetitions | The earlier sizes pass. The assertions are unchanged, and fail if the crash or the refusal misses the job | As strict |
+| A sixteenth of the terms under sanitizers | Release builds keep their sizes and capacities, except for 1,489 instead of 1,500 in one test. Under TSan, seeds 0 and 1 still had 13 jobs, 15 recoveries and a refusal | Accepted. The sanitizers see only small operators on a cluster |
+| Frame header from 48 to 56 bytes | The header had gained a timestamp | Correct |
+| Six faults for each seed, the fencing test's wait for a leader, results of paused jobs, two more history checks | | Stricter |
+| `PAULIMESH_TEST_TIMEOUT` | Its default is the earlier 180 s, and neither the Makefile nor CI sets it | As strict |
+
+## Full disks
+
+The seeds simulate a full disk with `RLIMIT_FSIZE` (EFBIG). `test_full_disk.py` and one deployment test use a tmpfs
+(ENOSPC), and are skipped where user namespaces are disabled. The cases with supervised etcd members were run once.
+
+| What is full | Outcome |
+|---|---|
+| The workers' disk, in blocks or in inodes | Saves are delayed with a message. Killed workers restore from the full disk, and the values are identical |
+| The disk of a whole local cluster | The etcd members exit, and requests get 503. Once there is space, `cluster up` continues every accepted job |
+| One or all three supervised machines | Their etcd members exit, and return by themselves once there is space. The job is not restarted |
+| A machine whose daemon is restarted meanwhile | **Fault**: `processes.json` kept the old process id for good. The write is now retried |
+| A machine or local cluster that is being started | The command fails and names the file. This counts as a lost machine, and is documented |
+
+## Packages
+
+Built from 0acd1d8 and run outside the checkout. The Debian package was installed with apt in a minimal Debian 12 root,
+where three supervisors ran as the user `paulimesh`. The wheel was installed in a new virtual environment, where
+`cluster up` started three workers. In both, the `points` of `examples/hubbard.json` equalled those of `paulimesh run`.
+The unit file was not run under systemd.
+
 ## Not covered locally
 
-Network partitions, packet loss, slow disks and the loss of unsynced writes. A full disk is simulated with
-`RLIMIT_FSIZE` (EFBIG), not ENOSPC.
+Network partitions, packet loss, slow disks and the loss of unsynced writes.
