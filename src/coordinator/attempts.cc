@@ -202,6 +202,12 @@ bool has_entered_epoch(const ActiveAttempt& attempt, const MemberState& member) 
          member.report->phase != AttemptPhase::kStarting;
 }
 
+bool has_completed_resize(const ActiveAttempt& attempt) {
+  return std::ranges::all_of(attempt.members, [&](const MemberState& member) {
+    return member.share == 0 || has_entered_epoch(attempt, member);
+  });
+}
+
 bool is_steady(const ActiveAttempt& attempt) {
   return attempt.directive == Directive::kRun && std::ranges::all_of(attempt.members, [&](const MemberState& member) {
            return member.share > 0 && has_entered_epoch(attempt, member) && !has_ended(member.report->phase);

@@ -34,6 +34,8 @@ MemberState* find_member(ActiveAttempt& attempt, const WorkerState& worker);
 ActiveRun& get_run(ClusterState& state, const ActiveAttempt& attempt);
 // Whether the member has entered the attempt's present epoch and finished starting.
 bool has_entered_epoch(const ActiveAttempt& attempt, const MemberState& member);
+// Whether every member with a positive share has entered the epoch, so that the leaving ones hold no terms.
+bool has_completed_resize(const ActiveAttempt& attempt);
 // Whether all members are computing, or waiting for memory, in the present epoch, and none has to stop.
 bool is_steady(const ActiveAttempt& attempt);
 bool has_attempt(const ActiveJob& job);

@@ -118,9 +118,11 @@ void end_adoption(ClusterState& state) {
     std::vector<const WorkerState*> departed_workers;
     for (const MemberState& member : attempt.members) {
       if (member.worker->reported_attempt_ids.contains(attempt_id)) continue;
-      if (member.share == 0) {
+      // Until the resize is complete, a leaving member holds terms.
+      if (member.share == 0 && has_completed_resize(attempt)) {
         departed_workers.push_back(member.worker);
-      } else if (!member.worker->is_up || std::ranges::any_of(attempt.members, [&](const MemberState& other) {
+      } else if (member.share == 0 || !member.worker->is_up ||
+                 std::ranges::any_of(attempt.members, [&](const MemberState& other) {
                    return has_entered_epoch(attempt, other) || (!member.is_joining && other.is_joining);
                  })) {
         attempt.lost_worker = member.worker->get_name();

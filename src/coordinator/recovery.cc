@@ -64,9 +64,9 @@ void update_progress(ClusterState& state, JobRecord& record, ActiveRun& run, Act
 }
 
 void release_departed_members(ClusterState& state, ActiveAttempt& attempt) {
+  if (!has_completed_resize(attempt)) return;
   std::vector<const WorkerState*> workers;
   for (const MemberState& member : attempt.members) {
-    if (member.share > 0 && !has_entered_epoch(attempt, member)) return;
     if (member.report && member.report->phase == AttemptPhase::kLeft) workers.push_back(member.worker);
   }
   for (const WorkerState* worker : workers) remove_member(state, attempt, *worker);

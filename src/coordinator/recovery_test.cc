@@ -57,6 +57,18 @@ TEST_F(RecoveryTest, SavedLayerAlwaysHasTwoCopiesAndNoFileOutlivesTheJob) {
   EXPECT_EQ(cluster.count_files(), 0);
 }
 
+TEST_F(RecoveryTest, NewLeaderRestartsAMoveWhoseSourceRestarted) {
+  start_job(1);
+  const std::string source = get_status().workers.front();
+  cluster.kill_worker(source);
+  set_worker_draining(cluster.state, source, true);
+  ASSERT_TRUE(cluster.run_until([&] { return cluster.count_events("attempt_resized") == 1; }, 1));
+  cluster.replace_leader();
+  cluster.restart_worker(source);
+  EXPECT_TRUE(cluster.run_until([&] { return cluster.count_events("recovery_started") == 1; }, 5));
+  EXPECT_TRUE(cluster.run_until_state(job_id, JobState::kSucceeded));
+}
+
 TEST_F(RecoveryTest, LostWorkerRestartsFromSavedLayerAndItsCopiesAreReplaced) {
   start_job(4);
   const uint64_t saved_layer = *get_status().saved_layer;
