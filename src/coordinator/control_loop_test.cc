@@ -31,6 +31,32 @@ TEST(SchedulerTest, DividesThreadsBetweenUsersAndNotJobs) {
   EXPECT_NEAR(cluster.get_status(job_ids.back()).thread_count, 8, 1);
 }
 
+TEST(SchedulerTest, KeepsEachAttemptOnWorkersOfOneSourceDigest) {
+  SimulatedCluster cluster(4, 4, 10 * kMemoryBytes);
+  size_t index = 0;
+  for (auto& [name, worker] : cluster.workers) {
+    cluster.kill_worker(name);
+    worker.identity.source_digest = index++ % 2 == 0 ? "old" : "new";
+    cluster.restart_worker(name);
+  }
+  cluster.advance_time(1);
+  SimulatedJob fixed_job{.user = "bob"};
+  fixed_job.settings.worker_count = 2;
+  const std::vector job_ids{cluster.submit_job(fixed_job), cluster.submit_job(make_large_job("ada", 1000))};
+  size_t max_member_count = 0;
+  EXPECT_TRUE(cluster.run_until([&] {
+    for (const auto& [attempt_id, attempt] : cluster.state.attempts) {
+      std::set<std::string> digests;
+      for (const MemberState& member : attempt.members) digests.insert(member.worker->get_identity().source_digest);
+      EXPECT_THAT(digests, SizeIs(1));
+      max_member_count = std::max(max_member_count, attempt.members.size());
+    }
+    return std::ranges::all_of(job_ids,
+                               [&](const auto& id) { return cluster.get_status(id).state == JobState::kSucceeded; });
+  }));
+  EXPECT_EQ(max_member_count, 2);
+}
+
 TEST(SchedulerTest, StartsAUsersJobsByPriority) {
   SimulatedCluster cluster(1, 1, kMemoryBytes);
   const std::string low_id = cluster.submit_job({});

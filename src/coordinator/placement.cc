@@ -72,6 +72,57 @@ Placement assign_shares(const std::vector<Candidate>& candidates, double memory_
   return placement;
 }
 
+// There are several groups during an upgrade. The one with the most free threads is first.
+std::vector<std::vector<Candidate>> group_by_source_digest(const std::vector<Candidate>& candidates) {
+  std::vector<std::vector<Candidate>> groups;
+  const auto get_digest = [](const Candidate& candidate) -> const std::string& {
+    return candidate.load->worker->get_identity().source_digest;
+  };
+  for (const Candidate& candidate : candidates) {
+    const auto group = std::ranges::find_if(
+        groups, [&](const auto& other) { return get_digest(other.front()) == get_digest(candidate); });
+    (group == groups.end() ? groups.emplace_back() : *group).push_back(candidate);
+  }
+  std::ranges::stable_sort(groups, std::greater(), [](const std::vector<Candidate>& group) {
+    int64_t free_thread_count = 0;
+    for (const Candidate& candidate : group) free_thread_count += std::max(candidate.load->free_thread_count, 0);
+    return free_thread_count;
+  });
+  return groups;
+}
+
+Placement select_members(const ClusterState& state, const PlacementRequest& request,
+                         std::vector<Candidate> candidates) {
+  const std::optional<uint32_t> fixed_count = request.record->settings.worker_count;
+  const size_t min_count = std::min<size_t>(fixed_count.value_or(request.min_worker_count), candidates.size());
+  if (min_count == 0) return {};
+  if (min_count < fixed_count && min_count < get_job_capacity(state, *request.record).worker_count) return {};
+  const size_t max_count = fixed_count ? min_count : candidates.size();
+  const auto memory_bytes = static_cast<double>(request.memory_bytes);
+  const double share_bytes = kMemorySlack * memory_bytes / static_cast<double>(min_count);
+  std::ranges::partial_sort(candidates, candidates.begin() + min_count, {}, [&](const Candidate& candidate) {
+    const WorkerLoad& worker = *candidate.load;
+    const double thread_count = worker.worker->get_identity().thread_count;
+    const bool has_thread = worker.free_thread_count > 0 || (candidate.is_preferred && request.attempt != nullptr);
+    return std::tuple(candidate.available_bytes < share_bytes, has_thread ? 0 : 1 - worker.free_thread_count,
+                      worker.worker->slow_until > state.now, !candidate.is_preferred,
+                      (worker.thread_demand + 1) / thread_count, -candidate.available_bytes, &worker);
+  });
+  size_t count = min_count;
+  if (candidates[min_count - 1].available_bytes < share_bytes) {
+    // A present member is kept over a slightly larger worker, since fewer terms then move.
+    std::ranges::stable_sort(candidates, {}, [&](const Candidate& candidate) {
+      return -candidate.available_bytes * (candidate.is_preferred && !fixed_count ? kMemorySlack : 1);
+    });
+    double total_bytes = 0;
+    for (count = 0; count < max_count && (count < min_count || total_bytes < kMemorySlack * memory_bytes); ++count) {
+      total_bytes += candidates[count].available_bytes;
+    }
+  }
+  candidates.resize(count);
+  return assign_shares(candidates, memory_bytes);
+}
+
 uint64_t get_initial_bytes(const ClusterLoad& load) {
   uint64_t bytes = kMaxInitialBytes;
   for (const WorkerLoad& worker : load.workers) {
@@ -121,35 +172,11 @@ void ClusterLoad::remove_attempt(const ActiveAttempt& attempt) {
 }
 
 Placement find_placement(const ClusterState& state, ClusterLoad& load, const PlacementRequest& request) {
-  std::vector<Candidate> candidates = list_candidates(state, load, request);
-  const std::optional<uint32_t> fixed_count = request.record->settings.worker_count;
-  const size_t min_count = std::min<size_t>(fixed_count.value_or(request.min_worker_count), candidates.size());
-  if (min_count == 0) return {};
-  if (min_count < fixed_count && min_count < get_job_capacity(state, *request.record).worker_count) return {};
-  const size_t max_count = fixed_count ? min_count : candidates.size();
-  const auto memory_bytes = static_cast<double>(request.memory_bytes);
-  const double share_bytes = kMemorySlack * memory_bytes / static_cast<double>(min_count);
-  std::ranges::partial_sort(candidates, candidates.begin() + min_count, {}, [&](const Candidate& candidate) {
-    const WorkerLoad& worker = *candidate.load;
-    const double thread_count = worker.worker->get_identity().thread_count;
-    const bool has_thread = worker.free_thread_count > 0 || (candidate.is_preferred && request.attempt != nullptr);
-    return std::tuple(candidate.available_bytes < share_bytes, has_thread ? 0 : 1 - worker.free_thread_count,
-                      worker.worker->slow_until > state.now, !candidate.is_preferred,
-                      (worker.thread_demand + 1) / thread_count, -candidate.available_bytes, &worker);
-  });
-  size_t count = min_count;
-  if (candidates[min_count - 1].available_bytes < share_bytes) {
-    // A present member is kept over a slightly larger worker, since fewer terms then move.
-    std::ranges::stable_sort(candidates, {}, [&](const Candidate& candidate) {
-      return -candidate.available_bytes * (candidate.is_preferred && !fixed_count ? kMemorySlack : 1);
-    });
-    double total_bytes = 0;
-    for (count = 0; count < max_count && (count < min_count || total_bytes < kMemorySlack * memory_bytes); ++count) {
-      total_bytes += candidates[count].available_bytes;
-    }
+  for (std::vector<Candidate>& candidates : group_by_source_digest(list_candidates(state, load, request))) {
+    if (Placement placement = select_members(state, request, std::move(candidates)); !placement.empty())
+      return placement;
   }
-  candidates.resize(count);
-  return assign_shares(candidates, memory_bytes);
+  return {};
 }
 
 PlacementRequest make_start_request(const ClusterState& state, ClusterLoad& load, const ActiveJob& job,
@@ -206,7 +233,10 @@ bool can_join(const WorkerLoad& load, const JobRecord& record, const ActiveAttem
   // A worker that has left the attempt has to forget it first.
   const bool has_left = attempt != nullptr && worker.reported_attempt_ids.contains(attempt->plan->attempt_id) &&
                         !worker.attempt_ids.contains(attempt->plan->attempt_id);
-  return load.is_usable && worker.get_identity().arithmetic_version == record.arithmetic_version && !has_left;
+  const WorkerIdentity& identity = worker.get_identity();
+  const bool is_compatible = attempt == nullptr || attempt->members.empty() ||
+                             attempt->members.front().worker->get_identity().source_digest == identity.source_digest;
+  return load.is_usable && identity.arithmetic_version == record.arithmetic_version && is_compatible && !has_left;
 }
 
 int64_t get_reserved_bytes(const ActiveAttempt& attempt, const MemberState& member) {

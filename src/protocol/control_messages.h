@@ -84,7 +84,8 @@ PAULIMESH_JSON_FIELDS(SavedPart, epoch, step_index, layer, term_count, part_inde
 PAULIMESH_JSON_FIELDS(AttemptReport, attempt_id, epoch, phase, message, step_index, step_count, layer, layer_count,
                       term_count, memory_bytes, required_memory_bytes, step_seconds, busy_seconds, straggler,
                       saved_part, capacity_error, result, statistics)
-PAULIMESH_JSON_FIELDS(WorkerIdentity, worker, machine, disk_id, arithmetic_version, thread_count, memory_bytes)
+PAULIMESH_JSON_FIELDS(WorkerIdentity, worker, machine, disk_id, arithmetic_version, thread_count, memory_bytes,
+                      source_digest)
 PAULIMESH_JSON_FIELDS(WorkerReport, attempts, memory_used_bytes, disk_free_bytes, disk_error, unreachable_peers)
 PAULIMESH_JSON_FIELDS(SessionKey, name, incarnation, leader_term)
 PAULIMESH_JSON_FIELDS(Registration, protocol_version, identity, file_names, orders)

@@ -143,6 +143,8 @@ struct WorkerIdentity {
   uint32_t arithmetic_version = 0;
   uint32_t thread_count = 1;
   uint64_t memory_bytes = 0;  // Available to attempts.
+  // Of the sources that define the messages between members. All members of an attempt have the same.
+  std::string source_digest{};
 };
 
 struct WorkerReport {

@@ -75,7 +75,8 @@ void run_worker_daemon(const WorkerOptions& options) {
                                 .disk_id = store.get_disk_id(),
                                 .arithmetic_version = kArithmeticVersion,
                                 .thread_count = options.thread_count,
-                                .memory_bytes = settings.memory_bytes};
+                                .memory_bytes = settings.memory_bytes,
+                                .source_digest = PAULIMESH_SOURCE_DIGEST};
   DelegateProxy delegate;
   WorkerSession session(config, identity, store.list_file_names(), delegate);
   store.set_inventory_observer([&](const std::string& name, bool is_present) {
