@@ -65,7 +65,10 @@ TEST_F(RecoveryTest, NewLeaderRestartsAMoveWhoseSourceRestarted) {
   ASSERT_TRUE(cluster.run_until([&] { return cluster.count_events("attempt_resized") == 1; }, 1));
   cluster.replace_leader();
   cluster.restart_worker(source);
-  EXPECT_TRUE(cluster.run_until([&] { return cluster.count_events("recovery_started") == 1; }, 5));
+  ASSERT_TRUE(cluster.run_until([&] { return cluster.count_events("recovery_started") == 1; }, 5));
+  // Unlike the model, a real joining member reports nothing while the source's process is alive.
+  EXPECT_EQ(std::ranges::find(cluster.events, "recovery_started", &ControlEvent::name)->fields.at("reason"),
+            "worker " + source + " was lost");
   EXPECT_TRUE(cluster.run_until_state(job_id, JobState::kSucceeded));
 }
 
