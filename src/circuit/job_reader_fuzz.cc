@@ -64,7 +64,7 @@ void check_input(std::string_view text) {
 }  // namespace
 }  // namespace paulimesh
 
-// NOLINTNEXTLINE(readability-identifier-naming)
+// NOLINTNEXTLINE(readability-identifier-naming): libFuzzer requires this name.
 extern "C" int LLVMFuzzerTestOneInput(const char* data, size_t size) {
   paulimesh::check_input({data, size});
   return 0;

@@ -62,7 +62,7 @@ Record decode_record(std::string_view text) {
 
 #define PAULIMESH_INSTANTIATE_RECORD(Record)         \
   template std::string encode_record(const Record&); \
-  template Record decode_record<Record>(std::string_view);  // NOLINT(bugprone-macro-parentheses)
+  template Record decode_record<Record>(std::string_view);  // NOLINT(bugprone-macro-parentheses): Record is a type.
 
 PAULIMESH_INSTANTIATE_RECORD(ClusterRecord)
 PAULIMESH_INSTANTIATE_RECORD(JobRecord)

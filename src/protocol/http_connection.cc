@@ -245,7 +245,7 @@ HttpRequest HttpConnection::read_request_header() {
 }
 
 std::string HttpConnection::read_request_body(uint64_t max_byte_count) {
-  auto& parser = implementation_->request_parser.value();  // NOLINT(bugprone-unchecked-optional-access)
+  auto& parser = implementation_->request_parser.value();
   const auto check_size = [&](uint64_t byte_count) {
     if (byte_count > max_byte_count) {
       throw HttpMessageError(fmt::format("the request body exceeds the limit of {} bytes", max_byte_count), 413);
