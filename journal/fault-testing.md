@@ -28,6 +28,7 @@ Three or four workers, two clients and six faults for each seed, on 8 cores of a
 | Seeds 24-123, first complete cluster | 7 failed, all in `check_saved_layers` |
 | Seeds 0-199 at e2582ed | All passed, in 723 s: 2,395 jobs, 66,439 requests (7,417 unanswered), 1,467 recoveries, 372 refusals, 106 paused jobs, 856 disk audits |
 | Seeds 200-299, after the launcher fixes of f6e8d7c | All passed, in 365 s: 1,229 jobs, 32,759 requests, 689 recoveries |
+| Seeds 0-199 at fc73913, run once by the reviewer, 14 at a time on 32 shared cores | All passed, in 375 s: 2,469 jobs, 78,977 requests (7,226 unanswered), 1,426 recoveries, 377 refusals, 97 paused jobs, 802 disk audits. 1,196 of 1,200 faults struck in their phase; one seed showed no recovery |
 
 The five of the seven failures that were examined had one cause. A new leader answered status requests for a parameter
 sweep before it had loaded the finished runs, and showed the `saved_layer` of another run. No data was lost, but clients
@@ -73,7 +74,7 @@ earlier versions of the memory, replacement, gradient and index ceiling tests on
 
 | Change | Evidence | Verdict |
 |---|---|---|
-| Memory limit from 96 to 80 MiB, after the check that the peak exceeds 70% had failed | That check fails at both limits (66.3 and 55.8 MiB), because buffers grow with the limit. Without the slow receiver, the job is refused at 52 and 56 MiB and succeeds at 60 to 72 | No fault hidden, but memory was never nearly full. The limit is now 60 MiB with the same checks, and the job must be refused at 52 MiB. It passed 4 of 4 runs |
+| Memory limit from 96 to 80 MiB, after the check that the peak exceeds 70% had failed | That check fails at both limits (66.3 and 55.8 MiB), because buffers grow with the limit. Without the slow receiver, the job is refused at 52 and 56 MiB and succeeds at 60 to 72 | No fault hidden, but memory was never nearly full. The limit is now 60 MiB with the same checks, and the job must be refused at 52 MiB. It passed 4 of 4 runs. A second reviewer (a model) found it stricter, and it passed 8 of 8 runs there |
 | Wait for repair before the second machine is lost | Without it the job never ends (3 of 3): the second loss comes seconds after the first, which the guarantees exclude | The wait is right, but it read the disks instead of the status that operators are told to wait for, and that **hid a fault**: a new leader reported `under_replicated_job_count` 0 while files had one copy. The count is now null until it is complete. The test waits for the status and then checks the disks |
 | The supervisor's log is deleted at each start | The teardown searches these logs for sanitizer reports | Weaker. Earlier logs are now kept |
 | Gradient job from 0.5 to 0.2 s; index ceiling job from 20 to 6 repetitions | The earlier sizes pass. The assertions are unchanged, and fail if the crash or the refusal misses the job | As strict |
