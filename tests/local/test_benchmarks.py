@@ -4,6 +4,8 @@ from pathlib import Path
 
 import pytest
 
+from benchmarks.night.jobs import list_job_paths, write_batch
+from benchmarks.night.measure import check_results
 from benchmarks.workloads import WIDE_WORKLOADS, build_job, list_check_failures
 
 
@@ -44,3 +46,20 @@ def test_driver_prints_a_table_row(binary):
     header, _, row = (line.strip("| ").split(" | ") for line in table.splitlines()[-3:])
     cells = dict(zip(header, row, strict=True))
     assert (cells["workload"], cells["checks"]) == ("`hubbard_2x2`", "passed")
+
+
+def test_night_batch_is_seeded_and_three_users_submit_half(tmp_path):
+    contents = []
+    for name in ("first", "second"):
+        write_batch(tmp_path / name, seed=3, scale=0.01)
+        contents.append([path.read_text() for path in list_job_paths(tmp_path / name)])
+    assert contents[0] == contents[1]
+    job_counts = sorted(len(list(directory.iterdir())) for directory in (tmp_path / "first/jobs").iterdir())
+    assert (len(job_counts), sum(job_counts), sum(job_counts[-3:])) == (40, 300, 150)
+
+
+def test_night_benchmark_rejects_other_points():
+    references = {"job": {"result": {"points": [0.0]}}}
+    assert len(check_results([{"output": '{"name": "job", "points": [0.0]}'}], references)) == 1
+    with pytest.raises(RuntimeError, match="differ"):
+        check_results([{"output": '{"name": "job", "points": [-0.0]}'}], references)

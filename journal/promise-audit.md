@@ -1,0 +1,120 @@
+# Audit of the promises on separate machines
+
+The auditor wrote none of the system before the audit. The two fixes below, and the checker's `check_quorum_losses` and
+`check_leader_losses`, are the auditor's and have had no second review.
+
+## The promises
+
+The sources are the brief, README.md, docs/guarantees.md, docs/scheduling.md, docs/api.md and docs/operations.md. The
+checks are functions of tests/cluster/history_checker.py.
+
+| Promise | Check |
+|---|---|
+| A job resumes from its saved layer or a later one, also after a power loss of all machines | `check_saved_layers` |
+| A saved layer is on two machines | Indirectly: a disk is erased during a power loss of all, and `check_saved_layers` and `check_completion` must hold |
+| Layers are never mixed; a stale or corrupt copy is never used | `check_identical_points`, with digests |
+| Points are bit-identical to `paulimesh run` after any faults, on any number of workers | `check_identical_points` |
+| Partial results are a prefix of the result | `check_identical_points` |
+| Every term is kept, merged or reported | `check_accounting` |
+| Growth beyond `partition_capacity` is refused with the counts and an unchanged operator, and `resume` gives the same points | `check_refusals`, `check_identical_points` |
+| With too many machines lost, a job pauses with a reason, has no values, and resumes by itself | `check_pauses`, `check_outages`, `check_completion` |
+| No fault fails a job, a full disk included | `check_pauses` |
+| An accepted job, a delivered result and a cancellation survive | `check_acceptance`, `check_final_states`, `check_listings` |
+| A repeated submission creates one job | `check_acceptance`, `check_listings` |
+| A woken leader, or an etcd member with an old or empty disk, gives no outdated answer | `check_final_states`, `check_saved_layers`, `check_tokens` |
+| Nothing is accepted or confirmed without an etcd quorum | `check_quorum_losses` (new) |
+| The loss of the leader interrupts no job | `check_leader_losses` (new) |
+| A revocation survives, and another user cannot read a job | `check_tokens` |
+| A light user starts within seconds | The night benchmark |
+| The procedures of docs/operations.md work | By script, below |
+
+Not checked here, only by the directed tests on one machine: the memory limit and refusals for memory or the index
+ceiling, `export`, `extend`, priorities, `delete`, and the count of copies on the disks (`check_disk_audits`). Not tried at
+all here: systemd, Slurm, replacing the certificates, and clock skew.
+
+## Method
+
+Eight virtual machines of 2 cores, three of them with etcd and a coordinator, were started as in docs/operations.md. A
+ninth ran two recorders for 400 s (385 s in the first run):
+
+```sh
+tests/cluster/batch_recorder.py night --cluster cluster.json --output batch.jsonl --seconds 400 --settle-seconds 400
+tests/cluster/history_recorder.py --cluster cluster.json --output chain.jsonl --seconds 400 --settle-seconds 400 \
+    --clients 4 --workers 8 --qubits 7 --repeat 100
+tests/cluster/history_checker.py batch.jsonl intervals.jsonl    # and the same for chain.jsonl
+```
+
+`night` is the night batch of seed 1 and scale 0.3, submitted about once a minute. Some of its large jobs, and most chain
+jobs, are spread over up to 8 workers and save every few layers. A power loss kills all processes without closing their
+connections, and drops unsynced writes. Machines 0 to 2 have etcd. The disks were kept from one run to the next.
+
+| Second | Fault |
+|---|---|
+| 16 | The leader is killed (interval `leader_loss`). All disks are copied for later |
+| 30 | Machine 4 loses power for 5 s |
+| 40, 51 | Machine 0 is paused for 7 s; then the leader is |
+| 63 | Machine 2 is cut off for 10 s |
+| 77, 91 | For 10 s each, machine 5 cannot send, and machine 1 cannot receive |
+| 105 | Only the links from machine 3 to 4 and 6 fail, for 12 s |
+| 120 | 5% loss, 2% duplicates, 5% reordering and 5-15 ms of delay everywhere, for 12 s |
+| 134 | All disks are limited to 60 operations and 10 MiB a second, for 14 s |
+| 154 | All machines lose power |
+| 176 | Three sides with one etcd member each, for 12 s (`quorum_loss`, from 3 s after the cut) |
+| 200 | Machine 1 loses power and returns with an empty disk |
+| 218 | Five of the eight machines are cut off for 12 s |
+| 236 | All workers are paused for 10 s (`outage`, from 4 s after the pause) |
+| 256 | Machine 2 loses power and returns with its disk of second 16 |
+| 272 | The disks of machines 0 and 5 are full for 12 s |
+| 296 | Machine 6 loses power and returns with a changed byte in each data file above 1 KiB |
+| 320, 331 | All lose power and machine 0 returns empty; all lose power again during the recovery |
+| 365 | Machine 1 is destroyed, and a new one takes its name about 50 s later |
+
+## Outcome
+
+| Run | Commit | Jobs | Requests (unanswered) | Recoveries | Jobs seen saved, paused, refused | Violations |
+|---|---|---|---|---|---|---|
+| 1 | 3717400 | 1,633 | 31,948 (4,521) | 132 | 71, 28, 6 | `check_completion` |
+| 2 | 1ce4607 | 1,658 | 29,024 (3,681) | 93 | 57, 12, 5 | none |
+| 3 | 305a4da | 1,404 | 31,427 (4,002) | 128 | 60, 11, 13 | `check_leader_losses`, for 2 jobs |
+
+In run 1 the destroyed machine was not replaced in time. Every job had ended, but the recorder sends each request to a
+random coordinator and waits 5 s for a dead one, so its last reading of 1,574 results passed its deadline. The later runs
+replace the machine, and change no limit.
+
+No run had a wrong result, a lost job or a lost saved layer.
+
+**The two violations of run 3 are open.** Both jobs were shown as started but had no worker when the leader was killed, and
+the new leader raised their `recovery_count`. One was a sweep between two runs; it computed two finished runs again, whose
+outcomes had not been stored. The other waited to replay a refused step; the refusal is not stored, so it started again.
+Both ended with the right points. From reading the code, `is_computing` stays set in the job's record when its last
+attempt ends in `complete_run` or `handle_capacity_report`, and `adopt_attempt` skips replays. A fix must clear that flag
+without one etcd write for each run of a sweep, and store the refusal. It needs another audit, so the check is unchanged
+and docs/guarantees.md states the limit.
+
+Two other parts of the audit each found a defect:
+
+1. **A job ran for ever.** In the night benchmark on one machine, the leader and a worker were killed while that worker
+   was handing a run to another. The new leader saw a leaving member that did not report the attempt, and took it for one
+   that had left. The joining member waited for its terms without end, and the job stayed `running`. Fixed in ccde5fb: a
+   leaving member is lost unless the resize is complete. The first version of the test passed without the fix, since the
+   model worker reports an interruption that a real one does not; it now checks the reason, and fails without the fix.
+   The fix is tested against model workers; the timing has not been reproduced with real processes since.
+2. **A rolling upgrade failed a job.** From 3717400 to 1ce4607 the layout of the messages between members had changed, and
+   no version had. Members of both builds misread each other, and the job failed after three restarts ("a message names a
+   lane that is not in the wave"). `resume` then gave the right points. Raising a constant would have left the next change
+   just as exposed, so since 305a4da a worker reports a digest of the engine's sources, and all members of an attempt have
+   the same. The cost: during an upgrade a job can use only the workers of one build.
+
+## docs/operations.md
+
+On four to six machines of one core, each step while a job of several workers ran:
+
+| Procedure | Outcome |
+|---|---|
+| Start from one file; issue a token; submit as that user | Works |
+| Add a worker; drain, stop, start and undrain one | The job moved without a restart; identical points |
+| Upgrade in turn | Defect 2. Repeated with 305a4da and two workers of 3717400: no restart, identical points. In that repetition the job stayed on the newer workers; the unit test covers the other placements |
+| Back up, submit a job, restore | The state of the backup returned, without the later job. The job of this step had already failed by defect 2; it resumed from the restored layer, with identical points |
+| Move etcd and the coordinator to another machine; `forget` the old one | Works; the job restarted from saved layers |
+| Two etcd machines lost; `--force-new-cluster` | Works; all jobs were kept, and the running one ended with identical points |
+| Replace a machine under the same name | Second 365 of the schedule above |
