@@ -77,6 +77,7 @@ def compute_exact_values(model, hamiltonian, operators, time):
         ([1, 4], "periodic", -3, [(0, 2), (1, 3)], 1),
     ],
 )
+@pytest.mark.large
 def test_trotter_error_has_expected_order(compute_points, size, boundary, interaction, next_nearest_bonds, order):
     model = {
         "type": "hubbard",
