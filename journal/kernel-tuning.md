@@ -18,6 +18,7 @@ also a nested page walk.
 | 38f5eb8 | keys in batches of 32, transposed fold, working prefetches | 10.7 s (10.5-10.8) | 23.9 s |
 | 699becf | one lookup for each pair, batches of 64 pairs | 9.6 s (9.6-10.6) | 15.7 s; `ising` idle 6.0 to 4.6 s |
 | 81b77ca | lanes of 320 in place of 1,024, 7-bit counters, faster index growth | 9.3 s (9.1-9.5) | |
+| 5e8acb1 | two batches in a pipeline, lanes of 640, prefetched levels | 8.6 s (8.6-9.3) | loaded: 197 to 170 s for the first two |
 
 Parts of the second row, from loaded profiles at cutoff 3e-5:
 
