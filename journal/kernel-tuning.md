@@ -56,3 +56,9 @@ apart.
 
 The tag `baseline` is 676d76c, the first commit that ran a job on a cluster from start to finish. It already has the
 second row of the table of steps.
+
+## Lazy against eager cosines
+
+With `kMaxModeAttenuation` set to 0, every round is folded at once. At f275741, idle, three alternating runs: `hubbard`
+takes 14.8 s (13.9-14.9) eagerly and 9.0 s (8.7-9.1) lazily; `hubbard_converged` takes 3.17 s (3.05-3.23) and 2.96 s
+(2.94-2.99). Lazy cosines stay for small angles. The threshold itself is untuned.
