@@ -104,6 +104,7 @@ ActiveAttempt& start_attempt(ClusterState& state, ActiveJob& job, uint32_t run_i
   plan.job_revision = record.revision;
   plan.run_index = run_index;
   plan.file_prefix = make_file_name(state, record.id, fmt::format("{:x}-", plan.attempt_id));
+  plan.refusal = run.refusal;
   if (run.refusal) plan.stop_step_index = run.refusal->step_index;
   const CheckpointRecord* checkpoint = find_latest_checkpoint(state, job, run_index);
   if (checkpoint != nullptr) {
@@ -157,21 +158,21 @@ void remove_member(ClusterState& state, ActiveAttempt& attempt, const WorkerStat
 void adopt_attempt(ClusterState& state, WorkerState& worker, const AttemptOrder& order) {
   const AttemptPlan& plan = order.plan;
   const auto job = state.active_jobs.find(plan.job_id);
-  // The error that a replay belongs to is not stored, so such a run is repeated.
-  if (job == state.active_jobs.end() || job->second.record->revision != plan.job_revision || plan.stop_step_index ||
-      plan.run_index >= job->second.end_run_index || job->second.outcomes.contains(plan.run_index) ||
-      plan.members.empty()) {
+  // A replay that an older build ordered or reports lacks its refusal, and is repeated.
+  if (job == state.active_jobs.end() || job->second.record->revision != plan.job_revision ||
+      (plan.stop_step_index && !plan.refusal) || plan.run_index >= job->second.end_run_index ||
+      job->second.outcomes.contains(plan.run_index) || plan.members.empty()) {
     return;
   }
   ActiveRun& run = job->second.runs[plan.run_index];
   if (run.attempt_id > plan.attempt_id) return;
   if (run.attempt_id < plan.attempt_id) remove_attempt(state, run.attempt_id);
   run.attempt_id = plan.attempt_id;
+  run.refusal = plan.refusal;
   run.awaits_turn = false;
   ActiveAttempt& attempt = state.attempts[plan.attempt_id];
   if (!attempt.plan || attempt.plan->epoch < plan.epoch) {
     attempt.started_at = state.now;
-    attempt.shared_step_index = 0;
     apply_plan(state, attempt, plan);
   }
   if (order.directive == Directive::kSuspend) attempt.directive = order.directive;

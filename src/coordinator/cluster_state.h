@@ -134,8 +134,7 @@ struct ActiveJob {
 
   bool has_loaded_outcomes = true;
   std::vector<uint32_t> unsaved_outcomes;
-  // Finished attempts that stay on their workers, for a new leader, until their outcomes are stored.
-  std::vector<uint64_t> retained_attempt_ids;
+  uint32_t saved_run_count = 0;  // The outcomes of all lower run indices are in the record's batches.
   double outcomes_saved_at = 0;
   bool has_task = false;  // A background task is reading or writing its blobs.
   double task_retry_at = 0;
@@ -172,6 +171,7 @@ struct ClusterState {
   double updated_at = 0;
   // While it is set, the leader adopts the workers' attempts and decides nothing.
   std::optional<double> adoption_deadline;
+  bool has_lost_worker = false;  // During the adoption: a worker has restarted or is missing.
   bool has_loaded_finished_jobs = true;
   std::set<std::string> deleted_job_ids;  // While finished jobs load.
   uint64_t epoch_count = 0;

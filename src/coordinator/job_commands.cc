@@ -167,7 +167,8 @@ JobStatus extend_job(Leader& leader, const Principal& principal, const std::stri
   {
     auto state = leader.get_shared_state().lock_as_leader();
     const JobEntry& job = get_accessible_job(*state, principal, job_id);
-    if (job.record.revision > 1 && job.record.settings.repeat == repeat) return commit_job(state, job);
+    const bool has_restarted = job.record.revision > 1 && job.record.revision != job.record.sequence_number;
+    if (has_restarted && job.record.settings.repeat == repeat) return commit_job(state, job);
     record = job.record;
   }
   if (record.state != JobState::kSucceeded || !record.settings.keep_operator) {

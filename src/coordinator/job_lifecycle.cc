@@ -42,7 +42,6 @@ void deactivate_job(ClusterState& state, const std::string& job_id) {
   const auto node = state.active_jobs.extract(job_id);
   if (node.empty()) return;
   for (const auto& [run_index, run] : node.mapped().runs) remove_attempt(state, run.attempt_id);
-  for (const uint64_t attempt_id : node.mapped().retained_attempt_ids) remove_attempt(state, attempt_id);
 }
 
 void delete_blob(ClusterState& state, const FileReference& blob) {
@@ -68,6 +67,12 @@ bool retains_checkpoints(const JobRecord& record) {
 void erase_run(ClusterState& state, ActiveJob& job, uint32_t run_index) {
   const auto node = job.runs.extract(run_index);
   if (!node.empty()) remove_attempt(state, node.mapped().attempt_id);
+}
+
+void update_saved_run_count(ActiveJob& job) {
+  uint32_t end_index = job.end_run_index;
+  for (const uint32_t run_index : job.unsaved_outcomes) end_index = std::min(end_index, run_index);
+  while (job.saved_run_count < end_index && job.outcomes.contains(job.saved_run_count)) ++job.saved_run_count;
 }
 
 }  // namespace
@@ -135,6 +140,7 @@ ActiveJob& add_job(ClusterState& state, JobRecord record) {
   // Microseconds, since the finished jobs' numbers may not be loaded yet.
   const uint64_t last_number = state.jobs_by_sequence.empty() ? 0 : state.jobs_by_sequence.rbegin()->first;
   record.sequence_number = std::max(last_number + 1, static_cast<uint64_t>(state.now * 1e6));
+  record.revision = record.sequence_number;
   record.submitted_at = state.now;
   JobEntry& entry = insert_job(state, std::move(record));
   store_job(state, entry.record);
@@ -219,6 +225,7 @@ void add_loaded_outcomes(ClusterState& state, ActiveJob& job, const RunOutcomes&
     job.outcomes[run_index] = outcome;
   }
   job.has_loaded_outcomes = true;
+  update_saved_run_count(job);
 }
 
 void add_outcome_batch(ClusterState& state, ActiveJob& job, const StagedBlob& batch, size_t count) {
@@ -231,11 +238,14 @@ void add_outcome_batch(ClusterState& state, ActiveJob& job, const StagedBlob& ba
   for (const uint32_t run_index : saved_runs) {
     if (!record.settings.keep_operator) delete_checkpoint(state, record.id, run_index);
   }
-  std::erase_if(job.retained_attempt_ids, [&](uint64_t attempt_id) {
-    const bool is_saved = saved_runs.contains(state.attempts.at(attempt_id).plan->run_index);
-    if (is_saved) remove_attempt(state, attempt_id);
-    return is_saved;
-  });
+  update_saved_run_count(job);
+}
+
+std::optional<uint32_t> count_saved_runs(const ClusterState& state, const std::string& job_id) {
+  const auto entry = state.jobs.find(job_id);
+  if (entry != state.jobs.end() && entry->second.write_count > state.durable_write_count) return 0;
+  const auto job = state.active_jobs.find(job_id);
+  return job == state.active_jobs.end() ? std::nullopt : std::optional(job->second.saved_run_count);
 }
 
 double get_outcome_interval_seconds(const ActiveJob& job) {

@@ -49,6 +49,8 @@ void add_outcome(ClusterState& state, ActiveJob& job, uint32_t run_index, RunOut
 void add_loaded_outcomes(ClusterState& state, ActiveJob& job, const RunOutcomes& outcomes);
 // Records that `batch` holds the first `count` unsaved outcomes.
 void add_outcome_batch(ClusterState& state, ActiveJob& job, const StagedBlob& batch, size_t count);
+// Returns a count of leading runs whose outcomes are durable, or nothing if the job has ended durably.
+std::optional<uint32_t> count_saved_runs(const ClusterState& state, const std::string& job_id);
 // The interval grows with the number of batches, so that the record stays small.
 double get_outcome_interval_seconds(const ActiveJob& job);
 

@@ -5,9 +5,11 @@
 
 #include <fmt/format.h>
 
+#include "coordinator/adoption.h"
 #include "coordinator/attempts.h"
 #include "coordinator/checkpoints.h"
 #include "coordinator/file_catalog.h"
+#include "coordinator/job_lifecycle.h"
 #include "coordinator/request_error.h"
 
 namespace paulimesh {
@@ -23,6 +25,7 @@ constexpr size_t kMaxDeletionCount = 1000;
 void end_session(ClusterState& state, WorkerState& worker) {
   for (const uint64_t attempt_id : worker.attempt_ids) state.attempts.at(attempt_id).lost_worker = worker.get_name();
   clear_inventory(state, worker);
+  state.has_lost_worker = true;
   worker.is_up = false;
   worker.report = {};
   worker.reported_attempt_ids.clear();
@@ -64,6 +67,7 @@ WorkerState& register_worker(ClusterState& state, const SessionKey& key, const R
     clear_inventory(state, worker);
   } else {
     if (worker.is_up) end_session(state, worker);
+    state.has_lost_worker |= worker.record.was_up && !registration.has_applied_state;
     const bool has_changed =
         !worker.record.was_up || nlohmann::json(worker.record.identity) != nlohmann::json(registration.identity);
     worker.record.identity = registration.identity;
@@ -74,9 +78,6 @@ WorkerState& register_worker(ClusterState& state, const SessionKey& key, const R
     add_event(state, "worker_registered", {{"worker", key.name}, {"file_count", registration.file_names.size()}});
   }
   for (const std::string& name : registration.file_names) add_holder(state, worker, name);
-  if (state.adoption_deadline) {
-    for (const AttemptOrder& order : registration.orders) adopt_attempt(state, worker, order);
-  }
   mark_worker_changed(state, worker);
   return worker;
 }
@@ -104,6 +105,16 @@ bool apply_attempt_report(ClusterState& state, const WorkerState& worker, Attemp
          report.straggler != previous.straggler;
 }
 
+void adopt_attempts(ClusterState& state, WorkerState& worker, Registration& registration) {
+  for (const AttemptOrder& order : registration.orders) adopt_attempt(state, worker, order);
+  for (EndedAttempt& ended : registration.ended_attempts) {
+    const CheckpointRecord* checkpoint = find_checkpoint(state, ended.order.plan.job_id, ended.order.plan.run_index);
+    if (checkpoint != nullptr && checkpoint->step_index > ended.report.step_index) continue;
+    adopt_attempt(state, worker, ended.order);
+    apply_attempt_report(state, worker, ended.report);
+  }
+}
+
 WorkerState& get_worker(ClusterState& state, const std::string& name) {
   const auto worker = state.workers.find(name);
   if (worker == state.workers.end()) {
@@ -114,30 +125,7 @@ WorkerState& get_worker(ClusterState& state, const std::string& name) {
 
 void end_adoption(ClusterState& state) {
   state.adoption_deadline.reset();
-  for (auto& [attempt_id, attempt] : state.attempts) {
-    std::vector<const WorkerState*> departed_workers;
-    for (const MemberState& member : attempt.members) {
-      if (member.worker->reported_attempt_ids.contains(attempt_id)) continue;
-      // Until the resize is complete, a leaving member holds terms.
-      if (member.share == 0 && has_completed_resize(attempt)) {
-        departed_workers.push_back(member.worker);
-      } else if (member.share == 0 || !member.worker->is_up ||
-                 std::ranges::any_of(attempt.members, [&](const MemberState& other) {
-                   return has_entered_epoch(attempt, other) || (!member.is_joining && other.is_joining);
-                 })) {
-        attempt.lost_worker = member.worker->get_name();
-      }
-    }
-    for (const WorkerState* worker : departed_workers) remove_member(state, attempt, *worker);
-  }
-  for (auto& [job_id, job] : state.active_jobs) {
-    if (!job.record->is_computing || has_attempt(job)) continue;
-    for (auto& [run_index, run] : job.runs) run.is_recovering = true;
-    job.record->is_computing = false;
-    ++job.record->recovery_count;
-    store_job(state, *job.record);
-    add_event(state, "recovery_started", {{"job", job_id}, {"reason", "no worker reported the job to the new leader"}});
-  }
+  settle_adopted_attempts(state);
   for (auto& [name, worker] : state.workers) {
     if (worker.record.was_up && !worker.is_up) evict_worker(state, worker);
     mark_worker_changed(state, worker);
@@ -152,9 +140,13 @@ HeartbeatReply apply_heartbeat(ClusterState& state, Heartbeat heartbeat, bool& n
                        .interval_seconds = timeout_seconds / kHeartbeatsPerTimeout,
                        .timeout_seconds = timeout_seconds / 2};
   WorkerState* worker = find_session(state, heartbeat.key);
+  for (const std::string& job_id : heartbeat.unsaved_job_ids) {
+    if (const auto count = count_saved_runs(state, job_id)) reply.saved_run_counts[job_id] = *count;
+  }
   if (worker != nullptr && heartbeat.sequence_number <= worker->sequence_number) return reply;
   if (heartbeat.registration && heartbeat.key.leader_term == state.cluster.leader_term) {
     worker = &register_worker(state, heartbeat.key, *heartbeat.registration);
+    if (state.adoption_deadline) adopt_attempts(state, *worker, *heartbeat.registration);
   }
   reply.needs_registration = worker == nullptr;
   if (worker == nullptr) return reply;
@@ -188,6 +180,8 @@ DesiredState build_desired_state(ClusterState& state, const WorkerState& worker,
     ActiveAttempt& attempt = state.attempts.at(attempt_id);
     if (!attempt.lost_worker.empty()) continue;
     const MemberState& member = *find_member(attempt, worker);
+    // The worker would start an adopted EndedAttempt again.
+    if (member.report && has_ended(member.report->phase) && !worker.reported_attempt_ids.contains(attempt_id)) continue;
     AttemptOrder& order = desired.attempts.emplace_back();
     order.plan.epoch = attempt.plan->epoch;
     if (std::ranges::count(known_epochs, order.plan.epoch) == 0) order.plan = *attempt.plan;
@@ -221,7 +215,9 @@ void update_membership(ClusterState& state) {
   }
   if (!state.adoption_deadline) return;
   *state.adoption_deadline += stall_seconds;
-  if (!awaits_worker || state.now > *state.adoption_deadline) end_adoption(state);
+  if (awaits_worker && state.now <= *state.adoption_deadline) return;
+  state.has_lost_worker |= awaits_worker;
+  end_adoption(state);
 }
 
 void isolate_unreachable_worker(ClusterState& state, const ActiveAttempt& attempt) {

@@ -61,7 +61,9 @@ struct JobRecord {
   std::string user;
   std::string input_digest;      // Of the submitted text.
   uint64_t sequence_number = 0;  // Orders submissions.
-  uint64_t revision = 1;         // Counts resumptions and extensions.
+  // Rises with each resumption and extension. It starts at `sequence_number` (at 1 in older records), so that workers
+  // cannot mistake the job for a deleted one with the same id.
+  uint64_t revision = 1;
   uint32_t arithmetic_version = 0;
   int32_t priority = 0;
   JobSettings settings;
@@ -69,7 +71,7 @@ struct JobRecord {
   double submitted_at = 0;
   std::optional<double> started_at;
   std::optional<double> finished_at;
-  bool is_computing = false;  // It has started and is not suspended, so a new leader expects to adopt an attempt.
+  bool is_computing = false;  // It has started and is not suspended, so a lost worker may have had an attempt.
   uint64_t recovery_count = 0;
   uint64_t layer_count = 0;
 

@@ -139,9 +139,6 @@ void complete_run(ClusterState& state, ActiveJob& job, uint32_t run_index, const
     return end_attempt(state, run);
   }
   job.last_run_seconds = state.now - attempt.started_at;
-  if (!is_refused && job.last_run_seconds > get_outcome_interval_seconds(job)) {
-    job.retained_attempt_ids.push_back(std::exchange(run.attempt_id, 0));
-  }
   add_outcome(state, job, run_index, std::move(outcome));
 }
 

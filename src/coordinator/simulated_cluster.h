@@ -10,6 +10,7 @@
 
 #include "coordinator/cluster_state.h"
 #include "coordinator/job_status.h"
+#include "protocol/ended_attempts.h"
 
 namespace paulimesh {
 
@@ -31,11 +32,14 @@ struct SimulatedWorker {
   bool is_alive = true;
   bool has_registered = false;
   bool has_disk_error = false;
+  bool receives_orders = true;
+  bool has_applied_state = false;
   uint64_t incarnation = 0;
   std::set<std::string> files;
   std::set<std::string> reported_files;
   std::vector<AttemptOrder> orders;
   std::map<uint64_t, AttemptReport> reports;
+  EndedAttempts ended_attempts;
   std::vector<std::string> unreachable_peers;
 };
 
@@ -64,6 +68,7 @@ class SimulatedCluster {
   std::map<std::string, SimulatedWorker> workers;
   std::map<std::string, std::string> etcd;
   bool has_quorum = true;
+  uint64_t computed_step_count = 0;
   std::vector<ControlEvent> events;
 
  private:
@@ -86,6 +91,7 @@ class SimulatedCluster {
   void report_run(Run& run, AttemptPhase phase);
   [[nodiscard]] const AttemptOrder* find_order(const std::string& worker_name, uint64_t attempt_id) const;
   [[nodiscard]] uint64_t get_term_count(const Run& run, uint64_t step_index) const;
+  [[nodiscard]] bool exceeds_partition_capacity(const Run& run) const;
 
   std::map<std::string, SimulatedJob> jobs_;
   std::map<uint64_t, Run> runs_;

@@ -45,7 +45,8 @@ void SimulatedCluster::add_worker(const std::string& name, uint32_t thread_count
 
 void SimulatedCluster::kill_worker(const std::string& name) {
   SimulatedWorker& worker = workers.at(name);
-  worker.is_alive = worker.has_registered = false;
+  worker.is_alive = worker.has_registered = worker.has_applied_state = false;
+  worker.ended_attempts = {};
   worker.orders.clear();
   worker.reports.clear();
 }
@@ -148,8 +149,10 @@ void SimulatedCluster::exchange_messages(SimulatedWorker& worker) {
   heartbeat.key = {worker.identity.worker.name, std::to_string(worker.incarnation), state.cluster.leader_term};
   heartbeat.sequence_number = ++sequence_number_;
   if (!worker.has_registered) {
-    heartbeat.registration = {
-        .identity = worker.identity, .file_names = {worker.files.begin(), worker.files.end()}, .orders = worker.orders};
+    heartbeat.registration = {.identity = worker.identity,
+                              .file_names = {worker.files.begin(), worker.files.end()},
+                              .orders = worker.orders,
+                              .has_applied_state = worker.has_applied_state};
   }
   for (const std::string& name : worker.files) {
     if (worker.reported_files.erase(name) == 0) heartbeat.file_changes[name] = true;
@@ -161,8 +164,14 @@ void SimulatedCluster::exchange_messages(SimulatedWorker& worker) {
   heartbeat.report.disk_error = worker.has_disk_error ? "No space left on device" : "";
   heartbeat.report.unreachable_peers = worker.unreachable_peers;
   bool needs_update = false;
-  worker.has_registered = !apply_heartbeat(state, heartbeat, needs_update).needs_registration;
-  if (!worker.has_registered || state.adoption_deadline) return;
+  worker.ended_attempts.add_reports(worker.orders, heartbeat.report.attempts);
+  worker.ended_attempts.fill_heartbeat(heartbeat);
+  const HeartbeatReply reply = apply_heartbeat(state, heartbeat, needs_update);
+  worker.has_registered = !reply.needs_registration;
+  if (!worker.has_registered) return;
+  worker.ended_attempts.remove_saved(heartbeat, reply);
+  if (state.adoption_deadline || !worker.receives_orders) return;
+  worker.has_applied_state = true;
 
   const DesiredState desired = build_desired_state(state, *find_session(state, heartbeat.key), {});
   worker.orders = desired.attempts;
@@ -190,6 +199,11 @@ const AttemptOrder* SimulatedCluster::find_order(const std::string& worker_name,
 uint64_t SimulatedCluster::get_term_count(const Run& run, uint64_t step_index) const {
   const SimulatedJob& job = jobs_.at(run.plan.job_id);
   return job.term_count * std::min(step_index, job.step_count) / job.step_count;
+}
+
+bool SimulatedCluster::exceeds_partition_capacity(const Run& run) const {
+  return get_term_count(run, run.step_index + 1) >
+         jobs_.at(run.plan.job_id).settings.partition_capacity.value_or(UINT64_MAX);
 }
 
 // Returns false while a member lacks its order.
@@ -224,7 +238,10 @@ void SimulatedCluster::report_run(Run& run, AttemptPhase phase) {
     report.result.emplace().operator_digest = run.has_ended ? "digest" : "";
     if (phase == AttemptPhase::kCapacityExceeded) {
       report.capacity_error = {
-          .kind = CapacityKind::kMemory, .message = "", .step_index = run.step_index, .layer = run.step_index};
+          .kind = exceeds_partition_capacity(run) ? CapacityKind::kPartitionCapacity : CapacityKind::kMemory,
+          .message = "",
+          .step_index = run.step_index,
+          .layer = run.step_index};
     }
   }
 }
@@ -251,6 +268,7 @@ void SimulatedCluster::advance_run(Run& run) {
   const AttemptOrder* first_order = find_order(run.plan.members.front().worker.name, run.plan.attempt_id);
   const bool is_new_epoch = first_order != nullptr && (run.saved_at < 0 || first_order->plan.epoch > run.plan.epoch);
   if (is_new_epoch && !enter_plan(run, first_order->plan)) return;
+  if (run.saved_at < 0) return;  // The members wait for each other's first orders.
   double speed = 1e9;
   bool lacks_memory = false;
   for (const Member& member : run.plan.members) {
@@ -270,7 +288,7 @@ void SimulatedCluster::advance_run(Run& run) {
     const bool must_wait = worker.reports.at(run.plan.attempt_id).required_memory_bytes > order->memory_bytes &&
                            !order->ignore_memory_estimate;
     const bool is_last_step = run.plan.stop_step_index == run.step_index || order->directive == Directive::kSuspend;
-    if (!must_wait && !is_last_step && used_bytes > worker.identity.memory_bytes) {
+    if (!must_wait && !is_last_step && (used_bytes > worker.identity.memory_bytes || exceeds_partition_capacity(run))) {
       return report_run(run, AttemptPhase::kCapacityExceeded);
     }
     lacks_memory |= must_wait;
@@ -296,6 +314,7 @@ void SimulatedCluster::advance_run(Run& run) {
         first_order->settled_step_index >= run.saved_step_index ||
         !workers.at(run.plan.members.front().worker.name).reports.at(run.plan.attempt_id).saved_part;
     ++run.step_index;
+    ++computed_step_count;
     if (is_settled && state.now > run.saved_at + job.save_interval_seconds) save_run(run);
   }
   report_run(run, AttemptPhase::kRunning);

@@ -27,12 +27,19 @@ struct SessionKey {
   uint64_t leader_term = 0;
 };
 
-// Opens a session. `orders` let a new leader adopt the attempts that are running.
+struct EndedAttempt {
+  AttemptOrder order;
+  AttemptReport report;
+};
+
+// Opens a session. `orders` and `ended_attempts` let a new leader continue where the last one stopped.
 struct Registration {
   uint32_t protocol_version = kControlProtocolVersion;
   WorkerIdentity identity;
   std::vector<std::string> file_names;
-  std::vector<AttemptOrder> orders;
+  std::vector<AttemptOrder> orders{};
+  std::vector<EndedAttempt> ended_attempts{};  // No longer in `orders`, but their outcomes may not be durable.
+  bool has_applied_state = false;              // Otherwise the process is new, and may have lost attempts.
 };
 
 struct Heartbeat {
@@ -41,6 +48,7 @@ struct Heartbeat {
   std::optional<Registration> registration;
   std::map<std::string, bool> file_changes;  // By name: whether the file is present.
   WorkerReport report;
+  std::vector<std::string> unsaved_job_ids;  // The jobs of which the worker keeps an EndedAttempt.
 };
 
 struct HeartbeatReply {
@@ -48,6 +56,8 @@ struct HeartbeatReply {
   bool needs_registration = false;
   double interval_seconds = 0;
   double timeout_seconds = 0;  // After which the worker tries the next coordinator.
+  // By job of `unsaved_job_ids`: the outcomes of all lower run indices are durable. An omitted job has ended durably.
+  std::map<std::string, uint32_t> saved_run_counts{};
 };
 
 struct PollRequest {
@@ -76,7 +86,7 @@ PAULIMESH_JSON_FIELDS(FileLocation, file, holders)
 PAULIMESH_JSON_FIELDS(CheckpointSource, step_index, state_file, term_files)
 PAULIMESH_JSON_FIELDS(Member, worker, share, is_joining)
 PAULIMESH_JSON_FIELDS(AttemptPlan, attempt_id, epoch, job_id, job_revision, run_index, members, checkpoint, file_prefix,
-                      stop_step_index)
+                      stop_step_index, refusal)
 PAULIMESH_JSON_FIELDS(AttemptOrder, plan, directive, thread_count, memory_bytes, ignore_memory_estimate,
                       settled_step_index)
 PAULIMESH_JSON_FIELDS(DesiredState, attempts, files_to_copy, files_to_delete)
@@ -88,9 +98,11 @@ PAULIMESH_JSON_FIELDS(WorkerIdentity, worker, machine, disk_id, arithmetic_versi
                       source_digest)
 PAULIMESH_JSON_FIELDS(WorkerReport, attempts, memory_used_bytes, disk_free_bytes, disk_error, unreachable_peers)
 PAULIMESH_JSON_FIELDS(SessionKey, name, incarnation, leader_term)
-PAULIMESH_JSON_FIELDS(Registration, protocol_version, identity, file_names, orders)
-PAULIMESH_JSON_FIELDS(Heartbeat, key, sequence_number, registration, file_changes, report)
-PAULIMESH_JSON_FIELDS(HeartbeatReply, leader_term, needs_registration, interval_seconds, timeout_seconds)
+PAULIMESH_JSON_FIELDS(EndedAttempt, order, report)
+PAULIMESH_JSON_FIELDS(Registration, protocol_version, identity, file_names, orders, ended_attempts, has_applied_state)
+PAULIMESH_JSON_FIELDS(Heartbeat, key, sequence_number, registration, file_changes, report, unsaved_job_ids)
+PAULIMESH_JSON_FIELDS(HeartbeatReply, leader_term, needs_registration, interval_seconds, timeout_seconds,
+                      saved_run_counts)
 PAULIMESH_JSON_FIELDS(PollRequest, key, version, known_epochs)
 PAULIMESH_JSON_FIELDS(PollReply, version, state)
 PAULIMESH_JSON_FIELDS(JobTextRequest, job_id, job_revision)

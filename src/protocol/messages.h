@@ -46,7 +46,7 @@ struct AttemptPlan {
   uint64_t attempt_id = 0;  // Its first epoch. Epochs are unique in the cluster.
   uint64_t epoch = 0;
   std::string job_id;
-  uint64_t job_revision = 0;  // Changes with the job's text (extend, resume). See WorkerSession::fetch_job.
+  uint64_t job_revision = 0;  // Identifies the job's text. See WorkerSession::fetch_job.
   uint32_t run_index = 0;     // Into list_runs.
   std::vector<Member> members;
   std::optional<CheckpointSource> checkpoint;
@@ -54,6 +54,7 @@ struct AttemptPlan {
   std::string file_prefix;
   // After a refusal: advance to this step, set the result's operator_digest, save, and end in kStopped.
   std::optional<uint64_t> stop_step_index;
+  std::optional<CapacityError> refusal;  // The reason for `stop_step_index`, for a new leader.
 };
 
 enum class Directive : uint8_t {

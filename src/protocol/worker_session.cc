@@ -10,6 +10,7 @@
 #include <fmt/format.h>
 
 #include "protocol/control_messages.h"
+#include "protocol/ended_attempts.h"
 #include "protocol/http_client.h"
 #include "protocol/log.h"
 #include "protocol/random_id.h"
@@ -78,7 +79,19 @@ class WorkerSession::Implementation {
   }
 
   std::string fetch_job(const JobTextRequest& request) {
-    return post_message(client_, kJobTextPath, request, kFetchTimeout, kFetchTimeout);
+    std::unique_lock lock(mutex_);
+    while (true) {
+      const uint64_t connection_count = connection_count_;
+      lock.unlock();
+      try {
+        // A new connection to a leader aborts this client's requests, so none waits for a paused leader.
+        return post_message(poll_client_, kJobTextPath, request, kFetchTimeout, kFetchTimeout);
+      } catch (const std::runtime_error&) {
+        lock.lock();
+        changed_.wait(lock, [&] { return is_stopping_ || is_connected_; });
+        if (is_stopping_ || connection_count == connection_count_) throw;
+      }
+    }
   }
 
  private:
@@ -136,12 +149,16 @@ class WorkerSession::Implementation {
       heartbeat.key = key_;
       heartbeat.file_changes = file_changes_;
       if (!is_registered_) {
-        heartbeat.registration = {
-            .identity = identity_, .file_names = {file_names_.begin(), file_names_.end()}, .orders = orders_};
+        heartbeat.registration = {.identity = identity_,
+                                  .file_names = {file_names_.begin(), file_names_.end()},
+                                  .orders = orders_,
+                                  .has_applied_state = has_applied_state_};
         sent_results_.clear();
       }
+      ended_attempts_.add_reports(orders_, heartbeat.report.attempts);
     });
     apply_lock.unlock();
+    ended_attempts_.fill_heartbeat(heartbeat);
     auto next_results = filter_results(heartbeat.report);
     const HeartbeatReply reply =
         nlohmann::json::parse(post_message(client_, kHeartbeatPath, encode_heartbeat(heartbeat), heartbeat_timeout_));
@@ -155,11 +172,12 @@ class WorkerSession::Implementation {
       uses_forwarding_ = false;
     }
     heartbeat_timeout_ = std::chrono::ceil<std::chrono::milliseconds>(Seconds(reply.timeout_seconds));
-    is_registered_ = !reply.needs_registration;
+    is_connected_ = is_registered_ = !reply.needs_registration;
     if (!is_registered_) {
       return Seconds(0);
     }
     sent_results_ = std::move(next_results);
+    ended_attempts_.remove_saved(heartbeat, reply);
     std::erase_if(file_changes_, [&](const auto& change) {
       const auto sent_change = heartbeat.file_changes.find(change.first);
       return sent_change != heartbeat.file_changes.end() && *sent_change == change;
@@ -169,9 +187,10 @@ class WorkerSession::Implementation {
       leader_url_ = url;
       version_ = 0;
       poll_client_.set_preferred_url(url);
+      ++connection_count_;
       poll_client_.abort_requests();
-      changed_.notify_all();
     }
+    changed_.notify_all();
     return Seconds(reply.interval_seconds);
   }
 
@@ -192,6 +211,7 @@ class WorkerSession::Implementation {
         uses_forwarding_ = failure_count >= kFailureCountBeforeForwarding;
       }
       lock.lock();
+      is_connected_ = is_connected_ && failure_count == 0;
       changed_.wait_for(lock, delay, [&] { return is_stopping_ || (is_heartbeat_requested_ && failure_count == 0); });
     }
   }
@@ -220,6 +240,7 @@ class WorkerSession::Implementation {
     }
     orders_ = reply.state->attempts;
     version_ = reply.version;
+    has_applied_state_ = true;
     lock.unlock();
     delegate_.apply_desired_state(*reply.state);
     return true;
@@ -255,6 +276,7 @@ class WorkerSession::Implementation {
   // Only the heartbeat thread uses these.
   uint64_t sequence_number_ = 0;
   std::map<uint64_t, SentResult> sent_results_;
+  EndedAttempts ended_attempts_;
   std::string leader_url_;
   std::chrono::milliseconds heartbeat_timeout_ = kInitialHeartbeatTimeout;
 
@@ -267,7 +289,10 @@ class WorkerSession::Implementation {
   std::map<std::string, bool> file_changes_;
   std::vector<AttemptOrder> orders_;
   uint64_t version_ = 0;
+  uint64_t connection_count_ = 0;  // Counts the registrations and the changes of the leader's URL.
+  bool has_applied_state_ = false;
   bool is_registered_ = false;
+  bool is_connected_ = false;  // The last heartbeat was accepted.
   bool is_heartbeat_requested_ = false;
   bool is_stopping_ = false;
   std::vector<std::jthread> threads_;

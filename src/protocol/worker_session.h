@@ -43,7 +43,8 @@ class WorkerSession {
   void add_file(const std::string& name);
   void remove_file(const std::string& name);
 
-  // Returns the text for parse_job. Cache the result by (job_id, job_revision). Throws std::runtime_error.
+  // Returns the text for parse_job. Cache the result by (job_id, job_revision). Waits while there is no leader. Throws
+  // std::runtime_error.
   std::string fetch_job(const std::string& job_id, uint64_t job_revision);
 
  private:

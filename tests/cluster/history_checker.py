@@ -205,9 +205,10 @@ def check_leader_losses(events, jobs):
     """No job restarts in an interval whose only fault is the loss of the leader."""
     for leader_loss in select_events(events, "leader_loss"):
         for job in jobs:
-            statuses = select_events(select_during(job.list_observations(), leader_loss), "status")
-            if len({event["body"]["recovery_count"] for event in statuses}) > 1:
-                yield statuses[-1], "the loss of the leader restarted the job"
+            observations = select_during(job.list_observations(), leader_loss)
+            bodies = [event["body"].get("statistics", event["body"]) for event in observations]
+            if len({body["recovery_count"] for body in bodies if "recovery_count" in body}) > 1:
+                yield observations[-1], "the loss of the leader restarted the job"
 
 
 def check_disk_audits(events, _jobs):

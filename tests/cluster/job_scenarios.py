@@ -1,6 +1,26 @@
 """Steps that several fault tests share."""
 
-from cluster_jobs import choose_repeat, compute_reference, distribute_job, make_chain_job
+import contextlib
+from concurrent.futures import ThreadPoolExecutor
+
+from cluster_jobs import choose_repeat, compute_reference, distribute_job, get_default_qubit_count, make_chain_job
+from history_recorder import History, HistoryRecorder, make_workload
+from local_cluster import TIMEOUT_SECONDS
+
+
+@contextlib.contextmanager
+def record_history(cluster, path, seed, client_count):
+    """Run seeded clients during the block, and then wait for their jobs."""
+    history = History(path)
+    workload = make_workload(repeat=200, qubit_count=get_default_qubit_count() - 1)
+    recorder = HistoryRecorder(cluster.config_path, history, workload, len(cluster.list_names("worker")))
+    with ThreadPoolExecutor(1) as executor:
+        recording = executor.submit(recorder.record_clients, seed, client_count)
+        try:
+            yield history
+        finally:
+            recorder.request_stop(TIMEOUT_SECONDS)
+        recording.result()
 
 
 def start_saved_job(cluster, worker_count, **fields):

@@ -5,8 +5,16 @@ import subprocess
 from pathlib import Path
 
 import pytest
-from cluster_jobs import compute_reference, distribute_job, get_binary, make_chain_job
-from job_scenarios import assert_job_recovers, start_saved_job
+from cluster_jobs import (
+    compute_reference,
+    distribute_job,
+    get_binary,
+    get_default_qubit_count,
+    make_chain_job,
+    make_gradient_job,
+)
+from history_checker import find_violations, read_history
+from job_scenarios import assert_job_recovers, record_history, start_saved_job
 from local_cluster import is_alive, run_binary, wait_until
 
 
@@ -68,6 +76,40 @@ def test_leader_crash_does_not_interrupt_job(start_cluster):
     result = cluster.wait_for_result(job_id)
     assert result["points"] == compute_reference(job)["points"]
     assert result["statistics"]["recovery_count"] == 0
+
+
+def test_leader_crash_repeats_no_run_of_a_sweep(start_cluster):
+    cluster = start_cluster(2)
+    job = make_gradient_job(point_count=300, qubit_count=get_default_qubit_count() - 2, repeat=10)
+    job_id = cluster.submit_job(job)
+    leader = cluster.get_leader()
+    cluster.wait_for_status(job_id, lambda status: status["finished_run_count"] >= 10)
+    cluster.kill_processes(leader)
+    result = cluster.wait_for_result(job_id)
+    assert result["points"] == compute_reference(job)["points"]
+    assert result["statistics"]["recovery_count"] == 0
+    assert sorted(event["run"] for event in cluster.read_events("attempt_started", "worker")) == list(range(300))
+
+
+def test_leader_losses_under_load_interrupt_no_job(start_cluster, tmp_path):
+    cluster = start_cluster(3)
+    with record_history(cluster, tmp_path / "history.jsonl", seed=0, client_count=6) as history:
+        start = history.get_time()
+        for is_crash in (True, False, True):
+            commit_count = len(cluster.read_events("checkpoint_committed", "coordinator"))
+            wait_until(
+                lambda count=commit_count: len(cluster.read_events("checkpoint_committed", "coordinator")) > count + 5,
+                "jobs save layers",
+            )
+            leader = cluster.get_leader()
+            with cluster.pause_processes(leader):
+                if is_crash:
+                    cluster.kill_processes(leader)
+                wait_until(lambda leader=leader: cluster.get_leader() != leader, "another leader is elected")
+            cluster.start_processes()
+    history.add_event("leader_loss", start)
+    assert find_violations(read_history(history.path)) == {}
+    assert cluster.read_events("recovery_started", "coordinator") == []
 
 
 def test_paused_leader_is_fenced(start_cluster):

@@ -140,3 +140,11 @@ def test_cluster_path_comes_from_environment(shared_cluster):
     output = run_binary("workers", environment={"PAULIMESH_CLUSTER": str(shared_cluster.config_path)}).stdout
     assert [worker["name"] for worker in json.loads(output)["workers"]] == shared_cluster.list_names("worker")
     assert "--cluster" in run_binary("jobs", environment={"PAULIMESH_CLUSTER": ""}, exit_code=2).stderr
+
+
+def test_request_id_of_a_deleted_job_runs_the_new_text(shared_cluster):
+    for seed in (1, 2):
+        job = distribute_job(make_chain_job(seed, repeat=2), 5)
+        job_id = shared_cluster.submit_job(job, "--request-id", "reused-after-deletion")
+        assert shared_cluster.wait_for_result(job_id)["points"] == compute_reference(job)["points"]
+        shared_cluster.run_command("delete", job_id)
