@@ -1,31 +1,32 @@
-"""Measures the control plane on a local cluster with TLS: first with a history of finished jobs, then under load.
+"""Measures the control plane on a local cluster with TLS.
 
-    python3 -m benchmarks.control_plane --finished-jobs 110000 --workers 1000 --queued-jobs 3000 --clients 40
+    python3 -m benchmarks.control_plane --stages history takeover load
 
-The finished jobs run on three real workers. The load comes from model workers, which speak the control protocol and
-compute nothing.
+The stages run in the given order. `history` runs finished jobs on three real workers. The load comes from model
+workers, which speak the control protocol and compute nothing. With --directory, later runs can reuse a history.
 """
 
 import argparse
 import asyncio
-import json
 import multiprocessing
 import os
 import random
+import re
 import resource
 import signal
-import subprocess
-import tempfile
 import time
 from collections import defaultdict
 from pathlib import Path
 from typing import Any
 
 from benchmarks.control_clients import ApiConnection, run_model_workers
+from benchmarks.local_cluster import LocalCluster, run_local_cluster
 
 MODEL_WORKER_PROCESS_COUNT = 4
 SUBMITTER_COUNT = 32
 POLL_INTERVAL_SECONDS = 0.2
+ARCHIVE_THRESHOLD_BYTES = 16 << 20
+STAGES = ("sweep", "history", "takeover", "load")
 
 
 def make_job(index: int) -> dict[str, Any]:
@@ -46,10 +47,6 @@ def format_latencies(seconds: list[float]) -> str:
     return f"median {median:.1f} ms, p99 {tail:.1f} ms, max {maximum:.0f} ms, n={len(ordered)}"
 
 
-def find_process(config: dict[str, Any], name: str) -> int:
-    return int(next(process["pid"] for process in config["processes"] if process["name"] == name))
-
-
 def read_usage(pid: int) -> tuple[float, int]:
     """Returns the process's CPU seconds and resident MiB."""
     fields = Path(f"/proc/{pid}/stat").read_text().rsplit(")", 1)[1].split()
@@ -66,13 +63,29 @@ async def run_job(api: ApiConnection, job: dict[str, Any]) -> str:
     return str(job_id)
 
 
-async def time_small_jobs(api: ApiConnection, label: str) -> None:
+async def time_small_jobs(api: ApiConnection) -> None:
     seconds = []
     for index in range(200):
         start = time.monotonic()
         await run_job(api, make_job(index))
         seconds.append(time.monotonic() - start)
-    print(f"submit to result, {label}: {format_latencies(seconds)}")
+    print(f"submit to result: {format_latencies(seconds)}")
+
+
+async def read_leader_gauge(config: dict[str, Any], name: str) -> float:
+    texts = [
+        await ApiConnection(config | {"coordinators": [url]}).send_request("GET", "/metrics")
+        for url in config["coordinators"]
+    ]
+    return float(re.findall(f"^paulimesh_{name} (.*)$", b"".join(texts).decode(), re.MULTILINE)[0])
+
+
+async def wait_for_workers(api: ApiConnection, worker_count: int) -> None:
+    while (
+        sum(worker["state"] == "up" for worker in (await api.fetch_json("GET", "/v1/cluster"))["workers"])
+        != worker_count
+    ):
+        await asyncio.sleep(0.2)
 
 
 async def measure_sweep(config: dict[str, Any]) -> None:
@@ -87,11 +100,7 @@ async def measure_sweep(config: dict[str, Any]) -> None:
     print(f"sweep of 1,000 points: {format_latencies(seconds)}")
 
 
-async def measure_history(config: dict[str, Any], job_count: int) -> None:
-    api = ApiConnection(config)
-    first_id = await run_job(api, make_job(0))
-    first_result = await api.fetch_json("GET", f"/v1/jobs/{first_id}/result")
-    await time_small_jobs(api, "new cluster")
+async def create_history(config: dict[str, Any], job_count: int) -> None:
     indices = iter(range(job_count))
 
     async def submit_jobs() -> None:
@@ -101,23 +110,36 @@ async def measure_history(config: dict[str, Any], job_count: int) -> None:
 
     start = time.monotonic()
     await asyncio.gather(*(submit_jobs() for _ in range(SUBMITTER_COUNT)))
-    print(f"{job_count} jobs in {time.monotonic() - start:.0f} s")
-    await time_small_jobs(api, "after them")
-    cluster = await api.fetch_json("GET", "/v1/cluster")
+    print(f"{job_count} jobs in {time.monotonic() - start:.0f} s", end="", flush=True)
+    while await read_leader_gauge(config, "etcd_blob_bytes") > ARCHIVE_THRESHOLD_BYTES:
+        await asyncio.sleep(1)
+    print(f", archived after {time.monotonic() - start:.0f} s")
+
+
+async def measure_takeover(cluster: LocalCluster) -> None:
+    config = cluster.read_config()
+    api = ApiConnection(config)
+    await api.fetch_json("GET", "/v1/jobs")
+    await time_small_jobs(api)
+    job_id = await run_job(api, make_job(0))
+    result = await api.fetch_json("GET", f"/v1/jobs/{job_id}/result")
+    overview = await api.fetch_json("GET", "/v1/cluster")
     etcd_status = await ApiConnection(config, "etcd_endpoints").fetch_json("POST", "/v3/maintenance/status", {})
-    leader_pid = find_process(config, cluster["leader"])
+    leader_pid = cluster.read_pids()[overview["leader"]]
     print(
+        f"{await read_leader_gauge(config, 'stored_jobs'):.0f} jobs; "
         f"etcd: {int(etcd_status['dbSize']) >> 20} MiB, {int(etcd_status['dbSizeInUse']) >> 20} MiB in use; "
-        f"files: {sum(worker['file_count'] for worker in cluster['workers'])}; leader: {read_usage(leader_pid)[1]} MiB"
+        f"files: {sum(worker['file_count'] for worker in overview['workers'])}; leader: {read_usage(leader_pid)[1]} MiB"
     )
     os.kill(leader_pid, signal.SIGKILL)
     start = time.monotonic()
     await run_job(api, make_job(0))
     print(f"leader killed: next job done after {time.monotonic() - start:.1f} s", end="")
-    if await api.fetch_json("GET", f"/v1/jobs/{first_id}/result") != first_result:
-        raise RuntimeError(f"the result of job {first_id} has changed")
+    if await api.fetch_json("GET", f"/v1/jobs/{job_id}/result") != result:
+        raise RuntimeError(f"the result of job {job_id} has changed")
     await api.fetch_json("GET", "/v1/jobs")
     print(f", all jobs listed after {time.monotonic() - start:.1f} s")
+    cluster.start_processes()
 
 
 async def run_client(
@@ -148,13 +170,10 @@ async def run_client(
         latencies[kind].append(time.monotonic() - start)
 
 
-async def measure_load(config: dict[str, Any], options: argparse.Namespace) -> None:
+async def measure_load(cluster: LocalCluster, options: argparse.Namespace) -> None:
+    config = cluster.read_config()
     api = ApiConnection(config)
-    while (
-        sum(worker["state"] == "up" for worker in (await api.fetch_json("GET", "/v1/cluster"))["workers"])
-        != options.workers
-    ):
-        await asyncio.sleep(1)
+    await wait_for_workers(api, options.workers)
     latencies: dict[str, list[float]] = defaultdict(list)
     barrier = asyncio.Barrier(options.clients + 1)
     job_count = (options.workers + options.queued_jobs) // options.clients
@@ -166,7 +185,7 @@ async def measure_load(config: dict[str, Any], options: argparse.Namespace) -> N
     )
     await barrier.wait()
     before = await api.fetch_json("GET", "/v1/cluster")
-    leader_pid = find_process(config, before["leader"])
+    leader_pid = cluster.read_pids()[before["leader"]]
     cpu_seconds = read_usage(leader_pid)[0]
     await clients
     after = await api.fetch_json("GET", "/v1/cluster")
@@ -179,21 +198,41 @@ async def measure_load(config: dict[str, Any], options: argparse.Namespace) -> N
     print(f"all but health: {format_latencies([value for seconds in latencies.values() for value in seconds])}")
 
 
-def run_load(config: dict[str, Any], options: argparse.Namespace) -> None:
-    for process in config["processes"]:
-        if process["role"] == "worker":
-            os.kill(process["pid"], signal.SIGTERM)
+async def remove_load(config: dict[str, Any], worker_names: list[str]) -> None:
+    """Cancels the active jobs and forgets the model workers."""
+    api = ApiConnection(config)
+    await wait_for_workers(api, 0)
+    requests = [("DELETE", f"/v1/workers/{name}") for name in worker_names]
+    for state in ("queued", "running", "paused"):
+        jobs = (await api.fetch_json("GET", f"/v1/jobs?state={state}&limit=5000"))["jobs"]
+        requests += [("POST", f"/v1/jobs/{job['id']}/cancel") for job in jobs]
+
+    async def send_requests() -> None:
+        connection = ApiConnection(config)
+        while requests:
+            await connection.send_request(*requests.pop())
+
+    await asyncio.gather(*(send_requests() for _ in range(SUBMITTER_COUNT)))
+
+
+def run_load(cluster: LocalCluster, options: argparse.Namespace) -> None:
+    config = cluster.read_config()
+    for pid in cluster.read_pids("worker").values():
+        os.kill(pid, signal.SIGTERM)
     names = [f"model-{index}" for index in range(options.workers)]
     with multiprocessing.Pool(MODEL_WORKER_PROCESS_COUNT) as pool:
         for index in range(MODEL_WORKER_PROCESS_COUNT):
             pool.apply_async(
                 run_model_workers, (config, names[index::MODEL_WORKER_PROCESS_COUNT]), error_callback=print
             )
-        asyncio.run(measure_load(config, options))
+        asyncio.run(measure_load(cluster, options))
+    asyncio.run(remove_load(config, names))
 
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
+    parser.add_argument("--stages", nargs="+", choices=STAGES, default=STAGES)
+    parser.add_argument("--directory", type=Path, help="keeps the cluster's data")
     parser.add_argument("--binary", default=os.environ.get("PAULIMESH_BINARY", "build/bin/paulimesh"))
     parser.add_argument("--finished-jobs", type=int, default=110_000)
     parser.add_argument("--workers", type=int, default=1000)
@@ -203,21 +242,17 @@ def main() -> None:
     options = parser.parse_args()
     _, descriptor_limit = resource.getrlimit(resource.RLIMIT_NOFILE)
     resource.setrlimit(resource.RLIMIT_NOFILE, (descriptor_limit, descriptor_limit))
-    with tempfile.TemporaryDirectory() as directory:
-
-        def start_cluster() -> dict[str, Any]:
-            command = [options.binary, "cluster", "up", "--directory", directory, "--threads", "2", "--memory", "1GiB"]
-            config: dict[str, Any] = json.loads(Path(subprocess.check_output(command, text=True).strip()).read_text())
-            return config
-
-        try:
-            asyncio.run(measure_sweep(start_cluster()))
-            if options.finished_jobs > 0:
-                asyncio.run(measure_history(start_cluster(), options.finished_jobs))
-            if options.workers > 0:
-                run_load(start_cluster(), options)
-        finally:
-            subprocess.run([options.binary, "cluster", "down", "--directory", directory], check=True)
+    with run_local_cluster(options.binary, "--threads=2", "--memory=1GiB", directory=options.directory) as cluster:
+        for stage in options.stages:
+            cluster.start_processes()
+            if stage == "sweep":
+                asyncio.run(measure_sweep(cluster.read_config()))
+            elif stage == "history":
+                asyncio.run(create_history(cluster.read_config(), options.finished_jobs))
+            elif stage == "takeover":
+                asyncio.run(measure_takeover(cluster))
+            else:
+                run_load(cluster, options)
 
 
 if __name__ == "__main__":
