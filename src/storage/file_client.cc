@@ -1,9 +1,33 @@
 #include "storage/file_client.h"
 
+#include <netinet/in.h>
+#include <netinet/tcp.h>
+#include <sys/socket.h>
+
+#include <algorithm>
+
 #include "net/listener.h"
 #include "storage/file_protocol.h"
 
 namespace paulimesh {
+namespace {
+
+constexpr uint32_t kMinWindowBytes = 64 << 10;
+constexpr uint32_t kMaxWindowBytes = 16 << 20;
+// A longer round trip gets the window that this rate needs.
+constexpr uint64_t kMinBytesPerMicrosecond = 20;
+
+// The window only affects speed, so errors are ignored.
+void limit_receive_window(const Connection& connection) {
+  tcp_info information{};
+  socklen_t size = sizeof(information);
+  getsockopt(connection.get_descriptor(), IPPROTO_TCP, TCP_INFO, &information, &size);
+  const auto window_bytes = static_cast<int>(
+      std::clamp<uint64_t>(information.tcpi_rtt * kMinBytesPerMicrosecond, kMinWindowBytes, kMaxWindowBytes));
+  setsockopt(connection.get_descriptor(), SOL_SOCKET, SO_RCVBUF, &window_bytes, sizeof(window_bytes));
+}
+
+}  // namespace
 
 FileReference upload_file(const TlsContext* tls, const std::string& address, const std::string& name,
                           std::string_view content, const WaitOptions& options) {
@@ -24,8 +48,10 @@ std::string download_file(const TlsContext* tls, const std::string& address, con
 }
 
 void read_remote_records(const TlsContext* tls, const std::string& address, const FileReference& file,
-                         RecordRange range, const RecordSink& sink, const WaitOptions& options) {
+                         RecordRange range, const RecordSink& sink, const WaitOptions& options,
+                         TransferPriority priority) {
   Connection connection = Connection::connect_to(address, tls, options);
+  if (priority == TransferPriority::kBackground) limit_receive_window(connection);
   send_frame(connection, make_frame(FrameType::kReadFile, encode_file_selection({file, range})), options);
   receive_records(connection, sink, options);
 }

@@ -20,7 +20,11 @@ FileReference upload_file(const TlsContext* tls, const std::string& address, con
 std::string download_file(const TlsContext* tls, const std::string& address, const FileReference& file,
                           const WaitOptions& options = kDefaultFileWait);
 
+// A background transfer keeps few bytes in flight, so that it builds no queue in front of the messages of a job.
+enum class TransferPriority : uint8_t { kForeground, kBackground };
+
 void read_remote_records(const TlsContext* tls, const std::string& address, const FileReference& file,
-                         RecordRange range, const RecordSink& sink, const WaitOptions& options);
+                         RecordRange range, const RecordSink& sink, const WaitOptions& options,
+                         TransferPriority priority = TransferPriority::kForeground);
 
 }  // namespace paulimesh

@@ -11,6 +11,7 @@
 #include <system_error>
 
 #include "net/file_descriptor.h"
+#include "storage/block_writer.h"
 
 namespace paulimesh {
 namespace {
@@ -20,6 +21,8 @@ namespace fs = std::filesystem;
 // Left free for etcd and logs, which may share the disk: the smaller of these two.
 constexpr uint64_t kMaxReservedBytes = 512 << 20;
 constexpr uint64_t kReservedCapacityDivisor = 50;
+constexpr size_t kMinReleasingReadBytes = 64 << 10;
+constexpr uint32_t kReleasedBytes = 8 << 20;
 
 template <typename Result>
 Result check_result(Result result, const char* operation, const fs::path& path) {
@@ -44,15 +47,13 @@ FileDescriptor open_directory(const fs::path& path) {
 class PosixFile final : public File {
  public:
   PosixFile(int descriptor, fs::path path)
-      : descriptor_(check_result(descriptor, "open", path)), path_(std::move(path)) {}
+      : descriptor_(check_result(descriptor, "open", path)), path_(std::move(path)), writer_(descriptor, path_) {}
 
   void append_bytes(std::string_view bytes) override {
     if (bytes.size() > get_usable_bytes(descriptor_.get_value())) {
       throw std::system_error(ENOSPC, std::generic_category(), "write " + path_.string());
     }
-    while (!bytes.empty()) {
-      bytes.remove_prefix(check_result(write(descriptor_.get_value(), bytes.data(), bytes.size()), "write", path_));
-    }
+    writer_.append_bytes(bytes);
   }
 
   std::string read_bytes(uint64_t offset, size_t size) override {
@@ -66,10 +67,18 @@ class PosixFile final : public File {
       total += count;
     }
     bytes.resize(total);
+    // Large files are read once. Releasing their pages lets the next read reuse them, instead of touching new memory.
+    if (size >= kMinReleasingReadBytes && offset >= kReleasedBytes) {
+      posix_fadvise(descriptor_.get_value(), static_cast<off_t>(offset - kReleasedBytes), kReleasedBytes,
+                    POSIX_FADV_DONTNEED);
+    }
     return bytes;
   }
 
-  void sync_contents() override { check_result(fdatasync(descriptor_.get_value()), "sync", path_); }
+  void sync_contents() override {
+    writer_.flush_bytes();
+    check_result(fdatasync(descriptor_.get_value()), "sync", path_);
+  }
 
   uint64_t get_size() override {
     struct stat status {};
@@ -80,6 +89,7 @@ class PosixFile final : public File {
  private:
   FileDescriptor descriptor_;
   fs::path path_;
+  BlockWriter writer_;
 };
 
 class PosixFileSystem final : public FileSystem {

@@ -12,6 +12,7 @@ namespace paulimesh {
 class File {
  public:
   virtual ~File() = default;
+  // The bytes may be invisible to readers, and an error unreported, until sync_contents.
   virtual void append_bytes(std::string_view bytes) = 0;
   // Returns fewer than `size` bytes only at the end of the file.
   virtual std::string read_bytes(uint64_t offset, size_t size) = 0;

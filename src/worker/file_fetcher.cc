@@ -42,7 +42,7 @@ void FileFetcher::read_records(const FileLocation& location, RecordRange range,
     for (const WorkerAddress& holder : location.holders) {
       if (unreachable_names.contains(holder.name)) continue;
       try {
-        read_remote_records(tls, holder.address, location.file, range, tracking_sink, wait);
+        read_remote_records(tls, holder.address, location.file, range, tracking_sink, wait, priority);
         return;
       } catch (const RequestRejected& error) {
         if (round == 0) failures += fmt::format("; {}: {}", holder.name, error.what());

@@ -5,6 +5,7 @@
 
 #include "net/connection.h"
 #include "protocol/messages.h"
+#include "storage/file_client.h"
 #include "storage/file_store.h"
 #include "worker/health_tracker.h"
 
@@ -17,6 +18,7 @@ struct FileFetcher {
   WaitOptions wait{};
   FileStore* local_store = nullptr;  // Optional; tried first.
   HealthTracker* health = nullptr;   // Optional; learns of unreachable holders.
+  TransferPriority priority = TransferPriority::kForeground;
 
   void read_records(const FileLocation& location, RecordRange range,
                     const std::function<void(const std::string& record)>& sink) const;

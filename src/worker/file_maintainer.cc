@@ -94,7 +94,11 @@ void FileMaintainer::copy_file(const FileLocation& location, const std::atomic<b
       throw std::system_error(ENOSPC, std::generic_category(), fmt::format("copy {} ({} bytes)", file.name, file.size));
     }
     const auto writer = context_.store.create_file(file.name);
-    const FileFetcher fetcher{context_.tls, {context_.settings.link_timeout, &cancelled}, nullptr, &context_.health};
+    const FileFetcher fetcher{context_.tls,
+                              {context_.settings.link_timeout, &cancelled},
+                              nullptr,
+                              &context_.health,
+                              TransferPriority::kBackground};
     fetcher.read_records(location, {}, [&](const std::string& record) { writer->append_record(record); });
     if (writer->get_reference() != file) throw InvalidFile("the copy differs from its reference");
     context_.store.commit_file(*writer);
