@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include <chrono>
 #include <new>
 
 #include "engine/distributed/balancer.h"
@@ -59,6 +60,8 @@ class Propagation::Implementation {
 
   void advance_step() {
     const ScheduledStep step = get_scheduled_step(*program, run.step_index);
+    const auto start_time = std::chrono::steady_clock::now();
+    progress.move_seconds = 0;
     if (!step.is_backward && step.program_step == 0 && step.state_index > 0) {
       steps.load_observable(terms.workers.get_rank());
       reset_ownership();
@@ -66,6 +69,7 @@ class Propagation::Implementation {
       verify_moved_terms();
     } else if (run.step_index > 0 && balancer.rebalance_terms(progress, step.program_step)) {
       verify_moved_terms();
+      progress.move_seconds = std::chrono::duration<double>(std::chrono::steady_clock::now() - start_time).count();
     }
     steps.run_step();
     update_progress();

@@ -28,9 +28,11 @@ struct EngineOptions {
   uint32_t thread_count = 1;
   InstructionSet instruction_set = detect_instruction_set();
   uint32_t partition_count = kDefaultPartitionCount;
-  std::optional<uint64_t> partition_capacity;    // In terms. Implies the random hash.
-  bool use_random_hash = false;                  // For comparison with the planned hash.
-  uint64_t index_ceiling = UINT32_MAX;           // Terms that one worker can address; lowered in tests.
+  std::optional<uint64_t> partition_capacity;  // In terms. Implies the random hash.
+  bool use_random_hash = false;                // For comparison with the planned hash.
+  uint64_t index_ceiling = UINT32_MAX;         // Terms that one worker can address; lowered in tests.
+  // From this many terms for each worker on, terms move only if that pays; lowered in tests. Equal on all workers.
+  uint64_t large_worker_term_count = 500'000;
   const std::atomic<bool>* cancelled = nullptr;  // Once it is true, advance_step throws Interrupted.
 };
 
@@ -57,6 +59,7 @@ struct Progress {
   // By rank, for the last step. Equal on all workers.
   std::vector<uint64_t> worker_term_counts;
   std::vector<double> worker_busy_seconds;  // Time outside the Communicator.
+  double move_seconds = 0;                  // The time that this worker spent on moving terms in the last step.
 };
 
 // One worker's part of one propagation. "Collective" methods are called by all workers in the same order.

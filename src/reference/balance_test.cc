@@ -66,6 +66,22 @@ TEST_F(BalanceTest, PlannedMapSurvivesResizingAndRestoring) {
   expect_identical_results(ThreadCluster(program_, make_cluster_options(5), &saved).finish_run(), expected_);
 }
 
+TEST_F(BalanceTest, ALargeOperatorMovesLittleMoreThanTheTermsOfALeavingWorker) {
+  ThreadClusterOptions options = make_cluster_options(16);
+  options.engine.large_worker_term_count = 1;
+  ThreadCluster cluster(program_, options);
+  cluster.advance_steps(kPlannedStepCount + 1);
+  cluster.release_map();
+  const uint64_t leaving_count = cluster.get_worker().get_progress().worker_term_counts.at(3);
+  const uint64_t moved_count = cluster.get_worker().get_statistics().rebalanced_term_count;
+  cluster.remove_worker(3);
+  EXPECT_LE(cluster.get_worker().get_statistics().rebalanced_term_count - moved_count, leaving_count * 11 / 10);
+  for (uint32_t rank = 0; rank < 15; ++rank) EXPECT_LE(compute_load(cluster, rank), 1.15 / 15);
+  cluster.add_workers(1);
+  EXPECT_GE(compute_load(cluster, 15), 0.5 / 16);
+  expect_identical_results(cluster.finish_run(), expected_);
+}
+
 TEST(PlannedGradientTest, LargeAnglesCliffordGatesAndBackwardPassGiveTheSameBits) {
   RandomJobOptions options;
   options.qubit_count = 10;

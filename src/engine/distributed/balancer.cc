@@ -1,6 +1,8 @@
 #include "engine/distributed/balancer.h"
 
 #include <algorithm>
+#include <bit>
+#include <chrono>
 #include <numeric>
 #include <utility>
 
@@ -15,7 +17,10 @@ namespace {
 // Smaller operators give poor samples, and their traffic costs less than planning.
 constexpr uint64_t kMinPlannedTermCount = 20000;
 constexpr uint64_t kReplanGrowthFactor = 4;
-constexpr double kMaxImbalance = 1.15;
+// The cost of a trim over that of a plan, until one has been measured.
+constexpr double kInitialTrimCostRatio = 0.3;
+// A restore may scatter the terms. Beyond this fraction, the located owners are too arbitrary to keep.
+constexpr uint64_t kMisplacedTermDivisor = 20;
 
 // Where the terms of one partition are.
 struct PartitionLocation {
@@ -30,17 +35,20 @@ Balancer::Balancer(WorkerOperator& state, const Program& program, const EngineOp
     : state_(state),
       program_(program),
       partition_count_(options.partition_count),
+      large_worker_term_count_(options.large_worker_term_count),
       has_random_hash_(options.use_random_hash || options.partition_capacity.has_value()) {}
 
 void Balancer::join_workers(std::span<const double> shares, uint64_t term_count, size_t step_index) {
   is_map_fixed_ = false;
-  min_steps_between_plans_ = 1;
+  min_steps_between_moves_ = 1;
   shares_.assign(shares.begin(), shares.end());
   if (shares_.empty()) shares_.assign(state_.workers.get_size(), 1);
   if (shares_.size() != state_.workers.get_size())
     throw std::invalid_argument("shares needs one element for each worker");
   if (state_.workers.get_size() > 1 || has_random_hash_) agree_on_map();
-  if (state_.workers.get_size() > 1) plan_map(term_count, step_index);
+  if (state_.workers.get_size() == 1) return;
+  previous_term_count_ = term_count;
+  move_terms(is_large(term_count) ? BalanceAction::kTrim : BalanceAction::kPlan, term_count, step_index);
 }
 
 void Balancer::fix_map(const PartitionMap& map) {
@@ -54,38 +62,52 @@ void Balancer::restart_pass(uint64_t term_count) {
   if (is_map_fixed_) {
     moved_count_ += shuffle_terms(state_);
   } else if (state_.workers.get_size() > 1) {
-    plan_map(term_count, 0);
+    move_terms(BalanceAction::kPlan, term_count, 0);
   }
 }
 
 bool Balancer::rebalance_terms(const Progress& progress, size_t step_index) {
-  ++steps_since_plan_;
+  ++steps_since_move_;
   if (state_.workers.get_size() == 1 || is_map_fixed_ || progress.term_count < kMinPlannedTermCount) return false;
-  const bool has_grown = !has_random_hash_ && (planned_term_count_ < kMinPlannedTermCount ||
-                                               progress.term_count >= planned_term_count_ * kReplanGrowthFactor);
-  const bool is_uneven = compute_imbalance(progress.worker_term_counts) > kMaxImbalance;
-  if (!has_grown && !(is_uneven && steps_since_plan_ >= min_steps_between_plans_)) return false;
-  // If a plan does not last, for example with few partitions, the next attempt waits twice as long.
-  // An operator that has grown by a tenth has outdated the plan, which is no reason to wait.
-  min_steps_between_plans_ =
-      !has_grown && 10 * progress.term_count < 11 * planned_term_count_ && steps_since_plan_ == min_steps_between_plans_
-          ? 2 * min_steps_between_plans_
-          : 1;
-  plan_map(progress.term_count, step_index);
+  const BalanceAction action = choose_action(progress);
+  // If a move does not last, for example with few partitions, the next attempt waits twice as long.
+  // An operator that has grown by a tenth has outdated the move, which is no reason to wait.
+  const bool has_grown = 10 * progress.term_count >= 11 * term_count_at_move_;
+  const bool is_first_plan = planned_term_count_ < kMinPlannedTermCount && !has_random_hash_;
+  if (action == BalanceAction::kKeep || (steps_since_move_ < min_steps_between_moves_ && !has_grown && !is_first_plan))
+    return false;
+  min_steps_between_moves_ =
+      !has_grown && steps_since_move_ == min_steps_between_moves_ ? 2 * min_steps_between_moves_ : 1;
+  move_terms(action, progress.term_count, step_index);
   return true;
 }
 
-double Balancer::compute_imbalance(std::span<const uint64_t> worker_term_counts) const {
-  const double total_share = std::accumulate(shares_.begin(), shares_.end(), 0.0);
-  const auto total_count =
-      static_cast<double>(std::accumulate(worker_term_counts.begin(), worker_term_counts.end(), uint64_t{0}));
-  double imbalance = 1;
-  for (size_t rank = 0; rank < shares_.size() && total_count > 0; ++rank) {
-    if (shares_[rank] == 0) continue;
-    imbalance = std::max(imbalance,
-                         static_cast<double>(worker_term_counts[rank]) / total_count / (shares_[rank] / total_share));
+bool Balancer::is_large(uint64_t term_count) const {
+  return term_count >= large_worker_term_count_ * state_.workers.get_size();
+}
+
+BalanceAction Balancer::choose_action(const Progress& progress) {
+  BalanceEstimate estimate;
+  estimate.imbalance = compute_imbalance(progress.worker_term_counts, shares_);
+  estimate.previous_imbalance = std::exchange(previous_imbalance_, estimate.imbalance);
+  estimate.is_plan_outdated = !has_random_hash_ && (planned_term_count_ < kMinPlannedTermCount ||
+                                                    progress.term_count >= planned_term_count_ * kReplanGrowthFactor);
+  const auto term_count = static_cast<double>(progress.term_count);
+  const double growth =
+      term_count / std::max(1.0, static_cast<double>(std::exchange(previous_term_count_, progress.term_count)));
+  // A duration that was measured on a small operator is mostly the fixed cost.
+  if (!is_large(progress.term_count) || !is_large(kReplanGrowthFactor * planned_term_count_)) {
+    const bool is_uneven = estimate.imbalance > kToleratedImbalance;
+    return estimate.is_plan_outdated || is_uneven ? BalanceAction::kPlan : BalanceAction::kKeep;
   }
-  return imbalance;
+  const std::vector<double>& busy_seconds = progress.worker_busy_seconds;
+  estimate.remaining_step_count = progress.step_count - progress.step_index;
+  estimate.busy_seconds = growth * std::accumulate(busy_seconds.begin(), busy_seconds.end(), 0.0) /
+                          static_cast<double>(state_.workers.get_size());
+  estimate.plan_seconds = plan_seconds_per_term_ * term_count;
+  estimate.trim_seconds =
+      trim_seconds_per_term_ > 0 ? trim_seconds_per_term_ * term_count : kInitialTrimCostRatio * estimate.plan_seconds;
+  return choose_balance_action(estimate);
 }
 
 uint64_t Balancer::take_moved_count() { return std::exchange(moved_count_, 0); }
@@ -103,8 +125,8 @@ void Balancer::agree_on_map() {
       state_.format);
 }
 
-// Sets each partition's owner to the worker that has most of its terms, and returns the partitions' term counts.
-std::vector<uint64_t> Balancer::locate_partitions(PartitionMap& map) {
+// Sets each partition's owner to the worker that has most of its terms.
+Balancer::PartitionCounts Balancer::locate_partitions(PartitionMap& map) {
   std::vector<uint64_t> counts = state_.count_partition_terms();
   std::vector<PartitionLocation> locations;
   locations.reserve(counts.size());
@@ -122,16 +144,54 @@ std::vector<uint64_t> Balancer::locate_partitions(PartitionMap& map) {
     value.clear();
     append_array(value, locations);
   });
+  uint64_t misplaced_count = 0;
   for (size_t partition = 0; partition < counts.size(); ++partition) {
     counts[partition] = locations[partition].term_count;
+    misplaced_count += counts[partition] - locations[partition].largest_count;
     if (counts[partition] != 0)
       map.owner_of_partition[partition] = static_cast<uint16_t>(locations[partition].largest_rank);
   }
-  return counts;
+  return {std::move(counts), misplaced_count};
 }
 
-void Balancer::plan_map(uint64_t term_count, size_t step_index) {
+bool Balancer::trim_map(PartitionMap& map, const PartitionCounts& counts) {
+  const std::vector<uint64_t>& partition_counts = counts.term_counts;
+  const uint64_t term_count = std::accumulate(partition_counts.begin(), partition_counts.end(), uint64_t{0});
+  const auto count_worker_terms = [&](const PartitionMap& counted_map) {
+    std::vector<uint64_t> worker_counts(shares_.size());
+    for (size_t partition = 0; partition < partition_counts.size(); ++partition) {
+      if (const uint64_t count = partition_counts[partition])
+        worker_counts[counted_map.owner_of_partition[partition]] += count;
+    }
+    return worker_counts;
+  };
+  std::string encoded;
+  if (state_.workers.get_rank() == 0 && counts.misplaced_count <= term_count / kMisplacedTermDivisor) {
+    if (const auto trimmed_counts = compute_trimmed_counts(count_worker_terms(map), shares_)) {
+      PartitionMap trimmed_map = map;
+      assign_partitions(trimmed_map, partition_counts, *trimmed_counts);
+      if (compute_imbalance(count_worker_terms(trimmed_map), shares_) < kToleratedImbalance)
+        encoded = encode_partition_map(trimmed_map);
+    }
+  }
+  encoded = state_.workers.broadcast_value(std::move(encoded));
+  if (!encoded.empty()) map = decode_partition_map(encoded, state_.format.get_mode_count());
+  return !encoded.empty();
+}
+
+void Balancer::plan_map(PartitionMap& map, std::span<const uint64_t> partition_counts, size_t step_index) {
+  const OperatorSample sample =
+      has_random_hash_ ? OperatorSample() : sample_operator(state_, program_.steps[step_index]);
+  if (state_.workers.get_rank() == 0 && has_random_hash_) assign_partitions(map, partition_counts, shares_);
+  if (state_.workers.get_rank() == 0 && !has_random_hash_)
+    map = plan_partition_map(program_, step_index, sample, map, shares_);
+  map = decode_partition_map(state_.workers.broadcast_value(encode_partition_map(map)), state_.format.get_mode_count());
+}
+
+void Balancer::move_terms(BalanceAction action, uint64_t term_count, size_t step_index) {
+  const auto start_time = std::chrono::steady_clock::now();
   PartitionMap map = state_.ownership->get_map();
+  bool is_trimmed = false;
   if (term_count < kMinPlannedTermCount) {
     const auto partition_count = static_cast<uint32_t>(map.owner_of_partition.size());
     PartitionMap random_map = make_random_map(state_.format.get_mode_count(), partition_count, shares_);
@@ -139,19 +199,29 @@ void Balancer::plan_map(uint64_t term_count, size_t step_index) {
     if (has_random_hash_) random_map.mode_labels = map.mode_labels;
     map = std::move(random_map);
   } else {
-    const std::vector<uint64_t> counts = locate_partitions(map);
-    const OperatorSample sample =
-        has_random_hash_ ? OperatorSample() : sample_operator(state_, program_.steps[step_index]);
-    if (state_.workers.get_rank() == 0 && has_random_hash_) assign_partitions(map, counts, shares_);
-    if (state_.workers.get_rank() == 0 && !has_random_hash_)
-      map = plan_partition_map(program_, step_index, sample, map, shares_);
-    map =
-        decode_partition_map(state_.workers.broadcast_value(encode_partition_map(map)), state_.format.get_mode_count());
+    const PartitionCounts counts = locate_partitions(map);
+    is_trimmed = action == BalanceAction::kTrim && trim_map(map, counts);
+    if (!is_trimmed) plan_map(map, counts.term_counts, step_index);
   }
   state_.ownership.emplace(std::move(map), state_.format);
   moved_count_ += shuffle_terms(state_);
-  planned_term_count_ = term_count;
-  steps_since_plan_ = 0;
+
+  const std::chrono::duration<double> elapsed = std::chrono::steady_clock::now() - start_time;
+  // Workers that have just joined have zeros here. Non-negative doubles are ordered like their bits.
+  std::vector<uint64_t> words = {std::bit_cast<uint64_t>(elapsed.count() / static_cast<double>(term_count + 1)),
+                                 std::bit_cast<uint64_t>(plan_seconds_per_term_),
+                                 std::bit_cast<uint64_t>(trim_seconds_per_term_), planned_term_count_};
+  state_.workers.maximize_words(words);
+  trim_seconds_per_term_ = std::bit_cast<double>(words[is_trimmed ? 0 : 2]);
+  plan_seconds_per_term_ = std::bit_cast<double>(words[is_trimmed ? 1 : 0]);
+  planned_term_count_ = is_trimmed ? words[3] : term_count;
+  if (is_trimmed && planned_term_count_ == 0) {  // The map is that of a checkpoint.
+    planned_term_count_ = term_count;
+    plan_seconds_per_term_ = trim_seconds_per_term_ / kInitialTrimCostRatio;
+  }
+  term_count_at_move_ = term_count;
+  steps_since_move_ = 0;
+  previous_imbalance_.reset();
 }
 
 }  // namespace paulimesh

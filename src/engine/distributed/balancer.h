@@ -1,9 +1,11 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
 #include <span>
 #include <vector>
 
+#include "engine/distributed/balance_policy.h"
 #include "engine/worker_operator.h"
 
 namespace paulimesh {
@@ -18,30 +20,48 @@ class Balancer {
   void fix_map(const PartitionMap& map);
   // Distributes the observable, which rank 0 has loaded again for the next initial state.
   void restart_pass(uint64_t term_count);
-  // Plans again if the operator has grown much or become uneven. Returns whether it did.
+  // Moves terms if the operator has grown much or become uneven, and if that pays. Returns whether it did.
   bool rebalance_terms(const Progress& progress, size_t step_index);
 
-  // The largest ratio of a worker's term count to its share.
-  [[nodiscard]] double compute_imbalance(std::span<const uint64_t> worker_term_counts) const;
   // The number of terms that this worker has sent away since the previous call.
   uint64_t take_moved_count();
 
  private:
+  struct PartitionCounts {
+    std::vector<uint64_t> term_counts;
+    uint64_t misplaced_count = 0;  // Terms that are not on the worker that has most of their partition.
+  };
+
   void agree_on_map();
-  void plan_map(uint64_t term_count, size_t step_index);
+  [[nodiscard]] bool is_large(uint64_t term_count) const;
+  // Updates the values that it keeps of the previous step.
+  BalanceAction choose_action(const Progress& progress);
+  // `action` is kTrim or kPlan. A trim becomes a plan if it cannot restore the balance.
+  void move_terms(BalanceAction action, uint64_t term_count, size_t step_index);
+  // Returns false, and leaves `map` unchanged, if a trim cannot restore the balance.
+  bool trim_map(PartitionMap& map, const PartitionCounts& counts);
+  void plan_map(PartitionMap& map, std::span<const uint64_t> partition_counts, size_t step_index);
   // The result is complete on rank 0 only.
-  std::vector<uint64_t> locate_partitions(PartitionMap& map);
+  PartitionCounts locate_partitions(PartitionMap& map);
 
   WorkerOperator& state_;
   const Program& program_;
   uint32_t partition_count_;
+  uint64_t large_worker_term_count_;
   bool has_random_hash_;
   bool is_map_fixed_ = false;
   std::vector<double> shares_ = {1};
-  uint64_t planned_term_count_ = 0;
-  uint64_t steps_since_plan_ = 0;
-  uint64_t min_steps_between_plans_ = 1;
   uint64_t moved_count_ = 0;
+  // The members below are equal on all workers, so that they choose the same action without a message.
+  uint64_t planned_term_count_ = 0;
+  uint64_t steps_since_move_ = 0;
+  uint64_t min_steps_between_moves_ = 1;
+  uint64_t term_count_at_move_ = 0;
+  uint64_t previous_term_count_ = 0;
+  std::optional<double> previous_imbalance_;
+  // The durations of the last plan and the last trim, for each term of the operator; 0 before the first.
+  double plan_seconds_per_term_ = 0;
+  double trim_seconds_per_term_ = 0;
 };
 
 }  // namespace paulimesh

@@ -1,5 +1,7 @@
 #include "engine/distributed/term_shuffle.h"
 
+#include <malloc.h>
+
 #include <algorithm>
 #include <atomic>
 
@@ -8,11 +10,41 @@
 namespace paulimesh {
 namespace {
 
-// A worker sends this fraction of its blocks in one exchange, within these bounds. The upper bound limits what all
-// other workers together can send to one.
-constexpr size_t kWaveDivisor = 32;
-constexpr size_t kMinWaveBlockCount = 16;
-constexpr size_t kMaxReceivedBlockCount = 16384;
+// In one exchange a worker sends and receives this fraction of its terms, within these bounds.
+constexpr uint64_t kWaveDivisor = 32;
+constexpr uint64_t kMinWaveTermCount = uint64_t{16} * kBlockSize;
+constexpr uint64_t kMaxWaveTermCount = 1 << 20;
+constexpr size_t kSampledBlockCount = 256;
+
+// Returns every `stride`-th element of `blocks` from `first` on. Neighboring blocks often have the same new owner.
+std::vector<TermId> select_blocks(std::span<const TermId> blocks, size_t first, size_t stride) {
+  std::vector<TermId> selected;
+  for (size_t index = first; index < blocks.size(); index += stride) selected.push_back(blocks[index]);
+  return selected;
+}
+
+// Collective. Estimates from a sample of `blocks` how many exchanges this worker needs for the terms that it sends and
+// receives. A move of few terms then takes few exchanges, however many terms stay.
+uint32_t estimate_wave_count(WorkerOperator& state, std::span<const TermId> blocks) {
+  const uint32_t rank = state.workers.get_rank();
+  const size_t stride = blocks.size() / kSampledBlockCount + 1;
+  std::vector<uint64_t> received_counts(state.workers.get_size());
+  uint64_t sent_count = 0;
+  std::array<TermId, kBlockSize> ids;
+  std::array<Label, kBlockSize> labels;
+  for (const TermId block : select_blocks(blocks, 0, stride)) {
+    for (const Label label : std::span(labels.data(), state.label_block(block, ids.data(), labels.data(), 0))) {
+      const uint32_t owner = state.ownership->get_owner(label);
+      if (owner == rank) continue;
+      received_counts.at(owner) += stride;
+      sent_count += stride;
+    }
+  }
+  state.workers.sum_words(received_counts);
+  const uint64_t held_count = std::max<uint64_t>(blocks.size() * kBlockSize, received_counts[rank]);
+  const uint64_t wave_term_count = std::clamp(held_count / kWaveDivisor, kMinWaveTermCount, kMaxWaveTermCount);
+  return static_cast<uint32_t>(std::max(sent_count, received_counts[rank]) / wave_term_count + 1);
+}
 
 // Removes the terms of `blocks` that other workers own, and returns their records by thread and owner.
 std::vector<std::vector<std::string>> extract_terms(WorkerOperator& state, std::span<const TermId> blocks,
@@ -54,15 +86,13 @@ uint64_t shuffle_terms(WorkerOperator& state) {
   TermTable& table = *state.table;
   table.drop_index();
   const std::vector<TermId> blocks = table.get_store().get_blocks();
-  const size_t wave_size =
-      std::max(std::min(blocks.size() / kWaveDivisor, kMaxReceivedBlockCount / worker_count), kMinWaveBlockCount);
+  std::vector<uint64_t> wave_counts = {estimate_wave_count(state, blocks)};
+  state.workers.maximize_words(wave_counts);
+  auto wave_count = static_cast<uint32_t>(wave_counts[0]);
   std::atomic<uint64_t> moved_count = 0;
-  auto wave_count = static_cast<uint32_t>((blocks.size() + wave_size - 1) / wave_size);
-  for (uint32_t wave = 0; wave == 0 || wave < wave_count; ++wave) {
-    const size_t first = std::min(wave * wave_size, blocks.size());
+  for (uint32_t wave = 0; wave < wave_count; ++wave) {
     std::vector<std::string> messages(worker_count);
-    for (auto& thread_records : extract_terms(
-             state, std::span(blocks).subspan(first, std::min(wave_size, blocks.size() - first)), moved_count)) {
+    for (auto& thread_records : extract_terms(state, select_blocks(blocks, wave, wave_count), moved_count)) {
       for (size_t owner = 0; owner < thread_records.size(); ++owner)
         messages[owner] += std::exchange(thread_records[owner], {});
     }
@@ -74,7 +104,10 @@ uint64_t shuffle_terms(WorkerOperator& state) {
     state.pool.run_tasks(
         worker_count, [&](size_t peer, uint32_t thread_index) { state.store_records(messages[peer], thread_index); });
   }
-  table.reclaim_slots();
+  // The operator may never grow into the slots that were freed, and the allocator's free lists are outside the budget.
+  table.close_blocks();
+  table.get_store().compact_blocks(state.pool);
+  if (blocks.size() * kBlockSize > kMaxWaveTermCount) malloc_trim(0);
   return moved_count;
 }
 
