@@ -11,21 +11,57 @@ constexpr SaveSchedule::Clock::time_point kStart;
 
 TEST(SaveScheduleTest, DefaultIsEveryMinuteUnlessSavingIsSlow) {
   SaveSchedule schedule({}, 0, kStart);
-  EXPECT_FALSE(schedule.is_save_due(5, 5, kStart + 50s));
-  EXPECT_TRUE(schedule.is_save_due(5, 15, kStart + 50s));
-  schedule.record_save(5, kStart, kStart + 10s);
-  EXPECT_FALSE(schedule.is_save_due(10, 1, kStart + 135s));
-  EXPECT_TRUE(schedule.is_save_due(10, 1, kStart + 150s));
-  EXPECT_FALSE(schedule.is_save_due(5, 1, kStart + 150s));
+  schedule.record_step(5, 1000, false);
+  EXPECT_FALSE(schedule.is_save_due(5, 100, kStart + 50s));
+  EXPECT_TRUE(schedule.is_save_due(5, 100, kStart + 56s));
+  schedule.record_save(5, 1000, kStart + 56s);
+  schedule.record_standstill(10);
+  EXPECT_FALSE(schedule.is_save_due(10, 100, kStart + 240s));
+  EXPECT_TRUE(schedule.is_save_due(10, 100, kStart + 260s));
+  EXPECT_FALSE(schedule.is_save_due(5, 100, kStart + 260s));
 }
 
 TEST(SaveScheduleTest, SlowerStepsDuringTheCopyCountAsCost) {
   SaveSchedule schedule({}, 0, kStart);
-  schedule.record_step(9, 1000, false);
-  schedule.record_save(5, kStart, kStart + 3s);
-  schedule.record_step(21, 1111, true);  // 11 s more than its terms explain.
-  EXPECT_FALSE(schedule.is_save_due(10, 1, kStart + 190s));
-  EXPECT_TRUE(schedule.is_save_due(10, 1, kStart + 210s));
+  schedule.record_step(10, 1000, false);
+  schedule.record_save(5, 1000, kStart);
+  schedule.record_standstill(3);
+  schedule.record_step(21, 1100, true);
+  EXPECT_DOUBLE_EQ(schedule.get_cost_seconds(), 3 + 10);
+  schedule.record_step(6, 1000, false);
+  EXPECT_DOUBLE_EQ(schedule.get_cost_seconds(), 3 + 12.2);
+}
+
+TEST(SaveScheduleTest, SavesOfAGrowingOperatorStayUnderATenthAtEveryStep) {
+  SaveSchedule schedule({}, 0, kStart);
+  std::chrono::milliseconds elapsed{0};
+  std::chrono::milliseconds cost{0};
+  int save_count = 0;
+  for (int step = 1, pending_step_count = 0; step <= 200; ++step) {
+    const std::chrono::milliseconds slowdown = pending_step_count > 0 ? step * 30ms : 0ms;
+    const std::chrono::milliseconds duration = step * 100ms + slowdown;
+    schedule.record_step(std::chrono::duration<double>(duration).count(), 1000ULL * step, pending_step_count-- > 0);
+    elapsed += duration;
+    cost += slowdown;
+    ASSERT_LE(10 * cost, elapsed) << "step " << step;
+    if (pending_step_count > 0 || !schedule.is_save_due(step, 200 - step, kStart + elapsed)) continue;
+    schedule.record_save(step, 1000ULL * step, kStart + elapsed);
+    schedule.record_standstill(step * 0.05);
+    elapsed += step * 50ms;
+    cost += step * 50ms;
+    pending_step_count = 3;
+    ++save_count;
+  }
+  EXPECT_GE(save_count, 9);
+}
+
+TEST(SaveScheduleTest, ASaveIsSkippedIfTheRunEndsBeforeItsCommit) {
+  SaveSchedule schedule({}, 0, kStart);
+  schedule.record_step(10, 1000, false);
+  schedule.record_save(5, 1000, kStart);
+  for (int step = 0; step < 4; ++step) schedule.record_step(10, 1000, true);
+  EXPECT_TRUE(schedule.is_save_due(25, 3, kStart + 60s));
+  EXPECT_FALSE(schedule.is_save_due(25, 2, kStart + 60s));
 }
 
 TEST(SaveScheduleTest, ExplicitIntervalsReplaceTheDefault) {

@@ -20,6 +20,10 @@ constexpr double kMinSpeed = 0.05;
 // Below this mean, a step's cost does not depend on the shares.
 constexpr uint64_t kMinTermCountPerMember = 2000;
 constexpr double kStragglerShare = 0.05;
+// A processor that is faster than this keeps pace with a smaller share, so evicting it would gain nothing.
+constexpr double kStragglerSpeed = 0.3;
+// The delay in the remaining steps must exceed the cost of this many moves, since an eviction may follow.
+constexpr double kMinGainRatio = 2;
 constexpr double kMemoryFill = 0.9;
 constexpr double kMinShareChange = 0.05;
 
@@ -61,14 +65,16 @@ ShareBalancer::ShareBalancer(const std::vector<double>& base_shares)
       shares_(base_shares_),
       speeds_(base_shares.size(), 1),
       window_costs_(base_shares.size()),
-      delay_seconds_(base_shares.size()) {}
+      window_link_costs_(base_shares.size()),
+      delays_(base_shares.size()),
+      has_slow_link_(base_shares.size()) {}
 
-std::optional<std::vector<double>> ShareBalancer::record_step(const std::vector<MemberLoad>& loads, double step_seconds,
-                                                              double move_seconds) {
+std::optional<std::vector<double>> ShareBalancer::record_step(const std::vector<MemberLoad>& loads,
+                                                              const StepTiming& timing) {
   uint64_t term_count = 0;
   for (const MemberLoad& load : loads) term_count += load.term_count;
   if (loads.size() < 2 || term_count < kMinTermCountPerMember * loads.size()) return std::nullopt;
-  const bool has_new_speeds = accumulate_costs(loads, step_seconds) && update_speeds(move_seconds);
+  const bool has_new_speeds = accumulate_costs(loads, timing.step_seconds) && update_speeds(timing);
   const bool lacks_memory = std::ranges::any_of(
       loads, [](const MemberLoad& load) { return load.required_memory_bytes > load.available_memory_bytes; });
   if (!has_new_speeds && !lacks_memory) return std::nullopt;
@@ -80,48 +86,69 @@ std::optional<std::vector<double>> ShareBalancer::record_step(const std::vector<
   }
   if (!has_change) return std::nullopt;
   cost_ratios_.clear();
-  std::ranges::fill(window_costs_, 0);
-  std::ranges::fill(delay_seconds_, 0);
-  window_seconds_ = 0;
+  std::ranges::fill(delays_, Delay());
+  clear_window();
   shares_ = shares;
   return shares;
 }
 
+void ShareBalancer::clear_window() {
+  std::ranges::fill(window_costs_, 0);
+  std::ranges::fill(window_link_costs_, 0);
+  window_seconds_ = 0;
+  window_step_count_ = 0;
+}
+
 bool ShareBalancer::accumulate_costs(const std::vector<MemberLoad>& loads, double step_seconds) {
   window_seconds_ += step_seconds;
+  ++window_step_count_;
   // A slow network delays all links of its worker, and only the slowest link of each other worker.
   for (size_t rank = 0; rank < loads.size(); ++rank) {
     const TransitSummary& transit = loads[rank].transit;
-    window_costs_[rank] += loads[rank].busy_seconds + transit.other_seconds;
-    window_costs_.at(transit.slowest_peer) += transit.slowest_seconds / static_cast<double>(loads.size() - 1);
+    window_costs_[rank] += loads[rank].busy_seconds;
+    for (std::vector<double>* costs : {&window_costs_, &window_link_costs_}) {
+      (*costs)[rank] += transit.other_seconds;
+      costs->at(transit.slowest_peer) += transit.slowest_seconds / static_cast<double>(loads.size() - 1);
+    }
   }
   if (std::ranges::max(window_costs_) < kWindowSeconds) return false;
   // Unlike the median, the upper quartile rises with the noise that all members have.
   const double quartile = compute_quantile(window_costs_, 0.75);
+  const double link_quartile = compute_quantile(window_link_costs_, 0.75);
   std::vector<double>& ratios = cost_ratios_.emplace_back();
   for (size_t rank = 0; rank < loads.size(); ++rank) {
     const double reference = loads.size() == 2 ? window_costs_[1 - rank] : quartile;
     ratios.push_back(reference > 0 ? window_costs_[rank] / reference : 1);
     const double excess = window_costs_[rank] - reference;
     const bool is_slow = ratios.back() > kSlowRatio && excess > kMinDelayFraction * window_seconds_;
-    delay_seconds_[rank] = is_slow ? delay_seconds_[rank] + excess : 0;
+    Delay& delay = delays_[rank];
+    delay = is_slow ? Delay{delay.seconds + excess, delay.link_seconds + window_link_costs_[rank] - link_quartile,
+                            delay.step_count + window_step_count_}
+                    : Delay();
     if (!is_slow) ratios.back() = std::min(ratios.back(), 1.0);
   }
-  window_seconds_ = 0;
-  std::ranges::fill(window_costs_, 0);
+  clear_window();
   if (cost_ratios_.size() > kWindowCount) cost_ratios_.pop_front();
   return cost_ratios_.size() == kWindowCount;
 }
 
-bool ShareBalancer::update_speeds(double move_seconds) {
-  const double min_delay = std::max(move_seconds, kMinMoveSecondsPerMember * static_cast<double>(speeds_.size()));
+bool ShareBalancer::update_speeds(const StepTiming& timing) {
+  const double min_delay =
+      std::max(timing.move_seconds, kMinMoveSecondsPerMember * static_cast<double>(speeds_.size()));
   const std::vector<double> previous_speeds = speeds_;
   for (size_t rank = 0; rank < speeds_.size(); ++rank) {
     std::vector<double> ratios;
     ratios.reserve(cost_ratios_.size());
     for (const auto& window : cost_ratios_) ratios.push_back(window[rank]);
     const auto [lowest, highest] = std::ranges::minmax(ratios);
-    if ((lowest > kSlowRatio && delay_seconds_[rank] > min_delay) || highest < kRecoveredRatio) {
+    const Delay& delay = delays_[rank];
+    const auto step_count = static_cast<double>(timing.remaining_step_count);
+    const bool is_slow = lowest > kSlowRatio && delay.seconds > min_delay &&
+                         delay.seconds * step_count > kMinGainRatio * min_delay * static_cast<double>(delay.step_count);
+    // A member that has recovered takes at most the rest of its base share off the others.
+    const double recovery_gain = (base_shares_[rank] - shares_[rank]) * timing.step_seconds * step_count;
+    if (is_slow || (highest < kRecoveredRatio && recovery_gain > timing.move_seconds)) {
+      has_slow_link_[rank] = is_slow && 2 * delay.link_seconds > delay.seconds;
       speeds_[rank] = std::clamp(speeds_[rank] / compute_quantile(ratios, 0.5), kMinSpeed, 1.0);
     }
   }
@@ -148,7 +175,7 @@ std::vector<double> ShareBalancer::compute_shares(const std::vector<MemberLoad>&
 
 std::optional<size_t> ShareBalancer::find_straggler() const {
   const auto rank = static_cast<size_t>(std::ranges::min_element(speeds_) - speeds_.begin());
-  if (speeds_[rank] < 1 && shares_[rank] < kStragglerShare) return rank;
+  if ((speeds_[rank] < kStragglerSpeed || has_slow_link_[rank]) && shares_[rank] < kStragglerShare) return rank;
   return std::nullopt;
 }
 

@@ -18,23 +18,35 @@ struct MemberLoad {
   uint64_t available_memory_bytes = 0;
 };
 
+struct StepTiming {
+  double step_seconds = 0;  // Wall time, without moves of terms.
+  double move_seconds = 0;  // What a move of terms is expected to take.
+  uint64_t remaining_step_count = 0;
+};
+
 // Moves load off members that are persistently slow or short of memory, and back when they recover.
 class ShareBalancer {
  public:
   // `base_shares` are the leader's, all positive.
   explicit ShareBalancer(const std::vector<double>& base_shares);
 
-  // Returns new shares if terms should move. `step_seconds` is the wall time of the step, and `move_seconds` that of
-  // the last move of terms.
-  std::optional<std::vector<double>> record_step(const std::vector<MemberLoad>& loads, double step_seconds,
-                                                 double move_seconds);
-  // Returns the rank of a member so slow that its latency costs more than its remaining share gains.
+  // Returns new shares if terms should move.
+  std::optional<std::vector<double>> record_step(const std::vector<MemberLoad>& loads, const StepTiming& timing);
+  // Returns the rank of a member that a smaller share does not keep from delaying every exchange.
   [[nodiscard]] std::optional<size_t> find_straggler() const;
 
  private:
+  // What a member has cost the job since it became slow.
+  struct Delay {
+    double seconds = 0;
+    double link_seconds = 0;
+    uint64_t step_count = 0;
+  };
+
   // Returns whether a window was completed.
   bool accumulate_costs(const std::vector<MemberLoad>& loads, double step_seconds);
-  bool update_speeds(double move_seconds);
+  void clear_window();
+  bool update_speeds(const StepTiming& timing);
   [[nodiscard]] std::vector<double> compute_shares(const std::vector<MemberLoad>& loads) const;
 
   std::vector<double> base_shares_;
@@ -42,7 +54,10 @@ class ShareBalancer {
   std::vector<double> speeds_;  // Relative to the leader's assumption; at most 1.
   std::vector<double> window_costs_;
   double window_seconds_ = 0;
-  std::vector<double> delay_seconds_;            // What each member has cost the job since it became slow.
+  std::vector<double> window_link_costs_;  // The part of window_costs_ that is transit time.
+  uint64_t window_step_count_ = 0;
+  std::vector<Delay> delays_;
+  std::vector<bool> has_slow_link_;
   std::deque<std::vector<double>> cost_ratios_;  // [window][rank]: the member's cost over that of a typical one.
 };
 

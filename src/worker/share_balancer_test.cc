@@ -23,7 +23,7 @@ struct Simulation {
         loads.push_back(
             {term_count, 16 * shares[rank] / speeds[rank] * noise, transits[rank], term_count, available_bytes[rank]});
       }
-      if (const auto new_shares = balancer.record_step(loads, step_seconds, move_seconds)) {
+      if (const auto new_shares = balancer.record_step(loads, {step_seconds, move_seconds, remaining_step_count})) {
         shares = *new_shares;
         ++change_count;
       }
@@ -37,6 +37,7 @@ struct Simulation {
   std::vector<TransitSummary> transits = std::vector<TransitSummary>(kMemberCount);
   double step_seconds = 2;
   double move_seconds = 1;
+  uint64_t remaining_step_count = 100;
   ShareBalancer balancer{shares};
   std::mt19937 random{1};
 };
@@ -76,6 +77,24 @@ TEST(ShareBalancerTest, ASlowMemberStaysUntilItHasCostMoreThanAMove) {
   simulation.move_seconds = 100;
   EXPECT_EQ(simulation.run_steps(10), 0);
   EXPECT_EQ(simulation.run_steps(50), 1);
+}
+
+TEST(ShareBalancerTest, ASlowMemberStaysIfTheRunEndsBeforeAMovePays) {
+  Simulation simulation;
+  simulation.speeds[3] = 0.2;
+  simulation.move_seconds = 10;
+  simulation.remaining_step_count = 1;
+  EXPECT_EQ(simulation.run_steps(20), 0);
+  simulation.remaining_step_count = 10;
+  EXPECT_EQ(simulation.run_steps(1), 1);
+}
+
+TEST(ShareBalancerTest, AMemberThatKeepsPaceWithASmallerShareIsNotEvicted) {
+  Simulation simulation;
+  simulation.speeds[3] = 0.4;
+  EXPECT_EQ(simulation.run_steps(100), 1);
+  EXPECT_LT(simulation.shares[3], 0.035);
+  EXPECT_EQ(simulation.balancer.find_straggler(), std::nullopt);
 }
 
 TEST(ShareBalancerTest, SharesRespectMemory) {

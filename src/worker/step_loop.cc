@@ -13,6 +13,8 @@ constexpr std::chrono::milliseconds kWaitInterval{10};
 constexpr std::chrono::milliseconds kSaveRetryInterval{2000};
 constexpr double kMinLoggedStepSeconds = 0.1;
 constexpr double kMaxTermGrowth = 8;
+// The last move was of a smaller operator, and part of its cost was fixed.
+constexpr double kMaxMoveCostGrowth = 3;
 constexpr double kBytesPerTerm = 48;
 // Buffers and lists during a step, as a fraction of the operator's size.
 constexpr double kTransientFraction = 0.2;
@@ -69,6 +71,10 @@ AttemptPhase StepLoop::run_steps() {
     } else {
       const StepDecision decision = agree_on_step(membership_.get_communicator(), make_status(*state_.get_order()),
                                                   [&](const auto& statuses) { return make_decision(statuses); });
+      // The agreement has waited for the slowest member's save.
+      if (const auto start_time = std::exchange(save_start_time_, std::nullopt)) {
+        schedule_.record_standstill(std::chrono::duration<double>(Clock::now() - *start_time).count());
+      }
       final_phase = apply_decision(decision, *state_.get_order());
     }
   }
@@ -91,7 +97,7 @@ MemberStatus StepLoop::make_status(const AttemptOrder& order) {
       limit_bytes - std::min(limit_bytes, context_.memory.get_used_bytes()) + budget_.get_used_bytes();
   status.transit = transit_;
   status.is_suspend_ordered = order.directive == Directive::kSuspend;
-  status.is_save_due = schedule_.is_save_due(progress.layer, step_seconds_, Clock::now());
+  status.is_save_due = schedule_.is_save_due(progress.layer, progress.step_count - progress.step_index, Clock::now());
   status.can_save = !is_save_pending(order) && last_save_step_ != progress.step_index;
   status.lacks_memory = status.required_memory_bytes > order.memory_bytes && !order.ignore_memory_estimate;
   publish_progress(status.lacks_memory ? AttemptPhase::kWaitingForMemory : AttemptPhase::kRunning);
@@ -113,7 +119,11 @@ StepDecision StepLoop::make_decision(const std::vector<MemberStatus>& statuses) 
                      get_element_or_zero(progress.worker_busy_seconds, rank), status.transit,
                      status.required_memory_bytes, status.available_memory_bytes});
   }
-  const auto shares = balancer_->record_step(loads, step_seconds_, membership_.get_move_seconds());
+  const double growth = std::min(static_cast<double>(progress.term_count) / last_move_.term_count, kMaxMoveCostGrowth);
+  const auto shares =
+      balancer_->record_step(loads, {.step_seconds = step_seconds_ - progress.move_seconds,
+                                     .move_seconds = last_move_.seconds * growth,
+                                     .remaining_step_count = progress.step_count - progress.step_index});
   if (!shares) return {action};
   log_event("shares_changed", {{"job", plan.job_id}, {"layer", progress.layer}, {"shares", *shares}});
   const auto straggler = balancer_->find_straggler();
@@ -137,6 +147,7 @@ std::optional<AttemptPhase> StepLoop::apply_decision(const StepDecision& decisio
       break;
     case StepAction::kRebalance:
       membership_.move_terms(propagation_, decision.shares);
+      record_membership_move();
       break;
     case StepAction::kResize:
       if (!membership_.resize_attempt(propagation_, order.plan)) return AttemptPhase::kLeft;
@@ -157,7 +168,12 @@ std::optional<AttemptPhase> StepLoop::apply_decision(const StepDecision& decisio
   return std::nullopt;
 }
 
+void StepLoop::record_membership_move() {
+  last_move_ = {membership_.get_move_seconds(), static_cast<double>(propagation_.get_progress().term_count + 1)};
+}
+
 void StepLoop::enter_epoch() {
+  record_membership_move();
   balancer_.emplace(membership_.list_shares());
   has_unbalanced_step_ = false;
   state_.update_report([](AttemptReport& report) { report.straggler.clear(); });
@@ -175,13 +191,16 @@ void StepLoop::advance_step() {
   term_growth_ = std::clamp(static_cast<double>(propagation_.get_progress().term_count) / previous_term_count, 1.0,
                             kMaxTermGrowth);
   transit_ = communicator == nullptr ? TransitSummary() : communicator->take_transit_summary();
-  schedule_.record_step(step_seconds_, propagation_.get_progress().term_count, overlaps_save);
+  const double move_seconds = propagation_.get_progress().move_seconds;
+  if (move_seconds > 0) last_move_ = {move_seconds, previous_term_count};
+  schedule_.record_step(step_seconds_ - move_seconds, propagation_.get_progress().term_count, overlaps_save);
   has_unbalanced_step_ = true;
   if (communicator != nullptr && membership_.get_rank() == 0 && step_seconds_ >= kMinLoggedStepSeconds) {
     const Progress& progress = propagation_.get_progress();
     log_event("step_finished", {{"job", membership_.get_plan().job_id},
                                 {"layer", progress.layer},
                                 {"seconds", step_seconds_},
+                                {"move_seconds", move_seconds},
                                 {"term_counts", progress.worker_term_counts},
                                 {"busy_seconds", progress.worker_busy_seconds},
                                 {"statistics", propagation_.get_statistics()}});
@@ -197,8 +216,10 @@ void StepLoop::start_save() {
   const auto end_time = Clock::now();
   log_event("checkpoint_exported", {{"job", membership_.get_plan().job_id},
                                     {"layer", progress.layer},
-                                    {"seconds", std::chrono::duration<double>(end_time - start_time).count()}});
-  schedule_.record_save(progress.layer, start_time, end_time);
+                                    {"seconds", std::chrono::duration<double>(end_time - start_time).count()},
+                                    {"earlier_cost_seconds", schedule_.get_cost_seconds()}});
+  schedule_.record_save(progress.layer, progress.term_count, start_time);
+  save_start_time_ = start_time;
   last_save_step_ = progress.step_index;
   last_save_epoch_ = membership_.get_plan().epoch;
 }

@@ -23,11 +23,17 @@ class StepLoop {
   AttemptPhase run_steps();
 
  private:
+  struct Move {
+    double seconds = 0;
+    double term_count = 1;
+  };
+
   // Returns the final phase if the attempt ends at this boundary.
   std::optional<AttemptPhase> apply_decision(const StepDecision& decision, const AttemptOrder& order);
   [[nodiscard]] bool is_save_pending(const AttemptOrder& order) const;
   MemberStatus make_status(const AttemptOrder& order);
   StepDecision make_decision(const std::vector<MemberStatus>& statuses);
+  void record_membership_move();
   void enter_epoch();
   void advance_step();
   void start_save();
@@ -47,6 +53,8 @@ class StepLoop {
   std::optional<ShareBalancer> balancer_;
   std::optional<uint64_t> last_save_step_;
   uint64_t last_save_epoch_ = 0;
+  std::optional<SaveSchedule::Clock::time_point> save_start_time_;  // Until the next agreement.
+  Move last_move_;
   bool has_unbalanced_step_ = false;  // The balancer has not seen the last step yet.
   double term_growth_ = 1;
   double step_seconds_ = 0;
