@@ -50,6 +50,11 @@ def repeat_pauses(pids: list[int], seconds: float, get_gap_seconds: Callable[[],
             thread.join()
 
 
+def throttle_process(pid: int) -> contextlib.AbstractContextManager[list[float]]:
+    pause_seconds = THROTTLE_PERIOD_SECONDS * (1 - SLOW_SPEED)
+    return repeat_pauses([pid], pause_seconds, lambda: THROTTLE_PERIOD_SECONDS * SLOW_SPEED)
+
+
 def run_command(*arguments: object, input_text: str | None = None) -> str:
     return subprocess.run(
         list(map(str, arguments)), input=input_text, capture_output=True, text=True, check=True
@@ -87,8 +92,7 @@ def measure_run(arguments: argparse.Namespace, scenario: str) -> tuple[Json, Jso
             pids = [process["pid"] for process in processes if process["role"] == "worker"]
             disturbance: contextlib.AbstractContextManager[list[float]] = contextlib.nullcontext([])
             if scenario == "cpu":
-                pause_seconds = THROTTLE_PERIOD_SECONDS * (1 - SLOW_SPEED)
-                disturbance = repeat_pauses(pids[-1:], pause_seconds, lambda: THROTTLE_PERIOD_SECONDS * SLOW_SPEED)
+                disturbance = throttle_process(pids[-1])
             elif scenario == "stalls":
                 disturbance = repeat_pauses(pids, STALL_SECONDS, lambda: random.expovariate(arguments.stall_rate))
             elif scenario == "network":
