@@ -6,17 +6,21 @@ import json
 import os
 import random
 import signal
+import statistics
 import subprocess
-import tempfile
 import threading
 import time
 from collections.abc import Callable, Iterator
-from pathlib import Path
+from itertools import pairwise
 
 from benchmarks.circuits import Json
+from benchmarks.job_monitor import read_events, run_client
+from benchmarks.local_cluster import run_local_cluster
 from benchmarks.workloads import WORKLOADS, build_job
 
 STALL_SECONDS = 0.01
+# The time that a job loses over the time that one worker is paused. It sets the rate of the first run's pauses.
+INITIAL_LOSS_FACTOR = 5.0
 THROTTLE_PERIOD_SECONDS = 0.01
 SLOW_SPEED = 0.2
 
@@ -75,51 +79,45 @@ def limit_bandwidth(port: int, megabits: int) -> Iterator[list[float]]:
         run_command("tc", "qdisc", "del", "dev", "lo", "root")
 
 
-def read_events(directory: Path, name: str) -> list[Json]:
-    lines = (line for path in directory.glob("logs/worker-*.log") for line in path.read_text().splitlines())
-    return [event for event in map(json.loads, lines) if event["event"] == name]
+def summarize_layers(steps: list[Json], layer_count: int) -> Json:
+    """Return quantiles of a step's milliseconds per layer. The steps that workers do not log count as the shortest."""
+    layers_per_step = min(later["layer"] - earlier["layer"] for earlier, later in pairwise(steps))
+    times = sorted(1000 * step["seconds"] / layers_per_step for step in steps)
+    times = times[:1] * (layer_count // layers_per_step - len(times)) + times
+    percentiles = statistics.quantiles(times, n=100, method="inclusive")
+    return {"logged_steps": len(steps), "median": round(percentiles[49]), "p99": round(percentiles[98])}
 
 
-def measure_run(arguments: argparse.Namespace, scenario: str) -> tuple[Json, Json]:
+def measure_run(arguments: argparse.Namespace, scenario: str, stall_rate: float = 0) -> tuple[Json, Json]:
     """Return the figures and the points of one run. It has its own cluster, since a leader remembers slow workers."""
     job = build_job(arguments.workload, arguments.cutoff) | {"resources": {"workers": arguments.workers}}
-    with tempfile.TemporaryDirectory() as directory:
-        cluster = [arguments.binary, "cluster"]
-        run_command(*cluster, "up", "--directory", directory, "--workers", arguments.workers, "--threads", 1)
-        try:
-            cluster_file = Path(directory, "cluster.json")
-            processes = json.loads(cluster_file.read_text())["processes"]
-            pids = [process["pid"] for process in processes if process["role"] == "worker"]
-            disturbance: contextlib.AbstractContextManager[list[float]] = contextlib.nullcontext([])
-            if scenario == "cpu":
-                disturbance = throttle_process(pids[-1])
-            elif scenario == "stalls":
-                disturbance = repeat_pauses(pids, STALL_SECONDS, lambda: random.expovariate(arguments.stall_rate))
-            elif scenario == "network":
-                # The highest rank accepts all of its connections, so its port identifies them.
-                worker = max(read_events(Path(directory), "worker_started"), key=lambda event: str(event["name"]))
-                disturbance = limit_bandwidth(int(worker["address"].rpartition(":")[2]), arguments.megabits)
-            with disturbance as pauses:
-                start = time.monotonic()
-                submit = [arguments.binary, "submit", "-", "--wait", "--cluster", cluster_file]
-                result = json.loads(run_command(*submit, input_text=json.dumps(job)))
-                seconds = time.monotonic() - start
-            resizes = read_events(Path(directory), "attempt_resized")
-            # Workers log only the steps of at least 0.1 s.
-            steps = sorted(round(event["seconds"], 2) for event in read_events(Path(directory), "step_finished"))
-            return {
-                "scenario": scenario,
-                "seconds": round(seconds, 2),
-                "paused_seconds": round(sum(pauses) / (len(pids) if scenario == "stalls" else 1), 2),
-                "moves_at_layers": sorted(event["layer"] for event in read_events(Path(directory), "shares_changed")),
-                "final_workers": min((event["member_count"] for event in resizes), default=arguments.workers),
-                "logged_steps": {"count": len(steps), "median": steps[len(steps) // 2], "max": steps[-1]}
-                if steps
-                else None,
-                "imbalance": round(result["statistics"]["max_worker_imbalance"], 2),
-            }, result["points"]
-        finally:
-            run_command(*cluster, "down", "--directory", directory)
+    with run_local_cluster(arguments.binary, f"--workers={arguments.workers}", "--threads=1") as cluster:
+        pids = list(cluster.read_pids("worker").values())
+        disturbance: contextlib.AbstractContextManager[list[float]] = contextlib.nullcontext([])
+        if scenario == "cpu":
+            disturbance = throttle_process(pids[-1])
+        elif scenario == "stalls":
+            disturbance = repeat_pauses(pids, STALL_SECONDS, lambda: random.expovariate(stall_rate))
+        elif scenario == "network":
+            # The highest rank accepts all of its connections, so its port identifies them.
+            worker = max(read_events(cluster, "worker_started"), key=lambda event: str(event["name"]))
+            disturbance = limit_bandwidth(int(worker["address"].rpartition(":")[2]), arguments.megabits)
+        with disturbance as pauses:
+            start = time.monotonic()
+            result = run_client(cluster, "submit", "-", "--wait", job=job)
+            seconds = time.monotonic() - start
+        resizes = read_events(cluster, "attempt_resized")
+        steps = read_events(cluster, "step_finished")
+        paused_count = len(pids) if scenario == "stalls" else 1
+        return {
+            "scenario": scenario,
+            "seconds": round(seconds, 2),
+            "pauses": len(pauses) // paused_count,
+            "paused_seconds": round(sum(pauses) / paused_count, 2),
+            "moves_at_layers": [event["layer"] for event in read_events(cluster, "shares_changed")],
+            "final_workers": min((event["member_count"] for event in resizes), default=arguments.workers),
+            "layer_ms": summarize_layers(steps, result["points"][0]["steps"][-1]["layer"]) if len(steps) > 1 else None,
+        }, result["points"]
 
 
 def main() -> None:
@@ -137,15 +135,21 @@ def main() -> None:
     parser.add_argument("--workers", type=int, default=16)
     parser.add_argument("--repeats", type=int, default=3)
     parser.add_argument("--megabits", type=int, default=50, help="bandwidth of the slow worker, per second")
-    parser.add_argument("--stall-rate", type=float, default=12, help="pauses of each worker in a second")
+    parser.add_argument("--stalls", type=int, default=960, help="approximate number of pauses of each worker")
     arguments = parser.parse_args()
+    stalled_seconds = arguments.stalls * STALL_SECONDS
+    loss_factor = INITIAL_LOSS_FACTOR
     for _ in range(arguments.repeats):
         undisturbed, expected_points = measure_run(arguments, "undisturbed")
         print(json.dumps(undisturbed), flush=True)
         for scenario in arguments.scenarios:
-            figures, points = measure_run(arguments, scenario)
+            running_seconds = undisturbed["seconds"] + (loss_factor - 1) * stalled_seconds
+            figures, points = measure_run(arguments, scenario, arguments.stalls / running_seconds)
             if points != expected_points:
                 raise SystemExit(f"scenario {scenario} changed the points")
+            if scenario == "stalls":
+                loss_factor = (figures["seconds"] - undisturbed["seconds"]) / figures["paused_seconds"]
+                figures["loss_factor"] = round(loss_factor, 2)
             print(json.dumps(figures | {"ratio": round(figures["seconds"] / undisturbed["seconds"], 2)}), flush=True)
 
 
