@@ -144,7 +144,9 @@ class CrossingKernel : LaneKernel<kColumnCount> {
     const size_t middle = count / 2;
     batch_.targets.hash_keys(table_, count);
     locate_gates(0, middle, crossing_index);
+    batch_.targets.match_tags(table_.get_store());
     locate_gates(middle, count, crossing_index);
+    batch_.targets.prefetch_other_candidates(table_);
     const uint64_t present = batch_.targets.read_targets(table_, batch_.pairs.target);
     const PairOutcomes outcomes =
         batch_.pairs.template rotate_pairs<PairSides::kTarget>(context_, count, present, workspace_.tally);

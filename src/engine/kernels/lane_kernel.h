@@ -203,7 +203,9 @@ class LaneKernel {
       const auto sources = get_sources(first);
       const auto next_sources = get_sources(first + kPairBatchSize);
       set_sources(*next, next_sources);
+      current->targets.match_tags(table_.get_store());
       multiply_keys(*next, next_sources);
+      current->targets.prefetch_other_candidates(table_);
       next->targets.hash_keys(table_, next_sources.size());
 
       const uint64_t present = current->targets.read_targets(table_, current->pairs.target);
@@ -265,28 +267,16 @@ class LaneKernel {
     if (context_.weights != nullptr) drop_heavy_new_terms();
     const size_t count = lane_.new_terms.size();
     if (count != 0) {
-      const KeyFormat& format = table_.get_format();
-      const TermStore& store = table_.get_store();
-      const InlineTable slots = table_.get_inline_table();
-      TermTable::ClassCounts counts{};
-      for (const NewTerm& term : lane_.new_terms) {
-        const SizeClass size_class = format.get_size_class(term.key);
-        const TermId home = slots.get_home_slot(size_class, term.hash);
-        prefetch_address(store.get_level(home));
-        prefetch_address(&store.get_bitmap(home));
-        ++counts[size_class];
-      }
-      if (!table_.reserve_slots(counts)) return false;
+      if (!table_.reserve_entries(count)) return false;
+      // An insertion waits for all earlier stores, so the stores of all terms are issued first.
       TermId* ids = workspace_.target_ids.reset_size(count);
-      counts = {};
       for (size_t index = 0; index < count; ++index) {
         const NewTerm& term = lane_.new_terms[index];
-        const auto [id, was_tombstone] = slots.insert_term(store, format, term.key, term.hash, term.columns.data());
-        counts[store.get_size_class(id)] += static_cast<uint64_t>(was_tombstone);
-        ids[index] = id;
+        __builtin_prefetch(table_.get_index().get_home_bucket(term.hash), 1);
+        ids[index] = table_.store_term(term.key, term.columns.data(), workspace_.thread_index);
       }
-      for (size_t index = 0; index < count; ++index) table_.update_level(ids[index]);
-      table_.release_slots(counts);
+      for (size_t index = 0; index < count; ++index)
+        table_.get_index().insert_id(lane_.new_terms[index].hash, ids[index]);
       Activation* activations = lane_.activations.reserve_tail(count);
       for (size_t index = 0; index < count; ++index) {
         *activations = {ids[index], lane_.new_terms[index].gate_index + 1U};

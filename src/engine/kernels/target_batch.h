@@ -4,7 +4,7 @@
 
 namespace paulimesh::PAULIMESH_TARGET {
 
-// Looks up the targets of a PairBatch in two stages. Each is a loop over the whole batch that prefetches what the next
+// Looks up the targets of a PairBatch in four stages. Each is a loop over the whole batch that prefetches what the next
 // one reads, so the caller should do other work between them. A prefetch waits for its address translation, so
 // prefetches have loops of their own, where many translations overlap.
 template <uint32_t kColumnCount>
@@ -15,48 +15,69 @@ class alignas(kCacheLineBytes) TargetBatch {
   // Starts the lookup of the first `count` of `keys`.
   void hash_keys(const TermTable& table, size_t count) {
     const KeyFormat format = table.get_format();
-    const InlineTable slots = table.get_inline_table();
+    const TermIndex::Buckets buckets = table.get_index().get_buckets();
     count_ = count;
     for (size_t pair = 0; pair < count; ++pair) {
-      hashes[pair] = format.hash_key(keys[pair]);
-      size_classes_[pair] = format.get_size_class(keys[pair]);
-      ids[pair] = slots.get_home_slot(size_classes_[pair], hashes[pair]);
-      columns[pair] = table.get_store().get_columns(ids[pair]);
+      const uint64_t hash = format.hash_key(keys[pair]);
+      hashes[pair] = hash;
+      buckets_[pair] = buckets.get_home_bucket(hash);
     }
+    for (size_t pair = 0; pair < count; ++pair) prefetch_address(buckets_[pair]);
+  }
+
+  // Takes the first entry with each key's tag as its candidate.
+  void match_tags(const TermStore& store) {
+    const size_t count = count_;
+    uint64_t unsure = 0;
+    for (size_t pair = 0; pair < count; ++pair) {
+      const uint32_t matches = buckets_[pair]->match_tags(TermIndex::get_tag(hashes[pair]));
+      const TermId id = buckets_[pair]->get_first_id(matches);
+      unsure |= static_cast<uint64_t>(std::popcount(matches) != 1) << pair;
+      columns[pair] = store.get_columns(id);
+      size_classes_[pair] = store.get_size_class(id);
+      ids[pair] = id;
+    }
+    absent_ = 0;
+    visit_bits(unsure, [&](size_t pair) {
+      const bool has_overflowed = buckets_[pair]->may_have_overflowed(hashes[pair]);
+      prefetch_address(buckets_[pair] + static_cast<size_t>(has_overflowed));
+      absent_ |= static_cast<uint64_t>(ids[pair] == kNoTerm && !has_overflowed) << pair;
+    });
+    ambiguous_ = unsure & ~absent_;
     for (size_t pair = 0; pair < count; ++pair) {
       prefetch_address(columns[pair]);
-      prefetch_address(columns[pair] + kCacheLineBytes / sizeof(double));
-      if constexpr (kColumnCount > 1) prefetch_address(columns[pair] + 2 * kCacheLineBytes / sizeof(double));
+      prefetch_address(columns[pair] + size_classes_[pair] + kColumnCount + 1);
     }
+  }
+
+  // A few keys have several candidates, or candidates in later buckets.
+  void prefetch_other_candidates(const TermTable& table) const {
+    visit_bits(ambiguous_, [&](size_t pair) {
+      table.get_index().find_id(hashes[pair], [&](TermId id) {
+        prefetch_term(table.get_store(), id);
+        return false;
+      });
+    });
   }
 
   // Reads the targets' stored values into `side`. Returns one bit for each key that is present.
   uint64_t read_targets(const TermTable& table, Side& side) {
     const size_t count = count_;
-    const TermStore& store = table.get_store();
-    const InlineTable slots = table.get_inline_table();
-    uint64_t present = 0;
+    uint64_t mismatches = 0;
     for (size_t pair = 0; pair < count; ++pair) {
-      const SizeClass size_class = size_classes_[pair];
-      TermId id = ids[pair];
-      for (;; id = slots.get_next_slot(size_class, id)) {
-        const uint64_t* words = store.get_key_words(id);
-        // A half-written key may equal the requested one, so the comparison is repeated after the test of the marker.
-        if (matches_key(table.get_format(), keys[pair], words, size_class) &&
-            InlineTable::load_coefficient(store, id) != InlineTable::kBusyMarker &&
-            matches_key(table.get_format(), keys[pair], words, size_class))
-          break;
-        if (InlineTable::is_empty(store, id)) {
-          id = kNoTerm;
-          break;
-        }
-      }
-      ids[pair] = id;
-      present |= static_cast<uint64_t>(id != kNoTerm) << pair;
-      side.set_columns(pair, store.get_columns(id));
-      columns[pair] = id != kNoTerm ? store.get_columns(id) : discarded_columns_.data();
+      const auto* words = reinterpret_cast<const uint64_t*>(columns[pair] + kColumnCount);
+      mismatches |= static_cast<uint64_t>(!matches_key(table.get_format(), keys[pair], words, size_classes_[pair]))
+                    << pair;
     }
-    return present;
+    visit_bits(mismatches & ~absent_, [&](size_t pair) {
+      ids[pair] = table.find_term(keys[pair], hashes[pair]);
+      absent_ |= static_cast<uint64_t>(ids[pair] == kNoTerm) << pair;
+      columns[pair] = table.get_store().get_columns(ids[pair]);
+    });
+    // A candidate with another key may belong to another thread's lane, so columns are read only after the comparison.
+    for (size_t pair = 0; pair < count; ++pair) side.set_columns(pair, columns[pair]);
+    visit_bits(absent_, [&](size_t pair) { columns[pair] = discarded_columns_.data(); });
+    return ~absent_ & UINT64_MAX >> (kPairBatchSize - count);
   }
 
   std::array<PackedKey, kPairBatchSize + 1> keys;
@@ -66,6 +87,9 @@ class alignas(kCacheLineBytes) TargetBatch {
 
  private:
   size_t count_;
+  uint64_t absent_;
+  uint64_t ambiguous_;
+  std::array<const TermIndex::Bucket*, kPairBatchSize> buckets_;
   std::array<SizeClass, kPairBatchSize> size_classes_;
   std::array<double, kColumnCount> discarded_columns_;
 };

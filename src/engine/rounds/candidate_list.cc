@@ -68,12 +68,6 @@ void CandidateList::group_terms(WorkerOperator& state, const LaneOrder& order, u
   for (size_t index = 0; index < slice_count_; ++index) group_slice(index, 0);
 }
 
-void CandidateList::update_ids(WorkerOperator& state, const TermTable::IdMap& get_new_id) {
-  state.pool.run_tasks(slice_count_, [&](size_t index, uint32_t) {
-    for (TermId& id : slices_[index].ids) id = get_new_id(id);
-  });
-}
-
 uint64_t CandidateList::bound_lane_size() const {
   uint64_t bound = 0;
   for (size_t index = 0; index < slice_count_; ++index) bound += slices_[index].max_lane_size;

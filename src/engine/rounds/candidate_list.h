@@ -19,7 +19,6 @@ class CandidateList {
   uint64_t select_terms(WorkerOperator& state, double threshold);
   // Also discards the candidates that the order's classes show to commute with all gates.
   void group_terms(WorkerOperator& state, const LaneOrder& order, uint32_t lane_count);
-  void update_ids(WorkerOperator& state, const TermTable::IdMap& get_new_id);
   // A quick upper bound on the results of count_lane_terms.
   [[nodiscard]] uint64_t bound_lane_size() const;
   [[nodiscard]] std::vector<uint64_t> count_lane_terms(uint32_t lane_count) const;

@@ -50,7 +50,7 @@ RoundRunner::RoundRunner(WorkerOperator& state)
 
 void RoundRunner::run_round(const Window& window, const RoundTable& round, bool is_backward) {
   if (round.max_strength == 0) return;
-  state_.table->ensure_inline_layout();
+  state_.table->ensure_index();
   run_gates(window, round, {0, static_cast<uint32_t>(round.gates.size())}, is_backward);
 }
 
@@ -89,22 +89,6 @@ uint64_t RoundRunner::get_lane_allowance() const {
   const uint64_t min_bytes = std::max(kMinLaneBytes, peer_count * kMinLaneBytesPerPeer);
   return std::min(std::max((state_.budget.get_used_bytes() - lane_bytes) / kLaneMemoryDivisor, min_bytes),
                   state_.budget.get_free_bytes() / 3 + lane_bytes / 3);
-}
-
-void RoundRunner::grow_table() {
-  state_.table->rehash_terms([&](const TermTable::IdMap& get_new_id) {
-    candidates_.update_ids(state_, get_new_id);
-    state_.pool.run_tasks(lanes_.size(), [&](size_t index, uint32_t) {
-      Lane& lane = lanes_[index];
-      for (Activation& activation : lane.activations) activation.id = get_new_id(activation.id);
-      for (const Buffer<ActiveTerm>* terms : {&lane.running, &lane.blocked, &lane.waiting}) {
-        for (ActiveTerm& term : *terms) {
-          term.id = get_new_id(term.id);
-          term.columns = state_.table->get_store().get_columns(term.id);
-        }
-      }
-    });
-  });
 }
 
 void RoundRunner::release_lanes() {
@@ -158,7 +142,7 @@ bool RoundRunner::run_local_gates(const RoundContext& context, uint64_t candidat
   std::atomic<uint32_t> next_lane = 0;
   std::atomic<bool> is_index_full = false;
   do {
-    if (is_index_full.exchange(false)) grow_table();
+    if (is_index_full.exchange(false)) state_.table->grow_index();
     state_.pool.run_tasks(task_count, [&](size_t task_index, uint32_t thread_index) {
       Lane& lane = lanes_[task_index];
       Workspace& workspace = state_.workspaces[thread_index];
@@ -275,7 +259,7 @@ void RoundRunner::advance_lanes(const RoundContext& context, uint32_t lane_count
       if (sends_requests) state_.kernels->write_requests(context, lane, workspace);
     });
     if (std::find(is_finished.begin(), is_finished.end(), 0) == is_finished.end()) return;
-    grow_table();
+    state_.table->grow_index();
   }
 }
 

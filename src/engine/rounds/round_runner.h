@@ -30,8 +30,6 @@ class RoundRunner {
   std::vector<uint64_t> group_candidates(const RoundContext& context, uint32_t lane_count, uint32_t max_crossing_count);
   [[nodiscard]] bool needs_split(const RoundContext& context, std::span<const uint64_t> lane_sizes) const;
   [[nodiscard]] uint64_t get_lane_allowance() const;
-  // Rehashes the terms, and updates the ids that the candidates and the lanes hold.
-  void grow_table();
   void release_lanes();
   // A wave is the crossing lanes that run together, on all workers. Returns the memory that it took.
   uint64_t run_wave(const RoundContext& context, uint32_t first_lane, uint32_t lane_count);

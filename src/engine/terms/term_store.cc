@@ -1,7 +1,6 @@
 #include "engine/terms/term_store.h"
 
 #include <fmt/format.h>
-#include <sys/mman.h>
 
 namespace paulimesh {
 namespace {
@@ -74,26 +73,6 @@ TermId TermStore::acquire_block(SizeClass size_class) {
   lock.unlock();
   if (populated_end > populated_begin) memory.slots.populate_range(populated_begin, populated_end - populated_begin);
   return block;
-}
-
-TermId TermStore::map_slots(SizeClass size_class, uint64_t slot_count) {
-  TermId first = kNoTerm;
-  for (uint64_t offset = 0; offset < slot_count; offset += kSegmentSize) {
-    const uint32_t segment = classes_[size_class].last_segment = map_segment(size_class);
-    if (first == kNoTerm) first = segment * kSegmentSize;
-    SegmentMemory& memory = *memory_[segment];
-    memory.block_count = std::min<uint64_t>(slot_count - offset, kSegmentSize) / kBlockSize;
-    memory.populated_bytes =
-        get_resident_bytes(sizeof(uint64_t) * kBlockSize * memory.block_count * segments_[segment].stride);
-    memory.reservation.set_bytes(memory.populated_bytes + get_metadata_bytes(memory.block_count));
-    for (uint32_t block = 0; block < memory.block_count; ++block)
-      blocks_.push_back(segment * kSegmentSize + block * kBlockSize);
-  }
-  return first;
-}
-
-void TermStore::discard_slots(TermId first, uint32_t count) const {
-  madvise(get_columns(first), sizeof(uint64_t) * count * get_stride(first), MADV_DONTNEED);
 }
 
 void TermStore::close_open_blocks() {

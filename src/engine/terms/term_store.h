@@ -95,11 +95,6 @@ class TermStore {
     get_bitmap(id)[id % kBlockSize / 64] &= ~(uint64_t{1} << (id % 64));
   }
 
-  // Adds free blocks with consecutive ids to a store that has none of `size_class`, and returns the first id.
-  TermId map_slots(SizeClass size_class, uint64_t slot_count);
-  // Returns the memory of the slots from `first` on to the system. They are not read again.
-  void discard_slots(TermId first, uint32_t count) const;
-
   // Offers the free slots of existing blocks to allocate_slot. Without it, only new blocks are used.
   void list_open_blocks(ThreadPool& pool);
   // Stops allocate_slot from using existing blocks.

@@ -11,8 +11,6 @@ constexpr uint64_t kMinEntryCapacity = 1024;
 // Up to this many terms the index is a negligible amount of memory, and fewer rebuilds matter more.
 constexpr uint64_t kSmallTermCount = 1 << 21;
 constexpr size_t kMinBlocksPerRange = 4;
-// Tombstones count. A table that has just grown is two thirds as full.
-constexpr double kMaxInlineLoad = 0.75;
 
 uint64_t choose_entry_capacity(uint64_t term_count, bool grows_quickly) {
   const uint64_t spare_count = grows_quickly ? term_count * 3 / 2 : term_count / 2;
@@ -32,7 +30,7 @@ void hash_terms(const TermTable& table, std::span<const TermId> ids, uint64_t* h
 TermTable::TermTable(const KeyFormat& format, uint32_t column_count, double level_floor, uint64_t index_ceiling,
                      MemoryBudget& budget, ThreadPool& pool)
     : format_(format),
-      store_(std::make_unique<TermStore>(format_, column_count, budget)),
+      store_(format_, column_count, budget),
       index_(budget),
       level_offset_((std::bit_cast<int64_t>(level_floor) >> kLevelShift) - 1),
       index_ceiling_(index_ceiling),
@@ -44,18 +42,18 @@ TermTable::TermTable(const KeyFormat& format, uint32_t column_count, double leve
 void TermTable::add_cursors() { cursors_.resize(std::max<size_t>(cursors_.size(), pool_.get_thread_count())); }
 
 uint64_t TermTable::count_terms() const {
-  const std::vector<TermId>& blocks = store_->get_blocks();
+  const std::vector<TermId>& blocks = store_.get_blocks();
   std::atomic<uint64_t> total = 0;
   pool_.run_ranges(blocks.size(), 2048, [&](size_t begin, size_t end, uint32_t) {
     uint64_t count = 0;
-    for (size_t index = begin; index < end; ++index) count += store_->count_terms(blocks[index]);
+    for (size_t index = begin; index < end; ++index) count += store_.count_terms(blocks[index]);
     total += count;
   });
   return total;
 }
 
 void TermTable::visit_blocks(const BlockVisitor& visit_block) const {
-  const std::vector<TermId> blocks = store_->get_blocks();
+  const std::vector<TermId> blocks = store_.get_blocks();
   pool_.run_ranges(blocks.size(), kMinBlocksPerRange, [&](size_t begin, size_t end, uint32_t thread_index) {
     for (size_t index = begin; index < end; ++index) visit_block(blocks[index], thread_index);
   });
@@ -70,9 +68,7 @@ void TermTable::erase_terms(std::span<const TermId> ids) {
     entry_count_ -= ids.size();
     erased_count_ += ids.size();
   }
-  for (const TermId id : ids) store_->free_slot(id);
-  if (!is_inline_) return;
-  for (const TermId id : ids) store_->get_columns(id)[kCoefficientColumn] = -0.0;
+  for (const TermId id : ids) store_.free_slot(id);
 }
 
 bool TermTable::reserve_entries(uint64_t count) {
@@ -88,7 +84,6 @@ void TermTable::grow_index() {
 }
 
 void TermTable::drop_index() {
-  is_inline_ = false;
   index_.reset_buckets(0, pool_);
   entry_capacity_ = 0;
 }
@@ -98,7 +93,6 @@ void TermTable::ensure_index() {
 }
 
 void TermTable::build_index(uint64_t extra_count) {
-  is_inline_ = false;
   const uint64_t term_count = count_terms();
   const uint64_t required_count = term_count + extra_count;
   if (required_count > index_ceiling_) {
@@ -109,7 +103,7 @@ void TermTable::build_index(uint64_t extra_count) {
   // Close to the memory limit, the index takes no more room for growth than the store has.
   const uint64_t free_bytes = budget_.get_free_bytes();
   const uint64_t tight_capacity = required_count + required_count / 8 +
-                                  free_bytes / (sizeof(double) * store_->get_column_count() + sizeof(PackedKey));
+                                  free_bytes / (sizeof(double) * store_.get_column_count() + sizeof(PackedKey));
   entry_capacity_ =
       std::min({choose_entry_capacity(required_count, has_grown_since_sweep_), tight_capacity, index_ceiling_});
   index_.reset_buckets(entry_capacity_ / kMaxEntriesPerBucket + 1, pool_);
@@ -117,7 +111,7 @@ void TermTable::build_index(uint64_t extra_count) {
     std::array<TermId, kBlockSize> ids;
     std::array<uint64_t, kBlockSize> hashes;
     size_t count = 0;
-    store_->visit_block(block, [&](TermId id) { ids[count++] = id; });
+    store_.visit_block(block, [&](TermId id) { ids[count++] = id; });
     hash_terms(*this, {ids.data(), count}, hashes.data());
     for (size_t index = 0; index < count; ++index) index_.insert_id(hashes[index], ids[index]);
   });
@@ -126,109 +120,24 @@ void TermTable::build_index(uint64_t extra_count) {
   erased_count_ = 0;
 }
 
-void TermTable::ensure_inline_layout() {
-  if (!is_inline_) rehash_terms(nullptr);
-}
-
-bool TermTable::reserve_slots(const ClassCounts& counts) {
-  bool fits = true;
-  for (SizeClass size_class = 0; size_class < kSizeClassCount; ++size_class) {
-    if (counts[size_class] != 0 && (used_slot_counts_[size_class] += counts[size_class]) > slot_capacities_[size_class])
-      fits = false;
-  }
-  if (fits) return true;
-  release_slots(counts);
-  for (SizeClass size_class = 0; size_class < kSizeClassCount; ++size_class)
-    denied_slot_counts_[size_class] += counts[size_class];
-  return false;
-}
-
-void TermTable::release_slots(const ClassCounts& counts) {
-  for (SizeClass size_class = 0; size_class < kSizeClassCount; ++size_class) {
-    if (counts[size_class] != 0) used_slot_counts_[size_class] -= counts[size_class];
-  }
-}
-
-void TermTable::rehash_terms(const std::function<void(const IdMap&)>& update_ids) {
-  static const char* const setting = std::getenv("PAULIMESH_MAX_LOAD");
-  const double max_load = setting != nullptr ? std::atof(setting) : kMaxInlineLoad;
-  drop_index();
-  close_blocks();
-  std::vector<TermId> blocks = store_->get_blocks();
-  std::sort(blocks.begin(), blocks.end());
-  ClassCounts counts{};
-  for (const TermId block : blocks) counts[store_->get_size_class(block)] += store_->count_terms(block);
-  auto store = std::make_unique<TermStore>(format_, store_->get_column_count(), budget_);
-  uint64_t total_count = 0;
-  for (SizeClass size_class = 0; size_class < kSizeClassCount; ++size_class) {
-    const uint64_t denied_count = denied_slot_counts_[size_class].exchange(0);
-    const uint64_t required_count = counts[size_class] + denied_count;
-    const bool grows_quickly = denied_count != 0 && std::exchange(has_class_grown_[size_class], true);
-    total_count += required_count;
-    slot_capacities_[size_class] = std::max(kMinEntryCapacity, required_count * (grows_quickly ? 5 : 3) / 2);
-    used_slot_counts_[size_class] = counts[size_class];
-    const uint32_t slot_count =
-        (static_cast<uint32_t>(static_cast<double>(slot_capacities_[size_class]) / max_load) / kBlockSize + 1) *
-        kBlockSize;
-    inline_table_.ranges[size_class] = {store->map_slots(size_class, slot_count), slot_count};
-  }
-  if (total_count > index_ceiling_) {
-    throw IndexCeilingExceeded(
-        fmt::format("{} terms are required and the index ceiling is {} terms", total_count, index_ceiling_),
-        total_count, index_ceiling_);
-  }
-
-  // Slots ascend with the hash in both tables, so the old one is released while the new one fills.
-  const MappedRegion forwarding((size_t{1} << 32) * sizeof(TermId), blocks.size() < 2048 ? SIZE_MAX : 0);
-  auto* const new_ids = reinterpret_cast<TermId*>(forwarding.get_address());
-  const uint32_t group_slot_count = kBlockSize * (blocks.size() < 16384 ? 32 : 512);
-  std::vector<size_t> group_offsets;
-  for (size_t index = 0; index < blocks.size(); ++index) {
-    if (blocks[index] % group_slot_count == 0) group_offsets.push_back(index);
-  }
-  group_offsets.push_back(blocks.size());
-  pool_.run_tasks(group_offsets.size() - 1, [&](size_t group, uint32_t) {
-    for (size_t index = group_offsets[group]; index < group_offsets[group + 1]; ++index) {
-      store_->visit_block(blocks[index], [&](TermId id) {
-        const PackedKey key = store_->get_key(id);
-        const TermId new_id =
-            inline_table_.insert_term(*store, format_, key, format_.hash_key(key), store_->get_columns(id)).id;
-        *store->get_level(new_id) = *store_->get_level(id);
-        if (update_ids) new_ids[id] = new_id;
-      });
-    }
-    if (blocks.size() >= 16384) store_->discard_slots(blocks[group_offsets[group]], group_slot_count);
-  });
-  store_ = std::move(store);
-  is_inline_ = true;
-  if (!update_ids) return;
-  update_ids([&](TermId id) { return new_ids[id]; });
-}
-
 void TermTable::close_blocks() {
   std::fill(cursors_.begin(), cursors_.end(), ThreadCursor());
-  store_->close_open_blocks();
+  store_.close_open_blocks();
 }
 
 void TermTable::reopen_blocks() {
   close_blocks();
-  store_->list_open_blocks(pool_);
+  store_.list_open_blocks(pool_);
 }
 
 void TermTable::reclaim_slots() {
   has_grown_since_sweep_ = false;
-  if (is_inline_) {
-    has_class_grown_ = {};
-    // Folds read free slots too, so a sparse table is rebuilt.
-    if (store_->get_blocks().size() > 5 * count_terms() / kBlockSize + 64) rehash_terms(nullptr);
-    return;
-  }
   const uint64_t term_count = index_.get_bucket_count() != 0 ? entry_count_.load() : count_terms();
   const uint64_t cursor_block_count = 2 * kSizeClassCount * cursors_.size();
-  if (store_->get_blocks().size() > term_count * 4 / 3 / kBlockSize + cursor_block_count) {
+  if (store_.get_blocks().size() > term_count * 4 / 3 / kBlockSize + cursor_block_count) {
     drop_index();
     close_blocks();
-    store_->compact_blocks(pool_);
+    store_.compact_blocks(pool_);
     return;
   }
   reopen_blocks();

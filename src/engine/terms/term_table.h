@@ -8,7 +8,6 @@
 #include <vector>
 
 #include "engine/support/thread_pool.h"
-#include "engine/terms/inline_table.h"
 #include "engine/terms/key_format.h"
 #include "engine/terms/term_index.h"
 #include "engine/terms/term_store.h"
@@ -30,8 +29,8 @@ class TermTable {
             MemoryBudget& budget, ThreadPool& pool);
 
   [[nodiscard]] const KeyFormat& get_format() const { return format_; }
-  [[nodiscard]] TermStore& get_store() { return *store_; }
-  [[nodiscard]] const TermStore& get_store() const { return *store_; }
+  [[nodiscard]] TermStore& get_store() { return store_; }
+  [[nodiscard]] const TermStore& get_store() const { return store_; }
   [[nodiscard]] const TermIndex& get_index() const { return index_; }
   [[nodiscard]] MemoryBudget& get_budget() const { return budget_; }
   // Counts the terms in the store.
@@ -42,7 +41,7 @@ class TermTable {
   // The magnitude that the truncation rule tests.
   [[nodiscard]] double get_magnitude(const double* columns) const {
     const double coefficient = std::abs(columns[kCoefficientColumn]);
-    return store_->get_column_count() == 1 ? coefficient : std::max(coefficient, std::abs(columns[kTangentColumn]));
+    return store_.get_column_count() == 1 ? coefficient : std::max(coefficient, std::abs(columns[kTangentColumn]));
   }
   // Non-decreasing in `magnitude`, and at least 1.
   [[nodiscard]] uint8_t compute_level(double magnitude) const {
@@ -51,22 +50,22 @@ class TermTable {
   }
   [[nodiscard]] int64_t get_level_offset() const { return level_offset_; }
   // Must follow every increase of a term's magnitude.
-  void update_level(TermId id) const { *store_->get_level(id) = compute_level(get_magnitude(store_->get_columns(id))); }
+  void update_level(TermId id) const { *store_.get_level(id) = compute_level(get_magnitude(store_.get_columns(id))); }
 
   // Adds a term to the store, but not to the index. Throws LimitExceeded.
   TermId store_term(const PackedKey& key, const double* columns, uint32_t thread_index) {
     const SizeClass size_class = format_.get_size_class(key);
-    const TermId id = store_->allocate_slot(cursors_[thread_index].cursor, size_class);
-    double* slot = store_->get_columns(id);
+    const TermId id = store_.allocate_slot(cursors_[thread_index].cursor, size_class);
+    double* slot = store_.get_columns(id);
     slot[kCoefficientColumn] = columns[kCoefficientColumn];
-    if (store_->get_column_count() > 1) std::copy_n(columns, kMaxColumnCount, slot);
-    format_.store_key(key, size_class, store_->get_key_words(id));
-    *store_->get_level(id) = compute_level(get_magnitude(columns));
+    if (store_.get_column_count() > 1) std::copy_n(columns, kMaxColumnCount, slot);
+    format_.store_key(key, size_class, store_.get_key_words(id));
+    *store_.get_level(id) = compute_level(get_magnitude(columns));
     return id;
   }
   // Returns kNoTerm if `key` is absent. It requires the index.
   [[nodiscard]] TermId find_term(const PackedKey& key, uint64_t hash) const {
-    return index_.find_id(hash, [&](TermId id) { return format_.is_same_key(key, store_->get_key(id)); });
+    return index_.find_id(hash, [&](TermId id) { return format_.is_same_key(key, store_.get_key(id)); });
   }
   // Removes terms of one block from the store and, if it is present, from the index.
   void erase_terms(std::span<const TermId> ids);
@@ -78,18 +77,6 @@ class TermTable {
   void drop_index();
   // Builds the index if it is absent. Throws LimitExceeded.
   void ensure_index();
-
-  // The inline layout, in which a key's hash selects its slot and the index is absent. Rounds require it. It ends
-  // with drop_index or ensure_index.
-  using ClassCounts = std::array<uint64_t, kSizeClassCount>;
-  using IdMap = std::function<TermId(TermId old_id)>;
-  void ensure_inline_layout();
-  [[nodiscard]] const InlineTable& get_inline_table() const { return inline_table_; }
-  // Claims slots for insertions. If it fails, rehash_terms makes room while no other thread runs.
-  [[nodiscard]] bool reserve_slots(const ClassCounts& counts);
-  void release_slots(const ClassCounts& counts);
-  // Moves all terms. `update_ids`, if set, receives the new id of each.
-  void rehash_terms(const std::function<void(const IdMap&)>& update_ids);
 
   // Offers freed slots for reuse, and compacts the store or renews the index if erasures have degraded them.
   void reclaim_slots();
@@ -108,20 +95,14 @@ class TermTable {
   void build_index(uint64_t extra_count);
 
   KeyFormat format_;
-  std::unique_ptr<TermStore> store_;
+  TermStore store_;
   TermIndex index_;
   int64_t level_offset_;
   uint64_t index_ceiling_;
   MemoryBudget& budget_;
   ThreadPool& pool_;
   std::vector<ThreadCursor> cursors_;
-  InlineTable inline_table_;
-  std::array<bool, kSizeClassCount> has_class_grown_{};  // Since the last sweep.
-  bool is_inline_ = false;
-  ClassCounts slot_capacities_{};
-  alignas(kCacheLineBytes) std::array<std::atomic<uint64_t>, kSizeClassCount> used_slot_counts_{};  // With tombstones.
-  std::array<std::atomic<uint64_t>, kSizeClassCount> denied_slot_counts_{};
-  alignas(kCacheLineBytes) uint64_t entry_capacity_ = 0;
+  uint64_t entry_capacity_ = 0;
   bool has_grown_since_sweep_ = false;
   alignas(kCacheLineBytes) std::atomic<uint64_t> entry_count_ = 0;
   std::atomic<uint64_t> denied_count_ = 0;  // Entries that reserve_entries refused since the index was built.
