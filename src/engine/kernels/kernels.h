@@ -68,7 +68,6 @@ struct RoundContext {
   bool is_backward;
   const RoundRouting* routing;  // Null if no gate of the round crosses workers.
   const WeightTable* weights;   // Null unless the round has a weight_basis.
-  bool is_dense = false;        // Lanes hold all terms of their classes, and the table has no index.
 };
 
 // Which hashes the candidates of a round get, and so which lanes.

@@ -194,12 +194,11 @@ class LaneKernel {
       first = std::min(first, all_sources.size());
       return all_sources.subspan(first, std::min(kPairBatchSize, all_sources.size() - first));
     };
-    const TermIndex::Buckets buckets = context_.is_dense ? lane_.index.get_buckets() : table_.get_index().get_buckets();
     Batch* current = &batch_;
     Batch* next = &other_batch_;
     set_sources(*current, get_sources(0));
     multiply_keys(*current, get_sources(0));
-    current->targets.hash_keys(table_, buckets, get_sources(0).size());
+    current->targets.hash_keys(table_, get_sources(0).size());
     for (size_t first = 0; first < all_sources.size(); first += kPairBatchSize, std::swap(current, next)) {
       const auto sources = get_sources(first);
       const auto next_sources = get_sources(first + kPairBatchSize);
@@ -207,7 +206,7 @@ class LaneKernel {
       current->targets.match_tags(table_.get_store());
       multiply_keys(*next, next_sources);
       current->targets.prefetch_other_candidates(table_);
-      next->targets.hash_keys(table_, buckets, next_sources.size());
+      next->targets.hash_keys(table_, next_sources.size());
 
       const uint64_t present = current->targets.read_targets(table_, current->pairs.target);
       const PairOutcomes outcomes =
@@ -273,16 +272,11 @@ class LaneKernel {
       TermId* ids = workspace_.target_ids.reset_size(count);
       for (size_t index = 0; index < count; ++index) {
         const NewTerm& term = lane_.new_terms[index];
-        if (!context_.is_dense) __builtin_prefetch(table_.get_index().get_home_bucket(term.hash), 1);
+        __builtin_prefetch(table_.get_index().get_home_bucket(term.hash), 1);
         ids[index] = table_.store_term(term.key, term.columns.data(), workspace_.thread_index);
       }
-      if (context_.is_dense) {
-        for (size_t index = 0; index < count; ++index) lane_.index.add_entry(lane_.new_terms[index].hash, ids[index]);
-        lane_.index.insert_entries();
-      } else {
-        for (size_t index = 0; index < count; ++index)
-          table_.get_index().insert_id(lane_.new_terms[index].hash, ids[index]);
-      }
+      for (size_t index = 0; index < count; ++index)
+        table_.get_index().insert_id(lane_.new_terms[index].hash, ids[index]);
       Activation* activations = lane_.activations.reserve_tail(count);
       for (size_t index = 0; index < count; ++index) {
         *activations = {ids[index], lane_.new_terms[index].gate_index + 1U};

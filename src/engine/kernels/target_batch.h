@@ -13,10 +13,9 @@ class alignas(kCacheLineBytes) TargetBatch {
   using Side = typename PairBatch<kColumnCount>::Side;
 
   // Starts the lookup of the first `count` of `keys`.
-  void hash_keys(const TermTable& table, size_t count) { hash_keys(table, table.get_index().get_buckets(), count); }
-  void hash_keys(const TermTable& table, const TermIndex::Buckets buckets, size_t count) {
+  void hash_keys(const TermTable& table, size_t count) {
     const KeyFormat format = table.get_format();
-    index_ = buckets;
+    const TermIndex::Buckets buckets = table.get_index().get_buckets();
     count_ = count;
     for (size_t pair = 0; pair < count; ++pair) {
       const uint64_t hash = format.hash_key(keys[pair]);
@@ -54,7 +53,7 @@ class alignas(kCacheLineBytes) TargetBatch {
   // A few keys have several candidates, or candidates in later buckets.
   void prefetch_other_candidates(const TermTable& table) const {
     visit_bits(ambiguous_, [&](size_t pair) {
-      index_.find_id(hashes[pair], [&](TermId id) {
+      table.get_index().find_id(hashes[pair], [&](TermId id) {
         prefetch_term(table.get_store(), id);
         return false;
       });
@@ -71,7 +70,7 @@ class alignas(kCacheLineBytes) TargetBatch {
                     << pair;
     }
     visit_bits(mismatches & ~absent_, [&](size_t pair) {
-      ids[pair] = table.find_term(index_, keys[pair], hashes[pair]);
+      ids[pair] = table.find_term(keys[pair], hashes[pair]);
       absent_ |= static_cast<uint64_t>(ids[pair] == kNoTerm) << pair;
       columns[pair] = table.get_store().get_columns(ids[pair]);
     });
@@ -87,7 +86,6 @@ class alignas(kCacheLineBytes) TargetBatch {
   std::array<double*, kPairBatchSize> columns;  // Scratch memory for an absent target.
 
  private:
-  TermIndex::Buckets index_;
   size_t count_;
   uint64_t absent_;
   uint64_t ambiguous_;

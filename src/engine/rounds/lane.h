@@ -8,7 +8,6 @@
 
 #include "engine/support/arithmetic.h"
 #include "engine/support/buffer.h"
-#include "engine/terms/lane_index.h"
 #include "engine/terms/term_store.h"
 #include "partition/partition_map.h"
 
@@ -66,7 +65,6 @@ struct alignas(kCacheLineBytes) Lane {
         attenuation_changes(budget),
         new_terms(budget),
         activations(budget),
-        index(budget),
         output(budget) {}
 
   Buffer<ActiveTerm> running;
@@ -77,7 +75,6 @@ struct alignas(kCacheLineBytes) Lane {
   Buffer<Attenuation> attenuation_changes;
   Buffer<NewTerm> new_terms;
   Buffer<Activation> activations;  // They join `running` before the next sub-round.
-  LaneIndex index;                 // Only with RoundContext::is_dense.
   std::pmr::monotonic_buffer_resource long_keys;
   uint32_t max_crossing_count = 0;  // Over the lists of all active terms.
 

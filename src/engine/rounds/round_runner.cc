@@ -37,9 +37,6 @@ constexpr uint64_t kOrderedLaneFactor = 2;
 constexpr uint64_t kMinSplitLaneSize = 8192;
 constexpr uint64_t kMinSerialLaneSize = 65536;
 
-// A round takes the dense path if this fraction of the terms are candidates.
-constexpr double kMinDenseFraction = 0.3;
-
 uint64_t choose_lane_count(uint64_t candidate_count, uint64_t lane_size, uint64_t thread_count) {
   const uint64_t parallel_count =
       thread_count > 1 ? std::min(kMinLanesPerThread * thread_count, candidate_count / kMinLaneSize) : 0;
@@ -53,6 +50,7 @@ RoundRunner::RoundRunner(WorkerOperator& state)
 
 void RoundRunner::run_round(const Window& window, const RoundTable& round, bool is_backward) {
   if (round.max_strength == 0) return;
+  state_.table->ensure_index();
   run_gates(window, round, {0, static_cast<uint32_t>(round.gates.size())}, is_backward);
 }
 
@@ -62,7 +60,7 @@ void RoundRunner::run_gates(const Window& window, const RoundTable& round, GateR
     routing = state_.ownership->route_gates(round, gates, state_.workers.get_rank(), state_.workers.get_size());
   }
   const bool ends_round = gates.end == round.gates.size();
-  RoundContext context{
+  const RoundContext context{
       .table = *state_.table,
       .window = window,
       .round = round,
@@ -75,13 +73,6 @@ void RoundRunner::run_gates(const Window& window, const RoundTable& round, GateR
       .weights = round.weight_basis != nullptr ? &state_.get_weight_table(*round.weight_basis) : nullptr};
   const uint64_t candidate_count =
       candidates_.select_terms(state_, get_selection_threshold(state_.truncation.branch_cutoff, round.max_strength));
-  context.is_dense = !routing && prefers_dense_path(candidate_count);
-  if (context.is_dense) {
-    state_.table->suspend_index();
-    candidates_.select_terms(state_, 0);
-  } else {
-    state_.table->ensure_index();
-  }
   if (routing ? run_crossing_gates(context, candidate_count) : run_local_gates(context, candidate_count)) {
     if (budget_.get_used_bytes() > get_lane_allowance()) release_lanes();
     return;
@@ -90,15 +81,6 @@ void RoundRunner::run_gates(const Window& window, const RoundTable& round, GateR
   const uint32_t middle = (gates.begin + gates.end) / 2;
   run_gates(window, round, {gates.begin, middle}, is_backward);
   run_gates(window, round, {middle, gates.end}, is_backward);
-}
-
-bool RoundRunner::prefers_dense_path(uint64_t candidate_count) const {
-  static const char* const setting = std::getenv("PAULIMESH_DENSE_FRACTION");
-  const double min_fraction = setting != nullptr ? std::atof(setting) : kMinDenseFraction;
-  // Leaving the dense path costs an index build.
-  const double hysteresis = state_.table->get_index().get_bucket_count() == 0 ? 0.5 : 1;
-  return static_cast<double>(candidate_count) >
-         hysteresis * min_fraction * static_cast<double>(state_.table->count_terms());
 }
 
 uint64_t RoundRunner::get_lane_allowance() const {
@@ -146,22 +128,6 @@ void RoundRunner::load_lane(const RoundContext& context, uint32_t lane_index, La
   lane.attenuation_changes.clear();
   lane.max_crossing_count = 0;
   candidates_.gather_lane(lane_index, context.gates.begin, lane.activations);
-  if (!context.is_dense) return;
-  constexpr size_t kBatchSize = 64;
-  const TermStore& store = context.table.get_store();
-  const KeyFormat format = context.table.get_format();
-  const std::span<const Activation> terms = lane.activations;
-  lane.index.clear_entries();
-  for (size_t first = 0, prefetched = 0; first < terms.size(); first += kBatchSize) {
-    for (; prefetched < std::min(first + 2 * kBatchSize, terms.size()); ++prefetched) {
-      const double* columns = store.get_columns(terms[prefetched].id);
-      __builtin_prefetch(columns);
-      __builtin_prefetch(columns + store.get_stride(terms[prefetched].id) - 1);
-    }
-    for (const Activation& term : terms.subspan(first, std::min(kBatchSize, terms.size() - first)))
-      lane.index.add_entry(format.hash_key(store.get_key(term.id)), term.id);
-  }
-  lane.index.insert_entries();
 }
 
 bool RoundRunner::run_local_gates(const RoundContext& context, uint64_t candidate_count) {

@@ -29,7 +29,6 @@ class RoundRunner {
   // Returns the number of candidates in each lane, or nothing if they are too few to matter.
   std::vector<uint64_t> group_candidates(const RoundContext& context, uint32_t lane_count, uint32_t max_crossing_count);
   [[nodiscard]] bool needs_split(const RoundContext& context, std::span<const uint64_t> lane_sizes) const;
-  [[nodiscard]] bool prefers_dense_path(uint64_t candidate_count) const;
   [[nodiscard]] uint64_t get_lane_allowance() const;
   void release_lanes();
   // A wave is the crossing lanes that run together, on all workers. Returns the memory that it took.

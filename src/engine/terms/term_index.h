@@ -51,36 +51,6 @@ class TermIndex {
     Bucket* first;
     uint64_t count;
     [[nodiscard]] Bucket* get_home_bucket(uint64_t hash) const { return first + ((hash >> 32) * count >> 32); }
-    [[nodiscard]] Bucket* get_next_bucket(Bucket* bucket) const {
-      return bucket + 1 == first + count ? first : bucket + 1;
-    }
-
-    // Returns the first id with the tag of `hash` that `is_match` accepts, or kNoTerm.
-    template <typename Predicate>
-    TermId find_id(uint64_t hash, const Predicate& is_match) const {
-      Bucket* bucket = get_home_bucket(hash);
-      for (uint64_t probe = 0; probe < count; ++probe, bucket = get_next_bucket(bucket)) {
-        for (uint32_t matches = bucket->match_tags(get_tag(hash)); matches != 0; matches &= matches - 1) {
-          const TermId id = bucket->ids[std::countr_zero(matches)].load(std::memory_order_acquire);
-          if (is_match(id)) return id;
-        }
-        if (!bucket->may_have_overflowed(hash)) break;
-      }
-      return kNoTerm;
-    }
-
-    // Like TermIndex::insert_id, for buckets that no other thread uses.
-    void insert_id_exclusively(uint64_t hash, TermId id) const {
-      for (Bucket* bucket = get_home_bucket(hash);; bucket = get_next_bucket(bucket)) {
-        if (const uint32_t free = bucket->match_tags(0); free != 0) [[likely]] {
-          bucket->ids[std::countr_zero(free)].store(id, std::memory_order_relaxed);
-          bucket->tags[std::countr_zero(free)].store(get_tag(hash), std::memory_order_relaxed);
-          return;
-        }
-        bucket->overflow_bits.store(bucket->overflow_bits.load(std::memory_order_relaxed) | get_overflow_bit(hash),
-                                    std::memory_order_relaxed);
-      }
-    }
   };
 
   explicit TermIndex(MemoryBudget& budget) : reservation_(budget) {}
@@ -93,11 +63,22 @@ class TermIndex {
   [[nodiscard]] static uint8_t get_tag(uint64_t hash) { return static_cast<uint8_t>(hash); }
   [[nodiscard]] Buckets get_buckets() const { return {buckets_, bucket_count_}; }
   [[nodiscard]] Bucket* get_home_bucket(uint64_t hash) const { return get_buckets().get_home_bucket(hash); }
-  [[nodiscard]] Bucket* get_next_bucket(Bucket* bucket) const { return get_buckets().get_next_bucket(bucket); }
+  [[nodiscard]] Bucket* get_next_bucket(Bucket* bucket) const {
+    return bucket + 1 == buckets_ + bucket_count_ ? buckets_ : bucket + 1;
+  }
 
+  // Returns the first id with the tag of `hash` that `is_match` accepts, or kNoTerm.
   template <typename Predicate>
   TermId find_id(uint64_t hash, const Predicate& is_match) const {
-    return get_buckets().find_id(hash, is_match);
+    Bucket* bucket = get_home_bucket(hash);
+    for (uint64_t probe = 0; probe < bucket_count_; ++probe, bucket = get_next_bucket(bucket)) {
+      for (uint32_t matches = bucket->match_tags(get_tag(hash)); matches != 0; matches &= matches - 1) {
+        const TermId id = bucket->ids[std::countr_zero(matches)].load(std::memory_order_acquire);
+        if (is_match(id)) return id;
+      }
+      if (!bucket->may_have_overflowed(hash)) break;
+    }
+    return kNoTerm;
   }
 
   // The table has a free entry, and the term is completely written.

@@ -88,12 +88,6 @@ void TermTable::drop_index() {
   entry_capacity_ = 0;
 }
 
-void TermTable::suspend_index() {
-  drop_index();
-  entry_count_ = count_terms();
-  entry_capacity_ = index_ceiling_;
-}
-
 void TermTable::ensure_index() {
   if (index_.get_bucket_count() == 0) build_index(0);
 }

@@ -65,10 +65,7 @@ class TermTable {
   }
   // Returns kNoTerm if `key` is absent. It requires the index.
   [[nodiscard]] TermId find_term(const PackedKey& key, uint64_t hash) const {
-    return find_term(index_.get_buckets(), key, hash);
-  }
-  [[nodiscard]] TermId find_term(TermIndex::Buckets buckets, const PackedKey& key, uint64_t hash) const {
-    return buckets.find_id(hash, [&](TermId id) { return format_.is_same_key(key, store_.get_key(id)); });
+    return index_.find_id(hash, [&](TermId id) { return format_.is_same_key(key, store_.get_key(id)); });
   }
   // Removes terms of one block from the store and, if it is present, from the index.
   void erase_terms(std::span<const TermId> ids);
@@ -78,8 +75,6 @@ class TermTable {
   void release_entries(uint64_t unused_count) { entry_count_ -= unused_count; }
   void grow_index();
   void drop_index();
-  // Drops the index, but lets reserve_entries succeed up to the index ceiling.
-  void suspend_index();
   // Builds the index if it is absent. Throws LimitExceeded.
   void ensure_index();
 
