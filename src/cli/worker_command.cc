@@ -33,7 +33,7 @@ void register_worker_command(CLI::App& app) {
                    "Partition by a random hash, for comparison; set it on all workers or on none");
   command.footer(
       "Example:\n"
-      "  paulimesh worker --config /etc/paulimesh/cluster.json --address node1:7701 --data-directory "
+      "  paulimesh worker --config /etc/paulimesh/cluster.json --address n01:7701 --data-directory "
       "/var/lib/paulimesh");
   set_action(command, [options, memory] {
     if (options->thread_count == 0) options->thread_count = get_default_thread_count();
