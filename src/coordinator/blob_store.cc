@@ -10,16 +10,17 @@
 #include "coordinator/replication.h"
 #include "coordinator/request_error.h"
 #include "protocol/random_id.h"
-#include "storage/file_client.h"
 
 namespace paulimesh {
 namespace {
 
 constexpr size_t kMaxInlineBytes = size_t{512} << 10;
 constexpr uint64_t kMaxTotalInlineBytes = uint64_t{128} << 20;
-constexpr size_t kMaxArchiveJobCount = 2000;
+constexpr size_t kMaxArchiveJobCount = 4096;
+// A TLS handshake costs more than writing a small file, so this many jobs share a connection.
+constexpr size_t kArchiveBatchJobCount = 32;
 constexpr size_t kNameByteCount = 6;
-constexpr size_t kArchiveThreadCount = 16;
+constexpr size_t kArchiveThreadCount = 8;
 
 std::string compress_text(std::string_view text) {
   const std::unique_ptr<ZSTD_CCtx, decltype(&ZSTD_freeCCtx)> context(ZSTD_createCCtx(), ZSTD_freeCCtx);
@@ -59,46 +60,57 @@ std::shared_ptr<const StagedBlob> BlobStore::stage_blob(const std::string& job_i
       return std::make_shared<const StagedBlob>(StagedBlob{{name + kInlineSuffix, contents->size(), 0}, contents});
     }
   }
-  return upload_blob(name, *contents, copy_count, 1);
+  const auto blobs = upload_blobs({{name, *contents}}, copy_count, 1);
+  return {blobs, blobs->data()};
 }
 
-std::shared_ptr<const StagedBlob> BlobStore::upload_blob(const std::string& name, std::string_view contents,
-                                                         uint32_t copy_count, uint32_t min_copy_count) {
+std::shared_ptr<const std::vector<StagedBlob>> BlobStore::upload_blobs(const std::vector<FileUpload>& files,
+                                                                       uint32_t copy_count, uint32_t min_copy_count) {
   constexpr uint32_t kSpareTargetCount = 2;
-  const std::shared_ptr<StagedBlob> blob(new StagedBlob, [this, name](const StagedBlob* staged) {
-    delete staged;
+  const std::shared_ptr<std::vector<StagedBlob>> blobs(new std::vector<StagedBlob>, [this](const auto* staged) {
     const auto state = shared_.lock_state();
-    state->pinned_files.erase(name);
-    state->jobs_with_changed_files.insert(get_file_job_id(*state, name));
+    for (const StagedBlob& blob : *staged) {
+      state->pinned_files.erase(blob.reference.name);
+      state->jobs_with_changed_files.insert(get_file_job_id(*state, blob.reference.name));
+    }
+    delete staged;
   });
+  size_t byte_count = 0;
   std::vector<WorkerAddress> targets;
   std::vector<std::string> reasons;
   {
     const auto state = shared_.lock_as_leader();
-    state->pinned_files.insert(name);
+    for (const FileUpload& file : files) {
+      blobs->emplace_back().reference.name = *state->pinned_files.insert(file.name).first;
+      byte_count += file.content.size();
+    }
     copy_count = std::max(min_copy_count, get_required_copy_count(*state, copy_count));
-    targets = choose_upload_targets(*state, name, contents.size(), copy_count + kSpareTargetCount);
+    targets = choose_upload_targets(*state, files.front().name, byte_count, copy_count + kSpareTargetCount);
     reasons.push_back(describe_missing_workers(*state));
   }
-  uint32_t stored_count = 0;
-  for (size_t index = 0; stored_count < copy_count && stored_count + targets.size() - index >= copy_count; ++index) {
+  std::vector<std::string> holder_names;
+  for (size_t index = 0; holder_names.size() < copy_count && holder_names.size() + targets.size() - index >= copy_count;
+       ++index) {
     try {
-      blob->reference = upload_file(tls_, targets[index].address, name, contents);
+      const std::vector<FileReference> references = upload_files(tls_, targets[index].address, files);
+      for (size_t blob_index = 0; blob_index < files.size(); ++blob_index)
+        (*blobs)[blob_index].reference = references[blob_index];
+      holder_names.push_back(targets[index].name);
     } catch (const std::runtime_error& error) {
       reasons.push_back(fmt::format("{}: {}", targets[index].name, error.what()));
-      continue;
     }
-    ++stored_count;
-    const auto state = shared_.lock_state();
-    const auto worker = state->workers.find(targets[index].name);
-    if (worker != state->workers.end()) add_holder(*state, worker->second, name);
   }
-  if (stored_count < copy_count) {
+  if (holder_names.size() < copy_count) {
     throw_unavailable(
-        fmt::format("a file of {} bytes needs workers on {} machines to store it", contents.size(), copy_count),
-        reasons);
+        fmt::format("a file of {} bytes needs workers on {} machines to store it", byte_count, copy_count), reasons);
   }
-  return blob;
+  const auto state = shared_.lock_state();
+  for (const std::string& name : holder_names) {
+    const auto worker = state->workers.find(name);
+    if (worker == state->workers.end()) continue;
+    for (const FileUpload& file : files) add_holder(*state, worker->second, file.name);
+  }
+  return blobs;
 }
 
 std::string BlobStore::read_inline_blob(const std::string& name) {
@@ -128,31 +140,41 @@ std::string BlobStore::read_blob(const FileReference& reference) {
   throw_unavailable(fmt::format("no live worker can supply the file {}", reference.name), reasons);
 }
 
-void BlobStore::archive_job(const std::string& job_id) {
-  JobRecord record;
+void BlobStore::archive_jobs(std::span<const std::string> job_ids) {
+  std::map<std::string, size_t> file_indices;  // By the name of the inline blob.
+  uint32_t copy_count = 2;
   uint32_t min_copy_count = 2;
   {
     const auto state = shared_.lock_as_leader();
-    if (!state->jobs.contains(job_id)) return;
-    record = state->jobs.at(job_id).record;
+    for (const std::string& job_id : job_ids) {
+      const auto job = state->jobs.find(job_id);
+      if (job == state->jobs.end()) continue;
+      copy_count = std::max(copy_count, job->second.record.settings.copy_count);
+      for (const FileReference* blob : list_blobs(job->second.record)) {
+        if (is_inline(*blob)) file_indices[blob->name] = 0;
+      }
+    }
     // On a cluster of one machine, etcd is the safer place for as long as it has room.
     if (state->inline_blob_bytes > kMaxTotalInlineBytes / 2) min_copy_count = 1;
   }
-  std::map<std::string, std::shared_ptr<const StagedBlob>> uploads;
-  for (const FileReference* blob : list_blobs(record)) {
-    if (!is_inline(*blob)) continue;
+  std::vector<FileUpload> files;
+  for (auto& [name, file_index] : file_indices) {
+    file_index = files.size();
     // A new name, since the files of an earlier, failed try may be about to be deleted.
-    const std::string name = blob->name.substr(0, blob->name.rfind('-') + 1) + generate_random_id(kNameByteCount);
-    uploads[blob->name] = upload_blob(name, read_inline_blob(blob->name), record.settings.copy_count, min_copy_count);
+    files.push_back({name.substr(0, name.rfind('-') + 1) + generate_random_id(kNameByteCount), read_inline_blob(name)});
   }
+  if (files.empty()) return;
+  const auto uploads = upload_blobs(files, copy_count, min_copy_count);
   const auto state = shared_.lock_as_leader();
-  const auto job = state->jobs.find(job_id);
-  if (job == state->jobs.end() || is_active(job->second.record.state)) return;
-  record = job->second.record;
-  for (FileReference* blob : list_blobs(record)) {
-    if (uploads.contains(blob->name)) *blob = uploads.at(blob->name)->reference;
+  for (const std::string& job_id : job_ids) {
+    const auto job = state->jobs.find(job_id);
+    if (job == state->jobs.end() || is_active(job->second.record.state)) continue;
+    JobRecord record = job->second.record;
+    for (FileReference* blob : list_blobs(record)) {
+      if (file_indices.contains(blob->name)) *blob = uploads->at(file_indices.at(blob->name)).reference;
+    }
+    replace_record(*state, job->second.record, std::move(record));
   }
-  replace_record(*state, job->second.record, std::move(record));
 }
 
 void BlobStore::archive_blobs() {
@@ -169,9 +191,13 @@ void BlobStore::archive_blobs() {
     }
   }
   std::vector<std::future<void>> results;
-  for (size_t first = 0; first < std::min(job_ids.size(), kArchiveThreadCount); ++first) {
-    results.push_back(std::async(std::launch::async, [&, first] {
-      for (size_t index = first; index < job_ids.size(); index += kArchiveThreadCount) archive_job(job_ids[index]);
+  for (size_t thread_index = 0;
+       thread_index < kArchiveThreadCount && thread_index * kArchiveBatchJobCount < job_ids.size(); ++thread_index) {
+    results.push_back(std::async(std::launch::async, [&, thread_index] {
+      for (size_t index = thread_index * kArchiveBatchJobCount; index < job_ids.size();
+           index += kArchiveThreadCount * kArchiveBatchJobCount) {
+        archive_jobs(std::span(job_ids).subspan(index, std::min(kArchiveBatchJobCount, job_ids.size() - index)));
+      }
     }));
   }
   for (std::future<void>& result : results) result.get();

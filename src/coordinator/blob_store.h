@@ -1,13 +1,16 @@
 #pragma once
 
 #include <memory>
+#include <span>
 #include <string>
 #include <string_view>
+#include <vector>
 
 #include "coordinator/job_lifecycle.h"
 #include "coordinator/metadata_store.h"
 #include "coordinator/shared_state.h"
 #include "net/tls_context.h"
+#include "storage/file_client.h"
 
 namespace paulimesh {
 
@@ -28,10 +31,11 @@ class BlobStore {
   void archive_blobs();
 
  private:
-  std::shared_ptr<const StagedBlob> upload_blob(const std::string& name, std::string_view contents, uint32_t copy_count,
-                                                uint32_t min_copy_count);
+  // All files go to the same workers, and are safe from deletion until the result is destroyed.
+  std::shared_ptr<const std::vector<StagedBlob>> upload_blobs(const std::vector<FileUpload>& files, uint32_t copy_count,
+                                                              uint32_t min_copy_count);
   std::string read_inline_blob(const std::string& name);
-  void archive_job(const std::string& job_id);
+  void archive_jobs(std::span<const std::string> job_ids);
 
   SharedState& shared_;
   MetadataStore& metadata_;

@@ -29,13 +29,19 @@ void limit_receive_window(const Connection& connection) {
 
 }  // namespace
 
-FileReference upload_file(const TlsContext* tls, const std::string& address, const std::string& name,
-                          std::string_view content, const WaitOptions& options) {
+std::vector<FileReference> upload_files(const TlsContext* tls, const std::string& address,
+                                        const std::vector<FileUpload>& files, const WaitOptions& options) {
   Connection connection = Connection::connect_to(address, tls, options);
-  send_frame(connection, make_frame(FrameType::kWriteFile, name), options);
-  split_into_records(content, [&](std::string record) { send_record(connection, std::move(record), 0, options); });
-  send_record(connection, {}, 0, options);
-  return decode_file_selection(receive_frame(connection, FrameType::kReply, kMaxRequestSize, options).payload).file;
+  std::vector<FileReference> references;
+  for (const FileUpload& file : files) {
+    send_frame(connection, make_frame(FrameType::kWriteFile, file.name), options);
+    split_into_records(file.content,
+                       [&](std::string record) { send_record(connection, std::move(record), 0, options); });
+    send_record(connection, {}, 0, options);
+    const Frame reply = receive_frame(connection, FrameType::kReply, kMaxRequestSize, options);
+    references.push_back(decode_file_selection(reply.payload).file);
+  }
+  return references;
 }
 
 std::string download_file(const TlsContext* tls, const std::string& address, const FileReference& file,

@@ -1,7 +1,7 @@
 #pragma once
 
 #include <string>
-#include <string_view>
+#include <vector>
 
 #include "net/connection.h"
 #include "protocol/file_reference.h"
@@ -13,9 +13,15 @@ namespace paulimesh {
 
 inline constexpr WaitOptions kDefaultFileWait{.timeout = std::chrono::seconds(3)};
 
-// The file is durable on return. Equal names and contents give equal references on all workers.
-FileReference upload_file(const TlsContext* tls, const std::string& address, const std::string& name,
-                          std::string_view content, const WaitOptions& options = kDefaultFileWait);
+struct FileUpload {
+  std::string name;
+  std::string content;
+};
+
+// Uses one connection. The files are durable on return. Equal names and contents give equal references on all workers.
+std::vector<FileReference> upload_files(const TlsContext* tls, const std::string& address,
+                                        const std::vector<FileUpload>& files,
+                                        const WaitOptions& options = kDefaultFileWait);
 
 std::string download_file(const TlsContext* tls, const std::string& address, const FileReference& file,
                           const WaitOptions& options = kDefaultFileWait);

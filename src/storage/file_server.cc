@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "net/listener.h"
 #include "storage/file_protocol.h"
 
 namespace paulimesh {
@@ -33,13 +34,19 @@ void FileServer::serve_request(Connection& connection, const Frame& request) {
         send_record(connection, std::move(record), next_offset, options);
       });
       send_record(connection, {}, 0, options);
-    } else {
-      const auto writer = store_.create_file(request.payload);
+      return;
+    }
+    // The client closes the connection after its last file.
+    for (std::string name = request.payload;;
+         name = receive_frame(connection, FrameType::kWriteFile, kMaxRequestSize, options).payload) {
+      const auto writer = store_.create_file(name);
       receive_records(
           connection, [&](const std::string& record, uint64_t) { writer->append_record(record); }, options);
       const FileReference reference = store_.commit_file(*writer);
       send_frame(connection, make_frame(FrameType::kReply, encode_file_selection({reference})), options);
     }
+  } catch (const ConnectionClosed&) {
+    return;
   } catch (const std::exception& error) {
     send_error(connection, error.what());
   }

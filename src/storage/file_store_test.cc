@@ -180,13 +180,14 @@ TEST(FileServerTest, TransfersFilesAndRejectsInvalidRequests) {
   const WaitOptions wait{std::chrono::seconds(60)};
   std::string content;
   for (int number = 0; number < 400'000; ++number) content += std::to_string(number);
-  const FileReference reference = upload_file(nullptr, address, "input", content, wait);
+  const std::vector references = upload_files(nullptr, address, {{"input", content}, {"result", "second"}}, wait);
   disk.lose_power(false);
-  EXPECT_TRUE(download_file(nullptr, address, reference, wait) == content);
+  EXPECT_TRUE(download_file(nullptr, address, references.at(0), wait) == content);
+  EXPECT_EQ(download_file(nullptr, address, references.at(1), wait), "second");
   EXPECT_THAT([&] { download_file(nullptr, address, {"absent"}, wait); },
               ThrowsMessage<RequestRejected>(HasSubstr("is not on this worker")));
-  EXPECT_THROW(upload_file(nullptr, address, "directory/name", "", wait), NetworkError);
-  EXPECT_THAT(store.list_file_names(), ElementsAre("input"));
+  EXPECT_THROW(upload_files(nullptr, address, {{"directory/name", ""}}, wait), NetworkError);
+  EXPECT_THAT(store.list_file_names(), ElementsAre("input", "result"));
 }
 
 }  // namespace
