@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cstring>
+#include <future>
 
 #include <fmt/format.h>
 
@@ -78,7 +79,15 @@ void MetadataStore::read_finished_jobs(const std::function<void(std::vector<JobR
     for (const EtcdEntry& entry : page) records.push_back(decode_record<JobRecord>(entry.value));
     visit_page(std::move(records));
   };
-  etcd_.read_prefix(kFinishedJobPrefix, decode_page, is_cancelled);
+  // For each page, etcd 3.4 visits all remaining keys of the range. So the ranges are short: one for each first digit.
+  std::vector<std::future<void>> results;
+  for (const std::string_view digits : {"0123", "4567", "89ab", "cdef"}) {
+    results.push_back(std::async(std::launch::async, [&, digits] {
+      for (const char digit : digits)
+        etcd_.read_prefix(std::string(kFinishedJobPrefix) + digit, decode_page, is_cancelled);
+    }));
+  }
+  for (std::future<void>& result : results) result.get();
 }
 
 std::optional<JobRecord> MetadataStore::read_finished_job(const std::string& job_id) {

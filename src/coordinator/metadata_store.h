@@ -27,6 +27,7 @@ class MetadataStore {
 
   // Starts a leader term, and loads everything but the finished jobs and the blobs.
   void load_state(ClusterState& state, const std::function<bool()>& is_cancelled);
+  // Calls `visit_page` from several threads.
   void read_finished_jobs(const std::function<void(std::vector<JobRecord> records)>& visit_page,
                           const std::function<bool()>& is_cancelled);
   std::optional<JobRecord> read_finished_job(const std::string& job_id);
