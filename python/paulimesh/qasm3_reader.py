@@ -11,6 +11,7 @@ from antlr4.error.ErrorListener import ErrorListener
 from openqasm3.parser import QASM3ParsingError, QASMNodeVisitor, qasm3Lexer, qasm3Parser
 from qiskit import QuantumCircuit
 from qiskit.exceptions import QiskitError
+from qiskit_qasm3_import.converter import ConvertVisitor
 
 from paulimesh.errors import InvalidInputError
 
@@ -20,6 +21,26 @@ IMPORT_ERRORS = (QASM3ParsingError, qiskit_qasm3_import.ConversionError, QiskitE
 class RaisingErrorListener(ErrorListener):  # type: ignore[misc]
     def syntaxError(self, _recognizer: Any, _symbol: Any, line: int, column: int, message: str, _error: Any) -> None:
         raise QASM3ParsingError(f"line {line}, column {column + 1}: {message}")
+
+
+class RepeatedGateConverter(ConvertVisitor):  # type: ignore[misc]
+    """Converts a global gate statement once, however often `program` lists it. Global names cannot be rebound."""
+
+    def __init__(self, program: Any) -> None:
+        super().__init__()
+        self._instructions: dict[int, list[Any] | None] = dict.fromkeys(map(id, program.statements))
+
+    def visit(self, node: Any, context: Any) -> Any:
+        if (instructions := self._instructions.get(id(node))) is not None:
+            for instruction in instructions:
+                context.circuit._append(instruction)  # Qiskit's documented method for validated instructions.
+            return context
+        if not isinstance(node, openqasm3.ast.QuantumGate) or id(node) not in self._instructions:
+            return super().visit(node, context)
+        start = len(context.circuit.data)
+        context = super().visit(node, context)
+        self._instructions[id(node)] = context.circuit.data[start:]
+        return context
 
 
 def parse_with_mode(source: str, prediction_mode: Any) -> Any:
@@ -53,7 +74,8 @@ def parse_distinct_lines(source: str) -> Any:
 def read_qasm3(source: str) -> QuantumCircuit:
     source = source.removeprefix("\N{BYTE ORDER MARK}")
     with suppress(*IMPORT_ERRORS):
-        return qiskit_qasm3_import.convert(parse_distinct_lines(source))
+        program = parse_distinct_lines(source)
+        return RepeatedGateConverter(program).convert(program).circuit
     try:  # Parsing the whole text also gives an error its line number.
         return qiskit_qasm3_import.convert(parse_program(source))
     except IMPORT_ERRORS as error:

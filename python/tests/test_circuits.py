@@ -204,6 +204,8 @@ def test_openqasm3_with_input_loop_and_windows_text():
         "qubit[3] q;\nrx(0.3)\nq[0];\nctrl @\nry(pi / 3) q[0], q[2];",
         "qubit[3] q;\nh q[0];\n/*\nx q[1];\n*/\ninv @ s q[0];",
         "qubit[3] q;\nfor int index in [1:2]\nrx(0.3) q[0];\nh q[1];",
+        "input float w;\ngate g(a) b { rx(2 * a) b; h b; }\nqubit[3] q;\n" + "g(w) q;\nrz(w) q[1]; s q[0];\n" * 3,
+        "qubit[3] q;\n" + "for int index in [1:2] rx(index * 0.3) q[0];\nh q[0];\n" * 2,
         "rx(0.3) $2;\ncx $2, $0;",
     ],
 )
