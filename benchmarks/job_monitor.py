@@ -13,7 +13,7 @@ POLL_INTERVAL_SECONDS = 0.2
 
 def run_client(cluster: LocalCluster, *arguments: str, job: Json | None = None) -> Json:
     command = [str(cluster.binary), *arguments, "--json", "--cluster", str(cluster.config_path)]
-    document: Json = json.loads(subprocess.check_output(command, input=json.dumps(job), text=True))
+    document: Json = json.loads(subprocess.check_output(command, input=json.dumps(job), text=True) or "{}")
     return document
 
 

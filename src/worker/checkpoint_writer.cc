@@ -56,7 +56,7 @@ void CheckpointWriter::start_save(Propagation& propagation, const AttemptPlan& p
     term_writer = context_.store.create_file(stem + ".terms");
     const bool has_ample_space =
         context_.store.get_free_bytes() / kAmpleDiskBytesPerMemoryByte > context_.memory.get_used_bytes();
-    write_terms(propagation, *term_writer, has_ample_space ? Compression::kFastest : Compression::kCompact,
+    write_terms(propagation, *term_writer, has_ample_space ? Compression::kFastest : Compression::kFast,
                 state_.get_cancellation_flag());
   } catch (const std::system_error& error) {
     publish_failure(part, error.what(), policy);
