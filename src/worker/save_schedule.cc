@@ -49,6 +49,8 @@ bool SaveSchedule::is_save_due(uint64_t layer, uint64_t remaining_step_count, Cl
   if (settings_.interval_seconds) return seconds >= *settings_.interval_seconds;
   // A save comes early if the next step, as long as the last one, would end after the interval.
   if (settings_.interval_layers || seconds + last_step_.seconds < kDefaultIntervalSeconds) return false;
+  // The cost of the last save is known only after a step without it.
+  if (disturbed_.term_count > 0) return false;
   const double remaining_seconds = static_cast<double>(remaining_step_count) * last_step_.seconds;
   const double cost_with_next_save = get_cost_seconds() * (1 + last_step_.term_count / (saved_term_count_ + 1));
   return remaining_seconds >= min_commit_seconds_ &&

@@ -55,11 +55,13 @@ TEST(SaveScheduleTest, SavesOfAGrowingOperatorStayUnderATenthAtEveryStep) {
   EXPECT_GE(save_count, 9);
 }
 
-TEST(SaveScheduleTest, ASaveIsSkippedIfTheRunEndsBeforeItsCommit) {
+TEST(SaveScheduleTest, ASaveWaitsForAnUndisturbedStepAndIsSkippedIfTheRunEndsBeforeItsCommit) {
   SaveSchedule schedule({}, 0, kStart);
   schedule.record_step(10, 1000, false);
   schedule.record_save(5, 1000, kStart);
   for (int step = 0; step < 4; ++step) schedule.record_step(10, 1000, true);
+  EXPECT_FALSE(schedule.is_save_due(25, 100, kStart + 60s));
+  schedule.record_step(10, 1000, false);
   EXPECT_TRUE(schedule.is_save_due(25, 3, kStart + 60s));
   EXPECT_FALSE(schedule.is_save_due(25, 2, kStart + 60s));
 }

@@ -16,7 +16,9 @@ constexpr double kRestoredImbalance = 1.07;
 constexpr double kMaxTrimmedDrift = 0.06;
 // The fraction of the busy time that replacing an outdated map is assumed to save.
 constexpr double kOutdatedPlanLoss = 0.2;
-// Trimmed partitions lose their neighbors, so more of their branches cross.
+// Trimmed partitions lose their neighbors, so more of their branches cross. Each fraction of the terms that was trimmed
+// costs this multiple of that fraction of the busy time, which leaves a trim too little gain to be made for speed.
+constexpr double kTrimLossFactor = 8;
 constexpr double kMaxTrimmedFraction = 0.08;
 constexpr double kMinTrimmedLoad = 0.5;
 
@@ -33,11 +35,12 @@ BalanceAction choose_balance_action(const BalanceEstimate& estimate) {
   const bool is_required = is_uneven && estimate.imbalance + lookahead * drift > kMaxImbalance;
   const double remaining_seconds = estimate.busy_seconds * static_cast<double>(estimate.remaining_step_count);
   const double balance_gain = is_uneven ? remaining_seconds * (estimate.imbalance - kRestoredImbalance) : 0;
-  const double traffic_gain = estimate.is_plan_outdated ? remaining_seconds * kOutdatedPlanLoss : 0;
+  const double traffic_gain = remaining_seconds * ((estimate.is_plan_outdated ? kOutdatedPlanLoss : 0) +
+                                                   kTrimLossFactor * estimate.trimmed_fraction);
   if (balance_gain + traffic_gain > estimate.plan_seconds || (is_required && drift > kMaxTrimmedDrift)) {
     return BalanceAction::kPlan;
   }
-  return is_required || balance_gain > estimate.trim_seconds ? BalanceAction::kTrim : BalanceAction::kKeep;
+  return is_required ? BalanceAction::kTrim : BalanceAction::kKeep;
 }
 
 double compute_imbalance(std::span<const uint64_t> worker_term_counts, std::span<const double> shares) {

@@ -21,10 +21,10 @@ struct BalanceEstimate {
   double imbalance = 1;
   std::optional<double> previous_imbalance{};  // One step earlier; absent if terms have moved since.
   bool is_plan_outdated = false;               // The operator is much larger than the one that the map was planned for.
+  double trimmed_fraction = 0;                 // Of the terms, since the last plan.
   uint64_t remaining_step_count = 0;
   double busy_seconds = 0;  // Of the mean worker in the next step.
   double plan_seconds = 0;
-  double trim_seconds = 0;
 };
 
 BalanceAction choose_balance_action(const BalanceEstimate& estimate);

@@ -5,20 +5,23 @@
 namespace paulimesh {
 namespace {
 
-constexpr BalanceEstimate kUneven{.imbalance = 1.17,
-                                  .previous_imbalance = 1.16,
-                                  .remaining_step_count = 20,
-                                  .busy_seconds = 2,
-                                  .plan_seconds = 20,
-                                  .trim_seconds = 3};
+constexpr BalanceEstimate kUneven{
+    .imbalance = 1.17, .previous_imbalance = 1.16, .remaining_step_count = 20, .busy_seconds = 2, .plan_seconds = 20};
 
 TEST(BalancePolicyTest, AMoveMustGainMoreInTheRemainingStepsThanItCosts) {
   BalanceEstimate estimate = kUneven;
-  EXPECT_EQ(choose_balance_action(estimate), BalanceAction::kTrim);
+  EXPECT_EQ(choose_balance_action(estimate), BalanceAction::kKeep);
   estimate.remaining_step_count = 200;
   EXPECT_EQ(choose_balance_action(estimate), BalanceAction::kPlan);
-  estimate.remaining_step_count = 10;
+}
+
+TEST(BalancePolicyTest, ALargeTrimIsFollowedByAPlan) {
+  BalanceEstimate estimate = kUneven;
+  estimate.imbalance = 1.05;
+  estimate.trimmed_fraction = 0.01;
   EXPECT_EQ(choose_balance_action(estimate), BalanceAction::kKeep);
+  estimate.trimmed_fraction = 0.07;
+  EXPECT_EQ(choose_balance_action(estimate), BalanceAction::kPlan);
 }
 
 TEST(BalancePolicyTest, TheImbalanceLimitHoldsAtAnyCost) {

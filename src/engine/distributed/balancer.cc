@@ -17,8 +17,8 @@ namespace {
 // Smaller operators give poor samples, and their traffic costs less than planning.
 constexpr uint64_t kMinPlannedTermCount = 20000;
 constexpr uint64_t kReplanGrowthFactor = 4;
-// The cost of a trim over that of a plan, until one has been measured.
-constexpr double kInitialTrimCostRatio = 0.3;
+// The cost of a trim over that of a plan, until a plan has been measured.
+constexpr double kTrimCostRatio = 0.3;
 // A restore may scatter the terms. Beyond this fraction, the located owners are too arbitrary to keep.
 constexpr uint64_t kMisplacedTermDivisor = 20;
 
@@ -105,8 +105,7 @@ BalanceAction Balancer::choose_action(const Progress& progress) {
   estimate.busy_seconds = growth * std::accumulate(busy_seconds.begin(), busy_seconds.end(), 0.0) /
                           static_cast<double>(state_.workers.get_size());
   estimate.plan_seconds = plan_seconds_per_term_ * term_count;
-  estimate.trim_seconds =
-      trim_seconds_per_term_ > 0 ? trim_seconds_per_term_ * term_count : kInitialTrimCostRatio * estimate.plan_seconds;
+  estimate.trimmed_fraction = trimmed_fraction_;
   return choose_balance_action(estimate);
 }
 
@@ -204,20 +203,24 @@ void Balancer::move_terms(BalanceAction action, uint64_t term_count, size_t step
     if (!is_trimmed) plan_map(map, counts.term_counts, step_index);
   }
   state_.ownership.emplace(std::move(map), state_.format);
-  moved_count_ += shuffle_terms(state_);
+  std::vector<uint64_t> sent_count = {shuffle_terms(state_)};
+  moved_count_ += sent_count[0];
+  state_.workers.sum_words(sent_count);
 
   const std::chrono::duration<double> elapsed = std::chrono::steady_clock::now() - start_time;
   // Workers that have just joined have zeros here. Non-negative doubles are ordered like their bits.
   std::vector<uint64_t> words = {std::bit_cast<uint64_t>(elapsed.count() / static_cast<double>(term_count + 1)),
                                  std::bit_cast<uint64_t>(plan_seconds_per_term_),
-                                 std::bit_cast<uint64_t>(trim_seconds_per_term_), planned_term_count_};
+                                 std::bit_cast<uint64_t>(trimmed_fraction_), planned_term_count_};
   state_.workers.maximize_words(words);
-  trim_seconds_per_term_ = std::bit_cast<double>(words[is_trimmed ? 0 : 2]);
   plan_seconds_per_term_ = std::bit_cast<double>(words[is_trimmed ? 1 : 0]);
+  trimmed_fraction_ = is_trimmed ? std::bit_cast<double>(words[2]) +
+                                       static_cast<double>(sent_count[0]) / static_cast<double>(term_count)
+                                 : 0;
   planned_term_count_ = is_trimmed ? words[3] : term_count;
   if (is_trimmed && planned_term_count_ == 0) {  // The map is that of a checkpoint.
     planned_term_count_ = term_count;
-    plan_seconds_per_term_ = trim_seconds_per_term_ / kInitialTrimCostRatio;
+    plan_seconds_per_term_ = std::bit_cast<double>(words[0]) / kTrimCostRatio;
   }
   term_count_at_move_ = term_count;
   steps_since_move_ = 0;

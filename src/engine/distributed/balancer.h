@@ -59,9 +59,8 @@ class Balancer {
   uint64_t term_count_at_move_ = 0;
   uint64_t previous_term_count_ = 0;
   std::optional<double> previous_imbalance_;
-  // The durations of the last plan and the last trim, for each term of the operator; 0 before the first.
-  double plan_seconds_per_term_ = 0;
-  double trim_seconds_per_term_ = 0;
+  double plan_seconds_per_term_ = 0;  // The duration of the last plan and its move, over the term count.
+  double trimmed_fraction_ = 0;       // Of the terms, since the last plan.
 };
 
 }  // namespace paulimesh
