@@ -72,7 +72,7 @@ void StepRunner::apply_operations(const ScheduledStep& step) {
     const Window& window = windows_.get_window(operations, position, step.is_backward);
     run_rounds(window, step.is_backward);
     position += window.rounds.size();
-    fold_window(window, step, position == operations.size());
+    fold_window(window, step, position);
     if (position == operations.size()) return;
   }
 }
@@ -100,17 +100,21 @@ void StepRunner::run_rounds(const Window& window, bool is_backward) {
   }
 }
 
-void StepRunner::fold_window(const Window& window, const ScheduledStep& step, bool ends_step) {
+void StepRunner::fold_window(const Window& window, const ScheduledStep& step, size_t end_position) {
   if (options_.partition_capacity) check_partition_capacity();
   const GrowthStep& growth_step = program_.steps[step.program_step];
+  const bool ends_step = end_position == growth_step.operations->size();
   const bool evaluates = ends_step && !step.is_backward && growth_step.ends_repetition;
   if (evaluates && (!evaluator_ || &evaluator_->get_basis() != growth_step.basis.get())) {
     evaluator_.emplace(*growth_step.basis, program_.initial_states);
   }
   const bool sets_adjoint = evaluates && step.ends_pass && program_.gradient;
+  const FoldKey key{growth_step.operations.get(), end_position, step.is_backward,
+                    evaluates ? growth_step.basis.get() : nullptr};
+  FactorDictionaries* dictionaries = terms_.table->prepare_factor_codes(std::exchange(latest_fold_, key) == key);
   const std::vector<FixedPoint> sums = fold_terms(
       {*terms_.table, window, ends_step ? terms_.truncation.cutoff : kNoCutoff, evaluates ? &*evaluator_ : nullptr,
-       scales_.value_scale, sets_adjoint ? std::optional(step.state_index) : std::nullopt});
+       scales_.value_scale, sets_adjoint ? std::optional(step.state_index) : std::nullopt, dictionaries});
 
   const auto unscale_sum = [&](size_t index) { return convert_to_double(sums[index]) / scales_.value_scale; };
   RunResult& result = run_.result;
@@ -148,8 +152,8 @@ void StepRunner::verify_terms() {
 }
 
 std::vector<FixedPoint> StepRunner::fold_terms(const FoldContext& context) {
-  terms_.table->visit_blocks([&](TermId block, uint32_t thread_index) {
-    terms_.kernels->fold_block(context, block, terms_.workspaces[thread_index]);
+  terms_.table->visit_block_ranges([&](std::span<const TermId> blocks, uint32_t thread_index) {
+    terms_.kernels->fold_blocks(context, blocks, terms_.workspaces[thread_index]);
   });
   if (context.cutoff != kNoCutoff) terms_.table->reclaim_slots();
 

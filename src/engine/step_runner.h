@@ -29,12 +29,22 @@ class StepRunner {
   void request_thread_count(uint32_t thread_count) { requested_thread_count_ = thread_count; }
 
  private:
+  // Folds with equal keys have the same window and the same evaluator.
+  struct FoldKey {
+    const std::vector<Operation>* operations = nullptr;
+    size_t end_position = 0;
+    bool is_backward = false;
+    const Basis* evaluated_basis = nullptr;
+    bool operator==(const FoldKey&) const = default;
+  };
+
   void apply_operations(const ScheduledStep& step);
   void apply_transform(const Operation& operation, bool is_inverse);
   void run_rounds(const Window& window, bool is_backward);
   // Returns the totals of Workspace::sums.
   std::vector<FixedPoint> fold_terms(const FoldContext& context);
-  void fold_window(const Window& window, const ScheduledStep& step, bool ends_step);
+  // `end_position` counts the operations of the step that are applied.
+  void fold_window(const Window& window, const ScheduledStep& step, size_t end_position);
   void record_statistics(const Tally& tally);
   void check_partition_capacity();
   std::vector<uint64_t> count_partition_terms();
@@ -48,6 +58,7 @@ class StepRunner {
   RoundRunner rounds_;
   WindowCache windows_;
   std::optional<Evaluator> evaluator_;
+  FoldKey latest_fold_;
   std::atomic<uint32_t> requested_thread_count_;
   std::chrono::steady_clock::time_point step_start_time_;
   double step_waiting_seconds_ = 0;

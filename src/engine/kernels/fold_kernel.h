@@ -1,6 +1,6 @@
 #pragma once
 
-#include "engine/kernels/transposed_block.h"
+#include "engine/kernels/factor_kernel.h"
 
 namespace paulimesh::PAULIMESH_TARGET {
 
@@ -8,26 +8,21 @@ namespace paulimesh::PAULIMESH_TARGET {
 template <uint32_t kColumnCount>
 class FoldKernel {
  public:
-  FoldKernel(const FoldContext& context, const KeyKernel& keys, TermId block, Workspace& workspace)
+  // `slot_count` and the `factors` of fold_terms come from FactorKernel::visit_blocks.
+  FoldKernel(const FoldContext& context, TermId block, uint32_t slot_count, Workspace& workspace)
       : context_(context),
         store_(context.table.get_store()),
-        keys_(keys),
         workspace_(workspace),
         block_(block),
-        size_class_(store_.get_size_class(block)),
         stride_(store_.get_stride(block)),
         slots_(store_.get_columns(block)),
-        occupied_(store_.get_bitmap(block)) {
-    for (uint32_t word = 0; word < occupied_.size(); ++word) {
-      if (occupied_[word] != 0) slot_count_ = word * 64 + (std::bit_width(occupied_[word]) + 7) / 8 * 8;
-    }
-  }
+        occupied_(store_.get_bitmap(block)),
+        slot_count_(slot_count) {}
 
-  void fold_terms() {
+  void fold_terms(const double* factors) {
     const uint64_t term_count = store_.count_terms(block_);
-    if (term_count == 0) return;
     read_terms();
-    scale_terms();
+    scale_terms(factors);
     std::array<TermId, kBlockSize> removed;
     const size_t removed_count = write_terms(removed.data());
     context_.table.erase_terms({removed.data(), removed_count});
@@ -38,38 +33,24 @@ class FoldKernel {
     }
 
     Tally& tally = workspace_.tally;
-    tally.max_skipped_count += term_count * get_max_gate_count();
+    tally.max_skipped_count += term_count * bound_gate_count(context_, store_.get_size_class(block_));
     tally.swept_count += term_count;
     tally.erased_count += removed_count;
     tally.retained_count += term_count - removed_count;
   }
 
  private:
-  // A bound on the number of the window's gates that a term of this block anticommutes with.
-  [[nodiscard]] uint64_t get_max_gate_count() const {
-    const uint64_t max_length = context_.table.get_format().get_max_length(size_class_);
-    return std::min<uint64_t>(context_.window.gate_count, max_length * context_.window.max_mode_degree);
-  }
-
-  // Gathers the stored values and the attenuations, and finds the slots that may have an expectation value.
   void read_terms() {
     const uint32_t slot_count = slot_count_;
     for (uint32_t slot = 0; slot < slot_count; ++slot) {
       for (uint32_t column = 0; column < kColumnCount; ++column)
         columns_[column][slot] = slots_[slot * stride_ + column];
     }
-    const TransposedBlock transposed(context_.table, keys_, block_, slot_count, workspace_);
-    transposed.sum_attenuations(context_.window, get_max_gate_count(), attenuations_.data());
-    if (context_.evaluator == nullptr) return;
-    for (const ParitySet& checks : context_.evaluator->get_checks()) {
-      const BlockBitmap rejected = transposed.find_odd_slots(checks);
-      for (size_t word = 0; word < rejected.size(); ++word) diagonal_slots_[word] |= ~rejected[word];
-    }
   }
 
-  // Multiplies the columns by their factors and tallies the norms. Replaces each attenuation with the term's level,
-  // or with 0 if the term is to be removed.
-  void scale_terms() {
+  // Multiplies the columns by their factors, tallies the norms, and finds the slots that may have an expectation value.
+  // Sets each term's level, or 0 if the term is to be removed.
+  void scale_terms(const double* signed_factors) {
     using Integers = Vector<int64_t>;
     Words skipped_norms{};
     Words retained_norms{};
@@ -81,7 +62,10 @@ class FoldKernel {
       ColumnVectors<kColumnCount> stored;
       for (uint32_t column = 0; column < kColumnCount; ++column)
         stored.columns[column] = load_value<Reals>(&columns_[column][first]);
-      const auto scaled = stored.multiply_columns(compute_factors(load_value<Words>(&attenuations_[first])));
+      const auto factors = load_value<Reals>(signed_factors + first);
+      if (const uint64_t diagonal = find_greater(Reals{}, factors); diagonal != 0) [[unlikely]]
+        diagonal_slots_[first / 64] |= diagonal << (first % 64);
+      const auto scaled = stored.multiply_columns(get_absolute(factors));
       for (uint32_t column = 0; column < kColumnCount; ++column)
         store_value(&columns_[column][first], scaled.columns[column]);
 
@@ -99,7 +83,7 @@ class FoldKernel {
       Integers levels = Integers(Words(magnitudes) >> kLevelShift) - level_offset;
       levels = levels < 1 ? 1 : levels;
       levels = levels > 255 ? 255 : levels;
-      store_value(&attenuations_[first], levels & Integers(retained));
+      store_value(&levels_[first], levels & Integers(retained));
     }
     Tally& tally = workspace_.tally;
     tally.skipped_norm += add_elements(skipped_norms);
@@ -117,7 +101,7 @@ class FoldKernel {
       for (uint32_t column = 0; column < kColumnCount; ++column)
         slots_[slot * stride_ + column] = columns_[column][slot];
     }
-    for (uint32_t slot = 0; slot < slot_count; ++slot) levels[slot] = static_cast<uint8_t>(attenuations_[slot]);
+    for (uint32_t slot = 0; slot < slot_count; ++slot) levels[slot] = static_cast<uint8_t>(levels_[slot]);
 
     size_t removed_count = 0;
     for (uint32_t first = 0; first < slot_count; first += 64) {
@@ -146,17 +130,15 @@ class FoldKernel {
 
   const FoldContext& context_;
   const TermStore& store_;
-  const KeyKernel& keys_;
   Workspace& workspace_;
   const TermId block_;
-  const SizeClass size_class_;
   const size_t stride_;
   double* const slots_;
   const BlockBitmap occupied_;
-  uint32_t slot_count_ = 0;  // Up to the last occupied slot, rounded up to a multiple of 8.
+  const uint32_t slot_count_;
   BlockBitmap diagonal_slots_{};
   alignas(kCacheLineBytes) std::array<std::array<double, kBlockSize>, kColumnCount> columns_;
-  std::array<Attenuation, kBlockSize> attenuations_;
+  std::array<uint64_t, kBlockSize> levels_;
 };
 
 }  // namespace paulimesh::PAULIMESH_TARGET

@@ -27,6 +27,7 @@ struct alignas(kCacheLineBytes) Workspace {
         gate_lists(budget),
         mode_rows(budget),
         addend_rows(budget),
+        gathered_keys(budget),
         masks(budget) {}
 
   uint32_t thread_index = 0;
@@ -43,6 +44,7 @@ struct alignas(kCacheLineBytes) Workspace {
   Buffer<GateItem> gate_lists;
   Buffer<uint64_t> mode_rows;
   Buffer<uint64_t> addend_rows;
+  Buffer<uint64_t> gathered_keys;
 
   Buffer<uint64_t> masks;  // See visit_masks.
 };
@@ -87,6 +89,7 @@ struct FoldContext {
   const Evaluator* evaluator;
   double value_scale;
   std::optional<size_t> adjoint_state;  // If set, the adjoint column becomes that state's scaled expectation value.
+  FactorDictionaries* dictionaries = nullptr;  // See TermTable::prepare_factor_codes.
 };
 
 // The inner loops, compiled from one source for each instruction set and column count. All give the same bits.
@@ -115,8 +118,8 @@ class Kernels {
                               Workspace& workspace) const = 0;
   virtual void apply_replies(const RoundContext& context, Lane& lane, Workspace& workspace) const = 0;
 
-  // Applies the window's cosines to the terms of `block`, removes small terms, and tallies and evaluates the others.
-  virtual void fold_block(const FoldContext& context, TermId block, Workspace& workspace) const = 0;
+  // Applies the window's cosines to the terms of `blocks`, removes small terms, and tallies and evaluates the others.
+  virtual void fold_blocks(const FoldContext& context, std::span<const TermId> blocks, Workspace& workspace) const = 0;
 };
 
 std::unique_ptr<Kernels> make_kernels(InstructionSet instruction_set, const KeyFormat& format, uint32_t column_count);

@@ -119,8 +119,11 @@ class TargetKernels final : public Kernels {
     CrossingKernel<kColumnCount>(context, keys_, lane, workspace).apply_replies();
   }
 
-  void fold_block(const FoldContext& context, TermId block, Workspace& workspace) const override {
-    FoldKernel<kColumnCount>(context, keys_, block, workspace).fold_terms();
+  void fold_blocks(const FoldContext& context, std::span<const TermId> blocks, Workspace& workspace) const override {
+    FactorKernel(context, keys_, workspace)
+        .visit_blocks(blocks, [&](TermId block, uint32_t slot_count, const double* factors) {
+          FoldKernel<kColumnCount>(context, block, slot_count, workspace).fold_terms(factors);
+        });
   }
 
  private:

@@ -11,23 +11,20 @@ class TransposedBlock {
   static constexpr size_t kRowWordCount = ParitySet::kRowWordCount;
   static_assert(kRowWordCount * 64 == kBlockSize);
 
-  // The slots from `slot_count` on, a multiple of 8, are free.
-  TransposedBlock(const TermTable& table, const KeyKernel& keys, TermId block, uint32_t slot_count,
-                  Workspace& workspace)
+  // `keys` has `slot_count` keys of `size_class`, `stride` words apart, and then zeros up to a multiple of 64 keys.
+  TransposedBlock(const KeyKernel& kernel, const uint64_t* keys, size_t stride, SizeClass size_class,
+                  uint32_t slot_count, Workspace& workspace)
       : word_count_((slot_count + 63) / 64), workspace_(workspace) {
-    const KeyFormat& format = table.get_format();
-    const TermStore& store = table.get_store();
+    const KeyFormat& format = kernel.get_format();
     const size_t dense_word_count = format.get_word_count(kLongClass);
     rows_ = workspace.mode_rows.reset_size((64 * dense_word_count + 1) * kRowWordCount);
     std::fill_n(rows_, workspace.mode_rows.size(), 0);
-    const SizeClass size_class = store.get_size_class(block);
     if (format.is_sparse() && size_class != kLongClass) {
-      scatter_fields(keys.get_codec(), store.get_key_words(block), store.get_stride(block), size_class);
+      scatter_fields(kernel.get_codec(), keys, stride, size_class);
       return;
     }
     for (size_t word = 0; word < std::min<size_t>(format.get_word_count(size_class), dense_word_count); ++word) {
-      transpose_words(store.get_key_words(block) + word, store.get_stride(block), slot_count,
-                      rows_ + (64 * word + 1) * kRowWordCount);
+      transpose_words(keys + word, stride, slot_count, rows_ + (64 * word + 1) * kRowWordCount);
     }
   }
 

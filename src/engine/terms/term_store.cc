@@ -26,7 +26,7 @@ size_t get_metadata_bytes(size_t block_count) {
 }  // namespace
 
 TermStore::TermStore(const KeyFormat& format, uint32_t column_count, MemoryBudget& budget)
-    : format_(format), column_count_(column_count), budget_(budget) {
+    : format_(format), column_count_(column_count), budget_(budget), factor_code_reservation_(budget) {
   full_bitmap_.fill(UINT64_MAX);
   segments_[0] = {.slots = zero_slot_.data(), .bitmaps = &full_bitmap_};
 }
@@ -40,7 +40,8 @@ uint32_t TermStore::map_segment(SizeClass size_class) {
   const uint32_t stride = column_count_ + format_.get_word_count(size_class);
   memory_[index] = std::make_unique<SegmentMemory>(
       SegmentMemory{MappedRegion(size_t{kSegmentSize} * stride * sizeof(uint64_t), kHugePageBytes),
-                    MappedRegion(kSegmentSize + kSegmentSize / 8, kHugePageBytes), Reservation(budget_)});
+                    MappedRegion(kSegmentSize + kSegmentSize / 8, kHugePageBytes),
+                    MappedRegion(kSegmentSize, kSegmentSize), Reservation(budget_)});
   std::byte* metadata = memory_[index]->metadata.get_address();
   segments_[index] = {reinterpret_cast<double*>(memory_[index]->slots.get_address()),
                       reinterpret_cast<uint8_t*>(metadata), reinterpret_cast<BlockBitmap*>(metadata + kSegmentSize),
@@ -73,6 +74,19 @@ TermId TermStore::acquire_block(SizeClass size_class) {
   lock.unlock();
   if (populated_end > populated_begin) memory.slots.populate_range(populated_begin, populated_end - populated_begin);
   return block;
+}
+
+void TermStore::reserve_factor_codes() {
+  factor_code_reservation_.set_bytes(blocks_.size() * kBlockSize * sizeof(FactorCode));
+  has_factor_codes_ = true;
+}
+
+void TermStore::release_factor_codes() {
+  if (!std::exchange(has_factor_codes_, false)) return;
+  for (const std::unique_ptr<SegmentMemory>& memory : memory_) {
+    if (memory) memory->factor_codes.discard_tail(0);
+  }
+  factor_code_reservation_.set_bytes(0);
 }
 
 void TermStore::close_open_blocks() {
@@ -141,6 +155,7 @@ void TermStore::truncate_class(SizeClass size_class, TermId last_kept_block) {
   memory.populated_bytes =
       get_resident_bytes(sizeof(uint64_t) * kBlockSize * memory.block_count * get_stride(last_kept_block));
   memory.slots.discard_tail(memory.populated_bytes);
+  memory.factor_codes.discard_tail(get_resident_bytes(size_t{memory.block_count} * kBlockSize));
   memory.reservation.set_bytes(memory.populated_bytes + get_metadata_bytes(memory.block_count));
 }
 

@@ -29,6 +29,10 @@ inline constexpr uint32_t kMaxColumnCount = 3;
 inline constexpr uint32_t kBlockSize = 512;
 using BlockBitmap = std::array<uint64_t, kBlockSize / 64>;
 
+// Names a term's factor in a FactorDictionary. Free slots and new terms have kNoFactorCode.
+using FactorCode = uint8_t;
+inline constexpr FactorCode kNoFactorCode = 0;
+
 // The terms of one worker, at addresses that stay fixed until compact_blocks. A slot is the term's columns followed by
 // its key. A free slot is all zeros. Each slot also has a level: a byte that bounds the term's magnitude, or 0 if free.
 class TermStore {
@@ -54,6 +58,10 @@ class TermStore {
     return KeyFormat::load_key(get_key_words(id), get_size_class(id));
   }
   [[nodiscard]] uint8_t* get_level(TermId id) const { return get_segment(id).levels + id % kSegmentSize; }
+  // May be written between reserve_factor_codes and release_factor_codes.
+  [[nodiscard]] FactorCode* get_factor_code(TermId id) const {
+    return reinterpret_cast<FactorCode*>(memory_[id / kSegmentSize]->factor_codes.get_address()) + id % kSegmentSize;
+  }
   // The occupied slots of the block that contains `id`.
   [[nodiscard]] BlockBitmap& get_bitmap(TermId id) const {
     return get_segment(id).bitmaps[id % kSegmentSize / kBlockSize];
@@ -92,8 +100,14 @@ class TermStore {
   void free_slot(TermId id) const {
     std::memset(get_columns(id), 0, get_stride(id) * sizeof(uint64_t));
     *get_level(id) = 0;
+    if (has_factor_codes_) *get_factor_code(id) = kNoFactorCode;
     get_bitmap(id)[id % kBlockSize / 64] &= ~(uint64_t{1} << (id % 64));
   }
+
+  // Charges the factor codes of all blocks to the budget. Throws LimitExceeded.
+  void reserve_factor_codes();
+  // Resets all factor codes, and returns their memory.
+  void release_factor_codes();
 
   // Offers the free slots of existing blocks to allocate_slot. Without it, only new blocks are used.
   void list_open_blocks(ThreadPool& pool);
@@ -116,6 +130,7 @@ class TermStore {
   struct SegmentMemory {
     MappedRegion slots;
     MappedRegion metadata;  // Levels, then bitmaps.
+    MappedRegion factor_codes;
     Reservation reservation;
     uint32_t block_count = 0;
     size_t populated_bytes = 0;
@@ -134,6 +149,8 @@ class TermStore {
   KeyFormat format_;
   uint32_t column_count_;
   MemoryBudget& budget_;
+  Reservation factor_code_reservation_;
+  bool has_factor_codes_ = false;
   std::array<Segment, kSegmentCount> segments_{};
   std::array<double, kMaxColumnCount + kPackedWordCount> zero_slot_{};
   BlockBitmap full_bitmap_{};

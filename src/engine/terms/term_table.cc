@@ -53,10 +53,32 @@ uint64_t TermTable::count_terms() const {
 }
 
 void TermTable::visit_blocks(const BlockVisitor& visit_block) const {
+  visit_block_ranges([&](std::span<const TermId> blocks, uint32_t thread_index) {
+    for (const TermId block : blocks) visit_block(block, thread_index);
+  });
+}
+
+void TermTable::visit_block_ranges(const BlockRangeVisitor& visit_range) const {
   const std::vector<TermId> blocks = store_.get_blocks();
   pool_.run_ranges(blocks.size(), kMinBlocksPerRange, [&](size_t begin, size_t end, uint32_t thread_index) {
-    for (size_t index = begin; index < end; ++index) visit_block(blocks[index], thread_index);
+    visit_range(std::span(blocks).subspan(begin, end - begin), thread_index);
   });
+}
+
+FactorDictionaries* TermTable::prepare_factor_codes(bool repeats_fold) {
+  // The codes only save time, so they give way to the terms when memory is short.
+  if (!repeats_fold || budget_.get_free_bytes() < budget_.get_used_bytes() / 2) {
+    discard_factor_codes();
+    return nullptr;
+  }
+  if (!factor_dictionaries_) factor_dictionaries_ = std::make_unique<FactorDictionaries>();
+  store_.reserve_factor_codes();
+  return factor_dictionaries_.get();
+}
+
+void TermTable::discard_factor_codes() {
+  store_.release_factor_codes();
+  factor_dictionaries_.reset();
 }
 
 void TermTable::erase_terms(std::span<const TermId> ids) {

@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "engine/support/thread_pool.h"
+#include "engine/terms/factor_dictionary.h"
 #include "engine/terms/key_format.h"
 #include "engine/terms/term_index.h"
 #include "engine/terms/term_store.h"
@@ -23,6 +24,7 @@ inline constexpr int kLevelShift = 49;
 class TermTable {
  public:
   using BlockVisitor = std::function<void(TermId block, uint32_t thread_index)>;
+  using BlockRangeVisitor = std::function<void(std::span<const TermId> blocks, uint32_t thread_index)>;
 
   // Magnitudes up to `level_floor` have the lowest level.
   TermTable(const KeyFormat& format, uint32_t column_count, double level_floor, uint64_t index_ceiling,
@@ -37,6 +39,7 @@ class TermTable {
   [[nodiscard]] uint64_t count_terms() const;
   // Calls `visit_block` in parallel for the blocks that exist now.
   void visit_blocks(const BlockVisitor& visit_block) const;
+  void visit_block_ranges(const BlockRangeVisitor& visit_range) const;
 
   // The magnitude that the truncation rule tests.
   [[nodiscard]] double get_magnitude(const double* columns) const {
@@ -78,6 +81,12 @@ class TermTable {
   // Builds the index if it is absent. Throws LimitExceeded.
   void ensure_index();
 
+  // Returns the dictionaries of the terms' factor codes for the next fold, or null if it has to compute all factors.
+  // `repeats_fold` tells that the fold gives each key the factor that the fold of the previous call gave it.
+  [[nodiscard]] FactorDictionaries* prepare_factor_codes(bool repeats_fold);
+  // Must follow a change of stored keys.
+  void discard_factor_codes();
+
   // Offers freed slots for reuse, and compacts the store or renews the index if erasures have degraded them.
   void reclaim_slots();
   // Makes store_term use only new blocks until reclaim_slots, so that it can run during visit_blocks.
@@ -102,6 +111,7 @@ class TermTable {
   MemoryBudget& budget_;
   ThreadPool& pool_;
   std::vector<ThreadCursor> cursors_;
+  std::unique_ptr<FactorDictionaries> factor_dictionaries_;
   uint64_t entry_capacity_ = 0;
   bool has_grown_since_sweep_ = false;
   alignas(kCacheLineBytes) std::atomic<uint64_t> entry_count_ = 0;

@@ -99,6 +99,7 @@ void change_basis(WorkerOperator& state, const Basis& from, const Basis& to) {
   TermTable& table = *state.table;
   const TermStore& store = table.get_store();
   table.drop_index();
+  table.discard_factor_codes();
   table.close_blocks();
   table.visit_blocks([&](TermId block, uint32_t thread_index) {
     ModeList& modes = state.workspaces[thread_index].modes;
