@@ -59,6 +59,9 @@ class FoldKernel {
     Words derivative_counts{};
     const int64_t level_offset = context_.table.get_level_offset();
     for (uint32_t first = 0; first < slot_count_; first += kRealsPerVector) {
+      // The same thread most likely folds the next block.
+      for (size_t word = 0; word < kRealsPerVector * stride_; word += kCacheLineBytes / sizeof(double))
+        prefetch_address(slots_ + (kBlockSize + first) * stride_ + word);
       ColumnVectors<kColumnCount> stored;
       for (uint32_t column = 0; column < kColumnCount; ++column)
         stored.columns[column] = load_value<Reals>(&columns_[column][first]);

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "engine/kernels/sparse_fields.h"
+#include "engine/kernels/sparse_products.h"
 
 // Operations on batches of keys: multiplication by a generator, and linear functions.
 namespace paulimesh::PAULIMESH_TARGET {
@@ -62,14 +62,7 @@ PAULIMESH_INLINE Attenuation sum_attenuations(const Window& window, const Attenu
 
 class KeyKernel {
  public:
-  explicit KeyKernel(const KeyFormat& format) : codec_(format.get_field_bits()), format_(format) {
-    for (SizeClass size_class = 0; size_class < kLongClass; ++size_class) {
-      const uint32_t length = format.get_max_length(size_class);
-
-      const uint32_t spare_field_count = format.get_max_length(kLongClass - 1) - length;
-      max_generator_lengths_[size_class] = std::min<uint32_t>(spare_field_count, sizeof(PackedKey) / sizeof(uint16_t));
-    }
-  }
+  explicit KeyKernel(const KeyFormat& format) : codec_(format.get_field_bits()), format_(format) {}
 
   [[nodiscard]] const KeyFormat& get_format() const { return format_; }
   [[nodiscard]] const FieldCodec& get_codec() const { return codec_; }
@@ -109,36 +102,47 @@ class KeyKernel {
     return (count & (algebra == Algebra::kMajorana ? 2 : 1)) != 0;
   }
 
-  // Stores the key of the product of each term and the generator of its item. It may overwrite one further key.
+  // Stores the key of the product of each term and the generator of its item.
   template <uint32_t kColumnCount>
   void multiply_keys(std::span<const ActiveTerm> terms, const GateItem* items, const RoundTable& round,
                      std::pmr::memory_resource& long_keys, PackedKey* products) const {
     const GateTable* gates = round.gates.data();
-    const auto multiply_all = [&](const auto& multiply_key) {
-      for (size_t index = 0; index < terms.size(); ++index) {
-        const StoredKey key{reinterpret_cast<const uint64_t*>(terms[index].columns + kColumnCount),
-                            terms[index].size_class};
-        multiply_key(key, gates[items[index] & kGateIndexMask], products + index);
-      }
+    const auto get_key = [&](size_t index) {
+      return StoredKey{reinterpret_cast<const uint64_t*>(terms[index].columns + kColumnCount), terms[index].size_class};
     };
     if (!format_.is_sparse()) {
-      return multiply_all([](StoredKey key, const GateTable& gate, PackedKey* product) {
-        store_value(product, load_key_vector(key.words, key.size_class) ^ load_value<KeyVector>(&gate.generator));
+      for (size_t index = 0; index < terms.size(); ++index) {
+        const StoredKey key = get_key(index);
+        store_value(products + index, load_key_vector(key.words, key.size_class) ^
+                                          load_value<KeyVector>(&gates[items[index] & kGateIndexMask].generator));
+      }
+      return;
+    }
+    const bool has_long_generators = round.max_generator_length > SparseProducts::kMaxGeneratorLength;
+    SparseProducts group;
+    for (size_t first = 0; first < terms.size(); first += SparseProducts::kKeyCount) {
+      const size_t count = std::min(SparseProducts::kKeyCount, terms.size() - first);
+      uint64_t long_products = 0;
+      for (size_t index = 0; index < count; ++index) {
+        const StoredKey key = get_key(first + index);
+        const GateTable& gate = gates[items[first + index] & kGateIndexMask];
+        if (key.size_class == kLongClass ||
+            (has_long_generators && gate.generator_length > SparseProducts::kMaxGeneratorLength)) [[unlikely]] {
+          long_products |= uint64_t{1} << index;
+          group.set_factors(index, KeyVector{}, {});
+        } else {
+          group.set_factors(index, load_key_vector(key.words, key.size_class), gate.generator);
+        }
+      }
+      for (size_t index = count; index < SparseProducts::kKeyCount; ++index) group.set_factors(index, KeyVector{}, {});
+      long_products |= group.multiply_keys(format_.get_field_bits(),
+                                           std::min(round.max_generator_length, SparseProducts::kMaxGeneratorLength));
+      for (size_t index = 0; index < count; ++index) group.get_product(index, products + first + index);
+      visit_bits(long_products, [&](size_t index) {
+        multiply_long_key(get_key(first + index), gates[items[first + index] & kGateIndexMask], long_keys,
+                          products + first + index);
       });
     }
-    const FieldCodec codec = codec_;
-    const auto max_lengths = max_generator_lengths_;
-    const auto multiply_sparse = [&](auto get_length) {
-      multiply_all([&](StoredKey key, const GateTable& gate, PackedKey* product) {
-        if (get_length(gate) > max_lengths[key.size_class]) [[unlikely]]
-          return multiply_long_key(key, gate, long_keys, product);
-        codec.pack_fields(toggle_fields(codec.unpack_fields(key), gate.generator, get_length(gate)), product);
-      });
-    };
-    // Constant lengths unroll the toggles; the zeros after a shorter generator change nothing.
-    if (round.max_generator_length <= 2) return multiply_sparse([](const GateTable&) { return 2U; });
-    if (round.max_generator_length <= 4) return multiply_sparse([](const GateTable&) { return 4U; });
-    multiply_sparse([](const GateTable& gate) { return gate.generator_length; });
   }
 
  private:
@@ -173,8 +177,6 @@ class KeyKernel {
 
   FieldCodec codec_;
   KeyFormat format_;
-
-  std::array<uint32_t, kSizeClassCount> max_generator_lengths_{};  // For which the product is surely a sparse key.
 };
 
 // The rows of at most kKeyBatchSize keys.

@@ -60,7 +60,7 @@ struct Fields {
   FieldPart parts[kFieldPartCount];  // NOLINT(modernize-avoid-c-arrays): std::array would drop the vector attribute.
 };
 
-// Converts between Fields and the packed form, in which each group of four fields starts at a byte boundary.
+// Extracts Fields from the packed form, in which each group of four fields starts at a byte boundary.
 class FieldCodec {
  public:
   explicit FieldCodec(uint32_t field_bits) : bits_(field_bits) {
@@ -69,7 +69,6 @@ class FieldCodec {
     for (uint32_t byte = 0; byte < 64; ++byte) {
       // Bytes past the key come from its last byte, and field_mask_ removes them.
       spread_indices_[byte] = static_cast<uint8_t>(std::min(byte / 8 * group_bytes + byte % 8, 31U));
-      gather_indices_[byte] = static_cast<uint8_t>(std::min(byte / group_bytes * 8 + byte % group_bytes, 63U));
       field_offsets_[byte] = static_cast<uint8_t>(byte % 8 / 2 * field_bits + byte % 2 * 8);
       field_mask_[byte / 2] =
           static_cast<int16_t>(byte / 2 < 8 * sizeof(PackedKey) / field_bits ? (1 << field_bits) - 1 : 0);
@@ -83,8 +82,6 @@ class FieldCodec {
       const bool is_used = byte % 8 < group_bytes && source < sizeof(PackedKey);
       dword_indices_[byte / 32][byte % 32 / 4] = first_dword + byte % 16 / 4;
       spread_indices_[byte / 32][byte % 32] = static_cast<uint8_t>(is_used ? source - 4 * first_dword : 0x80);
-      gather_indices_[byte % 32] =
-          static_cast<uint8_t>(byte % 16 < field_bits ? byte % 16 / group_bytes * 8 + byte % 16 % group_bytes : 0x80);
     }
 #endif
   }
@@ -109,31 +106,6 @@ class FieldCodec {
     return fields;
   }
 
-  // It may overwrite the 16 bytes after `key`.
-  PAULIMESH_INLINE void pack_fields(const Fields& fields, PackedKey* key) const {
-    for (size_t part = 0; part < kFieldPartCount; ++part) {
-      const Words pairs =
-          multiply_and_add(fields.parts[part], FieldPart(Vector<uint32_t>{} + (1U | 1U << (16 + bits_))));
-      const Words groups = (pairs & UINT32_MAX) | pairs >> 32 << 2 * bits_;
-#if PAULIMESH_VECTOR_BYTES == 64
-      const auto packed = Words(_mm512_maskz_permutexvar_epi8(UINT64_MAX, __m512i(gather_indices_), __m512i(groups)));
-      store_value(key, __builtin_shufflevector(packed, packed, 0, 1, 2, 3));
-#elif PAULIMESH_VECTOR_BYTES == 32
-      const auto halves = Words(_mm256_shuffle_epi8(__m256i(groups), __m256i(gather_indices_)));
-      char* bytes = reinterpret_cast<char*>(key);
-      store_value(bytes + std::min(2 * part * bits_, sizeof(PackedKey)), __builtin_shufflevector(halves, halves, 0, 1));
-      store_value(bytes + std::min((2 * part + 1) * bits_, sizeof(PackedKey)),
-                  __builtin_shufflevector(halves, halves, 2, 3));
-#else
-      for (size_t group = 0; group < kRealsPerVector; ++group) {
-        // Groups past the key are zero.
-        const size_t offset = std::min((part * kRealsPerVector + group) * (bits_ / 2), sizeof(PackedKey));
-        store_value<uint64_t>(reinterpret_cast<char*>(key) + offset, groups[group]);
-      }
-#endif
-    }
-  }
-
  private:
 #if PAULIMESH_VECTOR_BYTES < 64
   // Returns the groups of one part, one in the low bits of each word.
@@ -149,21 +121,9 @@ class FieldCodec {
   }
 #endif
 
-  // Multiplies the 16-bit elements and adds adjacent products.
-  static PAULIMESH_INLINE Words multiply_and_add(FieldPart left, FieldPart right) {
 #if PAULIMESH_VECTOR_BYTES == 64
-    return Words(_mm512_madd_epi16(__m512i(left), __m512i(right)));
-#elif PAULIMESH_VECTOR_BYTES == 32
-    return Words(_mm256_madd_epi16(__m256i(left), __m256i(right)));
-#else
-    return Words(_mm_madd_epi16(__m128i(left), __m128i(right)));
-#endif
-  }
-
-#if PAULIMESH_VECTOR_BYTES == 64
-  // Byte permutations between the packed form and one group in each word, and each byte's bit offset in its group.
+  // A byte permutation from the packed form to one group in each word, and each byte's bit offset in its group.
   Vector<uint8_t> spread_indices_{};
-  Vector<uint8_t> gather_indices_{};
   Vector<uint8_t> field_offsets_{};
   FieldPart field_mask_{};
 #elif PAULIMESH_VECTOR_BYTES == 32
@@ -171,7 +131,6 @@ class FieldCodec {
   Vector<uint32_t> dword_indices_[kFieldPartCount]{};
   Vector<uint8_t> spread_indices_[kFieldPartCount]{};
   // NOLINTEND(modernize-avoid-c-arrays)
-  Vector<uint8_t> gather_indices_{};
 #endif
   uint32_t bits_;
 };
@@ -180,11 +139,6 @@ class FieldCodec {
 template <size_t kOffset, size_t... kIndices>
 PAULIMESH_INLINE FieldPart extract_part(FieldPart low, FieldPart high, std::index_sequence<kIndices...> /*indices*/) {
   return __builtin_shufflevector(low, high, (kIndices + kOffset)...);
-}
-
-PAULIMESH_INLINE FieldPart get_previous_fields(const Fields& fields, size_t part) {
-  const FieldPart before = part == 0 ? FieldPart{} + INT16_MAX : fields.parts[part - 1];
-  return extract_part<kFieldsPerPart - 1>(before, fields.parts[part], std::make_index_sequence<kFieldsPerPart>());
 }
 
 PAULIMESH_INLINE FieldPart get_next_fields(const Fields& fields, size_t part) {
@@ -206,43 +160,6 @@ PAULIMESH_INLINE uint32_t count_qubit_pairs(const Fields& fields) {
     byte_count += std::popcount(get_byte_mask(((current & 1) | ((get_next_fields(fields, part) + 1) ^ current)) == 0));
   }
   return byte_count / 2;
-}
-
-// Removes each of the first `length` fields of `generator` from the descending fields if it is there, and inserts it
-// otherwise, without a branch.
-PAULIMESH_INLINE Fields toggle_fields(const Fields& original, const PackedKey& generator, uint32_t length) {
-  Fields fields = original;
-#pragma GCC unroll 4
-  for (uint32_t index = 0; index < length; ++index) {
-    const FieldPart values = FieldPart{} + load_value<int16_t>(reinterpret_cast<const char*>(&generator) + 2 * index);
-    // The modes of a generator are distinct, so the test for presence need not wait for the earlier toggles.
-    // Fields above the value stay. The others move up by one after the value, or down by one over it.
-#if PAULIMESH_VECTOR_BYTES == 64
-    const auto current = __m512i(fields.parts[0]);
-    const __mmask32 matches = _mm512_cmpeq_epi16_mask(__m512i(original.parts[0]), __m512i(values));
-    const auto from_match = static_cast<__mmask32>(-static_cast<uint32_t>(matches != 0));
-    const __m512i inserted = _mm512_min_epi16(__m512i(get_previous_fields(fields, 0)), __m512i(values));
-    const auto next_positions =
-        __m512i(__builtin_convertvector(load_value<Vector<uint8_t, 32>>(kBytePositions.data() + 1), FieldPart));
-    const __m512i shifted = _mm512_mask_permutexvar_epi16(inserted, from_match & INT32_MAX, next_positions, current);
-    fields.parts[0] =
-        FieldPart(_mm512_mask_mov_epi16(shifted, _mm512_cmpgt_epi16_mask(current, __m512i(values)), current));
-#else
-    FieldPart matches{};
-#pragma GCC unroll 4
-    for (const FieldPart& part : original.parts) matches |= part == values;
-    const auto is_present = FieldPart(Vector<int32_t>{} - static_cast<int32_t>(get_byte_mask(matches) != 0));
-    const Fields before = fields;
-#pragma GCC unroll 4
-    for (size_t part = 0; part < kFieldPartCount; ++part) {
-      const FieldPart previous = get_previous_fields(before, part);
-      const FieldPart inserted = previous < values ? previous : values;
-      const FieldPart shifted = (get_next_fields(before, part) & is_present) | (inserted & ~is_present);
-      fields.parts[part] = before.parts[part] > values ? before.parts[part] : shifted;
-    }
-#endif
-  }
-  return fields;
 }
 
 }  // namespace paulimesh::PAULIMESH_TARGET

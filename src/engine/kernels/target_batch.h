@@ -80,7 +80,7 @@ class alignas(kCacheLineBytes) TargetBatch {
     return ~absent_ & UINT64_MAX >> (kPairBatchSize - count);
   }
 
-  std::array<PackedKey, kPairBatchSize + 1> keys;
+  std::array<PackedKey, kPairBatchSize> keys;
   std::array<uint64_t, kPairBatchSize> hashes;
   std::array<TermId, kPairBatchSize> ids;
   std::array<double*, kPairBatchSize> columns;  // Scratch memory for an absent target.

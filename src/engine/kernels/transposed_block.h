@@ -110,9 +110,6 @@ class TransposedBlock {
         keys[byte] = codec.unpack_fields({words + (byte * 8 + bit) * stride, size_class});
         for (size_t part = 0; part < kFieldPartCount; ++part) any_fields.parts[part] |= keys[byte].parts[part];
       }
-      // The same thread most likely folds the next block, so an eighth of it is loaded meanwhile.
-      const uint64_t* ahead = words + (kBlockSize + bit * kBlockSize / 8) * stride;
-      const uint64_t* ahead_end = ahead + kBlockSize / 8 * stride;
       const auto mask = static_cast<uint8_t>(1 << bit);
       const uint32_t field_count = count_fields(any_fields);
       for (uint32_t field = 0; field < field_count; ++field) {
@@ -121,8 +118,6 @@ class TransposedBlock {
 #pragma GCC unroll 8
           for (size_t byte = 0; byte < 8; ++byte)
             column[load_value<uint16_t>(rows + byte * sizeof(Fields)) * kCacheLineBytes + byte] |= mask;
-          prefetch_address(ahead);
-          ahead = std::min(ahead + 4, ahead_end);
         }
       }
     }
