@@ -16,8 +16,8 @@ namespace {
 // Solves equations of the form first + second = parity over GF(2) by union-find.
 class ParityEquations {
  public:
-  explicit ParityEquations(size_t variable_count) : parents_(variable_count), parities_(variable_count) {
-    std::iota(parents_.begin(), parents_.end(), 0);
+  explicit ParityEquations(uint32_t variable_count) : links_(variable_count) {
+    for (uint32_t variable = 0; variable < variable_count; ++variable) links_[variable] = 2 * variable;
   }
 
   // An equation that contradicts earlier ones is ignored.
@@ -26,8 +26,7 @@ class ParityEquations {
     const auto [second_root, second_parity] = find_root(second);
     if (first_root == second_root) return;
     const auto [root, child] = std::minmax(first_root, second_root);
-    parents_[child] = root;
-    parities_[child] = static_cast<uint8_t>(parity != (first_parity != second_parity));
+    links_[child] = 2 * root + static_cast<uint32_t>(parity != (first_parity != second_parity));
   }
 
   // Free variables are 0.
@@ -35,18 +34,17 @@ class ParityEquations {
 
  private:
   std::pair<uint32_t, bool> find_root(uint32_t variable) {
-    uint8_t parity = 0;
-    while (parents_[variable] != variable) {
-      parities_[variable] ^= parities_[parents_[variable]];
-      parents_[variable] = parents_[parents_[variable]];
-      parity ^= parities_[variable];
-      variable = parents_[variable];
+    uint32_t parity = 0;
+    while (links_[variable] / 2 != variable) {
+      uint32_t& link = links_[variable];
+      link = links_[link / 2] ^ (link & 1);
+      parity ^= link & 1;
+      variable = link / 2;
     }
     return {variable, parity != 0};
   }
 
-  std::vector<uint32_t> parents_;
-  std::vector<uint8_t> parities_;  // Relative to the parent; 0 for a root.
+  std::vector<uint32_t> links_;  // Twice the parent, plus the parity relative to it, which is 0 for a root.
 };
 
 struct HoppingTerm {
@@ -111,18 +109,18 @@ std::optional<Tableau> infer_jordan_wigner_order(const Tableau& letters, std::sp
                              (pauli.get_pauli(qubit) == Pauli::kZ) != is_between);
     }
   }
-  Tableau order(qubit_count);
+  // The variables are read in ascending order, and each row still receives its components in ascending order.
+  std::vector<BlockString> rows(qubit_count);
   for (uint32_t qubit = 0; qubit < qubit_count; ++qubit) {
-    BlockString row;
-    for (uint32_t other = 0; other < qubit_count; ++other) {
-      if (other == qubit) {
-        row.append_component(2 * qubit);
-      } else if (equations.get_value(get_pair_index(qubit, other))) {
-        row.append_component(2 * other + 1);
-      }
+    for (uint32_t lower = 0; lower < qubit; ++lower) {
+      if (!equations.get_value(get_pair_index(lower, qubit))) continue;
+      rows[qubit].append_component(2 * lower + 1);
+      rows[lower].append_component(2 * qubit + 1);
     }
-    order.set_row(2 * qubit, row);
+    rows[qubit].append_component(2 * qubit);
   }
+  Tableau order(qubit_count);
+  for (uint32_t qubit = 0; qubit < qubit_count; ++qubit) order.set_row(2 * qubit, rows[qubit]);
   return order;
 }
 

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <array>
+#include <bit>
 #include <span>
 #include <utility>
 
@@ -12,78 +13,96 @@ namespace {
 constexpr uint32_t kRetainedSlotCount = 1024;  // No instruction moves further back from the last slot.
 constexpr uint32_t kMaxScannedSlotCount = 64;  // Nor further from the last slot that overlaps it.
 
-// The strings of one slot as a transposed bit matrix, which tests a string against 64 others per word.
+// The strings of one slot as a transposed bit matrix, which tests a string against a group of 64 others per word. A
+// group stores only the tiles of 64 qubits that it acts on, so local strings cost the same in any register.
 class StringMatrix {
  public:
-  [[nodiscard]] bool has_anticommuting_string(std::span<const uint32_t> components) const {
-    for (size_t block = (string_count_ + 63) / 64; block-- > 0;) {
+  explicit StringMatrix(uint32_t qubit_count) : tiles_((qubit_count + 63) / 64) {}
+
+  [[nodiscard]] bool has_anticommuting_string(const BlockString& string) const {
+    // Merges the tile lists of the string's blocks, from the last group to the first.
+    std::array<size_t, kMaxQubitCount / 64> unread_counts;
+    for (const BlockString::Block& block : string.blocks) unread_counts[block.index] = tiles_[block.index].size();
+    for (size_t end_group = (string_count_ + 63) / 64; end_group > 0;) {
+      const size_t group = std::exchange(end_group, 0) - 1;
       uint64_t anticommuting = 0;
-      for (const uint32_t component : components) anticommuting ^= blocks_[block][component ^ 1];
+      for (const BlockString::Block& block : string.blocks) {
+        const std::vector<Tile>& tiles = tiles_[block.index];
+        size_t& count = unread_counts[block.index];
+        if (count > 0 && tiles[count - 1].group == group) {
+          const Tile& tile = tiles[--count];
+          anticommuting ^= add_rows(tile.z_rows, block.x) ^ add_rows(tile.x_rows, block.z);
+        }
+        if (count > 0) end_group = std::max(end_group, tiles[count - 1].group + 1);
+      }
       if (anticommuting != 0) return true;
     }
     return false;
   }
 
-  void add_string(std::span<const uint32_t> components, size_t component_count) {
-    if (string_count_ / 64 == blocks_.size()) blocks_.emplace_back(component_count);
-    std::vector<uint64_t>& block = blocks_[string_count_ / 64];
-    for (const uint32_t component : components) {
-      if (block[component] == 0) nonzero_words_.push_back(&block[component]);
-      block[component] |= uint64_t{1} << (string_count_ % 64);
+  void add_string(const BlockString& string) {
+    const uint64_t bit = uint64_t{1} << (string_count_ % 64);
+    for (const BlockString::Block& block : string.blocks) {
+      std::vector<Tile>& tiles = tiles_[block.index];
+      if (tiles.empty() || tiles.back().group != string_count_ / 64) tiles.emplace_back().group = string_count_ / 64;
+      for (uint64_t bits = block.x; bits != 0; bits &= bits - 1) tiles.back().x_rows[std::countr_zero(bits)] |= bit;
+      for (uint64_t bits = block.z; bits != 0; bits &= bits - 1) tiles.back().z_rows[std::countr_zero(bits)] |= bit;
     }
     ++string_count_;
   }
 
   void remove_strings() {
-    for (uint64_t* word : nonzero_words_) *word = 0;
-    nonzero_words_.clear();
+    for (std::vector<Tile>& tiles : tiles_) tiles.clear();
     string_count_ = 0;
   }
 
  private:
-  std::vector<std::vector<uint64_t>> blocks_;  // [string / 64][component]
-  std::vector<uint64_t*> nonzero_words_;
+  using Rows = std::array<uint64_t, 64>;  // For each qubit, the strings of the group that have the component.
+  struct Tile {
+    size_t group = 0;
+    Rows x_rows{};
+    Rows z_rows{};
+  };
+
+  static uint64_t add_rows(const Rows& rows, uint64_t qubits) {
+    uint64_t sum = 0;
+    for (; qubits != 0; qubits &= qubits - 1) sum ^= rows[std::countr_zero(qubits)];
+    return sum;
+  }
+
+  std::vector<std::vector<Tile>> tiles_;  // By BlockString::Block::index, in ascending order of groups.
   size_t string_count_ = 0;
 };
 
 class SlotTable {
  public:
-  explicit SlotTable(uint32_t qubit_count) : last_slot_of_component_(2 * size_t{qubit_count}) {}
+  explicit SlotTable(uint32_t qubit_count)
+      : qubit_count_(qubit_count), last_slot_of_component_(2 * size_t{qubit_count}) {}
 
   // Returns a slot after which every scheduled string commutes with `string`.
   uint32_t find_last_conflict(const BlockString& string) {
-    list_components(string);
     uint32_t slot = 0;
-    for (const uint32_t component : components_) slot = std::max(slot, last_slot_of_component_[component ^ 1]);
+    string.visit_components([&](uint32_t component) { slot = std::max(slot, last_slot_of_component_[component ^ 1]); });
     const uint32_t first_slot = std::max(slot - std::min(slot, kMaxScannedSlotCount),
                                          last_slot_ - std::min(last_slot_, kRetainedSlotCount - 1));
-    while (slot > first_slot && !matrices_[slot % kRetainedSlotCount].has_anticommuting_string(components_)) --slot;
+    while (slot > first_slot && !matrices_[slot % kRetainedSlotCount].has_anticommuting_string(string)) --slot;
     return std::max(slot, first_slot);
   }
 
   void add_string(const BlockString& string, uint32_t slot) {
-    matrices_.resize(std::max<size_t>(matrices_.size(), std::min(slot + 1, kRetainedSlotCount)));
+    while (matrices_.size() < std::min(slot + 1, kRetainedSlotCount)) matrices_.emplace_back(qubit_count_);
     while (last_slot_ < slot) matrices_[++last_slot_ % kRetainedSlotCount].remove_strings();
-    list_components(string);
-    matrices_[slot % kRetainedSlotCount].add_string(components_, last_slot_of_component_.size());
-    for (const uint32_t component : components_) {
+    matrices_[slot % kRetainedSlotCount].add_string(string);
+    string.visit_components([&](uint32_t component) {
       last_slot_of_component_[component] = std::max(last_slot_of_component_[component], slot);
-    }
+    });
   }
 
  private:
-  void list_components(const BlockString& string) {
-    if (&string == listed_string_) return;
-    listed_string_ = &string;
-    components_.clear();
-    string.visit_components([&](uint32_t component) { components_.push_back(component); });
-  }
-
+  uint32_t qubit_count_;
   std::vector<StringMatrix> matrices_;  // A ring buffer, indexed by slot.
   std::vector<uint32_t> last_slot_of_component_;
   uint32_t last_slot_ = 0;
-  std::vector<uint32_t> components_;  // Of listed_string_.
-  const BlockString* listed_string_ = nullptr;
 };
 
 }  // namespace
