@@ -200,10 +200,4 @@ struct ColumnVectors {
   }
 };
 
-template <uint32_t kColumnCount>
-inline double get_magnitude(const double* columns) {
-  const double coefficient = __builtin_fabs(columns[kCoefficientColumn]);
-  return kColumnCount == 1 ? coefficient : std::max(coefficient, __builtin_fabs(columns[kTangentColumn]));
-}
-
 }  // namespace paulimesh::PAULIMESH_TARGET

@@ -1,8 +1,10 @@
 #pragma once
 
+#include <algorithm>
 #include <array>
 #include <atomic>
 #include <bit>
+#include <cmath>
 #include <cstdint>
 #include <mutex>
 #include <vector>
@@ -23,6 +25,13 @@ inline constexpr uint32_t kCoefficientColumn = 0;
 inline constexpr uint32_t kTangentColumn = 1;  // The derivative along a pseudorandom direction; keeps terms stored.
 inline constexpr uint32_t kAdjointColumn = 2;
 inline constexpr uint32_t kMaxColumnCount = 3;
+
+// The magnitude that the truncation rule tests.
+template <uint32_t kColumnCount>
+double get_magnitude(const double* columns) {
+  const double coefficient = std::abs(columns[kCoefficientColumn]);
+  return kColumnCount == 1 ? coefficient : std::max(coefficient, std::abs(columns[kTangentColumn]));
+}
 
 // A block is kBlockSize consecutive slots of one size class, named by its first TermId. It is the unit of allocation
 // and of parallel work.

@@ -1,7 +1,6 @@
 #pragma once
 
 #include <atomic>
-#include <cmath>
 #include <cstdint>
 #include <functional>
 #include <span>
@@ -41,11 +40,6 @@ class TermTable {
   void visit_blocks(const BlockVisitor& visit_block) const;
   void visit_block_ranges(const BlockRangeVisitor& visit_range) const;
 
-  // The magnitude that the truncation rule tests.
-  [[nodiscard]] double get_magnitude(const double* columns) const {
-    const double coefficient = std::abs(columns[kCoefficientColumn]);
-    return store_.get_column_count() == 1 ? coefficient : std::max(coefficient, std::abs(columns[kTangentColumn]));
-  }
   // Non-decreasing in `magnitude`, and at least 1.
   [[nodiscard]] uint8_t compute_level(double magnitude) const {
     return static_cast<uint8_t>(
@@ -53,7 +47,7 @@ class TermTable {
   }
   [[nodiscard]] int64_t get_level_offset() const { return level_offset_; }
   // Must follow every increase of a term's magnitude.
-  void update_level(TermId id) const { *store_.get_level(id) = compute_level(get_magnitude(store_.get_columns(id))); }
+  void update_level(TermId id) const { *store_.get_level(id) = compute_term_level(store_.get_columns(id)); }
 
   // Adds a term to the store, but not to the index. Throws LimitExceeded.
   TermId store_term(const PackedKey& key, const double* columns, uint32_t thread_index) {
@@ -63,7 +57,7 @@ class TermTable {
     slot[kCoefficientColumn] = columns[kCoefficientColumn];
     if (store_.get_column_count() > 1) std::copy_n(columns, kMaxColumnCount, slot);
     format_.store_key(key, size_class, store_.get_key_words(id));
-    *store_.get_level(id) = compute_level(get_magnitude(columns));
+    *store_.get_level(id) = compute_term_level(columns);
     return id;
   }
   // Returns kNoTerm if `key` is absent. It requires the index.
@@ -101,6 +95,9 @@ class TermTable {
     TermStore::Cursor cursor;
   };
 
+  [[nodiscard]] uint8_t compute_term_level(const double* columns) const {
+    return compute_level(store_.get_column_count() == 1 ? get_magnitude<1>(columns) : get_magnitude<kMaxColumnCount>(columns));
+  }
   void build_index(uint64_t extra_count);
 
   KeyFormat format_;
