@@ -3,6 +3,7 @@
 
 #include <gtest/gtest.h>
 
+#include "engine/terms/term_store.h"
 #include "reference/expectations.h"
 #include "reference/hubbard_quench.h"
 #include "reference/random_jobs.h"
@@ -136,10 +137,47 @@ TEST(TruncationTest, HubbardLattice) {
   EXPECT_GT(expect_sequential_rule(job, make_cluster_options(3, 2)).terms.size(), 100U);
 }
 
+// With small angles a step is one window, so from the third step on the older terms have their factors as codes.
+TEST(TruncationTest, RepeatedFoldsWithFewDistinctFactors) {
+  const Job job = make_hubbard_job({.time_step = 0.03, .step_count = 8}, 2e-5);
+  EXPECT_GT(expect_sequential_rule(job, make_cluster_options(2, 2)).terms.size(), 2 * kBlockSize);
+}
+
+TEST(TruncationTest, RepeatedFoldsWithMoreFactorsThanCodes) {
+  RandomJobOptions options;
+  options.qubit_count = 8;
+  options.layer_count = 1;
+  options.layer_gate_count = 20;
+  options.repeat = 8;
+  options.max_angle = 0.06;
+  options.cutoff = 1e-6;
+  const Job job = make_random_job(options, 1);
+  EXPECT_EQ(compile_job(job)->steps.size(), options.repeat);
+  EXPECT_GT(expect_sequential_rule(job).terms.size(), 2 * kBlockSize);
+}
+
+TEST(TruncationTest, RepeatedFoldsAfterBasisChanges) {
+  RandomJobOptions options;
+  options.qubit_count = 48;
+  options.layer_count = 1;
+  options.layer_gate_count = 6;
+  options.repeat = 5;
+  options.max_angle = 0.06;
+  options.cutoff = 1e-6;
+  Job job = make_random_job(options, 1);
+  options.layer_gate_count = 600;
+  options.clifford_fraction = 1;
+  job.circuit.layers.insert(job.circuit.layers.begin(), make_random_job(options, 2).circuit.layers.front());
+  const auto program = compile_job(job);
+  EXPECT_EQ(program->steps.at(2).operations, program->steps.at(4).operations);
+  EXPECT_TRUE(std::holds_alternative<BasisChange>(program->steps.at(4).operations->front()));
+  EXPECT_GT(expect_sequential_rule(job).terms.size(), 100U);
+}
+
 TEST(TruncationTest, KeysOfAllLengths) {
   std::set<size_t> weights;
   uint64_t seed = 0;
-  for (const uint32_t qubit_count : {32, 64, 65, 128, 129, 300, 600}) {
+  for (const uint32_t qubit_count : {32, 64, 65, 128, 129, 300, 600, 2100}) {
     for (const uint32_t max_factor_count : {6, 14, 200}) {
       SCOPED_TRACE(::testing::Message() << "qubit_count " << qubit_count << ", max_factor_count " << max_factor_count);
       RandomJobOptions options;

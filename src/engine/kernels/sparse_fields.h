@@ -132,7 +132,7 @@ class FieldCodec {
   Vector<uint8_t> spread_indices_[kFieldPartCount]{};
   // NOLINTEND(modernize-avoid-c-arrays)
 #endif
-  uint32_t bits_;
+  [[maybe_unused]] uint32_t bits_;  // AVX-512 uses only the vectors.
 };
 
 // Returns the elements from kOffset on of the concatenation of `low` and `high`.

@@ -59,5 +59,19 @@ TEST_F(TermTableTest, CompactionKeepsTheRemainingTermsAndReleasesMemory) {
   }
 }
 
+TEST_F(TermTableTest, FactorCodesGiveWayWhenMemoryIsShort) {
+  const uint64_t used_bytes = budget_.get_used_bytes();
+  ASSERT_NE(table_.prepare_factor_codes(true), nullptr);
+  EXPECT_GE(budget_.get_used_bytes(), used_bytes + kTermCount);
+  FactorCode* code = table_.get_store().get_factor_code(table_.get_store().get_blocks().front());
+  *code = 1;
+  const uint64_t other_bytes = budget_.get_free_bytes();
+  budget_.reserve_bytes(other_bytes);
+  EXPECT_EQ(table_.prepare_factor_codes(true), nullptr);
+  budget_.release_bytes(other_bytes);
+  EXPECT_EQ(budget_.get_used_bytes(), used_bytes);
+  EXPECT_EQ(*code, kNoFactorCode);
+}
+
 }  // namespace
 }  // namespace paulimesh
