@@ -114,7 +114,8 @@ void StepRunner::fold_window(const Window& window, const ScheduledStep& step, si
   FactorDictionaries* dictionaries = terms_.table->prepare_factor_codes(std::exchange(latest_fold_, key) == key);
   const std::vector<FixedPoint> sums = fold_terms(
       {*terms_.table, window, ends_step ? terms_.truncation.cutoff : kNoCutoff, evaluates ? &*evaluator_ : nullptr,
-       scales_.value_scale, sets_adjoint ? std::optional(step.state_index) : std::nullopt, dictionaries});
+       scales_.value_scale, sets_adjoint ? std::optional(step.state_index) : std::nullopt, dictionaries},
+      !(ends_step && step.ends_pass));
 
   const auto unscale_sum = [&](size_t index) { return convert_to_double(sums[index]) / scales_.value_scale; };
   RunResult& result = run_.result;
@@ -146,12 +147,12 @@ void StepRunner::verify_terms() {
   terms_.workers.take_sent_bytes();
   terms_.workers.take_exchange_count();
   const std::vector<double> busy_seconds = progress_.worker_busy_seconds;
-  fold_terms({*terms_.table, window, kNoCutoff, nullptr, 1, std::nullopt});
+  fold_terms({*terms_.table, window, kNoCutoff, nullptr, 1, std::nullopt}, false);
   progress_.worker_busy_seconds = busy_seconds;
   progress_.worker_busy_seconds.resize(terms_.workers.get_size());
 }
 
-std::vector<FixedPoint> StepRunner::fold_terms(const FoldContext& context) {
+std::vector<FixedPoint> StepRunner::fold_terms(const FoldContext& context, bool precedes_rounds) {
   terms_.table->visit_block_ranges([&](std::span<const TermId> blocks, uint32_t thread_index) {
     terms_.kernels->fold_blocks(context, blocks, terms_.workspaces[thread_index]);
   });
@@ -172,6 +173,8 @@ std::vector<FixedPoint> StepRunner::fold_terms(const FoldContext& context) {
   words[sum_count + workers.get_rank()] = tally.retained_count;
   words[sum_count + worker_count + workers.get_rank()] =
       std::bit_cast<uint64_t>(elapsed.count() - step_waiting_seconds_);
+  tally.due_index_count =
+      worker_count > 1 && precedes_rounds && terms_.table->is_index_due(tally.created_count) ? 1 : 0;
   const auto fields = std::bit_cast<Tally::Fields>(tally);
   words.insert(words.end(), fields.begin(), fields.end());
   workers.sum_words(words);
@@ -180,6 +183,8 @@ std::vector<FixedPoint> StepRunner::fold_terms(const FoldContext& context) {
   std::copy_n(&words[sum_count + 2 * worker_count], total_fields.size(), total_fields.begin());
   const auto total = std::bit_cast<Tally>(total_fields);
   run_.ledger.add_tally(total, context.window.gate_count, terms_.truncation);
+  // All workers wait for one that rebuilds its index within a round, so they rebuild together and in advance.
+  if (total.due_index_count != 0) terms_.table->renew_index(tally.created_count);
   progress_.worker_term_counts.assign(&words[sum_count], &words[sum_count + worker_count]);
   progress_.worker_busy_seconds.resize(worker_count);
   for (size_t rank = 0; rank < worker_count; ++rank) {

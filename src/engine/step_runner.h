@@ -42,7 +42,7 @@ class StepRunner {
   void apply_transform(const Operation& operation, bool is_inverse);
   void run_rounds(const Window& window, bool is_backward);
   // Returns the totals of Workspace::sums.
-  std::vector<FixedPoint> fold_terms(const FoldContext& context);
+  std::vector<FixedPoint> fold_terms(const FoldContext& context, bool precedes_rounds);
   // `end_position` counts the operations of the step that are applied.
   void fold_window(const Window& window, const ScheduledStep& step, size_t end_position);
   void record_statistics(const Tally& tally);

@@ -29,6 +29,7 @@ struct Tally {
   uint64_t served_count = 0;
   uint64_t wire_bytes = 0;
   uint64_t memory_bytes = 0;
+  uint64_t due_index_count = 0;  // Workers whose index would have to grow in the next window.
 
   // Accounts for a string that leaves the operator, or does not enter it, with `coefficient`.
   void drop_coefficient(double coefficient) {
@@ -36,7 +37,7 @@ struct Tally {
     dropped_count += coefficient != 0 ? 1 : 0;
   }
 
-  static constexpr size_t kFieldCount = 16;
+  static constexpr size_t kFieldCount = 17;
   using Fields = std::array<uint64_t, kFieldCount>;
 
   Tally& operator+=(const Tally& other) {

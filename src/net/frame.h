@@ -21,6 +21,7 @@ enum class FrameType : uint8_t {
   kProbeStream = 4,
   kReadFile = 5,
   kWriteFile = 6,
+  kStripedData = 7,  // Stands for a message that arrives in stripes. The payload is its size.
 };
 
 // Identifies the messages of one communicator.

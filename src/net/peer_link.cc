@@ -3,11 +3,6 @@
 #include <fmt/format.h>
 
 namespace paulimesh {
-namespace {
-
-constexpr size_t kMaxMessageSize = size_t{1} << 30;
-
-}  // namespace
 
 PeerLink::PeerLink(const StreamId& stream) : stream_(stream), reader_(kMaxMessageSize) {}
 
@@ -29,8 +24,8 @@ void PeerLink::wait_for_connection(std::chrono::milliseconds timeout) {
   connected_.wait_for(lock, timeout, [&] { return connection_ || send_error_; });
 }
 
-void PeerLink::queue_message(std::string message) {
-  Frame frame = make_frame(FrameType::kData, std::move(message), stream_, sent_count_++);
+void PeerLink::queue_frame(FrameType type, std::string payload) {
+  Frame frame = make_frame(type, std::move(payload), stream_, sent_count_++);
   const std::scoped_lock lock(mutex_);
   send_queue_.push_back(std::move(frame));
 }
@@ -52,34 +47,34 @@ bool PeerLink::write_queued_messages() {
 }
 
 bool PeerLink::read_available() {
-  if (can_take_message()) return true;
+  if (can_take_frame()) return true;
   const std::scoped_lock lock(mutex_);
   try {
     std::optional<Frame> frame = connection_ ? reader_.read_frame(*connection_) : std::nullopt;
     if (!frame) {
       receive_error_ = send_error_;
-      return can_take_message();
+      return can_take_frame();
     }
     const FrameHeader& header = frame->header;
-    if (header.type != FrameType::kData || header.stream != stream_ || header.sequence != received_count_) {
+    const bool is_data = header.type == FrameType::kData || header.type == FrameType::kStripedData;
+    if (!is_data || header.stream != stream_ || header.sequence != received_count_) {
       throw NetworkError(fmt::format("received frame {} of run {}, epoch {}; expected frame {} of run {}, epoch {}",
                                      header.sequence, header.stream.run, header.stream.epoch, received_count_,
                                      stream_.run, stream_.epoch));
     }
     ++received_count_;
-    message_ = std::move(frame);
+    frame_ = std::move(frame);
   } catch (const NetworkError&) {
     receive_error_ = std::current_exception();
   }
   return true;
 }
 
-std::string PeerLink::take_message(uint64_t wait_start_time) {
-  if (!message_) std::rethrow_exception(receive_error_);
-  transit_meter_.record_message(message_->header.send_time, wait_start_time, get_monotonic_nanoseconds());
-  std::string message = std::move(message_->payload);
-  message_.reset();
-  return message;
+Frame PeerLink::take_frame() {
+  if (!frame_) std::rethrow_exception(receive_error_);
+  Frame frame = std::move(*frame_);
+  frame_.reset();
+  return frame;
 }
 
 }  // namespace paulimesh

@@ -10,11 +10,12 @@
 #include <string>
 
 #include "net/frame.h"
-#include "net/transit_meter.h"
 
 namespace paulimesh {
 
-// The two message sequences between this worker and one peer. No method blocks on the network.
+inline constexpr size_t kMaxMessageSize = size_t{1} << 30;
+
+// The two frame sequences between this worker and one peer. No method blocks on the network.
 // The receive methods belong to one thread; the others are thread-safe.
 class PeerLink {
  public:
@@ -28,17 +29,16 @@ class PeerLink {
   [[nodiscard]] int get_descriptor() const { return descriptor_; }
   void wait_for_connection(std::chrono::milliseconds timeout);
 
-  void queue_message(std::string message);
+  void queue_frame(FrameType type, std::string payload);
   // Writes until the socket would block. Returns whether nothing is left to write, which holds after an error too.
   bool write_queued_messages();
   [[nodiscard]] uint64_t get_sent_count() const { return sent_count_; }
 
-  // Reads until one message is complete or the socket would block. Returns whether take_message can be called.
+  // Reads until one frame is complete or the socket would block. Returns whether take_frame can be called.
   bool read_available();
-  // Throws NetworkError if the link failed before the message was complete.
-  std::string take_message(uint64_t wait_start_time);
-  double take_transit_seconds() { return transit_meter_.take_seconds(); }
-  [[nodiscard]] bool can_take_message() const { return message_ || receive_error_; }
+  // Throws NetworkError if the link failed before the frame was complete.
+  Frame take_frame();
+  [[nodiscard]] bool can_take_frame() const { return frame_ || receive_error_; }
   [[nodiscard]] uint64_t get_received_count() const { return received_count_; }
   [[nodiscard]] size_t get_partial_size() const { return reader_.get_received_size(); }
 
@@ -55,8 +55,7 @@ class PeerLink {
   std::condition_variable connected_;
 
   FrameReader reader_;
-  std::optional<Frame> message_;
-  TransitMeter transit_meter_;
+  std::optional<Frame> frame_;
   std::exception_ptr receive_error_;
   uint64_t received_count_ = 0;
 };

@@ -5,88 +5,146 @@
 
 #include <algorithm>
 
+#include "net/checksum.h"
+
 namespace paulimesh {
 namespace {
 
 using Clock = std::chrono::steady_clock;
 
-// A shorter message fits in the kernel's receive buffer, so reading it early would only add wakeups.
-constexpr size_t kReadAheadMessageSize = 64 << 10;
+// A shorter message costs less on the calling thread than the wakeups of a channel would.
+constexpr size_t kMinStripeSize = 32 << 10;
+constexpr int kChannelShift = 32;
 constexpr int kProbesPerTimeout = 4;
 constexpr std::chrono::milliseconds kFlushPollInterval{1};
 constexpr std::chrono::microseconds kSpinTimeout{200};
 constexpr std::chrono::milliseconds kSpinBackoff{100};
 
+size_t count_stripes(size_t message_size) {
+  return std::min(message_size / kMinStripeSize, SocketCommunicator::kStripeChannelCount);
+}
+
 }  // namespace
 
 SocketCommunicator::SocketCommunicator(StreamRouter& router, const StreamId& stream, std::vector<PeerAddress> peers,
                                        uint32_t rank, const TlsContext* tls, const WaitOptions& wait)
-    : router_(router), stream_(stream), peers_(std::move(peers)), rank_(rank), tls_(tls), wait_(wait) {
-  for (size_t peer = 0; peer < peers_.size(); ++peer) links_.emplace_back(stream_);
+    : router_(router), stream_(stream), rank_(rank), tls_(tls), wait_(wait) {
+  for (PeerAddress& peer : peers) peers_.emplace_back(std::move(peer), stream_);
+  while (channels_.size() < kStripeChannelCount) channels_.emplace_back(stream_);
   router_.register_stream(stream_, *this);
 }
 
 SocketCommunicator::~SocketCommunicator() { router_.unregister_stream(stream_); }
 
-void SocketCommunicator::attach_connection(uint64_t peer, Connection connection) {
-  if (peer >= rank_) return;
-  links_[peer].attach_connection(std::move(connection));
-  writer_.write_messages(links_[peer]);
+void SocketCommunicator::attach_connection(uint64_t link_id, Connection connection) {
+  const auto peer = static_cast<uint32_t>(link_id);
+  const uint64_t channel = link_id >> kChannelShift;
+  if (channel == 0 && peer < rank_) {
+    peers_[peer].link.attach_connection(std::move(connection));
+    writer_.write_messages(peers_[peer].link);
+  } else if (channel != 0 && channel <= kStripeChannelCount && peer < get_size()) {
+    channels_[channel - 1].attach_incoming_connection(peer, std::move(connection));
+  }
 }
 
 uint64_t SocketCommunicator::get_sent_count(uint64_t peer) const {
   // A connection that cannot be opened is reported by the rank that opens it.
-  return peer < links_.size() && links_[peer].get_descriptor() >= 0 ? links_[peer].get_sent_count() : 0;
+  return peer < get_size() && peers_[peer].link.get_descriptor() >= 0 ? peers_[peer].link.get_sent_count() : 0;
+}
+
+void SocketCommunicator::connect_lazily(uint32_t peer) {
+  if (peer < rank_ || std::exchange(peers_[peer].is_dialed, true)) return;
+  dial_peer(peer, rank_, peers_[peer].link, [this, peer] { writer_.write_messages(peers_[peer].link); });
 }
 
 // Each handshake takes several round trips, so those of one exchange run in parallel.
-void SocketCommunicator::connect_lazily(uint32_t peer) {
-  if (peer < rank_ || links_[peer].get_descriptor() >= 0 || !dialed_peers_.insert(peer).second) return;
-  const auto dial_peer = [this, peer] {
+void SocketCommunicator::dial_peer(uint32_t peer, uint64_t link_id, PeerLink& link, std::function<void()> resume_link) {
+  const std::string& address = peers_[peer].address.address;
+  auto open_connection = [this, &address, link_id, &link, resume_link = std::move(resume_link)] {
     try {
-      Connection connection = Connection::connect_to(peers_[peer].address, tls_, wait_);
-      send_frame(connection, make_frame(FrameType::kOpenStream, {}, stream_, rank_), wait_);
-      links_[peer].attach_connection(std::move(connection));
-      writer_.write_messages(links_[peer]);
+      Connection connection = Connection::connect_to(address, tls_, wait_);
+      send_frame(connection, make_frame(FrameType::kOpenStream, {}, stream_, link_id), wait_);
+      link.attach_connection(std::move(connection));
     } catch (const std::exception&) {
-      links_[peer].record_connect_error(std::current_exception());
+      link.record_connect_error(std::current_exception());
     }
+    resume_link();
   };
   // Over loopback a handshake takes only processor time, and hundreds of workers may share the processors.
-  if (peers_[peer].address.starts_with("127.")) {
-    dial_peer();
+  if (address.starts_with("127.")) {
+    open_connection();
   } else {
-    dialers_.start_task(dial_peer);
+    dialers_.start_task(std::move(open_connection));
   }
 }
 
 void SocketCommunicator::send_message(uint32_t peer, std::string message) {
   connect_lazily(peer);
-  links_[peer].queue_message(std::move(message));
-  writer_.write_messages(links_[peer]);
+  PeerLink& link = peers_[peer].link;
+  if (count_stripes(message.size()) == 0) {
+    link.queue_frame(FrameType::kData, std::move(message));
+  } else {
+    link.queue_frame(FrameType::kStripedData, std::string(get_object_bytes(uint64_t{message.size()})));
+    send_stripes(peer, std::move(message));
+  }
+  writer_.write_messages(link);
+}
+
+void SocketCommunicator::send_stripes(uint32_t peer, std::string message) {
+  const auto shared_message = std::make_shared<const std::string>(std::move(message));
+  std::string_view unsent = *shared_message;
+  for (size_t remaining_count = count_stripes(unsent.size()); remaining_count > 0; --remaining_count) {
+    const std::string_view bytes = unsent.substr(0, unsent.size() / remaining_count);
+    unsent.remove_prefix(bytes.size());
+    const uint64_t index = peers_[peer].sent_stripe_count++ % kStripeChannelCount;
+    if (PeerLink* new_link = channels_[index].send_stripe(peer, {shared_message, bytes})) {
+      dial_peer(peer, (index + 1) << kChannelShift | rank_, *new_link,
+                [this, index] { channels_[index].resume_transfers(); });
+    }
+  }
 }
 
 std::string SocketCommunicator::receive_message(uint32_t peer) {
   connect_lazily(peer);
-  PeerLink& link = links_[peer];
   const uint64_t wait_start_time = get_monotonic_nanoseconds();
-  if (!spin_for_message(link)) {
-    wait_for_peer(peer, true, [&] {
-      poll_links(peer);
-      return link.can_take_message();
-    });
-  }
+  if (!spin_for_frame(peers_[peer].link)) wait_for_frame(peer);
   try {
-    std::string message = link.take_message(wait_start_time);
-    if (message.size() >= kReadAheadMessageSize) read_ahead_peers_.insert(peer);
-    return message;
+    Frame frame = peers_[peer].link.take_frame();
+    if (frame.header.type == FrameType::kStripedData) frame.payload = receive_stripes(peer, frame.payload);
+    peers_[peer].transit_meter.record_message(frame.header.send_time, wait_start_time, get_monotonic_nanoseconds());
+    return std::move(frame.payload);
   } catch (const NetworkError& error) {
     throw_peer_error(peer, error);
   }
 }
 
+std::string SocketCommunicator::receive_stripes(uint32_t peer, std::string_view encoded_size) {
+  uint64_t size = 0;
+  encoded_size.copy(reinterpret_cast<char*>(&size), sizeof(size));
+  if (size > kMaxMessageSize) {
+    throw NetworkError(fmt::format("a message of {} bytes exceeds the limit of {}", size, kMaxMessageSize));
+  }
+  std::string message;
+  message.reserve(size);
+  for (size_t index = 0; index < count_stripes(size); ++index) {
+    StripeChannel& channel = channels_[peers_[peer].received_stripe_count++ % kStripeChannelCount];
+    uint64_t read_count = channel.get_read_count(peer);
+    // The stripe was sent before its size, so the peer has no reason to pause.
+    wait_for_peer(
+        peer, [&] { return channel.receive_stripe(peer, kCancellationPollInterval, message); },
+        [&](std::chrono::milliseconds) {
+          const uint64_t previous_count = std::exchange(read_count, channel.get_read_count(peer));
+          return read_count != previous_count;
+        });
+  }
+  if (message.size() != size) {
+    throw NetworkError(fmt::format("the stripes of a message have {} bytes, expected {}", message.size(), size));
+  }
+  return message;
+}
+
 // Peers in lock-step mostly answer within the time that an idle processor takes to wake up.
-bool SocketCommunicator::spin_for_message(PeerLink& link) {
+bool SocketCommunicator::spin_for_frame(PeerLink& link) {
   const auto start_time = Clock::now();
   for (auto now = start_time; !link.read_available();) {
     if (now < next_spin_time_ || now > start_time + kSpinTimeout) return false;
@@ -100,70 +158,71 @@ bool SocketCommunicator::spin_for_message(PeerLink& link) {
 
 void SocketCommunicator::flush_messages() {
   for (uint32_t peer = 0; peer < get_size(); ++peer) {
-    wait_for_peer(peer, false, [&] {
-      if (links_[peer].write_queued_messages()) return true;
+    const auto flush_links = [&] {
+      if (peers_[peer].link.write_queued_messages() &&
+          std::ranges::all_of(channels_, [&](StripeChannel& channel) { return channel.is_flushed(peer); })) {
+        return true;
+      }
       std::this_thread::sleep_for(kFlushPollInterval);
       return false;
-    });
+    };
+    wait_for_peer(peer, flush_links,
+                  [&](std::chrono::milliseconds timeout) { return probe_peer(peer, false, timeout); });
   }
 }
 
 TransitSummary SocketCommunicator::take_transit_summary() {
   TransitSummary summary;
   for (uint32_t peer = 0; peer < get_size(); ++peer) {
-    const double seconds = links_[peer].take_transit_seconds();
+    const double seconds = peers_[peer].transit_meter.take_seconds();
     summary.other_seconds += std::min(seconds, summary.slowest_seconds);
     if (seconds > summary.slowest_seconds) summary = {peer, seconds, summary.other_seconds};
   }
   return summary;
 }
 
-void SocketCommunicator::poll_links(uint32_t peer) {
-  PeerLink& link = links_[peer];
-  if (link.get_descriptor() < 0) {
-    link.wait_for_connection(kCancellationPollInterval);
-    link.read_available();
-    return;
-  }
-  std::vector<uint32_t> polled_peers{peer};
-  std::vector<pollfd> entries{{link.get_descriptor(), POLLIN, 0}};
-  for (const uint32_t other : read_ahead_peers_) {
-    if (other == peer || links_[other].can_take_message()) continue;
-    polled_peers.push_back(other);
-    entries.push_back({links_[other].get_descriptor(), POLLIN, 0});
-  }
-  const int ready_count = poll(entries.data(), entries.size(), static_cast<int>(kCancellationPollInterval.count()));
-  for (size_t index = 0; index < entries.size(); ++index) {
-    if (entries[index].revents != 0 || ready_count == 0) links_[polled_peers[index]].read_available();
-  }
+void SocketCommunicator::wait_for_frame(uint32_t peer) {
+  PeerLink& link = peers_[peer].link;
+  const auto read_frame = [&] {
+    if (link.get_descriptor() < 0) {
+      link.wait_for_connection(kCancellationPollInterval);
+    } else {
+      pollfd entry{link.get_descriptor(), POLLIN, 0};
+      poll(&entry, 1, static_cast<int>(kCancellationPollInterval.count()));
+    }
+    return link.read_available();
+  };
+  size_t partial_size = link.get_partial_size();
+  wait_for_peer(peer, read_frame, [&](std::chrono::milliseconds timeout) {
+    return std::exchange(partial_size, link.get_partial_size()) != link.get_partial_size() ||
+           probe_peer(peer, true, timeout);
+  });
 }
 
-void SocketCommunicator::wait_for_peer(uint32_t peer, bool is_receiving, const std::function<bool()>& make_progress) {
+void SocketCommunicator::wait_for_peer(uint32_t peer, const std::function<bool()>& make_progress,
+                                       const std::function<bool(std::chrono::milliseconds)>& is_alive) {
   const auto probe_interval = wait_.timeout / kProbesPerTimeout;
   auto probe_time = Clock::now() + probe_interval;
-  size_t partial_size = links_[peer].get_partial_size();
   int failed_probe_count = 0;
   while (!make_progress()) {
     if (wait_.is_cancelled()) throw Interrupted("the attempt was cancelled");
     const auto now = Clock::now();
     if (now < probe_time) continue;
     probe_time = now + probe_interval;
-    const bool has_progress = links_[peer].get_partial_size() != partial_size;
-    partial_size = links_[peer].get_partial_size();
-    failed_probe_count = has_progress || probe_peer(peer, is_receiving, probe_interval) ? 0 : failed_probe_count + 1;
-    if (failed_probe_count == kProbesPerTimeout && !make_progress()) {
-      throw_peer_error(peer, NetworkError(fmt::format("no data arrived within {} ms", wait_.timeout.count())));
-    }
+    failed_probe_count = is_alive(probe_interval) ? 0 : failed_probe_count + 1;
+    if (failed_probe_count < kProbesPerTimeout) continue;
+    if (make_progress()) return;
+    throw_peer_error(peer, NetworkError(fmt::format("no data arrived within {} ms", wait_.timeout.count())));
   }
 }
 
 bool SocketCommunicator::probe_peer(uint32_t peer, bool is_receiving, std::chrono::milliseconds timeout) {
   const WaitOptions options{timeout, wait_.cancelled};
   try {
-    Connection connection = Connection::connect_to(peers_[peer].address, tls_, options);
+    Connection connection = Connection::connect_to(peers_[peer].address.address, tls_, options);
     send_frame(connection, make_frame(FrameType::kProbeStream, {}, stream_, rank_), options);
     const uint64_t sent_count = receive_frame(connection, FrameType::kReply, 0, options).header.sequence;
-    return !is_receiving || sent_count <= links_[peer].get_received_count();
+    return !is_receiving || sent_count <= peers_[peer].link.get_received_count();
   } catch (const NetworkError&) {
     return false;
   }
@@ -171,8 +230,9 @@ bool SocketCommunicator::probe_peer(uint32_t peer, bool is_receiving, std::chron
 
 void SocketCommunicator::throw_peer_error(uint32_t peer, const NetworkError& error) const {
   if (wait_.is_cancelled()) throw Interrupted("the attempt was cancelled");
-  throw PeerError(fmt::format("the link from {} to {} failed: {}", peers_[rank_].name, peers_[peer].name, error.what()),
-                  peers_[peer].name, dynamic_cast<const ConnectionClosed*>(&error) != nullptr);
+  throw PeerError(fmt::format("the link from {} to {} failed: {}", peers_[rank_].address.name,
+                              peers_[peer].address.name, error.what()),
+                  peers_[peer].address.name, dynamic_cast<const ConnectionClosed*>(&error) != nullptr);
 }
 
 }  // namespace paulimesh

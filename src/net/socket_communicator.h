@@ -2,7 +2,6 @@
 
 #include <deque>
 #include <functional>
-#include <set>
 #include <string>
 #include <vector>
 
@@ -10,7 +9,9 @@
 #include "net/background_writer.h"
 #include "net/peer_link.h"
 #include "net/stream_router.h"
+#include "net/stripe_channel.h"
 #include "net/thread_group.h"
+#include "net/transit_meter.h"
 
 namespace paulimesh {
 
@@ -28,11 +29,13 @@ class PeerError : public Interrupted {
   bool is_closed;
 };
 
-// One TCP connection for each pair of workers that exchange messages, opened by the lower rank at its first use.
-// The calling thread reads and writes the sockets itself. It reads at most one message ahead for each peer, so TCP's
-// window holds back a fast sender; a wait always reads the awaited peer, so full buffers cannot deadlock.
+// Each pair of workers that exchange messages has one TCP connection, which the lower rank opens at its first use. The
+// calling thread reads and writes these sockets itself, which is fastest for small messages. For a large message they
+// carry only the size, and the bytes travel as stripes over up to kStripeChannelCount more connections.
 class SocketCommunicator final : public Communicator {
  public:
+  static constexpr size_t kStripeChannelCount = 4;
+
   // A peer may compute for any time. `wait.timeout` applies while it answers no probe or its messages do not arrive.
   SocketCommunicator(StreamRouter& router, const StreamId& stream, std::vector<PeerAddress> peers, uint32_t rank,
                      const TlsContext* tls, const WaitOptions& wait);
@@ -50,31 +53,46 @@ class SocketCommunicator final : public Communicator {
   // Covers the time since the last call.
   TransitSummary take_transit_summary();
 
-  // For StreamRouter, on any thread. `peer` is not validated yet.
-  void attach_connection(uint64_t peer, Connection connection);
+  // For StreamRouter, on any thread. The arguments are not validated yet. `link_id` is the peer's rank, plus 2^32 times
+  // one more than the index of a stripe channel.
+  void attach_connection(uint64_t link_id, Connection connection);
   [[nodiscard]] uint64_t get_sent_count(uint64_t peer) const;
 
  private:
+  struct Peer {
+    Peer(PeerAddress peer_address, const StreamId& stream) : address(std::move(peer_address)), link(stream) {}
+    PeerAddress address;
+    PeerLink link;
+    bool is_dialed = false;
+    uint64_t sent_stripe_count = 0;  // The stripes of a peer use the channels in turn.
+    uint64_t received_stripe_count = 0;
+    TransitMeter transit_meter;
+  };
+
   void connect_lazily(uint32_t peer);
-  // Repeats `make_progress`, which waits for at most kCancellationPollInterval, until it returns true.
-  void wait_for_peer(uint32_t peer, bool is_receiving, const std::function<bool()>& make_progress);
-  bool spin_for_message(PeerLink& link);
-  void poll_links(uint32_t peer);
+  // Opens a connection for `link`, or records the error there, and then calls `resume_link`.
+  void dial_peer(uint32_t peer, uint64_t link_id, PeerLink& link, std::function<void()> resume_link);
+  void send_stripes(uint32_t peer, std::string message);
+  std::string receive_stripes(uint32_t peer, std::string_view encoded_size);
+  // Repeats `make_progress`, which waits for at most kCancellationPollInterval, until it returns true. Throws PeerError
+  // if every periodic call of `is_alive`, which gets a timeout, fails during the communicator's timeout.
+  void wait_for_peer(uint32_t peer, const std::function<bool()>& make_progress,
+                     const std::function<bool(std::chrono::milliseconds)>& is_alive);
+  bool spin_for_frame(PeerLink& link);
+  void wait_for_frame(uint32_t peer);
   // Returns whether `peer` is reachable and, if `is_receiving`, has sent no message that is still missing here.
   bool probe_peer(uint32_t peer, bool is_receiving, std::chrono::milliseconds timeout);
   [[noreturn]] void throw_peer_error(uint32_t peer, const NetworkError& error) const;
 
   StreamRouter& router_;
   StreamId stream_;
-  std::vector<PeerAddress> peers_;
+  std::deque<Peer> peers_;
   uint32_t rank_;
   const TlsContext* tls_;
   WaitOptions wait_;
-  std::deque<PeerLink> links_;
-  std::set<uint32_t> read_ahead_peers_;
   std::chrono::steady_clock::time_point next_spin_time_;
   BackgroundWriter writer_;
-  std::set<uint32_t> dialed_peers_;
+  std::deque<StripeChannel> channels_;
   ThreadGroup dialers_;
 };
 

@@ -135,6 +135,8 @@ TEST_P(SocketCommunicatorTest, RejectsStaleReorderedAndCorruptFrames) {
   const std::vector<std::pair<Frame, std::string>> cases{
       {make_frame(FrameType::kData, "", {.job = kStream.job, .epoch = 1}, 0), "epoch 1; expected"},
       {make_frame(FrameType::kData, "", kStream, 1), "received frame 1"},
+      {make_frame(FrameType::kStripedData, std::string(8, '\xff'), kStream, 0), "exceeds the limit"},
+      {make_frame(FrameType::kStripedData, "\x05", kStream, 0), "have 0 bytes, expected 5"},
       {corrupt, "checksum mismatch"},
       {oversized, "exceeds the limit"}};
   for (const auto& [frame, expected_message] : cases) {
@@ -176,6 +178,33 @@ TEST_P(SocketCommunicatorTest, NamesAPeerWhoseMessagesDoNotArrive) {
   EXPECT_THAT([&] { receiver->receive_message(0); },
               testing::Throws<PeerError>(testing::AllOf(testing::Field(&PeerError::peer_name, "worker-0"),
                                                         testing::Field(&PeerError::is_closed, false))));
+}
+
+TEST_P(SocketCommunicatorTest, NamesAPeerWhoseStripesDoNotArrive) {
+  start_nodes(2);
+  const auto receiver = make_communicator(1, 400ms);
+  const auto sender = make_communicator(0);
+  sender->send_message(1, "small");
+  EXPECT_EQ(receiver->receive_message(0), "small");
+  nodes_[1].drops_streams = true;
+  sender->send_message(1, make_message(0, 1, 100'000));
+  EXPECT_THAT([&] { receiver->receive_message(0); },
+              testing::Throws<PeerError>(testing::AllOf(testing::Field(&PeerError::peer_name, "worker-0"),
+                                                        testing::Field(&PeerError::is_closed, false))));
+}
+
+TEST_P(SocketCommunicatorTest, DeliversMoreStripesThanAChannelHoldsAfterTheSenderClosed) {
+  constexpr size_t kMessageCount = 12;
+  start_nodes(2);
+  const auto receiver = make_communicator(1);
+  auto closed_sender = std::async(std::launch::async, [&] {
+    const auto sender = make_communicator(0);
+    for (size_t index = 0; index < kMessageCount; ++index) sender->send_message(1, make_message(0, 1, 30'000 * index));
+    sender->flush_messages();
+  });
+  closed_sender.wait_for(1s);
+  for (size_t index = 0; index < kMessageCount; ++index)
+    EXPECT_TRUE(receiver->receive_message(0) == make_message(0, 1, 30'000 * index)) << index;
 }
 
 TEST_P(SocketCommunicatorTest, NamesAPeerWithAnInvalidAddress) {

@@ -15,7 +15,7 @@ class SocketCommunicator;
 // limited time, since a peer may learn of an epoch first; one of a stale epoch expires unread. Thread-safe.
 class StreamRouter {
  public:
-  // For requests of type kOpenStream and kProbeStream, whose sequence field is the sender's rank.
+  // For requests of type kOpenStream and kProbeStream, whose sequence field identifies the sender's link.
   void handle_request(Connection connection, const Frame& request);
   // Closes the connections that were held for too long.
   void close_expired_connections();

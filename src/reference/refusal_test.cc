@@ -135,7 +135,8 @@ TEST_F(RefusalTest, Memory) {
     const uint64_t peak_bytes = unlimited_cluster.get_budget(0).get_peak_bytes();
     ASSERT_GT(peak_bytes, early_bytes);
 
-    options.worker_memory_bytes = (2 * early_bytes + peak_bytes) / 3;
+    // Much of the peak is lanes, which shrink under a limit.
+    options.worker_memory_bytes = early_bytes + (peak_bytes - early_bytes) / 8;
     const CapacityError error = run_until_refused(options).error;
     EXPECT_EQ(error.kind, CapacityKind::kMemory);
     expect_recovery(options, error);

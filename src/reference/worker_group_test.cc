@@ -35,6 +35,37 @@ TEST_P(WorkerGroupTest, DeliversEveryMessageAndReduction) {
   EXPECT_THAT(errors, testing::Each(testing::IsFalse()));
 }
 
+TEST_P(WorkerGroupTest, KeepsPendingExchangesApart) {
+  constexpr uint32_t kExchangeCount = 3;
+  const uint32_t size = GetParam();
+  MemoryNetwork network(size, nullptr, {});
+  const auto errors = network.run_workers([&](uint32_t rank) {
+    WorkerGroup group(&network.get_communicator(rank));
+    const auto get_message = [](uint32_t sender, uint32_t receiver, uint32_t index) {
+      return make_message(sender + index, receiver + index);
+    };
+    const auto start_exchange = [&](uint32_t index) {
+      std::vector<std::string> messages;
+      std::vector<bool> is_receiver;
+      std::vector<bool> is_sender;
+      for (uint32_t peer = 0; peer < size; ++peer) {
+        is_receiver.push_back(!messages.emplace_back(get_message(rank, peer, index)).empty());
+        is_sender.push_back(!get_message(peer, rank, index).empty());
+      }
+      return group.start_exchange(messages, is_receiver, is_sender);
+    };
+    std::vector<PendingExchange> exchanges;
+    for (uint32_t index = 0; index < kExchangeCount; ++index) exchanges.push_back(start_exchange(index));
+    for (uint32_t index = 0; index < 2 * kExchangeCount; ++index) {
+      const std::vector<std::string> messages = group.finish_exchange(exchanges[index]);
+      for (uint32_t peer = 0; peer < size; ++peer)
+        EXPECT_TRUE(messages[peer] == get_message(peer, rank, index)) << peer << " to " << rank << " in " << index;
+      if (index < kExchangeCount) exchanges.push_back(start_exchange(index + kExchangeCount));
+    }
+  });
+  EXPECT_THAT(errors, testing::Each(testing::IsFalse()));
+}
+
 INSTANTIATE_TEST_SUITE_P(GroupSizes, WorkerGroupTest, testing::Values(1, 2, 17, 65, 67, 81));
 
 }  // namespace

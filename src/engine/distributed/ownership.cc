@@ -1,6 +1,7 @@
 #include "engine/distributed/ownership.h"
 
 #include <algorithm>
+#include <set>
 
 #include "engine/support/bytes.h"
 
@@ -41,14 +42,28 @@ bool Ownership::is_crossing(Label gate_label) {
   return *result;
 }
 
+const std::vector<uint16_t>& Ownership::get_neighbors(Label gate_label, uint32_t rank) {
+  const auto [entry, is_new] = neighbors_.try_emplace({gate_label, rank});
+  if (is_new) {
+    std::set<uint16_t> owners;
+    for (uint32_t label = 0; label < kLabelCount; ++label) {
+      const uint16_t owner = owner_of_label_[label ^ gate_label];
+      if (owner_of_label_[label] == rank && owner != rank) owners.insert(owner);
+    }
+    entry->second.assign(owners.begin(), owners.end());
+  }
+  return entry->second;
+}
+
 std::optional<RoundRouting> Ownership::route_gates(const RoundTable& round, GateRange gates, uint32_t rank,
                                                    uint32_t worker_count) {
-  RoundRouting routing{rank, worker_count, &labels_, owner_of_label_.data(), {}, {}};
+  RoundRouting routing{rank, worker_count, &labels_, owner_of_label_.data(), {}, {}, std::vector<bool>(worker_count)};
   bool has_crossing_gate = false;
   for (size_t index = 0; index < round.gates.size(); ++index) {
     const Label label = routing.gate_labels.emplace_back(map_.get_label(round.gates[index].source->generator));
     if (index < gates.begin || index >= gates.end || !is_crossing(label)) continue;
     routing.crossing_gates[index / 64] |= uint64_t{1} << (index % 64);
+    for (const uint16_t neighbor : get_neighbors(label, rank)) routing.neighbors[neighbor] = true;
     has_crossing_gate = true;
   }
   return has_crossing_gate ? std::optional(std::move(routing)) : std::nullopt;

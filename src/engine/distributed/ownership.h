@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <map>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -29,11 +30,14 @@ class Ownership {
 
  private:
   bool is_crossing(Label gate_label);
+  // Returns the other owners of the labels to which the gate maps those of `rank`. The relation is symmetric.
+  const std::vector<uint16_t>& get_neighbors(Label gate_label, uint32_t rank);
 
   PartitionMap map_;
   LinearTable<Label> labels_;
   std::vector<uint16_t> owner_of_label_;
   std::vector<std::optional<bool>> is_crossing_;  // By gate label, computed on demand.
+  std::map<std::pair<Label, uint32_t>, std::vector<uint16_t>> neighbors_;
 };
 
 }  // namespace paulimesh

@@ -91,44 +91,58 @@ std::string WorkerGroup::receive_with_maximum(uint32_t peer, uint32_t& maximum) 
 }
 
 void WorkerGroup::exchange_messages(std::vector<std::string>& messages, uint32_t& maximum) {
-  if (size_ > kMaxDirectGroupSize) return exchange_through_grid(messages, maximum);
+  const std::vector<bool> all_workers(size_, true);
+  std::string own_message = std::move(messages[rank_]);
+  PendingExchange exchange = start_exchange(std::move(messages), all_workers, all_workers, maximum);
+  messages = finish_exchange(exchange);
+  messages[rank_] = std::move(own_message);
+  maximum = exchange.maximum;
+}
+
+PendingExchange WorkerGroup::start_exchange(std::vector<std::string> messages, const std::vector<bool>& is_receiver,
+                                            std::vector<bool> is_sender, uint32_t maximum) {
+  PendingExchange exchange{std::move(is_sender), maximum, {}};
   ++exchange_count_;
+  if (size_ > kMaxDirectGroupSize) {
+    send_along_row(messages, exchange);
+    return exchange;
+  }
   // Each worker starts with its successor, so that they do not all send to one worker first.
   for (uint32_t distance = 1; distance < size_; ++distance) {
     const uint32_t peer = (rank_ + distance) % size_;
-    send_with_maximum(peer, std::move(messages[peer]), maximum);
+    if (is_receiver[peer]) {
+      send_with_maximum(peer, std::move(messages[peer]), maximum);
+    } else if (!messages[peer].empty()) {
+      throw std::logic_error(fmt::format("worker {} expects no message from worker {}", peer, rank_));
+    }
   }
-  for (uint32_t distance = 1; distance < size_; ++distance) {
-    const uint32_t peer = (rank_ + size_ - distance) % size_;
-    messages[peer] = receive_with_maximum(peer, maximum);
-  }
+  return exchange;
 }
 
-void WorkerGroup::exchange_expected_messages(std::vector<std::string>& messages, const std::vector<bool>& is_expected) {
+std::vector<std::string> WorkerGroup::finish_exchange(PendingExchange& exchange) {
+  std::vector<std::string> messages(size_);
   if (size_ > kMaxDirectGroupSize) {
-    uint32_t unused = 0;
-    return exchange_through_grid(messages, unused);
-  }
-  ++exchange_count_;
-  for (uint32_t distance = 1; distance < size_; ++distance) {
-    const uint32_t peer = (rank_ + distance) % size_;
-    if (!messages[peer].empty()) send_message(peer, std::move(messages[peer]));
+    relay_along_column(messages, exchange);
+    return messages;
   }
   for (uint32_t distance = 1; distance < size_; ++distance) {
     const uint32_t peer = (rank_ + size_ - distance) % size_;
-    messages[peer] = is_expected[peer] ? receive_message(peer) : std::string();
+    if (exchange.is_sender[peer]) messages[peer] = receive_with_maximum(peer, exchange.maximum);
   }
+  return messages;
 }
 
-void WorkerGroup::exchange_through_grid(std::vector<std::string>& messages, uint32_t& maximum) {
-  exchange_count_ += 2;
-  const auto width = static_cast<uint32_t>(std::ceil(std::sqrt(size_)));
-  // The last row may be short; its missing relays are those of the row before it.
-  const auto get_relay = [&](uint32_t source, uint32_t column) {
-    const uint32_t relay = source / width * width + column;
-    return relay < size_ ? relay : relay - width;
-  };
+uint32_t WorkerGroup::get_grid_width() const { return static_cast<uint32_t>(std::ceil(std::sqrt(size_))); }
 
+// The last row may be short; its missing relays are those of the row before it.
+uint32_t WorkerGroup::get_relay(uint32_t source, uint32_t column) const {
+  const uint32_t width = get_grid_width();
+  const uint32_t relay = source / width * width + column;
+  return relay < size_ ? relay : relay - width;
+}
+
+void WorkerGroup::send_along_row(std::vector<std::string>& messages, PendingExchange& exchange) {
+  const uint32_t width = get_grid_width();
   std::vector<std::string> row_bundles(width);
   std::vector<uint32_t> direct_peers;
   for (uint32_t peer = 0; peer < size_; ++peer) {
@@ -145,15 +159,21 @@ void WorkerGroup::exchange_through_grid(std::vector<std::string>& messages, uint
     }
   }
   for (uint32_t column = 0; column < width; ++column) {
-    if (column != rank_ % width) send_with_maximum(get_relay(rank_, column), std::move(row_bundles[column]), maximum);
+    if (column != rank_ % width)
+      send_with_maximum(get_relay(rank_, column), std::move(row_bundles[column]), exchange.maximum);
   }
   for (const uint32_t peer : direct_peers) send_message(peer, std::exchange(messages[peer], {}));
+  exchange.own_bundle = std::move(row_bundles[rank_ % width]);
+}
 
+void WorkerGroup::relay_along_column(std::vector<std::string>& messages, PendingExchange& exchange) {
+  ++exchange_count_;
+  const uint32_t width = get_grid_width();
+  uint32_t& maximum = exchange.maximum;
   std::vector<std::string> column_bundles((size_ + width - 1) / width);
   for (uint32_t source = rank_ / width * width; source < size_; ++source) {
     if (get_relay(source, rank_ % width) != rank_) continue;
-    const std::string bundle =
-        source == rank_ ? std::move(row_bundles[rank_ % width]) : receive_with_maximum(source, maximum);
+    const std::string bundle = source == rank_ ? std::move(exchange.own_bundle) : receive_with_maximum(source, maximum);
     visit_envelopes(bundle, [&](const Envelope& envelope, std::string_view bytes) {
       append_value(column_bundles.at(envelope.destination / width), envelope);
       column_bundles[envelope.destination / width] += bytes;
@@ -163,7 +183,7 @@ void WorkerGroup::exchange_through_grid(std::vector<std::string>& messages, uint
     if (peer != rank_) send_with_maximum(peer, std::move(column_bundles[peer / width]), maximum);
   }
 
-  direct_peers.clear();
+  std::vector<uint32_t> direct_peers;
   for (uint32_t relay = rank_ % width; relay < size_; relay += width) {
     const std::string bundle =
         relay == rank_ ? std::move(column_bundles[rank_ / width]) : receive_with_maximum(relay, maximum);

@@ -9,6 +9,13 @@
 
 namespace paulimesh {
 
+// An exchange whose messages this worker has sent but not yet received.
+struct PendingExchange {
+  std::vector<bool> is_sender;  // By rank.
+  uint32_t maximum = 0;
+  std::string own_bundle;  // The messages that this worker relays for itself.
+};
+
 // Collective operations over a Communicator. Every message ends in a checksum that is seeded with its sequence number,
 // so a lost, repeated or altered message throws Interrupted whatever the transport is.
 class WorkerGroup {
@@ -31,8 +38,12 @@ class WorkerGroup {
   // Sends messages[p] to each worker p, and replaces it with p's message to this worker. `maximum` becomes the largest
   // value that any worker passed.
   void exchange_messages(std::vector<std::string>& messages, uint32_t& maximum);
-  // Like exchange_messages, when each worker knows which of the messages to it are not empty.
-  void exchange_expected_messages(std::vector<std::string>& messages, const std::vector<bool>& is_expected);
+  // The two halves of an exchange among some of the workers. is_receiver[p] must equal p's is_sender for this worker,
+  // and hold if messages[p] is not empty. Several exchanges may be pending: all workers must then start and finish them
+  // in the same sequence of calls, oldest first, and call nothing else in between.
+  PendingExchange start_exchange(std::vector<std::string> messages, const std::vector<bool>& is_receiver,
+                                 std::vector<bool> is_sender, uint32_t maximum = 0);
+  std::vector<std::string> finish_exchange(PendingExchange& exchange);
 
   // Returns the combination of all workers' values on rank 0, and an arbitrary string elsewhere.
   std::string reduce_to_root(std::string value, const Combiner& combine);
@@ -47,7 +58,10 @@ class WorkerGroup {
   std::string receive_message(uint32_t peer);
   void send_with_maximum(uint32_t peer, std::string message, uint32_t maximum);
   std::string receive_with_maximum(uint32_t peer, uint32_t& maximum);
-  void exchange_through_grid(std::vector<std::string>& messages, uint32_t& maximum);
+  [[nodiscard]] uint32_t get_grid_width() const;
+  [[nodiscard]] uint32_t get_relay(uint32_t source, uint32_t column) const;
+  void send_along_row(std::vector<std::string>& messages, PendingExchange& exchange);
+  void relay_along_column(std::vector<std::string>& messages, PendingExchange& exchange);
   void reduce_words(std::vector<uint64_t>& words, uint64_t (*combine)(uint64_t, uint64_t));
 
   Communicator* communicator_;

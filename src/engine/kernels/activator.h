@@ -55,14 +55,6 @@ class GateLists {
   [[nodiscard]] Label get_label(size_t index) const {
     return evaluate_scalar(*context_.routing->labels, rows_.get_rows(index));
   }
-  [[nodiscard]] uint32_t count_crossing_gates(size_t index) const {
-    uint32_t count = 0;
-    for (uint32_t word = 0; word < context_.round.word_count; ++word) {
-      count +=
-          std::popcount(masks_[index].words[context_.round.first_word + word] & context_.routing->crossing_gates[word]);
-    }
-    return count;
-  }
 
   // For each item of the first `key_count` lists, stores the attenuation of the partner less that of the key.
   void compute_attenuation_changes(size_t key_count, const GateItem* items, Attenuation* changes) const {
@@ -199,10 +191,7 @@ class Activator {
       items[end_item - 1] |= kLastGateFlag;
       const TermId id = activations[index].id;
       *output = {store_.get_columns(id), attenuation, id, item, 0, static_cast<uint16_t>(keys[index].size_class), 0};
-      if (context_.routing != nullptr) {
-        output->label = lists.get_label(index);
-        lane_.max_crossing_count = std::max(lane_.max_crossing_count, lists.count_crossing_gates(index));
-      }
+      if (context_.routing != nullptr) output->label = lists.get_label(index);
       ++output;
     }
     lane_.running.set_end(output);

@@ -6,9 +6,8 @@ namespace paulimesh::PAULIMESH_TARGET {
 
 // The sub-round in which every active term of a lane applies its next crossing gate.
 //
-// A request is a term record with the target's key and the source's coefficients. It needs no gate index: sub-round k
-// applies the k-th crossing gate of each list. A section of replies has two bits of status for each request, followed
-// by the coefficients of the targets with kValueFollows.
+// A request is the target's key and the source's coefficients. It needs no gate index: sub-round k applies the k-th
+// crossing gate of each list. A reply is two bits of status and, with kValueFollows, the target's coefficients.
 template <uint32_t kColumnCount>
 class CrossingKernel : LaneKernel<kColumnCount> {
   using Base = LaneKernel<kColumnCount>;
@@ -16,7 +15,11 @@ class CrossingKernel : LaneKernel<kColumnCount> {
 
  public:
   CrossingKernel(const RoundContext& context, const KeyKernel& keys, Lane& lane, Workspace& workspace)
-      : Base(context, keys, lane, workspace), routing_(*context.routing), codec_(table_.get_format(), kColumnCount) {}
+      : Base(context, keys, lane, workspace),
+        routing_(*context.routing),
+        key_codec_(table_.get_format()),
+        request_codec_(context.truncation.branch_cutoff / context.round.max_strength),
+        reply_codec_(context.truncation.cutoff / 2) {}
 
   void write_requests() {
     std::swap(lane_.running, lane_.blocked);
@@ -26,30 +29,29 @@ class CrossingKernel : LaneKernel<kColumnCount> {
 
     lane_.output.clear();
     lane_.output_offsets.assign(routing_.worker_count + 1, 0);
-    const size_t max_record_bytes = codec_.get_max_bytes(KeyFormat::make_long_key(nullptr));
-    uint32_t peer = 0;
-    size_t peer_end = lane_.request_counts[0];
-    for (size_t first = 0; first < lane_.waiting.size(); first += kPairBatchSize) {
-      const std::span<const ActiveTerm> sources(&lane_.waiting[first],
-                                                std::min(kPairBatchSize, lane_.waiting.size() - first));
-      this->set_sources(batch_, sources);
-      this->multiply_keys(batch_, sources);
-      store_value(&batch_.pairs.source.attenuations[sources.size()], Words{});
-      replace_with_factors(batch_.pairs.source.attenuations.data(), sources.size());
-      char* output = lane_.output.reserve_tail(sources.size() * max_record_bytes);
-      for (size_t pair = 0; pair < sources.size(); ++pair) {
-        for (; first + pair == peer_end; peer_end += lane_.request_counts[peer])
-          lane_.output_offsets[++peer] = output - lane_.output.data();
-        std::array<double, kColumnCount> coefficients;
-        for (uint32_t column = 0; column < kColumnCount; ++column) {
-          coefficients[column] =
-              batch_.pairs.source.stored[column][pair] * std::bit_cast<double>(batch_.pairs.source.attenuations[pair]);
+    const size_t max_record_bytes = key_codec_.get_max_bytes() + kMaxValueBytes;
+    const ActiveTerm* next_source = lane_.waiting.data();
+    size_t pair = 0;
+    size_t pair_count = 0;
+    for (uint32_t peer = 0; peer < routing_.worker_count; ++peer) {
+      if (const size_t request_count = lane_.request_counts[peer]; request_count != 0) {
+        BitWriter writer(lane_.output.reserve_tail(request_count * max_record_bytes));
+        for (size_t request = 0; request < request_count; ++request, ++pair) {
+          if (pair == pair_count) {
+            pair = 0;
+            pair_count = std::min<size_t>(kPairBatchSize, lane_.waiting.end() - next_source);
+            prepare_requests({std::exchange(next_source, next_source + pair_count), pair_count});
+          }
+          key_codec_.write_key(batch_.targets.keys[pair], writer);
+          std::array<double, kColumnCount> coefficients;
+          batch_.pairs.source.get_columns(pair, coefficients.data());
+          for (double& value : coefficients) value *= std::bit_cast<double>(batch_.pairs.source.attenuations[pair]);
+          write_values(request_codec_, coefficients.data(), true, writer);
         }
-        output = codec_.write_record(batch_.targets.keys[pair], coefficients.data(), output);
+        lane_.output.set_end(writer.finish_byte());
       }
-      lane_.output.set_end(output);
+      lane_.output_offsets[peer + 1] = lane_.output.size();
     }
-    std::fill(lane_.output_offsets.begin() + peer + 1, lane_.output_offsets.end(), lane_.output.size());
     this->rotate_local_pairs();
   }
 
@@ -59,13 +61,13 @@ class CrossingKernel : LaneKernel<kColumnCount> {
     std::vector<size_t> section_ends;
     size_t count = 0;
     for (const Section& section : lane_.input) {
-      const char* end = section.bytes.data() + section.bytes.size();
-      for (const char* input = section.bytes.data(); input != end;) {
-        std::array<double, kColumnCount> coefficients;
-        input = codec_.read_record(input, end, batch_.targets.keys[count], coefficients.data(), lane_.long_keys);
-        batch_.pairs.source.set_columns(count, coefficients.data());
+      BitReader reader(section.bytes);
+      while (reader.has_unread_byte()) {
+        batch_.targets.keys[count] = key_codec_.read_key(reader, lane_.long_keys);
+        batch_.pairs.source.set_columns(count, read_values(request_codec_, true, reader).data());
         if (++count == kPairBatchSize) serve_batch(std::exchange(count, 0), crossing_index);
       }
+      if (!reader.is_in_last_byte()) throw AccountingError("a request that a worker received is truncated");
       section_ends.push_back(workspace_.small_values.size() + count);
     }
     if (count != 0) serve_batch(count, crossing_index);
@@ -81,21 +83,15 @@ class CrossingKernel : LaneKernel<kColumnCount> {
       const uint32_t request_count = lane_.request_counts[peer];
       if (request_count == 0) continue;
       if (section == lane_.input.end() || section->peer != peer) throw_count_mismatch();
-      const std::string_view bytes = section++->bytes;
-      size_t offset = (request_count + 3) / 4;
-      if (offset > bytes.size()) throw_count_mismatch();
+      BitReader reader(section++->bytes);
       for (uint32_t request = 0; request < request_count; ++request, ++term) {
-        const uint32_t status = static_cast<uint8_t>(bytes[request / 4]) >> (request % 4 * 2) & 3;
-        const size_t has_value = status & kValueFollows;
-        if (offset + has_value * kColumnBytes > bytes.size()) throw_count_mismatch();
-        const std::array<const void*, 2> origins = {kZeros.data(), bytes.data() + offset};
-        batch_.pairs.target.set_columns(count, load_value<std::array<double, kColumnCount>>(origins[has_value]).data());
-        offset += has_value * kColumnBytes;
+        const uint64_t status = reader.read_bits(kStatusWidth);
+        batch_.pairs.target.set_columns(count, read_values(reply_codec_, (status & kValueFollows) != 0, reader).data());
         sources[count] = *term;
         count += static_cast<size_t>((status & kRequestFollows) == 0);
         if (count == kPairBatchSize) apply_batch({sources.data(), std::exchange(count, 0)});
       }
-      if (offset != bytes.size()) throw_count_mismatch();
+      if (!reader.is_in_last_byte()) throw_count_mismatch();
     }
     if (section != lane_.input.end()) throw_count_mismatch();
     apply_batch({sources.data(), count});
@@ -103,14 +99,38 @@ class CrossingKernel : LaneKernel<kColumnCount> {
   }
 
  private:
-  static constexpr size_t kColumnBytes = kColumnCount * sizeof(double);
-  static constexpr std::array<double, kColumnCount> kZeros{};
+  static constexpr size_t kMaxValueBytes = kColumnCount * CoefficientCodec::kMaxBytes;
+  static constexpr uint32_t kStatusWidth = 2;
   // Status 0 means that the target is absent.
   static constexpr uint32_t kValueFollows = 1;
   static constexpr uint32_t kRequestFollows = 2;  // The target branches too, and its request updates the source.
 
   [[noreturn]] static void throw_count_mismatch() {
     throw AccountingError("the replies that a worker received do not match the requests that it sent");
+  }
+
+  // The columns of derivatives have no typical size, so they keep their 64 bits.
+  static PAULIMESH_INLINE void write_values(const CoefficientCodec& codec, const double* values, bool is_present,
+                                            BitWriter& writer) {
+    codec.write_value(values[kCoefficientColumn], is_present, writer);
+    for (uint32_t column = 1; column < kColumnCount && is_present; ++column)
+      writer.write_word(std::bit_cast<uint64_t>(values[column]));
+  }
+
+  static PAULIMESH_INLINE std::array<double, kColumnCount> read_values(const CoefficientCodec& codec, bool is_present,
+                                                                       BitReader& reader) {
+    std::array<double, kColumnCount> values{codec.read_value(is_present, reader)};
+    for (uint32_t column = 1; column < kColumnCount && is_present; ++column)
+      values[column] = std::bit_cast<double>(reader.read_word());
+    return values;
+  }
+
+  // Puts the targets' keys and the sources' stored values and factors in the batch.
+  void prepare_requests(std::span<const ActiveTerm> sources) {
+    this->set_sources(batch_, sources);
+    this->multiply_keys(batch_, sources);
+    store_value(&batch_.pairs.source.attenuations[sources.size()], Words{});
+    replace_with_factors(batch_.pairs.source.attenuations.data(), sources.size());
   }
 
   // Moves the sources whose targets other workers own from Workspace::sources to Lane::waiting, sorted by owner.
@@ -162,9 +182,7 @@ class CrossingKernel : LaneKernel<kColumnCount> {
     }
     workspace_.small_values.set_end(statuses);
     double* values = workspace_.replies.reserve_tail(count * kColumnCount);
-    visit_bits(with_value, [&](size_t pair) {
-      batch_.pairs.source.get_columns(pair, std::exchange(values, values + kColumnCount));
-    });
+    for (size_t pair = 0; pair < count; ++pair, values += kColumnCount) batch_.pairs.source.get_columns(pair, values);
     workspace_.replies.set_end(values);
   }
 
@@ -205,31 +223,26 @@ class CrossingKernel : LaneKernel<kColumnCount> {
   }
 
   void write_replies(const std::vector<size_t>& section_ends) {
-    const uint16_t* statuses = workspace_.small_values.data();
-    const double* values = workspace_.replies.data();
-    char* output = lane_.output.reset_size(workspace_.small_values.size() + workspace_.replies.size() * sizeof(double));
+    lane_.output.clear();
     lane_.output_offsets.assign(routing_.worker_count + 1, 0);
-    size_t first = 0;
-    for (size_t section = 0; section < section_ends.size(); first = section_ends[section++]) {
-      const size_t request_count = section_ends[section] - first;
-      auto* packed = reinterpret_cast<uint8_t*>(output);
-      std::fill_n(packed, (request_count + 3) / 4, 0);
-      size_t value_count = 0;
-      for (size_t request = 0; request < request_count; ++request) {
-        packed[request / 4] |= statuses[first + request] << (request % 4 * 2);
-        value_count += statuses[first + request] & kValueFollows;
+    for (size_t section = 0, request = 0; section < section_ends.size(); ++section) {
+      const size_t first_byte = lane_.output.size();
+      BitWriter writer(lane_.output.reserve_tail((section_ends[section] - request) * (1 + kMaxValueBytes)));
+      for (; request < section_ends[section]; ++request) {
+        const uint16_t status = workspace_.small_values[request];
+        writer.write_bits(status, kStatusWidth);
+        write_values(reply_codec_, &workspace_.replies[request * kColumnCount], (status & kValueFollows) != 0, writer);
       }
-      std::copy_n(reinterpret_cast<const char*>(values), value_count * kColumnBytes, output + (request_count + 3) / 4);
-      values += value_count * kColumnCount;
-      const size_t byte_count = (request_count + 3) / 4 + value_count * kColumnBytes;
-      lane_.output_offsets[lane_.input[section].peer + 1] = byte_count;
-      output += byte_count;
+      lane_.output.set_end(writer.finish_byte());
+      lane_.output_offsets[lane_.input[section].peer + 1] = lane_.output.size() - first_byte;
     }
     std::partial_sum(lane_.output_offsets.begin(), lane_.output_offsets.end(), lane_.output_offsets.begin());
   }
 
   const RoundRouting& routing_;
-  RecordCodec codec_;
+  KeyCodec key_codec_;
+  CoefficientCodec request_codec_;
+  CoefficientCodec reply_codec_;
 };
 
 }  // namespace paulimesh::PAULIMESH_TARGET

@@ -57,6 +57,7 @@ struct RoundRouting {
   const uint16_t* owner_of_label = nullptr;
   std::vector<Label> gate_labels;
   std::array<uint64_t, kMaxRoundWordCount> crossing_gates{};
+  std::vector<bool> neighbors;  // By rank: whether a gate connects a label of that worker with one of this worker.
 };
 
 struct RoundContext {
@@ -72,13 +73,11 @@ struct RoundContext {
   const WeightTable* weights;   // Null unless the round has a weight_basis.
 };
 
-// Which hashes the candidates of a round get, and so which lanes.
-struct LaneOrder {
-  const RoundContext& context;
-  const ClassFunction& classes;
-  // If positive, hashes ascend with the number of crossing gates, up to this number. Each wave then takes only as many
-  // exchanges as its own classes need.
-  uint32_t max_crossing_count = 0;
+// Arrays with an element for each candidate that is kept.
+struct ClassifiedTerms {
+  TermId* ids;  // May be the input.
+  uint16_t* class_hashes;
+  uint16_t* crossing_counts;  // The number of crossing gates that it anticommutes with. Null without routing.
 };
 
 struct FoldContext {
@@ -101,10 +100,9 @@ class Kernels {
   virtual void select_terms(const TermStore& store, TermId block, uint8_t min_level, Buffer<TermId>& ids) const = 0;
   virtual void hash_terms(const TermTable& table, const LinearTable<uint16_t>& function, std::span<const TermId> ids,
                           uint16_t* hashes, Workspace& workspace) const = 0;
-  // Copies the terms that may anticommute with a gate of the order's classes, stores their class hashes, and returns
-  // their number.
-  virtual size_t classify_terms(const LaneOrder& order, std::span<const TermId> ids, TermId* kept_ids, uint16_t* hashes,
-                                Workspace& workspace) const = 0;
+  // Describes the terms that may anticommute with a gate of `classes`, and returns their number.
+  virtual size_t classify_terms(const RoundContext& context, const ClassFunction& classes, std::span<const TermId> ids,
+                                const ClassifiedTerms& output, Workspace& workspace) const = 0;
   // Stores function.get_stride() words for each term. The stride is a result of choose_stride.
   virtual void evaluate_terms(const TermTable& table, const LinearTable<uint64_t>& function,
                               std::span<const TermId> ids, uint64_t* words, Workspace& workspace) const = 0;

@@ -12,7 +12,7 @@
 #include <utility>
 
 #include "engine/kernels/kernels.h"
-#include "engine/terms/term_record.h"
+#include "engine/rounds/branch_codec.h"
 
 #define PAULIMESH_PRAGMA(text) _Pragma(#text)
 #ifdef __clang__
@@ -65,29 +65,26 @@ class TargetKernels final : public Kernels {
     });
   }
 
-  size_t classify_terms(const LaneOrder& order, std::span<const TermId> ids, TermId* kept_ids, uint16_t* hashes,
-                        Workspace& workspace) const override {
-    const ClassFunction& classes = order.classes;
-    const RoundContext& context = order.context;
+  size_t classify_terms(const RoundContext& context, const ClassFunction& classes, std::span<const TermId> ids,
+                        const ClassifiedTerms& output, Workspace& workspace) const override {
     const uint64_t min_value = classes.lists_gates ? UINT16_MAX + 1 : 0;
     size_t kept_count = 0;
     visit_batches(context.table.get_store(), ids, workspace, [&](const RowBatch& rows, size_t first, size_t count) {
       std::array<uint64_t, kKeyBatchSize> values;
       for (size_t index = 0; index < count; ++index)
         values[index] = evaluate_scalar(classes.table, rows.get_rows(index));
-      if (order.max_crossing_count > 0) {
+      if (context.routing != nullptr) {
         std::array<uint32_t, kKeyBatchSize> counts;
         rows.count_gates(context.window.masks, context.round.first_word,
                          std::span(context.routing->crossing_gates).first(context.round.word_count), counts.data());
-        for (size_t index = 0; index < count; ++index) {
-          const uint32_t position =
-              std::min(counts[index], order.max_crossing_count) << 16 | static_cast<uint16_t>(values[index]);
-          values[index] = (values[index] & ~uint64_t{UINT16_MAX}) | position / (order.max_crossing_count + 1);
+        for (size_t index = 0, output_index = kept_count; index < count; ++index) {
+          output.crossing_counts[output_index] = static_cast<uint16_t>(counts[index]);
+          output_index += static_cast<size_t>(values[index] >= min_value);
         }
       }
       for (size_t index = 0; index < count; ++index) {
-        kept_ids[kept_count] = ids[first + index];
-        hashes[kept_count] = static_cast<uint16_t>(values[index]);
+        output.ids[kept_count] = ids[first + index];
+        output.class_hashes[kept_count] = static_cast<uint16_t>(values[index]);
         kept_count += static_cast<size_t>(values[index] >= min_value);
       }
     });

@@ -47,7 +47,7 @@ struct NewTerm {
   bool is_active;
 };
 
-// One lane's part of a message.
+// One lane's part of a message. kBitStreamPadding readable bytes follow it.
 struct Section {
   uint32_t peer = 0;
   std::string_view bytes;
@@ -76,7 +76,6 @@ struct alignas(kCacheLineBytes) Lane {
   Buffer<NewTerm> new_terms;
   Buffer<Activation> activations;  // They join `running` before the next sub-round.
   std::pmr::monotonic_buffer_resource long_keys;
-  uint32_t max_crossing_count = 0;  // Over the lists of all active terms.
 
   // Peer p's requests or replies are the bytes of `output` from output_offsets[p] to output_offsets[p + 1].
   Buffer<char> output;

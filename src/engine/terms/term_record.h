@@ -11,8 +11,9 @@
 
 namespace paulimesh {
 
-// The encoding of a term in messages and checkpoints: a byte count, that many bytes of the key without its trailing
-// zeros, and the columns as doubles, all little-endian. A byte count of 0 is followed by the dense words of a long key.
+// The encoding of a term in checkpoints and when terms move: a byte count, that many bytes of the key without its
+// trailing zeros, and the columns as doubles, all little-endian. A byte count of 0 is followed by the dense words of a
+// long key.
 class RecordCodec {
  public:
   RecordCodec(const KeyFormat& format, uint32_t column_count)

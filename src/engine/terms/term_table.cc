@@ -10,10 +10,15 @@ constexpr uint64_t kMaxEntriesPerBucket = 10;
 constexpr uint64_t kMinEntryCapacity = 1024;
 // Up to this many terms the index is a negligible amount of memory, and fewer rebuilds matter more.
 constexpr uint64_t kSmallTermCount = 1 << 21;
+// A large index has less room for growth, since its memory matters more than its rebuilds.
+constexpr uint64_t kLargeSpareCount = 1 << 24;
+constexpr uint64_t kMaxSpareDivisor = 5;
+constexpr uint64_t kRenewalIntervalCount = 5;
 constexpr size_t kMinBlocksPerRange = 4;
 
 uint64_t choose_entry_capacity(uint64_t term_count, bool grows_quickly) {
-  const uint64_t spare_count = grows_quickly ? term_count * 3 / 2 : term_count / 2;
+  const uint64_t spare_count =
+      grows_quickly ? term_count * 3 / 2 : std::clamp(kLargeSpareCount, term_count / kMaxSpareDivisor, term_count / 2);
   return std::max(kMinEntryCapacity, term_count + std::max(spare_count, 2 * std::min(term_count, kSmallTermCount)));
 }
 
@@ -105,6 +110,24 @@ void TermTable::grow_index() {
   has_grown_since_sweep_ = true;
 }
 
+// An early rebuild must not bring a refusal forward.
+bool TermTable::can_renew_index() const {
+  constexpr uint64_t kMinFreeBytesPerTerm = 8;
+  return index_.get_bucket_count() != 0 && entry_capacity_ < index_ceiling_ &&
+         budget_.get_free_bytes() / kMinFreeBytesPerTerm > entry_count_;
+}
+
+bool TermTable::is_index_due(uint64_t created_count) const {
+  return can_renew_index() && (entry_count_ + created_count * 3 / 2 > entry_capacity_ ||
+                               erased_count_ + created_count > 2 * entry_capacity_);
+}
+
+void TermTable::renew_index(uint64_t created_count) {
+  if (!can_renew_index()) return;
+  const uint64_t term_count = entry_count_;
+  build_index(0, std::clamp(kRenewalIntervalCount * created_count, term_count / kMaxSpareDivisor, term_count * 3 / 2));
+}
+
 void TermTable::drop_index() {
   index_.reset_buckets(0, pool_);
   entry_capacity_ = 0;
@@ -114,7 +137,7 @@ void TermTable::ensure_index() {
   if (index_.get_bucket_count() == 0) build_index(0);
 }
 
-void TermTable::build_index(uint64_t extra_count) {
+void TermTable::build_index(uint64_t extra_count, std::optional<uint64_t> spare_count) {
   const uint64_t term_count = count_terms();
   const uint64_t required_count = term_count + extra_count;
   if (required_count > index_ceiling_) {
@@ -126,8 +149,9 @@ void TermTable::build_index(uint64_t extra_count) {
   const uint64_t free_bytes = budget_.get_free_bytes();
   const uint64_t tight_capacity = required_count + required_count / 8 +
                                   free_bytes / (sizeof(double) * store_.get_column_count() + sizeof(PackedKey));
-  entry_capacity_ =
-      std::min({choose_entry_capacity(required_count, has_grown_since_sweep_), tight_capacity, index_ceiling_});
+  const uint64_t capacity = spare_count ? std::max(kMinEntryCapacity, required_count + *spare_count)
+                                        : choose_entry_capacity(required_count, has_grown_since_sweep_);
+  entry_capacity_ = std::min({capacity, tight_capacity, index_ceiling_});
   index_.reset_buckets(entry_capacity_ / kMaxEntriesPerBucket + 1, pool_);
   visit_blocks([&](TermId block, uint32_t) {
     std::array<TermId, kBlockSize> ids;

@@ -3,6 +3,7 @@
 #include <atomic>
 #include <cstdint>
 #include <functional>
+#include <optional>
 #include <span>
 #include <vector>
 
@@ -71,6 +72,10 @@ class TermTable {
   [[nodiscard]] bool reserve_entries(uint64_t count);
   void release_entries(uint64_t unused_count) { entry_count_ -= unused_count; }
   void grow_index();
+  // Whether the index will need a rebuild before `created_count` more insertions and a margin, and memory allows one.
+  [[nodiscard]] bool is_index_due(uint64_t created_count) const;
+  // Rebuilds the index ahead of need, with room for several times `created_count` insertions, if memory allows.
+  void renew_index(uint64_t created_count);
   void drop_index();
   // Builds the index if it is absent. Throws LimitExceeded.
   void ensure_index();
@@ -96,9 +101,12 @@ class TermTable {
   };
 
   [[nodiscard]] uint8_t compute_term_level(const double* columns) const {
-    return compute_level(store_.get_column_count() == 1 ? get_magnitude<1>(columns) : get_magnitude<kMaxColumnCount>(columns));
+    return compute_level(store_.get_column_count() == 1 ? get_magnitude<1>(columns)
+                                                        : get_magnitude<kMaxColumnCount>(columns));
   }
-  void build_index(uint64_t extra_count);
+  [[nodiscard]] bool can_renew_index() const;
+  // Without `spare_count`, the room for growth depends on the term count.
+  void build_index(uint64_t extra_count, std::optional<uint64_t> spare_count = std::nullopt);
 
   KeyFormat format_;
   TermStore store_;
