@@ -1,7 +1,7 @@
 # Audit of the promises on separate machines
 
 The auditor wrote none of the system before the audit. The two fixes below, and the checker's `check_quorum_losses` and
-`check_leader_losses`, are the auditor's and have had no second review.
+`check_leader_losses`, are the auditor's. Their second review is at the end.
 
 ## The promises
 
@@ -83,13 +83,12 @@ replace the machine, and change no limit.
 
 No run had a wrong result, a lost job or a lost saved layer.
 
-**The two violations of run 3 are open.** Both jobs were shown as started but had no worker when the leader was killed, and
+**The two violations of run 3** are fixed since a58faac (see [leader-change.md](leader-change.md)). Both jobs were shown as started but had no worker when the leader was killed, and
 the new leader raised their `recovery_count`. One was a sweep between two runs; it computed two finished runs again, whose
 outcomes had not been stored. The other waited to replay a refused step; the refusal is not stored, so it started again.
 Both ended with the right points. From reading the code, `is_computing` stays set in the job's record when its last
 attempt ends in `complete_run` or `handle_capacity_report`, and `adopt_attempt` skips replays. A fix must clear that flag
-without one etcd write for each run of a sweep, and store the refusal. It needs another audit, so the check is unchanged
-and docs/guarantees.md states the limit.
+without one etcd write for each run of a sweep, and store the refusal.
 
 Two other parts of the audit each found a defect:
 
@@ -118,3 +117,24 @@ On four to six machines of one core, each step while a job of several workers ra
 | Move etcd and the coordinator to another machine; `forget` the old one | Works; the job restarted from saved layers |
 | Two etcd machines lost; `--force-new-cluster` | Works; all jobs were kept, and the running one ended with identical points |
 | Replace a machine under the same name | Second 365 of the schedule above |
+
+## Second review of the audit's fixes
+
+The reviewer (a model) had written neither ccde5fb and 305a4da nor their tests. Each fix was also removed or inverted, to
+see whether a test notices.
+
+| Change | Mutation | Finding |
+|---|---|---|
+| ccde5fb: a leaving member is lost unless the resize is complete | Every silent leaving member has departed: `NewLeaderRestartsAMoveWhoseSourceRestarted` fails | Correct. Moving the condition out of `release_departed_members` changed no behaviour |
+| | No silent leaving member has departed: only the new `DrainedJobCompletesItsMove` fails | That direction had no test |
+| | | A member that stays in a resize without joiners, and has restarted, was given its order again and had to report the loss itself. It now counts as lost at once |
+| fc73913: the test checks the recovery's reason | | Stricter, and needed: the model's interruption had hidden the fault |
+| 305a4da: one source digest in each attempt | `can_join` ignores the digest, or all workers form one group: its test fails for each | Correct. Neither commit weakens an existing test |
+| | | The digest omits `circuit`, `job` and `pauli`. What they may change is fixed by the arithmetic version and the file formats, so that stays |
+| | | A job that fits no single build says that it waits for memory, and `workers` does not show the builds. docs/operations.md now says so; the message is unchanged |
+| `check_quorum_losses`, `check_leader_losses` | `test_history_checker.py` plants a violation of each | Correct, but no test in the repository recorded a `leader_loss` interval, and results' `recovery_count` was ignored. Both are added |
+
+The review also found a **wrong result** that the audit could not see, since its clients never delete a job. A job's id
+follows from its request id, and workers cached a text for two seconds by id and revision. A job that reused the request
+id of one just deleted therefore returned the deleted job's values. Revisions now start at the job's sequence number;
+`test_request_id_of_a_deleted_job_runs_the_new_text` fails on ceb99fb.

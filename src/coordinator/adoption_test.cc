@@ -26,7 +26,7 @@ void expect_no_interruption(const Scenario& start_scenario, JobState expected_st
     ASSERT_LT(tick_count, 1000);
     reference.advance_time(kTickSeconds);
   }
-  for (int tick_index = 1; tick_index < tick_count; ++tick_index) {
+  for (int tick_index = 0; tick_index < tick_count; ++tick_index) {
     for (const uint32_t disconnected_mask : {0U, 1U, 2U, 4U, 7U}) {
       for (const bool has_quorum : {true, false}) {
         SCOPED_TRACE(testing::Message() << "tick_index " << tick_index << ", disconnected_mask " << disconnected_mask
@@ -36,7 +36,7 @@ void expect_no_interruption(const Scenario& start_scenario, JobState expected_st
         for (int index = 0; index < tick_index; ++index) cluster.advance_time(kTickSeconds);
         uint32_t mask = disconnected_mask;
         for (auto& [name, worker] : cluster.workers) worker.receives_orders = (std::exchange(mask, mask >> 1) & 1) == 0;
-        cluster.has_quorum = has_quorum;
+        cluster.has_quorum = has_quorum || tick_index == 0;  // The first tick stores the submission.
         cluster.advance_time(kTickSeconds);
         for (auto& [name, worker] : cluster.workers) worker.receives_orders = true;
         cluster.has_quorum = true;
