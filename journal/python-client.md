@@ -26,13 +26,13 @@ Single runs on a shared machine unless marked idle. Current figures are in docs/
 | Each distinct angle expression converted once, 9,600 gates | 0.17 s | 0.07 s |
 | ANTLR's SLL mode for OpenQASM 3, parsing 1,000 gates | 5.2 s | 0.30 s |
 | Each distinct OpenQASM 3 line parsed once, 96,000 gates | about 40 s (extrapolated from SLL) | 5.9 s |
+| Each distinct OpenQASM 3 gate statement converted once, 96,000 gates (idle, alternating, three runs) | 6.06, 5.39, 5.98 s | 0.92, 0.75, 0.80 s |
 | One Matplotlib artist for a sweep of 1,000 points | 2.9 s | 0.41 s (idle) |
 
 The first guess was that iterating over Qiskit's instructions would dominate. It takes 0.04 s for 96,000 gates.
 
 `qiskit.qasm3.loads` took 51 s for 9,600 gates. `loads_experimental`, the native importer, rejects the `rzz` definition that
-Qiskit's own exporter writes. The remaining 6 s are 30 times the binary's time on that job; removing them needs an
-OpenQASM 3 reader in C++.
+Qiskit's own exporter writes. Distinct lines still cost 0.5 ms each; removing that needs an OpenQASM 3 reader in C++.
 
 orjson encoded the 96,000-gate job in 0.012 s against 0.12 s for `json`. It was left out so that the Debian package and the
 wheel share one code path with few dependencies.
