@@ -12,7 +12,7 @@
 namespace paulimesh {
 namespace {
 
-constexpr uint32_t kMinWindowBytes = 64 << 10;
+constexpr uint32_t kMinWindowBytes = 256 << 10;
 constexpr uint32_t kMaxWindowBytes = 16 << 20;
 // A longer round trip gets the window that this rate needs.
 constexpr uint64_t kMinBytesPerMicrosecond = 20;

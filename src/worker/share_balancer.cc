@@ -13,8 +13,8 @@ constexpr double kWindowSeconds = 0.1;
 constexpr double kSlowRatio = 1.6;
 // A member is slow only if its excess cost is this much of the wall time, which latency may dominate.
 constexpr double kMinDelayFraction = 0.2;
-// Before the first move of terms, the time that one would take.
-constexpr double kMinMoveSecondsPerMember = 0.02;
+// What an eviction takes even for a small operator, mostly for the new connections.
+constexpr double kMinMoveSecondsPerMember = 0.1;
 constexpr double kRecoveredRatio = 0.55;
 constexpr double kMinSpeed = 0.05;
 // Below this mean, a step's cost does not depend on the shares.
