@@ -26,6 +26,7 @@ class MappedRegion {
   void* mapping_ = nullptr;
   std::byte* address_ = nullptr;  // `mapping_` rounded up to a huge page.
   size_t byte_count_ = 0;
+  size_t huge_page_offset_ = 0;
 };
 
 }  // namespace paulimesh
