@@ -81,6 +81,8 @@ def measure_batch(cluster: Path, directory: Path, has_probes: bool = True) -> Js
         "lower_bound_seconds": round(lower_bound, 2),
         "ratio": round(batch_seconds / lower_bound, 3),
         "core_count": core_count,
+        "largest_job_core_seconds": round(max(job_seconds.values()), 1),
+        "user_seconds": summarize_seconds([user.result()["end"] - start_time for user in users]),
         "large_work_fraction": round(large_seconds / sum(job_seconds.values()), 2),
         "identical_result_count": len(results),
         "recovery_count": sum(result["statistics"]["recovery_count"] for result in results),

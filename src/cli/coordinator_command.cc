@@ -25,6 +25,7 @@ ExitCode run_coordinator(const CoordinatorArguments& arguments) {
     options.config.tls.key_file = arguments.identity.key_file;
   }
   if (arguments.policy == "fifo") options.control.policy = SchedulingPolicy::kFirstInFirstOut;
+  options.control.leader_url = options.url;
   const ApiService service(options, arguments.listen_host);
   log_event("coordinator_stopping", {{"signal", wait_for_stop_signal()}});
   return ExitCode::kSuccess;
@@ -46,6 +47,11 @@ void register_coordinator_command(CLI::App& app) {
       ->needs(key_option);
   command.add_option("--policy", arguments->policy, "fair, or fifo for one run at a time on the whole cluster")
       ->check(CLI::IsMember({"fair", "fifo"}))
+      ->capture_default_str();
+  command
+      .add_option("--critical-fraction", control.critical_thread_fraction,
+                  "Part of the threads that the longest runs may take ahead of fair share; 0 for strict fair share")
+      ->check(CLI::Range(0.0, 1.0))
       ->capture_default_str();
   command
       .add_option("--worker-timeout", control.worker_timeout_seconds,

@@ -175,6 +175,7 @@ void adopt_attempt(ClusterState& state, WorkerState& worker, const AttemptOrder&
     attempt.started_at = state.now;
     apply_plan(state, attempt, plan);
   }
+  attempt.is_short = order.is_short;
   if (order.directive == Directive::kSuspend) attempt.directive = order.directive;
   if (const CheckpointRecord* checkpoint = find_checkpoint(state, plan.job_id, plan.run_index)) {
     for (const FileReference& file : checkpoint->files) attempt.reported_files.insert(file.name);
@@ -227,6 +228,7 @@ uint32_t count_threads(const ActiveAttempt& attempt) {
 
 double get_remaining_seconds(const ActiveRun& run) {
   const AttemptReport& progress = run.progress;
+  if (progress.step_work > 0) return progress.step_seconds * progress.remaining_work / progress.step_work;
   return progress.step_seconds * (static_cast<double>(progress.step_count) - static_cast<double>(progress.step_index));
 }
 

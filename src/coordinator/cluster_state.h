@@ -23,9 +23,12 @@ enum class SchedulingPolicy : uint8_t { kFairShare, kFirstInFirstOut };
 
 struct ControlOptions {
   SchedulingPolicy policy = SchedulingPolicy::kFairShare;
+  // The part of the threads that critical runs may take ahead of their users' turns.
+  double critical_thread_fraction = 0.5;
   double worker_timeout_seconds = 3;
   // Above this total, the blobs of the oldest finished jobs move from etcd to the workers.
   uint64_t archive_threshold_bytes = uint64_t{16} << 20;
+  std::string leader_url{};
 };
 
 struct WorkerState {
@@ -40,6 +43,9 @@ struct WorkerState {
   double isolated_until = 0;  // Until then it is left out, since links between it and its peers failed.
   uint32_t isolation_count = 0;
   double slow_until = 0;  // Until then no running job is spread onto it.
+  // Moving sums over its pilots, from a prior of speed 1.
+  double pilot_work = 0.2;
+  double pilot_seconds = 0.2;
   std::set<std::string> file_names;
 
   // The desired state.
@@ -47,6 +53,7 @@ struct WorkerState {
   std::set<uint64_t> attempt_ids;
   std::map<std::string, FileLocation> files_to_copy;
   std::set<std::string> files_to_delete;
+  std::set<PilotOrder> pilots;
 
   [[nodiscard]] const WorkerIdentity& get_identity() const { return record.identity; }
   [[nodiscard]] const std::string& get_name() const { return record.identity.worker.name; }
@@ -67,7 +74,8 @@ struct ActiveAttempt {
   std::vector<MemberState> members;  // Those of the plan that have not left.
   Directive directive = Directive::kRun;
   bool ignore_memory_estimate = false;
-  double prefetched_until = 0;  // Until then it is a short run that shares another's thread.
+  bool is_short = false;     // It was started to share a thread with other runs of its job.
+  bool is_critical = false;  // It has threads ahead of fair share; see long_runs.h.
   double started_at = 0;
   double epoch_started_at = 0;
   std::optional<uint64_t> resized_step_index;
@@ -110,6 +118,10 @@ struct ActiveRun {
   uint64_t max_step_index = 0;
   uint32_t failure_count = 0;
   double thread_seconds = 0;
+  // The latest forecast, and the step and the value of `thread_seconds` at which it arrived.
+  std::optional<double> forecast_work;
+  uint64_t forecast_step_index = 0;
+  double forecast_thread_seconds = 0;
   std::optional<double> data_missing_since;
   std::string pause_reason;  // Why it cannot run on the present workers; the job is then paused.
   std::string message;
@@ -127,7 +139,12 @@ struct ActiveJob {
   uint32_t refused_run_count = 0;
   double finished_thread_seconds = 0;
   uint32_t timed_run_count = 0;
-  std::optional<double> last_run_seconds;
+  double finished_work = 0;  // Of the `timed_run_count` runs.
+  std::optional<double> last_run_work;
+  std::optional<PilotReport> pilot;
+  std::optional<double> queue_end_at;       // From the model of the whole queue; see end_estimates.h.
+  std::optional<double> memory_precedence;  // A time; see memory_planner.cc.
+  int32_t precedence_priority = 0;          // The priority for which `memory_precedence` was set.
   double waiting_since = 0;
   WaitReason wait_reason = WaitReason::kThreads;
   std::string pause_reason;
@@ -184,7 +201,9 @@ struct ClusterState {
   std::map<std::string, std::map<uint64_t, const JobEntry*>> jobs_by_user;
   std::map<std::string, std::map<uint32_t, CheckpointRecord>> checkpoints;  // By job and run.
   std::map<std::string, TokenRecord> tokens;                                // By SHA-256.
-  std::map<std::string, double> recent_thread_counts;                       // By user; a moving average.
+  double fair_start_at = 0;  // The last time that a run got a thread in its user's turn.
+  double usage_stored_at = 0;
+  double ends_estimated_at = 0;
 
   std::map<std::string, std::shared_ptr<const std::string>> cached_blobs;  // The inline blobs written in this term.
   std::map<uint64_t, std::string> archive_queue;  // Finished jobs that may have inline blobs, by sequence number.

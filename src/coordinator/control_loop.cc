@@ -1,11 +1,14 @@
 #include "coordinator/control_loop.h"
 
+#include "coordinator/end_estimates.h"
 #include "coordinator/membership.h"
 #include "coordinator/memory_planner.h"
+#include "coordinator/pilots.h"
 #include "coordinator/rebalancing.h"
 #include "coordinator/recovery.h"
 #include "coordinator/replication.h"
 #include "coordinator/thread_planner.h"
+#include "coordinator/work_estimates.h"
 
 namespace paulimesh {
 
@@ -13,10 +16,16 @@ void update_cluster(ClusterState& state) {
   update_membership(state);
   if (!state.adoption_deadline) {
     update_runs(state);
+    apply_pilot_reports(state);
+    update_forecasts(state);
     ClusterLoad load(state);
     plan_memory(state, load);
     plan_threads(state, load);
-    if (state.options.policy == SchedulingPolicy::kFairShare) rebalance_attempts(state, load);
+    if (state.options.policy == SchedulingPolicy::kFairShare) {
+      rebalance_attempts(state, load);
+      order_pilots(state);
+      estimate_queue_ends(state, load);
+    }
     grant_headroom(state, load);
     reconcile_files(state);
   }

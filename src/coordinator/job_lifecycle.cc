@@ -6,6 +6,7 @@
 #include "coordinator/checkpoints.h"
 #include "coordinator/file_catalog.h"
 #include "coordinator/job_status.h"
+#include "engine/work_forecaster.h"
 
 namespace paulimesh {
 namespace {
@@ -206,6 +207,8 @@ std::optional<uint32_t> find_new_run(ActiveJob& job) {
 void add_outcome(ClusterState& state, ActiveJob& job, uint32_t run_index, RunOutcome outcome) {
   const ActiveRun& run = job.runs.at(run_index);
   job.finished_thread_seconds += run.thread_seconds;
+  job.last_run_work = compute_work(outcome.statistics, run.progress.step_count);
+  job.finished_work += *job.last_run_work;
   ++job.timed_run_count;
   job.waiting_since = state.now;
   erase_run(state, job, run_index);

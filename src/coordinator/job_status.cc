@@ -71,7 +71,7 @@ std::string describe_job(const ClusterState& state, const ActiveJob& job, JobSta
   return job_state == JobState::kQueued ? describe_wait(job) : "";
 }
 
-// Assumes that the remaining steps take as long as the last one, and new runs as much work as the earlier ones.
+// Assumes that the job keeps its threads, and that new runs take as much work as the earlier ones.
 std::optional<double> estimate_remaining_seconds(const ActiveJob& job, uint32_t thread_count,
                                                  const ClusterState& state) {
   double longest_seconds = 0;
@@ -118,6 +118,8 @@ void add_active_status(const ClusterState& state, const ActiveJob& job, JobStatu
   status.progress = completed_run_count / status.run_count;
   if (const auto seconds = estimate_remaining_seconds(job, status.thread_count, state)) {
     status.estimated_end_at = state.now + *seconds;
+  } else if (job.queue_end_at && status.state != JobState::kPaused) {
+    status.estimated_end_at = std::max(*job.queue_end_at, state.now);
   }
   uint32_t run_index = job.runs.empty() ? job.next_run_index : std::min(job.next_run_index, job.runs.begin()->first);
   while (run_index < job.end_run_index && job.outcomes.contains(run_index)) ++run_index;

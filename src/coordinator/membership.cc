@@ -152,7 +152,7 @@ HeartbeatReply apply_heartbeat(ClusterState& state, Heartbeat heartbeat, bool& n
   if (worker == nullptr) return reply;
   worker->sequence_number = heartbeat.sequence_number;
   worker->heartbeat_at = state.now;
-  needs_update = heartbeat.registration || !heartbeat.file_changes.empty();
+  needs_update = heartbeat.registration || !heartbeat.file_changes.empty() || !heartbeat.report.pilots.empty();
   for (const auto& [name, is_present] : heartbeat.file_changes) {
     (is_present ? add_holder : remove_holder)(state, *worker, name);
   }
@@ -190,7 +190,9 @@ DesiredState build_desired_state(ClusterState& state, const WorkerState& worker,
     order.memory_bytes = member.memory_bytes;
     order.ignore_memory_estimate = attempt.ignore_memory_estimate;
     order.settled_step_index = attempt.settled_step_index;
+    order.is_short = attempt.is_short;
   }
+  desired.pilots.assign(worker.pilots.begin(), worker.pilots.end());
   for (const auto& [name, location] : worker.files_to_copy) desired.files_to_copy.push_back(location);
   std::ranges::copy_n(worker.files_to_delete.begin(), std::min(worker.files_to_delete.size(), kMaxDeletionCount),
                       std::back_inserter(desired.files_to_delete));

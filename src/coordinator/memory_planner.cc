@@ -11,16 +11,36 @@ namespace {
 constexpr double kHeadroomFraction = 0.75;
 constexpr double kHeadroomTolerance = 0.25;
 constexpr double kShareTolerance = 0.1;
+constexpr double kUsageMargin = 0.05;
+constexpr double kPrecedenceStepSeconds = 1e-3;
 
-// Jobs take precedence in the order in which they started. A user's jobs exchange their positions by priority, so
-// that priorities do not affect other users.
+// A job's precedence is its start time, or just before that of the jobs with a lower priority whose users have a higher
+// usage. It is set once, so that the order stays fixed; a user whose job waits loses usage, and is passed no more.
+void set_precedence(ClusterState& state, ActiveJob& job, const std::vector<ActiveJob*>& jobs) {
+  const JobRecord& record = *job.record;
+  std::map<std::string, double>& usages = state.cluster.recent_thread_counts;
+  double precedence = record.started_at.value_or(state.now);
+  for (const ActiveJob* other : jobs) {
+    if (other->record->priority < record.priority && usages[other->record->user] > usages[record.user] + kUsageMargin) {
+      const double other_precedence = other->memory_precedence.value_or(other->record->started_at.value_or(state.now));
+      precedence = std::min(precedence, other_precedence - kPrecedenceStepSeconds);
+    }
+  }
+  job.memory_precedence = precedence;
+  job.precedence_priority = record.priority;
+}
+
+// A user's jobs exchange their positions in the order of precedence by priority.
 std::vector<ActiveJob*> order_started_jobs(ClusterState& state) {
   std::vector<ActiveJob*> jobs;
   for (auto& [job_id, job] : state.active_jobs) {
     if (!job.runs.empty()) jobs.push_back(&job);
   }
+  for (ActiveJob* job : jobs) {
+    if (!job->memory_precedence || job->precedence_priority != job->record->priority) set_precedence(state, *job, jobs);
+  }
   std::ranges::sort(jobs, {},
-                    [](auto* job) { return std::pair(job->record->started_at, job->record->sequence_number); });
+                    [](auto* job) { return std::pair(job->memory_precedence, job->record->sequence_number); });
   std::map<std::string_view, std::multimap<int32_t, ActiveJob*, std::greater<>>> user_jobs;
   for (ActiveJob* job : jobs) user_jobs[job->record->user].emplace(job->record->priority, job);
   for (ActiveJob*& job : jobs) {

@@ -3,9 +3,13 @@
 #include <algorithm>
 #include <tuple>
 
+#include <fmt/format.h>
+
 #include "coordinator/capacity.h"
 #include "coordinator/checkpoints.h"
 #include "coordinator/file_catalog.h"
+#include "coordinator/work_estimates.h"
+#include "engine/work_forecaster.h"
 
 namespace paulimesh {
 namespace {
@@ -16,9 +20,9 @@ constexpr uint64_t kBytesPerTermWithGradient = 60;
 constexpr uint64_t kMaxInitialBytes = uint64_t{32} << 20;
 constexpr uint64_t kInitialRunsPerThread =
     8;  // On a worker with little memory, this many new runs fit for each thread.
-constexpr double kMemorySlack = 1.25;
 // Without it, a run would move into memory that an earlier run claims a step later.
 constexpr double kGrowthMargin = 0.5;
+constexpr double kMaxLeaderFraction = 0.25;
 
 struct Candidate {
   WorkerLoad* load = nullptr;
@@ -102,11 +106,10 @@ Placement select_members(const ClusterState& state, const PlacementRequest& requ
   const double share_bytes = kMemorySlack * memory_bytes / static_cast<double>(min_count);
   std::ranges::partial_sort(candidates, candidates.begin() + min_count, {}, [&](const Candidate& candidate) {
     const WorkerLoad& worker = *candidate.load;
-    const double thread_count = worker.worker->get_identity().thread_count;
-    const bool has_thread = worker.free_thread_count > 0 || (candidate.is_preferred && request.attempt != nullptr);
+    const bool has_thread = has_thread_for(worker, request) || (candidate.is_preferred && request.attempt != nullptr);
     return std::tuple(candidate.available_bytes < share_bytes, has_thread ? 0 : 1 - worker.free_thread_count,
                       worker.worker->slow_until > state.now, !candidate.is_preferred,
-                      (worker.thread_demand + 1) / thread_count, -candidate.available_bytes, &worker);
+                      worker.get_backlog_seconds(request.work), -candidate.available_bytes, &worker);
   });
   size_t count = min_count;
   if (candidates[min_count - 1].available_bytes < share_bytes) {
@@ -136,6 +139,14 @@ uint64_t get_initial_bytes(const ClusterLoad& load) {
 }  // namespace
 
 ClusterLoad::ClusterLoad(ClusterState& state) {
+  // Under load, the leader takes about one processor from the workers on its host.
+  const auto is_on_leader_host = [&](const WorkerState& worker) {
+    const std::string_view address = worker.get_identity().worker.address;
+    const std::string_view url = state.options.leader_url;
+    return url.substr(url.find("//") + 1).starts_with(fmt::format("/{}", address.substr(0, address.rfind(':') + 1)));
+  };
+  const double leader_worker_count =
+      std::ranges::count_if(state.workers, [&](const auto& entry) { return is_on_leader_host(entry.second); });
   workers.reserve(state.workers.size());
   for (auto& [name, worker] : state.workers) {
     indices_[&worker] = workers.size();
@@ -144,8 +155,15 @@ ClusterLoad::ClusterLoad(ClusterState& state) {
     load.is_usable = is_usable(state, worker);
     load.free_bytes = load.unclaimed_bytes = get_plannable_bytes(worker);
     load.free_thread_count = static_cast<int32_t>(worker.get_identity().thread_count);
+    const double leader_thread_count =
+        is_on_leader_host(worker) ? std::min(1.0 / leader_worker_count, kMaxLeaderFraction * load.free_thread_count)
+                                  : 0;
+    load.capacity = (load.free_thread_count - leader_thread_count) * get_speed(worker);
+    thread_count += load.is_usable ? load.free_thread_count : 0;
+    capacity += load.is_usable ? load.capacity : 0;
   }
   for (auto& [job_id, job] : state.active_jobs) {
+    if (capacity > 0 && job.pause_reason.empty()) drain_seconds += estimate_job_work(job) / capacity;
     for (auto& [run_index, run] : job.runs) {
       if (run.attempt_id != 0) add_attempt({&job, &run, &state.attempts.at(run.attempt_id)});
     }
@@ -157,16 +175,18 @@ void ClusterLoad::add_attempt(const RunningAttempt& running) {
     WorkerLoad& load = get_load(member.worker);
     load.members.emplace_back(running, &member);
     load.free_bytes -= get_reserved_bytes(*running.attempt, member);
-    load.thread_demand += std::max(1.0, member.share * get_efficient_thread_count(*running.run));
+    load.backlog_work += member.share * estimate_run_work(*running.job, *running.run);
     --load.free_thread_count;
   }
 }
 
-void ClusterLoad::remove_attempt(const ActiveAttempt& attempt) {
+void ClusterLoad::remove_attempt(const RunningAttempt& running) {
+  const ActiveAttempt& attempt = *running.attempt;
   for (const MemberState& member : attempt.members) {
     WorkerLoad& load = get_load(member.worker);
     std::erase_if(load.members, [&](const auto& entry) { return entry.second == &member; });
     load.free_bytes += get_reserved_bytes(attempt, member);
+    load.backlog_work -= member.share * estimate_run_work(*running.job, *running.run);
     ++load.free_thread_count;
   }
 }
@@ -186,7 +206,11 @@ PlacementRequest make_start_request(const ClusterState& state, ClusterLoad& load
   if (state.options.policy == SchedulingPolicy::kFirstInFirstOut) request.min_worker_count = UINT32_MAX;
   const auto entry = job.runs.find(run_index);
   request.leaves_margin = entry != job.runs.end();
-  if (entry == job.runs.end()) return request;
+  request.work = entry == job.runs.end() ? estimate_next_run_work(job) : estimate_run_work(job, entry->second);
+  if (entry == job.runs.end()) {
+    request.is_long = has_pilot_forecast(job) && load.is_long(request.work);
+    return request;
+  }
   const ActiveRun& run = entry->second;
   request.memory_bytes = std::max({request.memory_bytes, run.memory_bytes, run.min_memory_bytes});
   request.min_worker_count = std::max(request.min_worker_count, run.min_worker_count);
@@ -202,6 +226,9 @@ PlacementRequest make_start_request(const ClusterState& state, ClusterLoad& load
     const uint32_t idle_count = std::ranges::count_if(
         load.workers, [](const WorkerLoad& worker) { return worker.is_usable && worker.members.empty(); });
     request.min_worker_count = std::max(request.min_worker_count, std::min(run.previous_worker_count, idle_count));
+  } else if (run.forecast_work) {
+    request.work += compute_work(run.progress.statistics, run.progress.step_index);
+    request.is_long = load.is_long(request.work);
   }
   if (!run.is_recovering)
     request.memory_bytes += static_cast<uint64_t>(kGrowthMargin * static_cast<double>(request.memory_bytes));
@@ -223,9 +250,14 @@ RunningAttempt start_run(ClusterState& state, ClusterLoad& load, ActiveJob& job,
 
 void move_attempt(ClusterState& state, ClusterLoad& load, const RunningAttempt& running, const Placement& placement,
                   const std::string& reason) {
-  load.remove_attempt(*running.attempt);
+  load.remove_attempt(running);
   resize_attempt(state, *running.attempt, placement, reason);
   load.add_attempt(running);
+}
+
+bool has_thread_for(const WorkerLoad& load, const PlacementRequest& request) {
+  const auto thread_count = static_cast<int32_t>(load.worker->get_identity().thread_count);
+  return load.free_thread_count > (request.is_long ? -thread_count / 2 : 0);
 }
 
 bool can_join(const WorkerLoad& load, const JobRecord& record, const ActiveAttempt* attempt) {

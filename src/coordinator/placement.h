@@ -13,6 +13,9 @@
 
 namespace paulimesh {
 
+// A run is placed where this many times its memory is available.
+inline constexpr double kMemorySlack = 1.25;
+
 struct RunningAttempt {
   ActiveJob* job = nullptr;
   ActiveRun* run = nullptr;
@@ -26,8 +29,14 @@ struct WorkerLoad {
   int64_t unclaimed_bytes = 0;  // Not needed by the runs that the memory planner has handled so far.
   int32_t free_thread_count = 0;
   int32_t spare_thread_count = 0;  // Those that no attempt can use efficiently.
-  double thread_demand = 0;        // What the attempts could use efficiently.
+  double capacity = 1;             // Work per second, of all threads.
+  double backlog_work = 0;         // What remains of its members' work.
   std::vector<std::pair<RunningAttempt, MemberState*>> members;
+
+  // The time until it has finished its members and `added_work`.
+  [[nodiscard]] double get_backlog_seconds(double added_work = 0) const {
+    return (backlog_work + added_work) / capacity;
+  }
 };
 
 class ClusterLoad {
@@ -35,10 +44,17 @@ class ClusterLoad {
   explicit ClusterLoad(ClusterState& state);
   // Enters an attempt that has just started, or whose members have changed, with one thread for each member.
   void add_attempt(const RunningAttempt& running);
-  void remove_attempt(const ActiveAttempt& attempt);
+  void remove_attempt(const RunningAttempt& running);
+  // Whether one thread would need a quarter of the drain time for `work`.
+  [[nodiscard]] bool is_long(double work) const { return 4 * work > drain_seconds; }
   WorkerLoad& get_load(const WorkerState* worker) { return workers[indices_.at(worker)]; }
 
   std::vector<WorkerLoad> workers;
+  // Of the usable workers.
+  uint32_t thread_count = 0;
+  double capacity = 0;
+  // The time in which the cluster would finish all active jobs if every thread were busy.
+  double drain_seconds = 0;
 
  private:
   std::unordered_map<const WorkerState*, size_t> indices_;
@@ -48,6 +64,8 @@ struct PlacementRequest {
   const JobRecord* record = nullptr;
   uint64_t memory_bytes = 0;
   uint32_t min_worker_count = 1;
+  double work = 0;
+  bool is_long = false;  // The workers' backlogs then matter more than which of them has a free thread now.
   const ActiveAttempt* attempt = nullptr;            // If it is to be resized; its own memory then counts as free.
   std::set<const WorkerState*> preferred_workers{};  // Present members, or holders of the checkpoint.
   bool leaves_margin = true;  // Whether the runs that are earlier in precedence keep room to grow.
@@ -66,6 +84,8 @@ RunningAttempt start_run(ClusterState& state, ClusterLoad& load, ActiveJob& job,
 void move_attempt(ClusterState& state, ClusterLoad& load, const RunningAttempt& running, const Placement& placement,
                   const std::string& reason);
 
+// A long run may exceed the worker's threads by half, since the shorter runs there end soon.
+bool has_thread_for(const WorkerLoad& load, const PlacementRequest& request);
 // Whether the attempt may be resized onto the worker.
 bool can_join(const WorkerLoad& load, const JobRecord& record, const ActiveAttempt* attempt);
 // What the member uses, or may use without asking.

@@ -3,6 +3,7 @@
 // What the leader stores in etcd. Each value but a blob is a JSON object with "version"; see docs/scheduling.md.
 
 #include <cstdint>
+#include <map>
 #include <optional>
 #include <string>
 #include <string_view>
@@ -41,6 +42,7 @@ struct ClusterRecord {
   // Starts every file name, so that a leader with another etcd database never deletes this one's files.
   std::string store_id;
   uint64_t leader_term = 0;
+  std::map<std::string, double> recent_thread_counts{};  // By user: the moving average that fair share uses.
 };
 
 // What the control plane needs of a job's text.

@@ -122,7 +122,6 @@ std::optional<std::string> find_interruption(ClusterState& state, ActiveAttempt&
 // Handles an attempt that has finished its run, or the replay of a refused run.
 void complete_run(ClusterState& state, ActiveJob& job, uint32_t run_index, const MemberState& member) {
   ActiveRun& run = job.runs.at(run_index);
-  const ActiveAttempt& attempt = state.attempts.at(run.attempt_id);
   if (run.result_attempt_id != run.attempt_id || run.result->operator_digest.empty()) {
     return recover_run(state, job, run_index, "the result did not arrive");
   }
@@ -138,7 +137,6 @@ void complete_run(ClusterState& state, ActiveJob& job, uint32_t run_index, const
     run.pending_outcome = std::move(outcome);
     return end_attempt(state, run);
   }
-  job.last_run_seconds = state.now - attempt.started_at;
   add_outcome(state, job, run_index, std::move(outcome));
 }
 

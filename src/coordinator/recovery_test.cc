@@ -188,7 +188,7 @@ TEST_F(RecoveryTest, KeptOperatorStaysUntilTheJobIsDeleted) {
   delete_job(cluster.state, job_id);
   cluster.advance_time(1);
   EXPECT_EQ(cluster.count_files(), 0);
-  EXPECT_EQ(cluster.etcd.size(), cluster.workers.size());
+  EXPECT_EQ(cluster.etcd.size() - cluster.etcd.count(kClusterKey), cluster.workers.size());
 }
 
 TEST_F(RecoveryTest, NewLeaderReportsNoCompleteReplicationWhileCopiesAreMissing) {

@@ -38,6 +38,7 @@ struct SimulatedWorker {
   std::set<std::string> files;
   std::set<std::string> reported_files;
   std::vector<AttemptOrder> orders;
+  std::vector<PilotOrder> pilots;
   std::map<uint64_t, AttemptReport> reports;
   EndedAttempts ended_attempts;
   std::vector<std::string> unreachable_peers;

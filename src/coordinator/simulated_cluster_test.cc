@@ -8,11 +8,16 @@
 #include "coordinator/file_catalog.h"
 #include "coordinator/job_lifecycle.h"
 #include "coordinator/membership.h"
+#include "engine/work_forecaster.h"
 
 namespace paulimesh {
 namespace {
 
 constexpr double kTickSeconds = 0.1;
+
+double get_completed_work(const SimulatedJob& job, uint64_t step_index) {
+  return job.thread_seconds * step_index * (step_index + 1) / (job.step_count * (job.step_count + 1));
+}
 
 }  // namespace
 
@@ -63,7 +68,9 @@ void SimulatedCluster::replace_leader() {
   next.now = state.now;
   state = std::move(next);
   for (const auto& [key, value] : etcd) {
-    if (key.starts_with(kWorkerPrefix)) {
+    if (key == kClusterKey) {
+      state.cluster.recent_thread_counts = decode_record<ClusterRecord>(value).recent_thread_counts;
+    } else if (key.starts_with(kWorkerPrefix)) {
       const auto record = decode_record<WorkerRecord>(value);
       state.workers[record.identity.worker.name].record = record;
     } else if (key.starts_with(kCheckpointPrefix)) {
@@ -160,6 +167,10 @@ void SimulatedCluster::exchange_messages(SimulatedWorker& worker) {
   for (const std::string& name : std::exchange(worker.reported_files, worker.files))
     heartbeat.file_changes[name] = false;
   for (const auto& [attempt_id, report] : worker.reports) heartbeat.report.attempts.push_back(report);
+  for (const PilotOrder& order : worker.pilots) {
+    const SimulatedJob& job = jobs_.at(order.job_id);
+    heartbeat.report.pilots.push_back({order, job.thread_seconds, job.thread_seconds, job.step_count});
+  }
   heartbeat.report.disk_free_bytes = UINT64_MAX;
   heartbeat.report.disk_error = worker.has_disk_error ? "No space left on device" : "";
   heartbeat.report.unreachable_peers = worker.unreachable_peers;
@@ -175,6 +186,7 @@ void SimulatedCluster::exchange_messages(SimulatedWorker& worker) {
 
   const DesiredState desired = build_desired_state(state, *find_session(state, heartbeat.key), {});
   worker.orders = desired.attempts;
+  worker.pilots = desired.pilots;
   std::erase_if(worker.reports, [&](const auto& entry) { return !find_order(heartbeat.key.name, entry.first); });
   for (const AttemptOrder& order : worker.orders) {
     worker.reports[order.plan.attempt_id].attempt_id = order.plan.attempt_id;
@@ -235,6 +247,11 @@ void SimulatedCluster::report_run(Run& run, AttemptPhase phase) {
     report.memory_bytes = run.has_ended ? 0 : member.share * kSimulatedBytesPerTerm * report.term_count;
     report.required_memory_bytes = member.share * kSimulatedBytesPerTerm * get_term_count(run, run.step_index + 1);
     report.step_seconds = report.busy_seconds = run.step_seconds;
+    const SimulatedJob& job = jobs_.at(run.plan.job_id);
+    const double completed_work = get_completed_work(job, run.step_index);
+    report.step_work = run.step_seconds > 0 ? completed_work - get_completed_work(job, run.step_index - 1) : 0;
+    report.remaining_work = job.thread_seconds - completed_work;
+    report.statistics.branch_count = completed_work / compute_work({.branch_count = 1}, 0);
     report.result.emplace().operator_digest = run.has_ended ? "digest" : "";
     if (phase == AttemptPhase::kCapacityExceeded) {
       report.capacity_error = {
@@ -305,7 +322,7 @@ void SimulatedCluster::advance_run(Run& run) {
     return report_run(run, AttemptPhase::kFinished);
   }
   if (lacks_memory) return report_run(run, AttemptPhase::kWaitingForMemory);
-  const double step_work = job.thread_seconds * 2 * (run.step_index + 1) / (job.step_count * (job.step_count + 1));
+  const double step_work = get_completed_work(job, run.step_index + 1) - get_completed_work(job, run.step_index);
   run.work += speed * kTickSeconds;
   if (run.work >= step_work) {
     run.work = std::min(run.work - step_work, step_work);

@@ -8,6 +8,7 @@
 #include "engine/distributed/balancer.h"
 #include "engine/operator_io.h"
 #include "engine/step_runner.h"
+#include "engine/work_forecaster.h"
 #include "partition/planner.h"
 
 namespace paulimesh {
@@ -22,7 +23,8 @@ class Propagation::Implementation {
         scales(choose_scales(*program)),
         terms(*program, options, scales.operator_scale, budget),
         steps(*program, options, scales, terms, run, progress),
-        balancer(terms, *program, options) {
+        balancer(terms, *program, options),
+        forecaster(*program) {
     progress.step_count = count_passes(*program) * program->steps.size();
     progress.layer_count = get_scheduled_step(*program, progress.step_count).first_layer;
     run.result.values.resize(program->initial_states.size());
@@ -71,8 +73,13 @@ class Propagation::Implementation {
       verify_moved_terms();
       progress.move_seconds = std::chrono::duration<double>(std::chrono::steady_clock::now() - start_time).count();
     }
+    const uint64_t previous_term_count = run.ledger.term_count;
+    const double previous_work = compute_work(run.statistics, run.step_index);
     steps.run_step();
     update_progress();
+    progress.step_work = compute_work(run.statistics, run.step_index) - previous_work;
+    forecaster.record_step(run.step_index - 1, previous_term_count, progress.term_count, progress.step_work);
+    progress.remaining_work = forecaster.forecast_remaining_work();
   }
 
   // Runs `action`, and reports an exhausted limit as the refusal of the next step.
@@ -114,6 +121,7 @@ class Propagation::Implementation {
   WorkerOperator terms;
   StepRunner steps;
   Balancer balancer;
+  WorkForecaster forecaster;
 };
 
 Propagation::Propagation(std::shared_ptr<const Program> program, const EngineOptions& options, MemoryBudget& budget)

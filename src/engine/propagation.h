@@ -56,6 +56,9 @@ struct Progress {
   uint64_t layer = 0;
   uint64_t layer_count = 0;
   uint64_t term_count = 0;
+  // Of the last step, and the forecast for the later ones, as in work_forecaster.h. 0 until this object has run a step.
+  double step_work = 0;
+  double remaining_work = 0;
   // By rank, for the last step. Equal on all workers.
   std::vector<uint64_t> worker_term_counts;
   std::vector<double> worker_busy_seconds;  // Time outside the Communicator.

@@ -74,6 +74,25 @@ struct AttemptOrder {
   // The last step of this attempt whose checkpoint was committed or abandoned. A periodic save starts only when the
   // previous one is settled.
   uint64_t settled_step_index = 0;
+  bool is_short = false;  // It shares a thread with other short runs of its job, so it gets a low priority.
+};
+
+// A pilot runs the first steps of a job's run with the finest cutoff, only to forecast the job's work.
+struct PilotOrder {
+  std::string job_id;
+  uint64_t job_revision = 0;
+  auto operator<=>(const PilotOrder&) const = default;
+};
+
+// Work is in the unit of engine/work_forecaster.h. All figures are 0 if the pilot failed.
+struct PilotReport {
+  PilotOrder order;
+  double max_run_work = 0;
+  double mean_run_work = 0;
+  uint64_t step_count = 0;
+  // Of the pilot itself; their ratio is the worker's speed.
+  double completed_work = 0;
+  double processor_seconds = 0;
 };
 
 struct DesiredState {
@@ -83,6 +102,7 @@ struct DesiredState {
   // This makes the second copy of a new checkpoint file too: a member only writes to its own disk.
   std::vector<FileLocation> files_to_copy;
   std::vector<std::string> files_to_delete;
+  std::vector<PilotOrder> pilots{};
 };
 
 enum class AttemptPhase : uint8_t {
@@ -124,9 +144,11 @@ struct AttemptReport {
   uint64_t layer_count = 0;
   uint64_t term_count = 0;  // Of all members.
   uint64_t memory_bytes = 0;
-  uint64_t required_memory_bytes = 0;   // This member's estimate of its peak in the next step, a save included.
-  double step_seconds = 0;              // Wall time of the last step.
-  double busy_seconds = 0;              // This member's part of it outside Communicator::receive_message.
+  uint64_t required_memory_bytes = 0;  // This member's estimate of its peak in the next step, a save included.
+  double step_seconds = 0;             // Wall time of the last step.
+  double busy_seconds = 0;             // This member's part of it outside Communicator::receive_message.
+  double step_work = 0;                // As in Progress.
+  double remaining_work = 0;
   std::string straggler;                // A member that stays several times slower than the others.
   std::optional<SavedPart> saved_part;  // The latest.
   std::optional<CapacityError> capacity_error;
@@ -150,6 +172,7 @@ struct WorkerIdentity {
 
 struct WorkerReport {
   std::vector<AttemptReport> attempts;  // Ended attempts too, until the desired state omits them.
+  std::vector<PilotReport> pilots;      // The finished ones, until the desired state omits them.
   uint64_t memory_used_bytes = 0;
   uint64_t disk_free_bytes = 0;
   std::string disk_error;                      // Not empty while writes fail; copies then go elsewhere.

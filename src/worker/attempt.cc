@@ -19,6 +19,8 @@ constexpr std::chrono::seconds kReleaseTimeout{10};
 constexpr uint64_t kTrimDivisor = 16;
 // Heartbeats, probes, and an etcd member or coordinator on this machine must not wait behind the computation.
 constexpr int kComputeNiceIncrement = 5;
+// Four short runs share one thread, and at this value they together have the weight of about one other thread.
+constexpr int kShortRunNiceIncrement = 12;
 
 // Forwards the leader's thread count to a Propagation for the lifetime of this object.
 class ThreadCountBinding {
@@ -55,9 +57,9 @@ Attempt::Attempt(WorkerContext& context, JobCache& jobs, const AttemptOrder& ord
       thread_([this, budgets = std::move(predecessor_budgets)] { run_thread(budgets); }) {}
 
 void Attempt::run_thread(const std::vector<std::shared_ptr<const MemoryBudget>>& predecessor_budgets) {
-  // On Linux this applies to the calling thread and to the threads that it starts.
-  std::ignore = nice(kComputeNiceIncrement);
   const auto order = state_.get_order();
+  // On Linux this applies to the calling thread and to the threads that it starts.
+  std::ignore = nice(order->is_short ? kShortRunNiceIncrement : kComputeNiceIncrement);
   const AttemptPlan& plan = order->plan;
   log_event("attempt_started", {{"job", plan.job_id},
                                 {"run", plan.run_index},

@@ -12,6 +12,7 @@ using Clock = std::chrono::steady_clock;
 constexpr std::chrono::milliseconds kWaitInterval{10};
 constexpr std::chrono::milliseconds kSaveRetryInterval{2000};
 constexpr double kMinLoggedStepSeconds = 0.1;
+constexpr uint64_t kMinAnnouncedTermCount = 50'000;
 constexpr double kMaxTermGrowth = 8;
 // The last move was of a smaller operator, and part of its cost was fixed.
 constexpr double kMaxMoveCostGrowth = 3;
@@ -188,8 +189,10 @@ void StepLoop::advance_step() {
   const auto start_time = Clock::now();
   propagation_.advance_step();
   step_seconds_ = std::chrono::duration<double>(Clock::now() - start_time).count();
+  // Before a backward pass, the remaining work shows that the growth does not continue.
+  const double work_ratio = propagation_.get_progress().remaining_work / propagation_.get_progress().step_work;
   term_growth_ = std::clamp(static_cast<double>(propagation_.get_progress().term_count) / previous_term_count, 1.0,
-                            kMaxTermGrowth);
+                            std::clamp(work_ratio, 1.0, kMaxTermGrowth));
   transit_ = communicator == nullptr ? TransitSummary() : communicator->take_transit_summary();
   const double move_seconds = propagation_.get_progress().move_seconds;
   if (move_seconds > 0) last_move_ = {move_seconds, previous_term_count};
@@ -250,7 +253,7 @@ uint64_t StepLoop::estimate_required_memory() const {
 void StepLoop::publish_progress(AttemptPhase phase) {
   const Progress& progress = propagation_.get_progress();
   const uint32_t rank = membership_.get_rank();
-  bool is_urgent = rank == 0 && progress.term_count >= 2 * announced_term_count_;
+  bool is_urgent = rank == 0 && progress.term_count >= std::max(2 * announced_term_count_, kMinAnnouncedTermCount);
   state_.update_report([&](AttemptReport& report) {
     is_urgent = is_urgent || report.phase != phase || report.epoch != membership_.get_plan().epoch;
     report.epoch = membership_.get_plan().epoch;
@@ -263,12 +266,15 @@ void StepLoop::publish_progress(AttemptPhase phase) {
     report.memory_bytes = budget_.get_used_bytes();
     report.required_memory_bytes = estimate_required_memory();
     report.step_seconds = step_seconds_;
+    report.step_work = progress.step_work;
+    report.remaining_work = progress.remaining_work;
     report.busy_seconds = get_element_or_zero(progress.worker_busy_seconds, rank);
     report.statistics = propagation_.get_statistics();
     if (rank != 0) report.result.reset();
     if (rank == 0) update_result(report.result ? *report.result : report.result.emplace(), propagation_.get_result());
   });
-  if (!is_urgent) return;
+  // A short run ends before the leader could act on its progress.
+  if (!is_urgent || (state_.get_order()->is_short && phase == AttemptPhase::kRunning)) return;
   announced_term_count_ = std::max<uint64_t>(progress.term_count, 1);
   context_.leader.request_heartbeat();
 }

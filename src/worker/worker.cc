@@ -53,6 +53,7 @@ WorkerReport Worker::get_report() {
       report.attempts.back().memory_bytes = attempt->get_budget()->get_used_bytes();
     }
   }
+  report.pilots = pilots_.list_reports();
   report.memory_used_bytes = context_.memory.get_used_bytes();
   report.disk_free_bytes = context_.store.get_free_bytes();
   context_.health.add_failures_to_report(report);
@@ -61,6 +62,7 @@ WorkerReport Worker::get_report() {
 
 void Worker::apply_desired_state(const DesiredState& state) {
   file_maintainer_.set_orders(state.files_to_copy, state.files_to_delete);
+  pilots_.set_orders(state.pilots);
   const std::scoped_lock lock(mutex_);
   std::map<uint64_t, std::unique_ptr<Attempt>> listed_attempts;
   for (const AttemptOrder& order : state.attempts) {

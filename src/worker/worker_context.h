@@ -18,6 +18,7 @@ struct WorkerSettings {
   std::chrono::milliseconds link_timeout{6000};
   uint64_t index_ceiling = UINT32_MAX;
   bool use_random_hash = false;
+  uint32_t thread_count = 1;
 };
 
 // The parts of WorkerSession that attempts use.

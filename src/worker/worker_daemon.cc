@@ -38,7 +38,8 @@ WorkerSettings make_settings(const WorkerOptions& options) {
           .memory_bytes = compute_attempt_memory_bytes(options.memory_bytes, options.thread_count),
           .link_timeout = std::chrono::milliseconds(static_cast<int64_t>(options.link_timeout_seconds * 1000)),
           .index_ceiling = options.index_ceiling,
-          .use_random_hash = options.use_random_hash};
+          .use_random_hash = options.use_random_hash,
+          .thread_count = options.thread_count};
 }
 
 // Lets the session exist before and after the worker, whose threads call it.

@@ -1,0 +1,65 @@
+#include "coordinator/pilots.h"
+
+#include <algorithm>
+
+#include "coordinator/work_estimates.h"
+#include "engine/work_forecaster.h"
+
+namespace paulimesh {
+namespace {
+
+constexpr size_t kPilotsPerThread = 2;  // One runs while the other's order or report is in transit.
+constexpr double kSpeedDecayFactor = 0.97;
+
+// Returns the job if it still needs the pilot.
+ActiveJob* find_job(ClusterState& state, const PilotOrder& order) {
+  const auto job = state.active_jobs.find(order.job_id);
+  const bool is_current = job != state.active_jobs.end() && job->second.record->revision == order.job_revision;
+  return is_current && !job->second.pilot && count_new_runs(job->second) > 0 ? &job->second : nullptr;
+}
+
+}  // namespace
+
+void apply_pilot_reports(ClusterState& state) {
+  for (auto& [name, worker] : state.workers) {
+    for (const PilotReport& report : std::exchange(worker.report.pilots, {})) {
+      ActiveJob* job = find_job(state, report.order);
+      if (job == nullptr) continue;
+      job->pilot = report;
+      if (report.completed_work <= 0 || report.processor_seconds <= 0) continue;
+      // Each pilot has the same weight, whatever its length.
+      const double weight = kMinForecastWork / std::max(kMinForecastWork, report.completed_work);
+      worker.pilot_work = kSpeedDecayFactor * worker.pilot_work + weight * report.completed_work;
+      worker.pilot_seconds = kSpeedDecayFactor * worker.pilot_seconds + weight * report.processor_seconds;
+    }
+    const auto is_obsolete = [&, can_run = is_usable(state, worker)](const PilotOrder& order) {
+      return !can_run || find_job(state, order) == nullptr;
+    };
+    if (std::erase_if(worker.pilots, is_obsolete) > 0) mark_worker_changed(state, worker);
+  }
+}
+
+void order_pilots(ClusterState& state) {
+  std::set<std::string_view> ordered_job_ids;
+  std::multimap<double, WorkerState*> workers;  // By pilots for each thread.
+  const auto add_worker = [&](WorkerState& worker) {
+    const double pilot_load = static_cast<double>(worker.pilots.size()) / worker.get_identity().thread_count;
+    if (pilot_load < kPilotsPerThread && is_usable(state, worker)) workers.emplace(pilot_load, &worker);
+  };
+  for (auto& [name, worker] : state.workers) {
+    for (const PilotOrder& order : worker.pilots) ordered_job_ids.insert(order.job_id);
+    add_worker(worker);
+  }
+  for (auto& [job_id, job] : state.active_jobs) {
+    if (workers.empty()) return;
+    // A job file that is too large for etcd takes longer to parse and compile than a pilot may.
+    if (job.pilot || count_new_runs(job) == 0 || !is_inline(job.record->input) || ordered_job_ids.contains(job_id))
+      continue;
+    WorkerState& worker = *workers.extract(workers.begin()).mapped();
+    worker.pilots.insert({job_id, job.record->revision});
+    mark_worker_changed(state, worker);
+    add_worker(worker);
+  }
+}
+
+}  // namespace paulimesh

@@ -1,0 +1,125 @@
+#include "coordinator/preemption.h"
+
+#include <algorithm>
+
+#include "coordinator/work_estimates.h"
+
+namespace paulimesh {
+namespace {
+
+// While runs end more often than this, the user with the least usage gets a thread soon without any of this file.
+constexpr double kExtraRunDelaySeconds = 0.1;
+constexpr double kSuspensionDelaySeconds = 1;
+constexpr double kMinTimeSliceSeconds = 3;
+constexpr double kMinRemainingSeconds = 5;  // A run that ends sooner is suspended only for a light user.
+constexpr double kUsageMargin = 1.25;
+constexpr double kLightUsage = 0.1;
+constexpr double kTinyJobWork = 0.15;  // Such a job delays the others on a full worker less than it would wait.
+
+class Preemptor {
+ public:
+  Preemptor(ClusterState& state, ClusterLoad& load, ThreadLedger& ledger)
+      : state_(state), load_(load), ledger_(ledger), attempts_(ledger.list_attempts()) {}
+
+  // Serves the user's first job that lacks a thread.
+  void serve_user(UserAccount& user) {
+    for (ActiveJob* job : user.jobs) {
+      for (auto& [run_index, run] : job->runs) {
+        if (run.attempt_id != 0 && free_thread(*job, run)) return;
+      }
+      if (ledger_.find_next_run(*job)) return start_run(user, *job);
+    }
+  }
+
+ private:
+  static bool is_light(const UserAccount& user) { return user.get_usage() < kLightUsage; }
+
+  [[nodiscard]] bool has_waited(double seconds) const { return state_.now >= state_.fair_start_at + seconds; }
+
+  bool is_outranked(const RunningAttempt& running, const ActiveJob& job) {
+    const UserAccount& user = ledger_.get_user(job);
+    const UserAccount& owner = ledger_.get_user(*running.job);
+    if (&owner == &user) return running.job->record->priority < job.record->priority;
+    return user.get_usage() + (user.thread_count == 0 ? 1 : kUsageMargin) < owner.get_usage();
+  }
+
+  bool may_suspend(const RunningAttempt& running, const ActiveJob& job) {
+    const ActiveAttempt& attempt = *running.attempt;
+    if (attempt.is_critical || state_.now < attempt.started_at + kMinTimeSliceSeconds || !is_outranked(running, job) ||
+        !is_steady(attempt)) {
+      return false;
+    }
+    const UserAccount& user = ledger_.get_user(job);
+    const UserAccount& owner = ledger_.get_user(*running.job);
+    if (&owner != &user && !has_waited(kSuspensionDelaySeconds)) return false;
+    if (is_light(user)) return true;
+    // Without a higher priority, the margin in runs keeps two users from suspending each other's runs in turn.
+    return (running.job->record->priority < job.record->priority || owner.run_count > user.thread_count + 1) &&
+           (running.run->progress.step_seconds == 0 || get_remaining_seconds(*running.run) > kMinRemainingSeconds);
+  }
+
+  // Keeps in `victim` the run with the lowest priority, and then with the smallest checkpoint.
+  void consider_victim(const RunningAttempt& running, const ActiveJob& job, std::optional<RunningAttempt>& victim) {
+    const auto get_rank = [](const RunningAttempt& item) {
+      return std::pair(item.job->record->priority, item.run->progress.term_count);
+    };
+    if ((!victim || get_rank(running) < get_rank(*victim)) && may_suspend(running, job)) victim = running;
+  }
+
+  void suspend_run(const RunningAttempt& victim) {
+    suspend_attempt(state_, *victim.attempt, "for another job's turn");
+    victim.run->awaits_turn = true;
+    UserAccount& owner = ledger_.get_user(*victim.job);
+    --owner.thread_count;
+    --owner.run_count;
+  }
+
+  // Suspends a run on the worker of `run`, if `run` could use its thread. The next pass assigns that thread.
+  bool free_thread(const ActiveJob& job, const ActiveRun& run) {
+    const ActiveAttempt& attempt = state_.attempts.at(run.attempt_id);
+    if (attempt.members.size() != 1 || ledger_.get_thread_count(attempt) + 1 > get_efficient_thread_count(run) ||
+        !is_steady(attempt) || get_remaining_seconds(run) < kMinRemainingSeconds) {
+      return false;
+    }
+    std::optional<RunningAttempt> victim;
+    for (const auto& [running, member] : load_.get_load(attempt.members.front().worker).members)
+      consider_victim(running, job, victim);
+    if (victim) suspend_run(*victim);
+    return victim.has_value();
+  }
+
+  void start_run(const UserAccount& user, ActiveJob& job) {
+    const bool is_tiny = has_forecast(job) && estimate_job_work(job) < kTinyJobWork;
+    if (is_tiny && user.thread_count == 0 && ledger_.start_next_run(job, 2)) return;
+    const bool is_turn_overdue = user.thread_count == 0 && has_waited(kExtraRunDelaySeconds);
+    const bool has_priority = job.runs.empty() && job.record->priority > user.jobs.back()->record->priority;
+    const auto justifies_extra_run = [&](const RunningAttempt& running) {
+      return (running.job->record->user == job.record->user ? has_priority : is_turn_overdue) &&
+             is_outranked(running, job);
+    };
+    if ((is_turn_overdue || has_priority) && std::ranges::any_of(attempts_, justifies_extra_run) &&
+        ledger_.start_next_run(job, 1)) {
+      return;
+    }
+    if (job.wait_reason == WaitReason::kMemory || state_.now < job.waiting_since + kSuspensionDelaySeconds) return;
+    std::optional<RunningAttempt> victim;
+    for (const RunningAttempt& running : attempts_) consider_victim(running, job, victim);
+    // The new run does not wait for the victim's save.
+    if (victim && ledger_.start_next_run(job, 2 + static_cast<int32_t>(is_light(user)))) suspend_run(*victim);
+  }
+
+  ClusterState& state_;
+  ClusterLoad& load_;
+  ThreadLedger& ledger_;
+  std::vector<RunningAttempt> attempts_;
+};
+
+}  // namespace
+
+void preempt_runs(ClusterState& state, ClusterLoad& load, ThreadLedger& ledger,
+                  const std::vector<UserAccount*>& users) {
+  Preemptor preemptor(state, load, ledger);
+  for (UserAccount* user : users) preemptor.serve_user(*user);
+}
+
+}  // namespace paulimesh

@@ -1,0 +1,46 @@
+#pragma once
+
+// Work is measured in nominal seconds of one thread. It follows from counts, so it is equal on every machine.
+
+#include <cstdint>
+#include <vector>
+
+#include "compiler/program.h"
+#include "engine/run_result.h"
+
+namespace paulimesh {
+
+// Forecasts from less work than this are unreliable.
+inline constexpr double kMinForecastWork = 0.02;
+
+// Returns the work of a run that has completed `step_count` steps with `statistics`.
+double compute_work(const RunStatistics& statistics, uint64_t step_count);
+
+// Extrapolates a run's work from its steps so far. The error is typically a factor of 2; see journal/night-batch.md.
+class WorkForecaster {
+ public:
+  explicit WorkForecaster(const Program& program);
+
+  // Step `step_index` took `work`, and changed the term count from `previous_term_count` to `term_count`.
+  void record_step(uint64_t step_index, uint64_t previous_term_count, uint64_t term_count, double work);
+  // Returns 0 before the first recorded step.
+  [[nodiscard]] double forecast_remaining_work() const;
+
+ private:
+  struct Sample {
+    double position = 0;  // Steps completed in the pass.
+    double term_count = 1;
+  };
+
+  [[nodiscard]] double forecast_forward_work() const;
+
+  uint64_t pass_step_count_;
+  uint64_t pass_count_;
+  double saturation_term_count_;
+  uint64_t next_step_index_ = 0;
+  std::vector<Sample> samples_;  // Of the present forward pass.
+  double step_work_ = 0;
+  double forward_work_ = 0;  // Of the recorded steps of the latest forward pass.
+};
+
+}  // namespace paulimesh
