@@ -1,7 +1,6 @@
 #include "engine/distributed/ownership.h"
 
 #include <algorithm>
-#include <set>
 
 #include "engine/support/bytes.h"
 
@@ -42,17 +41,19 @@ bool Ownership::is_crossing(Label gate_label) {
   return *result;
 }
 
-const std::vector<uint16_t>& Ownership::get_neighbors(Label gate_label, uint32_t rank) {
+const std::vector<uint16_t>& Ownership::get_neighbors(Label gate_label, uint32_t rank, uint32_t worker_count) {
   const auto [entry, is_new] = neighbors_.try_emplace({gate_label, rank});
-  if (is_new) {
-    std::set<uint16_t> owners;
-    for (uint32_t label = 0; label < kLabelCount; ++label) {
-      const uint16_t owner = owner_of_label_[label ^ gate_label];
-      if (owner_of_label_[label] == rank && owner != rank) owners.insert(owner);
-    }
-    entry->second.assign(owners.begin(), owners.end());
+  if (!is_new) return entry->second;
+  std::vector<bool> is_known(worker_count);
+  is_known[rank] = true;
+  std::vector<uint16_t>& neighbors = entry->second;
+  for (uint32_t label = 0; label < kLabelCount && neighbors.size() + 1 < worker_count; ++label) {
+    const uint16_t owner = owner_of_label_[label] == rank ? owner_of_label_[label ^ gate_label] : rank;
+    if (is_known[owner]) continue;
+    is_known[owner] = true;
+    neighbors.push_back(owner);
   }
-  return entry->second;
+  return neighbors;
 }
 
 std::optional<RoundRouting> Ownership::route_gates(const RoundTable& round, GateRange gates, uint32_t rank,
@@ -63,7 +64,7 @@ std::optional<RoundRouting> Ownership::route_gates(const RoundTable& round, Gate
     const Label label = routing.gate_labels.emplace_back(map_.get_label(round.gates[index].source->generator));
     if (index < gates.begin || index >= gates.end || !is_crossing(label)) continue;
     routing.crossing_gates[index / 64] |= uint64_t{1} << (index % 64);
-    for (const uint16_t neighbor : get_neighbors(label, rank)) routing.neighbors[neighbor] = true;
+    for (const uint16_t neighbor : get_neighbors(label, rank, worker_count)) routing.neighbors[neighbor] = true;
     has_crossing_gate = true;
   }
   return has_crossing_gate ? std::optional(std::move(routing)) : std::nullopt;

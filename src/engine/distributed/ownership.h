@@ -31,7 +31,7 @@ class Ownership {
  private:
   bool is_crossing(Label gate_label);
   // Returns the other owners of the labels to which the gate maps those of `rank`. The relation is symmetric.
-  const std::vector<uint16_t>& get_neighbors(Label gate_label, uint32_t rank);
+  const std::vector<uint16_t>& get_neighbors(Label gate_label, uint32_t rank, uint32_t worker_count);
 
   PartitionMap map_;
   LinearTable<Label> labels_;

@@ -85,6 +85,7 @@ class CrossingKernel : LaneKernel<kColumnCount> {
       if (section == lane_.input.end() || section->peer != peer) throw_count_mismatch();
       BitReader reader(section++->bytes);
       for (uint32_t request = 0; request < request_count; ++request, ++term) {
+        if (lane_.waiting.end() - term > kPrefetchDistance) this->prefetch_active_term(term[kPrefetchDistance]);
         const uint64_t status = reader.read_bits(kStatusWidth);
         batch_.pairs.target.set_columns(count, read_values(reply_codec_, (status & kValueFollows) != 0, reader).data());
         sources[count] = *term;
@@ -100,6 +101,7 @@ class CrossingKernel : LaneKernel<kColumnCount> {
 
  private:
   static constexpr size_t kMaxValueBytes = kColumnCount * CoefficientCodec::kMaxBytes;
+  static constexpr ptrdiff_t kPrefetchDistance = 16;
   static constexpr uint32_t kStatusWidth = 2;
   // Status 0 means that the target is absent.
   static constexpr uint32_t kValueFollows = 1;

@@ -41,6 +41,13 @@ class LaneKernel {
 
   [[nodiscard]] const GateTable& get_gate(GateItem item) const { return gates_[item & kGateIndexMask]; }
 
+  // Between two sub-rounds of a crossing lane, the other lanes evict its data from the cache.
+  PAULIMESH_INLINE void prefetch_active_term(const ActiveTerm& term) const {
+    __builtin_prefetch(term.columns, 1);
+    __builtin_prefetch(lane_.items.data() + term.item_index);
+    if (!lane_.attenuation_changes.empty()) __builtin_prefetch(lane_.attenuation_changes.data() + term.item_index);
+  }
+
   // Copies the running terms that pass the branch test of their next gate to Workspace::sources, and keeps those that
   // remain active after that gate.
   void select_sources() {
@@ -58,6 +65,10 @@ class LaneKernel {
     for (size_t first = 0; first < running.size(); first += kPairBatchSize) {
       const size_t count = std::min(kPairBatchSize, running.size() - first);
       ActiveTerm* terms = &lane_.running[first];
+      if (context_.routing != nullptr) {
+        for (size_t index = first + count; index < std::min(first + count + kPairBatchSize, running.size()); ++index)
+          prefetch_active_term(running[index]);
+      }
       for (size_t index = 0; index < count; ++index) {
         const GateItem item = items[terms[index].item_index];
         magnitudes[index] = get_magnitude<kColumnCount>(terms[index].columns);

@@ -15,6 +15,8 @@ namespace paulimesh {
 // A sparse key is its number of fields and their Elias-Fano code: the low bits of each field, and then one set bit for
 // each field, at its index plus the distance of its high bits from their maximum. A count of 0 is followed by the
 // words of a long key. A dense key is its number of bytes less one, and those bytes.
+//
+// The methods are inlined so that they use the instruction set of the calling kernel.
 class KeyCodec {
  public:
   explicit KeyCodec(const KeyFormat& format)
@@ -25,7 +27,7 @@ class KeyCodec {
 
   [[nodiscard]] size_t get_max_bytes() const { return 1 + std::max(get_long_bytes(), sizeof(PackedKey)); }
 
-  void write_key(const PackedKey& key, BitWriter& writer) const {
+  [[gnu::always_inline]] void write_key(const PackedKey& key, BitWriter& writer) const {
     if (format_.is_long(key)) [[unlikely]] {
       writer.write_bits(0, kCountWidth);
       for (uint32_t word = 0; word < format_.get_word_count(kLongClass); ++word)
@@ -45,16 +47,21 @@ class KeyCodec {
     const uint32_t field_count = (key_width + field_width_ - 1) / field_width_;
     writer.write_bits(field_count, kCountWidth);
     uint64_t markers = 0;
-    for (uint32_t index = 0; index < field_count; ++index) {
-      const uint64_t field = reader.read_bits(field_width_);
-      writer.write_bits(field & ((1U << low_width_) - 1), low_width_);
-      markers |= uint64_t{1} << (index + max_high_bits_ - (field >> low_width_));
+    for (uint32_t first = 0; first < field_count; first += kGroupSize) {
+      const uint64_t fields = reader.read_bits(kGroupSize * field_width_);
+      uint64_t low_bits = 0;
+      for (uint32_t index = 0; index < kGroupSize; ++index) {
+        const uint64_t field = fields >> index * field_width_ & ((1U << field_width_) - 1);
+        low_bits |= (field & ((1U << low_width_) - 1)) << index * low_width_;
+        markers |= static_cast<uint64_t>(field != 0) << (first + index + max_high_bits_ - (field >> low_width_));
+      }
+      writer.write_bits(low_bits, std::min(kGroupSize, field_count - first) * low_width_);
     }
     writer.write_bits(markers, std::bit_width(markers));
   }
 
   // The words of a long key are allocated from `long_keys`.
-  PackedKey read_key(BitReader& reader, std::pmr::memory_resource& long_keys) const {
+  [[gnu::always_inline]] PackedKey read_key(BitReader& reader, std::pmr::memory_resource& long_keys) const {
     const auto count = static_cast<uint32_t>(reader.read_bits(kCountWidth));
     PaddedKey padded{};
     BitWriter writer(reinterpret_cast<char*>(&padded));
@@ -83,6 +90,7 @@ class KeyCodec {
   static constexpr uint32_t kCountWidth = 5;
   // With at most 25 fields, the markers then fit kMaxBitFieldWidth.
   static constexpr uint32_t kHighWidth = 5;
+  static constexpr uint32_t kGroupSize = 4;  // Fields that fit kMaxBitFieldWidth.
 
   struct PaddedKey {
     PackedKey key;
