@@ -1,6 +1,8 @@
 #include "circuit/pauli_sum.h"
 
 #include <algorithm>
+#include <tuple>
+#include <utility>
 
 namespace paulimesh {
 namespace {
@@ -15,14 +17,29 @@ SparsePauli make_jordan_wigner_string(uint32_t first, uint32_t second, Pauli low
   return factors;
 }
 
+// Returns the first four factors as a number whose order is that of the strings.
+uint64_t pack_prefix(const SparsePauli& pauli) {
+  static_assert(kMaxQubitCount <= 1 << 14);
+  uint64_t prefix = 0;
+  for (size_t index = 0; index < std::min<size_t>(pauli.size(), 4); ++index)
+    prefix |= (uint64_t{pauli[index].qubit} << 2 | static_cast<uint64_t>(pauli[index].pauli)) << (48 - 16 * index);
+  return prefix;
+}
+
 }  // namespace
 
 PauliSum merge_terms(PauliSum sum) {
-  // A stable sort adds the coefficients of a repeated string in file order.
-  std::ranges::stable_sort(sum, {}, &ObservableTerm::pauli);
+  // Most comparisons read only the prefixes. The index adds the coefficients of a repeated string in file order.
+  std::vector<std::pair<uint64_t, size_t>> order(sum.size());
+  for (size_t index = 0; index < sum.size(); ++index) order[index] = {pack_prefix(sum[index].pauli), index};
+  std::ranges::sort(order, [&](const auto& left, const auto& right) {
+    return std::tie(left.first, sum[left.second].pauli, left.second) <
+           std::tie(right.first, sum[right.second].pauli, right.second);
+  });
   PauliSum merged;
   merged.reserve(sum.size());
-  for (ObservableTerm& term : sum) {
+  for (const auto& [prefix, index] : order) {
+    ObservableTerm& term = sum[index];
     if (!merged.empty() && merged.back().pauli == term.pauli) {
       merged.back().coefficient += term.coefficient;
     } else {
