@@ -77,7 +77,7 @@ class KeyKernel {
       return static_cast<uint32_t>(end - rows);
     }
     if (format_.is_sparse()) {
-      store_value(rows, codec_.unpack_fields({words, size_class}));
+      codec_.unpack_fields({words, size_class}).store_parts(rows);
       return format_.get_max_length(size_class);
     }
     uint16_t* end = append_dense_rows(words, 0, rows);
@@ -92,7 +92,7 @@ class KeyKernel {
     const auto [words, size_class] = key;
     uint32_t count = 0;
     if (format_.is_sparse() && size_class != kLongClass) {
-      const auto fields = load_value<Fields>(rows);
+      const auto fields = Fields::load_parts(rows);
       count = algebra == Algebra::kMajorana ? count_fields(fields) : count_qubit_pairs(fields);
     } else {
       for (const uint64_t word : std::span(words, format_.get_word_count(size_class))) {

@@ -58,6 +58,20 @@ inline constexpr size_t kFieldPartCount = 32 / kFieldsPerPart;
 // The fields of a sparse key, widened to 16 bits. The last one is always zero.
 struct Fields {
   FieldPart parts[kFieldPartCount];  // NOLINT(modernize-avoid-c-arrays): std::array would drop the vector attribute.
+
+  // GCC copies a whole structure in 16-byte pieces, and a wider load of those waits until they are in the cache.
+  static PAULIMESH_INLINE Fields load_parts(const uint16_t* values) {
+    Fields fields;
+#pragma GCC unroll 4
+    for (size_t part = 0; part < kFieldPartCount; ++part)
+      fields.parts[part] = load_value<FieldPart>(values + part * kFieldsPerPart);
+    return fields;
+  }
+  PAULIMESH_INLINE void store_parts(void* values) const {
+#pragma GCC unroll 4
+    for (size_t part = 0; part < kFieldPartCount; ++part)
+      store_value(static_cast<char*>(values) + part * kVectorBytes, parts[part]);
+  }
 };
 
 // Extracts Fields from the packed form, in which each group of four fields starts at a byte boundary.
