@@ -96,9 +96,9 @@ def format_statement(gate: Json) -> str:
 
 def unroll_to_qasm(job: Json) -> Json:
     """Return the job with all repetitions in one OpenQASM program. Its rotations have names there."""
-    header = ["OPENQASM 2.0;", 'include "qelib1.inc";', f"qreg q[{MODE_COUNT}];"]
+    header = ["OPENQASM 2.0;", 'include "qelib1.inc";', f"qreg q[{job['qubits']}];"]
     statements = [format_statement(gate) for layer in job["circuit"]["layers"] for gate in layer]
-    return job | {"circuit": {"qasm_source": "\n".join(header + statements * STEP_COUNT)}}
+    return job | {"circuit": {"qasm_source": "\n".join(header + statements * job["circuit"]["repeat"])}}
 
 
 def build_variants() -> dict[str, Json]:

@@ -1,7 +1,6 @@
-"""Time pairs of configurations on one machine alternately, and print their medians, ranges and ratio."""
+"""Time configurations on one machine alternately, and print their medians, ranges and ratios."""
 
 import argparse
-import contextlib
 import json
 import os
 import statistics
@@ -9,16 +8,21 @@ import subprocess
 import sys
 import tempfile
 import time
-from collections.abc import Callable, Iterator
+from collections.abc import Callable
+from contextlib import AbstractContextManager
 from pathlib import Path
 
 from benchmarks.circuits import Json
 from benchmarks.compare import DEFAULT_BINARY
+from benchmarks.feature_jobs import build_feature_jobs
+from benchmarks.local_cluster import LocalCluster, run_local_cluster
+from benchmarks.standard_jobs import build_hubbard
 from benchmarks.workloads import build_job
 
 # Runs a job and returns its wall time in seconds and its result.
 Variant = Callable[[], tuple[float, Json]]
-SMALL_JOB_CUTOFF = 7e-4  # `hubbard` then peaks near 1e4 terms.
+Runs = list[tuple[float, Json]]
+PROCESSOR_COUNT = len(os.sched_getaffinity(0))
 
 
 def make_variant(directory: Path, job: Json, *command: str, instruction_set: str = "") -> Variant:
@@ -34,11 +38,21 @@ def make_variant(directory: Path, job: Json, *command: str, instruction_set: str
     return run_job
 
 
-def print_comparison(variants: dict[str, Variant], repeat_count: int) -> None:
-    runs: dict[str, list[tuple[float, Json]]] = {name: [] for name in variants}
+def run_alternately(variants: dict[str, Variant], repeat_count: int) -> dict[str, Runs]:
+    runs: dict[str, Runs] = {name: [] for name in variants}
     for _ in range(repeat_count):
         for name, run_job in variants.items():
             runs[name].append(run_job())
+    return runs
+
+
+def format_seconds(runs: Runs) -> str:
+    times = [seconds for seconds, _ in runs]
+    return f"{statistics.median(times):.3g} ({min(times):.3g}-{max(times):.3g})"
+
+
+def print_comparison(variants: dict[str, Variant], repeat_count: int) -> None:
+    runs = run_alternately(variants, repeat_count)
     first_median = statistics.median(seconds for seconds, _ in next(iter(runs.values())))
     for name, measurements in runs.items():
         times = [seconds for seconds, _ in measurements]
@@ -46,7 +60,7 @@ def print_comparison(variants: dict[str, Variant], repeat_count: int) -> None:
         counts = result["statistics"]
         work = counts["branch_count"] + counts["swept_term_count"]
         print(
-            f"{name}: {statistics.median(times):.3g} s ({min(times):.3g}-{max(times):.3g}), "
+            f"{name}: {format_seconds(measurements)} s, "
             f"{statistics.median(times) / first_median:.2f}x, {counts['peak_term_count']:.3g} terms, "
             f"{counts['peak_memory_bytes'] / 1e6:.0f} MB, {counts['branch_count']:.3g} branches, "
             f"{statistics.median(times) / work * 1e9:.2f} ns per branch or swept term, "
@@ -55,32 +69,53 @@ def print_comparison(variants: dict[str, Variant], repeat_count: int) -> None:
         )
 
 
-@contextlib.contextmanager
-def start_cluster(directory: Path) -> Iterator[tuple[str, ...]]:
-    """Yield the submit command of a cluster with two workers: one computes, and the other holds checkpoint copies."""
-    arguments = ["--directory", str(directory / "cluster")]
-    up_command = [str(DEFAULT_BINARY), "cluster", "up", *arguments, "--workers=2"]
-    subprocess.run([*up_command, f"--threads={len(os.sched_getaffinity(0))}"], check=True, capture_output=True)
-    try:
-        yield ("submit", "--wait", "--json", "--cluster", str(directory / "cluster/cluster.json"))
-    finally:
-        subprocess.run([DEFAULT_BINARY, "cluster", "down", *arguments], check=True, capture_output=True)
+def start_cluster(worker_count: int) -> AbstractContextManager[LocalCluster]:
+    """`worker_count` workers share the processors. A single one gets a partner that holds checkpoint copies."""
+    thread_count = max(PROCESSOR_COUNT // worker_count, 1)
+    return run_local_cluster(DEFAULT_BINARY, f"--workers={max(worker_count, 2)}", f"--threads={thread_count}")
+
+
+def make_cluster_variant(directory: Path, job: Json, cluster: LocalCluster, worker_count: int) -> Variant:
+    command = ("submit", "--wait", "--json", "--quiet", "--cluster", str(cluster.config_path))
+    return make_variant(directory, job | {"resources": {"workers": worker_count}}, *command)
 
 
 def compare_instruction_sets(directory: Path, repeat_count: int) -> None:
+    # paulimesh falls back to a lower set that the processor has, which would be reported under the wrong name.
+    flags = Path("/proc/cpuinfo").read_text().split()
+    required_flags = {"avx512": "avx512_vbmi2", "avx2": "avx2", "baseline": "sse2"}
+    names = [name for name, flag in required_flags.items() if flag in flags]
     job = build_job("hubbard", 2e-5)
-    names = ("avx512", "avx2", "baseline")
     print_comparison({name: make_variant(directory, job, instruction_set=name) for name in names}, repeat_count)
 
 
-def compare_cluster(directory: Path, repeat_count: int) -> None:
-    with start_cluster(directory) as submit_command:
-        for name, job in (("small", build_job("hubbard", SMALL_JOB_CUTOFF)), ("hubbard", build_job("hubbard"))):
-            variants = {
-                f"{name} run": make_variant(directory, job),
-                f"{name} on one worker": make_variant(directory, {**job, "resources": {"workers": 1}}, *submit_command),
-            }
-            print_comparison(variants, repeat_count)
+def compare_features(directory: Path, repeat_count: int) -> None:
+    """Print a Markdown table of seconds. All paths must give the same points."""
+    print("| job | terms | run | one worker | four workers |\n|---|---|---|---|---|")
+    with start_cluster(1) as first_cluster, start_cluster(4) as second_cluster:
+        for is_small in (True, False):
+            for name, job in build_feature_jobs(is_small).items():
+                variants = {
+                    "run": make_variant(directory, job),
+                    "one": make_cluster_variant(directory, job, first_cluster, 1),
+                    "four": make_cluster_variant(directory, job, second_cluster, 4),
+                }
+                runs = run_alternately(variants, repeat_count).values()
+                first, *others = (result for path_runs in runs for _, result in path_runs)
+                if any(result["points"] != first["points"] for result in others):
+                    sys.exit(f"{name}: points differ between runs")
+                cells = [f"`{name}`", f"{first['statistics']['peak_term_count']:.2g}", *map(format_seconds, runs)]
+                print("| " + " | ".join(cells) + " |", flush=True)
+
+
+def compare_long_job(directory: Path, repeat_count: int) -> None:
+    """The job takes over two minutes on 32 processors, so that a worker saves default checkpoints. It needs 15 GB."""
+    job = build_hubbard(220) | {"truncation": {"cutoff": 4e-6}}
+    with start_cluster(1) as cluster:
+        variants = {"run": make_variant(directory, job), "one worker": make_cluster_variant(directory, job, cluster, 1)}
+        print_comparison(variants, repeat_count)
+        logs = "".join(Path(process["log_file"]).read_text() for process in cluster.read_config()["processes"])
+        print(f"{logs.count('checkpoint_committed')} checkpoints in {repeat_count} runs")
 
 
 def compare_busy_core(directory: Path, repeat_count: int) -> None:
@@ -124,7 +159,8 @@ def compare_sizes(directory: Path, repeat_count: int) -> None:
 
 COMPARISONS = {
     "instruction_sets": compare_instruction_sets,
-    "cluster": compare_cluster,
+    "features": compare_features,
+    "long_job": compare_long_job,
     "busy_core": compare_busy_core,
     "gradient": compare_gradient,
     "sizes": compare_sizes,
