@@ -110,7 +110,7 @@ def compare_features(directory: Path, repeat_count: int) -> None:
 
 def compare_long_job(directory: Path, repeat_count: int) -> None:
     """The job takes over two minutes on 32 processors, so that a worker saves default checkpoints. It needs 15 GB."""
-    job = build_hubbard(220) | {"truncation": {"cutoff": 4e-6}}
+    job = build_hubbard(320, time_step=0.00625) | {"truncation": {"cutoff": 1.2e-6}}
     with start_cluster(1) as cluster:
         variants = {"run": make_variant(directory, job), "one worker": make_cluster_variant(directory, job, cluster, 1)}
         print_comparison(variants, repeat_count)
