@@ -50,3 +50,20 @@ An 8x8 Hubbard circuit of 8,192 rotations at cutoff 1e-5, 4 threads, wall time:
 
 The added angles are of order 1 (0.537, 0.650, 0.777), not rounding errors, so a wider Clifford tolerance would not help.
 Undoing them needs a resynthesis of two-qubit blocks, which would also change the specified gate order. It was not built.
+
+A second look, on three steps of a 4x4 lattice with Qiskit 2.6.3 and `rz sx x cx`: level 1 leaves 336 rotations after
+the Clifford gates are removed, and levels 2 and 3 leave 400, of which 64 have large angles. Merging equal generators
+across the rotations that commute with them removed none. The pattern is Z(-a), YY(t), XX(t), Z(a): a phase that
+commutes with the sum of the two hopping rotations only together with the same phase on the other qubit, which Qiskit
+has merged into neighboring blocks. No rule on single rotations sees that.
+
+A design that would work, as an opt-in field, since it changes `points`:
+
+1. Keep an SU(2) frame for each qubit beside the Clifford tableau, and absorb every single-qubit gate into it.
+2. For each maximal two-qubit block, multiply out its 4x4 unitary in the incoming frames, and choose the outgoing frames
+   from its KAK decomposition so that the rest is XX, YY and ZZ rotations. Where the decomposition is degenerate, choose
+   the frames closest to Clifford gates.
+3. Emit a frame as rotations only where it is not a Clifford gate within 1e-12.
+
+The decomposition needs an eigenvalue routine and an arctangent that give the same bits on every machine. Until then the
+documentation recommends level 0 or 1.

@@ -28,3 +28,16 @@ than cut in file order, because Qiskit writes gates in a topological order that 
 
 Longer generators and denser bases raised the `cx` times to 0.92, 0.94 and 1.9 s, under a load of 33. The ZZ circuit on
 4,096 qubits took 2.5 s in that run, over the target.
+
+## Tiles in the scheduler
+
+I had blamed the dense `Basis`. A profile of `compile_benchmark` showed 26% in the scheduler and 7% in the inference of
+the Jordan-Wigner order, nearly all of it at 4,096 qubits.
+
+- A round's bit matrix had a row for every qubit for each 64 strings, 64 KB that were cleared and then scanned with a
+  cache miss each. It now stores only the tiles of 64 qubits that those strings act on.
+- The inference read its 8 million variables by columns, from two arrays. It now reads one array in order.
+
+Together, under a load of about 12, they took the 4,096-qubit circuits from 2.21 to 1.03 s (`cx`) and from 2.19 to
+0.87 s (ZZ); in the profile the scheduler lost about two thirds of its time and the inference a third. My first version
+of the tiles had no early exit, which would have been quadratic for two large rounds of random pairs.

@@ -12,7 +12,8 @@ cores in another prototype, against 27 s. A paper estimate of 25 ns per branch h
 - **Messages between threads.** About 56 more bytes cross cores for each branch, and ownership is static, so one
   descheduled thread stalls 10,000 barriers. Not built.
 - **Slots inside the hash table.** One random access instead of two, but terms move when the table grows, which
-  invalidates the lists of active terms, and the load factor multiplies the 24 bytes.
+  invalidates the lists of active terms, and the load factor multiplies the 24 bytes. Built later: see
+  [table-layout.md](table-layout.md).
 - **BCH syndromes as keys.** Linear and as short as sorted indices, so a product is one XOR. The fold needs the indices,
   and decoding takes microseconds.
 - **Stale index entries after pruning.** Saves a random access for each removal, but a reader could match a half-written
