@@ -146,10 +146,9 @@ void StepRunner::verify_terms() {
   // The traffic of moving terms is no propagation traffic.
   terms_.workers.take_sent_bytes();
   terms_.workers.take_exchange_count();
-  const std::vector<double> busy_seconds = progress_.worker_busy_seconds;
   fold_terms({*terms_.table, window, kNoCutoff, nullptr, 1, std::nullopt}, false);
-  progress_.worker_busy_seconds = busy_seconds;
-  progress_.worker_busy_seconds.resize(terms_.workers.get_size());
+  // This fold is no step, and a worker that has just joined does not know the times of the last one.
+  progress_.worker_busy_seconds.assign(terms_.workers.get_size(), 0);
 }
 
 std::vector<FixedPoint> StepRunner::fold_terms(const FoldContext& context, bool precedes_rounds) {

@@ -82,6 +82,17 @@ TEST_F(BalanceTest, ALargeOperatorMovesLittleMoreThanTheTermsOfALeavingWorker) {
   expect_identical_results(cluster.finish_run(), expected_);
 }
 
+// Each worker decides from its own Progress whether terms move, so a difference would break the lock-step.
+TEST_F(BalanceTest, AJoiningWorkerHasTheProgressOfTheOthers) {
+  ThreadCluster cluster(program_, make_cluster_options(2));
+  cluster.advance_steps(kPlannedStepCount);
+  cluster.add_workers(1);
+  const Progress& progress = cluster.get_worker(0).get_progress();
+  const Progress& joined_progress = cluster.get_worker(2).get_progress();
+  EXPECT_EQ(joined_progress.worker_term_counts, progress.worker_term_counts);
+  EXPECT_EQ(joined_progress.worker_busy_seconds, progress.worker_busy_seconds);
+}
+
 TEST(PlannedGradientTest, LargeAnglesCliffordGatesAndBackwardPassGiveTheSameBits) {
   RandomJobOptions options;
   options.qubit_count = 10;
