@@ -13,17 +13,27 @@ namespace paulimesh {
 namespace {
 
 constexpr uint32_t kMinWindowBytes = 256 << 10;
-constexpr uint32_t kMaxWindowBytes = 16 << 20;
 // A longer round trip gets the window that this rate needs.
 constexpr uint64_t kMinBytesPerMicrosecond = 20;
+
+// Linux silently caps SO_RCVBUF at net.core.rmem_max, 208 KiB by default, and reports twice the value that it accepted.
+uint64_t probe_max_window_bytes() {
+  const FileDescriptor probe(socket(AF_INET, SOCK_STREAM | SOCK_CLOEXEC, 0));
+  int byte_count = 16 << 20;
+  socklen_t size = sizeof(byte_count);
+  setsockopt(probe.get_value(), SOL_SOCKET, SO_RCVBUF, &byte_count, size);
+  return getsockopt(probe.get_value(), SOL_SOCKET, SO_RCVBUF, &byte_count, &size) == 0 ? byte_count / 2 : 0;
+}
 
 // The window only affects speed, so errors are ignored.
 void limit_receive_window(const Connection& connection) {
   tcp_info information{};
   socklen_t size = sizeof(information);
   getsockopt(connection.get_descriptor(), IPPROTO_TCP, TCP_INFO, &information, &size);
-  const auto window_bytes = static_cast<int>(
-      std::clamp<uint64_t>(information.tcpi_rtt * kMinBytesPerMicrosecond, kMinWindowBytes, kMaxWindowBytes));
+  const uint64_t required_bytes = information.tcpi_rtt * kMinBytesPerMicrosecond;
+  // SO_RCVBUF ends the kernel's tuning of the window, which that cap does not apply to.
+  if (required_bytes > probe_max_window_bytes()) return;
+  const auto window_bytes = static_cast<int>(std::max<uint64_t>(required_bytes, kMinWindowBytes));
   setsockopt(connection.get_descriptor(), SOL_SOCKET, SO_RCVBUF, &window_bytes, sizeof(window_bytes));
 }
 
