@@ -17,7 +17,7 @@ from pathlib import Path
 
 from api_session import ACTIVE_STATES
 
-JOB_OPERATIONS = ("submit", "status", "result", "progress", "cancel", "resume")
+JOB_OPERATIONS = ("submit", "status", "result", "progress", "cancel", "resume", "priority", "extend", "export")
 NORM_TOLERANCE = 1e-9
 
 
@@ -50,13 +50,15 @@ def select_events(events, operation):
 
 
 def group_jobs(events):
+    """An extended job has another reference, so it gets a second JobHistory."""
     references = {event["variant"]: event for event in select_events(events, "reference")}
     jobs = {}
     for event in events:
         if event["operation"] in JOB_OPERATIONS:
-            if event["name"] not in jobs:
-                jobs[event["name"]] = JobHistory(event["name"], references[event["variant"]])
-            jobs[event["name"]].events.append(event)
+            key = event["name"], event.get("is_extended", False)
+            if key not in jobs:
+                jobs[key] = JobHistory(event["name"], references[event["variant"]])
+            jobs[key].events.append(event)
     return list(jobs.values())
 
 
@@ -181,6 +183,24 @@ def check_final_states(job):
             yield event, "refused after an acknowledged resume"
 
 
+def check_priorities(job):
+    """An acknowledged priority stays. The recorders give each job at most one."""
+    for change in (event for event in select_events(job.events, "priority") if event["status"] == 200):
+        for event in job.list_observations():
+            if event["start"] > change["end"] and event["body"].get("priority") not in (None, change["priority"]):
+                yield event, f"priority is {event['body']['priority']} after it was set to {change['priority']}"
+
+
+def check_kept_operators(job):
+    """A kept operator can be extended, and its export has the terms of `paulimesh export` bit for bit."""
+    for event in job.events:
+        if event["operation"] in ("extend", "export") and event["status"] not in (None, 200, 503):
+            yield event, f"HTTP status {event['status']}: {event['body']}"
+    for event in select_events(job.events, "export"):
+        if event["status"] == 200 and event["body"].get("operator_digest") != job.reference["export"]:
+            yield event, "the exported terms differ from the reference"
+
+
 def select_during(events, interval):
     return [event for event in events if interval["start"] < event["start"] and event["end"] < interval["end"]]
 
@@ -218,12 +238,30 @@ def check_disk_audits(events, _jobs):
             yield event, f"the files of saved layer {event['saved_layer']} have {event['copy_counts']} copies"
 
 
+def find_deletions(events):
+    """Return, for each deleted job, whether a delayed submission may have created it again."""
+    delayed_names = {event["name"] for event in select_events(events, "submit") if event["status"] in (None, 503)}
+    names = {event["name"] for event in select_events(events, "delete") if event["status"] in (200, 404)}
+    return {name: name in delayed_names for name in names}
+
+
+def check_deletions(events, _jobs):
+    """A job that has ended can be deleted, and then stays deleted."""
+    deletions = find_deletions(events)
+    for event in select_events(events, "delete") + select_events(events, "deleted_read"):
+        allowed_statuses = (None, 200, 404, 503) if event["operation"] == "delete" else (None, 404, 503)
+        if event["status"] not in allowed_statuses and not deletions.get(event["name"]):
+            yield event, f"HTTP status {event['status']}, expected one of {allowed_statuses}"
+
+
 def check_listings(events, jobs):
-    """The final list has each accepted job once."""
+    """The final list has each accepted job once, and no deleted job."""
+    deletions = find_deletions(events)
     for event in (event for event in select_events(events, "list") if event["status"] == 200):
         counts = collections.Counter(status["name"] for status in event["body"]["jobs"])
         for job in jobs:
-            if counts[job.name] != 1:
+            allowed_counts = range(1 + deletions[job.name]) if job.name in deletions else [1]
+            if counts[job.name] not in allowed_counts:
                 yield event, f"{job.name} is listed {counts[job.name]} times"
 
 
@@ -260,12 +298,15 @@ JOB_CHECKS = (
     check_pauses,
     check_acceptance,
     check_final_states,
+    check_priorities,
+    check_kept_operators,
 )
 HISTORY_CHECKS = (
     check_outages,
     check_quorum_losses,
     check_leader_losses,
     check_disk_audits,
+    check_deletions,
     check_listings,
     check_tokens,
     check_completion,

@@ -69,17 +69,19 @@ class RecordingSession:
         coordinator = self.generator.randrange(len(self.api.addresses))
         start = history.get_time()
         response = self.api.send_once(coordinator, method, target, body, self.recorder.request_timeout)
-        recorded_body = {key: value for key, value in response.body.items() if key != "token"}
         history.add_event(
             operation,
             start,
             coordinator=coordinator,
             target=target,
             status=response.status,
-            body=recorded_body,
+            body=self.summarize_body(response.body),
             **labels,
         )
         return response
+
+    def summarize_body(self, body):
+        return {key: value for key, value in body.items() if key != "token"}
 
     def send_until_definite(self, *arguments, **labels):
         while not (response := self.send_once(*arguments, **labels)).is_definite:
@@ -189,8 +191,8 @@ class HistoryRecorder:
         self.history.add_event("complete")
 
 
-def main():
-    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.ArgumentDefaultsHelpFormatter)
+def make_argument_parser(description):
+    parser = argparse.ArgumentParser(description=description, formatter_class=argparse.ArgumentDefaultsHelpFormatter)
     parser.add_argument("--cluster", required=True, help="the administrator's cluster.json")
     parser.add_argument("--output", required=True, help="history file")
     parser.add_argument("--seed", type=int, default=0, help="seed of the clients' choices")
@@ -201,15 +203,23 @@ def main():
     parser.add_argument("--qubits", type=int, default=7, help="a job has up to 4**qubits terms")
     parser.add_argument("--repeat", type=int, default=100, help="repetitions of the longest job")
     parser.add_argument("--request-timeout", type=float, default=REQUEST_TIMEOUT_SECONDS, help="in seconds")
-    arguments = parser.parse_args()
-    workload = make_workload(arguments.repeat, arguments.qubits)
-    history = History(arguments.output)
-    recorder = HistoryRecorder(arguments.cluster, history, workload, arguments.workers, arguments.request_timeout)
+    return parser
+
+
+def record_for_duration(recorder, arguments):
     print("recording", flush=True)
     timer = threading.Timer(arguments.seconds, recorder.request_stop, [arguments.settle_seconds])
     timer.daemon = True
     timer.start()
     recorder.record_clients(arguments.seed, arguments.clients)
+
+
+def main():
+    arguments = make_argument_parser(__doc__).parse_args()
+    workload = make_workload(arguments.repeat, arguments.qubits)
+    history = History(arguments.output)
+    recorder = HistoryRecorder(arguments.cluster, history, workload, arguments.workers, arguments.request_timeout)
+    record_for_duration(recorder, arguments)
 
 
 if __name__ == "__main__":

@@ -8,16 +8,19 @@ from history_recorder import History, HistoryRecorder, make_workload
 from local_cluster import TIMEOUT_SECONDS
 
 
-@contextlib.contextmanager
 def record_history(cluster, path, seed, client_count):
-    """Run seeded clients during the block, and then wait for their jobs."""
-    history = History(path)
     workload = make_workload(repeat=200, qubit_count=get_default_qubit_count() - 1)
-    recorder = HistoryRecorder(cluster.config_path, history, workload, len(cluster.list_names("worker")))
+    recorder = HistoryRecorder(cluster.config_path, History(path), workload, len(cluster.list_names("worker")))
+    return run_recorder(recorder, seed, client_count)
+
+
+@contextlib.contextmanager
+def run_recorder(recorder, seed, client_count):
+    """Run seeded clients during the block, and then wait for their jobs."""
     with ThreadPoolExecutor(1) as executor:
         recording = executor.submit(recorder.record_clients, seed, client_count)
         try:
-            yield history
+            yield recorder.history
         finally:
             recorder.request_stop(TIMEOUT_SECONDS)
         recording.result()

@@ -18,7 +18,7 @@ RESULT = {"state": "succeeded", "points": POINTS}
 
 def make_status(state, layer=0, saved_layer=None, message=""):
     status = {"id": "1", "state": state, "layer": layer, "saved_layer": saved_layer, "message": message}
-    return {**status, "finished_run_count": 0, "recovery_count": 0}
+    return {**status, "finished_run_count": 0, "recovery_count": 0, "priority": 2}
 
 
 def make_history():
@@ -38,6 +38,13 @@ def make_history():
         "resume": {"operation": "resume", "status": 200, "body": make_status("queued", 3, 3)},
         "result": {"operation": "result", "status": 200, "body": RESULT},
         "late_status": {"operation": "status", "status": 200, "body": make_status("succeeded")},
+        "priority": {"operation": "priority", "status": 200, "body": make_status("succeeded"), "priority": 2},
+        "export": {"operation": "export", "status": 200, "body": {"operator_digest": "terms"}},
+        "extend": {"operation": "extend", "status": 200, "body": make_status("queued"), "is_extended": True},
+        "last_status": {"operation": "status", "status": 200, "body": make_status("succeeded")},
+        "other_submit": {"operation": "submit", "status": 201, "body": make_status("queued"), "name": "other"},
+        "delete": {"operation": "delete", "status": 200, "name": "other"},
+        "deleted_read": {"operation": "deleted_read", "status": 404, "name": "other"},
         "foreign_read": {"operation": "foreign_read", "status": 404, "token_id": "t"},
         "revoke": {"operation": "revoke_token", "status": 200, "token_id": "t"},
         "revoked_read": {"operation": "foreign_read", "status": 401, "token_id": "t"},
@@ -48,9 +55,10 @@ def make_history():
         "complete": {"operation": "complete"},
     }
     history = {
-        label: {**copy.deepcopy(event), "name": "job", "variant": "limited", "start": index, "end": index + 0.5}
+        label: {"name": "job", **copy.deepcopy(event), "variant": "limited", "start": index, "end": index + 0.5}
         for index, (label, event) in enumerate(events.items())
     }
+    history["reference"]["export"] = "terms"
     history["outage"]["start"] = history["audit"]["start"]
     history["quorum_loss"]["start"] = history["list"]["end"]
     history["leader_loss"]["start"] = 0
@@ -105,6 +113,13 @@ def test_overlapping_requests_may_take_effect_in_either_order():
         ("list.body.jobs", [{"name": "job"}] * 2, "check_listings"),
         ("late_status.body", make_status("running", 6, 3), "check_final_states"),
         ("late_status.body.state", "refused", "check_final_states"),
+        ("last_status.body.priority", 0, "check_priorities"),
+        ("export.body.operator_digest", "other", "check_kept_operators"),
+        ("export.status", 409, "check_kept_operators"),
+        ("extend.status", 409, "check_kept_operators"),
+        ("delete.status", 409, "check_deletions"),
+        ("deleted_read.status", 200, "check_deletions"),
+        ("list.body.jobs", [{"name": "job"}, {"name": "other"}], "check_listings"),
         ("foreign_read.status", 200, "check_tokens"),
         ("foreign_read.status", 401, "check_tokens"),
         ("revoked_read.status", 404, "check_tokens"),

@@ -1,0 +1,111 @@
+#!/usr/bin/env python3
+"""Reprioritize, export, extend and delete jobs that keep their operators, and record that for history_checker.py."""
+
+import hashlib
+import itertools
+import json
+import random
+import subprocess
+
+from api_session import ACTIVE_STATES
+from cluster_jobs import compute_reference, distribute_job, get_binary, make_chain_job
+from history_recorder import History, HistoryRecorder, RecordingSession, make_argument_parser, record_for_duration
+
+VARIANT_COUNT = 3
+EXTENDED_SUFFIX = "-extended"
+
+
+def compute_operator_digest(document):
+    """An export's terms have no specified order."""
+    return hashlib.sha256(json.dumps(sorted(document["terms"])).encode()).hexdigest()
+
+
+def export_reference(job):
+    command = [get_binary(), "export", "-", "--threads", "1", "--quiet"]
+    return json.loads(subprocess.run(command, input=json.dumps(job), capture_output=True, text=True, check=True).stdout)
+
+
+class LifecycleSession(RecordingSession):
+    """Remembers whether one of its requests may still take effect."""
+
+    has_pending_write = False
+
+    def send_once(self, operation, method, target, body=None, **labels):
+        response = super().send_once(operation, method, target, body, **labels)
+        self.has_pending_write |= method != "GET" and not response.is_definite
+        return response
+
+    def summarize_body(self, body):
+        return {"operator_digest": compute_operator_digest(body)} if "terms" in body else super().summarize_body(body)
+
+
+class LifecycleRecorder(HistoryRecorder):
+    def __init__(self, cluster_path, history, worker_count, request_timeout, repeat, qubit_count):
+        super().__init__(cluster_path, history, {}, worker_count, request_timeout)
+        self.kept_jobs = {}  # The labels of the finished jobs that were not deleted, by id.
+        for seed, (suffix, factor) in itertools.product(range(VARIANT_COUNT), [("", 1), (EXTENDED_SUFFIX, 2)]):
+            variant = f"kept-{seed}{suffix}"
+            job = self.workload[variant] = make_chain_job(seed, qubit_count, factor * repeat)
+            digest = compute_operator_digest(export_reference(job))
+            history.add_event("reference", variant=variant, job=job, result=compute_reference(job), export=digest)
+
+    def run_submitter(self, seed, client_index):
+        generator = random.Random(f"jobs-{seed}-{client_index}")
+        request_id = None
+        for job_index in itertools.count():
+            if job_index > 0 and self.is_stopping.is_set():
+                return
+            name = f"{self.user}-{client_index}-{job_index}"
+            request_id = request_id or name
+            session = LifecycleSession(self, f"{seed}-{client_index}-{job_index}")
+            is_deleted = self.run_lifecycle(session, generator, name, request_id)
+            # The next job gets the id of the deleted one, unless a delayed request could mistake one for the other.
+            if not is_deleted or session.has_pending_write:
+                request_id = None
+
+    def run_lifecycle(self, session, generator, name, request_id):
+        """Return whether the job was deleted."""
+        variant = f"kept-{generator.randrange(VARIANT_COUNT)}"
+        job = {**self.workload[variant], "name": name, "checkpoint": {"keep_operator": True}}
+        job = distribute_job(job, generator.randint(1, self.worker_count), generator.choice([3, 15, 60]))
+        labels = {"name": name, "variant": variant}
+        target = f"/v1/jobs?user={self.user}&request_id={request_id}"
+        job_id = session.send_until_definite("submit", "POST", target, job, **labels).body["id"]
+        path = f"/v1/jobs/{job_id}"
+        body = {"priority": generator.randint(1, 9)}
+        session.send_until_definite("priority", "POST", f"{path}/priority", body, **labels, **body)
+        self.read_outcome(session, path, labels)
+        if generator.random() < 0.5:
+            labels = {"name": name, "variant": variant + EXTENDED_SUFFIX, "is_extended": True}
+            body = {"repeat": self.workload[labels["variant"]]["circuit"]["repeat"]}
+            session.send_until_definite("extend", "POST", f"{path}/extend", body, **labels)
+            self.read_outcome(session, path, labels)
+        if generator.random() < 0.3:
+            self.kept_jobs[job_id] = labels
+            return False
+        session.send_until_definite("delete", "DELETE", path, name=name)
+        session.send_until_definite("deleted_read", "GET", path, name=name)
+        return True
+
+    def read_outcome(self, session, path, labels):
+        while session.send_until_definite("status", "GET", path, **labels).body.get("state") in ACTIVE_STATES:
+            self.wait_for_next_poll()
+        session.send_until_definite("result", "GET", f"{path}/result", **labels)
+        session.send_until_definite("export", "GET", f"{path}/operator", **labels)
+
+    def read_final_state(self, _session):
+        session = LifecycleSession(self, "final")
+        for job_id, labels in self.kept_jobs.items():
+            self.read_outcome(session, f"/v1/jobs/{job_id}", labels)
+        super().read_final_state(session)
+
+
+def main():
+    arguments = make_argument_parser(__doc__).parse_args()
+    history = History(arguments.output)
+    settings = (arguments.workers, arguments.request_timeout, arguments.repeat // 2, arguments.qubits)
+    record_for_duration(LifecycleRecorder(arguments.cluster, history, *settings), arguments)
+
+
+if __name__ == "__main__":
+    main()
