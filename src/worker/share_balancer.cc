@@ -13,6 +13,8 @@ constexpr double kWindowSeconds = 0.1;
 constexpr double kSlowRatio = 1.6;
 // A member is slow only if its excess cost is this much of the wall time, which latency may dominate.
 constexpr double kMinDelayFraction = 0.2;
+// The thresholds above, as excesses, shrink by this factor for a member that has already proved slow.
+constexpr double kRepeatedEvidenceFactor = 0.4;
 // What an eviction takes even for a small operator, mostly for the new connections.
 constexpr double kMinMoveSecondsPerMember = 0.1;
 constexpr double kRecoveredRatio = 0.55;
@@ -114,18 +116,22 @@ bool ShareBalancer::accumulate_costs(const std::vector<MemberLoad>& loads, doubl
   if (std::ranges::max(window_costs_) < kWindowSeconds) return false;
   // Unlike the median, the upper quartile rises with the noise that all members have.
   const double quartile = compute_quantile(window_costs_, 0.75);
+  const double median = compute_quantile(window_costs_, 0.5);
   const double link_quartile = compute_quantile(window_link_costs_, 0.75);
   std::vector<double>& ratios = cost_ratios_.emplace_back();
   for (size_t rank = 0; rank < loads.size(); ++rank) {
     const double reference = loads.size() == 2 ? window_costs_[1 - rank] : quartile;
     ratios.push_back(reference > 0 ? window_costs_[rank] / reference : 1);
     const double excess = window_costs_[rank] - reference;
-    const bool is_slow = ratios.back() > kSlowRatio && excess > kMinDelayFraction * window_seconds_;
+    const double factor = speeds_[rank] < 1 ? kRepeatedEvidenceFactor : 1;
+    const bool is_slow =
+        ratios.back() - 1 > factor * (kSlowRatio - 1) && excess > factor * kMinDelayFraction * window_seconds_;
     Delay& delay = delays_[rank];
     delay = is_slow ? Delay{delay.seconds + excess, delay.link_seconds + window_link_costs_[rank] - link_quartile,
                             delay.step_count + window_step_count_}
                     : Delay();
-    if (!is_slow) ratios.back() = std::min(ratios.back(), 1.0);
+    // A slow member's new share should bring it level with the median.
+    ratios.back() = is_slow && median > 0 ? window_costs_[rank] / median : std::min(ratios.back(), 1.0);
   }
   clear_window();
   if (cost_ratios_.size() > kWindowCount) cost_ratios_.pop_front();
@@ -143,7 +149,7 @@ bool ShareBalancer::update_speeds(const StepTiming& timing) {
     const auto [lowest, highest] = std::ranges::minmax(ratios);
     const Delay& delay = delays_[rank];
     const auto step_count = static_cast<double>(timing.remaining_step_count);
-    const bool is_slow = lowest > kSlowRatio && delay.seconds > min_delay &&
+    const bool is_slow = lowest > 1 && delay.seconds > min_delay &&
                          delay.seconds * step_count > kMinGainRatio * min_delay * static_cast<double>(delay.step_count);
     // A member that has recovered takes at most the rest of its base share off the others.
     const double recovery_gain = (base_shares_[rank] - shares_[rank]) * timing.step_seconds * step_count;

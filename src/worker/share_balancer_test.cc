@@ -97,6 +97,19 @@ TEST(ShareBalancerTest, AMemberThatKeepsPaceWithASmallerShareIsNotEvicted) {
   EXPECT_EQ(simulation.balancer.find_straggler(), std::nullopt);
 }
 
+TEST(ShareBalancerTest, AMemberThatStillLagsWithASmallerShareIsEvicted) {
+  Simulation simulation;
+  simulation.speeds[3] = 0.36;
+  ASSERT_EQ(simulation.run_steps(20), 1);
+  ASSERT_EQ(simulation.balancer.find_straggler(), std::nullopt);
+  // Its cost is now 1.5 times the upper quartile, which would not count for another member.
+  simulation.speeds[3] = simulation.shares[3] / simulation.shares[0] / (1.5 * 1.14);
+  simulation.speeds[4] = 1 / (1.3 * 1.14);
+  EXPECT_EQ(simulation.run_steps(40), 1);
+  EXPECT_EQ(simulation.balancer.find_straggler(), 3);
+  EXPECT_EQ(simulation.shares[4], simulation.shares[0]);
+}
+
 TEST(ShareBalancerTest, SharesRespectMemory) {
   Simulation simulation;
   simulation.available_bytes[5] = 300'000;
