@@ -19,6 +19,8 @@ size_t get_resident_bytes(size_t byte_count) {
   return round_up(byte_count, byte_count > kHugePageBytes ? kHugePageBytes : 4096);
 }
 
+size_t get_factor_code_bytes(size_t block_count) { return get_resident_bytes(block_count * kBlockSize); }
+
 size_t get_metadata_bytes(size_t block_count) {
   return get_resident_bytes(block_count * kBlockSize) + block_count * (sizeof(BlockBitmap) + 2 * sizeof(TermId));
 }
@@ -41,7 +43,7 @@ uint32_t TermStore::map_segment(SizeClass size_class) {
   memory_[index] = std::make_unique<SegmentMemory>(
       SegmentMemory{MappedRegion(size_t{kSegmentSize} * stride * sizeof(uint64_t), kHugePageBytes),
                     MappedRegion(kSegmentSize + kSegmentSize / 8, kHugePageBytes),
-                    MappedRegion(kSegmentSize, kSegmentSize), Reservation(budget_)});
+                    MappedRegion(kSegmentSize, kHugePageBytes), Reservation(budget_)});
   std::byte* metadata = memory_[index]->metadata.get_address();
   segments_[index] = {reinterpret_cast<double*>(memory_[index]->slots.get_address()),
                       reinterpret_cast<uint8_t*>(metadata), reinterpret_cast<BlockBitmap*>(metadata + kSegmentSize),
@@ -77,14 +79,28 @@ TermId TermStore::acquire_block(SizeClass size_class) {
 }
 
 void TermStore::reserve_factor_codes() {
-  factor_code_reservation_.set_bytes(blocks_.size() * kBlockSize * sizeof(FactorCode));
   has_factor_codes_ = true;
+  size_t total_bytes = 0;
+  for (const std::unique_ptr<SegmentMemory>& memory : memory_) {
+    if (memory) total_bytes += get_factor_code_bytes(memory->block_count);
+  }
+  factor_code_reservation_.set_bytes(total_bytes);
+  // A fold reads a code before it writes it. On a new page that takes two faults, and the second interrupts all
+  // threads.
+  for (const std::unique_ptr<SegmentMemory>& memory : memory_) {
+    if (!memory) continue;
+    const size_t end = get_factor_code_bytes(memory->block_count);
+    const size_t begin = std::exchange(memory->populated_code_bytes, end);
+    if (begin < end) memory->factor_codes.populate_range(begin, end - begin);
+  }
 }
 
 void TermStore::release_factor_codes() {
   if (!std::exchange(has_factor_codes_, false)) return;
   for (const std::unique_ptr<SegmentMemory>& memory : memory_) {
-    if (memory) memory->factor_codes.discard_tail(0);
+    if (!memory) continue;
+    memory->factor_codes.discard_tail(0);
+    memory->populated_code_bytes = 0;
   }
   factor_code_reservation_.set_bytes(0);
 }
@@ -155,7 +171,8 @@ void TermStore::truncate_class(SizeClass size_class, TermId last_kept_block) {
   memory.populated_bytes =
       get_resident_bytes(sizeof(uint64_t) * kBlockSize * memory.block_count * get_stride(last_kept_block));
   memory.slots.discard_tail(memory.populated_bytes);
-  memory.factor_codes.discard_tail(get_resident_bytes(size_t{memory.block_count} * kBlockSize));
+  memory.factor_codes.discard_tail(get_factor_code_bytes(memory.block_count));
+  memory.populated_code_bytes = std::min(memory.populated_code_bytes, get_factor_code_bytes(memory.block_count));
   memory.reservation.set_bytes(memory.populated_bytes + get_metadata_bytes(memory.block_count));
 }
 

@@ -143,6 +143,7 @@ class TermStore {
     Reservation reservation;
     uint32_t block_count = 0;
     size_t populated_bytes = 0;
+    size_t populated_code_bytes = 0;
   };
   struct ClassBlocks {
     uint32_t last_segment = 0;
