@@ -76,8 +76,12 @@ class ModelWorker:
             "memory_bytes": 4 << 30,
         }
         self._end_times: dict[int, float] = {}
+        self._suspended_epochs: set[int] = set()
+        self._pilots: list[dict[str, Any]] = []
 
     def _build_report(self, epoch: int) -> dict[str, Any]:
+        if epoch in self._suspended_epochs:
+            return {"attempt_id": epoch, "epoch": epoch, "phase": 4}
         if time.monotonic() < self._end_times[epoch]:
             return {"attempt_id": epoch, "epoch": epoch, "phase": 1, "step_count": 40, "term_count": 1000}
         result = {"values": [[]], "gradients": [], "steps": [], "operator_digest": "model"}
@@ -91,7 +95,10 @@ class ModelWorker:
                 "key": self._key,
                 "sequence_number": time.monotonic_ns(),
                 "registration": {"identity": self._identity} if needs_registration else None,
-                "report": {"attempts": [self._build_report(epoch) for epoch in self._end_times]},
+                "report": {
+                    "attempts": [self._build_report(epoch) for epoch in self._end_times],
+                    "pilots": self._pilots,
+                },
             }
             reply = await api.fetch_json("POST", "/control/v1/heartbeat", heartbeat)
             self._key["leader_term"] = reply["leader_term"]
@@ -107,6 +114,11 @@ class ModelWorker:
             if reply["state"] is None:
                 await asyncio.sleep(0.1)
                 continue
+            forecast = {"max_run_work": MEAN_RUN_SECONDS, "mean_run_work": MEAN_RUN_SECONDS, "step_count": 40}
+            self._pilots = [forecast | {"order": order} for order in reply["state"]["pilots"]]
+            self._suspended_epochs = {
+                order["plan"]["epoch"] for order in reply["state"]["attempts"] if order["directive"]
+            }
             epochs = [order["plan"]["epoch"] for order in reply["state"]["attempts"]]
             self._end_times = {
                 epoch: self._end_times.get(epoch, time.monotonic() + random.expovariate(1 / MEAN_RUN_SECONDS))
