@@ -197,6 +197,8 @@ struct ClusterState {
   std::map<uint64_t, ActiveAttempt> attempts;
   std::unordered_map<std::string, JobEntry> jobs;
   std::map<std::string, ActiveJob> active_jobs;
+  // The values of `active_jobs` during the planning of one update. Walking the tree costs a cache miss for each job.
+  std::vector<ActiveJob*> planned_jobs;
   std::map<uint64_t, const JobEntry*> jobs_by_sequence;
   std::map<std::string, std::map<uint64_t, const JobEntry*>> jobs_by_user;
   std::map<std::string, std::map<uint32_t, CheckpointRecord>> checkpoints;  // By job and run.

@@ -16,6 +16,7 @@ void update_cluster(ClusterState& state) {
   update_membership(state);
   if (!state.adoption_deadline) {
     update_runs(state);
+    for (auto& [job_id, job] : state.active_jobs) state.planned_jobs.push_back(&job);
     apply_pilot_reports(state);
     update_forecasts(state);
     ClusterLoad load(state);
@@ -27,6 +28,7 @@ void update_cluster(ClusterState& state) {
       estimate_queue_ends(state, load);
     }
     grant_headroom(state, load);
+    state.planned_jobs.clear();
     reconcile_files(state);
   }
   state.updated_at = state.now;

@@ -33,8 +33,8 @@ void set_precedence(ClusterState& state, ActiveJob& job, const std::vector<Activ
 // A user's jobs exchange their positions in the order of precedence by priority.
 std::vector<ActiveJob*> order_started_jobs(ClusterState& state) {
   std::vector<ActiveJob*> jobs;
-  for (auto& [job_id, job] : state.active_jobs) {
-    if (!job.runs.empty()) jobs.push_back(&job);
+  for (ActiveJob* job : state.planned_jobs) {
+    if (!job->runs.empty()) jobs.push_back(job);
   }
   for (ActiveJob* job : jobs) {
     if (!job->memory_precedence || job->precedence_priority != job->record->priority) set_precedence(state, *job, jobs);

@@ -50,13 +50,14 @@ void order_pilots(ClusterState& state) {
     for (const PilotOrder& order : worker.pilots) ordered_job_ids.insert(order.job_id);
     add_worker(worker);
   }
-  for (auto& [job_id, job] : state.active_jobs) {
+  for (ActiveJob* job : state.planned_jobs) {
     if (workers.empty()) return;
     // A job file that is too large for etcd takes longer to parse and compile than a pilot may.
-    if (job.pilot || count_new_runs(job) == 0 || !is_inline(job.record->input) || ordered_job_ids.contains(job_id))
+    if (job->pilot || count_new_runs(*job) == 0 || !is_inline(job->record->input) ||
+        ordered_job_ids.contains(job->record->id))
       continue;
     WorkerState& worker = *workers.extract(workers.begin()).mapped();
-    worker.pilots.insert({job_id, job.record->revision});
+    worker.pilots.insert({job->record->id, job->record->revision});
     mark_worker_changed(state, worker);
     add_worker(worker);
   }

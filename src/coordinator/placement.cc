@@ -162,10 +162,10 @@ ClusterLoad::ClusterLoad(ClusterState& state) {
     thread_count += load.is_usable ? load.free_thread_count : 0;
     capacity += load.is_usable ? load.capacity : 0;
   }
-  for (auto& [job_id, job] : state.active_jobs) {
-    if (capacity > 0 && job.pause_reason.empty()) drain_seconds += estimate_job_work(job) / capacity;
-    for (auto& [run_index, run] : job.runs) {
-      if (run.attempt_id != 0) add_attempt({&job, &run, &state.attempts.at(run.attempt_id)});
+  for (ActiveJob* job : state.planned_jobs) {
+    if (capacity > 0 && job->pause_reason.empty()) drain_seconds += estimate_job_work(*job) / capacity;
+    for (auto& [run_index, run] : job->runs) {
+      if (run.attempt_id != 0) add_attempt({job, &run, &state.attempts.at(run.attempt_id)});
     }
   }
 }

@@ -16,16 +16,25 @@ constexpr double kUsageMargin = 1.25;
 constexpr double kLightUsage = 0.1;
 constexpr double kTinyJobWork = 0.15;  // Such a job delays the others on a full worker less than it would wait.
 
+// Each user's turn visits all running attempts, so the fields that it compares are stored contiguously.
+struct Candidate {
+  RunningAttempt running;
+  UserAccount* owner = nullptr;
+  int32_t priority = 0;
+};
+
 class Preemptor {
  public:
   Preemptor(ClusterState& state, ClusterLoad& load, ThreadLedger& ledger)
-      : state_(state), load_(load), ledger_(ledger), attempts_(ledger.list_attempts()) {}
+      : state_(state), load_(load), ledger_(ledger) {
+    for (const RunningAttempt& running : ledger.list_attempts()) candidates_.push_back(make_candidate(running));
+  }
 
   // Serves the user's first job that lacks a thread.
   void serve_user(UserAccount& user) {
     for (ActiveJob* job : user.jobs) {
       for (auto& [run_index, run] : job->runs) {
-        if (run.attempt_id != 0 && free_thread(*job, run)) return;
+        if (run.attempt_id != 0 && free_thread(user, *job, run)) return;
       }
       if (ledger_.find_next_run(*job)) return start_run(user, *job);
     }
@@ -36,34 +45,38 @@ class Preemptor {
 
   [[nodiscard]] bool has_waited(double seconds) const { return state_.now >= state_.fair_start_at + seconds; }
 
-  bool is_outranked(const RunningAttempt& running, const ActiveJob& job) {
-    const UserAccount& user = ledger_.get_user(job);
-    const UserAccount& owner = ledger_.get_user(*running.job);
-    if (&owner == &user) return running.job->record->priority < job.record->priority;
-    return user.get_usage() + (user.thread_count == 0 ? 1 : kUsageMargin) < owner.get_usage();
+  Candidate make_candidate(const RunningAttempt& running) {
+    return {running, &ledger_.get_user(*running.job), running.job->record->priority};
   }
 
-  bool may_suspend(const RunningAttempt& running, const ActiveJob& job) {
+  static bool is_outranked(const Candidate& candidate, const UserAccount& user, const ActiveJob& job) {
+    if (candidate.owner == &user) return candidate.priority < job.record->priority;
+    return user.get_usage() + (user.thread_count == 0 ? 1 : kUsageMargin) < candidate.owner->get_usage();
+  }
+
+  bool may_suspend(const Candidate& candidate, const UserAccount& user, const ActiveJob& job) {
+    const RunningAttempt& running = candidate.running;
     const ActiveAttempt& attempt = *running.attempt;
-    if (attempt.is_critical || state_.now < attempt.started_at + kMinTimeSliceSeconds || !is_outranked(running, job) ||
-        !is_steady(attempt)) {
+    if (!is_outranked(candidate, user, job) || attempt.is_critical ||
+        state_.now < attempt.started_at + kMinTimeSliceSeconds || !is_steady(attempt)) {
       return false;
     }
-    const UserAccount& user = ledger_.get_user(job);
-    const UserAccount& owner = ledger_.get_user(*running.job);
+    const UserAccount& owner = *candidate.owner;
     if (&owner != &user && !has_waited(kSuspensionDelaySeconds)) return false;
     if (is_light(user)) return true;
     // Without a higher priority, the margin in runs keeps two users from suspending each other's runs in turn.
-    return (running.job->record->priority < job.record->priority || owner.run_count > user.thread_count + 1) &&
+    return (candidate.priority < job.record->priority || owner.run_count > user.thread_count + 1) &&
            (running.run->progress.step_seconds == 0 || get_remaining_seconds(*running.run) > kMinRemainingSeconds);
   }
 
   // Keeps in `victim` the run with the lowest priority, and then with the smallest checkpoint.
-  void consider_victim(const RunningAttempt& running, const ActiveJob& job, std::optional<RunningAttempt>& victim) {
+  void consider_victim(const Candidate& candidate, const UserAccount& user, const ActiveJob& job,
+                       std::optional<RunningAttempt>& victim) {
     const auto get_rank = [](const RunningAttempt& item) {
       return std::pair(item.job->record->priority, item.run->progress.term_count);
     };
-    if ((!victim || get_rank(running) < get_rank(*victim)) && may_suspend(running, job)) victim = running;
+    if (may_suspend(candidate, user, job) && (!victim || get_rank(candidate.running) < get_rank(*victim)))
+      victim = candidate.running;
   }
 
   void suspend_run(const RunningAttempt& victim) {
@@ -75,7 +88,7 @@ class Preemptor {
   }
 
   // Suspends a run on the worker of `run`, if `run` could use its thread. The next pass assigns that thread.
-  bool free_thread(const ActiveJob& job, const ActiveRun& run) {
+  bool free_thread(const UserAccount& user, const ActiveJob& job, const ActiveRun& run) {
     const ActiveAttempt& attempt = state_.attempts.at(run.attempt_id);
     if (attempt.members.size() != 1 || ledger_.get_thread_count(attempt) + 1 > get_efficient_thread_count(run) ||
         !is_steady(attempt) || get_remaining_seconds(run) < kMinRemainingSeconds) {
@@ -83,7 +96,7 @@ class Preemptor {
     }
     std::optional<RunningAttempt> victim;
     for (const auto& [running, member] : load_.get_load(attempt.members.front().worker).members)
-      consider_victim(running, job, victim);
+      consider_victim(make_candidate(running), user, job, victim);
     if (victim) suspend_run(*victim);
     return victim.has_value();
   }
@@ -93,17 +106,16 @@ class Preemptor {
     if (is_tiny && user.thread_count == 0 && ledger_.start_next_run(job, 2)) return;
     const bool is_turn_overdue = user.thread_count == 0 && has_waited(kExtraRunDelaySeconds);
     const bool has_priority = job.runs.empty() && job.record->priority > user.jobs.back()->record->priority;
-    const auto justifies_extra_run = [&](const RunningAttempt& running) {
-      return (running.job->record->user == job.record->user ? has_priority : is_turn_overdue) &&
-             is_outranked(running, job);
+    const auto justifies_extra_run = [&](const Candidate& candidate) {
+      return (candidate.owner == &user ? has_priority : is_turn_overdue) && is_outranked(candidate, user, job);
     };
-    if ((is_turn_overdue || has_priority) && std::ranges::any_of(attempts_, justifies_extra_run) &&
+    if ((is_turn_overdue || has_priority) && std::ranges::any_of(candidates_, justifies_extra_run) &&
         ledger_.start_next_run(job, 1)) {
       return;
     }
     if (job.wait_reason == WaitReason::kMemory || state_.now < job.waiting_since + kSuspensionDelaySeconds) return;
     std::optional<RunningAttempt> victim;
-    for (const RunningAttempt& running : attempts_) consider_victim(running, job, victim);
+    for (const Candidate& candidate : candidates_) consider_victim(candidate, user, job, victim);
     // The new run does not wait for the victim's save.
     if (victim && ledger_.start_next_run(job, 2 + static_cast<int32_t>(is_light(user)))) suspend_run(*victim);
   }
@@ -111,7 +123,7 @@ class Preemptor {
   ClusterState& state_;
   ClusterLoad& load_;
   ThreadLedger& ledger_;
-  std::vector<RunningAttempt> attempts_;
+  std::vector<Candidate> candidates_;
 };
 
 }  // namespace

@@ -242,12 +242,12 @@ void balance_backlogs(ClusterState& state, ClusterLoad& load) {
 void rebalance_attempts(ClusterState& state, ClusterLoad& load) {
   balance_backlogs(state, load);
   std::vector<RunningAttempt> candidates;
-  for (auto& [job_id, job] : state.active_jobs) {
-    for (auto& [run_index, run] : job.runs) {
+  for (ActiveJob* job : state.planned_jobs) {
+    for (auto& [run_index, run] : job->runs) {
       if (run.attempt_id == 0) continue;
-      const RunningAttempt running{&job, &run, &state.attempts.at(run.attempt_id)};
+      const RunningAttempt running{job, &run, &state.attempts.at(run.attempt_id)};
       if (evict_straggler(state, load, running) || !is_worth_resizing(state, running)) continue;
-      if (job.record->settings.worker_count || !gather_attempt(state, load, running)) candidates.push_back(running);
+      if (job->record->settings.worker_count || !gather_attempt(state, load, running)) candidates.push_back(running);
     }
   }
   constexpr size_t kMaxCandidateCount = 32;

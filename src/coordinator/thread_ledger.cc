@@ -26,7 +26,7 @@ bool has_short_runs(const ActiveJob& job) {
 
 std::map<std::string_view, std::vector<ActiveJob*>> group_jobs_by_user(ClusterState& state) {
   std::map<std::string_view, std::vector<ActiveJob*>> jobs_by_user;
-  for (auto& [job_id, job] : state.active_jobs) jobs_by_user[job.record->user].push_back(&job);
+  for (ActiveJob* job : state.planned_jobs) jobs_by_user[job->record->user].push_back(job);
   for (auto& [name, jobs] : jobs_by_user) {
     std::ranges::sort(jobs, {},
                       [](auto* job) { return std::pair(-job->record->priority, job->record->sequence_number); });

@@ -24,8 +24,8 @@ double estimate_mean_run_work(const ActiveJob& job) {
 double get_speed(const WorkerState& worker) { return worker.pilot_work / worker.pilot_seconds; }
 
 void update_forecasts(ClusterState& state) {
-  for (auto& [job_id, job] : state.active_jobs) {
-    for (auto& [run_index, run] : job.runs) {
+  for (ActiveJob* job : state.planned_jobs) {
+    for (auto& [run_index, run] : job->runs) {
       const AttemptReport& progress = run.progress;
       if (progress.step_work <= 0 || progress.step_index == run.forecast_step_index) continue;
       if (compute_work(progress.statistics, progress.step_index) < kMinForecastWork) continue;
