@@ -1,7 +1,12 @@
 # Kernel tuning
 
-"Idle" is a 32-thread AMD EPYC (Zen 5) virtual machine with nothing else running, three runs. "Loaded" is the same type
-of machine at a load average of 25-150, single runs, in processor seconds; those figures vary by 15%.
+"Idle" is a 32-thread AMD EPYC virtual machine with nothing else running, three runs. "Loaded" is a Zen 5 one at a load
+average of 25-150, single runs, in processor seconds; those figures vary by 15%.
+
+I first took the idle machine for Zen 5 too. A later profile there showed only AVX2 kernels, and `lscpu` gave Zen 3. So
+the early tuning looked at AVX-512 profiles while the reported times were probably all AVX2, and the first comparison of
+the two sets (2.32 against 2.40 s) very likely timed the same code twice. The benchmark now skips a set that the
+processor lacks.
 
 ## The machine
 
@@ -46,16 +51,48 @@ together took it from 56 to 22 processor seconds and from 52 to 37 bytes per ter
 48 gates, skipping zero groups of dense keys, and sparse keys for Majorana bases above 64 qubits. I did not time them
 apart.
 
-## Not built
-
-- Remembering each term's attenuation for repeated windows would save about a tenth of the time, and cost a byte per
-  term where the 40-byte limit has none left.
-- `long_range` spends 40% on testing weak gates that fail. Terms could sleep until their next strong gate.
-- A dense butterfly path for large angles. With folds after every round, `heisenberg` spends its time on insertion and
-  page faults, not on lookups, and its classes are sparse.
-
 The tag `baseline` is 676d76c, the first commit that ran a job on a cluster from start to finish. It already has the
 second row of the table of steps.
+
+## Factor codes and side-by-side products
+
+Idle (Zen 3), three alternating runs. The last row also has the smaller spare room of a large index.
+
+| Commit | Change | `hubbard`, 32 threads | Bytes per term | `hubbard_coarse`, one thread |
+|---|---|---|---|---|
+| 7315420 | | 8.57 s (8.39-9.37) | 39.8 | 1.57 s (1.53-1.68) |
+| afbefee | factor codes | 8.06 s (8.00-8.15) | 40.8 | 1.17 s (1.13-1.19) |
+| b56d65c | side-by-side products | 7.87 s (7.70-7.97) | 40.8 | 1.06 s (1.02-1.08) |
+| be7b6e3 | whole-vector loads of fields | 7.72 s (7.56-7.96) | 39.3 | 0.988 s (0.981-1.00) |
+
+- **Factor codes.** Folds were 24% of `hubbard` and 29% on one thread, mostly for transposing keys whose factor had not
+  changed since the last step. I had rejected a cache for its byte per term. But a Hubbard job adds about 3% new terms in a
+  step, its factors fit 255 codes for each size class, and its index had grown by half three steps before the end, when
+  the operator grew by 0.3% a step. Less spare room pays for the byte.
+- **A regression.** The codes first lay in small pages that the fold read and then wrote. Each page faulted twice, and
+  the second fault interrupted all threads: `hubbard_compiled` went from 0.505 to 0.704 s and `hubbard_converged` from
+  2.81 to 3.27 s. Six threads had shown nothing. The pages are now huge and populated before the fold.
+- **Side-by-side products.** Toggling the modes of one key took about 25 ns with AVX2 and 10 ns with AVX-512, a chain of
+  shuffles across the vector. With one field of 16 or 32 keys in each vector it takes about 14 and 8 ns, loading the keys
+  included, and needs no intrinsics.
+- **Whole-vector loads.** With AVX2, GCC copied a key's 64 bytes of fields in 16-byte pieces, and the 32-byte load that
+  followed stalled.
+
+The profile is flat now. On `hubbard` no function but the lookup loop (21%) has more than 9%.
+
+## Weak gates
+
+`long_range` makes 2.05e9 branch tests for 1.2e8 branches, at 7 ns each, because a term that can branch at the round's
+strongest gate is tested at all of its gates, 53 on average. That is 44% of its time. Nothing below helped.
+
+- Computing signatures only for the sources that need them: 42.2% to 40.9% of the profile, and 7.4% to 8.0% on
+  `hubbard_coarse`. Not kept.
+- Writing gate lists in pairs without AVX-512, to avoid mispredicted loop exits: no change in either profile.
+- The dense path ([table-layout.md](table-layout.md)): 15% slower.
+- On paper only: letting a term sleep until its next strong gate. Any branch into it would have to wake it, at about
+  100 ns for each of some 5e7 such branches, and the crossing kernel would need the same rule. Letting a whole class
+  sleep is simple, but a class there is all strings with one set of Y and Z factors, and I expect the large classes,
+  which have most of the tests, to hold a term that branches at nearly every gate.
 
 ## Lazy against eager cosines
 
