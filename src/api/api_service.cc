@@ -191,7 +191,16 @@ HttpResponse ApiService::dispatch_request(HttpExchange& exchange, std::string& r
   context.arguments.add_query(target.substr(std::min(path.size() + 1, target.size())), route->argument_names);
   if (route->max_document_bytes == 0) context.arguments.add_json_body(body, route->argument_names);
   if (path.starts_with("/v1/jobs/")) leader.preload_job(context.id);
-  return route->handle_request(context);
+  try {
+    return route->handle_request(context);
+  } catch (const RequestError& error) {
+    // A client that repeats a deletion takes status 404 as its confirmation.
+    if (error.kind == RequestErrorKind::kNotFound) {
+      auto state = leader.get_shared_state().lock_as_leader();
+      state.wait_until_durable(state->deletion_write_count);
+    }
+    throw;
+  }
 }
 
 }  // namespace paulimesh

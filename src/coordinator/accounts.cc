@@ -42,6 +42,7 @@ void revoke_token(ClusterState& state, const std::string& token_id) {
     throw RequestError(RequestErrorKind::kNotFound, fmt::format("there is no token with the id '{}'", token_id));
   }
   queue_deletion(state, kTokenPrefix + token_id);
+  state.deletion_write_count = state.write_count;
   add_event(state, "token_revoked", {{"token_id", token_id}});
 }
 

@@ -222,7 +222,7 @@ struct ClusterState {
   uint64_t write_count = 0;
   uint64_t durable_write_count = 0;
   std::string write_error;            // While etcd rejects the next write.
-  uint64_t deletion_write_count = 0;  // As JobEntry::write_count, for all deleted jobs.
+  uint64_t deletion_write_count = 0;  // As JobEntry::write_count, for all deleted jobs, tokens and workers.
   std::vector<ControlEvent> events;
   std::set<const WorkerState*> changed_workers;
 };

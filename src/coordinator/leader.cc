@@ -149,7 +149,7 @@ void Leader::run_maintenance_loop() {
 HeartbeatReply Leader::handle_heartbeat(Heartbeat heartbeat) {
   auto state = shared_.lock_as_leader();
   bool needs_update = false;
-  const HeartbeatReply reply = apply_heartbeat(*state, std::move(heartbeat), needs_update);
+  HeartbeatReply reply = apply_heartbeat(*state, std::move(heartbeat), needs_update);
   if (needs_update) state.request_update();
   return reply;
 }

@@ -267,6 +267,7 @@ void forget_worker(ClusterState& state, const std::string& name) {
   }
   state.changed_workers.erase(&worker);
   queue_deletion(state, kWorkerPrefix + name);
+  state.deletion_write_count = state.write_count;
   state.workers.erase(name);
 }
 

@@ -151,6 +151,21 @@ def test_nothing_is_accepted_without_quorum_and_submit_retries_once(start_cluste
     assert [status["id"] for status in cluster.run_json_command("jobs")["jobs"]] == [job_id]
 
 
+@pytest.mark.parametrize("collection", ["tokens", "jobs"])
+def test_repeated_deletion_is_not_confirmed_without_quorum(start_cluster, collection):
+    cluster = start_cluster(1)
+    ids = {
+        "tokens": cluster.api.send_request("POST", "/v1/tokens", {"user": "ada"}).body["id"],
+        "jobs": cluster.submit_job(make_chain_job(repeat=2)),
+    }
+    cluster.wait_for_result(ids["jobs"])
+    leader_index = cluster.list_names("coordinator").index(cluster.get_leader())
+    target = f"/v1/{collection}/{ids[collection]}"
+    with cluster.pause_processes(*cluster.list_names("etcd")):
+        for _ in range(2):
+            assert not cluster.api.send_once(leader_index, "DELETE", target, None, 0.3).is_definite
+
+
 def test_whole_cluster_crash_resumes_from_saved_layer(start_cluster):
     cluster = start_cluster(3)
     job, job_id = start_saved_job(cluster, 3)
