@@ -11,6 +11,14 @@ everything since its checkpoint.
   a light user's job that was submitted later.
 - A full worker takes an extra run instead of suspending one first. Single-threaded runs share a core at no loss, and
   the light user does not wait for a checkpoint.
+- Strict fair share makes the largest jobs late: among 40 users, one that needs a whole machine gets 0.8 threads.
+  Longest remaining work first would instead make every small job wait for the ten largest. So only runs that cannot
+  catch up later go ahead of fair share, and only on half of the threads. The figures are in night-batch.md.
+- A priority acts on another user's job only while that user has more usage. An absolute priority would be set to its
+  maximum by everyone. A job's position in the memory order is computed once, because an order that followed usage would
+  let two jobs suspend each other in turn.
+- Usage is stored in the cluster record, which older coordinators read without it. Storing it in every pass would cost an
+  etcd transaction each; every 5 s loses at most a twelfth of the average's time constant.
 
 ## Memory margins
 

@@ -16,7 +16,7 @@ inline constexpr double kMinForecastWork = 0.02;
 // Returns the work of a run that has completed `step_count` steps with `statistics`.
 double compute_work(const RunStatistics& statistics, uint64_t step_count);
 
-// Extrapolates a run's work from its steps so far. The error is typically a factor of 2; see journal/night-batch.md.
+// Extrapolates a run's work from its steps so far. The errors are in journal/night-batch.md.
 class WorkForecaster {
  public:
   explicit WorkForecaster(const Program& program);
