@@ -25,7 +25,7 @@ LongRun make_long_run(const ClusterLoad& load, ActiveJob& job, ActiveRun* run, d
   const double pace_count =
       std::min({std::round(thread_seconds / span_seconds), std::ceil(kPaceFactor * thread_seconds / load.drain_seconds),
                 std::max(kReservedThreadCount, run != nullptr ? get_efficient_thread_count(*run) : 1)});
-  return {&job, run, span_seconds, static_cast<uint32_t>(std::max(pace_count, 1.0)),
+  return {&job, run, work / capacity, static_cast<uint32_t>(std::max(pace_count, 1.0)),
           span_seconds - work / load.capacity > kMinDelayFraction * load.drain_seconds};
 }
 
@@ -66,7 +66,7 @@ std::vector<LongRun> list_long_runs(ClusterState& state, ClusterLoad& load, Thre
       }
     }
   }
-  std::ranges::stable_sort(runs, std::greater(), &LongRun::span_seconds);
+  std::ranges::stable_sort(runs, std::greater(), &LongRun::backlog_seconds);
   return runs;
 }
 

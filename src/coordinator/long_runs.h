@@ -12,13 +12,13 @@ namespace paulimesh {
 
 struct LongRun {
   ActiveJob* job = nullptr;
-  ActiveRun* run = nullptr;   // Null for a run that has not started.
-  double span_seconds = 0;    // With all the threads that it can use.
-  uint32_t thread_count = 1;  // With which it keeps pace with the queue; 0 once this pass has started it.
+  ActiveRun* run = nullptr;    // Null for a run that has not started.
+  double backlog_seconds = 0;  // Its work over the capacity of its workers.
+  uint32_t thread_count = 1;   // With which it keeps pace with the queue; 0 once this pass has started it.
   bool is_critical = false;
 };
 
-// Returns them by descending span.
+// Returns them by descending `backlog_seconds`.
 std::vector<LongRun> list_long_runs(ClusterState& state, ClusterLoad& load, ThreadLedger& ledger);
 // Starts the run or adds a thread to it. Returns false if it needs none, or there is none for it.
 bool assign_thread_to_long_run(ClusterState& state, ThreadLedger& ledger, LongRun& run);

@@ -12,7 +12,7 @@ constexpr double kDefaultRunWork = 1;
 constexpr uint32_t kMinSampleRunCount = 8;
 // Within a step, the remaining work is assumed to fall no further than to this part of the forecast.
 constexpr double kMinForecastFraction = 0.25;
-constexpr double kMinStepSeconds = 0.04;  // Threads do not make a step much shorter than this.
+constexpr double kMinStepSeconds = 0.15;  // Threads that make a step shorter than this wait much at barriers.
 
 double estimate_mean_run_work(const ActiveJob& job) {
   if (has_pilot_forecast(job) && job.timed_run_count < kMinSampleRunCount) return job.pilot->mean_run_work;
