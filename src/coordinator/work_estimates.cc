@@ -29,6 +29,7 @@ void update_forecasts(ClusterState& state) {
       const AttemptReport& progress = run.progress;
       if (progress.step_work <= 0 || progress.step_index == run.forecast_step_index) continue;
       if (compute_work(progress.statistics, progress.step_index) < kMinForecastWork) continue;
+      if (progress.step_index < kMinForecastStepCount && has_pilot_forecast(*job)) continue;
       run.forecast_work = progress.remaining_work;
       run.forecast_step_index = progress.step_index;
       run.forecast_thread_seconds = run.thread_seconds;

@@ -10,8 +10,9 @@
 
 namespace paulimesh {
 
-// Forecasts from less work than this are unreliable.
+// Forecasts from less work or fewer steps than these are unreliable.
 inline constexpr double kMinForecastWork = 0.02;
+inline constexpr uint64_t kMinForecastStepCount = 2;
 
 // Returns the work of a run that has completed `step_count` steps with `statistics`.
 double compute_work(const RunStatistics& statistics, uint64_t step_count);

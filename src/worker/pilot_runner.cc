@@ -88,7 +88,8 @@ PilotReport PilotRunner::forecast_job(const PilotOrder& order) {
   const double start_seconds = read_thread_seconds();
   try {
     propagation.load_observable();
-    while (!propagation.is_finished() && report.completed_work < kMinForecastWork) {
+    while (!propagation.is_finished() && (report.completed_work < kMinForecastWork ||
+                                          propagation.get_progress().step_index < kMinForecastStepCount)) {
       propagation.advance_step();
       report.completed_work += propagation.get_progress().step_work;
       report.processor_seconds = read_thread_seconds() - start_seconds;
