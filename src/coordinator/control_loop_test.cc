@@ -175,6 +175,20 @@ TEST(SchedulerTest, EstimatesTheEndOfASweep) {
   EXPECT_NEAR(estimated_end, cluster.state.now, 8);
 }
 
+TEST(SchedulerTest, NoPilotRunsBesideARunThatHasAllMemory) {
+  SimulatedCluster cluster(1, 1, kMemoryBytes);
+  const std::string large_id = cluster.submit_job(
+      {.term_count = kMemoryBytes / kSimulatedBytesPerTerm * 99 / 100, .thread_seconds = 100, .step_count = 40});
+  ASSERT_TRUE(cluster.run_until([&] {
+    return !cluster.state.attempts.empty() && cluster.state.attempts.begin()->second.ignore_memory_estimate;
+  }));
+  const std::string queued_id = cluster.submit_job({});
+  cluster.advance_time(1);
+  EXPECT_EQ(cluster.get_status(large_id).state, JobState::kRunning);
+  EXPECT_FALSE(cluster.state.active_jobs.at(queued_id).pilot.has_value());
+  EXPECT_TRUE(cluster.run_until_state(queued_id, JobState::kSucceeded));
+}
+
 TEST(SchedulerTest, HeavyTailedBatchEndsNearTheLowerBound) {
   SimulatedCluster cluster(8, 4, kMemoryBytes);
   std::mt19937_64 generator(7);

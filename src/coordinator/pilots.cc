@@ -18,6 +18,13 @@ ActiveJob* find_job(ClusterState& state, const PilotOrder& order) {
   return is_current && !job->second.pilot && count_new_runs(job->second) > 0 ? &job->second : nullptr;
 }
 
+// A run that has claimed all of a worker's memory may be refused if a pilot takes some of it.
+bool can_run_pilots(const ClusterState& state, const WorkerState& worker) {
+  return is_usable(state, worker) && std::ranges::none_of(worker.attempt_ids, [&](uint64_t attempt_id) {
+           return state.attempts.at(attempt_id).ignore_memory_estimate;
+         });
+}
+
 }  // namespace
 
 void apply_pilot_reports(ClusterState& state) {
@@ -32,7 +39,7 @@ void apply_pilot_reports(ClusterState& state) {
       worker.pilot_work = kSpeedDecayFactor * worker.pilot_work + weight * report.completed_work;
       worker.pilot_seconds = kSpeedDecayFactor * worker.pilot_seconds + weight * report.processor_seconds;
     }
-    const auto is_obsolete = [&, can_run = is_usable(state, worker)](const PilotOrder& order) {
+    const auto is_obsolete = [&, can_run = can_run_pilots(state, worker)](const PilotOrder& order) {
       return !can_run || find_job(state, order) == nullptr;
     };
     if (std::erase_if(worker.pilots, is_obsolete) > 0) mark_worker_changed(state, worker);
@@ -44,7 +51,7 @@ void order_pilots(ClusterState& state) {
   std::multimap<double, WorkerState*> workers;  // By pilots for each thread.
   const auto add_worker = [&](WorkerState& worker) {
     const double pilot_load = static_cast<double>(worker.pilots.size()) / worker.get_identity().thread_count;
-    if (pilot_load < kPilotsPerThread && is_usable(state, worker)) workers.emplace(pilot_load, &worker);
+    if (pilot_load < kPilotsPerThread && can_run_pilots(state, worker)) workers.emplace(pilot_load, &worker);
   };
   for (auto& [name, worker] : state.workers) {
     for (const PilotOrder& order : worker.pilots) ordered_job_ids.insert(order.job_id);
