@@ -40,3 +40,25 @@ resuming it while all workers are down makes it an active job.
 
 The tests pass with the baseline kernels and under both sanitizers, and two of the three fail when the state files'
 version byte is changed. A fixture that was recorded a few engine commits earlier also passed.
+
+## The changes after ceb99fb
+
+A second model that wrote none of them found no include against the order of the components, no name without a use, no
+experiment switch, and no six lines repeated word for word. docs/formats.md lacked the stripes and named the old
+compression level.
+
+It also read every change to an existing test:
+
+| Test | Change | As strict as before |
+|---|---|---|
+| `RefusalTest.Memory` | A lower limit, since smaller waves fit the old one | Yes: it still needs a refusal after the first step, within the limit, and a recovery to the same bits |
+| `KeptOperatorStaysUntilTheJobIsDeleted` | Ignores the key that now holds the users' usage | Yes: any other key still fails it |
+| `check_leader_losses` | Reads results too | Stricter |
+| `check_listings` | Allows a deleted job to be absent | Yes: a history without deletions is checked as before |
+| `test_history_keeps_promises` | Its recorder moved to a shared function | Yes: same seeds, faults and workload |
+| `SaveScheduleTest` | Follows the cumulative budget | Yes, for the new rule; a new test bounds the cost at every step |
+| The model workers | Wait for all first orders; answer pilots | No assertion changed |
+
+An exception planted in the second planning stage of a round failed three existing tests, so that path was covered, but only
+by chance. `wave_test.cc` now asserts the stages, and runs sparse keys and gradients through many waves. The seeded
+scheduler test had no priorities, sweeps, drains or unequal workers; `random_schedule_test.cc` has them.

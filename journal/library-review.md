@@ -64,3 +64,32 @@ idle cluster there is none. The first sign was a restart that took 13 s instead 
   until it returns or is replaced.
 - CLI11 reads an integer with a leading zero as octal.
 - No etcd later than 3.4 was run.
+
+## The changes after ceb99fb
+
+A second model that wrote none of them read the diff of the waves and their codec, the stripes, the factor codes, the
+mapped regions, the direct writes, the balancer, the planners and the adoption.
+
+| Assumption | Evidence | Outcome |
+|---|---|---|
+| All workers have the same busy times, so they can decide on a move without a message | Run: after a resize the joining worker had zeros. If another one had left, the two could choose different actions, which ends the attempt or stalls it. That outcome depends on timing and was not reproduced | Fixed; the equality is tested |
+| A run that has claimed whole workers is alone on them | Run on model workers: pilots were ordered there, and their memory could turn into a refusal | Fixed; tested |
+| `SO_RCVBUF` grants up to 16 MiB | Read: Linux caps it at `net.core.rmem_max`, 208 KiB by default, and stops tuning the window | Fixed; not tested on a long round trip |
+| A file system without `O_DIRECT` still gets the bytes | Run: `BlockWriterTest` on ramfs; a restore from tmpfs; a job that finished while one disk of 30 MB was full | Holds |
+| A stripe connection is never read by its sender, and `poll` sees all unread bytes | Read: session tickets and OpenSSL's read-ahead are off, and each frame starts a TLS record | Holds |
+| OpenQASM 3 cannot rebind a global name | Run with qiskit-qasm3-import 0.6.0: a second alias, register, gate or input of one name is an error | Holds |
+| Job ids start with a lowercase hexadecimal digit | Read: they are a prefix of a SHA-256 digest | Holds |
+| Records and messages with new fields can stay at version 1 | Run: every daemon of a ceb99fb cluster was replaced in turn under two jobs | Holds; the rule is in docs/formats.md |
+
+`points` was compared with that of ceb99fb on seeded jobs with 9 to 2,100 qubits, Hubbard models, gradients, noise, weight
+limits, Clifford gates and up to three states. None differed.
+
+| Setting | Jobs |
+|---|---|
+| `run` on one or two threads, with the three instruction sets in turn | 292 |
+| 2, 3 or 5 workers, some with 7 or 64 partitions and with checkpoints | 107 |
+| 2 or 3 workers of 130 MiB under the thread sanitizer, which reported nothing | 7 |
+| The upgrade above, and then random drains and kills: 54 resizes and 5 restoring members | 4 |
+
+The smallest `--memory` with which five of these jobs finish, 45 to 83 MiB, was the same for both builds. On model workers,
+every job finished under 3,000 seeds of `FinishesEveryJobUnderRandomFaults` and 1,000 of `RandomScheduleTest`.
