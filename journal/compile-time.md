@@ -41,3 +41,6 @@ the Jordan-Wigner order, nearly all of it at 4,096 qubits.
 Together, under a load of about 12, they took the 4,096-qubit circuits from 2.21 to 1.03 s (`cx`) and from 2.19 to
 0.87 s (ZZ); in the profile the scheduler lost about two thirds of its time and the inference a third. My first version
 of the tiles had no early exit, which would have been quadratic for two large rounds of random pairs.
+
+On an idle Zen 3 machine the gain is smaller, and the old code was within the target: 1.21 s (1.18-1.29) to 0.91 s
+(0.89-1.01) for `cx`, and 1.07 s (1.07-1.42) to 0.68 s (0.66-0.84) for ZZ. The two versions ran side by side.

@@ -45,3 +45,10 @@ factors in `Job`; it was not tried.
 - `Semicolon` was first a type derived from `Required<Symbol<';'>>`. PEGTL selects control hooks by exact type, so a missing
   semicolon backtracked and gave the wrong message. It is now an alias.
 - libFuzzer under AddressSanitizer and UBSan ran 2.4 million inputs in 10 minutes with no finding.
+
+## Large jobs through a cluster
+
+Of all features, large files had the widest gap between `run` and one worker, since the client, the coordinator and the
+worker each parse them. For an observable of 100,000 terms a third of the whole `run` was the sort that merges equal
+strings, which followed two pointers for each comparison. Sorting by a packed prefix of four factors took it from 1,010
+to 290 profile samples. The gap is still 0.25 s, and 0.2 s for 2 MB of OpenQASM, whose profile is flat.

@@ -71,7 +71,9 @@ Idle (Zen 3), three alternating runs. The last row also has the smaller spare ro
   the operator grew by 0.3% a step. Less spare room pays for the byte.
 - **A regression.** The codes first lay in small pages that the fold read and then wrote. Each page faulted twice, and
   the second fault interrupted all threads: `hubbard_compiled` went from 0.505 to 0.704 s and `hubbard_converged` from
-  2.81 to 3.27 s. Six threads had shown nothing. The pages are now huge and populated before the fold.
+  2.81 to 3.27 s. Six threads had shown nothing. The pages are huge and populated before the fold since
+  e726441. Against 7315420 in a later measurement: `hubbard` 7.34 s (7.22-7.75) for 9.17 s (8.78-9.83), `hubbard_converged`
+  2.70 for 2.88, `hubbard_coarse` 0.146 for 0.171, `hubbard_compiled` 0.489 for 0.528, and `ising` 4.09 for 4.29.
 - **Side-by-side products.** Toggling the modes of one key took about 25 ns with AVX2 and 10 ns with AVX-512, a chain of
   shuffles across the vector. With one field of 16 or 32 keys in each vector it takes about 14 and 8 ns, loading the keys
   included, and needs no intrinsics.
