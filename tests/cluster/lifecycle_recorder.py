@@ -6,6 +6,7 @@ import itertools
 import json
 import random
 import subprocess
+import time
 
 from api_session import ACTIVE_STATES
 from cluster_jobs import compute_reference, distribute_job, get_binary, make_chain_job
@@ -40,8 +41,9 @@ class LifecycleSession(RecordingSession):
 
 
 class LifecycleRecorder(HistoryRecorder):
-    def __init__(self, cluster_path, history, worker_count, request_timeout, repeat, qubit_count):
+    def __init__(self, cluster_path, history, worker_count, request_timeout, repeat, qubit_count, reuse_delay=0):
         super().__init__(cluster_path, history, {}, worker_count, request_timeout)
+        self.first_reuse_time = time.monotonic() + reuse_delay
         self.kept_jobs = {}  # The labels of the finished jobs that were not deleted, by id.
         for seed, (suffix, factor) in itertools.product(range(VARIANT_COUNT), [("", 1), (EXTENDED_SUFFIX, 2)]):
             variant = f"kept-{seed}{suffix}"
@@ -60,7 +62,7 @@ class LifecycleRecorder(HistoryRecorder):
             session = LifecycleSession(self, f"{seed}-{client_index}-{job_index}")
             is_deleted = self.run_lifecycle(session, generator, name, request_id)
             # The next job gets the id of the deleted one, unless a delayed request could mistake one for the other.
-            if not is_deleted or session.has_pending_write:
+            if not is_deleted or session.has_pending_write or time.monotonic() < self.first_reuse_time:
                 request_id = None
 
     def run_lifecycle(self, session, generator, name, request_id):
@@ -101,10 +103,12 @@ class LifecycleRecorder(HistoryRecorder):
 
 
 def main():
-    arguments = make_argument_parser(__doc__).parse_args()
+    parser = make_argument_parser(__doc__)
+    parser.add_argument("--reuse-delay", type=float, default=0, help="seconds before a deleted job's id is reused")
+    arguments = parser.parse_args()
     history = History(arguments.output)
     settings = (arguments.workers, arguments.request_timeout, arguments.repeat // 2, arguments.qubits)
-    record_for_duration(LifecycleRecorder(arguments.cluster, history, *settings), arguments)
+    record_for_duration(LifecycleRecorder(arguments.cluster, history, *settings, arguments.reuse_delay), arguments)
 
 
 if __name__ == "__main__":
