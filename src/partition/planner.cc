@@ -85,6 +85,16 @@ class Planner {
     return {std::move(map), std::max(std::ranges::max(loads), std::ranges::max(drifted_loads) / kDriftAllowance), cost};
   }
 
+  // In a large group the present map would pass as balanced, although a worker that has just joined owns nothing.
+  [[nodiscard]] bool has_empty_worker() const {
+    std::vector<bool> is_owner(kLabelCount);
+    for (const uint16_t rank : current_owners_) is_owner[rank] = true;
+    for (size_t rank = 0; rank < fractions_.size(); ++rank) {
+      if (!is_owner[rank] && fractions_[rank] * static_cast<double>(terms_.size()) >= kMinWorkerSampleSize) return true;
+    }
+    return false;
+  }
+
  private:
   [[nodiscard]] std::vector<LabeledTerm> label_terms(const PartitionMap& map) const {
     std::vector<LabeledTerm> terms(terms_.size());
@@ -128,7 +138,8 @@ PartitionMap plan_partition_map(const Program& program, size_t step_index, const
   }
 
   const Planner planner(program, std::min(step_index, program.steps.size() - 1), sample, current, std::move(fractions));
-  std::vector<Plan> plans = {planner.evaluate_map(current)};
+  std::vector<Plan> plans;
+  if (!planner.has_empty_worker()) plans.push_back(planner.evaluate_map(current));
   for (const double bit_cost : kBitCosts) {
     plans.push_back(planner.make_plan(bit_cost));
     if (plans.back().imbalance <= kAcceptedImbalance) break;

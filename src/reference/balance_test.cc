@@ -67,7 +67,7 @@ TEST_F(BalanceTest, PlannedMapSurvivesResizingAndRestoring) {
 }
 
 TEST_F(BalanceTest, ALargeOperatorMovesLittleMoreThanTheTermsOfALeavingWorker) {
-  ThreadClusterOptions options = make_cluster_options(16);
+  ThreadClusterOptions options = make_cluster_options(48);
   options.engine.large_worker_term_count = 1;
   ThreadCluster cluster(program_, options);
   cluster.advance_steps(kPlannedStepCount + 1);
@@ -76,9 +76,9 @@ TEST_F(BalanceTest, ALargeOperatorMovesLittleMoreThanTheTermsOfALeavingWorker) {
   const uint64_t moved_count = cluster.get_worker().get_statistics().rebalanced_term_count;
   cluster.remove_worker(3);
   EXPECT_LE(cluster.get_worker().get_statistics().rebalanced_term_count - moved_count, leaving_count * 11 / 10);
-  for (uint32_t rank = 0; rank < 15; ++rank) EXPECT_LE(compute_load(cluster, rank), 1.15 / 15);
+  for (uint32_t rank = 0; rank < 47; ++rank) EXPECT_LE(compute_load(cluster, rank), 1.15 / 47);
   cluster.add_workers(1);
-  EXPECT_GE(compute_load(cluster, 15), 0.5 / 16);
+  EXPECT_GE(compute_load(cluster, 47), 0.5 / 48);
   expect_identical_results(cluster.finish_run(), expected_);
 }
 

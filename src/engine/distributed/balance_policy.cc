@@ -19,7 +19,7 @@ constexpr double kOutdatedPlanLoss = 0.2;
 // Trimmed partitions lose their neighbors, so more of their branches cross. Each fraction of the terms that was trimmed
 // costs this multiple of that fraction of the busy time, which leaves a trim too little gain to be made for speed.
 constexpr double kTrimLossFactor = 8;
-constexpr double kMaxTrimmedFraction = 0.08;
+constexpr double kMaxTrimmedFraction = 0.03;
 constexpr double kMinTrimmedLoad = 0.5;
 
 double sum_counts(std::span<const uint64_t> counts) {

@@ -54,12 +54,12 @@ TEST(BalancePolicyTest, ATrimMovesOnlyTheExcessToTheEmptiestWorkers) {
 }
 
 TEST(BalancePolicyTest, ALeavingWorkerIsTrimmedOnlyFromALargeGroup) {
-  std::vector<double> shares(21, 1);
+  std::vector<double> shares(51, 1);
   shares[0] = 0;
-  const auto trimmed = compute_trimmed_counts(std::vector<uint64_t>(21, 100), shares).value_or(std::vector<double>());
-  ASSERT_EQ(trimmed.size(), 21);
+  const auto trimmed = compute_trimmed_counts(std::vector<uint64_t>(51, 100), shares).value_or(std::vector<double>());
+  ASSERT_EQ(trimmed.size(), 51);
   EXPECT_EQ(trimmed[0], 0);
-  EXPECT_NEAR(trimmed[20], 105, 1e-6);
+  EXPECT_NEAR(trimmed[50], 102, 1e-6);
   EXPECT_FALSE(compute_trimmed_counts(std::vector<uint64_t>(4, 100), std::span(shares).first(4)));
 }
 
