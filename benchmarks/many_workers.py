@@ -44,7 +44,9 @@ def main() -> None:
     layer_count = 5 * arguments.steps
     job["checkpoint"] = {"interval_layers": layer_count // 2}
     job["resources"] = {"workers": arguments.workers, "partitions": arguments.partitions}
-    with run_local_cluster(arguments.binary, f"--workers={arguments.workers}", "--threads=1") as cluster:
+    with run_local_cluster(
+        arguments.binary, f"--workers={arguments.workers}", "--threads=1", "--memory=100MiB"
+    ) as cluster:
         workers = list(cluster.read_pids("worker").values())
         coordinators = list(cluster.read_pids("coordinator").values())
         start_processor_seconds = sum(read_usage(pid)[0] for pid in coordinators)
