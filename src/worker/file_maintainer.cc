@@ -16,6 +16,8 @@ using Clock = std::chrono::steady_clock;
 constexpr size_t kMaxConcurrentCopyCount = 4;
 constexpr std::chrono::seconds kRetryDelay{1};
 constexpr std::chrono::seconds kScrubInterval{2};
+// A scrub reads the status of every file, and a year of results may be 100,000 files.
+constexpr std::chrono::microseconds kScrubIntervalPerFile{200};
 
 }  // namespace
 
@@ -116,8 +118,9 @@ void FileMaintainer::scrub_periodically() {
     } catch (const std::system_error& error) {
       context_.health.record_disk_error(error.what());
     }
+    const auto interval = kScrubInterval + kScrubIntervalPerFile * std::ssize(context_.store.list_file_names());
     std::unique_lock lock(mutex_);
-    if (stopped_.wait_for(lock, kScrubInterval, [&] { return stopping_.load(); })) return;
+    if (stopped_.wait_for(lock, interval, [&] { return stopping_.load(); })) return;
   }
 }
 
