@@ -3,7 +3,7 @@
 Problem: three coordinators have to carry 1,000 workers, 3,000 queued jobs and a year of finished ones, change their
 leader without interrupting a job, and add little to a job that computes for a millisecond.
 
-All figures are from `python3 -m benchmarks.control_plane` (TLS, three etcd members) on a 32-core machine that other
+Up to the section "A year of jobs on an idle machine", all figures are from `python3 -m benchmarks.control_plane` (TLS, three etcd members) on a 32-core machine that other
 work kept at a load average of 40 to 140. They are upper bounds, the tails above all.
 
 ## Decisions
@@ -58,3 +58,32 @@ A sweep of 1,000 one-gate points on 6 threads, alternating, median of five in ea
 
 `paulimesh run` took 0.26 to 0.38 s for a similar sweep with gradients. An attempt that covers several runs would remove
 the thread and the messages for each run, but needs a second kind of attempt on both sides.
+
+## A year of jobs on an idle machine
+
+docs/operations.md has the outcome. "Idle" is a 32-core Zen 3 virtual machine, and "shared" the development machine at a
+load average of 10 to 40. Old and new ran alternately.
+
+| Change | Measure | Before | After |
+|---|---|---|---|
+| The archiver sends the blobs of 32 jobs over one connection. TLS handshakes had been 46% of the leader's time | 16,000 jobs run and archived, idle. The jobs alone take 17 to 21 s | 33, 32, 29 s | 24, 21, 23 s |
+| Finished jobs load in 16 key ranges on four threads | From killing the leader to a list of a year, shared | 16.3, 16.3, 15.9 s | 6.8, 6.5, 7.2 s |
+| Preemption compares users without looking them up | Median processor time of an update pass, 4,000 jobs, shared | 33, 38 ms | 27, 30 ms |
+| The planners share one array of the active jobs, instead of walking their tree | The same | 27, 30 ms | 21, 31 ms |
+| A pool allocator for jobs, runs, attempts and workers (not kept) | The same | 21, 31 ms | 21, 23 ms |
+| The interval between scrubs grows by 0.2 ms for each file | An idle worker with 130,000 files, shared, one run | 0.33 cores | 0.03 cores |
+
+The three rows on the pass have two runs each, and only the first is clear of the noise. The pool allocator would also hide
+these objects' lifetimes from AddressSanitizer. The pass had taken about 17 ms before the scheduler used forecasts. With
+forecasts and without these changes, p99 reached 200 to 340 ms with a year of jobs while the machine had more runnable
+threads than cores: every request still waits for the pass under one mutex.
+
+The archiver now kept pace with 555 jobs a second over the whole year. Two minutes after that load, a database of 360 MiB
+had 196 MiB in use, or 1.7 KiB for each job.
+
+Once a new leader has counted the copies, a year no longer shows in small jobs: 12.0 to 12.6 ms at the median, against
+10.2 to 12.1 ms for an empty cluster beside it (shared, three runs). Under load it still costs half as much again at p99.
+In that benchmark the three real workers are stopped, so the leader keeps revisiting 110,000 jobs that lack copies.
+
+For the slow list, the ranges and the threads were changed together, so
+their shares are not known.

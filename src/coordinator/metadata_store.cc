@@ -79,7 +79,7 @@ void MetadataStore::read_finished_jobs(const std::function<void(std::vector<JobR
     for (const EtcdEntry& entry : page) records.push_back(decode_record<JobRecord>(entry.value));
     visit_page(std::move(records));
   };
-  // For each page, etcd 3.4 visits all remaining keys of the range. So the ranges are short: one for each first digit.
+  // For each page, etcd counts all remaining keys of the range. So the ranges are short: one for each first digit.
   std::vector<std::future<void>> results;
   for (const std::string_view digits : {"0123", "4567", "89ab", "cdef"}) {
     results.push_back(std::async(std::launch::async, [&, digits] {
