@@ -23,7 +23,7 @@ constexpr double kMinSpeed = 0.05;
 constexpr uint64_t kMinTermCountPerMember = 2000;
 constexpr double kStragglerShare = 0.05;
 // A processor that is faster than this keeps pace with a smaller share, so evicting it would gain nothing.
-constexpr double kStragglerSpeed = 0.4;
+constexpr double kStragglerSpeed = 0.45;
 // The delay in the remaining steps must exceed the cost of this many moves, since an eviction may follow.
 constexpr double kMinGainRatio = 2;
 constexpr double kMemoryFill = 0.9;

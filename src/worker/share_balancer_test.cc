@@ -91,7 +91,7 @@ TEST(ShareBalancerTest, ASlowMemberStaysIfTheRunEndsBeforeAMovePays) {
 
 TEST(ShareBalancerTest, AMemberThatKeepsPaceWithASmallerShareIsNotEvicted) {
   Simulation simulation;
-  simulation.speeds[3] = 0.45;
+  simulation.speeds[3] = 0.5;
   EXPECT_EQ(simulation.run_steps(100), 1);
   EXPECT_LT(simulation.shares[3], 0.035);
   EXPECT_EQ(simulation.balancer.find_straggler(), std::nullopt);
@@ -99,7 +99,7 @@ TEST(ShareBalancerTest, AMemberThatKeepsPaceWithASmallerShareIsNotEvicted) {
 
 TEST(ShareBalancerTest, AMemberThatStillLagsWithASmallerShareIsEvicted) {
   Simulation simulation;
-  simulation.speeds[3] = 0.45;
+  simulation.speeds[3] = 0.5;
   ASSERT_EQ(simulation.run_steps(20), 1);
   ASSERT_EQ(simulation.balancer.find_straggler(), std::nullopt);
   // Its cost is now 1.5 times the upper quartile, which would not count for another member.
