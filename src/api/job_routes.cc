@@ -6,6 +6,7 @@
 #include "coordinator/job_commands.h"
 #include "coordinator/job_queries.h"
 #include "coordinator/request_error.h"
+#include "engine/communicator.h"
 #include "job/operator_writer.h"
 #include "worker/operator_export.h"
 
@@ -109,8 +110,12 @@ HttpResponse handle_export(RouteContext& context) {
   const auto program = std::make_shared<const Program>(compile_program(job, list_runs(job).at(run_index)));
   OperatorWriter writer([&](std::string_view text) { context.exchange.write_chunk(text); }, job.qubit_count,
                         largest_count);
-  visit_saved_terms(context.leader.get_tls_context(), program, kept.checkpoint,
-                    [&](const SparsePauli& pauli, double coefficient) { writer.add_term(pauli, coefficient); });
+  try {
+    visit_saved_terms(context.leader.get_tls_context(), program, kept.checkpoint,
+                      [&](const SparsePauli& pauli, double coefficient) { writer.add_term(pauli, coefficient); });
+  } catch (const Interrupted& error) {
+    throw RequestError(RequestErrorKind::kUnavailable, error.what());
+  }
   writer.finish_document();
   return {};
 }

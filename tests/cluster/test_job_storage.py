@@ -92,3 +92,18 @@ def test_write_of_deposed_leader_is_rejected(start_cluster):
         cluster.call_etcd("kv/put", {"key": key, "value": encode_base64(json.dumps(successor))})
     assert cluster.api.send_once(leader_index, "POST", "/v1/jobs", make_chain_job(), timeout=30).status == 503
     assert count_etcd_keys(cluster, "active") + count_etcd_keys(cluster, "finished") == 0
+
+
+def test_export_is_unavailable_while_the_holders_are_down(start_cluster):
+    # The leader must not notice the crashes before the request, or it would not try the holders.
+    cluster = start_cluster(2, "--coordinator-option=--worker-timeout=600")
+    job_id = cluster.submit_job(make_chain_job(repeat=2, checkpoint={"keep_operator": True}))
+    cluster.wait_for_result(job_id)
+    target = f"/v1/jobs/{job_id}/operator"
+    expected_terms = sorted(cluster.fetch_document(target)["terms"])
+    cluster.kill_processes(*cluster.list_names("worker"))
+    response = cluster.api.send_once(0, "GET", target)
+    assert response.status == 503
+    assert "no valid copy" in response.body["error"]["message"]
+    cluster.start_processes()
+    assert sorted(cluster.fetch_document(target)["terms"]) == expected_terms
