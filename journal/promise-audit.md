@@ -1,7 +1,7 @@
 # Audit of the promises on separate machines
 
-The auditor wrote none of the system before the audit. The two fixes below, and the checker's `check_quorum_losses` and
-`check_leader_losses`, are the auditor's. Their second review is at the end.
+There were two audits: one up to ceb99fb, and one of the changes since. Each auditor (a model) had written none of the
+system that it audited.
 
 ## The promises
 
@@ -22,17 +22,22 @@ checks are functions of tests/cluster/history_checker.py.
 | An accepted job, a delivered result and a cancellation survive | `check_acceptance`, `check_final_states`, `check_listings` |
 | A repeated submission creates one job | `check_acceptance`, `check_listings` |
 | A woken leader, or an etcd member with an old or empty disk, gives no outdated answer | `check_final_states`, `check_saved_layers`, `check_tokens` |
-| Nothing is accepted or confirmed without an etcd quorum | `check_quorum_losses` (new) |
-| The loss of the leader interrupts no job | `check_leader_losses` (new) |
+| Nothing is accepted or confirmed without an etcd quorum | `check_quorum_losses` |
+| The loss of the leader interrupts no job | `check_leader_losses` |
 | A revocation survives, and another user cannot read a job | `check_tokens` |
+| An acknowledged priority stays | `check_priorities` |
+| A kept operator survives, exports the terms of `paulimesh export`, and extends to the points of the longer job | `check_kept_operators`, `check_identical_points` |
+| A deleted job stays deleted, and its request id then runs the new text | `check_deletions`, `check_listings`, `check_identical_points` |
+| A fault gives status 503 or no answer, never another error | `check_acceptance`, `check_kept_operators` |
+| What ceb99fb stored opens, and its queued and running jobs go on, after a restart or a rolling upgrade | All checks, on a history that starts on ceb99fb |
 | A light user starts within seconds | The night benchmark |
 | The procedures of docs/operations.md work | By script, below |
 
 Not checked here, only by the directed tests on one machine: the memory limit and refusals for memory or the index
-ceiling, `export`, `extend`, priorities, `delete`, and the count of copies on the disks (`check_disk_audits`). Not tried at
-all here: systemd, Slurm, replacing the certificates, and clock skew.
+ceiling, the order that priorities and fair share give, and the count of copies on the disks (`check_disk_audits`). Not
+tried at all here: replacing the certificates, and clock skew. [operations.md](operations.md) has systemd and Slurm.
 
-## Method
+## First audit: method
 
 Eight virtual machines of 2 cores, three of them with etcd and a coordinator, were started as in docs/operations.md. A
 ninth ran two recorders for 400 s (385 s in the first run):
@@ -69,7 +74,9 @@ connections, and drops unsynced writes. Machines 0 to 2 have etcd. The disks wer
 | 320, 331 | All lose power and machine 0 returns empty; all lose power again during the recovery |
 | 365 | Machine 1 is destroyed, and a new one takes its name about 50 s later |
 
-## Outcome
+## First audit: outcome
+
+The two fixes below, `check_quorum_losses` and `check_leader_losses` are the auditor's.
 
 | Run | Commit | Jobs | Requests (unanswered) | Recoveries | Jobs seen saved, paused, refused | Violations |
 |---|---|---|---|---|---|---|
@@ -104,7 +111,7 @@ Two other parts of the audit each found a defect:
    just as exposed, so since 305a4da a worker reports a digest of the engine's sources, and all members of an attempt have
    the same. The cost: during an upgrade a job can use only the workers of one build.
 
-## docs/operations.md
+## First audit: docs/operations.md
 
 On four to six machines of one core, each step while a job of several workers ran:
 
@@ -118,7 +125,7 @@ On four to six machines of one core, each step while a job of several workers ra
 | Two etcd machines lost; `--force-new-cluster` | Works; all jobs were kept, and the running one ended with identical points |
 | Replace a machine under the same name | Second 365 of the schedule above |
 
-## Second review of the audit's fixes
+## Second review of the first audit's fixes
 
 The reviewer (a model) had written neither ccde5fb and 305a4da nor their tests. Each fix was also removed or inverted, to
 see whether a test notices.
@@ -138,3 +145,68 @@ The review also found a **wrong result** that the audit could not see, since its
 follows from its request id, and workers cached a text for two seconds by id and revision. A job that reused the request
 id of one just deleted therefore returned the deleted job's values. Revisions now start at the job's sequence number;
 `test_request_id_of_a_deleted_job_runs_the_new_text` fails on ceb99fb.
+
+## Second audit: method
+
+It aims at what changed after ceb99fb: concurrent waves and striped connections, direct writes of checkpoint files,
+pilots and preemption, the adoption of ended attempts, the fold cache, and batched archiving.
+
+Eight virtual machines of 4 cores, three with etcd and a coordinator, had `"memory": "1200MiB"` so that runs are moved
+and suspended for memory, and `--archive-threshold 512KiB` so that nearly every finished job is archived. A ninth ran
+four recorders for 450 s, each checked by itself:
+
+```sh
+options="--cluster cluster.json --seconds 450 --settle-seconds 300"
+tests/cluster/batch_recorder.py night $options --output batch.jsonl
+tests/cluster/batch_recorder.py saves $options --output saves.jsonl
+tests/cluster/history_recorder.py $options --output chain.jsonl --clients 4 --workers 8 --qubits 7 --repeat 100
+tests/cluster/lifecycle_recorder.py $options --output lifecycle.jsonl --clients 3 --workers 6 --qubits 8 --repeat 30 \
+    --request-timeout 10 --reuse-delay 130
+```
+
+`night` is the batch of seed 2 and scale 0.3, with **references from ceb99fb**; its largest operator has 3.3e7 terms.
+`saves` has three of its large Hubbard jobs (4e6 to 7e6 terms), on two workers and with a save after every step. It was
+added after run 4, in which no fault had hit a file that was large enough for direct writes. The daemons' logs were
+also read, because a restart hides a failed accounting check or a crash from the clients.
+
+**Schedule M (machines)** starts on ceb99fb. At second 35 all machines lose power, with jobs queued, running and
+finished, and return with the new binary. The faults of the first audit follow, with these differences: the old disk is
+the one that ceb99fb left; a worker's disk is erased during each of two power losses of all machines; a power loss is
+timed to the write of a large file; and no machine is destroyed.
+
+**Schedule P (processes)** starts on ceb99fb too, and upgrades the machines in turn without draining them. Then six
+leaders are killed or paused for 6 s in one `leader_loss` interval. From then on, one of these follows every 9 s:
+
+| Fault | Aimed at |
+|---|---|
+| Up to three workers are killed, or paused for 1-4 s, once they write a file above 9 MiB | Direct writes |
+| Two busy one-way data connections are reset, or their packets are dropped for 40 s while the others work | Stripes and waves |
+| The leader is killed, and a worker within 4 s | Adoption, archiving |
+| The leader is killed, and its successor within 0.5 s of its election | Adoption of ended attempts |
+| A worker is drained, and the leader is killed 1-1.5 s later | Adoption of moves |
+| A worker is paused for 1-5 s | Both sides of the worker timeout |
+
+**Schedule R (random)** has the faults of that table and, about every 15 s, a power loss of one machine, of the three
+etcd machines or of the other five, a partition or a pause. Its workers have 800 MiB.
+
+## Second audit: outcome
+
+| Run | Schedule | Commit | Jobs | Requests (unanswered) | Recoveries | Violations |
+|---|---|---|---|---|---|---|
+| 4 | M | 777d52c | 2,549 | 52,946 (4,599) | 129 | none |
+| 5 | P | 777d52c | 2,902 | 51,877 (1,002) | 145 | 6 jobs, all while ceb99fb led |
+| 6 | R | 4f30407 | 2,462 | 66,332 (6,317) | 526 | 1 export with status 500 |
+
+An extended job counts twice.
+
+1. **An export failed with status 500** if both holders of a file had crashed and the leader had not noticed yet. Clients
+   retry only 503. Seeds 208 and 236 of the new lifecycle test showed it too. Fixed in 2ac5f98, with a test that fails
+   without the fix.
+2. **Run 5 showed the known fault of ceb99fb** with the request id of a deleted job: one wrong result, and five failed
+   jobs whose members had cached different texts. All were submitted while a coordinator of ceb99fb led, and none followed
+   in the 360 s after it. The fix is in the coordinator, so it protects a cluster from the first upgraded leader on. Later
+   runs reuse ids only after the upgrade (`--reuse-delay`). The lifecycle test fails on ceb99fb for the same reason, which
+   shows that the new checks can fail.
+
+At the end of run 6 one etcd machine vanished unplanned, and was replaced by an empty one; every result was still read.
+Its logs were lost, so the cause is unknown. On the other machines no daemon had exceeded 583 MiB.
