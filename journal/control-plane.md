@@ -78,8 +78,8 @@ these objects' lifetimes from AddressSanitizer. The pass had taken about 17 ms b
 forecasts and without these changes, p99 reached 200 to 340 ms with a year of jobs while the machine had more runnable
 threads than cores: every request still waits for the pass under one mutex.
 
-The archiver now kept pace with 555 jobs a second over the whole year. Two minutes after that load, a database of 360 MiB
-had 196 MiB in use, or 1.7 KiB for each job.
+The archiver now kept pace with 555 jobs a second over the whole year. On the shared machine, a database of 360 MiB with
+120,000 jobs had 196 MiB in use after two idle minutes, or 1.7 KiB for each job.
 
 Once a new leader has counted the copies, a year no longer shows in small jobs: 12.0 to 12.6 ms at the median, against
 10.2 to 12.1 ms for an empty cluster beside it (shared, three runs). Under load it still costs half as much again at p99.

@@ -106,3 +106,16 @@ The unit file was not run under systemd.
 ## Not covered locally
 
 Network partitions, packet loss, slow disks and the loss of unsynced writes.
+
+## Runs after the changes to leader adoption and scheduling
+
+| Commit | Run | Result |
+|---|---|---|
+| 930b241 | Seeds 0-59 | All passed |
+| 9a22ca1 | `tests/cluster`, then seeds 0-59 with their 15 lifecycle seeds | All passed |
+| d16e5bb | The same together | 206 of 209 passed. Lifecycle seeds 16, 20 and 40 got status 500 for an export whose holders had just crashed |
+| 45044d7 | The 15 lifecycle seeds, after 2ac5f98 made that status 503 | All passed |
+
+Reading the new deletion checks showed one more fault: a repeated revocation or deletion got status 404 while the first
+was not durable, so a new leader could restore the token or job. `test_repeated_deletion_is_not_confirmed_without_quorum`
+fails on ceb99fb, and passes since 1381ebb.
