@@ -3,20 +3,24 @@
 import json
 import math
 from dataclasses import dataclass
-from pathlib import Path
 
 import numpy as np
 from numpy.typing import NDArray
 
 from benchmarks.circuits import Json
+from benchmarks.cluster.measured_runs import DATA_DIRECTORY, get_median, read_scaling_points
 
-DATA_DIRECTORY = Path(__file__).parent / "data"
 # For each Trotter step of the full-size job: its terms and its branches, both divided by the peak term count.
 STEP_PROFILE = json.loads((DATA_DIRECTORY / "step_profile.json").read_text())
 
 BYTES_PER_TERM = 37
-BYTES_PER_CROSSING_BRANCH = 28
-LANE_BYTES_PER_BRANCH = 9.5  # Of a step; waves divide it.
+BYTES_PER_CROSSING_BRANCH = 23
+MEBIBYTE = 2**20
+# With 64 workers, a step whose rounds are one wave each takes this many phases.
+MIN_PHASES_PER_STEP = 110
+# Its phases are otherwise this number, times a worker's branches, over the bytes that its lanes may take.
+PHASE_BYTES_PER_BRANCH = 2050
+CONCURRENT_WAVE_COUNT = 3
 MAX_DIRECT_GROUP_SIZE = 64
 
 
@@ -29,84 +33,62 @@ class Cluster:
     message_seconds: float  # What each further peer adds to it.
 
 
-def read_records(file_name: str) -> list[Json]:
-    return [json.loads(line) for line in (DATA_DIRECTORY / file_name).read_text().splitlines()]
-
-
-def read_runs() -> list[Json]:
-    return read_records("runs.jsonl")
-
-
-def compute_network_roofline(run: Json) -> tuple[float, float]:
-    """Return the seconds of the run's bytes at the all-to-all rate, and of its phases at the shortest phase time."""
-    exchanges = read_records("network.jsonl")
-    bytes_per_second = max(
-        exchange["bytes"] / exchange["seconds"]
-        for exchange in exchanges
-        if exchange["group_size"] == run["worker_count"]
-    )
-    phase_seconds = min(exchange["seconds"] for exchange in exchanges)
-    statistics = run["statistics"]
-    return (
-        statistics["wire_bytes"] / run["worker_count"] / bytes_per_second,
-        statistics["exchange_count"] * phase_seconds,
-    )
-
-
-def make_measured_cluster(run: Json) -> Cluster:
-    return Cluster(run["worker_count"], run["core_count"], 1.4e8, 1.3e-3, 0.19e-3)
-
-
-def count_sub_rounds(term_count: float, machine_count: int) -> float:
-    min_lane_bytes = 2**20 * max(24, 8 * min(machine_count - 1, 63))
-    wave_count = 0
+def count_sequential_phases(term_count: float, machine_count: int) -> float:
+    """Return the message phases of the job, without those that run beside others."""
+    min_lane_bytes = min(max(4 * (machine_count - 1), 12), 128) * MEBIBYTE
+    phase_count = 0.0
     for term_fraction, branch_fraction in STEP_PROFILE:
-        lane_bytes = max(min_lane_bytes, term_fraction * term_count / machine_count * BYTES_PER_TERM / 7)
-        wave_count += math.ceil(LANE_BYTES_PER_BRANCH * branch_fraction * term_count / machine_count / lane_bytes)
-    # The deepest class of a step has about 20 crossing gates with 4 workers, and 10 more for each doubling.
-    return wave_count * 10 * math.log2(machine_count)
+        operator_bytes = term_fraction * term_count / machine_count * BYTES_PER_TERM
+        lane_bytes = max(min_lane_bytes, operator_bytes / 24, min(operator_bytes / 10, 128 * MEBIBYTE))
+        wave_phases = PHASE_BYTES_PER_BRANCH * branch_fraction * term_count / machine_count / lane_bytes
+        phase_count += max(MIN_PHASES_PER_STEP, wave_phases / CONCURRENT_WAVE_COUNT)
+    # More workers make more gates cross.
+    return phase_count * (0.5 + math.log2(machine_count) / 12)
 
 
 def compute_cost_terms(term_count: float, cluster: Cluster) -> NDArray[np.float64]:
     """Return the peak terms for each core, and the ideal seconds of transfer and of latency."""
     machine_count = cluster.machine_count
     doubling_count = math.log2(machine_count)
-    crossing_fraction = 0.016 + 0.025 * doubling_count
+    crossing_fraction = 0.022 + 0.0225 * doubling_count
     branch_count = term_count * sum(branch_fraction for _, branch_fraction in STEP_PROFILE)
     wire_bytes = branch_count * crossing_fraction * BYTES_PER_CROSSING_BRANCH / machine_count
-    # Requests go to all peers and replies to a few, unless both take the two hops of the grid.
-    phase_sizes = [machine_count**0.5] * 4 if machine_count > MAX_DIRECT_GROUP_SIZE else [machine_count, doubling_count]
-    sub_round_seconds = sum(cluster.phase_seconds + (size - 1) * cluster.message_seconds for size in phase_sizes)
+    # A worker sends to its neighbors, or along its row and then its column of the grid.
+    hop_sizes = [machine_count**0.5] * 2 if machine_count > MAX_DIRECT_GROUP_SIZE else [2 * doubling_count]
+    phase_seconds = sum(cluster.phase_seconds + (size - 1) * cluster.message_seconds for size in hop_sizes)
     return np.array(
         [
-            term_count / machine_count / cluster.core_count,
+            # Each phase waits for the busiest worker, whose excess grows with the group.
+            term_count / machine_count / cluster.core_count * (1 + doubling_count / 6),
             wire_bytes / cluster.bytes_per_second,
-            count_sub_rounds(term_count, machine_count) * sub_round_seconds,
+            count_sequential_phases(term_count, machine_count) * phase_seconds,
         ]
     )
 
 
-def compute_run_terms(run: Json) -> NDArray[np.float64]:
-    return compute_cost_terms(run["statistics"]["peak_term_count"], make_measured_cluster(run))
+def compute_point_terms(runs: list[Json]) -> NDArray[np.float64]:
+    cluster = Cluster(runs[0]["worker_count"], runs[0]["core_count"], 1.4e8, 1.3e-3, 0.19e-3)
+    return compute_cost_terms(runs[0]["statistics"]["peak_term_count"], cluster)
 
 
-def fit_factors(runs: list[Json]) -> NDArray[np.float64]:
+def fit_factors(points: list[list[Json]]) -> NDArray[np.float64]:
     """Return the factors of the cost terms: the first from the slowest worker's busy time, the others from the rest."""
-    terms = np.array([compute_run_terms(run) for run in runs])
-    wall_seconds = np.array([run["wall_seconds"] for run in runs])
-    compute_factor = np.median(np.array([run["max_busy_seconds"] for run in runs]) / terms[:, 0])
+    terms = np.array([compute_point_terms(runs) for runs in points])
+    wall_seconds = np.array([get_median(runs, "wall_seconds") for runs in points])
+    compute_factor = np.median(np.array([get_median(runs, "max_busy_seconds") for runs in points]) / terms[:, 0])
     remainders = 1 - compute_factor * terms[:, 0] / wall_seconds
     return np.array([compute_factor, *np.linalg.lstsq(terms[:, 1:] / wall_seconds[:, None], remainders)[0]])
 
 
 def main() -> None:
-    runs = [run for run in read_runs() if run["name"].startswith(("weak_", "strong_", "full_clean"))]
-    factors = fit_factors(runs)
+    points = read_scaling_points()
+    factors = fit_factors(list(points.values()))
     print("factors: {:.2e} core-seconds for each term, {:.2f} x transfer, {:.2f} x latency".format(*factors))
-    print("\nrun, measured seconds, prediction from the other runs")
-    for run in runs:
-        seconds = compute_run_terms(run) @ fit_factors([other for other in runs if other is not run])
-        print(f"{run['name']:12} {run['wall_seconds']:6.0f} {seconds:6.0f} {seconds / run['wall_seconds'] - 1:+6.0%}")
+    print("\nseries, machines, measured seconds, prediction from the other points")
+    for (series, machine_count), runs in points.items():
+        seconds = compute_point_terms(runs) @ fit_factors([other for other in points.values() if other is not runs])
+        measured = get_median(runs, "wall_seconds")
+        print(f"{series:7} {machine_count:3} {measured:6.0f} {seconds:6.0f} {seconds / measured - 1:+6.0%}")
     print("\nprojection: terms, machines, Gbit/s, seconds (compute, transfer, latency)")
     for term_count in (6e9, 6e10):
         for machine_count, gigabits in ((64, 25), (64, 100), (1000, 25), (1000, 100)):

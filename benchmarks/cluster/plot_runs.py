@@ -7,30 +7,35 @@ import matplotlib.pyplot as plt
 from matplotlib.axes import Axes
 
 from benchmarks.circuits import Json
-from benchmarks.cluster.cost_model import compute_network_roofline, read_runs
+from benchmarks.cluster.measured_runs import (
+    SERIES_TITLES,
+    compute_network_roofline,
+    get_median,
+    read_records,
+    read_scaling_points,
+)
 
 
-def draw_series(axes: Axes, runs: list[Json], title: str) -> None:
-    labels = [str(run["worker_count"]) for run in runs]
-    parts = {
-        "Computing, median worker": [run["median_busy_seconds"] for run in runs],
-        "Computing, excess of the slowest": [run["max_busy_seconds"] - run["median_busy_seconds"] for run in runs],
-        "Network and the rest": [run["wall_seconds"] - run["max_busy_seconds"] for run in runs],
-    }
-    bottoms = [0.0] * len(runs)
-    for (label, heights), color in zip(parts.items(), ("#1f5fa8", "#8fb4de", "#d9d9d9"), strict=True):
-        axes.bar(labels, heights, bottom=bottoms, label=label, color=color)
-        bottoms = [bottom + height for bottom, height in zip(bottoms, heights, strict=True)]
-    rooflines = [run["max_busy_seconds"] + sum(compute_network_roofline(run)) for run in runs]
-    axes.plot(labels, rooflines, "k_", markersize=30, label="Computing + network roofline")
+def draw_series(axes: Axes, points: list[list[Json]], title: str) -> None:
+    labels = [str(runs[0]["worker_count"]) for runs in points]
+    # Each bar covers the lower part of the one before it.
+    for field, label, color in (
+        ("wall_seconds", "Waiting, saves and moves", "#d9d9d9"),
+        ("max_busy_seconds", "Computing, excess of the slowest", "#8fb4de"),
+        ("median_busy_seconds", "Computing, median worker", "#1f5fa8"),
+    ):
+        axes.bar(labels, [get_median(runs, field) for runs in points], label=label, color=color)
+    rooflines = [sum(compute_network_roofline(runs)) for runs in points]
+    axes.plot(labels, rooflines, "_", color="#d9541e", markersize=25, markeredgewidth=2, label="Network roofline")
     axes.set(title=title, xlabel="Machines of 4 cores", ylabel="Seconds")
 
 
-def draw_full_runs(axes: Axes, runs: dict[str, Json]) -> None:
-    for name, label in (("full_clean", "64 x 8 cores"), ("full_fault", "64 x 4 cores, one machine destroyed")):
+def draw_full_runs(axes: Axes) -> None:
+    runs = {run["name"]: run for run in read_records("runs.jsonl")}
+    for name, label in (("large_64_2", "No fault"), ("fault_64", "One machine destroyed")):
         history = runs[name]["history"]
         axes.plot([entry[0] for entry in history], [entry[1] / 1e9 for entry in history], label=label)
-    axes.set(title="The full-size job", xlabel="Seconds", ylabel="Terms (billions)")
+    axes.set(title="The full-size job on 64 machines of 4 cores", xlabel="Seconds", ylabel="Terms (billions)")
     axes.legend(frameon=False)
 
 
@@ -38,19 +43,17 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("output_directory", type=Path)
     output_directory = parser.parse_args().output_directory
-    runs = {run["name"]: run for run in read_runs()}
-    runs["strong_16"] = runs["weak_16"]
     plt.rcParams.update({"axes.spines.top": False, "axes.spines.right": False})
 
-    figure, (weak_axes, strong_axes) = plt.subplots(1, 2, figsize=(10, 4), layout="constrained", sharey=True)
-    worker_counts = (4, 8, 16, 32, 64)
-    draw_series(weak_axes, [runs[f"weak_{count}"] for count in worker_counts], "Weak: 1.6e7 terms per machine")
-    draw_series(strong_axes, [runs[f"strong_{count}"] for count in worker_counts], "Strong: 2.5e8 terms")
-    weak_axes.legend(frameon=False, loc="upper left")
+    points = read_scaling_points()
+    figure, all_axes = plt.subplots(1, len(SERIES_TITLES), figsize=(12, 4), layout="constrained")
+    for axes, (series, title) in zip(all_axes, SERIES_TITLES.items(), strict=True):
+        draw_series(axes, [runs for (name, _), runs in points.items() if name == series], title)
+    all_axes[0].legend(frameon=False, loc="upper left", fontsize="small")
     figure.savefig(output_directory / "scaling.png")
 
     figure, axes = plt.subplots(figsize=(7, 3.5), layout="constrained")
-    draw_full_runs(axes, runs)
+    draw_full_runs(axes)
     figure.savefig(output_directory / "full_size.png")
 
 
