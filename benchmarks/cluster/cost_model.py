@@ -8,7 +8,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from benchmarks.circuits import Json
-from benchmarks.cluster.measured_runs import DATA_DIRECTORY, get_median, read_scaling_points
+from benchmarks.cluster.measured_runs import CONCURRENT_WAVE_COUNT, DATA_DIRECTORY, get_median, read_scaling_points
 
 # For each Trotter step of the full-size job: its terms and its branches, both divided by the peak term count.
 STEP_PROFILE = json.loads((DATA_DIRECTORY / "step_profile.json").read_text())
@@ -20,7 +20,6 @@ MEBIBYTE = 2**20
 MIN_PHASES_PER_STEP = 110
 # Its phases are otherwise this number, times a worker's branches, over the bytes that its lanes may take.
 PHASE_BYTES_PER_BRANCH = 2050
-CONCURRENT_WAVE_COUNT = 3
 MAX_DIRECT_GROUP_SIZE = 64
 
 

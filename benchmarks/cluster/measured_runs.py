@@ -7,6 +7,7 @@ from pathlib import Path
 from benchmarks.circuits import Json
 
 DATA_DIRECTORY = Path(__file__).parent / "data"
+CONCURRENT_WAVE_COUNT = 3
 # A run's name starts with its series.
 SERIES_TITLES = {
     "large": "Weak, 9.7e7 terms per machine",
@@ -34,16 +35,17 @@ def get_median(runs: list[Json], field: str) -> float:
 
 
 def compute_network_roofline(runs: list[Json]) -> tuple[float, float]:
-    """Return the seconds of a worker's bytes at the all-to-all rate, and of all phases at the shortest phase time."""
+    """Return the seconds of a worker's bytes at the all-to-all rate, and of the phases if all waves overlapped."""
     exchanges = read_records("network.jsonl")
     worker_count = runs[0]["worker_count"]
     bytes_per_second = max(
         exchange["bytes"] / exchange["seconds"] for exchange in exchanges if exchange["group_size"] == worker_count
     )
+    phase_seconds = min(exchange["seconds"] for exchange in exchanges)
     counters = [run["statistics"] for run in runs]
     return (
         get_median(counters, "wire_bytes") / worker_count / bytes_per_second,
-        get_median(counters, "exchange_count") * min(exchange["seconds"] for exchange in exchanges),
+        get_median(counters, "exchange_count") / CONCURRENT_WAVE_COUNT * phase_seconds,
     )
 
 

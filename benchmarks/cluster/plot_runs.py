@@ -25,14 +25,18 @@ def draw_series(axes: Axes, points: list[list[Json]], title: str) -> None:
         ("median_busy_seconds", "Computing, median worker", "#1f5fa8"),
     ):
         axes.bar(labels, [get_median(runs, field) for runs in points], label=label, color=color)
-    rooflines = [sum(compute_network_roofline(runs)) for runs in points]
+    rooflines = [max(compute_network_roofline(runs)) for runs in points]
     axes.plot(labels, rooflines, "_", color="#d9541e", markersize=25, markeredgewidth=2, label="Network roofline")
     axes.set(title=title, xlabel="Machines of 4 cores", ylabel="Seconds")
 
 
 def draw_full_runs(axes: Axes) -> None:
     runs = {run["name"]: run for run in read_records("runs.jsonl")}
-    for name, label in (("large_64_2", "No fault"), ("fault_64", "One machine destroyed")):
+    for name, label in (
+        ("large_64_2", "No fault"),
+        ("fault_64", "One machine destroyed"),
+        ("auto_64", "Spread by the scheduler"),
+    ):
         history = runs[name]["history"]
         axes.plot([entry[0] for entry in history], [entry[1] / 1e9 for entry in history], label=label)
     axes.set(title="The full-size job on 64 machines of 4 cores", xlabel="Seconds", ylabel="Terms (billions)")

@@ -34,6 +34,7 @@ def summarize_run(record: Json, events: list[Json]) -> Json:
         "worker_count": max(entry["worker_count"] for entry in record["history"]),
         "final_worker_count": len(steps[-1]["term_counts"]),
         "step_seconds": sum(step["seconds"] for step in steps),
+        "move_seconds": sum(step.get("move_seconds", 0) for step in steps),
         "median_busy_seconds": sum(statistics.median(step["busy_seconds"]) for step in steps),
         "max_busy_seconds": sum(max(step["busy_seconds"]) for step in steps),
         "checkpoint_count": len(save_seconds),
