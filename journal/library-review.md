@@ -82,7 +82,7 @@ mapped regions, the direct writes, the balancer, the planners and the adoption.
 | Records and messages with new fields can stay at version 1 | Run: every daemon of a ceb99fb cluster was replaced in turn under two jobs | Holds; the rule is in docs/formats.md |
 
 `points` was compared with that of ceb99fb on seeded jobs with 9 to 2,100 qubits, Hubbard models, gradients, noise, weight
-limits, Clifford gates and up to three states. None differed.
+limits, Clifford gates and up to three states. None differed. The first two rows were repeated at bbc565f.
 
 | Setting | Jobs |
 |---|---|

@@ -36,3 +36,15 @@ machine at a load average near 100. Times are single runs.
   attempt, with 1e-4 in the list, agreed for only three steps. The tutorial says so.
 - `truncated_l1` was 1.5e-7 for a gradient job whose observable no gate touches. It is a valid upper bound.
 - A client command waits its whole `--timeout` of 20 s for a cluster that is down.
+
+## Second pass, for 0.2.0
+
+Another model that wrote none of the code followed the README on a clean clone of 8369045, and repeated `make run` and the
+quench at bbc565f. No step failed or differed from the manual. Times are single runs on a shared machine.
+
+| Step | Outcome |
+|---|---|
+| `pip install ".[qiskit]"`; `make run JOBS=4` | 4.6 minutes on 6 cores; 100 s with a partly warm compiler cache |
+| 6x6 quench with four holes, U = 8, t' = -0.25, two observables, on four workers | Cutoffs 3e-6, 1e-6 and 4e-7 agree within 3e-3 up to time 0.35, and the density within 3.3e-4. The plot was readable, and `points` equals that of ceb99fb |
+| `estimate` of that job | 16.6 million terms; it had 17.2 million |
+| L-BFGS-B on a 6-qubit Heisenberg chain, 36 parameters, cutoff 1e-9 | 69 evaluations in 1.3 s, and in 4.9 s on the cluster with the same bits. The energy was within 3e-10 of Qiskit's |
