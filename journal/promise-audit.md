@@ -204,7 +204,7 @@ An extended job counts twice.
    without the fix.
 2. **Run 5 showed the known fault of ceb99fb** with the request id of a deleted job: one wrong result, and five failed
    jobs whose members had cached different texts. All were submitted while a coordinator of ceb99fb led, and none followed
-   in the 360 s after it. The fix is in the coordinator, so it protects a cluster from the first upgraded leader on. Later
+   after it. The fix is in the coordinator, so it protects a cluster from the first upgraded leader on. Later
    runs reuse ids only after the upgrade (`--reuse-delay`). The lifecycle test fails on ceb99fb for the same reason, which
    shows that the new checks can fail.
 
