@@ -35,6 +35,31 @@ balancing and the delay has exceeded the cost of a move. The steps before that c
 32 s job (third run lost to the harness's timeout) and 1.47-1.55 times for a 9 s one. The two were measured on different
 commits, before and after the compute threads got nice +5.
 
+## 16 separate machines
+
+Machines of 2 cores, cutoff 6e-6. Undisturbed runs took 59 to 95 s, depending on what else their hosts ran, so each ratio
+is to the undisturbed run of its round. Without any reaction, a worker that ran a fifth of the time gave 1.94 and 1.92, and
+one at 185 Mbit/s 0.91 and 1.10.
+
+| Attempt | CPU | 185 Mbit/s | 50 Mbit/s | Undisturbed runs |
+|---|---|---|---|---|
+| 1. Evict under 30% speed or for a slow link, after 0.02 s of delay for each member; old exchange | 0.99, 1.08, 1.09 | 0.97, 1.33, 1.04 | | No moves in 3 |
+| 2. The same, with a plan after a large trim | 1.12, 1.40 | 1.02 | | **One eviction** in 2 |
+| 3. New exchange; 0.1 s for each member; speed against the median; 40% of the thresholds the second time | 0.85, 1.43, 1.32 | 0.77, 1.15, 1.16 | 1.06, 1.36, 1.25 | One share change in 3 |
+| 4. Evict under 40%; trims of at most 3% | 1.08, 1.54, 1.03 | | | Two in 3 |
+| 5. Evict under 45% | 1.20, 1.35, 1.26 | 1.03, 1.12, 1.12 | 1.18, 1.75, 1.28 | One in 3 |
+
+- The eviction in attempt 2 rested on 1.3 s of steps, and an eviction takes 1-3 s here and 4-7 s on 64 machines. The higher
+  minimum ended such evictions, and delays the right ones by about 25 layers.
+- A worker that runs a fifth of the time measures 31-43%, since it gets both cores while it runs and the others share
+  theirs with the tunnel. Each miss of attempts 2 to 4 was a run in which it kept a smaller share at first, and went on
+  delaying every exchange.
+- Machines that were slow by themselves measured 42-55%. So the limit of 45% is fitted to these machines and does not
+  separate the two kinds; an eviction near it may gain nothing. Untried: measuring how late a sleeping thread wakes up,
+  which would tell a stalling machine from a slow one, and before the operator is large.
+- In attempt 1, the eviction at 185 Mbit/s did not pay (1.33, against 0.97 and 1.04 without one). With the new exchange that
+  link causes no reaction. At 50 Mbit/s an eviction pays: without it the job was at layer 255 after 108 s.
+
 ## 1,000 workers on one machine
 
 The first run never got past layer 5: 35,000 TLS handshakes in as many threads starved etcd and the leader (6 elections,
@@ -42,3 +67,7 @@ The first run never got past layer 5: 35,000 TLS handshakes in as many threads s
 had its own. Four changes were made together and not measured separately: workers share one session when they far outnumber
 the processors, compute threads run at nice +5, loopback connections open one at a time, and the link timeout grows with
 the member count.
+
+Before the exchange among neighbors (a8bef67), 8 steps with a kill took 78 s on 32 idle cores. With it, a small job on 200
+workers took 141-173 processor seconds instead of 87-88. Finding the neighbors scanned all 65,536 labels for each gate
+after each plan, which was 31% of the time; scanning only a worker's own labels gave 98-103 s.
