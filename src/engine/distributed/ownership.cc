@@ -41,14 +41,23 @@ bool Ownership::is_crossing(Label gate_label) {
   return *result;
 }
 
+const std::vector<Label>& Ownership::get_owned_labels(uint32_t rank) {
+  const auto [entry, is_new] = owned_labels_.try_emplace(rank);
+  for (uint32_t label = 0; is_new && label < kLabelCount; ++label) {
+    if (owner_of_label_[label] == rank) entry->second.push_back(static_cast<Label>(label));
+  }
+  return entry->second;
+}
+
 const std::vector<uint16_t>& Ownership::get_neighbors(Label gate_label, uint32_t rank, uint32_t worker_count) {
   const auto [entry, is_new] = neighbors_.try_emplace({gate_label, rank});
   if (!is_new) return entry->second;
   std::vector<bool> is_known(worker_count);
   is_known[rank] = true;
   std::vector<uint16_t>& neighbors = entry->second;
-  for (uint32_t label = 0; label < kLabelCount && neighbors.size() + 1 < worker_count; ++label) {
-    const uint16_t owner = owner_of_label_[label] == rank ? owner_of_label_[label ^ gate_label] : rank;
+  for (const Label label : get_owned_labels(rank)) {
+    if (neighbors.size() + 1 == worker_count) break;
+    const uint16_t owner = owner_of_label_[label ^ gate_label];
     if (is_known[owner]) continue;
     is_known[owner] = true;
     neighbors.push_back(owner);

@@ -30,6 +30,7 @@ class Ownership {
 
  private:
   bool is_crossing(Label gate_label);
+  const std::vector<Label>& get_owned_labels(uint32_t rank);
   // Returns the other owners of the labels to which the gate maps those of `rank`. The relation is symmetric.
   const std::vector<uint16_t>& get_neighbors(Label gate_label, uint32_t rank, uint32_t worker_count);
 
@@ -38,6 +39,7 @@ class Ownership {
   std::vector<uint16_t> owner_of_label_;
   std::vector<std::optional<bool>> is_crossing_;  // By gate label, computed on demand.
   std::map<std::pair<Label, uint32_t>, std::vector<uint16_t>> neighbors_;
+  std::map<uint32_t, std::vector<Label>> owned_labels_;  // By rank, computed on demand.
 };
 
 }  // namespace paulimesh
