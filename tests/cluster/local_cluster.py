@@ -10,6 +10,7 @@ import signal
 import ssl
 import subprocess
 import time
+import urllib.error
 import urllib.request
 from pathlib import Path
 
@@ -228,7 +229,17 @@ class LocalCluster(ClusterClient):
     def read_manifests(self):
         """Return the committed checkpoints from etcd."""
         keys = {"key": b"paulimesh/checkpoints/", "range_end": b"paulimesh/checkpoints0"}
-        response = self.call_etcd("kv/range", {name: base64.b64encode(key).decode() for name, key in keys.items()})
+        request = {name: base64.b64encode(key).decode() for name, key in keys.items()}
+
+        def try_read_range():
+            try:
+                return self.call_etcd("kv/range", request)
+            except urllib.error.HTTPError as error:
+                if error.code != 503:  # etcd fails the reads that overlap an election.
+                    raise
+                return None
+
+        response = wait_until(try_read_range, "etcd serves a read")
         return [json.loads(base64.b64decode(entry["value"])) for entry in response.get("kvs", [])]
 
     def get_log_path(self, name):
