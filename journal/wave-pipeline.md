@@ -64,3 +64,24 @@ Untried: planning for even work in each round, which conflicts with even memory.
 A profile of 8 workers in one process showed three avoidable costs, removed in 878c52d (126,000 to 115,000 samples, on a
 loaded machine): finding the neighbors of each gate (2.3%), the key code compiled without BMI2, and cache misses on the
 lists of lanes that had waited.
+
+## The outcome
+
+The full-size job took 470, 424 and 448 s on 64 x 4 cores, against 758 s on 64 x 8 cores before, in 253 GB instead of
+291. Besides the changes above, those runs have the cheaper saves and moves (checkpoint-files.md, rebalancing.md), the
+factor codes (kernel-tuning.md), lanes of a 24th of the operator and indexes with a fifth of spare room.
+
+Weak scaling did not improve: 30% at 1.6e7 terms per machine against 33%, because 4 machines gained as much as 64 (48 to
+31 s, and 147 to 103 s). It is 38% at the full size. The attempts at it are larger waves, the grid and fewer evictions
+(scaling.md), and the rows of the table above.
+
+In the run with a destroyed machine, a second one vanished 115 s later, and its logs and memory samples with it. Whether
+its host took it back or it ran out of memory is unknown; the other workers then held about 3 GB each, of 16.
+
+The last save before the loss was 190 s old, so the failure cost far more than with the earlier saves every minute (105 s
+to reach the same layer again). A save of that size costs about 10 s on this network, and another would have passed the
+8% that saves may take. Untried: choosing the interval from the machines' failure rate.
+
+The cost model first counted 2 log2(workers) neighbors and was 38% low to 69% high. With half of the group, which the
+worker with the most neighbors has, its factors came out near 1 and its errors halved. That choice was made on the same
+data that checks it.

@@ -52,8 +52,8 @@ def compute_cost_terms(term_count: float, cluster: Cluster) -> NDArray[np.float6
     crossing_fraction = 0.022 + 0.0225 * doubling_count
     branch_count = term_count * sum(branch_fraction for _, branch_fraction in STEP_PROFILE)
     wire_bytes = branch_count * crossing_fraction * BYTES_PER_CROSSING_BRANCH / machine_count
-    # A worker sends to its neighbors, or along its row and then its column of the grid.
-    hop_sizes = [machine_count**0.5] * 2 if machine_count > MAX_DIRECT_GROUP_SIZE else [2 * doubling_count]
+    # A worker sends to its neighbors, up to half of the group, or along its row and then its column of the grid.
+    hop_sizes = [machine_count**0.5] * 2 if machine_count > MAX_DIRECT_GROUP_SIZE else [machine_count / 2]
     phase_seconds = sum(cluster.phase_seconds + (size - 1) * cluster.message_seconds for size in hop_sizes)
     return np.array(
         [

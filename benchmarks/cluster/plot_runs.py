@@ -34,7 +34,7 @@ def draw_full_runs(axes: Axes) -> None:
     runs = {run["name"]: run for run in read_records("runs.jsonl")}
     for name, label in (
         ("large_64_2", "No fault"),
-        ("fault_64", "One machine destroyed"),
+        ("fault_64", "Two machines lost"),
         ("auto_64", "Spread by the scheduler"),
     ):
         history = runs[name]["history"]
