@@ -67,7 +67,7 @@ job was up to 4x too low instead of 2x. The worst cases are `heisenberg` (three 
 
 ## Eight machines, with forecasts
 
-Seed 0, one run each unless a range is given. The engine is that of ceb99fb up to the last row, and the bound 26.8 s.
+Seed 0, one run each unless a range is given. The engine's kernels are those of ceb99fb, and the bound is 26.8 s.
 
 | Change | Batch seconds | What ended last |
 |---|---|---|
@@ -81,12 +81,36 @@ Seed 0, one run each unless a range is given. The engine is that of ceb99fb up t
 | The same with a pace factor of 1.2 instead of 1.5 | 30.4 | 0.25 and 1.25 were kept; both differences are within the noise |
 | The same with `--critical-fraction 0` | 41.0 | The two largest jobs. The median user had all results after 3.7 s instead of 5.2-7.0 s |
 
+A faster engine then lowered the bound to 21.6 s, but not the time of the 20-step job, which became the critical path.
+
+| Change | Batch seconds | What ended last |
+|---|---|---|
+| e692834 | 32.2 | The 20-step job; the others at 26.8 s |
+| Steps of at least 0.15 s instead of 0.04 s in a run's span, meant for one large worker | 32.1, and one run stopped at 39 | The ansatz; in the stopped run the 20-step job, on the slowest machine |
+| Pilots of at least two steps (77b354b) | 31.8, 29.3, 33.6 | One of the two largest jobs; the ansatz had ended by 27.5 s |
+
+Not tried: a speed test when a worker starts, and restarting a young run on a faster machine instead of moving it. Both
+aim at the stopped run.
+
 Without extra runs for every user below the average, the light user waited 6.7 s at the 99th percentile on 8 threads,
 behind 40 users who were as new. A job whose pilot shows less than 0.15 s now starts at once.
 
 Spreading gains little on this network. Alone on the cluster, the 20-step job took 38, 35, 30 and 27 s on 1, 2, 4 and 8
 machines, and the largest quench 30, 27 and 28 s on 1, 2 and 4. The slowest machine was probably in each of those sets.
 Left to the scheduler, they took 20 and 22 s.
+
+## Faults on eight machines
+
+The worker with the most memory holds the 20-step job, about 20 s into its 27 s. The target allows 4.8 s for the loss.
+
+| Attempt | Batch seconds |
+|---|---|
+| Restart from layer 0 and spread as workers become idle, with the exchange of ceb99fb | 61.7 |
+| The same with the pipelined exchange | 52.5; then 52.4, 49.8 and 49.8 at 77b354b |
+| `checkpoint.interval_seconds` of 6 in the ten large jobs | 53.4, from layer 85 of 100. The 27 saves and their copies delayed three other large jobs to 40-41 s |
+
+The new leader restarts the run within about 2 s, so the cost is the lost work. The earlier ratio of 0.93 only showed that
+another job's tail hid it.
 
 ## One machine, with forecasts
 
@@ -108,3 +132,14 @@ to 50.2, 49.2 and 55.5 s. Those were different hosts, each run had other setting
 The leader spends 10 processor-seconds on the batch, 69% of them on requests and 14% on scheduling. Heartbeats for the
 doublings of tiny operators and for the start of short runs were dropped, which made no measurable difference. etcd takes
 another 16 s on three machines, about half of it for the light user's jobs by the count of transactions.
+
+| Commit | Workers x threads | Batch seconds | Bound | Processor seconds of the host |
+|---|---|---|---|---|
+| f4b5e6a | 1 x 32 | 41.0, 46.9, 46.7 | 30.8 | 1213, 1375, 1389 |
+| 77b354b | 4 x 8 | 48.0, 46.4, 45.5 | 30.7 | |
+
+So the ratio on one machine did not improve on the 1.42 of a single earlier run: the batch became shorter, and so did the
+bound. The processors are now about 90% busy, and the processor seconds remain 1.2 to 1.4 times the references'. The references run
+their ten largest jobs on a third of the processors, so a slowdown under full load would explain that, but it was not
+measured. At f4b5e6a the user with the most work finished alone, with five runs on 32 threads for the last 6-8 s. The
+0.15 s span is meant for that, and was not measured on one worker of 32 threads.
