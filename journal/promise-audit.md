@@ -196,8 +196,15 @@ etcd machines or of the other five, a partition or a pause. Its workers have 800
 | 4 | M | 777d52c | 2,549 | 52,946 (4,599) | 129 | none |
 | 5 | P | 777d52c | 2,902 | 51,877 (1,002) | 145 | 6 jobs, all while ceb99fb led |
 | 6 | R | 4f30407 | 2,462 | 66,332 (6,317) | 526 | 1 export with status 500 |
+| 7 | M | c99ebaa | 2,411 | 60,909 (5,021) | 171 | none |
+| 8 | P | c99ebaa | 2,577 | 62,968 (1,278) | 118 | none |
+| 9 | M | c1635ad | 2,463 | 51,325 (4,181) | 250 | none |
+| 10 | P | c1635ad | 2,686 | 57,188 (1,092) | 131 | none |
 
-An extended job counts twice.
+An extended job counts twice. c1635ad has the sources of the final commit; schedule R was not repeated on it. In runs 7
+and 9, 6 and 10 workers were stopped inside a large write before the power loss. At the change of binary, run 7 had 82
+queued and 5 running jobs, and run 9 only 10 running ones. The logs of runs 6 to 10 show no failed accounting check. In runs
+7 to 10, five jobs showed no progress for 21-30 s; all were large, and ended with the right points.
 
 1. **An export failed with status 500** if both holders of a file had crashed and the leader had not noticed yet. Clients
    retry only 503. Seeds 208 and 236 of the new lifecycle test showed it too. Fixed in 2ac5f98, with a test that fails
@@ -210,3 +217,19 @@ An extended job counts twice.
 
 At the end of run 6 one etcd machine vanished unplanned, and was replaced by an empty one; every result was still read.
 Its logs were lost, so the cause is unknown. On the other machines no daemon had exceeded 583 MiB.
+
+## Second audit: seeded faults on one machine
+
+`PAULIMESH_FAULT_SEEDS=0:200 pytest -n 10 tests/cluster/test_seeded_faults.py` runs 200 histories and 50 lifecycle histories.
+
+| Commit | Passed | Note |
+|---|---|---|
+| c99ebaa | 248 of 250 | Seed 134 and lifecycle seed 76 ended in the injector, not in a check |
+| c1635ad | 250 of 250 | |
+
+In both failures the injector's own read of the manifests, sent directly to one etcd member just after members had been
+paused, got status 503. The checker found no violation in the two histories. c1635ad repeats that read; the workload,
+seeds, faults and checks are unchanged. **That test change and the fix 2ac5f98 have had no second reader yet.** The new
+recorder and checks (f4b5e6a) have had one.
+
+The scripts that injected schedules M, P and R depend on the test machines and are not in the repository.
