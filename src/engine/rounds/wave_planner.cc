@@ -61,6 +61,7 @@ std::optional<std::vector<Wave>> WavePlanner::plan_waves(std::span<const uint64_
   const uint64_t max_wave_count = kMaxWavesPerRunner * kConcurrentWaveCount;
   std::vector<uint64_t> loads;
   for (const uint64_t size : lane_sizes.subspan(next_lane_)) loads.push_back(size * kWaveLoad / wave_size);
+  // The maximum of this difference gives the smallest safe count of any worker.
   loads.push_back(max_wave_count - std::min(lane_budget_.get_safe_wave_count(), max_wave_count));
   loads.push_back(requests_split && next_lane_ == 0 ? 1 : 0);
   workers_.maximize_words(loads);
