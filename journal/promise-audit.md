@@ -229,7 +229,8 @@ Its logs were lost, so the cause is unknown. On the other machines no daemon had
 
 In both failures the injector's own read of the manifests, sent directly to one etcd member just after members had been
 paused, got status 503. The checker found no violation in the two histories. c1635ad repeats that read; the workload,
-seeds, faults and checks are unchanged. **That test change and the fix 2ac5f98 have had no second reader yet.** The new
-recorder and checks (f4b5e6a) have had one.
+seeds, faults and checks are unchanged. A second reader, who wrote neither, checked that test change and
+the fix 2ac5f98: the read repeats only on 503 and still has a timeout, and the fix changes only the status of an export
+that had failed. The new recorder and checks (f4b5e6a) have had a second reader too.
 
 The scripts that injected schedules M, P and R depend on the test machines and are not in the repository.
