@@ -143,3 +143,9 @@ bound. The processors are now about 90% busy, and the processor seconds remain 1
 their ten largest jobs on a third of the processors, so a slowdown under full load would explain that, but it was not
 measured. At f4b5e6a the user with the most work finished alone, with five runs on 32 threads for the last 6-8 s. The
 0.15 s span is meant for that, and was not measured on one worker of 32 threads.
+
+ceaeb6f then ran on one worker of 32 threads: 66.1, 63.8 and 56.3 s against a bound of 33.6 s. First-in-first-out was
+stopped after 150 s. The host was oversubscribed (1,192 s of waiting for 5,347 processor-seconds, references included),
+so this says nothing about the 0.15 s span. The light user's start had a median of 0.00 s, but a 99th percentile of 2.7,
+5.8 and 6.8 s, against 0.05 s with four workers on another host. It was worst in the fastest run, so the host may not be
+the cause. The cause was not investigated.
