@@ -101,3 +101,8 @@ strongest gate is tested at all of its gates, 53 on average. That is 44% of its 
 With `kMaxModeAttenuation` set to 0, every round is folded at once. At f275741, idle, three alternating runs: `hubbard`
 takes 14.8 s (13.9-14.9) eagerly and 9.0 s (8.7-9.1) lazily; `hubbard_converged` takes 3.17 s (3.05-3.23) and 2.96 s
 (2.94-2.99). Lazy cosines stay for small angles. The threshold itself is untuned.
+
+## Against `baseline` on Zen 5
+
+On an idle Zen 5, fd24913 gains only 1.0 to 1.3x over `baseline`, and `heisenberg` is slower (0.487 against 0.397 s). On
+the other idle machine, 5e8acb1 had gained 1.2 to 1.5x on all six workloads. The cause was not investigated.

@@ -149,3 +149,7 @@ stopped after 150 s. The host was oversubscribed (1,192 s of waiting for 5,347 p
 so this says nothing about the 0.15 s span. The light user's start had a median of 0.00 s, but a 99th percentile of 2.7,
 5.8 and 6.8 s, against 0.05 s with four workers on another host. It was worst in the fastest run, so the host may not be
 the cause. The cause was not investigated.
+
+On an idle Zen 5, the same code (fd24913) took 26.7, 25.8 and 25.3 s against a bound of 17.5 s, and first-in-first-out
+67.0 s. The light user's start was 0.09, 0.20 and 0.07 s. The long starts therefore need a slow or contended host, but
+their mechanism is still unknown.
