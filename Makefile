@@ -18,7 +18,8 @@ OPTIONS_tsan := -DPAULIMESH_SANITIZERS=thread
 PREFIX_asan = $(shell setarch -R true 2>/dev/null && echo setarch -R)
 PREFIX_tsan = $(PREFIX_asan)
 
-CXX_FILES = $(shell find src -name '*.cc' -o -name '*.h')
+CXX_DIRECTORIES := src tests/engine benchmarks/engine
+CXX_FILES = $(shell find $(CXX_DIRECTORIES) -name '*.cc' -o -name '*.h')
 PYTEST = .venv/bin/pytest -q -p no:cacheprovider --durations=5 $(PYTEST_ARGUMENTS)
 TEST_STAGES := $(foreach kind,system unit,$(addprefix test-$(kind)-,$(VARIANTS))) test-python test-packaging
 
@@ -100,7 +101,7 @@ lint-python: .venv/installed
 	.venv/bin/mypy
 
 lint-cxx: packages-test compile-release
-	@find src -name '*.cc' | xargs ls -S | xargs -P $(JOBS) -n 1 \
+	@find $(CXX_DIRECTORIES) -name '*.cc' | xargs ls -S | xargs -P $(JOBS) -n 1 \
 	  clang-tidy-16 -p build --quiet --extra-arg=-Wno-unknown-warning-option --extra-arg=-fno-caret-diagnostics
 
 format: .venv/installed

@@ -6,8 +6,8 @@
 #include <boost/algorithm/string/predicate.hpp>
 
 #include "api/static_files.h"
-#include "coordinator/request_error.h"
-#include "protocol/log.h"
+#include "coordinator/requests/request_error.h"
+#include "logging/log.h"
 
 namespace paulimesh {
 namespace {

@@ -7,7 +7,7 @@
 #include "api/forwarder.h"
 #include "api/metrics.h"
 #include "api/routes.h"
-#include "coordinator/coordinator.h"
+#include "coordinator/runtime/coordinator.h"
 
 namespace paulimesh {
 

@@ -1,6 +1,6 @@
 #include "api/routes.h"
-#include "coordinator/job_status.h"
-#include "coordinator/membership.h"
+#include "coordinator/requests/job_status.h"
+#include "coordinator/state/membership.h"
 #include "protocol/random_id.h"
 
 namespace paulimesh {

@@ -12,9 +12,9 @@
 #include <boost/asio/io_context.hpp>
 #include <boost/asio/ip/tcp.hpp>
 
-#include "circuit/job.h"
-#include "protocol/json_text.h"
-#include "protocol/log.h"
+#include "circuit/model/job.h"
+#include "logging/json_text.h"
+#include "logging/log.h"
 
 namespace paulimesh {
 namespace {

@@ -5,7 +5,7 @@
 #include <memory>
 #include <string>
 
-#include "protocol/http_connection.h"
+#include "http/http_connection.h"
 
 namespace paulimesh {
 

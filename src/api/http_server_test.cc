@@ -9,7 +9,7 @@
 
 #include "api/api_service.h"
 #include "api/static_files.h"
-#include "circuit/job.h"
+#include "circuit/model/job.h"
 
 namespace paulimesh {
 namespace {

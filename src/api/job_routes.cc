@@ -1,11 +1,11 @@
 #include <fmt/format.h>
 
 #include "api/routes.h"
-#include "circuit/input_limits.h"
-#include "circuit/job_reader.h"
-#include "coordinator/job_commands.h"
-#include "coordinator/job_queries.h"
-#include "coordinator/request_error.h"
+#include "circuit/job_file/job_reader.h"
+#include "circuit/model/input_limits.h"
+#include "coordinator/requests/job_commands.h"
+#include "coordinator/requests/job_queries.h"
+#include "coordinator/requests/request_error.h"
 #include "engine/communicator.h"
 #include "job/operator_writer.h"
 #include "worker/operator_export.h"

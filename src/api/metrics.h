@@ -6,7 +6,7 @@
 #include <prometheus/histogram.h>
 #include <prometheus/registry.h>
 
-#include "coordinator/leader.h"
+#include "coordinator/runtime/leader.h"
 
 namespace paulimesh {
 

@@ -6,7 +6,7 @@
 #include <fmt/format.h>
 #include <nlohmann/json.hpp>
 
-#include "circuit/job.h"
+#include "circuit/model/job.h"
 
 namespace paulimesh {
 namespace {

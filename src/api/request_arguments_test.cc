@@ -2,7 +2,7 @@
 
 #include <gtest/gtest.h>
 
-#include "circuit/job.h"
+#include "circuit/model/job.h"
 
 namespace paulimesh {
 namespace {

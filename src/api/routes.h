@@ -9,8 +9,8 @@
 
 #include "api/http_server.h"
 #include "api/request_arguments.h"
-#include "coordinator/accounts.h"
-#include "coordinator/leader.h"
+#include "coordinator/requests/accounts.h"
+#include "coordinator/runtime/leader.h"
 
 namespace paulimesh {
 

@@ -3,7 +3,7 @@
 #include <optional>
 #include <string_view>
 
-#include "protocol/http_client.h"
+#include "http/http_client.h"
 
 namespace paulimesh {
 

@@ -4,7 +4,7 @@
 
 #include <fmt/format.h>
 
-#include "circuit/job.h"
+#include "circuit/model/job.h"
 #include "cli/client_command.h"
 #include "cli/cluster_tables.h"
 #include "cli/commands.h"

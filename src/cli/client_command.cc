@@ -4,7 +4,7 @@
 #include <iostream>
 #include <memory>
 
-#include "circuit/job.h"
+#include "circuit/model/job.h"
 #include "cli/output.h"
 
 namespace paulimesh {

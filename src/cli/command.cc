@@ -1,6 +1,6 @@
 #include "cli/command.h"
 
-#include "circuit/job.h"
+#include "circuit/model/job.h"
 #include "cli/byte_size.h"
 
 namespace paulimesh {

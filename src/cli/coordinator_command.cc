@@ -2,8 +2,8 @@
 
 #include "api/api_service.h"
 #include "cli/commands.h"
+#include "logging/log.h"
 #include "protocol/daemon_process.h"
-#include "protocol/log.h"
 
 namespace paulimesh {
 namespace {

@@ -4,7 +4,7 @@
 
 #include <fmt/format.h>
 
-#include "circuit/job_reader.h"
+#include "circuit/job_file/job_reader.h"
 #include "cli/byte_size.h"
 #include "cli/commands.h"
 #include "cli/local_job.h"

@@ -3,7 +3,7 @@
 #include <cstdint>
 #include <string>
 
-#include "circuit/job.h"
+#include "circuit/model/job.h"
 #include "cli/command.h"
 #include "cli/progress.h"
 #include "job/local_runner.h"

@@ -1,7 +1,7 @@
 #include <exception>
 #include <iostream>
 
-#include "circuit/job.h"
+#include "circuit/model/job.h"
 #include "cli/commands.h"
 #include "cli/output.h"
 

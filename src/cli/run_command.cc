@@ -1,6 +1,6 @@
 #include <memory>
 
-#include "circuit/job_reader.h"
+#include "circuit/job_file/job_reader.h"
 #include "cli/commands.h"
 #include "cli/local_job.h"
 #include "cli/output.h"

@@ -9,7 +9,7 @@
 
 #include <nlohmann/json.hpp>
 
-#include "protocol/http_client.h"
+#include "http/http_client.h"
 
 namespace paulimesh {
 

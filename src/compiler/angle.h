@@ -3,7 +3,7 @@
 #include <cstdint>
 #include <span>
 
-#include "circuit/job.h"
+#include "circuit/model/job.h"
 
 namespace paulimesh {
 

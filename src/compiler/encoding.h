@@ -2,7 +2,7 @@
 
 #include <cstddef>
 
-#include "circuit/job.h"
+#include "circuit/model/job.h"
 #include "compiler/tableau.h"
 #include "pauli/basis.h"
 

@@ -5,7 +5,7 @@
 #include <span>
 #include <vector>
 
-#include "circuit/job.h"
+#include "circuit/model/job.h"
 #include "compiler/segment.h"
 
 namespace paulimesh {

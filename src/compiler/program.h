@@ -6,7 +6,7 @@
 #include <variant>
 #include <vector>
 
-#include "circuit/job.h"
+#include "circuit/model/job.h"
 #include "pauli/basis.h"
 
 namespace paulimesh {

@@ -5,7 +5,7 @@
 #include <span>
 #include <vector>
 
-#include "circuit/job.h"
+#include "circuit/model/job.h"
 #include "compiler/encoding.h"
 #include "compiler/scheduler.h"
 #include "compiler/segment.h"

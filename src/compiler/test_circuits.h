@@ -5,7 +5,7 @@
 #include <string_view>
 #include <vector>
 
-#include "circuit/named_gates.h"
+#include "circuit/model/named_gates.h"
 #include "compiler/compiler.h"
 
 // Circuits and program statistics that the compiler's tests share.

@@ -42,7 +42,7 @@ class Propagation::Implementation {
   void update_progress() {
     progress.step_index = run.step_index;
     progress.layer = get_scheduled_step(*program, run.step_index).first_layer;
-    progress.term_count = run.ledger.term_count;
+    progress.term_count = run.balance.term_count;
     if (terms.workers.get_size() == 1) progress.worker_term_counts = {progress.term_count};
     progress.worker_busy_seconds.resize(progress.worker_term_counts.size());
     run.identity_coefficient = terms.identity_coefficient;
@@ -67,13 +67,13 @@ class Propagation::Implementation {
     if (!step.is_backward && step.program_step == 0 && step.state_index > 0) {
       steps.load_observable(terms.workers.get_rank());
       reset_ownership();
-      balancer.restart_pass(run.ledger.term_count);
+      balancer.restart_pass(run.balance.term_count);
       verify_moved_terms();
     } else if (run.step_index > 0 && balancer.rebalance_terms(progress, step.program_step)) {
       verify_moved_terms();
       progress.move_seconds = std::chrono::duration<double>(std::chrono::steady_clock::now() - start_time).count();
     }
-    const uint64_t previous_term_count = run.ledger.term_count;
+    const uint64_t previous_term_count = run.balance.term_count;
     const double previous_work = compute_work(run.statistics, run.step_index);
     steps.run_step();
     update_progress();
@@ -85,7 +85,7 @@ class Propagation::Implementation {
   // Runs `action`, and reports an exhausted limit as the refusal of the next step.
   template <typename Action>
   void refuse_on_limit(const Action& action) {
-    // Read first, since each fold within a step updates the counts.
+    // Read first, since each scaling pass within a step updates the counts.
     const uint32_t rank = terms.workers.get_rank();
     const uint64_t term_count = rank < progress.worker_term_counts.size() ? progress.worker_term_counts[rank] : 0;
     try {
@@ -139,7 +139,7 @@ void Propagation::join_workers(Communicator* communicator, std::span<const doubl
   Implementation& self = *implementation_;
   self.terms.workers = WorkerGroup(communicator);
   self.refuse_on_limit([&] {
-    self.balancer.join_workers(shares, self.run.ledger.term_count, self.get_next_program_step());
+    self.balancer.join_workers(shares, self.run.balance.term_count, self.get_next_program_step());
     self.verify_moved_terms();
   });
 }

@@ -10,10 +10,27 @@
 
 namespace paulimesh {
 
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(NormLedger, term_count, retained_norm, skipped_norm, dropped_norm, damped_norm,
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(NormBalance, term_count, retained_norm, skipped_norm, dropped_norm, damped_norm,
                                    truncated_l1)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(RunState, step_index, identity_coefficient, ledger, partial_gradient, result,
-                                   statistics)
+
+// Calls `visit` with the stored name and the value of each field of a RunState.
+template <typename State, typename Visitor>
+void visit_stored_fields(State& state, const Visitor& visit) {
+  visit("step_index", state.step_index);
+  visit("identity_coefficient", state.identity_coefficient);
+  visit("ledger", state.balance);
+  visit("partial_gradient", state.partial_gradient);
+  visit("result", state.result);
+  visit("statistics", state.statistics);
+}
+
+void to_json(nlohmann::json& document, const RunState& state) {
+  visit_stored_fields(state, [&](const char* name, const auto& value) { document[name] = value; });
+}
+
+void from_json(const nlohmann::json& document, RunState& state) {
+  visit_stored_fields(state, [&](const char* name, auto& value) { document.at(name).get_to(value); });
+}
 
 namespace {
 
@@ -38,20 +55,20 @@ bool has_noise(const Program& program) {
 
 }  // namespace
 
-void NormLedger::add_tally(const Tally& tally, uint32_t gate_count, const Truncation& truncation) {
-  if (tally.sent_count != tally.served_count) {
+void NormBalance::add_totals(const StepTotals& totals, uint32_t gate_count, const Truncation& truncation) {
+  if (totals.sent_count != totals.served_count) {
     throw AccountingError(
-        fmt::format("{} branches were sent and {} were received", tally.sent_count, tally.served_count));
+        fmt::format("{} branches were sent and {} were received", totals.sent_count, totals.served_count));
   }
-  if (const uint64_t expected = term_count + tally.created_count - tally.erased_count;
-      tally.retained_count != expected) {
-    throw AccountingError(fmt::format("the operator has {} terms; expected {}", tally.retained_count, expected));
+  if (const uint64_t expected = term_count + totals.created_count - totals.erased_count;
+      totals.retained_count != expected) {
+    throw AccountingError(fmt::format("the operator has {} terms; expected {}", totals.retained_count, expected));
   }
   // Each gate changes the norm by a few roundings, and each branch adds a few conversions to fixed point.
   const double rounding_error = 0x1p-49 * (gate_count + 4) * convert_to_double(retained_norm);
-  const double defect = convert_to_double(tally.retained_norm + tally.skipped_norm + tally.dropped_norm +
-                                          tally.damped_norm - retained_norm);
-  const double tolerance = rounding_error + 4 * kFixedPointUnit * static_cast<double>(tally.branch_count + 1);
+  const double defect = convert_to_double(totals.retained_norm + totals.skipped_norm + totals.dropped_norm +
+                                          totals.damped_norm - retained_norm);
+  const double tolerance = rounding_error + 4 * kFixedPointUnit * static_cast<double>(totals.branch_count + 1);
   if (!(std::abs(defect) <= tolerance)) {
     throw AccountingError(
         fmt::format("the retained and truncated squared norms differ from the previous norm by {}; the tolerance is {}",
@@ -63,20 +80,20 @@ void NormLedger::add_tally(const Tally& tally, uint32_t gate_count, const Trunca
     const auto addend_count = static_cast<double>(count);
     return std::sqrt(addend_count * (std::max(norm, 0.0) + addend_count * kFixedPointUnit)) * (1 + 0x1p-40);
   };
-  truncated_l1 += bound_l1(tally.dropped_count, convert_to_double(tally.dropped_norm));
-  // Without a branch cutoff no branch is skipped, and that tally is only rounding error.
+  truncated_l1 += bound_l1(totals.dropped_count, convert_to_double(totals.dropped_norm));
+  // Without a branch cutoff no branch is skipped, and that totals is only rounding error.
   if (truncation.branch_cutoff > 0) {
-    truncated_l1 += std::min(bound_l1(tally.max_skipped_count, convert_to_double(tally.skipped_norm) + tolerance),
-                             static_cast<double>(tally.max_skipped_count) * truncation.branch_cutoff);
-    skipped_norm += tally.skipped_norm;
+    truncated_l1 += std::min(bound_l1(totals.max_skipped_count, convert_to_double(totals.skipped_norm) + tolerance),
+                             static_cast<double>(totals.max_skipped_count) * truncation.branch_cutoff);
+    skipped_norm += totals.skipped_norm;
   }
-  term_count = tally.retained_count;
-  retained_norm = tally.retained_norm;
-  dropped_norm += tally.dropped_norm;
-  damped_norm += tally.damped_norm;
+  term_count = totals.retained_count;
+  retained_norm = totals.retained_norm;
+  dropped_norm += totals.dropped_norm;
+  damped_norm += totals.damped_norm;
 }
 
-StepRecord NormLedger::make_record(uint64_t layer, double scale) const {
+StepRecord NormBalance::make_record(uint64_t layer, double scale) const {
   const double truncated_norm = std::max(convert_to_double(skipped_norm), 0.0) + convert_to_double(dropped_norm);
   return {term_count,           convert_to_double(retained_norm) / scale / scale, truncated_norm / scale / scale,
           truncated_l1 / scale, convert_to_double(damped_norm) / scale / scale,   layer};

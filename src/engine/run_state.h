@@ -6,12 +6,12 @@
 
 #include "compiler/program.h"
 #include "engine/run_result.h"
-#include "engine/tally.h"
+#include "engine/step_totals.h"
 
 namespace paulimesh {
 
 // The squared norms of the scaled operator in one forward or backward pass, and their check.
-struct NormLedger {
+struct NormBalance {
   uint64_t term_count = 0;
   FixedPoint retained_norm = 0;
   FixedPoint skipped_norm = 0;
@@ -19,9 +19,9 @@ struct NormLedger {
   FixedPoint damped_norm = 0;
   double truncated_l1 = 0;
 
-  // Adds the tally of all workers for a window of `gate_count` gates. Throws AccountingError if terms, records or norm
-  // are missing or in excess. `truncation` is scaled.
-  void add_tally(const Tally& tally, uint32_t gate_count, const Truncation& truncation);
+  // Adds the totals of all workers for a scaling span of `gate_count` gates. Throws AccountingError if terms, records
+  // or norm are missing or in excess. `truncation` is scaled.
+  void add_totals(const StepTotals& totals, uint32_t gate_count, const Truncation& truncation);
   [[nodiscard]] StepRecord make_record(uint64_t layer, double scale) const;
 };
 
@@ -29,7 +29,7 @@ struct NormLedger {
 struct RunState {
   uint64_t step_index = 0;
   double identity_coefficient = 0;
-  NormLedger ledger;
+  NormBalance balance;
   std::vector<double> partial_gradient;  // Of the present backward pass.
   RunResult result;
   RunStatistics statistics;

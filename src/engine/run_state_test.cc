@@ -7,42 +7,42 @@
 namespace paulimesh {
 namespace {
 
-class NormLedgerTest : public testing::Test {
+class NormBalanceTest : public testing::Test {
  protected:
-  void add_tally() { ledger_.add_tally(tally_, 10, {.cutoff = 1e-3, .branch_cutoff = 1e-3, .limits = {}}); }
+  void add_totals() { balance_.add_totals(totals_, 10, {.cutoff = 1e-3, .branch_cutoff = 1e-3, .limits = {}}); }
 
-  NormLedger ledger_{.term_count = 5, .retained_norm = convert_to_fixed_point(0.5)};
-  Tally tally_{.retained_norm = convert_to_fixed_point(0.25),
-               .skipped_norm = convert_to_fixed_point(0.125),
-               .dropped_norm = convert_to_fixed_point(0.125),
-               .created_count = 3,
-               .erased_count = 1,
-               .retained_count = 7,
-               .sent_count = 4,
-               .served_count = 4};
+  NormBalance balance_{.term_count = 5, .retained_norm = convert_to_fixed_point(0.5)};
+  StepTotals totals_{.retained_norm = convert_to_fixed_point(0.25),
+                     .skipped_norm = convert_to_fixed_point(0.125),
+                     .dropped_norm = convert_to_fixed_point(0.125),
+                     .created_count = 3,
+                     .erased_count = 1,
+                     .retained_count = 7,
+                     .sent_count = 4,
+                     .served_count = 4};
 };
 
-TEST_F(NormLedgerTest, RecordsABalancedTally) {
-  add_tally();
-  const StepRecord record = ledger_.make_record(1, 0.5);
+TEST_F(NormBalanceTest, RecordsBalancedTotals) {
+  add_totals();
+  const StepRecord record = balance_.make_record(1, 0.5);
   EXPECT_EQ(record.term_count, 7);
   EXPECT_EQ(record.retained_norm_squared, 1.0);
   EXPECT_EQ(record.truncated_norm_squared, 1.0);
 }
 
-TEST_F(NormLedgerTest, RejectsMissingNorm) {
-  tally_.retained_norm -= convert_to_fixed_point(1e-12);
-  EXPECT_THROW(add_tally(), AccountingError);
+TEST_F(NormBalanceTest, RejectsMissingNorm) {
+  totals_.retained_norm -= convert_to_fixed_point(1e-12);
+  EXPECT_THROW(add_totals(), AccountingError);
 }
 
-TEST_F(NormLedgerTest, RejectsAMissingTerm) {
-  --tally_.retained_count;
-  EXPECT_THROW(add_tally(), AccountingError);
+TEST_F(NormBalanceTest, RejectsAMissingTerm) {
+  --totals_.retained_count;
+  EXPECT_THROW(add_totals(), AccountingError);
 }
 
-TEST_F(NormLedgerTest, RejectsAMissingBranch) {
-  --tally_.served_count;
-  EXPECT_THROW(add_tally(), AccountingError);
+TEST_F(NormBalanceTest, RejectsAMissingBranch) {
+  --totals_.served_count;
+  EXPECT_THROW(add_totals(), AccountingError);
 }
 
 TEST(RunStateTest, RejectsAnotherArithmeticVersion) {

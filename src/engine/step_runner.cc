@@ -23,17 +23,17 @@ StepRunner::StepRunner(const Program& program, const EngineOptions& options, con
       run_(run),
       progress_(progress),
       rounds_(terms),
-      windows_(program, terms.format, terms.budget),
+      scaling_spans_(program, terms.format, terms.budget),
       requested_thread_count_(options.thread_count) {}
 
 void StepRunner::load_observable(uint32_t rank) {
   terms_.clear_terms();
   terms_.identity_coefficient = program_.identity_coefficient * scales_.operator_scale;
-  run_.ledger = {.term_count = program_.observable.size()};
+  run_.balance = {.term_count = program_.observable.size()};
   LongKeyWords long_words;
   for (const CompiledTerm& term : program_.observable) {
     const std::array<double, kMaxColumnCount> columns = {term.coefficient * scales_.operator_scale};
-    run_.ledger.retained_norm += convert_to_fixed_point(columns[kCoefficientColumn] * columns[kCoefficientColumn]);
+    run_.balance.retained_norm += convert_to_fixed_point(columns[kCoefficientColumn] * columns[kCoefficientColumn]);
     if (rank == 0) terms_.table->store_term(terms_.format.pack_modes(term.modes, long_words.data()), columns.data(), 0);
   }
 }
@@ -68,11 +68,11 @@ void StepRunner::apply_operations(const ScheduledStep& step) {
         continue;
       }
     }
-    // A step that does not end in a round ends in a window without rounds, whose fold is the sweep.
-    const Window& window = windows_.get_window(operations, position, step.is_backward);
-    run_rounds(window, step.is_backward);
-    position += window.rounds.size();
-    fold_window(window, step, position);
+    // A step that does not end in a round ends in a scaling span without rounds, whose scaling pass is the sweep.
+    const ScalingSpan& scaling_span = scaling_spans_.get_scaling_span(operations, position, step.is_backward);
+    run_rounds(scaling_span, step.is_backward);
+    position += scaling_span.rounds.size();
+    apply_deferred_scaling(scaling_span, step, position);
     if (position == operations.size()) return;
   }
 }
@@ -87,20 +87,22 @@ void StepRunner::apply_transform(const Operation& operation, bool is_inverse) {
   }
 }
 
-void StepRunner::run_rounds(const Window& window, bool is_backward) {
-  const size_t sum_count = is_backward ? size_t{window.all_rounds.word_count} * 64 : program_.initial_states.size();
+void StepRunner::run_rounds(const ScalingSpan& scaling_span, bool is_backward) {
+  const size_t sum_count =
+      is_backward ? size_t{scaling_span.all_rounds.word_count} * 64 : program_.initial_states.size();
   for (Workspace& workspace : terms_.workspaces) workspace.sums.assign(sum_count, 0);
-  for (const RoundTable& round : window.rounds) {
+  for (const RoundTable& round : scaling_span.rounds) {
     if (options_.cancelled != nullptr && *options_.cancelled) throw Interrupted("the run was cancelled");
     if (const uint32_t thread_count = requested_thread_count_; thread_count != terms_.pool.get_thread_count()) {
       terms_.set_thread_count(thread_count);
       for (Workspace& workspace : terms_.workspaces) workspace.sums.resize(sum_count);
     }
-    rounds_.run_round(window, round, is_backward);
+    rounds_.run_round(scaling_span, round, is_backward);
   }
 }
 
-void StepRunner::fold_window(const Window& window, const ScheduledStep& step, size_t end_position) {
+void StepRunner::apply_deferred_scaling(const ScalingSpan& scaling_span, const ScheduledStep& step,
+                                        size_t end_position) {
   if (options_.partition_capacity) check_partition_capacity();
   const GrowthStep& growth_step = program_.steps[step.program_step];
   const bool ends_step = end_position == growth_step.operations->size();
@@ -109,13 +111,14 @@ void StepRunner::fold_window(const Window& window, const ScheduledStep& step, si
     evaluator_.emplace(*growth_step.basis, program_.initial_states);
   }
   const bool sets_adjoint = evaluates && step.ends_pass && program_.gradient;
-  const FoldKey key{growth_step.operations.get(), end_position, step.is_backward,
-                    evaluates ? growth_step.basis.get() : nullptr};
-  FactorDictionaries* dictionaries = terms_.table->prepare_factor_codes(std::exchange(latest_fold_, key) == key);
-  const std::vector<FixedPoint> sums = fold_terms(
-      {*terms_.table, window, ends_step ? terms_.truncation.cutoff : kNoCutoff, evaluates ? &*evaluator_ : nullptr,
-       scales_.value_scale, sets_adjoint ? std::optional(step.state_index) : std::nullopt, dictionaries},
-      !(ends_step && step.ends_pass));
+  const ScalingKey key{growth_step.operations.get(), end_position, step.is_backward,
+                       evaluates ? growth_step.basis.get() : nullptr};
+  FactorDictionaries* dictionaries = terms_.table->prepare_factor_codes(std::exchange(latest_scaling_, key) == key);
+  const std::vector<FixedPoint> sums =
+      scale_terms({*terms_.table, scaling_span, ends_step ? terms_.truncation.cutoff : kNoCutoff,
+                   evaluates ? &*evaluator_ : nullptr, scales_.value_scale,
+                   sets_adjoint ? std::optional(step.state_index) : std::nullopt, dictionaries},
+                  !(ends_step && step.ends_pass));
 
   const auto unscale_sum = [&](size_t index) { return convert_to_double(sums[index]) / scales_.value_scale; };
   RunResult& result = run_.result;
@@ -123,12 +126,12 @@ void StepRunner::fold_window(const Window& window, const ScheduledStep& step, si
     for (size_t state = 0; state < result.values.size(); ++state) {
       result.values[state].push_back((unscale_sum(state) + terms_.identity_coefficient) / scales_.operator_scale);
     }
-    result.steps.push_back(run_.ledger.make_record(growth_step.end_layer, scales_.operator_scale));
+    result.steps.push_back(run_.balance.make_record(growth_step.end_layer, scales_.operator_scale));
   }
   if (!step.is_backward) return;
   std::vector<double>& gradient = run_.partial_gradient;
   gradient.resize(program_.parameter_count);
-  for (const RoundTable& round : window.rounds) {
+  for (const RoundTable& round : scaling_span.rounds) {
     for (size_t index = 0; index < round.gates.size(); ++index) {
       for (const ParameterTerm& term : round.gates[index].source->derivatives) {
         gradient[term.parameter] +=
@@ -141,49 +144,49 @@ void StepRunner::fold_window(const Window& window, const ScheduledStep& step, si
 
 void StepRunner::verify_terms() {
   step_start_time_ = std::chrono::steady_clock::now();
-  const Window window = build_window({}, false, terms_.format, terms_.algebra);
+  const ScalingSpan scaling_span = build_scaling_span({}, false, terms_.format, terms_.algebra);
   for (Workspace& workspace : terms_.workspaces) workspace.sums.clear();
   // The traffic of moving terms is no propagation traffic.
   terms_.workers.take_sent_bytes();
   terms_.workers.take_exchange_count();
-  fold_terms({*terms_.table, window, kNoCutoff, nullptr, 1, std::nullopt}, false);
-  // This fold is no step, and a worker that has just joined does not know the times of the last one.
+  scale_terms({*terms_.table, scaling_span, kNoCutoff, nullptr, 1, std::nullopt}, false);
+  // This scaling pass is no step, and a worker that has just joined does not know the times of the last one.
   progress_.worker_busy_seconds.assign(terms_.workers.get_size(), 0);
 }
 
-std::vector<FixedPoint> StepRunner::fold_terms(const FoldContext& context, bool precedes_rounds) {
+std::vector<FixedPoint> StepRunner::scale_terms(const ScalingContext& context, bool precedes_rounds) {
   terms_.table->visit_block_ranges([&](std::span<const TermId> blocks, uint32_t thread_index) {
-    terms_.kernels->fold_blocks(context, blocks, terms_.workspaces[thread_index]);
+    terms_.kernels->scale_blocks(context, blocks, terms_.workspaces[thread_index]);
   });
   if (context.cutoff != kNoCutoff) terms_.table->reclaim_slots();
 
-  // One reduction carries the sums, each worker's term count and busy time, and the tally.
+  // One reduction carries the sums, each worker's term count and busy time, and the totals.
   WorkerGroup& workers = terms_.workers;
   const size_t sum_count = terms_.workspaces.front().sums.size();
   const size_t worker_count = workers.get_size();
   std::vector<uint64_t> words(sum_count + 2 * worker_count);
-  Tally tally{.wire_bytes = workers.take_sent_bytes(), .memory_bytes = terms_.budget.get_peak_bytes()};
+  StepTotals totals{.wire_bytes = workers.take_sent_bytes(), .memory_bytes = terms_.budget.get_peak_bytes()};
   for (Workspace& workspace : terms_.workspaces) {
-    tally += std::exchange(workspace.tally, {});
+    totals += std::exchange(workspace.totals, {});
     for (size_t index = 0; index < sum_count; ++index) words[index] += workspace.sums[index];
   }
   step_waiting_seconds_ += workers.take_waiting_seconds();
   const std::chrono::duration<double> elapsed = std::chrono::steady_clock::now() - step_start_time_;
-  words[sum_count + workers.get_rank()] = tally.retained_count;
+  words[sum_count + workers.get_rank()] = totals.retained_count;
   words[sum_count + worker_count + workers.get_rank()] =
       std::bit_cast<uint64_t>(elapsed.count() - step_waiting_seconds_);
-  tally.due_index_count =
-      worker_count > 1 && precedes_rounds && terms_.table->is_index_due(tally.created_count) ? 1 : 0;
-  const auto fields = std::bit_cast<Tally::Fields>(tally);
+  totals.due_index_count =
+      worker_count > 1 && precedes_rounds && terms_.table->is_index_due(totals.created_count) ? 1 : 0;
+  const auto fields = std::bit_cast<StepTotals::Fields>(totals);
   words.insert(words.end(), fields.begin(), fields.end());
   workers.sum_words(words);
 
-  Tally::Fields total_fields;
+  StepTotals::Fields total_fields;
   std::copy_n(&words[sum_count + 2 * worker_count], total_fields.size(), total_fields.begin());
-  const auto total = std::bit_cast<Tally>(total_fields);
-  run_.ledger.add_tally(total, context.window.gate_count, terms_.truncation);
+  const auto total = std::bit_cast<StepTotals>(total_fields);
+  run_.balance.add_totals(total, context.scaling_span.gate_count, terms_.truncation);
   // All workers wait for one that rebuilds its index within a round, so they rebuild together and in advance.
-  if (total.due_index_count != 0) terms_.table->renew_index(tally.created_count);
+  if (total.due_index_count != 0) terms_.table->renew_index(totals.created_count);
   progress_.worker_term_counts.assign(&words[sum_count], &words[sum_count + worker_count]);
   progress_.worker_busy_seconds.resize(worker_count);
   for (size_t rank = 0; rank < worker_count; ++rank) {
@@ -194,21 +197,21 @@ std::vector<FixedPoint> StepRunner::fold_terms(const FoldContext& context, bool 
   return words;
 }
 
-void StepRunner::record_statistics(const Tally& tally) {
+void StepRunner::record_statistics(const StepTotals& totals) {
   RunStatistics& statistics = run_.statistics;
-  statistics.peak_memory_bytes = std::max(statistics.peak_memory_bytes, tally.memory_bytes);
-  statistics.branch_count += tally.branch_count;
-  statistics.remote_branch_count += tally.sent_count;
-  statistics.wire_bytes += tally.wire_bytes;
+  statistics.peak_memory_bytes = std::max(statistics.peak_memory_bytes, totals.memory_bytes);
+  statistics.branch_count += totals.branch_count;
+  statistics.remote_branch_count += totals.sent_count;
+  statistics.wire_bytes += totals.wire_bytes;
   statistics.exchange_count += terms_.workers.take_exchange_count();
-  statistics.swept_term_count += tally.swept_count;
-  if (tally.swept_count < statistics.peak_term_count || tally.retained_count == 0) return;
-  statistics.peak_term_count = tally.swept_count;
-  statistics.derivative_term_count = tally.derivative_count;
+  statistics.swept_term_count += totals.swept_count;
+  if (totals.swept_count < statistics.peak_term_count || totals.retained_count == 0) return;
+  statistics.peak_term_count = totals.swept_count;
+  statistics.derivative_term_count = totals.derivative_count;
   const std::vector<uint64_t>& counts = progress_.worker_term_counts;
   statistics.max_worker_imbalance =
       static_cast<double>(*std::max_element(counts.begin(), counts.end()) * counts.size()) /
-      static_cast<double>(tally.retained_count);
+      static_cast<double>(totals.retained_count);
 }
 
 std::vector<uint64_t> StepRunner::count_partition_terms() {
@@ -217,7 +220,7 @@ std::vector<uint64_t> StepRunner::count_partition_terms() {
   return counts;
 }
 
-// No term is removed inside a window, so the counts before its fold are the largest.
+// No term is removed inside a scaling span, so the counts before its scaling pass are the largest.
 void StepRunner::check_partition_capacity() {
   const std::vector<uint64_t> counts = count_partition_terms();
   const auto partition = static_cast<uint32_t>(std::max_element(counts.begin(), counts.end()) - counts.begin());

@@ -6,7 +6,7 @@
 #include <vector>
 
 #include "engine/rounds/round_runner.h"
-#include "engine/rounds/window_cache.h"
+#include "engine/rounds/scaling_span_cache.h"
 #include "engine/run_state.h"
 #include "engine/schedule.h"
 #include "engine/worker_operator.h"
@@ -19,33 +19,33 @@ class StepRunner {
   StepRunner(const Program& program, const EngineOptions& options, const ProgramScales& scales, WorkerOperator& terms,
              RunState& run, Progress& progress);
 
-  // Sets the operator and its ledger to those of layer 0. Only rank 0 stores terms.
+  // Sets the operator and its norm balance to those of layer 0. Only rank 0 stores terms.
   void load_observable(uint32_t rank);
   // Collective. Applies the step RunState::step_index and increments that.
   void run_step();
-  // Collective. Checks the terms against the ledger and counts them by worker, without changing them.
+  // Collective. Checks the terms against the norm balance and counts them by worker, without changing them.
   void verify_terms();
   // May be called from any thread.
   void request_thread_count(uint32_t thread_count) { requested_thread_count_ = thread_count; }
 
  private:
-  // Folds with equal keys have the same window and the same evaluator.
-  struct FoldKey {
+  // Scaling passes with equal keys have the same scaling span and the same evaluator.
+  struct ScalingKey {
     const std::vector<Operation>* operations = nullptr;
     size_t end_position = 0;
     bool is_backward = false;
     const Basis* evaluated_basis = nullptr;
-    bool operator==(const FoldKey&) const = default;
+    bool operator==(const ScalingKey&) const = default;
   };
 
   void apply_operations(const ScheduledStep& step);
   void apply_transform(const Operation& operation, bool is_inverse);
-  void run_rounds(const Window& window, bool is_backward);
+  void run_rounds(const ScalingSpan& scaling_span, bool is_backward);
   // Returns the totals of Workspace::sums.
-  std::vector<FixedPoint> fold_terms(const FoldContext& context, bool precedes_rounds);
+  std::vector<FixedPoint> scale_terms(const ScalingContext& context, bool precedes_rounds);
   // `end_position` counts the operations of the step that are applied.
-  void fold_window(const Window& window, const ScheduledStep& step, size_t end_position);
-  void record_statistics(const Tally& tally);
+  void apply_deferred_scaling(const ScalingSpan& scaling_span, const ScheduledStep& step, size_t end_position);
+  void record_statistics(const StepTotals& totals);
   void check_partition_capacity();
   std::vector<uint64_t> count_partition_terms();
 
@@ -56,9 +56,9 @@ class StepRunner {
   RunState& run_;
   Progress& progress_;
   RoundRunner rounds_;
-  WindowCache windows_;
+  ScalingSpanCache scaling_spans_;
   std::optional<Evaluator> evaluator_;
-  FoldKey latest_fold_;
+  ScalingKey latest_scaling_;
   std::atomic<uint32_t> requested_thread_count_;
   std::chrono::steady_clock::time_point step_start_time_;
   double step_waiting_seconds_ = 0;

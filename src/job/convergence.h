@@ -4,7 +4,7 @@
 
 #include <nlohmann/json.hpp>
 
-#include "circuit/job.h"
+#include "circuit/model/job.h"
 #include "engine/run_result.h"
 
 namespace paulimesh {

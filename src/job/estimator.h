@@ -3,7 +3,7 @@
 #include <cstdint>
 #include <vector>
 
-#include "circuit/job.h"
+#include "circuit/model/job.h"
 #include "job/extrapolation.h"
 #include "job/local_runner.h"
 

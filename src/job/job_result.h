@@ -7,7 +7,7 @@
 
 #include <nlohmann/json.hpp>
 
-#include "circuit/job.h"
+#include "circuit/model/job.h"
 #include "compiler/compiler.h"
 #include "engine/propagation.h"
 #include "engine/run_result.h"

@@ -2,7 +2,7 @@
 
 #include <gtest/gtest.h>
 
-#include "circuit/job_reader.h"
+#include "circuit/job_file/job_reader.h"
 
 namespace paulimesh {
 namespace {

@@ -7,7 +7,7 @@
 #include <string_view>
 #include <vector>
 
-#include "circuit/job.h"
+#include "circuit/model/job.h"
 
 namespace paulimesh {
 

@@ -3,7 +3,7 @@
 #include <filesystem>
 #include <string>
 
-#include "protocol/cluster_config.h"
+#include "http/cluster_config.h"
 
 namespace paulimesh {
 

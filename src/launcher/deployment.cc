@@ -8,9 +8,9 @@
 
 #include <fmt/format.h>
 
-#include "circuit/job.h"
-#include "circuit/json_field.h"
-#include "circuit/text.h"
+#include "circuit/job_file/json_field.h"
+#include "circuit/model/job.h"
+#include "circuit/model/text.h"
 #include "launcher/credentials.h"
 #include "launcher/files.h"
 

@@ -4,7 +4,7 @@
 
 #include <fmt/format.h>
 
-#include "circuit/job.h"
+#include "circuit/model/job.h"
 #include "launcher/files.h"
 
 namespace paulimesh {

@@ -9,9 +9,9 @@
 
 #include <nlohmann/json.hpp>
 
+#include "http/http_client.h"
 #include "launcher/etcd_start_policy.h"
 #include "launcher/managed_process.h"
-#include "protocol/http_client.h"
 
 namespace paulimesh {
 

@@ -6,7 +6,7 @@
 
 #include <fmt/format.h>
 
-#include "circuit/job.h"
+#include "circuit/model/job.h"
 #include "client/cluster_client.h"
 #include "job/system_resources.h"
 #include "launcher/credentials.h"

@@ -10,12 +10,12 @@
 
 #include <fmt/format.h>
 
-#include "circuit/job.h"
+#include "circuit/model/job.h"
 #include "launcher/credentials.h"
 #include "launcher/etcd_member.h"
 #include "launcher/etcd_status_exchange.h"
 #include "launcher/files.h"
-#include "protocol/log.h"
+#include "logging/log.h"
 #include "storage/file_system.h"
 
 namespace paulimesh {

@@ -7,8 +7,8 @@
 
 #include <nlohmann/json.hpp>
 
+#include "http/cluster_config.h"
 #include "launcher/process.h"
-#include "protocol/cluster_config.h"
 
 namespace paulimesh {
 

@@ -1,12 +1,1 @@
-find_package(Boost REQUIRED)
-find_package(OpenSSL REQUIRED)
-find_package(spdlog REQUIRED)
-add_component(protocol LIBRARIES Boost::headers OpenSSL::SSL nlohmann_json::nlohmann_json spdlog::spdlog)
-if(PAULIMESH_SANITIZERS MATCHES thread)
-  # ThreadSanitizer ignores the fences that Asio puts around handlers, and GCC warns about each.
-  target_compile_definitions(paulimesh_protocol PUBLIC BOOST_ASIO_DISABLE_FENCED_BLOCK)
-endif()
-if(PAULIMESH_SANITIZERS MATCHES address)
-  # GCC 12 gives false warnings of this kind inside the instrumented <regex>.
-  set_source_files_properties(cluster_config.cc PROPERTIES COMPILE_OPTIONS -Wno-maybe-uninitialized)
-endif()
+add_component(protocol LIBRARIES paulimesh_http paulimesh_logging)

@@ -7,7 +7,7 @@
 #include <string>
 #include <vector>
 
-#include "protocol/json_text.h"
+#include "logging/json_text.h"
 #include "protocol/messages.h"
 
 namespace paulimesh {
@@ -88,9 +88,9 @@ PAULIMESH_JSON_FIELDS(Member, worker, share, is_joining)
 PAULIMESH_JSON_FIELDS(AttemptPlan, attempt_id, epoch, job_id, job_revision, run_index, members, checkpoint, file_prefix,
                       stop_step_index, refusal)
 PAULIMESH_JSON_FIELDS(AttemptOrder, plan, directive, thread_count, memory_bytes, ignore_memory_estimate,
-                      settled_step_index, is_short)
-PAULIMESH_JSON_FIELDS(PilotOrder, job_id, job_revision)
-PAULIMESH_JSON_FIELDS(PilotReport, order, max_run_work, mean_run_work, step_count, completed_work, processor_seconds)
+                      closed_step_index, is_short)
+PAULIMESH_JSON_FIELDS(ForecastOrder, job_id, job_revision)
+PAULIMESH_JSON_FIELDS(ForecastReport, order, max_run_work, mean_run_work, step_count, completed_work, processor_seconds)
 PAULIMESH_JSON_FIELDS(DesiredState, attempts, files_to_copy, files_to_delete, pilots)
 PAULIMESH_JSON_FIELDS(SavedPart, epoch, step_index, layer, term_count, part_index, part_count, term_file, state_file)
 PAULIMESH_JSON_FIELDS(AttemptReport, attempt_id, epoch, phase, message, step_index, step_count, layer, layer_count,

@@ -73,20 +73,20 @@ struct AttemptOrder {
   bool ignore_memory_estimate = false;
   // The last step of this attempt whose checkpoint was committed or abandoned. A periodic save starts only when the
   // previous one is settled.
-  uint64_t settled_step_index = 0;
+  uint64_t closed_step_index = 0;
   bool is_short = false;  // It shares a thread with other short runs of its job, so it gets a low priority.
 };
 
 // A pilot runs the first steps of a job's run with the finest cutoff, only to forecast the job's work.
-struct PilotOrder {
+struct ForecastOrder {
   std::string job_id;
   uint64_t job_revision = 0;
-  auto operator<=>(const PilotOrder&) const = default;
+  auto operator<=>(const ForecastOrder&) const = default;
 };
 
 // Work is in the unit of engine/work_forecaster.h. All figures are 0 if the pilot failed.
-struct PilotReport {
-  PilotOrder order;
+struct ForecastReport {
+  ForecastOrder order;
   double max_run_work = 0;
   double mean_run_work = 0;
   uint64_t step_count = 0;
@@ -102,7 +102,7 @@ struct DesiredState {
   // This makes the second copy of a new checkpoint file too: a member only writes to its own disk.
   std::vector<FileLocation> files_to_copy;
   std::vector<std::string> files_to_delete;
-  std::vector<PilotOrder> pilots{};
+  std::vector<ForecastOrder> pilots{};
 };
 
 enum class AttemptPhase : uint8_t {
@@ -172,7 +172,7 @@ struct WorkerIdentity {
 
 struct WorkerReport {
   std::vector<AttemptReport> attempts;  // Ended attempts too, until the desired state omits them.
-  std::vector<PilotReport> pilots;      // The finished ones, until the desired state omits them.
+  std::vector<ForecastReport> pilots;   // The finished ones, until the desired state omits them.
   uint64_t memory_used_bytes = 0;
   uint64_t disk_free_bytes = 0;
   std::string disk_error;                      // Not empty while writes fail; copies then go elsewhere.

@@ -9,10 +9,10 @@
 
 #include <fmt/format.h>
 
+#include "http/http_client.h"
+#include "logging/log.h"
 #include "protocol/control_messages.h"
 #include "protocol/ended_attempts.h"
-#include "protocol/http_client.h"
-#include "protocol/log.h"
 #include "protocol/random_id.h"
 
 namespace paulimesh {

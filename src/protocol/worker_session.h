@@ -5,7 +5,7 @@
 #include <string>
 #include <vector>
 
-#include "protocol/cluster_config.h"
+#include "http/cluster_config.h"
 #include "protocol/messages.h"
 
 namespace paulimesh {

@@ -2,7 +2,7 @@
 
 #include <vector>
 
-#include "circuit/job.h"
+#include "circuit/model/job.h"
 
 namespace paulimesh {
 

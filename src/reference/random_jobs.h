@@ -4,7 +4,7 @@
 #include <memory>
 #include <vector>
 
-#include "circuit/job.h"
+#include "circuit/model/job.h"
 #include "compiler/program.h"
 
 namespace paulimesh {

@@ -8,7 +8,7 @@
 #include <system_error>
 #include <utility>
 
-#include "protocol/log.h"
+#include "logging/log.h"
 #include "protocol/random_id.h"
 
 namespace paulimesh {

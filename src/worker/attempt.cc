@@ -8,7 +8,7 @@
 #include <tuple>
 
 #include "job/job_result.h"
-#include "protocol/log.h"
+#include "logging/log.h"
 #include "worker/step_loop.h"
 
 namespace paulimesh {

@@ -2,7 +2,7 @@
 
 #include <fmt/format.h>
 
-#include "protocol/log.h"
+#include "logging/log.h"
 #include "protocol/random_id.h"
 
 namespace paulimesh {

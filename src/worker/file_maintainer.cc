@@ -5,7 +5,7 @@
 #include <algorithm>
 #include <system_error>
 
-#include "protocol/log.h"
+#include "logging/log.h"
 #include "worker/file_fetcher.h"
 
 namespace paulimesh {

@@ -2,7 +2,7 @@
 
 #include <set>
 
-#include "circuit/job_reader.h"
+#include "circuit/job_file/job_reader.h"
 #include "job/job_result.h"
 
 namespace paulimesh {

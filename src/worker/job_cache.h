@@ -8,7 +8,7 @@
 #include <string>
 #include <vector>
 
-#include "circuit/job.h"
+#include "circuit/model/job.h"
 #include "compiler/compiler.h"
 #include "worker/memory_reservation.h"
 #include "worker/worker_context.h"

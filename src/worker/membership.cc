@@ -5,8 +5,8 @@
 #include <algorithm>
 
 #include "engine/distributed/worker_group.h"
+#include "logging/log.h"
 #include "net/checksum.h"
-#include "protocol/log.h"
 #include "worker/file_fetcher.h"
 #include "worker/restore_plan.h"
 

@@ -3,7 +3,7 @@
 #include <chrono>
 #include <optional>
 
-#include "circuit/job.h"
+#include "circuit/model/job.h"
 
 namespace paulimesh {
 

@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "protocol/log.h"
+#include "logging/log.h"
 
 namespace paulimesh {
 namespace {
@@ -85,7 +85,7 @@ AttemptPhase StepLoop::run_steps() {
 
 bool StepLoop::is_save_pending(const AttemptOrder& order) const {
   return writer_.is_saving() ||
-         (last_save_epoch_ == membership_.get_plan().epoch && order.settled_step_index < last_save_step_);
+         (last_save_epoch_ == membership_.get_plan().epoch && order.closed_step_index < last_save_step_);
 }
 
 MemberStatus StepLoop::make_status(const AttemptOrder& order) {

@@ -12,7 +12,7 @@
 #include "storage/file_server.h"
 #include "worker/attempt.h"
 #include "worker/file_maintainer.h"
-#include "worker/pilot_runner.h"
+#include "worker/forecast_runner.h"
 
 namespace paulimesh {
 
@@ -36,7 +36,7 @@ class Worker final : public WorkerDelegate {
 
   WorkerContext context_;
   JobCache jobs_;
-  PilotRunner pilots_{context_, jobs_};
+  ForecastRunner pilots_{context_, jobs_};
   FileServer file_server_;
   Listener listener_;
   FileMaintainer file_maintainer_;

@@ -7,8 +7,8 @@
 #include <climits>
 #include <optional>
 
+#include "logging/log.h"
 #include "protocol/daemon_process.h"
-#include "protocol/log.h"
 #include "worker/worker.h"
 
 namespace paulimesh {

@@ -1,6 +1,6 @@
 #include <gmock/gmock.h>
 
-#include "circuit/job_reader.h"
+#include "circuit/job_file/job_reader.h"
 #include "engine/work_forecaster.h"
 #include "job/job_result.h"
 #include "worker/operator_export.h"
@@ -74,14 +74,14 @@ AttemptOrder start_waiting_attempt(TestCluster& cluster, const std::vector<size_
   return order;
 }
 
-PilotReport run_pilot(const std::string& job_text) {
+ForecastReport run_pilot(const std::string& job_text) {
   TestCluster cluster(1, job_text);
   Worker& worker = *cluster.nodes[0].worker;
   DesiredState state;
   state.pilots = {{"job", 1}};
   worker.apply_desired_state(state);
   TestCluster::wait_until([&] { return !worker.get_report().pilots.empty(); });
-  PilotReport report = worker.get_report().pilots.at(0);
+  ForecastReport report = worker.get_report().pilots.at(0);
   worker.apply_desired_state({});
   EXPECT_THAT(worker.get_report().pilots, testing::IsEmpty());
   return report;
@@ -91,7 +91,7 @@ TEST(WorkerTest, PilotForecastsTheRunWithTheFinestCutoff) {
   const ReferenceRun reference;
   const double work =
       compute_work(reference.propagation.get_statistics(), reference.propagation.get_progress().step_count);
-  const PilotReport report = run_pilot(make_job_text({{"truncation", {{"cutoff", {3e-2, 3e-4}}}}}));
+  const ForecastReport report = run_pilot(make_job_text({{"truncation", {{"cutoff", {3e-2, 3e-4}}}}}));
   EXPECT_EQ(report.order.job_id, "job");
   EXPECT_THAT(report.max_run_work, testing::AllOf(testing::Gt(work / 2), testing::Lt(work * 2)));
   EXPECT_NEAR(report.mean_run_work / report.max_run_work, 0.5, 0.01);

@@ -26,12 +26,12 @@ double compute_mean_angle(const GrowthStep& step) {
   return count > 0 ? sum / count : 0;
 }
 
-std::vector<CompiledTerm> sample_terms(WorkerOperator& state, uint8_t min_level, double sample_size) {
+std::vector<CompiledTerm> sample_terms(WorkerOperator& state, uint8_t min_magnitude_bucket, double sample_size) {
   const TermStore& store = state.table->get_store();
   const auto select_terms = [&](TermId block, uint32_t thread_index) -> const Buffer<TermId>& {
     Buffer<TermId>& ids = state.workspaces[thread_index].target_ids;
     ids.clear();
-    state.kernels->select_terms(store, block, min_level, ids);
+    state.kernels->select_terms(store, block, min_magnitude_bucket, ids);
     return ids;
   };
   std::atomic<uint64_t> local_count = 0;
@@ -71,7 +71,7 @@ OperatorSample sample_operator(WorkerOperator& state, const GrowthStep& step) {
   const double term_sample_size =
       std::clamp(kTermsPerWorker * state.workers.get_size(), kMinTermSampleSize, kMaxTermSampleSize);
   return {sample_terms(state, 1, term_sample_size),
-          sample_terms(state, state.table->compute_level(threshold), kBranchingSampleSize)};
+          sample_terms(state, state.table->compute_magnitude_bucket(threshold), kBranchingSampleSize)};
 }
 
 }  // namespace paulimesh

@@ -11,9 +11,9 @@ namespace paulimesh {
 namespace {
 
 // In one exchange a worker sends and receives this fraction of its terms, within these bounds.
-constexpr uint64_t kWaveDivisor = 32;
-constexpr uint64_t kMinWaveTermCount = uint64_t{16} * kBlockSize;
-constexpr uint64_t kMaxWaveTermCount = 1 << 20;
+constexpr uint64_t kExchangeBatchDivisor = 32;
+constexpr uint64_t kMinExchangeBatchTermCount = uint64_t{16} * kBlockSize;
+constexpr uint64_t kMaxExchangeBatchTermCount = 1 << 20;
 constexpr size_t kSampledBlockCount = 256;
 
 // Returns every `stride`-th element of `blocks` from `first` on. Neighboring blocks often have the same new owner.
@@ -25,7 +25,7 @@ std::vector<TermId> select_blocks(std::span<const TermId> blocks, size_t first, 
 
 // Collective. Estimates from a sample of `blocks` how many exchanges this worker needs for the terms that it sends and
 // receives. A move of few terms then takes few exchanges, however many terms stay.
-uint32_t estimate_wave_count(WorkerOperator& state, std::span<const TermId> blocks) {
+uint32_t estimate_exchange_batch_count(WorkerOperator& state, std::span<const TermId> blocks) {
   const uint32_t rank = state.workers.get_rank();
   const size_t stride = blocks.size() / kSampledBlockCount + 1;
   std::vector<uint64_t> received_counts(state.workers.get_size());
@@ -42,8 +42,9 @@ uint32_t estimate_wave_count(WorkerOperator& state, std::span<const TermId> bloc
   }
   state.workers.sum_words(received_counts);
   const uint64_t held_count = std::max<uint64_t>(blocks.size() * kBlockSize, received_counts[rank]);
-  const uint64_t wave_term_count = std::clamp(held_count / kWaveDivisor, kMinWaveTermCount, kMaxWaveTermCount);
-  return static_cast<uint32_t>(std::max(sent_count, received_counts[rank]) / wave_term_count + 1);
+  const uint64_t exchange_batch_term_count =
+      std::clamp(held_count / kExchangeBatchDivisor, kMinExchangeBatchTermCount, kMaxExchangeBatchTermCount);
+  return static_cast<uint32_t>(std::max(sent_count, received_counts[rank]) / exchange_batch_term_count + 1);
 }
 
 // Removes the terms of `blocks` that other workers own, and returns their records by thread and owner.
@@ -86,19 +87,20 @@ uint64_t shuffle_terms(WorkerOperator& state) {
   TermTable& table = *state.table;
   table.drop_index();
   const std::vector<TermId> blocks = table.get_store().get_blocks();
-  std::vector<uint64_t> wave_counts = {estimate_wave_count(state, blocks)};
-  state.workers.maximize_words(wave_counts);
-  auto wave_count = static_cast<uint32_t>(wave_counts[0]);
+  std::vector<uint64_t> exchange_batch_counts = {estimate_exchange_batch_count(state, blocks)};
+  state.workers.maximize_words(exchange_batch_counts);
+  auto exchange_batch_count = static_cast<uint32_t>(exchange_batch_counts[0]);
   std::atomic<uint64_t> moved_count = 0;
-  for (uint32_t wave = 0; wave < wave_count; ++wave) {
+  for (uint32_t exchange_batch = 0; exchange_batch < exchange_batch_count; ++exchange_batch) {
     std::vector<std::string> messages(worker_count);
-    for (auto& thread_records : extract_terms(state, select_blocks(blocks, wave, wave_count), moved_count)) {
+    for (auto& thread_records :
+         extract_terms(state, select_blocks(blocks, exchange_batch, exchange_batch_count), moved_count)) {
       for (size_t owner = 0; owner < thread_records.size(); ++owner)
         messages[owner] += std::exchange(thread_records[owner], {});
     }
     Reservation reservation(state.budget);
     charge_messages(messages, reservation);
-    state.workers.exchange_messages(messages, wave_count);
+    state.workers.exchange_messages(messages, exchange_batch_count);
     charge_messages(messages, reservation);
     table.reopen_blocks();
     state.pool.run_tasks(
@@ -107,7 +109,7 @@ uint64_t shuffle_terms(WorkerOperator& state) {
   // The operator may never grow into the slots that were freed, and the allocator's free lists are outside the budget.
   table.close_blocks();
   table.get_store().compact_blocks(state.pool);
-  if (blocks.size() * kBlockSize > kMaxWaveTermCount) malloc_trim(0);
+  if (blocks.size() * kBlockSize > kMaxExchangeBatchTermCount) malloc_trim(0);
   return moved_count;
 }
 

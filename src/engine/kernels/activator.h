@@ -12,7 +12,7 @@ class GateLists {
             Buffer<GateItem>& items)
       : context_(context), rows_(keys, batch, workspace.key_rows) {
     const RoundTable& round = context.round;
-    rows_.evaluate_masks(context.window.masks, round.first_word + round.word_count, masks_.data());
+    rows_.evaluate_masks(context.scaling_span.masks, round.first_word + round.word_count, masks_.data());
     std::array<GateMask, kKeyBatchSize> signs;
     rows_.evaluate_masks(round.reordering_signs, round.word_count, signs.data());
     std::array<uint64_t, kKeyBatchSize> is_imaginary;
@@ -45,7 +45,7 @@ class GateLists {
 
     for (size_t index = 0; index < batch.size(); ++index) {
       attenuations_[index] =
-          first_word == 0 ? 0 : sum_attenuations(context.window, round.earlier_rounds, masks_[index]);
+          first_word == 0 ? 0 : sum_attenuations(context.scaling_span, round.earlier_rounds, masks_[index]);
     }
   }
 
@@ -138,12 +138,16 @@ class GateLists {
   std::array<Attenuation, kKeyBatchSize> attenuations_;
 };
 
-// Adds terms to a lane.
+// Adds terms to a term batch.
 template <uint32_t kColumnCount>
 class Activator {
  public:
-  Activator(const RoundContext& context, const KeyKernel& keys, Lane& lane, Workspace& workspace)
-      : context_(context), store_(context.table.get_store()), keys_(keys), lane_(lane), workspace_(workspace) {}
+  Activator(const RoundContext& context, const KeyKernel& keys, TermBatch& term_batch, Workspace& workspace)
+      : context_(context),
+        store_(context.table.get_store()),
+        keys_(keys),
+        term_batch_(term_batch),
+        workspace_(workspace) {}
 
   // Makes each term run through its gates from Activation::first_gate_index on, unless it cannot branch at any of them.
   void activate_terms(std::span<const Activation> activations) const {
@@ -169,17 +173,17 @@ class Activator {
 
  private:
   void activate_batch(const Activation* activations, std::span<const StoredKey> keys) const {
-    const GateLists lists(context_, keys_, keys, workspace_, lane_.items);
-    GateItem* items = lane_.items.data();
+    const GateLists lists(context_, keys_, keys, workspace_, term_batch_.items);
+    GateItem* items = term_batch_.items.data();
     if (!context_.round.neighbor_groups.empty()) {
-      Buffer<Attenuation>& changes = lane_.attenuation_changes;
-      changes.reserve_tail(lane_.items.size() - changes.size());
-      changes.set_end(changes.data() + lane_.items.size());
+      Buffer<Attenuation>& changes = term_batch_.attenuation_changes;
+      changes.reserve_tail(term_batch_.items.size() - changes.size());
+      changes.set_end(changes.data() + term_batch_.items.size());
       lists.compute_attenuation_changes(keys.size(), items, changes.data());
     }
 
     const GateTable* gates = context_.round.gates.data();
-    ActiveTerm* output = lane_.running.reserve_tail(keys.size());
+    ActiveTerm* output = term_batch_.running.reserve_tail(keys.size());
     for (size_t index = 0; index < keys.size(); ++index) {
       const uint32_t end_item = lists.get_end_item(index);
       uint32_t item = lists.get_first_item(index);
@@ -194,13 +198,13 @@ class Activator {
       if (context_.routing != nullptr) output->label = lists.get_label(index);
       ++output;
     }
-    lane_.running.set_end(output);
+    term_batch_.running.set_end(output);
   }
 
   const RoundContext& context_;
   const TermStore& store_;
   const KeyKernel& keys_;
-  Lane& lane_;
+  TermBatch& term_batch_;
   Workspace& workspace_;
 };
 

@@ -1,45 +1,45 @@
 #pragma once
 
-#include "engine/kernels/lane_kernel.h"
+#include "engine/kernels/term_batch_kernel.h"
 
 namespace paulimesh::PAULIMESH_TARGET {
 
-// The sub-round in which every active term of a lane applies its next crossing gate.
+// The sub-round in which every active term of a term batch applies its next crossing gate.
 //
 // A request is the target's key and the source's coefficients. It needs no gate index: sub-round k applies the k-th
 // crossing gate of each list. A reply is two bits of status and, with kValueFollows, the target's coefficients.
 template <uint32_t kColumnCount>
-class CrossingKernel : LaneKernel<kColumnCount> {
-  using Base = LaneKernel<kColumnCount>;
-  using Base::context_, Base::keys_, Base::lane_, Base::batch_, Base::table_, Base::workspace_;
+class CrossingKernel : TermBatchKernel<kColumnCount> {
+  using Base = TermBatchKernel<kColumnCount>;
+  using Base::context_, Base::keys_, Base::term_batch_, Base::batch_, Base::table_, Base::workspace_;
 
  public:
-  CrossingKernel(const RoundContext& context, const KeyKernel& keys, Lane& lane, Workspace& workspace)
-      : Base(context, keys, lane, workspace),
+  CrossingKernel(const RoundContext& context, const KeyKernel& keys, TermBatch& term_batch, Workspace& workspace)
+      : Base(context, keys, term_batch, workspace),
         routing_(*context.routing),
         key_codec_(table_.get_format()),
         request_codec_(context.truncation.branch_cutoff / context.round.max_strength),
         reply_codec_(context.truncation.cutoff / 2) {}
 
   void write_requests() {
-    std::swap(lane_.running, lane_.blocked);
+    std::swap(term_batch_.running, term_batch_.blocked);
     this->select_sources();
     separate_remote_sources();
-    workspace_.tally.sent_count += lane_.waiting.size();
+    workspace_.totals.sent_count += term_batch_.waiting.size();
 
-    lane_.output.clear();
-    lane_.output_offsets.assign(routing_.worker_count + 1, 0);
+    term_batch_.output.clear();
+    term_batch_.output_offsets.assign(routing_.worker_count + 1, 0);
     const size_t max_record_bytes = key_codec_.get_max_bytes() + kMaxValueBytes;
-    const ActiveTerm* next_source = lane_.waiting.data();
+    const ActiveTerm* next_source = term_batch_.waiting.data();
     size_t pair = 0;
     size_t pair_count = 0;
     for (uint32_t peer = 0; peer < routing_.worker_count; ++peer) {
-      if (const size_t request_count = lane_.request_counts[peer]; request_count != 0) {
-        BitWriter writer(lane_.output.reserve_tail(request_count * max_record_bytes));
+      if (const size_t request_count = term_batch_.request_counts[peer]; request_count != 0) {
+        BitWriter writer(term_batch_.output.reserve_tail(request_count * max_record_bytes));
         for (size_t request = 0; request < request_count; ++request, ++pair) {
           if (pair == pair_count) {
             pair = 0;
-            pair_count = std::min<size_t>(kPairBatchSize, lane_.waiting.end() - next_source);
+            pair_count = std::min<size_t>(kPairBatchSize, term_batch_.waiting.end() - next_source);
             prepare_requests({std::exchange(next_source, next_source + pair_count), pair_count});
           }
           key_codec_.write_key(batch_.targets.keys[pair], writer);
@@ -48,9 +48,9 @@ class CrossingKernel : LaneKernel<kColumnCount> {
           for (double& value : coefficients) value *= std::bit_cast<double>(batch_.pairs.source.attenuations[pair]);
           write_values(request_codec_, coefficients.data(), true, writer);
         }
-        lane_.output.set_end(writer.finish_byte());
+        term_batch_.output.set_end(writer.finish_byte());
       }
-      lane_.output_offsets[peer + 1] = lane_.output.size();
+      term_batch_.output_offsets[peer + 1] = term_batch_.output.size();
     }
     this->rotate_local_pairs();
   }
@@ -60,10 +60,10 @@ class CrossingKernel : LaneKernel<kColumnCount> {
     workspace_.replies.clear();
     std::vector<size_t> section_ends;
     size_t count = 0;
-    for (const Section& section : lane_.input) {
+    for (const Section& section : term_batch_.input) {
       BitReader reader(section.bytes);
       while (reader.has_unread_byte()) {
-        batch_.targets.keys[count] = key_codec_.read_key(reader, lane_.long_keys);
+        batch_.targets.keys[count] = key_codec_.read_key(reader, term_batch_.long_keys);
         batch_.pairs.source.set_columns(count, read_values(request_codec_, true, reader).data());
         if (++count == kPairBatchSize) serve_batch(std::exchange(count, 0), crossing_index);
       }
@@ -76,16 +76,16 @@ class CrossingKernel : LaneKernel<kColumnCount> {
 
   void apply_replies() {
     std::array<ActiveTerm, kPairBatchSize> sources;
-    const ActiveTerm* term = lane_.waiting.data();
-    auto section = lane_.input.begin();
+    const ActiveTerm* term = term_batch_.waiting.data();
+    auto section = term_batch_.input.begin();
     size_t count = 0;
     for (uint32_t peer = 0; peer < routing_.worker_count; ++peer) {
-      const uint32_t request_count = lane_.request_counts[peer];
+      const uint32_t request_count = term_batch_.request_counts[peer];
       if (request_count == 0) continue;
-      if (section == lane_.input.end() || section->peer != peer) throw_count_mismatch();
+      if (section == term_batch_.input.end() || section->peer != peer) throw_count_mismatch();
       BitReader reader(section++->bytes);
       for (uint32_t request = 0; request < request_count; ++request, ++term) {
-        if (lane_.waiting.end() - term > kPrefetchDistance) this->prefetch_active_term(term[kPrefetchDistance]);
+        if (term_batch_.waiting.end() - term > kPrefetchDistance) this->prefetch_active_term(term[kPrefetchDistance]);
         const uint64_t status = reader.read_bits(kStatusWidth);
         batch_.pairs.target.set_columns(count, read_values(reply_codec_, (status & kValueFollows) != 0, reader).data());
         sources[count] = *term;
@@ -94,9 +94,9 @@ class CrossingKernel : LaneKernel<kColumnCount> {
       }
       if (!reader.is_in_last_byte()) throw_count_mismatch();
     }
-    if (section != lane_.input.end()) throw_count_mismatch();
+    if (section != term_batch_.input.end()) throw_count_mismatch();
     apply_batch({sources.data(), count});
-    lane_.waiting.clear();
+    term_batch_.waiting.clear();
   }
 
  private:
@@ -135,22 +135,24 @@ class CrossingKernel : LaneKernel<kColumnCount> {
     replace_with_factors(batch_.pairs.source.attenuations.data(), sources.size());
   }
 
-  // Moves the sources whose targets other workers own from Workspace::sources to Lane::waiting, sorted by owner.
+  // Moves the sources whose targets other workers own from Workspace::sources to Term batch::waiting, sorted by owner.
   void separate_remote_sources() {
     const size_t count = workspace_.sources[0].size() + workspace_.sources[1].size();
     uint16_t* owner = workspace_.small_values.reset_size(count);
-    lane_.request_counts.assign(routing_.worker_count, 0);
+    term_batch_.request_counts.assign(routing_.worker_count, 0);
     for (const Buffer<ActiveTerm>& sources : workspace_.sources) {
       for (const ActiveTerm& term : sources) {
         *owner =
-            routing_.owner_of_label[term.label ^ routing_.gate_labels[lane_.items[term.item_index] & kGateIndexMask]];
-        ++lane_.request_counts[*owner++];
+            routing_
+                .owner_of_label[term.label ^ routing_.gate_labels[term_batch_.items[term.item_index] & kGateIndexMask]];
+        ++term_batch_.request_counts[*owner++];
       }
     }
-    const size_t local_count = std::exchange(lane_.request_counts[routing_.rank], 0);
+    const size_t local_count = std::exchange(term_batch_.request_counts[routing_.rank], 0);
     std::vector<ActiveTerm*> outputs(routing_.worker_count);
-    ActiveTerm* next = lane_.waiting.reset_size(count - local_count);
-    for (uint32_t peer = 0; peer < routing_.worker_count; next += lane_.request_counts[peer++]) outputs[peer] = next;
+    ActiveTerm* next = term_batch_.waiting.reset_size(count - local_count);
+    for (uint32_t peer = 0; peer < routing_.worker_count; next += term_batch_.request_counts[peer++])
+      outputs[peer] = next;
     owner = workspace_.small_values.data();
     for (Buffer<ActiveTerm>& sources : workspace_.sources) {
       outputs[routing_.rank] = sources.data();
@@ -171,10 +173,10 @@ class CrossingKernel : LaneKernel<kColumnCount> {
     batch_.targets.prefetch_other_candidates(table_);
     const uint64_t present = batch_.targets.read_targets(table_, batch_.pairs.target);
     const PairOutcomes outcomes =
-        batch_.pairs.template rotate_pairs<PairSides::kTarget>(context_, count, present, workspace_.tally);
+        batch_.pairs.template rotate_pairs<PairSides::kTarget>(context_, count, present, workspace_.totals);
     this->write_targets(batch_, count, outcomes);
     this->add_derivatives(batch_, count);
-    workspace_.tally.served_count += count;
+    workspace_.totals.served_count += count;
 
     const uint64_t with_value = present & ~outcomes.branching_targets;
     uint16_t* statuses = workspace_.small_values.reserve_tail(count);
@@ -192,7 +194,7 @@ class CrossingKernel : LaneKernel<kColumnCount> {
     this->set_sources(batch_, sources);
     this->write_sources(
         batch_, sources,
-        batch_.pairs.template rotate_pairs<PairSides::kSource>(context_, sources.size(), 0, workspace_.tally));
+        batch_.pairs.template rotate_pairs<PairSides::kSource>(context_, sources.size(), 0, workspace_.totals));
     this->add_derivatives(batch_, sources.size());
   }
 
@@ -225,20 +227,21 @@ class CrossingKernel : LaneKernel<kColumnCount> {
   }
 
   void write_replies(const std::vector<size_t>& section_ends) {
-    lane_.output.clear();
-    lane_.output_offsets.assign(routing_.worker_count + 1, 0);
+    term_batch_.output.clear();
+    term_batch_.output_offsets.assign(routing_.worker_count + 1, 0);
     for (size_t section = 0, request = 0; section < section_ends.size(); ++section) {
-      const size_t first_byte = lane_.output.size();
-      BitWriter writer(lane_.output.reserve_tail((section_ends[section] - request) * (1 + kMaxValueBytes)));
+      const size_t first_byte = term_batch_.output.size();
+      BitWriter writer(term_batch_.output.reserve_tail((section_ends[section] - request) * (1 + kMaxValueBytes)));
       for (; request < section_ends[section]; ++request) {
         const uint16_t status = workspace_.small_values[request];
         writer.write_bits(status, kStatusWidth);
         write_values(reply_codec_, &workspace_.replies[request * kColumnCount], (status & kValueFollows) != 0, writer);
       }
-      lane_.output.set_end(writer.finish_byte());
-      lane_.output_offsets[lane_.input[section].peer + 1] = lane_.output.size() - first_byte;
+      term_batch_.output.set_end(writer.finish_byte());
+      term_batch_.output_offsets[term_batch_.input[section].peer + 1] = term_batch_.output.size() - first_byte;
     }
-    std::partial_sum(lane_.output_offsets.begin(), lane_.output_offsets.end(), lane_.output_offsets.begin());
+    std::partial_sum(term_batch_.output_offsets.begin(), term_batch_.output_offsets.end(),
+                     term_batch_.output_offsets.begin());
   }
 
   const RoundRouting& routing_;

@@ -4,20 +4,20 @@
 
 namespace paulimesh::PAULIMESH_TARGET {
 
-// A bound on the number of the window's gates that a term of `size_class` anticommutes with.
-inline uint64_t bound_gate_count(const FoldContext& context, SizeClass size_class) {
+// A bound on the number of the scaling span's gates that a term of `size_class` anticommutes with.
+inline uint64_t bound_gate_count(const ScalingContext& context, SizeClass size_class) {
   const uint64_t max_length = context.table.get_format().get_max_length(size_class);
-  return std::min<uint64_t>(context.window.gate_count, max_length * context.window.max_mode_degree);
+  return std::min<uint64_t>(context.scaling_span.gate_count, max_length * context.scaling_span.max_mode_degree);
 }
 
-// Finds the product of the window's cosines for each term of a fold. The factor is negated if the term may have an
-// expectation value.
+// Finds the product of the scaling span's cosines for each term of a scaling pass. The factor is negated if the term
+// may have an expectation value.
 //
-// Both follow from the key. If the fold repeats the previous one, the older terms have their factors as codes, and
-// only the keys of the new terms are gathered, from several blocks, and transposed.
+// Both follow from the key. If the scaling pass repeats the previous one, the older terms have their factors as codes,
+// and only the keys of the new terms are gathered, from several blocks, and transposed.
 class FactorKernel {
  public:
-  FactorKernel(const FoldContext& context, const KeyKernel& keys, Workspace& workspace)
+  FactorKernel(const ScalingContext& context, const KeyKernel& keys, Workspace& workspace)
       : context_(context), store_(context.table.get_store()), keys_(keys), workspace_(workspace) {}
 
   // Calls `visit_block` for each of `blocks` that has a term, with a number of slots that covers its terms and is a
@@ -47,7 +47,7 @@ class FactorKernel {
   }
 
  private:
-  // So many blocks stay in a core's L2 cache between the gathering of their keys and their fold.
+  // So many blocks stay in a core's L2 cache between the gathering of their keys and their scaling.
   static constexpr size_t kMaxGatheredBlockCount = 16;
 
   [[nodiscard]] uint32_t count_used_slots(TermId block) const {
@@ -63,7 +63,7 @@ class FactorKernel {
   void compute_key_factors(const uint64_t* keys, size_t stride, SizeClass size_class, uint32_t key_count) {
     const TransposedBlock transposed(keys_, keys, stride, size_class, key_count, workspace_);
     alignas(kCacheLineBytes) std::array<Attenuation, kBlockSize> attenuations;
-    transposed.sum_attenuations(context_.window, bound_gate_count(context_, size_class), attenuations.data());
+    transposed.sum_attenuations(context_.scaling_span, bound_gate_count(context_, size_class), attenuations.data());
     for (uint32_t first = 0; first < key_count; first += kRealsPerVector)
       store_value(&factors_[first], compute_factors(load_value<Words>(&attenuations[first])));
     if (context_.evaluator == nullptr) return;
@@ -120,7 +120,7 @@ class FactorKernel {
     store_value(target + word_count - 2, load_value<WordPair>(source + word_count - 2));
   }
 
-  const FoldContext& context_;
+  const ScalingContext& context_;
   const TermStore& store_;
   const KeyKernel& keys_;
   Workspace& workspace_;

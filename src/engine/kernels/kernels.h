@@ -5,12 +5,12 @@
 #include <span>
 #include <vector>
 
-#include "circuit/job.h"
+#include "circuit/model/job.h"
 #include "engine/evaluator.h"
 #include "engine/propagation.h"
-#include "engine/rounds/lane.h"
-#include "engine/rounds/window.h"
-#include "engine/tally.h"
+#include "engine/rounds/scaling_span.h"
+#include "engine/rounds/term_batch.h"
+#include "engine/step_totals.h"
 #include "engine/terms/term_table.h"
 #include "engine/transforms/weight_table.h"
 
@@ -31,14 +31,14 @@ struct alignas(kCacheLineBytes) Workspace {
         masks(budget) {}
 
   uint32_t thread_index = 0;
-  Tally tally;
-  std::vector<FixedPoint> sums;  // By initial state, or in a backward pass by the window's mask bit.
+  StepTotals totals;
+  std::vector<FixedPoint> sums;  // By initial state, or in a backward pass by the scaling span's mask bit.
   ModeList modes;
   PauliString product;
 
   std::array<Buffer<ActiveTerm>, 2> sources;  // Of a sub-round, with positive and with negative branches.
   Buffer<TermId> target_ids;
-  Buffer<uint16_t> small_values;  // Lanes or owners of terms, or statuses of replies.
+  Buffer<uint16_t> small_values;  // Term batches or owners of terms, or statuses of replies.
   Buffer<double> replies;
   Buffer<uint16_t> key_rows;
   Buffer<GateItem> gate_lists;
@@ -62,10 +62,10 @@ struct RoundRouting {
 
 struct RoundContext {
   TermTable& table;
-  const Window& window;
+  const ScalingSpan& scaling_span;
   const RoundTable& round;
   GateRange gates;               // Those to apply; normally the whole round.
-  double max_later_strength;     // Over the window's gates after them.
+  double max_later_strength;     // Over the scaling span's gates after them.
   const Truncation& truncation;  // Scaled like the operator.
   Algebra algebra;
   bool is_backward;
@@ -76,13 +76,13 @@ struct RoundContext {
 // Arrays with an element for each candidate that is kept.
 struct ClassifiedTerms {
   TermId* ids;  // May be the input.
-  uint16_t* class_hashes;
+  uint16_t* component_hashes;
   uint16_t* crossing_counts;  // The number of crossing gates that it anticommutes with. Null without routing.
 };
 
-struct FoldContext {
+struct ScalingContext {
   TermTable& table;
-  const Window& window;
+  const ScalingSpan& scaling_span;
   double cutoff;  // Terms up to this magnitude are removed; negative if none are.
   // If set, the terms' expectation values times `value_scale` are added to Workspace::sums.
   const Evaluator* evaluator;
@@ -96,28 +96,31 @@ class Kernels {
  public:
   virtual ~Kernels() = default;
 
-  // Appends the terms of `block` whose level is at least `min_level`, which is positive.
-  virtual void select_terms(const TermStore& store, TermId block, uint8_t min_level, Buffer<TermId>& ids) const = 0;
+  // Appends the terms of `block` whose magnitude bucket is at least `min_magnitude_bucket`, which is positive.
+  virtual void select_terms(const TermStore& store, TermId block, uint8_t min_magnitude_bucket,
+                            Buffer<TermId>& ids) const = 0;
   virtual void hash_terms(const TermTable& table, const LinearTable<uint16_t>& function, std::span<const TermId> ids,
                           uint16_t* hashes, Workspace& workspace) const = 0;
-  // Describes the terms that may anticommute with a gate of `classes`, and returns their number.
-  virtual size_t classify_terms(const RoundContext& context, const ClassFunction& classes, std::span<const TermId> ids,
+  // Describes the terms that may anticommute with a gate of `components`, and returns their number.
+  virtual size_t classify_terms(const RoundContext& context, const ComponentHash& classes, std::span<const TermId> ids,
                                 const ClassifiedTerms& output, Workspace& workspace) const = 0;
   // Stores function.get_stride() words for each term. The stride is a result of choose_stride.
   virtual void evaluate_terms(const TermTable& table, const LinearTable<uint64_t>& function,
                               std::span<const TermId> ids, uint64_t* words, Workspace& workspace) const = 0;
 
-  // Starts the terms of Lane::activations, and runs sub-rounds until every active term has finished or is blocked.
-  // Returns false if the index has to grow first.
-  virtual bool run_lane(const RoundContext& context, Lane& lane, Workspace& workspace) const = 0;
-  // The three phases of a crossing sub-round. They communicate through Lane::output and Lane::input.
-  virtual void write_requests(const RoundContext& context, Lane& lane, Workspace& workspace) const = 0;
-  virtual void serve_requests(const RoundContext& context, uint32_t crossing_index, Lane& lane,
+  // Starts the terms of Term batch::activations, and runs sub-rounds until every active term has finished or is
+  // blocked. Returns false if the index has to grow first.
+  virtual bool run_term_batch(const RoundContext& context, TermBatch& term_batch, Workspace& workspace) const = 0;
+  // The three phases of a crossing sub-round. They communicate through Term batch::output and Term batch::input.
+  virtual void write_requests(const RoundContext& context, TermBatch& term_batch, Workspace& workspace) const = 0;
+  virtual void serve_requests(const RoundContext& context, uint32_t crossing_index, TermBatch& term_batch,
                               Workspace& workspace) const = 0;
-  virtual void apply_replies(const RoundContext& context, Lane& lane, Workspace& workspace) const = 0;
+  virtual void apply_replies(const RoundContext& context, TermBatch& term_batch, Workspace& workspace) const = 0;
 
-  // Applies the window's cosines to the terms of `blocks`, removes small terms, and tallies and evaluates the others.
-  virtual void fold_blocks(const FoldContext& context, std::span<const TermId> blocks, Workspace& workspace) const = 0;
+  // Applies the scaling span's cosines to the terms of `blocks`, removes small terms, and tallies and evaluates the
+  // others.
+  virtual void scale_blocks(const ScalingContext& context, std::span<const TermId> blocks,
+                            Workspace& workspace) const = 0;
 };
 
 std::unique_ptr<Kernels> make_kernels(InstructionSet instruction_set, const KeyFormat& format, uint32_t column_count);

@@ -11,9 +11,9 @@ using KeyRows = std::span<const uint16_t>;
 // The operations on a key have long dependency chains. Applying each to this many keys in turn lets the chains overlap.
 inline constexpr size_t kKeyBatchSize = 32;
 
-// One bit for each gate of a window or a round.
+// One bit for each gate of a scaling span or a round.
 struct GateMask {
-  alignas(kCacheLineBytes) std::array<uint64_t, kMaxWindowWordCount> words;
+  alignas(kCacheLineBytes) std::array<uint64_t, kMaxScalingSpanWordCount> words;
 };
 
 PAULIMESH_INLINE void prefetch_term(const TermStore& store, TermId id) {
@@ -35,7 +35,7 @@ PAULIMESH_INLINE T evaluate_scalar(const LinearTable<T>& table, KeyRows rows) {
   return value;
 }
 
-PAULIMESH_INLINE Attenuation sum_attenuations(const Window& window, const AttenuationWeights& weights,
+PAULIMESH_INLINE Attenuation sum_attenuations(const ScalingSpan& scaling_span, const AttenuationWeights& weights,
                                               const GateMask& mask) {
   Attenuation sum = 0;
 #if PAULIMESH_VECTOR_BYTES == 64
@@ -52,7 +52,7 @@ PAULIMESH_INLINE Attenuation sum_attenuations(const Window& window, const Attenu
     for (uint32_t word = 0; word < weights.word_count; ++word)
       sum += std::popcount(mask.words[word]) * weights.uniform[word];
   }
-  for (const MixedWord& mixed : std::span(window.mixed_words.data(), weights.mixed_word_count)) {
+  for (const MixedWord& mixed : std::span(scaling_span.mixed_words.data(), weights.mixed_word_count)) {
     const uint64_t bits = mask.words[mixed.word];
 #pragma GCC unroll 16
     for (size_t group = 0; group < 16; ++group) sum += mixed.sums[group][bits >> (4 * group) & 15];
@@ -205,13 +205,13 @@ class RowBatch {
     if (word < word_count) evaluate_words<8>(table, word, output, output_stride);
   }
   void evaluate_masks(const LinearTable<uint64_t>& table, uint32_t word_count, GateMask* masks) const {
-    evaluate_masks(table, word_count, reinterpret_cast<uint64_t*>(masks), kMaxWindowWordCount);
+    evaluate_masks(table, word_count, reinterpret_cast<uint64_t*>(masks), kMaxScalingSpanWordCount);
   }
 
   // Stores each key's number of set bits among `gates`, which are the words of `table` from `first_word` on.
   void count_gates(const LinearTable<uint64_t>& table, uint32_t first_word, std::span<const uint64_t> gates,
                    uint32_t* counts) const {
-    constexpr size_t kStride = kMaxWindowWordCount + kMaxRoundWordCount;
+    constexpr size_t kStride = kMaxScalingSpanWordCount + kMaxRoundWordCount;
     std::array<uint64_t, kKeyBatchSize * kStride> masks;
     evaluate_words<kMaxRoundWordCount>(table, first_word, masks.data(), kStride);
     for (size_t index = 0; index < count_; ++index) {

@@ -4,7 +4,8 @@
 
 namespace paulimesh::PAULIMESH_TARGET {
 
-// A batch and the cache lines that it touches fit the first-level cache, and a word has one bit for each of its pairs.
+// A batch and the cache lines that it touches fit the first-magnitude bucket cache, and a word has one bit for each of
+// its pairs.
 inline constexpr size_t kPairBatchSize = 64;
 
 // Which terms of the pairs this worker holds. The source passed the branch test; the target is its partner.
@@ -16,7 +17,7 @@ struct PairOutcomes {
   uint64_t activated_targets = 0;
   uint64_t branching_targets = 0;  // They pass the branch test of the same gate.
   uint64_t same_signatures = 0;    // Targets whose signature did not change.
-  uint64_t raised_targets = 0;     // Their level needs an update.
+  uint64_t raised_targets = 0;     // Their magnitude bucket needs an update.
   uint64_t raised_sources = 0;
 };
 
@@ -61,15 +62,15 @@ class alignas(kCacheLineBytes) PairBatch {
   // `present_targets` has a bit for each target that is stored. With PairSides::kTarget, the source's arrays receive
   // the target's old coefficients, for the reply.
   template <PairSides kSides>
-  PairOutcomes rotate_pairs(const RoundContext& context, size_t count, uint64_t present_targets, Tally& tally) {
+  PairOutcomes rotate_pairs(const RoundContext& context, size_t count, uint64_t present_targets, StepTotals& totals) {
     pad_pairs(count);
     if constexpr (kSides != PairSides::kTarget) replace_with_factors(source.attenuations.data(), count);
     if constexpr (kSides != PairSides::kSource) replace_with_factors(target.attenuations.data(), count);
     const double cutoff = context.truncation.cutoff;
     const double branch_cutoff = context.truncation.branch_cutoff;
     const double max_strength = context.round.max_strength;
-    const Reals level_threshold =
-        get_level_bounds(Reals{} + get_selection_threshold(branch_cutoff, context.max_later_strength));
+    const Reals magnitude_bucket_threshold =
+        get_magnitude_bucket_bounds(Reals{} + get_selection_threshold(branch_cutoff, context.max_later_strength));
     PairOutcomes outcomes;
     Words skipped_norms{};
     Words dropped_norms{};
@@ -87,7 +88,8 @@ class alignas(kCacheLineBytes) PairBatch {
         const Update update = update_terms(sources, targets.coefficients, {-gates.sines, gates.cosines, -gates.probes});
         store_columns(source, first, update.stored);
         skipped_norms += update.skipped_norms;
-        outcomes.raised_sources |= find_raised_levels(sources.stored, update.stored, level_threshold) << first;
+        outcomes.raised_sources |=
+            find_raised_magnitude_buckets(sources.stored, update.stored, magnitude_bucket_threshold) << first;
         derivative -= get_derivatives(sources, targets, signs);
       } else {
         store_columns(source, first, targets.coefficients);
@@ -102,7 +104,8 @@ class alignas(kCacheLineBytes) PairBatch {
                                                  : get_absolute(gates.sines);
         outcomes.branching_targets |= find_greater(old_magnitudes * strengths, Reals{} + branch_cutoff) << first;
         outcomes.same_signatures |= find_equal(get_signatures(targets.stored), get_signatures(update.stored)) << first;
-        outcomes.raised_targets |= find_raised_levels(targets.stored, update.stored, level_threshold) << first;
+        outcomes.raised_targets |=
+            find_raised_magnitude_buckets(targets.stored, update.stored, magnitude_bucket_threshold) << first;
 
         // The cutoff applies to the exact sine branch, not to its value after division by the factor.
         Columns branch = update.coefficients;
@@ -128,9 +131,9 @@ class alignas(kCacheLineBytes) PairBatch {
     }
     outcomes.created_targets &= ~present_targets;
     outcomes.raised_targets &= present_targets;
-    tally.skipped_norm += add_elements(skipped_norms);
-    tally.dropped_norm += add_elements(dropped_norms);
-    tally.dropped_count += std::popcount(dropped_targets);
+    totals.skipped_norm += add_elements(skipped_norms);
+    totals.dropped_norm += add_elements(dropped_norms);
+    totals.dropped_count += std::popcount(dropped_targets);
     return outcomes;
   }
 
@@ -224,15 +227,16 @@ class alignas(kCacheLineBytes) PairBatch {
     return compute_signature(Words(values.columns[kCoefficientColumn]), tangent_bits);
   }
 
-  // Returns the smallest magnitude with the same level.
-  static PAULIMESH_INLINE Reals get_level_bounds(Reals magnitudes) {
-    return Reals(Words(magnitudes) & (UINT64_MAX << kLevelShift));
+  // Returns the smallest magnitude with the same magnitude bucket.
+  static PAULIMESH_INLINE Reals get_magnitude_bucket_bounds(Reals magnitudes) {
+    return Reals(Words(magnitudes) & (UINT64_MAX << kMagnitudeBucketShift));
   }
 
-  // Levels below `threshold` need no update: no later round of the window selects them, and the fold sets all levels.
-  static PAULIMESH_INLINE uint64_t find_raised_levels(const Columns& old_values, const Columns& new_values,
-                                                      Reals threshold) {
-    const Reals bounds = get_level_bounds(new_values.get_magnitudes());
+  // Magnitude buckets below `threshold` need no update: no later round of the scaling span selects them, and the
+  // scaling pass sets all magnitude buckets.
+  static PAULIMESH_INLINE uint64_t find_raised_magnitude_buckets(const Columns& old_values, const Columns& new_values,
+                                                                 Reals threshold) {
+    const Reals bounds = get_magnitude_bucket_bounds(new_values.get_magnitudes());
     return find_greater(bounds, old_values.get_magnitudes()) & ~find_greater(threshold, bounds);
   }
 

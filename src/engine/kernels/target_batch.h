@@ -74,7 +74,8 @@ class alignas(kCacheLineBytes) TargetBatch {
       absent_ |= static_cast<uint64_t>(ids[pair] == kNoTerm) << pair;
       columns[pair] = table.get_store().get_columns(ids[pair]);
     });
-    // A candidate with another key may belong to another thread's lane, so columns are read only after the comparison.
+    // A candidate with another key may belong to another thread's term batch, so columns are read only after the
+    // comparison.
     for (size_t pair = 0; pair < count; ++pair) side.set_columns(pair, columns[pair]);
     visit_bits(absent_, [&](size_t pair) { columns[pair] = discarded_columns_.data(); });
     return ~absent_ & UINT64_MAX >> (kPairBatchSize - count);

@@ -27,8 +27,8 @@
 PAULIMESH_BEGIN_TARGET(PAULIMESH_TARGET_FEATURES)
 
 #include "engine/kernels/crossing_kernel.h"
-#include "engine/kernels/fold_kernel.h"
-#include "engine/kernels/lane_kernel.h"
+#include "engine/kernels/scaling_kernel.h"
+#include "engine/kernels/term_batch_kernel.h"
 
 namespace paulimesh::PAULIMESH_TARGET {
 
@@ -37,12 +37,13 @@ class TargetKernels final : public Kernels {
  public:
   explicit TargetKernels(const KeyFormat& format) : keys_(format) {}
 
-  void select_terms(const TermStore& store, TermId block, uint8_t min_level, Buffer<TermId>& ids) const override {
-    const uint8_t* levels = store.get_level(block);
+  void select_terms(const TermStore& store, TermId block, uint8_t min_magnitude_bucket,
+                    Buffer<TermId>& ids) const override {
+    const uint8_t* magnitude_buckets = store.get_magnitude_bucket(block);
     BlockBitmap selected;
     uint64_t any_selected = 0;
     for (size_t word = 0; word < selected.size(); ++word)
-      any_selected |= selected[word] = find_bytes_at_least(levels + word * 64, min_level);
+      any_selected |= selected[word] = find_bytes_at_least(magnitude_buckets + word * 64, min_magnitude_bucket);
     if (any_selected == 0) return;
     std::array<uint16_t, kBlockSize + 64> offsets;
     uint16_t* offsets_end = offsets.data();
@@ -65,7 +66,7 @@ class TargetKernels final : public Kernels {
     });
   }
 
-  size_t classify_terms(const RoundContext& context, const ClassFunction& classes, std::span<const TermId> ids,
+  size_t classify_terms(const RoundContext& context, const ComponentHash& classes, std::span<const TermId> ids,
                         const ClassifiedTerms& output, Workspace& workspace) const override {
     const uint64_t min_value = classes.lists_gates ? UINT16_MAX + 1 : 0;
     size_t kept_count = 0;
@@ -75,7 +76,7 @@ class TargetKernels final : public Kernels {
         values[index] = evaluate_scalar(classes.table, rows.get_rows(index));
       if (context.routing != nullptr) {
         std::array<uint32_t, kKeyBatchSize> counts;
-        rows.count_gates(context.window.masks, context.round.first_word,
+        rows.count_gates(context.scaling_span.masks, context.round.first_word,
                          std::span(context.routing->crossing_gates).first(context.round.word_count), counts.data());
         for (size_t index = 0, output_index = kept_count; index < count; ++index) {
           output.crossing_counts[output_index] = static_cast<uint16_t>(counts[index]);
@@ -84,7 +85,7 @@ class TargetKernels final : public Kernels {
       }
       for (size_t index = 0; index < count; ++index) {
         output.ids[kept_count] = ids[first + index];
-        output.class_hashes[kept_count] = static_cast<uint16_t>(values[index]);
+        output.component_hashes[kept_count] = static_cast<uint16_t>(values[index]);
         kept_count += static_cast<size_t>(values[index] >= min_value);
       }
     });
@@ -99,27 +100,28 @@ class TargetKernels final : public Kernels {
     });
   }
 
-  bool run_lane(const RoundContext& context, Lane& lane, Workspace& workspace) const override {
-    return LaneKernel<kColumnCount>(context, keys_, lane, workspace).run_local_gates();
+  bool run_term_batch(const RoundContext& context, TermBatch& term_batch, Workspace& workspace) const override {
+    return TermBatchKernel<kColumnCount>(context, keys_, term_batch, workspace).run_local_gates();
   }
 
-  void write_requests(const RoundContext& context, Lane& lane, Workspace& workspace) const override {
-    CrossingKernel<kColumnCount>(context, keys_, lane, workspace).write_requests();
+  void write_requests(const RoundContext& context, TermBatch& term_batch, Workspace& workspace) const override {
+    CrossingKernel<kColumnCount>(context, keys_, term_batch, workspace).write_requests();
   }
 
-  void serve_requests(const RoundContext& context, uint32_t crossing_index, Lane& lane,
+  void serve_requests(const RoundContext& context, uint32_t crossing_index, TermBatch& term_batch,
                       Workspace& workspace) const override {
-    CrossingKernel<kColumnCount>(context, keys_, lane, workspace).serve_requests(crossing_index);
+    CrossingKernel<kColumnCount>(context, keys_, term_batch, workspace).serve_requests(crossing_index);
   }
 
-  void apply_replies(const RoundContext& context, Lane& lane, Workspace& workspace) const override {
-    CrossingKernel<kColumnCount>(context, keys_, lane, workspace).apply_replies();
+  void apply_replies(const RoundContext& context, TermBatch& term_batch, Workspace& workspace) const override {
+    CrossingKernel<kColumnCount>(context, keys_, term_batch, workspace).apply_replies();
   }
 
-  void fold_blocks(const FoldContext& context, std::span<const TermId> blocks, Workspace& workspace) const override {
+  void scale_blocks(const ScalingContext& context, std::span<const TermId> blocks,
+                    Workspace& workspace) const override {
     FactorKernel(context, keys_, workspace)
         .visit_blocks(blocks, [&](TermId block, uint32_t slot_count, const double* factors) {
-          FoldKernel<kColumnCount>(context, block, slot_count, workspace).fold_terms(factors);
+          ScalingKernel<kColumnCount>(context, block, slot_count, workspace).scale_terms(factors);
         });
   }
 

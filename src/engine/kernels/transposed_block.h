@@ -43,11 +43,12 @@ class TransposedBlock {
     return slots;
   }
 
-  // Stores each slot's attenuation under all gates of `window`, up to a multiple of 64 slots.
+  // Stores each slot's attenuation under all gates of `scaling_span`, up to a multiple of 64 slots.
   // No term anticommutes with more than `max_gate_count` of them.
-  void sum_attenuations(const Window& window, uint64_t max_gate_count, Attenuation* attenuations) const {
+  void sum_attenuations(const ScalingSpan& scaling_span, uint64_t max_gate_count, Attenuation* attenuations) const {
     // Each addend is a row of slots and the attenuation that they gain.
-    const size_t max_count = window.single_attenuations.size() + window.gate_classes.size() * kCountBitCount;
+    const size_t max_count =
+        scaling_span.single_attenuations.size() + scaling_span.gate_classes.size() * kCountBitCount;
     uint64_t* const rows = workspace_.addend_rows.reset_size(max_count * (kRowWordCount + 1));
     Attenuation* const weights = rows + max_count * kRowWordCount;
     size_t count = 0;
@@ -63,18 +64,19 @@ class TransposedBlock {
       }
     };
 
-    for (size_t group = 0; group < window.single_gates.get_group_count(); ++group) {
+    for (size_t group = 0; group < scaling_span.single_gates.get_group_count(); ++group) {
       for (size_t word = 0; word < word_count_; word += kRealsPerVector) {
-        const Group values = evaluate_group(window.single_gates.get_group(group), word);
+        const Group values = evaluate_group(scaling_span.single_gates.get_group(group), word);
 #pragma GCC unroll 8
         for (size_t member = 0; member < kGroupSize; ++member) {
           store_value(rows + (group * kGroupSize + member) * kRowWordCount + word, values.members[member]);
         }
       }
     }
-    keep_addends(window.single_attenuations.size(), [&](size_t index) { return window.single_attenuations[index]; });
+    keep_addends(scaling_span.single_attenuations.size(),
+                 [&](size_t index) { return scaling_span.single_attenuations[index]; });
     const bool has_short_counts = max_gate_count >> kShortCountBitCount == 0;
-    for (const GateClass& gate_class : window.gate_classes) {
+    for (const GateClass& gate_class : scaling_span.gate_classes) {
       for (size_t word = 0; word < word_count_; word += kRealsPerVector) {
         uint64_t* output = rows + count * kRowWordCount + word;
         if (has_short_counts) {
@@ -91,7 +93,7 @@ class TransposedBlock {
 
  private:
   static constexpr size_t kGroupSize = ParitySet::kGroupSize;
-  static constexpr size_t kCountBitCount = std::bit_width(kMaxWindowWordCount * 64);
+  static constexpr size_t kCountBitCount = std::bit_width(kMaxScalingSpanWordCount * 64);
 
   static constexpr size_t kShortCountBitCount = 7;
 

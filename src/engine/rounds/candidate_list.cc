@@ -8,31 +8,32 @@ namespace paulimesh {
 namespace {
 
 constexpr size_t kMinBlocksPerSlice = 16;
-// More slices than threads bound the scratch memory of grouping, but each lane has to visit every slice.
+// More slices than threads bound the scratch memory of grouping, but each term batch has to visit every slice.
 constexpr size_t kPreferredBlocksPerSlice = 2048;
 constexpr size_t kMaxSlicesPerThread = 4;
 constexpr size_t kMinSliceLimit = 32;
 constexpr size_t kBlocksPerRun = 4;
-constexpr uint64_t kMinLaneSize = 128;
-constexpr uint64_t kMinLanesPerThread = 4;
+constexpr uint64_t kMinTermBatchSize = 128;
+constexpr uint64_t kMinTermBatchesPerThread = 4;
 
 uint32_t get_bin(uint32_t crossing_count) { return std::min(crossing_count, kCrossingBinCount - 1); }
 
-uint16_t get_lane(uint16_t hash, LaneRange range) {
-  return static_cast<uint16_t>(range.first_lane + (hash * range.lane_count >> 16));
+uint16_t get_term_batch(uint16_t hash, TermBatchRange range) {
+  return static_cast<uint16_t>(range.first_term_batch + (hash * range.term_batch_count >> 16));
 }
 
 }  // namespace
 
-uint64_t choose_lane_size(uint64_t candidate_count, uint64_t max_lane_size, uint64_t thread_count) {
-  if (thread_count == 1) return std::clamp(candidate_count, kMinLaneSize, max_lane_size);
-  return std::clamp(candidate_count / (kMinLanesPerThread * thread_count), kMinLaneSize, max_lane_size);
+uint64_t choose_term_batch_size(uint64_t candidate_count, uint64_t max_term_batch_size, uint64_t thread_count) {
+  if (thread_count == 1) return std::clamp(candidate_count, kMinTermBatchSize, max_term_batch_size);
+  return std::clamp(candidate_count / (kMinTermBatchesPerThread * thread_count), kMinTermBatchSize,
+                    max_term_batch_size);
 }
 
 uint64_t CandidateList::select_terms(WorkerOperator& state, double threshold) {
   const TermStore& store = state.table->get_store();
   const std::vector<TermId>& blocks = store.get_blocks();
-  const uint8_t min_level = state.table->compute_level(threshold);
+  const uint8_t min_magnitude_bucket = state.table->compute_magnitude_bucket(threshold);
   slice_count_ = std::max(std::min<size_t>(blocks.size() / kMinBlocksPerSlice, state.pool.get_thread_count()),
                           std::min(blocks.size() / kPreferredBlocksPerSlice + 1,
                                    std::max(kMaxSlicesPerThread * state.pool.get_thread_count(), kMinSliceLimit)));
@@ -42,11 +43,11 @@ uint64_t CandidateList::select_terms(WorkerOperator& state, double threshold) {
     ids.clear();
     for (size_t first = slice_index * kBlocksPerRun; first < blocks.size(); first += slice_count_ * kBlocksPerRun) {
       for (size_t index = first; index < std::min(first + kBlocksPerRun, blocks.size()); ++index) {
-        const uint8_t* later_levels =
-            store.get_level(blocks[std::min(index + slice_count_ * kBlocksPerRun, blocks.size() - 1)]);
+        const uint8_t* later_magnitude_buckets =
+            store.get_magnitude_bucket(blocks[std::min(index + slice_count_ * kBlocksPerRun, blocks.size() - 1)]);
         for (size_t offset = 0; offset < kBlockSize; offset += kCacheLineBytes)
-          __builtin_prefetch(later_levels + offset);
-        state.kernels->select_terms(store, blocks[index], min_level, ids);
+          __builtin_prefetch(later_magnitude_buckets + offset);
+        state.kernels->select_terms(store, blocks[index], min_magnitude_bucket, ids);
       }
     }
   });
@@ -55,42 +56,44 @@ uint64_t CandidateList::select_terms(WorkerOperator& state, double threshold) {
   return count;
 }
 
-// A counting sort: offsets[lane + 1] starts at the lane's first position and ends at the next lane's.
-void CandidateList::Slice::sort_terms(std::span<const TermId> unsorted_ids, const uint16_t* lanes,
-                                      uint32_t lane_count) {
-  uint32_t* offsets = lane_offsets.reset_size(lane_count + 2);
-  std::fill_n(offsets, lane_count + 2, 0);
-  for (size_t index = 0; index < unsorted_ids.size(); ++index) ++offsets[lanes[index] + 2];
-  max_lane_size = *std::max_element(offsets, offsets + lane_count + 2);
-  std::partial_sum(offsets, offsets + lane_count + 2, offsets);
-  for (size_t index = 0; index < unsorted_ids.size(); ++index) ids[offsets[lanes[index] + 1]++] = unsorted_ids[index];
+// A counting sort: offsets[term batch + 1] starts at the term batch's first position and ends at the next term batch's.
+void CandidateList::Slice::sort_terms(std::span<const TermId> unsorted_ids, const uint16_t* term_batches,
+                                      uint32_t term_batch_count) {
+  uint32_t* offsets = term_batch_offsets.reset_size(term_batch_count + 2);
+  std::fill_n(offsets, term_batch_count + 2, 0);
+  for (size_t index = 0; index < unsorted_ids.size(); ++index) ++offsets[term_batches[index] + 2];
+  max_term_batch_size = *std::max_element(offsets, offsets + term_batch_count + 2);
+  std::partial_sum(offsets, offsets + term_batch_count + 2, offsets);
+  for (size_t index = 0; index < unsorted_ids.size(); ++index)
+    ids[offsets[term_batches[index] + 1]++] = unsorted_ids[index];
 }
 
-void CandidateList::group_local_terms(WorkerOperator& state, const RoundContext& context, const ClassFunction& classes,
-                                      uint32_t lane_count) {
-  lane_count_ = lane_count;
+void CandidateList::group_local_terms(WorkerOperator& state, const RoundContext& context, const ComponentHash& classes,
+                                      uint32_t term_batch_count) {
+  term_batch_count_ = term_batch_count;
   const auto group_slice = [&](size_t slice_index, uint32_t thread_index) {
     Slice& slice = slices_[slice_index];
-    if (lane_count == 1 && !classes.lists_gates) {
-      uint32_t* offsets = slice.lane_offsets.reset_size(2);
+    if (term_batch_count == 1 && !classes.lists_gates) {
+      uint32_t* offsets = slice.term_batch_offsets.reset_size(2);
       offsets[0] = 0;
-      offsets[1] = slice.max_lane_size = static_cast<uint32_t>(slice.ids.size());
+      offsets[1] = slice.max_term_batch_size = static_cast<uint32_t>(slice.ids.size());
       return;
     }
     Workspace& workspace = state.workspaces[thread_index];
-    uint16_t* lanes = workspace.small_values.reset_size(slice.ids.size());
+    uint16_t* term_batches = workspace.small_values.reset_size(slice.ids.size());
     TermId* unsorted_ids = workspace.target_ids.reset_size(slice.ids.size());
     const size_t count =
-        state.kernels->classify_terms(context, classes, slice.ids, {unsorted_ids, lanes, nullptr}, workspace);
-    for (size_t index = 0; index < count; ++index) lanes[index] = get_lane(lanes[index], {0, lane_count});
-    slice.sort_terms({unsorted_ids, count}, lanes, lane_count);
+        state.kernels->classify_terms(context, classes, slice.ids, {unsorted_ids, term_batches, nullptr}, workspace);
+    for (size_t index = 0; index < count; ++index)
+      term_batches[index] = get_term_batch(term_batches[index], {0, term_batch_count});
+    slice.sort_terms({unsorted_ids, count}, term_batches, term_batch_count);
   };
-  if (lane_count > 1) return state.pool.run_tasks(slice_count_, group_slice);
+  if (term_batch_count > 1) return state.pool.run_tasks(slice_count_, group_slice);
   for (size_t index = 0; index < slice_count_; ++index) group_slice(index, 0);
 }
 
 CrossingHistogram CandidateList::classify_crossing_terms(WorkerOperator& state, const RoundContext& context,
-                                                         const ClassFunction& classes) {
+                                                         const ComponentHash& classes) {
   CrossingHistogram total;
   std::mutex mutex;
   state.pool.run_tasks(slice_count_, [&](size_t slice_index, uint32_t thread_index) {
@@ -112,49 +115,50 @@ CrossingHistogram CandidateList::classify_crossing_terms(WorkerOperator& state, 
   return total;
 }
 
-void CandidateList::group_crossing_terms(WorkerOperator& state, const LaneLayout& layout) {
-  lane_count_ = 0;
-  for (const LaneRange& range : layout) lane_count_ += range.lane_count;
+void CandidateList::group_crossing_terms(WorkerOperator& state, const TermBatchLayout& layout) {
+  term_batch_count_ = 0;
+  for (const TermBatchRange& range : layout) term_batch_count_ += range.term_batch_count;
   state.pool.run_tasks(slice_count_, [&](size_t slice_index, uint32_t thread_index) {
     Slice& slice = slices_[slice_index];
     const size_t count = slice.ids.size();
     TermId* unsorted_ids = state.workspaces[thread_index].target_ids.reset_size(count);
     std::copy_n(slice.ids.data(), count, unsorted_ids);
-    uint16_t* lanes = slice.hashes.data();
+    uint16_t* term_batches = slice.hashes.data();
     for (size_t index = 0; index < count; ++index)
-      lanes[index] = get_lane(lanes[index], layout[get_bin(slice.crossing_counts[index])]);
-    slice.sort_terms({unsorted_ids, count}, lanes, lane_count_);
+      term_batches[index] = get_term_batch(term_batches[index], layout[get_bin(slice.crossing_counts[index])]);
+    slice.sort_terms({unsorted_ids, count}, term_batches, term_batch_count_);
   });
 }
 
-uint64_t CandidateList::bound_lane_size() const {
+uint64_t CandidateList::bound_term_batch_size() const {
   uint64_t bound = 0;
-  for (size_t index = 0; index < slice_count_; ++index) bound += slices_[index].max_lane_size;
+  for (size_t index = 0; index < slice_count_; ++index) bound += slices_[index].max_term_batch_size;
   return bound;
 }
 
-std::vector<uint64_t> CandidateList::count_lane_terms() const {
-  std::vector<uint64_t> counts(lane_count_);
+std::vector<uint64_t> CandidateList::count_term_batch_terms() const {
+  std::vector<uint64_t> counts(term_batch_count_);
   for (size_t index = 0; index < slice_count_; ++index) {
-    const uint32_t* offsets = slices_[index].lane_offsets.data();
-    for (size_t lane = 0; lane < lane_count_; ++lane) counts[lane] += offsets[lane + 1] - offsets[lane];
+    const uint32_t* offsets = slices_[index].term_batch_offsets.data();
+    for (size_t term_batch = 0; term_batch < term_batch_count_; ++term_batch)
+      counts[term_batch] += offsets[term_batch + 1] - offsets[term_batch];
   }
   return counts;
 }
 
-void CandidateList::load_lane(uint32_t lane_index, uint32_t first_gate_index, Lane& lane) const {
-  lane.items.clear();
-  lane.attenuation_changes.clear();
+void CandidateList::load_term_batch(uint32_t term_batch_index, uint32_t first_gate_index, TermBatch& term_batch) const {
+  term_batch.items.clear();
+  term_batch.attenuation_changes.clear();
   size_t count = 0;
   for (size_t index = 0; index < slice_count_; ++index) {
-    const uint32_t* offsets = slices_[index].lane_offsets.data() + lane_index;
+    const uint32_t* offsets = slices_[index].term_batch_offsets.data() + term_batch_index;
     __builtin_prefetch(slices_[index].ids.data() + offsets[0]);
     count += offsets[1] - offsets[0];
   }
-  Activation* output = lane.activations.reset_size(count);
+  Activation* output = term_batch.activations.reset_size(count);
   for (size_t index = 0; index < slice_count_; ++index) {
     const Slice& slice = slices_[index];
-    const uint32_t* offsets = slice.lane_offsets.data() + lane_index;
+    const uint32_t* offsets = slice.term_batch_offsets.data() + term_batch_index;
     for (const TermId id : std::span(slice.ids.data() + offsets[0], offsets[1] - offsets[0]))
       *output++ = {id, first_gate_index};
   }

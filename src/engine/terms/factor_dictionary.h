@@ -10,8 +10,8 @@
 
 namespace paulimesh {
 
-// Assigns one-byte codes to the distinct factors of a fold. A Trotter step has few distinct angles, so its terms share
-// about a hundred products of cosines. Threads may use a dictionary concurrently.
+// Assigns one-byte codes to the distinct factors of a scaling pass. A Trotter step has few distinct angles, so its
+// terms share about a hundred products of cosines. Threads may use a dictionary concurrently.
 class FactorDictionary {
  public:
   // Returns kNoFactorCode if `factor` is new and all codes are in use. `factor` is not zero.

@@ -85,7 +85,7 @@ void TermStore::reserve_factor_codes() {
     if (memory) total_bytes += get_factor_code_bytes(memory->block_count);
   }
   factor_code_reservation_.set_bytes(total_bytes);
-  // A fold reads a code before it writes it. On a new page that takes two faults, and the second interrupts all
+  // A scaling pass reads a code before it writes it. On a new page that takes two faults, and the second interrupts all
   // threads.
   for (const std::unique_ptr<SegmentMemory>& memory : memory_) {
     if (!memory) continue;
@@ -146,7 +146,7 @@ void TermStore::compact_blocks(ThreadPool& pool) {
         visit_block(blocks[index], [&](TermId source) {
           const TermId target = allocate_slot(cursor, size_class);
           std::memcpy(get_columns(target), get_columns(source), get_stride(source) * sizeof(uint64_t));
-          *get_level(target) = *get_level(source);
+          *get_magnitude_bucket(target) = *get_magnitude_bucket(source);
           free_slot(source);
         });
       }

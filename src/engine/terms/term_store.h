@@ -43,7 +43,8 @@ using FactorCode = uint8_t;
 inline constexpr FactorCode kNoFactorCode = 0;
 
 // The terms of one worker, at addresses that stay fixed until compact_blocks. A slot is the term's columns followed by
-// its key. A free slot is all zeros. Each slot also has a level: a byte that bounds the term's magnitude, or 0 if free.
+// its key. A free slot is all zeros. Each slot also has a magnitude bucket: a byte that bounds the term's magnitude, or
+// 0 if free.
 class TermStore {
  public:
   // The blocks that one thread is filling. It is invalid after list_open_blocks or compact_blocks.
@@ -66,7 +67,9 @@ class TermStore {
   [[nodiscard]] PackedKey get_key(TermId id) const {
     return KeyFormat::load_key(get_key_words(id), get_size_class(id));
   }
-  [[nodiscard]] uint8_t* get_level(TermId id) const { return get_segment(id).levels + id % kSegmentSize; }
+  [[nodiscard]] uint8_t* get_magnitude_bucket(TermId id) const {
+    return get_segment(id).magnitude_buckets + id % kSegmentSize;
+  }
   // May be written between reserve_factor_codes and release_factor_codes.
   [[nodiscard]] FactorCode* get_factor_code(TermId id) const {
     return reinterpret_cast<FactorCode*>(memory_[id / kSegmentSize]->factor_codes.get_address()) + id % kSegmentSize;
@@ -108,7 +111,7 @@ class TermStore {
   // Only one thread at a time may free or allocate slots of a block.
   void free_slot(TermId id) const {
     std::memset(get_columns(id), 0, get_stride(id) * sizeof(uint64_t));
-    *get_level(id) = 0;
+    *get_magnitude_bucket(id) = 0;
     if (has_factor_codes_) *get_factor_code(id) = kNoFactorCode;
     get_bitmap(id)[id % kBlockSize / 64] &= ~(uint64_t{1} << (id % 64));
   }
@@ -131,14 +134,14 @@ class TermStore {
 
   struct alignas(32) Segment {
     double* slots = nullptr;
-    uint8_t* levels = nullptr;
+    uint8_t* magnitude_buckets = nullptr;
     BlockBitmap* bitmaps = nullptr;
     uint32_t stride = 0;
     SizeClass size_class = 0;
   };
   struct SegmentMemory {
     MappedRegion slots;
-    MappedRegion metadata;  // Levels, then bitmaps.
+    MappedRegion metadata;  // Magnitude buckets, then bitmaps.
     MappedRegion factor_codes;
     Reservation reservation;
     uint32_t block_count = 0;

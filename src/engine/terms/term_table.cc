@@ -32,12 +32,12 @@ void hash_terms(const TermTable& table, std::span<const TermId> ids, uint64_t* h
 
 }  // namespace
 
-TermTable::TermTable(const KeyFormat& format, uint32_t column_count, double level_floor, uint64_t index_ceiling,
-                     MemoryBudget& budget, ThreadPool& pool)
+TermTable::TermTable(const KeyFormat& format, uint32_t column_count, double magnitude_bucket_floor,
+                     uint64_t index_ceiling, MemoryBudget& budget, ThreadPool& pool)
     : format_(format),
       store_(format_, column_count, budget),
       index_(budget),
-      level_offset_((std::bit_cast<int64_t>(level_floor) >> kLevelShift) - 1),
+      magnitude_bucket_offset_((std::bit_cast<int64_t>(magnitude_bucket_floor) >> kMagnitudeBucketShift) - 1),
       index_ceiling_(index_ceiling),
       budget_(budget),
       pool_(pool) {
@@ -70,9 +70,9 @@ void TermTable::visit_block_ranges(const BlockRangeVisitor& visit_range) const {
   });
 }
 
-FactorDictionaries* TermTable::prepare_factor_codes(bool repeats_fold) {
+FactorDictionaries* TermTable::prepare_factor_codes(bool repeats_scaling) {
   // The codes only save time, so they give way to the terms when memory is short.
-  if (!repeats_fold || budget_.get_free_bytes() < budget_.get_used_bytes() / 2) {
+  if (!repeats_scaling || budget_.get_free_bytes() < budget_.get_used_bytes() / 2) {
     discard_factor_codes();
     return nullptr;
   }

@@ -15,8 +15,9 @@
 
 namespace paulimesh {
 
-// Levels are 1/8 octave wide: the bits of a double above this shift are its exponent and three significand bits.
-inline constexpr int kLevelShift = 49;
+// Magnitude buckets are 1/8 octave wide: the bits of a double above this shift are its exponent and three significand
+// bits.
+inline constexpr int kMagnitudeBucketShift = 49;
 
 // One worker's terms, shared by its threads: the store, and an index over it.
 //
@@ -26,8 +27,8 @@ class TermTable {
   using BlockVisitor = std::function<void(TermId block, uint32_t thread_index)>;
   using BlockRangeVisitor = std::function<void(std::span<const TermId> blocks, uint32_t thread_index)>;
 
-  // Magnitudes up to `level_floor` have the lowest level.
-  TermTable(const KeyFormat& format, uint32_t column_count, double level_floor, uint64_t index_ceiling,
+  // Magnitudes up to `magnitude_bucket_floor` have the lowest magnitude bucket.
+  TermTable(const KeyFormat& format, uint32_t column_count, double magnitude_bucket_floor, uint64_t index_ceiling,
             MemoryBudget& budget, ThreadPool& pool);
 
   [[nodiscard]] const KeyFormat& get_format() const { return format_; }
@@ -42,13 +43,15 @@ class TermTable {
   void visit_block_ranges(const BlockRangeVisitor& visit_range) const;
 
   // Non-decreasing in `magnitude`, and at least 1.
-  [[nodiscard]] uint8_t compute_level(double magnitude) const {
-    return static_cast<uint8_t>(
-        std::clamp<int64_t>((std::bit_cast<int64_t>(magnitude) >> kLevelShift) - level_offset_, 1, 255));
+  [[nodiscard]] uint8_t compute_magnitude_bucket(double magnitude) const {
+    return static_cast<uint8_t>(std::clamp<int64_t>(
+        (std::bit_cast<int64_t>(magnitude) >> kMagnitudeBucketShift) - magnitude_bucket_offset_, 1, 255));
   }
-  [[nodiscard]] int64_t get_level_offset() const { return level_offset_; }
+  [[nodiscard]] int64_t get_magnitude_bucket_offset() const { return magnitude_bucket_offset_; }
   // Must follow every increase of a term's magnitude.
-  void update_level(TermId id) const { *store_.get_level(id) = compute_term_level(store_.get_columns(id)); }
+  void update_magnitude_bucket(TermId id) const {
+    *store_.get_magnitude_bucket(id) = compute_term_magnitude_bucket(store_.get_columns(id));
+  }
 
   // Adds a term to the store, but not to the index. Throws LimitExceeded.
   TermId store_term(const PackedKey& key, const double* columns, uint32_t thread_index) {
@@ -58,7 +61,7 @@ class TermTable {
     slot[kCoefficientColumn] = columns[kCoefficientColumn];
     if (store_.get_column_count() > 1) std::copy_n(columns, kMaxColumnCount, slot);
     format_.store_key(key, size_class, store_.get_key_words(id));
-    *store_.get_level(id) = compute_term_level(columns);
+    *store_.get_magnitude_bucket(id) = compute_term_magnitude_bucket(columns);
     return id;
   }
   // Returns kNoTerm if `key` is absent. It requires the index.
@@ -80,9 +83,10 @@ class TermTable {
   // Builds the index if it is absent. Throws LimitExceeded.
   void ensure_index();
 
-  // Returns the dictionaries of the terms' factor codes for the next fold, or null if it has to compute all factors.
-  // `repeats_fold` tells that the fold gives each key the factor that the fold of the previous call gave it.
-  [[nodiscard]] FactorDictionaries* prepare_factor_codes(bool repeats_fold);
+  // Returns the dictionaries of the terms' factor codes for the next scaling pass, or null if it has to compute all
+  // factors. `repeats_scaling` tells that the scaling pass gives each key the factor that the scaling pass of the
+  // previous call gave it.
+  [[nodiscard]] FactorDictionaries* prepare_factor_codes(bool repeats_scaling);
   // Must follow a change of stored keys.
   void discard_factor_codes();
 
@@ -100,9 +104,9 @@ class TermTable {
     TermStore::Cursor cursor;
   };
 
-  [[nodiscard]] uint8_t compute_term_level(const double* columns) const {
-    return compute_level(store_.get_column_count() == 1 ? get_magnitude<1>(columns)
-                                                        : get_magnitude<kMaxColumnCount>(columns));
+  [[nodiscard]] uint8_t compute_term_magnitude_bucket(const double* columns) const {
+    return compute_magnitude_bucket(store_.get_column_count() == 1 ? get_magnitude<1>(columns)
+                                                                   : get_magnitude<kMaxColumnCount>(columns));
   }
   [[nodiscard]] bool can_renew_index() const;
   // Without `spare_count`, the room for growth depends on the term count.
@@ -111,7 +115,7 @@ class TermTable {
   KeyFormat format_;
   TermStore store_;
   TermIndex index_;
-  int64_t level_offset_;
+  int64_t magnitude_bucket_offset_;
   uint64_t index_ceiling_;
   MemoryBudget& budget_;
   ThreadPool& pool_;

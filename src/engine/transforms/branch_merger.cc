@@ -34,7 +34,7 @@ void BranchMerger::collect_branches(std::span<const RecordBatch> batches) {
   TermTable& table = *state_.table;
   const auto count_created_terms = [&] {
     uint64_t count = 0;
-    for (const Workspace& workspace : state_.workspaces) count += workspace.tally.created_count;
+    for (const Workspace& workspace : state_.workspaces) count += workspace.totals.created_count;
     return count;
   };
   const uint64_t first_created_count = count_created_terms();
@@ -57,7 +57,7 @@ void BranchMerger::collect_branches(std::span<const RecordBatch> batches) {
 
 void BranchMerger::collect_branch(const PackedKey& key, double value, uint32_t thread_index) {
   TermTable& table = *state_.table;
-  Tally& tally = state_.workspaces[thread_index].tally;
+  StepTotals& totals = state_.workspaces[thread_index].totals;
   const bool can_create = std::abs(value) > state_.truncation.cutoff;
   const uint64_t hash = state_.format.hash_key(key);
   Shard& shard = shards_[static_cast<uint32_t>(hash) % shards_.size()];
@@ -67,15 +67,15 @@ void BranchMerger::collect_branch(const PackedKey& key, double value, uint32_t t
     constexpr std::array<double, kMaxColumnCount> kZeroColumns{};
     id = table.store_term(key, kZeroColumns.data(), thread_index);
     table.get_index().insert_id(hash, id);
-    ++tally.created_count;
+    ++totals.created_count;
     shard.targets[id].is_new = true;
   }
   if (id != kNoTerm) {
     Target& target = shard.targets[id];
     if (can_create || !target.is_new) return target.sum.add_value(value);
   }
-  tally.drop_coefficient(value);
-  tally.damped_norm -= convert_to_fixed_point(value * value);
+  totals.drop_coefficient(value);
+  totals.damped_norm -= convert_to_fixed_point(value * value);
 }
 
 void BranchMerger::add_sums_to_coefficients() {
@@ -85,9 +85,9 @@ void BranchMerger::add_sums_to_coefficients() {
     for (const auto& [id, target] : std::exchange(shards_[index].targets, {})) {
       double& coefficient = table.get_store().get_columns(id)[kCoefficientColumn];
       const double previous = std::exchange(coefficient, coefficient + target.sum.get_value());
-      state_.workspaces[thread_index].tally.damped_norm +=
+      state_.workspaces[thread_index].totals.damped_norm +=
           convert_to_fixed_point(previous * previous) - convert_to_fixed_point(coefficient * coefficient);
-      table.update_level(id);
+      table.update_magnitude_bucket(id);
     }
   });
 }

@@ -14,12 +14,12 @@ constexpr double kMinSelectiveBranchCutoff = 0x1p-36;
 constexpr size_t kUnselectiveDampingCount = 4;
 
 // Branches are delivered after this fraction of the blocks, but at least this many, which bounds their buffers.
-constexpr size_t kWaveDivisor = 32;
-constexpr size_t kMinWaveBlockCount = 256;
+constexpr size_t kExchangeBatchDivisor = 32;
+constexpr size_t kMinExchangeBatchBlockCount = 256;
 
 // Collective. Moves the records of other owners into `messages`, and returns the batches that this worker owns.
 std::vector<RecordBatch> exchange_records(WorkerOperator& state, std::deque<NoiseWalker>& walkers,
-                                          std::vector<std::string>& messages, uint32_t& wave_count) {
+                                          std::vector<std::string>& messages, uint32_t& exchange_batch_count) {
   std::vector<RecordBatch> batches;
   for (NoiseWalker& walker : walkers) {
     for (uint32_t owner = 0; owner < messages.size(); ++owner) {
@@ -36,12 +36,12 @@ std::vector<RecordBatch> exchange_records(WorkerOperator& state, std::deque<Nois
       messages[owner] += batch.records;
     }
   }
-  if (messages.size() > 1) state.workers.exchange_messages(messages, wave_count);
+  if (messages.size() > 1) state.workers.exchange_messages(messages, exchange_batch_count);
   for (const std::string& message : messages) {
     for (ByteReader reader(message); !reader.is_at_end();) {
       const auto count = reader.read_value<uint64_t>();
       batches.push_back({reader.read_bytes(reader.read_value<uint64_t>()), count});
-      state.workspaces.front().tally.served_count += count;
+      state.workspaces.front().totals.served_count += count;
     }
   }
   return batches;
@@ -71,20 +71,22 @@ void apply_noise_table(WorkerOperator& state, const NoiseTable& noise) {
         [&](TermId block, uint32_t thread_index) { walkers[thread_index].apply_channels(block); });
     return;
   }
-  // The merger may store a term in a block of a later wave. Its coefficient is 0 until the end, so nothing changes it.
+  // The merger may store a term in a block of a later exchange batch. Its coefficient is 0 until the end, so nothing
+  // changes it.
   BranchMerger merger(state);
   const std::vector<TermId> blocks = state.table->get_store().get_blocks();
-  const size_t wave_size = std::max(blocks.size() / kWaveDivisor, kMinWaveBlockCount);
-  auto wave_count = static_cast<uint32_t>(std::max<size_t>((blocks.size() + wave_size - 1) / wave_size, 1));
-  for (uint32_t wave = 0; wave < wave_count; ++wave) {
-    const size_t first = std::min(wave * wave_size, blocks.size());
-    state.pool.run_ranges(std::min(wave_size, blocks.size() - first), 1,
+  const size_t exchange_batch_size = std::max(blocks.size() / kExchangeBatchDivisor, kMinExchangeBatchBlockCount);
+  auto exchange_batch_count =
+      static_cast<uint32_t>(std::max<size_t>((blocks.size() + exchange_batch_size - 1) / exchange_batch_size, 1));
+  for (uint32_t exchange_batch = 0; exchange_batch < exchange_batch_count; ++exchange_batch) {
+    const size_t first = std::min(exchange_batch * exchange_batch_size, blocks.size());
+    state.pool.run_ranges(std::min(exchange_batch_size, blocks.size() - first), 1,
                           [&](size_t begin, size_t end, uint32_t thread_index) {
                             for (size_t index = begin; index < end; ++index)
                               walkers[thread_index].apply_channels(blocks[first + index]);
                           });
     std::vector<std::string> messages(state.workers.get_size());
-    const std::vector<RecordBatch> batches = exchange_records(state, walkers, messages, wave_count);
+    const std::vector<RecordBatch> batches = exchange_records(state, walkers, messages, exchange_batch_count);
     Reservation reservation(state.budget);
     for (const std::string& message : messages) reservation.set_bytes(reservation.get_bytes() + message.size());
     merger.collect_branches(batches);

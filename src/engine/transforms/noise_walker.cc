@@ -52,12 +52,12 @@ NoiseWalker::NoiseWalker(WorkerOperator& state, const NoiseTable& noise, std::sp
   for (uint32_t rank = 0; rank < state.workers.get_size(); ++rank) records_.emplace_back(state.budget);
 }
 
-void NoiseWalker::tally_truncated_branches(double norm, uint64_t count) {
-  Tally& tally = workspace_.tally;
+void NoiseWalker::sum_truncated_branches(double norm, uint64_t count) {
+  StepTotals& totals = workspace_.totals;
   const FixedPoint dropped_norm = convert_to_fixed_point(norm);
-  tally.dropped_norm += dropped_norm;
-  tally.damped_norm -= dropped_norm;
-  tally.dropped_count += count;
+  totals.dropped_norm += dropped_norm;
+  totals.damped_norm -= dropped_norm;
+  totals.dropped_count += count;
 }
 
 double NoiseWalker::apply_byte_effects(const uint64_t* mask, double value) {
@@ -75,7 +75,7 @@ double NoiseWalker::apply_byte_effects(const uint64_t* mask, double value) {
       value *= effect.factor;
     }
   }
-  if (skipped_norm != 0) tally_truncated_branches(skipped_norm, skipped_count);
+  if (skipped_norm != 0) sum_truncated_branches(skipped_norm, skipped_count);
   return value;
 }
 
@@ -113,7 +113,7 @@ double NoiseWalker::walk_fields(const ModeList& modes, const uint64_t* mask, siz
       value *= entry;
     }
   }
-  tally_truncated_branches(skipped_norm, skipped_count);
+  sum_truncated_branches(skipped_norm, skipped_count);
   return value * (1 - 2 * split_probability);
 }
 
@@ -131,9 +131,9 @@ void NoiseWalker::apply_channels(TermId block) {
     } else {
       coefficient = apply_byte_effects(mask, previous);
     }
-    workspace_.tally.damped_norm +=
+    workspace_.totals.damped_norm +=
         convert_to_fixed_point(previous * previous) - convert_to_fixed_point(coefficient * coefficient);
-    table.update_level(id);
+    table.update_magnitude_bucket(id);
     if (pending_count_ != 0) walk_pending_branches();
   });
 }
@@ -169,8 +169,8 @@ void NoiseWalker::walk_pending_branches() {
     RecordBuffer& records = records_[owner];
     records.bytes.set_end(codec.write_record(key, &value, records.bytes.reserve_tail(codec.get_max_bytes(key))));
     ++records.count;
-    ++workspace_.tally.branch_count;
-    if (owner != rank) ++workspace_.tally.sent_count;
+    ++workspace_.totals.branch_count;
+    if (owner != rank) ++workspace_.totals.sent_count;
   }
 }
 

@@ -45,7 +45,7 @@ class NoiseWalker {
   double apply_byte_effects(const uint64_t* mask, double value);
   // Returns `value` after the fields from `first_bit` on.
   double walk_fields(const ModeList& modes, const uint64_t* mask, size_t first_bit, double value);
-  void tally_truncated_branches(double norm, uint64_t count);
+  void sum_truncated_branches(double norm, uint64_t count);
   void push_branch(const ModeList& modes, const uint64_t* mask, const NoiseField& field, size_t first_bit,
                    double value);
   void walk_pending_branches();

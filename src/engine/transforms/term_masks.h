@@ -11,7 +11,7 @@ namespace paulimesh {
 template <typename Visitor>
 void visit_masks(WorkerOperator& state, const LinearTable<uint64_t>& masks, TermId block, uint32_t thread_index,
                  const Visitor& visit_term) {
-  // The masks of a batch stay in the first-level cache.
+  // The masks of a batch stay in the first-magnitude bucket cache.
   constexpr size_t kBatchSize = 32;
   std::array<TermId, kBlockSize> ids;
   size_t count = 0;

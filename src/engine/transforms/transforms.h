@@ -3,8 +3,9 @@
 #include "compiler/program.h"
 #include "engine/worker_operator.h"
 
-// Collective passes that run between windows, when stored values are coefficients. Each adds the terms that it creates
-// or erases, and the norm that it drops or damps, to the tallies of the workspaces; the next fold checks them.
+// Collective passes that run between scaling spans, when stored values are coefficients. Each adds the terms that it
+// creates or erases, and the norm that it drops or damps, to the tallies of the workspaces; the next scaling pass
+// checks them.
 namespace paulimesh {
 
 void change_basis(WorkerOperator& state, const Basis& from, const Basis& to);

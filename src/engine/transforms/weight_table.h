@@ -3,7 +3,7 @@
 #include <bit>
 #include <cstdint>
 
-#include "circuit/job.h"
+#include "circuit/model/job.h"
 #include "engine/terms/linear_table.h"
 #include "pauli/basis.h"
 

@@ -1,0 +1,6 @@
+file(GLOB sources CONFIGURE_DEPENDS *_benchmark.cc)
+foreach(source ${sources})
+  get_filename_component(benchmark ${source} NAME_WE)
+  add_executable(${benchmark} ${source})
+  target_link_libraries(${benchmark} PRIVATE paulimesh_reference)
+endforeach()

@@ -1,0 +1,18 @@
+#pragma once
+
+#include <cstdint>
+#include <vector>
+
+#include "circuit/job_file/json_field.h"
+#include "circuit/job_file/parameter_table.h"
+#include "circuit/model/job.h"
+
+namespace paulimesh {
+
+// Reads `circuit.layers`. Gates that are a global phase are omitted; their layers remain.
+std::vector<std::vector<Gate>> read_layers(const JsonField& field, uint32_t qubit_count, ParameterTable& parameters);
+
+// Reads `circuit.gates`, which has the form of one layer.
+std::vector<Gate> read_gates(const JsonField& field, uint32_t qubit_count, ParameterTable& parameters);
+
+}  // namespace paulimesh

@@ -1,0 +1,107 @@
+#include "circuit/job_file/observable_reader.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <cmath>
+#include <unordered_set>
+
+#include "circuit/job_file/pauli_reader.h"
+#include "circuit/job_file/quantity_reader.h"
+#include "circuit/model/input_limits.h"
+#include "circuit/model/pauli_sum.h"
+#include "circuit/model/text.h"
+
+namespace paulimesh {
+namespace {
+
+// The engine scales the other terms to a norm near 1, and the identity term must stay finite under that scale.
+void check_identity_ratio(const JsonField& field, const PauliSum& sum) {
+  double identity_magnitude = 0;
+  double max_magnitude = 0;
+  for (const ObservableTerm& term : sum) {
+    double& magnitude = term.pauli.empty() ? identity_magnitude : max_magnitude;
+    magnitude = std::max(magnitude, std::abs(term.coefficient));
+  }
+  if (max_magnitude > 0 && identity_magnitude > kMaxIdentityRatio * max_magnitude) {
+    field.throw_error(fmt::format("the identity's coefficient {} exceeds {} times the largest other one, {}",
+                                  identity_magnitude, kMaxIdentityRatio, max_magnitude));
+  }
+}
+
+PauliSum read_terms(const JsonField& field, uint32_t qubit_count) {
+  PauliSum sum;
+  sum.reserve(field.check_array(1, kMaxObservableTermCount));
+  field.visit_elements([&](const JsonField& term) {
+    term.check_object({"pauli", "coefficient"});
+    SparsePauli pauli = read_pauli(term.get_member("pauli"), qubit_count);
+    const double coefficient = term.get_member("coefficient").get_number();
+    sum.push_back({std::move(pauli), coefficient});
+  });
+  sum = merge_terms(std::move(sum));
+  check_identity_ratio(field, sum);
+  return sum;
+}
+
+Observable read_model_quantity(const JsonField& field, const std::optional<HubbardModel>& model) {
+  if (!model) {
+    const JsonField quantity = field.get_member("quantity");
+    quantity.throw_error(fmt::format("{} requires a job with a \"model\"", quantity.format_value()));
+  }
+  Observable observable = read_quantity(field, *model);
+  observable.terms = merge_terms(std::move(observable.terms));
+  return observable;
+}
+
+Observable read_named_observable(const JsonField& field, uint32_t qubit_count,
+                                 const std::optional<HubbardModel>& model) {
+  Observable observable;
+  if (field.select_key({"terms", "quantity"}) == "terms") {
+    field.check_object({"name", "terms"});
+    observable.terms = read_terms(field.get_member("terms"), qubit_count);
+  } else {
+    observable = read_model_quantity(field, model);
+    if (!field.find_member("name")) return observable;
+  }
+  const JsonField name = field.get_member("name");
+  observable.name = name.get_name();
+  if (observable.name.empty()) name.throw_unexpected("a name that is not empty");
+  return observable;
+}
+
+}  // namespace
+
+std::vector<Observable> read_observables(const JsonField& root, uint32_t qubit_count,
+                                         const std::optional<HubbardModel>& model) {
+  std::vector<Observable> observables;
+  if (root.select_key({"observable", "observables"}) == "observable") {
+    const JsonField field = root.get_member("observable");
+    const bool is_quantity = field.is_object() && field.find_member("quantity");
+    if (const auto name = is_quantity ? field.find_member("name") : std::nullopt) {
+      name->throw_error("a name requires the list \"observables\", got " + name->format_value());
+    }
+    observables.emplace_back().terms =
+        is_quantity ? read_model_quantity(field, model).terms : read_terms(field, qubit_count);
+    return observables;
+  }
+  const JsonField list = root.get_member("observables");
+  list.check_array(1, kMaxObservableCount);
+  std::unordered_set<std::string> names;
+  uint64_t term_count = 0;
+  uint64_t factor_count = 0;
+  list.visit_elements([&](const JsonField& field) {
+    const Observable& observable = observables.emplace_back(read_named_observable(field, qubit_count, model));
+    if (!names.insert(observable.name).second) {
+      field.throw_error(fmt::format("the name {} is repeated", quote_text(observable.name)));
+    }
+    term_count += observable.terms.size();
+    for (const ObservableTerm& term : observable.terms) factor_count += term.pauli.size();
+    if (term_count > kMaxObservableTermCount || factor_count > kMaxObservableFactorCount) {
+      field.throw_error(fmt::format("the observables have {} terms with {} Pauli factors; the limits are {} and {}",
+                                    term_count, factor_count, kMaxObservableTermCount, kMaxObservableFactorCount));
+    }
+  });
+  return observables;
+}
+
+}  // namespace paulimesh

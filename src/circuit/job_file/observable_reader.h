@@ -1,0 +1,17 @@
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <vector>
+
+#include "circuit/job_file/json_field.h"
+#include "circuit/model/hubbard_model.h"
+#include "circuit/model/job.h"
+
+namespace paulimesh {
+
+// Reads the field `observable` or `observables` of `root`.
+std::vector<Observable> read_observables(const JsonField& root, uint32_t qubit_count,
+                                         const std::optional<HubbardModel>& model);
+
+}  // namespace paulimesh

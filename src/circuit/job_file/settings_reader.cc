@@ -1,0 +1,95 @@
+#include "circuit/job_file/settings_reader.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <cmath>
+#include <limits>
+
+#include "circuit/model/text.h"
+
+namespace paulimesh {
+namespace {
+
+constexpr int64_t kMaxInt32 = std::numeric_limits<int32_t>::max();
+constexpr int64_t kMaxInt64 = std::numeric_limits<int64_t>::max();
+
+template <typename Integer>
+std::optional<Integer> find_integer(const JsonField& object, std::string_view key, int64_t minimum, int64_t maximum) {
+  const auto member = object.find_member(key);
+  if (!member) return std::nullopt;
+  return member->get_integer<Integer>(minimum, maximum);
+}
+
+std::optional<double> find_seconds(const JsonField& object, std::string_view key) {
+  const auto member = object.find_member(key);
+  if (!member) return std::nullopt;
+  return member->get_number(0, kMaxTimeoutSeconds);
+}
+
+void check_cutoff_retains_terms(const JsonField& field, double cutoff, const Observable& observable) {
+  double largest_magnitude = 0;
+  for (const ObservableTerm& term : observable.terms) {
+    if (!term.pauli.empty()) largest_magnitude = std::max(largest_magnitude, std::abs(term.coefficient));
+  }
+  // A multiple of the identity has no term that a cutoff could remove.
+  if (largest_magnitude == 0 || largest_magnitude > cutoff) return;
+  field.throw_error(fmt::format(
+      "{} would remove every non-identity term of {}, whose largest magnitude is {}", cutoff,
+      observable.name.empty() ? "the observable" : "observable " + quote_text(observable.name), largest_magnitude));
+}
+
+void read_branch_cutoffs(const JsonField& field, std::vector<Truncation>& truncations) {
+  if (!field.is_array()) {
+    for (Truncation& truncation : truncations) truncation.branch_cutoff = field.get_number(0);
+    return;
+  }
+  field.check_array(truncations.size(), truncations.size());
+  size_t index = 0;
+  field.visit_elements([&](const JsonField& element) { truncations[index++].branch_cutoff = element.get_number(0); });
+}
+
+}  // namespace
+
+void read_truncation(const JsonField& field, Job& job) {
+  field.check_object({"cutoff", "branch_cutoff", "tolerance", "max_weight", "max_xy_weight", "max_majorana_length"});
+  const WeightLimits limits{.max_weight = find_integer<uint32_t>(field, "max_weight", 1, kMaxInt32),
+                            .max_xy_weight = find_integer<uint32_t>(field, "max_xy_weight", 0, kMaxInt32),
+                            .max_majorana_length = find_integer<uint32_t>(field, "max_majorana_length", 1, kMaxInt32)};
+  field.get_member("cutoff").visit_value_or_elements(kMaxCutoffCount, [&](const JsonField& element) {
+    const double cutoff = std::abs(element.get_number(0));
+    if (std::ranges::count(job.truncations, cutoff, &Truncation::cutoff) != 0) {
+      element.throw_error(fmt::format("cutoff {} is repeated", cutoff));
+    }
+    for (const Observable& observable : job.observables) check_cutoff_retains_terms(element, cutoff, observable);
+    job.truncations.push_back({.cutoff = cutoff, .branch_cutoff = cutoff, .limits = limits});
+  });
+  if (const auto branch_cutoff = field.find_member("branch_cutoff")) {
+    read_branch_cutoffs(*branch_cutoff, job.truncations);
+  }
+  if (const auto tolerance = field.find_member("tolerance")) {
+    job.convergence_tolerance = tolerance->get_number(0);
+    if (job.truncations.size() < 2) {
+      tolerance->throw_error("requires a list of two or more cutoffs, got " + tolerance->format_value());
+    }
+  }
+}
+
+Resources read_resources(const JsonField& field) {
+  field.check_object({"workers", "partitions", "partition_capacity"});
+  return {.workers = find_integer<uint32_t>(field, "workers", 1, kMaxWorkerCount),
+          .partitions = find_integer<uint32_t>(field, "partitions", 1, kMaxPartitionCount),
+          .partition_capacity = find_integer<uint64_t>(field, "partition_capacity", 1, kMaxInt64)};
+}
+
+CheckpointSettings read_checkpoint_settings(const JsonField& field) {
+  field.check_object({"interval_layers", "interval_seconds", "copies", "restart_timeout_seconds", "keep_operator"});
+  const auto keep_operator = field.find_member("keep_operator");
+  return {.interval_layers = find_integer<uint64_t>(field, "interval_layers", 1, kMaxInt64),
+          .interval_seconds = find_seconds(field, "interval_seconds"),
+          .copies = find_integer<uint32_t>(field, "copies", 2, kMaxCheckpointCopyCount),
+          .restart_timeout_seconds = find_seconds(field, "restart_timeout_seconds"),
+          .keep_operator = keep_operator && keep_operator->get_boolean()};
+}
+
+}  // namespace paulimesh

@@ -1,0 +1,150 @@
+#include "coordinator/metadata/metadata_store.h"
+
+#include <algorithm>
+#include <cstring>
+#include <future>
+
+#include <fmt/format.h>
+
+#include "coordinator/state/job_lifecycle.h"
+#include "protocol/random_id.h"
+
+namespace paulimesh {
+namespace {
+
+constexpr std::chrono::milliseconds kRequestTimeout{2000};
+// etcd's defaults are 128 operations and 1.5 MiB.
+constexpr size_t kMaxBatchWriteCount = 120;
+constexpr size_t kMaxBatchBytes = size_t{1} << 20;
+
+size_t get_size(const MetadataWrite& write) { return write.key.size() + (write.value ? write.value->size() : 0); }
+
+nlohmann::json make_put(const std::string& key, std::string_view value) {
+  return {{"request_put", {{"key", encode_base64(key)}, {"value", encode_base64(value)}}}};
+}
+
+nlohmann::json make_range(const char* operation, const std::string& key) {
+  return {{operation, {{"key", encode_base64(key)}}}};
+}
+
+}  // namespace
+
+std::vector<MetadataWrite> take_write_batch(std::deque<MetadataWrite>& writes) {
+  std::vector<MetadataWrite> batch;
+  size_t byte_count = 0;
+  for (; !writes.empty(); writes.pop_front()) {
+    byte_count += get_size(writes.front());
+    const bool is_full = batch.size() >= kMaxBatchWriteCount || byte_count > kMaxBatchBytes;
+    if (is_full && !batch.empty() && !batch.back().is_atomic_with_next) break;
+    batch.push_back(std::move(writes.front()));
+  }
+  return batch;
+}
+
+MetadataStore::MetadataStore(const ClusterConfig& config, int64_t leader_revision)
+    : etcd_(config, kRequestTimeout), leader_revision_(leader_revision) {}
+
+void MetadataStore::load_state(ClusterState& state, const std::function<bool()>& is_cancelled) {
+  const auto read_entries = [&](std::string_view prefix, const std::function<void(EtcdEntry&)>& visit_entry) {
+    etcd_.read_prefix(
+        prefix, [&](std::vector<EtcdEntry> page) { std::ranges::for_each(page, visit_entry); }, is_cancelled);
+  };
+  read_entries(kTransactionKey, [&](EtcdEntry& entry) { transaction_id_ = entry.value; });
+  state.cluster.store_id = generate_random_id(4);
+  read_entries(kClusterKey, [&](EtcdEntry& entry) { state.cluster = decode_record<ClusterRecord>(entry.value); });
+  // The clock keeps terms increasing when etcd is restored from a backup.
+  state.cluster.leader_term = std::max(state.cluster.leader_term + 1, static_cast<uint64_t>(state.now));
+  queue_put(state, kClusterKey, encode_record(state.cluster));
+  read_entries(kWorkerPrefix, [&](EtcdEntry& entry) {
+    const auto record = decode_record<WorkerRecord>(entry.value);
+    state.workers[record.identity.worker.name].record = record;
+  });
+  read_entries(kTokenPrefix, [&](EtcdEntry& entry) {
+    const auto record = decode_record<TokenRecord>(entry.value);
+    state.tokens[record.sha256] = record;
+  });
+  read_entries(kCheckpointPrefix, [&](EtcdEntry& entry) {
+    const auto record = decode_record<CheckpointRecord>(entry.value);
+    state.checkpoints[record.job_id][record.run_index] = record;
+  });
+  read_entries(kActiveJobPrefix, [&](EtcdEntry& entry) { load_job(state, decode_record<JobRecord>(entry.value)); });
+  state.has_loaded_finished_jobs = false;
+}
+
+void MetadataStore::read_finished_jobs(const std::function<void(std::vector<JobRecord>)>& visit_page,
+                                       const std::function<bool()>& is_cancelled) {
+  const auto decode_page = [&](const std::vector<EtcdEntry>& page) {
+    std::vector<JobRecord> records;
+    records.reserve(page.size());
+    for (const EtcdEntry& entry : page) records.push_back(decode_record<JobRecord>(entry.value));
+    visit_page(std::move(records));
+  };
+  // For each page, etcd counts all remaining keys of the range. So the ranges are short: one for each first digit.
+  std::vector<std::future<void>> results;
+  for (const std::string_view digits : {"0123", "4567", "89ab", "cdef"}) {
+    results.push_back(std::async(std::launch::async, [&, digits] {
+      for (const char digit : digits)
+        etcd_.read_prefix(std::string(kFinishedJobPrefix) + digit, decode_page, is_cancelled);
+    }));
+  }
+  for (std::future<void>& result : results) result.get();
+}
+
+std::optional<JobRecord> MetadataStore::read_finished_job(const std::string& job_id) {
+  const std::optional<EtcdEntry> entry = etcd_.read_entry(kFinishedJobPrefix + job_id);
+  return entry ? std::optional(decode_record<JobRecord>(entry->value)) : std::nullopt;
+}
+
+void MetadataStore::read_blob_names(const std::function<void(const std::string&)>& visit_name,
+                                    const std::function<bool()>& is_cancelled) {
+  const auto visit_page = [&](const std::vector<EtcdEntry>& page) {
+    for (const EtcdEntry& entry : page) visit_name(entry.key.substr(std::strlen(kBlobPrefix)));
+  };
+  etcd_.read_prefix(kBlobPrefix, visit_page, is_cancelled, true);
+}
+
+std::string MetadataStore::read_blob(const std::string& name) {
+  std::optional<EtcdEntry> entry = etcd_.read_entry(kBlobPrefix + name);
+  if (!entry) throw EtcdError(fmt::format("the blob {} has been moved or deleted", name));
+  return std::move(entry->value);
+}
+
+void MetadataStore::write_batch(const std::vector<MetadataWrite>& batch) {
+  const std::string next_id = fmt::format("{}.{}", leader_revision_, transaction_count_ + 1);
+  const std::string transaction_key = encode_base64(kTransactionKey);
+  nlohmann::json transaction;
+  transaction["compare"].push_back({{"key", encode_base64(kLeaderKey)},
+                                    {"target", "CREATE"},
+                                    {"create_revision", std::to_string(leader_revision_)}});
+  transaction["compare"].push_back(
+      transaction_id_.empty()
+          ? nlohmann::json{{"key", transaction_key}, {"target", "CREATE"}, {"create_revision", 0}}
+          : nlohmann::json{{"key", transaction_key}, {"target", "VALUE"}, {"value", encode_base64(transaction_id_)}});
+  transaction["failure"].push_back(make_range("request_range", kTransactionKey));
+  nlohmann::json& operations = transaction["success"];
+  operations.push_back(make_put(kTransactionKey, next_id));
+  // etcd rejects a transaction that names a key twice.
+  std::map<std::string_view, const MetadataWrite*> last_writes;
+  for (const MetadataWrite& write : batch) last_writes[write.key] = &write;
+  for (const auto& [key, write] : last_writes) {
+    operations.push_back(write->value ? make_put(write->key, *write->value)
+                                      : make_range("request_delete_range", write->key));
+  }
+  const nlohmann::json response = etcd_.call_method("kv/txn", transaction);
+  if (!response.value("succeeded", false)) {
+    const std::optional<EtcdEntry> entry = parse_first_entry(response.at("responses").at(0).at("response_range"));
+    if (!entry || entry->value != next_id) throw LeadershipLost("etcd rejected a write of this leader");
+  }
+  ++transaction_count_;
+  transaction_id_ = next_id;
+}
+
+void MetadataStore::compact_history() {
+  const nlohmann::json response = etcd_.call_method("kv/range", {{"key", encode_base64(kTransactionKey)}});
+  const int64_t revision = std::exchange(compaction_revision_, get_etcd_integer(response.at("header"), "revision"));
+  if (revision > 0 && revision < compaction_revision_) {
+    etcd_.call_method("kv/compaction", {{"revision", std::to_string(revision)}});
+  }
+}
+
+}  // namespace paulimesh

@@ -1,0 +1,53 @@
+#pragma once
+
+#include <cstdint>
+#include <deque>
+#include <functional>
+#include <stdexcept>
+#include <vector>
+
+#include "coordinator/metadata/etcd_client.h"
+#include "coordinator/state/cluster_state.h"
+
+namespace paulimesh {
+
+// Another coordinator is, or may become, the leader.
+class LeadershipLost : public std::runtime_error {
+ public:
+  using std::runtime_error::runtime_error;
+};
+
+// Removes from `writes` as many as fit one etcd transaction.
+std::vector<MetadataWrite> take_write_batch(std::deque<MetadataWrite>& writes);
+
+// One leader's reads and fenced writes. Methods throw EtcdError.
+class MetadataStore {
+ public:
+  MetadataStore(const ClusterConfig& config, int64_t leader_revision);
+
+  // Starts a leader term, and loads everything but the finished jobs and the blobs.
+  void load_state(ClusterState& state, const std::function<bool()>& is_cancelled);
+  // Calls `visit_page` from several threads.
+  void read_finished_jobs(const std::function<void(std::vector<JobRecord> records)>& visit_page,
+                          const std::function<bool()>& is_cancelled);
+  std::optional<JobRecord> read_finished_job(const std::string& job_id);
+  void read_blob_names(const std::function<void(const std::string& name)>& visit_name,
+                       const std::function<bool()>& is_cancelled);
+  std::string read_blob(const std::string& name);
+
+  // Applies `batch` exactly once, even if an earlier try is still in transit: after EtcdError, call it again with the
+  // same batch. Throws LeadershipLost. One thread calls it.
+  void write_batch(const std::vector<MetadataWrite>& batch);
+  // Discards the history before the previous call.
+  void compact_history();
+  void shut_down() { etcd_.shut_down(); }
+
+ private:
+  EtcdClient etcd_;
+  int64_t leader_revision_;
+  uint64_t transaction_count_ = 0;
+  std::string transaction_id_;  // The value of kTransactionKey; empty if there is none.
+  int64_t compaction_revision_ = 0;
+};
+
+}  // namespace paulimesh

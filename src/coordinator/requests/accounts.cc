@@ -1,0 +1,64 @@
+#include "coordinator/requests/accounts.h"
+
+#include <algorithm>
+#include <array>
+
+#include <fmt/format.h>
+#include <openssl/sha.h>
+
+#include "coordinator/requests/request_error.h"
+#include "logging/json_text.h"
+
+namespace paulimesh {
+
+std::string compute_sha256(std::string_view text) {
+  std::array<unsigned char, SHA256_DIGEST_LENGTH> digest{};
+  SHA256(reinterpret_cast<const unsigned char*>(text.data()), text.size(), digest.data());
+  return fmt::format("{:02x}", fmt::join(digest, ""));
+}
+
+void check_user_name(const std::string& user) {
+  constexpr size_t kMaxUserBytes = 64;
+  const bool has_control_character = std::ranges::any_of(user, [](unsigned char byte) { return std::iscntrl(byte); });
+  const bool is_utf8 = nlohmann::json::parse(dump_json(user)) == user;
+  if (user.empty() || user.size() > kMaxUserBytes || has_control_character || !is_utf8) {
+    throw InvalidInput(fmt::format("user: expected 1 to {} bytes of UTF-8 without control characters, got '{}'",
+                                   kMaxUserBytes, user.substr(0, 2 * kMaxUserBytes)));
+  }
+}
+
+TokenRecord add_token(ClusterState& state, const std::string& user, const std::string& token) {
+  constexpr size_t kTokenIdLength = 12;
+  check_user_name(user);
+  const std::string sha256 = compute_sha256(token);
+  const TokenRecord& record = state.tokens[sha256] = {sha256.substr(0, kTokenIdLength), user, sha256, state.now};
+  queue_put(state, kTokenPrefix + record.id, encode_record(record));
+  add_event(state, "token_issued", {{"token_id", record.id}, {"user", user}});
+  return record;
+}
+
+void revoke_token(ClusterState& state, const std::string& token_id) {
+  if (std::erase_if(state.tokens, [&](const auto& entry) { return entry.second.id == token_id; }) == 0) {
+    throw RequestError(RequestErrorKind::kNotFound, fmt::format("there is no token with the id '{}'", token_id));
+  }
+  queue_deletion(state, kTokenPrefix + token_id);
+  state.deletion_write_count = state.write_count;
+  add_event(state, "token_revoked", {{"token_id", token_id}});
+}
+
+Principal find_token_user(const ClusterState& state, const std::string& token_sha256) {
+  const auto token = state.tokens.find(token_sha256);
+  if (token == state.tokens.end())
+    throw RequestError(RequestErrorKind::kUnauthorized, "the token is unknown or revoked");
+  return {token->second.user, false};
+}
+
+JobEntry& get_accessible_job(ClusterState& state, const Principal& principal, const std::string& job_id) {
+  const auto job = state.jobs.find(job_id);
+  if (job == state.jobs.end() || !(principal.is_administrator || job->second.record.user == principal.user)) {
+    throw RequestError(RequestErrorKind::kNotFound, fmt::format("there is no job '{}'", job_id));
+  }
+  return job->second;
+}
+
+}  // namespace paulimesh

@@ -1,0 +1,31 @@
+#pragma once
+
+// Tokens and access to jobs. Functions throw RequestError or InvalidInput.
+
+#include <string>
+#include <string_view>
+
+#include "coordinator/state/cluster_state.h"
+
+namespace paulimesh {
+
+inline constexpr const char* kAdministratorName = "admin";
+
+struct Principal {
+  std::string user;
+  bool is_administrator = false;
+};
+
+// Returns hexadecimal digits.
+std::string compute_sha256(std::string_view text);
+void check_user_name(const std::string& user);
+
+// Only the digest of `token` is stored.
+TokenRecord add_token(ClusterState& state, const std::string& user, const std::string& token);
+void revoke_token(ClusterState& state, const std::string& token_id);
+Principal find_token_user(const ClusterState& state, const std::string& token_sha256);
+
+// Another user's job gives the same error as one that does not exist.
+JobEntry& get_accessible_job(ClusterState& state, const Principal& principal, const std::string& job_id);
+
+}  // namespace paulimesh

@@ -1,0 +1,202 @@
+#include "coordinator/requests/job_commands.h"
+
+#include <algorithm>
+
+#include <fmt/format.h>
+
+#include "circuit/job_file/job_reader.h"
+#include "coordinator/requests/job_queries.h"
+#include "coordinator/requests/request_error.h"
+#include "coordinator/runtime/job_tasks.h"
+#include "coordinator/state/checkpoints.h"
+#include "coordinator/state/file_catalog.h"
+#include "protocol/random_id.h"
+
+namespace paulimesh {
+namespace {
+
+constexpr size_t kMaxActiveJobCountPerUser = 10'000;
+constexpr size_t kLargeJobBytes = size_t{1} << 20;
+
+struct ParsedJob {
+  JobSettings settings;
+  int32_t priority = 0;
+  uint64_t layer_count = 0;  // 0 if the compiler forms the layers.
+  std::shared_ptr<const Job> description;
+};
+
+ParsedJob parse_job_text(std::string_view text) {
+  // Parsing takes several times the text's size, so large jobs take turns.
+  static std::mutex large_job_mutex;
+  std::unique_lock lock(large_job_mutex, std::defer_lock);
+  if (text.size() > kLargeJobBytes) lock.lock();
+  Job job = parse_job(text, "job");
+  const uint64_t pass_count = job.circuit.has_layers ? (job.gradient ? 2 : 1) : 0;
+  ParsedJob parsed{.settings = {.name = job.name,
+                                .run_count = static_cast<uint32_t>(list_runs(job).size()),
+                                .repeat = job.circuit.repeat,
+                                .has_gradient = job.gradient,
+                                .worker_count = job.resources.workers,
+                                .partition_capacity = job.resources.partition_capacity,
+                                .copy_count = job.checkpoint.copies.value_or(2),
+                                .restart_timeout_seconds = job.checkpoint.restart_timeout_seconds,
+                                .keep_operator = job.checkpoint.keep_operator},
+                   .priority = job.priority,
+                   .layer_count = pass_count * job.circuit.layers.size() * job.circuit.repeat,
+                   .description = nullptr};
+  parsed.description = make_job_description(std::move(job));
+  return parsed;
+}
+
+[[noreturn]] void throw_conflict(const JobRecord& record, std::string_view reason) {
+  const std::string state = is_active(record.state) ? "active" : format_job_state(record.state);
+  throw RequestError(RequestErrorKind::kConflict, fmt::format("job {} is {}: {}", record.id, state, reason));
+}
+
+void check_active_job_count(const ClusterState& state, const std::string& user) {
+  if (state.active_jobs.size() < kMaxActiveJobCountPerUser) return;
+  const size_t count =
+      std::ranges::count_if(state.active_jobs, [&](auto& job) { return job.second.record->user == user; });
+  if (count >= kMaxActiveJobCountPerUser) {
+    throw RequestError(RequestErrorKind::kTooManyJobs, fmt::format("user '{}' has {} active jobs", user, count));
+  }
+}
+
+JobStatus commit_job(SharedState::Lock& state, const JobEntry& job) {
+  state.request_update();
+  return get_durable_status(state, job);
+}
+
+using TextEdit = std::function<void(nlohmann::ordered_json& document)>;
+
+// Restarts the job that `updated` was copied from, with its text edited if `edit_text` is set.
+JobStatus restart_with_text(Leader& leader, const Principal& principal, JobRecord updated, const TextEdit& edit_text,
+                            bool discards_checkpoints) {
+  std::shared_ptr<const StagedBlob> input;
+  if (edit_text) {
+    auto document = nlohmann::ordered_json::parse(leader.get_blob_store().read_blob(updated.input));
+    edit_text(document);
+    const std::string text = document.dump();
+    const ParsedJob parsed = parse_job_text(text);
+    updated.layer_count = updated.layer_count / updated.settings.repeat * parsed.settings.repeat;
+    updated.settings = parsed.settings;
+    input = leader.get_blob_store().stage_blob(updated.id, "input", text, updated.settings.copy_count);
+  }
+  auto state = leader.get_shared_state().lock_as_leader();
+  const JobEntry& job = get_accessible_job(*state, principal, updated.id);
+  if (job.record.revision != updated.revision || job.record.state != updated.state ||
+      job.record.input != updated.input) {
+    throw RequestError(RequestErrorKind::kUnavailable, fmt::format("job {} has changed meanwhile", updated.id));
+  }
+  if (!updated.outcome_batches.empty()) updated.outcome_batches = job.record.outcome_batches;
+  if (input) updated.input = add_blob(*state, *input);
+  if (discards_checkpoints) delete_checkpoints(*state, updated.id);
+  restart_job(*state, std::move(updated));
+  return commit_job(state, job);
+}
+
+}  // namespace
+
+JobStatus submit_job(Leader& leader, const Submission& submission) {
+  check_user_name(submission.user);
+  JobRecord record;
+  const std::string request_id = submission.request_id.empty() ? generate_random_id(16) : submission.request_id;
+  record.id = compute_sha256(fmt::format("{}\n{}", submission.user, request_id)).substr(0, kJobIdLength);
+  record.input_digest = compute_sha256(submission.text).substr(0, kJobIdLength);
+  record.user = submission.user;
+  record.arithmetic_version = kArithmeticVersion;
+  const ParsedJob parsed = parse_job_text(submission.text);
+  record.settings = parsed.settings;
+  record.layer_count = parsed.layer_count;
+  record.priority = submission.priority.value_or(parsed.priority);
+  leader.preload_job(record.id);
+  const auto input =
+      leader.get_blob_store().stage_blob(record.id, "input", submission.text, record.settings.copy_count);
+
+  auto state = leader.get_shared_state().lock_as_leader();
+  if (!state->jobs.contains(record.id)) {
+    check_active_job_count(*state, record.user);
+    record.input = add_blob(*state, *input);
+    add_job(*state, record).description = parsed.description;
+  }
+  const JobEntry& job = state->jobs.at(record.id);
+  if (job.record.input_digest != record.input_digest || job.record.user != record.user) {
+    throw RequestError(RequestErrorKind::kConflict,
+                       fmt::format("request_id '{}' was used for another job", request_id));
+  }
+  return commit_job(state, job);
+}
+
+JobStatus cancel_job(Leader& leader, const Principal& principal, const std::string& job_id) {
+  auto state = leader.get_shared_state().lock_as_leader();
+  const JobEntry& job = get_accessible_job(*state, principal, job_id);
+  if (is_active(job.record.state)) finish_job(*state, state->active_jobs.at(job_id), JobState::kCancelled, nullptr);
+  const JobRecord record = job.record;
+  JobStatus status = commit_job(state, job);
+  if (record.state != JobState::kCancelled) throw_conflict(record, "only an active job can be cancelled");
+  return status;
+}
+
+JobStatus resume_job(Leader& leader, const Principal& principal, const std::string& job_id,
+                     std::optional<uint64_t> partition_capacity, bool from_start) {
+  JobRecord record;
+  {
+    auto state = leader.get_shared_state().lock_as_leader();
+    const JobEntry& job = get_accessible_job(*state, principal, job_id);
+    record = job.record;
+    // A repeated request must not restart the job again.
+    from_start &= !is_active(record.state) || get_job_state(*state, record) == JobState::kPaused ||
+                  record.arithmetic_version != kArithmeticVersion;
+    if (partition_capacity == record.settings.partition_capacity) partition_capacity.reset();
+    if (is_active(record.state) && !from_start && !partition_capacity) return commit_job(state, job);
+  }
+  if (record.state == JobState::kSucceeded) throw_conflict(record, "there is nothing to resume");
+  if (from_start && record.arithmetic_version != kArithmeticVersion) {
+    record.arithmetic_version = kArithmeticVersion;
+    record.outcome_batches.clear();
+  }
+  const TextEdit set_capacity = [&](nlohmann::ordered_json& document) {
+    document["resources"]["partition_capacity"] = *partition_capacity;
+  };
+  return restart_with_text(leader, principal, std::move(record), partition_capacity ? set_capacity : nullptr,
+                           from_start);
+}
+
+JobStatus extend_job(Leader& leader, const Principal& principal, const std::string& job_id, uint64_t repeat) {
+  JobRecord record;
+  {
+    auto state = leader.get_shared_state().lock_as_leader();
+    const JobEntry& job = get_accessible_job(*state, principal, job_id);
+    const bool has_restarted = job.record.revision > 1 && job.record.revision != job.record.sequence_number;
+    if (has_restarted && job.record.settings.repeat == repeat) return commit_job(state, job);
+    record = job.record;
+  }
+  if (record.state != JobState::kSucceeded || !record.settings.keep_operator) {
+    throw_conflict(record, "only a job that has succeeded with checkpoint.keep_operator can be extended");
+  }
+  if (repeat <= record.settings.repeat) {
+    throw InvalidInput(fmt::format("repeat: expected more than the job's {}, got {}", record.settings.repeat, repeat));
+  }
+  const TextEdit set_repeat = [&](nlohmann::ordered_json& document) {
+    (document.contains("model") ? document["model"]["steps"] : document["circuit"]["repeat"]) = repeat;
+  };
+  return restart_with_text(leader, principal, std::move(record), set_repeat, false);
+}
+
+JobStatus set_job_priority(Leader& leader, const Principal& principal, const std::string& job_id, int32_t priority) {
+  auto state = leader.get_shared_state().lock_as_leader();
+  JobEntry& job = get_accessible_job(*state, principal, job_id);
+  job.record.priority = priority;
+  store_job(*state, job.record);
+  return commit_job(state, job);
+}
+
+void delete_job(Leader& leader, const Principal& principal, const std::string& job_id) {
+  auto state = leader.get_shared_state().lock_as_leader();
+  const JobRecord& record = get_accessible_job(*state, principal, job_id).record;
+  if (is_active(record.state)) throw_conflict(record, "cancel it before deleting it");
+  delete_job(*state, job_id);
+  state.wait_until_durable(state->write_count);
+}
+
+}  // namespace paulimesh

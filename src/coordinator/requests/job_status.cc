@@ -1,0 +1,241 @@
+#include "coordinator/requests/job_status.h"
+
+#include <algorithm>
+
+#include <fmt/format.h>
+
+#include "coordinator/state/attempts.h"
+#include "coordinator/state/checkpoints.h"
+#include "coordinator/state/replication.h"
+#include "logging/json_text.h"
+
+namespace paulimesh {
+namespace {
+
+const std::string& get_pause_reason(const ActiveJob& job) {
+  const auto run = std::ranges::find_if(job.runs, [](const auto& entry) { return !entry.second.pause_reason.empty(); });
+  return job.pause_reason.empty() && run != job.runs.end() ? run->second.pause_reason : job.pause_reason;
+}
+
+JobState get_active_state(const ClusterState& state, const ActiveJob& job) {
+  if (state.adoption_deadline && job.record->is_computing) return JobState::kRunning;
+  if (has_attempt(job)) return JobState::kRunning;
+  if (!job.task_error.empty() || (!get_pause_reason(job).empty() && job.record->started_at)) return JobState::kPaused;
+  // A recovery, and the storing of the result, are part of running.
+  const bool is_in_transit =
+      job.runs.empty() ? job.outcomes.size() >= job.end_run_index
+                       : job.runs.begin()->second.is_recovering || job.runs.begin()->second.pending_outcome.has_value();
+  return is_in_transit ? JobState::kRunning : JobState::kQueued;
+}
+
+std::string describe_wait(const ActiveJob& job) {
+  switch (job.wait_reason) {
+    case WaitReason::kMemory:
+      return "waiting for memory that jobs which started earlier are using";
+    case WaitReason::kEarlierJobs:
+      return "waiting for earlier jobs to finish";
+    case WaitReason::kThreads:
+      break;
+  }
+  return "waiting for a free thread; users take turns, and a user's jobs start in order of priority and submission";
+}
+
+std::string describe_save_delay(const ClusterState& state, const CheckpointRecord& checkpoint) {
+  std::string reasons = describe_missing_workers(state);
+  for (const auto& [name, worker] : state.workers) {
+    if (reasons.empty() && !worker.report.disk_error.empty()) reasons = name + ": " + worker.report.disk_error;
+  }
+  return fmt::format("layer {} is not saved until another machine has a copy{}", checkpoint.layer,
+                     reasons.empty() ? "" : " (" + reasons + ")");
+}
+
+std::string describe_job(const ClusterState& state, const ActiveJob& job, JobState job_state) {
+  constexpr double kSaveDelaySeconds = 2;
+  if (!job.task_error.empty()) return job.task_error;
+  if (!get_pause_reason(job).empty()) return get_pause_reason(job);
+  if (state.adoption_deadline) return "a new leader is waiting for the workers to report";
+  for (const auto& [run_index, run] : job.runs) {
+    if (job_state == JobState::kQueued && !run.message.empty()) return run.message + "; " + describe_wait(job);
+    if (!run.message.empty()) return run.message;
+    if (run.pending_checkpoint && state.now > run.pending_since + kSaveDelaySeconds) {
+      return describe_save_delay(state, *run.pending_checkpoint);
+    }
+    if (run.attempt_id == 0) continue;
+    for (const MemberState& member : state.attempts.at(run.attempt_id).members) {
+      if (!member.report) continue;
+      const std::string& name = member.worker->get_name();
+      if (!member.report->message.empty()) return name + ": " + member.report->message;
+      if (member.report->phase == AttemptPhase::kWaitingForMemory) return "waiting for more memory on " + name;
+    }
+  }
+  return job_state == JobState::kQueued ? describe_wait(job) : "";
+}
+
+// Assumes that the job keeps its threads, and that new runs take as much work as the earlier ones.
+std::optional<double> estimate_remaining_seconds(const ActiveJob& job, uint32_t thread_count,
+                                                 const ClusterState& state) {
+  double longest_seconds = 0;
+  double remaining_thread_seconds = 0;
+  double total_thread_seconds = job.finished_thread_seconds;
+  uint32_t timed_run_count = job.timed_run_count;
+  size_t untimed_run_count = job.end_run_index - std::min<size_t>(job.outcomes.size(), job.end_run_index);
+  for (const auto& [run_index, run] : job.runs) {
+    if (run.attempt_id == 0 || run.progress.step_seconds == 0) continue;
+    const double seconds = get_remaining_seconds(run);
+    const double thread_seconds = seconds * count_threads(state.attempts.at(run.attempt_id));
+    longest_seconds = std::max(longest_seconds, seconds);
+    remaining_thread_seconds += thread_seconds;
+    total_thread_seconds += run.thread_seconds + thread_seconds;
+    ++timed_run_count;
+    untimed_run_count -= std::min<size_t>(untimed_run_count, 1);
+  }
+  if (timed_run_count == 0 || thread_count == 0) return std::nullopt;
+  remaining_thread_seconds += static_cast<double>(untimed_run_count) * total_thread_seconds / timed_run_count;
+  return std::max(longest_seconds, remaining_thread_seconds / thread_count);
+}
+
+void add_active_status(const ClusterState& state, const ActiveJob& job, JobStatus& status) {
+  status.state = get_active_state(state, job);
+  status.message = describe_job(state, job, status.state);
+  status.finished_run_count = job.outcomes.size() - job.refused_run_count;
+  double completed_run_count = status.finished_run_count;
+  std::set<std::string> workers;
+  status.term_count = 0;
+  for (const auto& [index, run] : job.runs) {
+    if (run.progress.step_count > 0) {
+      completed_run_count +=
+          static_cast<double>(run.progress.step_index) / static_cast<double>(run.progress.step_count);
+    }
+    status.term_count += run.progress.term_count;
+    if (run.attempt_id == 0) continue;
+    for (const MemberState& member : state.attempts.at(run.attempt_id).members) {
+      if (member.worker->is_up) workers.insert(member.worker->get_name());
+      status.thread_count += member.thread_count;
+      status.memory_bytes += member.report ? member.report->memory_bytes : 0;
+    }
+  }
+  status.workers.assign(workers.begin(), workers.end());
+  status.progress = completed_run_count / status.run_count;
+  if (const auto seconds = estimate_remaining_seconds(job, status.thread_count, state)) {
+    status.estimated_end_at = state.now + *seconds;
+  } else if (job.queue_end_at && status.state != JobState::kPaused) {
+    status.estimated_end_at = std::max(*job.queue_end_at, state.now);
+  }
+  uint32_t run_index = job.runs.empty() ? job.next_run_index : std::min(job.next_run_index, job.runs.begin()->first);
+  while (run_index < job.end_run_index && job.outcomes.contains(run_index)) ++run_index;
+  run_index = std::min({run_index, job.end_run_index, status.run_count - 1});
+  status.layer = 0;
+  if (const auto run = job.runs.find(run_index); run != job.runs.end()) {
+    status.layer = run->second.progress.layer;
+  } else if (const auto outcome = job.outcomes.find(run_index); outcome != job.outcomes.end()) {
+    const std::vector<StepRecord>& steps = outcome->second->result.steps;
+    status.layer = outcome->second->error ? outcome->second->error->layer : status.layer_count;
+    status.term_count = steps.empty() ? 0 : steps.back().term_count;
+  }
+  const CheckpointRecord* checkpoint = find_checkpoint(state, status.id, run_index);
+  status.saved_layer =
+      checkpoint != nullptr && checkpoint->is_replicated ? std::optional(checkpoint->layer) : std::nullopt;
+}
+
+const char* get_worker_state_name(const ClusterState& state, const WorkerState& worker) {
+  if (!worker.is_up) return "down";
+  if (worker.record.is_draining) return is_drained(state, worker) ? "drained" : "draining";
+  return is_usable(state, worker) ? "up" : "isolated";
+}
+
+}  // namespace
+
+JobState get_job_state(const ClusterState& state, const JobRecord& record) {
+  return is_active(record.state) ? get_active_state(state, state.active_jobs.at(record.id)) : record.state;
+}
+
+JobStatus build_job_status(const ClusterState& state, const JobRecord& record) {
+  JobStatus status;
+  status.id = record.id;
+  status.name = record.settings.name;
+  status.user = record.user;
+  status.priority = record.priority;
+  status.state = record.state;
+  status.layer = record.layer;
+  status.layer_count = record.layer_count;
+  status.saved_layer = record.saved_layer;
+  status.term_count = record.term_count;
+  status.run_count = record.settings.run_count;
+  status.finished_run_count = record.finished_run_count;
+  status.progress = static_cast<double>(record.finished_run_count) / status.run_count;
+  status.recovery_count = record.recovery_count;
+  status.submitted_at = record.submitted_at;
+  status.started_at = record.started_at;
+  status.finished_at = record.finished_at;
+  status.error = record.error;
+  if (record.error.is_object()) status.message = record.error.value("message", "");
+  if (is_active(record.state)) add_active_status(state, state.active_jobs.at(record.id), status);
+  return status;
+}
+
+nlohmann::json build_cluster_status(const ClusterState& state) {
+  std::map<std::string, size_t> job_counts{{"queued", 0}, {"running", 0}, {"paused", 0}};
+  std::map<const WorkerState*, std::pair<uint32_t, uint32_t>> attempt_and_thread_counts;
+  for (const auto& [job_id, job] : state.active_jobs) {
+    ++job_counts[format_job_state(get_active_state(state, job))];
+    for (const auto& [run_index, run] : job.runs) {
+      if (run.attempt_id == 0) continue;
+      for (const MemberState& member : state.attempts.at(run.attempt_id).members) {
+        ++attempt_and_thread_counts[member.worker].first;
+        attempt_and_thread_counts[member.worker].second += member.thread_count;
+      }
+    }
+  }
+  nlohmann::json workers = nlohmann::json::array();
+  for (const auto& [name, worker] : state.workers) {
+    const WorkerIdentity& identity = worker.get_identity();
+    nlohmann::json& entry = workers.emplace_back();
+    entry["name"] = name;
+    entry["address"] = identity.worker.address;
+    entry["machine"] = identity.machine;
+    entry["incarnation"] = worker.incarnation;
+    entry["arithmetic_version"] = identity.arithmetic_version;
+    entry["state"] = get_worker_state_name(state, worker);
+    entry["message"] = worker.report.disk_error;
+    entry["thread_count"] = identity.thread_count;
+    entry["used_thread_count"] = attempt_and_thread_counts[&worker].second;
+    entry["memory_bytes"] = identity.memory_bytes;
+    entry["memory_used_bytes"] = worker.report.memory_used_bytes;
+    entry["disk_free_bytes"] = worker.report.disk_free_bytes;
+    entry["attempt_count"] = attempt_and_thread_counts[&worker].first;
+    entry["file_count"] = worker.file_names.size();
+  }
+  nlohmann::json status = {{"policy", state.options.policy == SchedulingPolicy::kFairShare ? "fair" : "fifo"},
+                           {"job_counts", job_counts},
+                           {"under_replicated_job_count", nullptr}};
+  if (state.has_counted_copies) status["under_replicated_job_count"] = state.jobs_with_missing_copies.size();
+  status["workers"] = std::move(workers);
+  return status;
+}
+
+void to_json(nlohmann::json& json, const JobStatus& status) {
+  json["id"] = status.id;
+  json["name"] = status.name;
+  json["user"] = status.user;
+  json["priority"] = status.priority;
+  json["state"] = format_job_state(status.state);
+  json["message"] = status.message;
+  json["layer"] = status.layer;
+  json["layer_count"] = status.layer_count;
+  json["saved_layer"] = status.saved_layer;
+  json["term_count"] = status.term_count;
+  json["workers"] = status.workers;
+  json["thread_count"] = status.thread_count;
+  json["memory_bytes"] = status.memory_bytes;
+  json["run_count"] = status.run_count;
+  json["finished_run_count"] = status.finished_run_count;
+  json["progress"] = status.progress;
+  json["recovery_count"] = status.recovery_count;
+  json["submitted_at"] = status.submitted_at;
+  json["started_at"] = status.started_at;
+  json["finished_at"] = status.finished_at;
+  json["estimated_end_at"] = status.estimated_end_at;
+  json["error"] = status.error;
+}
+
+}  // namespace paulimesh

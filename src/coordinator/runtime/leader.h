@@ -1,0 +1,52 @@
+#pragma once
+
+#include <atomic>
+#include <memory>
+#include <thread>
+#include <vector>
+
+#include "coordinator/metadata/blob_store.h"
+#include "coordinator/metadata/metadata_store.h"
+#include "coordinator/runtime/shared_state.h"
+#include "protocol/control_messages.h"
+
+namespace paulimesh {
+
+// One leader term: the state, and the threads that load it, decide on it and write it to etcd.
+class Leader {
+ public:
+  Leader(const ClusterConfig& config, const ControlOptions& options, int64_t leader_revision, EventSink event_sink);
+  ~Leader();
+  Leader(const Leader&) = delete;
+  Leader& operator=(const Leader&) = delete;
+
+  // Whether the state is loaded and the term is durable, so that requests may be served.
+  [[nodiscard]] bool is_ready() const { return is_ready_; }
+  SharedState& get_shared_state() { return shared_; }
+  BlobStore& get_blob_store() { return blobs_; }
+  // Returns null for plain TCP.
+  [[nodiscard]] const TlsContext* get_tls_context() const { return tls_.get(); }
+
+  // The following methods throw RequestError.
+  HeartbeatReply handle_heartbeat(Heartbeat heartbeat);
+  PollReply handle_poll(const PollRequest& request);
+  std::string read_job_text(const JobTextRequest& request);
+  // Makes sure that the job, if it exists, is in the state although the finished jobs may still be loading.
+  void preload_job(const std::string& job_id);
+
+ private:
+  void run_thread(void (Leader::*function)());
+  void run_commit_loop();
+  void run_update_loop();
+  void run_maintenance_loop();
+  bool commit_writes();
+
+  const std::unique_ptr<TlsContext> tls_;
+  SharedState shared_;
+  MetadataStore metadata_;
+  BlobStore blobs_;
+  std::atomic<bool> is_ready_ = false;
+  std::vector<std::jthread> threads_;
+};
+
+}  // namespace paulimesh

@@ -1,0 +1,51 @@
+#include "coordinator/state/adoption.h"
+
+#include <algorithm>
+
+#include "coordinator/state/attempts.h"
+
+namespace paulimesh {
+namespace {
+
+// Whether `member`, which has reported nothing, only lacks its first order for the attempt.
+bool awaits_order(const ActiveAttempt& attempt, const MemberState& member) {
+  const bool is_new = member.is_joining || attempt.plan->epoch == attempt.plan->attempt_id;
+  return is_new && member.worker->is_up && std::ranges::none_of(attempt.members, [&](const MemberState& other) {
+           return has_entered_epoch(attempt, other);
+         });
+}
+
+void resolve_attempt(ClusterState& state, ActiveAttempt& attempt) {
+  std::vector<const WorkerState*> departed_workers;
+  // The last leader may have put other runs on its workers, so a lack of memory at this step is no reason to refuse.
+  attempt.shared_step_index = 0;
+  for (const MemberState& member : attempt.members) {
+    if (member.report) {
+      attempt.shared_step_index = std::max(*attempt.shared_step_index, member.report->step_index);
+    } else if (member.share == 0 && has_completed_resize(attempt)) {
+      // Until the resize is complete, a leaving member holds terms.
+      departed_workers.push_back(member.worker);
+    } else if (!awaits_order(attempt, member)) {
+      attempt.lost_worker = member.worker->get_name();
+    }
+  }
+  for (const WorkerState* worker : departed_workers) remove_member(state, attempt, *worker);
+}
+
+}  // namespace
+
+void resolve_adopted_attempts(ClusterState& state) {
+  for (auto& [attempt_id, attempt] : state.attempts) resolve_attempt(state, attempt);
+  for (auto& [job_id, job] : state.active_jobs) {
+    if (!job.record->is_computing || has_attempt(job)) continue;
+    for (auto& [run_index, run] : job.runs) run.is_recovering = true;
+    // Otherwise the job was between two attempts.
+    if (!state.has_lost_worker) continue;
+    job.record->is_computing = false;
+    ++job.record->recovery_count;
+    store_job(state, *job.record);
+    add_event(state, "recovery_started", {{"job", job_id}, {"reason", "no worker reported the job to the new leader"}});
+  }
+}
+
+}  // namespace paulimesh

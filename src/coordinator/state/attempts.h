@@ -1,0 +1,46 @@
+#pragma once
+
+// Creating, resizing and removing attempts.
+
+#include <cstdint>
+#include <string>
+#include <vector>
+
+#include "coordinator/state/cluster_state.h"
+
+namespace paulimesh {
+
+struct Assignment {
+  WorkerState* worker = nullptr;
+  double share = 1;  // Relative.
+  uint64_t memory_bytes = 0;
+};
+
+using Placement = std::vector<Assignment>;
+
+// Starts the run from its latest checkpoint, if it has one.
+ActiveAttempt& start_attempt(ClusterState& state, ActiveJob& job, uint32_t run_index, Placement placement);
+// Moves a steady attempt to `placement`; members that it omits leave.
+void resize_attempt(ClusterState& state, ActiveAttempt& attempt, const Placement& placement, const std::string& reason);
+void suspend_attempt(ClusterState& state, ActiveAttempt& attempt, const std::string& reason);
+// Makes the workers abort or forget the attempt.
+void remove_attempt(ClusterState& state, uint64_t attempt_id);
+void remove_member(ClusterState& state, ActiveAttempt& attempt, const WorkerState& worker);
+// Takes over an attempt that an earlier leader ordered `worker` to run, unless its job has changed since.
+void adopt_attempt(ClusterState& state, WorkerState& worker, const AttemptOrder& order);
+
+void mark_members_changed(ClusterState& state, ActiveAttempt& attempt);
+MemberState* find_member(ActiveAttempt& attempt, const WorkerState& worker);
+ActiveRun& get_run(ClusterState& state, const ActiveAttempt& attempt);
+// Whether the member has entered the attempt's present epoch and finished starting.
+bool has_entered_epoch(const ActiveAttempt& attempt, const MemberState& member);
+// Whether every member with a positive share has entered the epoch, so that the leaving ones hold no terms.
+bool has_completed_resize(const ActiveAttempt& attempt);
+// Whether all members are computing, or waiting for memory, in the present epoch, and none has to stop.
+bool is_steady(const ActiveAttempt& attempt);
+bool has_attempt(const ActiveJob& job);
+uint32_t count_threads(const ActiveAttempt& attempt);
+// Assumes the rate of the last step. Without a forecast, as from an older worker, all steps count as equal.
+double get_remaining_seconds(const ActiveRun& run);
+
+}  // namespace paulimesh

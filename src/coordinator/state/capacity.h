@@ -1,0 +1,27 @@
+#pragma once
+
+// What the cluster can offer one job, and what follows when that is too little.
+
+#include <cstdint>
+
+#include "coordinator/state/cluster_state.h"
+
+namespace paulimesh {
+
+// Returns the part of the worker's memory that is planned with. The rest absorbs steps that outgrow their estimate.
+int64_t get_plannable_bytes(const WorkerState& worker);
+
+// The workers that the job could use if it were alone.
+struct JobCapacity {
+  uint32_t worker_count = 0;
+  uint64_t memory_bytes = 0;
+  uint64_t full_memory_bytes = 0;  // If the workers that are down or isolated returned.
+};
+
+JobCapacity get_job_capacity(const ClusterState& state, const JobRecord& record);
+
+// Decides between more resources for the next attempt, a pause until workers return, and a refusal (`run.refusal`).
+void handle_capacity_error(ClusterState& state, const JobRecord& record, ActiveRun& run, const ActiveAttempt& attempt,
+                           const CapacityError& error);
+
+}  // namespace paulimesh

@@ -1,0 +1,140 @@
+#include "coordinator/state/checkpoints.h"
+
+#include <algorithm>
+
+#include <fmt/format.h>
+
+#include "coordinator/state/attempts.h"
+#include "coordinator/state/file_catalog.h"
+
+namespace paulimesh {
+namespace {
+
+// A member that has left reports to no later leader, so a save from before a resize may never become complete.
+constexpr double kIncompleteSaveTimeoutSeconds = 120;
+
+std::string make_checkpoint_key(const std::string& job_id, uint32_t run_index) {
+  return fmt::format("{}{}/{}", kCheckpointPrefix, job_id, run_index);
+}
+
+// Lets the members start their next save.
+void close_checkpoint_step(ClusterState& state, ActiveAttempt& attempt, uint64_t step_index) {
+  state.jobs_with_changed_files.insert(attempt.plan->job_id);
+  if (step_index <= attempt.closed_step_index) return;
+  attempt.closed_step_index = step_index;
+  mark_members_changed(state, attempt);
+}
+
+// Returns nothing unless every part was saved.
+std::optional<CheckpointRecord> assemble_checkpoint(const AttemptPlan& plan,
+                                                    const std::map<uint32_t, SavedPart>& parts) {
+  const SavedPart& first_part = parts.begin()->second;
+  CheckpointRecord checkpoint{.job_id = plan.job_id,
+                              .run_index = plan.run_index,
+                              .step_index = first_part.step_index,
+                              .layer = first_part.layer,
+                              .term_count = first_part.term_count,
+                              .files = {first_part.state_file}};
+  for (const auto& [index, part] : parts) {
+    if (part.epoch != first_part.epoch || index >= first_part.part_count) return std::nullopt;
+    checkpoint.files.push_back(part.term_file);
+  }
+  const bool has_all_files =
+      parts.size() == first_part.part_count &&
+      std::ranges::none_of(checkpoint.files, [](const FileReference& file) { return file.name.empty(); });
+  return has_all_files ? std::optional(std::move(checkpoint)) : std::nullopt;
+}
+
+}  // namespace
+
+void collect_saved_part(ClusterState& state, ActiveAttempt& attempt, ActiveRun& run, const SavedPart& part) {
+  if (attempt.collected_step_index >= part.step_index) return;
+  const AttemptPlan& plan = *attempt.plan;
+  auto& parts = attempt.parts[part.step_index];
+  if (parts.try_emplace(part.part_index, part).second) {
+    attempt.reported_files.insert({part.term_file.name, part.state_file.name});
+    state.jobs_with_changed_files.insert(plan.job_id);
+  }
+  const CheckpointRecord* committed = find_checkpoint(state, plan.job_id, plan.run_index);
+  const bool is_obsolete = committed != nullptr && committed->step_index >= part.step_index;
+  const bool has_timed_out = part.epoch < plan.epoch && is_steady(attempt) &&
+                             state.now > attempt.epoch_started_at + kIncompleteSaveTimeoutSeconds;
+  if (parts.size() < part.part_count && !is_obsolete && !has_timed_out) return;
+  std::optional<CheckpointRecord> checkpoint = assemble_checkpoint(plan, parts);
+  attempt.collected_step_index = part.step_index;
+  attempt.parts.erase(attempt.parts.begin(), attempt.parts.upper_bound(part.step_index));
+  if (checkpoint && !is_obsolete) {
+    run.pending_checkpoint = std::move(checkpoint);
+    run.pending_since = state.now;
+  } else {
+    close_checkpoint_step(state, attempt, part.step_index);
+  }
+}
+
+void resolve_pending_checkpoint(ClusterState& state, const JobRecord& record, ActiveRun& run) {
+  if (!run.pending_checkpoint) return;
+  CheckpointRecord& checkpoint = *run.pending_checkpoint;
+  uint32_t copy_count = UINT32_MAX;
+  for (const FileReference& file : checkpoint.files) copy_count = std::min(copy_count, count_copies(state, file.name));
+  if (copy_count > 0 && copy_count < get_required_copy_count(state, record.settings.copy_count)) return;
+  if (const auto attempt = state.attempts.find(run.attempt_id); attempt != state.attempts.end()) {
+    close_checkpoint_step(state, attempt->second, checkpoint.step_index);
+  }
+  add_event(state, copy_count > 0 ? "checkpoint_committed" : "checkpoint_abandoned",
+            {{"job", record.id}, {"run", checkpoint.run_index}, {"layer", checkpoint.layer}, {"copies", copy_count}});
+  if (copy_count > 0) {
+    checkpoint.is_replicated = copy_count >= 2;
+    queue_put(state, make_checkpoint_key(record.id, checkpoint.run_index), encode_record(checkpoint));
+    state.checkpoints[record.id][checkpoint.run_index] = checkpoint;
+  } else {
+    run.pending_outcome.reset();
+  }
+  mark_job_written(state, record.id);
+  run.pending_checkpoint.reset();
+}
+
+void delete_checkpoint(ClusterState& state, const std::string& job_id, uint32_t run_index) {
+  const auto checkpoints = state.checkpoints.find(job_id);
+  if (checkpoints == state.checkpoints.end() || checkpoints->second.erase(run_index) == 0) return;
+  queue_deletion(state, make_checkpoint_key(job_id, run_index));
+  mark_job_written(state, job_id);
+  if (checkpoints->second.empty()) state.checkpoints.erase(checkpoints);
+}
+
+void delete_checkpoints(ClusterState& state, const std::string& job_id) {
+  while (state.checkpoints.contains(job_id)) {
+    delete_checkpoint(state, job_id, state.checkpoints.at(job_id).begin()->first);
+  }
+}
+
+const CheckpointRecord* find_checkpoint(const ClusterState& state, const std::string& job_id, uint32_t run_index) {
+  const auto checkpoints = state.checkpoints.find(job_id);
+  if (checkpoints == state.checkpoints.end()) return nullptr;
+  const auto checkpoint = checkpoints->second.find(run_index);
+  return checkpoint == checkpoints->second.end() ? nullptr : &checkpoint->second;
+}
+
+const CheckpointRecord* find_latest_checkpoint(const ClusterState& state, const ActiveJob& job, uint32_t run_index) {
+  const auto run = job.runs.find(run_index);
+  if (run != job.runs.end() && run->second.pending_checkpoint) return &*run->second.pending_checkpoint;
+  return find_checkpoint(state, job.record->id, run_index);
+}
+
+CheckpointSource locate_checkpoint(const ClusterState& state, const CheckpointRecord& checkpoint) {
+  CheckpointSource source{checkpoint.step_index, locate_file(state, checkpoint.files.front()), {}};
+  for (size_t index = 1; index < checkpoint.files.size(); ++index) {
+    source.term_files.push_back(locate_file(state, checkpoint.files[index]));
+  }
+  return source;
+}
+
+std::string describe_missing_files(const ClusterState& state, const CheckpointRecord& checkpoint) {
+  const auto is_missing = [&](const FileReference& file) { return count_copies(state, file.name) == 0; };
+  const auto missing_count = std::ranges::count_if(checkpoint.files, is_missing);
+  if (missing_count == 0) return {};
+  return fmt::format("{} of the {} files of saved layer {} are missing from every live worker, among them {}",
+                     missing_count, checkpoint.files.size(), checkpoint.layer,
+                     std::ranges::find_if(checkpoint.files, is_missing)->name);
+}
+
+}  // namespace paulimesh

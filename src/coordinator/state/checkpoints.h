@@ -1,0 +1,27 @@
+#pragma once
+
+// From the members' saved parts to a committed manifest.
+
+#include <cstdint>
+#include <string>
+
+#include "coordinator/state/cluster_state.h"
+
+namespace paulimesh {
+
+// The last part of a step makes it the run's pending checkpoint.
+void collect_saved_part(ClusterState& state, ActiveAttempt& attempt, ActiveRun& run, const SavedPart& part);
+// Commits the pending checkpoint once every file has enough copies, and abandons it if a file has none.
+void resolve_pending_checkpoint(ClusterState& state, const JobRecord& record, ActiveRun& run);
+void delete_checkpoint(ClusterState& state, const std::string& job_id, uint32_t run_index);
+void delete_checkpoints(ClusterState& state, const std::string& job_id);
+
+// These return null if there is none. The latest checkpoint may be the pending one.
+const CheckpointRecord* find_checkpoint(const ClusterState& state, const std::string& job_id, uint32_t run_index);
+const CheckpointRecord* find_latest_checkpoint(const ClusterState& state, const ActiveJob& job, uint32_t run_index);
+
+CheckpointSource locate_checkpoint(const ClusterState& state, const CheckpointRecord& checkpoint);
+// Returns, for a message, the files that no live worker has; empty if there are none.
+std::string describe_missing_files(const ClusterState& state, const CheckpointRecord& checkpoint);
+
+}  // namespace paulimesh

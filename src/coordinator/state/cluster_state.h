@@ -1,0 +1,245 @@
+#pragma once
+
+// The leader's view of the cluster. The functions that change it do no I/O and read no clock: they take the time from
+// `now`, and queue their effects in `writes`, `events` and `changed_workers`.
+
+#include <cstdint>
+#include <deque>
+#include <map>
+#include <memory>
+#include <optional>
+#include <set>
+#include <string>
+#include <unordered_map>
+#include <vector>
+
+#include "coordinator/metadata/records.h"
+#include "job/job_result.h"
+#include "protocol/messages.h"
+
+namespace paulimesh {
+
+enum class SchedulingPolicy : uint8_t { kFairShare, kFirstInFirstOut };
+
+struct ControlOptions {
+  SchedulingPolicy policy = SchedulingPolicy::kFairShare;
+  // The part of the threads that critical runs may take ahead of their users' turns.
+  double critical_thread_fraction = 0.5;
+  double worker_timeout_seconds = 3;
+  // Above this total, the blobs of the oldest finished jobs move from etcd to the workers.
+  uint64_t archive_threshold_bytes = uint64_t{16} << 20;
+  std::string leader_url{};
+};
+
+struct WorkerState {
+  WorkerRecord record;
+  bool is_up = false;
+  std::string incarnation;
+  uint64_t sequence_number = 0;
+  double registered_at = 0;
+  double heartbeat_at = 0;
+  WorkerReport report;  // Without the attempts.
+  std::set<uint64_t> reported_attempt_ids;
+  double isolated_until = 0;  // Until then it is left out, since links between it and its peers failed.
+  uint32_t isolation_count = 0;
+  double slow_until = 0;  // Until then no running job is spread onto it.
+  // Moving sums over its pilots, from a prior of speed 1.
+  double pilot_work = 0.2;
+  double pilot_seconds = 0.2;
+  std::set<std::string> file_names;
+
+  // The desired state.
+  uint64_t version = 1;
+  std::set<uint64_t> attempt_ids;
+  std::map<std::string, FileLocation> files_to_copy;
+  std::set<std::string> files_to_delete;
+  std::set<ForecastOrder> pilots;
+
+  [[nodiscard]] const WorkerIdentity& get_identity() const { return record.identity; }
+  [[nodiscard]] const std::string& get_name() const { return record.identity.worker.name; }
+};
+
+struct MemberState {
+  WorkerState* worker = nullptr;
+  double share = 1;  // The shares of an attempt add up to 1.
+  bool is_joining = false;
+  uint64_t planned_memory_bytes = 0;  // Assumed until the member reports from the present epoch.
+  uint32_t thread_count = 1;
+  uint64_t memory_bytes = 0;
+  std::optional<AttemptReport> report;  // Without the result.
+};
+
+struct ActiveAttempt {
+  std::shared_ptr<const AttemptPlan> plan;
+  std::vector<MemberState> members;  // Those of the plan that have not left.
+  Directive directive = Directive::kRun;
+  bool ignore_memory_estimate = false;
+  bool is_short = false;     // It was started to share a thread with other runs of its job.
+  bool is_critical = false;  // It has threads ahead of fair share; see long_runs.h.
+  double started_at = 0;
+  double epoch_started_at = 0;
+  std::optional<uint64_t> resized_step_index;
+  std::optional<double> interrupted_at;
+  std::string lost_worker;                    // A member that was evicted or has restarted.
+  std::optional<uint64_t> shared_step_index;  // The last step during which another attempt used one of its workers.
+  double contended_since = 0;                 // The last time that it had most of its workers' threads.
+
+  // Saves.
+  std::map<uint64_t, std::map<uint32_t, SavedPart>> parts;  // By step and part index, until all have arrived.
+  std::optional<uint64_t> collected_step_index;
+  uint64_t closed_step_index = 0;
+  std::set<std::string> reported_files;  // Other files with the attempt's prefix may belong to a save in progress.
+};
+
+// A run that has started and has no outcome yet.
+struct ActiveRun {
+  uint64_t attempt_id = 0;                  // 0 while it waits.
+  AttemptReport progress;                   // From the first member of the present or last attempt.
+  std::shared_ptr<const RunResult> result;  // The repetitions so far.
+  uint64_t result_attempt_id = 0;
+  std::optional<CheckpointRecord> pending_checkpoint;  // Complete, but still without enough copies.
+  double pending_since = 0;
+  std::optional<RunOutcome> pending_outcome;  // Waits for `pending_checkpoint`.
+  std::optional<CapacityError> refusal;       // The next attempt replays the run up to this error's step.
+
+  // What the next attempt needs.
+  uint64_t memory_bytes = 0;
+  uint64_t min_memory_bytes = 0;  // After running out of memory; applies until the run passes `limiting_step_index`.
+  uint64_t limiting_step_index = 0;
+  uint32_t min_worker_count = 1;
+  uint32_t previous_worker_count = 1;
+  uint64_t insufficient_memory_bytes = 0;  // All live workers together had this much, and it was too little.
+
+  bool is_requeued = false;    // It restarts in fair-share order, like a new run, and not as soon as memory allows.
+  bool is_recovering = false;  // Its attempt was lost, and the next one has not had to wait for memory.
+  double waiting_since = 0;
+  double retry_at = 0;
+  uint32_t interruption_count = 0;  // Since the run last advanced.
+  uint64_t max_step_index = 0;
+  uint32_t failure_count = 0;
+  double thread_seconds = 0;
+  // The latest forecast, and the step and the value of `thread_seconds` at which it arrived.
+  std::optional<double> forecast_work;
+  uint64_t forecast_step_index = 0;
+  double forecast_thread_seconds = 0;
+  std::optional<double> data_missing_since;
+  std::string pause_reason;  // Why it cannot run on the present workers; the job is then paused.
+  std::string message;
+};
+
+enum class WaitReason : uint8_t { kThreads, kMemory, kEarlierJobs };
+
+struct ActiveJob {
+  JobRecord* record = nullptr;
+  std::shared_ptr<const Job> description;  // The parsed job without its gates and terms, once it is needed.
+  std::map<uint32_t, ActiveRun> runs;
+  std::map<uint32_t, std::shared_ptr<const RunOutcome>> outcomes;
+  uint32_t next_run_index = 0;  // All lower ones are in `runs` or `outcomes`.
+  uint32_t end_run_index = 0;   // No run from this one on starts: the run count, or the first refused run.
+  uint32_t refused_run_count = 0;
+  double finished_thread_seconds = 0;
+  uint32_t timed_run_count = 0;
+  double finished_work = 0;  // Of the `timed_run_count` runs.
+  std::optional<double> last_run_work;
+  std::optional<ForecastReport> pilot;
+  std::optional<double> queue_end_at;       // From the model of the whole queue; see end_estimates.h.
+  std::optional<double> memory_precedence;  // A time; see memory_planner.cc.
+  int32_t precedence_priority = 0;          // The priority for which `memory_precedence` was set.
+  double waiting_since = 0;
+  WaitReason wait_reason = WaitReason::kThreads;
+  std::string pause_reason;
+
+  bool has_loaded_outcomes = true;
+  std::vector<uint32_t> unsaved_outcomes;
+  uint32_t saved_run_count = 0;  // The outcomes of all lower run indices are in the record's batches.
+  double outcomes_saved_at = 0;
+  bool has_task = false;  // A background task is reading or writing its blobs.
+  double task_retry_at = 0;
+  std::string task_error;
+};
+
+struct JobEntry {
+  JobRecord record;
+  uint64_t write_count = 0;  // The job is durable once ClusterState::durable_write_count reaches this.
+};
+
+struct FileState {
+  std::vector<WorkerState*> holders;           // Live workers only.
+  std::map<WorkerState*, double> copy_orders;  // Target and deadline.
+  std::set<WorkerState*> failed_targets;
+};
+
+// A put, or without a value a deletion. Writes are applied in order.
+struct MetadataWrite {
+  std::string key;
+  std::shared_ptr<const std::string> value;
+  bool is_atomic_with_next = false;
+};
+
+struct ControlEvent {
+  std::string name;
+  nlohmann::json fields;
+};
+
+struct ClusterState {
+  ControlOptions options;
+  ClusterRecord cluster;
+  double now = 0;
+  double updated_at = 0;
+  // While it is set, the leader adopts the workers' attempts and decides nothing.
+  std::optional<double> adoption_deadline;
+  bool has_lost_worker = false;  // During the adoption: a worker has restarted or is missing.
+  bool has_loaded_finished_jobs = true;
+  std::set<std::string> deleted_job_ids;  // While finished jobs load.
+  uint64_t epoch_count = 0;
+
+  std::map<std::string, WorkerState> workers;
+  std::map<uint64_t, ActiveAttempt> attempts;
+  std::unordered_map<std::string, JobEntry> jobs;
+  std::map<std::string, ActiveJob> active_jobs;
+  // The values of `active_jobs` during the planning of one update. Walking the tree costs a cache miss for each job.
+  std::vector<ActiveJob*> planned_jobs;
+  std::map<uint64_t, const JobEntry*> jobs_by_sequence;
+  std::map<std::string, std::map<uint64_t, const JobEntry*>> jobs_by_user;
+  std::map<std::string, std::map<uint32_t, CheckpointRecord>> checkpoints;  // By job and run.
+  std::map<std::string, TokenRecord> tokens;                                // By SHA-256.
+  double fair_start_at = 0;  // The last time that a run got a thread in its user's turn.
+  double usage_stored_at = 0;
+  double ends_estimated_at = 0;
+
+  std::map<std::string, std::shared_ptr<const std::string>> cached_blobs;  // The inline blobs written in this term.
+  std::map<uint64_t, std::string> archive_queue;  // Finished jobs that may have inline blobs, by sequence number.
+  uint64_t inline_blob_bytes = 0;
+  std::unordered_map<std::string, std::map<std::string, FileState>> files;  // By job and name.
+  std::set<std::string> pinned_files;                                       // Uploads that no record names yet.
+  std::set<std::string> jobs_with_changed_files;
+  std::set<std::string> jobs_with_missing_copies;
+  bool has_counted_copies = false;  // Whether jobs_with_missing_copies is complete.
+  std::string repair_cursor;
+  double repaired_at = 0;
+
+  std::deque<MetadataWrite> writes;
+  uint64_t write_count = 0;
+  uint64_t durable_write_count = 0;
+  std::string write_error;            // While etcd rejects the next write.
+  uint64_t deletion_write_count = 0;  // As JobEntry::write_count, for all deleted jobs, tokens and workers.
+  std::vector<ControlEvent> events;
+  std::set<const WorkerState*> changed_workers;
+};
+
+void queue_put(ClusterState& state, std::string key, std::string value);
+void queue_deletion(ClusterState& state, std::string key);
+// Defers what depends on the job's present state, such as its status and file deletions, until the queued writes are
+// durable.
+void mark_job_written(ClusterState& state, const std::string& job_id);
+void store_job(ClusterState& state, const JobRecord& record);
+void store_worker(ClusterState& state, const WorkerState& worker);
+void mark_worker_changed(ClusterState& state, WorkerState& worker);
+void add_event(ClusterState& state, std::string name, nlohmann::json fields);
+
+// Whether the worker may get new attempts and files.
+bool is_usable(const ClusterState& state, const WorkerState& worker);
+// Returns, for a message, the workers that are down, isolated or draining; empty if there are none.
+std::string describe_missing_workers(const ClusterState& state);
+
+}  // namespace paulimesh

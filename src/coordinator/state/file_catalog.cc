@@ -1,0 +1,87 @@
+#include "coordinator/state/file_catalog.h"
+
+#include <algorithm>
+
+#include <fmt/format.h>
+
+namespace paulimesh {
+namespace {
+
+const std::vector<WorkerState*>& list_holders(const ClusterState& state, const std::string& file_name) {
+  static const std::vector<WorkerState*> no_holders;
+  const auto job_files = state.files.find(get_file_job_id(state, file_name));
+  if (job_files == state.files.end()) return no_holders;
+  const auto file = job_files->second.find(file_name);
+  return file == job_files->second.end() ? no_holders : file->second.holders;
+}
+
+// Returns the file's entry, and queues its job for reconcile_files.
+FileState& edit_file(ClusterState& state, const std::string& file_name) {
+  const std::string job_id = get_file_job_id(state, file_name);
+  state.jobs_with_changed_files.insert(job_id);
+  return state.files[job_id][file_name];
+}
+
+}  // namespace
+
+std::string make_file_name(const ClusterState& state, const std::string& job_id, std::string_view suffix) {
+  return fmt::format("{}-{}-{}", state.cluster.store_id, job_id, suffix);
+}
+
+std::string get_file_job_id(const ClusterState& state, const std::string& file_name) {
+  const std::string& store_id = state.cluster.store_id;
+  if (!file_name.starts_with(store_id) || file_name.size() <= store_id.size() + kJobIdLength) return {};
+  return file_name.substr(store_id.size() + 1, kJobIdLength);
+}
+
+void add_holder(ClusterState& state, WorkerState& worker, const std::string& file_name) {
+  if (!worker.is_up || get_file_job_id(state, file_name).empty() || !worker.file_names.insert(file_name).second) return;
+  FileState& file = edit_file(state, file_name);
+  file.holders.push_back(&worker);
+  file.copy_orders.erase(&worker);
+  if (worker.files_to_copy.erase(file_name) > 0) mark_worker_changed(state, worker);
+}
+
+void remove_holder(ClusterState& state, WorkerState& worker, const std::string& file_name) {
+  // The desired state lists a limited number of deletions, so the next ones have to be sent.
+  if (worker.files_to_delete.erase(file_name) > 0) mark_worker_changed(state, worker);
+  if (worker.file_names.erase(file_name) > 0) std::erase(edit_file(state, file_name).holders, &worker);
+}
+
+void clear_inventory(ClusterState& state, WorkerState& worker) {
+  for (const std::string& name : worker.file_names) std::erase(edit_file(state, name).holders, &worker);
+  for (const auto& [name, location] : worker.files_to_copy) edit_file(state, name).copy_orders.erase(&worker);
+  worker.file_names.clear();
+  worker.files_to_copy.clear();
+  worker.files_to_delete.clear();
+}
+
+FileLocation locate_file(const ClusterState& state, const FileReference& file) {
+  std::vector<WorkerState*> holders = list_holders(state, file.name);
+  std::ranges::stable_partition(holders,
+                                [&](const WorkerState* holder) { return holder->isolated_until <= state.now; });
+  FileLocation location{.file = file, .holders = {}};
+  for (const WorkerState* holder : holders) location.holders.push_back(holder->get_identity().worker);
+  return location;
+}
+
+uint32_t count_copies(const ClusterState& state, const std::string& file_name, bool includes_draining_workers) {
+  std::set<std::string_view> machines;
+  for (const WorkerState* holder : list_holders(state, file_name)) {
+    if (includes_draining_workers || !holder->record.is_draining) machines.insert(holder->get_identity().machine);
+  }
+  return machines.size();
+}
+
+uint32_t get_required_copy_count(const ClusterState& state, uint32_t copy_count) {
+  std::set<std::string_view> machines;
+  std::set<std::string_view> usable_machines;
+  for (const auto& [name, worker] : state.workers) {
+    if (machines.size() < 2) machines.insert(worker.get_identity().machine);
+    if (is_usable(state, worker)) usable_machines.insert(worker.get_identity().machine);
+    if (usable_machines.size() >= copy_count) return copy_count;
+  }
+  return std::max({machines.size(), usable_machines.size(), size_t{1}});
+}
+
+}  // namespace paulimesh

@@ -1,0 +1,32 @@
+#pragma once
+
+// Which live worker has which file. This is not stored: each leader learns it from the workers' inventories.
+
+#include <cstdint>
+#include <string>
+#include <string_view>
+
+#include "coordinator/state/cluster_state.h"
+
+namespace paulimesh {
+
+inline constexpr size_t kJobIdLength = 16;
+
+std::string make_file_name(const ClusterState& state, const std::string& job_id, std::string_view suffix);
+// Returns an empty string for a file that is not from this cluster's store.
+std::string get_file_job_id(const ClusterState& state, const std::string& file_name);
+
+void add_holder(ClusterState& state, WorkerState& worker, const std::string& file_name);
+void remove_holder(ClusterState& state, WorkerState& worker, const std::string& file_name);
+// Forgets the worker's files and the orders to copy and delete files.
+void clear_inventory(ClusterState& state, WorkerState& worker);
+
+// Isolated holders come last.
+FileLocation locate_file(const ClusterState& state, const FileReference& file);
+// Returns the number of different machines on which live workers have the file.
+uint32_t count_copies(const ClusterState& state, const std::string& file_name, bool includes_draining_workers = true);
+// Returns the number of machines that must hold a file before it counts as durable: `copy_count` if that many are
+// up, and at least 2 unless the cluster has only one machine.
+uint32_t get_required_copy_count(const ClusterState& state, uint32_t copy_count);
+
+}  // namespace paulimesh

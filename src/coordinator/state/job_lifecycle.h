@@ -1,0 +1,57 @@
+#pragma once
+
+// The transitions of jobs' records, and the blobs that they refer to.
+
+#include <cstdint>
+#include <map>
+#include <memory>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "coordinator/state/cluster_state.h"
+
+namespace paulimesh {
+
+// A blob that no record refers to yet. Without `contents`, it has been uploaded to workers.
+struct StagedBlob {
+  FileReference reference;
+  std::shared_ptr<const std::string> contents;
+};
+
+using RunOutcomes = std::map<uint32_t, std::shared_ptr<const RunOutcome>>;
+
+std::vector<FileReference*> list_blobs(JobRecord& record);
+// Queues the blob's write, which has to precede that of the record that refers to it.
+FileReference add_blob(ClusterState& state, const StagedBlob& blob);
+// Stores `updated` in place of `record`, and deletes the blobs that it no longer refers to.
+void replace_record(ClusterState& state, JobRecord& record, JobRecord updated);
+
+// Adds a stored record to the state, unless the state has or had that job.
+void load_job(ClusterState& state, JobRecord record);
+// These remove what an earlier leader had no time to delete. Call them once all jobs are loaded.
+void finish_loading(ClusterState& state);
+void delete_orphan_blob(ClusterState& state, const std::string& name);
+
+// Stores a new job, and sets its sequence number and submission time.
+ActiveJob& add_job(ClusterState& state, JobRecord record);
+// Makes the job active with a new revision.
+void restart_job(ClusterState& state, JobRecord updated);
+// Sets the final state, which `error` explains. `result` and `outcome_batch` are new blobs.
+void finish_job(ClusterState& state, ActiveJob& job, JobState final_state, nlohmann::json error,
+                const std::optional<StagedBlob>& result = {}, const std::optional<StagedBlob>& outcome_batch = {});
+void delete_job(ClusterState& state, const std::string& job_id);
+
+// Returns the run that starts next among those that have never started.
+std::optional<uint32_t> find_new_run(ActiveJob& job);
+// Ends the run. A refused run also ends the later ones.
+void add_outcome(ClusterState& state, ActiveJob& job, uint32_t run_index, RunOutcome outcome);
+void add_loaded_outcomes(ClusterState& state, ActiveJob& job, const RunOutcomes& outcomes);
+// Records that `batch` holds the first `count` unsaved outcomes.
+void add_outcome_batch(ClusterState& state, ActiveJob& job, const StagedBlob& batch, size_t count);
+// Returns a count of leading runs whose outcomes are durable, or nothing if the job has ended durably.
+std::optional<uint32_t> count_saved_runs(const ClusterState& state, const std::string& job_id);
+// The interval grows with the number of batches, so that the record stays small.
+double get_outcome_interval_seconds(const ActiveJob& job);
+
+}  // namespace paulimesh

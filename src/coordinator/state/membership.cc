@@ -1,0 +1,274 @@
+#include "coordinator/state/membership.h"
+
+#include <algorithm>
+#include <cmath>
+
+#include <fmt/format.h>
+
+#include "coordinator/requests/request_error.h"
+#include "coordinator/state/adoption.h"
+#include "coordinator/state/attempts.h"
+#include "coordinator/state/checkpoints.h"
+#include "coordinator/state/file_catalog.h"
+#include "coordinator/state/job_lifecycle.h"
+
+namespace paulimesh {
+namespace {
+
+constexpr double kHeartbeatsPerTimeout = 6;
+constexpr double kAdoptionTimeoutFactor = 1.5;
+constexpr double kMinIsolationSeconds = 10;
+constexpr uint32_t kMaxIsolationDoublingCount = 4;
+constexpr double kIsolationHistorySeconds = 600;
+constexpr size_t kMaxDeletionCount = 1000;
+
+void end_session(ClusterState& state, WorkerState& worker) {
+  for (const uint64_t attempt_id : worker.attempt_ids) state.attempts.at(attempt_id).lost_worker = worker.get_name();
+  clear_inventory(state, worker);
+  state.has_lost_worker = true;
+  worker.is_up = false;
+  worker.report = {};
+  worker.reported_attempt_ids.clear();
+  mark_worker_changed(state, worker);
+}
+
+void evict_worker(ClusterState& state, WorkerState& worker) {
+  end_session(state, worker);
+  worker.record.was_up = false;
+  store_worker(state, worker);
+  add_event(state, "worker_evicted", {{"worker", worker.get_name()}});
+}
+
+void check_registration(const ClusterState& state, const SessionKey& key, const Registration& registration) {
+  const WorkerIdentity& identity = registration.identity;
+  if (registration.protocol_version != kControlProtocolVersion) {
+    throw RequestError(
+        RequestErrorKind::kConflict,
+        fmt::format("protocol_version is {}, expected {}", registration.protocol_version, kControlProtocolVersion));
+  }
+  if (key.name.empty() || key.name != identity.worker.name || identity.thread_count == 0 ||
+      identity.memory_bytes == 0) {
+    throw InvalidInput("a worker's name, thread_count and memory_bytes must not be empty or 0");
+  }
+  const auto known = state.workers.find(key.name);
+  if (known != state.workers.end() && known->second.is_up && known->second.get_identity().disk_id != identity.disk_id &&
+      known->second.get_identity().worker != identity.worker) {
+    throw RequestError(RequestErrorKind::kConflict, fmt::format("a live worker at {} has the name '{}'",
+                                                                known->second.get_identity().worker.address, key.name));
+  }
+}
+
+WorkerState& register_worker(ClusterState& state, const SessionKey& key, const Registration& registration) {
+  check_registration(state, key, registration);
+  WorkerState& worker = state.workers[key.name];
+  // The reply to an earlier registration of this session may have been lost.
+  const bool is_same_session = worker.is_up && worker.incarnation == key.incarnation;
+  if (is_same_session) {
+    clear_inventory(state, worker);
+  } else {
+    if (worker.is_up) end_session(state, worker);
+    state.has_lost_worker |= worker.record.was_up && !registration.has_applied_state;
+    const bool has_changed =
+        !worker.record.was_up || nlohmann::json(worker.record.identity) != nlohmann::json(registration.identity);
+    worker.record.identity = registration.identity;
+    worker.record.was_up = worker.is_up = true;
+    worker.incarnation = key.incarnation;
+    worker.registered_at = state.now;
+    if (has_changed) store_worker(state, worker);
+    add_event(state, "worker_registered", {{"worker", key.name}, {"file_count", registration.file_names.size()}});
+  }
+  for (const std::string& name : registration.file_names) add_holder(state, worker, name);
+  mark_worker_changed(state, worker);
+  return worker;
+}
+
+// Returns whether the report calls for a decision.
+bool apply_attempt_report(ClusterState& state, const WorkerState& worker, AttemptReport& report) {
+  if (!worker.attempt_ids.contains(report.attempt_id)) return false;
+  ActiveAttempt& attempt = state.attempts.at(report.attempt_id);
+  ActiveJob& job = state.active_jobs.at(attempt.plan->job_id);
+  const auto run = job.runs.find(attempt.plan->run_index);
+  if (run == job.runs.end() || run->second.attempt_id != report.attempt_id) return false;
+  MemberState& member = *find_member(attempt, worker);
+  const AttemptReport previous = member.report.value_or(AttemptReport());
+  if (report.result && report.phase != AttemptPhase::kStarting &&
+      !(run->second.result && run->second.result_attempt_id == report.attempt_id &&
+        run->second.result->steps.size() > report.result->steps.size())) {
+    run->second.result = std::make_shared<const RunResult>(std::move(*report.result));
+    run->second.result_attempt_id = report.attempt_id;
+  }
+  report.result.reset();
+  if (report.saved_part) collect_saved_part(state, attempt, run->second, *report.saved_part);
+  member.report = report;
+  return report.phase != previous.phase || report.epoch != previous.epoch ||
+         report.term_count > 1.5 * previous.term_count || report.required_memory_bytes > member.memory_bytes ||
+         report.straggler != previous.straggler;
+}
+
+void adopt_attempts(ClusterState& state, WorkerState& worker, Registration& registration) {
+  for (const AttemptOrder& order : registration.orders) adopt_attempt(state, worker, order);
+  for (EndedAttempt& ended : registration.ended_attempts) {
+    const CheckpointRecord* checkpoint = find_checkpoint(state, ended.order.plan.job_id, ended.order.plan.run_index);
+    if (checkpoint != nullptr && checkpoint->step_index > ended.report.step_index) continue;
+    adopt_attempt(state, worker, ended.order);
+    apply_attempt_report(state, worker, ended.report);
+  }
+}
+
+WorkerState& get_worker(ClusterState& state, const std::string& name) {
+  const auto worker = state.workers.find(name);
+  if (worker == state.workers.end()) {
+    throw RequestError(RequestErrorKind::kNotFound, fmt::format("there is no worker '{}'", name));
+  }
+  return worker->second;
+}
+
+void end_adoption(ClusterState& state) {
+  state.adoption_deadline.reset();
+  resolve_adopted_attempts(state);
+  for (auto& [name, worker] : state.workers) {
+    if (worker.record.was_up && !worker.is_up) evict_worker(state, worker);
+    mark_worker_changed(state, worker);
+  }
+}
+
+}  // namespace
+
+HeartbeatReply apply_heartbeat(ClusterState& state, Heartbeat heartbeat, bool& needs_update) {
+  const double timeout_seconds = state.options.worker_timeout_seconds;
+  HeartbeatReply reply{.leader_term = state.cluster.leader_term,
+                       .interval_seconds = timeout_seconds / kHeartbeatsPerTimeout,
+                       .timeout_seconds = timeout_seconds / 2};
+  WorkerState* worker = find_session(state, heartbeat.key);
+  for (const std::string& job_id : heartbeat.unsaved_job_ids) {
+    if (const auto count = count_saved_runs(state, job_id)) reply.saved_run_counts[job_id] = *count;
+  }
+  if (worker != nullptr && heartbeat.sequence_number <= worker->sequence_number) return reply;
+  if (heartbeat.registration && heartbeat.key.leader_term == state.cluster.leader_term) {
+    worker = &register_worker(state, heartbeat.key, *heartbeat.registration);
+    if (state.adoption_deadline) adopt_attempts(state, *worker, *heartbeat.registration);
+  }
+  reply.needs_registration = worker == nullptr;
+  if (worker == nullptr) return reply;
+  worker->sequence_number = heartbeat.sequence_number;
+  worker->heartbeat_at = state.now;
+  needs_update = heartbeat.registration || !heartbeat.file_changes.empty() || !heartbeat.report.pilots.empty();
+  for (const auto& [name, is_present] : heartbeat.file_changes) {
+    (is_present ? add_holder : remove_holder)(state, *worker, name);
+  }
+  worker->reported_attempt_ids.clear();
+  for (AttemptReport& report : heartbeat.report.attempts) {
+    worker->reported_attempt_ids.insert(report.attempt_id);
+    needs_update |= apply_attempt_report(state, *worker, report);
+  }
+  heartbeat.report.attempts.clear();
+  worker->report = std::move(heartbeat.report);
+  return reply;
+}
+
+WorkerState* find_session(ClusterState& state, const SessionKey& key) {
+  const auto worker = state.workers.find(key.name);
+  const bool is_current = worker != state.workers.end() && worker->second.is_up &&
+                          worker->second.incarnation == key.incarnation && key.leader_term == state.cluster.leader_term;
+  return is_current ? &worker->second : nullptr;
+}
+
+DesiredState build_desired_state(ClusterState& state, const WorkerState& worker,
+                                 const std::vector<uint64_t>& known_epochs) {
+  DesiredState desired;
+  for (const uint64_t attempt_id : worker.attempt_ids) {
+    ActiveAttempt& attempt = state.attempts.at(attempt_id);
+    if (!attempt.lost_worker.empty()) continue;
+    const MemberState& member = *find_member(attempt, worker);
+    // The worker would start an adopted EndedAttempt again.
+    if (member.report && has_ended(member.report->phase) && !worker.reported_attempt_ids.contains(attempt_id)) continue;
+    AttemptOrder& order = desired.attempts.emplace_back();
+    order.plan.epoch = attempt.plan->epoch;
+    if (std::ranges::count(known_epochs, order.plan.epoch) == 0) order.plan = *attempt.plan;
+    order.directive = attempt.directive;
+    order.thread_count = member.thread_count;
+    order.memory_bytes = member.memory_bytes;
+    order.ignore_memory_estimate = attempt.ignore_memory_estimate;
+    order.closed_step_index = attempt.closed_step_index;
+    order.is_short = attempt.is_short;
+  }
+  desired.pilots.assign(worker.pilots.begin(), worker.pilots.end());
+  for (const auto& [name, location] : worker.files_to_copy) desired.files_to_copy.push_back(location);
+  std::ranges::copy_n(worker.files_to_delete.begin(), std::min(worker.files_to_delete.size(), kMaxDeletionCount),
+                      std::back_inserter(desired.files_to_delete));
+  return desired;
+}
+
+void begin_adoption(ClusterState& state) {
+  state.updated_at = state.now;
+  state.adoption_deadline = state.now + kAdoptionTimeoutFactor * state.options.worker_timeout_seconds;
+}
+
+void update_membership(ClusterState& state) {
+  const double timeout_seconds = state.options.worker_timeout_seconds;
+  // Time in which the leader itself was stalled or had no lease does not count against the workers.
+  const double elapsed_seconds = state.now - state.updated_at;
+  const double stall_seconds = elapsed_seconds > timeout_seconds / 3 ? elapsed_seconds : 0;
+  bool awaits_worker = false;
+  for (auto& [name, worker] : state.workers) {
+    if (stall_seconds > 0) worker.heartbeat_at = state.now;
+    if (worker.is_up && state.now > worker.heartbeat_at + timeout_seconds) evict_worker(state, worker);
+    awaits_worker |= worker.record.was_up && !worker.is_up;
+  }
+  if (!state.adoption_deadline) return;
+  *state.adoption_deadline += stall_seconds;
+  if (awaits_worker && state.now <= *state.adoption_deadline) return;
+  state.has_lost_worker |= awaits_worker;
+  end_adoption(state);
+}
+
+void isolate_unreachable_worker(ClusterState& state, const ActiveAttempt& attempt) {
+  // The unreachable worker scores slightly higher than the one that reports it.
+  std::map<std::string, double> scores;
+  for (const MemberState& member : attempt.members) {
+    for (const std::string& name : member.worker->report.unreachable_peers) {
+      const auto peer = state.workers.find(name);
+      // The report may be about a process that has since been restarted or evicted.
+      if (peer == state.workers.end() || !peer->second.is_up || peer->second.isolated_until > state.now ||
+          peer->second.heartbeat_at < state.now - state.options.worker_timeout_seconds / 2 ||
+          peer->second.registered_at > state.now - kMinIsolationSeconds) {
+        continue;
+      }
+      scores[name] += 1.01;
+      scores[member.worker->get_name()] += 1;
+    }
+  }
+  if (scores.empty()) return;
+  WorkerState& worker =
+      state.workers.at(std::ranges::max_element(scores, {}, [](const auto& score) { return score.second; })->first);
+  if (state.now > worker.isolated_until + kIsolationHistorySeconds) worker.isolation_count = 0;
+  const double seconds =
+      std::ldexp(kMinIsolationSeconds, std::min(worker.isolation_count++, kMaxIsolationDoublingCount));
+  worker.isolated_until = state.now + seconds;
+  add_event(state, "worker_isolated", {{"worker", worker.get_name()}, {"seconds", seconds}});
+}
+
+void set_worker_draining(ClusterState& state, const std::string& name, bool is_draining) {
+  WorkerState& worker = get_worker(state, name);
+  worker.record.is_draining = is_draining;
+  store_worker(state, worker);
+  for (const std::string& file_name : worker.file_names) {
+    state.jobs_with_changed_files.insert(get_file_job_id(state, file_name));
+  }
+}
+
+void forget_worker(ClusterState& state, const std::string& name) {
+  const WorkerState& worker = get_worker(state, name);
+  if (worker.is_up || worker.record.was_up) {
+    throw RequestError(RequestErrorKind::kConflict, fmt::format("worker '{}' is up; drain and stop it first", name));
+  }
+  for (const uint64_t attempt_id : std::set(worker.attempt_ids)) {
+    remove_member(state, state.attempts.at(attempt_id), worker);
+  }
+  state.changed_workers.erase(&worker);
+  queue_deletion(state, kWorkerPrefix + name);
+  state.deletion_write_count = state.write_count;
+  state.workers.erase(name);
+}
+
+}  // namespace paulimesh

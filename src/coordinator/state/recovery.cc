@@ -1,0 +1,277 @@
+#include "coordinator/state/recovery.h"
+
+#include <algorithm>
+#include <cmath>
+
+#include <fmt/format.h>
+
+#include "coordinator/state/attempts.h"
+#include "coordinator/state/capacity.h"
+#include "coordinator/state/checkpoints.h"
+#include "coordinator/state/file_catalog.h"
+#include "coordinator/state/job_lifecycle.h"
+#include "coordinator/state/membership.h"
+
+namespace paulimesh {
+namespace {
+
+constexpr uint32_t kMaxFailureCount = 3;
+constexpr double kMinRetrySeconds = 0.1;
+constexpr double kMaxRetrySeconds = 10;
+// After one member is interrupted, the others get this long to report a cause.
+constexpr double kCauseDelaySeconds = 0.25;
+constexpr double kOrderTimeoutFactor = 10;  // Of the worker timeout.
+constexpr double kMinSuspensionSeconds = 1;
+constexpr double kSaveDelaySeconds = 5;
+
+const MemberState* find_phase(const ActiveAttempt& attempt, AttemptPhase phase) {
+  const auto member = std::ranges::find_if(
+      attempt.members, [&](const MemberState& item) { return item.report && item.report->phase == phase; });
+  return member == attempt.members.end() ? nullptr : &*member;
+}
+
+// An attempt may end before a resize takes effect; the members that were to join then do not count.
+bool has_ended_in(const ActiveAttempt& attempt, AttemptPhase phase) {
+  const MemberState* first = find_phase(attempt, phase);
+  return first != nullptr && std::ranges::all_of(attempt.members, [&](const MemberState& member) {
+           return (member.is_joining && first->report->epoch < attempt.plan->epoch) ||
+                  (member.report && (member.report->phase == phase || member.report->phase == AttemptPhase::kLeft));
+         });
+}
+
+void update_progress(ClusterState& state, JobRecord& record, ActiveRun& run, ActiveAttempt& attempt) {
+  run.thread_seconds += count_threads(attempt) * (state.now - std::max(state.updated_at, attempt.started_at));
+  const AttemptReport* latest = nullptr;
+  uint64_t memory_bytes = 0;
+  for (const MemberState& member : attempt.members) {
+    if (!member.report || member.report->phase == AttemptPhase::kStarting) continue;
+    const AttemptReport& report = *member.report;
+    memory_bytes += std::max(report.memory_bytes, report.required_memory_bytes);
+    if (report.step_count > 0 && (latest == nullptr || report.step_index > latest->step_index)) latest = &report;
+  }
+  if (latest == nullptr) return;
+  run.progress = *latest;
+  record.layer_count = latest->layer_count;
+  if (latest->step_index > run.max_step_index) {
+    run.max_step_index = latest->step_index;
+    run.interruption_count = 0;
+  }
+  if (!is_steady(attempt)) return;
+  run.memory_bytes = memory_bytes;
+  if (run.refusal) return;
+  run.message.clear();
+  if (latest->step_index > run.limiting_step_index) run.min_memory_bytes = run.insufficient_memory_bytes = 0;
+}
+
+void release_departed_members(ClusterState& state, ActiveAttempt& attempt) {
+  if (!has_completed_resize(attempt)) return;
+  std::vector<const WorkerState*> workers;
+  for (const MemberState& member : attempt.members) {
+    if (member.report && member.report->phase == AttemptPhase::kLeft) workers.push_back(member.worker);
+  }
+  for (const WorkerState* worker : workers) remove_member(state, attempt, *worker);
+}
+
+void end_attempt(ClusterState& state, ActiveRun& run) {
+  const ActiveAttempt& attempt = state.attempts.at(run.attempt_id);
+  run.previous_worker_count = std::ranges::count_if(attempt.members, [](auto& member) { return member.share > 0; });
+  remove_attempt(state, run.attempt_id);
+  run.attempt_id = 0;
+  run.waiting_since = state.now;
+}
+
+void recover_run(ClusterState& state, ActiveJob& job, uint32_t run_index, const std::string& reason) {
+  ActiveRun& run = job.runs.at(run_index);
+  end_attempt(state, run);
+  if (run.interruption_count > 0) {
+    run.retry_at = state.now + std::min(kMinRetrySeconds * std::exp2(run.interruption_count), kMaxRetrySeconds);
+  }
+  ++run.interruption_count;
+  run.is_recovering = true;
+  run.message = "recovering: " + reason;
+  ++job.record->recovery_count;
+  job.record->is_computing = has_attempt(job);
+  store_job(state, *job.record);
+  add_event(state, "recovery_started", {{"job", job.record->id}, {"run", run_index}, {"reason", reason}});
+}
+
+std::string describe_report(const MemberState& member) {
+  return fmt::format("{}: {}", member.worker->get_name(), member.report->message);
+}
+
+// Returns why the attempt cannot go on, once it is clear which of its workers are alive.
+std::optional<std::string> find_interruption(ClusterState& state, ActiveAttempt& attempt) {
+  if (!attempt.lost_worker.empty()) return fmt::format("worker {} was lost", attempt.lost_worker);
+  const MemberState* interrupted = find_phase(attempt, AttemptPhase::kInterrupted);
+  if (interrupted == nullptr) {
+    const auto silent = std::ranges::find_if(attempt.members, [](const MemberState& member) { return !member.report; });
+    const double deadline = attempt.epoch_started_at + kOrderTimeoutFactor * state.options.worker_timeout_seconds;
+    if (silent == attempt.members.end() || state.now < deadline) return std::nullopt;
+    return fmt::format("worker {} did not take up its order", silent->worker->get_name());
+  }
+  if (!attempt.interrupted_at) attempt.interrupted_at = state.now;
+  const bool has_all_reports = std::ranges::all_of(attempt.members, [&](const MemberState& member) {
+    return (member.report && has_ended(member.report->phase)) ||
+           member.worker->heartbeat_at > *attempt.interrupted_at + kCauseDelaySeconds;
+  });
+  if (!has_all_reports) return std::nullopt;
+  isolate_unreachable_worker(state, attempt);
+  return describe_report(*interrupted);
+}
+
+// Handles an attempt that has finished its run, or the replay of a refused run.
+void complete_run(ClusterState& state, ActiveJob& job, uint32_t run_index, const MemberState& member) {
+  ActiveRun& run = job.runs.at(run_index);
+  if (run.result_attempt_id != run.attempt_id || run.result->operator_digest.empty()) {
+    return recover_run(state, job, run_index, "the result did not arrive");
+  }
+  const bool is_refused = member.report->phase == AttemptPhase::kStopped;
+  const CheckpointRecord* checkpoint = find_latest_checkpoint(state, job, run_index);
+  const bool has_operator = checkpoint != nullptr && checkpoint->step_index == member.report->step_index;
+  const bool keeps_operator = job.record->settings.keep_operator;
+  if (keeps_operator && !is_refused && !has_operator) {
+    return recover_run(state, job, run_index, "the final operator was not saved: " + describe_report(member));
+  }
+  RunOutcome outcome{*run.result, member.report->statistics, is_refused ? run.refusal : std::nullopt};
+  if ((keeps_operator || is_refused) && has_operator && run.pending_checkpoint) {
+    run.pending_outcome = std::move(outcome);
+    return end_attempt(state, run);
+  }
+  add_outcome(state, job, run_index, std::move(outcome));
+}
+
+void handle_capacity_report(ClusterState& state, ActiveJob& job, uint32_t run_index, const AttemptReport& report) {
+  ActiveRun& run = job.runs.at(run_index);
+  const ActiveAttempt& attempt = state.attempts.at(run.attempt_id);
+  const CapacityError error = report.capacity_error.value_or(CapacityError());
+  const bool is_replay_at_limit = run.refusal && error.step_index >= run.refusal->step_index;
+  if (is_replay_at_limit && (error.kind == CapacityKind::kPartitionCapacity || ++run.failure_count > 1)) {
+    // Not even the operator before the step can be held.
+    RunOutcome outcome{run.result ? *run.result : RunResult(), report.statistics, run.refusal};
+    return add_outcome(state, job, run_index, std::move(outcome));
+  }
+  if (!is_replay_at_limit) {
+    run.refusal.reset();
+    handle_capacity_error(state, *job.record, run, attempt, error);
+  }
+  run.is_recovering = true;
+  end_attempt(state, run);
+}
+
+// Returns the job's error if it has failed.
+nlohmann::json update_attempt(ClusterState& state, ActiveJob& job, uint32_t run_index) {
+  ActiveRun& run = job.runs.at(run_index);
+  ActiveAttempt& attempt = state.attempts.at(run.attempt_id);
+  update_progress(state, *job.record, run, attempt);
+  release_departed_members(state, attempt);
+  if (const MemberState* member = find_phase(attempt, AttemptPhase::kInvalidInput)) {
+    return {{"code", "invalid_input"}, {"message", member->report->message}};
+  }
+  if (const MemberState* member = find_phase(attempt, AttemptPhase::kFailed)) {
+    if (++run.failure_count >= kMaxFailureCount)
+      return {{"code", "internal_error"}, {"message", describe_report(*member)}};
+    recover_run(state, job, run_index, describe_report(*member));
+  } else if (const MemberState* limited = find_phase(attempt, AttemptPhase::kCapacityExceeded)) {
+    handle_capacity_report(state, job, run_index, *limited->report);
+  } else if (has_ended_in(attempt, AttemptPhase::kFinished)) {
+    complete_run(state, job, run_index, *find_phase(attempt, AttemptPhase::kFinished));
+  } else if (has_ended_in(attempt, AttemptPhase::kStopped)) {
+    if (run.refusal && run.progress.step_index == run.refusal->step_index) {
+      complete_run(state, job, run_index, *find_phase(attempt, AttemptPhase::kStopped));
+    } else {
+      end_attempt(state, run);
+      run.retry_at = state.now + kMinSuspensionSeconds;
+      job.record->is_computing = has_attempt(job);
+      store_job(state, *job.record);
+    }
+  } else if (const auto reason = find_interruption(state, attempt)) {
+    recover_run(state, job, run_index, *reason);
+  }
+  return nullptr;
+}
+
+std::string append_missing_workers(const ClusterState& state, const std::string& text) {
+  const std::string workers = describe_missing_workers(state);
+  return workers.empty() ? text : fmt::format("{} ({})", text, workers);
+}
+
+std::string find_run_pause_reason(ClusterState& state, const ActiveJob& job, uint32_t run_index, ActiveRun& run) {
+  const JobRecord& record = *job.record;
+  if (run.pending_outcome) {
+    const bool is_delayed = state.now > run.waiting_since + kSaveDelaySeconds &&
+                            get_job_capacity(state, record).worker_count < record.settings.copy_count;
+    return is_delayed ? append_missing_workers(state, "saving the final operator needs a second machine") : "";
+  }
+  const CheckpointRecord* checkpoint = find_latest_checkpoint(state, job, run_index);
+  if (const std::string missing = checkpoint != nullptr ? describe_missing_files(state, *checkpoint) : "";
+      !missing.empty()) {
+    if (!run.data_missing_since) run.data_missing_since = state.now;
+    const std::optional<double>& timeout_seconds = record.settings.restart_timeout_seconds;
+    if (!timeout_seconds || state.now < *run.data_missing_since + *timeout_seconds) {
+      return append_missing_workers(state, missing) +
+             "; the job resumes when a copy returns, or `resume --from-start` recomputes it";
+    }
+    add_event(state, "checkpoint_discarded", {{"job", record.id}, {"run", run_index}, {"reason", missing}});
+    delete_checkpoint(state, record.id, run_index);
+  }
+  run.data_missing_since.reset();
+  if (run.insufficient_memory_bytes == 0) return {};
+  const JobCapacity capacity = get_job_capacity(state, record);
+  if (capacity.memory_bytes > run.insufficient_memory_bytes || capacity.memory_bytes >= capacity.full_memory_bytes) {
+    return {};
+  }
+  return append_missing_workers(
+      state, fmt::format("the {} live workers lack the memory for the operator; the job resumes when more are up",
+                         capacity.worker_count));
+}
+
+// Returns the job's error if it has failed.
+nlohmann::json update_job(ClusterState& state, ActiveJob& job) {
+  // Ending a run may erase the later ones.
+  uint32_t next_index = 0;
+  for (auto entry = job.runs.begin(); entry != job.runs.end(); entry = job.runs.lower_bound(next_index)) {
+    const uint32_t run_index = entry->first;
+    next_index = run_index + 1;
+    resolve_pending_checkpoint(state, *job.record, entry->second);
+    if (entry->second.attempt_id != 0) {
+      if (nlohmann::json error = update_attempt(state, job, run_index); !error.is_null()) return error;
+      if (!job.runs.contains(run_index)) continue;
+    }
+    ActiveRun& run = entry->second;
+    if (run.pending_outcome && !run.pending_checkpoint) {
+      add_outcome(state, job, run_index, std::move(*run.pending_outcome));
+    } else if (run.attempt_id == 0) {
+      run.pause_reason = find_run_pause_reason(state, job, run_index, run);
+    }
+  }
+  return nullptr;
+}
+
+}  // namespace
+
+void update_runs(ClusterState& state) {
+  std::set<uint32_t> versions;
+  for (const auto& [name, worker] : state.workers) {
+    if (is_usable(state, worker)) versions.insert(worker.get_identity().arithmetic_version);
+  }
+  const std::string no_workers = versions.empty() ? append_missing_workers(state, "no worker is available") : "";
+  for (auto entry = state.active_jobs.begin(); entry != state.active_jobs.end();) {
+    ActiveJob& job = (entry++)->second;
+    const JobRecord& record = *job.record;
+    if (nlohmann::json error = update_job(state, job); !error.is_null()) {
+      finish_job(state, job, JobState::kFailed, std::move(error));
+    } else if (versions.empty()) {
+      job.pause_reason = no_workers;
+    } else if (!versions.contains(record.arithmetic_version)) {
+      job.pause_reason =
+          fmt::format("no worker has the job's arithmetic version {}; `resume --from-start` recomputes it",
+                      record.arithmetic_version);
+    } else if (!is_inline(record.input) && count_copies(state, record.input.name) == 0) {
+      job.pause_reason = append_missing_workers(state, "the job file " + record.input.name + " is on no live worker");
+    } else {
+      job.pause_reason.clear();
+    }
+  }
+}
+
+}  // namespace paulimesh

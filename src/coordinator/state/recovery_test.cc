@@ -1,0 +1,256 @@
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include "coordinator/state/checkpoints.h"
+#include "coordinator/state/file_catalog.h"
+#include "coordinator/state/job_lifecycle.h"
+#include "coordinator/state/membership.h"
+#include "coordinator/state/replication.h"
+#include "coordinator/state/simulated_cluster.h"
+
+namespace paulimesh {
+namespace {
+
+using testing::ElementsAre;
+using testing::HasSubstr;
+
+constexpr uint64_t kMemoryBytes = 1'000'000'000;
+
+class RecoveryTest : public testing::Test {
+ protected:
+  // Starts a long job on `worker_count` workers, and runs until it has a saved layer.
+  void start_job(uint32_t worker_count, SimulatedJob job = {}) {
+    job.thread_seconds = 200;
+    job.step_count = 100;
+    job.settings.worker_count = worker_count;
+    job_id = cluster.submit_job(job);
+    ASSERT_TRUE(cluster.run_until([&] { return get_status().saved_layer.has_value(); }));
+    cluster.advance_time(1);
+  }
+  [[nodiscard]] JobStatus get_status() const { return cluster.get_status(job_id); }
+  [[nodiscard]] size_t count_live_copies(const std::string& name) const {
+    return std::ranges::count_if(
+        cluster.workers, [&](auto& entry) { return entry.second.is_alive && entry.second.files.contains(name); });
+  }
+  void expect_two_copies() const {
+    for (const FileReference& file : find_checkpoint(cluster.state, job_id, 0)->files) {
+      EXPECT_GE(count_live_copies(file.name), 2) << file.name;
+    }
+  }
+
+  SimulatedCluster cluster{4, 1, kMemoryBytes};
+  std::string job_id;
+};
+
+TEST_F(RecoveryTest, SavedLayerAlwaysHasTwoCopiesAndNoFileOutlivesTheJob) {
+  start_job(4);
+  size_t max_file_count = 0;
+  cluster.run_until([&] {
+    if (cluster.state.active_jobs.empty()) return true;
+    expect_two_copies();
+    max_file_count = std::max(max_file_count, cluster.count_files());
+    return false;
+  });
+  EXPECT_EQ(get_status().state, JobState::kSucceeded);
+  EXPECT_EQ(max_file_count, 2 * 2 * 5);  // Two checkpoints, in two copies, of four term files and a state file.
+  cluster.advance_time(1);
+  EXPECT_EQ(cluster.count_files(), 0);
+}
+
+TEST_F(RecoveryTest, NewLeaderRestartsAMoveWhoseSourceRestarted) {
+  start_job(1);
+  const std::string source = get_status().workers.front();
+  cluster.kill_worker(source);
+  set_worker_draining(cluster.state, source, true);
+  ASSERT_TRUE(cluster.run_until([&] { return cluster.count_events("attempt_resized") == 1; }, 1));
+  cluster.replace_leader();
+  cluster.restart_worker(source);
+  ASSERT_TRUE(cluster.run_until([&] { return cluster.count_events("recovery_started") == 1; }, 5));
+  // Unlike the model, a real joining member reports nothing while the source's process is alive.
+  EXPECT_EQ(std::ranges::find(cluster.events, "recovery_started", &ControlEvent::name)->fields.at("reason"),
+            "worker " + source + " was lost");
+  EXPECT_TRUE(cluster.run_until_state(job_id, JobState::kSucceeded));
+}
+
+TEST_F(RecoveryTest, LostWorkerRestartsFromSavedLayerAndItsCopiesAreReplaced) {
+  start_job(4);
+  const uint64_t saved_layer = *get_status().saved_layer;
+  cluster.kill_worker("w1");
+  cluster.advance_time(4);
+  EXPECT_THAT(get_status().workers, ElementsAre("w0", "w2", "w3"));
+  EXPECT_EQ(cluster.state.attempts.begin()->second.plan->checkpoint->step_index, saved_layer);
+  expect_two_copies();
+  ASSERT_TRUE(cluster.run_until_state(job_id, JobState::kSucceeded));
+  EXPECT_EQ(get_status().recovery_count, 1);
+}
+
+TEST_F(RecoveryTest, PausesWhileBothCopiesAreMissing) {
+  start_job(4);
+  cluster.kill_worker("w1");
+  cluster.kill_worker("w2");
+  ASSERT_TRUE(cluster.run_until_state(job_id, JobState::kPaused, 5));
+  cluster.advance_time(100);
+  EXPECT_THAT(get_status().message, HasSubstr("1 of the 5 files of saved layer"));
+  EXPECT_THAT(get_status().message, HasSubstr("w1 is down, w2 is down"));
+  cluster.restart_worker("w2");
+  EXPECT_TRUE(cluster.run_until_state(job_id, JobState::kSucceeded));
+}
+
+TEST_F(RecoveryTest, RestartTimeoutRecomputesFromLayerZero) {
+  start_job(4, {.settings = {.name = "", .worker_count = {}, .partition_capacity = {}, .restart_timeout_seconds = 30}});
+  cluster.kill_worker("w1");
+  cluster.kill_worker("w2");
+  cluster.advance_time(25);
+  EXPECT_EQ(get_status().state, JobState::kPaused);
+  ASSERT_TRUE(cluster.run_until_state(job_id, JobState::kRunning, 10));
+  EXPECT_FALSE(cluster.state.attempts.begin()->second.plan->checkpoint);
+}
+
+TEST_F(RecoveryTest, NewLeaderAdoptsTheRunningAttempt) {
+  start_job(4);
+  const uint64_t attempt_id = cluster.state.attempts.begin()->first;
+  cluster.replace_leader();
+  EXPECT_EQ(get_status().state, JobState::kRunning);
+  cluster.advance_time(20);
+  EXPECT_EQ(cluster.state.attempts.begin()->first, attempt_id);
+  ASSERT_TRUE(cluster.run_until_state(job_id, JobState::kSucceeded));
+  EXPECT_EQ(get_status().recovery_count, 0);
+}
+
+TEST_F(RecoveryTest, SurvivesTheLossOfLeaderAndWorkerTogether) {
+  start_job(4);
+  cluster.kill_worker("w0");
+  cluster.replace_leader();
+  cluster.advance_time(6);
+  EXPECT_THAT(get_status().workers, ElementsAre("w1", "w2", "w3"));
+  EXPECT_TRUE(cluster.run_until_state(job_id, JobState::kSucceeded));
+}
+
+TEST_F(RecoveryTest, KeepsTheDurableCheckpointWhileEtcdConfirmsNothing) {
+  start_job(4);
+  const uint64_t saved_layer = *get_status().saved_layer;
+  cluster.has_quorum = false;
+  cluster.advance_time(20);
+  cluster.replace_leader();
+  EXPECT_EQ(get_status().saved_layer, saved_layer);
+  expect_two_copies();
+}
+
+TEST_F(RecoveryTest, FullDiskKeepsTheSavedLayer) {
+  start_job(4);
+  const uint64_t saved_layer = *get_status().saved_layer;
+  cluster.workers.at("w2").has_disk_error = true;
+  cluster.advance_time(15);
+  EXPECT_EQ(get_status().saved_layer, saved_layer);
+  expect_two_copies();
+  cluster.workers.at("w2").has_disk_error = false;
+  cluster.advance_time(10);
+  EXPECT_GT(get_status().saved_layer, saved_layer);
+}
+
+TEST_F(RecoveryTest, LastSurvivorSavesNothing) {
+  start_job(1);
+  const uint64_t saved_layer = *get_status().saved_layer;
+  for (const char* name : {"w1", "w2", "w3"}) cluster.kill_worker(name);
+  cluster.advance_time(30);
+  EXPECT_EQ(get_status().saved_layer, saved_layer);
+  EXPECT_THAT(get_status().message, HasSubstr("not saved until another machine has a copy"));
+}
+
+TEST_F(RecoveryTest, IsolatesTheWorkerThatItsPeersCannotReach) {
+  start_job(4);
+  cluster.workers.at("w3").unreachable_peers = {"w0", "w1", "w2"};
+  cluster.advance_time(2);
+  EXPECT_THAT(get_status().workers, ElementsAre("w0", "w1", "w2"));
+  EXPECT_TRUE(cluster.run_until_state(job_id, JobState::kSucceeded));
+}
+
+TEST_F(RecoveryTest, DrainMovesTheAttemptAndTheFilesWithoutRestart) {
+  start_job(2);
+  set_worker_draining(cluster.state, "w0", true);
+  EXPECT_FALSE(is_drained(cluster.state, cluster.state.workers.at("w0")));
+  ASSERT_TRUE(cluster.run_until([&] { return is_drained(cluster.state, cluster.state.workers.at("w0")); }, 3));
+  cluster.kill_worker("w0");
+  expect_two_copies();
+  ASSERT_TRUE(cluster.run_until_state(job_id, JobState::kSucceeded));
+  EXPECT_EQ(cluster.count_events("attempt_started"), 1);
+}
+
+TEST_F(RecoveryTest, KeptOperatorStaysUntilTheJobIsDeleted) {
+  SimulatedJob job;
+  job.settings.keep_operator = true;
+  start_job(2, job);
+  ASSERT_TRUE(cluster.run_until_state(job_id, JobState::kSucceeded));
+  cluster.replace_leader();
+  cluster.advance_time(5);
+  EXPECT_EQ(find_checkpoint(cluster.state, job_id, 0)->layer, 100);
+  expect_two_copies();
+  delete_job(cluster.state, job_id);
+  cluster.advance_time(1);
+  EXPECT_EQ(cluster.count_files(), 0);
+  EXPECT_EQ(cluster.etcd.size() - cluster.etcd.count(kClusterKey), cluster.workers.size());
+}
+
+TEST_F(RecoveryTest, NewLeaderReportsNoCompleteReplicationWhileCopiesAreMissing) {
+  SimulatedJob job;
+  job.settings.keep_operator = true;
+  start_job(2, job);
+  ASSERT_TRUE(cluster.run_until_state(job_id, JobState::kSucceeded));
+  cluster.kill_worker("w0");
+  cluster.replace_leader();
+  const auto is_replicated = [&] { return build_cluster_status(cluster.state).at("under_replicated_job_count") == 0; };
+  ASSERT_TRUE(cluster.run_until(is_replicated));
+  expect_two_copies();
+}
+
+TEST_F(RecoveryTest, DeletesOrphansOfItsOwnStoreOnly) {
+  const std::string foreign_name = "ffffffff-0000000000000009-result";
+  cluster.workers.at("w0").files = {foreign_name, make_file_name(cluster.state, "0000000000000009", "result")};
+  cluster.advance_time(1);
+  EXPECT_THAT(cluster.workers.at("w0").files, ElementsAre(foreign_name));
+}
+
+TEST_F(RecoveryTest, IgnoresHeartbeatsOfAnotherTerm) {
+  Heartbeat heartbeat;
+  heartbeat.key = {"w9", "1", cluster.state.cluster.leader_term + 1};
+  heartbeat.registration.emplace().identity = {{"w9", "w9:1"}, "w9", "w9", 1, 1, kMemoryBytes};
+  bool needs_update = false;
+  EXPECT_TRUE(apply_heartbeat(cluster.state, heartbeat, needs_update).needs_registration);
+  EXPECT_FALSE(cluster.state.workers.contains("w9"));
+}
+
+TEST(CapacityTest, RefusesOnlyWhatTheWholeClusterCannotHold) {
+  SimulatedCluster cluster(4, 1, kMemoryBytes);
+  const uint64_t max_term_count = 4 * kMemoryBytes / kSimulatedBytesPerTerm;
+  const std::string fitting_id = cluster.submit_job({.term_count = max_term_count / 100 * 98, .thread_seconds = 20});
+  const std::string larger_id = cluster.submit_job({.term_count = max_term_count / 100 * 150, .thread_seconds = 20});
+  ASSERT_TRUE(cluster.run_until_idle());
+  EXPECT_EQ(cluster.get_status(fitting_id).state, JobState::kSucceeded);
+  EXPECT_EQ(cluster.get_status(larger_id).state, JobState::kRefused);
+  EXPECT_EQ(cluster.get_status(larger_id).layer, 13);  // 13 of 20 steps give 97.5% of the memory.
+  EXPECT_EQ(find_checkpoint(cluster.state, larger_id, 0)->layer, 13);
+}
+
+TEST(CapacityTest, PausesInsteadOfRefusingWhileWorkersAreDown) {
+  SimulatedCluster cluster(4, 1, kMemoryBytes);
+  cluster.kill_worker("w2");
+  cluster.kill_worker("w3");
+  cluster.advance_time(5);
+  const std::string job_id = cluster.submit_job({.term_count = 3 * kMemoryBytes / kSimulatedBytesPerTerm});
+  ASSERT_TRUE(cluster.run_until_state(job_id, JobState::kPaused));
+  EXPECT_THAT(cluster.get_status(job_id).message, HasSubstr("w2 is down, w3 is down"));
+  cluster.restart_worker("w2");
+  cluster.restart_worker("w3");
+  EXPECT_TRUE(cluster.run_until_state(job_id, JobState::kSucceeded));
+}
+
+TEST(CapacityTest, OneMachineHasNoSavedLayer) {
+  SimulatedCluster cluster(1, 1, kMemoryBytes);
+  const std::string job_id = cluster.submit_job({.thread_seconds = 30});
+  cluster.advance_time(20);
+  EXPECT_NE(find_checkpoint(cluster.state, job_id, 0), nullptr);
+  EXPECT_FALSE(cluster.get_status(job_id).saved_layer);
+}
+
+}  // namespace
+}  // namespace paulimesh

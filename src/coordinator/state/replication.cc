@@ -1,0 +1,224 @@
+#include "coordinator/state/replication.h"
+
+#include <algorithm>
+#include <functional>
+
+#include "coordinator/state/file_catalog.h"
+#include "coordinator/state/job_lifecycle.h"
+
+namespace paulimesh {
+namespace {
+
+constexpr size_t kMaxJobCountPerUpdate = 500;
+constexpr size_t kMaxBackgroundCopyCount = 128;  // For each target, of finished jobs' files.
+constexpr double kRepairIntervalSeconds = 0.5;
+constexpr double kCopyTimeoutSeconds = 10;
+constexpr double kMinCopyBytesPerSecond = 2e6;
+
+struct JobFiles {
+  std::map<std::string, FileReference> replicated;
+  std::vector<const ActiveAttempt*> attempts;
+};
+
+JobFiles list_job_files(ClusterState& state, const std::string& job_id) {
+  JobFiles files;
+  const auto add_file = [&](const FileReference& file) { files.replicated.try_emplace(file.name, file); };
+  const auto job = state.jobs.find(job_id);
+  if (job == state.jobs.end()) return files;
+  for (const FileReference* blob : list_blobs(job->second.record)) {
+    if (!is_inline(*blob)) add_file(*blob);
+  }
+  if (const auto checkpoints = state.checkpoints.find(job_id); checkpoints != state.checkpoints.end()) {
+    for (const auto& [index, checkpoint] : checkpoints->second) std::ranges::for_each(checkpoint.files, add_file);
+  }
+  const auto active_job = state.active_jobs.find(job_id);
+  if (active_job == state.active_jobs.end()) return files;
+  for (const auto& [index, run] : active_job->second.runs) {
+    if (run.pending_checkpoint) std::ranges::for_each(run.pending_checkpoint->files, add_file);
+    if (run.attempt_id == 0) continue;
+    files.attempts.push_back(&state.attempts.at(run.attempt_id));
+    for (const auto& [step_index, parts] : files.attempts.back()->parts) {
+      for (const auto& [part_index, part] : parts) {
+        if (!part.term_file.name.empty()) add_file(part.term_file);
+        if (!part.state_file.name.empty()) add_file(part.state_file);
+      }
+    }
+  }
+  return files;
+}
+
+bool is_garbage(const ClusterState& state, const JobFiles& files, const std::string& name) {
+  return !files.replicated.contains(name) && !state.pinned_files.contains(name) &&
+         std::ranges::none_of(files.attempts, [&](const ActiveAttempt* attempt) {
+           return name.starts_with(attempt->plan->file_prefix) && !attempt->reported_files.contains(name);
+         });
+}
+
+bool can_store(const ClusterState& state, const WorkerState& worker, uint64_t size_bytes) {
+  return worker.is_up && worker.isolated_until <= state.now && worker.report.disk_error.empty() &&
+         worker.report.disk_free_bytes > size_bytes;
+}
+
+// Returns the first suitable worker after `start_name` in the cyclic order of names. A worker's copies therefore go to
+// one fixed partner, and few pairs of machines hold the only copies of anything.
+WorkerState* find_partner(ClusterState& state, const std::string& start_name,
+                          const std::function<bool(WorkerState&)>& is_suitable) {
+  auto worker = state.workers.upper_bound(start_name);
+  for (size_t count = 0; count < state.workers.size(); ++count, ++worker) {
+    if (worker == state.workers.end()) worker = state.workers.begin();
+    if (is_suitable(worker->second)) return &worker->second;
+  }
+  return nullptr;
+}
+
+void cancel_copy(ClusterState& state, const std::string& name, WorkerState& target) {
+  target.files_to_copy.erase(name);
+  mark_worker_changed(state, target);
+}
+
+bool can_reach_holder(const WorkerState& target, const FileState& file) {
+  return std::ranges::any_of(file.holders, [&](const WorkerState* holder) {
+    return std::ranges::count(target.report.unreachable_peers, holder->get_name()) == 0;
+  });
+}
+
+void order_copies(ClusterState& state, const FileReference& reference, FileState& file, const JobRecord& record) {
+  const FileLocation location = locate_file(state, reference);
+  std::set<std::string_view> machines;  // Those that have a copy, or are getting one.
+  std::set<std::string_view> lasting_machines;
+  const auto add_machine = [&](const WorkerState* worker) {
+    machines.insert(worker->get_identity().machine);
+    if (!worker->record.is_draining) lasting_machines.insert(worker->get_identity().machine);
+  };
+  std::ranges::for_each(file.holders, add_machine);
+  const auto is_suitable = [&](WorkerState& worker) {
+    const std::string& machine = worker.get_identity().machine;
+    const bool is_new_machine = worker.record.is_draining ? machines.size() < 2 && !machines.contains(machine)
+                                                          : !lasting_machines.contains(machine);
+    return is_new_machine && can_store(state, worker, reference.size) && !file.failed_targets.contains(&worker) &&
+           !worker.files_to_delete.contains(reference.name) && can_reach_holder(worker, file);
+  };
+  for (auto order = file.copy_orders.begin(); order != file.copy_orders.end();) {
+    WorkerState& target = *order->first;
+    if (order->second < state.now || !can_store(state, target, 0) || !can_reach_holder(target, file)) {
+      file.failed_targets.insert(&target);
+      cancel_copy(state, reference.name, target);
+      order = file.copy_orders.erase(order);
+      continue;
+    }
+    if (FileLocation& ordered = target.files_to_copy[reference.name]; ordered.holders != location.holders) {
+      ordered = location;
+      mark_worker_changed(state, target);
+    }
+    add_machine(&target);
+    ++order;
+  }
+  while (!file.holders.empty() && lasting_machines.size() < record.settings.copy_count) {
+    const std::string& source_name = file.holders.front()->get_name();
+    WorkerState* target = find_partner(
+        state, source_name, [&](WorkerState& worker) { return !worker.record.is_draining && is_suitable(worker); });
+    if (target == nullptr) target = find_partner(state, source_name, is_suitable);
+    if (target == nullptr && !file.failed_targets.empty()) {
+      file.failed_targets.clear();
+      continue;
+    }
+    if (target == nullptr || (!is_active(record.state) && target->files_to_copy.size() >= kMaxBackgroundCopyCount))
+      break;
+    file.copy_orders[target] =
+        state.now + kCopyTimeoutSeconds + static_cast<double>(reference.size) / kMinCopyBytesPerSecond;
+    target->files_to_copy[reference.name] = location;
+    mark_worker_changed(state, *target);
+    add_machine(target);
+  }
+}
+
+// Returns false if the job has to be looked at again, since a deletion depends on a write that is not durable yet.
+bool reconcile_job_files(ClusterState& state, const std::string& job_id) {
+  state.jobs_with_missing_copies.erase(job_id);
+
+  const auto job = state.jobs.find(job_id);
+  if (job == state.jobs.end() && !state.has_loaded_finished_jobs) return true;
+  const uint64_t write_count = job == state.jobs.end() ? state.deletion_write_count : job->second.write_count;
+  const bool is_durable = write_count <= state.durable_write_count;
+  const JobFiles files = list_job_files(state, job_id);
+  const auto job_files = state.files.try_emplace(job_id).first;
+  for (const auto& [name, reference] : files.replicated) job_files->second.try_emplace(name);
+  for (auto& [name, file] : job_files->second) {
+    if (const auto reference = files.replicated.find(name); reference != files.replicated.end()) {
+      const bool lacks_copies = count_copies(state, name, false) < job->second.record.settings.copy_count;
+      if (lacks_copies) {
+        order_copies(state, reference->second, file, job->second.record);
+        state.jobs_with_missing_copies.insert(job_id);
+        continue;
+      }
+    } else if (is_durable && is_garbage(state, files, name)) {
+      for (WorkerState* holder : file.holders) {
+        if (holder->files_to_delete.insert(name).second) mark_worker_changed(state, *holder);
+      }
+    }
+    for (const auto& [target, deadline] : file.copy_orders) cancel_copy(state, name, *target);
+    file.copy_orders.clear();
+    file.failed_targets.clear();
+  }
+  std::erase_if(job_files->second, [](const auto& entry) { return entry.second.holders.empty(); });
+  if (job_files->second.empty()) state.files.erase(job_files);
+  return is_durable || !state.files.contains(job_id);
+}
+
+// Queues the next jobs whose copies may have timed out or become possible.
+void queue_repairs(ClusterState& state) {
+  if (state.now < state.repaired_at + kRepairIntervalSeconds) return;
+  state.repaired_at = state.now;
+  for (const auto& [job_id, job] : state.active_jobs) {
+    if (state.jobs_with_missing_copies.contains(job_id)) state.jobs_with_changed_files.insert(job_id);
+  }
+  auto job_id = state.jobs_with_missing_copies.upper_bound(state.repair_cursor);
+  for (size_t count = 0; count < kMaxJobCountPerUpdate && job_id != state.jobs_with_missing_copies.end(); ++count) {
+    state.jobs_with_changed_files.insert(state.repair_cursor = *job_id++);
+  }
+  if (job_id == state.jobs_with_missing_copies.end()) state.repair_cursor.clear();
+}
+
+}  // namespace
+
+void reconcile_files(ClusterState& state) {
+  queue_repairs(state);
+  std::set<std::string>& queue = state.jobs_with_changed_files;
+  if (queue.size() > kMaxJobCountPerUpdate) {
+    for (const auto& [job_id, job] : state.active_jobs) {
+      if (!job.runs.empty() && queue.contains(job_id) && reconcile_job_files(state, job_id)) queue.erase(job_id);
+    }
+  }
+  auto job_id = queue.begin();
+  for (size_t count = 0; count < kMaxJobCountPerUpdate && job_id != queue.end(); ++count) {
+    job_id = reconcile_job_files(state, *job_id) ? queue.erase(job_id) : std::next(job_id);
+  }
+  state.has_counted_copies = state.has_loaded_finished_jobs && job_id == queue.end();
+}
+
+std::vector<WorkerAddress> choose_upload_targets(ClusterState& state, const std::string& file_name, uint64_t size_bytes,
+                                                 uint32_t count) {
+  std::vector<WorkerAddress> targets;
+  if (state.workers.empty()) return targets;
+  const auto start = std::next(state.workers.begin(), std::hash<std::string>()(file_name) % state.workers.size());
+  std::set<std::string> machines;
+  for (const bool is_draining : {false, true}) {
+    find_partner(state, start->first, [&](WorkerState& worker) {
+      if (targets.size() < count && worker.record.is_draining == is_draining && can_store(state, worker, size_bytes) &&
+          machines.insert(worker.get_identity().machine).second) {
+        targets.push_back(worker.get_identity().worker);
+      }
+      return targets.size() == count;
+    });
+  }
+  return targets;
+}
+
+bool is_drained(const ClusterState& state, const WorkerState& worker) {
+  if (!worker.attempt_ids.empty() || state.adoption_deadline) return false;
+  const uint32_t copy_count = get_required_copy_count(state, 2);
+  return std::ranges::all_of(worker.file_names,
+                             [&](const std::string& name) { return count_copies(state, name, false) >= copy_count; });
+}
+
+}  // namespace paulimesh

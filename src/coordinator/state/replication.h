@@ -1,0 +1,24 @@
+#pragma once
+
+// Orders the copies and deletions that bring the workers' files in line with the records.
+
+#include <cstdint>
+#include <string>
+#include <vector>
+
+#include "coordinator/state/cluster_state.h"
+
+namespace paulimesh {
+
+// Handles a bounded number of the jobs whose files have changed or lack copies.
+void reconcile_files(ClusterState& state);
+
+// Returns a worker on each of up to `count` machines that can store `size_bytes` more, beginning at one that depends on
+// `file_name`.
+std::vector<WorkerAddress> choose_upload_targets(ClusterState& state, const std::string& file_name, uint64_t size_bytes,
+                                                 uint32_t count);
+
+// Whether a draining worker runs nothing, and all its files have enough copies on other workers.
+bool is_drained(const ClusterState& state, const WorkerState& worker);
+
+}  // namespace paulimesh

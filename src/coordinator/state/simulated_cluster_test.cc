@@ -1,0 +1,340 @@
+#include "coordinator/state/simulated_cluster.h"
+
+#include <algorithm>
+
+#include <fmt/format.h>
+
+#include "coordinator/state/control_loop.h"
+#include "coordinator/state/file_catalog.h"
+#include "coordinator/state/job_lifecycle.h"
+#include "coordinator/state/membership.h"
+#include "engine/work_forecaster.h"
+
+namespace paulimesh {
+namespace {
+
+constexpr double kTickSeconds = 0.1;
+
+double get_completed_work(const SimulatedJob& job, uint64_t step_index) {
+  return job.thread_seconds * step_index * (step_index + 1) / (job.step_count * (job.step_count + 1));
+}
+
+}  // namespace
+
+SimulatedCluster::SimulatedCluster(uint32_t worker_count, uint32_t thread_count, uint64_t memory_bytes,
+                                   ControlOptions options) {
+  state.options = options;
+  state.cluster = {"0123abcd", 1};
+  state.now = state.updated_at = 1000;
+  for (uint32_t index = 0; index < worker_count; ++index)
+    add_worker(fmt::format("w{}", index), thread_count, memory_bytes);
+  advance_time(20);
+}
+
+std::string SimulatedCluster::submit_job(const SimulatedJob& job) {
+  JobRecord record;
+  record.id = fmt::format("{:016x}", jobs_.size());
+  record.user = job.user;
+  record.priority = job.priority;
+  record.settings = job.settings;
+  record.arithmetic_version = 1;
+  const FileReference input_file{make_file_name(state, record.id, "input") + kInlineSuffix};
+  record.input = add_blob(state, {input_file, std::make_shared<std::string>("{}")});
+  jobs_[record.id] = job;
+  return add_job(state, record).record->id;
+}
+
+void SimulatedCluster::add_worker(const std::string& name, uint32_t thread_count, uint64_t memory_bytes) {
+  workers[name].identity = {{name, name + ":1"}, name, name, 1, thread_count, memory_bytes};
+}
+
+void SimulatedCluster::kill_worker(const std::string& name) {
+  SimulatedWorker& worker = workers.at(name);
+  worker.is_alive = worker.has_registered = worker.has_applied_state = false;
+  worker.ended_attempts = {};
+  worker.orders.clear();
+  worker.reports.clear();
+}
+
+void SimulatedCluster::restart_worker(const std::string& name) {
+  workers.at(name).is_alive = true;
+  ++workers.at(name).incarnation;
+}
+
+void SimulatedCluster::replace_leader() {
+  ClusterState next;
+  next.options = state.options;
+  next.cluster = {state.cluster.store_id, state.cluster.leader_term + 1};
+  next.now = state.now;
+  state = std::move(next);
+  for (const auto& [key, value] : etcd) {
+    if (key == kClusterKey) {
+      state.cluster.recent_thread_counts = decode_record<ClusterRecord>(value).recent_thread_counts;
+    } else if (key.starts_with(kWorkerPrefix)) {
+      const auto record = decode_record<WorkerRecord>(value);
+      state.workers[record.identity.worker.name].record = record;
+    } else if (key.starts_with(kCheckpointPrefix)) {
+      const auto record = decode_record<CheckpointRecord>(value);
+      state.checkpoints[record.job_id][record.run_index] = record;
+    }
+  }
+  for (const auto& [key, value] : etcd) {
+    if (key.starts_with(kActiveJobPrefix) || key.starts_with(kFinishedJobPrefix)) {
+      load_job(state, decode_record<JobRecord>(value));
+    }
+  }
+  finish_loading(state);
+  begin_adoption(state);
+}
+
+void SimulatedCluster::advance_time(double seconds) {
+  run_until([] { return false; }, seconds);
+}
+
+bool SimulatedCluster::run_until(const std::function<bool()>& is_done, double seconds) {
+  for (const double end = state.now + seconds; state.now < end && !is_done();) run_tick();
+  return is_done();
+}
+
+bool SimulatedCluster::run_until_state(const std::string& job_id, JobState expected_state, double seconds) {
+  return run_until([&] { return get_status(job_id).state == expected_state; }, seconds);
+}
+
+bool SimulatedCluster::run_until_idle(double seconds) {
+  return run_until([&] { return state.active_jobs.empty(); }, seconds);
+}
+
+JobStatus SimulatedCluster::get_status(const std::string& job_id) const {
+  return build_job_status(state, state.jobs.at(job_id).record);
+}
+
+size_t SimulatedCluster::count_events(const std::string& name) const {
+  return std::ranges::count(events, name, &ControlEvent::name);
+}
+
+size_t SimulatedCluster::count_files() const {
+  size_t count = 0;
+  for (const auto& [name, worker] : workers) count += worker.files.size();
+  return count;
+}
+
+void SimulatedCluster::run_tick() {
+  state.now += kTickSeconds;
+  update_cluster(state);
+  for (auto entry = state.active_jobs.begin(); entry != state.active_jobs.end();) {
+    ActiveJob& job = (entry++)->second;
+    if (!job.runs.empty() || find_new_run(job)) continue;
+    const bool is_refused = job.refused_run_count > 0;
+    finish_job(state, job, is_refused ? JobState::kRefused : JobState::kSucceeded,
+               is_refused ? nlohmann::json(*job.outcomes.at(job.end_run_index)->error) : nlohmann::json());
+  }
+  if (has_quorum) commit_writes();
+  std::ranges::move(std::exchange(state.events, {}), std::back_inserter(events));
+  state.changed_workers.clear();
+  for (auto& [name, worker] : workers) {
+    if (worker.is_alive) exchange_messages(worker);
+  }
+  std::erase_if(runs_, [&](const auto& entry) {
+    return std::ranges::none_of(entry.second.plan.members,
+                                [&](const Member& member) { return find_order(member.worker.name, entry.first); });
+  });
+  for (auto& [attempt_id, run] : runs_) {
+    if (!run.has_ended) advance_run(run);
+  }
+}
+
+void SimulatedCluster::commit_writes() {
+  for (const MetadataWrite& write : std::exchange(state.writes, {})) {
+    etcd.erase(write.key);
+    if (write.value) etcd[write.key] = *write.value;
+  }
+  state.durable_write_count = state.write_count;
+}
+
+void SimulatedCluster::exchange_messages(SimulatedWorker& worker) {
+  Heartbeat heartbeat;
+  heartbeat.key = {worker.identity.worker.name, std::to_string(worker.incarnation), state.cluster.leader_term};
+  heartbeat.sequence_number = ++sequence_number_;
+  if (!worker.has_registered) {
+    heartbeat.registration = {.identity = worker.identity,
+                              .file_names = {worker.files.begin(), worker.files.end()},
+                              .orders = worker.orders,
+                              .has_applied_state = worker.has_applied_state};
+  }
+  for (const std::string& name : worker.files) {
+    if (worker.reported_files.erase(name) == 0) heartbeat.file_changes[name] = true;
+  }
+  for (const std::string& name : std::exchange(worker.reported_files, worker.files))
+    heartbeat.file_changes[name] = false;
+  for (const auto& [attempt_id, report] : worker.reports) heartbeat.report.attempts.push_back(report);
+  for (const ForecastOrder& order : worker.pilots) {
+    const SimulatedJob& job = jobs_.at(order.job_id);
+    heartbeat.report.pilots.push_back({order, job.thread_seconds, job.thread_seconds, job.step_count});
+  }
+  heartbeat.report.disk_free_bytes = UINT64_MAX;
+  heartbeat.report.disk_error = worker.has_disk_error ? "No space left on device" : "";
+  heartbeat.report.unreachable_peers = worker.unreachable_peers;
+  bool needs_update = false;
+  worker.ended_attempts.add_reports(worker.orders, heartbeat.report.attempts);
+  worker.ended_attempts.fill_heartbeat(heartbeat);
+  const HeartbeatReply reply = apply_heartbeat(state, heartbeat, needs_update);
+  worker.has_registered = !reply.needs_registration;
+  if (!worker.has_registered) return;
+  worker.ended_attempts.remove_saved(heartbeat, reply);
+  if (state.adoption_deadline || !worker.receives_orders) return;
+  worker.has_applied_state = true;
+
+  const DesiredState desired = build_desired_state(state, *find_session(state, heartbeat.key), {});
+  worker.orders = desired.attempts;
+  worker.pilots = desired.pilots;
+  std::erase_if(worker.reports, [&](const auto& entry) { return !find_order(heartbeat.key.name, entry.first); });
+  for (const AttemptOrder& order : worker.orders) {
+    worker.reports[order.plan.attempt_id].attempt_id = order.plan.attempt_id;
+    runs_.try_emplace(order.plan.attempt_id, Run{.plan = order.plan, .saved_at = -1});
+  }
+  for (const std::string& name : desired.files_to_delete) worker.files.erase(name);
+  for (const FileLocation& location : desired.files_to_copy) {
+    for (const WorkerAddress& holder : location.holders) {
+      const SimulatedWorker& source = workers.at(holder.name);
+      if (source.is_alive && source.files.contains(location.file.name)) worker.files.insert(location.file.name);
+    }
+  }
+}
+
+const AttemptOrder* SimulatedCluster::find_order(const std::string& worker_name, uint64_t attempt_id) const {
+  const std::vector<AttemptOrder>& orders = workers.at(worker_name).orders;
+  const auto order =
+      std::ranges::find(orders, attempt_id, [](const AttemptOrder& item) { return item.plan.attempt_id; });
+  return order == orders.end() ? nullptr : &*order;
+}
+
+uint64_t SimulatedCluster::get_term_count(const Run& run, uint64_t step_index) const {
+  const SimulatedJob& job = jobs_.at(run.plan.job_id);
+  return job.term_count * std::min(step_index, job.step_count) / job.step_count;
+}
+
+bool SimulatedCluster::exceeds_partition_capacity(const Run& run) const {
+  return get_term_count(run, run.step_index + 1) >
+         jobs_.at(run.plan.job_id).settings.partition_capacity.value_or(UINT64_MAX);
+}
+
+// Returns false while a member lacks its order.
+bool SimulatedCluster::enter_plan(Run& run, const AttemptPlan& plan) {
+  const auto lacks_order = [&](const Member& member) { return !find_order(member.worker.name, plan.attempt_id); };
+  if (std::ranges::any_of(plan.members, lacks_order)) return false;
+  if (plan.checkpoint) run.step_index = run.saved_step_index = plan.checkpoint->step_index;
+  if (run.saved_at < 0) run.saved_at = state.now;
+  for (const Member& member : plan.members) {
+    AttemptReport& report = workers.at(member.worker.name).reports.at(plan.attempt_id);
+    report.epoch = plan.epoch;
+    report.phase = AttemptPhase::kLeft;
+  }
+  run.plan = AttemptPlan(plan);
+  std::erase_if(run.plan.members, [](const Member& member) { return member.share == 0; });
+  report_run(run, AttemptPhase::kRunning);
+  return true;
+}
+
+void SimulatedCluster::report_run(Run& run, AttemptPhase phase) {
+  run.has_ended = has_ended(phase);
+  for (const Member& member : run.plan.members) {
+    if (!find_order(member.worker.name, run.plan.attempt_id)) continue;
+    AttemptReport& report = workers.at(member.worker.name).reports.at(run.plan.attempt_id);
+    report.phase = phase;
+    report.step_index = report.layer = run.step_index;
+    report.step_count = report.layer_count = jobs_.at(run.plan.job_id).step_count;
+    report.term_count = get_term_count(run, run.step_index);
+    report.memory_bytes = run.has_ended ? 0 : member.share * kSimulatedBytesPerTerm * report.term_count;
+    report.required_memory_bytes = member.share * kSimulatedBytesPerTerm * get_term_count(run, run.step_index + 1);
+    report.step_seconds = report.busy_seconds = run.step_seconds;
+    const SimulatedJob& job = jobs_.at(run.plan.job_id);
+    const double completed_work = get_completed_work(job, run.step_index);
+    report.step_work = run.step_seconds > 0 ? completed_work - get_completed_work(job, run.step_index - 1) : 0;
+    report.remaining_work = job.thread_seconds - completed_work;
+    report.statistics.branch_count = completed_work / compute_work({.branch_count = 1}, 0);
+    report.result.emplace().operator_digest = run.has_ended ? "digest" : "";
+    if (phase == AttemptPhase::kCapacityExceeded) {
+      report.capacity_error = {
+          .kind = exceeds_partition_capacity(run) ? CapacityKind::kPartitionCapacity : CapacityKind::kMemory,
+          .message = "",
+          .step_index = run.step_index,
+          .layer = run.step_index};
+    }
+  }
+}
+
+void SimulatedCluster::save_run(Run& run) {
+  run.saved_at = state.now;
+  run.saved_step_index = run.step_index;
+  const uint32_t part_count = run.plan.members.size();
+  for (uint32_t rank = 0; rank < part_count; ++rank) {
+    SimulatedWorker& worker = workers.at(run.plan.members[rank].worker.name);
+    const std::string name = fmt::format("{}{}-{}-{}", run.plan.file_prefix, run.plan.epoch, run.step_index, rank);
+    SavedPart part{
+        run.plan.epoch, run.step_index, run.step_index, get_term_count(run, run.step_index), rank, part_count, {}, {}};
+    if (!worker.has_disk_error) {
+      part.term_file.name = *worker.files.insert(name).first;
+      if (rank == 0) part.state_file.name = *worker.files.insert(name + ".state").first;
+    }
+    worker.reports.at(run.plan.attempt_id).saved_part = part;
+  }
+}
+
+void SimulatedCluster::advance_run(Run& run) {
+  const SimulatedJob& job = jobs_.at(run.plan.job_id);
+  const AttemptOrder* first_order = find_order(run.plan.members.front().worker.name, run.plan.attempt_id);
+  const bool is_new_epoch = first_order != nullptr && (run.saved_at < 0 || first_order->plan.epoch > run.plan.epoch);
+  if (is_new_epoch && !enter_plan(run, first_order->plan)) return;
+  if (run.saved_at < 0) return;  // The members wait for each other's first orders.
+  double speed = 1e9;
+  bool lacks_memory = false;
+  for (const Member& member : run.plan.members) {
+    const SimulatedWorker& worker = workers.at(member.worker.name);
+    const AttemptOrder* order = find_order(member.worker.name, run.plan.attempt_id);
+    if (order == nullptr || (run.plan.members.size() > 1 && !worker.unreachable_peers.empty())) {
+      return report_run(run, AttemptPhase::kInterrupted);
+    }
+    double thread_count = 0;
+    uint64_t used_bytes = 0;
+    for (const AttemptOrder& other : worker.orders) {
+      const AttemptReport& report = worker.reports.at(other.plan.attempt_id);
+      if (has_ended(report.phase)) continue;
+      thread_count += other.thread_count;
+      used_bytes += &other == order ? report.required_memory_bytes : report.memory_bytes;
+    }
+    const bool must_wait = worker.reports.at(run.plan.attempt_id).required_memory_bytes > order->memory_bytes &&
+                           !order->ignore_memory_estimate;
+    const bool is_last_step = run.plan.stop_step_index == run.step_index || order->directive == Directive::kSuspend;
+    if (!must_wait && !is_last_step && (used_bytes > worker.identity.memory_bytes || exceeds_partition_capacity(run))) {
+      return report_run(run, AttemptPhase::kCapacityExceeded);
+    }
+    lacks_memory |= must_wait;
+    speed = std::min(speed,
+                     order->thread_count * std::min(1.0, worker.identity.thread_count / thread_count) / member.share);
+  }
+  first_order = find_order(run.plan.members.front().worker.name, run.plan.attempt_id);
+  if (first_order->directive == Directive::kSuspend || run.plan.stop_step_index == run.step_index) {
+    save_run(run);
+    return report_run(run, AttemptPhase::kStopped);
+  }
+  if (run.step_index == job.step_count) {
+    if (job.settings.keep_operator) save_run(run);
+    return report_run(run, AttemptPhase::kFinished);
+  }
+  if (lacks_memory) return report_run(run, AttemptPhase::kWaitingForMemory);
+  const double step_work = get_completed_work(job, run.step_index + 1) - get_completed_work(job, run.step_index);
+  run.work += speed * kTickSeconds;
+  if (run.work >= step_work) {
+    run.work = std::min(run.work - step_work, step_work);
+    run.step_seconds = step_work / speed;
+    const bool is_settled =
+        first_order->closed_step_index >= run.saved_step_index ||
+        !workers.at(run.plan.members.front().worker.name).reports.at(run.plan.attempt_id).saved_part;
+    ++run.step_index;
+    ++computed_step_count;
+    if (is_settled && state.now > run.saved_at + job.save_interval_seconds) save_run(run);
+  }
+  report_run(run, AttemptPhase::kRunning);
+}
+
+}  // namespace paulimesh

@@ -1,0 +1,148 @@
+#pragma once
+
+#include "engine/kernels/factor_kernel.h"
+
+namespace paulimesh::PAULIMESH_TARGET {
+
+// Ends a scaling span for one block. Free slots are zeros, so they pass through the loops and contribute nothing.
+template <uint32_t kColumnCount>
+class ScalingKernel {
+ public:
+  // `slot_count` and the `factors` of scale_terms come from FactorKernel::visit_blocks.
+  ScalingKernel(const ScalingContext& context, TermId block, uint32_t slot_count, Workspace& workspace)
+      : context_(context),
+        store_(context.table.get_store()),
+        workspace_(workspace),
+        block_(block),
+        stride_(store_.get_stride(block)),
+        slots_(store_.get_columns(block)),
+        occupied_(store_.get_bitmap(block)),
+        slot_count_(slot_count) {}
+
+  void scale_terms(const double* factors) {
+    const uint64_t term_count = store_.count_terms(block_);
+    read_terms();
+    multiply_columns(factors);
+    std::array<TermId, kBlockSize> removed;
+    const size_t removed_count = write_terms(removed.data());
+    context_.table.erase_terms({removed.data(), removed_count});
+    for (uint32_t word = 0; word < diagonal_slots_.size(); ++word) {
+      for (uint64_t bits = diagonal_slots_[word] & store_.get_bitmap(block_)[word]; bits != 0; bits &= bits - 1) {
+        evaluate_term(word * 64 + std::countr_zero(bits));
+      }
+    }
+
+    StepTotals& totals = workspace_.totals;
+    totals.max_skipped_count += term_count * bound_gate_count(context_, store_.get_size_class(block_));
+    totals.swept_count += term_count;
+    totals.erased_count += removed_count;
+    totals.retained_count += term_count - removed_count;
+  }
+
+ private:
+  void read_terms() {
+    const uint32_t slot_count = slot_count_;
+    for (uint32_t slot = 0; slot < slot_count; ++slot) {
+      for (uint32_t column = 0; column < kColumnCount; ++column)
+        columns_[column][slot] = slots_[slot * stride_ + column];
+    }
+  }
+
+  // Multiplies the columns by their factors, tallies the norms, and finds the slots that may have an expectation value.
+  // Sets each term's magnitude bucket, or 0 if the term is to be removed.
+  void multiply_columns(const double* signed_factors) {
+    using Integers = Vector<int64_t>;
+    Words skipped_norms{};
+    Words retained_norms{};
+    Words dropped_norms{};
+    Words dropped_counts{};
+    Words derivative_counts{};
+    const int64_t magnitude_bucket_offset = context_.table.get_magnitude_bucket_offset();
+    for (uint32_t first = 0; first < slot_count_; first += kRealsPerVector) {
+      // The same thread most likely scales the next block.
+      for (size_t word = 0; word < kRealsPerVector * stride_; word += kCacheLineBytes / sizeof(double))
+        prefetch_address(slots_ + (kBlockSize + first) * stride_ + word);
+      ColumnVectors<kColumnCount> stored;
+      for (uint32_t column = 0; column < kColumnCount; ++column)
+        stored.columns[column] = load_value<Reals>(&columns_[column][first]);
+      const auto factors = load_value<Reals>(signed_factors + first);
+      if (const uint64_t diagonal = find_greater(Reals{}, factors); diagonal != 0) [[unlikely]]
+        diagonal_slots_[first / 64] |= diagonal << (first % 64);
+      const auto scaled = stored.multiply_columns(get_absolute(factors));
+      for (uint32_t column = 0; column < kColumnCount; ++column)
+        store_value(&columns_[column][first], scaled.columns[column]);
+
+      const Reals coefficients = scaled.columns[kCoefficientColumn];
+      const Reals magnitudes = scaled.get_magnitudes();
+      const Mask retained = magnitudes > context_.cutoff;
+      const Words norms = scaled.get_norms();
+      skipped_norms += stored.get_norms() - norms;
+      retained_norms += norms & Words(retained);
+      dropped_norms += norms & ~Words(retained);
+      dropped_counts -= Words(~retained & (coefficients != 0));
+      if constexpr (kColumnCount > 1)
+        derivative_counts -= Words(retained & (get_absolute(coefficients) <= context_.cutoff));
+
+      Integers magnitude_buckets = Integers(Words(magnitudes) >> kMagnitudeBucketShift) - magnitude_bucket_offset;
+      magnitude_buckets = magnitude_buckets < 1 ? 1 : magnitude_buckets;
+      magnitude_buckets = magnitude_buckets > 255 ? 255 : magnitude_buckets;
+      store_value(&magnitude_buckets_[first], magnitude_buckets & Integers(retained));
+    }
+    StepTotals& totals = workspace_.totals;
+    totals.skipped_norm += add_elements(skipped_norms);
+    totals.retained_norm += add_elements(retained_norms);
+    totals.dropped_norm += add_elements(dropped_norms);
+    totals.dropped_count += add_elements(dropped_counts);
+    totals.derivative_count += add_elements(derivative_counts);
+  }
+
+  // Stores the columns and magnitude buckets, and returns the number of terms to remove.
+  size_t write_terms(TermId* removed) {
+    uint8_t* magnitude_buckets = store_.get_magnitude_bucket(block_);
+    const uint32_t slot_count = slot_count_;
+    for (uint32_t slot = 0; slot < slot_count; ++slot) {
+      for (uint32_t column = 0; column < kColumnCount; ++column)
+        slots_[slot * stride_ + column] = columns_[column][slot];
+    }
+    for (uint32_t slot = 0; slot < slot_count; ++slot)
+      magnitude_buckets[slot] = static_cast<uint8_t>(magnitude_buckets_[slot]);
+
+    size_t removed_count = 0;
+    for (uint32_t first = 0; first < slot_count; first += 64) {
+      const uint64_t retained = find_bytes_at_least(magnitude_buckets + first, 1);
+      for (uint64_t bits = occupied_[first / 64] & ~retained; bits != 0; bits &= bits - 1) {
+        removed[removed_count++] = block_ + first + std::countr_zero(bits);
+      }
+      // Without a cutoff, free slots count as retained.
+      for (uint64_t bits = retained & ~occupied_[first / 64]; bits != 0; bits &= bits - 1)
+        magnitude_buckets[first + std::countr_zero(bits)] = 0;
+    }
+    return removed_count;
+  }
+
+  void evaluate_term(uint32_t slot) {
+    const Evaluator& evaluator = *context_.evaluator;
+    context_.table.get_format().unpack_modes(store_.get_key(block_ + slot), workspace_.modes);
+    evaluator.get_basis().multiply_modes(workspace_.modes, workspace_.product);
+    for (size_t state = 0; state < evaluator.get_state_count(); ++state) {
+      const double expectation = evaluator.get_expectation(workspace_.product, state) * context_.value_scale;
+      workspace_.sums[state] += convert_to_fixed_point(expectation * columns_[kCoefficientColumn][slot]);
+      if (kColumnCount > 1 && state == context_.adjoint_state)
+        slots_[size_t{slot} * stride_ + kAdjointColumn] = expectation;
+    }
+  }
+
+  const ScalingContext& context_;
+  const TermStore& store_;
+  Workspace& workspace_;
+  const TermId block_;
+  const size_t stride_;
+  double* const slots_;
+  const BlockBitmap occupied_;
+  const uint32_t slot_count_;
+  BlockBitmap diagonal_slots_{};
+  alignas(kCacheLineBytes) std::array<std::array<double, kBlockSize>, kColumnCount> columns_;
+  std::array<uint64_t, kBlockSize> magnitude_buckets_;
+};
+
+}  // namespace paulimesh::PAULIMESH_TARGET

@@ -1,0 +1,34 @@
+#include "engine/rounds/scaling_span_cache.h"
+
+namespace paulimesh {
+namespace {
+
+constexpr uint64_t kMaxCachedBytes = 32 << 20;
+
+}  // namespace
+
+ScalingSpanCache::ScalingSpanCache(const Program& program, const KeyFormat& format, MemoryBudget& budget)
+    : format_(format), algebra_(program.initial_basis->algebra), reservation_(budget) {
+  for (const GrowthStep& step : program.steps) ++use_counts_[step.operations.get()];
+}
+
+const ScalingSpan& ScalingSpanCache::get_scaling_span(const std::vector<Operation>& operations, size_t position,
+                                                      bool is_inverse) {
+  const std::tuple<const void*, size_t, bool> key(&operations, position, is_inverse);
+  if (const auto cached = scaling_spans_.find(key); cached != scaling_spans_.end()) return cached->second;
+
+  std::vector<RoundReference> rounds;
+  for (; position < operations.size() && rounds.size() < kMaxScalingSpanWordCount; ++position) {
+    const size_t index = is_inverse ? operations.size() - 1 - position : position;
+    const Round* round = std::get_if<Round>(&operations[index]);
+    if (round == nullptr) break;
+    rounds.push_back({round, index});
+  }
+  uncached_scaling_span_ = build_scaling_span(rounds, is_inverse, format_, algebra_);
+  const uint64_t cached_bytes = reservation_.get_bytes() + uncached_scaling_span_.get_byte_count();
+  if (use_counts_[&operations] < 2 || cached_bytes > kMaxCachedBytes) return uncached_scaling_span_;
+  reservation_.set_bytes(cached_bytes);
+  return scaling_spans_.emplace(key, std::move(uncached_scaling_span_)).first->second;
+}
+
+}  // namespace paulimesh

@@ -1,0 +1,78 @@
+#pragma once
+
+#include <chrono>
+#include <cstdint>
+#include <memory>
+#include <stdexcept>
+#include <string_view>
+
+#include "http/cluster_config.h"
+#include "http/http_client.h"
+
+namespace boost::asio::ssl {
+class context;
+}
+
+namespace paulimesh {
+
+using HttpTlsContext = std::shared_ptr<boost::asio::ssl::context>;
+
+// Throws InvalidInput if a file cannot be loaded.
+HttpTlsContext make_http_tls_context(const TlsFiles& files);
+
+// The connection failed or was closed.
+class HttpConnectionError : public std::runtime_error {
+ public:
+  HttpConnectionError(const std::string& message, bool timed_out)
+      : std::runtime_error(message), is_timeout(timed_out) {}
+  bool is_timeout;
+};
+
+// The peer's message is malformed or too large; `status` is the one to respond with.
+class HttpMessageError : public HttpConnectionError {
+ public:
+  HttpMessageError(const std::string& message, int http_status)
+      : HttpConnectionError(message, false), status(http_status) {}
+  int status;
+};
+
+// One blocking HTTP/1.1 connection, on either side. Methods throw HttpConnectionError.
+class HttpConnection {
+ public:
+  // `tls` is null for plain text.
+  explicit HttpConnection(const HttpTlsContext& tls);
+  ~HttpConnection();
+  HttpConnection(const HttpConnection&) = delete;
+  HttpConnection& operator=(const HttpConnection&) = delete;
+
+  // The longest silence that the following calls accept.
+  void set_timeout(std::chrono::milliseconds timeout);
+  // Makes the present and all later calls fail. May be called from any thread.
+  void abort_connection();
+  [[nodiscard]] bool is_reusable() const;
+
+  void connect_to_server(const Endpoint& endpoint);
+  void write_request(const HttpRequest& request, const Endpoint& endpoint);
+  // If `sink` is set, it receives the body of a response with status 200.
+  HttpResponse read_response(const BodySink& sink);
+
+  // Takes ownership of the accepted socket `descriptor`.
+  void adopt_socket(int descriptor);
+  void perform_server_handshake();
+  [[nodiscard]] bool has_verified_peer() const;
+  // The timeout applies to the whole header, so that a slow client cannot hold the connection.
+  HttpRequest read_request_header();
+  std::string read_request_body(uint64_t max_byte_count);
+  void write_response(const HttpResponse& response);
+  // A chunked response. A client detects one that lacks its last, empty chunk.
+  void write_chunked_header(const HttpResponse& response);
+  void write_chunk(std::string_view data);
+  // Reads and discards input for a moment, so that closing the socket does not reset it before a response arrives.
+  void discard_input();
+
+ private:
+  class Implementation;
+  std::unique_ptr<Implementation> implementation_;
+};
+
+}  // namespace paulimesh

@@ -1,0 +1,2 @@
+find_package(spdlog REQUIRED)
+add_component(logging LIBRARIES nlohmann_json::nlohmann_json spdlog::spdlog)

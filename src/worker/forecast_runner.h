@@ -1,0 +1,42 @@
+#pragma once
+
+#include <atomic>
+#include <map>
+#include <mutex>
+#include <optional>
+#include <vector>
+
+#include <boost/asio/thread_pool.hpp>
+
+#include "protocol/messages.h"
+#include "worker/job_cache.h"
+
+namespace paulimesh {
+
+// Runs the first steps of queued jobs to forecast their work, and discards the operators. Thread-safe.
+class ForecastRunner {
+ public:
+  ForecastRunner(WorkerContext& context, JobCache& jobs);
+  ~ForecastRunner();
+  ForecastRunner(const ForecastRunner&) = delete;
+  ForecastRunner& operator=(const ForecastRunner&) = delete;
+
+  // Starts the new orders, and forgets those that are not listed.
+  void set_orders(const std::vector<ForecastOrder>& orders);
+  [[nodiscard]] std::vector<ForecastReport> list_reports() const;
+
+ private:
+  void run_pilot(const ForecastOrder& order);
+  // Throws what JobCache::load_job and compile_program throw.
+  ForecastReport forecast_job(const ForecastOrder& order);
+
+  WorkerContext& context_;
+  JobCache& jobs_;
+  MemoryBudget budget_;
+  std::atomic<bool> is_stopping_ = false;
+  mutable std::mutex mutex_;
+  std::map<ForecastOrder, std::optional<ForecastReport>> reports_;
+  std::optional<boost::asio::thread_pool> pool_;  // From the first order on.
+};
+
+}  // namespace paulimesh
