@@ -13,6 +13,7 @@ Program compile_program(const Job& job, const RunSelection& selection) {
   program.truncation = job.truncations.at(selection.truncation);
   program.parameter_count = static_cast<uint32_t>(job.parameter_names.size());
   program.gradient = job.gradient;
+  program.arithmetic_version = job.arithmetic_version;
 
   std::vector<BlockString> strings;
   std::vector<double> coefficients;

@@ -8,11 +8,9 @@
 
 #include "circuit/model/job.h"
 #include "pauli/basis.h"
+#include "pauli/symmetry_group.h"
 
 namespace paulimesh {
-
-// Changes whenever the bits of a result can change: gate order, sweep positions or the engine's arithmetic.
-inline constexpr uint32_t kArithmeticVersion = 1;
 
 inline constexpr size_t kMaxRoundGateCount = 512;
 
@@ -30,6 +28,9 @@ struct Round {
   std::vector<CompiledGate> gates;
   // If set, a string that exceeds a weight limit in this basis is not created.
   std::shared_ptr<const Basis> weight_basis;
+  // The next operation is a round of the same round group. The product of a group's rounds commutes with every element
+  // of Program::symmetry, and each element permutes the group's gates up to the signs of generators and angles.
+  bool continues_group = false;
   bool operator==(const Round&) const = default;
 };
 
@@ -91,6 +92,12 @@ struct CompiledTerm {
   double coefficient = 0;
 };
 
+// How a round decides which pairs of strings it rotates; see docs/truncation.md.
+enum class PairSelection : uint8_t {
+  kPerGate,        // From the coefficients before each gate.
+  kPerRoundGroup,  // From the coefficients before each round group.
+};
+
 // One propagation: one observable, one truncation and one parameter point. All bases have the same algebra.
 struct Program {
   std::shared_ptr<const Basis> initial_basis;
@@ -101,6 +108,9 @@ struct Program {
   Truncation truncation;
   uint32_t parameter_count = 0;
   bool gradient = false;
+  uint32_t arithmetic_version = kArithmeticVersion;
+  PairSelection pair_selection = PairSelection::kPerGate;
+  SymmetryGroup symmetry;  // Empty for PairSelection::kPerGate. `observable` lists all terms of each orbit.
 };
 
 }  // namespace paulimesh

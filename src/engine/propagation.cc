@@ -42,7 +42,7 @@ class Propagation::Implementation {
   void update_progress() {
     progress.step_index = run.step_index;
     progress.layer = get_scheduled_step(*program, run.step_index).first_layer;
-    progress.term_count = run.balance.term_count;
+    progress.term_count = progress.stored_term_count = run.balance.term_count;
     if (terms.workers.get_size() == 1) progress.worker_term_counts = {progress.term_count};
     progress.worker_busy_seconds.resize(progress.worker_term_counts.size());
     run.identity_coefficient = terms.identity_coefficient;

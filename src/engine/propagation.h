@@ -55,7 +55,8 @@ struct Progress {
   uint64_t step_count = 0;
   uint64_t layer = 0;
   uint64_t layer_count = 0;
-  uint64_t term_count = 0;
+  uint64_t term_count = 0;         // Of the full operator.
+  uint64_t stored_term_count = 0;  // One for each symmetry orbit; memory and work follow this count.
   // Of the last step, and the forecast for the later ones, as in work_forecaster.h. 0 until this object has run a step.
   double step_work = 0;
   double remaining_work = 0;

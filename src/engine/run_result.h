@@ -29,6 +29,8 @@ struct RunResult {
 
 struct RunStatistics {
   uint64_t peak_term_count = 0;
+  uint64_t peak_stored_term_count = 0;  // One for each symmetry orbit.
+  uint32_t symmetry_group_order = 1;
   uint64_t peak_memory_bytes = 0;
   uint64_t branch_count = 0;  // Terms that passed the branch test, summed over gates.
   uint64_t remote_branch_count = 0;
@@ -57,9 +59,10 @@ struct CapacityError {
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(StepRecord, term_count, retained_norm_squared, truncated_norm_squared, truncated_l1,
                                    damped_norm_squared, layer)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(RunResult, values, gradients, steps, operator_digest)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(RunStatistics, peak_term_count, peak_memory_bytes, branch_count, remote_branch_count,
-                                   wire_bytes, exchange_count, rebalanced_term_count, swept_term_count,
-                                   derivative_term_count, max_worker_imbalance)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(RunStatistics, peak_term_count, peak_stored_term_count,
+                                                symmetry_group_order, peak_memory_bytes, branch_count,
+                                                remote_branch_count, wire_bytes, exchange_count, rebalanced_term_count,
+                                                swept_term_count, derivative_term_count, max_worker_imbalance)
 NLOHMANN_JSON_SERIALIZE_ENUM(CapacityKind, {{CapacityKind::kPartitionCapacity, "partition_capacity"},
                                             {CapacityKind::kIndexCeiling, "index_ceiling"},
                                             {CapacityKind::kMemory, "memory"}})

@@ -206,7 +206,7 @@ void StepRunner::record_statistics(const StepTotals& totals) {
   statistics.exchange_count += terms_.workers.take_exchange_count();
   statistics.swept_term_count += totals.swept_count;
   if (totals.swept_count < statistics.peak_term_count || totals.retained_count == 0) return;
-  statistics.peak_term_count = totals.swept_count;
+  statistics.peak_term_count = statistics.peak_stored_term_count = totals.swept_count;
   statistics.derivative_term_count = totals.derivative_count;
   const std::vector<uint64_t>& counts = progress_.worker_term_counts;
   statistics.max_worker_imbalance =

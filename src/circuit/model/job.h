@@ -100,6 +100,11 @@ struct CheckpointSettings {
   bool keep_operator = false;                     // Retain the final operator for export and extension.
 };
 
+// Changes whenever the bits of a result can change: gate order, sweep positions or the engine's arithmetic.
+inline constexpr uint32_t kArithmeticVersion = 1;
+// Stored jobs of this and later versions finish with the arithmetic with which they started.
+inline constexpr uint32_t kMinArithmeticVersion = 1;
+
 // A validated job file.
 struct Job {
   std::string name;
@@ -113,6 +118,8 @@ struct Job {
   std::vector<std::string> parameter_names;
   std::vector<std::vector<double>> parameter_points;  // [point][parameter]; one empty point without parameters.
   bool gradient = false;                              // Only for unitary circuits.
+  bool use_symmetry = true;
+  uint32_t arithmetic_version = kArithmeticVersion;  // No field of the file: a cluster sets it from the job's record.
   int32_t priority = 0;
   Resources resources;
   CheckpointSettings checkpoint;
