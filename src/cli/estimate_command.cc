@@ -29,7 +29,8 @@ uint64_t round_count(double count) { return count < 0x1p63 ? std::llround(count)
 
 Json build_cost_object(const JobCost& cost, uint64_t process_bytes) {
   return {{"cutoff", cost.cutoff},
-          {"peak_term_count", round_count(cost.term_count)},
+          {"peak_term_count", round_count(cost.term_count * cost.orbit_size)},
+          {"peak_stored_term_count", round_count(cost.term_count)},
           {"peak_memory_bytes", round_count(cost.memory_bytes) + process_bytes},
           {"seconds", cost.seconds}};
 }
@@ -48,10 +49,10 @@ std::string describe_estimate(const Estimate& estimate, double extrapolation_fac
 }
 
 std::string format_estimate(const Json& document) {
-  Table table = {{"", "cutoff", "peak terms", "memory", "seconds"}};
+  Table table = {{"", "cutoff", "peak terms", "stored terms", "memory", "seconds"}};
   const auto add_row = [&](const char* label, const Json& cost) {
     table.push_back({label, fmt::format("{:.2e}", cost["cutoff"].get<double>()), cost["peak_term_count"].dump(),
-                     format_byte_size(cost["peak_memory_bytes"]),
+                     cost["peak_stored_term_count"].dump(), format_byte_size(cost["peak_memory_bytes"]),
                      fmt::format("{:.2f}", cost["seconds"].get<double>())});
   };
   for (const Json& pilot : document["pilots"]) add_row("pilot", pilot);

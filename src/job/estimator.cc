@@ -112,7 +112,7 @@ class PilotRunner {
   }
 
   [[nodiscard]] JobCost predict_size(double cutoff) const {
-    return extrapolate_size(pilots_, cutoff, std::pow(4.0, job_.qubit_count));
+    return extrapolate_size(pilots_, cutoff, std::pow(4.0, job_.qubit_count) / pilots_.back().orbit_size);
   }
 
   [[nodiscard]] double predict_seconds(const JobCost& size, uint32_t thread_count) const {
@@ -177,7 +177,11 @@ class PilotRunner {
     for (const std::optional<RunOutcome>& run : outcome.runs) {
       if (run->error) return false;
       const RunStatistics& statistics = run->statistics;
-      cost.term_count = std::max(cost.term_count, static_cast<double>(statistics.peak_term_count));
+      if (const auto term_count = static_cast<double>(statistics.peak_stored_term_count);
+          term_count > cost.term_count) {
+        cost.term_count = term_count;
+        cost.orbit_size = static_cast<double>(statistics.peak_term_count) / term_count;
+      }
       cost.memory_bytes = std::max(cost.memory_bytes, static_cast<double>(statistics.peak_memory_bytes));
       cost.work += static_cast<double>(statistics.branch_count) +
                    kSweptTermWork * static_cast<double>(statistics.swept_term_count);

@@ -51,7 +51,8 @@ JobCost extrapolate_size(std::span<const JobCost> pilots, double cutoff, double 
   }
   JobCost cost = {.cutoff = cutoff,
                   .term_count = last.term_count * std::pow(cutoff_ratio, term_exponent),
-                  .work = last.work * std::pow(cutoff_ratio, fit_exponent(pilots, &JobCost::work))};
+                  .work = last.work * std::pow(cutoff_ratio, fit_exponent(pilots, &JobCost::work)),
+                  .orbit_size = last.orbit_size};
   cost.memory_bytes =
       last.memory_bytes * (compute_relative_memory(cost.term_count) / compute_relative_memory(last.term_count));
   return cost;

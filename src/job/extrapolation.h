@@ -7,11 +7,12 @@ namespace paulimesh {
 // The cost of a job at one cutoff, measured or predicted. Terms and memory are those of its largest point.
 struct JobCost {
   double cutoff = 0;
-  double term_count = 0;
+  double term_count = 0;  // Stored terms, one for each symmetry orbit.
   double memory_bytes = 0;
   double work = 0;  // In branches; a swept term counts as a fraction of one.
   double seconds = 0;
-  double speedup = 1;  // Of its threads over one thread.
+  double speedup = 1;     // Of its threads over one thread.
+  double orbit_size = 1;  // Terms of the full operator for each stored term.
 };
 
 // In both functions `pilots` is not empty and is sorted by descending, positive cutoff.

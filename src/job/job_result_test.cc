@@ -77,6 +77,7 @@ TEST(JobResultTest, StatisticsSumCountsAndTakeTheImbalanceOfTheLargestRun) {
   small_run.statistics = {.peak_term_count = 10, .branch_count = 7, .max_worker_imbalance = 3};
   const Json statistics = build_document(make_job({0.1, 0.01}), {large_run, small_run})["statistics"];
   EXPECT_EQ(statistics["peak_term_count"], 100);
+  EXPECT_EQ(statistics["peak_stored_term_count"], 100);
   EXPECT_EQ(statistics["branch_count"], 12);
   EXPECT_EQ(statistics["max_worker_imbalance"], 1.5);
 }

@@ -68,15 +68,15 @@ void LocalRunner::execute_run(size_t index, bool is_alone) {
 uint32_t LocalRunner::record_progress(size_t index, const Progress& progress) {
   const std::scoped_lock lock(mutex_);
   run_layer_count_ = std::max(run_layer_count_, progress.layer_count);
-  active_runs_[index] = {progress.layer, progress.term_count};
+  active_runs_[index] = {progress.layer, progress.term_count, progress.stored_term_count};
   report_progress();
 
   // Each run has one thread. The other threads are divided in proportion to the term counts.
   const size_t queued_run_count = selections_.size() - next_run_;
   const size_t run_count = std::clamp(concurrency_limit_, active_runs_.size(), active_runs_.size() + queued_run_count);
   uint64_t total_term_count = 0;
-  for (const auto& [run_index, run] : active_runs_) total_term_count += run.term_count + 1;
-  return 1 + (options_.thread_count - run_count) * (progress.term_count + 1) / total_term_count;
+  for (const auto& [run_index, run] : active_runs_) total_term_count += run.stored_term_count + 1;
+  return 1 + (options_.thread_count - run_count) * (progress.stored_term_count + 1) / total_term_count;
 }
 
 void LocalRunner::finish_run(size_t index, std::optional<RunOutcome> outcome) {

@@ -46,6 +46,7 @@ class LocalRunner {
   struct ActiveRun {
     uint64_t layer = 0;
     uint64_t term_count = 0;
+    uint64_t stored_term_count = 0;
   };
 
   void execute_side_by_side();

@@ -113,7 +113,7 @@ Job read_job(std::string_view text, std::string_view source_name, QasmFile* qasm
   const JsonDocument document(text, source_name);
   const JsonField& root = document.get_root();
   root.check_object({"name", "qubits", "circuit", "model", "observable", "observables", "initial_states", "truncation",
-                     "parameters", "gradient", "priority", "resources", "checkpoint"});
+                     "parameters", "gradient", "symmetry", "priority", "resources", "checkpoint"});
   Job job;
   if (const auto name = root.find_member("name")) job.name = name->get_name();
   ParameterTable parameters(root, job);
@@ -129,10 +129,12 @@ Job read_job(std::string_view text, std::string_view source_name, QasmFile* qasm
   parameters.check_all_used(root);
   job.observables = read_observables(root, job.qubit_count, model);
   read_truncation(root.get_member("truncation"), job);
+  job.computes_corrections = job.truncations.size() > 1;
   if (const auto gradient = root.find_member("gradient")) {
     job.gradient = gradient->get_boolean();
     if (job.gradient) check_circuit_is_unitary(*gradient, job.circuit);
   }
+  if (const auto symmetry = root.find_member("symmetry")) job.use_symmetry = symmetry->get_boolean();
   if (const auto priority = root.find_member("priority")) {
     job.priority = priority->get_integer<int32_t>(-kMaxPriority, kMaxPriority);
   }

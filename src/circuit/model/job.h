@@ -70,6 +70,11 @@ struct ObservableTerm {
 struct Observable {
   std::string name;  // Empty for a job with the single field `observable`.
   std::vector<ObservableTerm> terms;
+  // Multiplies the job's cutoffs. For a mean over the lattice it is 1 / site count, so that a cutoff acts on each
+  // site's terms as it does without the mean.
+  double cutoff_scale = 1;
+  double max_magnitude = 0;  // Of the coefficients other than the identity's.
+  double l1_norm = 0;        // Of the same coefficients.
 };
 
 struct WeightLimits {
@@ -84,6 +89,14 @@ struct Truncation {
   double cutoff = 0;
   double branch_cutoff = 0;
   WeightLimits limits;
+};
+
+// The field `accuracy`. The limits apply to each point.
+struct AccuracyTarget {
+  double tolerance = 0;
+  std::optional<uint64_t> max_term_count;  // Stored terms.
+  std::optional<double> max_work;          // Stored terms, summed over all growth steps of all cutoffs.
+  bool estimates_trotter_error = false;
 };
 
 struct Resources {
@@ -115,10 +128,12 @@ struct Job {
   std::vector<std::string> initial_states;  // Character k is qubit k, one of "01+-rl".
   std::vector<Truncation> truncations;      // One for each cutoff.
   std::optional<double> convergence_tolerance;
+  std::optional<AccuracyTarget> accuracy;  // If set, `truncations` has one entry, with the coarsest cutoff.
   std::vector<std::string> parameter_names;
   std::vector<std::vector<double>> parameter_points;  // [point][parameter]; one empty point without parameters.
   bool gradient = false;                              // Only for unitary circuits.
   bool use_symmetry = true;
+  bool computes_corrections = false;                 // Set for a job whose result has error bars.
   uint32_t arithmetic_version = kArithmeticVersion;  // No field of the file: a cluster sets it from the job's record.
   int32_t priority = 0;
   Resources resources;
