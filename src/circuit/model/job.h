@@ -66,6 +66,13 @@ struct ObservableTerm {
   double coefficient = 0;
 };
 
+// What error estimates and results need of an observable after its terms are released.
+struct ObservableSummary {
+  double identity_coefficient = 0;
+  double l1_norm = 0;                    // Of the other coefficients.
+  std::vector<double> initial_values{};  // [state], at time 0; only for a job with a model.
+};
+
 // Strings are distinct; one may be the identity.
 struct Observable {
   std::string name;  // Empty for a job with the single field `observable`.
@@ -73,8 +80,7 @@ struct Observable {
   // Multiplies the job's cutoffs. For a mean over the lattice it is 1 / site count, so that a cutoff acts on each
   // site's terms as it does without the mean.
   double cutoff_scale = 1;
-  double max_magnitude = 0;  // Of the coefficients other than the identity's.
-  double l1_norm = 0;        // Of the same coefficients.
+  ObservableSummary summary{};
 };
 
 struct WeightLimits {
@@ -94,9 +100,9 @@ struct Truncation {
 // The field `accuracy`. The limits apply to each point.
 struct AccuracyTarget {
   double tolerance = 0;
-  std::optional<uint64_t> max_term_count;  // Stored terms.
-  std::optional<double> max_work;          // Stored terms, summed over all growth steps of all cutoffs.
-  bool estimates_trotter_error = false;
+  uint64_t max_term_count = 20'000'000;  // Stored terms.
+  std::optional<double> max_work;        // Stored terms, summed over all growth steps of all cutoffs.
+  bool estimates_trotter_error = false;  // Adds a run with half the time step for each point.
 };
 
 struct Resources {
@@ -124,11 +130,13 @@ struct Job {
   uint32_t qubit_count = 0;
   Circuit circuit;
   std::optional<double> time_step;  // The duration of one repetition, for a job with a model.
+  uint32_t trotter_order = 1;
+  std::string model_text;  // The field `model` as JSON, or empty.
   std::vector<Observable> observables;
   std::vector<std::string> initial_states;  // Character k is qubit k, one of "01+-rl".
   std::vector<Truncation> truncations;      // One for each cutoff.
   std::optional<double> convergence_tolerance;
-  std::optional<AccuracyTarget> accuracy;  // If set, `truncations` has one entry, with the coarsest cutoff.
+  std::optional<AccuracyTarget> accuracy;  // If set, `truncations` has one entry, with cutoffs of 1.
   std::vector<std::string> parameter_names;
   std::vector<std::vector<double>> parameter_points;  // [point][parameter]; one empty point without parameters.
   bool gradient = false;                              // Only for unitary circuits.
