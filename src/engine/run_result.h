@@ -19,11 +19,32 @@ struct StepRecord {
   bool operator==(const StepRecord&) const = default;
 };
 
+// Best values and their error bars.
+struct ErrorEstimates {
+  std::vector<std::vector<double>> estimates;        // [state][repetition]
+  std::vector<std::vector<double>> errors;           // [state][repetition]
+  std::vector<std::vector<double>> gradient_errors;  // [state][parameter]; empty without a gradient.
+  bool operator==(const ErrorEstimates&) const = default;
+};
+
+// What a run with a tolerance adds to the result of the cutoff that it reports. That result is replaced whenever this
+// changes, and is constant otherwise.
+struct Refinement {
+  double cutoff = 0;  // In the job's units; 0 for a run without a tolerance.
+  ErrorEstimates error_estimates;
+  std::string stop_reason;  // Empty until the run has finished.
+  bool operator==(const Refinement&) const = default;
+};
+
 struct RunResult {
   std::vector<std::vector<double>> values;     // [state][repetition]
   std::vector<std::vector<double>> gradients;  // [state][parameter]; empty without a gradient.
   std::vector<StepRecord> steps;               // [repetition]
   std::string operator_digest;
+  // [state][repetition]. values + corrections estimates the exact value; see docs/accuracy-correction.md. Empty
+  // without Program::computes_corrections, and where no reference state applies.
+  std::vector<std::vector<double>> corrections{};
+  Refinement refinement{};
   bool operator==(const RunResult&) const = default;
 };
 
@@ -58,7 +79,10 @@ struct CapacityError {
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(StepRecord, term_count, retained_norm_squared, truncated_norm_squared, truncated_l1,
                                    damped_norm_squared, layer)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(RunResult, values, gradients, steps, operator_digest)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ErrorEstimates, estimates, errors, gradient_errors)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Refinement, cutoff, error_estimates, stop_reason)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(RunResult, values, gradients, steps, operator_digest, corrections,
+                                                refinement)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(RunStatistics, peak_term_count, peak_stored_term_count,
                                                 symmetry_group_order, peak_memory_bytes, branch_count,
                                                 remote_branch_count, wire_bytes, exchange_count, rebalanced_term_count,
