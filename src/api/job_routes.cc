@@ -106,7 +106,8 @@ HttpResponse handle_export(RouteContext& context) {
   const uint32_t run_index = context.arguments.find_integer("point", 0, UINT32_MAX).value_or(0);
   const std::optional<uint64_t> largest_count = context.arguments.find_integer("largest", 1, kMaxLargestCount);
   const KeptOperator kept = find_kept_operator(context.leader, context.principal, context.id, run_index);
-  const Job job = parse_job(kept.job_text, context.id);
+  Job job = parse_job(kept.job_text, context.id);
+  job.arithmetic_version = kept.arithmetic_version;
   const auto program = std::make_shared<const Program>(compile_program(job, list_runs(job).at(run_index)));
   OperatorWriter writer([&](std::string_view text) { context.exchange.write_chunk(text); }, job.qubit_count,
                         largest_count);

@@ -165,11 +165,13 @@ std::string Propagation::compute_digest() { return compute_operator_digest(imple
 void Propagation::set_thread_count(uint32_t thread_count) {
   implementation_->steps.request_thread_count(std::max(thread_count, 1U));
 }
-std::string Propagation::save_state() const { return encode_run_state(implementation_->run); }
+std::string Propagation::save_state() const {
+  return encode_run_state(implementation_->run, implementation_->program->arithmetic_version);
+}
 
 void Propagation::restore_state(std::string_view state) {
   Implementation& self = *implementation_;
-  self.run = decode_run_state(state);
+  self.run = decode_run_state(state, self.program->arithmetic_version);
   if (self.run.step_index > self.progress.step_count ||
       self.run.result.values.size() != self.program->initial_states.size()) {
     throw std::runtime_error(fmt::format("the checkpoint of step {} does not belong to this job", self.run.step_index));

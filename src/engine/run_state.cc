@@ -99,18 +99,18 @@ StepRecord NormBalance::make_record(uint64_t layer, double scale) const {
           truncated_l1 / scale, convert_to_double(damped_norm) / scale / scale,   layer};
 }
 
-std::string encode_run_state(const RunState& state) {
+std::string encode_run_state(const RunState& state, uint32_t arithmetic_version) {
   nlohmann::json document = state;
   document["format_version"] = kFormatVersion;
-  document["arithmetic_version"] = kArithmeticVersion;
+  document["arithmetic_version"] = arithmetic_version;
   return document.dump();
 }
 
-RunState decode_run_state(std::string_view text) {
+RunState decode_run_state(std::string_view text, uint32_t arithmetic_version) {
   try {
     const nlohmann::json document = nlohmann::json::parse(text);
     for (const auto& [field, expected] :
-         {std::pair("format_version", kFormatVersion), {"arithmetic_version", kArithmeticVersion}}) {
+         {std::pair("format_version", kFormatVersion), {"arithmetic_version", arithmetic_version}}) {
       if (document.at(field) != expected) {
         throw std::runtime_error(
             fmt::format("the checkpoint has {} {}; expected {}", field, document.at(field).dump(), expected));

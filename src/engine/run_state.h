@@ -35,9 +35,9 @@ struct RunState {
   RunStatistics statistics;
 };
 
-std::string encode_run_state(const RunState& state);
+std::string encode_run_state(const RunState& state, uint32_t arithmetic_version);
 // Throws std::runtime_error for another format or arithmetic version.
-RunState decode_run_state(std::string_view text);
+RunState decode_run_state(std::string_view text, uint32_t arithmetic_version);
 
 // The powers of two that keep a program's fixed-point sums in range.
 struct ProgramScales {

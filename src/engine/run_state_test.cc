@@ -46,10 +46,10 @@ TEST_F(NormBalanceTest, RejectsAMissingBranch) {
 }
 
 TEST(RunStateTest, RejectsAnotherArithmeticVersion) {
-  nlohmann::json document = nlohmann::json::parse(encode_run_state({}));
-  EXPECT_NO_THROW(decode_run_state(document.dump()));
-  document["arithmetic_version"] = kArithmeticVersion + 1;
-  EXPECT_THROW(decode_run_state(document.dump()), std::runtime_error);
+  EXPECT_NO_THROW(decode_run_state(encode_run_state({}, 1), 1));
+  EXPECT_NO_THROW(decode_run_state(encode_run_state({}, 2), 2));
+  EXPECT_THROW(decode_run_state(encode_run_state({}, 1), 2), std::runtime_error);
+  EXPECT_THROW(decode_run_state(encode_run_state({}, 2), 1), std::runtime_error);
 }
 
 }  // namespace

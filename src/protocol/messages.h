@@ -3,9 +3,12 @@
 // The control protocol is declarative: a worker reports its state, and the leader answers with the desired state.
 // Both are complete, so a lost or repeated message changes nothing. See docs/scheduling.md.
 
+#include <algorithm>
+#include <compare>
 #include <cstdint>
 #include <optional>
 #include <string>
+#include <tuple>
 #include <vector>
 
 #include "engine/run_result.h"
@@ -55,6 +58,7 @@ struct AttemptPlan {
   // After a refusal: advance to this step, set the result's operator_digest, save, and end in kStopped.
   std::optional<uint64_t> stop_step_index;
   std::optional<CapacityError> refusal;  // The reason for `stop_step_index`, for a new leader.
+  uint32_t arithmetic_version = 1;       // The job's. A leader of 0.2.0 omits it.
 };
 
 enum class Directive : uint8_t {
@@ -81,7 +85,12 @@ struct AttemptOrder {
 struct ForecastOrder {
   std::string job_id;
   uint64_t job_revision = 0;
-  auto operator<=>(const ForecastOrder&) const = default;
+  uint32_t arithmetic_version = 1;  // Follows from the other fields, so comparisons ignore it.
+
+  auto operator<=>(const ForecastOrder& other) const {
+    return std::tie(job_id, job_revision) <=> std::tie(other.job_id, other.job_revision);
+  }
+  bool operator==(const ForecastOrder& other) const { return std::is_eq(*this <=> other); }
 };
 
 // Work is in the unit of engine/work_forecaster.h. All figures are 0 if the pilot failed.
@@ -161,14 +170,20 @@ struct AttemptReport {
 // Constant while the worker process runs.
 struct WorkerIdentity {
   WorkerAddress worker;
-  std::string machine;  // Copies on workers with equal values count as one.
-  std::string disk_id;  // Random, and stored in the data directory.
-  uint32_t arithmetic_version = 0;
+  std::string machine;              // Copies on workers with equal values count as one.
+  std::string disk_id;              // Random, and stored in the data directory.
+  uint32_t arithmetic_version = 0;  // The lowest that it runs, and the only one that a leader of 0.2.0 gives it.
   uint32_t thread_count = 1;
   uint64_t memory_bytes = 0;  // Available to attempts.
   // Of the sources that define the messages between members. All members of an attempt have the same.
   std::string source_digest{};
+  uint32_t max_arithmetic_version = 0;  // A worker of 0.2.0 omits it.
 };
+
+[[nodiscard]] inline bool supports_arithmetic_version(const WorkerIdentity& identity, uint32_t version) {
+  return version >= identity.arithmetic_version &&
+         version <= std::max(identity.arithmetic_version, identity.max_arithmetic_version);
+}
 
 struct WorkerReport {
   std::vector<AttemptReport> attempts;  // Ended attempts too, until the desired state omits them.

@@ -117,7 +117,7 @@ void Attempt::run_thread(const std::vector<std::shared_ptr<const MemoryBudget>>&
 AttemptPhase Attempt::run_propagation() {
   const auto order = state_.get_order();
   const AttemptPlan& plan = order->plan;
-  const auto parsed = jobs_.load_job(plan.job_id, plan.job_revision);
+  const auto parsed = jobs_.load_job(plan.job_id, plan.job_revision, plan.arithmetic_version);
   const auto program = std::make_shared<const Program>(compile_program(parsed->job, parsed->runs.at(plan.run_index)));
   const MemoryReservation program_reservation(*budget_, estimate_program_bytes(*program));
   state_.check_cancellation();

@@ -59,11 +59,12 @@ uint64_t estimate_operation_bytes(const Operation& operation) {
 
 }  // namespace
 
-std::shared_ptr<const ParsedJob> JobCache::load_job(const std::string& job_id, uint64_t job_revision) {
+std::shared_ptr<const ParsedJob> JobCache::load_job(const std::string& job_id, uint64_t job_revision,
+                                                    uint32_t arithmetic_version) {
   std::shared_ptr<Entry> entry;
   {
     const std::scoped_lock lock(mutex_);
-    auto& slot = entries_[{job_id, job_revision}];
+    auto& slot = entries_[{job_id, job_revision, arithmetic_version}];
     if (!slot) slot = std::make_shared<Entry>();
     entry = slot;
   }
@@ -77,6 +78,7 @@ std::shared_ptr<const ParsedJob> JobCache::load_job(const std::string& job_id, u
     }
     entry->reservation.emplace(context_.memory, text.size() * kParsingBytesPerTextByte);
     ParsedJob parsed{parse_job(text, job_id), {}};
+    parsed.job.arithmetic_version = arithmetic_version;
     parsed.runs = list_runs(parsed.job);
     entry->reservation.emplace(context_.memory, estimate_job_bytes(parsed));
     entry->parsed = std::move(parsed);

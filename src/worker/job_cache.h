@@ -6,6 +6,7 @@
 #include <mutex>
 #include <optional>
 #include <string>
+#include <tuple>
 #include <vector>
 
 #include "circuit/model/job.h"
@@ -26,7 +27,8 @@ class JobCache {
   explicit JobCache(WorkerContext& context) : context_(context) {}
 
   // Throws Interrupted if the leader is unavailable, InvalidInput or LimitExceeded.
-  std::shared_ptr<const ParsedJob> load_job(const std::string& job_id, uint64_t job_revision);
+  std::shared_ptr<const ParsedJob> load_job(const std::string& job_id, uint64_t job_revision,
+                                            uint32_t arithmetic_version = kMinArithmeticVersion);
   // Removes the jobs that no attempt has used for a few seconds.
   void remove_unused_jobs();
 
@@ -40,7 +42,7 @@ class JobCache {
 
   WorkerContext& context_;
   std::mutex mutex_;
-  std::map<std::pair<std::string, uint64_t>, std::shared_ptr<Entry>> entries_;
+  std::map<std::tuple<std::string, uint64_t, uint32_t>, std::shared_ptr<Entry>> entries_;
 };
 
 // Returns the approximate heap size of `program`.

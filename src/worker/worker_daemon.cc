@@ -74,10 +74,11 @@ void run_worker_daemon(const WorkerOptions& options) {
   const WorkerIdentity identity{.worker = {settings.name, options.address},
                                 .machine = options.machine.empty() ? get_host_name() : options.machine,
                                 .disk_id = store.get_disk_id(),
-                                .arithmetic_version = kArithmeticVersion,
+                                .arithmetic_version = kMinArithmeticVersion,
                                 .thread_count = options.thread_count,
                                 .memory_bytes = settings.memory_bytes,
-                                .source_digest = PAULIMESH_SOURCE_DIGEST};
+                                .source_digest = PAULIMESH_SOURCE_DIGEST,
+                                .max_arithmetic_version = kArithmeticVersion};
   DelegateProxy delegate;
   WorkerSession session(config, identity, store.list_file_names(), delegate);
   store.set_inventory_observer([&](const std::string& name, bool is_present) {

@@ -157,6 +157,7 @@ KeptOperator find_kept_operator(Leader& leader, const Principal& principal, cons
     if (const std::string missing = describe_missing_files(*state, *checkpoint); !missing.empty()) {
       throw RequestError(RequestErrorKind::kUnavailable, missing);
     }
+    kept.arithmetic_version = record.arithmetic_version;
     kept.checkpoint = locate_checkpoint(*state, *checkpoint);
   }
   kept.job_text = read_job_input(leader, principal, job_id);

@@ -28,6 +28,7 @@ struct JobPage {
 
 struct KeptOperator {
   std::string job_text;
+  uint32_t arithmetic_version = 0;
   CheckpointSource checkpoint;
 };
 

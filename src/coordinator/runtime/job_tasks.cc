@@ -125,9 +125,14 @@ std::shared_ptr<const Job> make_job_description(Job job) {
 std::shared_ptr<const Job> load_job_description(SharedState& shared, BlobStore& blobs, const JobRecord& record) {
   {
     const auto state = shared.lock_as_leader();
-    if (const ActiveJob* job = find_job(*state, record); job != nullptr && job->description) return job->description;
+    if (const ActiveJob* job = find_job(*state, record);
+        job != nullptr && job->description && job->description->arithmetic_version == record.arithmetic_version) {
+      return job->description;
+    }
   }
-  auto description = make_job_description(parse_job(blobs.read_blob(record.input), record.id));
+  Job parsed = parse_job(blobs.read_blob(record.input), record.id);
+  parsed.arithmetic_version = record.arithmetic_version;
+  auto description = make_job_description(std::move(parsed));
   const auto state = shared.lock_as_leader();
   if (ActiveJob* job = find_job(*state, record)) job->description = description;
   return description;

@@ -184,7 +184,10 @@ DesiredState build_desired_state(ClusterState& state, const WorkerState& worker,
     if (member.report && has_ended(member.report->phase) && !worker.reported_attempt_ids.contains(attempt_id)) continue;
     AttemptOrder& order = desired.attempts.emplace_back();
     order.plan.epoch = attempt.plan->epoch;
-    if (std::ranges::count(known_epochs, order.plan.epoch) == 0) order.plan = *attempt.plan;
+    if (std::ranges::count(known_epochs, order.plan.epoch) == 0) {
+      order.plan = *attempt.plan;
+      order.plan.arithmetic_version = state.jobs.at(order.plan.job_id).record.arithmetic_version;
+    }
     order.directive = attempt.directive;
     order.thread_count = member.thread_count;
     order.memory_bytes = member.memory_bytes;
@@ -192,7 +195,11 @@ DesiredState build_desired_state(ClusterState& state, const WorkerState& worker,
     order.closed_step_index = attempt.closed_step_index;
     order.is_short = attempt.is_short;
   }
-  desired.pilots.assign(worker.pilots.begin(), worker.pilots.end());
+  for (const ForecastOrder& pilot : worker.pilots) {
+    const auto job = state.jobs.find(pilot.job_id);
+    if (job == state.jobs.end()) continue;
+    desired.pilots.emplace_back(pilot).arithmetic_version = job->second.record.arithmetic_version;
+  }
   for (const auto& [name, location] : worker.files_to_copy) desired.files_to_copy.push_back(location);
   std::ranges::copy_n(worker.files_to_delete.begin(), std::min(worker.files_to_delete.size(), kMaxDeletionCount),
                       std::back_inserter(desired.files_to_delete));

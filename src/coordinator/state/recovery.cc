@@ -5,6 +5,7 @@
 
 #include <fmt/format.h>
 
+#include "coordinator/state/arithmetic_version.h"
 #include "coordinator/state/attempts.h"
 #include "coordinator/state/capacity.h"
 #include "coordinator/state/checkpoints.h"
@@ -252,7 +253,11 @@ nlohmann::json update_job(ClusterState& state, ActiveJob& job) {
 void update_runs(ClusterState& state) {
   std::set<uint32_t> versions;
   for (const auto& [name, worker] : state.workers) {
-    if (is_usable(state, worker)) versions.insert(worker.get_identity().arithmetic_version);
+    if (!is_usable(state, worker)) continue;
+    const WorkerIdentity& identity = worker.get_identity();
+    for (uint32_t version = identity.arithmetic_version; supports_arithmetic_version(identity, version); ++version) {
+      versions.insert(version);
+    }
   }
   const std::string no_workers = versions.empty() ? append_missing_workers(state, "no worker is available") : "";
   for (auto entry = state.active_jobs.begin(); entry != state.active_jobs.end();) {
@@ -263,9 +268,10 @@ void update_runs(ClusterState& state) {
     } else if (versions.empty()) {
       job.pause_reason = no_workers;
     } else if (!versions.contains(record.arithmetic_version)) {
-      job.pause_reason =
-          fmt::format("no worker has the job's arithmetic version {}; `resume --from-start` recomputes it",
-                      record.arithmetic_version);
+      job.pause_reason = fmt::format("no worker has the job's arithmetic version {}; {}", record.arithmetic_version,
+                                     is_arithmetic_version_available(state, record.arithmetic_version)
+                                         ? "the job resumes when a worker of this release is up"
+                                         : "`resume --from-start` recomputes it");
     } else if (!is_inline(record.input) && count_copies(state, record.input.name) == 0) {
       job.pause_reason = append_missing_workers(state, "the job file " + record.input.name + " is on no live worker");
     } else {
