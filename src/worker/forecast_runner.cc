@@ -74,7 +74,7 @@ void ForecastRunner::run_pilot(const ForecastOrder& order) {
 }
 
 ForecastReport ForecastRunner::forecast_job(const ForecastOrder& order) {
-  const auto parsed = jobs_.load_job(order.job_id, order.job_revision);
+  const auto parsed = jobs_.load_job(order.job_id, order.job_revision, order.arithmetic_version);
   const Job& job = parsed->job;
   const RunSelection& selection = *std::ranges::min_element(
       parsed->runs, {}, [&](const RunSelection& run) { return job.truncations[run.truncation].cutoff; });

@@ -268,7 +268,8 @@ bool can_join(const WorkerLoad& load, const JobRecord& record, const ActiveAttem
   const WorkerIdentity& identity = worker.get_identity();
   const bool is_compatible = attempt == nullptr || attempt->members.empty() ||
                              attempt->members.front().worker->get_identity().source_digest == identity.source_digest;
-  return load.is_usable && identity.arithmetic_version == record.arithmetic_version && is_compatible && !has_left;
+  return load.is_usable && supports_arithmetic_version(identity, record.arithmetic_version) && is_compatible &&
+         !has_left;
 }
 
 int64_t get_reserved_bytes(const ActiveAttempt& attempt, const MemberState& member) {

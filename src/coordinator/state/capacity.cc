@@ -31,7 +31,7 @@ JobCapacity get_job_capacity(const ClusterState& state, const JobRecord& record)
   std::vector<uint64_t> usable_sizes;
   std::vector<uint64_t> all_sizes;
   for (const auto& [name, worker] : state.workers) {
-    if (worker.get_identity().arithmetic_version != record.arithmetic_version) continue;
+    if (!supports_arithmetic_version(worker.get_identity(), record.arithmetic_version)) continue;
     // A draining worker counts, since maintenance is no reason to refuse a job.
     all_sizes.push_back(get_plannable_bytes(worker));
     if (is_usable(state, worker)) usable_sizes.push_back(get_plannable_bytes(worker));
