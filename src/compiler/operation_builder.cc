@@ -55,6 +55,7 @@ void OperationBuilder::append_rounds(std::span<const Instruction* const> instruc
     std::optional<CompiledGate> gate = compile_rotation(*instruction);
     if (!gate) continue;
     if (round == nullptr || round->gates.size() == kMaxRoundGateCount) {
+      if (round != nullptr) round->continues_group = true;
       round = &std::get<Round>(operations.emplace_back(Round{{}, weight_basis}));
       round->gates.reserve(std::min(instructions.size(), kMaxRoundGateCount));
     }

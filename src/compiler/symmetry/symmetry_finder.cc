@@ -1,0 +1,198 @@
+#include "compiler/symmetry/symmetry_finder.h"
+
+#include <algorithm>
+#include <bit>
+#include <boost/container_hash/hash.hpp>
+#include <boost/unordered/unordered_flat_map.hpp>
+#include <boost/unordered/unordered_flat_set.hpp>
+#include <cmath>
+#include <optional>
+#include <unordered_map>
+
+#include "compiler/encoding.h"
+#include "compiler/hashing.h"
+#include "compiler/symmetry/round_grouping.h"
+#include "compiler/symmetry/sum_symmetries.h"
+
+namespace paulimesh {
+namespace {
+
+// These limits can determine the group, so they belong to kArithmeticVersion.
+constexpr size_t kMaxTotalModeCount = 2'000'000;  // In the observable and the distinct layers.
+constexpr size_t kMaxFramePeriod = 32;
+
+using OperationList = std::shared_ptr<const std::vector<Operation>>;
+
+std::vector<OperationList> list_distinct_operations(std::span<const GrowthStep> steps) {
+  std::vector<OperationList> lists;
+  boost::unordered_flat_set<const void*> known_lists;
+  for (const GrowthStep& step : steps) {
+    if (known_lists.insert(step.operations.get()).second) lists.push_back(step.operations);
+  }
+  return lists;
+}
+
+bool has_only_rounds(const OperationList& list) {
+  return std::ranges::all_of(*list, [](const Operation& operation) {
+    const auto* round = std::get_if<Round>(&operation);
+    return round != nullptr && round->weight_basis == nullptr;
+  });
+}
+
+// A necessary condition for a symmetry that takes one pass: two modes occur in gates and terms of the same kinds.
+bool has_equivalent_modes(const Program& program, std::span<const OperationList> lists) {
+  std::vector<uint64_t> hashes(program.initial_basis->modes.size());
+  for (const OperationList& list : lists) {
+    for (const Operation& operation : *list) {
+      for (const CompiledGate& gate : std::get<Round>(operation).gates) {
+        const uint64_t hash = hash_gate_invariants(gate);
+        for (const Mode mode : gate.generator) hashes[mode] += hash;
+      }
+    }
+  }
+  for (const CompiledTerm& term : program.observable) {
+    for (const Mode mode : term.modes) hashes[mode] += mix_hash(0, std::bit_cast<uint64_t>(std::abs(term.coefficient)));
+  }
+  std::erase(hashes, 0);
+  std::ranges::sort(hashes);
+  return std::ranges::adjacent_find(hashes) != hashes.end();
+}
+
+// Returns the map from the generators of one repetition to those of the next, if it is a short-period permutation.
+std::optional<ModePermutation> find_frame_permutation(const Basis& start_basis, const Basis& end_basis) {
+  const ModePermutation identity = make_identity_permutation(start_basis.modes.size());
+  if (&start_basis == &end_basis) return identity;
+  const Encoding encoding = derive_encoding(end_basis);
+  ModePermutation frame = identity;
+  for (size_t mode = 0; mode < frame.images.size(); ++mode) {
+    const SignedModeList image = encoding.encode_pauli(BlockString(start_basis.modes[mode]));
+    if (image.modes.size() != 1) return std::nullopt;
+    frame.images[mode] = image.modes.front();
+    frame.is_negated[mode] = image.sign < 0 ? 1 : 0;
+  }
+  ModePermutation power = frame;
+  for (size_t period = 1; period <= kMaxFramePeriod; ++period, power = compose_permutations(power, frame)) {
+    if (power == identity) return frame;
+  }
+  return std::nullopt;
+}
+
+// The observable and the distinct sums of the layer groups, which a symmetry has to preserve.
+class ConstraintSet {
+ public:
+  explicit ConstraintSet(const Program& program)
+      : algebra_(program.initial_basis->algebra), mode_count_(program.initial_basis->modes.size()) {
+    append_sum(make_observable_sum(program.observable));
+  }
+
+  [[nodiscard]] bool is_too_large() const { return total_mode_count_ > kMaxTotalModeCount; }
+
+  void add_operations(const OperationList& list) {
+    const auto [entry, is_new] = grouped_lists_.try_emplace(list.get());
+    if (!is_new || is_too_large()) return;
+    GroupedList& grouped = entry->second;
+    grouped.groups = group_layers(algebra_, mode_count_, *list);
+    for (const LayerGroup& group : grouped.groups) {
+      grouped.sum_indices.push_back(intern_sum(make_gate_sum(group.first_layer, group.second_layer)));
+    }
+  }
+
+  // Adds the sums of all later repetitions, whether the program has them or not.
+  void add_frame_images(const ModePermutation& frame) {
+    if (frame == make_identity_permutation(mode_count_)) return;
+    for (size_t index = 1; index < sums_.size() && !is_too_large(); ++index) {
+      intern_sum(permute_sum(algebra_, frame, sums_[index]));
+    }
+  }
+
+  [[nodiscard]] SumSymmetries find_symmetries() const {
+    return find_sum_symmetries(algebra_, mode_count_, sums_, kMaxSymmetryOrder);
+  }
+
+  // Returns `list` in round groups. Two layers stay joined only if `symmetries` exchange them.
+  [[nodiscard]] OperationList regroup_operations(const OperationList& list, const SumSymmetries& symmetries) const {
+    const GroupedList& grouped = grouped_lists_.at(list.get());
+    std::vector<LayerGroup> groups;
+    for (size_t index = 0; index < grouped.groups.size(); ++index) {
+      const LayerGroup& group = grouped.groups[index];
+      if (group.second_layer.empty() || symmetries.are_parts_exchanged[grouped.sum_indices[index]]) {
+        groups.push_back(group);
+      } else {
+        groups.insert(groups.end(), {{group.first_layer, {}}, {group.second_layer, {}}});
+      }
+    }
+    if (std::ranges::all_of(groups, [](const LayerGroup& group) { return group.second_layer.empty(); })) return list;
+    return std::make_shared<const std::vector<Operation>>(list_grouped_rounds(groups));
+  }
+
+ private:
+  struct GroupedList {
+    std::vector<LayerGroup> groups;
+    std::vector<size_t> sum_indices;
+  };
+
+  void append_sum(SymbolicSum sum) {
+    for (const SymbolicSum::Term& term : sum.terms) total_mode_count_ += term.modes.size();
+    sums_.push_back(std::move(sum));
+  }
+
+  size_t intern_sum(SymbolicSum sum) {
+    std::vector<size_t>& candidates = sum_indices_by_hash_[sum.compute_hash()];
+    for (const size_t index : candidates) {
+      if (sums_[index] == sum) return index;
+    }
+    candidates.push_back(sums_.size());
+    append_sum(std::move(sum));
+    return candidates.back();
+  }
+
+  Algebra algebra_;
+  size_t mode_count_;
+  std::vector<SymbolicSum> sums_;
+  size_t total_mode_count_ = 0;
+  boost::unordered_flat_map<uint64_t, std::vector<size_t>> sum_indices_by_hash_;
+  std::unordered_map<const void*, GroupedList> grouped_lists_;
+};
+
+std::vector<ModePermutation> list_group_elements(std::span<const ModePermutation> generators) {
+  std::vector<ModePermutation> elements{make_identity_permutation(generators.front().images.size())};
+  boost::unordered_flat_set<std::vector<Mode>> known_images{elements.front().images};
+  for (size_t index = 0; index < elements.size(); ++index) {
+    for (const ModePermutation& generator : generators) {
+      ModePermutation product = compose_permutations(elements[index], generator);
+      if (known_images.insert(product.images).second) elements.push_back(std::move(product));
+    }
+  }
+  std::ranges::sort(elements, {}, &ModePermutation::images);
+  return elements;
+}
+
+}  // namespace
+
+void find_symmetries(Program& program) {
+  const auto last_step = std::ranges::find_if(program.steps, &GrowthStep::ends_repetition);
+  if (program.observable.empty() || last_step == program.steps.end()) return;
+  const std::vector<OperationList> lists = list_distinct_operations(program.steps);
+  const std::vector<OperationList> first_lists = list_distinct_operations({program.steps.begin(), last_step + 1});
+  if (!std::ranges::all_of(lists, has_only_rounds) || !has_equivalent_modes(program, first_lists)) return;
+  const std::optional<ModePermutation> frame = find_frame_permutation(*program.initial_basis, *last_step->basis);
+  if (!frame) return;
+
+  ConstraintSet constraints(program);
+  for (const OperationList& list : first_lists) constraints.add_operations(list);
+  constraints.add_frame_images(*frame);
+  for (const OperationList& list : lists) constraints.add_operations(list);
+  if (constraints.is_too_large()) return;
+  const SumSymmetries symmetries = constraints.find_symmetries();
+  if (symmetries.generators.empty()) return;
+  std::vector<ModePermutation> elements = list_group_elements(symmetries.generators);
+  if (elements.size() == 1) return;
+
+  program.symmetry.elements = std::move(elements);
+  boost::unordered_flat_map<const void*, OperationList> regrouped_lists;
+  for (const OperationList& list : lists)
+    regrouped_lists[list.get()] = constraints.regroup_operations(list, symmetries);
+  for (GrowthStep& step : program.steps) step.operations = regrouped_lists.at(step.operations.get());
+}
+
+}  // namespace paulimesh

@@ -1,0 +1,18 @@
+#pragma once
+
+#include <cstdint>
+
+#include "compiler/program.h"
+
+namespace paulimesh {
+
+inline constexpr uint32_t kMaxSymmetryOrder = 1152;
+
+// Fills Program::symmetry with exact symmetries of the gates and the observable, sorted by their images. It may
+// reorder commuting round groups and join them in pairs; steps that shared their operations still share them.
+// `program` comes from the compiler, so that the gates of each of its round groups commute.
+// The group is the same for every number of repetitions. `program` is unchanged if no symmetry is found, or if it has
+// an operation that is not a Round.
+void find_symmetries(Program& program);
+
+}  // namespace paulimesh
