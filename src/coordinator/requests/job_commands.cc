@@ -8,6 +8,7 @@
 #include "coordinator/requests/job_queries.h"
 #include "coordinator/requests/request_error.h"
 #include "coordinator/runtime/job_tasks.h"
+#include "coordinator/state/arithmetic_version.h"
 #include "coordinator/state/checkpoints.h"
 #include "coordinator/state/file_catalog.h"
 #include "protocol/random_id.h"
@@ -104,7 +105,6 @@ JobStatus submit_job(Leader& leader, const Submission& submission) {
   record.id = compute_sha256(fmt::format("{}\n{}", submission.user, request_id)).substr(0, kJobIdLength);
   record.input_digest = compute_sha256(submission.text).substr(0, kJobIdLength);
   record.user = submission.user;
-  record.arithmetic_version = kArithmeticVersion;
   const ParsedJob parsed = parse_job_text(submission.text);
   record.settings = parsed.settings;
   record.layer_count = parsed.layer_count;
@@ -116,6 +116,7 @@ JobStatus submit_job(Leader& leader, const Submission& submission) {
   auto state = leader.get_shared_state().lock_as_leader();
   if (!state->jobs.contains(record.id)) {
     check_active_job_count(*state, record.user);
+    record.arithmetic_version = choose_arithmetic_version(*state);
     record.input = add_blob(*state, *input);
     add_job(*state, record).description = parsed.description;
   }
@@ -144,17 +145,17 @@ JobStatus resume_job(Leader& leader, const Principal& principal, const std::stri
     auto state = leader.get_shared_state().lock_as_leader();
     const JobEntry& job = get_accessible_job(*state, principal, job_id);
     record = job.record;
+    const bool has_version = is_arithmetic_version_available(*state, record.arithmetic_version);
     // A repeated request must not restart the job again.
-    from_start &= !is_active(record.state) || get_job_state(*state, record) == JobState::kPaused ||
-                  record.arithmetic_version != kArithmeticVersion;
+    from_start &= !is_active(record.state) || get_job_state(*state, record) == JobState::kPaused || !has_version;
+    if (from_start && !has_version) {
+      record.arithmetic_version = choose_arithmetic_version(*state);
+      record.outcome_batches.clear();
+    }
     if (partition_capacity == record.settings.partition_capacity) partition_capacity.reset();
     if (is_active(record.state) && !from_start && !partition_capacity) return commit_job(state, job);
   }
   if (record.state == JobState::kSucceeded) throw_conflict(record, "there is nothing to resume");
-  if (from_start && record.arithmetic_version != kArithmeticVersion) {
-    record.arithmetic_version = kArithmeticVersion;
-    record.outcome_batches.clear();
-  }
   const TextEdit set_capacity = [&](nlohmann::ordered_json& document) {
     document["resources"]["partition_capacity"] = *partition_capacity;
   };
