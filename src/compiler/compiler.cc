@@ -2,17 +2,24 @@
 
 #include <algorithm>
 
+#include "circuit/model/run_settings.h"
 #include "compiler/repetition_compiler.h"
 #include "compiler/repetition_plan.h"
 
 namespace paulimesh {
 
 Program compile_program(const Job& job, const RunSelection& selection) {
+  if (selection.halves_time_step) {
+    return compile_program(halve_time_step(job),
+                           {selection.observable, selection.truncation, selection.parameter_point});
+  }
   Program program;
   program.initial_states = job.initial_states;
-  program.truncation = job.truncations.at(selection.truncation);
+  program.truncation = scale_truncation(job, selection.observable, selection.truncation);
+  program.accuracy = job.accuracy;
   program.parameter_count = static_cast<uint32_t>(job.parameter_names.size());
   program.gradient = job.gradient;
+  program.computes_corrections = job.computes_corrections;
   program.arithmetic_version = job.arithmetic_version;
 
   std::vector<BlockString> strings;

@@ -12,6 +12,7 @@ struct RunSelection {
   size_t observable = 0;
   size_t truncation = 0;
   size_t parameter_point = 0;
+  bool halves_time_step = false;  // The run from which the Trotter error is estimated.
 };
 
 // The result depends only on the arguments, on every machine. Throws InvalidInput.

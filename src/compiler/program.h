@@ -106,8 +106,10 @@ struct Program {
   std::vector<GrowthStep> steps;  // At least one for each repetition.
   std::vector<std::string> initial_states;
   Truncation truncation;
+  std::optional<AccuracyTarget> accuracy;  // If set, the engine multiplies the cutoffs by descending powers of two.
   uint32_t parameter_count = 0;
   bool gradient = false;
+  bool computes_corrections = false;  // See RunResult::corrections.
   uint32_t arithmetic_version = kArithmeticVersion;
   PairSelection pair_selection = PairSelection::kPerGate;
   SymmetryGroup symmetry;  // Empty for PairSelection::kPerGate. `observable` lists all terms of each orbit.
