@@ -5,18 +5,19 @@
 #include <string_view>
 
 #include "circuit/model/job.h"
+#include "circuit/model/parse_options.h"
 
 namespace paulimesh {
 
 // Reads a job file and the files that it refers to. Here and below, the path "-" is standard input. Throws
 // InvalidInput.
-Job read_job_file(const std::filesystem::path& path);
+Job read_job_file(const std::filesystem::path& path, const ParseOptions& options = {});
 
 // Returns the job file as one JSON document that refers to no other file, for submission and storage.
 // Throws InvalidInput.
 std::string bundle_job_file(const std::filesystem::path& path);
 
 // Parses a bundled job and never opens a file. `source_name` appears in messages. Throws InvalidInput.
-Job parse_job(std::string_view text, std::string_view source_name);
+Job parse_job(std::string_view text, std::string_view source_name, const ParseOptions& options = {});
 
 }  // namespace paulimesh
