@@ -27,3 +27,11 @@ per term together with the adjoint.
 
 Rewinding a channel divides by its damping factors and amplifies the truncation error, so `gradient` with noise is
 refused as invalid input.
+
+## Probes that repeat
+
+A probe depended on a gate's position in its step, so each repetition used the same one. With Clifford gates in the step,
+two applications of a gate can put opposite tangents on one string although their derivatives add, because the compiler's
+frame flips the sign of the derivative and not that of the probe. The string was then removed at any cutoff above 0, and a
+gradient of 0.389 came out as 0. Since arithmetic version 2 the step's index enters the hash. Of the five tests in
+`gradient_differential_test.cc`, three fail under version 1.

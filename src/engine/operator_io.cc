@@ -25,7 +25,7 @@ void export_chunks(WorkerOperator& state, const std::function<void(std::string_v
   if (state.ownership && state.workers.get_rank() == 0)
     write_chunk(kMapChunk + encode_partition_map(state.ownership->get_map()));
   const TermStore& store = state.table->get_store();
-  const RecordCodec codec(state.format, state.column_count);
+  const RecordCodec codec(state.format, state.layout.get_column_count());
   std::deque<Buffer<char>> chunks;
   for (uint32_t thread = 0; thread < state.pool.get_thread_count(); ++thread) chunks.emplace_back(state.budget);
   // With little free memory the chunks are smaller, so that a full worker can still save.

@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "engine/operator_io.h"
+#include "engine/rounds/probes.h"
 #include "engine/transforms/transforms.h"
 
 namespace paulimesh {
@@ -69,7 +70,9 @@ void StepRunner::apply_operations(const ScheduledStep& step) {
       }
     }
     // A step that does not end in a round ends in a scaling span without rounds, whose scaling pass is the sweep.
-    const ScalingSpan& scaling_span = scaling_spans_.get_scaling_span(operations, position, step.is_backward);
+    ScalingSpan& scaling_span = scaling_spans_.get_scaling_span(operations, position, step.is_backward);
+    if (program_.gradient)
+      assign_probes(scaling_span, step.program_step, step.is_backward, program_.arithmetic_version);
     run_rounds(scaling_span, step.is_backward);
     position += scaling_span.rounds.size();
     apply_deferred_scaling(scaling_span, step, position);

@@ -7,11 +7,12 @@ namespace paulimesh {
 WorkerOperator::WorkerOperator(const Program& program, const EngineOptions& options, double scale, MemoryBudget& budget)
     : algebra(program.initial_basis->algebra),
       format(static_cast<uint32_t>(program.initial_basis->modes.size()), algebra),
-      column_count(program.gradient ? kMaxColumnCount : 1),
+      layout{.has_gradient = program.gradient},
       index_ceiling(options.index_ceiling),
       truncation{program.truncation.cutoff * scale, program.truncation.branch_cutoff * scale,
                  program.truncation.limits},
-      kernels(make_kernels(options.instruction_set, format, column_count)),
+      arithmetic_version(program.arithmetic_version),
+      kernels(make_kernels(options.instruction_set, format, layout)),
       budget(budget) {
   clear_terms();
   set_thread_count(options.thread_count);
@@ -19,7 +20,7 @@ WorkerOperator::WorkerOperator(const Program& program, const EngineOptions& opti
 
 void WorkerOperator::clear_terms() {
   table.reset();
-  table = std::make_unique<TermTable>(format, column_count, truncation.branch_cutoff, index_ceiling, budget, pool);
+  table = std::make_unique<TermTable>(format, layout, truncation.branch_cutoff, index_ceiling, budget, pool);
 }
 
 void WorkerOperator::set_thread_count(uint32_t thread_count) {
@@ -32,7 +33,7 @@ void WorkerOperator::set_thread_count(uint32_t thread_count) {
 }
 
 uint64_t WorkerOperator::store_records(std::string_view records, uint32_t thread_index) {
-  const RecordCodec codec(format, column_count);
+  const RecordCodec codec(format, layout.get_column_count());
   std::pmr::monotonic_buffer_resource long_keys;
   const char* end = records.data() + records.size();
   uint64_t count = 0;

@@ -31,9 +31,10 @@ struct WorkerOperator {
 
   const Algebra algebra;
   const KeyFormat format;
-  const uint32_t column_count;
+  const ColumnLayout layout;
   const uint64_t index_ceiling;
   const Truncation truncation;
+  const uint32_t arithmetic_version;
   const std::unique_ptr<Kernels> kernels;
   MemoryBudget& budget;
   ThreadPool pool;

@@ -14,6 +14,16 @@ class DeterminismTest : public ::testing::TestWithParam<SampleJob> {
     expect_identical_results(run_program(program_, options), expected_);
   }
 
+  void expect_same_bits_with(InstructionSet instruction_set) const {
+    if (instruction_set > detect_instruction_set()) GTEST_SKIP() << "this processor lacks the instruction set";
+    for (const uint32_t worker_count : {1, 2}) {
+      SCOPED_TRACE(::testing::Message() << "worker_count " << worker_count);
+      ThreadClusterOptions options = make_cluster_options(worker_count);
+      options.engine.instruction_set = instruction_set;
+      expect_same_bits(options);
+    }
+  }
+
   std::shared_ptr<const Program> program_ = compile_job(GetParam().job);
   RunResult expected_ = run_program(program_);
 };
@@ -56,15 +66,9 @@ TEST_P(DeterminismTest, UnequalShares) {
   expect_same_bits(options);
 }
 
-TEST_P(DeterminismTest, InstructionSet) {
-  for (const InstructionSet set : {InstructionSet::kBaseline, InstructionSet::kAvx2, InstructionSet::kAvx512}) {
-    if (set > detect_instruction_set()) continue;
-    SCOPED_TRACE(::testing::Message() << "instruction_set " << static_cast<int>(set));
-    ThreadClusterOptions options = make_cluster_options(2);
-    options.engine.instruction_set = set;
-    expect_same_bits(options);
-  }
-}
+TEST_P(DeterminismTest, BaselineInstructions) { expect_same_bits_with(InstructionSet::kBaseline); }
+TEST_P(DeterminismTest, Avx2Instructions) { expect_same_bits_with(InstructionSet::kAvx2); }
+TEST_P(DeterminismTest, Avx512Instructions) { expect_same_bits_with(InstructionSet::kAvx512); }
 
 TEST_P(DeterminismTest, ThreadCountThatChangesBetweenSteps) {
   ThreadCluster cluster(program_, make_cluster_options(2));

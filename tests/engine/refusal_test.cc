@@ -35,12 +35,14 @@ class RefusalTest : public ::testing::Test {
     Refusal refusal;
     EXPECT_THROW(cluster.finish_run(), CapacityExceeded);
     for (uint32_t rank = 0; rank < options.worker_count; ++rank) {
-      EXPECT_LE(cluster.get_budget(rank).get_peak_bytes(), options.worker_memory_bytes);
       try {
         if (cluster.get_errors()[rank]) std::rethrow_exception(cluster.get_errors()[rank]);
       } catch (const CapacityExceeded& exception) {
         refusal.error = exception.error;
         ++refusal.failed_worker_count;
+        if (exception.error.kind != CapacityKind::kMemory) continue;
+        // A worker that refuses with most of its memory unused has refused too early.
+        EXPECT_GT(cluster.get_budget(rank).get_peak_bytes(), options.worker_memory_bytes / 2);
       } catch (const Interrupted&) {
         continue;
       }

@@ -5,6 +5,7 @@
 #include <cmath>
 
 #include "engine/support/bytes.h"
+#include "engine/truncation_rule.h"
 
 namespace paulimesh {
 namespace {
@@ -67,7 +68,7 @@ std::vector<CompiledTerm> sample_terms(WorkerOperator& state, uint8_t min_magnit
 }  // namespace
 
 OperatorSample sample_operator(WorkerOperator& state, const GrowthStep& step) {
-  const double threshold = get_selection_threshold(state.truncation.branch_cutoff, compute_mean_angle(step));
+  const double threshold = get_selection_threshold(state.truncation, compute_mean_angle(step));
   const double term_sample_size =
       std::clamp(kTermsPerWorker * state.workers.get_size(), kMinTermSampleSize, kMaxTermSampleSize);
   return {sample_terms(state, 1, term_sample_size),

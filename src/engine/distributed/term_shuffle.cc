@@ -51,7 +51,7 @@ uint32_t estimate_exchange_batch_count(WorkerOperator& state, std::span<const Te
 std::vector<std::vector<std::string>> extract_terms(WorkerOperator& state, std::span<const TermId> blocks,
                                                     std::atomic<uint64_t>& moved_count) {
   const TermStore& store = state.table->get_store();
-  const RecordCodec codec(state.format, state.column_count);
+  const RecordCodec codec(state.format, state.layout.get_column_count());
   std::vector<std::vector<std::string>> records(state.pool.get_thread_count());
   state.pool.run_ranges(blocks.size(), 4, [&](size_t begin, size_t end, uint32_t thread_index) {
     records[thread_index].resize(state.workers.get_size());

@@ -139,7 +139,7 @@ class GateLists {
 };
 
 // Adds terms to a term batch.
-template <uint32_t kColumnCount>
+template <ColumnLayout kLayout>
 class Activator {
  public:
   Activator(const RoundContext& context, const KeyKernel& keys, TermBatch& term_batch, Workspace& workspace)
@@ -152,7 +152,7 @@ class Activator {
   // Makes each term run through its gates from Activation::first_gate_index on, unless it cannot branch at any of them.
   void activate_terms(std::span<const Activation> activations) const {
     const double max_strength = context_.round.max_strength;
-    const double branch_cutoff = context_.truncation.branch_cutoff;
+    const Truncation truncation = context_.truncation;
     std::array<Activation, kKeyBatchSize> selected;
     std::array<StoredKey, kKeyBatchSize> keys;
     for (size_t next = 0, prefetched = 0; next < activations.size();) {
@@ -164,8 +164,8 @@ class Activator {
         const TermId id = activations[next].id;
         selected[count] = activations[next];
         keys[count] = {store_.get_key_words(id), store_.get_size_class(id)};
-        count +=
-            static_cast<size_t>(get_magnitude<kColumnCount>(store_.get_columns(id)) * max_strength > branch_cutoff);
+        count += static_cast<size_t>(
+            passes_branch_test(kLayout.get_magnitude(store_.get_columns(id)), max_strength, truncation));
       }
       activate_batch(selected.data(), {keys.data(), count});
     }

@@ -8,9 +8,9 @@ namespace paulimesh::PAULIMESH_TARGET {
 //
 // A request is the target's key and the source's coefficients. It needs no gate index: sub-round k applies the k-th
 // crossing gate of each list. A reply is two bits of status and, with kValueFollows, the target's coefficients.
-template <uint32_t kColumnCount>
-class CrossingKernel : TermBatchKernel<kColumnCount> {
-  using Base = TermBatchKernel<kColumnCount>;
+template <ColumnLayout kLayout>
+class CrossingKernel : TermBatchKernel<kLayout> {
+  using Base = TermBatchKernel<kLayout>;
   using Base::context_, Base::keys_, Base::term_batch_, Base::batch_, Base::table_, Base::workspace_;
 
  public:
@@ -43,7 +43,7 @@ class CrossingKernel : TermBatchKernel<kColumnCount> {
             prepare_requests({std::exchange(next_source, next_source + pair_count), pair_count});
           }
           key_codec_.write_key(batch_.targets.keys[pair], writer);
-          std::array<double, kColumnCount> coefficients;
+          std::array<double, kLayout.get_column_count()> coefficients;
           batch_.pairs.source.get_columns(pair, coefficients.data());
           for (double& value : coefficients) value *= std::bit_cast<double>(batch_.pairs.source.attenuations[pair]);
           write_values(request_codec_, coefficients.data(), true, writer);
@@ -100,7 +100,7 @@ class CrossingKernel : TermBatchKernel<kColumnCount> {
   }
 
  private:
-  static constexpr size_t kMaxValueBytes = kColumnCount * CoefficientCodec::kMaxBytes;
+  static constexpr size_t kMaxValueBytes = kLayout.get_column_count() * CoefficientCodec::kMaxBytes;
   static constexpr ptrdiff_t kPrefetchDistance = 16;
   static constexpr uint32_t kStatusWidth = 2;
   // Status 0 means that the target is absent.
@@ -115,14 +115,15 @@ class CrossingKernel : TermBatchKernel<kColumnCount> {
   static PAULIMESH_INLINE void write_values(const CoefficientCodec& codec, const double* values, bool is_present,
                                             BitWriter& writer) {
     codec.write_value(values[kCoefficientColumn], is_present, writer);
-    for (uint32_t column = 1; column < kColumnCount && is_present; ++column)
+    for (uint32_t column = 1; column < kLayout.get_column_count() && is_present; ++column)
       writer.write_word(std::bit_cast<uint64_t>(values[column]));
   }
 
-  static PAULIMESH_INLINE std::array<double, kColumnCount> read_values(const CoefficientCodec& codec, bool is_present,
-                                                                       BitReader& reader) {
-    std::array<double, kColumnCount> values{codec.read_value(is_present, reader)};
-    for (uint32_t column = 1; column < kColumnCount && is_present; ++column)
+  static PAULIMESH_INLINE std::array<double, kLayout.get_column_count()> read_values(const CoefficientCodec& codec,
+                                                                                     bool is_present,
+                                                                                     BitReader& reader) {
+    std::array<double, kLayout.get_column_count()> values{codec.read_value(is_present, reader)};
+    for (uint32_t column = 1; column < kLayout.get_column_count() && is_present; ++column)
       values[column] = std::bit_cast<double>(reader.read_word());
     return values;
   }
@@ -185,8 +186,9 @@ class CrossingKernel : TermBatchKernel<kColumnCount> {
                                           (outcomes.branching_targets >> pair & 1) * kRequestFollows);
     }
     workspace_.small_values.set_end(statuses);
-    double* values = workspace_.replies.reserve_tail(count * kColumnCount);
-    for (size_t pair = 0; pair < count; ++pair, values += kColumnCount) batch_.pairs.source.get_columns(pair, values);
+    double* values = workspace_.replies.reserve_tail(count * kLayout.get_column_count());
+    for (size_t pair = 0; pair < count; ++pair, values += kLayout.get_column_count())
+      batch_.pairs.source.get_columns(pair, values);
     workspace_.replies.set_end(values);
   }
 
@@ -235,7 +237,8 @@ class CrossingKernel : TermBatchKernel<kColumnCount> {
       for (; request < section_ends[section]; ++request) {
         const uint16_t status = workspace_.small_values[request];
         writer.write_bits(status, kStatusWidth);
-        write_values(reply_codec_, &workspace_.replies[request * kColumnCount], (status & kValueFollows) != 0, writer);
+        write_values(reply_codec_, &workspace_.replies[request * kLayout.get_column_count()],
+                     (status & kValueFollows) != 0, writer);
       }
       term_batch_.output.set_end(writer.finish_byte());
       term_batch_.output_offsets[term_batch_.input[section].peer + 1] = term_batch_.output.size() - first_byte;

@@ -30,14 +30,14 @@ InstructionSet detect_instruction_set() {
   throw InvalidInput(fmt::format("PAULIMESH_INSTRUCTION_SET is \"{}\"; expected baseline, avx2 or avx512", name));
 }
 
-std::unique_ptr<Kernels> make_kernels(InstructionSet instruction_set, const KeyFormat& format, uint32_t column_count) {
+std::unique_ptr<Kernels> make_kernels(InstructionSet instruction_set, const KeyFormat& format, ColumnLayout layout) {
   switch (std::min(instruction_set, detect_supported_set())) {
     case InstructionSet::kAvx512:
-      return avx512::make_kernels(format, column_count);
+      return avx512::make_kernels(format, layout);
     case InstructionSet::kAvx2:
-      return avx2::make_kernels(format, column_count);
+      return avx2::make_kernels(format, layout);
     default:
-      return baseline::make_kernels(format, column_count);
+      return baseline::make_kernels(format, layout);
   }
 }
 

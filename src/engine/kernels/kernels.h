@@ -13,6 +13,7 @@
 #include "engine/step_totals.h"
 #include "engine/terms/term_table.h"
 #include "engine/transforms/weight_table.h"
+#include "engine/truncation_rule.h"
 
 namespace paulimesh {
 
@@ -67,6 +68,7 @@ struct RoundContext {
   GateRange gates;               // Those to apply; normally the whole round.
   double max_later_strength;     // Over the scaling span's gates after them.
   const Truncation& truncation;  // Scaled like the operator.
+  bool clears_residues;
   Algebra algebra;
   bool is_backward;
   const RoundRouting* routing;  // Null if no gate of the round crosses workers.
@@ -123,16 +125,16 @@ class Kernels {
                             Workspace& workspace) const = 0;
 };
 
-std::unique_ptr<Kernels> make_kernels(InstructionSet instruction_set, const KeyFormat& format, uint32_t column_count);
+std::unique_ptr<Kernels> make_kernels(InstructionSet instruction_set, const KeyFormat& format, ColumnLayout layout);
 
 namespace baseline {
-std::unique_ptr<Kernels> make_kernels(const KeyFormat& format, uint32_t column_count);
+std::unique_ptr<Kernels> make_kernels(const KeyFormat& format, ColumnLayout layout);
 }
 namespace avx2 {
-std::unique_ptr<Kernels> make_kernels(const KeyFormat& format, uint32_t column_count);
+std::unique_ptr<Kernels> make_kernels(const KeyFormat& format, ColumnLayout layout);
 }
 namespace avx512 {
-std::unique_ptr<Kernels> make_kernels(const KeyFormat& format, uint32_t column_count);
+std::unique_ptr<Kernels> make_kernels(const KeyFormat& format, ColumnLayout layout);
 }
 
 }  // namespace paulimesh

@@ -103,12 +103,13 @@ class KeyKernel {
   }
 
   // Stores the key of the product of each term and the generator of its item.
-  template <uint32_t kColumnCount>
+  template <ColumnLayout kLayout>
   void multiply_keys(std::span<const ActiveTerm> terms, const GateItem* items, const RoundTable& round,
                      std::pmr::memory_resource& long_keys, PackedKey* products) const {
     const GateTable* gates = round.gates.data();
     const auto get_key = [&](size_t index) {
-      return StoredKey{reinterpret_cast<const uint64_t*>(terms[index].columns + kColumnCount), terms[index].size_class};
+      return StoredKey{reinterpret_cast<const uint64_t*>(terms[index].columns + kLayout.get_column_count()),
+                       terms[index].size_class};
     };
     if (!format_.is_sparse()) {
       for (size_t index = 0; index < terms.size(); ++index) {

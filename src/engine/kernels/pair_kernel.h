@@ -33,21 +33,22 @@ PAULIMESH_INLINE Integer compute_signature(Integer coefficient_bits, Integer tan
 // A term's coefficient is its stored value times its factor. A term on another worker has its coefficient as the stored
 // value. Each side's update uses only its own stored value and factor and the other's coefficient, so its bits do not
 // depend on which side is the source or on where the other side is.
-template <uint32_t kColumnCount>
+template <ColumnLayout kLayout>
 class alignas(kCacheLineBytes) PairBatch {
  public:
   template <typename T>
   using Array = std::array<T, kPairBatchSize + 8>;
 
   struct Side {
-    std::array<Array<double>, kColumnCount> stored;  // rotate_pairs replaces the old values with the new ones.
+    std::array<Array<double>, kLayout.get_column_count()>
+        stored;  // rotate_pairs replaces the old values with the new ones.
     Array<Attenuation> attenuations;
 
     PAULIMESH_INLINE void set_columns(size_t pair, const double* columns) {
-      for (uint32_t column = 0; column < kColumnCount; ++column) stored[column][pair] = columns[column];
+      for (uint32_t column = 0; column < kLayout.get_column_count(); ++column) stored[column][pair] = columns[column];
     }
     PAULIMESH_INLINE void get_columns(size_t pair, double* columns) const {
-      for (uint32_t column = 0; column < kColumnCount; ++column) columns[column] = stored[column][pair];
+      for (uint32_t column = 0; column < kLayout.get_column_count(); ++column) columns[column] = stored[column][pair];
     }
   };
 
@@ -56,7 +57,7 @@ class alignas(kCacheLineBytes) PairBatch {
     items[pair] = item;
     sines_[pair] = gate.constants.sine;
     cosines_[pair] = gate.constants.cosine;
-    if constexpr (kColumnCount > 1) probes_[pair] = gate.probe;
+    if constexpr (kLayout.has_gradient) probes_[pair] = gate.probe;
   }
 
   // `present_targets` has a bit for each target that is stored. With PairSides::kTarget, the source's arrays receive
@@ -66,11 +67,11 @@ class alignas(kCacheLineBytes) PairBatch {
     pad_pairs(count);
     if constexpr (kSides != PairSides::kTarget) replace_with_factors(source.attenuations.data(), count);
     if constexpr (kSides != PairSides::kSource) replace_with_factors(target.attenuations.data(), count);
-    const double cutoff = context.truncation.cutoff;
-    const double branch_cutoff = context.truncation.branch_cutoff;
-    const double max_strength = context.round.max_strength;
+    const Truncation truncation = context.truncation;
+    const bool clears_residues = context.clears_residues;
+    const Reals max_strength = Reals{} + context.round.max_strength;
     const Reals magnitude_bucket_threshold =
-        get_magnitude_bucket_bounds(Reals{} + get_selection_threshold(branch_cutoff, context.max_later_strength));
+        get_magnitude_bucket_bounds(Reals{} + get_selection_threshold(truncation, context.max_later_strength));
     PairOutcomes outcomes;
     Words skipped_norms{};
     Words dropped_norms{};
@@ -79,13 +80,14 @@ class alignas(kCacheLineBytes) PairBatch {
       const Words signs =
           __builtin_convertvector(load_value<Vector<GateItem, kVectorBytes / 4>>(&items[first]), Words) >> 15 << 63;
       const Gates gates{Reals(load_value<Words>(&sines_[first]) ^ signs), load_value<Reals>(&cosines_[first]),
-                        kColumnCount > 1 ? Reals(load_value<Words>(&probes_[first]) ^ signs) : Reals{}};
+                        kLayout.has_gradient ? Reals(load_value<Words>(&probes_[first]) ^ signs) : Reals{}};
       const Terms sources = load_terms<kSides != PairSides::kTarget>(source, first);
       const Terms targets = load_terms<kSides != PairSides::kSource>(target, first);
       Words derivative{};
 
       if constexpr (kSides != PairSides::kTarget) {
-        const Update update = update_terms(sources, targets.coefficients, {-gates.sines, gates.cosines, -gates.probes});
+        const Update update =
+            update_terms(sources, targets.coefficients, {-gates.sines, gates.cosines, -gates.probes}, clears_residues);
         store_columns(source, first, update.stored);
         skipped_norms += update.skipped_norms;
         outcomes.raised_sources |=
@@ -96,13 +98,14 @@ class alignas(kCacheLineBytes) PairBatch {
       }
 
       if constexpr (kSides != PairSides::kSource) {
-        const Update update = update_terms(targets, sources.coefficients, gates);
+        const Update update = update_terms(targets, sources.coefficients, gates, clears_residues);
         store_columns(target, first, update.stored);
         store_value(&target_coefficients[first], update.coefficients.columns[kCoefficientColumn]);
         const Reals old_magnitudes = targets.coefficients.get_magnitudes();
-        const Reals strengths = kColumnCount > 1 ? get_maximum(get_absolute(gates.sines), get_absolute(gates.probes))
-                                                 : get_absolute(gates.sines);
-        outcomes.branching_targets |= find_greater(old_magnitudes * strengths, Reals{} + branch_cutoff) << first;
+        const Reals strengths = kLayout.has_gradient
+                                    ? get_maximum(get_absolute(gates.sines), get_absolute(gates.probes))
+                                    : get_absolute(gates.sines);
+        outcomes.branching_targets |= passes_branch_test(old_magnitudes, strengths, truncation) << first;
         outcomes.same_signatures |= find_equal(get_signatures(targets.stored), get_signatures(update.stored)) << first;
         outcomes.raised_targets |=
             find_raised_magnitude_buckets(targets.stored, update.stored, magnitude_bucket_threshold) << first;
@@ -110,7 +113,7 @@ class alignas(kCacheLineBytes) PairBatch {
         // The cutoff applies to the exact sine branch, not to its value after division by the factor.
         Columns branch = update.coefficients;
         branch.columns[kCoefficientColumn] = gates.sines * sources.coefficients.columns[kCoefficientColumn];
-        const uint64_t kept = present_targets >> first | find_greater(branch.get_magnitudes(), Reals{} + cutoff);
+        const uint64_t kept = present_targets >> first | creates_term(branch.get_magnitudes(), truncation);
         outcomes.created_targets |= (kept & ((1U << kRealsPerVector) - 1)) << first;
         skipped_norms = add_where(kept, skipped_norms, update.skipped_norms);
         if (const uint64_t dropped = ~kept & find_greater(get_absolute(branch.columns[kCoefficientColumn]), Reals{});
@@ -121,13 +124,13 @@ class alignas(kCacheLineBytes) PairBatch {
 
         // A target that was large enough for the round's strongest gate is active already. Otherwise it becomes active
         // if it may be now; the exact test follows in the next sub-round.
-        const uint64_t was_active = find_greater(old_magnitudes * max_strength, Reals{} + branch_cutoff);
-        const uint64_t may_be_active = find_greater(
-            update.coefficients.get_magnitudes() * (max_strength * (1 + 0x1p-40)), Reals{} + branch_cutoff);
+        const uint64_t was_active = passes_branch_test(old_magnitudes, max_strength, truncation);
+        const uint64_t may_be_active =
+            passes_branch_test(update.coefficients.get_magnitudes(), max_strength * (1 + 0x1p-40), truncation);
         outcomes.activated_targets |= (kept & may_be_active & ~was_active) << first;
         derivative += get_derivatives(targets, sources, signs);
       }
-      if constexpr (kColumnCount > 1) store_value(&derivatives[first], derivative);
+      if constexpr (kLayout.has_gradient) store_value(&derivatives[first], derivative);
     }
     outcomes.created_targets &= ~present_targets;
     outcomes.raised_targets &= present_targets;
@@ -144,7 +147,7 @@ class alignas(kCacheLineBytes) PairBatch {
   Array<GateItem> items;
 
  private:
-  using Columns = ColumnVectors<kColumnCount>;
+  using Columns = ColumnVectors<kLayout>;
 
   struct Gates {
     Reals sines;  // Signed, so that a term gains the sine times its partner's coefficient.
@@ -178,7 +181,7 @@ class alignas(kCacheLineBytes) PairBatch {
   template <bool kIsLocal>
   static PAULIMESH_INLINE Terms load_terms(const Side& side, size_t first) {
     Terms terms;
-    for (uint32_t column = 0; column < kColumnCount; ++column) {
+    for (uint32_t column = 0; column < kLayout.get_column_count(); ++column) {
       terms.stored.columns[column] = load_value<Reals>(&side.stored[column][first]);
     }
     terms.factors = kIsLocal ? load_value<Reals>(&side.attenuations[first]) : Reals{} + 1.0;
@@ -187,21 +190,30 @@ class alignas(kCacheLineBytes) PairBatch {
   }
 
   static PAULIMESH_INLINE void store_columns(Side& side, size_t first, const Columns& values) {
-    for (uint32_t column = 0; column < kColumnCount; ++column)
+    for (uint32_t column = 0; column < kLayout.get_column_count(); ++column)
       store_value(&side.stored[column][first], values.columns[column]);
   }
 
   // Each coefficient becomes cosine x itself + sine x its partner. The cosine is lazy, so it goes into the factor.
-  static PAULIMESH_INLINE Update update_terms(const Terms& terms, Columns partners, const Gates& gates) {
+  static PAULIMESH_INLINE Update update_terms(const Terms& terms, Columns partners, const Gates& gates,
+                                              bool clears_residues) {
     const Reals new_factors = terms.factors * gates.cosines;
     Update update{terms.stored, {}, {}};
-    if constexpr (kColumnCount > 1) {
+    if constexpr (kLayout.has_gradient) {
       // The tangent first gains the probe times the derivative of the rotation at angle 0, on both sides.
       update.stored.columns[kTangentColumn] += gates.probes * partners.columns[kCoefficientColumn] / terms.factors;
       partners.columns[kTangentColumn] -= gates.probes * terms.coefficients.columns[kCoefficientColumn];
     }
-    for (uint32_t column = 0; column < kColumnCount; ++column) {
+    for (uint32_t column = 0; column < kLayout.get_column_count(); ++column) {
       update.stored.columns[column] += gates.sines * partners.columns[column] / new_factors;
+    }
+    if (clears_residues) [[unlikely]] {
+      for (uint32_t column = 0; column < kLayout.get_column_count(); ++column) {
+        Reals& stored = update.stored.columns[column];
+        const uint64_t residues = is_rounding_residue(get_absolute(stored * new_factors),
+                                                      get_absolute(gates.sines * partners.columns[column]));
+        stored = Reals(add_where(~residues, Words{}, Words(stored)));
+      }
     }
     update.coefficients = update.stored.multiply_columns(new_factors);
     update.skipped_norms = (terms.stored.get_norms() - terms.coefficients.get_norms()) -
@@ -212,7 +224,7 @@ class alignas(kCacheLineBytes) PairBatch {
   // Returns the terms' adjoints times their partners' coefficients, negated where `signs` has its sign bit.
   // Rounding to fixed point is symmetric, so negating the result equals negating the product.
   static PAULIMESH_INLINE Words get_derivatives(const Terms& terms, const Terms& partners, Words signs) {
-    if constexpr (kColumnCount == 1) {
+    if constexpr (!kLayout.has_gradient) {
       return Words{};
     } else {
       const Reals products =
@@ -223,7 +235,7 @@ class alignas(kCacheLineBytes) PairBatch {
 
   static PAULIMESH_INLINE Words get_signatures(const Columns& values) {
     Words tangent_bits{};
-    if constexpr (kColumnCount > 1) tangent_bits = Words(values.columns[kTangentColumn]);
+    if constexpr (kLayout.has_gradient) tangent_bits = Words(values.columns[kTangentColumn]);
     return compute_signature(Words(values.columns[kCoefficientColumn]), tangent_bits);
   }
 

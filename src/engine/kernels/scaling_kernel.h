@@ -5,7 +5,7 @@
 namespace paulimesh::PAULIMESH_TARGET {
 
 // Ends a scaling span for one block. Free slots are zeros, so they pass through the loops and contribute nothing.
-template <uint32_t kColumnCount>
+template <ColumnLayout kLayout>
 class ScalingKernel {
  public:
   // `slot_count` and the `factors` of scale_terms come from FactorKernel::visit_blocks.
@@ -43,7 +43,7 @@ class ScalingKernel {
   void read_terms() {
     const uint32_t slot_count = slot_count_;
     for (uint32_t slot = 0; slot < slot_count; ++slot) {
-      for (uint32_t column = 0; column < kColumnCount; ++column)
+      for (uint32_t column = 0; column < kLayout.get_column_count(); ++column)
         columns_[column][slot] = slots_[slot * stride_ + column];
     }
   }
@@ -62,26 +62,27 @@ class ScalingKernel {
       // The same thread most likely scales the next block.
       for (size_t word = 0; word < kRealsPerVector * stride_; word += kCacheLineBytes / sizeof(double))
         prefetch_address(slots_ + (kBlockSize + first) * stride_ + word);
-      ColumnVectors<kColumnCount> stored;
-      for (uint32_t column = 0; column < kColumnCount; ++column)
+      ColumnVectors<kLayout> stored;
+      for (uint32_t column = 0; column < kLayout.get_column_count(); ++column)
         stored.columns[column] = load_value<Reals>(&columns_[column][first]);
       const auto factors = load_value<Reals>(signed_factors + first);
       if (const uint64_t diagonal = find_greater(Reals{}, factors); diagonal != 0) [[unlikely]]
         diagonal_slots_[first / 64] |= diagonal << (first % 64);
       const auto scaled = stored.multiply_columns(get_absolute(factors));
-      for (uint32_t column = 0; column < kColumnCount; ++column)
+      for (uint32_t column = 0; column < kLayout.get_column_count(); ++column)
         store_value(&columns_[column][first], scaled.columns[column]);
 
       const Reals coefficients = scaled.columns[kCoefficientColumn];
       const Reals magnitudes = scaled.get_magnitudes();
-      const Mask retained = magnitudes > context_.cutoff;
+      const auto retained = Mask(add_where(retains_term(magnitudes, context_.cutoff), Words{}, ~Words{}));
       const Words norms = scaled.get_norms();
       skipped_norms += stored.get_norms() - norms;
       retained_norms += norms & Words(retained);
       dropped_norms += norms & ~Words(retained);
       dropped_counts -= Words(~retained & (coefficients != 0));
-      if constexpr (kColumnCount > 1)
-        derivative_counts -= Words(retained & (get_absolute(coefficients) <= context_.cutoff));
+      if constexpr (kLayout.has_gradient)
+        derivative_counts = add_where(~retains_term(get_absolute(coefficients), context_.cutoff), derivative_counts,
+                                      Words(retained) & 1);
 
       Integers magnitude_buckets = Integers(Words(magnitudes) >> kMagnitudeBucketShift) - magnitude_bucket_offset;
       magnitude_buckets = magnitude_buckets < 1 ? 1 : magnitude_buckets;
@@ -101,7 +102,7 @@ class ScalingKernel {
     uint8_t* magnitude_buckets = store_.get_magnitude_bucket(block_);
     const uint32_t slot_count = slot_count_;
     for (uint32_t slot = 0; slot < slot_count; ++slot) {
-      for (uint32_t column = 0; column < kColumnCount; ++column)
+      for (uint32_t column = 0; column < kLayout.get_column_count(); ++column)
         slots_[slot * stride_ + column] = columns_[column][slot];
     }
     for (uint32_t slot = 0; slot < slot_count; ++slot)
@@ -127,7 +128,7 @@ class ScalingKernel {
     for (size_t state = 0; state < evaluator.get_state_count(); ++state) {
       const double expectation = evaluator.get_expectation(workspace_.product, state) * context_.value_scale;
       workspace_.sums[state] += convert_to_fixed_point(expectation * columns_[kCoefficientColumn][slot]);
-      if (kColumnCount > 1 && state == context_.adjoint_state)
+      if (kLayout.has_gradient && state == context_.adjoint_state)
         slots_[size_t{slot} * stride_ + kAdjointColumn] = expectation;
     }
   }
@@ -141,7 +142,7 @@ class ScalingKernel {
   const BlockBitmap occupied_;
   const uint32_t slot_count_;
   BlockBitmap diagonal_slots_{};
-  alignas(kCacheLineBytes) std::array<std::array<double, kBlockSize>, kColumnCount> columns_;
+  alignas(kCacheLineBytes) std::array<std::array<double, kBlockSize>, kLayout.get_column_count()> columns_;
   std::array<uint64_t, kBlockSize> magnitude_buckets_;
 };
 

@@ -7,10 +7,10 @@ namespace paulimesh::PAULIMESH_TARGET {
 // Looks up the targets of a PairBatch in four stages. Each is a loop over the whole batch that prefetches what the next
 // one reads, so the caller should do other work between them. A prefetch waits for its address translation, so
 // prefetches have loops of their own, where many translations overlap.
-template <uint32_t kColumnCount>
+template <ColumnLayout kLayout>
 class alignas(kCacheLineBytes) TargetBatch {
  public:
-  using Side = typename PairBatch<kColumnCount>::Side;
+  using Side = typename PairBatch<kLayout>::Side;
 
   // Starts the lookup of the first `count` of `keys`.
   void hash_keys(const TermTable& table, size_t count) {
@@ -46,7 +46,7 @@ class alignas(kCacheLineBytes) TargetBatch {
     ambiguous_ = unsure & ~absent_;
     for (size_t pair = 0; pair < count; ++pair) {
       prefetch_address(columns[pair]);
-      prefetch_address(columns[pair] + size_classes_[pair] + kColumnCount + 1);
+      prefetch_address(columns[pair] + size_classes_[pair] + kLayout.get_column_count() + 1);
     }
   }
 
@@ -65,7 +65,7 @@ class alignas(kCacheLineBytes) TargetBatch {
     const size_t count = count_;
     uint64_t mismatches = 0;
     for (size_t pair = 0; pair < count; ++pair) {
-      const auto* words = reinterpret_cast<const uint64_t*>(columns[pair] + kColumnCount);
+      const auto* words = reinterpret_cast<const uint64_t*>(columns[pair] + kLayout.get_column_count());
       mismatches |= static_cast<uint64_t>(!matches_key(table.get_format(), keys[pair], words, size_classes_[pair]))
                     << pair;
     }
@@ -92,7 +92,7 @@ class alignas(kCacheLineBytes) TargetBatch {
   uint64_t ambiguous_;
   std::array<const TermIndex::Bucket*, kPairBatchSize> buckets_;
   std::array<SizeClass, kPairBatchSize> size_classes_;
-  std::array<double, kColumnCount> discarded_columns_;
+  std::array<double, kLayout.get_column_count()> discarded_columns_;
 };
 
 }  // namespace paulimesh::PAULIMESH_TARGET

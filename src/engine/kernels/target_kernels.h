@@ -32,7 +32,7 @@ PAULIMESH_BEGIN_TARGET(PAULIMESH_TARGET_FEATURES)
 
 namespace paulimesh::PAULIMESH_TARGET {
 
-template <uint32_t kColumnCount>
+template <ColumnLayout kLayout>
 class TargetKernels final : public Kernels {
  public:
   explicit TargetKernels(const KeyFormat& format) : keys_(format) {}
@@ -101,27 +101,27 @@ class TargetKernels final : public Kernels {
   }
 
   bool run_term_batch(const RoundContext& context, TermBatch& term_batch, Workspace& workspace) const override {
-    return TermBatchKernel<kColumnCount>(context, keys_, term_batch, workspace).run_local_gates();
+    return TermBatchKernel<kLayout>(context, keys_, term_batch, workspace).run_local_gates();
   }
 
   void write_requests(const RoundContext& context, TermBatch& term_batch, Workspace& workspace) const override {
-    CrossingKernel<kColumnCount>(context, keys_, term_batch, workspace).write_requests();
+    CrossingKernel<kLayout>(context, keys_, term_batch, workspace).write_requests();
   }
 
   void serve_requests(const RoundContext& context, uint32_t crossing_index, TermBatch& term_batch,
                       Workspace& workspace) const override {
-    CrossingKernel<kColumnCount>(context, keys_, term_batch, workspace).serve_requests(crossing_index);
+    CrossingKernel<kLayout>(context, keys_, term_batch, workspace).serve_requests(crossing_index);
   }
 
   void apply_replies(const RoundContext& context, TermBatch& term_batch, Workspace& workspace) const override {
-    CrossingKernel<kColumnCount>(context, keys_, term_batch, workspace).apply_replies();
+    CrossingKernel<kLayout>(context, keys_, term_batch, workspace).apply_replies();
   }
 
   void scale_blocks(const ScalingContext& context, std::span<const TermId> blocks,
                     Workspace& workspace) const override {
     FactorKernel(context, keys_, workspace)
         .visit_blocks(blocks, [&](TermId block, uint32_t slot_count, const double* factors) {
-          ScalingKernel<kColumnCount>(context, block, slot_count, workspace).scale_terms(factors);
+          ScalingKernel<kLayout>(context, block, slot_count, workspace).scale_terms(factors);
         });
   }
 
@@ -150,7 +150,7 @@ PAULIMESH_END_TARGET()
 
 // NOLINTNEXTLINE(misc-definitions-in-headers): each target's source file includes this header once.
 std::unique_ptr<paulimesh::Kernels> paulimesh::PAULIMESH_TARGET::make_kernels(const KeyFormat& format,
-                                                                              uint32_t column_count) {
-  if (column_count == 1) return std::make_unique<TargetKernels<1>>(format);
-  return std::make_unique<TargetKernels<kMaxColumnCount>>(format);
+                                                                              ColumnLayout layout) {
+  if (layout.has_gradient) return std::make_unique<TargetKernels<kGradientLayout>>(format);
+  return std::make_unique<TargetKernels<kValueLayout>>(format);
 }

@@ -10,7 +10,7 @@ namespace paulimesh::PAULIMESH_TARGET {
 // The branches of the two terms of a pair have opposite signs. A sub-round first rotates the pairs of the sources with
 // positive branches, and then those of the sources with negative branches that the first half has not reached. So each
 // pair is looked up once, and within each half the pairs are independent.
-template <uint32_t kColumnCount>
+template <ColumnLayout kLayout>
 class TermBatchKernel {
  public:
   TermBatchKernel(const RoundContext& context, const KeyKernel& keys, TermBatch& term_batch, Workspace& workspace)
@@ -23,7 +23,7 @@ class TermBatchKernel {
 
   bool run_local_gates() {
     while (insert_new_terms()) {
-      Activator<kColumnCount>(context_, keys_, term_batch_, workspace_).activate_terms(term_batch_.activations);
+      Activator<kLayout>(context_, keys_, term_batch_, workspace_).activate_terms(term_batch_.activations);
       term_batch_.activations.clear();
       if (term_batch_.running.empty()) return true;
       if (context_.routing != nullptr) block_crossing_terms();
@@ -35,8 +35,8 @@ class TermBatchKernel {
 
  protected:
   struct Batch {
-    PairBatch<kColumnCount> pairs;
-    TargetBatch<kColumnCount> targets;
+    PairBatch<kLayout> pairs;
+    TargetBatch<kLayout> targets;
   };
 
   [[nodiscard]] const GateTable& get_gate(GateItem item) const { return gates_[item & kGateIndexMask]; }
@@ -53,8 +53,8 @@ class TermBatchKernel {
   // remain active after that gate.
   void select_sources() {
     const std::span<const ActiveTerm> running = term_batch_.running;
-    const double branch_cutoff = context_.truncation.branch_cutoff;
-    const double max_strength = context_.round.max_strength;
+    const Truncation truncation = context_.truncation;
+    const Reals max_strength = Reals{} + context_.round.max_strength;
     const GateTable* gates = gates_;
     const GateItem* items = term_batch_.items.data();
     ActiveTerm* remaining = term_batch_.running.data();
@@ -72,7 +72,7 @@ class TermBatchKernel {
       }
       for (size_t index = 0; index < count; ++index) {
         const GateItem item = items[terms[index].item_index];
-        magnitudes[index] = get_magnitude<kColumnCount>(terms[index].columns);
+        magnitudes[index] = kLayout.get_magnitude(terms[index].columns);
         attenuations[index] = terms[index].attenuation;
         strengths[index] = gates[item & kGateIndexMask].strength;
         batch_items[index] = item;
@@ -85,11 +85,10 @@ class TermBatchKernel {
         const Reals scaled =
             load_value<Reals>(&magnitudes[index]) * compute_factors(load_value<Words>(&attenuations[index]));
         const auto flags = load_value<Words>(&batch_items[index]);
-        branching |= find_greater(scaled * load_value<Reals>(&strengths[index]), Reals{} + branch_cutoff) << index;
+        branching |= passes_branch_test(scaled, load_value<Reals>(&strengths[index]), truncation) << index;
         negative |= find_equal(flags & kNegativeGateFlag, Words{} + kNegativeGateFlag) << index;
-        staying |=
-            (find_greater(scaled * max_strength, Reals{} + branch_cutoff) & find_equal(flags & kLastGateFlag, Words{}))
-            << index;
+        staying |= (passes_branch_test(scaled, max_strength, truncation) & find_equal(flags & kLastGateFlag, Words{}))
+                   << index;
       }
       const uint64_t valid = UINT64_MAX >> (kPairBatchSize - count);
       append_terms(terms, branching & valid & ~negative, workspace_.sources[0]);
@@ -143,8 +142,8 @@ class TermBatchKernel {
 
   // Computes the keys of the targets, after set_sources.
   void multiply_keys(Batch& batch, std::span<const ActiveTerm> sources) {
-    keys_.template multiply_keys<kColumnCount>(sources, batch.pairs.items.data(), context_.round, term_batch_.long_keys,
-                                               batch.targets.keys.data());
+    keys_.template multiply_keys<kLayout>(sources, batch.pairs.items.data(), context_.round, term_batch_.long_keys,
+                                          batch.targets.keys.data());
   }
 
   void write_sources(const Batch& batch, std::span<const ActiveTerm> sources, const PairOutcomes& outcomes) {
@@ -173,7 +172,7 @@ class TermBatchKernel {
   }
 
   void add_derivatives(const Batch& batch, size_t count) {
-    if (kColumnCount == 1 || !context_.is_backward) return;
+    if (!kLayout.has_gradient || !context_.is_backward) return;
     FixedPoint* sums = workspace_.sums.data() + size_t{context_.round.first_word} * 64;
     for (size_t pair = 0; pair < count; ++pair)
       sums[batch.pairs.items[pair] & kGateIndexMask] += batch.pairs.derivatives[pair];
@@ -190,7 +189,7 @@ class TermBatchKernel {
 
  private:
   static PAULIMESH_INLINE uint32_t get_signature(const double* columns) {
-    const uint64_t tangent_bits = kColumnCount > 1 ? std::bit_cast<uint64_t>(columns[kTangentColumn]) : 0;
+    const uint64_t tangent_bits = kLayout.has_gradient ? std::bit_cast<uint64_t>(columns[kTangentColumn]) : 0;
     return static_cast<uint32_t>(compute_signature(std::bit_cast<uint64_t>(columns[kCoefficientColumn]), tangent_bits));
   }
 

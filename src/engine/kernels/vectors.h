@@ -142,6 +142,9 @@ inline uint16_t* append_bit_positions(uint64_t bits, uint32_t first, uint16_t* o
 using paulimesh::convert_to_fixed_point;
 PAULIMESH_DEFINE_CONVERT_TO_FIXED_POINT(Reals, Words)
 
+using paulimesh::creates_term, paulimesh::passes_branch_test, paulimesh::retains_term;
+PAULIMESH_DEFINE_TRUNCATION_RULE(Reals)
+
 // Returns the product of cosines with each attenuation; exactly 1 for 0.
 PAULIMESH_INLINE Reals compute_factors(Words attenuations) {
   constexpr int kDegree = 13;
@@ -178,13 +181,14 @@ inline void replace_with_factors(Attenuation* attenuations, size_t count) {
 }
 
 // The columns of kRealsPerVector terms.
-template <uint32_t kColumnCount>
+template <ColumnLayout kLayout>
 struct ColumnVectors {
-  Reals columns[kColumnCount];  // NOLINT(modernize-avoid-c-arrays): std::array would drop the vector attribute.
+  Reals columns[kLayout.get_column_count()];  // NOLINT(modernize-avoid-c-arrays): std::array would drop the vector
+                                              // attribute.
 
   [[nodiscard]] Reals get_magnitudes() const {
     const Reals coefficients = get_absolute(columns[kCoefficientColumn]);
-    if constexpr (kColumnCount == 1) {
+    if constexpr (!kLayout.has_gradient) {
       return coefficients;
     } else {
       return get_maximum(coefficients, get_absolute(columns[kTangentColumn]));
@@ -192,7 +196,8 @@ struct ColumnVectors {
   }
   [[nodiscard]] ColumnVectors multiply_columns(Reals factors) const {
     ColumnVectors products;
-    for (uint32_t column = 0; column < kColumnCount; ++column) products.columns[column] = columns[column] * factors;
+    for (uint32_t column = 0; column < kLayout.get_column_count(); ++column)
+      products.columns[column] = columns[column] * factors;
     return products;
   }
   [[nodiscard]] Words get_norms() const {

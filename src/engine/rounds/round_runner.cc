@@ -5,6 +5,7 @@
 #include <numeric>
 
 #include "engine/rounds/exchange_batch_planner.h"
+#include "engine/truncation_rule.h"
 
 namespace paulimesh {
 namespace {
@@ -45,12 +46,13 @@ void RoundRunner::run_gates(const ScalingSpan& scaling_span, const RoundTable& r
       .gates = gates,
       .max_later_strength = std::max(round.max_later_strength, ends_round ? 0 : round.max_strength),
       .truncation = state_.truncation,
+      .clears_residues = clears_residues(state_.truncation, state_.arithmetic_version),
       .algebra = state_.algebra,
       .is_backward = is_backward,
       .routing = routing ? &*routing : nullptr,
       .weights = round.weight_basis != nullptr ? &state_.get_weight_table(*round.weight_basis) : nullptr};
   const uint64_t candidate_count =
-      candidates_.select_terms(state_, get_selection_threshold(state_.truncation.branch_cutoff, round.max_strength));
+      candidates_.select_terms(state_, get_selection_threshold(state_.truncation, round.max_strength));
   const bool is_whole_round = gates.begin == 0 && ends_round;
   const ComponentHash partial_classes =
       is_whole_round ? ComponentHash() : build_component_hash(round, gates, state_.format, state_.algebra);

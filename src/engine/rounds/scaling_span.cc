@@ -12,30 +12,16 @@ constexpr Attenuation kMaxScalingSpanAttenuation = 400 * kAttenuationUnit;
 // Stored values overstate coefficients by their lazy cosines, so that more terms look large enough to branch. A scaling
 // span ends once a single mode has this attenuation. With large angles every round is therefore scaled at once.
 constexpr Attenuation kMaxModeAttenuation = kAttenuationUnit / 24;
-// The derivative by an angle is resolved down to about cutoff / max(|sine|, probe), and larger probes keep more terms.
-// At generic angles a small probe suffices: it only has to keep the terms whose coefficients cancel.
-constexpr double kNearZeroAngle = 0x1p-7;
-constexpr double kNearZeroProbe = 0x1p-3;
-constexpr double kMaxGenericProbe = 0x1p-5;
 // Counting a component costs about as much as adding the attenuations of this many single gates.
 constexpr size_t kMinGateClassSize = 12;
 // Up to this many, all gates of a round get equally many neighbor groups, which makes the loop over them predictable.
 constexpr size_t kMaxPaddedGroupCount = 8;
 
-double choose_probe(const CompiledGate& gate, size_t operation_index, size_t gate_index) {
-  if (gate.derivatives.empty()) return 0;
-  const uint64_t position = mix_bits(operation_index * kMaxRoundGateCount + gate_index + 1);
-  const uint64_t hash = mix_bits(position + gate.derivatives.front().parameter + std::bit_cast<uint64_t>(gate.angle));
-  const double angle = std::abs(gate.angle);
-  const double scale = angle < kNearZeroAngle ? kNearZeroProbe : std::min(angle / 4, kMaxGenericProbe);
-  const double magnitude = scale * (0.5 + static_cast<double>(hash >> 11) * 0x1p-53);
-  return (hash & 1) != 0 ? magnitude : -magnitude;
-}
-
 RoundTable list_gates(const RoundReference& reference, bool is_inverse, const KeyFormat& format) {
   const std::vector<CompiledGate>& gates = reference.round->gates;
   RoundTable round;
   round.word_count = static_cast<uint32_t>((gates.size() + 63) / 64);
+  round.operation_index = reference.operation_index;
   round.weight_basis = reference.round->weight_basis.get();
   round.gates.resize(gates.size());
   const double direction = is_inverse ? -1 : 1;
@@ -47,8 +33,7 @@ RoundTable list_gates(const RoundReference& reference, bool is_inverse, const Ke
     const bool repeats_angle = index > 0 && round.gates[index - 1].source->angle == source.angle;
     gate.constants =
         repeats_angle ? round.gates[index - 1].constants : compute_gate_constants(direction * source.angle);
-    gate.probe = direction * choose_probe(source, reference.operation_index, source_index);
-    gate.strength = std::max(std::abs(gate.constants.sine), std::abs(gate.probe));
+    gate.strength = std::abs(gate.constants.sine);
     round.max_strength = std::max(round.max_strength, gate.strength);
     gate.generator_length = static_cast<uint32_t>(source.generator.size());
     round.max_generator_length = std::max(round.max_generator_length, gate.generator_length);

@@ -1,7 +1,6 @@
 #pragma once
 
 #include <cstdint>
-#include <limits>
 #include <span>
 #include <vector>
 
@@ -28,7 +27,7 @@ struct alignas(kCacheLineBytes) GateTable {
   double strength = 0;  // A term branches if its magnitude times this exceeds the branch cutoff.
   // With sparse keys: mode + 1 for the first modes of the generator, in 16-bit fields, then zeros. Otherwise its key.
   PackedKey generator{};
-  double probe = 0;  // The gate's component of the direction along which the tangent column differentiates.
+  double probe = 0;  // The gate's component of the direction of the tangent column; see assign_probes.
   // Multiplying a term by the generator changes its attenuation by this sum over all neighbor groups, less the doubled
   // attenuation of each neighbor that the term anticommutes with.
   Attenuation neighbor_attenuation = 0;
@@ -63,7 +62,8 @@ struct ComponentHash {
 struct RoundTable {
   std::vector<GateTable> gates;
   std::vector<NeighborGroup> neighbor_groups;
-  uint32_t first_word = 0;  // Of the round's bits in the scaling span's masks.
+  size_t operation_index = 0;  // In the growth step.
+  uint32_t first_word = 0;     // Of the round's bits in the scaling span's masks.
   uint32_t word_count = 0;
   uint32_t max_generator_length = 0;
   uint32_t padded_group_count = 0;  // If not 0, every gate has this many neighbor groups, in the order of the gates.
@@ -109,11 +109,6 @@ struct ScalingSpan {
 
   [[nodiscard]] size_t get_byte_count() const;
 };
-
-// No stored magnitude up to the result passes the branch test of a gate with `strength`.
-inline double get_selection_threshold(double branch_cutoff, double strength) {
-  return strength > 0 ? branch_cutoff / strength * (1 - 0x1p-50) : std::numeric_limits<double>::infinity();
-}
 
 // A round of a growth step, with its position there.
 struct RoundReference {

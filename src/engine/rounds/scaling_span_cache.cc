@@ -12,8 +12,8 @@ ScalingSpanCache::ScalingSpanCache(const Program& program, const KeyFormat& form
   for (const GrowthStep& step : program.steps) ++use_counts_[step.operations.get()];
 }
 
-const ScalingSpan& ScalingSpanCache::get_scaling_span(const std::vector<Operation>& operations, size_t position,
-                                                      bool is_inverse) {
+ScalingSpan& ScalingSpanCache::get_scaling_span(const std::vector<Operation>& operations, size_t position,
+                                                bool is_inverse) {
   const std::tuple<const void*, size_t, bool> key(&operations, position, is_inverse);
   if (const auto cached = scaling_spans_.find(key); cached != scaling_spans_.end()) return cached->second;
 

@@ -17,7 +17,7 @@ class ScalingSpanCache {
 
   // Returns the scaling span that starts `position` operations into the step, counted from its end if `is_inverse`. It
   // has no rounds if no round is there. The result is valid until the next call.
-  const ScalingSpan& get_scaling_span(const std::vector<Operation>& operations, size_t position, bool is_inverse);
+  ScalingSpan& get_scaling_span(const std::vector<Operation>& operations, size_t position, bool is_inverse);
 
  private:
   const KeyFormat& format_;

@@ -25,20 +25,26 @@ size_t get_metadata_bytes(size_t block_count) {
   return get_resident_bytes(block_count * kBlockSize) + block_count * (sizeof(BlockBitmap) + 2 * sizeof(TermId));
 }
 
+[[noreturn]] void throw_ids_exhausted(uint64_t slot_count) {
+  throw IndexCeilingExceeded(fmt::format("all {} term indices are in use", slot_count), slot_count + 1, slot_count);
+}
+
 }  // namespace
 
-TermStore::TermStore(const KeyFormat& format, uint32_t column_count, MemoryBudget& budget)
-    : format_(format), column_count_(column_count), budget_(budget), factor_code_reservation_(budget) {
+TermStore::TermStore(const KeyFormat& format, ColumnLayout layout, MemoryBudget& budget, uint64_t slot_limit)
+    : format_(format),
+      layout_(layout),
+      column_count_(layout.get_column_count()),
+      slot_limit_(slot_limit),
+      budget_(budget),
+      factor_code_reservation_(budget) {
   full_bitmap_.fill(UINT64_MAX);
   segments_[0] = {.slots = zero_slot_.data(), .bitmaps = &full_bitmap_};
 }
 
 uint32_t TermStore::map_segment(SizeClass size_class) {
   const auto index = static_cast<uint32_t>(std::find(memory_.begin() + 1, memory_.end(), nullptr) - memory_.begin());
-  if (index == kSegmentCount) {
-    const uint64_t slot_count = blocks_.size() * kBlockSize;
-    throw LimitExceeded(fmt::format("all {} term indices are in use", slot_count), slot_count + 1, slot_count);
-  }
+  if (index == kSegmentCount) throw_ids_exhausted(blocks_.size() * kBlockSize);
   const uint32_t stride = column_count_ + format_.get_word_count(size_class);
   memory_[index] = std::make_unique<SegmentMemory>(
       SegmentMemory{MappedRegion(size_t{kSegmentSize} * stride * sizeof(uint64_t), kHugePageBytes),
@@ -57,6 +63,7 @@ TermId TermStore::acquire_block(SizeClass size_class) {
     return blocks.open_blocks[index];
 
   std::unique_lock lock(mutex_);
+  if (blocks_.size() * kBlockSize >= slot_limit_) throw_ids_exhausted(blocks_.size() * kBlockSize);
   if (blocks.last_segment == 0 || memory_[blocks.last_segment]->block_count == kSegmentSize / kBlockSize) {
     blocks.last_segment = map_segment(size_class);
   }

@@ -12,6 +12,7 @@
 #include "engine/support/buffer.h"
 #include "engine/support/mapped_region.h"
 #include "engine/support/thread_pool.h"
+#include "engine/terms/column_layout.h"
 #include "engine/terms/key_format.h"
 
 namespace paulimesh {
@@ -19,19 +20,6 @@ namespace paulimesh {
 // The high 8 bits select a segment, and the rest a slot in it. kNoTerm reads as an all-zero term.
 using TermId = uint32_t;
 inline constexpr TermId kNoTerm = 0;
-
-// The columns of a term: its coefficient and, for gradients, two more values.
-inline constexpr uint32_t kCoefficientColumn = 0;
-inline constexpr uint32_t kTangentColumn = 1;  // The derivative along a pseudorandom direction; keeps terms stored.
-inline constexpr uint32_t kAdjointColumn = 2;
-inline constexpr uint32_t kMaxColumnCount = 3;
-
-// The magnitude that the truncation rule tests.
-template <uint32_t kColumnCount>
-double get_magnitude(const double* columns) {
-  const double coefficient = std::abs(columns[kCoefficientColumn]);
-  return kColumnCount == 1 ? coefficient : std::max(coefficient, std::abs(columns[kTangentColumn]));
-}
 
 // A block is kBlockSize consecutive slots of one size class, named by its first TermId. It is the unit of allocation
 // and of parallel work.
@@ -41,6 +29,12 @@ using BlockBitmap = std::array<uint64_t, kBlockSize / 64>;
 // Names a term's factor in a FactorDictionary. Free slots and new terms have kNoFactorCode.
 using FactorCode = uint8_t;
 inline constexpr FactorCode kNoFactorCode = 0;
+
+// The number of terms would exceed the index ceiling, or all term ids are in use. The amounts are term counts.
+class IndexCeilingExceeded : public LimitExceeded {
+ public:
+  using LimitExceeded::LimitExceeded;
+};
 
 // The terms of one worker, at addresses that stay fixed until compact_blocks. A slot is the term's columns followed by
 // its key. A free slot is all zeros. Each slot also has a magnitude bucket: a byte that bounds the term's magnitude, or
@@ -52,8 +46,13 @@ class TermStore {
     std::array<TermId, kSizeClassCount> words{};  // The first slot of the bitmap word that is searched next.
   };
 
-  TermStore(const KeyFormat& format, uint32_t column_count, MemoryBudget& budget);
+  // Segment 0 has no slots, since it stands for kNoTerm.
+  static constexpr uint64_t kMaxSlotCount = uint64_t{255} << 24;
 
+  // The store has at most `slot_limit` slots, and fewer if several size classes leave segments partly used.
+  TermStore(const KeyFormat& format, ColumnLayout layout, MemoryBudget& budget, uint64_t slot_limit = kMaxSlotCount);
+
+  [[nodiscard]] ColumnLayout get_layout() const { return layout_; }
   [[nodiscard]] uint32_t get_column_count() const { return column_count_; }
   [[nodiscard]] SizeClass get_size_class(TermId id) const { return get_segment(id).size_class; }
   // The distance between slots, in 8-byte words.
@@ -160,7 +159,9 @@ class TermStore {
   void truncate_class(SizeClass size_class, TermId last_kept_block);
 
   KeyFormat format_;
+  ColumnLayout layout_;
   uint32_t column_count_;
+  uint64_t slot_limit_;
   MemoryBudget& budget_;
   Reservation factor_code_reservation_;
   bool has_factor_codes_ = false;

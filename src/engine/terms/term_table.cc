@@ -32,10 +32,10 @@ void hash_terms(const TermTable& table, std::span<const TermId> ids, uint64_t* h
 
 }  // namespace
 
-TermTable::TermTable(const KeyFormat& format, uint32_t column_count, double magnitude_bucket_floor,
+TermTable::TermTable(const KeyFormat& format, ColumnLayout layout, double magnitude_bucket_floor,
                      uint64_t index_ceiling, MemoryBudget& budget, ThreadPool& pool)
     : format_(format),
-      store_(format_, column_count, budget),
+      store_(format_, layout, budget),
       index_(budget),
       magnitude_bucket_offset_((std::bit_cast<int64_t>(magnitude_bucket_floor) >> kMagnitudeBucketShift) - 1),
       index_ceiling_(index_ceiling),

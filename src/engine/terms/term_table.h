@@ -28,7 +28,7 @@ class TermTable {
   using BlockRangeVisitor = std::function<void(std::span<const TermId> blocks, uint32_t thread_index)>;
 
   // Magnitudes up to `magnitude_bucket_floor` have the lowest magnitude bucket.
-  TermTable(const KeyFormat& format, uint32_t column_count, double magnitude_bucket_floor, uint64_t index_ceiling,
+  TermTable(const KeyFormat& format, ColumnLayout layout, double magnitude_bucket_floor, uint64_t index_ceiling,
             MemoryBudget& budget, ThreadPool& pool);
 
   [[nodiscard]] const KeyFormat& get_format() const { return format_; }
@@ -59,7 +59,7 @@ class TermTable {
     const TermId id = store_.allocate_slot(cursors_[thread_index].cursor, size_class);
     double* slot = store_.get_columns(id);
     slot[kCoefficientColumn] = columns[kCoefficientColumn];
-    if (store_.get_column_count() > 1) std::copy_n(columns, kMaxColumnCount, slot);
+    if (store_.get_layout().has_gradient) std::copy_n(columns, kMaxColumnCount, slot);
     format_.store_key(key, size_class, store_.get_key_words(id));
     *store_.get_magnitude_bucket(id) = compute_term_magnitude_bucket(columns);
     return id;
@@ -105,8 +105,7 @@ class TermTable {
   };
 
   [[nodiscard]] uint8_t compute_term_magnitude_bucket(const double* columns) const {
-    return compute_magnitude_bucket(store_.get_column_count() == 1 ? get_magnitude<1>(columns)
-                                                                   : get_magnitude<kMaxColumnCount>(columns));
+    return compute_magnitude_bucket(store_.get_layout().get_magnitude(columns));
   }
   [[nodiscard]] bool can_renew_index() const;
   // Without `spare_count`, the room for growth depends on the term count.
@@ -126,12 +125,6 @@ class TermTable {
   alignas(kCacheLineBytes) std::atomic<uint64_t> entry_count_ = 0;
   std::atomic<uint64_t> denied_count_ = 0;  // Entries that reserve_entries refused since the index was built.
   std::atomic<uint64_t> erased_count_ = 0;  // Since the index was built.
-};
-
-// The number of terms would exceed the index ceiling. The amounts are term counts.
-class IndexCeilingExceeded : public LimitExceeded {
- public:
-  using LimitExceeded::LimitExceeded;
 };
 
 }  // namespace paulimesh

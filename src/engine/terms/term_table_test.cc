@@ -31,7 +31,7 @@ class TermTableTest : public testing::Test {
 
   MemoryBudget budget_;
   ThreadPool pool_;
-  TermTable table_{KeyFormat(256, Algebra::kPauli), 1, 0, UINT32_MAX, budget_, pool_};
+  TermTable table_{KeyFormat(256, Algebra::kPauli), kValueLayout, 0, UINT32_MAX, budget_, pool_};
 };
 
 TEST_F(TermTableTest, FindsExactlyTheStoredTerms) {
@@ -71,6 +71,14 @@ TEST_F(TermTableTest, FactorCodesGiveWayWhenMemoryIsShort) {
   budget_.release_bytes(other_bytes);
   EXPECT_EQ(budget_.get_used_bytes(), used_bytes);
   EXPECT_EQ(*code, kNoFactorCode);
+}
+
+TEST(TermStoreTest, ExhaustedTermIdsAreAnIndexCeilingAndNoMemoryLimit) {
+  MemoryBudget budget;
+  TermStore store(KeyFormat(256, Algebra::kPauli), kValueLayout, budget, uint64_t{2} * kBlockSize);
+  TermStore::Cursor cursor;
+  for (uint32_t slot = 0; slot < 2 * kBlockSize; ++slot) store.allocate_slot(cursor, 0);
+  EXPECT_THROW(store.allocate_slot(cursor, 0), IndexCeilingExceeded);
 }
 
 }  // namespace

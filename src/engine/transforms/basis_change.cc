@@ -108,7 +108,7 @@ void change_basis(WorkerOperator& state, const Basis& from, const Basis& to) {
     store.visit_block(block, [&](TermId id) {
       state.format.unpack_modes(store.get_key(id), modes);
       const double sign = rewriter.rewrite_modes(modes, long_words) ? -1 : 1;
-      for (double& column : std::span(store.get_columns(id), state.column_count)) column *= sign;
+      for (double& column : std::span(store.get_columns(id), state.layout.get_column_count())) column *= sign;
       const PackedKey key = state.format.pack_dense_words(long_words.data());
       if (state.format.get_size_class(key) == size_class) {
         state.format.store_key(key, size_class, store.get_key_words(id));

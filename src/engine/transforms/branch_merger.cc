@@ -1,6 +1,7 @@
 #include "engine/transforms/branch_merger.h"
 
 #include "engine/terms/term_record.h"
+#include "engine/truncation_rule.h"
 
 namespace paulimesh {
 namespace {
@@ -58,7 +59,7 @@ void BranchMerger::collect_branches(std::span<const RecordBatch> batches) {
 void BranchMerger::collect_branch(const PackedKey& key, double value, uint32_t thread_index) {
   TermTable& table = *state_.table;
   StepTotals& totals = state_.workspaces[thread_index].totals;
-  const bool can_create = std::abs(value) > state_.truncation.cutoff;
+  const bool can_create = creates_term(std::abs(value), state_.truncation);
   const uint64_t hash = state_.format.hash_key(key);
   Shard& shard = shards_[static_cast<uint32_t>(hash) % shards_.size()];
   const std::lock_guard lock(shard.mutex);

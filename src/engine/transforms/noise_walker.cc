@@ -8,6 +8,7 @@
 
 #include "engine/terms/term_record.h"
 #include "engine/transforms/term_masks.h"
+#include "engine/truncation_rule.h"
 
 namespace paulimesh {
 namespace {
@@ -80,7 +81,6 @@ double NoiseWalker::apply_byte_effects(const uint64_t* mask, double value) {
 }
 
 double NoiseWalker::walk_fields(const ModeList& modes, const uint64_t* mask, size_t first_bit, double value) {
-  const double branch_cutoff = state_.truncation.branch_cutoff;
   const size_t word_count = noise_.field_of_bit.size();
   const CompiledPauliChannel* split_channel = nullptr;
   double split_probability = 0;
@@ -104,7 +104,8 @@ double NoiseWalker::walk_fields(const ModeList& modes, const uint64_t* mask, siz
       const bool has_branch = field.damping != nullptr && field_value == kDampedZValue;
       const double branch = has_branch ? field.damping->gamma * value : 0;
       // The identity term is never truncated.
-      if (std::abs(branch) > branch_cutoff || (has_branch && modes == field.damping->z_modes)) {
+      if (has_branch && (passes_branch_test(std::abs(value), field.damping->gamma, state_.truncation) ||
+                         modes == field.damping->z_modes)) {
         push_branch(modes, mask, field, 64 * word + field.shift + 2, branch);
       } else {
         skipped_norm += branch * branch;
@@ -124,7 +125,7 @@ void NoiseWalker::apply_channels(TermId block) {
   visit_masks(state_, noise_.masks, block, thread_index_, [&](TermId id, const uint64_t* mask) {
     double& coefficient = table.get_store().get_columns(id)[kCoefficientColumn];
     const double previous = coefficient;
-    if (noise_.byte_effects.empty() || std::abs(previous) * noise_.max_gamma > state_.truncation.branch_cutoff ||
+    if (noise_.byte_effects.empty() || passes_branch_test(std::abs(previous), noise_.max_gamma, state_.truncation) ||
         std::ranges::binary_search(z_ids, id)) {
       state_.format.unpack_modes(table.get_store().get_key(id), workspace_.modes);
       coefficient = walk_fields(workspace_.modes, mask, 0, previous);
