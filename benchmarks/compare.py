@@ -17,11 +17,23 @@ from dataclasses import dataclass
 from pathlib import Path
 
 from benchmarks.circuits import Json
-from benchmarks.workloads import STANDARD_WORKLOADS, WIDE_WORKLOADS, WORKLOADS, build_job, list_check_failures
+from benchmarks.workloads import (
+    HUBBARD_WORKLOADS,
+    STANDARD_WORKLOADS,
+    WIDE_WORKLOADS,
+    WORKLOADS,
+    build_job,
+    list_check_failures,
+)
 
 REPOSITORY = Path(__file__).resolve().parents[1]
 DEFAULT_BINARY = REPOSITORY / "build/bin/paulimesh"
-WORKLOAD_GROUPS = {"standard": list(STANDARD_WORKLOADS), "wide": list(WIDE_WORKLOADS), "all": list(WORKLOADS)}
+WORKLOAD_GROUPS = {
+    "standard": list(STANDARD_WORKLOADS),
+    "wide": list(WIDE_WORKLOADS),
+    "fermions": list(HUBBARD_WORKLOADS),
+    "all": list(WORKLOADS),
+}
 
 
 @dataclass(frozen=True)

@@ -6,7 +6,7 @@ from collections.abc import Callable
 from dataclasses import dataclass, field
 from functools import partial
 
-from benchmarks import standard_jobs, wide_jobs
+from benchmarks import hubbard_jobs, standard_jobs, wide_jobs
 from benchmarks.circuits import Json
 from benchmarks.standard_jobs import build_hubbard
 
@@ -42,6 +42,9 @@ STANDARD_WORKLOADS = {
     ),
     "ising": Workload(standard_jobs.build_ising, 1e-7, {21: (0.98211, 3e-4)}),
     "heisenberg": Workload(standard_jobs.build_heisenberg, 1e-4, {3: (-0.046, 1e-2)}),
+    "heisenberg_all_branches": Workload(
+        lambda: standard_jobs.build_heisenberg() | {"truncation": {"branch_cutoff": 0}}, 1e-4, peer_arguments=None
+    ),
     "ansatz": Workload(standard_jobs.build_ansatz, 1e-6, {1: (-66.9215, 5e-4)}),
 }
 
@@ -68,7 +71,15 @@ WIDE_WORKLOADS = {
     "noisy_ising": Workload(wide_jobs.build_noisy_ising, 5e-5, peer_arguments=None),
 }
 
-WORKLOADS = STANDARD_WORKLOADS | WIDE_WORKLOADS
+HUBBARD_WORKLOADS = {
+    "hubbard_off_diagonal": Workload(hubbard_jobs.build_hubbard_off_diagonal, 1e-5, peer_arguments=None),
+    "hubbard_periodic": Workload(hubbard_jobs.build_hubbard_periodic, 1.5e-6, peer_arguments=None),
+    "hubbard_flux": Workload(hubbard_jobs.build_hubbard_flux, 1e-5, peer_arguments=None),
+    "hubbard_sweep": Workload(hubbard_jobs.build_hubbard_sweep, 1e-4, peer_arguments=None),
+    "hubbard_sweep_6x6": Workload(partial(hubbard_jobs.build_hubbard_sweep, 6), 3e-4, peer_arguments=None),
+}
+
+WORKLOADS = STANDARD_WORKLOADS | WIDE_WORKLOADS | HUBBARD_WORKLOADS
 
 
 def build_job(name: str, cutoff: float | None = None, *, is_for_peer: bool = False) -> Json:

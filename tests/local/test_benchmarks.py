@@ -6,7 +6,7 @@ import pytest
 
 from benchmarks.night.jobs import list_job_paths, write_batch
 from benchmarks.night.measure import check_results
-from benchmarks.workloads import WIDE_WORKLOADS, build_job, list_check_failures
+from benchmarks.workloads import HUBBARD_WORKLOADS, WIDE_WORKLOADS, build_job, list_check_failures
 
 
 @pytest.mark.parametrize("name", ["hubbard_2x2", pytest.param("hubbard_coarse", marks=pytest.mark.large)])
@@ -20,7 +20,7 @@ def test_checks_detect_a_wrong_value_and_excess_truncation():
 
 
 @pytest.mark.large
-@pytest.mark.parametrize("name", WIDE_WORKLOADS)
+@pytest.mark.parametrize("name", WIDE_WORKLOADS | HUBBARD_WORKLOADS)
 def test_wide_workload_runs_at_a_coarse_cutoff(run_job, name):
     job = build_job(name, cutoff=2e-3)
     if "parameters" in job:
