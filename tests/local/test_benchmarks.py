@@ -22,7 +22,7 @@ def test_checks_detect_a_wrong_value_and_excess_truncation():
 @pytest.mark.large
 @pytest.mark.parametrize("name", WIDE_WORKLOADS | HUBBARD_WORKLOADS)
 def test_wide_workload_runs_at_a_coarse_cutoff(run_job, name):
-    job = build_job(name, cutoff=2e-3)
+    job = build_job(name, cutoff=1e-3 if name in HUBBARD_WORKLOADS else 2e-3)
     if "parameters" in job:
         del job["parameters"][3:]
     result = run_job(job)
