@@ -102,7 +102,9 @@ TEST(PlannedGradientTest, LargeAnglesCliffordGatesAndBackwardPassGiveTheSameBits
   options.parameter_count = 7;
   options.state_count = 1;
   options.cutoff = 1.5e-3;
-  const auto program = compile_job(make_random_job(options, 3));
+  Job job = make_random_job(options, 3);
+  job.arithmetic_version = 1;  // Keeps rotations with equal generators apart.
+  const auto program = compile_job(job);
   ThreadCluster cluster(program, make_cluster_options(3));
   expect_identical_results(cluster.finish_run(), run_program(program));
   const RunStatistics& statistics = cluster.get_worker().get_statistics();

@@ -57,7 +57,8 @@ TEST(GateOrderTest, CompilerMovesOnlyCommutingGatesAndNeverAcrossASweep) {
   for (uint64_t seed = 0; seed < 30; ++seed) {
     SCOPED_TRACE(::testing::Message() << "seed " << seed);
     options.use_majorana_factors = seed % 2 == 1;
-    const Job job = make_random_job(options, seed);
+    Job job = make_random_job(options, seed);
+    job.arithmetic_version = 1;  // Later versions merge rotations, which then match no gate of the file.
     const auto program = compile_job(job);
     const Basis* basis = program->initial_basis.get();
     uint64_t layer = 0;
