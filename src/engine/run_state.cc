@@ -26,10 +26,12 @@ void visit_stored_fields(State& state, const Visitor& visit) {
 
 void to_json(nlohmann::json& document, const RunState& state) {
   visit_stored_fields(state, [&](const char* name, const auto& value) { document[name] = value; });
+  if (!state.pending_corrections.empty()) document["pending_corrections"] = state.pending_corrections;
 }
 
 void from_json(const nlohmann::json& document, RunState& state) {
   visit_stored_fields(state, [&](const char* name, auto& value) { document.at(name).get_to(value); });
+  if (document.contains("pending_corrections")) document.at("pending_corrections").get_to(state.pending_corrections);
 }
 
 namespace {

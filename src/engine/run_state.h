@@ -31,6 +31,8 @@ struct RunState {
   double identity_coefficient = 0;
   NormBalance balance;
   std::vector<double> partial_gradient;  // Of the present backward pass.
+  // [state][lag], for the repetitions that are not complete. Empty if no further correction is computed.
+  std::vector<std::vector<double>> pending_corrections;
   RunResult result;
   RunStatistics statistics;
 };

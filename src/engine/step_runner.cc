@@ -23,6 +23,7 @@ StepRunner::StepRunner(const Program& program, const EngineOptions& options, con
       terms_(terms),
       run_(run),
       progress_(progress),
+      corrector_(program, options, scales, terms, run),
       rounds_(terms),
       scaling_spans_(program, terms.format, terms.budget),
       requested_thread_count_(options.thread_count) {}
@@ -45,6 +46,7 @@ void StepRunner::run_step() {
   terms_.workers.take_waiting_seconds();
   step_waiting_seconds_ = 0;
   if (options_.partition_capacity) partition_counts_ = count_partition_terms();
+  corrector_.begin_step(step);
   // A refused step goes on as far as memory allows, so that the error names the capacity that all of it needs.
   try {
     apply_operations(step);
@@ -52,6 +54,7 @@ void StepRunner::run_step() {
     if (!refusal_) throw;
   }
   if (refusal_) throw CapacityExceeded(*refusal_);
+  corrector_.end_step(step);
   if (step.ends_pass && !step.is_backward && step.state_index == 0)
     run_.result.operator_digest = compute_operator_digest(terms_);
   ++run_.step_index;

@@ -5,6 +5,7 @@
 #include <optional>
 #include <vector>
 
+#include "engine/correction/corrector.h"
 #include "engine/rounds/round_runner.h"
 #include "engine/rounds/scaling_span_cache.h"
 #include "engine/run_state.h"
@@ -55,6 +56,7 @@ class StepRunner {
   WorkerOperator& terms_;
   RunState& run_;
   Progress& progress_;
+  Corrector corrector_;
   RoundRunner rounds_;
   ScalingSpanCache scaling_spans_;
   std::optional<Evaluator> evaluator_;

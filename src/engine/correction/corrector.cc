@@ -1,0 +1,164 @@
+#include "engine/correction/corrector.h"
+
+#include <algorithm>
+#include <atomic>
+#include <cmath>
+
+#include "engine/correction/term_expander.h"
+
+namespace paulimesh {
+namespace {
+
+using correction::kLaneCount;
+
+// Expansions merge no strings, so with large angles they can outgrow the propagation. The corrections then end.
+constexpr uint64_t kMaxEvaluationsPerTerm = 256;
+constexpr uint64_t kFreeEvaluationCount = uint64_t{1} << 22;
+// Of the scaled operator; below the rounding error of the tables.
+constexpr double kMinExpansionThreshold = 0x1p-28;
+// A reference is not a physical state for long strings, so its values can exceed the operator's norm.
+constexpr double kSumHeadroom = 64;
+
+bool is_corrected(const Program& program) {
+  const Truncation& truncation = program.truncation;
+  return program.computes_corrections && program.arithmetic_version >= 2 && !program.observable.empty() &&
+         (truncation.cutoff > 0 || truncation.branch_cutoff > 0 || truncation.limits.has_limit());
+}
+
+// Passes the modes and the coefficient of each term of `block` to `visit_term`. The coefficient is multiplied by the
+// number of strings in the term's orbit.
+template <typename Visitor>
+void visit_orbits(const WorkerOperator& terms, TermId block, ModeList& modes, const Visitor& visit_term) {
+  const TermStore& store = terms.table->get_store();
+  store.visit_block(block, [&](TermId id) {
+    const double coefficient = store.get_columns(id)[kCoefficientColumn];
+    if (coefficient == 0) return;
+    terms.format.unpack_modes(store.get_key(id), modes);
+    visit_term(coefficient, 1.0);
+  });
+}
+
+}  // namespace
+
+Corrector::Corrector(const Program& program, const EngineOptions& options, const ProgramScales& scales,
+                     WorkerOperator& terms, RunState& run)
+    : program_(program),
+      options_(options),
+      operator_scale_(scales.operator_scale),
+      sum_scale_(scales.value_scale / kSumHeadroom),
+      terms_(terms),
+      run_(run) {}
+
+void Corrector::begin_step(const ScheduledStep& step) {
+  if (run_.step_index == 0 && is_corrected(program_)) run_.pending_corrections.resize(program_.initial_states.size());
+  if (run_.pending_corrections.empty()) return;
+  if (!select_reference(step.program_step) || !add_operator_values(choose_expansion_threshold())) stop_corrections();
+}
+
+void Corrector::end_step(const ScheduledStep& step) {
+  if (run_.pending_corrections.empty()) return;
+  add_operator_values(std::nullopt);
+  if (!program_.steps[step.program_step].ends_repetition) return;
+  run_.result.corrections.resize(run_.pending_corrections.size());
+  for (size_t state_index = 0; state_index < run_.pending_corrections.size(); ++state_index) {
+    std::vector<double>& pending = run_.pending_corrections[state_index];
+    run_.result.corrections[state_index].push_back(pending.front());
+    pending.erase(pending.begin());
+  }
+  // The later passes of a gradient give no values.
+  if (step.ends_pass && program_.gradient) stop_corrections();
+}
+
+void Corrector::stop_corrections() {
+  run_.pending_corrections.clear();
+  reference_.reset();
+}
+
+bool Corrector::select_reference(size_t program_step) {
+  const std::span<const GrowthStep> steps = program_.steps;
+  const size_t step_count = std::ranges::find_if(steps, &GrowthStep::ends_repetition) - steps.begin() + 1;
+  const size_t step_index = program_step % step_count;
+  if (!reference_ || (!is_periodic_ && first_reference_step_ != program_step - step_index)) {
+    is_periodic_ = *steps[step_count - 1].basis == *program_.initial_basis;
+    first_reference_step_ = is_periodic_ ? 0 : program_step - step_index;
+    reference_.reset();
+    reference_ = correction::ReferenceTables::create_tables(program_, steps.subspan(first_reference_step_, step_count),
+                                                            is_periodic_, terms_.budget);
+    if (!reference_) return false;
+  }
+  if (!reference_->select_step(step_index, terms_.pool)) return true;
+  image_maps_.clear();
+  for (size_t state_index = 0; state_index < program_.initial_states.size(); ++state_index) {
+    image_maps_.push_back(correction::list_image_maps(program_.symmetry, reference_->get_model(),
+                                                      reference_->get_tables(state_index).end_table));
+  }
+  return true;
+}
+
+// A branch that is not expanded is approximated for the rest of the step, and a truncated one for all later steps. So
+// the threshold may be as large as what is truncated, which weight limits can make larger than the cutoff.
+double Corrector::choose_expansion_threshold() const {
+  const Truncation& truncation = terms_.truncation;
+  double threshold = std::max({truncation.cutoff, truncation.branch_cutoff, kMinExpansionThreshold});
+  if (truncation.limits.has_limit()) {
+    const auto term_count = static_cast<double>(run_.balance.term_count + 1);
+    threshold = std::max(threshold, std::sqrt(convert_to_double(run_.balance.dropped_norm) / term_count) / 8);
+  }
+  return threshold;
+}
+
+bool Corrector::add_operator_values(std::optional<double> expansion_threshold) {
+  const uint64_t max_evaluation_count =
+      expansion_threshold ? kFreeEvaluationCount + kMaxEvaluationsPerTerm * run_.balance.term_count : UINT64_MAX;
+  for (size_t state_index = 0; state_index < run_.pending_corrections.size(); ++state_index) {
+    std::vector<uint64_t> sums = sum_local_terms(state_index, expansion_threshold, max_evaluation_count);
+    terms_.workers.sum_words(sums);
+    if (sums[kLaneCount] > max_evaluation_count) return false;
+    correction::LaneValues values;
+    for (size_t lane = 0; lane < kLaneCount; ++lane) {
+      values[lane] = (convert_to_double(sums[lane]) / sum_scale_ + terms_.identity_coefficient) / operator_scale_;
+    }
+    const std::vector<double> addends = reference_->get_lag_grid().interpolate_values(values);
+    std::vector<double>& pending = run_.pending_corrections[state_index];
+    pending.resize(addends.size());
+    for (size_t lag = 0; lag < addends.size(); ++lag)
+      pending[lag] += expansion_threshold ? addends[lag] : -addends[lag];
+  }
+  return true;
+}
+
+// Whichever thread first exceeds `max_evaluation_count`, the complete sum over all workers would exceed it too. So
+// stopping early does not make the outcome depend on timing.
+std::vector<uint64_t> Corrector::sum_local_terms(size_t state_index, std::optional<double> expansion_threshold,
+                                                 uint64_t max_evaluation_count) {
+  std::array<std::atomic<uint64_t>, kLaneCount + 1> sums{};
+  std::atomic<uint64_t>& evaluation_count = sums[kLaneCount];
+  terms_.table->visit_block_ranges([&](std::span<const TermId> blocks, uint32_t) {
+    correction::TermExpander expander(*reference_, state_index, options_.instruction_set);
+    ModeList modes;
+    ModeList image;
+    uint64_t counted_evaluations = 0;
+    for (const TermId block : blocks) {
+      if (options_.cancelled != nullptr && *options_.cancelled) throw Interrupted("the run was cancelled");
+      if (evaluation_count > max_evaluation_count) break;
+      visit_orbits(terms_, block, modes, [&](double coefficient, double orbit_size) {
+        for (const correction::ImageMap& map : image_maps_[state_index]) {
+          image = modes;
+          const double weight = map.map_term(terms_.algebra, image) * orbit_size * sum_scale_;
+          if (expansion_threshold) {
+            expander.expand_term(image, coefficient * weight, *expansion_threshold * std::abs(weight),
+                                 max_evaluation_count);
+          } else {
+            expander.evaluate_term(image, coefficient * weight);
+          }
+        }
+      });
+      evaluation_count += expander.get_evaluation_count() - counted_evaluations;
+      counted_evaluations = expander.get_evaluation_count();
+    }
+    for (size_t lane = 0; lane < kLaneCount; ++lane) sums[lane] += expander.get_sums()[lane];
+  });
+  return {sums.begin(), sums.end()};
+}
+
+}  // namespace paulimesh

@@ -1,0 +1,48 @@
+#include "engine/correction/lag_grid.h"
+
+#include <algorithm>
+#include <cmath>
+
+namespace paulimesh::correction {
+namespace {
+
+// Lags in units of kAngleUnit / rotation_rate.
+constexpr std::array<double, kLaneCount> kLanePositions = {0, 1, 3, 5, 7, 10, 13, 16, 19, 22, 26, 30, 34, 38, 42, 46};
+constexpr double kHorizonPosition = 47;
+constexpr double kAngleUnit = 0.15;
+// Bounds the cost of evolving the reference for very small angles.
+constexpr double kMaxRepetitionsPerUnit = 8;
+// The weight falls linearly over this fraction of the horizon.
+constexpr double kTaperFraction = 1.0 / 3;
+constexpr ptrdiff_t kStencilSize = 6;
+
+}  // namespace
+
+LagGrid::LagGrid(double rotation_rate) {
+  const double unit = kAngleUnit / std::max(rotation_rate, kAngleUnit / kMaxRepetitionsPerUnit);
+  horizon_ = std::max(kHorizonPosition * unit, 1.0);
+  for (size_t lane = 1; lane < kLaneCount && lags_.back() + 1 < horizon_; ++lane) {
+    lags_.push_back(std::max(static_cast<uint32_t>(kLanePositions[lane] * unit + 0.5), lags_.back() + 1));
+  }
+}
+
+std::vector<double> LagGrid::interpolate_values(const LaneValues& values) const {
+  const ptrdiff_t stencil_size = std::min(kStencilSize, std::ssize(lags_));
+  std::vector<double> interpolated(lags_.back() + 1);
+  for (uint32_t lag = 0; lag < interpolated.size(); ++lag) {
+    const ptrdiff_t next_lane = std::ranges::upper_bound(lags_, lag) - lags_.begin();
+    const ptrdiff_t first = std::clamp<ptrdiff_t>(next_lane - stencil_size / 2, 0, std::ssize(lags_) - stencil_size);
+    for (ptrdiff_t lane = first; lane < first + stencil_size; ++lane) {
+      double lagrange_term = values[lane];
+      for (ptrdiff_t other = first; other < first + stencil_size; ++other) {
+        const double other_lag = lags_[other];
+        if (other != lane) lagrange_term *= (lag - other_lag) / (lags_[lane] - other_lag);
+      }
+      interpolated[lag] += lagrange_term;
+    }
+    interpolated[lag] *= std::clamp((horizon_ - lag) / (kTaperFraction * horizon_), 0.0, 1.0);
+  }
+  return interpolated;
+}
+
+}  // namespace paulimesh::correction

@@ -1,0 +1,34 @@
+#pragma once
+
+#include <array>
+#include <cstddef>
+#include <cstdint>
+#include <vector>
+
+namespace paulimesh::correction {
+
+// A lag is the number of repetitions between a truncation and a value that it affects. Each lane of a vector holds a
+// quantity for one lag.
+inline constexpr size_t kLaneCount = 16;
+using Lanes = float __attribute__((vector_size(kLaneCount * sizeof(float)), aligned(kLaneCount * sizeof(float))));
+using LaneValues = std::array<double, kLaneCount>;
+
+// The lags that have a lane, and the interpolation to the others.
+class LagGrid {
+ public:
+  // Has only lag 0.
+  LagGrid() = default;
+  // `rotation_rate` is the largest total angle of the gates of one repetition that anticommute with one mode.
+  explicit LagGrid(double rotation_rate);
+
+  // In ascending order, from 0.
+  [[nodiscard]] const std::vector<uint32_t>& get_lags() const { return lags_; }
+  // Returns the value for each lag up to the last, times a weight that falls to 0 as the reference loses its validity.
+  [[nodiscard]] std::vector<double> interpolate_values(const LaneValues& values) const;
+
+ private:
+  std::vector<uint32_t> lags_ = {0};
+  double horizon_ = 1;  // The lag at which the weight reaches 0.
+};
+
+}  // namespace paulimesh::correction

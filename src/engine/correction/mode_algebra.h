@@ -1,0 +1,72 @@
+#pragma once
+
+#include <cstdint>
+#include <span>
+#include <vector>
+
+#include "pauli/basis.h"
+
+// In this directory a mode list stands for i^p times the product of its modes, where p is count_phase. Unlike the
+// convention of Basis, this one is multiplicative: the expectation value of a string in a product of states is the
+// product of those of its parts, without a sign.
+namespace paulimesh::correction {
+
+// Returns the number of Y factors for the Pauli algebra, and of pairs of modes for the Majorana algebra.
+inline uint32_t count_phase(Algebra algebra, std::span<const Mode> modes) {
+  if (algebra == Algebra::kMajorana) return modes.size() / 2;
+  uint32_t count = 0;
+  for (size_t index = 1; index < modes.size(); ++index) count += (modes[index - 1] ^ modes[index]) == 1 ? 1 : 0;
+  return count;
+}
+
+// left x right = i^phase x the string of the first `length` modes of the output.
+struct ModeProduct {
+  uint32_t length = 0;
+  uint32_t phase = 0;
+};
+
+// `output` has room for the product and overlaps neither factor.
+inline ModeProduct multiply_modes(Algebra algebra, std::span<const Mode> left, std::span<const Mode> right,
+                                  Mode* output) {
+  uint32_t length = 0;
+  uint32_t exchange_count = 0;
+  size_t position = 0;
+  for (const Mode mode : left) {
+    while (position < right.size() && right[position] < mode) output[length++] = right[position++];
+    if (algebra == Algebra::kMajorana) {
+      exchange_count += position;
+    } else if (position > 0 && (right[position - 1] ^ mode) == 1) {
+      ++exchange_count;
+    }
+    if (position < right.size() && right[position] == mode) {
+      // A later mode of `left` meets this one before it cancels, so it stays counted in `position`.
+      ++position;
+    } else {
+      output[length++] = mode;
+    }
+  }
+  while (position < right.size()) output[length++] = right[position++];
+  return {length, count_phase(algebra, left) + count_phase(algebra, right) - count_phase(algebra, {output, length}) +
+                      2 * exchange_count};
+}
+
+// Returns i^phase for an even `phase`.
+inline double convert_phase_to_sign(uint32_t phase) { return 1 - static_cast<double>(phase & 2); }
+
+// Replaces the modes of a string in the convention of Basis by their `images`, in ascending order. Returns the sign
+// that relates the result, in the convention of this directory, to the image of the string.
+inline double map_modes(Algebra algebra, std::span<const Mode> images, std::span<Mode> modes) {
+  uint32_t exchange_count = 0;
+  for (size_t index = 0; index < modes.size(); ++index) {
+    const Mode image = images[modes[index]];
+    size_t position = index;
+    for (; position > 0 && modes[position - 1] > image; --position) {
+      modes[position] = modes[position - 1];
+      exchange_count += algebra == Algebra::kMajorana || (modes[position] ^ image) == 1 ? 1 : 0;
+    }
+    modes[position] = image;
+  }
+  return convert_phase_to_sign(count_phase(algebra, modes) + 2 * exchange_count);
+}
+
+}  // namespace paulimesh::correction

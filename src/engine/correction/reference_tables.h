@@ -1,0 +1,82 @@
+#pragma once
+
+#include <memory>
+#include <optional>
+#include <span>
+#include <vector>
+
+#include "engine/correction/lag_grid.h"
+#include "engine/correction/reference_model.h"
+#include "engine/correction/step_circuit.h"
+#include "engine/support/buffer.h"
+#include "engine/support/thread_pool.h"
+
+namespace paulimesh::correction {
+
+// A table is a reference state for each lag. The wrapper keeps the alignment of Lanes in containers.
+struct TableEntry {
+  Lanes values;
+};
+using Table = std::vector<TableEntry>;
+
+struct StageTables {
+  Table branch_table;  // Halfway through a round, or where the operator leaves a noise layer with damping.
+  // By gate, what multiplies a string whose branch is evaluated in `branch_table`: the cosine, less the part of the
+  // decay that half a round of mean field already gives that branch.
+  Table gate_factors;
+};
+
+// The reference of one initial state at the positions of one growth step.
+struct StepTables {
+  std::vector<StageTables> stages;  // The expanded ones.
+  Table expanded_table;             // Where the operator leaves the expanded stages.
+  Table end_table;                  // Where the operator leaves the step.
+};
+
+// Evolves the reference states forward through a repetition, against the order of its growth steps. The tables of a
+// step do not depend on the steps that were selected before.
+class ReferenceTables {
+ public:
+  // `steps` is one repetition of `program`. With `is_periodic`, all later repetitions have the same operations and
+  // bases; otherwise there is only lag 0. Returns null if the repetition has a basis change or the tables would be too
+  // large. Throws LimitExceeded.
+  static std::unique_ptr<ReferenceTables> create_tables(const Program& program, std::span<const GrowthStep> steps,
+                                                        bool is_periodic, MemoryBudget& budget);
+
+  // Builds the circuit and the tables of steps[`step_index`]. Returns true if they have changed. Throws LimitExceeded.
+  bool select_step(size_t step_index, ThreadPool& pool);
+
+  [[nodiscard]] const ReferenceModel& get_model() const { return *model_; }
+  [[nodiscard]] const LagGrid& get_lag_grid() const { return lag_grid_; }
+  [[nodiscard]] const StepCircuit& get_circuit() const { return *circuit_; }
+  [[nodiscard]] const StepTables& get_tables(size_t state_index) const { return tables_[state_index]; }
+
+ private:
+  // The states of all lanes of all initial states, after `applied_count` steps of the repetition.
+  struct Snapshot {
+    size_t applied_count = 0;
+    std::vector<ReferenceState> states;
+  };
+
+  ReferenceTables(std::span<const GrowthStep> steps, MemoryBudget& budget) : steps_(steps), reservation_(budget) {}
+
+  [[nodiscard]] uint64_t estimate_byte_count(size_t state_count) const;
+  void compile_circuit(size_t step_index);
+  void apply_steps(Snapshot& snapshot, size_t applied_count, ThreadPool& pool);
+  void build_first_snapshot(ThreadPool& pool);
+  void record_tables(std::vector<ReferenceState> states, ThreadPool& pool);
+
+  std::span<const GrowthStep> steps_;
+  Reservation reservation_;
+  std::unique_ptr<ReferenceModel> model_;
+  LagGrid lag_grid_;
+  std::vector<ReferenceState> initial_states_;
+  // By ascending applied_count. Each halves the distance to the selected step, which bounds both time and memory.
+  std::vector<Snapshot> snapshots_;
+  const std::vector<Operation>* compiled_operations_ = nullptr;
+  std::unique_ptr<StepCircuit> circuit_;
+  std::optional<size_t> selected_step_;
+  std::vector<StepTables> tables_;  // By initial state.
+};
+
+}  // namespace paulimesh::correction

@@ -1,0 +1,115 @@
+#include "engine/correction/step_circuit.h"
+
+#include "engine/correction/mode_algebra.h"
+
+namespace paulimesh::correction {
+namespace {
+
+Stage build_round_stage(const ReferenceModel& model, const Round& round) {
+  Stage stage;
+  for (const CompiledGate& gate : round.gates) {
+    if (gate.angle == 0) continue;
+    ModeList generator = gate.generator;
+    const double angle = gate.angle * map_modes(model.algebra, model.model_modes, generator);
+    stage.gates.push_back({generator, angle, compute_gate_constants(angle), model.decompose_gate(generator)});
+  }
+  std::ranges::stable_sort(stage.gates, {}, [](const StageGate& gate) { return -std::abs(gate.angle); });
+  std::vector<ModeList> generators;
+  generators.reserve(stage.gates.size());
+  for (const StageGate& gate : stage.gates) generators.push_back(gate.generator);
+  stage.masks = AnticommutationMasks(model, generators);
+  return stage;
+}
+
+void compute_entry_noise(const ReferenceModel& model, Stage& stage) {
+  ModeList modes;
+  ModeList product_modes(model.layouts.size());
+  for (uint32_t entry = 0; entry < model.entry_count; ++entry) {
+    model.get_entry_modes(entry, modes);
+    stage.entry_factors.push_back(stage.apply_channels(modes, 0, [&](const StageChannel& channel, double amplitude) {
+      const ModeProduct product = multiply_modes(model.algebra, channel.z_modes, modes, product_modes.data());
+      if (const std::optional<uint32_t> source = model.find_entry({product_modes.data(), product.length})) {
+        stage.entry_branches.push_back({entry, *source, amplitude * convert_phase_to_sign(product.phase)});
+      }
+    }));
+  }
+}
+
+Stage build_noise_stage(const ReferenceModel& model, const NoiseLayer& layer) {
+  Stage stage;
+  std::vector<ModeList> strings;
+  const auto add_string = [&](const ModeList& modes, double probability) {
+    stage.string_channels.push_back(static_cast<uint32_t>(stage.channels.size()));
+    stage.string_probabilities.push_back(probability);
+    return map_modes(model.algebra, model.model_modes, strings.emplace_back(modes));
+  };
+  for (const auto& source : layer.channels) {
+    StageChannel channel;
+    if (const auto* damping = std::get_if<CompiledDamping>(&source)) {
+      channel.gamma = damping->gamma;
+      channel.z_sign = damping->z_sign * add_string(damping->z_modes, 0);
+      channel.z_modes = strings.back();
+      add_string(damping->x_modes, 0);
+    } else {
+      for (const auto& error : std::get<CompiledPauliChannel>(source).errors)
+        add_string(error.modes, error.probability);
+    }
+    channel.end_index = static_cast<uint32_t>(strings.size());
+    stage.channels.push_back(std::move(channel));
+  }
+  stage.masks = AnticommutationMasks(model, strings);
+  compute_entry_noise(model, stage);
+  return stage;
+}
+
+}  // namespace
+
+AnticommutationMasks::AnticommutationMasks(const ReferenceModel& model, std::span<const ModeList> strings)
+    : word_count_((strings.size() + 63) / 64), rows_(model.layouts.size() * word_count_) {
+  for (size_t index = 0; index < strings.size(); ++index) {
+    const auto toggle_mode = [&](size_t mode) { rows_[mode * word_count_ + index / 64] ^= uint64_t{1} << index % 64; };
+    for (const Mode mode : strings[index]) toggle_mode(model.algebra == Algebra::kPauli ? mode ^ 1 : mode);
+    if (model.algebra == Algebra::kPauli || strings[index].size() % 2 == 0) continue;
+    for (size_t mode = 0; mode < model.layouts.size(); ++mode) toggle_mode(mode);
+  }
+}
+
+size_t count_expanded_stages(const ReferenceModel& model, std::span<const Operation> operations) {
+  ModeList generator;
+  const auto is_exact = [&](const CompiledGate& gate) {
+    generator = gate.generator;
+    map_modes(model.algebra, model.model_modes, generator);
+    return gate.angle == 0 || model.find_entry(generator);
+  };
+  size_t stage_count = 0;
+  size_t expanded_count = 0;
+  for (const Operation& operation : operations) {
+    const auto* round = std::get_if<Round>(&operation);
+    if (round == nullptr && !std::holds_alternative<NoiseLayer>(operation)) continue;
+    ++stage_count;
+    if (round == nullptr || !std::ranges::all_of(round->gates, is_exact)) expanded_count = stage_count;
+  }
+  return expanded_count;
+}
+
+StepCircuit::StepCircuit(const ReferenceModel& model, std::span<const Operation> operations)
+    : expanded_stage_count(count_expanded_stages(model, operations)) {
+  for (const Operation& operation : operations) {
+    if (const auto* round = std::get_if<Round>(&operation)) {
+      stages.push_back(build_round_stage(model, *round));
+    } else if (const auto* layer = std::get_if<NoiseLayer>(&operation)) {
+      stages.push_back(build_noise_stage(model, *layer));
+    }
+  }
+}
+
+size_t StepCircuit::get_byte_count() const {
+  size_t byte_count = 0;
+  for (const Stage& stage : stages) {
+    byte_count += stage.masks.get_byte_count() + stage.gates.size() * (sizeof(StageGate) + sizeof(MeanFieldRotation)) +
+                  stage.entry_factors.size() * sizeof(double) + stage.entry_branches.size() * sizeof(EntryBranch);
+  }
+  return byte_count;
+}
+
+}  // namespace paulimesh::correction

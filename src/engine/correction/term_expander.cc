@@ -1,0 +1,169 @@
+#include "engine/correction/term_expander.h"
+
+#include <cmath>
+
+#include "engine/correction/mode_algebra.h"
+#include "engine/correction/pfaffian.h"
+
+namespace paulimesh::correction {
+namespace {
+
+// A string with more than 10 modes in one group counts as 0. Quadratic gates keep that number, so they stay exact.
+void multiply_by_gaussian_value(const TableEntry* table, const ModeLayout* layouts, std::span<const Mode> modes,
+                                Lanes& product) {
+  for (size_t begin = 0, end = 0; begin < modes.size(); begin = end) {
+    const uint32_t group = layouts[modes[begin]].group;
+    while (end < modes.size() && layouts[modes[end]].group == group) ++end;
+    const Mode* group_modes = &modes[begin];
+    if (end - begin == 2) {
+      multiply_by_pfaffian<2>(table, layouts, group_modes, product);
+    } else if (end - begin == 4) {
+      multiply_by_pfaffian<4>(table, layouts, group_modes, product);
+    } else if (end - begin == 6) {
+      multiply_by_pfaffian<6>(table, layouts, group_modes, product);
+    } else if (end - begin == 8) {
+      multiply_by_pfaffian<8>(table, layouts, group_modes, product);
+    } else if (end - begin == 10) {
+      multiply_by_pfaffian<10>(table, layouts, group_modes, product);
+    } else {
+      product = Lanes{};
+      return;
+    }
+  }
+}
+
+void multiply_by_block_value(const TableEntry* table, const ModeLayout* layouts, std::span<const Mode> modes,
+                             Lanes& product) {
+  for (size_t index = 0; index < modes.size();) {
+    const uint32_t group = layouts[modes[index]].group;
+    uint32_t entry = layouts[modes[index]].offset;
+    for (; index < modes.size() && layouts[modes[index]].group == group; ++index) entry += layouts[modes[index]].bit;
+    product *= table[entry].values;
+  }
+}
+
+}  // namespace
+
+// Each entry point inlines all that it calls, which compiles that for its instruction set. No function passes Lanes by
+// value, since that calling convention depends on the instruction set. Each lane has the same arithmetic in all.
+struct TermExpander::Kernel {
+  template <Algebra kAlgebra>
+  static void add_value(TermExpander& self, const Table& table, std::span<const Mode> modes, const Lanes& weights,
+                        float amplitude, Lanes& sum) {
+    Lanes product = weights * amplitude;
+    if constexpr (kAlgebra == Algebra::kMajorana) {
+      multiply_by_gaussian_value(table.data(), self.model_.layouts.data(), modes, product);
+    } else {
+      multiply_by_block_value(table.data(), self.model_.layouts.data(), modes, product);
+    }
+    sum += product;
+    ++self.evaluation_count_;
+  }
+
+  template <Algebra kAlgebra>
+  static void expand_branch(TermExpander& self, std::span<const Mode> modes, const Branch& branch,
+                            const Table& end_table) {
+    // The string's factor so far is `weights` times the branch's coefficient. `coefficient` has exact cosines instead.
+    Lanes weights = Lanes{} + 1;
+    Lanes sum{};
+    double coefficient = branch.coefficient;
+    for (uint32_t stage_index = branch.stage_index; stage_index < self.tables_.stages.size(); ++stage_index) {
+      const Stage& stage = self.circuit_.stages[stage_index];
+      const StageTables& tables = self.tables_.stages[stage_index];
+      const uint32_t first_index = stage_index == branch.stage_index ? branch.first_index : 0;
+      // Adds amplitude x i^phase x generator x string. Returns false if that is left to a later call.
+      const auto add_branch = [&](std::span<const Mode> generator, double amplitude, uint32_t phase, uint32_t next) {
+        const ModeProduct product = multiply_modes(kAlgebra, generator, modes, self.product_modes_.data());
+        const std::span<const Mode> product_modes(self.product_modes_.data(), product.length);
+        amplitude *= convert_phase_to_sign(product.phase + phase);
+        if (std::abs(coefficient * amplitude) > self.threshold_) {
+          push_branch(self, {coefficient * amplitude, stage_index, next, product.length});
+          return false;
+        }
+        add_value<kAlgebra>(self, tables.branch_table, product_modes, weights, static_cast<float>(amplitude), sum);
+        return true;
+      };
+      if (!stage.channels.empty()) {
+        const double factor = stage.apply_channels(modes, first_index, [&](const StageChannel& channel, double gamma) {
+          add_branch(channel.z_modes, gamma, 0, channel.end_index);
+        });
+        coefficient *= factor;
+        weights *= static_cast<float>(factor);
+        continue;
+      }
+      Lanes evaluated_factors = Lanes{} + 1;
+      stage.masks.visit_strings(modes, first_index, [&](uint32_t index) {
+        const StageGate& gate = stage.gates[index];
+        if (add_branch(gate.generator, gate.constants.sine, 1, index + 1)) {
+          evaluated_factors *= tables.gate_factors[index].values;
+        } else {
+          coefficient *= gate.constants.cosine;
+          weights *= static_cast<float>(gate.constants.cosine);
+        }
+      });
+      weights *= evaluated_factors;
+    }
+    add_value<kAlgebra>(self, end_table, modes, weights, 1, sum);
+    const TableEntry total{sum};
+    const auto values = std::bit_cast<std::array<float, kLaneCount>>(total);
+    for (size_t lane = 0; lane < kLaneCount; ++lane) {
+      self.sums_[lane] += convert_to_fixed_point(branch.coefficient * values[lane]);
+    }
+  }
+
+  __attribute__((noinline)) static void push_branch(TermExpander& self, const Branch& branch) {
+    self.pending_branches_.push_back(branch);
+    self.pending_modes_.insert(self.pending_modes_.end(), self.product_modes_.begin(),
+                               self.product_modes_.begin() + branch.length);
+  }
+
+  template <Algebra kAlgebra>
+  __attribute__((flatten)) static void expand_baseline(TermExpander& self, std::span<const Mode> modes,
+                                                       const Branch& branch, const Table& end_table) {
+    expand_branch<kAlgebra>(self, modes, branch, end_table);
+  }
+  template <Algebra kAlgebra>
+  __attribute__((flatten, target("avx2,bmi"))) static void expand_avx2(TermExpander& self, std::span<const Mode> modes,
+                                                                       const Branch& branch, const Table& end_table) {
+    expand_branch<kAlgebra>(self, modes, branch, end_table);
+  }
+  template <Algebra kAlgebra>
+  __attribute__((flatten, target("avx512f,bmi"))) static void expand_avx512(TermExpander& self,
+                                                                            std::span<const Mode> modes,
+                                                                            const Branch& branch,
+                                                                            const Table& end_table) {
+    expand_branch<kAlgebra>(self, modes, branch, end_table);
+  }
+
+  template <Algebra kAlgebra>
+  static auto select_function(InstructionSet instruction_set) {
+    if (instruction_set == InstructionSet::kAvx512) return &expand_avx512<kAlgebra>;
+    return instruction_set == InstructionSet::kAvx2 ? &expand_avx2<kAlgebra> : &expand_baseline<kAlgebra>;
+  }
+};
+
+TermExpander::TermExpander(const ReferenceTables& reference, size_t state_index, InstructionSet instruction_set)
+    : model_(reference.get_model()),
+      circuit_(reference.get_circuit()),
+      tables_(reference.get_tables(state_index)),
+      expand_branch_(model_.algebra == Algebra::kMajorana ? Kernel::select_function<Algebra::kMajorana>(instruction_set)
+                                                          : Kernel::select_function<Algebra::kPauli>(instruction_set)),
+      product_modes_(model_.layouts.size() + kCacheLineBytes) {}
+
+void TermExpander::evaluate_term(std::span<const Mode> modes, double coefficient) {
+  expand_branch_(*this, modes, {coefficient, static_cast<uint32_t>(tables_.stages.size())}, tables_.end_table);
+}
+
+void TermExpander::expand_term(std::span<const Mode> modes, double coefficient, double threshold, uint64_t max_count) {
+  threshold_ = threshold;
+  expand_branch_(*this, modes, {coefficient}, tables_.expanded_table);
+  while (!pending_branches_.empty() && evaluation_count_ <= max_count) {
+    const Branch branch = pending_branches_.back();
+    pending_branches_.pop_back();
+    branch_modes_.assign(pending_modes_.end() - branch.length, pending_modes_.end());
+    pending_modes_.resize(pending_modes_.size() - branch.length);
+    expand_branch_(*this, branch_modes_, branch, tables_.expanded_table);
+  }
+}
+
+}  // namespace paulimesh::correction

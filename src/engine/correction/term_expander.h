@@ -1,0 +1,52 @@
+#pragma once
+
+#include <array>
+#include <cstdint>
+#include <span>
+#include <vector>
+
+#include "engine/correction/reference_tables.h"
+#include "engine/propagation.h"
+
+namespace paulimesh::correction {
+
+// Sums the expectation values of terms in the reference states of a growth step, for all lags. The sums are exact, so
+// they do not depend on the order of the terms. An object belongs to one thread.
+class alignas(kCacheLineBytes) TermExpander {
+ public:
+  TermExpander(const ReferenceTables& reference, size_t state_index, InstructionSet instruction_set);
+
+  // Adds the value of a term where the operator leaves the step.
+  void evaluate_term(std::span<const Mode> modes, double coefficient);
+  // Adds the value there of the image of a term that enters the step. Branches above `threshold` are expanded like
+  // terms, and the others are evaluated where they arise. Gives up once get_evaluation_count exceeds `max_count`.
+  void expand_term(std::span<const Mode> modes, double coefficient, double threshold, uint64_t max_count);
+
+  [[nodiscard]] const std::array<FixedPoint, kLaneCount>& get_sums() const { return sums_; }
+  [[nodiscard]] uint64_t get_evaluation_count() const { return evaluation_count_; }
+
+ private:
+  // A string that has yet to pass a stage from a position in Stage::masks on, and all later stages.
+  struct Branch {
+    double coefficient = 0;
+    uint32_t stage_index = 0;
+    uint32_t first_index = 0;
+    uint32_t length = 0;
+  };
+  struct Kernel;
+
+  const ReferenceModel& model_;
+  const StepCircuit& circuit_;
+  const StepTables& tables_;
+  // Expands `modes` as the given branch, with a table for the end of its path.
+  void (*expand_branch_)(TermExpander& self, std::span<const Mode> modes, const Branch& branch, const Table& end_table);
+  double threshold_ = 0;
+  std::vector<Branch> pending_branches_;
+  ModeList pending_modes_;  // Of pending_branches_, concatenated.
+  ModeList branch_modes_;
+  ModeList product_modes_;
+  std::array<FixedPoint, kLaneCount> sums_{};
+  uint64_t evaluation_count_ = 0;
+};
+
+}  // namespace paulimesh::correction

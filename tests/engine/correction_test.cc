@@ -1,0 +1,240 @@
+#include <algorithm>
+#include <cmath>
+
+#include <gtest/gtest.h>
+
+#include "reference/density_matrix.h"
+#include "reference/expectations.h"
+#include "reference/hubbard_quench.h"
+#include "reference/random_jobs.h"
+#include "reference/state_vector.h"
+#include "reference/thread_cluster.h"
+
+namespace paulimesh {
+namespace {
+
+using Table = std::vector<std::vector<double>>;
+
+std::shared_ptr<const Program> compile_corrected_job(Job job) {
+  job.computes_corrections = true;
+  return compile_job(job);
+}
+
+Table compute_estimates(const RunResult& result) {
+  Table estimates = result.values;
+  for (size_t state = 0; state < estimates.size(); ++state) {
+    for (size_t index = 0; index < estimates[state].size(); ++index) {
+      estimates[state][index] += result.corrections.at(state).at(index);
+    }
+  }
+  return estimates;
+}
+
+double compute_max_error(const Table& actual, const Table& expected) {
+  double error = 0;
+  for (size_t state = 0; state < expected.size(); ++state) {
+    for (size_t index = 0; index < expected[state].size(); ++index) {
+      error = std::max(error, std::abs(actual.at(state).at(index) - expected[state][index]));
+    }
+  }
+  return error;
+}
+
+void expect_error_reduction(const Job& job, const Table& exact_values, double min_ratio) {
+  const RunResult result = run_program(compile_corrected_job(job));
+  const double plain_error = compute_max_error(result.values, exact_values);
+  EXPECT_GT(plain_error, 1e-4);
+  EXPECT_LT(compute_max_error(compute_estimates(result), exact_values), plain_error / min_ratio);
+}
+
+// Trotter steps of a tilted-field Ising model on a ladder, with the observable Z on a central qubit.
+Job make_ising_job(uint32_t qubit_count, uint64_t step_count, double cutoff) {
+  Job job = make_empty_job(qubit_count, {{{{qubit_count / 2, Pauli::kZ}}, 1}});
+  job.circuit.repeat = step_count;
+  job.circuit.layers.resize(3);
+  for (uint32_t qubit = 0; qubit < qubit_count; ++qubit) {
+    for (const uint32_t other : {qubit | 1, qubit + 2}) {
+      if (other == qubit || other >= qubit_count) continue;
+      job.circuit.layers[0].push_back(make_rotation({{qubit, Pauli::kZ}, {other, Pauli::kZ}}, 0.06));
+    }
+    job.circuit.layers[1].push_back(make_rotation({{qubit, Pauli::kX}}, 0.12));
+    job.circuit.layers[2].push_back(make_rotation({{qubit, Pauli::kZ}}, 0.04));
+  }
+  set_cutoffs(job, cutoff, cutoff);
+  return job;
+}
+
+void add_noise_layer(Job& job, double strength) {
+  std::vector<Gate>& layer = job.circuit.layers.emplace_back();
+  for (uint32_t qubit = 0; qubit < job.qubit_count; ++qubit) {
+    layer.emplace_back(AmplitudeDamping{qubit, strength});
+    layer.emplace_back(PauliChannel{{{{{qubit, Pauli::kX}}, strength / 2}, {{{qubit, Pauli::kZ}}, strength / 4}}});
+  }
+}
+
+TEST(CorrectionTest, IsEmptyWithoutTheFlagWithoutTruncationAndForArithmeticVersionOne) {
+  Job job = make_hubbard_job({.size = 2, .step_count = 3}, 1e-3);
+  EXPECT_EQ(run_program(compile_corrected_job(job)).corrections.at(0).size(), 3);
+  EXPECT_TRUE(run_program(compile_job(job)).corrections.empty());
+  job.arithmetic_version = 1;
+  EXPECT_TRUE(run_program(compile_corrected_job(job)).corrections.empty());
+  EXPECT_TRUE(run_program(compile_corrected_job(make_hubbard_job({.size = 2}, 0))).corrections.empty());
+}
+
+TEST(CorrectionTest, RestoresTheExactValuesOfFreeFermions) {
+  const HubbardQuench quench{.size = 6, .interaction = 0, .step_count = 30};
+  const Job job = make_hubbard_job(quench, 2e-3);
+  expect_error_reduction(job, {compute_free_fermion_values(quench)}, 1000);
+}
+
+TEST(CorrectionTest, RestoresTheExactValuesOfOneBlock) {
+  Job job = make_ising_job(6, 10, 1e-2);
+  job.initial_states = {"01+-rl", "000000"};
+  expect_error_reduction(job, compute_exact_values(job), 1000);
+}
+
+TEST(CorrectionTest, ReducesTheErrorOfAHubbardQuench) {
+  Job job = make_hubbard_job({.size = 2, .step_count = 12}, 1e-3);
+  job.initial_states.emplace_back("11000110");
+  expect_error_reduction(job, compute_exact_values(job), 10);
+}
+
+TEST(CorrectionTest, ReducesTheErrorOfAnIsingQuenchOnSeveralBlocks) {
+  const Job job = make_ising_job(14, 15, 1e-3);
+  expect_error_reduction(job, compute_exact_values(job), 10);
+}
+
+TEST(CorrectionTest, ReducesTheErrorOfAnUnrolledCircuit) {
+  Job job = make_ising_job(14, 1, 1e-3);
+  const std::vector<std::vector<Gate>> step_layers = job.circuit.layers;
+  for (int step = 1; step < 15; ++step) {
+    job.circuit.layers.insert(job.circuit.layers.end(), step_layers.begin(), step_layers.end());
+  }
+  ASSERT_GT(compile_job(job)->steps.size(), 4);
+  expect_error_reduction(job, compute_exact_values(job), 10);
+}
+
+TEST(CorrectionTest, ReducesTheErrorOfAWeightLimit) {
+  Job job = make_hubbard_job({.size = 2, .step_count = 12}, 0);
+  job.truncations.front().limits.max_majorana_length = 2;
+  expect_error_reduction(job, compute_exact_values(job), 2);
+}
+
+TEST(CorrectionTest, ReducesTheErrorOfANoisyCircuit) {
+  Job job = make_ising_job(6, 12, 3e-3);
+  add_noise_layer(job, 0.01);
+  expect_error_reduction(job, compute_noisy_values(job), 5);
+}
+
+// A wrong sign or factor in the expansion of a term would leave a correction although nothing is truncated.
+TEST(CorrectionTest, VanishesWithTheTruncation) {
+  std::array<int, 2> counts_by_algebra{};
+  for (uint64_t seed = 0; seed < 24; ++seed) {
+    SCOPED_TRACE(::testing::Message() << "seed " << seed);
+    RandomJobOptions options;
+    options.qubit_count = seed % 4 == 3 ? 5 : 9;
+    options.layer_count = 2;
+    options.layer_gate_count = 4;
+    options.repeat = seed % 4 == 3 ? 1 : 2;
+    options.max_factor_count = 4;
+    options.use_majorana_factors = seed % 2 == 0;
+    options.max_angle = seed % 3 == 0 ? 3.2 : 0.3;
+    options.cutoff = 1e-12;
+    Job job = make_random_job(options, seed);
+    if (seed % 4 == 3) add_noise_layer(job, 0.1);
+    const auto program = compile_corrected_job(job);
+    const RunResult result = run_program(program);
+    ++counts_by_algebra.at(static_cast<size_t>(program->initial_basis->algebra));
+    expect_tables_near(compute_estimates(result), result.values, 2e-6);
+  }
+  EXPECT_GT(std::ranges::min(counts_by_algebra), 5);
+}
+
+TEST(CorrectionTest, EndsWhenTheExpansionOutgrowsThePropagation) {
+  Job job = make_empty_job(8, {{{{0, Pauli::kX}}, 1}});
+  std::vector<Gate>& layer = job.circuit.layers.emplace_back();
+  for (uint32_t subset = 1; subset < 256; subset += 2) {
+    SparsePauli generator;
+    for (uint32_t qubit = 0; qubit < 8; ++qubit) {
+      if ((subset >> qubit & 1) != 0) generator.push_back({qubit, Pauli::kZ});
+    }
+    layer.push_back(make_rotation(generator, 0.3));
+  }
+  set_cutoffs(job, 1e-9, 1e-9);
+  expect_identical_results(run_program(compile_corrected_job(job), make_cluster_options(2, 2)),
+                           run_program(compile_job(job)));
+}
+
+TEST(CorrectionTest, TablesAreChargedToTheMemoryBudget) {
+  const Job job = make_hubbard_job({.step_count = 2}, 1e-3);
+  ThreadClusterOptions options;
+  options.worker_memory_bytes = 16 << 20;
+  EXPECT_EQ(run_program(compile_job(job), options).values.front().size(), 2);
+  EXPECT_THROW(run_program(compile_corrected_job(job), options), CapacityExceeded);
+}
+
+class CorrectionBitsTest : public ::testing::TestWithParam<std::string> {
+ protected:
+  static Job make_job() {
+    if (GetParam() == "hubbard") return make_hubbard_job({.size = 4, .time_step = 0.1, .step_count = 4}, 2e-4);
+    if (GetParam() == "gradient") {
+      RandomJobOptions options;
+      options.qubit_count = 9;
+      options.max_angle = 0.5;
+      options.parameter_count = 3;
+      options.cutoff = 1e-3;
+      return make_random_job(options, 1);
+    }
+    // Three steps and a noise layer in each repetition.
+    Job job = make_ising_job(10, 3, 1e-3);
+    const std::vector<std::vector<Gate>> step_layers = job.circuit.layers;
+    for (int step = 1; step < 4; ++step) {
+      job.circuit.layers.insert(job.circuit.layers.end(), step_layers.begin(), step_layers.end());
+    }
+    add_noise_layer(job, 0.01);
+    return job;
+  }
+
+  void SetUp() override { ASSERT_NE(expected_.corrections.at(0).at(expected_.steps.size() - 1), 0); }
+
+  std::shared_ptr<const Program> program_ = compile_corrected_job(make_job());
+  RunResult expected_ = run_program(program_);
+};
+
+TEST_P(CorrectionBitsTest, TheRestOfTheResultIsUnchanged) {
+  expected_.corrections.clear();
+  expect_identical_results(run_program(compile_job(make_job())), expected_);
+}
+
+TEST_P(CorrectionBitsTest, DoNotDependOnThreadsWorkersOrInstructionSets) {
+  for (const auto& [worker_count, instruction_set] :
+       {std::pair{1U, InstructionSet::kBaseline}, {3U, InstructionSet::kAvx2}}) {
+    ThreadClusterOptions options = make_cluster_options(worker_count, 3);
+    options.engine.instruction_set = std::min(instruction_set, detect_instruction_set());
+    expect_identical_results(run_program(program_, options), expected_);
+  }
+}
+
+TEST_P(CorrectionBitsTest, DoNotDependOnCheckpoints) {
+  auto cluster = std::make_unique<ThreadCluster>(program_, make_cluster_options(2));
+  for (uint32_t step = 0; !cluster->get_worker().is_finished(); ++step) {
+    cluster->advance_steps(1);
+    const SavedOperator saved = cluster->save_operator();
+    cluster = std::make_unique<ThreadCluster>(program_, make_cluster_options(1 + step % 2), &saved);
+  }
+  expect_identical_results(cluster->finish_run(), expected_);
+}
+
+INSTANTIATE_TEST_SUITE_P(Jobs, CorrectionBitsTest, ::testing::Values("hubbard", "noisy_ising", "gradient"),
+                         [](const auto& info) { return info.param; });
+
+TEST(CorrectionTest, AnExtendedJobHasTheBitsOfALongerOne) {
+  ThreadCluster short_run(compile_corrected_job(make_ising_job(10, 2, 1e-3)), {});
+  short_run.finish_run();
+  const SavedOperator saved = short_run.save_operator();
+  const auto program = compile_corrected_job(make_ising_job(10, 8, 1e-3));
+  expect_identical_results(ThreadCluster(program, {}, &saved).finish_run(), run_program(program));
+}
+
+}  // namespace
+}  // namespace paulimesh
