@@ -3,7 +3,6 @@
 #include <sys/stat.h>
 
 #include <algorithm>
-#include <array>
 #include <fstream>
 #include <optional>
 #include <ranges>
@@ -14,49 +13,13 @@
 #include <fmt/format.h>
 
 #include "launcher/files.h"
+#include "launcher/protobuf_message.h"
 
 namespace paulimesh {
 namespace {
 
 constexpr std::string_view kAnchorName = "identity-anchor";
 constexpr std::string_view kMarkerName = "identity";
-
-// Fields 1 to 3 of a protobuf message, which is all that is needed of walpb.Record, walpb.Snapshot and raftpb.Entry.
-struct MessageFields {
-  std::array<uint64_t, 4> integers{};
-  std::string_view payload;  // The last length-delimited field.
-};
-
-std::optional<uint64_t> consume_varint(std::string_view& bytes) {
-  uint64_t value = 0;
-  for (int shift = 0; shift < 64 && !bytes.empty(); shift += 7) {
-    const auto byte = static_cast<uint8_t>(bytes.front());
-    bytes.remove_prefix(1);
-    value |= static_cast<uint64_t>(byte & 0x7f) << shift;
-    if (byte < 0x80) return value;
-  }
-  return std::nullopt;
-}
-
-std::optional<MessageFields> parse_message(std::string_view bytes) {
-  constexpr uint64_t kVarintType = 0;
-  constexpr uint64_t kLengthDelimitedType = 2;
-  MessageFields fields;
-  while (!bytes.empty()) {
-    const std::optional<uint64_t> tag = consume_varint(bytes);
-    const std::optional<uint64_t> value = consume_varint(bytes);
-    if (!tag || !value) return std::nullopt;
-    if ((*tag & 7) == kVarintType) {
-      if ((*tag >> 3) < fields.integers.size()) fields.integers[*tag >> 3] = *value;
-    } else if ((*tag & 7) == kLengthDelimitedType && *value <= bytes.size()) {
-      fields.payload = bytes.substr(0, *value);
-      bytes.remove_prefix(*value);
-    } else {
-      return std::nullopt;
-    }
-  }
-  return fields;
-}
 
 // A segment is a sequence of frames: a little-endian word with the record length in bits 0-55 and the padding length in
 // bits 56-58, the record, and the padding. The preallocated remainder is zero.
@@ -75,7 +38,7 @@ LogPosition read_segment_position(const std::filesystem::path& segment_path) {
     if (!file.read(frame.data(), static_cast<std::streamsize>(frame.size()))) break;
     const std::optional<MessageFields> record = parse_message(std::string_view(frame).substr(0, record_bytes));
     if (!record) break;
-    const std::optional<MessageFields> body = parse_message(record->payload);
+    const std::optional<MessageFields> body = parse_message(record->strings[3]);
     if (!body) break;
     if (record->integers[1] == kEntryRecord) {
       position = {.term = body->integers[2], .index = body->integers[3]};

@@ -5,7 +5,10 @@
 #include <fmt/format.h>
 
 #include "circuit/model/job.h"
+#include "launcher/etcd_database.h"
+#include "launcher/etcd_version.h"
 #include "launcher/files.h"
+#include "logging/log.h"
 
 namespace paulimesh {
 namespace {
@@ -15,6 +18,7 @@ using nlohmann::json;
 constexpr std::chrono::milliseconds kRequestTimeout(1000);
 // How long a member waits for unreachable members before it starts from a disk that has a valid identity marker.
 constexpr std::chrono::seconds kUnreachableMemberTimeout(10);
+constexpr std::chrono::seconds kStableRunDuration(10);
 constexpr const char* kAbsentKey = "cQ==";  // "q" in Base64.
 
 std::filesystem::path get_join_marker_path(const ManagedProcess& process) { return process.data_directory / "joining"; }
@@ -33,11 +37,12 @@ std::string get_member_peer_url(const json& member) { return member.at("peerURLs
 
 }  // namespace
 
-EtcdMemberStatus read_etcd_member_status(const ManagedProcess& process) {
+EtcdMemberStatus EtcdMember::read_status(const ManagedProcess& process) const {
   const ProcessState state = get_process_state(process.handle);
   const bool is_joining = std::filesystem::exists(get_join_marker_path(process));
   return {.is_running = state == ProcessState::kRunning || state == ProcessState::kStopped,
-          .position = is_joining ? LogPosition{} : read_log_position(process.data_directory)};
+          .position = is_joining ? LogPosition{} : read_log_position(process.data_directory),
+          .is_damaged = is_damaged_};
 }
 
 EtcdMember::EtcdMember(std::vector<EtcdMemberAddress> members, size_t member_index, TlsFiles tls)
@@ -58,12 +63,9 @@ ManagedProcess EtcdMember::make_process(const DaemonContext& context) const {
                        "--listen-peer-urls=" + format_url(context.listen_host, member.peer_port),
                        "--advertise-client-urls=" + member.get_client_url(),
                        "--initial-advertise-peer-urls=" + member.get_peer_url(), "--pre-vote=true",
-                       "--auto-compaction-retention=10m", "--quota-backend-bytes=8589934592", "--snapshot-count=10000",
-                       "--logger=zap",
+                       "--auto-compaction-retention=10m", "--quota-backend-bytes=8589934592", "--logger=zap",
                        // The check would delay the addition of a learner, which cannot affect the quorum, by 5 s.
-                       "--strict-reconfig-check=false",
-                       // The CA authenticates peers. Matching source addresses to names would need reverse DNS.
-                       "--experimental-peer-skip-client-san-verification=true"};
+                       "--strict-reconfig-check=false"};
   for (const std::string prefix : {"--", "--peer-"}) {
     process.arguments.insert(
         process.arguments.end(),
@@ -73,16 +75,27 @@ ManagedProcess EtcdMember::make_process(const DaemonContext& context) const {
   return process;
 }
 
+void EtcdMember::add_version_options(ManagedProcess& process) {
+  if (has_version_options_) return;
+  const std::filesystem::path output_path = process.log_path.parent_path() / (process.name + ".version");
+  std::ranges::copy(query_etcd_options(process.arguments[0], output_path), std::back_inserter(process.arguments));
+  has_version_options_ = true;
+}
+
 bool EtcdMember::reconcile_process(ManagedProcess& process, const std::function<EtcdStatuses()>& collect_statuses) {
   if (process.needs_start()) {
+    add_version_options(process);
     if (has_peer_quorum()) {
       join_as_learner(process);
     } else {
+      check_disk(process);
       start_without_quorum(process, collect_statuses());
     }
   }
   if (get_process_state(process.handle) != ProcessState::kRunning) return false;
   wait_start_time_.reset();
+  has_checked_disk_ = false;
+  if (std::chrono::steady_clock::now() > process.next_start_time + kStableRunDuration) disk_start_count_ = 0;
   if (!std::filesystem::exists(get_join_marker_path(process))) return true;
   if (!promote_learner()) return false;
   std::filesystem::remove(get_join_marker_path(process));
@@ -90,10 +103,11 @@ bool EtcdMember::reconcile_process(ManagedProcess& process, const std::function<
   return true;
 }
 
-void EtcdMember::force_new_cluster(ManagedProcess& process) const {
+void EtcdMember::force_new_cluster(ManagedProcess& process) {
   if (read_log_position(process.data_directory).is_empty()) {
     throw InvalidInput(fmt::format("--force-new-cluster: {} holds no etcd data", process.data_directory.string()));
   }
+  add_version_options(process);
   terminate_processes({process.handle}, std::chrono::seconds(1));
   std::filesystem::remove(get_join_marker_path(process));
   write_identity_marker(process.data_directory);
@@ -114,6 +128,11 @@ std::optional<json> EtcdMember::call_peers(const std::string& path, const json& 
 
 // A range request is linearizable, so only a quorum answers it.
 bool EtcdMember::has_peer_quorum() { return call_peers("kv/range", {{"key", kAbsentKey}}).has_value(); }
+
+bool EtcdMember::is_listed() {
+  const std::optional<json> listing = call_peers("cluster/member/list", json::object());
+  return !listing || std::ranges::count(listing->at("members"), get_peer_url(), get_member_peer_url) > 0;
+}
 
 // Removes this member's previous identity or, if it has none, the members of machines that are no longer configured.
 bool EtcdMember::remove_previous_members() {
@@ -137,6 +156,8 @@ void EtcdMember::join_as_learner(ManagedProcess& process) {
   // A quorum without this member has committed the addition, and therefore holds every earlier write.
   write_private_file(get_join_marker_path(process), "");
   erase_member_data(process);
+  is_damaged_ = false;
+  disk_start_count_ = 0;
   std::vector<std::string> initial_members;
   for (const json& member : addition->at("members")) {
     const std::string url = get_member_peer_url(member);
@@ -162,6 +183,20 @@ bool EtcdMember::promote_learner() {
          call_peers("kv/deleterange", {{"key", kAbsentKey}});
 }
 
+// etcd exits on the damage that it detects itself, such as a wrong checksum in its log.
+void EtcdMember::check_disk(const ManagedProcess& process) {
+  constexpr uint32_t kMaxDiskStartCount = 2;
+  if (is_damaged_ || read_status(process).position.is_empty()) return;
+  std::optional<std::string> damage;
+  if (disk_start_count_ >= kMaxDiskStartCount) {
+    damage = fmt::format("etcd has exited {} times; see {}", disk_start_count_, process.log_path.string());
+  } else if (!std::exchange(has_checked_disk_, true)) {
+    damage = find_database_damage(process.data_directory);
+  }
+  is_damaged_ = damage.has_value();
+  if (damage) log_warning("etcd_disk_damaged", {{"name", process.name}, {"message", *damage}});
+}
+
 void EtcdMember::start_without_quorum(ManagedProcess& process, const EtcdStatuses& statuses) {
   const auto now = std::chrono::steady_clock::now();
   if (!wait_start_time_) wait_start_time_ = now;
@@ -173,6 +208,7 @@ void EtcdMember::start_without_quorum(ManagedProcess& process, const EtcdStatuse
     erase_member_data(process);
     std::filesystem::remove(get_join_marker_path(process));
   }
+  if (action == EtcdStartAction::kStartFromDisk) ++disk_start_count_;
   write_identity_marker(process.data_directory);
   std::vector<std::string> initial_members;
   initial_members.reserve(members_.size());

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <chrono>
 #include <functional>
 #include <memory>
@@ -25,8 +26,6 @@ struct EtcdMemberAddress {
   [[nodiscard]] std::string get_peer_url() const { return format_url(host, peer_port); }
 };
 
-EtcdMemberStatus read_etcd_member_status(const ManagedProcess& process);
-
 // Starts one etcd member so that an empty or outdated disk never decides an election. An outdated disk looks like a
 // current one, so whenever the other members have a quorum, the member is removed, erased, added as a learner, and
 // promoted once it has caught up. Otherwise choose_etcd_start_action applies.
@@ -39,15 +38,23 @@ class EtcdMember {
   // Takes the next step, and returns whether the process runs as a voting member.
   bool reconcile_process(ManagedProcess& process, const std::function<EtcdStatuses()>& collect_statuses);
 
+  // Thread-safe.
+  [[nodiscard]] EtcdMemberStatus read_status(const ManagedProcess& process) const;
+
+  // Returns whether the other members count this one, which they do not after a coordinator has found it damaged.
+  bool is_listed();
+
   // Starts the member from its disk as the only one, which recovers from the permanent loss of a majority.
-  void force_new_cluster(ManagedProcess& process) const;
+  void force_new_cluster(ManagedProcess& process);
 
  private:
+  void add_version_options(ManagedProcess& process);
   std::optional<nlohmann::json> call_peers(const std::string& path, const nlohmann::json& request);
   bool has_peer_quorum();
   bool remove_previous_members();
   void join_as_learner(ManagedProcess& process);
   bool promote_learner();
+  void check_disk(const ManagedProcess& process);
   void start_without_quorum(ManagedProcess& process, const EtcdStatuses& statuses);
   [[nodiscard]] std::string get_peer_url() const { return members_[member_index_].get_peer_url(); }
 
@@ -56,6 +63,10 @@ class EtcdMember {
   TlsFiles tls_;
   std::unique_ptr<HttpClient> peer_client_;  // Null for the only member.
   std::optional<std::chrono::steady_clock::time_point> wait_start_time_;
+  bool has_version_options_ = false;
+  bool has_checked_disk_ = false;  // Since the process last ran.
+  uint32_t disk_start_count_ = 0;  // Starts from the disk since the process last ran for long.
+  std::atomic<bool> is_damaged_ = false;
 };
 
 }  // namespace paulimesh

@@ -42,5 +42,15 @@ TEST(EtcdStartPolicy, UnreachableMemberRequiresTrustedDiskAndReachableMajority) 
   EXPECT_EQ(choose_etcd_start_action(0, {make_stopped(2, 50), std::nullopt, std::nullopt}, true), kWait);
 }
 
+TEST(EtcdStartPolicy, DamagedDiskStartsOnlyIfNoMajorityIsIntact) {
+  const EtcdMemberStatus damaged{false, {2, 90}, true};
+  const EtcdStatuses statuses = {damaged, make_stopped(2, 80), make_stopped(2, 70)};
+  EXPECT_EQ(choose_etcd_start_action(0, statuses, true), kWait);
+  EXPECT_EQ(choose_etcd_start_action(1, statuses, false), kStartFromDisk);
+  EXPECT_EQ(choose_etcd_start_action(0, {damaged, make_running(2, 80), std::nullopt}, true), kWait);
+  EXPECT_EQ(choose_etcd_start_action(0, {damaged, damaged, make_stopped(2, 80)}, false), kStartFromDisk);
+  EXPECT_EQ(choose_etcd_start_action(2, {damaged, damaged, make_stopped(0, 0)}, false), kWait);
+}
+
 }  // namespace
 }  // namespace paulimesh

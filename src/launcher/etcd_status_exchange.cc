@@ -17,8 +17,10 @@ std::unique_ptr<HttpServer> serve_etcd_status(const std::string& listen_host, ui
     if (!exchange.has_verified_peer()) return make_error_response(401, "a machine certificate is required");
     if (exchange.get_request().target != kStatusPath) return make_error_response(404, "there is no such route");
     const EtcdMemberStatus status = read_status();
-    const nlohmann::json body = {
-        {"is_running", status.is_running}, {"term", status.position.term}, {"index", status.position.index}};
+    const nlohmann::json body = {{"is_running", status.is_running},
+                                 {"term", status.position.term},
+                                 {"index", status.position.index},
+                                 {"is_damaged", status.is_damaged}};
     return {.body = body.dump()};
   };
   return std::make_unique<HttpServer>(Endpoint{.uses_tls = true, .host = listen_host, .port = port}, tls,
@@ -31,7 +33,8 @@ std::optional<EtcdMemberStatus> fetch_etcd_status(const std::string& url, const 
         HttpClient({url}, tls, "").send_request({.target = kStatusPath}, std::chrono::seconds(2));
     if (response.status != 200) return std::nullopt;
     const nlohmann::json body = nlohmann::json::parse(response.body);
-    return EtcdMemberStatus{body.at("is_running"), {body.at("term"), body.at("index")}};
+    return EtcdMemberStatus{
+        body.at("is_running"), {body.at("term"), body.at("index")}, body.value("is_damaged", false)};
   } catch (const HttpUnavailable&) {
     return std::nullopt;
   }

@@ -1,6 +1,7 @@
 #include "launcher/local_cluster.h"
 
 #include <algorithm>
+#include <deque>
 #include <map>
 #include <thread>
 
@@ -62,7 +63,9 @@ class LocalCluster {
   void start_processes() {
     write_config();
     previous_workers_ = fetch_workers();
-    wait_until([&] { return reconcile_processes() && are_coordinators_ready() && are_workers_ready(); });
+    wait_until([&] {
+      return reconcile_processes() && are_coordinators_ready() && are_workers_ready() && are_etcd_members_verified();
+    });
     remove_surplus_workers();
   }
 
@@ -124,7 +127,7 @@ class LocalCluster {
   EtcdStatuses collect_etcd_statuses() const {
     EtcdStatuses statuses;
     for (size_t index = 0; index < kControlReplicaCount; ++index) {
-      statuses.emplace_back(read_etcd_member_status(processes_[index]));
+      statuses.emplace_back(etcd_members_[index].read_status(processes_[index]));
     }
     return statuses;
   }
@@ -197,6 +200,15 @@ class LocalCluster {
     });
   }
 
+  // The leader compares the members while it loads the jobs, which a listing waits for.
+  bool are_etcd_members_verified() {
+    if (!try_call_route("GET", "/v1/jobs?limit=1")) return false;
+    for (size_t index = 0; index < kControlReplicaCount; ++index) {
+      if (!etcd_members_[index].is_listed()) return report_pending(processes_[index].name + " is being replaced");
+    }
+    return true;
+  }
+
   bool try_call_route(const std::string& method, const std::string& target) {
     try {
       client_->call_route(method, target);
@@ -229,7 +241,7 @@ class LocalCluster {
   std::chrono::steady_clock::time_point deadline_;
   LocalLayout layout_;
   ClusterConfig config_;
-  std::vector<EtcdMember> etcd_members_;
+  std::deque<EtcdMember> etcd_members_;
   std::vector<ManagedProcess> processes_;  // The etcd members, the coordinators and the workers, in that order.
   std::optional<ClusterClient> client_;
   WorkerEntries previous_workers_;

@@ -3,7 +3,6 @@
 #include <unistd.h>
 
 #include <csignal>
-#include <mutex>
 #include <optional>
 #include <system_error>
 #include <thread>
@@ -16,6 +15,7 @@
 #include "launcher/etcd_status_exchange.h"
 #include "launcher/files.h"
 #include "logging/log.h"
+#include "logging/mutex.h"
 #include "storage/file_system.h"
 
 namespace paulimesh {
@@ -69,10 +69,10 @@ class MachineSupervisor {
     constexpr timespec kPollInterval{.tv_sec = 0, .tv_nsec = 200'000'000};
     std::unique_ptr<HttpServer> status_server;
     if (etcd_member_) {
-      published_etcd_process_ = processes_.front();
+      publish_etcd_process();
       status_server = serve_etcd_status(machine_.listen_host, machine_.ports.etcd_status, tls_, [this] {
-        const std::scoped_lock lock(mutex_);
-        return read_etcd_member_status(published_etcd_process_);
+        const MutexLock lock(mutex_);
+        return etcd_member_->read_status(published_etcd_process_);
       });
     }
     publish_state();
@@ -113,7 +113,7 @@ class MachineSupervisor {
     EtcdStatuses statuses;
     for (const MachineConfig& peer : etcd_machines_) {
       statuses.push_back(peer.name == machine_.name
-                             ? read_etcd_member_status(processes_.front())
+                             ? etcd_member_->read_status(processes_.front())
                              : fetch_etcd_status(format_url(peer.host, peer.ports.etcd_status), tls_));
     }
     return statuses;
@@ -149,11 +149,13 @@ class MachineSupervisor {
     }
   }
 
+  void publish_etcd_process() {
+    const MutexLock lock(mutex_);
+    published_etcd_process_ = processes_.front();
+  }
+
   void publish_state() {
-    if (etcd_member_) {
-      const std::scoped_lock lock(mutex_);
-      published_etcd_process_ = processes_.front();
-    }
+    if (etcd_member_) publish_etcd_process();
     const ProcessHandle self = get_process_handle(getpid());
     const Json state = {{"version", 1},
                         {"pid", self.pid},
@@ -169,8 +171,8 @@ class MachineSupervisor {
   std::optional<bool> is_etcd_voting_;
   bool has_unpublished_state_ = false;
   std::vector<ManagedProcess> processes_;  // The etcd member, if any, is first.
-  std::mutex mutex_;
-  ManagedProcess published_etcd_process_;  // Guarded by mutex_.
+  Mutex mutex_;
+  ManagedProcess published_etcd_process_ PAULIMESH_GUARDED_BY(mutex_);
 };
 
 }  // namespace

@@ -64,17 +64,6 @@ void signal_processes(const std::vector<ProcessHandle>& processes, int signal_nu
   }
 }
 
-bool wait_for_exit(const std::vector<ProcessHandle>& processes, std::chrono::milliseconds timeout) {
-  const auto deadline = std::chrono::steady_clock::now() + timeout;
-  for (const ProcessHandle& process : processes) {
-    while (get_process_state(process) != ProcessState::kExited) {
-      if (std::chrono::steady_clock::now() >= deadline) return false;
-      std::this_thread::sleep_for(std::chrono::milliseconds(5));
-    }
-  }
-  return true;
-}
-
 // etcd would send its traffic to a proxy, and takes ETCD_* variables as options or exits if they repeat one.
 std::vector<char*> make_daemon_environment() {
   std::vector<char*> entries;
@@ -132,6 +121,17 @@ ProcessState get_process_state(const ProcessHandle& process) {
   }
   if (status->is_exiting) return ProcessState::kExiting;
   return status->state == 'T' ? ProcessState::kStopped : ProcessState::kRunning;
+}
+
+bool wait_for_exit(const std::vector<ProcessHandle>& processes, std::chrono::milliseconds timeout) {
+  const auto deadline = std::chrono::steady_clock::now() + timeout;
+  for (const ProcessHandle& process : processes) {
+    while (get_process_state(process) != ProcessState::kExited) {
+      if (std::chrono::steady_clock::now() >= deadline) return false;
+      std::this_thread::sleep_for(std::chrono::milliseconds(5));
+    }
+  }
+  return true;
 }
 
 void terminate_processes(const std::vector<ProcessHandle>& processes, std::chrono::milliseconds timeout) {

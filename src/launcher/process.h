@@ -36,6 +36,9 @@ ProcessHandle get_process_handle(pid_t pid);
 // Also reaps the process if it is an exited child of this one.
 ProcessState get_process_state(const ProcessHandle& process);
 
+// Returns false if a process has not exited after `timeout`.
+bool wait_for_exit(const std::vector<ProcessHandle>& processes, std::chrono::milliseconds timeout);
+
 // Sends SIGTERM, and SIGKILL after `timeout`. Returns when all processes have exited.
 void terminate_processes(const std::vector<ProcessHandle>& processes, std::chrono::milliseconds timeout);
 

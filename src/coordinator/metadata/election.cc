@@ -1,66 +1,93 @@
 #include "coordinator/metadata/election.h"
 
+#include <algorithm>
+
 #include "coordinator/metadata/records.h"
 #include "logging/log.h"
 
 namespace paulimesh {
 namespace {
 
-constexpr int kLeaseSeconds = 3;
-// A silent member must leave time to renew the lease through another.
-constexpr std::chrono::milliseconds kRequestTimeout{800};
+// A leader can serve without gaps only if its lease lasts for more than two requests. On disks with slow syncs even
+// reads and renewals wait for the writes before them, so the lease is longer, at the price of a slower fail-over.
+constexpr std::chrono::seconds kShortLeaseDuration{3};
+constexpr std::chrono::seconds kLongLeaseDuration{20};
+constexpr std::chrono::milliseconds kSlowLatency{700};
+constexpr std::chrono::seconds kLongLeasePeriod{60};
 
 }  // namespace
 
 Election::Election(const ClusterConfig& config, std::string name, std::string url)
-    : etcd_(config, kRequestTimeout), name_(std::move(name)), url_(std::move(url)) {}
+    : config_(config), etcd_(config, kLeaseRetryInterval), name_(std::move(name)), url_(std::move(url)) {}
 
-std::optional<EtcdEntry> Election::create_leader_key() {
-  const auto start_time = std::chrono::steady_clock::now();
-  const nlohmann::json lease = etcd_.call_method("lease/grant", {{"TTL", kLeaseSeconds}});
-  lease_ = get_etcd_integer(lease, "ID");
-  lease_deadline_ = start_time + std::chrono::seconds(get_etcd_integer(lease, "TTL"));
+void Election::write_leader_key(int64_t mod_revision) {
+  if (!next_lease_) next_lease_ = std::make_unique<EtcdLease>(writer_, config_, lease_duration_);
+  compared_revision_ = mod_revision;
   const std::string key = encode_base64(kLeaderKey);
   const nlohmann::json value = {{"version", kRecordVersion}, {"name", name_}, {"url", url_}};
   nlohmann::json transaction;
-  transaction["compare"].push_back({{"key", key}, {"target", "CREATE"}, {"create_revision", 0}});
+  transaction["compare"].push_back({{"key", key}, {"target", "MOD"}, {"mod_revision", std::to_string(mod_revision)}});
   transaction["success"].push_back(
-      {{"request_put", {{"key", key}, {"value", encode_base64(value.dump())}, {"lease", std::to_string(lease_)}}}});
-  etcd_.call_method("kv/txn", transaction);
-  return etcd_.read_entry(kLeaderKey);
+      {{"request_put",
+        {{"key", key}, {"value", encode_base64(value.dump())}, {"lease", std::to_string(next_lease_->get_id())}}}});
+  writer_.call_method("kv/txn", transaction);
+}
+
+std::optional<EtcdEntry> Election::read_leader_key() {
+  const Clock::time_point start_time = Clock::now();
+  std::optional<EtcdEntry> entry = etcd_.read_entry(kLeaderKey);
+  confirmation_time_ = start_time;
+  if (entry && next_lease_ && entry->lease == next_lease_->get_id()) lease_ = std::move(next_lease_);
+  if (next_lease_ && ((entry ? entry->mod_revision : 0) != compared_revision_ ||
+                      next_lease_->get_renewal_time() + next_lease_->get_duration() < start_time)) {
+    next_lease_.reset();
+  }
+  if (lease_ && (!entry || entry->lease != lease_->get_id())) lease_.reset();
+  if (etcd_.get_sustained_latency() > kSlowLatency) long_lease_deadline_ = Clock::now() + kLongLeasePeriod;
+  return entry;
+}
+
+Election::Clock::time_point Election::get_deadline(const EtcdLease& lease) const {
+  // A renewal does not need a quorum, but a read does.
+  return std::min(lease.get_renewal_time(), confirmation_time_) + std::min(lease.get_duration(), lease_duration_);
 }
 
 LeaderInfo Election::update_leader() {
-  auto lease_deadline = lease_deadline_;
-  if (lease_ != 0) {
-    const auto start_time = std::chrono::steady_clock::now();
-    const nlohmann::json response = etcd_.call_method("lease/keepalive", {{"ID", std::to_string(lease_)}});
-    const int64_t seconds = get_etcd_integer(response.value("result", nlohmann::json::object()), "TTL");
-    lease_deadline = start_time + std::chrono::seconds(seconds);
+  std::optional<EtcdEntry> entry = read_leader_key();
+  // The caller gets a deadline for the short duration before the key moves to a short lease.
+  const bool needs_long_lease = Clock::now() < long_lease_deadline_;
+  if (needs_long_lease || !lease_) lease_duration_ = needs_long_lease ? kLongLeaseDuration : kShortLeaseDuration;
+  if (!entry || (lease_ && lease_->get_duration() != lease_duration_)) {
+    write_leader_key(entry ? entry->mod_revision : 0);
+    entry = read_leader_key();
+    if (lease_) log_event("lease_acquired", {{"seconds", lease_->get_duration().count()}});
+  } else if (!needs_long_lease) {
+    lease_duration_ = kShortLeaseDuration;
   }
-  // A renewal does not need a quorum, but this read does.
-  std::optional<EtcdEntry> entry = etcd_.read_entry(kLeaderKey);
-  lease_deadline_ = lease_deadline;
-  if (!entry) entry = create_leader_key();
   if (!entry) throw EtcdError("the leader's lease has expired");
   const nlohmann::json value = nlohmann::json::parse(entry->value);
-  if (entry->lease != lease_) lease_ = 0;
-  if (lease_ == 0 && value.at("url") == url_) {
-    // This process has the leader's port, so the leader was an earlier process.
-    lease_ = entry->lease;
-    resign_leadership();
+  LeaderInfo leader{value.at("name"), value.at("url"), entry->create_revision, lease_ != nullptr, {}};
+  if (lease_) {
+    leader.lease_deadline = std::min(get_deadline(*lease_), get_deadline(next_lease_ ? *next_lease_ : *lease_));
+  } else if (leader.url == url_) {
+    // This process has the leader's port, so the lease is an earlier process's, or one that this process gave up.
+    revoke_lease(entry->lease);
     throw EtcdError("the previous leader's lease is being revoked");
   }
-  return {value.at("name"), value.at("url"), entry->create_revision, lease_ != 0, lease_deadline_};
+  return leader;
 }
 
-void Election::resign_leadership() {
-  if (lease_ == 0) return;
+void Election::revoke_lease(int64_t lease_id) {
   try {
-    etcd_.call_method("lease/revoke", {{"ID", std::to_string(std::exchange(lease_, 0))}});
+    etcd_.call_method("lease/revoke", {{"ID", std::to_string(lease_id)}});
   } catch (const EtcdError& error) {
     log_warning("lease_revocation_failed", {{"message", error.what()}});
   }
+}
+
+void Election::resign_leadership() {
+  next_lease_.reset();
+  if (lease_) revoke_lease(std::exchange(lease_, nullptr)->get_id());
 }
 
 }  // namespace paulimesh

@@ -2,9 +2,11 @@
 
 #include <chrono>
 #include <cstdint>
+#include <memory>
+#include <optional>
 #include <string>
 
-#include "coordinator/metadata/etcd_client.h"
+#include "coordinator/metadata/etcd_lease.h"
 
 namespace paulimesh {
 
@@ -23,20 +25,32 @@ class Election {
  public:
   Election(const ClusterConfig& config, std::string name, std::string url);
 
-  // Renews this coordinator's lease, or campaigns if there is no leader. Call it several times a second.
+  // Confirms this coordinator's lease, or campaigns if there is no leader. Call it several times a second.
   // Throws EtcdError.
   LeaderInfo update_leader();
   // Lets another coordinator take over without waiting for the lease to expire.
   void resign_leadership();
 
  private:
-  std::optional<EtcdEntry> create_leader_key();
+  using Clock = EtcdClient::Clock;
 
+  // Attaches the key to a new lease if its last change is `mod_revision`, where 0 means that it is absent.
+  void write_leader_key(int64_t mod_revision);
+  std::optional<EtcdEntry> read_leader_key();
+  [[nodiscard]] Clock::time_point get_deadline(const EtcdLease& lease) const;
+  void revoke_lease(int64_t lease_id);
+
+  const ClusterConfig config_;
   EtcdClient etcd_;
+  EtcdWriter writer_{etcd_};
   std::string name_;
   std::string url_;
-  int64_t lease_ = 0;
-  std::chrono::steady_clock::time_point lease_deadline_;
+  std::unique_ptr<EtcdLease> lease_;       // Set while the key is attached to it.
+  std::unique_ptr<EtcdLease> next_lease_;  // Set until a read shows whether write_leader_key has succeeded.
+  int64_t compared_revision_ = 0;          // The argument of that call.
+  std::chrono::seconds lease_duration_{};  // Of the next lease.
+  Clock::time_point confirmation_time_;    // When the last successful read was sent.
+  Clock::time_point long_lease_deadline_;
 };
 
 }  // namespace paulimesh

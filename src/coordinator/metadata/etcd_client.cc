@@ -1,7 +1,7 @@
 #include "coordinator/metadata/etcd_client.h"
 
 #include <algorithm>
-#include <thread>
+#include <utility>
 
 #include <fmt/format.h>
 #include <openssl/evp.h>
@@ -9,10 +9,11 @@
 namespace paulimesh {
 namespace {
 
-constexpr size_t kMaxPageEntryCount = 2000;
-constexpr size_t kInitialPageEntryCount = 64;
-constexpr size_t kTargetPageBytes = size_t{2} << 20;
-constexpr std::chrono::milliseconds kRetryDelay{100};
+// Longer than etcd's own limit of 7 s, so that a reachable member's explanation arrives.
+constexpr std::chrono::seconds kRequestTimeout{10};
+// How long call_all_members waits for the other members once it has one response, and once it has two.
+constexpr std::chrono::milliseconds kSecondResponseTimeout{2000};
+constexpr std::chrono::milliseconds kThirdResponseTimeout{300};
 
 std::string decode_base64(const std::string& text) {
   std::string bytes(text.size() / 4 * 3, '\0');
@@ -22,11 +23,6 @@ std::string decode_base64(const std::string& text) {
   }
   bytes.resize(bytes.size() - (text.ends_with("==") ? 2 : text.ends_with('=') ? 1 : 0));
   return bytes;
-}
-
-EtcdEntry parse_entry(const nlohmann::json& entry) {
-  return {decode_base64(entry.at("key")), decode_base64(entry.value("value", "")),
-          get_etcd_integer(entry, "create_revision"), get_etcd_integer(entry, "lease")};
 }
 
 }  // namespace
@@ -42,70 +38,154 @@ int64_t get_etcd_integer(const nlohmann::json& object, const char* field) {
   return std::stoll(object.value(field, "0"));
 }
 
-std::optional<EtcdEntry> parse_first_entry(const nlohmann::json& range_response) {
-  if (!range_response.contains("kvs")) return std::nullopt;
-  return parse_entry(range_response.at("kvs").at(0));
+std::string get_member_id(const nlohmann::json& response) {
+  return response.value(nlohmann::json::json_pointer("/header/member_id"), "");
 }
 
-EtcdClient::EtcdClient(const ClusterConfig& config, std::chrono::milliseconds timeout)
-    : urls_(config.etcd_endpoints), client_(urls_, config.tls, ""), timeout_(timeout) {}
+std::vector<EtcdEntry> parse_entries(const nlohmann::json& range_response) {
+  std::vector<EtcdEntry> entries;
+  if (!range_response.contains("kvs")) return entries;
+  for (const nlohmann::json& entry : range_response.at("kvs")) {
+    entries.push_back({decode_base64(entry.value("key", "")), decode_base64(entry.value("value", "")),
+                       get_etcd_integer(entry, "create_revision"), get_etcd_integer(entry, "mod_revision"),
+                       get_etcd_integer(entry, "lease")});
+  }
+  return entries;
+}
+
+std::optional<EtcdEntry> parse_first_entry(const nlohmann::json& range_response) {
+  std::vector<EtcdEntry> entries = parse_entries(range_response);
+  return entries.empty() ? std::nullopt : std::optional(std::move(entries.front()));
+}
+
+// All fields but `request` are guarded by the client's mutex.
+struct EtcdClient::Call {
+  Call(std::string_view method, const nlohmann::json& body)
+      // With this header a member that has no leader fails at once.
+      : request{"POST", fmt::format("/v3/{}", method), body.dump(), {{"grpc-metadata-hasleader", "true"}}} {}
+
+  [[nodiscard]] EtcdError make_error() const {
+    if (!etcd_message.empty()) return EtcdError(etcd_message);
+    return EtcdError(connection_message.empty() ? "no member responded" : connection_message);
+  }
+
+  const HttpRequest request;
+  std::condition_variable try_ended;
+  std::vector<nlohmann::json> responses;
+  std::set<size_t> responding_members;
+  std::set<size_t> failed_members;
+  std::string etcd_message;
+  std::string connection_message;
+};
+
+EtcdClient::EtcdClient(const ClusterConfig& config, std::chrono::milliseconds retry_interval)
+    : retry_interval_(retry_interval), silent_since_(config.etcd_endpoints.size()) {
+  for (const std::string& url : config.etcd_endpoints) {
+    clients_.push_back(std::make_unique<HttpClient>(std::vector{url}, config.tls, ""));
+  }
+}
+
+EtcdClient::~EtcdClient() { shut_down(); }
+
+void EtcdClient::shut_down() {
+  for (const std::unique_ptr<HttpClient>& client : clients_) client->shut_down();
+}
+
+void EtcdClient::start_try(const std::shared_ptr<Call>& call, size_t member_index) {
+  tries_.remove_if([](const auto& ended) { return ended.wait_for(Clock::duration()) == std::future_status::ready; });
+  if (!silent_since_[member_index]) silent_since_[member_index] = Clock::now();
+  tries_.push_back(std::async(std::launch::async, [this, call, member_index] { run_try(*call, member_index); }));
+}
+
+void EtcdClient::run_try(Call& call, size_t member_index) {
+  const Clock::time_point start_time = Clock::now();
+  std::optional<HttpResponse> response;
+  std::string connection_message;
+  try {
+    response = clients_[member_index]->send_request(call.request, kRequestTimeout);
+  } catch (const std::exception& error) {
+    connection_message = error.what();
+  }
+  nlohmann::json body = response ? nlohmann::json::parse(response->body, nullptr, false) : nlohmann::json();
+  const MutexLock lock(mutex_);
+  call.try_ended.notify_one();
+  if (!response) {
+    call.connection_message = connection_message;
+    call.failed_members.insert(member_index);
+    return;
+  }
+  silent_since_[member_index].reset();
+  if (response->status != 200 || !body.is_object() || body.contains("error")) {
+    call.etcd_message = body.is_object() && body.contains("message") ? body.value("message", "") : response->body;
+    call.failed_members.insert(member_index);
+  } else if (excluded_member_ids_.contains(get_member_id(body))) {
+    call.connection_message = fmt::format("member {} is damaged", get_member_id(body));
+    call.failed_members.insert(member_index);
+  } else {
+    if (call.responding_members.empty()) {
+      preferred_index_ = member_index;
+      const Clock::duration latency = Clock::now() - start_time;
+      sustained_latency_ = std::min(latency, std::exchange(last_latency_, latency));
+    }
+    call.responses.push_back(std::move(body));
+    call.responding_members.insert(member_index);
+  }
+}
 
 nlohmann::json EtcdClient::call_method(std::string_view method, const nlohmann::json& request) {
-  // With this header a member that has no leader fails at once.
-  const HttpRequest http_request{
-      "POST", fmt::format("/v3/{}", method), request.dump(), {{"grpc-metadata-hasleader", "true"}}};
-  std::string message;
-  for (size_t count = 0; count < urls_.size(); ++count) {
-    try {
-      const HttpResponse response = client_.send_request(http_request, timeout_);
-      nlohmann::json body = nlohmann::json::parse(response.body, nullptr, false);
-      if (response.status == 200 && body.is_object() && !body.contains("error")) return body;
-      message = body.is_object() && body.contains("message") ? body.value("message", "") : response.body;
-      if (response.status == 503) break;
-    } catch (const HttpUnavailable& error) {
-      message = error.what();
-      break;
+  const auto call = std::make_shared<Call>(method, request);
+  const Clock::time_point deadline = Clock::now() + kRequestTimeout;
+  MutexLock lock(mutex_);
+  for (size_t member_index = preferred_index_; call->failed_members.size() < clients_.size() && Clock::now() < deadline;
+       member_index = (member_index + 1) % clients_.size()) {
+    // A member that has failed is asked again, since it may have found a leader. Its next failure starts no try at
+    // once.
+    const bool has_failed_before = call->failed_members.contains(member_index);
+    start_try(call, member_index);
+    const Clock::time_point retry_time = std::min(Clock::now() + retry_interval_ + sustained_latency_, deadline);
+    while (call->responses.empty() && call->failed_members.size() < clients_.size() &&
+           (has_failed_before || !call->failed_members.contains(member_index)) &&
+           lock.wait_until(call->try_ended, retry_time)) {
     }
-    const size_t index = std::ranges::find(urls_, client_.get_preferred_url()) - urls_.begin();
-    client_.set_preferred_url(urls_[(index + 1) % urls_.size()]);
+    if (!call->responses.empty()) return std::move(call->responses.front());
   }
-  throw EtcdError(message);
+  throw call->make_error();
+}
+
+std::vector<nlohmann::json> EtcdClient::call_all_members(std::string_view method, const nlohmann::json& request) {
+  const auto call = std::make_shared<Call>(method, request);
+  const Clock::time_point start_time = Clock::now();
+  MutexLock lock(mutex_);
+  for (size_t member_index = 0; member_index < clients_.size(); ++member_index) start_try(call, member_index);
+  // Members that have failed may recover sooner than a silent one.
+  while (call->responses.empty() && call->failed_members.size() < clients_.size() &&
+         (call->failed_members.size() * 2 < clients_.size() || Clock::now() < start_time + retry_interval_)) {
+    lock.wait_until(call->try_ended, Clock::now() + retry_interval_);
+  }
+  if (call->responses.empty()) throw call->make_error();
+  const Clock::duration latency = Clock::now() - start_time;
+  for (size_t member_index = 0; member_index < clients_.size(); ++member_index) {
+    while (!call->responding_members.contains(member_index) && !call->failed_members.contains(member_index)) {
+      const auto timeout = call->responses.size() == 1 ? kSecondResponseTimeout : kThirdResponseTimeout;
+      const Clock::time_point silent_since = silent_since_[member_index].value_or(start_time);
+      if (!lock.wait_until(call->try_ended, silent_since + 2 * latency + timeout)) break;
+    }
+  }
+  return std::move(call->responses);
 }
 
 std::optional<EtcdEntry> EtcdClient::read_entry(std::string_view key) {
   return parse_first_entry(call_method("kv/range", {{"key", encode_base64(key)}}));
 }
 
-void EtcdClient::read_prefix(std::string_view prefix, const std::function<void(std::vector<EtcdEntry>)>& visit_page,
-                             const std::function<bool()>& is_cancelled, bool keys_only) {
-  std::string start_key(prefix);
-  std::string end_key(prefix);
-  ++end_key.back();
-  size_t limit = kInitialPageEntryCount;
-  for (bool has_more = true; has_more;) {
-    if (is_cancelled()) throw EtcdError(fmt::format("reading {} was cancelled", prefix));
-    nlohmann::json response;
-    try {
-      response = call_method("kv/range", {{"key", encode_base64(start_key)},
-                                          {"range_end", encode_base64(end_key)},
-                                          {"limit", limit},
-                                          {"keys_only", keys_only}});
-    } catch (const EtcdError&) {
-      // The page may have exceeded the gateway's message size.
-      limit = std::max<size_t>(1, limit / 4);
-      std::this_thread::sleep_for(kRetryDelay);
-      continue;
-    }
-    if (!response.contains("kvs")) return;
-    has_more = response.value("more", false);
-    std::vector<EtcdEntry> page;
-    size_t byte_count = 1;
-    for (const nlohmann::json& entry : response.at("kvs"))
-      byte_count += page.emplace_back(parse_entry(entry)).value.size();
-    start_key = page.back().key + '\0';
-    limit = std::clamp<size_t>(kTargetPageBytes * page.size() / byte_count, 1, std::min(4 * limit, kMaxPageEntryCount));
-    visit_page(std::move(page));
-  }
+bool EtcdClient::exclude_member(const std::string& member_id) {
+  const MutexLock lock(mutex_);
+  return excluded_member_ids_.insert(member_id).second;
+}
+
+EtcdClient::Clock::duration EtcdClient::get_sustained_latency() const {
+  const MutexLock lock(mutex_);
+  return sustained_latency_;
 }
 
 }  // namespace paulimesh

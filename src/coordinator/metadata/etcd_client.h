@@ -4,15 +4,20 @@
 
 #include <chrono>
 #include <cstdint>
-#include <functional>
+#include <future>
+#include <list>
+#include <memory>
 #include <optional>
+#include <set>
 #include <stdexcept>
 #include <string>
 #include <string_view>
+#include <vector>
 
 #include <nlohmann/json.hpp>
 
 #include "http/http_client.h"
+#include "logging/mutex.h"
 
 namespace paulimesh {
 
@@ -26,33 +31,59 @@ struct EtcdEntry {
   std::string key;
   std::string value;
   int64_t create_revision = 0;
+  int64_t mod_revision = 0;
   int64_t lease = 0;
+  bool is_damaged = false;  // No member has an intact copy.
+  bool operator==(const EtcdEntry&) const = default;
 };
 
 // Thread-safe. Reads are linearizable. Methods throw EtcdError.
 class EtcdClient {
  public:
-  // A member that is silent for `timeout` is skipped.
-  EtcdClient(const ClusterConfig& config, std::chrono::milliseconds timeout);
+  using Clock = std::chrono::steady_clock;
 
-  // Posts `request` to /v3/`method`, on each member in turn until one succeeds.
+  // A member that is silent cannot be told from one whose disk is slow. So after each `retry_interval` a request is
+  // also sent to the next member, while the earlier tries stay open, and the first response counts.
+  EtcdClient(const ClusterConfig& config, std::chrono::milliseconds retry_interval);
+  ~EtcdClient();
+  EtcdClient(const EtcdClient&) = delete;
+  EtcdClient& operator=(const EtcdClient&) = delete;
+
+  // Posts `request`, which must be idempotent, to /v3/`method`.
   nlohmann::json call_method(std::string_view method, const nlohmann::json& request);
+  // Posts `request` to all members. Returns at least one response, without waiting long for a silent member.
+  std::vector<nlohmann::json> call_all_members(std::string_view method, const nlohmann::json& request);
   std::optional<EtcdEntry> read_entry(std::string_view key);
-  // Reads in pages, in the order of the keys, and repeats a page that fails until `is_cancelled` returns true.
-  void read_prefix(std::string_view prefix, const std::function<void(std::vector<EtcdEntry> page)>& visit_page,
-                   const std::function<bool()>& is_cancelled, bool keys_only = false);
-  void shut_down() { client_.shut_down(); }
+
+  // Treats the later responses of the member with `member_id` as errors. Returns false if it is excluded already.
+  bool exclude_member(const std::string& member_id);
+  // The lower of the last two successful tries' durations, which a single stall does not raise.
+  [[nodiscard]] Clock::duration get_sustained_latency() const;
+  void shut_down();
 
  private:
-  std::vector<std::string> urls_;
-  HttpClient client_;
-  std::chrono::milliseconds timeout_;
+  struct Call;
+
+  void start_try(const std::shared_ptr<Call>& call, size_t member_index) PAULIMESH_REQUIRES(mutex_);
+  void run_try(Call& call, size_t member_index) PAULIMESH_EXCLUDES(mutex_);
+
+  const std::chrono::milliseconds retry_interval_;
+  std::vector<std::unique_ptr<HttpClient>> clients_;  // One for each member.
+  mutable Mutex mutex_;
+  size_t preferred_index_ PAULIMESH_GUARDED_BY(mutex_) = 0;
+  // For each member, the start of the first try since its last response.
+  std::vector<std::optional<Clock::time_point>> silent_since_ PAULIMESH_GUARDED_BY(mutex_);
+  std::set<std::string> excluded_member_ids_ PAULIMESH_GUARDED_BY(mutex_);
+  Clock::duration last_latency_ PAULIMESH_GUARDED_BY(mutex_){};
+  Clock::duration sustained_latency_ PAULIMESH_GUARDED_BY(mutex_){};
+  std::list<std::future<void>> tries_ PAULIMESH_GUARDED_BY(mutex_);  // Last, so that they end before the other members.
 };
 
 // The gateway encodes bytes in Base64 and 64-bit integers as strings, and omits fields that have their default value.
 std::string encode_base64(std::string_view bytes);
 int64_t get_etcd_integer(const nlohmann::json& object, const char* field);
-// Returns the first entry of a range response.
+std::string get_member_id(const nlohmann::json& response);
+std::vector<EtcdEntry> parse_entries(const nlohmann::json& range_response);
 std::optional<EtcdEntry> parse_first_entry(const nlohmann::json& range_response);
 
 }  // namespace paulimesh

@@ -6,13 +6,16 @@
 
 #include <fmt/format.h>
 
+#include "coordinator/metadata/record_checksum.h"
+#include "coordinator/requests/accounts.h"
 #include "coordinator/state/job_lifecycle.h"
+#include "logging/log.h"
 #include "protocol/random_id.h"
 
 namespace paulimesh {
 namespace {
 
-constexpr std::chrono::milliseconds kRequestTimeout{2000};
+constexpr std::chrono::milliseconds kRetryInterval{2000};
 // etcd's defaults are 128 operations and 1.5 MiB.
 constexpr size_t kMaxBatchWriteCount = 120;
 constexpr size_t kMaxBatchBytes = size_t{1} << 20;
@@ -42,32 +45,62 @@ std::vector<MetadataWrite> take_write_batch(std::deque<MetadataWrite>& writes) {
 }
 
 MetadataStore::MetadataStore(const ClusterConfig& config, int64_t leader_revision)
-    : etcd_(config, kRequestTimeout), leader_revision_(leader_revision) {}
+    : etcd_(config, kRetryInterval), leader_revision_(leader_revision) {}
+
+JobRecord MetadataStore::decode_job(const EtcdEntry& entry) {
+  if (!entry.is_damaged) return decode_record<JobRecord>(entry.value);
+  log_warning("record_damaged", {{"key", entry.key}});
+  JobRecord record;
+  record.id = entry.key.substr(entry.key.rfind('/') + 1);
+  record.user = kAdministratorName;
+  record.sequence_number = entry.create_revision;
+  record.state = JobState::kFailed;
+  record.error = {{"code", "record_damaged"},
+                  {"message", "no etcd member has an intact copy of the job's record; its files are kept"}};
+  record.is_damaged = true;
+  const MutexLock lock(mutex_);
+  damaged_job_ids_.insert(record.id);
+  return record;
+}
 
 void MetadataStore::load_state(ClusterState& state, const std::function<bool()>& is_cancelled) {
   const auto read_entries = [&](std::string_view prefix, const std::function<void(EtcdEntry&)>& visit_entry) {
-    etcd_.read_prefix(
+    reader_.read_prefix(
         prefix, [&](std::vector<EtcdEntry> page) { std::ranges::for_each(page, visit_entry); }, is_cancelled);
   };
+  // A worker registers again, a token can be issued again, and a run without a checkpoint starts over.
+  const auto read_intact_entries = [&](std::string_view prefix, const std::function<void(EtcdEntry&)>& visit_entry) {
+    read_entries(prefix, [&](EtcdEntry& entry) {
+      if (entry.is_damaged) return log_warning("record_damaged", {{"key", entry.key}});
+      visit_entry(entry);
+    });
+  };
+  // Each member evaluates a transaction's conditions itself, so it matters that they agree on these two keys.
+  read_entries(kLeaderKey, [&](EtcdEntry& entry) {
+    if (entry.create_revision != leader_revision_) throw LeadershipLost("the leader key has another revision");
+  });
   read_entries(kTransactionKey, [&](EtcdEntry& entry) { transaction_id_ = entry.value; });
   state.cluster.store_id = generate_random_id(4);
-  read_entries(kClusterKey, [&](EtcdEntry& entry) { state.cluster = decode_record<ClusterRecord>(entry.value); });
+  read_entries(kClusterKey, [&](EtcdEntry& entry) {
+    if (entry.is_damaged) throw std::runtime_error(fmt::format("no etcd member has an intact copy of {}", entry.key));
+    state.cluster = decode_record<ClusterRecord>(entry.value);
+  });
   // The clock keeps terms increasing when etcd is restored from a backup.
   state.cluster.leader_term = std::max(state.cluster.leader_term + 1, static_cast<uint64_t>(state.now));
   queue_put(state, kClusterKey, encode_record(state.cluster));
-  read_entries(kWorkerPrefix, [&](EtcdEntry& entry) {
+  read_intact_entries(kWorkerPrefix, [&](EtcdEntry& entry) {
     const auto record = decode_record<WorkerRecord>(entry.value);
     state.workers[record.identity.worker.name].record = record;
   });
-  read_entries(kTokenPrefix, [&](EtcdEntry& entry) {
+  read_intact_entries(kTokenPrefix, [&](EtcdEntry& entry) {
     const auto record = decode_record<TokenRecord>(entry.value);
     state.tokens[record.sha256] = record;
   });
-  read_entries(kCheckpointPrefix, [&](EtcdEntry& entry) {
+  read_intact_entries(kCheckpointPrefix, [&](EtcdEntry& entry) {
     const auto record = decode_record<CheckpointRecord>(entry.value);
     state.checkpoints[record.job_id][record.run_index] = record;
   });
-  read_entries(kActiveJobPrefix, [&](EtcdEntry& entry) { load_job(state, decode_record<JobRecord>(entry.value)); });
+  read_entries(kActiveJobPrefix, [&](EtcdEntry& entry) { load_job(state, decode_job(entry)); });
   state.has_loaded_finished_jobs = false;
 }
 
@@ -76,7 +109,7 @@ void MetadataStore::read_finished_jobs(const std::function<void(std::vector<JobR
   const auto decode_page = [&](const std::vector<EtcdEntry>& page) {
     std::vector<JobRecord> records;
     records.reserve(page.size());
-    for (const EtcdEntry& entry : page) records.push_back(decode_record<JobRecord>(entry.value));
+    for (const EtcdEntry& entry : page) records.push_back(decode_job(entry));
     visit_page(std::move(records));
   };
   // For each page, etcd counts all remaining keys of the range. So the ranges are short: one for each first digit.
@@ -84,33 +117,40 @@ void MetadataStore::read_finished_jobs(const std::function<void(std::vector<JobR
   for (const std::string_view digits : {"0123", "4567", "89ab", "cdef"}) {
     results.push_back(std::async(std::launch::async, [&, digits] {
       for (const char digit : digits)
-        etcd_.read_prefix(std::string(kFinishedJobPrefix) + digit, decode_page, is_cancelled);
+        reader_.read_prefix(std::string(kFinishedJobPrefix) + digit, decode_page, is_cancelled);
     }));
   }
   for (std::future<void>& result : results) result.get();
 }
 
 std::optional<JobRecord> MetadataStore::read_finished_job(const std::string& job_id) {
-  const std::optional<EtcdEntry> entry = etcd_.read_entry(kFinishedJobPrefix + job_id);
-  return entry ? std::optional(decode_record<JobRecord>(entry->value)) : std::nullopt;
+  const std::optional<EtcdEntry> entry = reader_.read_entry(kFinishedJobPrefix + job_id);
+  return entry ? std::optional(decode_job(*entry)) : std::nullopt;
 }
 
 void MetadataStore::read_blob_names(const std::function<void(const std::string&)>& visit_name,
                                     const std::function<bool()>& is_cancelled) {
   const auto visit_page = [&](const std::vector<EtcdEntry>& page) {
-    for (const EtcdEntry& entry : page) visit_name(entry.key.substr(std::strlen(kBlobPrefix)));
+    for (const EtcdEntry& entry : page) {
+      if (!reader_.has_compared_all_pages()) return;
+      const auto is_of_job = [&](const std::string& job_id) { return entry.key.find(job_id) != std::string::npos; };
+      if (const MutexLock lock(mutex_); std::ranges::any_of(damaged_job_ids_, is_of_job)) continue;
+      visit_name(entry.key.substr(std::strlen(kBlobPrefix)));
+    }
   };
-  etcd_.read_prefix(kBlobPrefix, visit_page, is_cancelled, true);
+  reader_.read_prefix(kBlobPrefix, visit_page, is_cancelled);
 }
 
 std::string MetadataStore::read_blob(const std::string& name) {
-  std::optional<EtcdEntry> entry = etcd_.read_entry(kBlobPrefix + name);
+  std::optional<EtcdEntry> entry = reader_.read_entry(kBlobPrefix + name);
   if (!entry) throw EtcdError(fmt::format("the blob {} has been moved or deleted", name));
+  if (entry->is_damaged) throw EtcdError(fmt::format("no member has an intact copy of the blob {}", name));
   return std::move(entry->value);
 }
 
 void MetadataStore::write_batch(const std::vector<MetadataWrite>& batch) {
-  const std::string next_id = fmt::format("{}.{}", leader_revision_, transaction_count_ + 1);
+  const std::string next_id =
+      append_checksum(kTransactionKey, fmt::format(R"({{"id":"{}.{}"}})", leader_revision_, transaction_count_ + 1));
   const std::string transaction_key = encode_base64(kTransactionKey);
   nlohmann::json transaction;
   transaction["compare"].push_back({{"key", encode_base64(kLeaderKey)},
@@ -127,10 +167,10 @@ void MetadataStore::write_batch(const std::vector<MetadataWrite>& batch) {
   std::map<std::string_view, const MetadataWrite*> last_writes;
   for (const MetadataWrite& write : batch) last_writes[write.key] = &write;
   for (const auto& [key, write] : last_writes) {
-    operations.push_back(write->value ? make_put(write->key, *write->value)
+    operations.push_back(write->value ? make_put(write->key, append_checksum(write->key, *write->value))
                                       : make_range("request_delete_range", write->key));
   }
-  const nlohmann::json response = etcd_.call_method("kv/txn", transaction);
+  const nlohmann::json response = writer_.call_method("kv/txn", transaction);
   if (!response.value("succeeded", false)) {
     const std::optional<EtcdEntry> entry = parse_first_entry(response.at("responses").at(0).at("response_range"));
     if (!entry || entry->value != next_id) throw LeadershipLost("etcd rejected a write of this leader");

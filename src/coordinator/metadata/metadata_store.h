@@ -3,10 +3,12 @@
 #include <cstdint>
 #include <deque>
 #include <functional>
+#include <set>
 #include <stdexcept>
 #include <vector>
 
-#include "coordinator/metadata/etcd_client.h"
+#include "coordinator/metadata/etcd_writer.h"
+#include "coordinator/metadata/verified_reader.h"
 #include "coordinator/state/cluster_state.h"
 
 namespace paulimesh {
@@ -31,6 +33,8 @@ class MetadataStore {
   void read_finished_jobs(const std::function<void(std::vector<JobRecord> records)>& visit_page,
                           const std::function<bool()>& is_cancelled);
   std::optional<JobRecord> read_finished_job(const std::string& job_id);
+  // Lists the blobs that may be deleted if no record refers to them: none unless two members have supplied every
+  // record.
   void read_blob_names(const std::function<void(const std::string& name)>& visit_name,
                        const std::function<bool()>& is_cancelled);
   std::string read_blob(const std::string& name);
@@ -43,11 +47,17 @@ class MetadataStore {
   void shut_down() { etcd_.shut_down(); }
 
  private:
+  JobRecord decode_job(const EtcdEntry& entry);
+
   EtcdClient etcd_;
+  VerifiedReader reader_{etcd_};
+  EtcdWriter writer_{etcd_};
   int64_t leader_revision_;
   uint64_t transaction_count_ = 0;
   std::string transaction_id_;  // The value of kTransactionKey; empty if there is none.
   int64_t compaction_revision_ = 0;
+  Mutex mutex_;
+  std::set<std::string> damaged_job_ids_ PAULIMESH_GUARDED_BY(mutex_);
 };
 
 }  // namespace paulimesh

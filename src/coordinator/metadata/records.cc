@@ -32,7 +32,7 @@ void from_json(const nlohmann::json& json, JobState& state) {
 PAULIMESH_JSON_FIELDS(ClusterRecord, store_id, leader_term, recent_thread_counts)
 PAULIMESH_JSON_FIELDS(JobSettings, name, run_count, repeat, has_gradient, worker_count, partition_capacity, copy_count,
                       restart_timeout_seconds, keep_operator)
-PAULIMESH_JSON_FIELDS(JobRecord, id, user, input_digest, sequence_number, revision, arithmetic_version, priority,
+PAULIMESH_JSON_FIELDS(JobRecord, id, user, input_digest, sequence_number, revision, arithmetic_version, priority, tags,
                       settings, state, submitted_at, started_at, finished_at, is_computing, recovery_count, layer_count,
                       input, result, outcome_batches, layer, term_count, finished_run_count, saved_layer, error)
 PAULIMESH_JSON_FIELDS(CheckpointRecord, job_id, run_index, step_index, layer, term_count, is_replicated, files)

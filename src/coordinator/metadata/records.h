@@ -5,6 +5,7 @@
 #include <cstdint>
 #include <map>
 #include <optional>
+#include <set>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -68,6 +69,7 @@ struct JobRecord {
   uint64_t revision = 1;
   uint32_t arithmetic_version = 0;
   int32_t priority = 0;
+  std::set<std::string> tags;
   JobSettings settings;
   JobState state = JobState::kQueued;  // kQueued for every active job: running and paused are not stored.
   double submitted_at = 0;
@@ -88,6 +90,9 @@ struct JobRecord {
   uint32_t finished_run_count = 0;
   std::optional<uint64_t> saved_layer;
   nlohmann::json error;
+
+  // Not stored. Marks the failed job that stands for a record without an intact copy. Its files are all kept.
+  bool is_damaged = false;
 };
 
 // The manifest of one run's saved layer.

@@ -1,0 +1,37 @@
+#include "coordinator/metadata/etcd_lease.h"
+
+#include <condition_variable>
+#include <mutex>
+
+namespace paulimesh {
+namespace {
+
+constexpr std::chrono::milliseconds kRenewalInterval{200};
+
+}  // namespace
+
+EtcdLease::EtcdLease(EtcdWriter& etcd, const ClusterConfig& config, std::chrono::seconds duration)
+    : duration_(duration),
+      renewal_time_(Clock::now()),
+      id_(get_etcd_integer(etcd.call_method("lease/grant", {{"TTL", duration.count()}}), "ID")),
+      renewal_client_(config, kLeaseRetryInterval),
+      thread_([this](const std::stop_token& stop_token) { run_renewal_loop(stop_token); }) {}
+
+EtcdLease::~EtcdLease() { renewal_client_.shut_down(); }
+
+void EtcdLease::run_renewal_loop(const std::stop_token& stop_token) {
+  std::mutex mutex;
+  std::unique_lock lock(mutex);
+  std::condition_variable_any stop_requested;
+  while (!stop_token.stop_requested()) {
+    const Clock::time_point start_time = Clock::now();
+    try {
+      const nlohmann::json response = renewal_client_.call_method("lease/keepalive", {{"ID", std::to_string(id_)}});
+      if (get_etcd_integer(response.value("result", nlohmann::json::object()), "TTL") > 0) renewal_time_ = start_time;
+    } catch (const EtcdError&) {  // NOLINT(bugprone-empty-catch): the holder sees that the renewal time stays.
+    }
+    stop_requested.wait_until(lock, stop_token, start_time + kRenewalInterval, [] { return false; });
+  }
+}
+
+}  // namespace paulimesh

@@ -1,0 +1,42 @@
+#pragma once
+
+#include <atomic>
+#include <chrono>
+#include <cstdint>
+#include <thread>
+
+#include "coordinator/metadata/etcd_writer.h"
+
+namespace paulimesh {
+
+// A lease that a thread of its own renews, so that the holder's slow requests cannot make it expire.
+class EtcdLease {
+ public:
+  using Clock = EtcdClient::Clock;
+
+  // Obtains the lease through `etcd`. Throws EtcdError.
+  EtcdLease(EtcdWriter& etcd, const ClusterConfig& config, std::chrono::seconds duration);
+  // Ends the renewals. The lease then expires.
+  ~EtcdLease();
+  EtcdLease(const EtcdLease&) = delete;
+  EtcdLease& operator=(const EtcdLease&) = delete;
+
+  [[nodiscard]] int64_t get_id() const { return id_; }
+  [[nodiscard]] std::chrono::seconds get_duration() const { return duration_; }
+  // When the last successful renewal was sent.
+  [[nodiscard]] Clock::time_point get_renewal_time() const { return renewal_time_; }
+
+ private:
+  void run_renewal_loop(const std::stop_token& stop_token);
+
+  const std::chrono::seconds duration_;
+  std::atomic<Clock::time_point> renewal_time_;
+  const int64_t id_;
+  EtcdClient renewal_client_;
+  std::jthread thread_;
+};
+
+// A silent member must leave time to renew a lease through another.
+inline constexpr std::chrono::milliseconds kLeaseRetryInterval{800};
+
+}  // namespace paulimesh

@@ -1,0 +1,68 @@
+#include "coordinator/metadata/page_vote.h"
+
+#include <algorithm>
+#include <map>
+
+#include <fmt/format.h>
+
+#include "coordinator/metadata/record_checksum.h"
+
+namespace paulimesh {
+namespace {
+
+// One key's entry in each page, or null.
+using Copies = std::vector<const EtcdEntry*>;
+
+bool is_same_copy(const EtcdEntry* first, const EtcdEntry* second) {
+  return first == nullptr || second == nullptr ? first == second : *first == *second;
+}
+
+void vote_on_key(std::string_view key, const Copies& copies, PageVote& vote) {
+  const auto count_votes = [&](const EtcdEntry* copy) {
+    return std::ranges::count_if(copies, [&](const EtcdEntry* other) { return is_same_copy(copy, other); });
+  };
+  Copies candidates;
+  for (auto copy = copies.begin(); copy != copies.end(); ++copy) {
+    const bool is_repeated = std::any_of(copies.begin(), copy, [&](auto* other) { return is_same_copy(*copy, other); });
+    if (!is_repeated && (*copy == nullptr || is_intact_value(key, (*copy)->value))) candidates.push_back(*copy);
+  }
+  if (candidates.empty()) {
+    vote.entries.emplace_back(*copies.front()).is_damaged = true;
+    return;
+  }
+  std::ranges::sort(candidates, std::greater(), count_votes);
+  const EtcdEntry* winner = candidates.front();
+  if (candidates.size() > 1 && count_votes(candidates[1]) == count_votes(winner)) {
+    throw EtcdError(fmt::format("the members disagree on the key {}, and no majority of them is available", key));
+  }
+  if (winner != nullptr) vote.entries.push_back(*winner);
+  for (size_t index = 0; index < copies.size(); ++index) {
+    if (is_same_copy(copies[index], winner)) continue;
+    vote.damaged_indices.insert(index);
+    if (count_votes(winner) > 1) vote.outvoted_indices.insert(index);
+  }
+}
+
+}  // namespace
+
+PageVote vote_on_pages(const std::vector<EtcdPage>& pages) {
+  std::optional<std::string_view> last_key;  // Beyond it, some page says nothing.
+  std::map<std::string_view, Copies> copies_by_key;
+  for (size_t index = 0; index < pages.size(); ++index) {
+    const EtcdPage& page = pages[index];
+    for (const EtcdEntry& entry : page.entries) {
+      copies_by_key.try_emplace(entry.key, pages.size(), nullptr).first->second[index] = &entry;
+    }
+    if (page.has_more && !page.entries.empty() && (!last_key || page.entries.back().key < *last_key)) {
+      last_key = page.entries.back().key;
+    }
+  }
+  PageVote vote;
+  for (const auto& [key, copies] : copies_by_key) {
+    if (!last_key || key <= *last_key) vote_on_key(key, copies, vote);
+  }
+  if (last_key) vote.next_key = std::string(*last_key) + '\0';
+  return vote;
+}
+
+}  // namespace paulimesh

@@ -1,0 +1,30 @@
+#pragma once
+
+#include <optional>
+#include <set>
+#include <string>
+#include <vector>
+
+#include "coordinator/metadata/etcd_client.h"
+
+namespace paulimesh {
+
+// The first entries of a range of keys, in the order of the keys.
+struct EtcdPage {
+  std::vector<EtcdEntry> entries;
+  bool has_more = false;
+  bool operator==(const EtcdPage&) const = default;
+};
+
+struct PageVote {
+  std::vector<EtcdEntry> entries;
+  std::optional<std::string> next_key;  // Where the range continues.
+  std::set<size_t> damaged_indices;     // The pages with a damaged, missing or surplus entry.
+  std::set<size_t> outvoted_indices;    // Of those, the ones that two other pages contradict.
+};
+
+// Combines the members' pages of one range at one revision. For each key, copies that are not intact are discarded, and
+// the most frequent of the others is chosen, where the absence of the key counts as a copy. Throws EtcdError for a tie.
+PageVote vote_on_pages(const std::vector<EtcdPage>& pages);
+
+}  // namespace paulimesh

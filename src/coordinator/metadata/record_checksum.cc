@@ -1,0 +1,51 @@
+#include "coordinator/metadata/record_checksum.h"
+
+#include <fmt/format.h>
+#include <xxhash.h>
+
+#include "coordinator/metadata/records.h"
+
+namespace paulimesh {
+namespace {
+
+using namespace std::string_view_literals;
+
+constexpr size_t kDigitCount = 16;
+
+struct TrailerFormat {
+  std::string_view prefix;
+  std::string_view suffix;
+};
+
+TrailerFormat get_trailer_format(std::string_view key) {
+  // The magic number of a skippable frame, and kDigitCount as its size.
+  if (key.starts_with(kBlobPrefix)) return {"\x5d\x2a\x4d\x18\x10\0\0\0"sv, ""};
+  return {R"(,"record_checksum":")", R"("})"};
+}
+
+std::string format_trailer(std::string_view key, std::string_view body) {
+  const TrailerFormat format = get_trailer_format(key);
+  const uint64_t checksum = XXH3_64bits_withSeed(body.data(), body.size(), XXH3_64bits(key.data(), key.size()));
+  return fmt::format("{}{:016x}{}", format.prefix, checksum, format.suffix);
+}
+
+}  // namespace
+
+std::string append_checksum(std::string_view key, std::string_view value) {
+  if (!key.starts_with(kBlobPrefix)) value.remove_suffix(1);  // The closing brace.
+  return std::string(value) + format_trailer(key, value);
+}
+
+bool is_intact_value(std::string_view key, std::string_view stored_value) {
+  const TrailerFormat format = get_trailer_format(key);
+  const size_t trailer_size = format.prefix.size() + kDigitCount + format.suffix.size();
+  if (stored_value.size() > trailer_size) {
+    const std::string_view body = stored_value.substr(0, stored_value.size() - trailer_size);
+    const std::string_view trailer = stored_value.substr(body.size());
+    if (trailer.starts_with(format.prefix)) return trailer == format_trailer(key, body);
+  }
+  // Before version 0.3.0 the transaction id was plain text.
+  return key.starts_with(kBlobPrefix) || key == kTransactionKey || nlohmann::json::accept(stored_value);
+}
+
+}  // namespace paulimesh

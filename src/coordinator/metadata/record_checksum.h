@@ -1,0 +1,16 @@
+#pragma once
+
+// The checksum of an etcd value, which also covers its key. It is appended in a form that versions without checksums
+// ignore: as the last field of a JSON object, or after a blob as a skippable zstd frame.
+
+#include <string>
+#include <string_view>
+
+namespace paulimesh {
+
+std::string append_checksum(std::string_view key, std::string_view value);
+
+// Returns false if the checksum does not match or, for a record without one, if the value is not JSON.
+bool is_intact_value(std::string_view key, std::string_view stored_value);
+
+}  // namespace paulimesh

@@ -1,0 +1,104 @@
+#include "coordinator/metadata/verified_reader.h"
+
+#include <algorithm>
+#include <thread>
+
+#include <fmt/format.h>
+
+#include "logging/log.h"
+
+namespace paulimesh {
+namespace {
+
+constexpr size_t kMaxPageEntryCount = 2000;
+constexpr size_t kInitialPageEntryCount = 64;
+constexpr size_t kTargetPageBytes = size_t{2} << 20;
+constexpr std::chrono::milliseconds kRetryDelay{100};
+
+std::vector<EtcdPage> parse_pages(const std::vector<nlohmann::json>& responses) {
+  std::vector<EtcdPage> pages;
+  pages.reserve(responses.size());
+  for (const nlohmann::json& response : responses)
+    pages.push_back({parse_entries(response), response.value("more", false)});
+  return pages;
+}
+
+// The median, so that one damaged member of three can neither raise nor lower it.
+int64_t get_median_revision(const std::vector<nlohmann::json>& responses) {
+  std::vector<int64_t> revisions;
+  revisions.reserve(responses.size());
+  for (const nlohmann::json& response : responses)
+    revisions.push_back(get_etcd_integer(response.at("header"), "revision"));
+  std::ranges::sort(revisions);
+  return revisions[revisions.size() / 2];
+}
+
+}  // namespace
+
+PageVote VerifiedReader::read_page(nlohmann::json request) {
+  std::vector<nlohmann::json> responses = etcd_.call_all_members("kv/range", request);
+  std::vector<EtcdPage> pages = parse_pages(responses);
+  if (pages.size() == 1) has_compared_all_pages_ = false;
+  if (std::ranges::adjacent_find(pages, std::not_equal_to()) != pages.end()) {
+    // A write may have come between the members' reads.
+    request["revision"] = std::to_string(get_median_revision(responses));
+    responses = etcd_.call_all_members("kv/range", request);
+    if (responses.size() == 1) throw EtcdError("the members disagree, and only one has repeated its response");
+    pages = parse_pages(responses);
+  }
+  PageVote vote = vote_on_pages(pages);
+  replace_damaged_members(vote, responses);
+  return vote;
+}
+
+void VerifiedReader::replace_damaged_members(const PageVote& vote, const std::vector<nlohmann::json>& responses) {
+  for (const size_t index : vote.damaged_indices) {
+    const std::string member_id = get_member_id(responses[index]);
+    log_warning("etcd_member_damaged", {{"member_id", member_id}});
+    // If several are damaged, each may hold the only intact copy of some record.
+    if (vote.damaged_indices.size() > 1 || !vote.outvoted_indices.contains(index) || has_removed_member_.exchange(true))
+      continue;
+    etcd_.exclude_member(member_id);
+    try {
+      etcd_.call_method("cluster/member/remove", {{"ID", member_id}});
+    } catch (const EtcdError& error) {
+      log_warning("etcd_member_not_removed", {{"member_id", member_id}, {"message", error.what()}});
+    }
+  }
+}
+
+std::optional<EtcdEntry> VerifiedReader::read_entry(std::string_view key) {
+  PageVote vote = read_page({{"key", encode_base64(key)}});
+  return vote.entries.empty() ? std::nullopt : std::optional(std::move(vote.entries.front()));
+}
+
+void VerifiedReader::read_prefix(std::string_view prefix, const std::function<void(std::vector<EtcdEntry>)>& visit_page,
+                                 const std::function<bool()>& is_cancelled) {
+  std::string end_key(prefix);
+  ++end_key.back();
+  size_t limit = kInitialPageEntryCount;
+  std::string last_message;
+  for (std::optional<std::string> start_key(prefix); start_key;) {
+    if (is_cancelled()) throw EtcdError(fmt::format("reading {} was cancelled", prefix));
+    PageVote vote;
+    try {
+      vote = read_page({{"key", encode_base64(*start_key)}, {"range_end", encode_base64(end_key)}, {"limit", limit}});
+    } catch (const EtcdError& error) {
+      if (std::exchange(last_message, error.what()) != error.what() && !is_cancelled()) {
+        log_warning("etcd_read_failed", {{"prefix", prefix}, {"message", error.what()}});
+      }
+      // The page may have exceeded the gateway's message size.
+      limit = std::max<size_t>(1, limit / 4);
+      std::this_thread::sleep_for(kRetryDelay);
+      continue;
+    }
+    size_t byte_count = 1;
+    for (const EtcdEntry& entry : vote.entries) byte_count += entry.value.size();
+    limit = std::clamp<size_t>(kTargetPageBytes * vote.entries.size() / byte_count, 1,
+                               std::min(4 * limit, kMaxPageEntryCount));
+    start_key = std::move(vote.next_key);
+    if (!vote.entries.empty()) visit_page(std::move(vote.entries));
+  }
+}
+
+}  // namespace paulimesh

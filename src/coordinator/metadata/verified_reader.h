@@ -1,0 +1,38 @@
+#pragma once
+
+#include <atomic>
+#include <functional>
+#include <optional>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "coordinator/metadata/etcd_client.h"
+#include "coordinator/metadata/page_vote.h"
+
+namespace paulimesh {
+
+// Reads from all etcd members and compares, since each member answers from its own database, which has no checksums. A
+// member that two others contradict is removed from etcd, whereupon its supervisor erases it and lets it rejoin.
+// Thread-safe. Methods throw EtcdError.
+class VerifiedReader {
+ public:
+  explicit VerifiedReader(EtcdClient& etcd) : etcd_(etcd) {}
+
+  std::optional<EtcdEntry> read_entry(std::string_view key);
+  // Reads in pages, in the order of the keys, and repeats a page that fails until `is_cancelled` returns true.
+  void read_prefix(std::string_view prefix, const std::function<void(std::vector<EtcdEntry> page)>& visit_page,
+                   const std::function<bool()>& is_cancelled);
+  // Whether every page so far has come from at least two members.
+  [[nodiscard]] bool has_compared_all_pages() const { return has_compared_all_pages_; }
+
+ private:
+  PageVote read_page(nlohmann::json request);
+  void replace_damaged_members(const PageVote& vote, const std::vector<nlohmann::json>& responses);
+
+  EtcdClient& etcd_;
+  std::atomic<bool> has_compared_all_pages_ = true;
+  std::atomic<bool> has_removed_member_ = false;
+};
+
+}  // namespace paulimesh
