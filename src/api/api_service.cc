@@ -191,8 +191,16 @@ HttpResponse ApiService::dispatch_request(HttpExchange& exchange, std::string& r
   context.arguments.add_query(target.substr(std::min(path.size() + 1, target.size())), route->argument_names);
   if (route->max_document_bytes == 0) context.arguments.add_json_body(body, route->argument_names);
   if (path.starts_with("/v1/jobs/")) leader.preload_job(context.id);
+  // A token may be revoked while its request waits, sends its body or receives a stream.
+  const auto check_token = [&] {
+    if (route->access == Access::kUser) authenticate_request(exchange, route->access, &leader);
+  };
+  if (!body.empty()) check_token();
+  exchange.set_chunk_check(check_token);
   try {
-    return route->handle_request(context);
+    HttpResponse response = route->handle_request(context);
+    if (request.method == "GET") check_token();
+    return response;
   } catch (const RequestError& error) {
     // A client that repeats a deletion takes status 404 as its confirmation.
     if (error.kind == RequestErrorKind::kNotFound) {

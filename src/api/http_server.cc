@@ -47,6 +47,7 @@ const std::string& HttpExchange::read_body(uint64_t max_byte_count) {
 }
 
 void HttpExchange::write_chunk(std::string_view data) {
+  if (check_chunk_) check_chunk_();
   if (!std::exchange(is_streaming_, true)) {
     HttpResponse response;
     add_default_headers(response);

@@ -22,6 +22,8 @@ class HttpExchange {
   // Throws HttpMessageError for a larger body.
   const std::string& read_body(uint64_t max_byte_count);
 
+  // `check` is called before each chunk, and throws to end the stream.
+  void set_chunk_check(std::function<void()> check) { check_chunk_ = std::move(check); }
   // The first call sends the header of a JSON response with status 200.
   void write_chunk(std::string_view data);
   // After write_chunk, ends the stream instead; an error status then leaves it incomplete. Returns whether the
@@ -31,6 +33,7 @@ class HttpExchange {
  private:
   HttpConnection& connection_;
   HttpRequest request_;
+  std::function<void()> check_chunk_;
   bool has_read_body_ = false;
   bool is_streaming_ = false;
 };

@@ -92,6 +92,10 @@ int64_t RequestArguments::get_integer(const std::string& name, int64_t minimum, 
   return *integer;
 }
 
+std::optional<double> RequestArguments::find_number(const std::string& name) const {
+  return values_.contains(name) ? std::optional(get_number(name)) : std::nullopt;
+}
+
 double RequestArguments::get_number(const std::string& name) const {
   const std::string text = find_value(name, false).value_or("0");
   const auto number = parse_number<double>(text);

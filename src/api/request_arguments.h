@@ -19,6 +19,7 @@ class RequestArguments {
   [[nodiscard]] std::optional<std::string> find_text(const std::string& name) const;
   [[nodiscard]] std::optional<int64_t> find_integer(const std::string& name, int64_t minimum, int64_t maximum) const;
   [[nodiscard]] int64_t get_integer(const std::string& name, int64_t minimum, int64_t maximum) const;
+  [[nodiscard]] std::optional<double> find_number(const std::string& name) const;
   // These return 0 and false for a missing value.
   [[nodiscard]] double get_number(const std::string& name) const;
   [[nodiscard]] bool get_flag(const std::string& name) const;

@@ -1,8 +1,11 @@
 #include <memory>
 
+#include <fmt/format.h>
+
 #include "cli/client_command.h"
 #include "cli/cluster_tables.h"
 #include "cli/commands.h"
+#include "cli/job_search_options.h"
 
 namespace paulimesh {
 namespace {
@@ -64,6 +67,7 @@ void register_change_commands(CLI::App& app) {
 
 struct ListArguments {
   QueryParameters filter;
+  std::vector<std::string> tags;
   uint64_t limit = 1000;
   bool lists_all = false;
 };
@@ -71,7 +75,12 @@ struct ListArguments {
 void register_list_command(CLI::App& app) {
   auto arguments = std::make_shared<ListArguments>();
   const auto list_jobs = [arguments](ClusterClient& client, const ClientArguments& common) {
-    const Json jobs = client.list_jobs(arguments->filter, arguments->lists_all ? UINT64_MAX : arguments->limit);
+    QueryParameters filter = arguments->filter;
+    filter["tags"] = join_tags(arguments->tags);
+    for (const std::string name : {"since", "until"}) {
+      if (!filter[name].empty()) filter[name] = fmt::format("{}", parse_date_time("--" + name, filter[name]));
+    }
+    const Json jobs = client.list_jobs(filter, arguments->lists_all ? UINT64_MAX : arguments->limit);
     print_response({{"jobs", jobs}}, common.has_json_flag, format_job_list);
     return ExitCode::kSuccess;
   };
@@ -79,6 +88,10 @@ void register_list_command(CLI::App& app) {
       add_client_command(app, "jobs", "List cluster jobs, newest first", "jobs --state active", list_jobs);
   command.add_option("--user", arguments->filter["user"], "Only this user's jobs");
   command.add_option("--state", arguments->filter["state"], "Only jobs in this state, or `active`");
+  add_tag_option(command, arguments->tags, "Only jobs with this tag; repeatable");
+  command.add_option("--name", arguments->filter["name"], "Only jobs whose name contains this text");
+  command.add_option("--since", arguments->filter["since"], "Only jobs submitted at or after this date or time");
+  command.add_option("--until", arguments->filter["until"], "Only jobs submitted before this date or time");
   command.add_option("--limit", arguments->limit, "Maximum job count; default: 1000")->check(kPositiveInteger);
   command.add_flag("--all", arguments->lists_all, "No limit");
 }

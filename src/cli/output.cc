@@ -23,7 +23,8 @@ void print_text(std::string_view text) {
 }
 
 void print_json(const nlohmann::ordered_json& document) {
-  print_text(document.dump(-1, ' ', false, nlohmann::ordered_json::error_handler_t::replace) + '\n');
+  const std::string text = document.dump(-1, ' ', false, nlohmann::ordered_json::error_handler_t::replace);
+  print_text(escape_json_control_characters(text) + '\n');
 }
 
 void print_result(const nlohmann::ordered_json& document, bool has_json_flag) {
@@ -65,19 +66,6 @@ std::string format_table(const Table& table) {
     text += '\n';
   }
   return text;
-}
-
-std::string escape_control_characters(std::string_view text) {
-  std::string escaped;
-  for (const char character : text) {
-    const auto code = static_cast<unsigned char>(character);
-    if (code < 0x20 || code == 0x7f) {
-      escaped += fmt::format("\\x{:02x}", code);
-    } else {
-      escaped += character;
-    }
-  }
-  return escaped;
 }
 
 }  // namespace paulimesh

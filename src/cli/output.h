@@ -6,6 +6,8 @@
 
 #include <nlohmann/json_fwd.hpp>
 
+#include "logging/control_characters.h"
+
 namespace paulimesh {
 
 // Rows of cells; the first row is the header.
@@ -28,8 +30,5 @@ void print_error(std::string_view message);
 
 // Returns `table` with aligned columns and escaped control characters.
 std::string format_table(const Table& table);
-
-// Replaces each control character with \xNN, so that users' text cannot drive a terminal.
-std::string escape_control_characters(std::string_view text);
 
 }  // namespace paulimesh

@@ -6,7 +6,9 @@
 #include <fmt/format.h>
 #include <openssl/sha.h>
 
+#include "circuit/model/text.h"
 #include "coordinator/requests/request_error.h"
+#include "logging/control_characters.h"
 #include "logging/json_text.h"
 
 namespace paulimesh {
@@ -17,19 +19,21 @@ std::string compute_sha256(std::string_view text) {
   return fmt::format("{:02x}", fmt::join(digest, ""));
 }
 
-void check_user_name(const std::string& user) {
-  constexpr size_t kMaxUserBytes = 64;
-  const bool has_control_character = std::ranges::any_of(user, [](unsigned char byte) { return std::iscntrl(byte); });
-  const bool is_utf8 = nlohmann::json::parse(dump_json(user)) == user;
-  if (user.empty() || user.size() > kMaxUserBytes || has_control_character || !is_utf8) {
-    throw InvalidInput(fmt::format("user: expected 1 to {} bytes of UTF-8 without control characters, got '{}'",
-                                   kMaxUserBytes, user.substr(0, 2 * kMaxUserBytes)));
+void check_label(std::string_view field, const std::string& label) {
+  constexpr size_t kMaxLabelBytes = 64;
+  const bool is_utf8 = nlohmann::json::parse(dump_json(label)) == label;
+  if (label.empty() || label.size() > kMaxLabelBytes || has_control_character(label) || !is_utf8) {
+    throw InvalidInput(fmt::format("{}: expected 1 to {} bytes of UTF-8 without control characters, got {}", field,
+                                   kMaxLabelBytes, quote_text(label)));
   }
 }
 
 TokenRecord add_token(ClusterState& state, const std::string& user, const std::string& token) {
   constexpr size_t kTokenIdLength = 12;
-  check_user_name(user);
+  check_label("user", user);
+  if (user == kAdministratorName) {
+    throw InvalidInput(fmt::format("user: '{}' is reserved for the administrator's own jobs", user));
+  }
   const std::string sha256 = compute_sha256(token);
   const TokenRecord& record = state.tokens[sha256] = {sha256.substr(0, kTokenIdLength), user, sha256, state.now};
   queue_put(state, kTokenPrefix + record.id, encode_record(record));
@@ -50,6 +54,12 @@ Principal find_token_user(const ClusterState& state, const std::string& token_sh
   const auto token = state.tokens.find(token_sha256);
   if (token == state.tokens.end())
     throw RequestError(RequestErrorKind::kUnauthorized, "the token is unknown or revoked");
+  // Earlier versions issued such tokens.
+  if (token->second.user == kAdministratorName) {
+    throw RequestError(
+        RequestErrorKind::kUnauthorized,
+        fmt::format("the user name '{}' is reserved; ask for a token with another name", kAdministratorName));
+  }
   return {token->second.user, false};
 }
 

@@ -18,7 +18,8 @@ struct Principal {
 
 // Returns hexadecimal digits.
 std::string compute_sha256(std::string_view text);
-void check_user_name(const std::string& user);
+// Checks a user's name or a tag.
+void check_label(std::string_view field, const std::string& label);
 
 // Only the digest of `token` is stored.
 TokenRecord add_token(ClusterState& state, const std::string& user, const std::string& token);

@@ -5,12 +5,14 @@
 #include <fmt/format.h>
 
 #include "circuit/job_file/job_reader.h"
+#include "circuit/model/text.h"
 #include "coordinator/requests/job_queries.h"
 #include "coordinator/requests/request_error.h"
 #include "coordinator/runtime/job_tasks.h"
 #include "coordinator/state/arithmetic_version.h"
 #include "coordinator/state/checkpoints.h"
 #include "coordinator/state/file_catalog.h"
+#include "logging/control_characters.h"
 #include "protocol/random_id.h"
 
 namespace paulimesh {
@@ -49,9 +51,27 @@ ParsedJob parse_job_text(std::string_view text) {
   return parsed;
 }
 
+// The parser lets the C1 controls pass, since stored jobs may contain them.
+void check_names(const Job& job) {
+  const auto check_name = [](const std::string& name) {
+    if (has_control_character(name)) {
+      throw InvalidInput(fmt::format("job: the name {} contains a control character", quote_text(name)));
+    }
+  };
+  check_name(job.name);
+  std::ranges::for_each(job.parameter_names, check_name);
+  std::ranges::for_each(job.observables, check_name, &Observable::name);
+}
+
 [[noreturn]] void throw_conflict(const JobRecord& record, std::string_view reason) {
   const std::string state = is_active(record.state) ? "active" : format_job_state(record.state);
   throw RequestError(RequestErrorKind::kConflict, fmt::format("job {} is {}: {}", record.id, state, reason));
+}
+
+JobEntry& get_changeable_job(ClusterState& state, const Principal& principal, const std::string& job_id) {
+  JobEntry& job = get_accessible_job(state, principal, job_id);
+  if (job.record.is_damaged) throw_conflict(job.record, "its record is damaged, so it can only be deleted");
+  return job;
 }
 
 void check_active_job_count(const ClusterState& state, const std::string& user) {
@@ -70,28 +90,34 @@ JobStatus commit_job(SharedState::Lock& state, const JobEntry& job) {
 
 using TextEdit = std::function<void(nlohmann::ordered_json& document)>;
 
-// Restarts the job that `updated` was copied from, with its text edited if `edit_text` is set.
-JobStatus restart_with_text(Leader& leader, const Principal& principal, JobRecord updated, const TextEdit& edit_text,
-                            bool discards_checkpoints) {
+// Restarts the job whose record was `observed`, with its text edited if `edit_text` is set.
+JobStatus restart_with_text(Leader& leader, const Principal& principal, const JobRecord& observed,
+                            const TextEdit& edit_text, bool from_start) {
   std::shared_ptr<const StagedBlob> input;
+  JobSettings settings = observed.settings;
   if (edit_text) {
-    auto document = nlohmann::ordered_json::parse(leader.get_blob_store().read_blob(updated.input));
+    auto document = nlohmann::ordered_json::parse(leader.get_blob_store().read_blob(observed.input));
     edit_text(document);
     const std::string text = document.dump();
-    const ParsedJob parsed = parse_job_text(text);
-    updated.layer_count = updated.layer_count / updated.settings.repeat * parsed.settings.repeat;
-    updated.settings = parsed.settings;
-    input = leader.get_blob_store().stage_blob(updated.id, "input", text, updated.settings.copy_count);
+    settings = parse_job_text(text).settings;
+    input = leader.get_blob_store().stage_blob(observed.id, "input", text, settings.copy_count);
   }
   auto state = leader.get_shared_state().lock_as_leader();
-  const JobEntry& job = get_accessible_job(*state, principal, updated.id);
-  if (job.record.revision != updated.revision || job.record.state != updated.state ||
-      job.record.input != updated.input) {
-    throw RequestError(RequestErrorKind::kUnavailable, fmt::format("job {} has changed meanwhile", updated.id));
+  const JobEntry& job = get_accessible_job(*state, principal, observed.id);
+  if (job.record.revision != observed.revision || job.record.state != observed.state ||
+      job.record.input != observed.input) {
+    throw RequestError(RequestErrorKind::kUnavailable, fmt::format("job {} has changed meanwhile", observed.id));
   }
-  if (!updated.outcome_batches.empty()) updated.outcome_batches = job.record.outcome_batches;
+  // From the current record, whose other fields may have changed while the lock was released.
+  JobRecord updated = job.record;
+  updated.layer_count = updated.layer_count / updated.settings.repeat * settings.repeat;
+  updated.settings = settings;
+  if (from_start && !is_arithmetic_version_available(*state, updated.arithmetic_version)) {
+    updated.arithmetic_version = choose_arithmetic_version(*state);
+    updated.outcome_batches.clear();
+  }
   if (input) updated.input = add_blob(*state, *input);
-  if (discards_checkpoints) delete_checkpoints(*state, updated.id);
+  if (from_start) delete_checkpoints(*state, updated.id);
   restart_job(*state, std::move(updated));
   return commit_job(state, job);
 }
@@ -99,13 +125,15 @@ JobStatus restart_with_text(Leader& leader, const Principal& principal, JobRecor
 }  // namespace
 
 JobStatus submit_job(Leader& leader, const Submission& submission) {
-  check_user_name(submission.user);
+  check_label("user", submission.user);
   JobRecord record;
   const std::string request_id = submission.request_id.empty() ? generate_random_id(16) : submission.request_id;
   record.id = compute_sha256(fmt::format("{}\n{}", submission.user, request_id)).substr(0, kJobIdLength);
   record.input_digest = compute_sha256(submission.text).substr(0, kJobIdLength);
   record.user = submission.user;
+  record.tags = submission.tags;
   const ParsedJob parsed = parse_job_text(submission.text);
+  check_names(*parsed.description);
   record.settings = parsed.settings;
   record.layer_count = parsed.layer_count;
   record.priority = submission.priority.value_or(parsed.priority);
@@ -143,15 +171,11 @@ JobStatus resume_job(Leader& leader, const Principal& principal, const std::stri
   JobRecord record;
   {
     auto state = leader.get_shared_state().lock_as_leader();
-    const JobEntry& job = get_accessible_job(*state, principal, job_id);
+    const JobEntry& job = get_changeable_job(*state, principal, job_id);
     record = job.record;
-    const bool has_version = is_arithmetic_version_available(*state, record.arithmetic_version);
     // A repeated request must not restart the job again.
-    from_start &= !is_active(record.state) || get_job_state(*state, record) == JobState::kPaused || !has_version;
-    if (from_start && !has_version) {
-      record.arithmetic_version = choose_arithmetic_version(*state);
-      record.outcome_batches.clear();
-    }
+    from_start &= !is_active(record.state) || get_job_state(*state, record) == JobState::kPaused ||
+                  !is_arithmetic_version_available(*state, record.arithmetic_version);
     if (partition_capacity == record.settings.partition_capacity) partition_capacity.reset();
     if (is_active(record.state) && !from_start && !partition_capacity) return commit_job(state, job);
   }
@@ -159,8 +183,7 @@ JobStatus resume_job(Leader& leader, const Principal& principal, const std::stri
   const TextEdit set_capacity = [&](nlohmann::ordered_json& document) {
     document["resources"]["partition_capacity"] = *partition_capacity;
   };
-  return restart_with_text(leader, principal, std::move(record), partition_capacity ? set_capacity : nullptr,
-                           from_start);
+  return restart_with_text(leader, principal, record, partition_capacity ? set_capacity : nullptr, from_start);
 }
 
 JobStatus extend_job(Leader& leader, const Principal& principal, const std::string& job_id, uint64_t repeat) {
@@ -181,14 +204,14 @@ JobStatus extend_job(Leader& leader, const Principal& principal, const std::stri
   const TextEdit set_repeat = [&](nlohmann::ordered_json& document) {
     (document.contains("model") ? document["model"]["steps"] : document["circuit"]["repeat"]) = repeat;
   };
-  return restart_with_text(leader, principal, std::move(record), set_repeat, false);
+  return restart_with_text(leader, principal, record, set_repeat, false);
 }
 
 JobStatus set_job_priority(Leader& leader, const Principal& principal, const std::string& job_id, int32_t priority) {
   auto state = leader.get_shared_state().lock_as_leader();
-  JobEntry& job = get_accessible_job(*state, principal, job_id);
-  job.record.priority = priority;
-  store_job(*state, job.record);
+  JobEntry& job = get_changeable_job(*state, principal, job_id);
+  // A repeated request waits for the same write, which a slow disk then has more time for.
+  if (std::exchange(job.record.priority, priority) != priority) store_job(*state, job.record);
   return commit_job(state, job);
 }
 
@@ -196,6 +219,7 @@ void delete_job(Leader& leader, const Principal& principal, const std::string& j
   auto state = leader.get_shared_state().lock_as_leader();
   const JobRecord& record = get_accessible_job(*state, principal, job_id).record;
   if (is_active(record.state)) throw_conflict(record, "cancel it before deleting it");
+  if (record.is_damaged) queue_deletion(*state, kActiveJobPrefix + job_id);
   delete_job(*state, job_id);
   state.wait_until_durable(state->write_count);
 }

@@ -4,6 +4,7 @@
 
 #include <cstdint>
 #include <optional>
+#include <set>
 #include <string>
 
 #include "coordinator/requests/accounts.h"
@@ -17,6 +18,7 @@ struct Submission {
   std::string request_id;  // Submissions of one user with an equal, non-empty value create one job.
   std::optional<int32_t> priority;
   std::string_view text;
+  std::set<std::string> tags{};
 };
 
 JobStatus submit_job(Leader& leader, const Submission& submission);

@@ -1,0 +1,18 @@
+#pragma once
+
+// Unicode's control characters, which can drive a terminal: U+0000 to U+001F, and U+007F to U+009F.
+
+#include <string>
+#include <string_view>
+
+namespace paulimesh {
+
+bool has_control_character(std::string_view text);
+
+// Replaces each control character with \xNN.
+std::string escape_control_characters(std::string_view text);
+
+// Replaces with \u00NN those that a JSON string may contain as they are. `json_text` has no white space between tokens.
+std::string escape_json_control_characters(std::string_view json_text);
+
+}  // namespace paulimesh
