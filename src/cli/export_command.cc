@@ -1,6 +1,4 @@
-#include <fstream>
 #include <memory>
-#include <system_error>
 
 #include <fmt/format.h>
 
@@ -9,6 +7,7 @@
 #include "cli/commands.h"
 #include "cli/local_job.h"
 #include "cli/output.h"
+#include "cli/output_file.h"
 #include "job/operator_writer.h"
 
 namespace paulimesh {
@@ -37,22 +36,11 @@ Job select_point(Job job, size_t point_index) {
   return job;
 }
 
-// Returns a sink for the file at `path`, or for standard output if `path` is empty.
-OperatorWriter::TextSink open_output(const std::string& path) {
-  if (path.empty()) return print_text;
-  auto file = std::make_shared<std::ofstream>(path, std::ios::binary);
-  OperatorWriter::TextSink write_text = [file, path](std::string_view text) {
-    if (!(*file << text << std::flush)) throw std::system_error(errno, std::generic_category(), "cannot write " + path);
-  };
-  write_text("");  // Reports an invalid path before the job runs.
-  return write_text;
-}
-
-ExitCode export_cluster_operator(ClusterClient& client, const ExportArguments& arguments) {
+ExitCode export_cluster_operator(ClusterClient& client, const ExportArguments& arguments,
+                                 const OperatorWriter::TextSink& sink) {
   QueryParameters parameters = {{"point", std::to_string(arguments.point_index)}};
   if (arguments.largest_count) parameters["largest"] = std::to_string(*arguments.largest_count);
-  client.stream_body(format_job_path(arguments.local.job_path) + "/operator" + format_query(parameters),
-                     open_output(arguments.output_path));
+  client.stream_body(format_job_path(arguments.local.job_path) + "/operator" + format_query(parameters), sink);
   return ExitCode::kSuccess;
 }
 
@@ -60,14 +48,14 @@ bool is_job_id(const std::string& text) {
   return text.find_first_not_of("0123456789abcdef") == std::string::npos && !std::filesystem::exists(text);
 }
 
-ExitCode export_operator(const ExportArguments& arguments) {
+ExitCode write_operator(const ExportArguments& arguments, const OperatorWriter::TextSink& sink) {
   if (is_job_id(arguments.local.job_path)) {
     return run_client_action(arguments.client, [&](ClusterClient& client, const ClientArguments&) {
-      return export_cluster_operator(client, arguments);
+      return export_cluster_operator(client, arguments, sink);
     });
   }
   Job job = select_point(read_job_file(arguments.local.job_path), arguments.point_index);
-  OperatorWriter writer(open_output(arguments.output_path), job.qubit_count, arguments.largest_count);
+  OperatorWriter writer(sink, job.qubit_count, arguments.largest_count);
   const CompletedJob completed = run_local_job(std::move(job), arguments.local);
   if (const std::optional<CapacityError>& error = completed.outcome.runs[0]->error) {
     print_error(error->message);
@@ -78,6 +66,18 @@ ExitCode export_operator(const ExportArguments& arguments) {
       [&](const SparsePauli& pauli, double coefficient) { writer.add_term(pauli, coefficient); });
   writer.finish_document();
   return get_exit_code(completed.outcome.state);
+}
+
+ExitCode export_operator(const ExportArguments& arguments) {
+  if (arguments.output_path.empty()) return write_operator(arguments, print_text);
+  OutputFile file(arguments.output_path);
+  bool has_output = false;
+  const ExitCode exit_code = write_operator(arguments, [&](std::string_view text) {
+    has_output = true;
+    file.append_text(text);
+  });
+  if (has_output && (exit_code == ExitCode::kSuccess || exit_code == ExitCode::kRefused)) file.commit_contents();
+  return exit_code;
 }
 
 }  // namespace

@@ -6,8 +6,10 @@
 #include "circuit/job_file/job_reader.h"
 #include "cli/client_command.h"
 #include "cli/commands.h"
+#include "cli/job_search_options.h"
 #include "cli/output.h"
 #include "cli/progress.h"
+#include "cli/result_directory.h"
 #include "protocol/random_id.h"
 
 namespace paulimesh {
@@ -26,6 +28,8 @@ struct SubmitArguments {
   std::vector<std::string> paths;
   std::string user;
   std::string request_id;
+  std::vector<std::string> tags;
+  std::string output_directory;
   std::optional<int32_t> priority;
   ResultArguments result;
 };
@@ -57,10 +61,7 @@ ExitCode print_job_result(ClusterClient& client, const ResultArguments& argument
     return get_exit_code(state);
   }
   if (is_json_output(has_json_flag)) print_json(document);
-  const std::string message = document.at("message");
-  print_error(
-      fmt::format("job {} has no result: it is {}{}{}", arguments.job_id, state, message.empty() ? "" : ": ", message));
-  return document["error"]["code"] == "invalid_input" ? ExitCode::kInvalidInput : ExitCode::kFailure;
+  return report_missing_result(document);
 }
 
 // Replaces each directory by its *.json files in name order.
@@ -88,20 +89,29 @@ ExitCode submit_jobs(ClusterClient& client, const SubmitArguments& arguments, bo
   std::vector<std::string> texts;
   std::ranges::transform(files, std::back_inserter(texts), bundle_job_file);
 
-  const std::string batch_id = arguments.request_id.empty() ? generate_random_id(12) : arguments.request_id;
-  QueryParameters parameters = {{"user", arguments.user}};
+  std::optional<ResultDirectory> directory;
+  if (!arguments.output_directory.empty()) directory.emplace(arguments.output_directory, files);
+
+  const std::string batch_id =
+      arguments.request_id.empty() && !directory ? generate_random_id(12) : arguments.request_id;
+  QueryParameters parameters = {{"user", arguments.user}, {"tags", join_tags(arguments.tags)}};
   if (arguments.priority) parameters["priority"] = std::to_string(*arguments.priority);
   std::vector<std::string> job_ids;
   for (size_t index = 0; index < files.size(); ++index) {
-    parameters["request_id"] = fmt::format("{}-{}", batch_id, index);
+    const std::string& request_id = parameters["request_id"] =
+        directory ? ResultDirectory::make_request_id(batch_id, files[index], texts[index])
+                  : fmt::format("{}-{}", batch_id, index);
+    if (directory && directory->has_succeeded(files[index], request_id)) continue;
     try {
       job_ids.push_back(client.submit_job(std::move(texts[index]), parameters).at("id"));
     } catch (const ApiError& error) {
-      if (error.code != "unavailable") throw ApiError(error.code, fmt::format("{}: {}", files[index], error.what()));
+      if (error.code != "unavailable" || directory)
+        throw ApiError(error.code, fmt::format("{}: {}", files[index], error.what()));
       throw ApiError(error.code, fmt::format("{}: {}. To retry without duplicates, add --request-id {}", files[index],
                                              error.what(), batch_id));
     }
-    if (arguments.result.waits) {
+    if (directory) directory->add_job(job_ids.back(), files[index], request_id);
+    if (arguments.result.waits || directory) {
       if (!arguments.result.is_quiet) print_error(fmt::format("{} is job {}", files[index], job_ids.back()));
     } else if (has_json_flag) {
       print_json({{"id", job_ids.back()}, {"file", files[index]}});
@@ -110,6 +120,7 @@ ExitCode submit_jobs(ClusterClient& client, const SubmitArguments& arguments, bo
     }
   }
 
+  if (directory) return directory->collect_results(client, arguments.result.is_quiet);
   ExitCode exit_code = ExitCode::kSuccess;
   if (!arguments.result.waits) return exit_code;
   for (const std::string& job_id : job_ids) {
@@ -140,6 +151,9 @@ void register_submit_commands(CLI::App& app) {
   submit_command.add_option("--user", submit->user, "Owner of the jobs; needs the administrator's token");
   submit_command.add_option("--priority", submit->priority, "Overrides the job file's priority; higher runs first");
   submit_command.add_option("--request-id", submit->request_id, "Repeating a command with this id adds no jobs");
+  add_tag_option(submit_command, submit->tags, "Label to find the jobs by; repeatable");
+  submit_command.add_option("--output-directory", submit->output_directory,
+                            "Wait, and write each result there when its job ends; a repeated command continues");
   add_wait_options(submit_command, submit->result);
 
   auto result = std::make_shared<ResultArguments>();

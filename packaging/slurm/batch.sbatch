@@ -1,0 +1,32 @@
+#!/bin/bash
+#SBATCH --nodes=16 --exclusive --mem=0 --no-kill --requeue --open-mode=append --signal=B:USR1@60
+#
+# Usage: sbatch batch.sbatch JOB_DIRECTORY RESULT_DIRECTORY STATE_DIRECTORY
+# Runs the job files on a cluster of the allocation's nodes, and writes each result when its job ends. Before the time
+# limit it requeues itself, and the next allocation continues from the saved layers in STATE_DIRECTORY.
+set -eu
+usage="usage: sbatch batch.sbatch JOB_DIRECTORY RESULT_DIRECTORY STATE_DIRECTORY"
+job_directory=${1:?$usage} result_directory=${2:?$usage} state_directory=${3:?$usage}
+mkdir -p "$state_directory"
+case $(stat --file-system --format=%T "$state_directory") in tmpfs | ramfs)
+  echo "$state_directory is in memory; STATE_DIRECTORY must be on a disk that all nodes share" >&2
+  exit 2
+esac
+
+# The machines are named by their index, so other nodes can take over their data. The one etcd member runs on the node of
+# this script, without which the batch ends anyway.
+deployment=$state_directory/deployment.json
+scontrol show hostnames | awk '
+  NR == 1 { printf "{\"defaults\": {\"data_directory\": \"data\"}, \"machines\": [\n" }
+  { printf "%s{\"name\": \"node%d\", \"host\": \"%s\", \"roles\": [%s\"worker\"]}\n",
+      (NR > 1 ? "," : ""), NR - 1, $1, (NR == 1 ? "\"etcd\", \"coordinator\", " : "") }
+  END { print "]}" }' > "$deployment"
+rm -rf "$state_directory/credentials/machines" # A certificate names its host.
+cluster=$(paulimesh credentials "$deployment")
+
+srun --ntasks-per-node=1 --cpu-bind=none --no-kill --wait=0 --kill-on-bad-exit=0 \
+  sh -c 'exec paulimesh machine start "$0" --name "node$SLURM_NODEID"' "$deployment" &
+trap 'scontrol requeue "$SLURM_JOB_ID"' USR1
+# In the background, since the shell runs a trap only between commands.
+paulimesh submit "$job_directory" --output-directory "$result_directory" --timeout 300 --cluster "$cluster" &
+wait $!

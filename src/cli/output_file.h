@@ -1,0 +1,29 @@
+#pragma once
+
+#include <filesystem>
+#include <string_view>
+
+namespace paulimesh {
+
+// A file that the user named. Its previous contents stay until commit_contents replaces them atomically and durably.
+// A device or pipe is written directly. Methods throw std::system_error.
+class OutputFile {
+ public:
+  explicit OutputFile(const std::filesystem::path& path);
+  ~OutputFile();
+  OutputFile(const OutputFile&) = delete;
+  OutputFile& operator=(const OutputFile&) = delete;
+
+  void append_text(std::string_view text);
+  void commit_contents();
+
+ private:
+  [[noreturn]] void throw_write_error() const;
+  void open_file();
+
+  std::filesystem::path path_;
+  std::filesystem::path temporary_path_;  // Empty if the file is written directly.
+  int descriptor_ = -1;
+};
+
+}  // namespace paulimesh
