@@ -36,16 +36,34 @@ Json build_cost_object(const JobCost& cost, uint64_t process_bytes) {
 }
 
 std::string describe_estimate(const Estimate& estimate, double extrapolation_factor) {
-  if (estimate.method == EstimateMethod::kMeasured) return "The last pilot ran at the job's own cutoff.";
+  if (estimate.method == EstimateMethod::kMeasured) {
+    return estimate.trusted_repetition_count ? "The last pilot met the tolerance."
+                                             : "The last pilot ran at the job's own cutoff.";
+  }
   if (estimate.method == EstimateMethod::kLowerBound) {
     return estimate.cost.cutoff == 0
                ? "Lower bound only: the pilots reached their limits, and cutoff 0 has no power law."
                : "Lower bound only: too few pilots fit the limits.";
   }
+  if (estimate.trusted_repetition_count) {
+    return fmt::format(
+        "The job has about {:.2g} times the terms of the last pilot; its cutoff is extrapolated from the pilots' error "
+        "bars, so expect an error of {}.",
+        extrapolation_factor, estimate.method == EstimateMethod::kExtrapolated ? "several times" : "10x or more");
+  }
   return fmt::format("The job has {:.3g} times the terms of the last pilot; {}.", extrapolation_factor,
                      estimate.method == EstimateMethod::kExtrapolated
                          ? "expect an error of up to 2x"
                          : "the pilots were too small for an error within 2x, so raise their limits");
+}
+
+std::string describe_fit(const Job& job, const Estimate& estimate, bool fits_memory) {
+  const uint64_t trusted_count = estimate.trusted_repetition_count.value_or(0);
+  return fmt::format(
+      " The figures are for the tolerance {} at all {} steps, which {} this machine's memory limit. With "
+      "accuracy.max_terms {}, expect it to be met {}.",
+      job.accuracy->tolerance, job.circuit.repeat, fits_memory ? "fits" : "exceeds", job.accuracy->max_term_count,
+      trusted_count == job.circuit.repeat ? "at all steps" : fmt::format("up to about step {}", trusted_count));
 }
 
 std::string format_estimate(const Json& document) {
@@ -66,6 +84,9 @@ ExitCode print_estimate(const EstimateArguments& arguments) {
   const uint64_t process_bytes = get_peak_resident_bytes();
   ProgressPrinter printer(arguments.local.get_progress_style());
   const LocalOptions options = arguments.local.make_local_options(printer);
+  Job settings;
+  settings.accuracy = job.accuracy;
+  settings.circuit.repeat = job.circuit.repeat;
   const Estimate estimate = estimate_job(std::move(job), options, arguments.limits);
   printer.clear_line();
   if (estimate.pilots.empty()) {
@@ -80,6 +101,13 @@ ExitCode print_estimate(const EstimateArguments& arguments) {
                    {"message", describe_estimate(estimate, extrapolation_factor)},
                    {"thread_count", options.thread_count},
                    {"extrapolation_factor", extrapolation_factor}};
+  const bool fits_memory = estimate.cost.memory_bytes <= static_cast<double>(options.memory_bytes);
+  document["fits_memory"] = fits_memory;
+  if (estimate.trusted_repetition_count) {
+    document["fits_max_terms"] = estimate.trusted_repetition_count == settings.circuit.repeat;
+    document["trusted_repetitions"] = *estimate.trusted_repetition_count;
+    document["message"].get_ref<std::string&>() += describe_fit(settings, estimate, fits_memory);
+  }
   document.update(build_cost_object(estimate.cost, process_bytes));
   for (const JobCost& pilot : estimate.pilots) document["pilots"].push_back(build_cost_object(pilot, process_bytes));
   if (is_json_output(arguments.has_json_flag)) {

@@ -47,9 +47,10 @@ CLI::Option* add_local_arguments(CLI::App& command, LocalArguments& arguments) {
   return job_option;
 }
 
-CompletedJob run_local_job(Job job, const LocalArguments& arguments) {
+CompletedJob run_local_job(Job job, const LocalArguments& arguments, OutcomeStore* store) {
   ProgressPrinter printer(arguments.get_progress_style());
   LocalOptions options = arguments.make_local_options(printer);
+  if (store != nullptr) options.store_outcome = std::bind_front(&OutcomeStore::store_outcome, store);
   // Static, so that the leak checker sees them as reachable; volatile, so that the optimizer keeps the stores.
   static const Job* volatile retained_job = nullptr;
   static LocalRunner* volatile retained_runner = nullptr;

@@ -7,6 +7,7 @@
 #include "cli/command.h"
 #include "cli/progress.h"
 #include "job/local_runner.h"
+#include "job/outcome_store.h"
 
 namespace paulimesh {
 
@@ -33,6 +34,7 @@ struct CompletedJob {
 };
 
 // Runs `job` with progress output. The job and its operator are never freed, since the process exits next.
-CompletedJob run_local_job(Job job, const LocalArguments& arguments);
+// With a `store`, the runs' outcomes go there.
+CompletedJob run_local_job(Job job, const LocalArguments& arguments, OutcomeStore* store = nullptr);
 
 }  // namespace paulimesh

@@ -5,13 +5,18 @@
 
 #include "cli/byte_size.h"
 #include "cli/output.h"
+#include "job/result_writer.h"
 
 namespace paulimesh {
 namespace {
 
 using Json = nlohmann::ordered_json;
 
+constexpr double kRoundingNormSquared = 1e-24;  // A smaller truncated share of the squared norm is rounding error.
+
 std::string format_value(const Json& value) { return fmt::format("{: .10f}", value.get<double>()); }
+
+std::string format_error(const Json& error) { return fmt::format(" {:.1e}", error.get<double>()); }
 
 std::string format_percentage(const Json& fraction) { return fmt::format("{:.4f}%", 100 * fraction.get<double>()); }
 
@@ -35,42 +40,94 @@ std::string format_selection(const Json& point) {
   return escape_control_characters(text);
 }
 
+// A field of a point that is indexed by state.
+struct StateColumn {
+  const char* key;
+  const char* title;
+  std::string (*format_cell)(const Json&);
+};
+
+template <typename Visitor>
+void visit_state_columns(const Json& point, std::initializer_list<StateColumn> columns, const Visitor& visit) {
+  const size_t state_count = point.at("values").size();
+  for (size_t state = 0; state < state_count; ++state) {
+    for (const StateColumn& column : columns) {
+      if (!point.contains(column.key) || state >= point[column.key].size()) continue;
+      visit(format_state_header(column.title, state, state_count), point[column.key][state], column.format_cell);
+    }
+  }
+}
+
 std::string format_steps(const Json& point) {
-  const Json& values = point.at("values");
+  const Json& steps = point.at("steps");
   Table table = {{"step"}};
-  for (size_t state = 0; state < values.size(); ++state) {
-    table[0].push_back(format_state_header("value", state, values.size()));
-  }
+  for (size_t index = 0; index < steps.size(); ++index) table.push_back({std::to_string(index + 1)});
+  visit_state_columns(point,
+                      {{"estimates", "estimate", format_value},
+                       {"errors", "error", format_error},
+                       {"trotter_errors", "Trotter error", format_error},
+                       {"values", "value", format_value}},
+                      [&](const std::string& title, const Json& cells, const auto& format_cell) {
+                        table[0].push_back(title);
+                        for (size_t index = 0; index < steps.size(); ++index) {
+                          table[index + 1].push_back(index < cells.size() ? format_cell(cells[index]) : " -");
+                        }
+                      });
   table[0].insert(table[0].end(), {"retained", "terms"});
-  for (size_t index = 0; index < point.at("steps").size(); ++index) {
-    const Json& step = point["steps"][index];
-    auto& row = table.emplace_back(1, std::to_string(index + 1));
-    for (const Json& state_values : values) row.push_back(format_value(state_values.at(index)));
-    row.insert(row.end(), {format_percentage(step.at("retained_fraction")), step.at("term_count").dump()});
+  for (size_t index = 0; index < steps.size(); ++index) {
+    table[index + 1].push_back(format_percentage(steps[index].at("retained_fraction")));
+    table[index + 1].push_back(steps[index].at("term_count").dump());
   }
   return format_table(table);
 }
 
-std::string format_gradients(const Json& gradients) {
+std::string format_gradients(const Json& point) {
   Table table = {{"parameter"}};
-  for (const auto& entry : gradients[0].items()) table.push_back({entry.key()});
-  for (size_t state = 0; state < gradients.size(); ++state) {
-    table[0].push_back(format_state_header("gradient", state, gradients.size()));
-    size_t row_index = 1;
-    for (const Json& derivative : gradients[state]) table.at(row_index++).push_back(format_value(derivative));
-  }
+  for (const auto& entry : point["gradients"][0].items()) table.push_back({entry.key()});
+  visit_state_columns(point, {{"gradients", "gradient", format_value}, {"gradient_errors", "error", format_error}},
+                      [&](const std::string& title, const Json& cells, const auto& format_cell) {
+                        table[0].push_back(title);
+                        size_t row_index = 1;
+                        for (const Json& cell : cells) table.at(row_index++).push_back(format_cell(cell));
+                      });
   return format_table(table);
 }
 
-std::string format_point(const Json& point, size_t index) {
-  std::string text = fmt::format("Point {}{}, cutoff {}{}\n", index, format_selection(point),
-                                 point.at("cutoff").get<double>(), point.at("finished") ? "" : " (not finished)");
-  if (!point.at("steps").empty()) text += format_steps(point);
-  if (point.contains("gradients") && !point["gradients"].empty()) text += '\n' + format_gradients(point["gradients"]);
+std::string describe_trust(const Json& point, const Json& header) {
+  if (!point.contains("trusted_repetitions")) return "";
+  std::string text;
+  const Json& counts = point["trusted_repetitions"];
+  for (size_t state = 0; state < counts.size(); ++state) {
+    const auto count = counts[state].get<size_t>();
+    const std::string subject = counts.size() == 1 ? "The error" : fmt::format("The error for state {}", state);
+    const auto tolerance = header.at("tolerance").get<double>();
+    text += count == 0 ? fmt::format("{} is not within {} at step 1.\n", subject, tolerance)
+                       : fmt::format("{} is within {} up to step {}.\n", subject, tolerance, count);
+  }
+  const Json reason = point.value("stop_reason", Json());
+  if (reason == "max_terms" || reason == "max_work") {
+    text += fmt::format("Further steps need a higher accuracy.{}.\n", reason.get<std::string>());
+  } else if (reason == "no_improvement") {
+    text += "A smaller cutoff does not reduce the error, which is due to rounding or to a weight limit.\n";
+  }
   return text;
 }
 
-std::string format_convergence(const Json& convergence, const Json& points) {
+std::string format_point(const Json& point, size_t index, const Json& header) {
+  std::string text = fmt::format("Point {}{}, cutoff {}{}\n", index, format_selection(point),
+                                 point.at("cutoff").get<double>(), point.at("finished") ? "" : " (not finished)");
+  if (!point.at("steps").empty()) text += format_steps(point) + describe_trust(point, header);
+  if (point.contains("gradients") && !point["gradients"].empty()) text += '\n' + format_gradients(point);
+  return text + '\n';
+}
+
+bool lacks_error_estimate(const Json& point) {
+  return !point.contains("errors") && !point.at("steps").empty() &&
+         point["steps"].back().at("truncated_norm_squared").get<double>() >
+             kRoundingNormSquared * point["steps"][0].at("retained_norm_squared").get<double>();
+}
+
+std::string format_convergence(const Json& convergence, const Json& first_point) {
   Table table = {{"step"}};
   for (const Json& cutoff : convergence.at("cutoffs")) {
     table[0].insert(table[0].end(), {fmt::format(" cutoff {}", cutoff.get<double>()), "retained"});
@@ -90,19 +147,17 @@ std::string format_convergence(const Json& convergence, const Json& points) {
   const std::string summary = last_step == 0
                                   ? fmt::format("The cutoffs do not agree within {} at step 1.", tolerance)
                                   : fmt::format("The cutoffs agree within {} up to step {}.", tolerance, last_step);
-  return fmt::format("Convergence for state {}{}\n{}{} {}\n", convergence.at("initial_state").get<size_t>(),
-                     format_selection(points.at(convergence.at("points").at(0).get<size_t>())), format_table(table),
-                     summary, convergence.at("note").get<std::string>());
+  return fmt::format("Convergence for state {}{}\n{}{} {}\n\n", convergence.at("initial_state").get<size_t>(),
+                     format_selection(first_point), format_table(table), summary,
+                     convergence.at("note").get<std::string>());
 }
 
-}  // namespace
+size_t get_first_point_index(const Json& convergence) { return convergence.at("points").at(0).get<size_t>(); }
 
-std::string format_result(const Json& document) {
+std::string format_summary(const Json& document, bool is_error_estimate_missing) {
   std::string text;
-  const Json points = document.value("points", Json::array());
-  for (size_t index = 0; index < points.size(); ++index) text += format_point(points[index], index) + '\n';
-  for (const Json& table : document.value("convergence", Json::array())) {
-    text += format_convergence(table, points) + '\n';
+  if (is_error_estimate_missing) {
+    text = "These values have no error estimate. For one, give the job \"accuracy\" or a list of cutoffs.\n";
   }
   const std::string name = escape_control_characters(document.value("name", ""));
   text += fmt::format("{}: {}", name.empty() ? "job" : name, document.at("state").get<std::string>());
@@ -113,6 +168,48 @@ std::string format_result(const Json& document) {
                         format_byte_size(statistics.at("peak_memory_bytes").get<uint64_t>()));
   }
   return text + '\n';
+}
+
+// Returns the array of the values that `write_values` passes to a JsonWriter.
+Json parse_written_values(const std::function<void(JsonWriter&)>& write_values) {
+  std::string text;
+  JsonWriter writer([&](std::string_view piece) { text += piece; });
+  writer.open_container({}, '[');
+  write_values(writer);
+  writer.close_container(']');
+  writer.flush_text();
+  return Json::parse(text);
+}
+
+}  // namespace
+
+std::string format_result(const Json& document) {
+  std::string text;
+  const Json points = document.value("points", Json::array());
+  for (size_t index = 0; index < points.size(); ++index) text += format_point(points[index], index, document);
+  for (const Json& table : document.value("convergence", Json::array())) {
+    text += format_convergence(table, points.at(get_first_point_index(table)));
+  }
+  return text + format_summary(document, std::ranges::any_of(points, lacks_error_estimate));
+}
+
+void print_result_tables(const ResultWriter& result, size_t point_count) {
+  const auto load_point = [&](size_t index) {
+    return std::move(parse_written_values([&](JsonWriter& writer) { result.write_point(index, writer); })[0]);
+  };
+  bool is_error_estimate_missing = false;
+  for (size_t index = 0; index < point_count; ++index) {
+    const Json point = load_point(index);
+    is_error_estimate_missing = is_error_estimate_missing || lacks_error_estimate(point);
+    print_text(format_point(point, index, result.get_header()));
+  }
+  for (size_t index = 0; index < result.count_convergence_groups(); ++index) {
+    const Json tables =
+        parse_written_values([&](JsonWriter& writer) { result.write_convergence_tables(index, writer); });
+    const Json first_point = load_point(get_first_point_index(tables.at(0)));
+    for (const Json& table : tables) print_text(format_convergence(table, first_point));
+  }
+  print_text(format_summary(result.get_header(), is_error_estimate_missing));
 }
 
 }  // namespace paulimesh

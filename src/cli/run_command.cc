@@ -4,6 +4,8 @@
 #include "cli/commands.h"
 #include "cli/local_job.h"
 #include "cli/output.h"
+#include "cli/result_table.h"
+#include "job/result_writer.h"
 #include "job/system_resources.h"
 
 namespace paulimesh {
@@ -15,10 +17,18 @@ struct RunArguments {
 };
 
 ExitCode run_job(const RunArguments& arguments) {
-  const CompletedJob completed = run_local_job(read_job_file(arguments.local.job_path), arguments.local);
-  nlohmann::ordered_json document = build_result_document(completed.job, completed.outcome);
-  document["statistics"]["peak_memory_bytes"] = get_peak_resident_bytes();
-  print_result(document, arguments.has_json_flag);
+  OutcomeStore store;
+  const CompletedJob completed = run_local_job(read_job_file(arguments.local.job_path), arguments.local, &store);
+  const ResultWriter result(completed.job,
+                            {completed.outcome.state, completed.outcome.seconds, 0, get_peak_resident_bytes()},
+                            [&](size_t run_index) { return store.load_outcome(run_index); });
+  if (is_json_output(arguments.has_json_flag)) {
+    result.write_document(print_text);
+    print_text("\n");
+  } else {
+    print_result_tables(result, count_points(completed.job));
+  }
+  if (result.get_header().contains("error")) print_error(result.get_header()["error"]["message"].get<std::string>());
   return get_exit_code(completed.outcome.state);
 }
 

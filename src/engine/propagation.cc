@@ -3,10 +3,12 @@
 #include <fmt/format.h>
 
 #include <chrono>
+#include <mutex>
 #include <new>
 
 #include "engine/distributed/balancer.h"
 #include "engine/operator_io.h"
+#include "engine/refinement/cutoff_refiner.h"
 #include "engine/step_runner.h"
 #include "engine/work_forecaster.h"
 #include "partition/planner.h"
@@ -90,6 +92,8 @@ class Propagation::Implementation {
     const uint64_t term_count = rank < progress.worker_term_counts.size() ? progress.worker_term_counts[rank] : 0;
     try {
       action();
+    } catch (const CapacityExceeded& refusal) {
+      throw convert_refusal(refusal.error);
     } catch (const IndexCeilingExceeded& error) {
       throw make_refusal(CapacityKind::kIndexCeiling, error.what(), term_count, error.required, error.limit);
     } catch (const LimitExceeded& error) {
@@ -108,10 +112,15 @@ class Propagation::Implementation {
     const std::string message = fmt::format(
         "the step after layer {} would grow worker {} from {} to at least {} terms, and its capacity is {}: {}",
         progress.layer, rank, term_count, required_count, capacity, cause);
-    return CapacityExceeded(
+    return convert_refusal(
         {kind, message, progress.step_index, progress.layer, rank, term_count, required_count, capacity});
   }
 
+  [[nodiscard]] CapacityExceeded convert_refusal(const CapacityError& error) const {
+    return CapacityExceeded(refiner != nullptr ? refiner->convert_refusal(error) : error);
+  }
+
+  const CutoffRefiner* refiner = nullptr;
   const std::shared_ptr<const Program> program;
   const EngineOptions options;
   MemoryBudget budget;
@@ -124,8 +133,66 @@ class Propagation::Implementation {
   WorkForecaster forecaster;
 };
 
-Propagation::Propagation(std::shared_ptr<const Program> program, const EngineOptions& options, MemoryBudget& budget)
-    : implementation_(std::make_unique<Implementation>(std::move(program), options, budget)) {}
+// What a new level inherits from the previous one.
+struct Propagation::RefinementContext {
+  RefinementContext(std::shared_ptr<const Program> program, const EngineOptions& engine_options,
+                    MemoryBudget& parent_budget)
+      : refiner(std::move(program)), options(engine_options), budget(parent_budget) {}
+
+  CutoffRefiner refiner;
+  EngineOptions options;
+  MemoryBudget& budget;
+  Communicator* communicator = nullptr;
+  std::vector<double> shares;
+  std::mutex mutex;  // Guards `options.thread_count`, and the replacement of the implementation.
+};
+
+Propagation::Propagation(std::shared_ptr<const Program> program, const EngineOptions& options, MemoryBudget& budget) {
+  if (!program->accuracy) {
+    implementation_ = std::make_unique<Implementation>(std::move(program), options, budget);
+    return;
+  }
+  refinement_ = std::make_unique<RefinementContext>(std::move(program), options, budget);
+  create_level();
+}
+
+void Propagation::create_level() {
+  std::unique_lock lock(refinement_->mutex);
+  std::unique_ptr<Implementation> level = std::move(implementation_);
+  const EngineOptions options = refinement_->options;
+  // set_thread_count must not wait for the release of a large operator.
+  lock.unlock();
+  level.reset();
+  level = std::make_unique<Implementation>(refinement_->refiner.make_level_program(), options, refinement_->budget);
+  level->refiner = &refinement_->refiner;
+  lock.lock();
+  level->steps.request_thread_count(refinement_->options.thread_count);
+  implementation_ = std::move(level);
+  update_refined_totals();
+}
+
+void Propagation::update_refined_totals() {
+  if (refinement_) refinement_->refiner.update_totals(implementation_->progress, implementation_->run.statistics);
+}
+
+void Propagation::advance_refinement() {
+  CutoffRefiner& refiner = refinement_->refiner;
+  if (refiner.is_next_level_due()) {
+    const uint32_t rank = implementation_->terms.workers.get_rank();
+    refiner.start_next_level(implementation_->progress, implementation_->run.statistics);
+    create_level();
+    load_observable(rank);
+    if (refinement_->communicator != nullptr) join_workers(refinement_->communicator, std::vector(refinement_->shares));
+  }
+  Implementation& self = *implementation_;
+  self.refuse_on_limit([&] { self.advance_step(); });
+  if (refiner.record_step(self.progress, self.run.result)) {
+    RunResult result = self.run.result;
+    if (result.operator_digest.empty()) result.operator_digest = compute_digest();
+    refiner.end_level(std::move(result));
+  }
+  update_refined_totals();
+}
 
 Propagation::~Propagation() = default;
 
@@ -133,6 +200,7 @@ void Propagation::load_observable(uint32_t rank) {
   Implementation& self = *implementation_;
   self.refuse_on_limit([&] { self.steps.load_observable(rank); });
   self.update_progress();
+  update_refined_totals();
 }
 
 void Propagation::join_workers(Communicator* communicator, std::span<const double> shares) {
@@ -142,6 +210,10 @@ void Propagation::join_workers(Communicator* communicator, std::span<const doubl
     self.balancer.join_workers(shares, self.run.balance.term_count, self.get_next_program_step());
     self.verify_moved_terms();
   });
+  if (!refinement_) return;
+  refinement_->communicator = communicator;
+  refinement_->shares.assign(shares.begin(), shares.end());
+  update_refined_totals();
 }
 
 void Propagation::join_workers(Communicator* communicator, const PartitionMap& map) {
@@ -151,25 +223,45 @@ void Propagation::join_workers(Communicator* communicator, const PartitionMap& m
     self.balancer.fix_map(map);
     self.verify_moved_terms();
   });
+  if (refinement_) refinement_->communicator = communicator;
+  update_refined_totals();
 }
 
 void Propagation::advance_step() {
+  if (refinement_) return advance_refinement();
   implementation_->refuse_on_limit([&] { implementation_->advance_step(); });
 }
 
 bool Propagation::is_finished() const { return get_progress().step_index == get_progress().step_count; }
-const Progress& Propagation::get_progress() const { return implementation_->progress; }
-const RunResult& Propagation::get_result() const { return implementation_->run.result; }
-const RunStatistics& Propagation::get_statistics() const { return implementation_->run.statistics; }
+const Progress& Propagation::get_progress() const {
+  return refinement_ ? refinement_->refiner.get_progress() : implementation_->progress;
+}
+const RunResult& Propagation::get_result() const {
+  return refinement_ ? refinement_->refiner.get_result() : implementation_->run.result;
+}
+const RunStatistics& Propagation::get_statistics() const {
+  return refinement_ ? refinement_->refiner.get_statistics() : implementation_->run.statistics;
+}
 std::string Propagation::compute_digest() { return compute_operator_digest(implementation_->terms); }
 void Propagation::set_thread_count(uint32_t thread_count) {
-  implementation_->steps.request_thread_count(std::max(thread_count, 1U));
+  std::unique_lock<std::mutex> lock;
+  if (refinement_) {
+    lock = std::unique_lock(refinement_->mutex);
+    refinement_->options.thread_count = std::max(thread_count, 1U);
+  }
+  if (implementation_) implementation_->steps.request_thread_count(std::max(thread_count, 1U));
 }
 std::string Propagation::save_state() const {
-  return encode_run_state(implementation_->run, implementation_->program->arithmetic_version);
+  std::string state = encode_run_state(implementation_->run, implementation_->program->arithmetic_version);
+  return refinement_ ? refinement_->refiner.save_state(state) : std::move(state);
 }
 
 void Propagation::restore_state(std::string_view state) {
+  std::string level_state;
+  if (refinement_) {
+    state = level_state = refinement_->refiner.restore_state(state);
+    create_level();
+  }
   Implementation& self = *implementation_;
   self.run = decode_run_state(state, self.program->arithmetic_version);
   if (self.run.step_index > self.progress.step_count ||
@@ -182,6 +274,7 @@ void Propagation::restore_state(std::string_view state) {
   // The checkpoint's map arrives as a chunk, on one worker.
   self.terms.ownership.reset();
   self.update_progress();
+  update_refined_totals();
 }
 
 void Propagation::export_terms(const std::function<void(std::string_view chunk)>& write_chunk) {

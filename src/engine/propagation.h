@@ -67,6 +67,7 @@ struct Progress {
 };
 
 // One worker's part of one propagation. "Collective" methods are called by all workers in the same order.
+// A program with a tolerance is propagated at one cutoff after another; see refinement/cutoff_refiner.h.
 // After any exception the object can only be destroyed.
 //
 // Start:    load_observable, then join_workers if there are several workers.
@@ -120,6 +121,14 @@ class Propagation {
 
  private:
   class Implementation;
+  struct RefinementContext;
+
+  // Replaces the implementation by an empty one for the refiner's present cutoff.
+  void create_level();
+  void advance_refinement();
+  void update_refined_totals();
+
+  std::unique_ptr<RefinementContext> refinement_;  // Null for a program without a tolerance.
   std::unique_ptr<Implementation> implementation_;
 };
 

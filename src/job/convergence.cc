@@ -1,61 +1,87 @@
 #include "job/convergence.h"
 
 #include <algorithm>
-#include <map>
-
-#include "job/job_result.h"
+#include <cmath>
+#include <numeric>
 
 namespace paulimesh {
-namespace {
 
-using Json = nlohmann::ordered_json;
-
-// `point_indices` selects the runs that differ only in their cutoff.
-Json build_table(const Job& job, std::span<const RunResult* const> results, const std::vector<size_t>& point_indices,
-                 size_t state) {
-  const double tolerance = job.convergence_tolerance.value_or(kDefaultConvergenceTolerance);
-  size_t repetition_count = SIZE_MAX;
-  for (const size_t point : point_indices) repetition_count = std::min(repetition_count, results[point]->steps.size());
-
-  Json steps = Json::array();
-  size_t last_agreeing_step = 0;
-  for (size_t repetition = 0; repetition < repetition_count; ++repetition) {
-    std::vector<double> values;
-    std::vector<double> retained_fractions;
-    for (const size_t point : point_indices) {
-      values.push_back(results[point]->values.at(state).at(repetition));
-      retained_fractions.push_back(compute_retained_fraction(results[point]->steps[repetition]));
-    }
-    const double spread = std::ranges::max(values) - std::ranges::min(values);
-    if (last_agreeing_step == repetition && spread <= tolerance) ++last_agreeing_step;
-    steps.push_back({{"values", values}, {"spread", spread}, {"retained_fractions", retained_fractions}});
-  }
-  std::vector<double> cutoffs(job.truncations.size());
-  std::ranges::transform(job.truncations, cutoffs.begin(), &Truncation::cutoff);
-  return {{"points", point_indices},
-          {"initial_state", state},
-          {"cutoffs", cutoffs},
-          {"tolerance", tolerance},
-          {"last_agreeing_step", last_agreeing_step},
-          {"note", "Agreement between cutoffs is evidence of convergence, not proof."},
-          {"steps", std::move(steps)}};
+double get_tolerance(const Job& job) {
+  return job.accuracy ? job.accuracy->tolerance : job.convergence_tolerance.value_or(kDefaultConvergenceTolerance);
 }
 
-}  // namespace
+ErrorModel make_error_model(const Job& job, size_t observable) {
+  const ObservableSummary& summary = job.observables[observable].summary;
+  return {.identity_coefficient = summary.identity_coefficient,
+          .l1_norm = summary.l1_norm,
+          .has_weight_limit = job.truncations[0].limits.has_limit()};
+}
 
-Json build_convergence_tables(const Job& job, std::span<const RunResult* const> results) {
-  const std::vector<RunSelection> selections = list_runs(job);
-  std::map<std::pair<size_t, size_t>, std::vector<size_t>> groups;
-  for (size_t index = 0; index < selections.size(); ++index) {
-    groups[{selections[index].observable, selections[index].parameter_point}].push_back(index);
+CutoffGroup::CutoffGroup(const Job& job, size_t observable, std::vector<size_t> point_indices,
+                         std::vector<std::shared_ptr<const RunOutcome>> runs)
+    : job_(&job),
+      point_indices_(std::move(point_indices)),
+      runs_(std::move(runs)),
+      sorted_truncations_(runs_.size()),
+      model_(make_error_model(job, observable)) {
+  std::iota(sorted_truncations_.begin(), sorted_truncations_.end(), 0);
+  std::ranges::sort(sorted_truncations_, {}, [&](size_t index) {
+    return std::pair(get_effective_cutoff(job.truncations[index]), job.truncations[index].cutoff);
+  });
+  for (const size_t index : sorted_truncations_) {
+    sorted_runs_.push_back({get_effective_cutoff(job.truncations[index]), &runs_[index]->result});
   }
-  Json tables = Json::array();
-  for (const auto& [key, point_indices] : groups) {
-    for (size_t state = 0; state < job.initial_states.size(); ++state) {
-      tables.push_back(build_table(job, results, point_indices, state));
+}
+
+ErrorEstimates CutoffGroup::estimate_errors(size_t truncation) const {
+  return estimate_run_errors(sorted_runs_,
+                             std::ranges::find(sorted_truncations_, truncation) - sorted_truncations_.begin(), model_);
+}
+
+void CutoffGroup::write_convergence_tables(JsonWriter& writer) const {
+  const double tolerance = get_tolerance(*job_);
+  size_t repetition_count = SIZE_MAX;
+  for (const auto& run : runs_) repetition_count = std::min(repetition_count, run->result.steps.size());
+  std::vector<double> cutoffs(runs_.size());
+  std::ranges::transform(job_->truncations, cutoffs.begin(), &Truncation::cutoff);
+  const ErrorEstimates finest = paulimesh::estimate_errors(sorted_runs_, model_);
+
+  std::vector<double> values(runs_.size());
+  std::vector<double> retained_fractions(runs_.size());
+  for (size_t state = 0; state < job_->initial_states.size(); ++state) {
+    const auto load_spread = [&](size_t repetition) {
+      for (size_t index = 0; index < runs_.size(); ++index) {
+        values[index] = runs_[index]->result.values.at(state).at(repetition);
+        retained_fractions[index] = compute_retained_fraction(runs_[index]->result.steps[repetition]);
+      }
+      return std::ranges::max(values) - std::ranges::min(values);
+    };
+    // Equal values alone are no agreement: all cutoffs may have kept the same terms, or lost them to a weight limit.
+    const auto is_accurate = [&](size_t repetition) {
+      const RunResult& result = *sorted_runs_[0].result;
+      const double distance = std::abs(result.values[state][repetition] - finest.estimates[state][repetition]);
+      return distance + finest.errors[state][repetition] <= tolerance || result.steps[repetition].truncated_l1 == 0;
+    };
+    size_t agreeing_count = 0;
+    while (agreeing_count < repetition_count && load_spread(agreeing_count) <= tolerance &&
+           is_accurate(agreeing_count)) {
+      ++agreeing_count;
     }
+    writer.open_container({}, '{');
+    writer.write_value("points", point_indices_);
+    writer.write_value("initial_state", state);
+    writer.write_value("cutoffs", cutoffs);
+    writer.write_value("tolerance", tolerance);
+    writer.write_value("last_agreeing_step", agreeing_count);
+    writer.write_value("note", "Agreement between cutoffs is evidence of convergence, not proof.");
+    writer.open_container("steps", '[');
+    for (size_t repetition = 0; repetition < repetition_count; ++repetition) {
+      const double spread = load_spread(repetition);
+      writer.write_value({}, {{"values", values}, {"spread", spread}, {"retained_fractions", retained_fractions}});
+    }
+    writer.close_container(']');
+    writer.close_container('}');
   }
-  return tables;
 }
 
 }  // namespace paulimesh

@@ -4,6 +4,8 @@
 #include <chrono>
 #include <cmath>
 
+#include "job/tolerance_forecaster.h"
+
 namespace paulimesh {
 namespace {
 
@@ -19,6 +21,9 @@ constexpr double kMinObservableGrowth = 10;
 // Smaller pilots are cheap, and fixed costs dominate their time and memory.
 constexpr double kSufficientPilotSeconds = 0.5;
 constexpr double kPilotTermsPerThread = 200'000;
+// The coarser cutoffs of a tolerance, and the runs with half the time step, multiply the work by about these factors.
+constexpr double kRefinementWorkFactor = 1.5;
+constexpr double kTrotterWorkFactor = 5;
 constexpr size_t kMaxSampledObservableCount = 8;
 constexpr size_t kMinSampledRunCount = 32;
 
@@ -32,11 +37,6 @@ void keep_evenly_spaced(std::vector<Element>& elements, size_t count) {
   elements = std::move(sample);
 }
 
-// Returns the cutoff that controls growth: a new term has to exceed both.
-double get_effective_cutoff(const Truncation& truncation) {
-  return std::max(truncation.cutoff, truncation.branch_cutoff);
-}
-
 // Returns a cutoff at which every observable keeps a term and barely grows.
 double select_coarsest_cutoff(const Job& job) {
   double cutoff = HUGE_VAL;
@@ -45,7 +45,7 @@ double select_coarsest_cutoff(const Job& job) {
     for (const ObservableTerm& term : observable.terms) {
       if (!term.pauli.empty()) largest_magnitude = std::max(largest_magnitude, std::abs(term.coefficient));
     }
-    if (largest_magnitude > 0) cutoff = std::min(cutoff, largest_magnitude / 16);
+    if (largest_magnitude > 0) cutoff = std::min(cutoff, largest_magnitude / observable.cutoff_scale / 16);
   }
   return std::isfinite(cutoff) ? cutoff : 0;
 }
@@ -59,13 +59,18 @@ class PilotRunner {
         limits_(limits),
         coarsest_cutoff_(select_coarsest_cutoff(job_)),
         target_cutoff_(get_effective_cutoff(std::ranges::min(truncations_, {}, get_effective_cutoff))) {
-    const auto run_count = static_cast<double>(list_runs(job_).size());
+    if (const auto accuracy = std::exchange(job_.accuracy, std::nullopt)) {
+      forecaster_.emplace(*accuracy);
+      target_cutoff_ = 0;
+      work_factor_ = kRefinementWorkFactor * (accuracy->estimates_trotter_error ? kTrotterWorkFactor : 1);
+    }
+    const auto run_count = static_cast<double>(count_runs(job_));
     // The sample has enough runs to occupy the threads as the whole job would.
     const size_t sample_size = std::max<size_t>(kMinSampledRunCount, 2 * size_t{options_.thread_count});
     keep_evenly_spaced(job_.observables,
                        std::max(kMaxSampledObservableCount, sample_size / job_.parameter_points.size()));
     keep_evenly_spaced(job_.parameter_points, std::max<size_t>(1, sample_size / job_.observables.size()));
-    sample_count_ = static_cast<double>(list_runs(job_).size());
+    sample_count_ = static_cast<double>(count_runs(job_));
     sampling_ratio_ = run_count / sample_count_;
     job_.resources.partition_capacity.reset();
   }
@@ -74,7 +79,8 @@ class PilotRunner {
     std::optional<double> cutoff = std::max(coarsest_cutoff_, target_cutoff_);
     while (cutoff && run_pilot(*cutoff)) cutoff = select_next_cutoff();
 
-    Estimate estimate = {.method = EstimateMethod::kLowerBound, .cost = {}, .pilots = pilots_};
+    Estimate estimate = {
+        .method = EstimateMethod::kLowerBound, .cost = {}, .pilots = pilots_, .trusted_repetition_count = {}};
     if (pilots_.empty()) return estimate;
     estimate.cost = pilots_.back();
     if (is_target_reached()) {
@@ -85,8 +91,9 @@ class PilotRunner {
     }
     if (!is_target_reached()) estimate.cost.seconds = predict_seconds(estimate.cost, options_.thread_count);
     estimate.cost.cutoff = target_cutoff_;
-    estimate.cost.work *= sampling_ratio_;
-    estimate.cost.seconds *= sampling_ratio_;
+    estimate.cost.work *= sampling_ratio_ * work_factor_;
+    estimate.cost.seconds *= sampling_ratio_ * work_factor_;
+    if (forecaster_) estimate.trusted_repetition_count = forecaster_->predict_trusted_count();
     return estimate;
   }
 
@@ -135,16 +142,22 @@ class PilotRunner {
     const double growth = std::min(kPilotGrowth, static_cast<double>(limits_.term_count) / last.term_count);
     if (growth < 1.2) return std::nullopt;
     const double exponent = pilots_.size() < kMinFitPilotCount ? 2 : fit_term_exponent(pilots_);
-    const double cutoff =
-        std::max(target_cutoff_, last.cutoff / std::min(std::pow(growth, 1 / exponent), kMaxCutoffRatio));
+    // The cutoff of a tolerance is only a prediction, and error bars need cutoffs that are well apart.
+    const double cutoff = std::max(forecaster_ ? std::min(target_cutoff_, last.cutoff / 2) : target_cutoff_,
+                                   last.cutoff / std::min(std::pow(growth, 1 / exponent), kMaxCutoffRatio));
     if (predict_seconds(predict_size(cutoff), select_thread_count(cutoff)) > get_remaining_seconds())
       return std::nullopt;
-    return cutoff < 1e-16 * coarsest_cutoff_ ? target_cutoff_ : cutoff;
+    if (cutoff >= 1e-16 * coarsest_cutoff_) return cutoff;
+    return forecaster_ ? std::nullopt : std::optional(target_cutoff_);
   }
 
   // Scales all of the job's cutoffs by the factor that takes the finest one to `cutoff`.
   void coarsen_truncations(double cutoff) {
     job_.truncations = truncations_;
+    if (forecaster_) {
+      job_.truncations[0].cutoff = job_.truncations[0].branch_cutoff = cutoff;
+      return;
+    }
     for (Truncation& truncation : job_.truncations) {
       const double effective_cutoff = get_effective_cutoff(truncation);
       if (effective_cutoff == 0) {
@@ -188,6 +201,10 @@ class PilotRunner {
     }
     cost.speedup = predict_speedup(options.thread_count, sample_count_, cost.term_count);
     pilots_.push_back(cost);
+    if (forecaster_) {
+      forecaster_->record_pilot(job_, cutoff, std::move(outcome));
+      target_cutoff_ = forecaster_->predict_cutoff();
+    }
     return true;
   }
 
@@ -196,7 +213,9 @@ class PilotRunner {
   const LocalOptions options_;
   const PilotLimits limits_;
   const double coarsest_cutoff_;
-  const double target_cutoff_;
+  double target_cutoff_;  // For a tolerance, the latest prediction.
+  std::optional<ToleranceForecaster> forecaster_;
+  double work_factor_ = 1;
   const Clock::time_point start_time_ = Clock::now();
   double sample_count_ = 1;
   double sampling_ratio_ = 1;

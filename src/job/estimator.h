@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
 #include <vector>
 
 #include "circuit/model/job.h"
@@ -25,6 +26,9 @@ struct Estimate {
   EstimateMethod method = EstimateMethod::kLowerBound;
   JobCost cost;
   std::vector<JobCost> pilots;  // Of a sample of the job's observables and parameter points.
+  // For a job with a tolerance, whose `cost` is that of meeting it at all repetitions: those that its term limit
+  // allows.
+  std::optional<uint64_t> trusted_repetition_count;
 };
 
 // Predicts the cost of `job` under `options` from pilots at descending cutoffs. Throws InvalidInput.

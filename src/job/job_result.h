@@ -16,9 +16,17 @@ namespace paulimesh {
 
 inline constexpr uint32_t kResultFormatVersion = 1;
 
-// Returns the independent propagations of `job`, one for each entry of the result's `points`, in that order.
-// The observable varies slowest, then the cutoff, then the parameter point.
+size_t count_points(const Job& job);
+size_t count_runs(const Job& job);
+
+// Returns the independent runs of `job`, one for each entry of the result's `points`, in that order. The observable
+// varies slowest, then the cutoff, then the parameter point. The runs for Trotter errors follow in the same order.
 std::vector<RunSelection> list_runs(const Job& job);
+RunSelection get_run_selection(const Job& job, size_t run_index);
+size_t get_point_index(const Job& job, const RunSelection& selection);
+
+// Returns the cutoff that controls growth: a new term has to exceed both.
+double get_effective_cutoff(const Truncation& truncation);
 
 // Returns the engine options that the job file sets.
 EngineOptions make_engine_options(const Job& job);
@@ -39,7 +47,7 @@ struct JobOutcome {
 // Returns the share of the initial squared norm that truncation has not removed.
 double compute_retained_fraction(const StepRecord& step);
 
-// Returns the result document that users receive.
+// Returns the result document as a tree, which takes about 1 KB for each step. See ResultWriter for large results.
 nlohmann::ordered_json build_result_document(const Job& job, const JobOutcome& outcome);
 
 }  // namespace paulimesh

@@ -7,19 +7,18 @@
 namespace paulimesh {
 
 LocalRunner::LocalRunner(const Job& job, LocalOptions options)
-    : job_(job), options_(std::move(options)), selections_(list_runs(job)), budget_(options_.memory_bytes) {
-  outcome_.runs.resize(selections_.size());
+    : job_(job), options_(std::move(options)), run_count_(count_runs(job)), budget_(options_.memory_bytes) {
+  if (!options_.store_outcome) outcome_.runs.resize(run_count_);
 }
 
 JobOutcome LocalRunner::run_job() {
   const auto start_time = std::chrono::steady_clock::now();
-  concurrency_limit_ = std::min<size_t>(options_.thread_count, selections_.size());
+  concurrency_limit_ = std::min<size_t>(options_.thread_count, run_count_);
   if (concurrency_limit_ > 1) execute_side_by_side();
   for (const size_t index : deferred_runs_) execute_run(index, /*is_alone=*/true);
-  while (next_run_ < selections_.size()) execute_run(next_run_++, /*is_alone=*/true);
+  while (next_run_ < run_count_) execute_run(next_run_++, /*is_alone=*/true);
 
-  const bool is_refused = std::ranges::any_of(outcome_.runs, [](const auto& run) { return run->error.has_value(); });
-  outcome_.state = is_refused ? "refused" : "succeeded";
+  outcome_.state = is_refused_ ? "refused" : "succeeded";
   outcome_.seconds = std::chrono::duration<double>(std::chrono::steady_clock::now() - start_time).count();
   return std::move(outcome_);
 }
@@ -33,8 +32,7 @@ void LocalRunner::execute_side_by_side() {
 
 void LocalRunner::execute_queued_runs() {
   std::unique_lock lock(mutex_);
-  while (!failure_ && next_run_ < selections_.size() && concurrency_limit_ > 1 &&
-         active_runs_.size() < concurrency_limit_) {
+  while (!failure_ && next_run_ < run_count_ && concurrency_limit_ > 1 && active_runs_.size() < concurrency_limit_) {
     const size_t index = next_run_++;
     active_runs_[index] = {};
     lock.unlock();
@@ -53,8 +51,8 @@ void LocalRunner::execute_run(size_t index, bool is_alone) {
   EngineOptions engine_options = make_engine_options(job_);
   engine_options.thread_count = is_alone ? options_.thread_count : 1;
   engine_options.cancelled = &has_failed_;
-  auto run = std::make_unique<LocalRun>(std::make_shared<const Program>(compile_program(job_, selections_[index])),
-                                        engine_options, budget_);
+  auto run = std::make_unique<LocalRun>(
+      std::make_shared<const Program>(compile_program(job_, get_run_selection(job_, index))), engine_options, budget_);
   const auto before_step = [&](const Progress& progress) { return record_progress(index, progress); };
   const auto must_retry_alone = [&] {
     const std::optional<CapacityError>& error = run->get_outcome().error;
@@ -62,7 +60,7 @@ void LocalRunner::execute_run(size_t index, bool is_alone) {
   };
   if (run->propagate_operator(before_step) && !must_retry_alone()) run->replay_to_refusal(before_step);
   finish_run(index, must_retry_alone() ? std::nullopt : std::optional(run->get_outcome()));
-  if (selections_.size() == 1) single_run_ = std::move(run);
+  if (run_count_ == 1) single_run_ = std::move(run);
 }
 
 uint32_t LocalRunner::record_progress(size_t index, const Progress& progress) {
@@ -72,7 +70,7 @@ uint32_t LocalRunner::record_progress(size_t index, const Progress& progress) {
   report_progress();
 
   // Each run has one thread. The other threads are divided in proportion to the term counts.
-  const size_t queued_run_count = selections_.size() - next_run_;
+  const size_t queued_run_count = run_count_ - next_run_;
   const size_t run_count = std::clamp(concurrency_limit_, active_runs_.size(), active_runs_.size() + queued_run_count);
   uint64_t total_term_count = 0;
   for (const auto& [run_index, run] : active_runs_) total_term_count += run.stored_term_count + 1;
@@ -82,7 +80,12 @@ uint32_t LocalRunner::record_progress(size_t index, const Progress& progress) {
 void LocalRunner::finish_run(size_t index, std::optional<RunOutcome> outcome) {
   const std::scoped_lock lock(mutex_);
   if (outcome) {
-    outcome_.runs[index] = std::move(outcome);
+    is_refused_ = is_refused_ || outcome->error;
+    if (options_.store_outcome) {
+      options_.store_outcome(index, *outcome);
+    } else {
+      outcome_.runs[index] = std::move(outcome);
+    }
     ++finished_run_count_;
   } else {
     deferred_runs_.push_back(index);
@@ -95,9 +98,9 @@ void LocalRunner::finish_run(size_t index, std::optional<RunOutcome> outcome) {
 void LocalRunner::report_progress() {
   if (!options_.report_progress) return;
   JobProgress progress = {.layer = finished_run_count_ * run_layer_count_,
-                          .layer_count = selections_.size() * run_layer_count_,
+                          .layer_count = run_count_ * run_layer_count_,
                           .finished_run_count = finished_run_count_,
-                          .run_count = selections_.size()};
+                          .run_count = run_count_};
   for (const auto& [index, run] : active_runs_) {
     progress.layer += run.layer;
     progress.term_count += run.term_count;

@@ -27,6 +27,8 @@ struct LocalOptions {
   uint32_t thread_count = 1;
   uint64_t memory_bytes = UINT64_MAX;                       // For the engine, over all runs.
   std::function<void(const JobProgress&)> report_progress;  // Optional; never called concurrently.
+  // If set, it receives each run's outcome in place of JobOutcome::runs. Never called concurrently.
+  std::function<void(size_t run_index, const RunOutcome& outcome)> store_outcome{};
 };
 
 // Executes all runs of a job in this process. Runs go side by side, one to a thread, since that needs no barriers;
@@ -58,7 +60,7 @@ class LocalRunner {
 
   const Job& job_;
   const LocalOptions options_;
-  const std::vector<RunSelection> selections_;
+  const size_t run_count_;
   MemoryBudget budget_;
   std::unique_ptr<LocalRun> single_run_;
   std::atomic<bool> has_failed_ = false;
@@ -72,6 +74,7 @@ class LocalRunner {
   size_t concurrency_limit_ = 1;
   uint64_t finished_run_count_ = 0;
   uint64_t run_layer_count_ = 0;
+  bool is_refused_ = false;
 };
 
 }  // namespace paulimesh

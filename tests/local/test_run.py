@@ -73,7 +73,9 @@ def test_points_side_by_side_equal_separate_jobs(run_job, build_hubbard_job, thr
         for cutoff in cutoffs
         for point in points
     ]
-    assert compute_points(observables, cutoffs, points, threads) == expected
+    # A list of cutoffs adds the fields of the error estimates.
+    combined = compute_points(observables, cutoffs, points, threads)
+    assert [{key: point[key] for key in expected[0]} for point in combined] == expected
 
 
 def test_convergence_table_matches_the_points(run_job, build_hubbard_job):

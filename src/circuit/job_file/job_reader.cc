@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <array>
+#include <nlohmann/json.hpp>
 
 #include "circuit/job_file/circuit_reader.h"
 #include "circuit/job_file/json_field.h"
@@ -40,20 +41,36 @@ void check_result_size(const JsonField& root, const Job& job) {
   }
 }
 
+// `text` is a job with a valid model. The other members are skipped without being stored.
+nlohmann::ordered_json extract_model(std::string_view text) {
+  using Json = nlohmann::ordered_json;
+  const auto is_kept = [](int depth, Json::parse_event_t event, const Json& parsed) {
+    return depth != 1 || event != Json::parse_event_t::key || parsed == "model";
+  };
+  return Json::parse(text, is_kept).at("model");
+}
+
 // With a null `qasm_files`, no file is opened.
 Job read_job(std::string_view text, std::string_view source_name, const ParseOptions& options, QasmFiles* qasm_files) {
   const JsonDocument document(text, source_name);
   const JsonField& root = document.get_root();
   root.check_object({"name", "qubits", "circuit", "model", "prepare", "observable", "observables", "initial_states",
-                     "truncation", "parameters", "gradient", "symmetry", "priority", "resources", "checkpoint"});
+                     "truncation", "accuracy", "parameters", "gradient", "symmetry", "priority", "resources",
+                     "checkpoint"});
   Job job;
   if (const auto name = root.find_member("name")) job.name = name->get_name();
   ParameterTable parameters(root, job);
   const std::optional<HubbardModel> model = read_circuit_and_states(root, options, parameters, qasm_files, job);
+  if (job.time_step) {
+    const nlohmann::ordered_json model_object = extract_model(text);
+    job.model_text = model_object.dump();
+    job.trotter_order = model_object.value("order", 1U);
+  }
   parameters.check_all_used(root);
   job.observables = read_observables(root, job.qubit_count, model);
-  read_truncation(root.get_member("truncation"), job);
-  job.computes_corrections = job.truncations.size() > 1;
+  summarize_observables(job, job.time_step && !root.find_member("prepare"));
+  read_truncation(root, job);
+  job.computes_corrections = job.accuracy || job.truncations.size() > 1;
   if (const auto gradient = root.find_member("gradient")) {
     job.gradient = gradient->get_boolean();
     if (job.gradient) check_circuit_is_unitary(*gradient, job.circuit);
@@ -67,6 +84,10 @@ Job read_job(std::string_view text, std::string_view source_name, const ParseOpt
   if (job.gradient && job.checkpoint.keep_operator) {
     root.get_member("gradient")
         .throw_error("true rewinds the operator, so checkpoint.keep_operator needs a separate job without a gradient");
+  }
+  if (job.accuracy && job.checkpoint.keep_operator) {
+    root.get_member("accuracy")
+        .throw_error("checkpoint.keep_operator needs a separate job with the cutoff that this job's result reports");
   }
   check_result_size(root, job);
   return job;

@@ -15,6 +15,9 @@
 namespace paulimesh {
 namespace {
 
+// Bounds the time of reading a job.
+constexpr double kMaxInitialValueOperationCount = 5e7;
+
 // The engine scales the other terms to a norm near 1, and the identity term must stay finite under that scale.
 void check_identity_ratio(const JsonField& field, const PauliSum& sum) {
   double identity_magnitude = 0;
@@ -69,7 +72,42 @@ Observable read_named_observable(const JsonField& field, uint32_t qubit_count,
   return observable;
 }
 
+// `state` is one of "01+-rl".
+double get_expectation(Pauli pauli, char state) {
+  const std::string_view eigenstates = pauli == Pauli::kZ ? "01" : pauli == Pauli::kX ? "+-" : "rl";
+  return state == eigenstates[0] ? 1 : state == eigenstates[1] ? -1 : 0;
+}
+
+double compute_initial_value(const Observable& observable, const std::string& state) {
+  double value = 0;
+  for (const ObservableTerm& term : observable.terms) {
+    double product = term.coefficient;
+    for (const PauliFactor& factor : term.pauli) product *= get_expectation(factor.pauli, state[factor.qubit]);
+    value += product;
+  }
+  return value;
+}
+
 }  // namespace
+
+void summarize_observables(Job& job, bool computes_initial_values) {
+  double operation_count = 0;
+  for (Observable& observable : job.observables) {
+    for (const ObservableTerm& term : observable.terms) {
+      if (term.pauli.empty()) observable.summary.identity_coefficient = term.coefficient;
+      if (!term.pauli.empty()) observable.summary.l1_norm += std::abs(term.coefficient);
+      operation_count += static_cast<double>((term.pauli.size() + 1) * job.initial_states.size());
+    }
+  }
+  if (!computes_initial_values || operation_count > kMaxInitialValueOperationCount) return;
+  const auto is_pure = [](const std::string& state) { return state.find_first_not_of("01+-rl") == std::string::npos; };
+  if (!std::ranges::all_of(job.initial_states, is_pure)) return;
+  for (Observable& observable : job.observables) {
+    for (const std::string& state : job.initial_states) {
+      observable.summary.initial_values.push_back(compute_initial_value(observable, state));
+    }
+  }
+}
 
 std::vector<Observable> read_observables(const JsonField& root, uint32_t qubit_count,
                                          const std::optional<HubbardModel>& model) {
@@ -80,8 +118,9 @@ std::vector<Observable> read_observables(const JsonField& root, uint32_t qubit_c
     if (const auto name = is_quantity ? field.find_member("name") : std::nullopt) {
       name->throw_error("a name requires the list \"observables\", got " + name->format_value());
     }
-    observables.emplace_back().terms =
-        is_quantity ? read_model_quantity(field, model).terms : read_terms(field, qubit_count);
+    observables.push_back(is_quantity ? read_model_quantity(field, model)
+                                      : Observable{"", read_terms(field, qubit_count)});
+    observables.back().name.clear();
     return observables;
   }
   const JsonField list = root.get_member("observables");

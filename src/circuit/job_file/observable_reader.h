@@ -14,4 +14,7 @@ namespace paulimesh {
 std::vector<Observable> read_observables(const JsonField& root, uint32_t qubit_count,
                                          const std::optional<HubbardModel>& model);
 
+// Sets Observable::summary for the observables of `job`, whose model and initial states are already read.
+void summarize_observables(Job& job, bool computes_initial_values);
+
 }  // namespace paulimesh

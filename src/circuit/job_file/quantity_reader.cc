@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include <cmath>
+
 #include "circuit/job_file/model_reader.h"
 
 namespace paulimesh {
@@ -17,7 +19,7 @@ class QuantityReader {
                                                         "charge_correlation", "current", "energy"});
     PauliSum terms = read_terms(quantity);
     return {arguments_.empty() ? std::string(quantity) : fmt::format("{}({})", quantity, fmt::join(arguments_, ", ")),
-            std::move(terms)};
+            std::move(terms), cutoff_scale_};
   }
 
  private:
@@ -51,9 +53,16 @@ class QuantityReader {
       field_->get_member("quantity")
           .throw_error(fmt::format("\"{}\" requires a model whose coefficients have no parameters", quantity));
     }
+    cutoff_scale_ = get_energy_unit();
     if (quantity == "current") return read_current();
     field_->check_object({"quantity", "name"});
     return model_->make_energy();
+  }
+
+  // Returns the magnitude of the hopping amplitude, or of the first other coefficient that is not 0.
+  [[nodiscard]] double get_energy_unit() const {
+    if (!model_->hopping_terms.empty()) return std::abs(model_->hopping_terms[0].amplitude.constant);
+    return model_->interaction.constant != 0 ? std::abs(model_->interaction.constant) : 1;
   }
 
   PauliSum read_current() {
@@ -74,6 +83,7 @@ class QuantityReader {
       return make_operator(site);
     }
     const uint32_t site_count = model_->lattice.get_site_count();
+    cutoff_scale_ = 1.0 / site_count;
     PauliSum mean;
     for (uint32_t site = 0; site < site_count; ++site) add_scaled(make_operator(site), 1.0 / site_count, mean);
     return mean;
@@ -107,6 +117,7 @@ class QuantityReader {
   const JsonField* field_;
   const HubbardModel* model_;
   std::vector<std::string> arguments_;  // The members that have been read, for the name.
+  double cutoff_scale_ = 1;
 };
 
 }  // namespace

@@ -33,10 +33,11 @@ void check_cutoff_retains_terms(const JsonField& field, double cutoff, const Obs
     if (!term.pauli.empty()) largest_magnitude = std::max(largest_magnitude, std::abs(term.coefficient));
   }
   // A multiple of the identity has no term that a cutoff could remove.
-  if (largest_magnitude == 0 || largest_magnitude > cutoff) return;
-  field.throw_error(fmt::format(
-      "{} would remove every non-identity term of {}, whose largest magnitude is {}", cutoff,
-      observable.name.empty() ? "the observable" : "observable " + quote_text(observable.name), largest_magnitude));
+  if (largest_magnitude == 0 || largest_magnitude > cutoff * observable.cutoff_scale) return;
+  field.throw_error(
+      fmt::format("{} would remove every non-identity term of {}, whose largest magnitude is {}", cutoff,
+                  observable.name.empty() ? "the observable" : "observable " + quote_text(observable.name),
+                  largest_magnitude / observable.cutoff_scale));
 }
 
 void read_branch_cutoffs(const JsonField& field, std::vector<Truncation>& truncations) {
@@ -49,13 +50,29 @@ void read_branch_cutoffs(const JsonField& field, std::vector<Truncation>& trunca
   field.visit_elements([&](const JsonField& element) { truncations[index++].branch_cutoff = element.get_number(0); });
 }
 
-}  // namespace
+WeightLimits read_weight_limits(const JsonField& field) {
+  return {.max_weight = find_integer<uint32_t>(field, "max_weight", 1, kMaxInt32),
+          .max_xy_weight = find_integer<uint32_t>(field, "max_xy_weight", 0, kMaxInt32),
+          .max_majorana_length = find_integer<uint32_t>(field, "max_majorana_length", 1, kMaxInt32)};
+}
 
-void read_truncation(const JsonField& field, Job& job) {
-  field.check_object({"cutoff", "branch_cutoff", "tolerance", "max_weight", "max_xy_weight", "max_majorana_length"});
-  const WeightLimits limits{.max_weight = find_integer<uint32_t>(field, "max_weight", 1, kMaxInt32),
-                            .max_xy_weight = find_integer<uint32_t>(field, "max_xy_weight", 0, kMaxInt32),
-                            .max_majorana_length = find_integer<uint32_t>(field, "max_majorana_length", 1, kMaxInt32)};
+void read_accuracy(const JsonField& field, Job& job) {
+  field.check_object({"tolerance", "max_terms", "max_work", "trotter_error"});
+  AccuracyTarget& accuracy = job.accuracy.emplace();
+  const JsonField tolerance = field.get_member("tolerance");
+  accuracy.tolerance = tolerance.get_number(0);
+  if (accuracy.tolerance == 0) tolerance.throw_unexpected("a positive number (\"cutoff\": 0 gives exact values)");
+  accuracy.max_term_count = find_integer<uint64_t>(field, "max_terms", 1, kMaxInt64).value_or(accuracy.max_term_count);
+  if (const auto max_work = field.find_member("max_work")) accuracy.max_work = max_work->get_number(1);
+  if (const auto trotter_error = field.find_member("trotter_error")) {
+    accuracy.estimates_trotter_error = trotter_error->get_boolean();
+    if (accuracy.estimates_trotter_error && !job.time_step)
+      trotter_error->throw_error("true requires a job with a \"model\"");
+  }
+}
+
+void read_cutoffs(const JsonField& field, Job& job) {
+  const WeightLimits limits = read_weight_limits(field);
   field.get_member("cutoff").visit_value_or_elements(kMaxCutoffCount, [&](const JsonField& element) {
     const double cutoff = std::abs(element.get_number(0));
     if (std::ranges::count(job.truncations, cutoff, &Truncation::cutoff) != 0) {
@@ -71,6 +88,28 @@ void read_truncation(const JsonField& field, Job& job) {
     job.convergence_tolerance = tolerance->get_number(0);
     if (job.truncations.size() < 2) {
       tolerance->throw_error("requires a list of two or more cutoffs, got " + tolerance->format_value());
+    }
+  }
+}
+
+}  // namespace
+
+void read_truncation(const JsonField& root, Job& job) {
+  const auto accuracy = root.find_member("accuracy");
+  const auto truncation = accuracy ? root.find_member("truncation") : root.get_member("truncation");
+  if (truncation) {
+    truncation->check_object(
+        {"cutoff", "branch_cutoff", "tolerance", "max_weight", "max_xy_weight", "max_majorana_length"});
+  }
+  if (!accuracy) return read_cutoffs(*truncation, job);
+  read_accuracy(*accuracy, job);
+  job.truncations = {{.cutoff = 1, .branch_cutoff = 1, .limits = {}}};
+  if (!truncation) return;
+  job.truncations[0].limits = read_weight_limits(*truncation);
+  for (const auto* key : {"cutoff", "branch_cutoff", "tolerance"}) {
+    if (const auto member = truncation->find_member(key)) {
+      member->throw_error(
+          fmt::format("{} conflicts with \"accuracy\", which chooses the cutoffs", member->format_value()));
     }
   }
 }

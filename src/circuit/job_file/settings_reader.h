@@ -5,8 +5,8 @@
 
 namespace paulimesh {
 
-// Reads `truncation` into the job's truncations and convergence tolerance. The job's observables are already read.
-void read_truncation(const JsonField& field, Job& job);
+// Reads the members `truncation` and `accuracy` of `root`. The job's model and observables are already read.
+void read_truncation(const JsonField& root, Job& job);
 
 Resources read_resources(const JsonField& field);
 

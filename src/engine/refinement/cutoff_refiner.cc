@@ -1,0 +1,224 @@
+#include "engine/refinement/cutoff_refiner.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <cmath>
+
+#include "engine/run_statistics.h"
+#include "engine/work_forecaster.h"
+
+namespace paulimesh {
+
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(RefinementLevel, exponent, result, peak_term_counts)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(RefinerState, level, previous_levels, has_level_ended, exponent_step,
+                                   peak_term_count, repetition_limit, work, step_offset, layer_offset,
+                                   previous_statistics, reported_result)
+
+namespace {
+
+constexpr uint32_t kFormatVersion = 1;
+constexpr double kFirstCutoffDivisor = 16;  // Of the observable's largest magnitude.
+constexpr int32_t kExponentRange = 56;      // Smaller cutoffs are below the rounding error.
+constexpr size_t kComparedLevelCount = 4;
+// While the operator grows by less than this factor, the exponent advances in larger steps.
+constexpr double kSlowGrowth = 1.25;
+constexpr int32_t kMaxExponentStep = 4;
+// Growth rates are extrapolated to the term limit only from this share of it on.
+constexpr double kMinExtrapolatedShare = 1.0 / 256;
+constexpr double kErrorMargin = 4;
+constexpr double kMinTruncatedNormRatio = 1.1;
+
+}  // namespace
+
+CutoffRefiner::CutoffRefiner(std::shared_ptr<const Program> program)
+    : program_(std::move(program)),
+      target_(program_->accuracy.value()),
+      model_{.identity_coefficient = program_->identity_coefficient,
+             .has_weight_limit = program_->truncation.limits.has_limit()},
+      repetition_count_(std::ranges::count(program_->steps, true, &GrowthStep::ends_repetition)) {
+  double max_magnitude = 0;
+  for (const CompiledTerm& term : program_->observable) {
+    model_.l1_norm += std::abs(term.coefficient);
+    max_magnitude = std::max(max_magnitude, std::abs(term.coefficient));
+  }
+  if (max_magnitude > 0) {
+    state_.level.exponent = -std::ilogb(max_magnitude / program_->truncation.cutoff / kFirstCutoffDivisor);
+  }
+  max_exponent_ = state_.level.exponent + kExponentRange;
+  state_.repetition_limit = repetition_count_;
+  state_.reported_result.values.resize(program_->initial_states.size());
+}
+
+std::shared_ptr<const Program> CutoffRefiner::make_level_program() const {
+  auto program = std::make_shared<Program>(*program_);
+  program->accuracy.reset();
+  program->truncation.cutoff = std::ldexp(program->truncation.cutoff, -state_.level.exponent);
+  program->truncation.branch_cutoff = std::ldexp(program->truncation.branch_cutoff, -state_.level.exponent);
+  return program;
+}
+
+bool CutoffRefiner::record_step(const Progress& progress, const RunResult& result) {
+  state_.work += static_cast<double>(progress.stored_term_count);
+  state_.peak_term_count = std::max(state_.peak_term_count, progress.stored_term_count);
+  state_.level.peak_term_counts.resize(result.steps.size(), state_.peak_term_count);
+  return progress.step_index == progress.step_count || state_.peak_term_count > target_.max_term_count ||
+         is_work_exhausted() || (!program_->gradient && result.steps.size() >= state_.repetition_limit);
+}
+
+bool CutoffRefiner::is_work_exhausted() const { return target_.max_work && state_.work > *target_.max_work; }
+
+size_t CutoffRefiner::count_trusted(const ErrorEstimates& estimates) const {
+  size_t count = estimates.errors.empty() ? 0 : repetition_count_;
+  for (const auto& errors : estimates.errors)
+    count = std::min(count, count_trusted_repetitions(errors, target_.tolerance));
+  return count;
+}
+
+bool CutoffRefiner::is_level_complete() const {
+  const RunResult& result = state_.level.result;
+  return program_->gradient ? result.gradients.size() == result.values.size()
+                            : result.steps.size() == repetition_count_;
+}
+
+void CutoffRefiner::end_level(RunResult result) {
+  state_.has_level_ended = true;
+  state_.level.result = std::move(result);
+  std::vector<ComparedRun> runs = {{std::ldexp(1.0, -state_.level.exponent), &state_.level.result}};
+  for (const RefinementLevel& level : state_.previous_levels)
+    runs.push_back({std::ldexp(1.0, -level.exponent), &level.result});
+  const ErrorEstimates estimates = estimate_errors(runs, model_);
+  const size_t trusted_count = count_trusted(estimates);
+  const size_t completed_count = state_.level.result.steps.size();
+
+  // A finer level is better evidence, unless a limit ended it where the reported one is still within the tolerance.
+  RunResult& reported = state_.reported_result;
+  const bool is_informative =
+      trusted_count < completed_count || completed_count > count_trusted(reported.refinement.error_estimates);
+  if (state_.previous_levels.empty() || is_level_complete() || (!program_->gradient && is_informative)) {
+    reported = state_.level.result;
+    reported.refinement = {.cutoff = runs[0].cutoff, .error_estimates = estimates, .stop_reason = {}};
+  }
+  if (!program_->gradient) lower_repetition_limit(estimates, trusted_count);
+  reported.refinement.stop_reason = select_stop_reason(trusted_count);
+}
+
+// Returns the ratio of the term counts of the last two levels, or 1 if it is unknown.
+double CutoffRefiner::measure_growth(size_t repetition) const {
+  if (state_.previous_levels.empty()) return 1;
+  return static_cast<double>(state_.level.peak_term_counts.at(repetition) + 1) /
+         static_cast<double>(state_.previous_levels[0].peak_term_counts.at(repetition) + 1);
+}
+
+// Drops the repetitions whose error would exceed the tolerance even if each level that fits the term limit halved it.
+void CutoffRefiner::lower_repetition_limit(const ErrorEstimates& estimates, size_t trusted_count) {
+  const size_t completed_count = state_.level.result.steps.size();
+  state_.repetition_limit = completed_count;
+  const auto max_term_count = static_cast<double>(target_.max_term_count);
+  for (size_t repetition = trusted_count + 1; repetition < completed_count; ++repetition) {
+    auto term_count = static_cast<double>(state_.level.peak_term_counts[repetition]);
+    const double growth = measure_growth(repetition);
+    if (term_count < kMinExtrapolatedShare * max_term_count || growth < kSlowGrowth) continue;
+    double error = 0;
+    for (const auto& errors : estimates.errors) error = std::max(error, errors[repetition]);
+    while (term_count < max_term_count) {
+      term_count *= growth;
+      error /= 2;
+    }
+    if (error > kErrorMargin * target_.tolerance) {
+      state_.repetition_limit = repetition;
+      return;
+    }
+  }
+}
+
+bool CutoffRefiner::is_improvement_possible(size_t repetition) const {
+  const StepRecord& step = state_.level.result.steps[repetition];
+  if (state_.level.exponent >= max_exponent_ || step.truncated_l1 == 0) return false;
+  if (!model_.has_weight_limit || state_.previous_levels.size() < kComparedLevelCount) return true;
+  // If several levels added terms without lowering the truncated norm, the weight limit removes that norm.
+  const auto has_lower_count = [&](const RefinementLevel& level) {
+    return level.result.steps[repetition].term_count < step.term_count;
+  };
+  return !std::ranges::all_of(state_.previous_levels, has_lower_count) ||
+         state_.previous_levels.back().result.steps[repetition].truncated_norm_squared >
+             kMinTruncatedNormRatio * step.truncated_norm_squared;
+}
+
+std::string CutoffRefiner::select_stop_reason(size_t trusted_count) const {
+  const RunResult& result = state_.level.result;
+  const bool is_limited = is_work_exhausted() || state_.peak_term_count > target_.max_term_count;
+  if (trusted_count == repetition_count_ && is_level_complete()) {
+    // A gradient has no rigorous bound, and a value whose error is not bounded needs all comparisons.
+    const bool is_bounded = !program_->gradient && result.steps.back().truncated_l1 <= target_.tolerance;
+    if (is_bounded || is_limited || state_.previous_levels.size() == kComparedLevelCount) return "tolerance";
+    return "";
+  }
+  if (is_work_exhausted()) return "max_work";
+  if (trusted_count >= state_.repetition_limit || (program_->gradient && is_limited)) return "max_terms";
+  if (!is_improvement_possible(trusted_count)) return "no_improvement";
+  // The next level is useless if it exceeds the term limit before the first repetition that is not trusted.
+  const size_t required_repetition = program_->gradient ? repetition_count_ - 1 : trusted_count;
+  const double next_term_count = static_cast<double>(state_.level.peak_term_counts[required_repetition]) *
+                                 std::sqrt(measure_growth(required_repetition));
+  return next_term_count > static_cast<double>(target_.max_term_count) ? "max_terms" : "";
+}
+
+void CutoffRefiner::start_next_level(const Progress& progress, const RunStatistics& statistics) {
+  state_.step_offset += progress.step_index;
+  state_.layer_offset += progress.layer;
+  add_statistics(state_.previous_statistics, statistics);
+  const bool is_growth_slow =
+      !state_.previous_levels.empty() && measure_growth(state_.level.result.steps.size() - 1) < kSlowGrowth;
+  state_.exponent_step = is_growth_slow ? std::min(2 * state_.exponent_step, kMaxExponentStep) : 1;
+  RefinementLevel level = {
+      .exponent = state_.level.exponent + state_.exponent_step, .result = {}, .peak_term_counts = {}};
+  state_.previous_levels.insert(state_.previous_levels.begin(), std::exchange(state_.level, std::move(level)));
+  if (state_.previous_levels.size() > kComparedLevelCount) state_.previous_levels.pop_back();
+  state_.peak_term_count = 0;
+  state_.has_level_ended = false;
+}
+
+void CutoffRefiner::update_totals(const Progress& progress, const RunStatistics& statistics) {
+  progress_ = progress;
+  progress_.step_index += state_.step_offset;
+  progress_.layer += state_.layer_offset;
+  progress_.step_count += state_.has_level_ended ? progress_.step_index : state_.step_offset;
+  progress_.layer_count += state_.has_level_ended ? progress_.layer : state_.layer_offset;
+  statistics_ = state_.previous_statistics;
+  add_statistics(statistics_, statistics);
+  // Each level takes about as much work as twice all previous ones, and one of them is assumed to follow.
+  if (progress.step_work > 0) progress_.remaining_work += 2 * compute_work(statistics_, progress_.step_index);
+  if (!is_finished()) return;
+  progress_.step_count = progress_.step_index;
+  progress_.layer_count = progress_.layer;
+  progress_.remaining_work = 0;
+}
+
+CapacityError CutoffRefiner::convert_refusal(CapacityError error) const {
+  error.step_index += state_.step_offset;
+  error.layer += state_.layer_offset;
+  error.message = fmt::format("at cutoff {}, {}; a lower accuracy.max_terms stops the job before that",
+                              std::ldexp(1.0, -state_.level.exponent), error.message);
+  return error;
+}
+
+std::string CutoffRefiner::save_state(std::string_view level_state) const {
+  return nlohmann::json{{"format_version", kFormatVersion}, {"refiner", state_}, {"level_state", level_state}}.dump();
+}
+
+std::string CutoffRefiner::restore_state(std::string_view text) {
+  try {
+    const nlohmann::json document = nlohmann::json::parse(text);
+    if (document.at("format_version") != kFormatVersion) {
+      throw std::runtime_error(fmt::format("the checkpoint has format_version {}; expected {}",
+                                           document["format_version"].dump(), kFormatVersion));
+    }
+    document.at("refiner").get_to(state_);
+    return document.at("level_state").get<std::string>();
+  } catch (const nlohmann::json::exception& error) {
+    throw std::runtime_error(fmt::format("the checkpoint's state is invalid: {}", error.what()));
+  }
+}
+
+}  // namespace paulimesh

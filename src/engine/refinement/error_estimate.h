@@ -1,0 +1,35 @@
+#pragma once
+
+// Error bars from runs that differ only in their cutoff; see docs/accuracy.md. Only correctly rounded operations are
+// used, so the bits are equal on all machines.
+
+#include <cstddef>
+#include <span>
+#include <vector>
+
+#include "circuit/model/job.h"
+#include "engine/run_result.h"
+
+namespace paulimesh {
+
+struct ComparedRun {
+  double cutoff = 0;
+  const RunResult* result = nullptr;
+};
+
+struct ErrorModel {
+  double identity_coefficient = 0;
+  double l1_norm = 0;  // Of the observable's other coefficients.
+  bool has_weight_limit = false;
+};
+
+// Returns the estimates for the repetitions that `runs[0]` completed. `runs` is sorted by ascending cutoff.
+ErrorEstimates estimate_errors(std::span<const ComparedRun> runs, const ErrorModel& model);
+
+// Returns the estimates for `runs[index]`, whose errors follow from the finer runs as far as those reach.
+ErrorEstimates estimate_run_errors(std::span<const ComparedRun> runs, size_t index, const ErrorModel& model);
+
+// Returns the number of leading `errors` that are at most `tolerance`.
+size_t count_trusted_repetitions(std::span<const double> errors, double tolerance);
+
+}  // namespace paulimesh

@@ -1,0 +1,215 @@
+#include "job/result_writer.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <cmath>
+
+#include "engine/run_statistics.h"
+
+namespace paulimesh {
+namespace {
+
+using Json = nlohmann::ordered_json;
+using Matrix = std::vector<std::vector<double>>;
+
+// Appends to the underlying vector, since ordered_json's keyed insertion is linear in the parameter count.
+Json build_parameter_object(const std::vector<std::string>& names, const std::vector<double>& values) {
+  Json::object_t object;
+  object.reserve(names.size());
+  for (size_t index = 0; index < names.size(); ++index) object.emplace_back(names[index], values.at(index));
+  return object;
+}
+
+Json build_step(const StepRecord& step) {
+  return {{"layer", step.layer},
+          {"term_count", step.term_count},
+          {"retained_fraction", compute_retained_fraction(step)},
+          {"retained_norm_squared", step.retained_norm_squared},
+          {"truncated_norm_squared", step.truncated_norm_squared},
+          {"truncated_l1", step.truncated_l1},
+          {"damped_norm_squared", step.damped_norm_squared}};
+}
+
+void add_model_fields(const Job& job, Json& header) {
+  if (!job.time_step) return;
+  header["time_step"] = *job.time_step;
+  if (!job.model_text.empty()) header["model"] = Json::parse(job.model_text);
+  Json& times = header["times"] = Json::array();
+  for (uint64_t step = 0; step <= job.circuit.repeat; ++step)
+    times.push_back(static_cast<double>(step) * *job.time_step);
+  if (job.observables[0].summary.initial_values.empty()) return;
+  Json& initial_values = header["initial_values"] = Json::array();
+  for (const Observable& observable : job.observables) initial_values.push_back(observable.summary.initial_values);
+}
+
+// Richardson's estimate: halving the time step divides the error by 2^order. The largest difference so far counts.
+Matrix estimate_trotter_errors(const Matrix& estimates, const Matrix& half_step_estimates, uint32_t order) {
+  const double factor = 1 / (1 - std::ldexp(1.0, -static_cast<int>(order)));
+  Matrix errors(estimates.size());
+  for (size_t state = 0; state < std::min(estimates.size(), half_step_estimates.size()); ++state) {
+    double error = 0;
+    for (size_t step = 0; step < std::min(estimates[state].size(), half_step_estimates[state].size() / 2); ++step) {
+      error = std::max(error, factor * std::abs(estimates[state][step] - half_step_estimates[state][2 * step + 1]));
+      errors[state].push_back(error);
+    }
+  }
+  return errors;
+}
+
+// A stored job keeps the fields with which it started.
+bool has_error_estimates(const Job& job) {
+  return job.accuracy || (job.truncations.size() > 1 && job.arithmetic_version >= 2);
+}
+
+}  // namespace
+
+Json build_error_object(const CapacityError& error, size_t point_index) {
+  return {{"code", "capacity_exceeded"},    {"kind", nlohmann::json(error.kind).get<std::string>()},
+          {"message", error.message},       {"point", point_index},
+          {"layer", error.layer},           {"partition", error.partition},
+          {"term_count", error.term_count}, {"required_count", error.required_count},
+          {"capacity", error.capacity}};
+}
+
+ResultWriter::ResultWriter(const Job& job, ResultSummary summary, RunLoader load_run)
+    : job_(job), load_run_(std::move(load_run)) {
+  Json error;
+  RunStatistics total;
+  for (size_t index = 0; index < count_runs(job); ++index) {
+    const auto run = load_outcome(index);
+    add_statistics(total, run->statistics);
+    if (run->error && error.is_null()) error = build_error_object(*run->error, index % count_points(job));
+  }
+  total.peak_memory_bytes = summary.peak_memory_bytes.value_or(total.peak_memory_bytes);
+  header_ = {{"format_version", kResultFormatVersion},
+             {"engine_version", PAULIMESH_VERSION},
+             {"arithmetic_version", job.arithmetic_version},
+             {"name", job.name},
+             {"state", std::move(summary.state)}};
+  if (has_error_estimates(job)) header_["tolerance"] = get_tolerance(job);
+  add_model_fields(job, header_);
+  if (!error.is_null()) header_["error"] = std::move(error);
+  header_["statistics"] = {{"seconds", summary.seconds}, {"recovery_count", summary.recovery_count}};
+  header_["statistics"].update(Json(nlohmann::json(total)));
+}
+
+std::shared_ptr<const RunOutcome> ResultWriter::load_outcome(size_t run_index) const {
+  auto run = load_run_(run_index);
+  return run ? run : std::make_shared<const RunOutcome>();
+}
+
+CutoffGroup ResultWriter::load_group(size_t observable, size_t parameter_point) const {
+  std::vector<size_t> point_indices;
+  std::vector<std::shared_ptr<const RunOutcome>> runs;
+  for (size_t truncation = 0; truncation < job_.truncations.size(); ++truncation) {
+    point_indices.push_back(get_point_index(job_, {observable, truncation, parameter_point}));
+    runs.push_back(load_outcome(point_indices.back()));
+  }
+  return {job_, observable, std::move(point_indices), std::move(runs)};
+}
+
+ErrorEstimates ResultWriter::compute_estimates(size_t point_index, const RunResult& result) const {
+  const RunSelection selection = get_run_selection(job_, point_index);
+  ErrorEstimates output =
+      job_.accuracy ? result.refinement.error_estimates
+                    : load_group(selection.observable, selection.parameter_point).estimate_errors(selection.truncation);
+  output.estimates.resize(job_.initial_states.size());
+  output.errors.resize(job_.initial_states.size());
+  return output;
+}
+
+void ResultWriter::write_point(size_t point_index, JsonWriter& writer) const {
+  const RunSelection selection = get_run_selection(job_, point_index);
+  const auto run = load_outcome(point_index);
+  const RunResult& result = run->result;
+  const auto write_gradients = [&](std::string_view key, const Matrix& gradients) {
+    if (!job_.gradient) return;
+    writer.open_container(key, '[');
+    for (const auto& gradient : gradients)
+      writer.write_value({}, build_parameter_object(job_.parameter_names, gradient));
+    writer.close_container(']');
+  };
+  writer.open_container({}, '{');
+  writer.write_value("observable", job_.observables[selection.observable].name);
+  writer.write_value("cutoff",
+                     job_.accuracy ? result.refinement.cutoff : job_.truncations[selection.truncation].cutoff);
+  writer.write_value("parameters",
+                     build_parameter_object(job_.parameter_names, job_.parameter_points[selection.parameter_point]));
+  writer.write_value("finished", !run->error && !result.operator_digest.empty());
+  const Matrix no_values(result.values.empty() ? job_.initial_states.size() : 0);
+  writer.write_rows("values", result.values.empty() ? no_values : result.values);
+  write_gradients("gradients", result.gradients);
+  if (has_error_estimates(job_)) {
+    const ErrorEstimates estimates = compute_estimates(point_index, result);
+    if (!result.corrections.empty()) writer.write_rows("corrections", result.corrections);
+    writer.write_rows("estimates", estimates.estimates);
+    writer.write_rows("errors", estimates.errors);
+    writer.open_container("trusted_repetitions", '[');
+    for (const auto& errors : estimates.errors)
+      writer.write_value({}, count_trusted_repetitions(errors, get_tolerance(job_)));
+    writer.close_container(']');
+    write_gradients("gradient_errors", estimates.gradient_errors);
+    if (count_runs(job_) > count_points(job_)) {
+      const auto half_step_run = load_outcome(count_points(job_) + point_index);
+      writer.write_rows(
+          "trotter_errors",
+          estimate_trotter_errors(estimates.estimates, half_step_run->result.refinement.error_estimates.estimates,
+                                  job_.trotter_order));
+    }
+  }
+  if (job_.accuracy) {
+    const std::string& reason = result.refinement.stop_reason;
+    writer.write_value("stop_reason", reason.empty() ? Json() : Json(reason));
+  }
+  writer.open_container("steps", '[');
+  for (const StepRecord& step : result.steps) writer.write_value({}, build_step(step));
+  writer.close_container(']');
+  writer.write_value("operator_digest", result.operator_digest.empty() ? Json() : Json(result.operator_digest));
+  writer.close_container('}');
+}
+
+size_t ResultWriter::count_convergence_groups() const {
+  return job_.truncations.size() > 1 ? job_.observables.size() * job_.parameter_points.size() : 0;
+}
+
+void ResultWriter::write_convergence_tables(size_t group_index, JsonWriter& writer) const {
+  const size_t parameter_point_count = job_.parameter_points.size();
+  load_group(group_index / parameter_point_count, group_index % parameter_point_count).write_convergence_tables(writer);
+}
+
+std::string ResultWriter::describe_accuracy() const {
+  if (!has_error_estimates(job_)) return "";
+  const auto finest = std::ranges::min_element(job_.truncations, {}, get_effective_cutoff);
+  size_t trusted_count = job_.circuit.repeat;
+  for (size_t index = 0; index < count_points(job_); ++index) {
+    if (&job_.truncations[get_run_selection(job_, index).truncation] != &*finest) continue;
+    for (const auto& errors : compute_estimates(index, load_outcome(index)->result).errors) {
+      trusted_count = std::min(trusted_count, count_trusted_repetitions(errors, get_tolerance(job_)));
+    }
+  }
+  return fmt::format("within {} for {} of {} repetitions", get_tolerance(job_), trusted_count, job_.circuit.repeat);
+}
+
+void ResultWriter::write_document(const TextSink& write_text) const {
+  JsonWriter writer(write_text);
+  writer.open_container({}, '{');
+  for (const auto& [key, value] : header_.items()) writer.write_value(key, value);
+  writer.open_container("points", '[');
+  for (size_t index = 0; index < count_points(job_); ++index) write_point(index, writer);
+  writer.close_container(']');
+  if (count_convergence_groups() > 0) {
+    writer.open_container("convergence", '[');
+    for (size_t index = 0; index < count_convergence_groups(); ++index) write_convergence_tables(index, writer);
+    writer.close_container(']');
+  }
+  writer.close_container('}');
+  writer.flush_text();
+}
+
+void write_result_document(const Job& job, const ResultSummary& summary, const RunLoader& load_run,
+                           const TextSink& write_text) {
+  ResultWriter(job, summary, load_run).write_document(write_text);
+}
+
+}  // namespace paulimesh

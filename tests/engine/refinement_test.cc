@@ -1,0 +1,98 @@
+#include <gmock/gmock.h>
+
+#include "reference/expectations.h"
+#include "reference/random_jobs.h"
+#include "reference/thread_cluster.h"
+
+namespace paulimesh {
+namespace {
+
+Job make_job(double tolerance, uint32_t parameter_count = 0) {
+  Job job = make_random_job(
+      {.qubit_count = 6, .active_qubits = {}, .repeat = 3, .max_angle = 0.4, .parameter_count = parameter_count}, 7);
+  job.computes_corrections = true;
+  job.accuracy = {.tolerance = tolerance, .max_work = {}};
+  set_cutoffs(job, 1, 1);
+  return job;
+}
+
+RunResult run_at_cutoff(Job job, double cutoff) {
+  job.accuracy.reset();
+  set_cutoffs(job, cutoff, cutoff);
+  return run_program(compile_job(job));
+}
+
+TEST(RefinementTest, ReportsTheResultOfOneCutoffWithinTheTolerance) {
+  const Job job = make_job(1e-2);
+  RunResult result = run_program(compile_job(job));
+  const Refinement refinement = std::exchange(result.refinement, {});
+  EXPECT_EQ(refinement.stop_reason, "tolerance");
+  EXPECT_EQ(result, run_at_cutoff(job, refinement.cutoff));
+  EXPECT_GT(result.steps.back().truncated_norm_squared, 0);
+  const RunResult exact = run_at_cutoff(job, 0);
+  for (size_t state = 0; state < exact.values.size(); ++state) {
+    for (size_t repetition = 0; repetition < job.circuit.repeat; ++repetition) {
+      const double error = refinement.error_estimates.errors.at(state).at(repetition);
+      EXPECT_LE(error, 1e-2);
+      EXPECT_NEAR(refinement.error_estimates.estimates[state][repetition], exact.values[state][repetition], error);
+    }
+  }
+}
+
+TEST(RefinementTest, ScalingTheObservableAndTheToleranceScalesTheResult) {
+  Job job = make_job(1e-2);
+  const RunResult result = run_program(compile_job(job));
+  for (ObservableTerm& term : job.observables[0].terms) term.coefficient /= 1024;
+  job.accuracy->tolerance /= 1024;
+  const RunResult scaled = run_program(compile_job(job));
+  EXPECT_EQ(scaled.refinement.cutoff * 1024, result.refinement.cutoff);
+  EXPECT_EQ(scaled.values[0].back() * 1024, result.values[0].back());
+}
+
+TEST(RefinementTest, LimitsEndTheRunAndAreNamed) {
+  Job job = make_job(1e-9);
+  job.accuracy->max_term_count = 40;
+  const RunResult limited = run_program(compile_job(job));
+  EXPECT_EQ(limited.refinement.stop_reason, "max_terms");
+  EXPECT_FALSE(limited.operator_digest.empty());
+  job.accuracy = {.tolerance = 1e-9, .max_work = 200};
+  EXPECT_EQ(run_program(compile_job(job)).refinement.stop_reason, "max_work");
+  job.accuracy = {.tolerance = 1e-30, .max_work = {}};
+  EXPECT_EQ(run_program(compile_job(job)).refinement.stop_reason, "no_improvement");
+}
+
+class RefinementCheckpointTest : public ::testing::TestWithParam<uint32_t> {
+ protected:
+  std::shared_ptr<const Program> program_ = compile_job(make_job(3e-2, /*parameter_count=*/GetParam()));
+  RunResult expected_ = run_program(program_);
+};
+
+TEST_P(RefinementCheckpointTest, RestoringAfterEveryStepOntoOtherWorkerCountsGivesTheSameBits) {
+  auto cluster = std::make_unique<ThreadCluster>(program_, make_cluster_options(2));
+  for (uint32_t step = 0; !cluster->get_worker().is_finished(); ++step) {
+    const SavedOperator saved = cluster->save_operator();
+    cluster = std::make_unique<ThreadCluster>(program_, make_cluster_options(1 + step % 3), &saved);
+    ASSERT_EQ(cluster->get_worker().get_progress().step_index, step);
+    cluster->advance_steps(1);
+  }
+  EXPECT_GT(cluster->get_worker().get_progress().step_index, 2 * program_->steps.size());
+  EXPECT_EQ(cluster->finish_run(), expected_);
+}
+
+TEST_P(RefinementCheckpointTest, ResizingAfterEveryStepGivesTheSameBits) {
+  ThreadCluster cluster(program_, {});
+  for (uint32_t step = 0; !cluster.get_worker().is_finished(); ++step) {
+    cluster.advance_steps(1);
+    if (step % 3 == 0) {
+      cluster.add_workers(2);
+    } else {
+      cluster.remove_worker(0);
+    }
+  }
+  EXPECT_EQ(cluster.finish_run(), expected_);
+}
+
+INSTANTIATE_TEST_SUITE_P(ParameterCounts, RefinementCheckpointTest, ::testing::Values(0, 3));
+
+}  // namespace
+}  // namespace paulimesh
