@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include <algorithm>
 #include <nlohmann/json.hpp>
 
 #include "circuit/job_file/layer_reader.h"
@@ -12,46 +13,87 @@
 namespace paulimesh {
 namespace {
 
-QasmCircuit read_qasm_file(const JsonField& field, QasmFiles* qasm_files) {
-  if (qasm_files == nullptr) {
-    field.throw_error(fmt::format("a submitted job cannot refer to the file {}; embed its text as \"qasm_source\"",
-                                  field.format_value()));
-  }
-  const std::string_view file_name = field.get_string();
-  if (file_name == "-" || file_name.find_first_of(std::string_view("\0\n", 2)) != std::string_view::npos) {
-    field.throw_unexpected("a file name (OpenQASM text belongs in \"qasm_source\")");
-  }
-  const std::filesystem::path path = qasm_files->directory / file_name;
-  try {
-    return parse_qasm(qasm_files->texts["circuit"] = read_input_file(path), path.native());
-  } catch (const InvalidInput& error) {
-    field.throw_error(error.what());
-  }
+bool is_true(const JsonField& object, std::string_view key) {
+  const auto member = object.find_member(key);
+  return member && member->get_boolean();
 }
 
-Circuit read_circuit(const JsonField& field, uint32_t qubit_count, ParameterTable& parameters, QasmFiles* qasm_files) {
-  field.check_object({"layers", "gates", "qasm", "qasm_source", "repeat"});
-  Circuit circuit;
-  if (const auto repeat = field.find_member("repeat")) circuit.repeat = repeat->get_integer<uint64_t>(1, kMaxRepeat);
-  const std::string_view kind = field.select_key({"layers", "gates", "qasm", "qasm_source"});
-  const JsonField source = field.get_member(kind);
-  if (kind == "layers") {
-    circuit.layers = read_layers(source, qubit_count, parameters);
+class CircuitReader {
+ public:
+  CircuitReader(const JsonField& root, const ParseOptions& options, ParameterTable& parameters, QasmFiles* qasm_files,
+                const Job& job)
+      : root_(&root), parameters_(&parameters), qasm_files_(qasm_files), qasm_context_{options} {
+    qasm_context_.find_parameter = [&parameters](const std::string& name) { return parameters.find_parameter(name); };
+    if (job.parameter_points.size() == 1 && !is_true(root, "gradient")) {
+      qasm_context_.parameter_values = job.parameter_points[0];
+    }
+  }
+
+  // Reads the field `key` of the job.
+  Circuit read_circuit(const std::string& key, uint32_t qubit_count) {
+    const JsonField field = root_->get_member(key);
+    field.check_object({"layers", "gates", "qasm", "qasm_source", "repeat"});
+    Circuit circuit;
+    if (const auto repeat = field.find_member("repeat")) circuit.repeat = repeat->get_integer<uint64_t>(1, kMaxRepeat);
+    const std::string_view kind = field.select_key({"layers", "gates", "qasm", "qasm_source"});
+    const JsonField source = field.get_member(kind);
+    if (kind == "layers") {
+      circuit.layers = read_layers(source, qubit_count, *parameters_);
+      return circuit;
+    }
+    circuit.has_layers = false;
+    if (kind == "gates") {
+      circuit.layers.push_back(read_gates(source, qubit_count, *parameters_, qasm_context_));
+      return circuit;
+    }
+    QasmCircuit qasm = kind == "qasm" ? read_qasm_file(key, source)
+                                      : parse_qasm(source.get_string(), source.format_location(), qasm_context_);
+    if (qasm.has_declared_qubits ? qasm.qubit_count != qubit_count : qasm.qubit_count > qubit_count) {
+      source.throw_error(fmt::format("{} {} {} qubits, but the job's \"qubits\" is {}", source.format_value(),
+                                     qasm.has_declared_qubits ? "declares" : "uses", qasm.qubit_count, qubit_count));
+    }
+    append_qasm_gates(std::move(qasm), circuit.layers.emplace_back());
     return circuit;
   }
-  circuit.has_layers = false;
-  if (kind == "gates") {
-    circuit.layers.push_back(read_gates(source, qubit_count, parameters));
-    return circuit;
+
+ private:
+  QasmCircuit read_qasm_file(const std::string& key, const JsonField& field) {
+    if (qasm_files_ == nullptr) {
+      field.throw_error(fmt::format("a submitted job cannot refer to the file {}; embed its text as \"qasm_source\"",
+                                    field.format_value()));
+    }
+    const std::string_view file_name = field.get_string();
+    if (file_name == "-" || file_name.find_first_of(std::string_view("\0\n", 2)) != std::string_view::npos) {
+      field.throw_unexpected("a file name (OpenQASM text belongs in \"qasm_source\")");
+    }
+    const std::filesystem::path path = qasm_files_->directory / file_name;
+    try {
+      return parse_qasm(qasm_files_->texts[key] = read_input_file(path), path.native(), qasm_context_);
+    } catch (const InvalidInput& error) {
+      field.throw_error(error.what());
+    }
   }
-  QasmCircuit qasm =
-      kind == "qasm" ? read_qasm_file(source, qasm_files) : parse_qasm(source.get_string(), source.format_location());
-  if (qasm.qubit_count != qubit_count) {
-    source.throw_error(fmt::format("{} declares {} qubits, but the job's \"qubits\" is {}", source.format_value(),
-                                   qasm.qubit_count, qubit_count));
-  }
-  circuit.layers.push_back(std::move(qasm.gates));
-  return circuit;
+
+  const JsonField* root_;
+  ParameterTable* parameters_;
+  QasmFiles* qasm_files_;
+  QasmContext qasm_context_;
+};
+
+// A reset at the start of the circuit has no effect on a qubit that is 0 in every initial state. Without it, the
+// circuit may be unitary, which a gradient requires.
+void remove_initial_resets(Job& job) {
+  std::vector<Gate>& gates = job.circuit.layers.front();
+  const auto is_reset = [](const Gate& gate) {
+    const auto* damping = std::get_if<AmplitudeDamping>(&gate);
+    return damping != nullptr && damping->gamma == 1;
+  };
+  const auto is_redundant = [&](const Gate& gate) {
+    const uint32_t qubit = std::get<AmplitudeDamping>(gate).qubit;
+    return std::ranges::all_of(job.initial_states, [&](const std::string& state) { return state[qubit] == '0'; });
+  };
+  const auto resets_end = std::ranges::find_if_not(gates, is_reset);
+  gates.erase(std::remove_if(gates.begin(), resets_end, is_redundant), resets_end);
 }
 
 std::vector<std::string> read_initial_states(const JsonField& field, uint32_t qubit_count) {
@@ -93,8 +135,12 @@ std::optional<HubbardModel> read_circuit_and_states(const JsonField& root, const
     return read_model(root.get_member("model"), parameters, job);
   }
   job.qubit_count = root.get_member("qubits").get_integer<uint32_t>(1, kMaxQubitCount);
-  job.circuit = read_circuit(root.get_member("circuit"), job.qubit_count, parameters, qasm_files);
+  job.circuit = CircuitReader(root, options, parameters, qasm_files, job).read_circuit("circuit", job.qubit_count);
   job.initial_states = read_initial_states(root.get_member("initial_states"), job.qubit_count);
+  // A kept operator may be exported, or extended by further repetitions, in which the resets matter.
+  const auto checkpoint = root.find_member("checkpoint");
+  const bool keeps_operator = checkpoint && is_true(*checkpoint, "keep_operator");
+  if (job.arithmetic_version >= 2 && job.circuit.repeat == 1 && !keeps_operator) remove_initial_resets(job);
   return std::nullopt;
 }
 

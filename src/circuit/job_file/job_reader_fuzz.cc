@@ -53,8 +53,9 @@ void check_job(const Job& job) {
 void check_input(std::string_view text) {
   try {
     if (text.starts_with('{')) return check_job(parse_job(text, "job.json"));
-    const QasmCircuit circuit = parse_qasm(text, "circuit.qasm");
-    for (const Gate& gate : circuit.gates) check_gate(gate, circuit.qubit_count, 0);
+    QasmContext context{.find_parameter = [](const std::string& name) { return name.size() % 2; }};
+    const QasmCircuit circuit = parse_qasm(text, "circuit.qasm", context);
+    for (const UnitaryGate& gate : circuit.gates) check_gate(gate, circuit.qubit_count, 2);
   } catch (const InvalidInput& error) {
     // The API returns messages as JSON, and dump() throws for invalid UTF-8.
     check_condition(!nlohmann::json(error.what()).dump().empty());

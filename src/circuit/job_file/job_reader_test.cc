@@ -190,7 +190,7 @@ TEST_F(JobFileTest, BundlesQasmRelativeToJobFile) {
   const auto path =
       write_file("job.json", make_job_text(R"({"circuit": {"layers": null, "qasm": "a.qasm", "repeat": 2}})"));
   EXPECT_THAT([&] { read_job_file(path); }, ThrowsMessage<InvalidInput>(HasSubstr("a.qasm: cannot read the file")));
-  write_file("a.qasm", "qreg q[3];\nreset q;");
+  write_file("a.qasm", "qreg q[3];\nunknown q;");
   EXPECT_THAT([&] { bundle_job_file(path); }, ThrowsMessage<InvalidInput>(HasSubstr("a.qasm: line 2")));
 
   write_file("a.qasm", "\xEF\xBB\xBFOPENQASM 2.0;\r\n// Latin-1: \xE9\r\nqreg q[3];\r\nh q;\r\n");

@@ -29,13 +29,19 @@ PauliChannel make_depolarizing_channel(std::vector<uint32_t> qubits, double prob
 
 class LayerReader {
  public:
-  LayerReader(uint32_t qubit_count, ParameterTable& parameters) : qubit_count_(qubit_count), parameters_(&parameters) {}
+  LayerReader(uint32_t qubit_count, ParameterTable& parameters, QasmContext* qasm_context)
+      : qubit_count_(qubit_count), parameters_(&parameters), qasm_context_(qasm_context) {}
 
   std::vector<Gate> read_layer(const JsonField& field) {
     layer_ = {};
-    layer_.reserve(field.check_array(0, kMaxOperationCount));
+    size_t remaining_count = field.check_array(0, kMaxOperationCount);
+    layer_.reserve(remaining_count);
     field.visit_elements([&](const JsonField& gate) {
-      const std::string_view kind = gate.select_key({"pauli", "gate", "sequence", "noise"});
+      --remaining_count;
+      const std::string_view kind = qasm_context_ == nullptr
+                                        ? gate.select_key({"pauli", "gate", "sequence", "noise"})
+                                        : gate.select_key({"pauli", "gate", "sequence", "noise", "qasm_source"});
+      if (kind == "qasm_source") return read_qasm(gate, remaining_count == 0);
       if (kind == "noise") return read_noise(gate);
       UnitaryGate unitary;
       if (kind == "sequence") {
@@ -55,6 +61,25 @@ class LayerReader {
       field.throw_error(
           fmt::format("the circuit exceeds the limit of {} rotations and noise terms", kMaxOperationCount));
     }
+  }
+
+  void read_qasm(const JsonField& field, bool is_last) {
+    field.check_object({"qasm_source"});
+    const JsonField source = field.get_member("qasm_source");
+    qasm_context_->rotation_count = operation_count_;
+    QasmCircuit circuit = parse_qasm(source.get_string(), source.format_location(), *qasm_context_);
+    if (circuit.qubit_count > qubit_count_) {
+      source.throw_error(
+          fmt::format("the program has {} qubits, but the job's \"qubits\" is {}", circuit.qubit_count, qubit_count_));
+    }
+    if (circuit.has_measurements && !is_last) {
+      source.throw_error("only the last entry may have measurements; a mid-circuit measurement cannot be simulated");
+    }
+    if (!circuit.reset_qubits.empty() && operation_count_ != 0) {
+      source.throw_error("\"reset\" follows the gates of an earlier entry; a mid-circuit reset cannot be simulated");
+    }
+    operation_count_ = qasm_context_->rotation_count;
+    append_qasm_gates(std::move(circuit), layer_);
   }
 
   void read_sequence(const JsonField& field, UnitaryGate& gate) {
@@ -170,6 +195,7 @@ class LayerReader {
 
   uint32_t qubit_count_;
   ParameterTable* parameters_;
+  QasmContext* qasm_context_;  // Null if OpenQASM entries are not allowed.
   uint64_t operation_count_ = 0;
   std::vector<Gate> layer_;
   // Buffers that are reused from gate to gate.
@@ -183,14 +209,21 @@ class LayerReader {
 std::vector<std::vector<Gate>> read_layers(const JsonField& field, uint32_t qubit_count, ParameterTable& parameters) {
   std::vector<std::vector<Gate>> layers;
   layers.reserve(field.check_array(0, kMaxLayerCount));
-  LayerReader reader(qubit_count, parameters);
+  LayerReader reader(qubit_count, parameters, nullptr);
   field.visit_elements([&](const JsonField& layer) { layers.push_back(reader.read_layer(layer)); });
   if (layers.empty()) layers.emplace_back();
   return layers;
 }
 
-std::vector<Gate> read_gates(const JsonField& field, uint32_t qubit_count, ParameterTable& parameters) {
-  return LayerReader(qubit_count, parameters).read_layer(field);
+std::vector<Gate> read_gates(const JsonField& field, uint32_t qubit_count, ParameterTable& parameters,
+                             QasmContext& qasm_context) {
+  return LayerReader(qubit_count, parameters, &qasm_context).read_layer(field);
+}
+
+void append_qasm_gates(QasmCircuit circuit, std::vector<Gate>& gates) {
+  if (gates.empty()) gates.reserve(circuit.reset_qubits.size() + circuit.gates.size());
+  for (const uint32_t qubit : circuit.reset_qubits) gates.emplace_back(AmplitudeDamping{qubit, 1});
+  for (UnitaryGate& gate : circuit.gates) gates.emplace_back(std::move(gate));
 }
 
 }  // namespace paulimesh

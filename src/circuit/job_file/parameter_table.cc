@@ -79,14 +79,18 @@ ParameterTerm ParameterTable::read_term(const JsonField& object) {
   return {use_parameter(name.get_string(), name), scale ? scale->get_number() : 1};
 }
 
-uint32_t ParameterTable::use_parameter(std::string_view name, const JsonField& field) {
+std::optional<uint32_t> ParameterTable::find_parameter(std::string_view name) {
   auto entry = indices_.find(name);
   if (entry == indices_.end()) entry = indices_.find(trim_white_space(name));
-  if (entry == indices_.end()) {
-    field.throw_error(fmt::format("parameter {} has no value in the job's \"parameters\"", quote_text(name)));
-  }
+  if (entry == indices_.end()) return std::nullopt;
   is_used_[entry->second] = true;
   return entry->second;
+}
+
+uint32_t ParameterTable::use_parameter(std::string_view name, const JsonField& field) {
+  const std::optional<uint32_t> index = find_parameter(name);
+  if (!index) field.throw_error(fmt::format("parameter {} has no value in the job's \"parameters\"", quote_text(name)));
+  return *index;
 }
 
 void ParameterTable::check_all_used(const JsonField& root) const {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <optional>
 #include <string_view>
 #include <unordered_map>
 #include <vector>
@@ -20,6 +21,8 @@ class ParameterTable {
   LinearExpression read_expression(const JsonField& field);
   // Reads the members "parameter" and "scale" of `object`.
   ParameterTerm read_term(const JsonField& object);
+  // Returns the index of the parameter, if the job has it, and records its use.
+  std::optional<uint32_t> find_parameter(std::string_view name);
   void check_all_used(const JsonField& root) const;
 
  private:

@@ -31,9 +31,14 @@ inline constexpr uint32_t kMaxPartitionCount = 65'536;
 inline constexpr uint32_t kMaxCheckpointCopyCount = 16;
 inline constexpr int32_t kMaxPriority = 1'000'000;
 inline constexpr uint32_t kMaxTimeoutSeconds = 1'000'000'000;
-// Depth of OpenQASM expressions, and of gate definitions that use other definitions.
+// Depth of OpenQASM expressions, blocks and calls.
 inline constexpr uint32_t kMaxQasmDepth = 100;
 // Gate applications, operands and expression operations that are visited while definitions are expanded.
 inline constexpr uint64_t kMaxQasmExpansionStepCount = 200'000'000;
+// Elements of all OpenQASM registers and arrays that exist at one time.
+inline constexpr uint64_t kMaxQasmElementCount = 1'000'000;
+inline constexpr uint32_t kMaxQasmArrayDimensionCount = 7;
+// Rotations of one gate with modifiers, before an integer power repeats it.
+inline constexpr uint64_t kMaxQasmModifiedRotationCount = 300'000;
 
 }  // namespace paulimesh

@@ -11,8 +11,9 @@ namespace paulimesh {
 // generator, and a lowercase x, y or z is a control, which selects the -1 eigenspace of that Pauli operator.
 class GateDecomposer {
  public:
-  GateDecomposer(std::span<const uint32_t> qubits, std::span<const LinearExpression> angles, UnitaryGate& gate)
-      : qubits_(qubits), angles_(angles), gate_(&gate) {}
+  GateDecomposer(std::span<const uint32_t> qubits, std::span<const LinearExpression> angles, UnitaryGate& gate,
+                 LinearExpression* phase)
+      : qubits_(qubits), angles_(angles), gate_(&gate), phase_(phase) {}
 
   [[nodiscard]] const LinearExpression& get_angle(size_t index) const { return angles_[index]; }
 
@@ -25,6 +26,7 @@ class GateDecomposer {
       if (pattern[index] != 'I') (pattern[index] >= 'a' ? controls : targets) |= 1U << index;
     }
     const double scale = 1.0 / (1U << std::popcount(controls));
+    if (targets == 0) add_global_phase(angle, -scale / 2);
     uint32_t subset = 0;
     do {
       append_rotation(make_generator(pattern, subset | targets),
@@ -35,6 +37,11 @@ class GateDecomposer {
 
   // Multiplies the eigenspace that the controls in `pattern` select by exp(i angle).
   void add_phase(std::string_view pattern, const LinearExpression& angle) const { add_rotation(pattern, angle * -2); }
+
+  // Multiplies the gate by exp(i factor angle).
+  void add_global_phase(const LinearExpression& angle, double factor = 1) const {
+    if (phase_ != nullptr) *phase_ = *phase_ + angle * factor;
+  }
 
  private:
   [[nodiscard]] SparsePauli make_generator(std::string_view pattern, uint32_t operand_mask) const {
@@ -52,6 +59,7 @@ class GateDecomposer {
   std::span<const uint32_t> qubits_;
   std::span<const LinearExpression> angles_;
   UnitaryGate* gate_;
+  LinearExpression* phase_;
 };
 
 namespace {
@@ -63,6 +71,8 @@ void decompose_identity(Decomposer /*gate*/) {}
 
 void add_euler_rotations(Decomposer gate, const LinearExpression& theta, const LinearExpression& phi,
                          const LinearExpression& lambda) {
+  gate.add_global_phase(phi, 0.5);
+  gate.add_global_phase(lambda, 0.5);
   if (theta.is_zero()) return gate.add_rotation("Z", phi + lambda);
   gate.add_rotation("Z", lambda);
   gate.add_rotation("Y", theta);
@@ -75,7 +85,7 @@ void decompose_u3(Decomposer gate) {
 
 void decompose_u2(Decomposer gate) { add_euler_rotations(gate, kPi / 2, gate.get_angle(0), gate.get_angle(1)); }
 
-void decompose_rz(Decomposer gate) { gate.add_rotation("Z", gate.get_angle(0)); }
+void decompose_p(Decomposer gate) { gate.add_phase("z", gate.get_angle(0)); }
 
 void decompose_r(Decomposer gate) {
   add_euler_rotations(gate, gate.get_angle(0), gate.get_angle(1) - kPi / 2, kPi / 2 - gate.get_angle(1));
@@ -83,7 +93,7 @@ void decompose_r(Decomposer gate) {
 
 void decompose_h(Decomposer gate) {
   gate.add_rotation("Y", kPi / 2);
-  gate.add_rotation("X", kPi);
+  gate.add_phase("x", kPi);
 }
 
 void decompose_cp(Decomposer gate) { gate.add_phase("zz", gate.get_angle(0)); }
@@ -105,6 +115,7 @@ void add_controlled_unitary(Decomposer gate, const LinearExpression& gamma) {
 
 void decompose_swap(Decomposer gate) {
   for (const auto* pattern : {"XX", "YY", "ZZ"}) gate.add_rotation(pattern, kPi / 2);
+  gate.add_global_phase(kPi / 4);
 }
 
 // SWAP = exp(i pi/4) exp(-i pi (XX + YY + ZZ) / 4).
@@ -123,7 +134,7 @@ void decompose_dcx(Decomposer gate) {
 
 void decompose_ecr(Decomposer gate) {
   gate.add_rotation("ZX", kPi / 2);
-  gate.add_rotation("X", kPi);
+  gate.add_phase("x", kPi);
 }
 
 // On the target: Z for controls 10, and Y = iXZ for controls 11.
@@ -142,21 +153,21 @@ void decompose_rc3x(Decomposer gate) {
 constexpr auto kNamedGates = std::to_array<NamedGate>({
     {"id", 1, 0, 0, decompose_identity},
     {"u0", 1, 1, 0, decompose_identity},
-    {"x", 1, 0, 1, [](Decomposer gate) { gate.add_rotation("X", kPi); }},
-    {"y", 1, 0, 1, [](Decomposer gate) { gate.add_rotation("Y", kPi); }},
-    {"z", 1, 0, 1, [](Decomposer gate) { gate.add_rotation("Z", kPi); }},
+    {"x", 1, 0, 1, [](Decomposer gate) { gate.add_phase("x", kPi); }},
+    {"y", 1, 0, 1, [](Decomposer gate) { gate.add_phase("y", kPi); }},
+    {"z", 1, 0, 1, [](Decomposer gate) { gate.add_phase("z", kPi); }},
     {"h", 1, 0, 2, decompose_h},
-    {"s", 1, 0, 1, [](Decomposer gate) { gate.add_rotation("Z", kPi / 2); }},
-    {"sdg", 1, 0, 1, [](Decomposer gate) { gate.add_rotation("Z", -kPi / 2); }},
-    {"t", 1, 0, 1, [](Decomposer gate) { gate.add_rotation("Z", kPi / 4); }},
-    {"tdg", 1, 0, 1, [](Decomposer gate) { gate.add_rotation("Z", -kPi / 4); }},
-    {"sx", 1, 0, 1, [](Decomposer gate) { gate.add_rotation("X", kPi / 2); }},
-    {"sxdg", 1, 0, 1, [](Decomposer gate) { gate.add_rotation("X", -kPi / 2); }},
+    {"s", 1, 0, 1, [](Decomposer gate) { gate.add_phase("z", kPi / 2); }},
+    {"sdg", 1, 0, 1, [](Decomposer gate) { gate.add_phase("z", -kPi / 2); }},
+    {"t", 1, 0, 1, [](Decomposer gate) { gate.add_phase("z", kPi / 4); }},
+    {"tdg", 1, 0, 1, [](Decomposer gate) { gate.add_phase("z", -kPi / 4); }},
+    {"sx", 1, 0, 1, [](Decomposer gate) { gate.add_phase("x", kPi / 2); }},
+    {"sxdg", 1, 0, 1, [](Decomposer gate) { gate.add_phase("x", -kPi / 2); }},
     {"rx", 1, 1, 1, [](Decomposer gate) { gate.add_rotation("X", gate.get_angle(0)); }},
     {"ry", 1, 1, 1, [](Decomposer gate) { gate.add_rotation("Y", gate.get_angle(0)); }},
-    {"rz", 1, 1, 1, decompose_rz},
-    {"p", 1, 1, 1, decompose_rz},
-    {"u1", 1, 1, 1, decompose_rz},
+    {"rz", 1, 1, 1, [](Decomposer gate) { gate.add_rotation("Z", gate.get_angle(0)); }},
+    {"p", 1, 1, 1, decompose_p},
+    {"u1", 1, 1, 1, decompose_p},
     {"u2", 1, 2, 3, decompose_u2},
     {"r", 1, 2, 3, decompose_r},
     {"u3", 1, 3, 3, decompose_u3},
@@ -196,9 +207,9 @@ constexpr auto kNamedGates = std::to_array<NamedGate>({
 }  // namespace
 
 void NamedGate::append_rotations(std::span<const uint32_t> qubits, std::span<const LinearExpression> angles,
-                                 UnitaryGate& gate) const {
+                                 UnitaryGate& gate, LinearExpression* phase) const {
   if (gate.rotations.empty()) gate.rotations.reserve(max_rotation_count);
-  decompose(GateDecomposer(qubits, angles, gate));
+  decompose(GateDecomposer(qubits, angles, gate, phase));
 }
 
 std::span<const NamedGate> list_named_gates() { return kNamedGates; }

@@ -11,7 +11,7 @@ namespace paulimesh {
 
 class GateDecomposer;
 
-// A gate with Qiskit's name, operand order and matrix, up to a global phase.
+// A gate with Qiskit's name, operand order and matrix.
 struct NamedGate {
   std::string_view name;
   uint32_t qubit_count = 0;
@@ -19,9 +19,10 @@ struct NamedGate {
   uint32_t max_rotation_count = 0;
   void (*decompose)(const GateDecomposer&) = nullptr;
 
-  // Appends the gate's rotations to `gate`. The qubits are distinct, and both counts match.
-  void append_rotations(std::span<const uint32_t> qubits, std::span<const LinearExpression> angles,
-                        UnitaryGate& gate) const;
+  // Appends the gate's rotations to `gate`. The qubits are distinct, and both counts match. If `phase` is not null, the
+  // angle of the global phase that the rotations lack is added to it.
+  void append_rotations(std::span<const uint32_t> qubits, std::span<const LinearExpression> angles, UnitaryGate& gate,
+                        LinearExpression* phase = nullptr) const;
 };
 
 std::span<const NamedGate> list_named_gates();

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 #include <gmock/gmock.h>
 
+#include <cmath>
 #include <numbers>
 
 namespace paulimesh {
@@ -12,14 +13,15 @@ using testing::ElementsAre;
 using testing::HasSubstr;
 
 // The statements start on line 2.
-QasmCircuit parse_statements(const std::string& statements) {
-  return parse_qasm("OPENQASM 2.0; include \"qelib1.inc\"; qreg q[2]; creg c[2];\n" + statements, "a.qasm");
+QasmCircuit parse_statements(const std::string& statements, const ParseOptions& options = {}) {
+  QasmContext context{options};
+  return parse_qasm("OPENQASM 2.0; include \"qelib1.inc\"; qreg q[2]; creg c[2];\n" + statements, "a.qasm", context);
 }
 
 std::vector<std::string> list_rotations(const std::string& statements) {
   std::vector<std::string> rotations;
-  for (const Gate& gate : parse_statements(statements).gates) {
-    for (const Rotation& rotation : std::get<UnitaryGate>(gate).rotations) {
+  for (const UnitaryGate& gate : parse_statements(statements).gates) {
+    for (const Rotation& rotation : gate.rotations) {
       rotations.push_back(fmt::format("{}: {}", format_pauli(rotation.generator), rotation.constant));
     }
   }
@@ -52,7 +54,7 @@ TEST(QasmReaderTest, EvaluatesExpressions) {
                                                              {"3*pi // comment\n /4", 3 * std::numbers::pi / 4}};
   for (const auto& [expression, expected] : cases) {
     const QasmCircuit circuit = parse_statements("rz(" + expression + ") q[0];");
-    EXPECT_DOUBLE_EQ(std::get<UnitaryGate>(circuit.gates.at(0)).rotations.at(0).constant, expected) << expression;
+    EXPECT_DOUBLE_EQ(circuit.gates.at(0).rotations.at(0).constant, expected) << expression;
   }
 }
 
@@ -69,7 +71,8 @@ TEST(QasmReaderTest, ExpandsDefinitionsThatShadowNamedGates) {
 
 TEST(QasmReaderTest, IgnoresBarriersDelaysAndFinalMeasurements) {
   EXPECT_THAT(
-      list_rotations("opaque delay(t) a; delay(10) q; measure q[0] -> c[0]; barrier q; rx(1) q[1]; measure q -> c;"),
+      list_rotations("opaque delay(t) a; opaque delay_12(t) a; delay(10) q; delay_12(20) q; gphase(1) q; gphase(1);"
+                     " measure q[0] -> c[0]; barrier q; rx(1) q[1]; measure q -> c;"),
       ElementsAre("X1: 1"));
 }
 
@@ -81,7 +84,7 @@ TEST(QasmReaderTest, SplitsOnlyLargeDefinitions) {
 TEST(QasmReaderTest, NamesLineOfInvalidStatements) {
   const std::vector<std::pair<std::string, std::string>> cases = {
       {"measure q -> c;\n\ncx q[1], q[0];", "4: gate \"cx\" acts on q[1], which is measured on line 2"},
-      {"\r\nreset q[0];", "3: \"reset\" cannot be simulated"},
+      {"x q;\r\nreset q[0];", "3: \"reset\" of q[0] follows a gate"},
       {"// if\nif (c == 1) x q[0];", "3: a condition (\"if\") cannot be simulated"},
       {"opaque g a;\ng q[0];", "3: opaque gate \"g\" cannot be simulated"},
       {"include \"other.inc\";", "2: cannot include \"other.inc\""},
@@ -89,24 +92,24 @@ TEST(QasmReaderTest, NamesLineOfInvalidStatements) {
       {"h q[0]\nh q[1];", "3: expected ';' in the statement that starts on line 2, got \"h q[1];\""},
       {"h q[0]; }", "2: expected a statement, got \"}\""},
       {"gate g a { h a;", "2: expected '}', got the end of the file"},
-      {"h q[2];", "2: index 2 is out of range for register \"q\" of size 2"},
+      {"h q[2];", "2: index 2 is out of range for size 2"},
       {"h q[4294967296];", "2: the number \"4294967296\" is out of range"},
-      {"h c[0];", "2: \"c\" is not a quantum register"},
+      {"h c[0];", "2: expected a qubit as an operand, got a bit"},
       {"cx q[0];", "2: gate \"cx\" takes 2 qubits, got 1"},
       {"rz(1, 2) q[0];", "2: gate \"rz\" takes 1 angle, got 2"},
       {"cx q, q[0];", "2: a qubit is repeated"},
-      {"qreg r[3]; cx q, r;", "2: register \"r\" has size 3"},
-      {"measure q -> c[0];", "2: cannot measure 2 qubits into 1 bits"},
+      {"qreg r[3]; cx q, r;", "2: gate \"cx\" has registers of sizes 2 and 3"},
+      {"measure q -> c[0];", "2: cannot assign 2 elements to 1 bit"},
       {"rz(1/0) q[0];", "2: an angle of gate \"rz\" evaluates to inf"},
       {"rz(theta) q[0];", "2: unknown name \"theta\""},
       {"rz(log(2)) q[0];", "2: unknown function \"log\""},
       {"rz(1+) q[0];", "2: expected an expression"},
-      {"qreg c[1];", "2: register \"c\" is already declared"},
+      {"qreg c[1];", "2: \"c\" is already declared"},
       {"qreg r[4095];", "2: register \"r\" of size 4095 exceeds the limit of 4096 qubits"},
-      {"gate g a {} gate g a {}", "2: gate \"g\" is already defined"},
-      {"gate g a, a {}", "2: argument \"a\" is repeated"},
+      {"gate g a {} gate g a {}", "2: gate or subroutine \"g\" is already defined"},
+      {"gate g a, a {}", "2: \"a\" is already declared"},
       {"gate g a {\n g a; }", "3: unknown gate \"g\""},
-      {"gate g a { h q[0]; }", "2: operand \"q\" must be a qubit argument"},
+      {"gate g a { h q[0]; }", "2: a definition cannot use the global variable \"q\""},
       {"rz(" + std::string(100'000, '('), "2: an expression exceeds the limit of 100 nested levels"},
       {"rz(" + std::string(100'000, '-'), "2: an expression exceeds the limit of 100 nested levels"},
       {define_doubling_gates(200, "t a;"), "2: gate \"g100\" exceeds the limit of 100 nested definitions"},
@@ -119,9 +122,32 @@ TEST(QasmReaderTest, NamesLineOfInvalidStatements) {
   }
 }
 
-TEST(QasmReaderTest, RefusesVersion3) {
-  EXPECT_THAT([] { parse_qasm("OPENQASM 3.0;", "a.qasm"); },
-              testing::ThrowsMessage<InvalidInput>(HasSubstr("expected version 2.0")));
+TEST(QasmReaderTest, AllowsKeywordsOfVersion3AndSharedNames) {
+  EXPECT_THAT(list_rotations("qreg pi[1]; gate ctrl(in, a) a { rx(in + a) a; } ctrl(1/2, pi - pi) pi[0];"),
+              ElementsAre("X2: 0.5"));
+}
+
+TEST(QasmReaderTest, SelectsFunctionsByArithmeticVersion) {
+  // The portable sine has no value for this argument, and that of the C library has one.
+  const double angle =
+      parse_statements("rx(sin(1e19)) q[0];", {.arithmetic_version = 1}).gates.at(0).rotations[0].constant;
+  EXPECT_DOUBLE_EQ(angle, std::sin(1e19));
+  EXPECT_THROW(parse_statements("rx(sin(1e19)) q[0];"), InvalidInput);
+}
+
+TEST(QasmReaderTest, ReservesLargeCircuitBeforeStoringIt) {
+  const std::string statements = define_doubling_gates(18, "t a;") + "g18 q[0];";
+  std::vector<uint64_t> byte_counts;
+  const ParseOptions options{.reserve_qasm_bytes = [&](uint64_t count) { byte_counts.push_back(count); }};
+  const QasmCircuit circuit = parse_statements(statements, options);
+  ASSERT_EQ(circuit.gates.size(), 1024);
+  EXPECT_EQ(circuit.gates.back().rotations.size(), 256);
+  EXPECT_THAT(byte_counts, ElementsAre(testing::Gt(kMaxUnreservedQasmBytes)));
+}
+
+TEST(QasmReaderTest, ValidatesWithoutStoringGates) {
+  EXPECT_THAT(parse_statements("h q;", {.stores_qasm_gates = false}).gates, testing::IsEmpty());
+  EXPECT_THROW(parse_statements("h q; rx(1/0) q;", {.stores_qasm_gates = false}), InvalidInput);
 }
 
 }  // namespace

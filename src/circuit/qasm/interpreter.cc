@@ -1,0 +1,223 @@
+#include "circuit/qasm/interpreter.h"
+
+#include <fmt/format.h>
+
+#include <utility>
+
+#include "circuit/model/input_limits.h"
+#include "circuit/model/text.h"
+#include "circuit/qasm/expression_parser.h"
+
+namespace paulimesh::qasm {
+namespace {
+
+// Blocks and calls together. It bounds the use of the thread's stack.
+constexpr uint32_t kMaxStatementDepth = 4 * kMaxQasmDepth;
+
+}  // namespace
+
+Interpreter::Interpreter(const QasmContext& context, uint64_t& step_count, QubitTable& qubits, GateCollector& gates)
+    : context_(&context),
+      qubits_(&qubits),
+      gates_(&gates),
+      values_(step_count, context.parameter_values),
+      operators_(values_, context.options.arithmetic_version) {}
+
+void Interpreter::execute_global_statement(const Statement& statement, uint32_t global_slot_count) {
+  const bool is_declaration = statement.kind == StatementKind::kDeclareQubits || statement.target.is_constant;
+  if (has_ended_ && !is_declaration) return;
+  globals_.resize(global_slot_count);
+  stack_.clear();
+  frame_start_ = 0;
+  try {
+    execute_statement(statement);
+  } catch (const EndOfProgram&) {
+    has_ended_ = true;
+  }
+}
+
+Interpreter::Flow Interpreter::execute_statement(const Statement& statement) {
+  const NestingGuard guard(statement_depth_, kMaxStatementDepth, "a sequence of calls and blocks");
+  if (call_depth_ == 0) line_ = statement.line;
+  values_.add_steps(1);
+  if (statement.kind == StatementKind::kWhile) return execute_while(statement);
+  const size_t stack_size = stack_.size();
+  const Flow flow = execute_with_arguments(statement, evaluate_code(statement.code));
+  stack_.resize(stack_size);
+  return flow;
+}
+
+Interpreter::Flow Interpreter::execute_statements(std::span<const Statement> statements) {
+  for (const Statement& statement : statements) {
+    if (const Flow flow = execute_statement(statement); flow != Flow::kNext) return flow;
+  }
+  return Flow::kNext;
+}
+
+Interpreter::Flow Interpreter::execute_with_arguments(const Statement& statement, std::span<Value> arguments) {
+  switch (statement.kind) {
+    case StatementKind::kGateCall:
+      execute_gate_call(statement, arguments.size());
+      break;
+    case StatementKind::kIdle:
+      for (const Value& operand : arguments)
+        list_qubits(operand.is_array() && !operand.elements->empty() ? operand.elements->front() : operand);
+      break;
+    case StatementKind::kReset:
+      reset_qubits(arguments[0]);
+      break;
+    case StatementKind::kDeclareQubits:
+      declare_qubits(statement, arguments);
+      break;
+    case StatementKind::kDeclareInput:
+      get_variable(statement.target) = read_input(std::string(statement.name), arguments[0]);
+      break;
+    case StatementKind::kDeclare:
+      get_variable(statement.target) = std::move(arguments[0]);
+      break;
+    case StatementKind::kAssign:
+      assign_value(statement, arguments);
+      break;
+    case StatementKind::kBlock:
+      return execute_statements(statement.body);
+    case StatementKind::kIf: {
+      const size_t branch = values_.get_condition(arguments[0]) ? 0 : 1;
+      return branch < statement.body.size() ? execute_statement(statement.body[branch]) : Flow::kNext;
+    }
+    case StatementKind::kSwitch:
+      return execute_switch(statement, values_.get_integer(arguments[0], "a condition"));
+    case StatementKind::kFor:
+      return execute_for(statement, arguments);
+    case StatementKind::kBreak:
+      return Flow::kBreak;
+    case StatementKind::kContinue:
+      return Flow::kContinue;
+    case StatementKind::kReturn:
+      return_value_ = arguments.empty() ? Value() : std::move(arguments[0]);
+      return Flow::kReturn;
+    case StatementKind::kEnd:
+      if (gates_->find_block_phase() != nullptr) throw QasmError("\"end\" cannot be part of a gate with modifiers");
+      throw EndOfProgram();
+    default:
+      break;
+  }
+  return Flow::kNext;
+}
+
+Interpreter::Flow Interpreter::execute_switch(const Statement& statement, int64_t value) {
+  for (const Statement& branch : statement.body) {
+    bool is_selected = branch.code.empty();
+    for (const Value& label : evaluate_code(branch.code)) is_selected |= values_.get_integer(label, "a case") == value;
+    if (is_selected) return execute_statements(branch.body);
+  }
+  return Flow::kNext;
+}
+
+Interpreter::Flow Interpreter::execute_while(const Statement& statement) {
+  while (true) {
+    if (call_depth_ == 0) line_ = statement.line;
+    const bool is_true = values_.get_condition(evaluate_code(statement.code)[0]);
+    stack_.pop_back();
+    const Flow flow = is_true ? execute_statement(statement.body[0]) : Flow::kBreak;
+    if (flow == Flow::kBreak) return Flow::kNext;
+    if (flow == Flow::kReturn) return flow;
+  }
+}
+
+Interpreter::Flow Interpreter::execute_for(const Statement& statement, std::span<const Value> arguments) {
+  const Value prototype = arguments[0];
+  const bool is_range = arguments.size() > 2;
+  const Range range = is_range ? values_.get_range(arguments.subspan(1), std::nullopt) : Range();
+  const auto elements = is_range ? nullptr : arguments[1].elements;
+  if (!is_range && elements == nullptr) {
+    throw QasmError(fmt::format("a for loop needs a range, set or array, got {}", get_type_name(arguments[1].type)));
+  }
+  const uint64_t iteration_count = is_range ? range.get_size() : elements->size();
+  for (uint64_t index = 0; index < iteration_count; ++index) {
+    const Value element =
+        is_range ? Value{.type = Type::kInt, .integer = range.get_element(index)} : (*elements)[index];
+    get_variable(statement.target) =
+        prototype.type == Type::kNone ? element : values_.convert_value(prototype, element);
+    const Flow flow = execute_statement(statement.body[0]);
+    if (flow == Flow::kBreak) break;
+    if (flow == Flow::kReturn) return flow;
+  }
+  return Flow::kNext;
+}
+
+void Interpreter::declare_qubits(const Statement& statement, std::span<const Value> arguments) {
+  const int64_t size = arguments.empty() ? 1 : values_.get_integer(arguments[0], "a size");
+  int64_t qubit = qubits_->declare_register(statement.name, size);
+  Value array = values_.make_array(size);
+  for (Value& element : *array.elements) element = {.type = Type::kQubit, .integer = qubit++};
+  get_variable(statement.target) = arguments.empty() ? array.elements->front() : array;
+}
+
+// Each element of an array is a parameter of its own, such as "theta[2]".
+Value Interpreter::read_input(const std::string& name, const Value& prototype) {
+  if (prototype.is_array()) {
+    Value array = values_.make_array(std::ssize(*prototype.elements));
+    for (size_t index = 0; index < array.elements->size(); ++index) {
+      (*array.elements)[index] = read_input(fmt::format("{}[{}]", name, index), (*prototype.elements)[index]);
+    }
+    return array;
+  }
+  if (prototype.type == Type::kDuration) return {.type = Type::kDuration};
+  const std::optional<uint32_t> parameter = context_->find_parameter ? context_->find_parameter(name) : std::nullopt;
+  if (!parameter) throw QasmError(fmt::format("input {} has no value in the job's \"parameters\"", quote_text(name)));
+  Value value{.type = Type::kFloat};
+  value.real.terms.push_back({*parameter, 1});
+  return prototype.is_real() ? value : values_.convert_value(prototype, value);
+}
+
+void Interpreter::assign_value(const Statement& statement, std::span<const Value> arguments) {
+  Value* target = &get_variable(statement.target);
+  const Value& value = arguments.back();
+  for (size_t level = 0; level < statement.subscripts.size(); ++level) {
+    if (!target->is_array()) {
+      throw QasmError(fmt::format("cannot assign to an element of {}", get_type_name(target->type)));
+    }
+    const auto subscript = arguments.first(statement.subscripts[level] == Opcode::kSlice ? 3 : 1);
+    arguments = arguments.subspan(subscript.size());
+    std::vector<Value>& elements = *target->elements;
+    if (subscript.size() == 1 && !subscript[0].is_array()) {
+      target = &elements[values_.get_index(subscript[0], elements.size())];
+      continue;
+    }
+    if (level + 1 < statement.subscripts.size()) throw QasmError("only the last subscript of a target can be a range");
+    Value converted = values_.convert_value(values_.apply_subscript(*target, subscript), value);
+    auto source = converted.elements->begin();
+    for (const size_t index : values_.select_indices(subscript, elements.size())) {
+      overwrite_value(elements[index], std::move(*source++));
+    }
+    return;
+  }
+  overwrite_value(*target, values_.convert_value(*target, value));
+}
+
+// An array is changed element by element, because a subroutine's argument may share it.
+void Interpreter::overwrite_value(Value& target, Value value) {
+  if (target.type == Type::kQubit) throw QasmError("cannot assign to a qubit");
+  if (!target.is_array()) {
+    target = std::move(value);
+    return;
+  }
+  for (size_t index = 0; index < target.elements->size(); ++index) {
+    overwrite_value((*target.elements)[index], std::move((*value.elements)[index]));
+  }
+}
+
+Value& Interpreter::get_variable(const Variable& variable) {
+  return variable.is_local ? stack_[frame_start_ + variable.slot] : globals_[variable.slot];
+}
+
+void Interpreter::call_definition(const Definition& definition, size_t argument_count) {
+  const NestingGuard guard(call_depth_, kMaxQasmDepth, "a sequence of calls");
+  values_.add_steps(definition.slot_count - argument_count);
+  const size_t caller_frame_start = std::exchange(frame_start_, stack_.size() - argument_count);
+  stack_.resize(frame_start_ + definition.slot_count);
+  if (execute_statements(definition.body) != Flow::kReturn) return_value_ = {};
+  stack_.resize(std::exchange(frame_start_, caller_frame_start));
+}
+
+}  // namespace paulimesh::qasm

@@ -1,0 +1,65 @@
+#pragma once
+
+#include <cstdint>
+#include <string_view>
+
+#include "circuit/qasm/syntax.h"
+
+namespace paulimesh::qasm {
+
+enum class TokenKind : uint8_t {
+  kEnd,
+  kIdentifier,
+  kInteger,
+  kFloat,
+  kDuration,
+  kPhysicalQubit,
+  kString,  // With its quotes.
+  kSymbol,  // An operator, or any other byte.
+};
+
+struct Token {
+  TokenKind kind = TokenKind::kEnd;
+  std::string_view text;
+  size_t line = 1;
+};
+
+// A position in the tokens of a text. A copy looks ahead. Methods throw QasmError.
+class Lexer {
+ public:
+  Lexer(std::string_view text, Version version);
+
+  [[nodiscard]] bool is_version_3() const { return version_ == Version::k3; }
+  [[nodiscard]] const Token& get_token() const { return token_; }
+  [[nodiscard]] Token peek_next_token() const;
+  [[nodiscard]] bool is_at(std::string_view text) const { return token_.text == text; }
+
+  // Returns the current token and advances.
+  Token take_token();
+  // Advances if the current token is `text`.
+  bool accept_token(std::string_view text);
+  void expect_token(std::string_view text);
+  std::string_view take_identifier();
+  // Discards the rest of the current token's line.
+  void skip_line();
+
+  // Marks the current token as the start of a statement, for messages, and returns its line.
+  size_t begin_statement() { return statement_line_ = token_.line; }
+  [[nodiscard]] size_t get_statement_line() const { return statement_line_; }
+  // Throws "expected `expectation`, got ...".
+  [[noreturn]] void throw_unexpected(std::string_view expectation) const;
+
+ private:
+  void read_token();
+
+  std::string_view remainder_;  // The text after the current token.
+  Version version_;
+  Token token_;
+  size_t statement_line_ = 1;
+};
+
+// Returns the version in the header. Without one, it is 2 for a text that declares its qubits with `qreg` and has no
+// statement that only version 3 has, and for every job of arithmetic version 1.
+Version detect_version(std::string_view text, uint32_t arithmetic_version);
+
+}  // namespace paulimesh::qasm
