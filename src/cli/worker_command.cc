@@ -1,6 +1,7 @@
 #include <memory>
 
 #include "cli/commands.h"
+#include "job/numa_nodes.h"
 #include "job/system_resources.h"
 #include "worker/worker_daemon.h"
 
@@ -31,13 +32,21 @@ void register_worker_command(CLI::App& app) {
       ->capture_default_str();
   command.add_flag("--random-hash", options->use_random_hash,
                    "Partition by a random hash, for comparison; set it on all workers or on none");
+  const CLI::Option* numa_node =
+      command.add_option("--numa-node", "Keep threads and memory on this NUMA node; memory defaults to an equal share")
+          ->check(CLI::Range(0, 1023));
   command.footer(
       "Example:\n"
       "  paulimesh worker --config /etc/paulimesh/cluster.json --address n01:7701 --data-directory "
       "/var/lib/paulimesh");
-  set_action(command, [options, memory] {
+  set_action(command, [options, memory, numa_node] {
+    size_t share_count = 1;
+    if (numa_node->count() > 0) {
+      share_count = list_numa_processors().size();
+      bind_to_numa_node(numa_node->as<uint32_t>());
+    }
     if (options->thread_count == 0) options->thread_count = get_default_thread_count();
-    if (memory->count() == 0) options->memory_bytes = get_default_memory_bytes();
+    if (memory->count() == 0) options->memory_bytes = get_default_memory_bytes() / share_count;
     run_worker_daemon(*options);
     return ExitCode::kSuccess;
   });

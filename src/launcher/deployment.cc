@@ -55,7 +55,7 @@ void read_ports(const JsonField& field, MachinePorts& ports) {
 // Overrides the fields of `machine` that `field` sets.
 MachineConfig read_machine(const JsonField& field, MachineConfig machine, const std::filesystem::path& base_directory) {
   field.check_object({"host", "name", "listen", "roles", "data_directory", "ports", "threads", "memory", "etcd_program",
-                      "worker_options", "coordinator_options"});
+                      "worker_options", "coordinator_options", "worker_per_numa_node"});
   DaemonSettings& settings = machine.settings;
   field.visit_members([&](std::string_view key, const JsonField& value) {
     if (key == "host") machine.host = read_host(value);
@@ -67,6 +67,7 @@ MachineConfig read_machine(const JsonField& field, MachineConfig machine, const 
     if (key == "memory") settings.memory = value.get_string();
     if (key == "worker_options") settings.worker_options = read_strings(value);
     if (key == "coordinator_options") settings.coordinator_options = read_strings(value);
+    if (key == "worker_per_numa_node") machine.has_worker_per_numa_node = value.get_boolean();
     if (key == "etcd_program") {
       const std::filesystem::path program = value.get_string();
       settings.etcd_program = program.has_parent_path() ? base_directory / program : program;

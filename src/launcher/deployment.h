@@ -26,6 +26,9 @@ struct MachineConfig {
   std::filesystem::path data_directory = "/var/lib/paulimesh";
   MachinePorts ports;
   DaemonSettings settings;
+  // Keeps every table access on its own NUMA node, for the price of more workers, with messages between them. It is off
+  // since its gain is unmeasured (journal/installation.md); try it on machines with several sockets.
+  bool has_worker_per_numa_node = false;
 
   [[nodiscard]] std::filesystem::path get_directory() const { return data_directory / name; }
 };

@@ -9,6 +9,7 @@
 
 #include "circuit/model/job.h"
 #include "client/cluster_client.h"
+#include "job/numa_nodes.h"
 #include "job/system_resources.h"
 #include "launcher/credentials.h"
 #include "launcher/etcd_member.h"
@@ -88,9 +89,11 @@ class LocalCluster {
     constexpr size_t kMaxSessionsPerProcessor = 4;
     const Session worker_session =
         worker_count > kMaxSessionsPerProcessor * get_default_thread_count() ? Session::kInherited : Session::kNew;
+    const std::vector<std::optional<uint32_t>> numa_nodes = layout_.assign_numa_nodes(list_numa_processors());
     for (size_t index = 0; index < worker_count; ++index) {
-      processes_.push_back(context.make_worker(fmt::format("worker-{}", index),
-                                               format_address(kLoopbackHost, layout_.get_worker_port(index))));
+      const std::string name = fmt::format("worker-{}", index);
+      const std::string address = format_address(kLoopbackHost, layout_.get_worker_port(index));
+      processes_.push_back(context.make_worker(name, address, name, numa_nodes[index % numa_nodes.size()]));
       processes_.back().session = worker_session;
     }
   }

@@ -31,4 +31,17 @@ DaemonSettings LocalLayout::get_effective_settings() const {
   return effective;
 }
 
+std::vector<std::optional<uint32_t>> LocalLayout::assign_numa_nodes(
+    const std::map<uint32_t, std::vector<uint32_t>>& node_processors) const {
+  const size_t node_count = node_processors.size();
+  if (node_count < 2 || worker_count % node_count != 0) return {std::nullopt};
+  const size_t node_thread_count = worker_count / node_count * std::stoul(get_effective_settings().threads);
+  std::vector<std::optional<uint32_t>> nodes;
+  for (const auto& [node, processors] : node_processors) {
+    if (processors.size() < node_thread_count) return {std::nullopt};
+    nodes.emplace_back(node);
+  }
+  return nodes;
+}
+
 }  // namespace paulimesh

@@ -1,6 +1,8 @@
 #pragma once
 
 #include <cstdint>
+#include <map>
+#include <optional>
 #include <vector>
 
 #include <nlohmann/json.hpp>
@@ -22,6 +24,11 @@ struct LocalLayout {
 
   // Returns `settings` with the machine's threads and memory divided among the workers by default.
   [[nodiscard]] DaemonSettings get_effective_settings() const;
+
+  // Returns the nodes that the workers take in turn. They take none unless all nodes get equally many workers, and have
+  // the processors for their threads.
+  [[nodiscard]] std::vector<std::optional<uint32_t>> assign_numa_nodes(
+      const std::map<uint32_t, std::vector<uint32_t>>& node_processors) const;
 
   [[nodiscard]] uint16_t get_etcd_client_port(size_t index) const { return ports[index]; }
   [[nodiscard]] uint16_t get_etcd_peer_port(size_t index) const { return ports[kControlReplicaCount + index]; }

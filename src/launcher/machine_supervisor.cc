@@ -2,6 +2,7 @@
 
 #include <unistd.h>
 
+#include <algorithm>
 #include <csignal>
 #include <optional>
 #include <system_error>
@@ -10,6 +11,7 @@
 #include <fmt/format.h>
 
 #include "circuit/model/job.h"
+#include "job/numa_nodes.h"
 #include "launcher/credentials.h"
 #include "launcher/etcd_member.h"
 #include "launcher/etcd_status_exchange.h"
@@ -50,13 +52,12 @@ class MachineSupervisor {
       processes_.push_back(
           context.make_coordinator(machine.name + "-coordinator", format_url(machine.host, machine.ports.api)));
     }
-    if (machine.roles.contains(kWorkerRole)) {
-      processes_.push_back(context.make_worker(machine.name, format_address(machine.host, machine.ports.worker)));
-    }
+    if (machine.roles.contains(kWorkerRole)) define_workers(context);
     Json previous_processes = read_state(machine).at("processes");
     restore_process_handles(previous_processes, processes_);
-    std::erase_if(previous_processes.get_ref<Json::array_t&>(),
-                  [&](const Json& entry) { return machine.roles.contains(entry.at("role")); });
+    std::erase_if(previous_processes.get_ref<Json::array_t&>(), [&](const Json& entry) {
+      return std::ranges::count(processes_, entry.at("name").get<std::string>(), &ManagedProcess::name) > 0;
+    });
     stop_processes(previous_processes);
   }
 
@@ -107,6 +108,21 @@ class MachineSupervisor {
       addresses.push_back({peer.name + "-etcd", peer.host, peer.ports.etcd_client, peer.ports.etcd_peer});
     }
     processes_.push_back(etcd_member_.emplace(addresses, own_index, tls_).make_process(context));
+  }
+
+  // The first worker keeps the machine's name, and so its files, when worker_per_numa_node changes.
+  void define_workers(const DaemonContext& context) {
+    constexpr uint16_t kPortStep = 10;
+    std::vector<std::optional<uint32_t>> nodes;
+    if (machine_.has_worker_per_numa_node) {
+      for (const auto& [node, processors] : list_numa_processors()) nodes.emplace_back(node);
+    }
+    if (nodes.empty()) nodes.emplace_back();
+    for (size_t index = 0; index < nodes.size(); ++index) {
+      const std::string name = index == 0 ? machine_.name : fmt::format("{}-numa{}", machine_.name, *nodes[index]);
+      const std::string address = format_address(machine_.host, machine_.ports.worker + index * kPortStep);
+      processes_.push_back(context.make_worker(name, address, machine_.name, nodes[index]));
+    }
   }
 
   [[nodiscard]] EtcdStatuses collect_etcd_statuses() const {

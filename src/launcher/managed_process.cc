@@ -54,12 +54,14 @@ ManagedProcess DaemonContext::make_coordinator(const std::string& name, const st
   return process;
 }
 
-ManagedProcess DaemonContext::make_worker(const std::string& name, const std::string& address) const {
+ManagedProcess DaemonContext::make_worker(const std::string& name, const std::string& address,
+                                          const std::string& machine, std::optional<uint32_t> numa_node) const {
   ManagedProcess process = make_process(name, kWorkerRole);
   std::vector<std::string>& arguments = process.arguments;
   arguments = {get_executable_path(), "worker", "--config", config_path, "--name", name, "--address", address};
   arguments.insert(arguments.end(), {"--listen", listen_host, "--data-directory", process.data_directory});
-  arguments.insert(arguments.end(), {"--machine", name});
+  arguments.insert(arguments.end(), {"--machine", machine});
+  if (numa_node) arguments.insert(arguments.end(), {"--numa-node", std::to_string(*numa_node)});
   if (!settings.threads.empty()) arguments.insert(arguments.end(), {"--threads", settings.threads});
   if (!settings.memory.empty()) arguments.insert(arguments.end(), {"--memory", settings.memory});
   std::ranges::copy(settings.worker_options, std::back_inserter(arguments));

@@ -2,6 +2,7 @@
 
 #include <chrono>
 #include <filesystem>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -51,7 +52,8 @@ struct DaemonContext {
 
   [[nodiscard]] ManagedProcess make_process(const std::string& name, const std::string& role) const;
   [[nodiscard]] ManagedProcess make_coordinator(const std::string& name, const std::string& url) const;
-  [[nodiscard]] ManagedProcess make_worker(const std::string& name, const std::string& address) const;
+  [[nodiscard]] ManagedProcess make_worker(const std::string& name, const std::string& address,
+                                           const std::string& machine, std::optional<uint32_t> numa_node) const;
 };
 
 std::string format_address(const std::string& host, uint16_t port);
