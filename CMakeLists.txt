@@ -24,6 +24,10 @@ endif()
 
 find_package(Threads REQUIRED)
 find_package(fmt REQUIRED)
+if(fmt_VERSION VERSION_GREATER_EQUAL 11)
+  # Version 11 moved fmt::join out of <fmt/format.h>.
+  add_compile_options("SHELL:-include fmt/ranges.h")
+endif()
 find_package(nlohmann_json REQUIRED)
 if(PAULIMESH_BUILD_TESTS)
   find_package(GTest REQUIRED)

@@ -82,8 +82,8 @@ build-%/build.ninja: | packages-test
 $(addprefix compile-,$(VARIANTS)): compile-%: $$(DIRECTORY_$$*)/build.ninja
 	cmake --build $(<D) --parallel $(JOBS)
 
-wheel: .venv/installed
-	.venv/bin/pip wheel --no-deps --wheel-dir dist .
+wheel: | packages-build
+	CMAKE_BUILD_PARALLEL_LEVEL=$(JOBS) packaging/build-portable-wheel.sh dist
 
 deb: build
 	cpack --config build/CPackConfig.cmake -B dist
@@ -102,7 +102,8 @@ lint-python: .venv/installed
 
 lint-cxx: packages-test compile-release
 	@find $(CXX_DIRECTORIES) -name '*.cc' | xargs ls -S | xargs -P $(JOBS) -n 1 \
-	  clang-tidy-16 -p build --quiet --extra-arg=-Wno-unknown-warning-option --extra-arg=-fno-caret-diagnostics
+	  clang-tidy-16 -p build --quiet --extra-arg=-Wno-unknown-warning-option --extra-arg=-fno-caret-diagnostics \
+	  --extra-arg=-Wthread-safety
 
 format: .venv/installed
 	@clang-format-14 -i $(CXX_FILES)

@@ -3,7 +3,7 @@
 file(GET_RUNTIME_DEPENDENCIES
   EXECUTABLES ${binary}
   RESOLVED_DEPENDENCIES_VAR libraries
-  PRE_EXCLUDE_REGEXES "^ld-linux" "^lib(c|dl|m|pthread|resolv|rt)\\.so"
+  PRE_EXCLUDE_REGEXES "^ld-linux" "^lib(c|dl|m|pthread|resolv|rt|util)\\.so"
 )
 foreach(library ${libraries})
   # A wheel cannot hold symbolic links, so each file is stored under the name that the loader looks up.

@@ -8,16 +8,30 @@ if ! command -v dpkg-query >/dev/null; then
   exit 0
 fi
 
-missing_packages=
-while read -r package group; do
-  case "$package" in "" | "#"*) continue ;; esac
-  [ -z "$group" ] || [ "$group" = "$1" ] || continue
-  status=$(dpkg-query --show --showformat='${db:Status-Status}' "$package" 2>/dev/null) || true
-  [ "$status" = installed ] || missing_packages="$missing_packages $package"
-done <"$(dirname "$0")/debian-packages.txt"
-[ -n "$missing_packages" ] || exit 0
+is_installed() {
+  for package in $(echo "$1" | tr '|' ' '); do
+    [ "$(dpkg-query --show --showformat='${db:Status-Status}' "$package" 2>/dev/null)" != installed ] || return 0
+  done
+  return 1
+}
 
-echo "Installing Debian packages:$missing_packages" >&2
+select_available() {
+  for package in $(echo "$1" | tr '|' ' '); do
+    if apt-cache show "$package" 2>/dev/null | grep -q ^Filename:; then break; fi
+  done
+  echo "$package"
+}
+
+missing_entries=
+while read -r entry group; do
+  case "$entry" in "" | "#"*) continue ;; esac
+  [ -z "$group" ] || [ "$group" = "$1" ] || continue
+  is_installed "$entry" || missing_entries="$missing_entries $entry"
+done <"$(dirname "$0")/debian-packages.txt"
+[ -n "$missing_entries" ] || exit 0
+
+echo "Installing Debian packages:$missing_entries" >&2
 [ "$(id -u)" -eq 0 ] && as_root= || as_root=sudo
 $as_root apt-get update
-$as_root env DEBIAN_FRONTEND=noninteractive apt-get install --yes --no-install-recommends $missing_packages
+$as_root env DEBIAN_FRONTEND=noninteractive apt-get install --yes --no-install-recommends \
+  $(for entry in $missing_entries; do select_available "$entry"; done)

@@ -64,6 +64,18 @@ void signal_processes(const std::vector<ProcessHandle>& processes, int signal_nu
   }
 }
 
+// posix_spawn_file_actions_addclosefrom_np needs glibc 2.34.
+void add_close_actions(posix_spawn_file_actions_t& actions) {
+  constexpr int kSpareDescriptorCount = 64;  // Other threads may open more before the process starts.
+  int last_descriptor = 0;
+  for (const auto& entry : std::filesystem::directory_iterator("/proc/self/fd")) {
+    last_descriptor = std::max(last_descriptor, std::stoi(entry.path().filename()));
+  }
+  for (int descriptor = STDERR_FILENO + 1; descriptor <= last_descriptor + kSpareDescriptorCount; ++descriptor) {
+    posix_spawn_file_actions_addclose(&actions, descriptor);
+  }
+}
+
 // etcd would send its traffic to a proxy, and takes ETCD_* variables as options or exits if they repeat one.
 std::vector<char*> make_daemon_environment() {
   std::vector<char*> entries;
@@ -85,7 +97,7 @@ ProcessHandle spawn_process(const std::vector<std::string>& arguments, const std
   posix_spawn_file_actions_addopen(&actions, STDIN_FILENO, "/dev/null", O_RDONLY, 0);
   posix_spawn_file_actions_addopen(&actions, STDOUT_FILENO, log_path.c_str(), O_WRONLY | O_CREAT | O_APPEND, 0600);
   posix_spawn_file_actions_adddup2(&actions, STDOUT_FILENO, STDERR_FILENO);
-  posix_spawn_file_actions_addclosefrom_np(&actions, STDERR_FILENO + 1);
+  add_close_actions(actions);
 
   posix_spawnattr_t attributes;
   posix_spawnattr_init(&attributes);

@@ -2,6 +2,8 @@
 
 #include <xxhash.h>
 
+#include <algorithm>
+
 namespace paulimesh {
 
 KeyFormat::KeyFormat(uint32_t mode_count, Algebra algebra)

@@ -1,0 +1,27 @@
+# Runs at installation, and copies to ${license_directory} the licence texts of the packages in ${conda_prefix} that hold
+# one of ${bundled_files} or whose headers are compiled into the binary.
+
+set(destination ${CMAKE_INSTALL_PREFIX}/${license_directory})
+file(INSTALL /usr/share/doc/tao-pegtl-dev/copyright DESTINATION ${destination}/pegtl)
+list(TRANSFORM bundled_files REPLACE "^${conda_prefix}/(.*)" "\"\\1\"")
+file(GLOB metadata_files ${conda_prefix}/conda-meta/*.json)
+foreach(metadata_file ${metadata_files})
+  file(READ ${metadata_file} metadata)
+  string(JSON package GET "${metadata}" name)
+  string(REGEX MATCH "^(cli11|libboost-headers|nlohmann_json)$" is_used ${package})
+  foreach(bundled_file ${bundled_files})
+    string(FIND "${metadata}" ${bundled_file} position)
+    if(position GREATER_EQUAL 0)
+      set(is_used TRUE)
+    endif()
+  endforeach()
+  if(is_used)
+    string(JSON package_directory GET "${metadata}" extracted_package_dir)
+    if(EXISTS ${package_directory}/info/licenses)
+      file(INSTALL ${package_directory}/info/licenses/ DESTINATION ${destination}/${package})
+    else()
+      # GCC's runtime libraries install theirs.
+      file(INSTALL ${conda_prefix}/share/licenses/ DESTINATION ${destination}/gcc FILES_MATCHING REGEX "/(gcc|lib)[^/]*/")
+    endif()
+  endif()
+endforeach()
