@@ -14,6 +14,7 @@ paths:
         - $ref: "#/components/parameters/request_id"
         - $ref: "#/components/parameters/user"
         - $ref: "#/components/parameters/priority"
+        - $ref: "#/components/parameters/tags"
       requestBody:
         content: {application/json: {schema: {$ref: "#/components/schemas/Job"}}}
       responses:
@@ -25,6 +26,10 @@ paths:
       parameters:
         - $ref: "#/components/parameters/user"
         - $ref: "#/components/parameters/state"
+        - $ref: "#/components/parameters/tags"
+        - $ref: "#/components/parameters/name"
+        - $ref: "#/components/parameters/since"
+        - $ref: "#/components/parameters/until"
         - $ref: "#/components/parameters/limit"
         - $ref: "#/components/parameters/before"
       responses:
@@ -224,6 +229,10 @@ components:
       in: query
       description: A job state, or active for the first three
       schema: {enum: [queued, running, paused, refused, succeeded, failed, cancelled, active]}
+    tags: {name: tags, in: query, description: "Up to 32 tags, separated by commas", schema: {type: string}}
+    name: {name: name, in: query, description: A part of the job's name, schema: {type: string}}
+    since: {name: since, in: query, description: Earliest Unix time of submission, schema: {type: number, minimum: 0}}
+    until: {name: until, in: query, description: Submitted before this Unix time, schema: {type: number, minimum: 0}}
     limit:
       name: limit
       in: query
@@ -297,6 +306,7 @@ components:
         name: {type: string}
         user: {type: string}
         priority: {type: integer}
+        tags: {type: array, items: {type: string}}
         state: {$ref: "#/components/schemas/State"}
         message: {type: string}
         layer: {type: integer}
@@ -319,7 +329,7 @@ components:
       type: object
       required: [code, message]
       properties:
-        code: {enum: [capacity_exceeded, invalid_input, internal_error]}
+        code: {enum: [capacity_exceeded, invalid_input, record_damaged, internal_error]}
         message: {type: string}
         kind: {enum: [partition_capacity, index_ceiling, memory]}
         point: {type: integer}

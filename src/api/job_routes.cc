@@ -1,6 +1,7 @@
 #include <fmt/format.h>
 
 #include "api/routes.h"
+#include "api/search_arguments.h"
 #include "circuit/job_file/job_reader.h"
 #include "circuit/model/input_limits.h"
 #include "coordinator/requests/job_commands.h"
@@ -36,13 +37,15 @@ HttpResponse handle_submit(RouteContext& context) {
   const Submission submission{.user = select_user(context).value_or(kAdministratorName),
                               .request_id = context.arguments.find_text("request_id").value_or(""),
                               .priority = context.arguments.find_integer("priority", -kMaxPriority, kMaxPriority),
-                              .text = context.exchange.get_request().body};
+                              .text = context.exchange.get_request().body,
+                              .tags = read_tags(context.arguments)};
   return make_json_response(submit_job(context.leader, submission), 201);
 }
 
 HttpResponse handle_list(RouteContext& context) {
   JobFilter filter;
   filter.user = select_user(context);
+  filter.search = read_job_search(context.arguments);
   filter.limit = context.arguments.find_integer("limit", 1, kMaxPageSize).value_or(kDefaultPageSize);
   filter.before = context.arguments.find_integer("before", 0, INT64_MAX).value_or(INT64_MAX);
   if (const auto state = context.arguments.find_text("state")) {
@@ -124,18 +127,23 @@ HttpResponse handle_export(RouteContext& context) {
 }  // namespace
 
 std::vector<Route> list_job_routes() {
-  return {{"POST", "/v1/jobs", Access::kUser, handle_submit, {"request_id", "user", "priority"}, kMaxInputBytes},
-          {"GET", "/v1/jobs", Access::kUser, handle_list, {"user", "state", "limit", "before"}},
-          {"GET", "/v1/jobs/{id}", Access::kUser, handle_status, {"wait"}},
-          {"DELETE", "/v1/jobs/{id}", Access::kUser, handle_delete},
-          {"GET", "/v1/jobs/{id}/result", Access::kUser, handle_result, {"wait"}},
-          {"GET", "/v1/jobs/{id}/progress", Access::kUser, handle_progress},
-          {"GET", "/v1/jobs/{id}/input", Access::kUser, handle_input},
-          {"GET", "/v1/jobs/{id}/operator", Access::kUser, handle_export, {"point", "largest"}},
-          {"POST", "/v1/jobs/{id}/cancel", Access::kUser, handle_cancel},
-          {"POST", "/v1/jobs/{id}/resume", Access::kUser, handle_resume, {"partition_capacity", "from_start"}},
-          {"POST", "/v1/jobs/{id}/extend", Access::kUser, handle_extend, {"repeat"}},
-          {"POST", "/v1/jobs/{id}/priority", Access::kUser, handle_priority, {"priority"}}};
+  return {
+      {"POST", "/v1/jobs", Access::kUser, handle_submit, {"request_id", "user", "priority", "tags"}, kMaxInputBytes},
+      {"GET",
+       "/v1/jobs",
+       Access::kUser,
+       handle_list,
+       {"user", "state", "limit", "before", "tags", "name", "since", "until"}},
+      {"GET", "/v1/jobs/{id}", Access::kUser, handle_status, {"wait"}},
+      {"DELETE", "/v1/jobs/{id}", Access::kUser, handle_delete},
+      {"GET", "/v1/jobs/{id}/result", Access::kUser, handle_result, {"wait"}},
+      {"GET", "/v1/jobs/{id}/progress", Access::kUser, handle_progress},
+      {"GET", "/v1/jobs/{id}/input", Access::kUser, handle_input},
+      {"GET", "/v1/jobs/{id}/operator", Access::kUser, handle_export, {"point", "largest"}},
+      {"POST", "/v1/jobs/{id}/cancel", Access::kUser, handle_cancel},
+      {"POST", "/v1/jobs/{id}/resume", Access::kUser, handle_resume, {"partition_capacity", "from_start"}},
+      {"POST", "/v1/jobs/{id}/extend", Access::kUser, handle_extend, {"repeat"}},
+      {"POST", "/v1/jobs/{id}/priority", Access::kUser, handle_priority, {"priority"}}};
 }
 
 }  // namespace paulimesh

@@ -9,6 +9,7 @@ void register_run_command(CLI::App& app);
 void register_estimate_command(CLI::App& app);
 void register_export_command(CLI::App& app);
 void register_plot_command(CLI::App& app);
+void register_qasm_command(CLI::App& app);
 void register_coordinator_command(CLI::App& app);
 void register_worker_command(CLI::App& app);
 void register_submit_commands(CLI::App& app);

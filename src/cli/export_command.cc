@@ -23,6 +23,10 @@ struct ExportArguments {
 
 // Returns the job that computes only the operator of the point with `point_index`.
 Job select_point(Job job, size_t point_index) {
+  if (job.accuracy) {
+    throw InvalidInput(
+        "export needs a job with \"truncation.cutoff\", such as the cutoff that this job's result reports");
+  }
   const std::vector<RunSelection> selections = list_runs(job);
   if (point_index >= selections.size()) {
     throw InvalidInput(

@@ -1,3 +1,4 @@
+#include <cstdlib>
 #include <exception>
 #include <iostream>
 
@@ -14,6 +15,7 @@ void register_commands(CLI::App& app) {
   register_estimate_command(app);
   register_export_command(app);
   register_plot_command(app);
+  register_qasm_command(app);
   register_coordinator_command(app);
   register_worker_command(app);
   register_submit_commands(app);
@@ -53,4 +55,12 @@ ExitCode run_command_line(int argument_count, char** arguments) {
 }  // namespace
 }  // namespace paulimesh
 
-int main(int argc, char** argv) { return static_cast<int>(paulimesh::run_command_line(argc, argv)); }
+int main(int argc, char** argv) {
+#ifdef PAULIMESH_RELOCATES_OPENSSL
+  // The bundled OpenSSL's default paths are in its build directory, which anybody may create on this machine.
+  setenv("OPENSSL_CONF", "/dev/null", 0);
+  setenv("SSL_CERT_DIR", "/etc/ssl/certs", 0);
+  setenv("SSL_CERT_FILE", "/etc/pki/tls/cert.pem", 0);
+#endif
+  return static_cast<int>(paulimesh::run_command_line(argc, argv));
+}

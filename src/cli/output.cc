@@ -16,15 +16,15 @@ namespace paulimesh {
 
 bool is_json_output(bool has_json_flag) { return has_json_flag || isatty(STDOUT_FILENO) == 0; }
 
-void print_text(std::string_view text) {
+void print_text(std::string_view unescaped_text) {
+  const std::string text = escape_c1_controls(unescaped_text);
   if (std::fwrite(text.data(), 1, text.size(), stdout) != text.size() || std::fflush(stdout) != 0) {
     throw std::system_error(errno, std::generic_category(), "cannot write to standard output");
   }
 }
 
 void print_json(const nlohmann::ordered_json& document) {
-  const std::string text = document.dump(-1, ' ', false, nlohmann::ordered_json::error_handler_t::replace);
-  print_text(escape_json_control_characters(text) + '\n');
+  print_text(document.dump(-1, ' ', false, nlohmann::ordered_json::error_handler_t::replace) + '\n');
 }
 
 void print_result(const nlohmann::ordered_json& document, bool has_json_flag) {

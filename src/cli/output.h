@@ -16,7 +16,8 @@ using Table = std::vector<std::vector<std::string>>;
 // Returns whether output is JSON: if `has_json_flag` is set or standard output is not a terminal.
 bool is_json_output(bool has_json_flag);
 
-// Writes `text` to standard output and flushes it. Throws std::system_error, for example on a full disk.
+// Writes `text` to standard output and flushes it; see escape_c1_controls. Throws std::system_error, for example on a
+// full disk.
 void print_text(std::string_view text);
 
 // Writes `document` to standard output on one line. Numbers parse back to the same double.

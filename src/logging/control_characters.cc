@@ -13,11 +13,11 @@ size_t get_control_length(std::string_view text) {
   return first == 0xc2 && text.size() > 1 && (static_cast<unsigned char>(text[1]) & 0xe0) == 0x80 ? 2 : 0;
 }
 
-std::string replace_control_characters(std::string_view text, std::string_view prefix) {
+std::string replace_control_characters(std::string_view text, std::string_view prefix, size_t min_length) {
   std::string escaped;
   escaped.reserve(text.size());
   for (size_t index = 0; index < text.size(); ++index) {
-    if (const size_t length = get_control_length(text.substr(index)); length > 0) {
+    if (const size_t length = get_control_length(text.substr(index)); length >= min_length) {
       index += length - 1;
       escaped += fmt::format("{}{:02x}", prefix, static_cast<unsigned char>(text[index]));
     } else {
@@ -31,10 +31,10 @@ std::string replace_control_characters(std::string_view text, std::string_view p
 
 bool has_control_character(std::string_view text) { return escape_control_characters(text) != text; }
 
-std::string escape_control_characters(std::string_view text) { return replace_control_characters(text, "\\x"); }
+std::string escape_control_characters(std::string_view text) { return replace_control_characters(text, "\\x", 1); }
 
-std::string escape_json_control_characters(std::string_view json_text) {
-  return replace_control_characters(json_text, "\\u00");
+std::string escape_c1_controls(std::string_view text) {
+  return text.find('\xc2') == std::string_view::npos ? std::string(text) : replace_control_characters(text, "\\u00", 2);
 }
 
 }  // namespace paulimesh

@@ -12,7 +12,7 @@ bool has_control_character(std::string_view text);
 // Replaces each control character with \xNN.
 std::string escape_control_characters(std::string_view text);
 
-// Replaces with \u00NN those that a JSON string may contain as they are. `json_text` has no white space between tokens.
-std::string escape_json_control_characters(std::string_view json_text);
+// Replaces U+0080 to U+009F, which a JSON string may contain as they are, with \u00NN.
+std::string escape_c1_controls(std::string_view text);
 
 }  // namespace paulimesh

@@ -33,7 +33,7 @@ ParsedJob parse_job_text(std::string_view text) {
   static std::mutex large_job_mutex;
   std::unique_lock lock(large_job_mutex, std::defer_lock);
   if (text.size() > kLargeJobBytes) lock.lock();
-  Job job = parse_job(text, "job");
+  Job job = parse_job(text, "job", {.stores_qasm_gates = false});
   const uint64_t pass_count = job.circuit.has_layers ? (job.gradient ? 2 : 1) : 0;
   ParsedJob parsed{.settings = {.name = job.name,
                                 .run_count = static_cast<uint32_t>(list_runs(job).size()),

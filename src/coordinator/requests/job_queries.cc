@@ -25,14 +25,14 @@ JobRecord read_durable_record(Leader& leader, const Principal& principal, const 
 // Returns the newest matching jobs, and one more if there is one.
 std::vector<const JobEntry*> select_jobs(ClusterState& state, const JobFilter& filter) {
   std::vector<const JobEntry*> jobs;
-  const auto has_state = [&](const JobRecord& record) {
+  const auto is_match = [&](const JobRecord& record) {
+    if (!filter.search.matches_job(record)) return false;
     return !filter.state || (is_active(*filter.state) ? get_job_state(state, record) : record.state) == *filter.state;
   };
   if (filter.is_active_only) {
     for (const auto& [job_id, job] : state.active_jobs) {
       const JobRecord& record = *job.record;
-      if (record.sequence_number < filter.before && (!filter.user || record.user == *filter.user) &&
-          has_state(record)) {
+      if (record.sequence_number < filter.before && (!filter.user || record.user == *filter.user) && is_match(record)) {
         jobs.push_back(&state.jobs.at(job_id));
       }
     }
@@ -44,7 +44,7 @@ std::vector<const JobEntry*> select_jobs(ClusterState& state, const JobFilter& f
   const auto& index = filter.user ? state.jobs_by_user.at(*filter.user) : state.jobs_by_sequence;
   for (auto entry = std::reverse_iterator(index.lower_bound(filter.before));
        entry != index.rend() && jobs.size() <= filter.limit; ++entry) {
-    if (has_state(entry->second->record)) jobs.push_back(entry->second);
+    if (is_match(entry->second->record)) jobs.push_back(entry->second);
   }
   return jobs;
 }

@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "coordinator/requests/accounts.h"
+#include "coordinator/requests/job_search.h"
 #include "coordinator/requests/job_status.h"
 #include "coordinator/runtime/leader.h"
 
@@ -16,6 +17,7 @@ namespace paulimesh {
 struct JobFilter {
   std::optional<std::string> user;
   std::optional<JobState> state;
+  JobSearch search;
   bool is_active_only = false;
   uint64_t before = UINT64_MAX;  // A sequence number.
   size_t limit = 0;

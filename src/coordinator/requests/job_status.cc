@@ -155,6 +155,7 @@ JobStatus build_job_status(const ClusterState& state, const JobRecord& record) {
   status.name = record.settings.name;
   status.user = record.user;
   status.priority = record.priority;
+  status.tags = record.tags;
   status.state = record.state;
   status.layer = record.layer;
   status.layer_count = record.layer_count;
@@ -218,6 +219,7 @@ void to_json(nlohmann::json& json, const JobStatus& status) {
   json["name"] = status.name;
   json["user"] = status.user;
   json["priority"] = status.priority;
+  json["tags"] = status.tags;
   json["state"] = format_job_state(status.state);
   json["message"] = status.message;
   json["layer"] = status.layer;

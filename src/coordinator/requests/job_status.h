@@ -15,6 +15,7 @@ struct JobStatus {
   std::string name;
   std::string user;
   int32_t priority = 0;
+  std::set<std::string> tags;
   JobState state = JobState::kQueued;
   std::string message;
   uint64_t layer = 0;

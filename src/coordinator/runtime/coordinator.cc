@@ -42,7 +42,7 @@ Leadership Coordinator::get_leadership() {
     leadership.term.reset();
   }
   if (leadership.message.empty() && leadership.leader->is_self && !leadership.term) {
-    leadership.message = "the leader is loading its state or cannot renew its lease: etcd may have no quorum";
+    leadership.message = "the leader is loading its state, or etcd has not renewed its lease in time";
   }
   return leadership;
 }

@@ -5,7 +5,7 @@
 namespace paulimesh {
 namespace {
 
-constexpr double kCommitTimeoutSeconds = 5;
+constexpr double kCommitTimeoutSeconds = 15;  // On slow disks a write waits for the one before it.
 
 template <typename AnyClock>
 double get_seconds() {
@@ -62,7 +62,7 @@ void SharedState::Lock::wait_until_durable(uint64_t write_count) {
   if (!wait_for_commit(kCommitTimeoutSeconds, [&] { return shared_.state_.durable_write_count >= write_count; })) {
     const std::string& error = shared_.state_.write_error;
     throw RequestError(RequestErrorKind::kUnavailable,
-                       "etcd has not confirmed a write: it has no quorum or space, or the leader has changed" +
+                       "etcd has not confirmed a write in time, or the leader has changed" +
                            (error.empty() ? "" : " (" + error + ")"));
   }
 }
@@ -82,8 +82,7 @@ SharedState::SharedState(const ControlOptions& options, EventSink event_sink)
 
 void SharedState::check_lease() const {
   if (!has_lease()) {
-    throw RequestError(RequestErrorKind::kUnavailable,
-                       "the leader cannot renew its lease: etcd has no quorum or is unreachable");
+    throw RequestError(RequestErrorKind::kUnavailable, "etcd has not renewed the leader's lease in time");
   }
 }
 

@@ -138,6 +138,7 @@ bool reconcile_job_files(ClusterState& state, const std::string& job_id) {
 
   const auto job = state.jobs.find(job_id);
   if (job == state.jobs.end() && !state.has_loaded_finished_jobs) return true;
+  if (job != state.jobs.end() && job->second.record.is_damaged) return true;
   const uint64_t write_count = job == state.jobs.end() ? state.deletion_write_count : job->second.write_count;
   const bool is_durable = write_count <= state.durable_write_count;
   const JobFiles files = list_job_files(state, job_id);
