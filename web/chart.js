@@ -25,9 +25,16 @@ function createScale(ticks, start, end) {
   return (value) => start + (end - start) * (value - ticks[0]) / (ticks.at(-1) - ticks[0]);
 }
 
-// Plots each of `series`, {label, values}, against the repetition. The legend shows the latest values.
-export function createChart(title, series, repetitionCount, formatValue) {
-  const values = series.flatMap((line) => line.values);
+// Returns the outline of the area within `errors` of `values`, as [repetition, value].
+function listBandVertices({values, errors}) {
+  const listEdge = (sign) => values.map((value, index) => [index + 1, value + sign * errors[index]]);
+  return errors ? [...listEdge(1), ...listEdge(-1).reverse()] : [];
+}
+
+// Plots each of `series`, {label, values, errors}, against the repetition, and shades the repetitions after
+// `trustedCount`. `errors` is optional. The legend shows the latest values.
+export function createChart(title, series, repetitionCount, formatValue, trustedCount = Infinity) {
+  const values = series.flatMap((line) => [...line.values, ...listBandVertices(line).map(([, value]) => value)]);
   const minimum = values.reduce((left, right) => Math.min(left, right));
   const maximum = values.reduce((left, right) => Math.max(left, right));
   const xTicks = listTicks(0, repetitionCount, 1);
@@ -37,6 +44,11 @@ export function createChart(title, series, repetitionCount, formatValue) {
   const createText = (x, y, anchor, text) => createSvgElement("text", {x, y, "text-anchor": anchor}, text);
 
   const svg = createSvgElement("svg", {viewBox: `0 0 ${WIDTH} ${HEIGHT}`, role: "img", "aria-label": title});
+  if (trustedCount < repetitionCount) {
+    const x = scaleX(trustedCount + 0.5);
+    const height = HEIGHT - MARGIN.bottom - MARGIN.top;
+    svg.append(createSvgElement("rect", {class: "untrusted", x, y: MARGIN.top, width: WIDTH - MARGIN.right - x, height}));
+  }
   for (const tick of yTicks) {
     const y = scaleY(tick);
     svg.append(
@@ -52,10 +64,13 @@ export function createChart(title, series, repetitionCount, formatValue) {
     const className = `series-${index}`;
     const points = line.values.map((value, repetition) => [scaleX(repetition + 1), scaleY(value)]);
     const [cx, cy] = points.at(-1);
+    const band = listBandVertices(line).map(([repetition, value]) => [scaleX(repetition), scaleY(value)]);
+    if (line.errors) svg.append(createSvgElement("polygon", {class: className, points: band.join(" ")}));
     svg.append(
         createSvgElement("polyline", {class: className, points: points.join(" ")}),
         createSvgElement("circle", {class: className, cx, cy, r: 3}));
-    const text = [line.label, formatValue(line.values.at(-1))].filter(Boolean).join(": ");
+    const errorText = line.errors ? ` ± ${line.errors.at(-1).toExponential(1)}` : "";
+    const text = [line.label, formatValue(line.values.at(-1)) + errorText].filter(Boolean).join(": ");
     legend.append(createElement("li", {className}, createElement("span", {}, text)));
   });
   return createElement("figure", {}, createElement("figcaption", {}, title), svg, legend);

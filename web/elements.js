@@ -13,7 +13,9 @@ export function createStateLabel(state) {
 }
 
 export function createProgressBar(value, maximum, text) {
-  return createElement("span", {}, createElement("progress", {max: maximum || 1, value}), text);
+  const bar = createElement("progress", {max: maximum || 1});
+  bar.setAttribute("value", value);  // Without the attribute, which the property omits for 0, the bar is indeterminate.
+  return createElement("span", {}, bar, text);
 }
 
 // `columns` is a list of {title, getCell(row), className}.

@@ -1,7 +1,7 @@
 import {createChart} from "./chart.js";
 import {createElement, updateChildren} from "./elements.js";
 import {formatBytes, formatCompactCount, formatNumber} from "./format.js";
-import {JOB_COLUMNS} from "./tables.js";
+import {JOB_COLUMNS, isActive} from "./tables.js";
 
 const MAX_SERIES_COUNT = 6;  // The number of series colours in style.css.
 
@@ -10,35 +10,48 @@ function describePoint(point, points) {
   const varies = (getField) => points.some((other) => getField(other) !== getField(point));
   const parts = [];
   if (varies((other) => other.observable)) parts.push(point.observable);
-  if (varies((other) => other.cutoff)) parts.push(`cutoff ${point.cutoff.toExponential()}`);
+  if (!("stop_reason" in point) && varies((other) => other.cutoff)) parts.push(`cutoff ${point.cutoff.toExponential()}`);
   const names = Object.keys(point.parameters ?? {}).filter((name) => varies((other) => other.parameters[name]));
   return [...parts, ...names.slice(0, 3).map((name) => `${name} = ${formatNumber(point.parameters[name])}`)];
 }
 
-function renderCharts(points) {
+function renderCharts({points = [], tolerance, convergence}) {
   const valueSeries = [];
   const shownRuns = [];
   const startedPoints = points.filter((point) => point.steps.length > 0);
+  // A band for each cutoff would hide the others.
+  const finestCutoff = convergence ? startedPoints.reduce((least, point) => Math.min(least, point.cutoff), Infinity) : Infinity;
   for (const point of startedPoints.slice(0, MAX_SERIES_COUNT)) {
     const parts = describePoint(point, points);
+    const hasBand = point.errors && point.cutoff <= finestCutoff;
     shownRuns.push({label: parts.join(", "), steps: point.steps});
-    point.values.forEach((values, state) => valueSeries.push(
-        {label: [...parts, ...(point.values.length > 1 ? [`state ${state}`] : [])].join(", "), values}));
+    (point.estimates ?? point.values).forEach((values, state) => valueSeries.push({
+      label: [...parts, ...(point.values.length > 1 ? [`state ${state}`] : [])].join(", "),
+      values,
+      errors: hasBand ? point.errors[state] : undefined,
+      trustedCount: hasBand ? point.trusted_repetitions[state] : Infinity,
+    }));
   }
+  const shownSeries = valueSeries.slice(0, MAX_SERIES_COUNT);
+  const trustedCount = Math.min(...shownSeries.map((line) => line.trustedCount));
   const listStepSeries = (getValue) => shownRuns.map(({label, steps}) => ({label, values: steps.map(getValue)}));
   const repetitionCount = Math.max(...shownRuns.map((run) => run.steps.length));
   updateChildren(document.getElementById("job-charts"), shownRuns.length === 0 ? [] : [
-    createChart("Value", valueSeries.slice(0, MAX_SERIES_COUNT), repetitionCount, formatNumber),
+    createChart("Value", shownSeries, repetitionCount, formatNumber, trustedCount),
     createChart("Terms", listStepSeries((step) => step.term_count), repetitionCount, formatCompactCount),
     createChart("Retained fraction of the squared norm", listStepSeries((step) => step.retained_fraction),
                 repetitionCount, formatNumber),
   ]);
 
   const seriesCount = startedPoints.reduce((count, point) => count + point.values.length, 0);
-  let note = "";
-  if (seriesCount === 0) note = "No repetition is complete.";
-  if (seriesCount > MAX_SERIES_COUNT) note = `The first ${MAX_SERIES_COUNT} of ${seriesCount} series are shown.`;
-  document.getElementById("job-chart-note").textContent = note;
+  const notes = [];
+  if (seriesCount === 0) notes.push("No repetition is complete.");
+  if (seriesCount > MAX_SERIES_COUNT) notes.push(`The first ${MAX_SERIES_COUNT} of ${seriesCount} series are shown.`);
+  if (trustedCount < Infinity) notes.push(`The error is within ${tolerance} for ${trustedCount} repetitions.`);
+  if (startedPoints.some((point) => !point.errors && point.steps.at(-1).retained_fraction < 1)) {
+    notes.push("These values have no error estimate.");
+  }
+  document.getElementById("job-chart-note").textContent = notes.join(" ");
 }
 
 // `job` is a status, and `progress` a result document with the repetitions completed so far.
@@ -49,11 +62,14 @@ export function renderJobPanel(job, progress) {
     ["Runs", job.run_count > 1 && `${job.finished_run_count} / ${job.run_count}`],
     ["Memory", job.memory_bytes > 0 && formatBytes(job.memory_bytes)],
     ["Workers", job.workers.join(", ")],
+    ["Tags", job.tags?.join(", ")],
     ["Id", job.id],
   ];
   updateChildren(document.getElementById("job-facts"), facts.filter(([, content]) => content).map(([title, content]) =>
       createElement("div", {}, createElement("dt", {}, title), createElement("dd", {}, content))));
   document.getElementById("job-title").textContent = job.name || job.id;
   Object.assign(document.getElementById("job-message"), {textContent: job.message, hidden: !job.message});
-  renderCharts(progress.points ?? []);
+  document.getElementById("cancel-job").hidden = !isActive(job);
+  document.getElementById("download-result").hidden = !progress.points;
+  renderCharts(progress);
 }

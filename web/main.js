@@ -1,4 +1,4 @@
-import {updateChildren} from "./elements.js";
+import {createElement, updateChildren} from "./elements.js";
 import {renderJobPanel} from "./job_panel.js";
 import {createActiveJobTable, createRecentJobTable, createWorkerTable, isActive} from "./tables.js";
 
@@ -13,16 +13,19 @@ const getElement = (id) => document.getElementById(id);
 let refreshTimer;
 let refreshNumber = 0;  // A response is discarded if a later refresh has started, such as after signing out.
 let finishedProgress = {key: "", document: null};  // The values of a finished job are fetched once.
+let shownJob = null;
 
-async function fetchJson(path) {
+async function sendRequest(path, options = {}) {
   const response = await fetch(`v1/${path}`, {
     headers: {Authorization: `Bearer ${sessionStorage.getItem(TOKEN_KEY)}`},
     signal: AbortSignal.timeout(REQUEST_TIMEOUT_MS),
+    ...options,
   });
-  const body = await response.json();
-  if (!response.ok) throw Object.assign(new Error(body.error.message), {status: response.status});
-  return body;
+  if (!response.ok) throw Object.assign(new Error((await response.json()).error.message), {status: response.status});
+  return response;
 }
+
+const fetchJson = async (path, options) => (await sendRequest(path, options)).json();
 
 // Fetches the job in the URL fragment, or by default the oldest running job.
 async function fetchSelectedJob(activeJobs) {
@@ -40,12 +43,21 @@ async function fetchSelectedJob(activeJobs) {
   }
 }
 
+// Returns the query for the search field: words that start with # are tags, and the rest is part of the name.
+function formatSearchQuery() {
+  const words = getElement("search").value.split(/\s+/).filter(Boolean);
+  const tags = words.filter((word) => word.startsWith("#")).map((word) => word.slice(1)).filter(Boolean);
+  const name = words.filter((word) => !word.startsWith("#")).join(" ");
+  return new URLSearchParams(Object.entries({name, tags: tags.join(",")}).filter(([, value]) => value));
+}
+
 async function fetchSnapshot() {
+  const query = formatSearchQuery();
   const [account, cluster, active, recent] = await Promise.all([
     fetchJson("whoami"),
     fetchJson("cluster"),
-    fetchJson(`jobs?state=active&limit=${ACTIVE_JOB_LIMIT}`),
-    fetchJson(`jobs?limit=${RECENT_JOB_LIMIT}`),
+    fetchJson(`jobs?state=active&limit=${ACTIVE_JOB_LIMIT}&${query}`),
+    fetchJson(`jobs?limit=${RECENT_JOB_LIMIT}&${query}`),
   ]);
   return {account, cluster, activeJobs: active.jobs, recentJobs: recent.jobs, ...await fetchSelectedJob(active.jobs)};
 }
@@ -69,6 +81,7 @@ function renderSnapshot({account, cluster, activeJobs, recentJobs, job, progress
   updateChildren(getElement("workers"), [createWorkerTable(cluster.workers)]);
   updateChildren(getElement("recent-jobs"), [createRecentJobTable(recentJobs)]);
   getElement("job").hidden = !job;
+  shownJob = job;
   if (job) renderJobPanel(job, progress);
   showError(errorMessage ?? "");
   showView(true);
@@ -95,6 +108,34 @@ async function refreshPage() {
   renderSnapshot(snapshot);
 }
 
+async function cancelJob() {
+  const job = shownJob;
+  if (!confirm(`Cancel the job ${job.name || job.id}?`)) return;
+  try {
+    await fetchJson(`jobs/${encodeURIComponent(job.id)}/cancel`, {method: "POST", body: "{}"});
+    location.hash = encodeURIComponent(job.id);
+    refreshPage();
+  } catch (error) {
+    alert(`The job was not cancelled: ${error.message}`);
+  }
+}
+
+// Saves the server's own text, since parsing would round counts above 2^53 and reorder numeric parameter names.
+async function downloadResult() {
+  const job = shownJob;
+  try {
+    const response = await sendRequest(`jobs/${encodeURIComponent(job.id)}/progress`, {signal: null});
+    const href = URL.createObjectURL(await response.blob());
+    createElement("a", {href, download: `${job.id}.json`}).click();
+    setTimeout(() => URL.revokeObjectURL(href), REQUEST_TIMEOUT_MS);
+  } catch (error) {
+    alert(`The result was not downloaded: ${error.message}`);
+  }
+}
+
+getElement("cancel-job").addEventListener("click", cancelJob);
+getElement("download-result").addEventListener("click", downloadResult);
+getElement("search").addEventListener("input", refreshPage);
 getElement("sign-in").addEventListener("submit", (event) => {
   event.preventDefault();
   sessionStorage.setItem(TOKEN_KEY, getElement("token").value.trim());

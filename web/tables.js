@@ -4,6 +4,9 @@ import {formatBytes, formatCount, formatTime} from "./format.js";
 const createJobLink = (job) => createElement("a", {href: `#${encodeURIComponent(job.id)}`}, job.name || job.id);
 const formatLayer = (job) => `${formatCount(job.layer)} / ${formatCount(job.layer_count)}`;
 
+// A job that has not started has no progress to show.
+const createLayerCell = (job) => job.started_at ? createProgressBar(job.progress, 1, formatLayer(job)) : "";
+
 const STATE_COLUMN = {title: "State", getCell: (row) => createStateLabel(row.state)};
 const MESSAGE_COLUMN = {title: "Message", className: "wrapped", getCell: (row) => row.message};
 
@@ -11,7 +14,7 @@ export const JOB_COLUMNS = {
   name: {title: "Job", className: "wrapped", getCell: createJobLink},
   user: {title: "User", className: "wrapped", getCell: (job) => job.user},
   state: STATE_COLUMN,
-  layer: {title: "Layer", getCell: (job) => createProgressBar(job.progress, 1, formatLayer(job))},
+  layer: {title: "Layer", getCell: createLayerCell},
   savedLayer: {title: "Saved layer", className: "numeric", getCell: (job) => String(job.saved_layer ?? "none")},
   termCount: {title: "Terms", className: "numeric", getCell: (job) => formatCount(job.term_count)},
   workerCount: {title: "Workers", className: "numeric", getCell: (job) => String(job.workers.length)},

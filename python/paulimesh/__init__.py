@@ -3,6 +3,7 @@
 `paulimesh.estimator` holds the Qiskit primitive, and `paulimesh.plots` the plots.
 """
 
+from paulimesh.accuracy import AccuracyWarning
 from paulimesh.cluster import Cluster, ClusterJob
 from paulimesh.errors import (
     AuthorizationError,
@@ -16,13 +17,14 @@ from paulimesh.errors import (
     NonlinearParameterError,
     PaulimeshError,
 )
-from paulimesh.execution import run, submit
+from paulimesh.execution import estimate, run, submit
 from paulimesh.job_builder import build_job
 from paulimesh.job_handle import JobHandle, JobStatus
 from paulimesh.objective import Objective
 from paulimesh.result import ConvergenceTable, Point, Result, load_result
 
 __all__ = [
+    "AccuracyWarning",
     "AuthorizationError",
     "CapacityExceededError",
     "Cluster",
@@ -42,6 +44,7 @@ __all__ = [
     "Point",
     "Result",
     "build_job",
+    "estimate",
     "load_result",
     "run",
     "submit",

@@ -2,6 +2,9 @@
 
 import json
 import os
+from collections.abc import Sequence
+from datetime import date
+from typing import Any
 
 from paulimesh.command import Command, JobSource, format_options
 from paulimesh.errors import ClusterError, InvalidInputError, JobCancelledError, JobFailedError
@@ -9,6 +12,10 @@ from paulimesh.job_handle import JobHandle, JobStatus, parse_status
 from paulimesh.result import Result
 
 ACTIVE_STATES = ("queued", "running", "paused")
+
+
+def format_tags(tags: Sequence[str]) -> list[str]:
+    return [f"--tag={tag}" for tag in ([tags] if isinstance(tags, str) else tags)]
 
 
 class Cluster:
@@ -31,10 +38,24 @@ class Cluster:
     def __repr__(self) -> str:
         return f"Cluster({self.path!r})"
 
-    def submit_job(self, job: JobSource) -> "ClusterJob":
+    def submit_job(self, job: JobSource, *, tags: Sequence[str] = ()) -> "ClusterJob":
         """Return once the job is durable. It then runs whether or not this process continues."""
-        command = Command(["submit", *self.command_options, *format_options(user=self.user)], job)
+        command = Command(["submit", *self.command_options, *format_options(user=self.user), *format_tags(tags)], job)
         return self.get_job(json.loads(command.read_output(ClusterError))["id"])
+
+    def list_jobs(
+        self,
+        *,
+        state: str | None = None,
+        tags: Sequence[str] = (),
+        name: str | None = None,
+        since: date | str | None = None,
+        until: date | str | None = None,
+    ) -> list[dict[str, Any]]:
+        """Return the statuses of the jobs that match all filters, newest first, as `paulimesh jobs` prints them."""
+        options = format_options(user=self.user, state=state, name=name, since=since, until=until) + format_tags(tags)
+        command = Command(["jobs", "--all", *self.command_options, *options])
+        return list(json.loads(command.read_output(ClusterError))["jobs"])
 
     def get_job(self, job_id: str) -> "ClusterJob":
         """Reattach to a job. For an unknown `job_id`, the handle's methods raise `JobNotFoundError`."""
@@ -89,3 +110,7 @@ class ClusterJob(JobHandle):
         """Continue a refused or paused job, optionally with another capacity or from layer 0."""
         options = format_options(partition_capacity=partition_capacity) + ["--from-start"] * from_start
         self._start_command("resume", *options).read_output(ClusterError)
+
+    def extend(self, repeat: int) -> None:
+        """Continue a job that has succeeded with checkpoint.keep_operator, to `repeat` repetitions in total."""
+        self._start_command("extend", *format_options(repeat=repeat)).read_output(ClusterError)

@@ -1,10 +1,12 @@
 """Starts a job on this machine or on a cluster."""
 
+import json
 import os
-from typing import overload
+from typing import Any, overload
 
 from paulimesh.cluster import Cluster, ClusterJob
-from paulimesh.command import JobSource
+from paulimesh.command import Command, JobSource, format_options
+from paulimesh.errors import JobFailedError
 from paulimesh.job_handle import JobHandle
 from paulimesh.local_job import LocalJob
 from paulimesh.result import Result
@@ -46,3 +48,16 @@ def run(
 ) -> Result:
     """Run a job and return its result. See `submit` and `JobHandle.result` for the arguments and exceptions."""
     return submit(job, cluster, threads=threads, memory=memory).result(progress=progress)
+
+
+def estimate(
+    job: JobSource,
+    *,
+    threads: int | None = None,
+    memory: int | str | None = None,
+    pilot_seconds: float | None = None,
+    pilot_terms: int | None = None,
+) -> dict[str, Any]:
+    """Return the output of `paulimesh estimate`: the job's predicted terms, memory and time on this machine."""
+    options = format_options(threads=threads, memory=memory, pilot_seconds=pilot_seconds, pilot_terms=pilot_terms)
+    return dict(json.loads(Command(["estimate", "--json", "--quiet", *options], job).read_output(JobFailedError)))

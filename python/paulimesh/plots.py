@@ -22,27 +22,61 @@ class Series(NamedTuple):
     label: str
     x: NDArray[Any]
     y: NDArray[Any]
+    errors: NDArray[Any] | None = None
 
 
 def plot_values(result: Result, axes: Axes | None = None, *, time_step: float | None = None) -> Axes:
     """Plot the value against time for each point and initial state.
 
+    A result with error bars shows its estimates with bands, and the times that no cutoff is trusted for are shaded.
     `time_step` defaults to that of the job's model. Without either, the horizontal axis counts repetitions.
     """
     axes = axes or create_axes()
     time_step = time_step or result.document.get("time_step")
-    series = [
-        Series(
-            f"{label}, state {state}" if len(point.values) > 1 else label,
-            np.arange(1, len(values) + 1) * (time_step or 1),
-            values,
-        )
-        for point, label in zip(result.points, format_labels(result.points), strict=True)
-        for state, values in enumerate(point.values)
-    ]
+    # A band for each cutoff would hide the others.
+    finest_cutoff = min(point.cutoff for point in result.points) if result.convergence else np.inf
+    series = []
+    trusted_counts = []
+    for point, label in zip(result.points, format_labels(result), strict=True):
+        times = np.arange(1, len(point.steps) + 1) * (time_step or 1)
+        for state, values in enumerate(point.values if point.estimates is None else point.estimates):
+            errors = point.errors[state] if point.errors is not None and point.cutoff <= finest_cutoff else None
+            series.append(Series(f"{label}, state {state}" if len(point.values) > 1 else label, times, values, errors))
+            if errors is not None and point.trusted_repetitions is not None:
+                trusted_counts.append(point.trusted_repetitions[state])
+    repetition_count = result.values.shape[2]
+    if (trusted_count := min(trusted_counts, default=repetition_count)) < repetition_count:
+        start, end = (np.array([trusted_count, repetition_count]) + 0.5) * (time_step or 1)
+        axes.axvspan(start, end, color="0.9", linewidth=0, zorder=0, label=f"error above {result.tolerance:g}")
     draw_series(axes, series)
-    axes.set(xlabel="Time" if time_step else "Repetition", ylabel="Expectation value")
+    axes.set(xlabel="Time" if time_step else "Repetition", ylabel=format_value_label(result))
     axes.locator_params(axis="x", integer=not time_step)
+    return axes
+
+
+def plot_sweep(result: Result, axes: Axes | None = None, *, parameter: str | None = None) -> Axes:
+    """Plot the value after the last repetition against `parameter`; by default, the first one that varies."""
+    varying_names = list_varying_parameters(result.points)
+    parameter = parameter or next(iter(varying_names), None)
+    if parameter not in varying_names:
+        raise InvalidInputError(f"expected a parameter that varies, one of {varying_names[:10]}, got {parameter!r}")
+    assert parameter is not None
+    last_values = (result.estimates if result.has_errors else result.values)[:, :, -1:]
+    # Other parameters separate the curves only if each curve then has several points, as on a grid.
+    curves = group_points(format_labels(result, [name for name in varying_names if name != parameter]))
+    if len(curves) == len(result.points):
+        curves = group_points(format_labels(result, []))
+    series = []
+    for label, point_indices in curves.items():
+        indices = sorted(point_indices, key=lambda index: result.points[index].parameters[parameter])
+        x = np.array([result.points[index].parameters[parameter] for index in indices])
+        for state in range(last_values.shape[1] if last_values.size else 0):
+            errors = result.errors[indices, state, -1] if result.has_errors else None
+            state_label = f"{label}, state {state}" if last_values.shape[1] > 1 else label
+            series.append(Series(state_label, x, last_values[indices, state, 0], errors))
+    axes = axes or create_axes()
+    draw_series(axes, series)
+    axes.set(xlabel=escape_text(parameter), ylabel=format_value_label(result))
     return axes
 
 
@@ -84,14 +118,19 @@ def plot_convergence(result: Result, axes: Axes | None = None, *, table_index: i
 
 def plot_summary(result: Result, *, time_step: float | None = None, table_index: int = 0) -> Figure:
     """Return one figure with all plots, including the convergence table if the job has several cutoffs."""
-    layout = "VC;TN" if result.convergence else "VV;TN"
-    figure, axes = plt.subplot_mosaic(layout, figsize=(12, 8), layout="constrained")
+    is_sweep = bool(list_varying_parameters(result.points))
+    panels = "V" * (not is_sweep or result.values.shape[2] > 1) + "S" * is_sweep + "C" * bool(result.convergence)
+    layout = f"{''.join(name * (6 // len(panels)) for name in panels)};TTTNNN"
+    figure, axes = plt.subplot_mosaic(layout, figsize=(6 * max(2, len(panels)), 8), layout="constrained")
     figure.suptitle(escape_text(result.name if result.state == "succeeded" else f"{result.name} ({result.state})"))
-    plot_values(result, axes["V"], time_step=time_step)
+    if "V" in axes:
+        plot_values(result, axes["V"], time_step=time_step)
+    if is_sweep:
+        plot_sweep(result, axes["S"])
     plot_term_counts(result, axes["T"])
     plot_retained_norm(result, axes["N"])
     # The panels share their colours, unless the values have a line for each of several initial states.
-    for name in "TN" if len(result.points[0].values) == 1 else "N":
+    for name in "TN" if "V" in axes and len(result.points[0].values) == 1 else "N":
         if legend := axes[name].get_legend():
             legend.remove()
     if result.convergence:
@@ -108,15 +147,35 @@ def escape_text(text: str) -> str:
     return text.replace("$", r"\$")
 
 
-def format_labels(points: Sequence[Point]) -> list[str]:
-    """Label each point with its observable, its cutoff and the parameters that differ between points."""
-    varying_names = [
-        name for name, value in points[0].parameters.items() if any(point.parameters[name] != value for point in points)
-    ][:MAX_LABEL_PARAMETER_COUNT]
+def list_varying_parameters(points: Sequence[Point]) -> list[str]:
+    first_values = points[0].parameters.items()
+    return [name for name, value in first_values if any(point.parameters[name] != value for point in points)]
+
+
+def group_points(labels: Sequence[str]) -> dict[str, list[int]]:
+    groups: dict[str, list[int]] = {}
+    for index, label in enumerate(labels):
+        groups.setdefault(label, []).append(index)
+    return groups
+
+
+def format_value_label(result: Result) -> str:
+    is_truncated = any(point.cutoff > 0 for point in result.points)
+    return "Expectation value" + (" (no error estimate)" if is_truncated and not result.has_errors else "")
+
+
+def format_labels(result: Result, parameter_names: Sequence[str] | None = None) -> list[str]:
+    """Label each point with its observable, its cutoff or tolerance, and by default the parameters that vary."""
+    if parameter_names is None:
+        parameter_names = list_varying_parameters(result.points)[:MAX_LABEL_PARAMETER_COUNT]
+    has_tolerance = "stop_reason" in result.document["points"][0]
     labels = []
-    for point in points:
-        parts = [point.observable, f"cutoff {format_cutoff(point)}"]
-        parts += [f"{name} = {point.parameters[name]:g}" for name in varying_names]
+    for point in result.points:
+        parts = [
+            point.observable,
+            f"tolerance {result.tolerance:g}" if has_tolerance else f"cutoff {format_cutoff(point)}",
+        ]
+        parts += [f"{name} = {point.parameters[name]:g}" for name in parameter_names]
         labels.append(escape_text(", ".join(filter(None, parts))))
     return labels
 
@@ -125,24 +184,39 @@ def format_cutoff(point: Point) -> str:
     return np.format_float_scientific(point.cutoff, precision=3, trim="-", exp_digits=1) if point.cutoff else "0"
 
 
+def draw_errors(axes: Axes, line: Series, color: Any) -> None:
+    if line.errors is None:
+        return
+    if len(line.x) == 1:
+        axes.vlines(line.x, line.y - line.errors, line.y + line.errors, color=color)
+    else:
+        axes.fill_between(line.x, line.y - line.errors, line.y + line.errors, color=color, alpha=0.25, linewidth=0)
+
+
 def draw_series(axes: Axes, series: Sequence[Series]) -> None:
     axes.grid(alpha=0.3)
     marker = "." if all(len(line.x) <= MAX_MARKER_COUNT for line in series) else ""
     if len(series) <= MAX_LEGEND_ENTRY_COUNT:
         for index, line in enumerate(series):  # Matplotlib cycles through 10 colours.
-            axes.plot(line.x, line.y, marker=marker, label=line.label, linestyle="-" if index < 10 else "--")
-        axes.legend(fontsize="small")
+            style = "-" if index < 10 else "--"
+            (artist,) = axes.plot(line.x, line.y, marker=marker, label=line.label, linestyle=style)
+            draw_errors(axes, line, artist.get_color())
+        if series:
+            axes.legend(fontsize="small")
         return
     # One artist with NaN between the series, because an artist for each costs about a millisecond.
     x = np.concatenate([np.append(line.x, np.nan) for line in series])
     y = np.concatenate([np.append(line.y, np.nan) for line in series])
-    axes.plot(x, y, marker=marker, linewidth=0.7, label=f"{len(series)} series")
+    (artist,) = axes.plot(x, y, marker=marker, linewidth=0.7, label=f"{len(series)} series")
+    if any(line.errors is not None for line in series):
+        errors = [np.append(np.zeros(len(line.x)) if line.errors is None else line.errors, np.nan) for line in series]
+        draw_errors(axes, Series("", x, y, np.concatenate(errors)), artist.get_color())
     axes.legend(fontsize="small", loc="upper right")
 
 
 def plot_step_field(result: Result, axes: Axes | None, field_name: str) -> Axes:
     axes = axes or create_axes()
-    labeled_points = zip(result.points, format_labels(result.points), strict=True)
+    labeled_points = zip(result.points, format_labels(result), strict=True)
     draw_series(axes, [Series(label, point.steps["layer"], point.steps[field_name]) for point, label in labeled_points])
     axes.set(xlabel="Layer")
     axes.locator_params(axis="x", integer=True)

@@ -4,7 +4,7 @@ from __future__ import annotations
 
 import json
 import os
-from collections.abc import Mapping
+from collections.abc import Mapping, Sequence
 from dataclasses import dataclass
 from functools import cached_property
 from pathlib import Path
@@ -17,6 +17,7 @@ from paulimesh.errors import InvalidInputError
 
 if TYPE_CHECKING:
     import pandas as pd
+    import xarray as xr
 
 FloatArray = NDArray[np.float64]
 
@@ -46,6 +47,13 @@ class Point:
     gradients: FloatArray | None  # [state, parameter], in the order of `parameters`
     steps: NDArray[np.void]  # [repetition], with the fields of STEP_DTYPE
     operator_digest: str | None  # None if the propagation is incomplete
+    # The following are None unless the job has "accuracy" or several cutoffs.
+    estimates: FloatArray | None = None  # [state, repetition]: the best values
+    errors: FloatArray | None = None  # [state, repetition]: the error bars of `estimates`
+    trusted_repetitions: list[int] | None = None  # [state]: the leading errors that are within the tolerance
+    gradient_errors: FloatArray | None = None  # [state, parameter]
+    trotter_errors: FloatArray | None = None  # [state, repetition], with "trotter_error": true; NaN where unknown
+    stop_reason: str | None = None  # Why the refinement of a job with "accuracy" ended
 
 
 @dataclass(frozen=True, eq=False)
@@ -72,6 +80,9 @@ class Result:
         self.state: str = document["state"]
         self.error: dict[str, Any] | None = document.get("error")
         self.statistics: dict[str, float] = document["statistics"]
+        self.engine_version: str | None = document.get("engine_version")
+        self.model: dict[str, Any] | None = document.get("model")
+        self.tolerance: float | None = document.get("tolerance")
 
     def __repr__(self) -> str:
         return f"Result(name={self.name!r}, state={self.state!r}, values.shape={self.values.shape})"
@@ -84,11 +95,66 @@ class Result:
     @cached_property
     def values(self) -> FloatArray:
         """Indexed by [point, state, repetition]. Repetitions that only other points completed are NaN."""
+        return self.stack_series([point.values for point in self.points])
+
+    def stack_series(self, series: Sequence[FloatArray | None]) -> FloatArray:
+        """Combine an array [state, repetition] or None for each point into one array, padded with NaN."""
         repetition_count = max(len(point.steps) for point in self.points)
-        values = np.full((len(self.points), len(self.points[0].values), repetition_count), np.nan)
-        for point_values, point in zip(values, self.points, strict=True):
-            point_values[:, : len(point.steps)] = point.values
-        return values
+        stacked = np.full((len(self.points), len(self.points[0].values), repetition_count), np.nan)
+        for target, source in zip(stacked, series, strict=True):
+            if source is not None:
+                target[:, : source.shape[1]] = source
+        return stacked
+
+    @property
+    def has_errors(self) -> bool:
+        return self.points[0].errors is not None
+
+    def _check_has_errors(self) -> None:
+        if not self.has_errors:
+            raise InvalidInputError(
+                'a job with one cutoff has no error estimate; give it "accuracy" or several cutoffs'
+            )
+
+    @cached_property
+    def estimates(self) -> FloatArray:
+        """The best values, indexed like `values`."""
+        self._check_has_errors()
+        return self.stack_series([point.estimates for point in self.points])
+
+    @cached_property
+    def errors(self) -> FloatArray:
+        """The error bars of `estimates`."""
+        self._check_has_errors()
+        return self.stack_series([point.errors for point in self.points])
+
+    @cached_property
+    def trusted_repetitions(self) -> NDArray[np.int64]:
+        """The number of leading repetitions whose error is within `tolerance`, indexed by [point, state]."""
+        self._check_has_errors()
+        return np.array([point.trusted_repetitions for point in self.points])
+
+    @cached_property
+    def gradient_errors(self) -> FloatArray:
+        """The error bars of `gradients`."""
+        self._check_has_errors()
+        return np.reshape(
+            [point.gradient_errors for point in self.points if point.gradient_errors is not None], self.gradients.shape
+        )
+
+    @cached_property
+    def times(self) -> FloatArray | None:
+        """For a model: 0, and then the time after each repetition of `values`."""
+        count = self.values.shape[2] + 1
+        if "times" in self.document:
+            return np.array(self.document["times"][:count], dtype=np.float64)
+        return self.document["time_step"] * np.arange(count) if "time_step" in self.document else None
+
+    @cached_property
+    def initial_values(self) -> FloatArray | None:
+        """For a model: the values at time 0, indexed by [point, state]."""
+        rows = self.document.get("initial_values")
+        return None if rows is None else np.repeat(rows, len(self.points) // len(rows), axis=0)
 
     @cached_property
     def gradients(self) -> FloatArray:
@@ -115,25 +181,16 @@ class Result:
         ]
 
     def to_dataframe(self) -> pd.DataFrame:
-        """Return one row for each point, initial state and repetition, with a column "parameter:NAME" for each name."""
-        import pandas as pd
+        """Return one row for each point, initial state and repetition; docs/python.md lists the columns."""
+        from paulimesh.result_tables import build_dataframe
 
-        points = self.points
-        point_indices, states, repetitions = np.nonzero(~np.isnan(self.values))
-        step_offsets = np.cumsum([0] + [len(point.steps) for point in points])
-        steps = np.concatenate([point.steps for point in points])[step_offsets[point_indices] + repetitions]
-        parameters = np.array([list(point.parameters.values()) for point in points])[point_indices]
-        columns = {
-            "point": point_indices,
-            "observable": np.array([point.observable for point in points], dtype=object)[point_indices],
-            "cutoff": np.array([point.cutoff for point in points])[point_indices],
-            **{f"parameter:{name}": column for name, column in zip(points[0].parameters, parameters.T, strict=True)},
-            "initial_state": states,
-            "repetition": repetitions + 1,
-            "value": self.values[point_indices, states, repetitions],
-            **{name: steps[name] for name in STEP_FIELDS},
-        }
-        return pd.DataFrame(columns)
+        return build_dataframe(self)
+
+    def to_xarray(self) -> xr.Dataset:
+        """Return arrays over observable, cutoff, parameter point, initial state, and time or repetition."""
+        from paulimesh.result_tables import build_dataset
+
+        return build_dataset(self)
 
     def save(self, path: str | os.PathLike[str]) -> None:
         """Write the result as JSON, for `load_result` or `paulimesh plot`."""
@@ -141,15 +198,32 @@ class Result:
 
 
 def parse_point(point: Mapping[str, Any]) -> Point:
-    gradients = point.get("gradients")
+    def parse_series(key: str) -> FloatArray | None:
+        if key not in point:
+            return None
+        series = np.full((len(point["values"]), len(point["steps"])), np.nan)
+        for target, row in zip(series, point[key], strict=True):
+            target[: len(row)] = row
+        return series
+
+    def parse_gradients(key: str) -> FloatArray | None:
+        rows = point.get(key)
+        return np.array([[row[name] for name in point["parameters"]] for row in rows]) if rows else None
+
     return Point(
         observable=point["observable"],
         cutoff=point["cutoff"],
         parameters=point["parameters"],
         values=np.array(point["values"], dtype=np.float64),
-        gradients=np.array([[row[name] for name in point["parameters"]] for row in gradients]) if gradients else None,
+        gradients=parse_gradients("gradients"),
         steps=np.array([tuple([step[name] for name in STEP_FIELDS]) for step in point["steps"]], dtype=STEP_DTYPE),
         operator_digest=point["operator_digest"],
+        estimates=parse_series("estimates"),
+        errors=parse_series("errors"),
+        trusted_repetitions=point.get("trusted_repetitions"),
+        gradient_errors=parse_gradients("gradient_errors"),
+        trotter_errors=parse_series("trotter_errors"),
+        stop_reason=point.get("stop_reason"),
     )
 
 

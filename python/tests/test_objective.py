@@ -32,6 +32,22 @@ def test_minimize_finds_the_ground_state():
     assert optimum.fun == pytest.approx(np.linalg.eigvalsh(HAMILTONIAN.to_matrix())[0], abs=1e-6)
 
 
+def test_accuracy_gives_error_bars():
+    job = {key: value for key, value in JOB.items() if key != "truncation"} | {"accuracy": {"tolerance": 0.3}}
+    objective = paulimesh.Objective(job, threads=1)
+    value, gradient = objective(INITIAL_VALUES)
+    exact_value, exact_gradient = paulimesh.Objective(JOB, threads=1)(INITIAL_VALUES)
+    assert abs(value - exact_value) <= objective.last_error <= 0.3
+    assert np.all(np.abs(gradient - exact_gradient) <= objective.last_gradient_error + 1e-12)
+
+
+def test_truncation_without_an_error_estimate_warns():
+    objective = paulimesh.Objective(JOB | {"truncation": {"cutoff": 0.05}}, threads=1)
+    with pytest.warns(paulimesh.AccuracyWarning, match="no error estimate"):
+        objective(INITIAL_VALUES)
+    assert objective.last_error is None
+
+
 def test_job_must_define_one_number():
     with pytest.raises(paulimesh.InvalidInputError, match="2 cutoffs"):
         paulimesh.Objective(JOB | {"truncation": {"cutoff": [1e-3, 1e-4]}})

@@ -33,8 +33,29 @@ def run_plot_command(*arguments, **options):
 def test_values_against_time_for_each_cutoff(result):
     lines = plots.plot_values(result, time_step=0.5).lines
     assert [line.get_label() for line in lines] == ["cutoff 1e-2", "cutoff 1e-3"]
-    np.testing.assert_array_equal([line.get_ydata() for line in lines], result.values[:, 0])
+    np.testing.assert_array_equal([line.get_ydata() for line in lines], result.estimates[:, 0])
     np.testing.assert_array_equal(lines[0].get_xdata(), 0.5 * np.arange(1, 21))
+
+
+def test_finest_cutoff_has_a_band_and_the_untrusted_interval_is_shaded(result):
+    axes = plots.plot_values(result)
+    (band,), (interval,) = axes.collections, axes.patches
+    assert band.get_paths()[0].vertices[:, 1].max() == (result.estimates + result.errors)[1].max()
+    assert interval.get_x() == result.trusted_repetitions[1, 0] + 0.5
+
+
+def test_one_cutoff_says_that_it_has_no_error_estimate():
+    assert "no error estimate" in plots.plot_values(paulimesh.run(build_ising_job())).get_ylabel()
+
+
+def test_sweep_has_a_curve_for_each_value_of_the_other_parameter():
+    layers = [[{"pauli": "X0", "parameter": "a"}], [{"pauli": "X0", "parameter": "b"}]]
+    points = [{"a": a, "b": b} for a in (0.3, 0.1, 0.2) for b in (0, 1)]
+    sweep = paulimesh.run(build_rotation_job(circuit={"layers": layers}, parameters=points))
+    first, second = plots.plot_sweep(sweep).lines
+    assert (first.get_xdata().tolist(), second.get_label()) == ([0.1, 0.2, 0.3], "cutoff 0, b = 1")
+    np.testing.assert_allclose(second.get_ydata(), np.cos([1.1, 1.2, 1.3]))
+    assert plots.plot_summary(sweep).axes[0].get_xlabel() == "a"
 
 
 @pytest.mark.parametrize(
