@@ -1,6 +1,7 @@
 #pragma once
 
 #include <array>
+#include <cmath>
 #include <cstdint>
 #include <span>
 #include <string>
@@ -33,6 +34,12 @@ struct HubbardModel {
     return spin == Spin::kUp ? site : lattice.get_site_count() + site;
   }
   [[nodiscard]] bool has_parameters() const;
+  [[nodiscard]] bool has_spin() const { return true; }
+  // The magnitude of the hopping amplitude, or of the first other coefficient that is not 0.
+  [[nodiscard]] double get_energy_unit() const {
+    if (!hopping_terms.empty()) return std::abs(hopping_terms[0].amplitude.constant);
+    return interaction.constant != 0 ? std::abs(interaction.constant) : 1;
+  }
   [[nodiscard]] std::string make_neel_state() const;
   // Returns one Trotter step of order 1 or 2.
   [[nodiscard]] std::vector<std::vector<Gate>> make_trotter_step(double time_step, uint32_t order) const;
@@ -44,5 +51,7 @@ struct HubbardModel {
   [[nodiscard]] PauliSum make_current(uint32_t source, uint32_t target, std::span<const Spin> spins) const;
   [[nodiscard]] PauliSum make_energy() const;
 };
+
+using Model = HubbardModel;
 
 }  // namespace paulimesh

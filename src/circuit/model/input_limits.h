@@ -26,6 +26,8 @@ inline constexpr uint64_t kMaxResultValueCount = 100'000'000;
 inline constexpr uint32_t kMaxNameBytes = 256;
 inline constexpr uint32_t kMaxDepolarizingQubitCount = 4;
 inline constexpr uint32_t kMaxParametersPerModelCoefficient = 16;
+// In one product, which expands to 2^count Pauli strings.
+inline constexpr uint32_t kMaxLadderOperatorCount = 8;
 inline constexpr uint32_t kMaxWorkerCount = 4096;
 inline constexpr uint32_t kMaxPartitionCount = 65'536;
 inline constexpr uint32_t kMaxCheckpointCopyCount = 16;

@@ -1,0 +1,3 @@
+#pragma once
+
+#include "circuit/model/hubbard_model.h"
