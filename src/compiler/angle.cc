@@ -4,15 +4,12 @@
 
 #include <algorithm>
 #include <cmath>
-#include <numbers>
 
 namespace paulimesh {
 namespace {
 
-constexpr double kQuarterTurn = std::numbers::pi / 2;
 constexpr double kQuarterTurnError = 6.123233995736766e-17;  // pi/2 - kQuarterTurn
 constexpr double kMaxResidual = kQuarterTurn / 2;
-constexpr double kCliffordTolerance = 1e-14;
 constexpr double kRoundingTolerance = 1e-15;
 
 double subtract_quarter_turns(double angle, double turn_count) {

@@ -1,12 +1,16 @@
 #pragma once
 
 #include <cstdint>
+#include <numbers>
 #include <span>
 
 #include "circuit/model/job.h"
 
 namespace paulimesh {
 
+inline constexpr double kQuarterTurn = std::numbers::pi / 2;
+// A constant angle this close to a quarter turn is a Clifford gate.
+inline constexpr double kCliffordTolerance = 1e-14;
 // Beyond this magnitude, adjacent doubles are over 0.1 rad apart.
 inline constexpr double kMaxAngleMagnitude = 1e15;
 

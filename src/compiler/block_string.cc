@@ -48,6 +48,23 @@ BlockString& BlockString::operator*=(const BlockString& right) {
   return *this;
 }
 
+bool BlockString::anticommutes_with(const BlockString& other) const {
+  uint64_t parity = 0;
+  auto position = blocks.begin();
+  for (const Block& block : other.blocks) {
+    while (position != blocks.end() && position->index < block.index) ++position;
+    if (position == blocks.end()) break;
+    if (position->index == block.index) parity ^= (position->x & block.z) ^ (position->z & block.x);
+  }
+  return __builtin_parityll(parity) != 0;
+}
+
+size_t BlockString::count_components() const {
+  size_t count = 0;
+  for (const Block& block : blocks) count += std::popcount(block.x) + std::popcount(block.z);
+  return count;
+}
+
 uint64_t BlockString::compute_hash() const {
   uint64_t hash = 0;
   for (const Block& block : blocks) hash = mix_hash(mix_hash(mix_hash(hash, block.index), block.x), block.z);

@@ -37,6 +37,8 @@ struct BlockString {
   BlockString& operator*=(const BlockString& right);
   bool operator==(const BlockString&) const = default;
 
+  [[nodiscard]] bool anticommutes_with(const BlockString& other) const;
+  [[nodiscard]] size_t count_components() const;
   // Ignores the phase.
   [[nodiscard]] uint64_t compute_hash() const;
   [[nodiscard]] PauliString convert_to_dense(uint32_t qubit_count) const;

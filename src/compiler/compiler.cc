@@ -34,8 +34,9 @@ Program compile_program(const Job& job, const RunSelection& selection) {
   }
 
   const WeightLimits& limits = program.truncation.limits;
-  const RepetitionPlan plan = plan_repetition(
-      {job.circuit, job.qubit_count, job.parameter_points.at(selection.parameter_point), strings, limits.has_limit()});
+  const RepetitionPlan plan =
+      plan_repetition({job.circuit, job.qubit_count, job.parameter_points.at(selection.parameter_point), strings,
+                       limits.has_limit(), job.arithmetic_version});
   for (size_t index = 0; index < strings.size(); ++index) {
     SignedModeList encoded = plan.preferred_encoding.encode_pauli(strings[index]);
     program.observable.push_back({std::move(encoded.modes), encoded.sign * coefficients[index]});

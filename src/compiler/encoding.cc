@@ -23,12 +23,6 @@ void convert_to_majorana_bits(const BlockString& pauli, BlockString& bits) {
   }
 }
 
-size_t count_components(const BlockString& bits) {
-  size_t count = 0;
-  for (const BlockString::Block& block : bits.blocks) count += std::popcount(block.x) + std::popcount(block.z);
-  return count;
-}
-
 // Returns the modes of `pauli` as components, with the phase of its image. Valid until this thread's next call.
 const BlockString& compute_mode_bits(const Encoding& encoding, const BlockString& pauli) {
   thread_local BlockString image;
@@ -45,7 +39,7 @@ const BlockString& compute_mode_bits(const Encoding& encoding, const BlockString
 SignedModeList Encoding::encode_pauli(const BlockString& pauli) const {
   const BlockString& bits = compute_mode_bits(*this, pauli);
   SignedModeList result;
-  result.modes.reserve(count_components(bits));
+  result.modes.reserve(bits.count_components());
   uint32_t exponent = 0;  // The phase of the operator that the modes stand for.
   bits.visit_factors([&](PauliFactor factor) {
     if (factor.pauli != Pauli::kZ) result.modes.push_back(static_cast<Mode>(2 * factor.qubit));
@@ -59,7 +53,7 @@ SignedModeList Encoding::encode_pauli(const BlockString& pauli) const {
 }
 
 size_t Encoding::count_modes(const BlockString& pauli) const {
-  return count_components(compute_mode_bits(*this, pauli));
+  return compute_mode_bits(*this, pauli).count_components();
 }
 
 Basis Encoding::build_basis() const {
@@ -117,7 +111,7 @@ bool exceeds_weight_limit(const BlockString& pauli, const WeightLimits& limits) 
   for (const BlockString::Block& block : pauli.blocks) xy_weight += std::popcount(block.x);
   return pauli.count_factors() > limits.max_weight.value_or(UINT32_MAX) ||
          xy_weight > limits.max_xy_weight.value_or(UINT32_MAX) ||
-         count_components(list_majorana_bits(pauli)) > limits.max_majorana_length.value_or(UINT32_MAX);
+         list_majorana_bits(pauli).count_components() > limits.max_majorana_length.value_or(UINT32_MAX);
 }
 
 }  // namespace paulimesh

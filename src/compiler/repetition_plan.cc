@@ -7,6 +7,7 @@
 #include "compiler/basis_selection.h"
 #include "compiler/frame_cursor.h"
 #include "compiler/layering.h"
+#include "compiler/rotation_merging.h"
 
 namespace paulimesh {
 namespace {
@@ -16,6 +17,8 @@ constexpr uint32_t kRoundsPerStep = 5;
 constexpr uint32_t kMaxTrailingRoundCount = 2;  // So few rounds at the end of a repetition join the step before them.
 constexpr size_t kMaxOverlappingRoundCount = 64;
 constexpr double kShortGeneratorLength = 4;  // In modes, on average.
+constexpr size_t kMaxMergePassCount = 4;
+constexpr size_t kMaxScrambledMergeSize = size_t{1} << 25;  // Gates times qubits.
 
 constexpr size_t kMaxPooledGeneratorCount = 16384;
 
@@ -173,11 +176,31 @@ std::vector<BlockString> list_generators_of_two_repetitions(const Segment& repet
   return generators;
 }
 
+// Replaces `gates` by gates with merged rotations, which `storage` holds. Returns try_lower_gates of the result.
+std::optional<Segment> merge_and_lower_gates(std::vector<const Gate*>& gates, std::deque<Gate>& storage,
+                                             const PlanInput& input) {
+  // A merged rotation can be a Clifford gate, after whose removal further generators are equal.
+  for (size_t pass = 0;; ++pass) {
+    std::optional<Segment> segment = try_lower_gates(gates, input.qubit_count, input.parameter_values);
+    if (pass == kMaxMergePassCount || !input.may_rewrite_gates()) return segment;
+    std::map<uint32_t, UnitaryGate> replacements;
+    if (segment) {
+      replacements = merge_rotations(*segment, input.parameter_values);
+    } else if (gates.size() * input.qubit_count <= kMaxScrambledMergeSize) {
+      replacements =
+          merge_rotations(lower_gates(gates, input.qubit_count, input.parameter_values), input.parameter_values);
+    }
+    if (replacements.empty()) return segment;
+    for (auto& [index, gate] : replacements) gates[index] = &storage.emplace_back(std::move(gate));
+  }
+}
+
 }  // namespace
 
 RepetitionPlan plan_repetition(const PlanInput& input) {
   LayeredGates layers = reverse_circuit(input.circuit);
-  std::optional<Segment> repetition = try_lower_gates(layers.gates, input.qubit_count, input.parameter_values);
+  std::deque<Gate> rewritten_gates;
+  std::optional<Segment> repetition = merge_and_lower_gates(layers.gates, rewritten_gates, input);
   std::optional<Encoding> encoding;
   if (repetition) encoding = select_encoding(input.qubit_count, repetition->generators, input.observable);
   const bool suits_all_gates =
@@ -201,7 +224,7 @@ RepetitionPlan plan_repetition(const PlanInput& input) {
     encoding = select_encoding(input.qubit_count, list_generators_of_two_repetitions(segments.front().segment),
                                input.observable);
   }
-  return {std::move(layers.gates), std::move(segments), std::move(*encoding)};
+  return {std::move(rewritten_gates), std::move(layers.gates), std::move(segments), std::move(*encoding)};
 }
 
 }  // namespace paulimesh

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <deque>
 #include <optional>
 #include <span>
 #include <vector>
@@ -28,7 +29,8 @@ struct PlannedSegment {
 
 // The gate order and the sweep positions of one repetition, which are the same in every basis.
 struct RepetitionPlan {
-  std::vector<const Gate*> gates;  // The storage of every Segment::gates, so a plan must not be copied.
+  std::deque<Gate> rewritten_gates;  // Those of `gates` that are not part of the circuit.
+  std::vector<const Gate*> gates;    // The storage of every Segment::gates, so a plan must not be copied.
   std::vector<PlannedSegment> segments;
   Encoding preferred_encoding;  // The initial basis, and the target of every basis change.
 };
@@ -39,6 +41,9 @@ struct PlanInput {
   std::span<const double> parameter_values;
   std::span<const BlockString> observable;
   bool keep_gates_whole = false;
+  uint32_t arithmetic_version = kArithmeticVersion;
+
+  [[nodiscard]] bool may_rewrite_gates() const { return arithmetic_version >= 2 && !keep_gates_whole; }
 };
 
 // Throws InvalidInput.
