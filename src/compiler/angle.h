@@ -23,6 +23,9 @@ struct ReducedAngle {
 // Uses only correctly rounded operations, so the result is identical on every machine. Throws InvalidInput.
 ReducedAngle reduce_angle(const Rotation& rotation, std::span<const double> parameter_values);
 
+// Never rounds the residual to 0. `angle` is at most kMaxAngleMagnitude in magnitude.
+ReducedAngle reduce_angle(double angle);
+
 // Returns false for a Clifford rotation. A parameterised rotation keeps its round at residual 0, so that the gate order
 // is the same with and without a gradient.
 inline bool needs_instruction(const Rotation& rotation, const ReducedAngle& angle) {

@@ -84,6 +84,13 @@ Tableau select_string_letters(std::span<const LetterUsage> usage) {
 
 }  // namespace
 
+Encoding make_pauli_encoding(uint32_t qubit_count, Pauli composite_letter) {
+  Encoding encoding{Algebra::kPauli, Tableau(qubit_count)};
+  for (uint32_t qubit = 0; qubit < qubit_count; ++qubit)
+    exchange_letters(encoding.tableau, qubit, composite_letter, Pauli::kY);
+  return encoding;
+}
+
 double estimate_mean_length(const Encoding& encoding, std::span<const BlockString> strings) {
   return estimate_mean_distance(encoding, strings, 0);
 }

@@ -47,11 +47,13 @@ Program compile_program(const Job& job, const RunSelection& selection) {
       std::ranges::any_of(strings, [&](const BlockString& pauli) { return exceeds_weight_limit(pauli, limits); });
   RepetitionCompiler compiler(plan, {job.gradient, limits.has_limit(), observable_exceeds_limit});
   program.initial_basis = compiler.get_initial_basis();
-  for (uint64_t repetition = 0; repetition < job.circuit.repeat; ++repetition) {
+  const uint64_t period_count = plan.period ? plan.period->repeat : 1;
+  for (uint64_t period = 1; period <= job.circuit.repeat * period_count; ++period) {
     const uint64_t first_layer = program.steps.empty() ? 0 : program.steps.back().end_layer;
     for (const GrowthStep& step : compiler.compile_next_repetition()) {
       program.steps.emplace_back(step).end_layer += first_layer;
     }
+    program.steps.back().ends_repetition = period % period_count == 0;
   }
   return program;
 }

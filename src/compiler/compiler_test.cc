@@ -10,11 +10,11 @@ namespace {
 
 using ::testing::ElementsAre;
 
-// Each of the `round_count` layers holds one rotation that anticommutes with its neighbours.
+// Each of the `round_count` layers holds one rotation, with its own angle, that anticommutes with its neighbours.
 Layers make_alternating_layers(size_t round_count) {
   Layers layers;
   for (size_t index = 0; index < round_count; ++index) {
-    layers.push_back({make_named_gate(index % 2 == 0 ? "rx" : "rz", {0}, {0.1})});
+    layers.push_back({make_named_gate(index % 2 == 0 ? "rx" : "rz", {0}, {0.1 + 0.001 * index})});
   }
   return layers;
 }

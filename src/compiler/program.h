@@ -76,11 +76,12 @@ struct WeightCheck {
 };
 
 using Operation = std::variant<Round, BasisChange, NoiseLayer, WeightCheck>;
+using OperationList = std::shared_ptr<const std::vector<Operation>>;
 
 // The layers between two sweeps, in the order of application (the reverse of circuit order).
 struct GrowthStep {
   // Steps with equal operations share this list, so that the engine builds its tables once.
-  std::shared_ptr<const std::vector<Operation>> operations;
+  OperationList operations;
   // The meaning of the mode lists after the step, with all Clifford gates so far applied.
   std::shared_ptr<const Basis> basis;
   uint64_t end_layer = 0;  // Layers completed after the step, counted over all repetitions.

@@ -113,7 +113,7 @@ std::shared_ptr<const Basis> RepetitionCompiler::intern_basis(const Encoding& en
   return basis;
 }
 
-RepetitionCompiler::OperationList RepetitionCompiler::intern_operations(std::vector<Operation> operations) {
+OperationList RepetitionCompiler::intern_operations(std::vector<Operation> operations) {
   const size_t hash = hash_operations(operations);
   // Only the latest list with this hash is compared, so that lists that differ only in noise take constant time.
   OperationList& list = operation_lists_[hash];

@@ -27,8 +27,6 @@ class RepetitionCompiler {
   const std::vector<GrowthStep>& compile_next_repetition();
 
  private:
-  using OperationList = std::shared_ptr<const std::vector<Operation>>;
-
   struct Repetition {
     Tableau start;  // The tableau of the encoding at its start.
     std::vector<GrowthStep> steps;

@@ -1,13 +1,16 @@
 #include "compiler/repetition_plan.h"
 
 #include <algorithm>
+#include <bit>
 #include <numeric>
 #include <utility>
 
 #include "compiler/basis_selection.h"
+#include "compiler/circuit_period.h"
 #include "compiler/frame_cursor.h"
+#include "compiler/gate_rewriting.h"
+#include "compiler/hashing.h"
 #include "compiler/layering.h"
-#include "compiler/rotation_merging.h"
 
 namespace paulimesh {
 namespace {
@@ -16,9 +19,8 @@ namespace {
 constexpr uint32_t kRoundsPerStep = 5;
 constexpr uint32_t kMaxTrailingRoundCount = 2;  // So few rounds at the end of a repetition join the step before them.
 constexpr size_t kMaxOverlappingRoundCount = 64;
-constexpr double kShortGeneratorLength = 4;  // In modes, on average.
-constexpr size_t kMaxMergePassCount = 4;
-constexpr size_t kMaxScrambledMergeSize = size_t{1} << 25;  // Gates times qubits.
+constexpr double kShortGeneratorLength = 4;         // In modes, on average.
+constexpr uint64_t kMinOverlappingPeriodDepth = 4;  // Periods this deep may share one round, as second-order steps do.
 
 constexpr size_t kMaxPooledGeneratorCount = 16384;
 
@@ -35,22 +37,65 @@ uint32_t get_gate_index(const Segment& segment, const ScheduledGroup& group) {
   return segment.instructions[group.first_instruction].gate_index;
 }
 
+// `boundaries` are those of the layers of a gate sequence, in which the segment starts at `first_gate`.
+std::vector<ScheduledGroup> schedule_segment(const Segment& segment, std::span<const size_t> boundaries,
+                                             size_t first_gate, const PlanInput& input) {
+  std::vector<ScheduledGroup> groups = schedule_instructions(segment, input.keep_gates_whole);
+  if (!input.may_rewrite_gates()) return groups;
+  std::vector<uint8_t> starts_layer(segment.gates.size());
+  for (auto boundary = std::ranges::lower_bound(boundaries, first_gate);
+       boundary != boundaries.end() && *boundary - first_gate < starts_layer.size(); ++boundary) {
+    starts_layer[*boundary - first_gate] = 1;
+  }
+  prefer_consecutive_rounds(segment, starts_layer, groups);
+  return groups;
+}
+
+std::optional<PeriodicRange> find_periodic_rounds(const Segment& segment, std::span<const ScheduledGroup> groups,
+                                                  uint32_t round_count) {
+  std::vector<uint64_t> hashes(round_count);
+  for (const ScheduledGroup& group : groups) {
+    const Instruction& instruction = segment.instructions[group.first_instruction];
+    if (group.is_noise() || instruction.angle == 0) continue;
+    hashes[group.get_round() - 1] +=
+        mix_hash(mix_hash(0, instruction.generator), std::bit_cast<uint64_t>(instruction.sign * instruction.angle));
+  }
+  return find_periodic_range(hashes);
+}
+
+// Returns the number of rounds before each sweep. Each period ends with a sweep, as a repetition would.
+std::vector<uint32_t> select_sweep_rounds(uint32_t round_count, const std::optional<PeriodicRange>& range) {
+  std::vector<uint32_t> sweep_rounds;
+  uint32_t round = 0;
+  const auto add_steps_until = [&](uint32_t end_round) {
+    while (round < end_round) {
+      round = end_round - round > kRoundsPerStep + kMaxTrailingRoundCount ? round + kRoundsPerStep : end_round;
+      sweep_rounds.push_back(round);
+    }
+  };
+  for (size_t index = 0; range && index <= range->count; ++index) add_steps_until(range->first + index * range->length);
+  add_steps_until(round_count);
+  return sweep_rounds;
+}
+
 // Makes each round of a circuit without layers a layer.
 PlannedSegment split_by_rounds(Segment segment, const PlanInput& input) {
-  const std::vector<ScheduledGroup> groups = schedule_instructions(segment, input.keep_gates_whole);
+  const std::vector<ScheduledGroup> groups = schedule_segment(segment, {}, 0, input);
   const uint32_t round_count =
       groups.empty() ? 1 : std::max(std::ranges::max(groups, {}, &ScheduledGroup::slot).get_round(), 1U);
-  const uint32_t step_count =
-      std::max((round_count + kRoundsPerStep - kMaxTrailingRoundCount - 1) / kRoundsPerStep, 1U);
+  const std::optional<PeriodicRange> periodic_rounds =
+      input.may_rewrite_gates() ? find_periodic_rounds(segment, groups, round_count) : std::nullopt;
+  const std::vector<uint32_t> sweep_rounds = select_sweep_rounds(round_count, periodic_rounds);
+  const size_t step_count = sweep_rounds.size();
   std::vector<PlannedStep> steps(step_count);
   for (const ScheduledGroup& group : groups) {
-    steps[std::min((std::max(group.get_round(), 1U) - 1) / kRoundsPerStep, step_count - 1)].groups.push_back(group);
+    steps[std::ranges::lower_bound(sweep_rounds, group.get_round()) - sweep_rounds.begin()].groups.push_back(group);
   }
   FrameCursor cursor(segment.gates, 0, input.qubit_count, input.parameter_values);
   size_t last_gate = 0;
   for (uint32_t index = 0; index + 1 < step_count; ++index) {
     PlannedStep& step = steps[index];
-    step.end_layer = uint64_t{index + 1} * kRoundsPerStep;
+    step.end_layer = sweep_rounds[index];
     if (const size_t gate = get_gate_index(segment, step.groups.back()); index == 0 || gate > last_gate) {
       last_gate = gate;
       const auto next = std::ranges::upper_bound(segment.instructions, last_gate, {}, &Instruction::gate_index);
@@ -62,7 +107,13 @@ PlannedSegment split_by_rounds(Segment segment, const PlanInput& input) {
     if (cursor.get_frame() != segment.frame) step.frame = cursor.get_frame();
   }
   steps.back().end_layer = round_count;
-  for (PlannedStep& step : steps) step.groups = sort_by_slot(std::move(step.groups));
+  for (PlannedStep& step : steps) {
+    // Equal rounds get the same gate order, so that equal steps share their operations.
+    std::ranges::stable_sort(step.groups, {}, [&](const ScheduledGroup& group) {
+      const bool is_reordered = periodic_rounds && !group.is_noise();
+      return std::pair(group.slot, is_reordered ? segment.instructions[group.first_instruction].generator : 0);
+    });
+  }
   return {std::move(segment), std::move(steps)};
 }
 
@@ -124,7 +175,7 @@ std::vector<PlannedSegment> split_by_layers(GateSequence gates, std::span<const 
   std::vector<ScheduledGroup> groups;
   std::vector<GateRound> gate_rounds;
   if (repetition) {
-    groups = schedule_instructions(*repetition, input.keep_gates_whole);
+    groups = schedule_segment(*repetition, boundaries, 0, input);
     for (const ScheduledGroup& group : groups) {
       gate_rounds.push_back({get_gate_index(*repetition, group), group.get_round()});
     }
@@ -150,7 +201,7 @@ std::vector<PlannedSegment> split_by_layers(GateSequence gates, std::span<const 
         first + select_closest_boundary(gates, first_gate, boundaries.subspan(first, last + 1 - first), input);
     Segment segment = lower_gates(gates.subspan(first_gate, boundaries[end_layer] - first_gate), input.qubit_count,
                                   input.parameter_values);
-    groups = schedule_instructions(segment, input.keep_gates_whole);
+    groups = schedule_segment(segment, boundaries, first_gate, input);
     add_segment(std::move(segment), end_layer);
     first_gate = boundaries[end_layer];
   }
@@ -176,37 +227,15 @@ std::vector<BlockString> list_generators_of_two_repetitions(const Segment& repet
   return generators;
 }
 
-// Replaces `gates` by gates with merged rotations, which `storage` holds. Returns try_lower_gates of the result.
-std::optional<Segment> merge_and_lower_gates(std::vector<const Gate*>& gates, std::deque<Gate>& storage,
-                                             const PlanInput& input) {
-  // A merged rotation can be a Clifford gate, after whose removal further generators are equal.
-  for (size_t pass = 0;; ++pass) {
-    std::optional<Segment> segment = try_lower_gates(gates, input.qubit_count, input.parameter_values);
-    if (pass == kMaxMergePassCount || !input.may_rewrite_gates()) return segment;
-    std::map<uint32_t, UnitaryGate> replacements;
-    if (segment) {
-      replacements = merge_rotations(*segment, input.parameter_values);
-    } else if (gates.size() * input.qubit_count <= kMaxScrambledMergeSize) {
-      replacements =
-          merge_rotations(lower_gates(gates, input.qubit_count, input.parameter_values), input.parameter_values);
-    }
-    if (replacements.empty()) return segment;
-    for (auto& [index, gate] : replacements) gates[index] = &storage.emplace_back(std::move(gate));
-  }
-}
-
-}  // namespace
-
-RepetitionPlan plan_repetition(const PlanInput& input) {
-  LayeredGates layers = reverse_circuit(input.circuit);
-  std::deque<Gate> rewritten_gates;
-  std::optional<Segment> repetition = merge_and_lower_gates(layers.gates, rewritten_gates, input);
+RepetitionPlan plan_circuit(const Circuit& circuit, const PlanInput& input) {
+  auto [layers, rewritten_gates, repetition] =
+      (input.may_rewrite_gates() ? rewrite_circuit : lower_circuit)(circuit, input.qubit_count, input.parameter_values);
   std::optional<Encoding> encoding;
   if (repetition) encoding = select_encoding(input.qubit_count, repetition->generators, input.observable);
   const bool suits_all_gates =
       repetition && estimate_mean_length(*encoding, repetition->generators) <= kShortGeneratorLength;
   std::vector<PlannedSegment> segments;
-  if (input.circuit.has_layers) {
+  if (circuit.has_layers) {
     segments = split_by_layers(layers.gates, layers.boundaries, std::move(repetition), input);
   } else if (suits_all_gates || (repetition && is_local_frame(repetition->frame))) {
     segments.push_back(split_by_rounds(std::move(*repetition), input));
@@ -224,7 +253,33 @@ RepetitionPlan plan_repetition(const PlanInput& input) {
     encoding = select_encoding(input.qubit_count, list_generators_of_two_repetitions(segments.front().segment),
                                input.observable);
   }
-  return {std::move(rewritten_gates), std::move(layers.gates), std::move(segments), std::move(*encoding)};
+  return {std::move(rewritten_gates), std::move(layers.gates), std::move(segments), std::move(*encoding), nullptr};
+}
+
+uint64_t count_layers(const RepetitionPlan& plan) { return plan.segments.back().steps.back().end_layer; }
+
+// Returns the plan of one period of an unrolled circuit, unless consecutive periods would share rounds.
+std::optional<RepetitionPlan> plan_period(const PlanInput& input) {
+  std::optional<Circuit> period = find_repeated_gates(input.circuit);
+  if (!period) return std::nullopt;
+  Circuit two_periods = *period;
+  two_periods.layers.front().insert(two_periods.layers.front().end(), period->layers.front().begin(),
+                                    period->layers.front().end());
+  auto circuit = std::make_unique<const Circuit>(std::move(*period));
+  RepetitionPlan plan = plan_circuit(*circuit, input);
+  const uint64_t allowed_overlap = count_layers(plan) >= kMinOverlappingPeriodDepth ? 1 : 0;
+  if (count_layers(plan_circuit(two_periods, input)) + allowed_overlap < 2 * count_layers(plan)) return std::nullopt;
+  plan.period = std::move(circuit);
+  return plan;
+}
+
+}  // namespace
+
+RepetitionPlan plan_repetition(const PlanInput& input) {
+  if (!input.circuit.has_layers && input.may_rewrite_gates()) {
+    if (std::optional<RepetitionPlan> plan = plan_period(input)) return std::move(*plan);
+  }
+  return plan_circuit(input.circuit, input);
 }
 
 }  // namespace paulimesh

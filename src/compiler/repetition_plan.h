@@ -2,6 +2,7 @@
 
 #include <cstdint>
 #include <deque>
+#include <memory>
 #include <optional>
 #include <span>
 #include <vector>
@@ -33,6 +34,8 @@ struct RepetitionPlan {
   std::vector<const Gate*> gates;    // The storage of every Segment::gates, so a plan must not be copied.
   std::vector<PlannedSegment> segments;
   Encoding preferred_encoding;  // The initial basis, and the target of every basis change.
+  // If set, the plan is for this circuit, and Circuit::repeat copies of it form a repetition of the job's circuit.
+  std::unique_ptr<const Circuit> period;
 };
 
 struct PlanInput {

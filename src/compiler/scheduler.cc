@@ -89,6 +89,15 @@ class SlotTable {
     return std::max(slot, first_slot);
   }
 
+  // `slot` is the last slot.
+  [[nodiscard]] bool has_conflict_in_slot(const BlockString& string, uint32_t slot) const {
+    bool overlaps = false;
+    string.visit_components([&](uint32_t component) { overlaps |= last_slot_of_component_[component ^ 1] == slot; });
+    return overlaps && matrices_[slot % kRetainedSlotCount].has_anticommuting_string(string);
+  }
+
+  [[nodiscard]] uint32_t get_last_slot() const { return last_slot_; }
+
   void add_string(const BlockString& string, uint32_t slot) {
     while (matrices_.size() < std::min(slot + 1, kRetainedSlotCount)) matrices_.emplace_back(qubit_count_);
     while (last_slot_ < slot) matrices_[++last_slot_ % kRetainedSlotCount].remove_strings();
@@ -104,6 +113,30 @@ class SlotTable {
   std::vector<uint32_t> last_slot_of_component_;
   uint32_t last_slot_ = 0;
 };
+
+// Returns the length of the longest run of commuting instructions from `first` on, and adds them to a new slot.
+template <typename Iterator>
+size_t count_commuting_instructions(const Segment& segment, Iterator first, Iterator end, SlotTable& table) {
+  const uint32_t slot = table.get_last_slot() + 1;
+  Iterator next = first;
+  for (; next != end && !table.has_conflict_in_slot(segment.get_string(*next), slot); ++next) {
+    table.add_string(segment.get_string(*next), slot);
+  }
+  return next - first;
+}
+
+// Returns how likely a layer of the user's circuit starts at instruction `index`. Without given layers, that is where a
+// loop over the lattice starts again.
+uint32_t rate_layer_start(const Segment& segment, std::span<const uint8_t> starts_layer, size_t index) {
+  const Instruction& previous = segment.instructions[index - 1];
+  const Instruction& next = segment.instructions[index];
+  for (size_t gate = previous.gate_index + 1; gate <= next.gate_index; ++gate) {
+    if (starts_layer[gate] != 0) return UINT32_MAX;
+  }
+  const auto [low, high] =
+      std::minmax(previous.rotation->generator.front().qubit, next.rotation->generator.front().qubit);
+  return high - low;
+}
 
 }  // namespace
 
@@ -142,6 +175,29 @@ std::vector<ScheduledGroup> schedule_instructions(const Segment& segment, bool k
     }
   }
   return groups;
+}
+
+void prefer_consecutive_rounds(const Segment& segment, std::span<const uint8_t> starts_layer,
+                               std::span<ScheduledGroup> groups) {
+  if (!segment.noise_strings.empty() || std::ranges::is_sorted(groups, {}, &ScheduledGroup::slot)) return;
+  const std::span instructions = segment.instructions;
+  const uint32_t round_count = std::ranges::max(groups, {}, &ScheduledGroup::slot).get_round();
+  SlotTable table(segment.frame.get_qubit_count());
+  std::vector<size_t> earliest_ends;  // Of each round, from the last to the first.
+  for (size_t end = instructions.size(); end > 0;) {
+    if (earliest_ends.size() == round_count) return;
+    earliest_ends.push_back(end);
+    end -= count_commuting_instructions(segment, instructions.rend() - end, instructions.rend(), table);
+  }
+  size_t first = 0;
+  for (uint32_t slot = 1; !earliest_ends.empty(); slot += 2, earliest_ends.pop_back()) {
+    size_t end = first + count_commuting_instructions(segment, instructions.begin() + first, instructions.end(), table);
+    for (size_t candidate = end; end < instructions.size() && candidate-- > earliest_ends.back();) {
+      if (rate_layer_start(segment, starts_layer, candidate) > rate_layer_start(segment, starts_layer, end))
+        end = candidate;
+    }
+    for (; first < end; ++first) groups[first].slot = slot;
+  }
 }
 
 }  // namespace paulimesh

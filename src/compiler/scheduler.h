@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <span>
 #include <vector>
 
 #include "compiler/segment.h"
@@ -21,5 +22,11 @@ struct ScheduledGroup {
 // Assigns each rotation and each noise channel to the earliest slot that it reaches by moving past instructions that
 // it commutes with. With `keep_gates_whole`, the rotations of a gate form one group. The groups are in gate order.
 std::vector<ScheduledGroup> schedule_instructions(const Segment& segment, bool keep_gates_whole);
+
+// Moves the rotations of `groups` to rounds of consecutive instructions, if that takes no more rounds. The earliest
+// rounds would mix the layers of a Trotter step at the boundary of a lattice, which hides its symmetries. `groups` is
+// the result of schedule_instructions without `keep_gates_whole`. `starts_layer` has an entry for each gate.
+void prefer_consecutive_rounds(const Segment& segment, std::span<const uint8_t> starts_layer,
+                               std::span<ScheduledGroup> groups);
 
 }  // namespace paulimesh

@@ -58,7 +58,7 @@ inline std::vector<ModePermutation> list_elements_or_identity(const Program& pro
 }
 
 // Expects the image of `program` under each element to give the job's values and gradients in random product states.
-inline void expect_exact_values(Job job, const Program& program) {
+inline void expect_exact_values(Job job, const Program& program, double tolerance = 1e-11) {
   std::mt19937 random(1);
   job.initial_states.assign(2, std::string(job.qubit_count, '0'));
   for (std::string& state : job.initial_states) {
@@ -76,7 +76,7 @@ inline void expect_exact_values(Job job, const Program& program) {
   const std::vector<double> expected = list_results(job);
   for (const ModePermutation& element : list_elements_or_identity(program)) {
     const std::vector<double> actual = list_results(decompile_program(job, program, element));
-    for (size_t index = 0; index < expected.size(); ++index) ASSERT_NEAR(actual[index], expected[index], 1e-11);
+    for (size_t index = 0; index < expected.size(); ++index) ASSERT_NEAR(actual[index], expected[index], tolerance);
   }
 }
 

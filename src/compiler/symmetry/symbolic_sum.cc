@@ -108,8 +108,12 @@ SymbolicSum permute_sum(Algebra algebra, const ModePermutation& permutation, con
   return normalize_signs(std::move(image));
 }
 
+uint64_t hash_symbol(double value, std::span<const ParameterTerm> derivatives) {
+  return NormalizedValueHash()({value, derivatives});
+}
+
 uint64_t hash_gate_invariants(const CompiledGate& gate) {
-  return mix_hash(NormalizedValueHash()({gate.angle, gate.derivatives}), gate.generator.size());
+  return mix_hash(hash_symbol(gate.angle, gate.derivatives), gate.generator.size());
 }
 
 }  // namespace paulimesh

@@ -37,6 +37,8 @@ SymbolicSum make_gate_sum(CommutingLayer first_layer, CommutingLayer second_laye
 SymbolicSum make_observable_sum(std::span<const CompiledTerm> observable);
 SymbolicSum permute_sum(Algebra algebra, const ModePermutation& permutation, const SymbolicSum& sum);
 
+// Returns a hash that is equal for coefficients with the same symbol.
+uint64_t hash_symbol(double value, std::span<const ParameterTerm> derivatives);
 // Returns a hash of the gate's symbol and of the length of its generator, which no symmetry changes.
 uint64_t hash_gate_invariants(const CompiledGate& gate);
 

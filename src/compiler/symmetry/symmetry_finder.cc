@@ -1,16 +1,14 @@
 #include "compiler/symmetry/symmetry_finder.h"
 
 #include <algorithm>
-#include <bit>
 #include <boost/container_hash/hash.hpp>
 #include <boost/unordered/unordered_flat_map.hpp>
 #include <boost/unordered/unordered_flat_set.hpp>
-#include <cmath>
 #include <optional>
 #include <unordered_map>
 
 #include "compiler/encoding.h"
-#include "compiler/hashing.h"
+#include "compiler/symmetry/basis_alternative.h"
 #include "compiler/symmetry/round_grouping.h"
 #include "compiler/symmetry/sum_symmetries.h"
 
@@ -21,8 +19,6 @@ namespace {
 constexpr size_t kMaxTotalModeCount = 2'000'000;  // In the observable and the distinct layers.
 constexpr size_t kMaxFramePeriod = 32;
 
-using OperationList = std::shared_ptr<const std::vector<Operation>>;
-
 std::vector<OperationList> list_distinct_operations(std::span<const GrowthStep> steps) {
   std::vector<OperationList> lists;
   boost::unordered_flat_set<const void*> known_lists;
@@ -30,6 +26,11 @@ std::vector<OperationList> list_distinct_operations(std::span<const GrowthStep> 
     if (known_lists.insert(step.operations.get()).second) lists.push_back(step.operations);
   }
   return lists;
+}
+
+std::span<const GrowthStep> get_first_repetition(const Program& program) {
+  const auto last_step = std::ranges::find_if(program.steps, &GrowthStep::ends_repetition);
+  return {program.steps.begin(), last_step == program.steps.end() ? last_step : last_step + 1};
 }
 
 bool has_only_rounds(const OperationList& list) {
@@ -51,7 +52,7 @@ bool has_equivalent_modes(const Program& program, std::span<const OperationList>
     }
   }
   for (const CompiledTerm& term : program.observable) {
-    for (const Mode mode : term.modes) hashes[mode] += mix_hash(0, std::bit_cast<uint64_t>(std::abs(term.coefficient)));
+    for (const Mode mode : term.modes) hashes[mode] += hash_symbol(term.coefficient, {});
   }
   std::erase(hashes, 0);
   std::ranges::sort(hashes);
@@ -59,7 +60,9 @@ bool has_equivalent_modes(const Program& program, std::span<const OperationList>
 }
 
 // Returns the map from the generators of one repetition to those of the next, if it is a short-period permutation.
-std::optional<ModePermutation> find_frame_permutation(const Basis& start_basis, const Basis& end_basis) {
+std::optional<ModePermutation> find_frame_permutation(const Program& program) {
+  const Basis& start_basis = *program.initial_basis;
+  const Basis& end_basis = *get_first_repetition(program).back().basis;
   const ModePermutation identity = make_identity_permutation(start_basis.modes.size());
   if (&start_basis == &end_basis) return identity;
   const Encoding encoding = derive_encoding(end_basis);
@@ -167,15 +170,11 @@ std::vector<ModePermutation> list_group_elements(std::span<const ModePermutation
   return elements;
 }
 
-}  // namespace
-
-void find_symmetries(Program& program) {
-  const auto last_step = std::ranges::find_if(program.steps, &GrowthStep::ends_repetition);
-  if (program.observable.empty() || last_step == program.steps.end()) return;
+void find_symmetries_in_basis(Program& program) {
   const std::vector<OperationList> lists = list_distinct_operations(program.steps);
-  const std::vector<OperationList> first_lists = list_distinct_operations({program.steps.begin(), last_step + 1});
-  if (!std::ranges::all_of(lists, has_only_rounds) || !has_equivalent_modes(program, first_lists)) return;
-  const std::optional<ModePermutation> frame = find_frame_permutation(*program.initial_basis, *last_step->basis);
+  const std::vector<OperationList> first_lists = list_distinct_operations(get_first_repetition(program));
+  if (!has_equivalent_modes(program, first_lists)) return;
+  const std::optional<ModePermutation> frame = find_frame_permutation(program);
   if (!frame) return;
 
   ConstraintSet constraints(program);
@@ -193,6 +192,20 @@ void find_symmetries(Program& program) {
   for (const OperationList& list : lists)
     regrouped_lists[list.get()] = constraints.regroup_operations(list, symmetries);
   for (GrowthStep& step : program.steps) step.operations = regrouped_lists.at(step.operations.get());
+}
+
+}  // namespace
+
+void find_symmetries(Program& program) {
+  if (program.observable.empty() || program.steps.empty()) return;
+  if (!std::ranges::all_of(list_distinct_operations(program.steps), has_only_rounds)) return;
+  // Other frames lengthen Majorana generators, so that a later repetition might start with a basis change.
+  if (program.initial_basis->algebra == Algebra::kMajorana && !find_frame_permutation(program)) return;
+  std::optional<Program> alternative = convert_to_alternative_basis(program);
+  find_symmetries_in_basis(program);
+  if (!alternative || 2 * program.symmetry.get_order() > kMaxSymmetryOrder) return;
+  find_symmetries_in_basis(*alternative);
+  if (alternative->symmetry.get_order() > program.symmetry.get_order()) program = std::move(*alternative);
 }
 
 }  // namespace paulimesh

@@ -2,6 +2,7 @@
 #include <gmock/gmock.h>
 
 #include <cmath>
+#include <numbers>
 
 #include "circuit/job_file/job_reader.h"
 #include "reference/symmetry_checks.h"
@@ -55,6 +56,8 @@ TEST(SymmetryFinderTest, FindsTheGroupsOfHubbardObservables) {
   EXPECT_EQ(find_hubbard_order(size, "Z20"), 8);
   EXPECT_EQ(find_hubbard_order(size, "Z19"), 4);
   EXPECT_EQ(find_hubbard_order(size, "Z21 Z57"), 48);
+  EXPECT_EQ(find_hubbard_order(size + R"(, "order": 2)", "Z21"), 8);
+  EXPECT_EQ(find_hubbard_order(R"("size": [5, 5])", "Z12"), 8);
   EXPECT_EQ(find_hubbard_order(size + R"(, "next_hopping": 0.3)", "Z21"), 4);
   const auto find_quantity_order = [&](std::string_view quantity) {
     return find_checked_order(make_hubbard_job(size, fmt::format(R"("observable": {{"quantity": {}}})", quantity)));
@@ -114,6 +117,43 @@ TEST(SymmetryFinderTest, FindsTranslationsAndMirrorsOfASum) {
   EXPECT_EQ(std::ranges::count(compile_with_symmetries(staggered).symmetry.elements, true,
                                &ModePermutation::negates_observable),
             6);
+}
+
+TEST(SymmetryFinderTest, SelectsABasisInWhichSpinRotationsAndTranslationsPermuteModes) {
+  for (const Pauli axis : {Pauli::kX, Pauli::kY, Pauli::kZ}) {
+    for (const uint32_t qubit_count : {6, 40}) {
+      Layers layers(2);
+      for (uint32_t qubit = 0; qubit < qubit_count; ++qubit) {
+        for (const Pauli letter : {Pauli::kX, Pauli::kY, Pauli::kZ}) {
+          const SparsePauli generator{{qubit, letter}, {(qubit + 1) % qubit_count, letter}};
+          layers[qubit % 2].push_back(letter == axis ? make_pauli_gate(generator, 0.1)
+                                                     : make_pauli_gate(generator, -0.2));
+        }
+      }
+      // These Pauli operators give each repetition another basis.
+      for (uint32_t qubit = 0; qubit < qubit_count; ++qubit) {
+        layers[1].push_back(make_pauli_gate({{qubit, axis}}, std::numbers::pi));
+      }
+      // The rotation about `axis`, the mirror, and the translations by two qubits.
+      EXPECT_EQ(find_checked_order(measure_all_qubits(make_circuit_job(qubit_count, layers, 3), axis)),
+                2 * qubit_count);
+    }
+  }
+}
+
+TEST(SymmetryFinderTest, UnrolledStepsKeepTheirGroupAndShareTheirOperations) {
+  for (const auto* fields : {R"("size": [4, 4])", R"("size": [5, 5])", R"("size": [6, 6], "order": 2)"}) {
+    const Job job = make_hubbard_job(fields, format_observable("Z0"), 6);
+    const Program expected = compile_with_symmetries(job);
+    const Program actual = compile_with_symmetries(flatten_job(job));
+    EXPECT_EQ(actual.symmetry.get_order(), 8) << fields;
+    ASSERT_EQ(actual.steps.size(), expected.steps.size());
+    for (size_t index = 0; index < actual.steps.size(); ++index) {
+      EXPECT_EQ(*actual.steps[index].operations, *expected.steps[index].operations);
+      EXPECT_EQ(actual.steps[index].operations, actual.steps[index % (actual.steps.size() / 6)].operations);
+      EXPECT_EQ(actual.steps[index].ends_repetition, index + 1 == actual.steps.size());
+    }
+  }
 }
 
 TEST(SymmetryFinderTest, AngleThatDiffersInItsLastBitBreaksASymmetry) {
