@@ -1,4 +1,6 @@
+#include "api/response_stream.h"
 #include "api/routes.h"
+#include "coordinator/requests/job_documents.h"
 #include "coordinator/requests/job_status.h"
 #include "coordinator/state/membership.h"
 #include "protocol/random_id.h"
@@ -82,7 +84,9 @@ HttpResponse handle_poll(RouteContext& context) {
 }
 
 HttpResponse handle_job_text(RouteContext& context) {
-  return {200, context.leader.read_job_text(parse_message<JobTextRequest>(context))};
+  ResponseStream stream(context.exchange);
+  write_job_text(context.leader, parse_message<JobTextRequest>(context), stream.make_sink());
+  return stream.finish_response();
 }
 
 }  // namespace

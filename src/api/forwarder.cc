@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include "api/response_stream.h"
+
 namespace paulimesh {
 namespace {
 
@@ -33,10 +35,9 @@ HttpResponse Forwarder::send_request(const std::string& leader_url, const HttpEx
 }
 
 HttpResponse Forwarder::forward_request(const std::string& leader_url, HttpExchange& exchange) {
-  // Only an export is streamed: a buffered response can still become an error that the client retries.
-  const BodySink write_chunk = [&](std::string_view data) { exchange.write_chunk(data); };
-  const bool is_export = exchange.get_request().target.find("/operator") != std::string::npos;
-  return send_request(leader_url, exchange, exchange.get_request(), is_export ? write_chunk : nullptr);
+  ResponseStream stream(exchange);
+  const HttpResponse response = send_request(leader_url, exchange, exchange.get_request(), stream.make_sink());
+  return response.status == 200 ? stream.finish_response() : response;
 }
 
 HttpResponse Forwarder::check_token(const std::string& leader_url, const HttpExchange& exchange) {

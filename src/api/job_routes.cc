@@ -1,13 +1,15 @@
 #include <fmt/format.h>
 
+#include "api/response_stream.h"
 #include "api/routes.h"
 #include "api/search_arguments.h"
-#include "circuit/job_file/job_reader.h"
 #include "circuit/model/input_limits.h"
 #include "coordinator/requests/job_commands.h"
+#include "coordinator/requests/job_documents.h"
 #include "coordinator/requests/job_queries.h"
 #include "coordinator/requests/request_error.h"
 #include "engine/communicator.h"
+#include "engine/heap_meter.h"
 #include "job/operator_writer.h"
 #include "worker/operator_export.h"
 
@@ -16,7 +18,9 @@ namespace {
 
 constexpr int64_t kDefaultPageSize = 100;
 constexpr int64_t kMaxPageSize = 5000;
-constexpr int64_t kMaxLargestCount = 10'000'000;  // The coordinator holds that many terms in memory.
+constexpr int64_t kMaxLargestCount = 10'000'000;         // The coordinator holds that many terms in memory.
+constexpr uint64_t kMaxConcurrentLargestCount = 10'000;  // Larger exports take turns.
+constexpr uint64_t kMaxLargestBytes = uint64_t{2} << 30;
 
 // Returns the user that the request is for, which only the administrator may choose.
 std::optional<std::string> select_user(const RouteContext& context) {
@@ -64,20 +68,19 @@ HttpResponse handle_list(RouteContext& context) {
 
 HttpResponse handle_status(RouteContext& context) { return make_json_response(wait_for_status(context)); }
 
+template <auto kWriteDocument>
+HttpResponse send_document(RouteContext& context) {
+  ResponseStream stream(context.exchange);
+  kWriteDocument(context.leader, context.principal, context.id, stream.make_sink());
+  return stream.finish_response();
+}
+
 HttpResponse handle_result(RouteContext& context) {
   const JobStatus status = wait_for_status(context);
   if (status.state != JobState::kSucceeded && status.state != JobState::kRefused) {
     return make_json_response(status, is_active(status.state) ? 202 : 409);
   }
-  return {200, read_job_result(context.leader, context.principal, context.id)};
-}
-
-HttpResponse handle_progress(RouteContext& context) {
-  return {200, read_job_progress(context.leader, context.principal, context.id)};
-}
-
-HttpResponse handle_input(RouteContext& context) {
-  return {200, read_job_input(context.leader, context.principal, context.id)};
+  return send_document<write_job_result>(context);
 }
 
 HttpResponse handle_cancel(RouteContext& context) {
@@ -108,15 +111,21 @@ HttpResponse handle_delete(RouteContext& context) {
 HttpResponse handle_export(RouteContext& context) {
   const uint32_t run_index = context.arguments.find_integer("point", 0, UINT32_MAX).value_or(0);
   const std::optional<uint64_t> largest_count = context.arguments.find_integer("largest", 1, kMaxLargestCount);
-  const KeptOperator kept = find_kept_operator(context.leader, context.principal, context.id, run_index);
-  Job job = parse_job(kept.job_text, context.id);
-  job.arithmetic_version = kept.arithmetic_version;
-  const auto program = std::make_shared<const Program>(compile_program(job, list_runs(job).at(run_index)));
-  OperatorWriter writer([&](std::string_view text) { context.exchange.write_chunk(text); }, job.qubit_count,
+  const KeptOperator kept = load_kept_operator(context.leader, context.principal, context.id, run_index,
+                                               largest_count > kMaxConcurrentLargestCount);
+  OperatorWriter writer([&](std::string_view text) { context.exchange.write_chunk(text); }, kept.qubit_count,
                         largest_count);
+  MemoryBudget budget(kMaxLargestBytes);
+  Reservation largest_terms(budget);
+  const auto add_term = [&](const SparsePauli& pauli, double coefficient) {
+    const auto add_to_writer = [&] { writer.add_term(pauli, coefficient); };
+    largest_count ? run_with_heap_meter(largest_terms, std::cref(add_to_writer)) : add_to_writer();
+  };
   try {
-    visit_saved_terms(context.leader.get_tls_context(), program, kept.checkpoint,
-                      [&](const SparsePauli& pauli, double coefficient) { writer.add_term(pauli, coefficient); });
+    visit_saved_terms(context.leader.get_tls_context(), kept.program, kept.checkpoint, add_term);
+  } catch (const HeapLimitExceeded&) {
+    throw InvalidInput(fmt::format("largest: {} terms need more than {} bytes; export fewer, or all without `largest`",
+                                   largest_count.value_or(0), kMaxLargestBytes));
   } catch (const Interrupted& error) {
     throw RequestError(RequestErrorKind::kUnavailable, error.what());
   }
@@ -137,8 +146,8 @@ std::vector<Route> list_job_routes() {
       {"GET", "/v1/jobs/{id}", Access::kUser, handle_status, {"wait"}},
       {"DELETE", "/v1/jobs/{id}", Access::kUser, handle_delete},
       {"GET", "/v1/jobs/{id}/result", Access::kUser, handle_result, {"wait"}},
-      {"GET", "/v1/jobs/{id}/progress", Access::kUser, handle_progress},
-      {"GET", "/v1/jobs/{id}/input", Access::kUser, handle_input},
+      {"GET", "/v1/jobs/{id}/progress", Access::kUser, send_document<write_job_progress>},
+      {"GET", "/v1/jobs/{id}/input", Access::kUser, send_document<write_job_input>},
       {"GET", "/v1/jobs/{id}/operator", Access::kUser, handle_export, {"point", "largest"}},
       {"POST", "/v1/jobs/{id}/cancel", Access::kUser, handle_cancel},
       {"POST", "/v1/jobs/{id}/resume", Access::kUser, handle_resume, {"partition_capacity", "from_start"}},

@@ -79,7 +79,9 @@ Json ClusterClient::call_route(const std::string& method, const std::string& tar
 
 Json ClusterClient::submit_job(std::string job_text, const QueryParameters& parameters) {
   constexpr size_t kParsedBytesPerSecond = size_t{4} << 20;
-  const auto timeout = kResponseTimeout + std::chrono::seconds(job_text.size() / kParsedBytesPerSecond);
+  call_route("GET", "/v1/whoami");  // Skips a silent coordinator with the shorter timeout.
+  // A short text can be a large circuit, and large jobs are parsed one at a time.
+  const auto timeout = kTransferTimeout + std::chrono::seconds(job_text.size() / kParsedBytesPerSecond);
   return parse_response(send_request(
       {.method = "POST", .target = "/v1/jobs" + format_query(parameters), .body = std::move(job_text)}, timeout));
 }

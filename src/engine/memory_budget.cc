@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include "engine/resident_memory.h"
+
 namespace paulimesh {
 
 void MemoryBudget::reserve_bytes(uint64_t byte_count) {
@@ -12,7 +14,11 @@ void MemoryBudget::reserve_bytes(uint64_t byte_count) {
           fmt::format("{} bytes of memory are required and the limit is {} bytes", required, limit_bytes_), required,
           limit_bytes_);
     }
-    if (parent_ != nullptr) parent_->reserve_bytes(byte_count);
+    if (parent_ != nullptr) {
+      parent_->reserve_bytes(byte_count);
+    } else {
+      check_resident_memory(byte_count);
+    }
   } catch (const LimitExceeded&) {
     used_bytes_ -= byte_count;
     throw;

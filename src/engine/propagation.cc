@@ -7,6 +7,7 @@
 #include <new>
 
 #include "engine/distributed/balancer.h"
+#include "engine/heap_meter.h"
 #include "engine/operator_io.h"
 #include "engine/refinement/cutoff_refiner.h"
 #include "engine/step_runner.h"
@@ -91,6 +92,7 @@ class Propagation::Implementation {
     const uint32_t rank = terms.workers.get_rank();
     const uint64_t term_count = rank < progress.worker_term_counts.size() ? progress.worker_term_counts[rank] : 0;
     try {
+      const ResidentCheckScope resident_check;
       action();
     } catch (const CapacityExceeded& refusal) {
       throw convert_refusal(refusal.error);
@@ -101,8 +103,8 @@ class Propagation::Implementation {
       throw make_refusal(CapacityKind::kMemory, error.what(), term_count, stored_count + 1, stored_count);
     } catch (const std::bad_alloc&) {
       const uint64_t stored_count = terms.table->count_terms();
-      throw make_refusal(CapacityKind::kMemory, "the system has no more memory", term_count, stored_count + 1,
-                         stored_count);
+      throw make_refusal(CapacityKind::kMemory, "the process has reached its memory limit", term_count,
+                         stored_count + 1, stored_count);
     }
   }
 

@@ -7,37 +7,45 @@
 #include <unordered_set>
 
 #include "engine/propagation.h"
+#include "engine/result_codec.h"
 
 namespace paulimesh {
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(NormBalance, term_count, retained_norm, skipped_norm, dropped_norm, damped_norm,
                                    truncated_l1)
 
-// Calls `visit` with the stored name and the value of each field of a RunState.
+// Calls `visit` with the stored name and the value of each field of a RunState but the result.
 template <typename State, typename Visitor>
 void visit_stored_fields(State& state, const Visitor& visit) {
   visit("step_index", state.step_index);
   visit("identity_coefficient", state.identity_coefficient);
   visit("ledger", state.balance);
   visit("partial_gradient", state.partial_gradient);
-  visit("result", state.result);
   visit("statistics", state.statistics);
 }
 
 void to_json(nlohmann::json& document, const RunState& state) {
   visit_stored_fields(state, [&](const char* name, const auto& value) { document[name] = value; });
   if (!state.pending_corrections.empty()) document["pending_corrections"] = state.pending_corrections;
+  document["result"] = pack_run_result(state.result);
 }
 
 void from_json(const nlohmann::json& document, RunState& state) {
   visit_stored_fields(state, [&](const char* name, auto& value) { document.at(name).get_to(value); });
   if (document.contains("pending_corrections")) document.at("pending_corrections").get_to(state.pending_corrections);
+  state.result = unpack_run_result(document.at("result"));
 }
 
 namespace {
 
 // Covers the run state and the chunks of a checkpoint.
 constexpr uint32_t kFormatVersion = 1;
+// The same with a packed result. A short result is not packed, so that workers of 0.2.0 can read it.
+constexpr uint32_t kPackedFormatVersion = 2;
+
+uint32_t select_format_version(const nlohmann::json& document) {
+  return document.contains("result") && document["result"].is_string() ? kPackedFormatVersion : kFormatVersion;
+}
 
 // Returns the largest power of two that keeps the product with `magnitude` below 1.
 double choose_scale(long double magnitude) {
@@ -103,7 +111,7 @@ StepRecord NormBalance::make_record(uint64_t layer, double scale) const {
 
 std::string encode_run_state(const RunState& state, uint32_t arithmetic_version) {
   nlohmann::json document = state;
-  document["format_version"] = kFormatVersion;
+  document["format_version"] = select_format_version(document);
   document["arithmetic_version"] = arithmetic_version;
   return document.dump();
 }
@@ -112,7 +120,7 @@ RunState decode_run_state(std::string_view text, uint32_t arithmetic_version) {
   try {
     const nlohmann::json document = nlohmann::json::parse(text);
     for (const auto& [field, expected] :
-         {std::pair("format_version", kFormatVersion), {"arithmetic_version", arithmetic_version}}) {
+         {std::pair("format_version", select_format_version(document)), {"arithmetic_version", arithmetic_version}}) {
       if (document.at(field) != expected) {
         throw std::runtime_error(
             fmt::format("the checkpoint has {} {}; expected {}", field, document.at(field).dump(), expected));

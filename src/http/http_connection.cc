@@ -1,7 +1,9 @@
 #include "http/http_connection.h"
 
 #include <array>
+#include <atomic>
 #include <optional>
+#include <utility>
 
 #include <fmt/format.h>
 #include <boost/algorithm/string/case_conv.hpp>
@@ -21,6 +23,32 @@ using ErrorCode = boost::system::error_code;
 
 constexpr int kHttpVersion = 11;
 constexpr size_t kBlockBytes = size_t{64} << 10;
+
+// Counts a request's body against the limit for all large bodies that the process holds.
+class BodyCharge {
+ public:
+  BodyCharge() = default;
+  ~BodyCharge() { release_bytes(); }
+  BodyCharge(const BodyCharge&) = delete;
+  BodyCharge& operator=(const BodyCharge&) = delete;
+
+  void set_body_size(uint64_t byte_count) {
+    if (byte_count <= kMaxUnchargedBytes) return;
+    const uint64_t added_bytes = byte_count - std::exchange(charged_bytes_, byte_count);
+    if ((total_bytes += added_bytes) - byte_count > kMaxOtherBytes) {
+      release_bytes();
+      throw HttpMessageError("the coordinator is receiving large requests up to its memory limit", 503);
+    }
+  }
+  void release_bytes() { total_bytes -= std::exchange(charged_bytes_, 0); }
+
+ private:
+  static constexpr uint64_t kMaxUnchargedBytes = 1 << 20;
+  static constexpr uint64_t kMaxOtherBytes = 512 << 20;
+  static inline std::atomic<uint64_t> total_bytes = 0;  // NOLINT(cppcoreguidelines-avoid-non-const-global-variables)
+
+  uint64_t charged_bytes_ = 0;
+};
 
 void check_error(const ErrorCode& error) {
   if (!error) {
@@ -154,6 +182,7 @@ class HttpConnection::Implementation {
   HttpStream stream;
   boost::beast::flat_buffer buffer;
   std::optional<http::request_parser<http::buffer_body>> request_parser;
+  BodyCharge body_charge;
   bool is_reusable = false;
 };
 
@@ -236,6 +265,7 @@ bool HttpConnection::has_verified_peer() const {
 HttpRequest HttpConnection::read_request_header() {
   TimedSocket& socket = implementation_->stream.socket;
   auto& parser = implementation_->request_parser.emplace();
+  implementation_->body_charge.release_bytes();
   socket.deadline = TimedSocket::Clock::now() + socket.timeout;
   implementation_->read_header(parser);
   socket.deadline = TimedSocket::Clock::time_point::max();
@@ -258,6 +288,7 @@ std::string HttpConnection::read_request_body(uint64_t max_byte_count) {
   std::string body;
   implementation_->read_body(parser, [&](std::string_view data) {
     check_size(body.size() + data.size());
+    implementation_->body_charge.set_body_size(body.size() + data.size());
     body += data;
   });
   return body;

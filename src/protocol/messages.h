@@ -59,6 +59,7 @@ struct AttemptPlan {
   std::optional<uint64_t> stop_step_index;
   std::optional<CapacityError> refusal;  // The reason for `stop_step_index`, for a new leader.
   uint32_t arithmetic_version = 1;       // The job's. A leader of 0.2.0 omits it.
+  bool accepts_result_file = false;      // The leader reads AttemptReport::result_file.
 };
 
 enum class Directive : uint8_t {
@@ -142,6 +143,23 @@ struct SavedPart {
   FileReference state_file;  // Only in part 0.
 };
 
+// A result that is too long for a heartbeat, as a synced file of its member with encode_run_result's bytes.
+struct ResultFile {
+  FileReference file;
+  uint64_t content_bytes = 0;
+  uint64_t term_count = 0;  // After the last repetition.
+  bool is_final = false;
+};
+
+// What keeps an attempt from going on, where the leader has to tell the causes apart.
+enum class Obstacle : uint8_t {
+  kNone,
+  kFinalWrite,       // While running: the disk rejects the final operator or result, and the member tries again.
+  kUnreadableFile,   // With kInterrupted: no copy of a checkpoint's file could be read.
+  kJobExceedsWorker  // With kCapacityExceeded: the parsed and compiled job, which each member needs whole, is too
+                     // large.
+};
+
 struct AttemptReport {
   uint64_t attempt_id = 0;
   uint64_t epoch = 0;  // The last one that this member has entered; after a resize, once the terms have moved.
@@ -164,6 +182,8 @@ struct AttemptReport {
   // Only from the first member with a positive share: the repetitions so far. WorkerSession limits how often it is
   // sent.
   std::optional<RunResult> result;
+  std::optional<ResultFile> result_file;  // Supersedes `result`, which then has only the first repetitions.
+  Obstacle obstacle = Obstacle::kNone;
   RunStatistics statistics;
 };
 
@@ -192,6 +212,7 @@ struct WorkerReport {
   uint64_t disk_free_bytes = 0;
   std::string disk_error;                      // Not empty while writes fail; copies then go elsewhere.
   std::vector<std::string> unreachable_peers;  // Workers whose link timed out or failed in the last few seconds.
+  bool is_disk_hung = false;                   // With `disk_error`: reads or writes do not return.
 };
 
 }  // namespace paulimesh

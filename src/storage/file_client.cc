@@ -15,6 +15,7 @@ namespace {
 constexpr uint32_t kMinWindowBytes = 256 << 10;
 // A longer round trip gets the window that this rate needs.
 constexpr uint64_t kMinBytesPerMicrosecond = 20;
+constexpr uint64_t kMinDiskBytesPerMillisecond = 20'000;
 
 // Linux silently caps SO_RCVBUF at net.core.rmem_max, 208 KiB by default, and reports twice the value that it accepted.
 uint64_t probe_max_window_bytes() {
@@ -45,10 +46,15 @@ std::vector<FileReference> upload_files(const TlsContext* tls, const std::string
   std::vector<FileReference> references;
   for (const FileUpload& file : files) {
     send_frame(connection, make_frame(FrameType::kWriteFile, file.name), options);
-    split_into_records(file.content,
-                       [&](std::string record) { send_record(connection, std::move(record), 0, options); });
+    WaitOptions disk_options = options;
+    const auto write_piece = [&](std::string_view piece) {
+      split_into_records(piece,
+                         [&](std::string record) { send_record(connection, std::move(record), 0, disk_options); });
+      disk_options.timeout += std::chrono::milliseconds(piece.size() / kMinDiskBytesPerMillisecond);
+    };
+    file.produce_content ? file.produce_content(write_piece) : write_piece(file.content);
     send_record(connection, {}, 0, options);
-    const Frame reply = receive_frame(connection, FrameType::kReply, kMaxRequestSize, options);
+    const Frame reply = receive_frame(connection, FrameType::kReply, kMaxRequestSize, disk_options);
     references.push_back(decode_file_selection(reply.payload).file);
   }
   return references;

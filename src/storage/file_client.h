@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <string>
 #include <vector>
 
@@ -16,6 +17,8 @@ inline constexpr WaitOptions kDefaultFileWait{.timeout = std::chrono::seconds(3)
 struct FileUpload {
   std::string name;
   std::string content;
+  // If set, passes the content piece by piece in place of `content`. It is called for each copy.
+  std::function<void(const std::function<void(std::string_view piece)>& write_piece)> produce_content{};
 };
 
 // Uses one connection. The files are durable on return. Equal names and contents give equal references on all workers.

@@ -8,7 +8,9 @@
 #include <tuple>
 
 #include "job/job_result.h"
+#include "job/metered_compiler.h"
 #include "logging/log.h"
+#include "worker/file_fetcher.h"
 #include "worker/step_loop.h"
 
 namespace paulimesh {
@@ -17,6 +19,8 @@ namespace {
 constexpr std::chrono::milliseconds kReleasePollInterval{2};
 constexpr std::chrono::seconds kReleaseTimeout{10};
 constexpr uint64_t kTrimDivisor = 16;
+// A job that takes more of the worker's memory before it has any terms is too large whatever else runs there.
+constexpr double kMaxJobFraction = 0.85;
 // Heartbeats, probes, and an etcd member or coordinator on this machine must not wait behind the computation.
 constexpr int kComputeNiceIncrement = 5;
 // Four short runs share one thread, and at this value they together have the weight of about one other thread.
@@ -69,17 +73,32 @@ void Attempt::run_thread(const std::vector<std::shared_ptr<const MemoryBudget>>&
   AttemptPhase phase = AttemptPhase::kFailed;
   std::string message;
   std::optional<CapacityError> capacity_error;
+  Obstacle obstacle = Obstacle::kNone;
   try {
     wait_for_memory_release(predecessor_budgets, state_.get_cancellation_flag());
     phase = run_propagation();
     membership_.flush_messages();
   } catch (const CapacityExceeded& error) {
     capacity_error = error.error;
+  } catch (const HeapLimitExceeded& error) {
+    job_bytes_ += error.heap_bytes;
+    capacity_error = make_memory_error(error);
+    const uint64_t limit_bytes = context_.memory.get_limit_bytes();
+    if (static_cast<double>(job_bytes_) > kMaxJobFraction * static_cast<double>(limit_bytes)) {
+      obstacle = Obstacle::kJobExceedsWorker;
+      capacity_error->message = fmt::format(
+          "the parsed and compiled job, which each of its workers holds whole, needs at least {} bytes of memory, and "
+          "worker {} has {} bytes for all of its runs",
+          job_bytes_, context_.settings.name, limit_bytes);
+    }
   } catch (const LimitExceeded& error) {
     capacity_error = make_memory_error(error);
+  } catch (const std::bad_alloc&) {
+    capacity_error = make_memory_error({"the process has reached its memory limit", 0, 0});
   } catch (const Interrupted& error) {
     const auto* peer_error = dynamic_cast<const PeerError*>(&error);
     if (peer_error != nullptr && !peer_error->is_closed) context_.health.record_unreachable_peer(peer_error->peer_name);
+    if (dynamic_cast<const FileUnavailable*>(&error) != nullptr) obstacle = Obstacle::kUnreadableFile;
     phase = AttemptPhase::kInterrupted;
     message = error.what();
   } catch (const InvalidInput& error) {
@@ -103,10 +122,13 @@ void Attempt::run_thread(const std::vector<std::shared_ptr<const MemoryBudget>>&
     if (phase == AttemptPhase::kLeft) {
       report.epoch = membership_.get_plan().epoch;
       report.result.reset();
+      report.result_file.reset();
     }
     if (!message.empty()) report.message = message;
     report.capacity_error = capacity_error;
+    report.obstacle = obstacle;
     report.memory_bytes = 0;
+    report.required_memory_bytes = std::max(report.required_memory_bytes, job_bytes_);
   });
   context_.leader.request_heartbeat();
   // The allocator's free lists are outside the budget. Trimming locks every arena, so small attempts skip it.
@@ -118,8 +140,9 @@ AttemptPhase Attempt::run_propagation() {
   const auto order = state_.get_order();
   const AttemptPlan& plan = order->plan;
   const auto parsed = jobs_.load_job(plan.job_id, plan.job_revision, plan.arithmetic_version);
-  const auto program = std::make_shared<const Program>(compile_program(parsed->job, parsed->runs.at(plan.run_index)));
-  const MemoryReservation program_reservation(*budget_, estimate_program_bytes(*program));
+  job_bytes_ = parsed->heap_bytes;
+  const auto program = compile_within_budget(parsed->job, parsed->runs.at(plan.run_index), *budget_);
+  job_bytes_ += budget_->get_used_bytes();
   state_.check_cancellation();
 
   EngineOptions options = make_engine_options(parsed->job);
@@ -127,7 +150,10 @@ AttemptPhase Attempt::run_propagation() {
   options.index_ceiling = context_.settings.index_ceiling;
   options.use_random_hash = options.use_random_hash || context_.settings.use_random_hash;
   options.cancelled = &state_.get_cancellation_flag();
-  Propagation propagation(program, options, *budget_);
+  Reservation table_reservation(*budget_);
+  std::optional<Propagation> engine;
+  run_with_heap_meter(table_reservation, [&] { engine.emplace(program, options, *budget_); });
+  Propagation& propagation = *engine;
   const ThreadCountBinding binding(state_, propagation);
   if (!plan.members[find_rank(plan, context_.settings.name)].is_joining) {
     membership_.start_attempt(propagation, plan);

@@ -37,6 +37,7 @@ class Attempt {
   AttemptState state_;
   std::shared_ptr<MemoryBudget> budget_;
   Membership membership_;
+  uint64_t job_bytes_ = 0;  // Of the parsed job and the program, as far as they exist.
   std::atomic<bool> has_thread_ended_ = false;
   std::jthread thread_;
 };

@@ -6,7 +6,6 @@
 #include <system_error>
 #include <thread>
 
-#include "engine/communicator.h"
 #include "storage/file_client.h"
 
 namespace paulimesh {
@@ -54,7 +53,7 @@ void FileFetcher::read_records(const FileLocation& location, RecordRange range,
       }
     }
   }
-  throw Interrupted(fmt::format("no valid copy of {} is reachable{}", location.file.name, failures));
+  throw FileUnavailable(fmt::format("no valid copy of {} is reachable{}", location.file.name, failures));
 }
 
 std::string FileFetcher::read_content(const FileLocation& location) const {

@@ -3,6 +3,7 @@
 #include <functional>
 #include <string>
 
+#include "engine/communicator.h"
 #include "net/connection.h"
 #include "protocol/messages.h"
 #include "storage/file_client.h"
@@ -11,8 +12,13 @@
 
 namespace paulimesh {
 
+class FileUnavailable : public Interrupted {
+ public:
+  using Interrupted::Interrupted;
+};
+
 // Reads a stored file from any valid copy. If a copy fails part-way, the next one continues at that record, so each
-// record is delivered once. Methods throw Interrupted if no copy can be read.
+// record is delivered once. Methods throw FileUnavailable if no copy can be read.
 struct FileFetcher {
   const TlsContext* tls = nullptr;
   WaitOptions wait{};

@@ -9,6 +9,7 @@
 #include "engine/propagation.h"
 #include "engine/work_forecaster.h"
 #include "job/job_result.h"
+#include "job/metered_compiler.h"
 
 namespace paulimesh {
 namespace {
@@ -74,13 +75,13 @@ void ForecastRunner::run_pilot(const ForecastOrder& order) {
 }
 
 ForecastReport ForecastRunner::forecast_job(const ForecastOrder& order) {
-  const auto parsed = jobs_.load_job(order.job_id, order.job_revision, order.arithmetic_version);
+  const auto parsed =
+      jobs_.load_job(order.job_id, order.job_revision, order.arithmetic_version, budget_.get_limit_bytes());
   const Job& job = parsed->job;
   const RunSelection& selection = *std::ranges::min_element(
       parsed->runs, {}, [&](const RunSelection& run) { return job.truncations[run.truncation].cutoff; });
-  const auto program = std::make_shared<const Program>(compile_program(job, selection));
   MemoryBudget budget(kMaxPilotBytes, &budget_);
-  const MemoryReservation program_reservation(budget, estimate_program_bytes(*program));
+  const auto program = compile_within_budget(job, selection, budget);
   EngineOptions options;
   options.cancelled = &is_stopping_;
   Propagation propagation(program, options, budget);

@@ -11,14 +11,15 @@
 
 #include "circuit/model/job.h"
 #include "compiler/compiler.h"
-#include "worker/memory_reservation.h"
+#include "engine/support/buffer.h"
 #include "worker/worker_context.h"
 
 namespace paulimesh {
 
-struct ParsedJob {
+struct CachedJob {
   Job job;
   std::vector<RunSelection> runs;
+  uint64_t heap_bytes = 0;
 };
 
 // Fetches and parses a job once for all of its runs, and charges it to the worker's memory. Thread-safe.
@@ -26,26 +27,27 @@ class JobCache {
  public:
   explicit JobCache(WorkerContext& context) : context_(context) {}
 
-  // Throws Interrupted if the leader is unavailable, InvalidInput or LimitExceeded.
-  std::shared_ptr<const ParsedJob> load_job(const std::string& job_id, uint64_t job_revision,
-                                            uint32_t arithmetic_version = kMinArithmeticVersion);
+  // Throws Interrupted if the leader is unavailable, InvalidInput, or HeapLimitExceeded if parsing needs more than
+  // `max_bytes` or than the worker has free.
+  std::shared_ptr<const CachedJob> load_job(const std::string& job_id, uint64_t job_revision,
+                                            uint32_t arithmetic_version, uint64_t max_bytes = UINT64_MAX);
   // Removes the jobs that no attempt has used for a few seconds.
   void remove_unused_jobs();
 
  private:
   struct Entry {
     std::mutex load_mutex;
-    std::optional<MemoryReservation> reservation;
-    std::optional<ParsedJob> parsed;
+    std::optional<MemoryBudget> budget;
+    std::optional<Reservation> reservation;
+    std::optional<CachedJob> cached;
     std::chrono::steady_clock::time_point last_use_time = std::chrono::steady_clock::now();
   };
+
+  [[nodiscard]] std::string fetch_text(const std::string& job_id, uint64_t job_revision) const;
 
   WorkerContext& context_;
   std::mutex mutex_;
   std::map<std::tuple<std::string, uint64_t, uint32_t>, std::shared_ptr<Entry>> entries_;
 };
-
-// Returns the approximate heap size of `program`.
-uint64_t estimate_program_bytes(const Program& program);
 
 }  // namespace paulimesh

@@ -1,7 +1,10 @@
 #include "worker/step_loop.h"
 
+#include <fmt/format.h>
+
 #include <algorithm>
 
+#include "engine/result_codec.h"
 #include "logging/log.h"
 
 namespace paulimesh {
@@ -19,32 +22,18 @@ constexpr double kMaxMoveCostGrowth = 3;
 constexpr double kBytesPerTerm = 48;
 // Buffers and lists during a step, as a fraction of the operator's size.
 constexpr double kTransientFraction = 0.2;
+// The result with its spare capacity, and the encoded forms that exist together while a state is saved or restored.
+constexpr uint64_t kResultCopyCount = 7;
 
 template <typename Value>
 Value get_element_or_zero(const std::vector<Value>& values, size_t index) {
   return index < values.size() ? values[index] : 0;
 }
 
-template <typename Value>
-void append_new_elements(std::vector<Value>& copy, const std::vector<Value>& source) {
-  if (copy.size() < source.size()) copy.insert(copy.end(), source.begin() + std::ssize(copy), source.end());
-}
-
-// Copies only the new repetitions, so that a job's total cost is linear in their number.
-void update_result(RunResult& copy, const RunResult& source) {
-  append_new_elements(copy.steps, source.steps);
-  copy.values.resize(source.values.size());
-  for (size_t state = 0; state < source.values.size(); ++state) {
-    append_new_elements(copy.values[state], source.values[state]);
-  }
-  copy.gradients = source.gradients;
-  copy.operator_digest = source.operator_digest;
-}
-
 }  // namespace
 
 StepLoop::StepLoop(WorkerContext& context, AttemptState& state, Membership& membership, Propagation& propagation,
-                   const MemoryBudget& budget, const CheckpointSettings& settings)
+                   MemoryBudget& budget, const CheckpointSettings& settings)
     : context_(context),
       state_(state),
       membership_(membership),
@@ -52,6 +41,8 @@ StepLoop::StepLoop(WorkerContext& context, AttemptState& state, Membership& memb
       budget_(budget),
       keeps_operator_(settings.keep_operator),
       writer_(context, state),
+      publisher_(context, state),
+      result_reservation_(budget),
       schedule_(settings, propagation.get_progress().layer, Clock::now()) {}
 
 AttemptPhase StepLoop::run_steps() {
@@ -62,12 +53,11 @@ AttemptPhase StepLoop::run_steps() {
     if (membership_.get_plan().stop_step_index == propagation_.get_progress().step_index) {
       const std::string digest = propagation_.compute_digest();
       save_final_operator();
-      state_.update_report([&](AttemptReport& report) {
-        if (report.result) report.result->operator_digest = digest;
-      });
+      publish_final_result(digest);
       final_phase = AttemptPhase::kStopped;
     } else if (propagation_.is_finished()) {
       if (keeps_operator_) save_final_operator();
+      publish_final_result(propagation_.get_result().operator_digest);
       final_phase = AttemptPhase::kFinished;
     } else {
       const StepDecision decision = agree_on_step(membership_.get_communicator(), make_status(*state_.get_order()),
@@ -189,6 +179,7 @@ void StepLoop::advance_step() {
   const auto start_time = Clock::now();
   propagation_.advance_step();
   step_seconds_ = std::chrono::duration<double>(Clock::now() - start_time).count();
+  result_reservation_.set_bytes(kResultCopyCount * count_result_bytes(propagation_.get_result()));
   // Before a backward pass, the remaining work shows that the growth does not continue.
   const double work_ratio = propagation_.get_progress().remaining_work / propagation_.get_progress().step_work;
   term_growth_ = std::clamp(static_cast<double>(propagation_.get_progress().term_count) / previous_term_count, 1.0,
@@ -227,16 +218,40 @@ void StepLoop::start_save() {
   last_save_epoch_ = membership_.get_plan().epoch;
 }
 
-void StepLoop::save_final_operator() {
-  while (true) {
-    writer_.start_save(propagation_, membership_.get_plan(), membership_.get_rank(),
-                       CheckpointWriter::FailurePolicy::kRetry);
-    if (writer_.wait_for_save()) return;
+void StepLoop::repeat_final_write(const std::function<bool()>& try_write) {
+  while (!try_write()) {
+    state_.update_report([](AttemptReport& report) { report.obstacle = Obstacle::kFinalWrite; });
     for (const auto retry_time = Clock::now() + kSaveRetryInterval; Clock::now() < retry_time;) {
       state_.wait_for_order(state_.get_order().get(), kSaveRetryInterval);
       state_.check_cancellation();
     }
   }
+  state_.update_report([](AttemptReport& report) { report.obstacle = Obstacle::kNone; });
+}
+
+void StepLoop::save_final_operator() {
+  repeat_final_write([&] {
+    writer_.start_save(propagation_, membership_.get_plan(), membership_.get_rank(),
+                       CheckpointWriter::FailurePolicy::kRetry);
+    return writer_.wait_for_save();
+  });
+}
+
+void StepLoop::publish_final_result(const std::string& operator_digest) {
+  if (membership_.get_rank() != 0) return;
+  repeat_final_write([&] {
+    try {
+      publisher_.publish_final_result(propagation_.get_result(), operator_digest);
+      return true;
+    } catch (const std::system_error& error) {
+      context_.health.record_disk_error(error.what());
+      state_.update_report([&](AttemptReport& report) {
+        report.message =
+            fmt::format("the result is delayed by the disk of {}: {}", context_.settings.name, error.what());
+      });
+      return false;
+    }
+  });
 }
 
 uint64_t StepLoop::estimate_required_memory() const {
@@ -270,9 +285,11 @@ void StepLoop::publish_progress(AttemptPhase phase) {
     report.remaining_work = progress.remaining_work;
     report.busy_seconds = get_element_or_zero(progress.worker_busy_seconds, rank);
     report.statistics = propagation_.get_statistics();
-    if (rank != 0) report.result.reset();
-    if (rank == 0) update_result(report.result ? *report.result : report.result.emplace(), propagation_.get_result());
+    if (rank == 0) return;
+    report.result.reset();
+    report.result_file.reset();
   });
+  if (rank == 0 && !propagation_.is_finished()) publisher_.publish_partial_result(propagation_.get_result());
   // A short run ends before the leader could act on its progress.
   if (!is_urgent || (state_.get_order()->is_short && phase == AttemptPhase::kRunning)) return;
   announced_term_count_ = std::max<uint64_t>(progress.term_count, 1);

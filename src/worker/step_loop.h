@@ -6,6 +6,7 @@
 #include "worker/attempt_state.h"
 #include "worker/checkpoint_writer.h"
 #include "worker/membership.h"
+#include "worker/result_publisher.h"
 #include "worker/save_schedule.h"
 #include "worker/share_balancer.h"
 #include "worker/step_agreement.h"
@@ -17,7 +18,7 @@ class StepLoop {
  public:
   // The member has already entered its first epoch.
   StepLoop(WorkerContext& context, AttemptState& state, Membership& membership, Propagation& propagation,
-           const MemoryBudget& budget, const CheckpointSettings& settings);
+           MemoryBudget& budget, const CheckpointSettings& settings);
 
   // Returns kFinished, kStopped or kLeft. Throws what Propagation throws.
   AttemptPhase run_steps();
@@ -37,8 +38,10 @@ class StepLoop {
   void enter_epoch();
   void advance_step();
   void start_save();
-  // Repeats the save until the disk accepts it, because this operator cannot be saved at a later step.
+  // Repeats `try_write` until the disk accepts it, because there is no later step at which to write.
+  void repeat_final_write(const std::function<bool()>& try_write);
   void save_final_operator();
+  void publish_final_result(const std::string& operator_digest);
   [[nodiscard]] uint64_t estimate_required_memory() const;
   void publish_progress(AttemptPhase phase);
 
@@ -49,6 +52,8 @@ class StepLoop {
   const MemoryBudget& budget_;
   bool keeps_operator_;
   CheckpointWriter writer_;
+  ResultPublisher publisher_;
+  Reservation result_reservation_;
   SaveSchedule schedule_;
   std::optional<ShareBalancer> balancer_;
   std::optional<uint64_t> last_save_step_;

@@ -7,8 +7,10 @@
 #include <climits>
 #include <optional>
 
+#include "engine/resident_memory.h"
 #include "logging/log.h"
 #include "protocol/daemon_process.h"
+#include "worker/disk_watchdog.h"
 #include "worker/worker.h"
 
 namespace paulimesh {
@@ -20,6 +22,8 @@ constexpr uint64_t kProcessOverheadBytes = 24 << 20;
 constexpr uint64_t kThreadOverheadBytes = 3 << 20;
 constexpr uint64_t kSlackDivisor = 16;
 constexpr uint64_t kMinAttemptBytes = 8 << 20;
+// Of the overhead: what the process may allocate between two checks of its resident memory.
+constexpr uint64_t kUncheckedBytes = 8 << 20;
 
 std::string get_host_name() {
   std::array<char, HOST_NAME_MAX + 1> name{};
@@ -45,10 +49,19 @@ WorkerSettings make_settings(const WorkerOptions& options) {
 // Lets the session exist before and after the worker, whose threads call it.
 class DelegateProxy final : public WorkerDelegate {
  public:
-  WorkerReport get_report() override { return worker->get_report(); }
+  explicit DelegateProxy(const DiskWatchdog& watchdog) : watchdog_(watchdog) {}
+
+  WorkerReport get_report() override {
+    WorkerReport report = worker->get_report();
+    watchdog_.add_stall_to_report(report);
+    return report;
+  }
   void apply_desired_state(const DesiredState& state) override { worker->apply_desired_state(state); }
 
   Worker* worker = nullptr;
+
+ private:
+  const DiskWatchdog& watchdog_;
 };
 
 }  // namespace
@@ -65,11 +78,14 @@ uint64_t compute_attempt_memory_bytes(uint64_t memory_bytes, uint32_t thread_cou
 void run_worker_daemon(const WorkerOptions& options) {
   configure_daemon_process();
   const WorkerSettings settings = make_settings(options);
+  limit_resident_memory(options.memory_bytes - kUncheckedBytes, options.thread_count);
   const ClusterConfig config = read_cluster_config(options.config_file);
   std::optional<TlsContext> tls;
   if (config.tls.has_identity()) tls.emplace(config.tls.ca_file, config.tls.certificate_file, config.tls.key_file);
   const auto file_system = open_posix_file_system(options.data_directory / "files");
-  FileStore store(*file_system);
+  WatchedFileSystem watched_file_system(*file_system);
+  FileStore store(watched_file_system);
+  const DiskWatchdog watchdog(watched_file_system);
 
   const WorkerIdentity identity{.worker = {settings.name, options.address},
                                 .machine = options.machine.empty() ? get_host_name() : options.machine,
@@ -79,7 +95,7 @@ void run_worker_daemon(const WorkerOptions& options) {
                                 .memory_bytes = settings.memory_bytes,
                                 .source_digest = PAULIMESH_SOURCE_DIGEST,
                                 .max_arithmetic_version = kArithmeticVersion};
-  DelegateProxy delegate;
+  DelegateProxy delegate(watchdog);
   WorkerSession session(config, identity, store.list_file_names(), delegate);
   store.set_inventory_observer([&](const std::string& name, bool is_present) {
     if (is_present) {

@@ -29,12 +29,12 @@ class BlobStore {
   std::string read_blob(const FileReference& reference);
   // If etcd holds too many bytes of blobs, moves those of the oldest finished jobs to the workers.
   void archive_blobs();
-
- private:
   // All files go to the same workers, and are safe from deletion until the result is destroyed.
   std::shared_ptr<const std::vector<StagedBlob>> upload_blobs(const std::vector<FileUpload>& files, uint32_t copy_count,
                                                               uint32_t min_copy_count);
   std::string read_inline_blob(const std::string& name);
+
+ private:
   void archive_jobs(std::span<const std::string> job_ids);
 
   SharedState& shared_;

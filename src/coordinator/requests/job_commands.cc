@@ -4,11 +4,10 @@
 
 #include <fmt/format.h>
 
-#include "circuit/job_file/job_reader.h"
 #include "circuit/model/text.h"
 #include "coordinator/requests/job_queries.h"
 #include "coordinator/requests/request_error.h"
-#include "coordinator/runtime/job_tasks.h"
+#include "coordinator/runtime/job_parser.h"
 #include "coordinator/state/arithmetic_version.h"
 #include "coordinator/state/checkpoints.h"
 #include "coordinator/state/file_catalog.h"
@@ -19,37 +18,6 @@ namespace paulimesh {
 namespace {
 
 constexpr size_t kMaxActiveJobCountPerUser = 10'000;
-constexpr size_t kLargeJobBytes = size_t{1} << 20;
-
-struct ParsedJob {
-  JobSettings settings;
-  int32_t priority = 0;
-  uint64_t layer_count = 0;  // 0 if the compiler forms the layers.
-  std::shared_ptr<const Job> description;
-};
-
-ParsedJob parse_job_text(std::string_view text) {
-  // Parsing takes several times the text's size, so large jobs take turns.
-  static std::mutex large_job_mutex;
-  std::unique_lock lock(large_job_mutex, std::defer_lock);
-  if (text.size() > kLargeJobBytes) lock.lock();
-  Job job = parse_job(text, "job", {.stores_qasm_gates = false});
-  const uint64_t pass_count = job.circuit.has_layers ? (job.gradient ? 2 : 1) : 0;
-  ParsedJob parsed{.settings = {.name = job.name,
-                                .run_count = static_cast<uint32_t>(list_runs(job).size()),
-                                .repeat = job.circuit.repeat,
-                                .has_gradient = job.gradient,
-                                .worker_count = job.resources.workers,
-                                .partition_capacity = job.resources.partition_capacity,
-                                .copy_count = job.checkpoint.copies.value_or(2),
-                                .restart_timeout_seconds = job.checkpoint.restart_timeout_seconds,
-                                .keep_operator = job.checkpoint.keep_operator},
-                   .priority = job.priority,
-                   .layer_count = pass_count * job.circuit.layers.size() * job.circuit.repeat,
-                   .description = nullptr};
-  parsed.description = make_job_description(std::move(job));
-  return parsed;
-}
 
 // The parser lets the C1 controls pass, since stored jobs may contain them.
 void check_names(const Job& job) {
@@ -146,7 +114,7 @@ JobStatus submit_job(Leader& leader, const Submission& submission) {
     check_active_job_count(*state, record.user);
     record.arithmetic_version = choose_arithmetic_version(*state);
     record.input = add_blob(*state, *input);
-    add_job(*state, record).description = parsed.description;
+    add_job(*state, record).description = parsed.cacheable_description;
   }
   const JobEntry& job = state->jobs.at(record.id);
   if (job.record.input_digest != record.input_digest || job.record.user != record.user) {

@@ -3,24 +3,12 @@
 #include <algorithm>
 #include <span>
 
-#include <fmt/format.h>
-
 #include "coordinator/requests/request_error.h"
-#include "coordinator/runtime/job_tasks.h"
-#include "coordinator/state/checkpoints.h"
 
 namespace paulimesh {
 namespace {
 
 constexpr double kLoadTimeoutSeconds = 5;
-
-JobRecord read_durable_record(Leader& leader, const Principal& principal, const std::string& job_id) {
-  auto state = leader.get_shared_state().lock_as_leader();
-  const JobEntry& job = get_accessible_job(*state, principal, job_id);
-  JobRecord record = job.record;
-  state.wait_until_durable(job.write_count);
-  return record;
-}
 
 // Returns the newest matching jobs, and one more if there is one.
 std::vector<const JobEntry*> select_jobs(ClusterState& state, const JobFilter& filter) {
@@ -89,79 +77,6 @@ JobPage list_jobs(Leader& leader, const JobFilter& filter) {
   }
   state.wait_until_durable(write_count);
   return page;
-}
-
-std::string read_job_input(Leader& leader, const Principal& principal, const std::string& job_id) {
-  return leader.get_blob_store().read_blob(read_durable_record(leader, principal, job_id).input);
-}
-
-std::string read_job_progress(Leader& leader, const Principal& principal, const std::string& job_id) {
-  const JobRecord record = read_durable_record(leader, principal, job_id);
-  if (record.result) return leader.get_blob_store().read_blob(*record.result);
-  const auto description = load_job_description(leader.get_shared_state(), leader.get_blob_store(), record);
-  RunOutcomes outcomes;
-  std::map<uint32_t, std::pair<std::shared_ptr<const RunResult>, RunStatistics>> partial_results;
-  JobState job_state = record.state;
-  double now = 0;
-  bool has_just_ended = false;
-  {
-    const auto state = leader.get_shared_state().lock_as_leader();
-    now = record.finished_at.value_or(state->now);
-    if (const auto job = state->active_jobs.find(job_id); job != state->active_jobs.end()) {
-      job_state = get_job_state(*state, *job->second.record);
-      outcomes = job->second.outcomes;
-      for (const auto& [run_index, run] : job->second.runs) {
-        if (run.result) partial_results[run_index] = {run.result, run.progress.statistics};
-      }
-    } else if (is_active(record.state)) {
-      has_just_ended = true;
-    }
-  }
-  if (has_just_ended) return read_job_progress(leader, principal, job_id);
-  for (const auto& [run_index, partial] : partial_results) {
-    RunOutcome outcome{*partial.first, partial.second, std::nullopt};
-    outcome.result.operator_digest.clear();
-    outcomes[run_index] = std::make_shared<const RunOutcome>(std::move(outcome));
-  }
-  return build_job_document(*description, record, job_state, outcomes, now).dump();
-}
-
-std::string read_job_result(Leader& leader, const Principal& principal, const std::string& job_id) {
-  const JobRecord record = read_durable_record(leader, principal, job_id);
-  if (!record.result) throw RequestError(RequestErrorKind::kUnavailable, fmt::format("job {} has restarted", job_id));
-  return leader.get_blob_store().read_blob(*record.result);
-}
-
-KeptOperator find_kept_operator(Leader& leader, const Principal& principal, const std::string& job_id,
-                                uint32_t run_index) {
-  KeptOperator kept;
-  {
-    const auto state = leader.get_shared_state().lock_as_leader();
-    const JobRecord& record = get_accessible_job(*state, principal, job_id).record;
-    if (run_index >= record.settings.run_count) {
-      throw InvalidInput(fmt::format("point: expected 0 to {}, got {}", record.settings.run_count - 1, run_index));
-    }
-    const CheckpointRecord* checkpoint = find_checkpoint(*state, job_id, run_index);
-    const bool is_refused = record.state == JobState::kRefused;
-    const bool is_kept =
-        checkpoint != nullptr && (is_refused || record.state == JobState::kSucceeded) &&
-        (is_refused && record.error.at("point") == run_index
-             ? checkpoint->layer == record.layer
-             : record.settings.keep_operator && (!is_refused || checkpoint->layer == record.layer_count));
-    if (!is_kept) {
-      throw RequestError(RequestErrorKind::kConflict,
-                         fmt::format("job {} has no operator for point {}: one is kept after a refusal, and after "
-                                     "success with checkpoint.keep_operator",
-                                     job_id, run_index));
-    }
-    if (const std::string missing = describe_missing_files(*state, *checkpoint); !missing.empty()) {
-      throw RequestError(RequestErrorKind::kUnavailable, missing);
-    }
-    kept.arithmetic_version = record.arithmetic_version;
-    kept.checkpoint = locate_checkpoint(*state, *checkpoint);
-  }
-  kept.job_text = read_job_input(leader, principal, job_id);
-  return kept;
 }
 
 }  // namespace paulimesh

@@ -28,23 +28,11 @@ struct JobPage {
   std::optional<uint64_t> next_before;
 };
 
-struct KeptOperator {
-  std::string job_text;
-  uint32_t arithmetic_version = 0;
-  CheckpointSource checkpoint;
-};
-
 // Releases the lock while it waits, so `job` may be deleted on return.
 JobStatus get_durable_status(SharedState::Lock& state, const JobEntry& job);
 
 // Waits up to `wait_seconds` for the job to end.
 JobStatus read_job_status(Leader& leader, const Principal& principal, const std::string& job_id, double wait_seconds);
 JobPage list_jobs(Leader& leader, const JobFilter& filter);
-std::string read_job_input(Leader& leader, const Principal& principal, const std::string& job_id);
-// Returns the result document of a job that has one, and otherwise a document with the repetitions so far.
-std::string read_job_progress(Leader& leader, const Principal& principal, const std::string& job_id);
-std::string read_job_result(Leader& leader, const Principal& principal, const std::string& job_id);
-KeptOperator find_kept_operator(Leader& leader, const Principal& principal, const std::string& job_id,
-                                uint32_t run_index);
 
 }  // namespace paulimesh

@@ -7,23 +7,31 @@
 #include "coordinator/state/attempts.h"
 #include "coordinator/state/checkpoints.h"
 #include "coordinator/state/replication.h"
+#include "coordinator/state/run_outcomes.h"
+#include "coordinator/state/stalls.h"
 #include "logging/json_text.h"
 
 namespace paulimesh {
 namespace {
 
 const std::string& get_pause_reason(const ActiveJob& job) {
-  const auto run = std::ranges::find_if(job.runs, [](const auto& entry) { return !entry.second.pause_reason.empty(); });
-  return job.pause_reason.empty() && run != job.runs.end() ? run->second.pause_reason : job.pause_reason;
+  const auto run = std::ranges::find_if(job.runs, [](const auto& entry) {
+    return !entry.second.pause_reason.empty() || !entry.second.recovery.stall_reason.empty();
+  });
+  if (!job.pause_reason.empty() || run == job.runs.end()) return job.pause_reason;
+  return run->second.pause_reason.empty() ? run->second.recovery.stall_reason : run->second.pause_reason;
 }
 
 JobState get_active_state(const ClusterState& state, const ActiveJob& job) {
   if (state.adoption_deadline && job.record->is_computing) return JobState::kRunning;
-  if (has_attempt(job)) return JobState::kRunning;
+  const auto is_advancing = [](const auto& entry) {
+    return entry.second.attempt_id != 0 && entry.second.recovery.stall_reason.empty();
+  };
+  if (std::ranges::any_of(job.runs, is_advancing)) return JobState::kRunning;
   if (!job.task_error.empty() || (!get_pause_reason(job).empty() && job.record->started_at)) return JobState::kPaused;
   // A recovery, and the storing of the result, are part of running.
   const bool is_in_transit =
-      job.runs.empty() ? job.outcomes.size() >= job.end_run_index
+      job.runs.empty() ? has_all_outcomes(job) || job.results.unsaved_bytes >= kBatchBytes
                        : job.runs.begin()->second.is_recovering || job.runs.begin()->second.pending_outcome.has_value();
   return is_in_transit ? JobState::kRunning : JobState::kQueued;
 }
@@ -40,13 +48,10 @@ std::string describe_wait(const ActiveJob& job) {
   return "waiting for a free thread; users take turns, and a user's jobs start in order of priority and submission";
 }
 
-std::string describe_save_delay(const ClusterState& state, const CheckpointRecord& checkpoint) {
-  std::string reasons = describe_missing_workers(state);
-  for (const auto& [name, worker] : state.workers) {
-    if (reasons.empty() && !worker.report.disk_error.empty()) reasons = name + ": " + worker.report.disk_error;
-  }
-  return fmt::format("layer {} is not saved until another machine has a copy{}", checkpoint.layer,
-                     reasons.empty() ? "" : " (" + reasons + ")");
+std::string describe_save_delay(const ClusterState& state, const JobRecord& record,
+                                const CheckpointRecord& checkpoint) {
+  return fmt::format("layer {} is not saved until another machine has a copy ({})", checkpoint.layer,
+                     describe_copy_obstacle(state, record, checkpoint).value_or("copying is in progress"));
 }
 
 std::string describe_job(const ClusterState& state, const ActiveJob& job, JobState job_state) {
@@ -58,7 +63,7 @@ std::string describe_job(const ClusterState& state, const ActiveJob& job, JobSta
     if (job_state == JobState::kQueued && !run.message.empty()) return run.message + "; " + describe_wait(job);
     if (!run.message.empty()) return run.message;
     if (run.pending_checkpoint && state.now > run.pending_since + kSaveDelaySeconds) {
-      return describe_save_delay(state, *run.pending_checkpoint);
+      return describe_save_delay(state, *job.record, *run.pending_checkpoint);
     }
     if (run.attempt_id == 0) continue;
     for (const MemberState& member : state.attempts.at(run.attempt_id).members) {
@@ -123,7 +128,7 @@ void add_active_status(const ClusterState& state, const ActiveJob& job, JobStatu
   }
   uint32_t run_index = job.runs.empty() ? job.next_run_index : std::min(job.next_run_index, job.runs.begin()->first);
   while (run_index < job.end_run_index && job.outcomes.contains(run_index)) ++run_index;
-  run_index = std::min({run_index, job.end_run_index, status.run_count - 1});
+  if (run_index >= job.end_run_index) run_index = job.results.first_refused_run.value_or(status.run_count - 1);
   status.layer = 0;
   if (const auto run = job.runs.find(run_index); run != job.runs.end()) {
     status.layer = run->second.progress.layer;
@@ -131,6 +136,9 @@ void add_active_status(const ClusterState& state, const ActiveJob& job, JobStatu
     const std::vector<StepRecord>& steps = outcome->second->result.steps;
     status.layer = outcome->second->error ? outcome->second->error->layer : status.layer_count;
     status.term_count = steps.empty() ? 0 : steps.back().term_count;
+    if (const auto file = job.results.final_files.find(run_index); file != job.results.final_files.end()) {
+      status.term_count = file->second.term_count;
+    }
   }
   const CheckpointRecord* checkpoint = find_checkpoint(state, status.id, run_index);
   status.saved_layer =
@@ -197,7 +205,9 @@ nlohmann::json build_cluster_status(const ClusterState& state) {
     entry["incarnation"] = worker.incarnation;
     entry["arithmetic_version"] = std::max(identity.arithmetic_version, identity.max_arithmetic_version);
     entry["state"] = get_worker_state_name(state, worker);
-    entry["message"] = worker.report.disk_error;
+    const bool is_isolated = worker.is_up && worker.isolated_until > state.now;
+    entry["message"] =
+        is_isolated && worker.report.disk_error.empty() ? worker.health.isolation_reason : worker.report.disk_error;
     entry["thread_count"] = identity.thread_count;
     entry["used_thread_count"] = attempt_and_thread_counts[&worker].second;
     entry["memory_bytes"] = identity.memory_bytes;

@@ -1,82 +1,85 @@
 #include "coordinator/runtime/job_tasks.h"
 
-#include "circuit/job_file/job_reader.h"
+#include "circuit/model/input_limits.h"
 #include "coordinator/requests/request_error.h"
+#include "coordinator/runtime/job_parser.h"
 
 namespace paulimesh {
 namespace {
 
 constexpr double kRetrySeconds = 1;
-constexpr double kLoadTimeoutSeconds = 10;
+// After this time, the runs of a missing batch are recomputed.
+constexpr double kBatchTimeoutSeconds = 10;
+constexpr uint64_t kLargeResultBytes = 2 * kBatchBytes;
 
-// What a task knows of its job. The task's result is dropped if the job has ended or restarted meanwhile.
-struct TaskInput {
-  JobRecord record;
-  RunOutcomes outcomes;
-  std::vector<uint32_t> unsaved_outcomes;
-  double now = 0;
-  double waiting_seconds = 0;
-};
-
+// Applies a task's result, unless the job has ended or restarted meanwhile.
 using Completion = std::function<void(ClusterState& state, ActiveJob& job)>;
+using TaskBody = std::function<Completion(const JobRecord& record)>;
 
 ActiveJob* find_job(ClusterState& state, const JobRecord& record) {
   const auto job = state.active_jobs.find(record.id);
   return job != state.active_jobs.end() && job->second.record->revision == record.revision ? &job->second : nullptr;
 }
 
-std::shared_ptr<const StagedBlob> stage_outcomes(BlobStore& blobs, const TaskInput& input) {
-  nlohmann::json batch = {{"version", kRecordVersion}, {"runs", nlohmann::json::array()}};
-  for (const uint32_t run_index : input.unsaved_outcomes) {
-    const RunOutcome& outcome = *input.outcomes.at(run_index);
-    batch["runs"].push_back({{"index", run_index}, {"result", outcome.result}, {"statistics", outcome.statistics}});
-  }
-  return blobs.stage_blob(input.record.id, "outcomes", batch.dump(), input.record.settings.copy_count);
+TaskBody prepare_save(const ActiveJob& job, const BlobStreams& streams) {
+  return [&streams, runs = select_batch_runs(job)](const JobRecord& record) -> Completion {
+    return [batch = stage_outcome_batch(streams, record, runs), runs](ClusterState& state, ActiveJob& active_job) {
+      add_outcome_batch(state, active_job, *batch, runs);
+    };
+  };
 }
 
-Completion save_outcomes(BlobStore& blobs, const TaskInput& input) {
-  return [batch = stage_outcomes(blobs, input), count = input.unsaved_outcomes.size()](
-             ClusterState& state, ActiveJob& job) { add_outcome_batch(state, job, *batch, count); };
-}
-
-Completion load_outcomes(BlobStore& blobs, const TaskInput& input) {
-  RunOutcomes outcomes;
-  for (const FileReference& reference : input.record.outcome_batches) {
-    try {
-      const nlohmann::json batch = parse_record(blobs.read_blob(reference));
-      for (const nlohmann::json& run : batch.at("runs")) {
-        outcomes[run.at("index")] =
-            std::make_shared<const RunOutcome>(RunOutcome{run.at("result"), run.at("statistics"), std::nullopt});
+TaskBody prepare_load(const BlobStreams& streams, bool skips_missing_batches) {
+  return [&streams, skips_missing_batches](const JobRecord& record) -> Completion {
+    std::vector<OutcomeSummary> summaries;
+    for (uint32_t index = 0; index < record.outcome_batches.size(); ++index) {
+      try {
+        std::ranges::move(summarize_outcome_batch(streams, record, index), std::back_inserter(summaries));
+      } catch (const RequestError&) {
+        if (!skips_missing_batches) throw;
       }
-    } catch (const RequestError&) {
-      // After the timeout, the runs of a missing batch are recomputed.
-      if (input.waiting_seconds < kLoadTimeoutSeconds) throw;
     }
-  }
-  return [outcomes = std::move(outcomes)](ClusterState& state, ActiveJob& job) {
-    add_loaded_outcomes(state, job, outcomes);
+    return [summaries = std::move(summaries)](ClusterState& state, ActiveJob& job) {
+      add_loaded_outcomes(state, job, summaries);
+    };
   };
 }
 
-Completion store_result(SharedState& shared, BlobStore& blobs, const TaskInput& input) {
-  const bool is_refused =
-      std::ranges::any_of(input.outcomes, [](auto& entry) { return entry.second->error.has_value(); });
-  const JobState final_state = is_refused ? JobState::kRefused : JobState::kSucceeded;
-  const nlohmann::ordered_json document = build_job_document(*load_job_description(shared, blobs, input.record),
-                                                             input.record, final_state, input.outcomes, input.now);
-  const auto result = blobs.stage_blob(input.record.id, "result", document.dump(), input.record.settings.copy_count);
-  const auto batch = is_refused && !input.unsaved_outcomes.empty() ? stage_outcomes(blobs, input) : nullptr;
-  const nlohmann::json error = is_refused ? nlohmann::json(document.at("error")) : nlohmann::json();
-  return [=](ClusterState& state, ActiveJob& job) {
-    finish_job(state, job, final_state, error, *result, batch ? std::optional(*batch) : std::nullopt);
+TaskBody prepare_result(const ActiveJob& job, SharedState& shared, const BlobStreams& streams, double now) {
+  const JobState final_state = job.refused_run_count > 0 ? JobState::kRefused : JobState::kSucceeded;
+  // A refused job can be resumed.
+  UnsavedRuns kept_runs = final_state == JobState::kRefused ? select_batch_runs(job) : UnsavedRuns();
+  return [&shared, &streams, now, final_state, kept_runs = std::move(kept_runs),
+          snapshot = take_outcome_snapshot(job)](const JobRecord& record) -> Completion {
+    const auto description = load_job_description(shared, streams, record);
+    OutcomeReader reader(streams, snapshot, description->truncations.size());
+    const ResultWriter writer = make_result_writer(*description, record, final_state, reader, now);
+    const auto result =
+        streams.stage_blob(record, "result", [&](const TextSink& sink) { writer.write_document(sink); });
+    const auto batch = kept_runs.empty() ? nullptr : stage_outcome_batch(streams, record, kept_runs);
+    const nlohmann::json error =
+        final_state == JobState::kRefused ? nlohmann::json(writer.get_header().at("error")) : nlohmann::json();
+    return [=](ClusterState& state, ActiveJob& active_job) {
+      if (batch) add_outcome_batch(state, active_job, *batch, kept_runs);
+      finish_job(state, active_job, final_state, error, *result);
+    };
   };
 }
 
-void run_task(SharedState& shared, const JobRecord& record, const std::function<Completion()>& task) {
+void record_failure(ClusterState& state, ActiveJob& job, const std::string& message) {
+  if (!job.results.failing_since) job.results.failing_since = state.now;
+  const bool has_dropped =
+      drop_lost_outcomes(state, job, state.now > *job.results.failing_since + kBatchTimeoutSeconds);
+  job.task_error = has_dropped ? "" : message;
+  job.task_retry_at = state.now + kRetrySeconds;
+  if (has_dropped) job.results.failing_since.reset();
+}
+
+void run_task(SharedState& shared, const JobRecord& record, const TaskBody& body) {
   Completion complete_task;
   std::string message;
   try {
-    complete_task = task();
+    complete_task = body(record);
   } catch (const std::exception& error) {
     message = error.what();
   }
@@ -84,68 +87,75 @@ void run_task(SharedState& shared, const JobRecord& record, const std::function<
   ActiveJob* job = find_job(*state, record);
   if (job == nullptr) return;
   job->has_task = false;
-  job->task_error = message;
-  if (complete_task) {
-    complete_task(*state, *job);
-    state.request_update();
-    state.notify_commit();
-  } else {
-    job->task_retry_at = state->now + kRetrySeconds;
-  }
+  if (!complete_task) return record_failure(*state, *job, message);
+  job->task_error.clear();
+  job->results.failing_since.reset();
+  complete_task(*state, *job);
+  state.request_update();
+  state.notify_commit();
 }
 
 }  // namespace
 
-std::vector<std::function<void()>> take_job_tasks(ClusterState& state, SharedState& shared, BlobStore& blobs) {
-  std::vector<std::function<void()>> tasks;
+std::vector<JobTask> take_job_tasks(ClusterState& state, SharedState& shared, const BlobStreams& streams) {
+  std::vector<JobTask> tasks;
   for (auto& [job_id, job] : state.active_jobs) {
-    if (job.has_task || job.task_retry_at > state.now) continue;
-    const bool is_complete = job.runs.empty() && !find_new_run(job);
-    const bool is_save_due =
-        !job.unsaved_outcomes.empty() && state.now > job.outcomes_saved_at + get_outcome_interval_seconds(job);
-    if (job.has_loaded_outcomes && (state.adoption_deadline || !(is_complete || is_save_due))) continue;
+    if (job.has_task || job.task_retry_at > state.now || (job.has_loaded_outcomes && state.adoption_deadline)) continue;
+    const bool is_complete = has_all_outcomes(job);
+    const bool is_save_due = job.results.unsaved_bytes >= kBatchBytes ||
+                             (!is_complete && !job.unsaved_outcomes.empty() &&
+                              state.now > job.outcomes_saved_at + get_outcome_interval_seconds(job));
+    TaskBody body;
+    bool is_large = false;
+    if (!job.has_loaded_outcomes) {
+      body = prepare_load(streams, state.now > job.waiting_since + kBatchTimeoutSeconds);
+    } else if (is_save_due) {
+      body = prepare_save(job, streams);
+    } else if (is_complete) {
+      body = prepare_result(job, shared, streams, state.now);
+      is_large = job.results.total_bytes > kLargeResultBytes;
+    } else {
+      continue;
+    }
     job.has_task = true;
-    TaskInput input{*job.record, job.outcomes, job.unsaved_outcomes, state.now, state.now - job.waiting_since};
-    tasks.emplace_back([&shared, &blobs, input = std::move(input), is_complete, is_loaded = job.has_loaded_outcomes] {
-      run_task(shared, input.record, [&] {
-        if (!is_loaded) return load_outcomes(blobs, input);
-        return is_complete ? store_result(shared, blobs, input) : save_outcomes(blobs, input);
-      });
-    });
+    tasks.push_back(
+        {[&shared, record = *job.record, body = std::move(body)] { run_task(shared, record, body); }, is_large});
   }
   return tasks;
 }
 
-std::shared_ptr<const Job> make_job_description(Job job) {
-  job.circuit.layers = std::vector<std::vector<Gate>>();
-  for (Observable& observable : job.observables) observable.terms = std::vector<ObservableTerm>();
-  return std::make_shared<const Job>(std::move(job));
+JobText read_job_text(const BlobStreams& streams, const JobRecord& record) {
+  constexpr size_t kMaxShortTextBytes = 4 << 20;
+  static MemoryGate gate("reading long jobs", kMaxInputBytes);
+  JobText job;
+  streams.read_blob(record.input, [&](std::string_view piece) {
+    if (!job.ticket && job.text.size() > kMaxShortTextBytes) job.ticket = gate.acquire_ticket(kMaxInputBytes);
+    job.text += piece;
+  });
+  return job;
 }
 
-std::shared_ptr<const Job> load_job_description(SharedState& shared, BlobStore& blobs, const JobRecord& record) {
+std::shared_ptr<const Job> load_job_description(SharedState& shared, const BlobStreams& streams,
+                                                const JobRecord& record) {
   {
     const auto state = shared.lock_as_leader();
-    if (const ActiveJob* job = find_job(*state, record);
-        job != nullptr && job->description && job->description->arithmetic_version == record.arithmetic_version) {
+    const ActiveJob* job = find_job(*state, record);
+    if (job != nullptr && job->description && job->description->arithmetic_version == record.arithmetic_version) {
       return job->description;
     }
   }
-  Job parsed = parse_job(blobs.read_blob(record.input), record.id);
-  parsed.arithmetic_version = record.arithmetic_version;
-  auto description = make_job_description(std::move(parsed));
+  const ParsedJob parsed = parse_job_text(read_job_text(streams, record).text, record.arithmetic_version);
   const auto state = shared.lock_as_leader();
-  if (ActiveJob* job = find_job(*state, record)) job->description = description;
-  return description;
+  if (ActiveJob* job = find_job(*state, record)) job->description = parsed.cacheable_description;
+  return parsed.description;
 }
 
-nlohmann::ordered_json build_job_document(const Job& description, const JobRecord& record, JobState state,
-                                          const RunOutcomes& outcomes, double now) {
-  JobOutcome outcome{.state = format_job_state(state),
-                     .runs = std::vector<std::optional<RunOutcome>>(record.settings.run_count),
-                     .seconds = now - record.started_at.value_or(now),
-                     .recovery_count = record.recovery_count};
-  for (const auto& [run_index, run] : outcomes) outcome.runs.at(run_index) = *run;
-  return build_result_document(description, outcome);
+ResultWriter make_result_writer(const Job& description, const JobRecord& record, JobState state, OutcomeReader& reader,
+                                double now) {
+  ResultSummary summary{.state = format_job_state(state),
+                        .seconds = now - record.started_at.value_or(now),
+                        .recovery_count = record.recovery_count};
+  return {description, std::move(summary), [&reader](size_t run_index) { return reader.load_run(run_index); }};
 }
 
 }  // namespace paulimesh

@@ -4,21 +4,33 @@
 
 #include <functional>
 #include <memory>
-#include <string>
 #include <vector>
 
-#include "coordinator/metadata/blob_store.h"
+#include "coordinator/runtime/memory_gate.h"
+#include "coordinator/runtime/outcome_batches.h"
+#include "job/result_writer.h"
 
 namespace paulimesh {
 
-// Returns the tasks that are due, to be run without the lock. They do not throw; a task that fails is due again later.
-std::vector<std::function<void()>> take_job_tasks(ClusterState& state, SharedState& shared, BlobStore& blobs);
+// To be run without the lock. It does not throw; a task that fails is due again later.
+struct JobTask {
+  std::function<void()> run_task;
+  bool is_large = false;  // Such tasks run one at a time, apart from the others.
+};
 
-// Returns `job` without the gates and terms, which the result document does not need.
-std::shared_ptr<const Job> make_job_description(Job job);
-// Returns the description of the active job `record`, which is cached.
-std::shared_ptr<const Job> load_job_description(SharedState& shared, BlobStore& blobs, const JobRecord& record);
-nlohmann::ordered_json build_job_document(const Job& description, const JobRecord& record, JobState state,
-                                          const RunOutcomes& outcomes, double now);
+std::vector<JobTask> take_job_tasks(ClusterState& state, SharedState& shared, const BlobStreams& streams);
+
+struct JobText {
+  MemoryGate::Ticket ticket;  // Only a few long texts exist at a time.
+  std::string text;
+};
+
+JobText read_job_text(const BlobStreams& streams, const JobRecord& record);
+// Returns ParsedJob::description, which is cached for an active job.
+std::shared_ptr<const Job> load_job_description(SharedState& shared, const BlobStreams& streams,
+                                                const JobRecord& record);
+// `description` and `reader` must outlive the result.
+ResultWriter make_result_writer(const Job& description, const JobRecord& record, JobState state, OutcomeReader& reader,
+                                double now);
 
 }  // namespace paulimesh

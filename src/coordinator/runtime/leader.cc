@@ -97,6 +97,7 @@ void Leader::run_commit_loop() {
 
 void Leader::run_update_loop() {
   boost::asio::thread_pool task_pool(kTaskThreadCount);
+  boost::asio::thread_pool large_task_pool(1);
   for (double pause_seconds = 0; shared_.sleep_for(pause_seconds);) {
     pause_seconds = kRetrySeconds / 10;
     if (!is_ready_) continue;
@@ -105,7 +106,9 @@ void Leader::run_update_loop() {
     if (!shared_.has_lease()) continue;
     const auto start_time = SharedState::Clock::now();
     update_cluster(*state);
-    for (auto& task : take_job_tasks(*state, shared_, blobs_)) boost::asio::post(task_pool, std::move(task));
+    for (JobTask& task : take_job_tasks(*state, shared_, streams_)) {
+      boost::asio::post(task.is_large ? large_task_pool : task_pool, std::move(task.run_task));
+    }
     const std::chrono::duration<double> duration = SharedState::Clock::now() - start_time;
     pause_seconds = std::min(kUpdatePauseFactor * duration.count(), kMaxUpdatePauseSeconds);
   }
@@ -166,20 +169,6 @@ PollReply Leader::handle_poll(const PollRequest& request) {
     }
   }
   return {};
-}
-
-std::string Leader::read_job_text(const JobTextRequest& request) {
-  FileReference input;
-  {
-    const auto state = shared_.lock_as_leader();
-    const auto job = state->active_jobs.find(request.job_id);
-    if (job == state->active_jobs.end() || job->second.record->revision != request.job_revision) {
-      throw RequestError(RequestErrorKind::kNotFound,
-                         fmt::format("revision {} of job {} is not active", request.job_revision, request.job_id));
-    }
-    input = job->second.record->input;
-  }
-  return blobs_.read_blob(input);
 }
 
 void Leader::preload_job(const std::string& job_id) {

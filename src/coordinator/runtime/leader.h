@@ -7,6 +7,7 @@
 
 #include "coordinator/metadata/blob_store.h"
 #include "coordinator/metadata/metadata_store.h"
+#include "coordinator/runtime/blob_streams.h"
 #include "coordinator/runtime/shared_state.h"
 #include "protocol/control_messages.h"
 
@@ -24,13 +25,13 @@ class Leader {
   [[nodiscard]] bool is_ready() const { return is_ready_; }
   SharedState& get_shared_state() { return shared_; }
   BlobStore& get_blob_store() { return blobs_; }
+  [[nodiscard]] const BlobStreams& get_blob_streams() const { return streams_; }
   // Returns null for plain TCP.
   [[nodiscard]] const TlsContext* get_tls_context() const { return tls_.get(); }
 
   // The following methods throw RequestError.
   HeartbeatReply handle_heartbeat(Heartbeat heartbeat);
   PollReply handle_poll(const PollRequest& request);
-  std::string read_job_text(const JobTextRequest& request);
   // Makes sure that the job, if it exists, is in the state although the finished jobs may still be loading.
   void preload_job(const std::string& job_id);
 
@@ -45,6 +46,7 @@ class Leader {
   SharedState shared_;
   MetadataStore metadata_;
   BlobStore blobs_;
+  const BlobStreams streams_{shared_, blobs_, tls_.get()};
   std::atomic<bool> is_ready_ = false;
   std::vector<std::jthread> threads_;
 };

@@ -2,8 +2,8 @@
 
 #include <gtest/gtest.h>
 
-#include "coordinator/state/job_lifecycle.h"
 #include "coordinator/state/membership.h"
+#include "coordinator/state/run_outcomes.h"
 #include "coordinator/state/simulated_cluster.h"
 
 namespace paulimesh {
@@ -111,7 +111,9 @@ TEST(AdoptionTest, WorkersKeepFinalReportsOnlyUntilTheOutcomeIsDurable) {
   ActiveJob& active_job = cluster.state.active_jobs.at(cluster.submit_job(job));
   ASSERT_TRUE(cluster.run_until([&] { return active_job.outcomes.size() == 3; }));
   cluster.has_quorum = false;
-  add_outcome_batch(cluster.state, active_job, {}, 2);
+  UnsavedRuns saved_runs = select_batch_runs(active_job);
+  saved_runs.erase(2);
+  add_outcome_batch(cluster.state, active_job, {}, saved_runs);
   cluster.advance_time(0.3);
   EXPECT_EQ(count_reports(), 3);
   cluster.has_quorum = true;

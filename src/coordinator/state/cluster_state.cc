@@ -50,7 +50,7 @@ std::string describe_missing_workers(const ClusterState& state) {
   size_t missing_count = 0;
   for (const auto& [name, worker] : state.workers) {
     if (is_usable(state, worker) || ++missing_count > kMaxNameCount) continue;
-    const char* condition = worker.record.is_draining ? "draining" : "unreachable for its peers";
+    const std::string condition = worker.record.is_draining ? "draining" : worker.health.isolation_reason;
     descriptions.push_back(fmt::format("{} is {}", name, worker.is_up ? condition : "down"));
   }
   if (missing_count > kMaxNameCount) descriptions.push_back(fmt::format("and {} more", missing_count - kMaxNameCount));

@@ -14,6 +14,8 @@
 #include <vector>
 
 #include "coordinator/metadata/records.h"
+#include "coordinator/state/health.h"
+#include "coordinator/state/job_results.h"
 #include "job/job_result.h"
 #include "protocol/messages.h"
 
@@ -42,6 +44,7 @@ struct WorkerState {
   std::set<uint64_t> reported_attempt_ids;
   double isolated_until = 0;  // Until then it is left out, since links between it and its peers failed.
   uint32_t isolation_count = 0;
+  WorkerHealth health;
   double slow_until = 0;  // Until then no running job is spread onto it.
   // Moving sums over its pilots, from a prior of speed 1.
   double pilot_work = 0.2;
@@ -122,6 +125,7 @@ struct ActiveRun {
   std::optional<double> forecast_work;
   uint64_t forecast_step_index = 0;
   double forecast_thread_seconds = 0;
+  RunRecovery recovery;
   std::optional<double> data_missing_since;
   std::string pause_reason;  // Why it cannot run on the present workers; the job is then paused.
   std::string message;
@@ -149,6 +153,7 @@ struct ActiveJob {
   WaitReason wait_reason = WaitReason::kThreads;
   std::string pause_reason;
 
+  JobResults results;
   bool has_loaded_outcomes = true;
   std::vector<uint32_t> unsaved_outcomes;
   uint32_t saved_run_count = 0;  // The outcomes of all lower run indices are in the record's batches.

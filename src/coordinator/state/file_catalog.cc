@@ -7,12 +7,17 @@
 namespace paulimesh {
 namespace {
 
+const FileState* find_file(const ClusterState& state, const std::string& file_name) {
+  const auto job_files = state.files.find(get_file_job_id(state, file_name));
+  if (job_files == state.files.end()) return nullptr;
+  const auto file = job_files->second.find(file_name);
+  return file == job_files->second.end() ? nullptr : &file->second;
+}
+
 const std::vector<WorkerState*>& list_holders(const ClusterState& state, const std::string& file_name) {
   static const std::vector<WorkerState*> no_holders;
-  const auto job_files = state.files.find(get_file_job_id(state, file_name));
-  if (job_files == state.files.end()) return no_holders;
-  const auto file = job_files->second.find(file_name);
-  return file == job_files->second.end() ? no_holders : file->second.holders;
+  const FileState* file = find_file(state, file_name);
+  return file == nullptr ? no_holders : file->holders;
 }
 
 // Returns the file's entry, and queues its job for reconcile_files.
@@ -71,6 +76,11 @@ uint32_t count_copies(const ClusterState& state, const std::string& file_name, b
     if (includes_draining_workers || !holder->record.is_draining) machines.insert(holder->get_identity().machine);
   }
   return machines.size();
+}
+
+bool is_being_copied(const ClusterState& state, const std::string& file_name) {
+  const FileState* file = find_file(state, file_name);
+  return file != nullptr && !file->copy_orders.empty();
 }
 
 uint32_t get_required_copy_count(const ClusterState& state, uint32_t copy_count) {

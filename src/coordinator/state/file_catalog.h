@@ -28,5 +28,6 @@ uint32_t count_copies(const ClusterState& state, const std::string& file_name, b
 // Returns the number of machines that must hold a file before it counts as durable: `copy_count` if that many are
 // up, and at least 2 unless the cluster has only one machine.
 uint32_t get_required_copy_count(const ClusterState& state, uint32_t copy_count);
+bool is_being_copied(const ClusterState& state, const std::string& file_name);
 
 }  // namespace paulimesh

@@ -6,7 +6,6 @@
 #include "coordinator/state/attempts.h"
 #include "coordinator/state/checkpoints.h"
 #include "coordinator/state/file_catalog.h"
-#include "engine/work_forecaster.h"
 
 namespace paulimesh {
 namespace {
@@ -63,17 +62,6 @@ void queue_for_archive(ClusterState& state, JobRecord& record) {
 
 bool retains_checkpoints(const JobRecord& record) {
   return record.state == JobState::kSucceeded ? record.settings.keep_operator : record.state != JobState::kCancelled;
-}
-
-void erase_run(ClusterState& state, ActiveJob& job, uint32_t run_index) {
-  const auto node = job.runs.extract(run_index);
-  if (!node.empty()) remove_attempt(state, node.mapped().attempt_id);
-}
-
-void update_saved_run_count(ActiveJob& job) {
-  uint32_t end_index = job.end_run_index;
-  for (const uint32_t run_index : job.unsaved_outcomes) end_index = std::min(end_index, run_index);
-  while (job.saved_run_count < end_index && job.outcomes.contains(job.saved_run_count)) ++job.saved_run_count;
 }
 
 }  // namespace
@@ -164,7 +152,7 @@ void restart_job(ClusterState& state, JobRecord updated) {
 }
 
 void finish_job(ClusterState& state, ActiveJob& job, JobState final_state, nlohmann::json error,
-                const std::optional<StagedBlob>& result, const std::optional<StagedBlob>& outcome_batch) {
+                const std::optional<StagedBlob>& result) {
   JobRecord& record = *job.record;
   const JobStatus status = build_job_status(state, record);
   JobRecord updated = record;
@@ -176,7 +164,6 @@ void finish_job(ClusterState& state, ActiveJob& job, JobState final_state, nlohm
   updated.finished_run_count = status.finished_run_count;
   updated.error = std::move(error);
   if (result) updated.result = add_blob(state, *result);
-  if (outcome_batch) updated.outcome_batches.push_back(add_blob(state, *outcome_batch));
   if (final_state == JobState::kSucceeded || final_state == JobState::kCancelled) updated.outcome_batches.clear();
   deactivate_job(state, record.id);
   replace_record(state, record, std::move(updated));
@@ -201,58 +188,8 @@ void delete_job(ClusterState& state, const std::string& job_id) {
 
 std::optional<uint32_t> find_new_run(ActiveJob& job) {
   while (job.runs.contains(job.next_run_index) || job.outcomes.contains(job.next_run_index)) ++job.next_run_index;
-  return job.next_run_index < job.end_run_index ? std::optional(job.next_run_index) : std::nullopt;
-}
-
-void add_outcome(ClusterState& state, ActiveJob& job, uint32_t run_index, RunOutcome outcome) {
-  const ActiveRun& run = job.runs.at(run_index);
-  job.finished_thread_seconds += run.thread_seconds;
-  job.last_run_work = compute_work(outcome.statistics, run.progress.step_count);
-  job.finished_work += *job.last_run_work;
-  ++job.timed_run_count;
-  job.waiting_since = state.now;
-  erase_run(state, job, run_index);
-  if (outcome.error) {
-    job.end_run_index = run_index;
-    ++job.refused_run_count;
-    while (!job.runs.empty() && job.runs.rbegin()->first > run_index) erase_run(state, job, job.runs.rbegin()->first);
-  } else {
-    job.unsaved_outcomes.push_back(run_index);
-  }
-  job.outcomes[run_index] = std::make_shared<const RunOutcome>(std::move(outcome));
-}
-
-void add_loaded_outcomes(ClusterState& state, ActiveJob& job, const RunOutcomes& outcomes) {
-  for (const auto& [run_index, outcome] : outcomes) {
-    erase_run(state, job, run_index);
-    job.outcomes[run_index] = outcome;
-  }
-  job.has_loaded_outcomes = true;
-  update_saved_run_count(job);
-}
-
-void add_outcome_batch(ClusterState& state, ActiveJob& job, const StagedBlob& batch, size_t count) {
-  JobRecord& record = *job.record;
-  record.outcome_batches.push_back(add_blob(state, batch));
-  store_job(state, record);
-  job.outcomes_saved_at = state.now;
-  const std::set<uint32_t> saved_runs(job.unsaved_outcomes.begin(), job.unsaved_outcomes.begin() + count);
-  job.unsaved_outcomes.erase(job.unsaved_outcomes.begin(), job.unsaved_outcomes.begin() + count);
-  for (const uint32_t run_index : saved_runs) {
-    if (!record.settings.keep_operator) delete_checkpoint(state, record.id, run_index);
-  }
-  update_saved_run_count(job);
-}
-
-std::optional<uint32_t> count_saved_runs(const ClusterState& state, const std::string& job_id) {
-  const auto entry = state.jobs.find(job_id);
-  if (entry != state.jobs.end() && entry->second.write_count > state.durable_write_count) return 0;
-  const auto job = state.active_jobs.find(job_id);
-  return job == state.active_jobs.end() ? std::nullopt : std::optional(job->second.saved_run_count);
-}
-
-double get_outcome_interval_seconds(const ActiveJob& job) {
-  return 1 + 0.5 * static_cast<double>(job.record->outcome_batches.size());
+  const bool has_run = job.next_run_index < job.end_run_index && job.results.unsaved_bytes < kMaxUnsavedBytes;
+  return has_run ? std::optional(job.next_run_index) : std::nullopt;
 }
 
 }  // namespace paulimesh

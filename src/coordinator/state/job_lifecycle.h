@@ -3,7 +3,6 @@
 // The transitions of jobs' records, and the blobs that they refer to.
 
 #include <cstdint>
-#include <map>
 #include <memory>
 #include <optional>
 #include <string>
@@ -18,8 +17,6 @@ struct StagedBlob {
   FileReference reference;
   std::shared_ptr<const std::string> contents;
 };
-
-using RunOutcomes = std::map<uint32_t, std::shared_ptr<const RunOutcome>>;
 
 std::vector<FileReference*> list_blobs(JobRecord& record);
 // Queues the blob's write, which has to precede that of the record that refers to it.
@@ -37,21 +34,13 @@ void delete_orphan_blob(ClusterState& state, const std::string& name);
 ActiveJob& add_job(ClusterState& state, JobRecord record);
 // Makes the job active with a new revision.
 void restart_job(ClusterState& state, JobRecord updated);
-// Sets the final state, which `error` explains. `result` and `outcome_batch` are new blobs.
+// Sets the final state, which `error` explains. `result` is a new blob.
 void finish_job(ClusterState& state, ActiveJob& job, JobState final_state, nlohmann::json error,
-                const std::optional<StagedBlob>& result = {}, const std::optional<StagedBlob>& outcome_batch = {});
+                const std::optional<StagedBlob>& result = {});
 void delete_job(ClusterState& state, const std::string& job_id);
 
-// Returns the run that starts next among those that have never started.
+// Returns the run that starts next among those that have never started. There is none while too many results are
+// unsaved.
 std::optional<uint32_t> find_new_run(ActiveJob& job);
-// Ends the run. A refused run also ends the later ones.
-void add_outcome(ClusterState& state, ActiveJob& job, uint32_t run_index, RunOutcome outcome);
-void add_loaded_outcomes(ClusterState& state, ActiveJob& job, const RunOutcomes& outcomes);
-// Records that `batch` holds the first `count` unsaved outcomes.
-void add_outcome_batch(ClusterState& state, ActiveJob& job, const StagedBlob& batch, size_t count);
-// Returns a count of leading runs whose outcomes are durable, or nothing if the job has ended durably.
-std::optional<uint32_t> count_saved_runs(const ClusterState& state, const std::string& job_id);
-// The interval grows with the number of batches, so that the record stays small.
-double get_outcome_interval_seconds(const ActiveJob& job);
 
 }  // namespace paulimesh

@@ -10,7 +10,8 @@
 #include "coordinator/state/attempts.h"
 #include "coordinator/state/checkpoints.h"
 #include "coordinator/state/file_catalog.h"
-#include "coordinator/state/job_lifecycle.h"
+#include "coordinator/state/run_outcomes.h"
+#include "coordinator/state/stalls.h"
 
 namespace paulimesh {
 namespace {
@@ -92,12 +93,18 @@ bool apply_attempt_report(ClusterState& state, const WorkerState& worker, Attemp
   MemberState& member = *find_member(attempt, worker);
   const AttemptReport previous = member.report.value_or(AttemptReport());
   if (report.result && report.phase != AttemptPhase::kStarting &&
-      !(run->second.result && run->second.result_attempt_id == report.attempt_id &&
+      !(run->second.result && run->second.result_attempt_id == report.attempt_id && !has_ended(report.phase) &&
+        run->second.result->refinement == report.result->refinement &&
         run->second.result->steps.size() > report.result->steps.size())) {
     run->second.result = std::make_shared<const RunResult>(std::move(*report.result));
     run->second.result_attempt_id = report.attempt_id;
   }
   report.result.reset();
+  if (report.result_file && !report.result_file->is_final &&
+      attempt.reported_files.insert(report.result_file->file.name).second) {
+    job.results.partial_files[run->first] = *report.result_file;
+    state.jobs_with_changed_files.insert(attempt.plan->job_id);
+  }
   if (report.saved_part) collect_saved_part(state, attempt, run->second, *report.saved_part);
   member.report = report;
   return report.phase != previous.phase || report.epoch != previous.epoch ||
@@ -186,6 +193,7 @@ DesiredState build_desired_state(ClusterState& state, const WorkerState& worker,
     order.plan.epoch = attempt.plan->epoch;
     if (std::ranges::count(known_epochs, order.plan.epoch) == 0) {
       order.plan = *attempt.plan;
+      order.plan.accepts_result_file = true;
       order.plan.arithmetic_version = state.jobs.at(order.plan.job_id).record.arithmetic_version;
     }
     order.directive = attempt.directive;
@@ -220,6 +228,7 @@ void update_membership(ClusterState& state) {
   for (auto& [name, worker] : state.workers) {
     if (stall_seconds > 0) worker.heartbeat_at = state.now;
     if (worker.is_up && state.now > worker.heartbeat_at + timeout_seconds) evict_worker(state, worker);
+    update_disk_isolation(state, worker);
     awaits_worker |= worker.record.was_up && !worker.is_up;
   }
   if (!state.adoption_deadline) return;
@@ -252,6 +261,7 @@ void isolate_unreachable_worker(ClusterState& state, const ActiveAttempt& attemp
   const double seconds =
       std::ldexp(kMinIsolationSeconds, std::min(worker.isolation_count++, kMaxIsolationDoublingCount));
   worker.isolated_until = state.now + seconds;
+  worker.health = {"unreachable for its peers", std::nullopt};
   add_event(state, "worker_isolated", {{"worker", worker.get_name()}, {"seconds", seconds}});
 }
 

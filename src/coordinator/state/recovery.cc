@@ -10,8 +10,9 @@
 #include "coordinator/state/capacity.h"
 #include "coordinator/state/checkpoints.h"
 #include "coordinator/state/file_catalog.h"
-#include "coordinator/state/job_lifecycle.h"
 #include "coordinator/state/membership.h"
+#include "coordinator/state/run_outcomes.h"
+#include "coordinator/state/stalls.h"
 
 namespace paulimesh {
 namespace {
@@ -83,11 +84,12 @@ void end_attempt(ClusterState& state, ActiveRun& run) {
 
 void recover_run(ClusterState& state, ActiveJob& job, uint32_t run_index, const std::string& reason) {
   ActiveRun& run = job.runs.at(run_index);
-  end_attempt(state, run);
   if (run.interruption_count > 0) {
     run.retry_at = state.now + std::min(kMinRetrySeconds * std::exp2(run.interruption_count), kMaxRetrySeconds);
   }
   ++run.interruption_count;
+  track_interruption(state, run, state.attempts.at(run.attempt_id), reason);
+  end_attempt(state, run);
   run.is_recovering = true;
   run.message = "recovering: " + reason;
   ++job.record->recovery_count;
@@ -120,10 +122,20 @@ std::optional<std::string> find_interruption(ClusterState& state, ActiveAttempt&
   return describe_report(*interrupted);
 }
 
+const ResultFile* find_final_result_file(const ActiveAttempt& attempt) {
+  for (const MemberState& member : attempt.members) {
+    if (!member.report) continue;
+    const std::optional<ResultFile>& file = member.report->result_file;
+    if (file && file->is_final) return &*file;
+  }
+  return nullptr;
+}
+
 // Handles an attempt that has finished its run, or the replay of a refused run.
 void complete_run(ClusterState& state, ActiveJob& job, uint32_t run_index, const MemberState& member) {
   ActiveRun& run = job.runs.at(run_index);
-  if (run.result_attempt_id != run.attempt_id || run.result->operator_digest.empty()) {
+  const ResultFile* result_file = find_final_result_file(state.attempts.at(run.attempt_id));
+  if (result_file == nullptr && (run.result_attempt_id != run.attempt_id || run.result->operator_digest.empty())) {
     return recover_run(state, job, run_index, "the result did not arrive");
   }
   const bool is_refused = member.report->phase == AttemptPhase::kStopped;
@@ -133,22 +145,43 @@ void complete_run(ClusterState& state, ActiveJob& job, uint32_t run_index, const
   if (keeps_operator && !is_refused && !has_operator) {
     return recover_run(state, job, run_index, "the final operator was not saved: " + describe_report(member));
   }
-  RunOutcome outcome{*run.result, member.report->statistics, is_refused ? run.refusal : std::nullopt};
+  RunOutcome outcome{result_file == nullptr ? *run.result : RunResult(), member.report->statistics,
+                     is_refused ? run.refusal : std::nullopt};
+  job.results.final_files.erase(run_index);
+  if (result_file != nullptr) job.results.final_files[run_index] = *result_file;
   if ((keeps_operator || is_refused) && has_operator && run.pending_checkpoint) {
     run.pending_outcome = std::move(outcome);
+    run.recovery = {};
     return end_attempt(state, run);
   }
   add_outcome(state, job, run_index, std::move(outcome));
 }
 
-void handle_capacity_report(ClusterState& state, ActiveJob& job, uint32_t run_index, const AttemptReport& report) {
+// Whether a worker, live or not, has clearly more memory than `worker`.
+bool has_larger_worker(const ClusterState& state, const WorkerState& worker) {
+  return std::ranges::any_of(state.workers, [&](const auto& entry) {
+    return get_plannable_bytes(entry.second) > static_cast<int64_t>(worker.get_identity().memory_bytes);
+  });
+}
+
+void handle_capacity_report(ClusterState& state, ActiveJob& job, uint32_t run_index, const MemberState& member) {
+  const AttemptReport& report = *member.report;
   ActiveRun& run = job.runs.at(run_index);
   const ActiveAttempt& attempt = state.attempts.at(run.attempt_id);
   const CapacityError error = report.capacity_error.value_or(CapacityError());
-  const bool is_replay_at_limit = run.refusal && error.step_index >= run.refusal->step_index;
+  if (report.obstacle == Obstacle::kJobExceedsWorker && !has_larger_worker(state, *member.worker)) {
+    add_event(state, "capacity_exceeded", {{"job", job.record->id}, {"message", error.message}, {"is_refused", true}});
+    return refuse_remaining_runs(state, job, run_index, error);
+  }
+  // A replay on a part of the workers waits for the others, as any run does.
+  const JobCapacity capacity = get_job_capacity(state, *job.record);
+  const bool is_replay_at_limit =
+      run.refusal && error.step_index >= run.refusal->step_index &&
+      (error.kind == CapacityKind::kPartitionCapacity || capacity.memory_bytes >= capacity.full_memory_bytes);
   if (is_replay_at_limit && (error.kind == CapacityKind::kPartitionCapacity || ++run.failure_count > 1)) {
     // Not even the operator before the step can be held.
     RunOutcome outcome{run.result ? *run.result : RunResult(), report.statistics, run.refusal};
+    job.results.final_files.erase(run_index);
     return add_outcome(state, job, run_index, std::move(outcome));
   }
   if (!is_replay_at_limit) {
@@ -165,6 +198,7 @@ nlohmann::json update_attempt(ClusterState& state, ActiveJob& job, uint32_t run_
   ActiveAttempt& attempt = state.attempts.at(run.attempt_id);
   update_progress(state, *job.record, run, attempt);
   release_departed_members(state, attempt);
+  track_attempt_progress(state, run, attempt);
   if (const MemberState* member = find_phase(attempt, AttemptPhase::kInvalidInput)) {
     return {{"code", "invalid_input"}, {"message", member->report->message}};
   }
@@ -173,7 +207,7 @@ nlohmann::json update_attempt(ClusterState& state, ActiveJob& job, uint32_t run_
       return {{"code", "internal_error"}, {"message", describe_report(*member)}};
     recover_run(state, job, run_index, describe_report(*member));
   } else if (const MemberState* limited = find_phase(attempt, AttemptPhase::kCapacityExceeded)) {
-    handle_capacity_report(state, job, run_index, *limited->report);
+    handle_capacity_report(state, job, run_index, *limited);
   } else if (has_ended_in(attempt, AttemptPhase::kFinished)) {
     complete_run(state, job, run_index, *find_phase(attempt, AttemptPhase::kFinished));
   } else if (has_ended_in(attempt, AttemptPhase::kStopped)) {
@@ -185,6 +219,8 @@ nlohmann::json update_attempt(ClusterState& state, ActiveJob& job, uint32_t run_
       job.record->is_computing = has_attempt(job);
       store_job(state, *job.record);
     }
+  } else if (const auto fault = find_disk_fault(state, run, attempt)) {
+    recover_run(state, job, run_index, *fault);
   } else if (const auto reason = find_interruption(state, attempt)) {
     recover_run(state, job, run_index, *reason);
   }
@@ -196,6 +232,25 @@ std::string append_missing_workers(const ClusterState& state, const std::string&
   return workers.empty() ? text : fmt::format("{} ({})", text, workers);
 }
 
+// Handles a checkpoint whose holders are up, but which the last attempt could not read.
+void discard_unreadable_checkpoint(ClusterState& state, const JobRecord& record, uint32_t run_index, ActiveRun& run) {
+  std::optional<double>& unreadable_since = run.recovery.unreadable_since;
+  const std::optional<double>& timeout_seconds = record.settings.restart_timeout_seconds;
+  if (!unreadable_since) return;
+  if (run.pending_checkpoint) {
+    // The saved layer before it has more copies.
+    add_event(state, "checkpoint_abandoned",
+              {{"job", record.id}, {"run", run_index}, {"layer", run.pending_checkpoint->layer}});
+    run.pending_checkpoint.reset();
+    state.jobs_with_changed_files.insert(record.id);
+    unreadable_since.reset();
+  } else if (timeout_seconds && state.now >= *unreadable_since + *timeout_seconds) {
+    add_event(state, "checkpoint_discarded", {{"job", record.id}, {"run", run_index}, {"reason", run.message}});
+    delete_checkpoint(state, record.id, run_index);
+    unreadable_since.reset();
+  }
+}
+
 std::string find_run_pause_reason(ClusterState& state, const ActiveJob& job, uint32_t run_index, ActiveRun& run) {
   const JobRecord& record = *job.record;
   if (run.pending_outcome) {
@@ -203,6 +258,7 @@ std::string find_run_pause_reason(ClusterState& state, const ActiveJob& job, uin
                             get_job_capacity(state, record).worker_count < record.settings.copy_count;
     return is_delayed ? append_missing_workers(state, "saving the final operator needs a second machine") : "";
   }
+  discard_unreadable_checkpoint(state, record, run_index, run);
   const CheckpointRecord* checkpoint = find_latest_checkpoint(state, job, run_index);
   if (const std::string missing = checkpoint != nullptr ? describe_missing_files(state, *checkpoint) : "";
       !missing.empty()) {
@@ -243,6 +299,7 @@ nlohmann::json update_job(ClusterState& state, ActiveJob& job) {
       add_outcome(state, job, run_index, std::move(*run.pending_outcome));
     } else if (run.attempt_id == 0) {
       run.pause_reason = find_run_pause_reason(state, job, run_index, run);
+      track_waiting_run(state, *job.record, run);
     }
   }
   return nullptr;

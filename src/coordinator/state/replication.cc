@@ -17,6 +17,7 @@ constexpr double kMinCopyBytesPerSecond = 2e6;
 
 struct JobFiles {
   std::map<std::string, FileReference> replicated;
+  std::set<std::string> retained;  // Results that are about to be put in a batch.
   std::vector<const ActiveAttempt*> attempts;
 };
 
@@ -33,6 +34,9 @@ JobFiles list_job_files(ClusterState& state, const std::string& job_id) {
   }
   const auto active_job = state.active_jobs.find(job_id);
   if (active_job == state.active_jobs.end()) return files;
+  const JobResults& results = active_job->second.results;
+  for (const auto& [index, result] : results.partial_files) add_file(result.file);
+  for (const auto& [index, result] : results.final_files) files.retained.insert(result.file.name);
   for (const auto& [index, run] : active_job->second.runs) {
     if (run.pending_checkpoint) std::ranges::for_each(run.pending_checkpoint->files, add_file);
     if (run.attempt_id == 0) continue;
@@ -48,7 +52,7 @@ JobFiles list_job_files(ClusterState& state, const std::string& job_id) {
 }
 
 bool is_garbage(const ClusterState& state, const JobFiles& files, const std::string& name) {
-  return !files.replicated.contains(name) && !state.pinned_files.contains(name) &&
+  return !files.replicated.contains(name) && !files.retained.contains(name) && !state.pinned_files.contains(name) &&
          std::ranges::none_of(files.attempts, [&](const ActiveAttempt* attempt) {
            return name.starts_with(attempt->plan->file_prefix) && !attempt->reported_files.contains(name);
          });

@@ -126,7 +126,7 @@ void SimulatedCluster::run_tick() {
     if (!job.runs.empty() || find_new_run(job)) continue;
     const bool is_refused = job.refused_run_count > 0;
     finish_job(state, job, is_refused ? JobState::kRefused : JobState::kSucceeded,
-               is_refused ? nlohmann::json(*job.outcomes.at(job.end_run_index)->error) : nlohmann::json());
+               is_refused ? nlohmann::json(*job.outcomes.at(*job.results.first_refused_run)->error) : nlohmann::json());
   }
   if (has_quorum) commit_writes();
   std::ranges::move(std::exchange(state.events, {}), std::back_inserter(events));

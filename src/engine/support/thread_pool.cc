@@ -4,6 +4,8 @@
 #include <chrono>
 #include <utility>
 
+#include "engine/heap_meter.h"
+
 namespace paulimesh {
 namespace {
 
@@ -91,6 +93,7 @@ void ThreadPool::claim_tasks(uint32_t thread_index) {
   for (int64_t remaining = 0; (remaining = unclaimed_count_.fetch_sub(1)) > 0; ++finished_count) {
     if (has_failed_) continue;
     try {
+      const ResidentCheckScope resident_check;
       (*task_)(task_count_ - remaining, thread_index);
     } catch (...) {
       if (!has_failed_.exchange(true)) exception_ = std::current_exception();

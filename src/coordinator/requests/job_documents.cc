@@ -1,0 +1,158 @@
+#include "coordinator/requests/job_documents.h"
+
+#include <fmt/format.h>
+
+#include "circuit/job_file/job_reader.h"
+#include "coordinator/requests/job_status.h"
+#include "coordinator/requests/request_error.h"
+#include "coordinator/runtime/job_parser.h"
+#include "coordinator/runtime/job_tasks.h"
+#include "coordinator/state/checkpoints.h"
+
+namespace paulimesh {
+namespace {
+
+constexpr uint64_t kReadingBytes = 512 << 20;
+constexpr uint64_t kStreamBytes = 16 << 20;  // A slice of a file, and the buffers behind it.
+constexpr uint64_t kUsualExportBytes = 128 << 20;
+constexpr uint64_t kExportingBytes = 6 * kUsualExportBytes;
+
+MemoryGate& get_reading_gate() {
+  static MemoryGate gate("sending documents", kReadingBytes);
+  return gate;
+}
+
+JobRecord read_durable_record(Leader& leader, const Principal& principal, const std::string& job_id) {
+  auto state = leader.get_shared_state().lock_as_leader();
+  const JobEntry& job = get_accessible_job(*state, principal, job_id);
+  JobRecord record = job.record;
+  state.wait_until_durable(job.write_count);
+  return record;
+}
+
+void write_blob(Leader& leader, const FileReference& blob, const TextSink& sink) {
+  constexpr uint64_t kBufferBytes = 1 << 20;
+  const auto ticket = get_reading_gate().acquire_ticket(std::min(blob.size + kBufferBytes, kStreamBytes));
+  leader.get_blob_streams().read_blob(blob, sink);
+}
+
+// Returns false if the job has ended since `record` was read.
+bool write_partial_document(Leader& leader, const JobRecord& record, const TextSink& sink) {
+  SharedState& shared = leader.get_shared_state();
+  uint64_t byte_count = MemoryGate::kOversizeBytes;  // Without a cached description, whose size is unknown.
+  {
+    const auto state = shared.lock_as_leader();
+    const auto job = state->active_jobs.find(record.id);
+    if (job != state->active_jobs.end() && job->second.description) {
+      byte_count = kStreamBytes +
+                   OutcomeReader::estimate_peak_bytes(job->second.results, job->second.description->truncations.size());
+    }
+  }
+  const auto ticket = get_reading_gate().acquire_ticket(byte_count);
+  const auto description = load_job_description(shared, leader.get_blob_streams(), record);
+  OutcomeSnapshot snapshot;
+  JobState job_state = record.state;
+  double now = 0;
+  {
+    const auto state = shared.lock_as_leader();
+    now = record.finished_at.value_or(state->now);
+    if (const auto job = state->active_jobs.find(record.id); job != state->active_jobs.end()) {
+      job_state = get_job_state(*state, *job->second.record);
+      snapshot = take_outcome_snapshot(job->second);
+    } else if (is_active(record.state)) {
+      return false;
+    }
+  }
+  OutcomeReader reader(leader.get_blob_streams(), snapshot, description->truncations.size());
+  make_result_writer(*description, record, job_state, reader, now).write_document(sink);
+  return true;
+}
+
+CheckpointSource locate_kept_operator(const ClusterState& state, const JobRecord& record, uint32_t run_index) {
+  if (run_index >= record.settings.run_count) {
+    throw InvalidInput(fmt::format("point: expected 0 to {}, got {}", record.settings.run_count - 1, run_index));
+  }
+  const CheckpointRecord* checkpoint = find_checkpoint(state, record.id, run_index);
+  const bool is_refused = record.state == JobState::kRefused;
+  const bool is_kept =
+      checkpoint != nullptr && (is_refused || record.state == JobState::kSucceeded) &&
+      (is_refused && record.error.at("point") == run_index
+           ? checkpoint->layer == record.layer
+           : record.settings.keep_operator && (!is_refused || checkpoint->layer == record.layer_count));
+  if (!is_kept) {
+    throw RequestError(RequestErrorKind::kConflict,
+                       fmt::format("job {} has no operator for point {}: one is kept after a refusal, and after "
+                                   "success with checkpoint.keep_operator",
+                                   record.id, run_index));
+  }
+  if (const std::string missing = describe_missing_files(state, *checkpoint); !missing.empty()) {
+    throw RequestError(RequestErrorKind::kUnavailable, missing);
+  }
+  return locate_checkpoint(state, *checkpoint);
+}
+
+}  // namespace
+
+void write_job_input(Leader& leader, const Principal& principal, const std::string& job_id, const TextSink& sink) {
+  write_blob(leader, read_durable_record(leader, principal, job_id).input, sink);
+}
+
+void write_job_text(Leader& leader, const JobTextRequest& request, const TextSink& sink) {
+  // Users' downloads must not delay the start of a job.
+  static MemoryGate gate("sending jobs to workers", kReadingBytes);
+  FileReference input;
+  {
+    const auto state = leader.get_shared_state().lock_as_leader();
+    const auto job = state->active_jobs.find(request.job_id);
+    if (job == state->active_jobs.end() || job->second.record->revision != request.job_revision) {
+      throw RequestError(RequestErrorKind::kNotFound,
+                         fmt::format("revision {} of job {} is not active", request.job_revision, request.job_id));
+    }
+    input = job->second.record->input;
+  }
+  const auto ticket = gate.acquire_ticket(std::min(input.size, kStreamBytes));
+  leader.get_blob_streams().read_blob(input, sink);
+}
+
+void write_job_progress(Leader& leader, const Principal& principal, const std::string& job_id, const TextSink& sink) {
+  const JobRecord record = read_durable_record(leader, principal, job_id);
+  if (record.result) return write_blob(leader, *record.result, sink);
+  bool has_written = false;
+  try {
+    const auto write_text = [&](std::string_view text) {
+      has_written = true;
+      sink(text);
+    };
+    if (write_partial_document(leader, record, write_text)) return;
+  } catch (const RequestError&) {
+    // The job's batches are deleted when it ends.
+    if (has_written || read_durable_record(leader, principal, job_id).state == record.state) throw;
+  }
+  write_job_progress(leader, principal, job_id, sink);
+}
+
+void write_job_result(Leader& leader, const Principal& principal, const std::string& job_id, const TextSink& sink) {
+  const JobRecord record = read_durable_record(leader, principal, job_id);
+  if (!record.result) throw RequestError(RequestErrorKind::kUnavailable, fmt::format("job {} has restarted", job_id));
+  write_blob(leader, *record.result, sink);
+}
+
+KeptOperator load_kept_operator(Leader& leader, const Principal& principal, const std::string& job_id,
+                                uint32_t run_index, bool holds_many_terms) {
+  static MemoryGate gate("exporting operators", kExportingBytes);
+  const JobRecord record = read_durable_record(leader, principal, job_id);
+  KeptOperator kept;
+  kept.checkpoint = locate_kept_operator(*leader.get_shared_state().lock_as_leader(), record, run_index);
+  const JobText input = read_job_text(leader.get_blob_streams(), record);
+  const auto compile_job = [&] {
+    const Job job = parse_job(input.text, job_id, {.arithmetic_version = record.arithmetic_version});
+    kept.qubit_count = job.qubit_count;
+    kept.program = std::make_shared<const Program>(compile_program(job, list_runs(job).at(run_index)));
+  };
+  uint64_t program_bytes = 0;
+  kept.ticket = gate.run_limited(holds_many_terms ? MemoryGate::kOversizeBytes : kUsualExportBytes,
+                                 get_max_parsing_bytes(input.text), compile_job, program_bytes);
+  return kept;
+}
+
+}  // namespace paulimesh

@@ -1,0 +1,32 @@
+#pragma once
+
+// The requests for a job's documents, which may be of any size. Concurrent ones together take bounded memory. They
+// report only what is durable, and throw RequestError.
+
+#include <memory>
+#include <string>
+
+#include "coordinator/requests/accounts.h"
+#include "coordinator/runtime/leader.h"
+#include "coordinator/runtime/memory_gate.h"
+
+namespace paulimesh {
+
+struct KeptOperator {
+  MemoryGate::Ticket ticket;  // For the export.
+  uint32_t qubit_count = 0;
+  std::shared_ptr<const Program> program;
+  CheckpointSource checkpoint;
+};
+
+void write_job_input(Leader& leader, const Principal& principal, const std::string& job_id, const TextSink& sink);
+// Writes the text of an active job for a worker.
+void write_job_text(Leader& leader, const JobTextRequest& request, const TextSink& sink);
+// Writes the result document of a job that has one, and otherwise a document with the repetitions so far.
+void write_job_progress(Leader& leader, const Principal& principal, const std::string& job_id, const TextSink& sink);
+void write_job_result(Leader& leader, const Principal& principal, const std::string& job_id, const TextSink& sink);
+// `holds_many_terms` is set for an export that is large whatever the program's size.
+KeptOperator load_kept_operator(Leader& leader, const Principal& principal, const std::string& job_id,
+                                uint32_t run_index, bool holds_many_terms);
+
+}  // namespace paulimesh

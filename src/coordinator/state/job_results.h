@@ -1,0 +1,31 @@
+#pragma once
+
+#include <cstdint>
+#include <map>
+#include <optional>
+#include <vector>
+
+#include "protocol/messages.h"
+
+namespace paulimesh {
+
+inline constexpr uint32_t kNoBatch = UINT32_MAX;
+
+// A batch is saved as soon as the unsaved results have this size, and takes no further outcome beyond it.
+inline constexpr uint64_t kBatchBytes = 4 << 20;
+// No new run starts while the unsaved results have this size.
+inline constexpr uint64_t kMaxUnsavedBytes = 8 * kBatchBytes;
+
+// Where the results of an active job's runs are. The leader holds only short ones, and only until they are in a batch.
+struct JobResults {
+  std::map<uint32_t, ResultFile> final_files;    // Of the outcomes that are in no batch yet.
+  std::map<uint32_t, ResultFile> partial_files;  // Of the unfinished runs.
+  std::vector<uint32_t> batch_indices;           // By run: into JobRecord::outcome_batches, or kNoBatch.
+  std::optional<uint32_t> first_refused_run;
+  uint64_t unsaved_bytes = 0;
+  uint64_t total_bytes = 0;
+  uint64_t max_run_bytes = 0;
+  std::optional<double> failing_since;  // While the job's tasks fail.
+};
+
+}  // namespace paulimesh

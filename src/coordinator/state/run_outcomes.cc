@@ -1,0 +1,224 @@
+#include "coordinator/state/run_outcomes.h"
+
+#include <algorithm>
+
+#include "coordinator/state/attempts.h"
+#include "coordinator/state/checkpoints.h"
+#include "coordinator/state/file_catalog.h"
+#include "engine/result_codec.h"
+#include "engine/work_forecaster.h"
+
+namespace paulimesh {
+namespace {
+
+void erase_run(ClusterState& state, ActiveJob& job, uint32_t run_index) {
+  const auto node = job.runs.extract(run_index);
+  if (!node.empty()) remove_attempt(state, node.mapped().attempt_id);
+  job.results.partial_files.erase(run_index);
+}
+
+uint32_t get_batch_index(const JobResults& results, uint32_t run_index) {
+  return run_index < results.batch_indices.size() ? results.batch_indices[run_index] : kNoBatch;
+}
+
+UnsavedRun get_unsaved_run(const ActiveJob& job, uint32_t run_index) {
+  const auto& outcome = job.outcomes.at(run_index);
+  const auto file = job.results.final_files.find(run_index);
+  return {.result = {outcome, &outcome->result},
+          .file = file == job.results.final_files.end() ? std::nullopt : std::optional(file->second),
+          .statistics = outcome->statistics,
+          .error = outcome->error};
+}
+
+uint64_t count_run_bytes(const UnsavedRun& run) {
+  return sizeof(RunOutcome) + (run.file ? run.file->content_bytes : count_result_bytes(*run.result));
+}
+
+void count_result(JobResults& results, uint64_t byte_count) {
+  results.total_bytes += byte_count;
+  results.max_run_bytes = std::max(results.max_run_bytes, byte_count);
+}
+
+// Removes the runs that satisfy `predicate` from the unsaved ones.
+template <typename Predicate>
+void erase_unsaved_runs(ActiveJob& job, const Predicate& predicate) {
+  std::erase_if(job.unsaved_outcomes, [&](uint32_t run_index) {
+    if (!predicate(run_index)) return false;
+    job.results.unsaved_bytes -= count_run_bytes(get_unsaved_run(job, run_index));
+    job.results.final_files.erase(run_index);
+    return true;
+  });
+}
+
+void update_saved_run_count(ActiveJob& job) {
+  while (get_batch_index(job.results, job.saved_run_count) != kNoBatch) ++job.saved_run_count;
+}
+
+void put_outcome(ActiveJob& job, uint32_t run_index, std::shared_ptr<const RunOutcome> outcome) {
+  auto& slot = job.outcomes[run_index];
+  if (slot && slot->error) --job.refused_run_count;
+  if (outcome->error) {
+    ++job.refused_run_count;
+    job.results.first_refused_run = std::min(run_index, job.results.first_refused_run.value_or(run_index));
+  }
+  slot = std::move(outcome);
+}
+
+// Removes the outcomes that satisfy `predicate`, so that their runs can start again. Returns whether there are any.
+template <typename Predicate>
+bool erase_outcomes(ActiveJob& job, const Predicate& predicate) {
+  std::set<uint32_t> erased_runs;
+  for (const auto& [run_index, outcome] : job.outcomes) {
+    if (predicate(run_index)) erased_runs.insert(run_index);
+  }
+  erase_unsaved_runs(job, [&](uint32_t run_index) { return erased_runs.contains(run_index); });
+  for (const uint32_t run_index : erased_runs) {
+    job.refused_run_count -= job.outcomes.extract(run_index).mapped()->error.has_value();
+    if (run_index < job.results.batch_indices.size()) job.results.batch_indices[run_index] = kNoBatch;
+    job.next_run_index = std::min(job.next_run_index, run_index);
+    job.saved_run_count = std::min(job.saved_run_count, run_index);
+  }
+  const auto refused = std::ranges::find_if(job.outcomes, [](auto& entry) { return entry.second->error.has_value(); });
+  job.results.first_refused_run = refused == job.outcomes.end() ? std::nullopt : std::optional(refused->first);
+  return !erased_runs.empty();
+}
+
+// Only the status reads a saved outcome, and only a refused or the last one. The others share one object.
+void put_summary(ActiveJob& job, const OutcomeSummary& summary) {
+  static const auto empty_outcome = std::make_shared<const RunOutcome>();
+  std::shared_ptr<const RunOutcome> outcome = empty_outcome;
+  if (summary.error || summary.run_index + 1 == job.record->settings.run_count) {
+    RunOutcome last_step{.result = {}, .statistics = {}, .error = summary.error};
+    last_step.result.steps.push_back({.term_count = summary.term_count});
+    outcome = std::make_shared<const RunOutcome>(std::move(last_step));
+  }
+  put_outcome(job, summary.run_index, std::move(outcome));
+  std::vector<uint32_t>& batch_indices = job.results.batch_indices;
+  if (summary.run_index >= batch_indices.size()) batch_indices.resize(summary.run_index + 1, kNoBatch);
+  batch_indices[summary.run_index] = summary.batch_index;
+}
+
+}  // namespace
+
+uint64_t get_term_count(const UnsavedRun& run) {
+  if (run.file) return run.file->term_count;
+  return run.result->steps.empty() ? 0 : run.result->steps.back().term_count;
+}
+
+bool has_all_outcomes(const ActiveJob& job) {
+  return job.runs.empty() && job.outcomes.size() >= std::min(job.end_run_index + 1, job.record->settings.run_count);
+}
+
+void add_outcome(ClusterState& state, ActiveJob& job, uint32_t run_index, RunOutcome outcome) {
+  const ActiveRun& run = job.runs.at(run_index);
+  job.finished_thread_seconds += run.thread_seconds;
+  job.last_run_work = compute_work(outcome.statistics, run.progress.step_count);
+  job.finished_work += *job.last_run_work;
+  ++job.timed_run_count;
+  job.waiting_since = state.now;
+  erase_run(state, job, run_index);
+  put_outcome(job, run_index, std::make_shared<const RunOutcome>(std::move(outcome)));
+  job.unsaved_outcomes.push_back(run_index);
+  const uint64_t byte_count = count_run_bytes(get_unsaved_run(job, run_index));
+  job.results.unsaved_bytes += byte_count;
+  count_result(job.results, byte_count);
+}
+
+void refuse_remaining_runs(ClusterState& state, ActiveJob& job, uint32_t run_index, const CapacityError& error) {
+  job.end_run_index = run_index;
+  while (!job.runs.empty() && job.runs.rbegin()->first >= run_index) erase_run(state, job, job.runs.rbegin()->first);
+  erase_outcomes(job, [&](uint32_t index) { return index >= run_index; });
+  job.results.final_files.erase(job.results.final_files.lower_bound(run_index), job.results.final_files.end());
+  put_outcome(job, run_index, std::make_shared<const RunOutcome>(RunOutcome{{}, {}, error}));
+}
+
+void add_loaded_outcomes(ClusterState& state, ActiveJob& job, const std::vector<OutcomeSummary>& summaries) {
+  // Workers may have reported some of them again meanwhile.
+  std::set<uint32_t> repeated_runs;
+  for (const OutcomeSummary& summary : summaries) {
+    if (job.outcomes.contains(summary.run_index)) repeated_runs.insert(summary.run_index);
+  }
+  erase_unsaved_runs(job, [&](uint32_t run_index) { return repeated_runs.contains(run_index); });
+  for (const OutcomeSummary& summary : summaries) {
+    if (summary.run_index >= job.end_run_index) continue;
+    erase_run(state, job, summary.run_index);
+    put_summary(job, summary);
+    count_result(job.results, summary.result_bytes);
+  }
+  job.has_loaded_outcomes = true;
+  update_saved_run_count(job);
+}
+
+UnsavedRuns select_batch_runs(const ActiveJob& job) {
+  UnsavedRuns runs;
+  uint64_t byte_count = 0;
+  for (const uint32_t run_index : job.unsaved_outcomes) {
+    if (byte_count >= kBatchBytes) break;
+    byte_count += count_run_bytes(runs[run_index] = get_unsaved_run(job, run_index));
+  }
+  return runs;
+}
+
+void add_outcome_batch(ClusterState& state, ActiveJob& job, const StagedBlob& batch, const UnsavedRuns& runs) {
+  JobRecord& record = *job.record;
+  const auto batch_index = static_cast<uint32_t>(record.outcome_batches.size());
+  record.outcome_batches.push_back(add_blob(state, batch));
+  store_job(state, record);
+  job.outcomes_saved_at = state.now;
+  erase_unsaved_runs(job, [&](uint32_t run_index) { return runs.contains(run_index); });
+  for (const auto& [run_index, run] : runs) {
+    if (run_index >= job.end_run_index) continue;
+    put_summary(job, {run_index, batch_index, 0, get_term_count(run), run.error});
+    // Only the first refused operator can be exported.
+    if (!record.settings.keep_operator && job.results.first_refused_run != run_index) {
+      delete_checkpoint(state, record.id, run_index);
+    }
+  }
+  update_saved_run_count(job);
+}
+
+OutcomeSnapshot take_outcome_snapshot(const ActiveJob& job) {
+  OutcomeSnapshot snapshot{job.record->outcome_batches, job.results.batch_indices, {}};
+  UnsavedRuns& runs = snapshot.unsaved_runs;
+  for (const uint32_t run_index : job.unsaved_outcomes) runs[run_index] = get_unsaved_run(job, run_index);
+  if (job.outcomes.contains(job.end_run_index)) runs[job.end_run_index] = get_unsaved_run(job, job.end_run_index);
+  for (const auto& [run_index, run] : job.runs) {
+    const auto file = job.results.partial_files.find(run_index);
+    const bool has_file = file != job.results.partial_files.end();
+    if (!run.result && !has_file) continue;
+    runs[run_index] = {.result = run.result ? run.result : std::make_shared<const RunResult>(),
+                       .file = has_file ? std::optional(file->second) : std::nullopt,
+                       .statistics = run.progress.statistics,
+                       .error = std::nullopt,
+                       .has_ended = false};
+  }
+  return snapshot;
+}
+
+bool drop_lost_outcomes(const ClusterState& state, ActiveJob& job, bool includes_batches) {
+  const auto is_lost = [&](const FileReference& file) {
+    return !is_inline(file) && count_copies(state, file.name) == 0;
+  };
+  std::set<uint32_t> lost_batches;
+  for (uint32_t index = 0; includes_batches && index < job.record->outcome_batches.size(); ++index) {
+    if (is_lost(job.record->outcome_batches[index])) lost_batches.insert(index);
+  }
+  return erase_outcomes(job, [&](uint32_t run_index) {
+    const auto file = job.results.final_files.find(run_index);
+    return file != job.results.final_files.end() ? is_lost(file->second.file)
+                                                 : lost_batches.contains(get_batch_index(job.results, run_index));
+  });
+}
+
+std::optional<uint32_t> count_saved_runs(const ClusterState& state, const std::string& job_id) {
+  const auto entry = state.jobs.find(job_id);
+  if (entry != state.jobs.end() && entry->second.write_count > state.durable_write_count) return 0;
+  const auto job = state.active_jobs.find(job_id);
+  return job == state.active_jobs.end() ? std::nullopt : std::optional(job->second.saved_run_count);
+}
+
+double get_outcome_interval_seconds(const ActiveJob& job) {
+  return 1 + 0.5 * static_cast<double>(job.record->outcome_batches.size());
+}
+
+}  // namespace paulimesh

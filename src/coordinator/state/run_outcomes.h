@@ -1,0 +1,66 @@
+#pragma once
+
+// The outcomes of an active job's runs, from their arrival until they are in a durable batch.
+
+#include <cstdint>
+#include <map>
+#include <memory>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "coordinator/state/job_lifecycle.h"
+
+namespace paulimesh {
+
+// What the leader keeps of an outcome that is in a batch.
+struct OutcomeSummary {
+  uint32_t run_index = 0;
+  uint32_t batch_index = 0;
+  uint64_t result_bytes = 0;
+  uint64_t term_count = 0;
+  std::optional<CapacityError> error;
+};
+
+// A run that is in no batch. If it has a `file`, `result` is at most its first repetitions.
+struct UnsavedRun {
+  std::shared_ptr<const RunResult> result;
+  std::optional<ResultFile> file;
+  RunStatistics statistics;
+  std::optional<CapacityError> error;
+  bool has_ended = true;
+};
+using UnsavedRuns = std::map<uint32_t, UnsavedRun>;
+
+// Returns the term count after the last repetition.
+uint64_t get_term_count(const UnsavedRun& run);
+
+// Everything that is needed to read the job's runs without the state's lock.
+struct OutcomeSnapshot {
+  std::vector<FileReference> batches;
+  std::vector<uint32_t> batch_indices;
+  UnsavedRuns unsaved_runs;
+};
+
+bool has_all_outcomes(const ActiveJob& job);
+
+// Ends the run. If JobResults::final_files has it, that file is its result.
+void add_outcome(ClusterState& state, ActiveJob& job, uint32_t run_index, RunOutcome outcome);
+// Refuses a run that cannot even start, and discards all later runs, which are the same circuit.
+void refuse_remaining_runs(ClusterState& state, ActiveJob& job, uint32_t run_index, const CapacityError& error);
+void add_loaded_outcomes(ClusterState& state, ActiveJob& job, const std::vector<OutcomeSummary>& summaries);
+
+// Returns the outcomes for the next batch.
+UnsavedRuns select_batch_runs(const ActiveJob& job);
+void add_outcome_batch(ClusterState& state, ActiveJob& job, const StagedBlob& batch, const UnsavedRuns& runs);
+OutcomeSnapshot take_outcome_snapshot(const ActiveJob& job);
+// Makes the runs start again whose result file, or with `includes_batches` whose batch, is on no live worker. Returns
+// whether there are any.
+bool drop_lost_outcomes(const ClusterState& state, ActiveJob& job, bool includes_batches);
+
+// Returns a count of leading runs whose outcomes are durable, or nothing if the job has ended durably.
+std::optional<uint32_t> count_saved_runs(const ClusterState& state, const std::string& job_id);
+// The interval grows with the number of batches, so that the record stays small.
+double get_outcome_interval_seconds(const ActiveJob& job);
+
+}  // namespace paulimesh

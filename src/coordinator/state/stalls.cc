@@ -1,0 +1,167 @@
+#include "coordinator/state/stalls.h"
+
+#include <algorithm>
+
+#include <fmt/format.h>
+#include <fmt/ranges.h>
+
+#include "coordinator/state/attempts.h"
+#include "coordinator/state/file_catalog.h"
+
+namespace paulimesh {
+namespace {
+
+// It exceeds the link timeout, so an attempt that stays steady for this long is computing.
+constexpr double kStallSeconds = 10;
+// After this many interruptions a run is stalled even if it repeats steps between them.
+constexpr uint32_t kEndlessInterruptionCount = 5;
+constexpr double kRestartMarginSeconds = 2;
+constexpr double kHungDiskIsolationSeconds = 2;
+constexpr double kFullDiskIsolationSeconds = 300;
+constexpr uint64_t kMinAmpleDiskBytes = 1 << 20;
+constexpr size_t kMaxNamedWorkerCount = 8;
+
+bool is_ample_space(uint64_t free_bytes, uint64_t insufficient_bytes) {
+  return free_bytes > 2 * insufficient_bytes + kMinAmpleDiskBytes;
+}
+
+const MemberState* find_obstacle(const ActiveAttempt& attempt, Obstacle obstacle) {
+  const auto member = std::ranges::find_if(
+      attempt.members, [&](const MemberState& item) { return item.report && item.report->obstacle == obstacle; });
+  return member == attempt.members.end() ? nullptr : &*member;
+}
+
+// An operator that is too large for most disks must not isolate their workers.
+bool has_unusually_full_disk(const ClusterState& state, const WorkerState& worker) {
+  size_t other_count = 0;
+  size_t ample_count = 0;
+  for (const auto& [name, other] : state.workers) {
+    if (&other == &worker || !is_usable(state, other)) continue;
+    ++other_count;
+    ample_count +=
+        other.report.disk_error.empty() && is_ample_space(other.report.disk_free_bytes, worker.report.disk_free_bytes);
+  }
+  return ample_count > 0 && 2 * ample_count >= other_count;
+}
+
+void isolate_full_worker(ClusterState& state, WorkerState& worker) {
+  worker.isolated_until = state.now + kFullDiskIsolationSeconds;
+  worker.health = {"out of disk space", worker.report.disk_free_bytes};
+  add_event(state, "worker_isolated", {{"worker", worker.get_name()}, {"seconds", kFullDiskIsolationSeconds}});
+}
+
+}  // namespace
+
+void update_disk_isolation(const ClusterState& state, WorkerState& worker) {
+  const std::optional<uint64_t> insufficient_bytes = worker.health.insufficient_disk_bytes;
+  if (worker.report.is_disk_hung) {
+    worker.isolated_until = state.now + kHungDiskIsolationSeconds;
+    worker.health = {"blocked by a hung disk", std::nullopt};
+  } else if (insufficient_bytes && is_ample_space(worker.report.disk_free_bytes, *insufficient_bytes)) {
+    worker.isolated_until = std::min(worker.isolated_until, state.now);
+    worker.health.insufficient_disk_bytes.reset();
+  }
+}
+
+void track_attempt_progress(const ClusterState& state, ActiveRun& run, const ActiveAttempt& attempt) {
+  RunRecovery& recovery = run.recovery;
+  if (!is_steady(attempt)) return recovery.steady_since.reset();
+  if (!recovery.steady_since) {
+    recovery.steady_since = state.now;
+    recovery.step_index = run.progress.step_index;
+    recovery.unreadable_since.reset();
+  }
+  const double steady_seconds = state.now - *recovery.steady_since;
+  if (std::exchange(recovery.step_index, run.progress.step_index) == run.progress.step_index &&
+      steady_seconds < kStallSeconds) {
+    return;
+  }
+  recovery.progressed_at = state.now;
+  if (run.interruption_count < kEndlessInterruptionCount || steady_seconds > 2 * kStallSeconds) {
+    recovery.stall_reason.clear();
+  }
+}
+
+std::optional<std::string> find_disk_fault(ClusterState& state, ActiveRun& run, const ActiveAttempt& attempt) {
+  for (const MemberState& member : attempt.members) {
+    const WorkerState& worker = *member.worker;
+    if (worker.report.is_disk_hung) return fmt::format("{}: {}", worker.get_name(), worker.report.disk_error);
+  }
+  RunRecovery& recovery = run.recovery;
+  const MemberState* blocked = find_obstacle(attempt, Obstacle::kFinalWrite);
+  if (blocked == nullptr) {
+    if (std::exchange(recovery.blocked_since, std::nullopt)) recovery.stall_reason.clear();
+    return std::nullopt;
+  }
+  if (!recovery.blocked_since) recovery.blocked_since = state.now;
+  if (state.now < *recovery.blocked_since + kStallSeconds) return std::nullopt;
+  if (has_unusually_full_disk(state, *blocked->worker)) {
+    isolate_full_worker(state, *blocked->worker);
+    return blocked->report->message;
+  }
+  recovery.stall_reason = blocked->report->message + "; the job resumes when the disk accepts it";
+  return std::nullopt;
+}
+
+void track_interruption(const ClusterState& state, ActiveRun& run, const ActiveAttempt& attempt,
+                        const std::string& reason) {
+  RunRecovery& recovery = run.recovery;
+  recovery.steady_since.reset();
+  recovery.blocked_since.reset();
+  if (run.interruption_count == 1) {
+    recovery.first_interrupted_at = state.now;
+    recovery.progressed_at = std::max(recovery.progressed_at, attempt.started_at);
+  }
+  const MemberState* reader = find_obstacle(attempt, Obstacle::kUnreadableFile);
+  if (reader != nullptr && !recovery.unreadable_since) recovery.unreadable_since = state.now;
+  const bool is_stuck =
+      run.interruption_count > 1 && attempt.lost_worker.empty() && state.now > recovery.progressed_at + kStallSeconds;
+  const bool is_endless =
+      run.interruption_count >= kEndlessInterruptionCount && state.now > recovery.first_interrupted_at + kStallSeconds;
+  if (!is_stuck && !is_endless) return;
+  recovery.stall_reason =
+      reader != nullptr
+          ? fmt::format(
+                "{} cannot read the saved layer: {}; the job resumes when it can, or `resume --from-start` recomputes "
+                "it",
+                reader->worker->get_name(), reader->report->message)
+          : fmt::format("the run was interrupted {} times without advancing, and keeps trying; the last cause: {}",
+                        run.interruption_count, reason);
+}
+
+void track_waiting_run(const ClusterState& state, const JobRecord& record, ActiveRun& run) {
+  std::string& stall_reason = run.recovery.stall_reason;
+  if (!run.pending_outcome) {
+    // It waits for its turn or is paused, so that no retry is due.
+    if (state.now > std::max(run.retry_at, run.waiting_since) + kRestartMarginSeconds) stall_reason.clear();
+  } else if (run.pending_checkpoint && state.now > run.waiting_since + kStallSeconds) {
+    if (const auto obstacle = describe_copy_obstacle(state, record, *run.pending_checkpoint)) {
+      stall_reason = fmt::format("saving the final operator needs a copy on another machine ({})", *obstacle);
+    }
+  }
+}
+
+std::optional<std::string> describe_copy_obstacle(const ClusterState& state, const JobRecord& record,
+                                                  const CheckpointRecord& checkpoint) {
+  const uint32_t copy_count = get_required_copy_count(state, record.settings.copy_count);
+  const auto blocked_file = std::ranges::find_if(checkpoint.files, [&](const FileReference& file) {
+    return count_copies(state, file.name) < copy_count && !is_being_copied(state, file.name);
+  });
+  if (blocked_file == checkpoint.files.end()) return std::nullopt;
+  std::vector<std::string> reasons;
+  for (const auto& [name, worker] : state.workers) {
+    const WorkerReport& report = worker.report;
+    if (!worker.is_up || reasons.size() == kMaxNamedWorkerCount) continue;
+    if (!report.disk_error.empty()) {
+      reasons.push_back(fmt::format("the disk of {} fails: {}", name, report.disk_error));
+    } else if (report.disk_free_bytes <= blocked_file->size) {
+      reasons.push_back(fmt::format("the disk of {} is full", name));
+    } else if (!report.unreachable_peers.empty()) {
+      reasons.push_back(fmt::format("{} cannot reach {}", name, report.unreachable_peers.front()));
+    }
+  }
+  if (std::string missing = describe_missing_workers(state); !missing.empty()) reasons.push_back(std::move(missing));
+  return reasons.empty() ? "no worker can take it" : fmt::format("{}", fmt::join(reasons, ", "));
+}
+
+}  // namespace paulimesh

@@ -1,0 +1,30 @@
+#pragma once
+
+// Runs that are not advancing although their workers are up. Each goes on without the faulty worker, or gets a
+// RunRecovery::stall_reason.
+
+#include <optional>
+#include <string>
+
+#include "coordinator/state/cluster_state.h"
+
+namespace paulimesh {
+
+// Isolates a worker while its disk hangs, and ends an isolation for a full disk once that has room.
+void update_disk_isolation(const ClusterState& state, WorkerState& worker);
+
+// Call it in each update, after the run's progress is updated.
+void track_attempt_progress(const ClusterState& state, ActiveRun& run, const ActiveAttempt& attempt);
+// Returns why the attempt has to restart without one of its workers, which is then isolated.
+std::optional<std::string> find_disk_fault(ClusterState& state, ActiveRun& run, const ActiveAttempt& attempt);
+// Call it before the interrupted attempt is removed, and after `interruption_count` is raised.
+void track_interruption(const ClusterState& state, ActiveRun& run, const ActiveAttempt& attempt,
+                        const std::string& reason);
+// Call it in each update in which the run has no attempt.
+void track_waiting_run(const ClusterState& state, const JobRecord& record, ActiveRun& run);
+
+// Returns why a file of `checkpoint` lacks copies that no worker is making, or nothing if all are under way.
+std::optional<std::string> describe_copy_obstacle(const ClusterState& state, const JobRecord& record,
+                                                  const CheckpointRecord& checkpoint);
+
+}  // namespace paulimesh

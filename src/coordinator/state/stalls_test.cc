@@ -1,0 +1,209 @@
+#include "coordinator/state/stalls.h"
+
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include "coordinator/requests/job_status.h"
+#include "coordinator/state/checkpoints.h"
+#include "coordinator/state/control_loop.h"
+#include "coordinator/state/file_catalog.h"
+#include "coordinator/state/job_lifecycle.h"
+#include "coordinator/state/membership.h"
+
+namespace paulimesh {
+namespace {
+
+using testing::ElementsAre;
+using testing::HasSubstr;
+using testing::Not;
+
+constexpr double kReactionSeconds = 30;
+constexpr double kLinkTimeoutSeconds = 6;
+constexpr uint64_t kAmpleDiskBytes = 1'000'000'000;
+
+// A leader with three workers, whose reports the test scripts. Their attempts run until a fault is set.
+class StallTest : public testing::Test {
+ protected:
+  struct ScriptedWorker {
+    WorkerReport report;
+    bool is_up = true;
+    bool is_registered = false;
+    std::map<uint64_t, double> start_times;  // By attempt.
+    std::map<std::string, bool> file_changes;
+  };
+
+  StallTest() {
+    state.cluster = {"0123abcd", 1};
+    state.now = state.updated_at = 1000;
+    for (const char* name : {"w0", "w1", "w2"}) workers[name].report.disk_free_bytes = kAmpleDiskBytes;
+    advance_time(1);
+    JobRecord record;
+    record.id = kJobId;
+    record.arithmetic_version = 1;
+    record.settings.worker_count = 3;
+    record.input.name = std::string("input") + kInlineSuffix;
+    add_job(state, record);
+    advance_time(5);
+  }
+
+  void send_heartbeat(const std::string& name, ScriptedWorker& worker) {
+    Heartbeat heartbeat;
+    heartbeat.key = {name, name, 1};
+    heartbeat.sequence_number = ++sequence_number;
+    heartbeat.report = worker.report;
+    heartbeat.file_changes = std::exchange(worker.file_changes, {});
+    if (!std::exchange(worker.is_registered, true)) {
+      heartbeat.registration.emplace().identity = {{name, name}, name, name, 1, 1, kAmpleDiskBytes};
+    } else {
+      const DesiredState desired = build_desired_state(state, state.workers.at(name), {});
+      for (const ForecastOrder& order : desired.pilots) heartbeat.report.pilots.emplace_back().order = order;
+      for (const AttemptOrder& order : desired.attempts) {
+        const double age_seconds =
+            state.now - worker.start_times.try_emplace(order.plan.attempt_id, state.now).first->second;
+        AttemptReport& report = heartbeat.report.attempts.emplace_back();
+        report.attempt_id = order.plan.attempt_id;
+        report.epoch = order.plan.epoch;
+        report.phase = AttemptPhase::kRunning;
+        report.step_count = 100'000;
+        report.step_index = static_cast<uint64_t>(age_seconds);
+        if (apply_fault) apply_fault(name, order, age_seconds, report);
+      }
+    }
+    bool needs_update = false;
+    apply_heartbeat(state, heartbeat, needs_update);
+  }
+
+  void advance_time(double seconds) {
+    for (const double end_time = state.now + seconds; state.now < end_time; state.now += 0.1) {
+      for (auto& [name, worker] : workers) {
+        if (worker.is_up) send_heartbeat(name, worker);
+      }
+      update_cluster(state);
+      state.durable_write_count = state.write_count;
+    }
+  }
+
+  // Returns a checkpoint of one file, which only `holder` has.
+  CheckpointRecord make_checkpoint(const std::string& holder) {
+    const FileReference file{make_file_name(state, kJobId, "saved"), 1000, 0};
+    workers.at(holder).file_changes[file.name] = true;
+    return {.job_id = kJobId, .step_index = 3, .layer = 3, .files = {file, file}};
+  }
+
+  void cut_off_checkpoint() {
+    state.checkpoints[kJobId][0] = make_checkpoint("w0");
+    apply_fault = [first_attempt_id = state.attempts.begin()->first](const std::string&, const AttemptOrder& order,
+                                                                     double age_seconds, AttemptReport& report) {
+      const bool is_first = order.plan.attempt_id == first_attempt_id;
+      if (!is_first && !order.plan.checkpoint) return;
+      report.phase = age_seconds > 2 * kLinkTimeoutSeconds ? AttemptPhase::kInterrupted : AttemptPhase::kStarting;
+      report.obstacle = is_first ? Obstacle::kNone : Obstacle::kUnreadableFile;
+      report.message = "no valid copy is reachable";
+    };
+  }
+
+  void block_final_write(const std::string& blocked_name) {
+    workers.at(blocked_name).report.disk_free_bytes = 1000;
+    apply_fault = [=](const std::string& name, const AttemptOrder&, double, AttemptReport& report) {
+      if (name != blocked_name) return;
+      report.obstacle = Obstacle::kFinalWrite;
+      report.message = "the disk is full";
+    };
+  }
+
+  [[nodiscard]] JobStatus get_status() const { return build_job_status(state, state.jobs.at(kJobId).record); }
+
+  static constexpr const char* kJobId = "0000000000000001";
+  ClusterState state;
+  std::map<std::string, ScriptedWorker> workers;
+  std::function<void(const std::string& name, const AttemptOrder& order, double age_seconds, AttemptReport& report)>
+      apply_fault;
+  uint64_t sequence_number = 0;
+};
+
+TEST_F(StallTest, PausesWhileTheSavedLayerIsCutOff) {
+  cut_off_checkpoint();
+  advance_time(kReactionSeconds);
+  for (int second = 0; second < 100; ++second, advance_time(1)) ASSERT_EQ(get_status().state, JobState::kPaused);
+  EXPECT_THAT(get_status().message, HasSubstr("cannot read the saved layer: no valid copy is reachable"));
+  apply_fault = nullptr;
+  advance_time(kReactionSeconds + 5);
+  EXPECT_EQ(get_status().state, JobState::kRunning);
+  EXPECT_NE(find_checkpoint(state, kJobId, 0), nullptr);
+}
+
+TEST_F(StallTest, RestartTimeoutRecomputesALayerThatIsCutOff) {
+  state.jobs.at(kJobId).record.settings.restart_timeout_seconds = 10;
+  cut_off_checkpoint();
+  advance_time(2 * kReactionSeconds);
+  EXPECT_EQ(find_checkpoint(state, kJobId, 0), nullptr);
+  EXPECT_EQ(get_status().state, JobState::kRunning);
+}
+
+TEST_F(StallTest, PausesOnEndlessInterruptions) {
+  apply_fault = [](const std::string&, const AttemptOrder&, double age_seconds, AttemptReport& report) {
+    if (age_seconds < 2.5) return;
+    report.phase = AttemptPhase::kInterrupted;
+    report.message = "Too many open files";
+  };
+  advance_time(kReactionSeconds);
+  for (int second = 0; second < 100; ++second, advance_time(1)) ASSERT_EQ(get_status().state, JobState::kPaused);
+  EXPECT_THAT(get_status().message, HasSubstr("Too many open files"));
+}
+
+TEST_F(StallTest, TwoLostWorkersInARowAreNoStall) {
+  for (const char* name : {"w0", "w1"}) {
+    workers.at(name).is_up = false;
+    for (int tick = 0; tick < 50; ++tick, advance_time(0.1)) ASSERT_EQ(get_status().state, JobState::kRunning);
+  }
+  EXPECT_EQ(get_status().recovery_count, 2);
+}
+
+TEST_F(StallTest, GoesOnWithoutAHungDiskUntilItResponds) {
+  workers.at("w1").report.is_disk_hung = true;
+  advance_time(5);
+  EXPECT_EQ(get_status().state, JobState::kRunning);
+  EXPECT_THAT(get_status().workers, ElementsAre("w0", "w2"));
+  EXPECT_EQ(describe_missing_workers(state), "w1 is blocked by a hung disk");
+  workers.at("w1").report.is_disk_hung = false;
+  advance_time(5);
+  EXPECT_EQ(describe_missing_workers(state), "");
+}
+
+TEST_F(StallTest, GoesOnWithoutOneFullDiskUntilItHasRoom) {
+  block_final_write("w1");
+  advance_time(kReactionSeconds);
+  EXPECT_EQ(get_status().state, JobState::kRunning);
+  EXPECT_THAT(get_status().workers, ElementsAre("w0", "w2"));
+  apply_fault = nullptr;
+  workers.at("w1").report.disk_free_bytes = kAmpleDiskBytes;
+  advance_time(1);
+  EXPECT_EQ(describe_missing_workers(state), "");
+}
+
+TEST_F(StallTest, PausesWithoutIsolatingAnyWorkerIfAllDisksAreFull) {
+  for (const char* name : {"w0", "w1", "w2"}) block_final_write(name);
+  advance_time(kReactionSeconds);
+  EXPECT_EQ(get_status().state, JobState::kPaused);
+  EXPECT_THAT(get_status().message, HasSubstr("the disk is full"));
+  EXPECT_EQ(describe_missing_workers(state), "");
+  apply_fault = nullptr;
+  advance_time(1);
+  EXPECT_EQ(get_status().state, JobState::kRunning);
+}
+
+TEST_F(StallTest, StatusBlamesADeadWorkerOnlyIfNoCopyIsUnderWay) {
+  workers.at("w2").is_up = false;
+  advance_time(10);
+  ActiveRun& run = state.active_jobs.at(kJobId).runs.at(0);
+  run.pending_checkpoint = make_checkpoint("w0");
+  advance_time(5);
+  EXPECT_THAT(get_status().message, HasSubstr("copying is in progress"));
+  EXPECT_THAT(get_status().message, Not(HasSubstr("w2")));
+  workers.at("w1").report.disk_error = "No space left on device";
+  advance_time(1);
+  EXPECT_THAT(get_status().message, HasSubstr("the disk of w1 fails: No space left on device, w2 is down"));
+}
+
+}  // namespace
+}  // namespace paulimesh

@@ -1,0 +1,15 @@
+#pragma once
+
+#include <memory>
+
+#include "compiler/compiler.h"
+#include "engine/heap_meter.h"
+
+namespace paulimesh {
+
+// Like compile_program, but charges the compiler's memory to `budget`, and then the program's until it is destroyed.
+// Throws HeapLimitExceeded before an allocation that the budget has no room for.
+std::shared_ptr<const Program> compile_within_budget(const Job& job, const RunSelection& selection,
+                                                     MemoryBudget& budget);
+
+}  // namespace paulimesh

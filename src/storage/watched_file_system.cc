@@ -1,0 +1,89 @@
+#include "storage/watched_file_system.h"
+
+#include <algorithm>
+#include <utility>
+
+namespace paulimesh {
+namespace {
+
+// A sync may have to write all unsynced bytes, so it is allowed the time that they take at this rate.
+constexpr uint64_t kMinSyncBytesPerMillisecond = 20'000;
+
+}  // namespace
+
+class WatchedFileSystem::Operation {
+ public:
+  explicit Operation(WatchedFileSystem& owner, Clock::duration allowance = {}) : owner_(owner) {
+    const std::scoped_lock lock(owner_.mutex_);
+    entry_ = owner_.start_times_.insert(Clock::now() + allowance);
+  }
+  ~Operation() {
+    const std::scoped_lock lock(owner_.mutex_);
+    owner_.start_times_.erase(entry_);
+  }
+  Operation(const Operation&) = delete;
+  Operation& operator=(const Operation&) = delete;
+
+ private:
+  WatchedFileSystem& owner_;
+  std::multiset<Clock::time_point>::iterator entry_;
+};
+
+class WatchedFileSystem::WatchedFile final : public File {
+ public:
+  WatchedFile(WatchedFileSystem& owner, std::unique_ptr<File> file) : owner_(owner), file_(std::move(file)) {}
+
+  void append_bytes(std::string_view bytes) override {
+    const Operation operation(owner_);
+    file_->append_bytes(bytes);
+    unsynced_bytes_ += bytes.size();
+  }
+  std::string read_bytes(uint64_t offset, size_t size) override {
+    const Operation operation(owner_);
+    return file_->read_bytes(offset, size);
+  }
+  void sync_contents() override {
+    const std::chrono::milliseconds allowance(std::exchange(unsynced_bytes_, 0) / kMinSyncBytesPerMillisecond);
+    const Operation operation(owner_, allowance);
+    file_->sync_contents();
+  }
+  uint64_t get_size() override { return file_->get_size(); }
+
+ private:
+  WatchedFileSystem& owner_;
+  std::unique_ptr<File> file_;
+  uint64_t unsynced_bytes_ = 0;
+};
+
+WatchedFileSystem::Clock::duration WatchedFileSystem::get_stall_duration() const {
+  const std::scoped_lock lock(mutex_);
+  return start_times_.empty() ? Clock::duration() : std::max(Clock::now() - *start_times_.begin(), Clock::duration());
+}
+
+std::unique_ptr<File> WatchedFileSystem::create_file(const std::string& name) {
+  const Operation operation(*this);
+  return std::make_unique<WatchedFile>(*this, file_system_.create_file(name));
+}
+
+std::unique_ptr<File> WatchedFileSystem::open_file(const std::string& name) {
+  const Operation operation(*this);
+  std::unique_ptr<File> file = file_system_.open_file(name);
+  return file ? std::make_unique<WatchedFile>(*this, std::move(file)) : nullptr;
+}
+
+void WatchedFileSystem::rename_file(const std::string& old_name, const std::string& new_name) {
+  const Operation operation(*this);
+  file_system_.rename_file(old_name, new_name);
+}
+
+void WatchedFileSystem::remove_file(const std::string& name) {
+  const Operation operation(*this);
+  file_system_.remove_file(name);
+}
+
+void WatchedFileSystem::sync_directory() {
+  const Operation operation(*this);
+  file_system_.sync_directory();
+}
+
+}  // namespace paulimesh

@@ -1,0 +1,38 @@
+#pragma once
+
+#include <chrono>
+#include <mutex>
+#include <set>
+
+#include "storage/file_system.h"
+
+namespace paulimesh {
+
+// Forwards to another file system, and times the operations in progress, since those on a hung disk never return.
+class WatchedFileSystem final : public FileSystem {
+ public:
+  using Clock = std::chrono::steady_clock;
+
+  explicit WatchedFileSystem(FileSystem& file_system) : file_system_(file_system) {}
+
+  // Returns the age of the oldest operation in progress, or 0. Never waits for the disk.
+  [[nodiscard]] Clock::duration get_stall_duration() const;
+
+  std::unique_ptr<File> create_file(const std::string& name) override;
+  std::unique_ptr<File> open_file(const std::string& name) override;
+  void rename_file(const std::string& old_name, const std::string& new_name) override;
+  void remove_file(const std::string& name) override;
+  void sync_directory() override;
+  std::map<std::string, FileStatus> list_files() override { return file_system_.list_files(); }
+  uint64_t get_free_bytes() override { return file_system_.get_free_bytes(); }
+
+ private:
+  class Operation;
+  class WatchedFile;
+
+  FileSystem& file_system_;
+  mutable std::mutex mutex_;
+  std::multiset<Clock::time_point> start_times_;
+};
+
+}  // namespace paulimesh

@@ -1,0 +1,24 @@
+#pragma once
+
+#include <thread>
+
+#include "protocol/messages.h"
+#include "storage/watched_file_system.h"
+
+namespace paulimesh {
+
+// Detects a hung disk. It writes to the disk periodically, since an attempt can also block on the log.
+class DiskWatchdog {
+ public:
+  explicit DiskWatchdog(WatchedFileSystem& file_system);
+
+  void add_stall_to_report(WorkerReport& report) const;
+
+ private:
+  void probe_periodically(const std::stop_token& stop_token);
+
+  WatchedFileSystem& file_system_;
+  std::jthread prober_;
+};
+
+}  // namespace paulimesh
