@@ -5,6 +5,7 @@
 #include "circuit/model/job.h"
 #include "cli/commands.h"
 #include "cli/output.h"
+#include "engine/support/address_space.h"
 
 namespace paulimesh {
 namespace {
@@ -62,5 +63,6 @@ int main(int argc, char** argv) {
   setenv("SSL_CERT_DIR", "/etc/ssl/certs", 0);
   setenv("SSL_CERT_FILE", "/etc/pki/tls/cert.pem", 0);
 #endif
+  if (paulimesh::get_address_space_limit()) paulimesh::limit_allocator_arenas(UINT16_MAX);
   return static_cast<int>(paulimesh::run_command_line(argc, argv));
 }

@@ -10,6 +10,8 @@
 #include <thread>
 #include <vector>
 
+#include "engine/support/address_space.h"
+
 namespace paulimesh {
 namespace {
 
@@ -49,7 +51,7 @@ uint64_t get_default_memory_bytes(const fs::path& root) {
       byte_count = std::min(byte_count, read_limit(directory / name).value_or(UINT64_MAX));
     }
   }
-  return byte_count / 5 * 4;
+  return std::min(byte_count, get_address_space_limit().value_or(UINT64_MAX)) / 5 * 4;
 }
 
 uint32_t get_default_thread_count(const fs::path& root) {
@@ -64,7 +66,8 @@ uint32_t get_default_thread_count(const fs::path& root) {
     apply_quota(read_limit(directory / "cpu.max"), read_limit(directory / "cpu.max", 1));
     apply_quota(read_limit(directory / "cpu.cfs_quota_us"), read_limit(directory / "cpu.cfs_period_us"));
   }
-  return static_cast<uint32_t>(thread_count);
+  constexpr uint64_t kAddressBytesPerThread = uint64_t{128} << 20;  // A stack alone maps 8 MiB.
+  return std::min(thread_count, 1 + get_address_space_limit().value_or(UINT64_MAX) / kAddressBytesPerThread);
 }
 
 uint64_t get_peak_resident_bytes() {

@@ -9,6 +9,8 @@
 #include <new>
 #include <utility>
 
+#include "engine/support/address_space.h"
+
 namespace paulimesh {
 namespace {
 
@@ -39,8 +41,17 @@ void* take_unused_mapping(size_t mapped_bytes, size_t huge_page_offset) {
 // fetch_or(0) into a load, which would map the shared zero page.
 void touch_byte(std::byte& byte) { asm volatile("lock orb $0, %0" : "+m"(byte) : : "cc"); }
 
-// One huge page for the alignment, and one for the part after the last whole one.
-size_t get_mapped_bytes(size_t byte_count) { return (byte_count / kHugePageBytes + 2) * kHugePageBytes; }
+// Under an address space limit, a small region is not worth the padding that a huge page needs.
+size_t get_alignment(size_t byte_count) {
+  constexpr size_t kMinAlignedBytes = 16 * kHugePageBytes;
+  return byte_count < kMinAlignedBytes && get_address_space_limit() ? 16 * kPageBytes : kHugePageBytes;
+}
+
+// One unit for the alignment, and one for the part after the last whole one.
+size_t get_mapped_bytes(size_t byte_count) {
+  const size_t alignment = get_alignment(byte_count);
+  return (byte_count / alignment + 2) * alignment;
+}
 
 }  // namespace
 
@@ -53,7 +64,7 @@ MappedRegion::MappedRegion(size_t byte_count, size_t huge_page_offset)
     mapping_ = mmap(nullptr, mapped_bytes, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE, -1, 0);
   if (mapping_ == MAP_FAILED) throw std::bad_alloc();
   void* aligned = mapping_;
-  address_ = static_cast<std::byte*>(std::align(kHugePageBytes, byte_count, aligned, mapped_bytes));
+  address_ = static_cast<std::byte*>(std::align(get_alignment(byte_count), byte_count, aligned, mapped_bytes));
   if (!is_new) return;
   // The hints of this class only affect speed, so their errors are ignored.
   madvise(mapping_, get_mapped_bytes(byte_count), MADV_NOHUGEPAGE);
@@ -76,8 +87,8 @@ MappedRegion::~MappedRegion() {
   if (mapping_ == nullptr) return;
   const size_t mapped_bytes = get_mapped_bytes(byte_count_);
   // Kernels may have written padding past `byte_count_`.
-  const bool is_zero = madvise(address_, mapped_bytes - kHugePageBytes, MADV_DONTNEED) == 0;
-  if (!is_zero || (huge_page_offset_ == 0 && byte_count_ > kMaxReusedDenseBytes)) {
+  const bool is_zero = madvise(address_, mapped_bytes - get_alignment(byte_count_), MADV_DONTNEED) == 0;
+  if (!is_zero || get_address_space_limit() || (huge_page_offset_ == 0 && byte_count_ > kMaxReusedDenseBytes)) {
     munmap(mapping_, mapped_bytes);
     return;
   }
