@@ -10,7 +10,7 @@ KeyFormat::KeyFormat(uint32_t mode_count, Algebra algebra)
     : mode_count_(mode_count),
       dense_word_count_((mode_count + 63) / 64),
       is_sparse_(dense_word_count_ > (algebra == Algebra::kMajorana ? 2 : kPackedWordCount)),
-      field_bits_(std::max(kMinFieldBits, (std::bit_width(mode_count) + 1) / 2 * 2)) {
+      field_bits_(std::max<uint32_t>(kMinFieldBits, (std::bit_width(mode_count) + 1) / 2 * 2)) {
   max_lengths_.fill(mode_count);
   for (SizeClass size_class = 0; size_class < kLongClass; ++size_class) {
     // A last field whose high bits are zero may extend past the stored words.
