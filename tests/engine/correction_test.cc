@@ -99,6 +99,31 @@ TEST(CorrectionTest, ReducesTheErrorOfAHubbardQuench) {
   expect_error_reduction(job, compute_exact_values(job), 10);
 }
 
+// The density of one spinless fermion interacts with that of another, so the mean field has Fock terms.
+TEST(CorrectionTest, ReducesTheErrorOfSpinlessFermions) {
+  Job job = make_empty_job(12, {{{{6, Pauli::kZ}}, 1}});
+  job.circuit.repeat = 15;
+  job.initial_states = {"110010110100"};
+  job.circuit.layers.resize(3);
+  for (uint32_t site = 0; site + 1 < job.qubit_count; ++site) {
+    for (const Pauli pauli : {Pauli::kX, Pauli::kY, Pauli::kZ}) {
+      job.circuit.layers[pauli == Pauli::kZ ? 2 : site % 2].push_back(
+          make_rotation({{site, pauli}, {site + 1, pauli}}, pauli == Pauli::kZ ? 0.03 : 0.06));
+    }
+  }
+  set_cutoffs(job, 1e-3, 1e-3);
+  ASSERT_EQ(compile_job(job)->initial_basis->algebra, Algebra::kMajorana);
+  expect_error_reduction(job, compute_exact_values(job), 10);
+}
+
+// The value is that of a run with 59 million terms. Most of the 86,000 terms here are sampled.
+TEST(CorrectionTest, ReducesTheErrorOfTheFullLattice) {
+  constexpr double kConvergedValue = -0.22296;
+  const RunResult result = run_program(compile_corrected_job(make_hubbard_job({.step_count = 20}, 3e-5)));
+  EXPECT_GT(std::abs(result.values[0].back() - kConvergedValue), 1e-2);
+  EXPECT_NEAR(compute_estimates(result)[0].back(), kConvergedValue, 4e-3);
+}
+
 TEST(CorrectionTest, ReducesTheErrorOfAnIsingQuenchOnSeveralBlocks) {
   const Job job = make_ising_job(14, 15, 1e-3);
   expect_error_reduction(job, compute_exact_values(job), 10);
@@ -176,7 +201,7 @@ TEST(CorrectionTest, TablesAreChargedToTheMemoryBudget) {
 class CorrectionBitsTest : public ::testing::TestWithParam<std::string> {
  protected:
   static Job make_job() {
-    if (GetParam() == "hubbard") return make_hubbard_job({.size = 4, .time_step = 0.1, .step_count = 4}, 2e-4);
+    if (GetParam() == "hubbard") return make_hubbard_job({.size = 4, .time_step = 0.05, .step_count = 7}, 1e-4);
     if (GetParam() == "gradient") {
       RandomJobOptions options;
       options.qubit_count = 9;

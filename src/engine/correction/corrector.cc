@@ -4,8 +4,6 @@
 #include <atomic>
 #include <cmath>
 
-#include "engine/correction/term_expander.h"
-
 namespace paulimesh {
 namespace {
 
@@ -18,24 +16,13 @@ constexpr uint64_t kFreeEvaluationCount = uint64_t{1} << 22;
 constexpr double kMinExpansionThreshold = 0x1p-28;
 // A reference is not a physical state for long strings, so its values can exceed the operator's norm.
 constexpr double kSumHeadroom = 64;
+// With fewer lags, the contributions of a term to two repetitions do not cancel, so sampling would add too much noise.
+constexpr size_t kMinSampledLagCount = 8;
 
 bool is_corrected(const Program& program) {
   const Truncation& truncation = program.truncation;
   return program.computes_corrections && program.arithmetic_version >= 2 && !program.observable.empty() &&
          (truncation.cutoff > 0 || truncation.branch_cutoff > 0 || truncation.limits.has_limit());
-}
-
-// Passes the modes and the coefficient of each term of `block` to `visit_term`. The coefficient is multiplied by the
-// number of strings in the term's orbit.
-template <typename Visitor>
-void visit_orbits(const WorkerOperator& terms, TermId block, ModeList& modes, const Visitor& visit_term) {
-  const TermStore& store = terms.table->get_store();
-  store.visit_block(block, [&](TermId id) {
-    const double coefficient = store.get_columns(id)[kCoefficientColumn];
-    if (coefficient == 0) return;
-    terms.format.unpack_modes(store.get_key(id), modes);
-    visit_term(coefficient, 1.0);
-  });
 }
 
 }  // namespace
@@ -52,12 +39,15 @@ Corrector::Corrector(const Program& program, const EngineOptions& options, const
 void Corrector::begin_step(const ScheduledStep& step) {
   if (run_.step_index == 0 && is_corrected(program_)) run_.pending_corrections.resize(program_.initial_states.size());
   if (run_.pending_corrections.empty()) return;
-  if (!select_reference(step.program_step) || !add_operator_values(choose_expansion_threshold())) stop_corrections();
+  if (!select_reference(step.program_step) ||
+      !add_operator_values({make_sampler(step.program_step), choose_expansion_threshold()})) {
+    stop_corrections();
+  }
 }
 
 void Corrector::end_step(const ScheduledStep& step) {
   if (run_.pending_corrections.empty()) return;
-  add_operator_values(std::nullopt);
+  add_operator_values({make_sampler(step.program_step + 1), std::nullopt});
   if (!program_.steps[step.program_step].ends_repetition) return;
   run_.result.corrections.resize(run_.pending_corrections.size());
   for (size_t state_index = 0; state_index < run_.pending_corrections.size(); ++state_index) {
@@ -89,8 +79,7 @@ bool Corrector::select_reference(size_t program_step) {
   if (!reference_->select_step(step_index, terms_.pool)) return true;
   image_maps_.clear();
   for (size_t state_index = 0; state_index < program_.initial_states.size(); ++state_index) {
-    image_maps_.push_back(correction::list_image_maps(program_.symmetry, reference_->get_model(),
-                                                      reference_->get_tables(state_index).end_table));
+    image_maps_.push_back(correction::list_image_maps(program_.symmetry, *reference_, state_index));
   }
   return true;
 }
@@ -107,11 +96,23 @@ double Corrector::choose_expansion_threshold() const {
   return threshold;
 }
 
-bool Corrector::add_operator_values(std::optional<double> expansion_threshold) {
+correction::TermSampler Corrector::make_sampler(size_t step_count) const {
+  if (step_count == 0 || (program_.steps[step_count - 1].ends_repetition &&
+                          reference_->get_lag_grid().get_lags().size() < kMinSampledLagCount)) {
+    return {};
+  }
+  size_t observable_length = 0;
+  for (const CompiledTerm& term : program_.observable)
+    observable_length = std::max(observable_length, term.modes.size());
+  return {terms_.truncation.cutoff, run_.balance.term_count, step_count, observable_length};
+}
+
+bool Corrector::add_operator_values(const OperatorPass& pass) {
   const uint64_t max_evaluation_count =
-      expansion_threshold ? kFreeEvaluationCount + kMaxEvaluationsPerTerm * run_.balance.term_count : UINT64_MAX;
+      pass.expansion_threshold ? kFreeEvaluationCount + kMaxEvaluationsPerTerm * run_.balance.term_count : UINT64_MAX;
+  const double sign = pass.expansion_threshold ? 1 : -1;
   for (size_t state_index = 0; state_index < run_.pending_corrections.size(); ++state_index) {
-    std::vector<uint64_t> sums = sum_local_terms(state_index, expansion_threshold, max_evaluation_count);
+    std::vector<uint64_t> sums = sum_local_terms(pass, state_index, max_evaluation_count);
     terms_.workers.sum_words(sums);
     if (sums[kLaneCount] > max_evaluation_count) return false;
     correction::LaneValues values;
@@ -121,44 +122,54 @@ bool Corrector::add_operator_values(std::optional<double> expansion_threshold) {
     const std::vector<double> addends = reference_->get_lag_grid().interpolate_values(values);
     std::vector<double>& pending = run_.pending_corrections[state_index];
     pending.resize(addends.size());
-    for (size_t lag = 0; lag < addends.size(); ++lag)
-      pending[lag] += expansion_threshold ? addends[lag] : -addends[lag];
+    for (size_t lag = 0; lag < addends.size(); ++lag) pending[lag] += sign * addends[lag];
   }
   return true;
 }
 
 // Whichever thread first exceeds `max_evaluation_count`, the complete sum over all workers would exceed it too. So
 // stopping early does not make the outcome depend on timing.
-std::vector<uint64_t> Corrector::sum_local_terms(size_t state_index, std::optional<double> expansion_threshold,
+std::vector<uint64_t> Corrector::sum_local_terms(const OperatorPass& pass, size_t state_index,
                                                  uint64_t max_evaluation_count) {
   std::array<std::atomic<uint64_t>, kLaneCount + 1> sums{};
   std::atomic<uint64_t>& evaluation_count = sums[kLaneCount];
+  const TermStore& store = terms_.table->get_store();
   terms_.table->visit_block_ranges([&](std::span<const TermId> blocks, uint32_t) {
-    correction::TermExpander expander(*reference_, state_index, options_.instruction_set);
+    correction::TermExpander expander(*reference_, state_index, options_.instruction_set, max_evaluation_count);
     ModeList modes;
-    ModeList image;
     uint64_t counted_evaluations = 0;
     for (const TermId block : blocks) {
       if (options_.cancelled != nullptr && *options_.cancelled) throw Interrupted("the run was cancelled");
       if (evaluation_count > max_evaluation_count) break;
-      visit_orbits(terms_, block, modes, [&](double coefficient, double orbit_size) {
-        for (const correction::ImageMap& map : image_maps_[state_index]) {
-          image = modes;
-          const double weight = map.map_term(terms_.algebra, image) * orbit_size * sum_scale_;
-          if (expansion_threshold) {
-            expander.expand_term(image, coefficient * weight, *expansion_threshold * std::abs(weight),
-                                 max_evaluation_count);
-          } else {
-            expander.evaluate_term(image, coefficient * weight);
-          }
-        }
-      });
+      store.visit_block(block, [&](TermId id) { add_term(pass, image_maps_[state_index], id, modes, expander); });
       evaluation_count += expander.get_evaluation_count() - counted_evaluations;
       counted_evaluations = expander.get_evaluation_count();
     }
     for (size_t lane = 0; lane < kLaneCount; ++lane) sums[lane] += expander.get_sums()[lane];
   });
   return {sums.begin(), sums.end()};
+}
+
+void Corrector::add_term(const OperatorPass& pass, std::span<const correction::ImageMap> maps, TermId id,
+                         ModeList& modes, correction::TermExpander& expander) const {
+  const TermStore& store = terms_.table->get_store();
+  const double coefficient = store.get_columns(id)[kCoefficientColumn];
+  if (coefficient == 0) return;
+  const PackedKey key = store.get_key(id);
+  terms_.format.unpack_modes(key, modes);
+  const double sample_weight = pass.sampler.draw_weight(terms_.format.hash_key(key), modes.size(), coefficient);
+  for (const correction::ImageMap& map : maps) {
+    // No later step cancels what a term contributes at lag 0, so those that contribute there are not sampled.
+    double weight = map.has_initial_value(modes) ? 1 : sample_weight;
+    if (weight == 0) continue;
+    const std::span<Mode> image = expander.load_string(modes);
+    weight *= map.map_term(terms_.algebra, image) * sum_scale_;
+    if (pass.expansion_threshold) {
+      expander.expand_string(coefficient * weight, *pass.expansion_threshold * std::abs(weight));
+    } else {
+      expander.evaluate_string(coefficient * weight);
+    }
+  }
 }
 
 }  // namespace paulimesh

@@ -6,6 +6,8 @@
 
 #include "engine/correction/image_maps.h"
 #include "engine/correction/reference_tables.h"
+#include "engine/correction/term_expander.h"
+#include "engine/correction/term_sampler.h"
 #include "engine/run_state.h"
 #include "engine/schedule.h"
 #include "engine/worker_operator.h"
@@ -25,15 +27,24 @@ class Corrector {
   void end_step(const ScheduledStep& step);
 
  private:
+  // Adds the value of the operator's image under the step or, without a threshold, subtracts that of the operator.
+  struct OperatorPass {
+    correction::TermSampler sampler;
+    std::optional<double> expansion_threshold;
+  };
+
   // Returns false if no reference applies to the repetition of `program_step`.
   bool select_reference(size_t program_step);
-  // Adds the value of the operator's image under the step, or without a threshold subtracts that of the operator.
-  // Returns false if that takes too many evaluations.
-  bool add_operator_values(std::optional<double> expansion_threshold);
-  // Returns this worker's sums by lane, followed by the number of evaluations.
-  std::vector<uint64_t> sum_local_terms(size_t state_index, std::optional<double> expansion_threshold,
-                                        uint64_t max_evaluation_count);
+  // `step_count` is the number of steps that the operator has passed.
+  [[nodiscard]] correction::TermSampler make_sampler(size_t step_count) const;
   [[nodiscard]] double choose_expansion_threshold() const;
+  // Returns false if the pass takes too many evaluations.
+  bool add_operator_values(const OperatorPass& pass);
+  // Returns this worker's sums by lane, followed by the number of evaluations.
+  std::vector<uint64_t> sum_local_terms(const OperatorPass& pass, size_t state_index, uint64_t max_evaluation_count);
+  // `modes` is scratch space.
+  void add_term(const OperatorPass& pass, std::span<const correction::ImageMap> maps, TermId id, ModeList& modes,
+                correction::TermExpander& expander) const;
   void stop_corrections();
 
   const Program& program_;

@@ -38,17 +38,8 @@ bool is_product(const ModePermutation& product, const ModePermutation& second, c
   return std::ranges::equal(product.images, first.images, {}, {}, [&](Mode mode) { return second.images[mode]; });
 }
 
-}  // namespace
-
-double ImageMap::map_term(Algebra algebra, std::span<Mode> modes) const {
-  uint32_t negated_count = 0;
-  if (!is_negated.empty()) {
-    for (const Mode mode : modes) negated_count += is_negated[mode];
-  }
-  return weight * convert_phase_to_sign(2 * negated_count) * map_modes(algebra, images, modes);
-}
-
-std::vector<ImageMap> list_image_maps(const SymmetryGroup& symmetry, const ReferenceModel& model, const Table& table) {
+std::vector<ImageMap> merge_equivalent_maps(const SymmetryGroup& symmetry, const ReferenceModel& model,
+                                            const Table& table) {
   const std::vector<ModePermutation>& elements = symmetry.elements;
   if (elements.size() <= 1) return {{model.model_modes, {}}};
   std::vector<const ModePermutation*> invariant_elements = {&elements.front()};
@@ -74,6 +65,28 @@ std::vector<ImageMap> list_image_maps(const SymmetryGroup& symmetry, const Refer
       maps.back().weight = 0;
     }
     maps[index].weight += (mapped_elements[index]->negates_observable ? -1.0 : 1.0) / symmetry.get_order();
+  }
+  return maps;
+}
+
+}  // namespace
+
+double ImageMap::map_term(Algebra algebra, std::span<Mode> modes) const {
+  uint32_t negated_count = 0;
+  if (!is_negated.empty()) {
+    for (const Mode mode : modes) negated_count += is_negated[mode];
+  }
+  return weight * convert_phase_to_sign(2 * negated_count) * map_modes(algebra, images, modes);
+}
+
+std::vector<ImageMap> list_image_maps(const SymmetryGroup& symmetry, const ReferenceTables& reference,
+                                      size_t state_index) {
+  const ReferenceModel& model = reference.get_model();
+  std::vector<ImageMap> maps = merge_equivalent_maps(symmetry, model, reference.get_tables(state_index).end_table);
+  for (ImageMap& map : maps) {
+    for (const Mode image : map.images) {
+      map.signatures.push_back(reference.get_signatures(state_index)[model.program_modes[image]]);
+    }
   }
   return maps;
 }

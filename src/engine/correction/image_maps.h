@@ -12,13 +12,22 @@ struct ImageMap {
   ModeList images;
   std::vector<uint8_t> is_negated;  // By mode of the program; empty if no mode is.
   double weight = 1;
+  ModeSignatures signatures{};  // Of the images, by mode of the program.
+
+  // Returns false if the image of a stored term's `modes` has the value 0 in the initial state.
+  [[nodiscard]] bool has_initial_value(std::span<const Mode> modes) const {
+    uint64_t signature = 0;
+    for (const Mode mode : modes) signature ^= signatures[mode];
+    return signature == 0;
+  }
 
   // Replaces a stored term's `modes` by their image, and returns the factor of the image for each string of the orbit.
   double map_term(Algebra algebra, std::span<Mode> modes) const;
 };
 
-// Returns maps whose weighted sum gives the mean value of an orbit's terms in the state of `table`. Elements of
-// `symmetry` that differ by one that leaves that state invariant share a map.
-std::vector<ImageMap> list_image_maps(const SymmetryGroup& symmetry, const ReferenceModel& model, const Table& table);
+// Returns maps whose weighted sum gives the mean value of an orbit's terms at the end of the selected step. Elements of
+// `symmetry` that differ by one that leaves the reference there invariant share a map.
+std::vector<ImageMap> list_image_maps(const SymmetryGroup& symmetry, const ReferenceTables& reference,
+                                      size_t state_index);
 
 }  // namespace paulimesh::correction

@@ -9,7 +9,7 @@ namespace {
 // Lags in units of kAngleUnit / rotation_rate.
 constexpr std::array<double, kLaneCount> kLanePositions = {0, 1, 3, 5, 7, 10, 13, 16, 19, 22, 26, 30, 34, 38, 42, 46};
 constexpr double kHorizonPosition = 47;
-constexpr double kAngleUnit = 0.15;
+constexpr double kAngleUnit = 0.1;
 // Bounds the cost of evolving the reference for very small angles.
 constexpr double kMaxRepetitionsPerUnit = 8;
 // The weight falls linearly over this fraction of the horizon.

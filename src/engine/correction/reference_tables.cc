@@ -137,6 +137,7 @@ std::unique_ptr<ReferenceTables> ReferenceTables::create_tables(const Program& p
     tables->initial_states_.push_back(
         compute_initial_reference(*tables->model_, basis, program.initial_states[index], signatures[index]));
   }
+  tables->signatures_ = std::move(signatures);
   return tables;
 }
 

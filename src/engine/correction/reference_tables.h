@@ -50,6 +50,7 @@ class ReferenceTables {
   [[nodiscard]] const LagGrid& get_lag_grid() const { return lag_grid_; }
   [[nodiscard]] const StepCircuit& get_circuit() const { return *circuit_; }
   [[nodiscard]] const StepTables& get_tables(size_t state_index) const { return tables_[state_index]; }
+  [[nodiscard]] const ModeSignatures& get_signatures(size_t state_index) const { return signatures_[state_index]; }
 
  private:
   // The states of all lanes of all initial states, after `applied_count` steps of the repetition.
@@ -70,6 +71,7 @@ class ReferenceTables {
   Reservation reservation_;
   std::unique_ptr<ReferenceModel> model_;
   LagGrid lag_grid_;
+  std::vector<ModeSignatures> signatures_;  // By initial state.
   std::vector<ReferenceState> initial_states_;
   // By ascending applied_count. Each halves the distance to the selected step, which bounds both time and memory.
   std::vector<Snapshot> snapshots_;

@@ -142,22 +142,24 @@ struct TermExpander::Kernel {
   }
 };
 
-TermExpander::TermExpander(const ReferenceTables& reference, size_t state_index, InstructionSet instruction_set)
+TermExpander::TermExpander(const ReferenceTables& reference, size_t state_index, InstructionSet instruction_set,
+                           uint64_t max_evaluation_count)
     : model_(reference.get_model()),
       circuit_(reference.get_circuit()),
       tables_(reference.get_tables(state_index)),
       expand_branch_(model_.algebra == Algebra::kMajorana ? Kernel::select_function<Algebra::kMajorana>(instruction_set)
                                                           : Kernel::select_function<Algebra::kPauli>(instruction_set)),
-      product_modes_(model_.layouts.size() + kCacheLineBytes) {}
+      max_evaluation_count_(max_evaluation_count),
+      product_modes_(model_.layouts.size()) {}
 
-void TermExpander::evaluate_term(std::span<const Mode> modes, double coefficient) {
-  expand_branch_(*this, modes, {coefficient, static_cast<uint32_t>(tables_.stages.size())}, tables_.end_table);
+void TermExpander::evaluate_string(double coefficient) {
+  expand_branch_(*this, branch_modes_, {coefficient, static_cast<uint32_t>(tables_.stages.size())}, tables_.end_table);
 }
 
-void TermExpander::expand_term(std::span<const Mode> modes, double coefficient, double threshold, uint64_t max_count) {
+void TermExpander::expand_string(double coefficient, double threshold) {
   threshold_ = threshold;
-  expand_branch_(*this, modes, {coefficient}, tables_.expanded_table);
-  while (!pending_branches_.empty() && evaluation_count_ <= max_count) {
+  expand_branch_(*this, branch_modes_, {coefficient}, tables_.expanded_table);
+  while (!pending_branches_.empty() && evaluation_count_ <= max_evaluation_count_) {
     const Branch branch = pending_branches_.back();
     pending_branches_.pop_back();
     branch_modes_.assign(pending_modes_.end() - branch.length, pending_modes_.end());

@@ -14,13 +14,20 @@ namespace paulimesh::correction {
 // they do not depend on the order of the terms. An object belongs to one thread.
 class alignas(kCacheLineBytes) TermExpander {
  public:
-  TermExpander(const ReferenceTables& reference, size_t state_index, InstructionSet instruction_set);
+  // Expansions are abandoned once get_evaluation_count exceeds `max_evaluation_count`.
+  TermExpander(const ReferenceTables& reference, size_t state_index, InstructionSet instruction_set,
+               uint64_t max_evaluation_count);
 
-  // Adds the value of a term where the operator leaves the step.
-  void evaluate_term(std::span<const Mode> modes, double coefficient);
-  // Adds the value there of the image of a term that enters the step. Branches above `threshold` are expanded like
-  // terms, and the others are evaluated where they arise. Gives up once get_evaluation_count exceeds `max_count`.
-  void expand_term(std::span<const Mode> modes, double coefficient, double threshold, uint64_t max_count);
+  // Copies the string for the next call of the two methods below. The caller may change the modes of the copy.
+  std::span<Mode> load_string(std::span<const Mode> modes) {
+    branch_modes_.assign(modes.begin(), modes.end());
+    return branch_modes_;
+  }
+  // Adds the value of the string where the operator leaves the step.
+  void evaluate_string(double coefficient);
+  // Adds the value there of the image of a string that enters the step. Branches above `threshold` are expanded in
+  // turn, and the others are evaluated where they arise.
+  void expand_string(double coefficient, double threshold);
 
   [[nodiscard]] const std::array<FixedPoint, kLaneCount>& get_sums() const { return sums_; }
   [[nodiscard]] uint64_t get_evaluation_count() const { return evaluation_count_; }
@@ -40,6 +47,7 @@ class alignas(kCacheLineBytes) TermExpander {
   const StepTables& tables_;
   // Expands `modes` as the given branch, with a table for the end of its path.
   void (*expand_branch_)(TermExpander& self, std::span<const Mode> modes, const Branch& branch, const Table& end_table);
+  uint64_t max_evaluation_count_;
   double threshold_ = 0;
   std::vector<Branch> pending_branches_;
   ModeList pending_modes_;  // Of pending_branches_, concatenated.
