@@ -1,5 +1,6 @@
 """Qiskit's Estimator primitive."""
 
+import math
 import threading
 from collections import defaultdict
 from collections.abc import Callable, Iterable, Iterator, Mapping
@@ -14,12 +15,17 @@ from qiskit.providers import JobStatus
 
 from paulimesh.errors import JobCancelledError, NonlinearParameterError
 from paulimesh.execution import ClusterSource, submit
-from paulimesh.job_builder import build_job, convert_parameter_points
+from paulimesh.initial_gates import fold_initial_gates
+from paulimesh.job_builder import convert_parameter_points, pause_garbage_collection
 from paulimesh.job_handle import JobHandle
-from paulimesh.observables import convert_observable
+from paulimesh.observables import IDENTITY, convert_observable
+from paulimesh.qiskit_circuits import convert_circuit
 from paulimesh.result import Point
 
-METADATA_FIELDS = ("truncated_norm_squared", "truncated_l1", "retained_fraction", "term_count")
+# The power of the observable's scale to which each field is proportional.
+METADATA_DEGREES = {"truncated_norm_squared": 2, "truncated_l1": 1, "retained_fraction": 0, "term_count": 0}
+# The accuracy of an exponential at cutoff 0. Further steps would add as much rounding error as they remove.
+MIN_EVOLUTION_TOLERANCE = 1e-11
 
 
 @dataclass
@@ -29,6 +35,7 @@ class Batch:
     job: dict[str, Any]
     observable_indices: list[int]
     point_indices: list[int]
+    observable_scales: list[float]  # The job has each observable divided by its scale.
 
 
 class Estimator(BaseEstimatorV2):  # type: ignore[misc]
@@ -36,7 +43,7 @@ class Estimator(BaseEstimatorV2):  # type: ignore[misc]
 
     A result's metadata has arrays of the PUB's shape named "truncated_norm_squared", "truncated_l1",
     "retained_fraction" and "term_count". The default `cutoff` of 0 is exact. See `build_job` for `truncation`, and
-    `submit` for the other arguments.
+    `submit` for the other arguments. `default_precision` and `seed` exist for compatibility, and change no value.
     """
 
     def __init__(
@@ -47,23 +54,43 @@ class Estimator(BaseEstimatorV2):  # type: ignore[misc]
         cluster: ClusterSource | None = None,
         threads: int | None = None,
         memory: int | str | None = None,
+        default_precision: float = 0.0,
+        seed: np.random.Generator | int | None = None,
     ) -> None:
-        self._build_job = partial(build_job, observables={}, cutoff=float(cutoff), truncation=truncation)
+        self.default_precision = default_precision
+        self.seed = seed
+        self._cutoff = float(cutoff)
+        self._truncation = {**(truncation or {}), "cutoff": self._cutoff}
         self._submit_job = partial(submit, cluster=cluster, threads=threads, memory=memory)
         self._is_local = cluster is None
 
     def run(self, pubs: Iterable[Any], *, precision: float | None = None) -> "EstimatorJob":
-        coerced_pubs = [EstimatorPub.coerce(pub, precision or 0.0) for pub in pubs]
+        coerced_pubs = [
+            EstimatorPub.coerce(pub, self.default_precision if precision is None else precision) for pub in pubs
+        ]
         # The circuits are converted before returning, because the caller may modify them afterwards.
         return EstimatorJob(
             [(pub, list(self._list_batches(pub))) for pub in coerced_pubs], self._submit_job, self._is_local
         )
 
+    @pause_garbage_collection()
+    def _build_job(self, circuit: Any) -> dict[str, Any]:
+        tolerance = max(self._cutoff, MIN_EVOLUTION_TOLERANCE)
+        entries = convert_circuit(circuit, allows_measurements=True, evolution_tolerance=tolerance)
+        state, gates = fold_initial_gates(entries, circuit.num_qubits)
+        return {
+            "qubits": len(state),
+            "circuit": {"gates": gates},
+            "initial_states": [state],
+            "truncation": self._truncation,
+        }
+
     def _list_batches(self, pub: EstimatorPub) -> Iterator[Batch]:
-        observables = [
+        observables: list[dict[str, Any]] = [
             {"name": str(index), "terms": convert_observable(observable, pub.circuit.num_qubits)}
             for index, observable in enumerate(pub.observables.sparse_observables_array().flat)
         ]
+        scales = [normalize_small_observable(observable["terms"], self._cutoff) for observable in observables]
         names = [parameter.name for parameter in pub.circuit.parameters]
         points = pub.parameter_values.as_array(pub.circuit.parameters).reshape(pub.parameter_values.size, len(names))
         try:
@@ -72,13 +99,25 @@ class Estimator(BaseEstimatorV2):  # type: ignore[misc]
             template = None
         for point_indices, observable_indices in group_observables(pub).items():
             selection = {"observables": [observables[index] for index in observable_indices]}
+            selected_scales = [scales[index] for index in observable_indices]
             if template is None:
                 for index in point_indices:
                     job = self._build_job(pub.circuit.assign_parameters(points[index]))
-                    yield Batch(job | selection, observable_indices, [index])
+                    yield Batch(job | selection, observable_indices, [index], selected_scales)
             else:
                 parameters = {"parameters": convert_parameter_points(points[list(point_indices)], names)}
-                yield Batch(template | selection | parameters, observable_indices, list(point_indices))
+                yield Batch(template | selection | parameters, observable_indices, list(point_indices), selected_scales)
+
+
+def normalize_small_observable(terms: list[dict[str, Any]], cutoff: float) -> float:
+    """If `cutoff` would remove all `terms`, divide them by a power of 2 that makes it relative. Return the divisor."""
+    largest = max((abs(term["coefficient"]) for term in terms if term["pauli"] != IDENTITY), default=math.inf)
+    if largest > cutoff:
+        return 1.0
+    scale = math.ldexp(0.5, math.frexp(largest)[1])
+    for term in terms:
+        term["coefficient"] /= scale
+    return scale
 
 
 def list_index_pairs(pub: EstimatorPub) -> list[tuple[int, int]]:
@@ -101,11 +140,14 @@ def group_observables(pub: EstimatorPub) -> dict[tuple[int, ...], list[int]]:
     return groups
 
 
-def build_pub_result(pub: EstimatorPub, points: Mapping[tuple[int, int], Point]) -> PubResult:
+def build_pub_result(pub: EstimatorPub, points: Mapping[tuple[int, int], tuple[Point, float]]) -> PubResult:
     elements = [points[pair] for pair in list_index_pairs(pub)]
-    values = np.array([point.values[0, -1] for point in elements]).reshape(pub.shape)
+    values = np.array([scale * point.values[0, -1] for point, scale in elements]).reshape(pub.shape)
     metadata = {
-        name: np.array([point.steps[name][-1] for point in elements]).reshape(pub.shape) for name in METADATA_FIELDS
+        name: np.array([point.steps[name][-1] * (scale**degree if degree else 1) for point, scale in elements]).reshape(
+            pub.shape
+        )
+        for name, degree in METADATA_DEGREES.items()
     }
     return PubResult(
         DataBin(evs=values, stds=np.zeros_like(values), shape=pub.shape),
@@ -130,6 +172,11 @@ class EstimatorJob(PrimitiveJob):  # type: ignore[misc]
         self._is_cancelled = False
         self._submit()
 
+    def __getstate__(self) -> dict[str, Any]:
+        """Wait for the result, which is all that a copy needs."""
+        state = super().__getstate__()
+        return {name: value for name, value in state.items() if name not in ("_lock", "_submit_job")}
+
     def _start_batch(self, batch: Batch) -> JobHandle:
         with self._lock:
             if self._is_cancelled:
@@ -145,11 +192,12 @@ class EstimatorJob(PrimitiveJob):  # type: ignore[misc]
             if not self._is_local:
                 handles = iter(list(handles))
             for pub, batches in pubs:
-                points: dict[tuple[int, int], Point] = {}
+                points: dict[tuple[int, int], tuple[Point, float]] = {}
                 for batch in batches:
                     handle = next(handles)
                     pairs = [(first, second) for first in batch.observable_indices for second in batch.point_indices]
-                    points.update(zip(pairs, handle.result().points, strict=True))
+                    scales = [scale for scale in batch.observable_scales for _ in batch.point_indices]
+                    points.update(zip(pairs, zip(handle.result().points, scales, strict=True), strict=True))
                     with self._lock:
                         self._active_handles.discard(handle)
                 results.append(build_pub_result(pub, points))

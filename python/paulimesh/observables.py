@@ -1,5 +1,6 @@
 """Converts observables to the terms of a job file."""
 
+import re
 from collections.abc import Iterable, Mapping
 from itertools import pairwise
 from typing import Any
@@ -43,19 +44,35 @@ def convert_observable(observable: Any, qubit_count: int) -> list[dict[str, Any]
     return format_hermitian_terms(terms)
 
 
+def list_pauli_qubits(pauli: str) -> list[int]:
+    return [int(digits) for digits in re.findall(r"\d+", pauli)]
+
+
+def count_observable_qubits(observable: Any) -> int:
+    """Return the width of a Qiskit observable, or the least qubit count on which any other can act."""
+    if observable is None or "qiskit" in get_library_names(observable):
+        return getattr(observable, "num_qubits", 0)
+    terms = convert_observable(observable, 0)
+    return 1 + max((qubit for term in terms for qubit in list_pauli_qubits(term["pauli"])), default=0)
+
+
 def format_hermitian_terms(terms: Iterable[tuple[str, complex]]) -> list[dict[str, Any]]:
     sums: dict[str, complex] = {}
     for pauli, coefficient in terms:
         sums[pauli] = sums.get(pauli, 0.0) + coefficient
     coefficients = np.array(list(sums.values()), dtype=np.complex128)
-    is_complex = np.abs(coefficients.imag) > HERMITICITY_TOLERANCE * np.abs(coefficients).max(initial=0.0)
+    # A large constant must not hide the imaginary part of another term.
+    is_identity = np.array([pauli in ("", IDENTITY) for pauli in sums], dtype=bool)
+    magnitudes = np.abs(coefficients)
+    scales = np.maximum(magnitudes, magnitudes[~is_identity].max(initial=0.0))
+    is_complex = ~(np.abs(coefficients.imag) <= HERMITICITY_TOLERANCE * scales)
     if is_complex.any():
         pauli = list(sums)[is_complex.argmax()]
         raise InvalidInputError(f'the observable is not Hermitian: "{pauli}" has the coefficient {sums[pauli]}')
     return [
         {"pauli": pauli or IDENTITY, "coefficient": coefficient}
         for pauli, coefficient in zip(sums, coefficients.real.tolist(), strict=True)
-    ]
+    ] or [{"pauli": IDENTITY, "coefficient": 0.0}]
 
 
 def expand_projectors(observable: Any) -> Any:
@@ -90,13 +107,24 @@ def list_qiskit_terms(observable: Any) -> Iterable[tuple[str, complex]]:
 
 
 def list_openfermion_terms(operator: Any) -> Iterable[tuple[str, complex]]:
-    from openfermion import IsingOperator, QubitOperator, jordan_wigner
+    from openfermion import (
+        DiagonalCoulombHamiltonian,
+        IsingOperator,
+        PolynomialTensor,
+        QubitOperator,
+        get_fermion_operator,
+        jordan_wigner,
+    )
 
     scale = 1.0
     if not isinstance(operator, QubitOperator | IsingOperator):
         scale = JORDAN_WIGNER_SCALE
         try:
-            operator = jordan_wigner(operator * scale)
+            operator = operator * scale
+            # For these types, jordan_wigner reads only half of each matrix, as if the operator were Hermitian.
+            if isinstance(operator, PolynomialTensor | DiagonalCoulombHamiltonian):
+                operator = get_fermion_operator(operator)
+            operator = jordan_wigner(operator)
         except TypeError as error:
             raise InvalidInputError(f"unsupported observable of type {type(operator).__name__}: {error}") from error
     return [

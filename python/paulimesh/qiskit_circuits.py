@@ -1,19 +1,21 @@
 """Converts Qiskit circuits to the gate entries of a job file."""
 
-from collections.abc import Sequence
+from collections.abc import Iterable, Sequence
 from functools import partial
 from typing import Any
 
 from qiskit import QuantumCircuit, transpile
-from qiskit.circuit import ControlFlowOp, Gate
-from qiskit.circuit.library import PauliEvolutionGate, UnitaryGate
+from qiskit.circuit import AnnotatedOperation, ControlFlowOp, Gate
+from qiskit.circuit.library import HamiltonianGate, PauliEvolutionGate, UnitaryGate
 from qiskit.exceptions import QiskitError
-from qiskit.quantum_info import SparseObservable
+from qiskit.quantum_info import Operator, SparseObservable
 from qiskit.synthesis import ProductFormula
 
-from paulimesh.errors import InvalidInputError
+from paulimesh.errors import InvalidInputError, NonlinearParameterError
+from paulimesh.exact_evolution import decompose_evolution
 from paulimesh.observables import IDENTITY, expand_projectors
 from paulimesh.qiskit_angles import convert_angle
+from paulimesh.resets import ResetEntry
 from paulimesh.unitary_synthesis import GateEntry, decompose_unitary
 
 # Standard gates that the engine knows by Qiskit's name. Every other gate is replaced by its definition.
@@ -24,13 +26,20 @@ NAMED_GATES = frozenset(
 )
 # A gate with at most this many parts stays one gate, inside which weight limits do not apply.
 MAX_SEQUENCE_LENGTH = 128
+# The largest gate with modifiers whose matrix is decomposed, because it contains an exact exponential.
+MAX_MATRIX_QUBIT_COUNT = 6
 IDENTITY_GATES = frozenset({"id", "global_phase"})
 IDENTITY_INSTRUCTIONS = frozenset({"barrier", "delay"})
 
 
-def convert_circuit(circuit: QuantumCircuit, *, allows_measurements: bool) -> list[GateEntry]:
-    """Return the gates in circuit order. Qiskit's qubit k is the job's qubit k. Final measurements are dropped."""
-    converter = CircuitConverter(allows_measurements)
+def convert_circuit(
+    circuit: QuantumCircuit, *, allows_measurements: bool, evolution_tolerance: float | None = None
+) -> list[GateEntry]:
+    """Return the gates in circuit order. Qiskit's qubit k is the job's qubit k. Final measurements are dropped.
+
+    With an `evolution_tolerance`, a `PauliEvolutionGate` is its exponential to that accuracy, instead of its synthesis.
+    """
+    converter = CircuitConverter(allows_measurements, evolution_tolerance)
     converter.append_circuit(circuit, range(circuit.num_qubits))
     if circuit.num_parameters:
         # The engine rejects unused parameters. This identity rotation covers those that only affect the global phase.
@@ -39,21 +48,11 @@ def convert_circuit(circuit: QuantumCircuit, *, allows_measurements: bool) -> li
     return converter.entries
 
 
-def load_circuit(source: Any) -> QuantumCircuit:
-    """Return `source` if it is a circuit, or else parse it as OpenQASM 3."""
-    if isinstance(source, QuantumCircuit):
-        return source
-    if not isinstance(source, str):
-        raise InvalidInputError(f"unsupported circuit type {type(source).__name__}; append it to a QuantumCircuit")
-    from paulimesh.qasm3_reader import read_qasm3
-
-    return read_qasm3(source)
-
-
 class CircuitConverter:
-    def __init__(self, allows_measurements: bool) -> None:
+    def __init__(self, allows_measurements: bool, evolution_tolerance: float | None) -> None:
         self.entries: list[GateEntry] = []
         self._allows_measurements = allows_measurements
+        self._evolution_tolerance = evolution_tolerance
         self._convert_angle = partial(convert_angle, {})
         self._measured_qubits: set[int] = set()
         # A Trotter circuit appends one gate object many times. A value retains its object, so the id stays unique.
@@ -73,7 +72,9 @@ class CircuitConverter:
                 continue
             if self._measured_qubits and not self._measured_qubits.isdisjoint(targets):
                 raise InvalidInputError(f'"{name}" on qubits {targets} follows a measurement, which must be final')
-            if not is_standard:
+            if name == "reset" and not isinstance(instruction.operation, Gate):
+                self.entries.append(ResetEntry(targets[0]))
+            elif not is_standard:
                 self._append_cached_operation(instruction.operation, targets)
             elif name in NAMED_GATES:
                 entry = {"gate": name, "qubits": targets}
@@ -98,8 +99,10 @@ class CircuitConverter:
         self._expansions[key] = (operation, self.entries[start:])
 
     def _append_operation(self, operation: Any, qubits: list[int]) -> None:
-        if isinstance(operation, PauliEvolutionGate) and isinstance(operation.synthesis, ProductFormula):
-            self._append_evolution(operation, qubits)
+        if isinstance(operation, PauliEvolutionGate) and self._evolution_tolerance is not None:
+            self._append_rotations(decompose_evolution(operation, self._evolution_tolerance), qubits)
+        elif isinstance(operation, PauliEvolutionGate) and isinstance(operation.synthesis, ProductFormula):
+            self._append_rotations(operation.synthesis.expand(operation), qubits)
         elif isinstance(operation, ControlFlowOp):
             self._append_control_flow(operation, qubits)
         else:
@@ -110,17 +113,24 @@ class CircuitConverter:
                 self.entries[start:] = [{"sequence": parts}]
 
     def _append_decomposition(self, operation: Any, qubits: list[int]) -> None:
-        if isinstance(operation, UnitaryGate):
-            self.entries += decompose_unitary(operation.to_matrix(), qubits)
+        if isinstance(operation, UnitaryGate | HamiltonianGate):
+            self.entries += decompose_unitary(compute_matrix(operation), qubits)
+        elif self._evolution_tolerance is not None and has_modified_evolution(operation):
+            if len(qubits) > MAX_MATRIX_QUBIT_COUNT:
+                raise InvalidInputError(
+                    f'"{operation.name}" modifies a gate that contains a PauliEvolutionGate, and has {len(qubits)} '
+                    f"qubits; the limit for its exact matrix is {MAX_MATRIX_QUBIT_COUNT}. Decompose that gate first"
+                )
+            self.entries += decompose_unitary(compute_matrix(operation), qubits)
         elif (definition := getattr(operation, "definition", None)) is not None:
             self.append_circuit(definition, qubits)
-        elif isinstance(operation, Gate) and hasattr(operation, "__array__") and len(qubits) <= 2:
-            self.entries += decompose_unitary(operation.to_matrix(), qubits)
+        elif isinstance(operation, Gate) and hasattr(operation, "__array__"):
+            self.entries += decompose_unitary(compute_matrix(operation), qubits)
         else:
             self.append_circuit(synthesize_operation(operation, qubits), qubits)
 
-    def _append_evolution(self, gate: PauliEvolutionGate, qubits: list[int]) -> None:
-        for letters, indices, angle in gate.synthesis.expand(gate):
+    def _append_rotations(self, rotations: Iterable[tuple[str, Sequence[int], Any]], qubits: list[int]) -> None:
+        for letters, indices, angle in rotations:
             if not letters.strip("XYZ"):
                 self._append_rotation(letters, [qubits[index] for index in indices], angle)
                 continue
@@ -142,10 +152,29 @@ class CircuitConverter:
             raise InvalidInputError(f'"{operation.name}" on qubits {qubits} depends on a classical condition')
 
 
+def compute_matrix(operation: Any) -> Any:
+    if any(getattr(value, "parameters", None) for value in operation.params):
+        raise NonlinearParameterError(f'the matrix of "{operation.name}" depends on parameters; bind them first')
+    return Operator(operation).data
+
+
+def contains_evolution(operation: Any) -> bool:
+    if isinstance(operation, AnnotatedOperation):
+        return contains_evolution(operation.base_op)
+    if isinstance(operation, PauliEvolutionGate):
+        return True
+    definition = getattr(operation, "definition", None) or []
+    return any(not part.is_standard_gate() and contains_evolution(part.operation) for part in definition)
+
+
+def has_modified_evolution(operation: Any) -> bool:
+    return isinstance(operation, AnnotatedOperation) and contains_evolution(operation)
+
+
 def synthesize_operation(operation: Any, qubits: list[int]) -> QuantumCircuit:
     """Return a circuit for an operation that has no definition, such as a Clifford or an annotated operation."""
     message = f'"{operation.name}" on qubits {qubits} is not a unitary gate or a final measurement'
-    if operation.name in ("measure", "reset") or operation.num_clbits:
+    if operation.name == "measure" or operation.num_clbits:
         raise InvalidInputError(message)
     circuit = QuantumCircuit(len(qubits))
     try:

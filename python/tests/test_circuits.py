@@ -15,6 +15,7 @@ from qiskit.quantum_info import (
     random_unitary,
 )
 from qiskit.synthesis import MatrixExponential, SuzukiTrotter
+from qiskit.transpiler.passes import UnrollForLoops
 from scipy.linalg import expm
 
 import paulimesh
@@ -169,16 +170,45 @@ def test_parameter_vector_of_wrong_length():
 @pytest.mark.parametrize(
     ("statements", "message"),
     [
-        ("reset q[1];", r'"reset" on qubits \[1\]'),
-        ("c = measure q[1]; h q[1];", "follows a measurement"),
-        ("c = measure q[1]; if (c) x q[0];", "classical condition"),
+        ("h q; reset q[1];", "mid-circuit reset"),
+        ("c = measure q[1]; h q[1];", "mid-circuit measurement"),
+        ("c = measure q[1]; if (c) x q[0];", "dynamic circuit"),
         ("\nrx(0.3 q[0];", "line 2"),
-        ("\n\nunknown q[0];", "3,0: .*unknown"),
+        ("\n\nunknown q[0];", "line 3: unknown gate"),
     ],
 )
 def test_unsupported_program_is_rejected(statements, message):
     with pytest.raises(paulimesh.InvalidInputError, match=message):
         paulimesh.build_job(f'OPENQASM 3; include "stdgates.inc"; qubit[2] q; bit c; {statements}', "Z0", cutoff=0)
+
+
+def test_reset_must_precede_the_gates_on_its_qubit():
+    circuit = QuantumCircuit(2)
+    circuit.ry(Parameter("a"), 0)
+    circuit.reset(1)
+    circuit.cx(0, 1)
+    job = paulimesh.build_job(circuit, "Z1", cutoff=0, parameters=[0.3], gradient=True)
+    assert paulimesh.run(job).gradients.item() == pytest.approx(-np.sin(0.3))
+    job = paulimesh.build_job(circuit, "Z1", cutoff=0, parameters=[0.3], initial_states="01")
+    assert paulimesh.run(job).values.item() == pytest.approx(np.cos(0.3))
+    with pytest.raises(paulimesh.InvalidInputError, match=r'"reset" on qubits \[1\] follows a gate'):
+        paulimesh.build_job([circuit, circuit], "Z1", cutoff=0)
+
+
+def test_openqasm_between_other_entries(cluster):
+    program = "input float z; input array[float, 2] a; qubit[2] q; rx(z + 2 * a[1]) q[0];"
+    blocks = [program, {"gate": "cx", "qubits": [0, 1]}, "qreg q[2]; creg c[2]; x q[1]; measure q -> c;"]
+    job = paulimesh.build_job(blocks, "Z1", cutoff=0, parameters=[0.1, 5, 0.2], gradient=True)
+    result = paulimesh.run(job, cluster)
+    assert result.values.item() == pytest.approx(-np.cos(0.5))
+    np.testing.assert_allclose(result.gradients[0, 0], np.sin(0.5) * np.array([1, 0, 2]))
+    with pytest.raises(paulimesh.InvalidInputError, match="only the last entry may have measurements"):
+        paulimesh.run(paulimesh.build_job(blocks[::-1], "Z1", cutoff=0, parameters=[0.1, 5, 0.2]))
+
+
+@pytest.mark.parametrize("observable", [SparsePauliOp("IZIZI"), "Z1 Z3"])
+def test_physical_qubits_take_the_width_of_the_observable(observable):
+    assert paulimesh.run(paulimesh.build_job("OPENQASM 3; x $1;", observable, cutoff=0)).values.item() == -1
 
 
 def test_openqasm3_as_qiskit_writes_it():
@@ -211,8 +241,9 @@ def test_openqasm3_with_input_loop_and_windows_text():
 )
 def test_openqasm3_equals_qiskits_import(statements):
     source = f'OPENQASM 3;\ninclude "stdgates.inc";\n{statements}'
-    expected = paulimesh.build_job(qasm3.loads(source), "Z0", cutoff=0)
-    assert paulimesh.build_job(source, "Z0", cutoff=0) == expected
+    expected = qasm3.loads(source)
+    values = [0.7] * expected.num_parameters
+    assert_matches_statevector(source, UnrollForLoops()(expected).assign_parameters(values), parameters=values)
 
 
 def test_noise_entries_between_circuits():

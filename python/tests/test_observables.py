@@ -68,6 +68,10 @@ def test_named_observables():
     [
         (SparsePauliOp("I" * 39 + "X", 1j), 'not Hermitian: "X0"'),
         (openfermion.FermionOperator("0^ 1"), "not Hermitian"),
+        (openfermion.InteractionOperator(0, np.array([[0, 1.0], [0, 0]]), np.zeros((2,) * 4)), "not Hermitian"),
+        (openfermion.QuadraticHamiltonian(np.array([[0, 1.0], [0, 0]])), "not Hermitian"),
+        (openfermion.MajoranaOperator((0, 1)), "not Hermitian"),
+        ({"I": 1e13, "Z0": 1j}, "not Hermitian"),
         (SparsePauliOp("ZZ"), "has 2 qubits, but the circuit has 40"),
         (SparseObservable("0" * 40), "expand to 1.1e.12 Pauli strings"),
         (np.eye(2), "unsupported observable type ndarray"),

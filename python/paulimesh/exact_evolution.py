@@ -1,0 +1,64 @@
+"""Decomposes the exponential of a `PauliEvolutionGate` to a given accuracy, whatever its `synthesis`."""
+
+import math
+from collections.abc import Iterator, Sequence
+from typing import Any
+
+import numpy as np
+from qiskit.circuit.library import PauliEvolutionGate
+from qiskit.quantum_info import SparseObservable, SparsePauliOp
+from qiskit.synthesis import SuzukiTrotter
+from scipy.sparse import coo_array
+
+from paulimesh.errors import InvalidInputError, NonlinearParameterError
+from paulimesh.observables import expand_projectors
+
+# The letters of a generator, its qubits, and the angle.
+Rotation = tuple[str, Sequence[int], Any]
+
+# A Suzuki step of order p and duration d has an error of about constant x weight x d x (rate x d)^p. The weight sums
+# all magnitudes, and the rate is the largest sum over the terms that anticommute with one term. The constants are
+# rounded up from the largest values for random Hamiltonians (journal/openqasm-and-estimator.md).
+ERROR_CONSTANTS = {2: 0.25, 4: 1e-2, 6: 1e-4, 8: 1e-7}
+MAX_ROTATION_COUNT = 2_000_000
+
+
+def decompose_evolution(gate: PauliEvolutionGate, tolerance: float) -> Iterator[Rotation]:
+    """Yield rotations in circuit order whose product is exp(-i time operator), to about `tolerance` in norm."""
+    parts = gate.operator if isinstance(gate.operator, list) else [gate.operator]
+    total = sum(map(SparseObservable, parts[1:]), SparseObservable(parts[0]))
+    operator = SparsePauliOp.from_sparse_observable(expand_projectors(total)).simplify(atol=0, rtol=0)
+    anticommutation = build_anticommutation_matrix(operator)
+    rates = anticommutation @ np.abs(operator.coeffs)
+    for letters, qubits, coefficient in operator[rates == 0].to_sparse_list():
+        yield letters, qubits, gate.time * (2 * coefficient.real)
+    if not rates.any():
+        return
+    if getattr(gate.time, "parameters", None):
+        raise NonlinearParameterError("the exponential of terms that do not commute needs a bound time")
+    yield from apply_product_formula(operator[rates != 0], float(gate.time), rates.max(), tolerance)
+
+
+def build_anticommutation_matrix(operator: SparsePauliOp) -> Any:
+    x_bits, z_bits = (coo_array(bits).astype(np.int64).tocsr() for bits in (operator.paulis.x, operator.paulis.z))
+    matrix = x_bits @ z_bits.T + z_bits @ x_bits.T
+    matrix.data %= 2
+    return matrix
+
+
+def apply_product_formula(operator: SparsePauliOp, time: float, rate: float, tolerance: float) -> Iterator[Rotation]:
+    relative_tolerance = tolerance / max(np.abs(operator.coeffs).sum() * abs(time), tolerance)
+    step_counts = {
+        order: max(1, math.ceil(rate * abs(time) / min(1.0, (relative_tolerance / constant) ** (1 / order))))
+        for order, constant in ERROR_CONSTANTS.items()
+    }
+    rotation_count, order = min(
+        (count * 2 * 5 ** (order // 2 - 1) * len(operator), order) for order, count in step_counts.items()
+    )
+    if rotation_count > MAX_ROTATION_COUNT:
+        raise InvalidInputError(
+            f"the exponential of a PauliEvolutionGate needs {rotation_count} rotations for an accuracy of {tolerance}; "
+            f"the limit is {MAX_ROTATION_COUNT}. Raise the cutoff, or choose a product formula with the gate's "
+            "synthesis and pass circuit.decompose()"
+        )
+    yield from SuzukiTrotter(order, reps=step_counts[order]).expand(PauliEvolutionGate(operator, time))
