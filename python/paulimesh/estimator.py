@@ -13,6 +13,7 @@ from qiskit.primitives import BaseEstimatorV2, DataBin, PrimitiveJob, PrimitiveR
 from qiskit.primitives.containers.estimator_pub import EstimatorPub
 from qiskit.providers import JobStatus
 
+from paulimesh.accuracy import estimate_value
 from paulimesh.errors import JobCancelledError, NonlinearParameterError
 from paulimesh.execution import ClusterSource, submit
 from paulimesh.initial_gates import fold_initial_gates
@@ -26,6 +27,8 @@ from paulimesh.result import Point
 METADATA_DEGREES = {"truncated_norm_squared": 2, "truncated_l1": 1, "retained_fraction": 0, "term_count": 0}
 # The accuracy of an exponential at cutoff 0. Further steps would add as much rounding error as they remove.
 MIN_EVOLUTION_TOLERANCE = 1e-11
+# The accuracy of an exponential relative to a requested precision, whose remainder is left for truncation.
+EVOLUTION_PRECISION_FRACTION = 1e-3
 
 
 @dataclass
@@ -39,11 +42,13 @@ class Batch:
 
 
 class Estimator(BaseEstimatorV2):  # type: ignore[misc]
-    """Computes expectation values by Pauli propagation. There is no shot noise, so `stds` are 0 at every precision.
+    """Computes expectation values by Pauli propagation. There is no shot noise: `stds` are truncation errors.
+
+    Without a `cutoff`, a positive precision is the tolerance for which the system chooses the cutoffs.
 
     A result's metadata has arrays of the PUB's shape named "truncated_norm_squared", "truncated_l1",
     "retained_fraction" and "term_count". The default `cutoff` of 0 is exact. See `build_job` for `truncation`, and
-    `submit` for the other arguments. `default_precision` and `seed` exist for compatibility, and change no value.
+    `submit` for the other arguments. `seed` exists for compatibility, and changes no value.
     """
 
     def __init__(
@@ -74,8 +79,8 @@ class Estimator(BaseEstimatorV2):  # type: ignore[misc]
         )
 
     @pause_garbage_collection()
-    def _build_job(self, circuit: Any) -> dict[str, Any]:
-        tolerance = max(self._cutoff, MIN_EVOLUTION_TOLERANCE)
+    def _build_job(self, circuit: Any, precision: float) -> dict[str, Any]:
+        tolerance = max(self._cutoff or EVOLUTION_PRECISION_FRACTION * precision, MIN_EVOLUTION_TOLERANCE)
         entries = convert_circuit(circuit, allows_measurements=True, evolution_tolerance=tolerance)
         state, gates = fold_initial_gates(entries, circuit.num_qubits)
         return {
@@ -94,19 +99,27 @@ class Estimator(BaseEstimatorV2):  # type: ignore[misc]
         names = [parameter.name for parameter in pub.circuit.parameters]
         points = pub.parameter_values.as_array(pub.circuit.parameters).reshape(pub.parameter_values.size, len(names))
         try:
-            template = self._build_job(pub.circuit)
+            template = self._build_job(pub.circuit, pub.precision)
         except NonlinearParameterError:
             template = None
+        accuracy: dict[str, Any] = {}
+        if pub.precision and self._cutoff == 0 and "branch_cutoff" not in self._truncation:
+            limits = {name: value for name, value in self._truncation.items() if name != "cutoff"}
+            accuracy = {"accuracy": {"tolerance": pub.precision}, "truncation": limits}
         for point_indices, observable_indices in group_observables(pub).items():
-            selection = {"observables": [observables[index] for index in observable_indices]}
+            selection = {"observables": [observables[index] for index in observable_indices], **accuracy}
             selected_scales = [scales[index] for index in observable_indices]
             if template is None:
                 for index in point_indices:
-                    job = self._build_job(pub.circuit.assign_parameters(points[index]))
+                    job = self._build_job(pub.circuit.assign_parameters(points[index]), pub.precision)
                     yield Batch(job | selection, observable_indices, [index], selected_scales)
             else:
                 parameters = {"parameters": convert_parameter_points(points[list(point_indices)], names)}
                 yield Batch(template | selection | parameters, observable_indices, list(point_indices), selected_scales)
+
+
+def compute_l1_norm(terms: list[dict[str, Any]]) -> float:
+    return float(sum(abs(term["coefficient"]) for term in terms if term["pauli"] != IDENTITY))
 
 
 def normalize_small_observable(terms: list[dict[str, Any]], cutoff: float) -> float:
@@ -140,17 +153,18 @@ def group_observables(pub: EstimatorPub) -> dict[tuple[int, ...], list[int]]:
     return groups
 
 
-def build_pub_result(pub: EstimatorPub, points: Mapping[tuple[int, int], tuple[Point, float]]) -> PubResult:
+def build_pub_result(pub: EstimatorPub, points: Mapping[tuple[int, int], tuple[Point, float, float]]) -> PubResult:
     elements = [points[pair] for pair in list_index_pairs(pub)]
-    values = np.array([scale * point.values[0, -1] for point, scale in elements]).reshape(pub.shape)
+    pairs = [scale * np.array(estimate_value(point, l1_norm, pub.precision)) for point, scale, l1_norm in elements]
+    values, stds = np.reshape(np.transpose(pairs), (2, *pub.shape))
     metadata = {
-        name: np.array([point.steps[name][-1] * (scale**degree if degree else 1) for point, scale in elements]).reshape(
-            pub.shape
-        )
+        name: np.array(
+            [point.steps[name][-1] * (scale**degree if degree else 1) for point, scale, _ in elements]
+        ).reshape(pub.shape)
         for name, degree in METADATA_DEGREES.items()
     }
     return PubResult(
-        DataBin(evs=values, stds=np.zeros_like(values), shape=pub.shape),
+        DataBin(evs=np.asarray(values), stds=np.asarray(stds), shape=pub.shape),
         metadata={"target_precision": pub.precision, "circuit_metadata": pub.circuit.metadata, **metadata},
     )
 
@@ -192,12 +206,14 @@ class EstimatorJob(PrimitiveJob):  # type: ignore[misc]
             if not self._is_local:
                 handles = iter(list(handles))
             for pub, batches in pubs:
-                points: dict[tuple[int, int], tuple[Point, float]] = {}
+                points: dict[tuple[int, int], tuple[Point, float, float]] = {}
                 for batch in batches:
                     handle = next(handles)
                     pairs = [(first, second) for first in batch.observable_indices for second in batch.point_indices]
                     scales = [scale for scale in batch.observable_scales for _ in batch.point_indices]
-                    points.update(zip(pairs, zip(handle.result().points, scales, strict=True), strict=True))
+                    norms = [compute_l1_norm(observable["terms"]) for observable in batch.job["observables"]]
+                    l1_norms = [norm for norm in norms for _ in batch.point_indices]
+                    points.update(zip(pairs, zip(handle.result().points, scales, l1_norms, strict=True), strict=True))
                     with self._lock:
                         self._active_handles.discard(handle)
                 results.append(build_pub_result(pub, points))

@@ -35,7 +35,8 @@ def build_job(
     circuit: Any,
     observable: Any = None,
     *,
-    cutoff: float | Sequence[float],
+    cutoff: float | Sequence[float] | None = None,
+    tolerance: float | None = None,
     observables: Mapping[str, Any] | None = None,
     initial_states: str | Sequence[str] | None = None,
     repeat: int = 1,
@@ -51,6 +52,7 @@ def build_job(
         observable: A Qiskit `SparsePauliOp`, `SparseObservable` or `Pauli`; an OpenFermion operator; a Pauli string of
             the job format such as "Z0 Z1"; or a mapping from such strings to coefficients.
         cutoff: The coefficient cutoff, or several for a convergence table. 0 is exact.
+        tolerance: In place of `cutoff`, the largest error. The field `accuracy` may set limits as well.
         observables: Several observables by name, in place of `observable`.
         initial_states: Product states. Character k is qubit k, the reverse of a Qiskit label. The default is all zeros.
         repeat: The number of repetitions of the circuit. There is a value after each.
@@ -79,8 +81,12 @@ def build_job(
         "qubits": qubit_count,
         "circuit": {"gates": converted.gates, "repeat": repeat},
         "initial_states": [initial_states] if isinstance(initial_states, str) else initial_states,
-        "truncation": {**(truncation or {}), "cutoff": cutoff},
+        "truncation": {**(truncation or {}), **({} if cutoff is None else {"cutoff": cutoff})},
     }
+    if tolerance is not None:
+        fields["accuracy"] = {**fields.get("accuracy", {}), "tolerance": tolerance}
+    if (cutoff is None) != ("accuracy" in fields):
+        raise InvalidInputError("exactly one of cutoff and tolerance is required")
     if observables is None:
         job["observable"] = convert_observable(observable, qubit_count)
     else:
