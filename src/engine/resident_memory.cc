@@ -11,6 +11,7 @@
 #include <cstdlib>
 
 #include "engine/memory_budget.h"
+#include "engine/support/address_space.h"
 
 namespace paulimesh {
 namespace {
@@ -56,7 +57,7 @@ void limit_resident_memory(uint64_t limit_bytes, uint32_t thread_count) {
   const uint32_t arena_count = thread_count + kServiceArenaCount;
   const uint64_t threshold_bytes =
       std::clamp(limit_bytes / kRetainedDivisor / arena_count, kMinThresholdBytes, 2 * kMaxMapThresholdBytes);
-  mallopt(M_ARENA_MAX, static_cast<int>(arena_count));
+  limit_allocator_arenas(arena_count);
   mallopt(M_TRIM_THRESHOLD, static_cast<int>(threshold_bytes));
   mallopt(M_MMAP_THRESHOLD, static_cast<int>(std::min(threshold_bytes, kMaxMapThresholdBytes)));
   read_resident_bytes();

@@ -4,6 +4,7 @@ import base64
 import contextlib
 import json
 import os
+import re
 import resource
 import shutil
 import signal
@@ -44,6 +45,10 @@ def run_binary(*arguments, exit_code=0, input_text=None, environment=None):
     )
     assert process.returncode == exit_code, f"{arguments} exited with {process.returncode}: {process.stderr}"
     return process
+
+
+def read_peak_resident_bytes(pid):
+    return 1024 * int(re.search(r"VmHWM:\s+(\d+)", Path(f"/proc/{pid}/status").read_text())[1])
 
 
 def is_alive(pid):

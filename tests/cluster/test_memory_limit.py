@@ -2,23 +2,18 @@
 
 import contextlib
 import os
-import re
 import signal
 import threading
 import time
-from pathlib import Path
 
 import pytest
 from cluster_jobs import compute_reference, distribute_job, make_chain_job
+from local_cluster import read_peak_resident_bytes
 
 MEBIBYTE = 2**20
 MEMORY_LIMIT_BYTES = 60 * MEBIBYTE
 # Buffers grow with the limit, so only a refusal slightly below it shows that the operator nearly fills the memory.
 INSUFFICIENT_MEMORY_BYTES = 52 * MEBIBYTE
-
-
-def read_peak_resident_bytes(pid):
-    return 1024 * int(re.search(r"VmHWM:\s+(\d+)", Path(f"/proc/{pid}/status").read_text())[1])
 
 
 def make_dense_job(qubit_count, repeat):

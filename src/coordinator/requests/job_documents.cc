@@ -8,6 +8,7 @@
 #include "coordinator/runtime/job_parser.h"
 #include "coordinator/runtime/job_tasks.h"
 #include "coordinator/state/checkpoints.h"
+#include "protocol/random_id.h"
 
 namespace paulimesh {
 namespace {
@@ -51,6 +52,9 @@ bool write_partial_document(Leader& leader, const JobRecord& record, const TextS
   const auto ticket = get_reading_gate().acquire_ticket(byte_count);
   const auto description = load_job_description(shared, leader.get_blob_streams(), record);
   OutcomeSnapshot snapshot;
+  const std::string reader_id = generate_random_id(8);
+  const std::shared_ptr<void> pins(
+      nullptr, [&](void* /*unused*/) { set_snapshot_pins(*shared.lock_state(), snapshot, reader_id, false); });
   JobState job_state = record.state;
   double now = 0;
   {
@@ -58,7 +62,8 @@ bool write_partial_document(Leader& leader, const JobRecord& record, const TextS
     now = record.finished_at.value_or(state->now);
     if (const auto job = state->active_jobs.find(record.id); job != state->active_jobs.end()) {
       job_state = get_job_state(*state, *job->second.record);
-      snapshot = take_outcome_snapshot(job->second);
+      snapshot = take_outcome_snapshot(*state, job->second);
+      set_snapshot_pins(*state, snapshot, reader_id, true);
     } else if (is_active(record.state)) {
       return false;
     }
@@ -125,7 +130,7 @@ void write_job_progress(Leader& leader, const Principal& principal, const std::s
     };
     if (write_partial_document(leader, record, write_text)) return;
   } catch (const RequestError&) {
-    // The job's batches are deleted when it ends.
+    // The job's batches in etcd are deleted when it ends.
     if (has_written || read_durable_record(leader, principal, job_id).state == record.state) throw;
   }
   write_job_progress(leader, principal, job_id, sink);

@@ -56,8 +56,10 @@ std::string describe_save_delay(const ClusterState& state, const JobRecord& reco
 
 std::string describe_job(const ClusterState& state, const ActiveJob& job, JobState job_state) {
   constexpr double kSaveDelaySeconds = 2;
+  constexpr double kStartDelaySeconds = 10;
   if (!job.task_error.empty()) return job.task_error;
   if (!get_pause_reason(job).empty()) return get_pause_reason(job);
+  if (job.has_task && has_all_outcomes(job) && job.results.total_bytes >= kBatchBytes) return "storing the result";
   if (state.adoption_deadline) return "a new leader is waiting for the workers to report";
   for (const auto& [run_index, run] : job.runs) {
     if (job_state == JobState::kQueued && !run.message.empty()) return run.message + "; " + describe_wait(job);
@@ -71,6 +73,10 @@ std::string describe_job(const ClusterState& state, const ActiveJob& job, JobSta
       const std::string& name = member.worker->get_name();
       if (!member.report->message.empty()) return name + ": " + member.report->message;
       if (member.report->phase == AttemptPhase::kWaitingForMemory) return "waiting for more memory on " + name;
+      if (member.report->phase == AttemptPhase::kStarting &&
+          state.now > state.attempts.at(run.attempt_id).epoch_started_at + kStartDelaySeconds) {
+        return name + " is compiling the job, connecting to its peers or receiving terms";
+      }
     }
   }
   return job_state == JobState::kQueued ? describe_wait(job) : "";

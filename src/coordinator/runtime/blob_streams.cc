@@ -92,9 +92,12 @@ std::shared_ptr<const StagedBlob> BlobStreams::stage_blob(const JobRecord& recor
   return {blobs, blobs->data()};
 }
 
-void BlobStreams::read_blob(const FileReference& reference, const TextSink& sink) const {
+void BlobStreams::read_blob(const StagedBlob& blob, const TextSink& sink) const {
+  const FileReference& reference = blob.reference;
   Decompressor decompressor(sink);
-  if (is_inline(reference)) {
+  if (blob.contents) {
+    decompressor.add_bytes(*blob.contents);
+  } else if (is_inline(reference)) {
     decompressor.add_bytes(blobs_.read_inline_blob(reference.name));
   } else {
     read_file(reference, [&](std::string_view bytes) { decompressor.add_bytes(bytes); });

@@ -22,7 +22,8 @@ class BlobStreams {
   // text.
   [[nodiscard]] std::shared_ptr<const StagedBlob> stage_blob(const JobRecord& record, std::string_view kind,
                                                              const TextSource& source) const;
-  void read_blob(const FileReference& reference, const TextSink& sink) const;
+  void read_blob(const FileReference& reference, const TextSink& sink) const { read_blob({reference, nullptr}, sink); }
+  void read_blob(const StagedBlob& blob, const TextSink& sink) const;
   // Reads a worker's file that is not a blob.
   void read_file(const FileReference& reference, const TextSink& sink) const;
 

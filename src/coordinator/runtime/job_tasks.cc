@@ -45,12 +45,13 @@ TaskBody prepare_load(const BlobStreams& streams, bool skips_missing_batches) {
   };
 }
 
-TaskBody prepare_result(const ActiveJob& job, SharedState& shared, const BlobStreams& streams, double now) {
+TaskBody prepare_result(const ClusterState& cluster, const ActiveJob& job, SharedState& shared,
+                        const BlobStreams& streams) {
   const JobState final_state = job.refused_run_count > 0 ? JobState::kRefused : JobState::kSucceeded;
   // A refused job can be resumed.
   UnsavedRuns kept_runs = final_state == JobState::kRefused ? select_batch_runs(job) : UnsavedRuns();
-  return [&shared, &streams, now, final_state, kept_runs = std::move(kept_runs),
-          snapshot = take_outcome_snapshot(job)](const JobRecord& record) -> Completion {
+  return [&shared, &streams, now = cluster.now, final_state, kept_runs = std::move(kept_runs),
+          snapshot = take_outcome_snapshot(cluster, job)](const JobRecord& record) -> Completion {
     const auto description = load_job_description(shared, streams, record);
     OutcomeReader reader(streams, snapshot, description->truncations.size());
     const ResultWriter writer = make_result_writer(*description, record, final_state, reader, now);
@@ -112,7 +113,7 @@ std::vector<JobTask> take_job_tasks(ClusterState& state, SharedState& shared, co
     } else if (is_save_due) {
       body = prepare_save(job, streams);
     } else if (is_complete) {
-      body = prepare_result(job, shared, streams, state.now);
+      body = prepare_result(state, job, shared, streams);
       is_large = job.results.total_bytes > kLargeResultBytes;
     } else {
       continue;

@@ -74,7 +74,7 @@ class BatchParser {
   std::string bytes_;
 };
 
-void read_batch(const BlobStreams& streams, const FileReference& batch, bool skips_results, RunVisitor visit_run) {
+void read_batch(const BlobStreams& streams, const StagedBlob& batch, bool skips_results, RunVisitor visit_run) {
   BatchParser parser(std::move(visit_run), skips_results);
   streams.read_blob(batch, [&](std::string_view text) { parser.add_text(text); });
   parser.finish_batch();
@@ -103,7 +103,7 @@ std::shared_ptr<const StagedBlob> stage_outcome_batch(const BlobStreams& streams
 std::vector<OutcomeSummary> summarize_outcome_batch(const BlobStreams& streams, const JobRecord& record,
                                                     uint32_t batch_index) {
   std::vector<OutcomeSummary> summaries;
-  read_batch(streams, record.outcome_batches.at(batch_index), true,
+  read_batch(streams, {record.outcome_batches.at(batch_index), nullptr}, true,
              [&](const nlohmann::json& header, const RunResult&) {
                const auto error = header.at("error").get<std::optional<CapacityError>>();
                if (error && header.at("revision") != record.revision) return;
@@ -125,7 +125,7 @@ std::shared_ptr<const RunOutcome> OutcomeReader::load_run(uint32_t run_index) {
     return load_file(run.file->file.name, [&] { return Outcomes{{run_index, read_unsaved_run(run)}}; }).at(run_index);
   }
   if (run_index >= snapshot_.batch_indices.size() || snapshot_.batch_indices[run_index] == kNoBatch) return nullptr;
-  const FileReference& batch = snapshot_.batches.at(snapshot_.batch_indices[run_index]);
+  const StagedBlob& batch = snapshot_.batches.at(snapshot_.batch_indices[run_index]);
   const auto read_outcomes = [&] {
     Outcomes outcomes;
     read_batch(streams_, batch, false, [&](const nlohmann::json& header, RunResult result) {
@@ -134,7 +134,7 @@ std::shared_ptr<const RunOutcome> OutcomeReader::load_run(uint32_t run_index) {
     });
     return outcomes;
   };
-  return load_file(batch.name, read_outcomes).at(run_index);
+  return load_file(batch.reference.name, read_outcomes).at(run_index);
 }
 
 const OutcomeReader::Outcomes& OutcomeReader::load_file(const std::string& name,
@@ -159,7 +159,7 @@ std::shared_ptr<const RunOutcome> OutcomeReader::read_unsaved_run(const UnsavedR
       outcome.result = decode_run_result(bytes);
     }
   } catch (const RequestError&) {
-    // A later file has replaced that of an unfinished run, whose first repetitions are known without it.
+    // The first repetitions of an unfinished run are known without its file.
     if (run.has_ended) throw;
   }
   if (!run.has_ended) outcome.result.operator_digest.clear();

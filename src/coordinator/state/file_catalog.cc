@@ -7,6 +7,8 @@
 namespace paulimesh {
 namespace {
 
+constexpr char kReaderSeparator = '#';  // Sorts before the characters of file names.
+
 const FileState* find_file(const ClusterState& state, const std::string& file_name) {
   const auto job_files = state.files.find(get_file_job_id(state, file_name));
   if (job_files == state.files.end()) return nullptr;
@@ -81,6 +83,21 @@ uint32_t count_copies(const ClusterState& state, const std::string& file_name, b
 bool is_being_copied(const ClusterState& state, const std::string& file_name) {
   const FileState* file = find_file(state, file_name);
   return file != nullptr && !file->copy_orders.empty();
+}
+
+void set_read_pin(ClusterState& state, const std::string& file_name, const std::string& reader_id, bool is_set) {
+  const std::string pin = file_name + kReaderSeparator + reader_id;
+  if (is_set) {
+    state.pinned_files.insert(pin);
+  } else {
+    state.pinned_files.erase(pin);
+    state.jobs_with_changed_files.insert(get_file_job_id(state, file_name));
+  }
+}
+
+bool is_pinned(const ClusterState& state, const std::string& file_name) {
+  const auto pin = state.pinned_files.lower_bound(file_name);
+  return pin != state.pinned_files.end() && (*pin == file_name || pin->starts_with(file_name + kReaderSeparator));
 }
 
 uint32_t get_required_copy_count(const ClusterState& state, uint32_t copy_count) {

@@ -30,4 +30,8 @@ uint32_t count_copies(const ClusterState& state, const std::string& file_name, b
 uint32_t get_required_copy_count(const ClusterState& state, uint32_t copy_count);
 bool is_being_copied(const ClusterState& state, const std::string& file_name);
 
+// Keeps a file from deletion while `reader_id` reads it. Several readers may pin one file.
+void set_read_pin(ClusterState& state, const std::string& file_name, const std::string& reader_id, bool is_set);
+bool is_pinned(const ClusterState& state, const std::string& file_name);
+
 }  // namespace paulimesh

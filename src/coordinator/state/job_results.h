@@ -25,7 +25,8 @@ struct JobResults {
   uint64_t unsaved_bytes = 0;
   uint64_t total_bytes = 0;
   uint64_t max_run_bytes = 0;
-  std::optional<double> failing_since;  // While the job's tasks fail.
+  uint64_t insufficient_worker_bytes = 0;  // A worker with this much memory could not compile a run.
+  std::optional<double> failing_since;     // While the job's tasks fail.
 };
 
 }  // namespace paulimesh

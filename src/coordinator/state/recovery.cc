@@ -13,6 +13,7 @@
 #include "coordinator/state/membership.h"
 #include "coordinator/state/run_outcomes.h"
 #include "coordinator/state/stalls.h"
+#include "coordinator/state/worker_eligibility.h"
 
 namespace paulimesh {
 namespace {
@@ -158,9 +159,10 @@ void complete_run(ClusterState& state, ActiveJob& job, uint32_t run_index, const
 }
 
 // Whether a worker, live or not, has clearly more memory than `worker`.
-bool has_larger_worker(const ClusterState& state, const WorkerState& worker) {
+bool has_larger_worker(const ClusterState& state, const WorkerState& worker, const ActiveJob& job) {
   return std::ranges::any_of(state.workers, [&](const auto& entry) {
-    return get_plannable_bytes(entry.second) > static_cast<int64_t>(worker.get_identity().memory_bytes);
+    return can_run_job(entry.second, job) &&
+           get_plannable_bytes(entry.second) > static_cast<int64_t>(worker.get_identity().memory_bytes);
   });
 }
 
@@ -169,9 +171,14 @@ void handle_capacity_report(ClusterState& state, ActiveJob& job, uint32_t run_in
   ActiveRun& run = job.runs.at(run_index);
   const ActiveAttempt& attempt = state.attempts.at(run.attempt_id);
   const CapacityError error = report.capacity_error.value_or(CapacityError());
-  if (report.obstacle == Obstacle::kJobExceedsWorker && !has_larger_worker(state, *member.worker)) {
-    add_event(state, "capacity_exceeded", {{"job", job.record->id}, {"message", error.message}, {"is_refused", true}});
-    return refuse_remaining_runs(state, job, run_index, error);
+  if (report.obstacle == Obstacle::kJobExceedsWorker) {
+    const bool is_refused = !has_larger_worker(state, *member.worker, job);
+    add_event(state, "capacity_exceeded",
+              {{"job", job.record->id}, {"message", error.message}, {"is_refused", is_refused}});
+    if (is_refused) return refuse_remaining_runs(state, job, run_index, error);
+    uint64_t& insufficient_bytes = job.results.insufficient_worker_bytes;
+    insufficient_bytes = std::max(insufficient_bytes, member.worker->get_identity().memory_bytes);
+    return recover_run(state, job, run_index, error.message);
   }
   // A replay on a part of the workers waits for the others, as any run does.
   const JobCapacity capacity = get_job_capacity(state, *job.record);
@@ -225,6 +232,12 @@ nlohmann::json update_attempt(ClusterState& state, ActiveJob& job, uint32_t run_
     recover_run(state, job, run_index, *reason);
   }
   return nullptr;
+}
+
+bool has_eligible_worker(const ClusterState& state, const ActiveJob& job) {
+  return std::ranges::any_of(state.workers, [&](const auto& entry) {
+    return is_usable(state, entry.second) && can_run_job(entry.second, job);
+  });
 }
 
 std::string append_missing_workers(const ClusterState& state, const std::string& text) {
@@ -329,6 +342,8 @@ void update_runs(ClusterState& state) {
                                      is_arithmetic_version_available(state, record.arithmetic_version)
                                          ? "the job resumes when a worker of this release is up"
                                          : "`resume --from-start` recomputes it");
+    } else if (job.results.insufficient_worker_bytes > 0 && !has_eligible_worker(state, job)) {
+      job.pause_reason = append_missing_workers(state, "no live worker has the memory to compile the job");
     } else if (!is_inline(record.input) && count_copies(state, record.input.name) == 0) {
       job.pause_reason = append_missing_workers(state, "the job file " + record.input.name + " is on no live worker");
     } else {

@@ -52,7 +52,7 @@ JobFiles list_job_files(ClusterState& state, const std::string& job_id) {
 }
 
 bool is_garbage(const ClusterState& state, const JobFiles& files, const std::string& name) {
-  return !files.replicated.contains(name) && !files.retained.contains(name) && !state.pinned_files.contains(name) &&
+  return !files.replicated.contains(name) && !files.retained.contains(name) && !is_pinned(state, name) &&
          std::ranges::none_of(files.attempts, [&](const ActiveAttempt* attempt) {
            return name.starts_with(attempt->plan->file_prefix) && !attempt->reported_files.contains(name);
          });

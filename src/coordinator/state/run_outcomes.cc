@@ -177,8 +177,12 @@ void add_outcome_batch(ClusterState& state, ActiveJob& job, const StagedBlob& ba
   update_saved_run_count(job);
 }
 
-OutcomeSnapshot take_outcome_snapshot(const ActiveJob& job) {
-  OutcomeSnapshot snapshot{job.record->outcome_batches, job.results.batch_indices, {}};
+OutcomeSnapshot take_outcome_snapshot(const ClusterState& state, const ActiveJob& job) {
+  OutcomeSnapshot snapshot{{}, job.results.batch_indices, {}};
+  for (const FileReference& batch : job.record->outcome_batches) {
+    const auto cached = state.cached_blobs.find(batch.name);
+    snapshot.batches.push_back({batch, cached == state.cached_blobs.end() ? nullptr : cached->second});
+  }
   UnsavedRuns& runs = snapshot.unsaved_runs;
   for (const uint32_t run_index : job.unsaved_outcomes) runs[run_index] = get_unsaved_run(job, run_index);
   if (job.outcomes.contains(job.end_run_index)) runs[job.end_run_index] = get_unsaved_run(job, job.end_run_index);
@@ -193,6 +197,16 @@ OutcomeSnapshot take_outcome_snapshot(const ActiveJob& job) {
                        .has_ended = false};
   }
   return snapshot;
+}
+
+void set_snapshot_pins(ClusterState& state, const OutcomeSnapshot& snapshot, const std::string& reader_id,
+                       bool is_set) {
+  for (const StagedBlob& batch : snapshot.batches) {
+    if (!is_inline(batch.reference)) set_read_pin(state, batch.reference.name, reader_id, is_set);
+  }
+  for (const auto& [run_index, run] : snapshot.unsaved_runs) {
+    if (run.file) set_read_pin(state, run.file->file.name, reader_id, is_set);
+  }
 }
 
 bool drop_lost_outcomes(const ClusterState& state, ActiveJob& job, bool includes_batches) {

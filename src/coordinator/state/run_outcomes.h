@@ -37,7 +37,7 @@ uint64_t get_term_count(const UnsavedRun& run);
 
 // Everything that is needed to read the job's runs without the state's lock.
 struct OutcomeSnapshot {
-  std::vector<FileReference> batches;
+  std::vector<StagedBlob> batches;  // With the contents of those that the leader has cached.
   std::vector<uint32_t> batch_indices;
   UnsavedRuns unsaved_runs;
 };
@@ -53,7 +53,9 @@ void add_loaded_outcomes(ClusterState& state, ActiveJob& job, const std::vector<
 // Returns the outcomes for the next batch.
 UnsavedRuns select_batch_runs(const ActiveJob& job);
 void add_outcome_batch(ClusterState& state, ActiveJob& job, const StagedBlob& batch, const UnsavedRuns& runs);
-OutcomeSnapshot take_outcome_snapshot(const ActiveJob& job);
+OutcomeSnapshot take_outcome_snapshot(const ClusterState& state, const ActiveJob& job);
+// Keeps the snapshot's files from deletion, or ends that.
+void set_snapshot_pins(ClusterState& state, const OutcomeSnapshot& snapshot, const std::string& reader_id, bool is_set);
 // Makes the runs start again whose result file, or with `includes_batches` whose batch, is on no live worker. Returns
 // whether there are any.
 bool drop_lost_outcomes(const ClusterState& state, ActiveJob& job, bool includes_batches);

@@ -1,0 +1,63 @@
+"""Workers and coordinators stay within their memory, whatever a job is large in."""
+
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+from cluster_jobs import compute_reference
+from large_jobs import (
+    make_damping_job,
+    make_long_job,
+    make_long_string_job,
+    make_many_gate_job,
+    make_many_state_job,
+    make_many_step_job,
+)
+from local_cluster import read_peak_resident_bytes
+
+MEBIBYTE = 2**20
+MEMORY_LIMIT_BYTES = 100 * MEBIBYTE
+LARGE_JOBS = [make_many_step_job, make_many_gate_job, make_long_string_job, make_damping_job, make_many_state_job]
+
+pytestmark = pytest.mark.large
+
+
+def read_role_peak_bytes(cluster, role):
+    return max(read_peak_resident_bytes(cluster.get_pid(name)) for name in cluster.list_names(role))
+
+
+@pytest.mark.parametrize("make_job", LARGE_JOBS)
+def test_workers_refuse_a_large_job_within_their_memory(start_cluster, make_job):
+    cluster = start_cluster(2, "--memory", MEMORY_LIMIT_BYTES, "--threads", 2)
+    assert cluster.wait_for_result(cluster.submit_job(make_job()), exit_code=3)["error"]["kind"] == "memory"
+    assert read_role_peak_bytes(cluster, "worker") <= MEMORY_LIMIT_BYTES
+    job = make_long_job(3)
+    assert cluster.wait_for_result(cluster.submit_job(job))["points"] == compute_reference(job)["points"]
+
+
+def test_job_that_no_worker_can_compile_is_tried_once(start_cluster):
+    cluster = start_cluster(3, "--memory", MEMORY_LIMIT_BYTES)
+    refusal = cluster.wait_for_result(cluster.submit_job(make_many_step_job()), exit_code=3)
+    assert "compiled job" in refusal["error"]["message"]
+    assert len(cluster.read_events("attempt_started", "coordinator")) == 1
+
+
+def test_coordinators_stream_a_large_result(start_cluster):
+    cluster = start_cluster(2)
+    job_id = cluster.submit_job(make_long_job(5000, point_count=80))
+    cluster.wait_for_status(job_id, lambda status: status["finished_run_count"] > 20)
+    assert len(cluster.api.send_once(0, "GET", f"/v1/jobs/{job_id}/progress", timeout=120).body["points"]) == 80
+    cluster.wait_for_state(job_id, "succeeded")
+    for index in range(3):
+        points = cluster.api.send_once(index, "GET", f"/v1/jobs/{job_id}/result", timeout=120).body["points"]
+        assert [len(point["steps"]) for point in points] == [5000] * 80
+    # The document has 80 MB, and would take 400 MB as a JSON tree.
+    assert read_role_peak_bytes(cluster, "coordinator") < 160 * MEBIBYTE
+
+
+def test_concurrent_submissions_are_parsed_in_bounded_memory(start_cluster):
+    cluster = start_cluster(1)
+    cluster.run_command("drain", "worker-0")
+    with ThreadPoolExecutor(4) as pool:
+        assert len(set(pool.map(cluster.submit_job, [make_many_gate_job()] * 4))) == 4
+    # The gates of one of them take over 300 MB.
+    assert read_role_peak_bytes(cluster, "coordinator") < 300 * MEBIBYTE
