@@ -1,4 +1,4 @@
-"""Write the seeded batch: DIRECTORY/jobs/USER/NAME.json for each job."""
+"""Write the seeded night: DIRECTORY/jobs/USER/NAME.json for each job, and the light user's DIRECTORY/probe.json."""
 
 import argparse
 import json
@@ -7,81 +7,51 @@ import random
 from pathlib import Path
 
 from benchmarks.circuits import Json
-from benchmarks.standard_jobs import HUBBARD_INTERACTION, build_ansatz, build_hubbard
-from benchmarks.wide_jobs import build_sweep
+from benchmarks.night.families import FAMILIES, Family, build_quench
 
-JOB_COUNT = 300
 USER_COUNT = 40
 HEAVY_USER_COUNT = 3
-# The approximate work of the batch at scale 1. Cutoffs follow from fitted power laws, so the real work differs.
-CORE_SECONDS = 1000
-LARGE_WORK_FRACTION = 0.7
-# The kinds of the ten largest jobs, in descending order of work.
-LARGE_KINDS = (*["dynamics"] * 3, "cutoffs", "ansatz", "dynamics", "converged", "dynamics", "sweep", "cutoffs")
-SMALL_KIND_WEIGHTS = {"dynamics": 4, "converged": 1, "cutoffs": 2, "ansatz": 1, "sweep": 2}
-HUBBARD_KINDS = ("dynamics", "converged", "cutoffs")
-MAX_CUTOFF = 2e-3
+HELD_OUT_SEED = 1  # Nothing is tuned to this night.
+# The peak term counts of the small jobs at scale 1 are log-normal.
+SMALL_MEDIAN_TERM_COUNT = 3e7
+SMALL_LOG_DEVIATION = 1.5
+SMALL_MAX_TERM_COUNT = 6e8
+CUTOFF_LIST_FRACTION = 0.15
+PROBE_CUTOFF = 1e-3
 
 
-def round_cutoff(cutoff: float) -> float:
-    return float(f"{min(cutoff, MAX_CUTOFF):.2e}")
+def make_job(generator: random.Random, family: Family, term_count: float) -> Json:
+    job = family.build_job(generator)
+    cutoff = family.compute_cutoff(term_count)
+    has_cutoff_list = generator.random() < CUTOFF_LIST_FRACTION and "parameters" not in job
+    return job | {"truncation": {"cutoff": [4 * cutoff, 2 * cutoff, cutoff] if has_cutoff_list else cutoff}}
 
 
-def make_hubbard_job(generator: random.Random, step_count: int, cutoff: float | list[float]) -> Json:
-    """Return a 12x12 quench with a random interaction and observed site."""
-    job = build_hubbard(step_count)
-    interaction_factor = generator.uniform(3.8, 4.2) / HUBBARD_INTERACTION
-    for gate in job["circuit"]["layers"][-1]:
-        gate["angle"] *= interaction_factor
-    site = 12 * generator.randint(4, 7) + generator.randint(4, 7)
-    return job | {"observable": [{"pauli": f"Z{site}", "coefficient": 1.0}], "truncation": {"cutoff": cutoff}}
-
-
-def make_gradient_job(
-    generator: random.Random, job: Json, point_count: int, limits: tuple[float, float], cutoff: float
-) -> Json:
-    points = [{name: generator.uniform(*limits) for name in job["parameters"][0]} for _ in range(point_count)]
-    return job | {"parameters": points, "truncation": {"cutoff": round_cutoff(cutoff)}}
-
-
-def make_job(generator: random.Random, kind: str, core_seconds: float) -> Json:
-    if kind == "dynamics":
-        return make_hubbard_job(generator, 80, round_cutoff(1e-5 * math.sqrt(200 / core_seconds)))
-    if kind == "converged":
-        return make_hubbard_job(generator, 20, round_cutoff(3e-6 / core_seconds))
-    if kind == "cutoffs":
-        finest_cutoff = round_cutoff(1e-5 * math.sqrt(260 / core_seconds))
-        return make_hubbard_job(generator, 80, [4 * finest_cutoff, 2 * finest_cutoff, finest_cutoff])
-    if kind == "ansatz":
-        cutoff = 1e-4 * (0.6 * 4 / core_seconds) ** 1.25
-        return make_gradient_job(generator, build_ansatz(), 4, (-0.5, 0.5), cutoff)
-    return make_gradient_job(generator, build_sweep(), math.ceil(core_seconds / 0.03), (0.1, 0.7), MAX_CUTOFF)
-
-
-def distribute_work(weights: list[float], core_seconds: float) -> list[float]:
-    return [core_seconds * weight / sum(weights) for weight in weights]
+def draw_term_counts(generator: random.Random, family: Family) -> list[float]:
+    """Return the peak term count of each job of `family`, the large jobs first."""
+    small_counts = [
+        min(generator.lognormvariate(math.log(SMALL_MEDIAN_TERM_COUNT), SMALL_LOG_DEVIATION), SMALL_MAX_TERM_COUNT)
+        for _ in range(family.job_count - len(family.large_term_counts))
+    ]
+    return [*family.large_term_counts, *small_counts]
 
 
 def write_batch(directory: Path, seed: int, scale: float) -> None:
     generator = random.Random(seed)
-    small_count = JOB_COUNT - len(LARGE_KINDS)
-    kinds = [*LARGE_KINDS, *generator.choices(list(SMALL_KIND_WEIGHTS), [*SMALL_KIND_WEIGHTS.values()], k=small_count)]
-    large_weights = [(rank + 1) ** -0.5 for rank in range(len(LARGE_KINDS))]
-    small_weights = [generator.lognormvariate(0, 1.3) for _ in range(small_count)]
-    work = distribute_work(large_weights, scale * CORE_SECONDS * LARGE_WORK_FRACTION)
-    work += distribute_work(small_weights, scale * CORE_SECONDS * (1 - LARGE_WORK_FRACTION))
-
-    users = [index % HEAVY_USER_COUNT for index in range(JOB_COUNT // 2)]
-    users += [HEAVY_USER_COUNT + index % (USER_COUNT - HEAVY_USER_COUNT) for index in range(JOB_COUNT // 2)]
+    job_count = sum(family.job_count for family in FAMILIES.values())
+    users = [index % HEAVY_USER_COUNT for index in range(job_count // 2)]
+    users += [HEAVY_USER_COUNT + index % (USER_COUNT - HEAVY_USER_COUNT) for index in range(job_count // 2)]
     generator.shuffle(users)
     # A user submits in name order, which is unrelated to size.
-    numbers = generator.sample(range(JOB_COUNT), JOB_COUNT)
-    for rank, (kind, core_seconds, user, number) in enumerate(zip(kinds, work, users, numbers, strict=True)):
-        name = f"{number:03}-{kind}-{'large' if rank < len(LARGE_KINDS) else 'small'}"
-        path = directory / "jobs" / f"user{user:02}" / f"{name}.json"
-        path.parent.mkdir(parents=True, exist_ok=True)
-        path.write_text(json.dumps({"name": name} | make_job(generator, kind, core_seconds)))
-    (directory / "probe.json").write_text(json.dumps({"name": "probe"} | make_hubbard_job(generator, 80, 1e-3)))
+    numbers = generator.sample(range(job_count), job_count)
+    for family_name, family in FAMILIES.items():
+        for rank, term_count in enumerate(draw_term_counts(generator, family)):
+            name = f"{numbers.pop():03}-{family_name}-{'large' if rank < len(family.large_term_counts) else 'small'}"
+            path = directory / "jobs" / f"user{users.pop():02}" / f"{name}.json"
+            path.parent.mkdir(parents=True, exist_ok=True)
+            path.write_text(json.dumps({"name": name} | make_job(generator, family, scale * term_count)))
+    probe = {"name": "probe"} | build_quench(generator) | {"truncation": {"cutoff": PROBE_CUTOFF}}
+    (directory / "probe.json").write_text(json.dumps(probe))
 
 
 def list_job_paths(directory: Path) -> list[Path]:
@@ -93,15 +63,15 @@ def is_large_job(name: str) -> bool:
     return name.endswith("-large")
 
 
-def is_hubbard_job(name: str) -> bool:
-    return name.split("-")[1] in HUBBARD_KINDS
+def get_family_name(name: str) -> str:
+    return name.split("-")[1]
 
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("directory", type=Path, help="must not exist")
-    parser.add_argument("--seed", type=int, default=0)
-    parser.add_argument("--scale", type=float, default=1, help=f"work in units of about {CORE_SECONDS} core-seconds")
+    parser.add_argument("--seed", type=int, default=0, help=f"seed {HELD_OUT_SEED} is held out from all tuning")
+    parser.add_argument("--scale", type=float, default=1, help="factor of all term counts; 1 peaks at 6e9 terms")
     arguments = parser.parse_args()
     arguments.directory.mkdir(parents=True)
     write_batch(arguments.directory, arguments.seed, arguments.scale)

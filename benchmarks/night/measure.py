@@ -1,113 +1,102 @@
-"""Submit the batch to a cluster at once, check every result, and print the figures as JSON."""
+"""Submit the night to a cluster at once, and write every job's times, statistics and points hash as JSON."""
 
 import argparse
+import hashlib
 import json
-import math
 import subprocess
 import time
 from concurrent.futures import Future, ThreadPoolExecutor, wait
 from pathlib import Path
-from typing import Any
 
 from benchmarks.circuits import Json
-from benchmarks.night.jobs import USER_COUNT, is_large_job
-from benchmarks.night.references import BINARY, read_references
+from benchmarks.night.jobs import USER_COUNT
+from benchmarks.night.references import BINARY
 
-SAMPLE_INTERVAL_SECONDS = 0.25
+PROBE_INTERVAL_SECONDS = 0.5
+PROBES_PER_SAMPLE = 4
 LIGHT_USER = "light"
+WORKER_FIELDS = ("used_thread_count", "attempt_count", "memory_used_bytes")
+JOB_FIELDS = ("name", "state", "layer", "term_count", "thread_count", "memory_bytes", "estimated_end_at", "message")
 
 
-def run_client(cluster: Path, *arguments: object) -> str:
+def run_client(cluster: Path, *arguments: object, timeout_seconds: float | None = None) -> str:
     command = [BINARY, *map(str, arguments), "--cluster", str(cluster), "--timeout", "120"]
-    return subprocess.run(command, stdout=subprocess.PIPE, text=True, check=True).stdout
+    return subprocess.run(command, stdout=subprocess.PIPE, text=True, check=True, timeout=timeout_seconds).stdout
 
 
-def submit_jobs(cluster: Path, path: Path, user: str) -> Json:
-    """Return the results of the jobs in `path`, with the client's start and end time."""
-    start_time = time.monotonic()
-    output = run_client(cluster, "submit", path, "--user", user, "--wait", "--quiet")
-    return {"start": start_time, "end": time.monotonic(), "output": output}
+def hash_points(result: Json) -> str:
+    return hashlib.sha256(json.dumps(result["points"], sort_keys=True).encode()).hexdigest()[:16]
 
 
-def sample_cluster(cluster: Path, start_time: float) -> Json:
-    sample_time = time.monotonic() - start_time
+def submit_jobs(cluster: Path, path: Path, user: str, deadline: float) -> float | None:
+    """Return the seconds until the client had the results of all jobs in `path`, or None at `deadline`."""
+    start_time = time.time()
+    try:
+        run_client(cluster, "submit", path, "--user", user, "--wait", "--quiet", timeout_seconds=deadline - start_time)
+    except subprocess.TimeoutExpired:
+        return None
+    return time.time() - start_time
+
+
+def list_jobs(cluster: Path, *options: str) -> list[Json]:
+    return [job for job in json.loads(run_client(cluster, "jobs", *options))["jobs"] if job["user"] != LIGHT_USER]
+
+
+def sample_cluster(cluster: Path) -> Json:
+    sample_time = time.time()
     workers = json.loads(run_client(cluster, "workers"))["workers"]
-    return {"seconds": sample_time} | {
-        key: [worker[key] for worker in workers] for key in ("used_thread_count", "attempt_count", "memory_used_bytes")
-    }
+    jobs = [
+        {field: job[field] for field in JOB_FIELDS} | {"worker_count": len(job["workers"])}
+        for job in list_jobs(cluster)
+        if job["started_at"] and not job["finished_at"]
+    ]
+    return {"time": sample_time, "jobs": jobs} | {field: [item[field] for item in workers] for field in WORKER_FIELDS}
 
 
-def check_results(submissions: list[Json], references: dict[str, Json]) -> list[Json]:
-    """Return the results. Raise an error if the points of one differ from its reference."""
-    results = [json.loads(line) for submission in submissions for line in submission["output"].splitlines()]
-    for result in results:
-        expected_points = references[result["name"]]["result"]["points"]
-        if json.dumps(result["points"], sort_keys=True) != json.dumps(expected_points, sort_keys=True):
-            raise RuntimeError(f"the points of job {result['name']} differ from those of `paulimesh run`")
-    return results
+def describe_job(cluster: Path, status: Json) -> Json:
+    if status["state"] != "succeeded":
+        return status
+    result = json.loads(run_client(cluster, "result", status["id"]))
+    return status | {"statistics": result["statistics"], "points_hash": hash_points(result)}
 
 
-def summarize_seconds(values: list[float]) -> Json:
-    ordered = sorted(values)
-    quantiles = {"median": 0.5, "p99": 0.99, "max": 1}
-    return {name: round(ordered[math.ceil(level * len(ordered)) - 1], 2) for name, level in quantiles.items()}
-
-
-def measure_batch(cluster: Path, directory: Path, has_probes: bool = True) -> Json:
-    """Each user runs one `submit --wait`. A light user meanwhile submits a small job in every sample interval."""
-    references = read_references(directory)
+def record_night(cluster: Path, directory: Path, timeout_seconds: float) -> Json:
+    """Each user runs one `submit --wait`. A light user meanwhile submits a small job in every probe interval."""
     core_count = sum(worker["thread_count"] for worker in json.loads(run_client(cluster, "workers"))["workers"])
-    probes: list[Future[Json]] = []
+    probes: list[Future[float | None]] = []
     samples: list[Future[Json]] = []
-    start_time = time.monotonic()
+    start_time = time.time()
+    deadline = start_time + timeout_seconds
     with ThreadPoolExecutor(4 * USER_COUNT) as executor:
-        users = [executor.submit(submit_jobs, cluster, path, path.name) for path in sorted(directory.glob("jobs/*"))]
-        while wait(users, SAMPLE_INTERVAL_SECONDS).not_done:
-            samples.append(executor.submit(sample_cluster, cluster, start_time))
-            if has_probes:
-                probes.append(executor.submit(submit_jobs, cluster, directory / "probe.json", LIGHT_USER))
-    batch_seconds = max(user.result()["end"] for user in users) - start_time
-    results = check_results([user.result() for user in users], references)
-    job_seconds = {name: reference["core_seconds"] for name, reference in references.items() if name != "probe"}
-    if sorted(result["name"] for result in results) != sorted(job_seconds):
-        raise RuntimeError(f"got {len(results)} results, expected one for each of {len(job_seconds)} jobs")
-
-    statuses = {status["id"]: status for status in json.loads(run_client(cluster, "jobs", "--all"))["jobs"]}
-    timeline = [sample.result() for sample in samples]
-    lower_bound = sum(job_seconds.values()) / core_count
-    large_seconds = sum(seconds for name, seconds in job_seconds.items() if is_large_job(name))
-    figures: dict[str, Any] = {
-        "batch_seconds": round(batch_seconds, 2),
-        "lower_bound_seconds": round(lower_bound, 2),
-        "ratio": round(batch_seconds / lower_bound, 3),
+        paths = sorted(directory.glob("jobs/*"))
+        users = [executor.submit(submit_jobs, cluster, path, path.name, deadline) for path in paths]
+        while wait(users, PROBE_INTERVAL_SECONDS).not_done:
+            if len(probes) % PROBES_PER_SAMPLE == 0:
+                samples.append(executor.submit(sample_cluster, cluster))
+            probe_deadline = time.time() + timeout_seconds
+            probes.append(executor.submit(submit_jobs, cluster, directory / "probe.json", LIGHT_USER, probe_deadline))
+        end_time = time.time()
+        statuses = list_jobs(cluster, "--all")
+        jobs = list(executor.map(lambda status: describe_job(cluster, status), statuses))
+    return {
+        "start_time": start_time,
+        "end_time": end_time,
         "core_count": core_count,
-        "largest_job_core_seconds": round(max(job_seconds.values()), 1),
-        "user_seconds": summarize_seconds([user.result()["end"] - start_time for user in users]),
-        "large_work_fraction": round(large_seconds / sum(job_seconds.values()), 2),
-        "identical_result_count": len(results),
-        "recovery_count": sum(result["statistics"]["recovery_count"] for result in results),
-        "peak_seconds": round(max(timeline, key=lambda sample: sum(sample["memory_used_bytes"]))["seconds"], 1),
+        "user_seconds": [None if user.exception() else user.result() for user in users],
+        "probe_seconds": [None if probe.exception() else probe.result() for probe in probes],
+        "jobs": jobs,
+        "timeline": [sample.result() for sample in samples if not sample.exception()],
     }
-    if probes:
-        probe_results = check_results([probe.result() for probe in probes], references)
-        probe_statuses = [statuses[result["id"]] for result in probe_results]
-        figures["light_user"] = {
-            "job_count": len(probes),
-            "start_seconds": summarize_seconds([job["started_at"] - job["submitted_at"] for job in probe_statuses]),
-            "result_seconds": summarize_seconds([probe.result()["end"] - probe.result()["start"] for probe in probes]),
-        }
-    details = [statuses[result["id"]] | {"statistics": result["statistics"]} for result in results]
-    (directory / "details.json").write_text(json.dumps({"figures": figures, "timeline": timeline, "jobs": details}))
-    return figures
 
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("directory", type=Path, help="the batch with its references; receives details.json")
+    parser.add_argument("directory", type=Path, help="the night")
+    parser.add_argument("output", type=Path, help="the record, for benchmarks.night.report")
     parser.add_argument("--cluster", type=Path, required=True, help="the administrator's cluster.json")
-    parser.add_argument("--no-light-user", action="store_true", help="submit the batch only")
+    parser.add_argument("--timeout", type=float, default=86400, help="seconds after which to record how far it got")
     arguments = parser.parse_args()
-    print(json.dumps(measure_batch(arguments.cluster, arguments.directory, not arguments.no_light_user)))
+    arguments.output.write_text(json.dumps(record_night(arguments.cluster, arguments.directory, arguments.timeout)))
 
 
 if __name__ == "__main__":

@@ -1,11 +1,15 @@
+import json
+import random
 import subprocess
 import sys
 from pathlib import Path
 
 import pytest
 
+from benchmarks.night.families import FAMILIES
 from benchmarks.night.jobs import list_job_paths, write_batch
-from benchmarks.night.measure import check_results
+from benchmarks.night.measure import hash_points
+from benchmarks.night.report import count_identical_results, summarize_load, summarize_values
 from benchmarks.workloads import HUBBARD_WORKLOADS, WIDE_WORKLOADS, build_job, list_check_failures
 
 
@@ -58,8 +62,29 @@ def test_night_batch_is_seeded_and_three_users_submit_half(tmp_path):
     assert (len(job_counts), sum(job_counts), sum(job_counts[-3:])) == (40, 300, 150)
 
 
-def test_night_benchmark_rejects_other_points():
-    references = {"job": {"result": {"points": [0.0]}}}
-    assert len(check_results([{"output": '{"name": "job", "points": [0.0]}'}], references)) == 1
+@pytest.mark.large
+@pytest.mark.parametrize("name", FAMILIES)
+def test_night_family_has_about_the_requested_term_count(run_job, name):
+    family = FAMILIES[name]
+    job = family.build_job(random.Random(0)) | {"truncation": {"cutoff": family.compute_cutoff(2e5)}}
+    if "parameters" in job:
+        del job["parameters"][1:]
+    assert 1e5 < run_job(job)["statistics"]["peak_term_count"] < 4e5
+
+
+def test_night_report_rejects_other_points():
+    expected_hashes = {"job": hash_points({"points": [0.0]})}
+    assert count_identical_results([{"name": "job", "points_hash": expected_hashes["job"]}], expected_hashes) == 1
     with pytest.raises(RuntimeError, match="differ"):
-        check_results([{"output": '{"name": "job", "points": [-0.0]}'}], references)
+        count_identical_results([{"name": "job", "points_hash": hash_points({"points": [-0.0]})}], expected_hashes)
+
+
+def test_night_report_counts_only_the_load_during_the_night(tmp_path):
+    path = tmp_path / "load.jsonl"
+    path.write_text("".join(json.dumps({"time": t, "workers": 3 * t, "machine": 4 * t}) + "\n" for t in range(100)))
+    figures = summarize_load({"start_time": 10, "end_time": 30, "core_count": 4}, [path])
+    assert figures == {"workers_busy_fraction": 0.75, "machine_busy_fraction": 1}
+
+
+def test_night_report_ranks_an_unfinished_wait_last():
+    assert summarize_values([None, 2.0, 1.0]) == {"min": 1.0, "median": 2.0, "p99": None, "max": None}
