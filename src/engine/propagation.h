@@ -57,6 +57,7 @@ struct Progress {
   uint64_t layer_count = 0;
   uint64_t term_count = 0;         // Of the full operator.
   uint64_t stored_term_count = 0;  // One for each symmetry orbit; memory and work follow this count.
+  uint64_t cache_bytes = 0;        // This worker's memory that the engine releases when a step needs it.
   // Of the last step, and the forecast for the later ones, as in work_forecaster.h. 0 until this object has run a step.
   double step_work = 0;
   double remaining_work = 0;

@@ -10,14 +10,13 @@
 
 namespace paulimesh {
 
-// Forecasts from less work or fewer steps than these are unreliable.
+// A WorkForecaster is unreliable before the run has done this much work.
 inline constexpr double kMinForecastWork = 0.02;
-inline constexpr uint64_t kMinForecastStepCount = 2;
 
 // Returns the work of a run that has completed `step_count` steps with `statistics`.
 double compute_work(const RunStatistics& statistics, uint64_t step_count);
 
-// Extrapolates a run's work from its steps so far. The errors are in journal/night-batch.md.
+// Extrapolates a run's work from its steps so far, for runs without a pilot. The errors are in journal/night-batch.md.
 class WorkForecaster {
  public:
   explicit WorkForecaster(const Program& program);

@@ -58,6 +58,7 @@ struct AttemptPlan {
   // After a refusal: advance to this step, set the result's operator_digest, save, and end in kStopped.
   std::optional<uint64_t> stop_step_index;
   std::optional<CapacityError> refusal;  // The reason for `stop_step_index`, for a new leader.
+  uint32_t resize_count = 0;             // Of the attempt, up to this epoch.
   uint32_t arithmetic_version = 1;       // The job's. A leader of 0.2.0 omits it.
   bool accepts_result_file = false;      // The leader reads AttemptReport::result_file.
 };
@@ -79,10 +80,11 @@ struct AttemptOrder {
   // The last step of this attempt whose checkpoint was committed or abandoned. A periodic save starts only when the
   // previous one is settled.
   uint64_t closed_step_index = 0;
-  bool is_short = false;  // It shares a thread with other short runs of its job, so it gets a low priority.
+  bool is_short = false;     // It shares a thread with other short runs of its job, so it gets a low priority.
+  bool saves_early = false;  // Repeating its work would delay the whole queue, so its default save interval is shorter.
 };
 
-// A pilot runs the first steps of a job's run with the finest cutoff, only to forecast the job's work.
+// A pilot runs a job at coarser cutoffs, only to forecast its cost.
 struct ForecastOrder {
   std::string job_id;
   uint64_t job_revision = 0;
@@ -94,15 +96,19 @@ struct ForecastOrder {
   bool operator==(const ForecastOrder& other) const { return std::is_eq(*this <=> other); }
 };
 
-// Work is in the unit of engine/work_forecaster.h. All figures are 0 if the pilot failed.
+// The forecast for a run with the job's finest cutoff. Work is in the unit of engine/work_forecaster.h.
 struct ForecastReport {
   ForecastOrder order;
-  double max_run_work = 0;
-  double mean_run_work = 0;
+  // After 0 steps, `step_count` steps, and evenly spaced counts between them. Empty if the pilot failed.
+  std::vector<double> cumulative_works{};
   uint64_t step_count = 0;
-  // Of the pilot itself; their ratio is the worker's speed.
-  double completed_work = 0;
-  double processor_seconds = 0;
+  uint64_t layer_count = 0;
+  double seconds_per_work = 1;  // Of one thread.
+  double peak_stored_term_count = 0;
+  double peak_bytes = 0;
+  // Run i is smaller by the factor cutoff_scales[i / point_count % cutoff_scales.size()].
+  std::vector<double> cutoff_scales{};
+  uint32_t point_count = 1;
 };
 
 struct DesiredState {
@@ -170,11 +176,13 @@ struct AttemptReport {
   uint64_t layer = 0;
   uint64_t layer_count = 0;
   uint64_t term_count = 0;  // Of all members.
+  uint64_t stored_term_count = 0;
   uint64_t memory_bytes = 0;
-  uint64_t required_memory_bytes = 0;  // This member's estimate of its peak in the next step, a save included.
-  double step_seconds = 0;             // Wall time of the last step.
-  double busy_seconds = 0;             // This member's part of it outside Communicator::receive_message.
-  double step_work = 0;                // As in Progress.
+  // This member's estimate of its peak in the next step, with a save and without the engine's cache.
+  uint64_t required_memory_bytes = 0;
+  double step_seconds = 0;  // Wall time of the last step.
+  double busy_seconds = 0;  // This member's part of it outside Communicator::receive_message.
+  double step_work = 0;     // As in Progress.
   double remaining_work = 0;
   std::string straggler;                // A member that stays several times slower than the others.
   std::optional<SavedPart> saved_part;  // The latest.

@@ -13,7 +13,7 @@
 
 namespace paulimesh {
 
-// Runs the first steps of queued jobs to forecast their work, and discards the operators. Thread-safe.
+// Runs the pilots that the leader orders. Thread-safe.
 class ForecastRunner {
  public:
   ForecastRunner(WorkerContext& context, JobCache& jobs);

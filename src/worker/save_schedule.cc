@@ -6,6 +6,7 @@ namespace paulimesh {
 namespace {
 
 constexpr double kDefaultIntervalSeconds = 60;
+constexpr double kEarlyIntervalSeconds = 20;
 // Checkpoints may cost 10%, and their cost is only an estimate.
 constexpr double kMaxCostFraction = 0.08;
 
@@ -48,7 +49,8 @@ bool SaveSchedule::is_save_due(uint64_t layer, uint64_t remaining_step_count, Cl
   if (settings_.interval_layers && layer - last_layer_ >= *settings_.interval_layers) return true;
   if (settings_.interval_seconds) return seconds >= *settings_.interval_seconds;
   // A save comes early if the next step, as long as the last one, would end after the interval.
-  if (settings_.interval_layers || seconds + last_step_.seconds < kDefaultIntervalSeconds) return false;
+  const double interval_seconds = saves_early_ ? kEarlyIntervalSeconds : kDefaultIntervalSeconds;
+  if (settings_.interval_layers || seconds + last_step_.seconds < interval_seconds) return false;
   // The cost of the last save is known only after a step without it.
   if (disturbed_.term_count > 0) return false;
   const double remaining_seconds = static_cast<double>(remaining_step_count) * last_step_.seconds;

@@ -15,6 +15,8 @@ class SaveSchedule {
   SaveSchedule(const CheckpointSettings& settings, uint64_t layer, Clock::time_point now)
       : settings_(settings), start_time_(now), last_layer_(layer), last_time_(now) {}
 
+  // Shortens the default interval. The limit on the cost stays.
+  void set_saves_early(bool saves_early) { saves_early_ = saves_early; }
   void record_save(uint64_t layer, uint64_t term_count, Clock::time_point start_time);
   // The job stood still for `seconds`, until the slowest member had written its terms.
   void record_standstill(double seconds) { settled_cost_seconds_ += seconds; }
@@ -35,6 +37,7 @@ class SaveSchedule {
   [[nodiscard]] double estimate_slowdown(const Steps& next) const;
 
   CheckpointSettings settings_;
+  bool saves_early_ = false;
   Clock::time_point start_time_;
   uint64_t last_layer_;
   Clock::time_point last_time_;

@@ -19,7 +19,8 @@ constexpr uint64_t kMinAnnouncedTermCount = 50'000;
 constexpr double kMaxTermGrowth = 8;
 // The last move was of a smaller operator, and part of its cost was fixed.
 constexpr double kMaxMoveCostGrowth = 3;
-constexpr double kBytesPerTerm = 48;
+// The memory that does not grow with the operator is about that of this many terms.
+constexpr double kFixedMemoryTermCount = 200'000;
 // Buffers and lists during a step, as a fraction of the operator's size.
 constexpr double kTransientFraction = 0.2;
 // The result with its spare capacity, and the encoded forms that exist together while a state is saved or restored.
@@ -88,6 +89,7 @@ MemberStatus StepLoop::make_status(const AttemptOrder& order) {
       limit_bytes - std::min(limit_bytes, context_.memory.get_used_bytes()) + budget_.get_used_bytes();
   status.transit = transit_;
   status.is_suspend_ordered = order.directive == Directive::kSuspend;
+  schedule_.set_saves_early(order.saves_early);
   status.is_save_due = schedule_.is_save_due(progress.layer, progress.step_count - progress.step_index, Clock::now());
   status.can_save = !is_save_pending(order) && last_save_step_ != progress.step_index;
   status.lacks_memory = status.required_memory_bytes > order.memory_bytes && !order.ignore_memory_estimate;
@@ -256,12 +258,12 @@ void StepLoop::publish_final_result(const std::string& operator_digest) {
 
 uint64_t StepLoop::estimate_required_memory() const {
   const Progress& progress = propagation_.get_progress();
-  const uint64_t term_count = membership_.get_communicator() == nullptr
-                                  ? progress.term_count
-                                  : get_element_or_zero(progress.worker_term_counts, membership_.get_rank());
-  const uint64_t used_bytes = budget_.get_used_bytes();
-  const double operator_bytes =
-      std::min(static_cast<double>(used_bytes), static_cast<double>(term_count) * kBytesPerTerm);
+  const auto term_count =
+      static_cast<double>(membership_.get_communicator() == nullptr
+                              ? progress.stored_term_count
+                              : get_element_or_zero(progress.worker_term_counts, membership_.get_rank()));
+  const uint64_t used_bytes = budget_.get_used_bytes() - std::min(progress.cache_bytes, budget_.get_used_bytes());
+  const double operator_bytes = static_cast<double>(used_bytes) * term_count / (term_count + kFixedMemoryTermCount);
   return used_bytes + static_cast<uint64_t>(operator_bytes * (term_growth_ * (1 + kTransientFraction) - 1));
 }
 
@@ -278,6 +280,7 @@ void StepLoop::publish_progress(AttemptPhase phase) {
     report.layer = progress.layer;
     report.layer_count = progress.layer_count;
     report.term_count = progress.term_count;
+    report.stored_term_count = progress.stored_term_count;
     report.memory_bytes = budget_.get_used_bytes();
     report.required_memory_bytes = estimate_required_memory();
     report.step_seconds = step_seconds_;

@@ -93,11 +93,14 @@ TEST(WorkerTest, PilotForecastsTheRunWithTheFinestCutoff) {
       compute_work(reference.propagation.get_statistics(), reference.propagation.get_progress().step_count);
   const ForecastReport report = run_pilot(make_job_text({{"truncation", {{"cutoff", {3e-2, 3e-4}}}}}));
   EXPECT_EQ(report.order.job_id, "job");
-  EXPECT_THAT(report.max_run_work, testing::AllOf(testing::Gt(work / 2), testing::Lt(work * 2)));
-  EXPECT_NEAR(report.mean_run_work / report.max_run_work, 0.5, 0.01);
+  ASSERT_THAT(report.cumulative_works, testing::Not(testing::IsEmpty()));
+  EXPECT_THAT(report.cumulative_works.back(), testing::AllOf(testing::Gt(work / 2), testing::Lt(work * 2)));
+  EXPECT_THAT(report.cutoff_scales, testing::ElementsAre(testing::Lt(0.5), 1));
 }
 
-TEST(WorkerTest, PilotOfAnInvalidJobReportsNoWork) { EXPECT_EQ(run_pilot("{}").max_run_work, 0); }
+TEST(WorkerTest, PilotOfAnInvalidJobReportsNoWork) {
+  EXPECT_THAT(run_pilot("{}").cumulative_works, testing::IsEmpty());
+}
 
 TEST(WorkerTest, AnyMemberCountGivesTheSameResultAndReleasesItsMemory) {
   TestCluster cluster(3, make_job_text());

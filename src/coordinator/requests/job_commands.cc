@@ -8,6 +8,7 @@
 #include "coordinator/requests/job_queries.h"
 #include "coordinator/requests/request_error.h"
 #include "coordinator/runtime/job_parser.h"
+#include "coordinator/scheduler/identical_runs.h"
 #include "coordinator/state/arithmetic_version.h"
 #include "coordinator/state/checkpoints.h"
 #include "coordinator/state/file_catalog.h"
@@ -105,6 +106,7 @@ JobStatus submit_job(Leader& leader, const Submission& submission) {
   record.settings = parsed.settings;
   record.layer_count = parsed.layer_count;
   record.priority = submission.priority.value_or(parsed.priority);
+  std::vector<std::string> run_digests = compute_run_digests(submission.text, *parsed.description);
   leader.preload_job(record.id);
   const auto input =
       leader.get_blob_store().stage_blob(record.id, "input", submission.text, record.settings.copy_count);
@@ -114,7 +116,9 @@ JobStatus submit_job(Leader& leader, const Submission& submission) {
     check_active_job_count(*state, record.user);
     record.arithmetic_version = choose_arithmetic_version(*state);
     record.input = add_blob(*state, *input);
-    add_job(*state, record).description = parsed.cacheable_description;
+    ActiveJob& active_job = add_job(*state, record);
+    active_job.description = parsed.cacheable_description;
+    active_job.run_digests = std::move(run_digests);
   }
   const JobEntry& job = state->jobs.at(record.id);
   if (job.record.input_digest != record.input_digest || job.record.user != record.user) {

@@ -42,6 +42,8 @@ std::string describe_wait(const ActiveJob& job) {
       return "waiting for memory that jobs which started earlier are using";
     case WaitReason::kEarlierJobs:
       return "waiting for earlier jobs to finish";
+    case WaitReason::kIdenticalRun:
+      return "waiting for the result of an identical run of the same user";
     case WaitReason::kThreads:
       break;
   }
@@ -82,29 +84,6 @@ std::string describe_job(const ClusterState& state, const ActiveJob& job, JobSta
   return job_state == JobState::kQueued ? describe_wait(job) : "";
 }
 
-// Assumes that the job keeps its threads, and that new runs take as much work as the earlier ones.
-std::optional<double> estimate_remaining_seconds(const ActiveJob& job, uint32_t thread_count,
-                                                 const ClusterState& state) {
-  double longest_seconds = 0;
-  double remaining_thread_seconds = 0;
-  double total_thread_seconds = job.finished_thread_seconds;
-  uint32_t timed_run_count = job.timed_run_count;
-  size_t untimed_run_count = job.end_run_index - std::min<size_t>(job.outcomes.size(), job.end_run_index);
-  for (const auto& [run_index, run] : job.runs) {
-    if (run.attempt_id == 0 || run.progress.step_seconds == 0) continue;
-    const double seconds = get_remaining_seconds(run);
-    const double thread_seconds = seconds * count_threads(state.attempts.at(run.attempt_id));
-    longest_seconds = std::max(longest_seconds, seconds);
-    remaining_thread_seconds += thread_seconds;
-    total_thread_seconds += run.thread_seconds + thread_seconds;
-    ++timed_run_count;
-    untimed_run_count -= std::min<size_t>(untimed_run_count, 1);
-  }
-  if (timed_run_count == 0 || thread_count == 0) return std::nullopt;
-  remaining_thread_seconds += static_cast<double>(untimed_run_count) * total_thread_seconds / timed_run_count;
-  return std::max(longest_seconds, remaining_thread_seconds / thread_count);
-}
-
 void add_active_status(const ClusterState& state, const ActiveJob& job, JobStatus& status) {
   status.state = get_active_state(state, job);
   status.message = describe_job(state, job, status.state);
@@ -127,10 +106,8 @@ void add_active_status(const ClusterState& state, const ActiveJob& job, JobStatu
   }
   status.workers.assign(workers.begin(), workers.end());
   status.progress = completed_run_count / status.run_count;
-  if (const auto seconds = estimate_remaining_seconds(job, status.thread_count, state)) {
-    status.estimated_end_at = state.now + *seconds;
-  } else if (job.queue_end_at && status.state != JobState::kPaused) {
-    status.estimated_end_at = std::max(*job.queue_end_at, state.now);
+  if (job.estimated_end_at && status.state != JobState::kPaused) {
+    status.estimated_end_at = std::max(*job.estimated_end_at, state.now);
   }
   uint32_t run_index = job.runs.empty() ? job.next_run_index : std::min(job.next_run_index, job.runs.begin()->first);
   while (run_index < job.end_run_index && job.outcomes.contains(run_index)) ++run_index;

@@ -1,13 +1,14 @@
 #pragma once
 
-// Pilots forecast the work of jobs whose runs wait for threads. A lost pilot costs only that forecast.
+// Pilots: the workers forecast the jobs from runs at coarser cutoffs.
 
-#include "coordinator/state/cluster_state.h"
+#include "coordinator/scheduler/plan.h"
 
 namespace paulimesh {
 
-// Stores the reported forecasts and speeds, and withdraws the orders that are finished or obsolete.
 void apply_forecast_reports(ClusterState& state);
-void order_forecasts(ClusterState& state);
+void order_forecasts(Plan& plan);
+// Whether the job's pilot has ended, or the job gets none.
+bool has_final_forecast(const JobPlan& job);
 
 }  // namespace paulimesh

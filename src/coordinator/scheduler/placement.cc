@@ -1,290 +1,223 @@
 #include "coordinator/scheduler/placement.h"
 
 #include <algorithm>
+#include <cmath>
 #include <tuple>
 
-#include <fmt/format.h>
-
-#include "coordinator/scheduler/work_estimates.h"
 #include "coordinator/state/capacity.h"
 #include "coordinator/state/checkpoints.h"
 #include "coordinator/state/file_catalog.h"
-#include "engine/work_forecaster.h"
 
 namespace paulimesh {
 namespace {
 
-constexpr double kTermsPerEfficientThread = 200'000;
-constexpr uint64_t kBytesPerTerm = 40;
-constexpr uint64_t kBytesPerTermWithGradient = 60;
 constexpr uint64_t kMaxInitialBytes = uint64_t{32} << 20;
-constexpr uint64_t kInitialRunsPerThread =
-    8;  // On a worker with little memory, this many new runs fit for each thread.
 // Without it, a run would move into memory that an earlier run claims a step later.
 constexpr double kGrowthMargin = 0.5;
-constexpr double kMaxLeaderFraction = 0.25;
 
 struct Candidate {
-  WorkerLoad* load = nullptr;
+  WorkerPlan* worker = nullptr;
   double available_bytes = 0;
-  double weight = 1;
   bool is_preferred = false;
+  bool is_taken = false;  // By another spread run.
+  // Lower is better.
+  std::tuple<bool, bool, double, bool, bool, double> rank{};
 };
 
-std::vector<Candidate> list_candidates(const ClusterState& state, ClusterLoad& load, const PlacementRequest& request) {
-  std::map<const WorkerState*, const MemberState*> members;
-  if (request.attempt != nullptr) {
-    for (const MemberState& member : request.attempt->members) members[member.worker] = &member;
-  }
-  std::vector<Candidate> candidates;
-  for (WorkerLoad& worker : load.workers) {
-    if (!can_join(worker, *request.record, request.attempt)) continue;
-    int64_t free_bytes = worker.free_bytes;
-    const double weight = worker.worker->get_identity().thread_count;
-    if (const auto member = members.find(worker.worker); member != members.end()) {
-      free_bytes += get_reserved_bytes(*request.attempt, *member->second);
-    }
-    int64_t bytes = worker.unclaimed_bytes;
-    if (request.leaves_margin)
-      bytes -= static_cast<int64_t>(kGrowthMargin * static_cast<double>(get_plannable_bytes(*worker.worker) - bytes));
-    if (!request.may_displace) bytes = std::min(bytes, free_bytes);
-    const bool is_preferred =
-        request.preferred_workers.contains(worker.worker) && worker.worker->slow_until <= state.now;
-    if (bytes > 0) candidates.push_back({&worker, static_cast<double>(bytes), weight, is_preferred});
-  }
-  return candidates;
+const MemberState* find_own_member(const WorkerPlan& worker, const RunPlan& run) {
+  if (run.attempt == nullptr) return nullptr;
+  const auto entry = std::ranges::find(worker.members, &run, [](const auto& item) { return item.first; });
+  return entry == worker.members.end() ? nullptr : &run.attempt->members[entry->second];
 }
 
-// Shares follow the workers' threads if memory allows, and else their memory.
-Placement assign_shares(const std::vector<Candidate>& candidates, double memory_bytes) {
-  double total_weight = 0;
-  double total_bytes = 0;
-  for (const Candidate& candidate : candidates) {
-    total_weight += candidate.weight;
-    total_bytes += candidate.available_bytes;
-  }
-  if (candidates.empty() || total_bytes < memory_bytes) return {};
-  const bool follows_weights = std::ranges::all_of(candidates, [&](const Candidate& candidate) {
-    return kMemorySlack * memory_bytes * candidate.weight / total_weight <= candidate.available_bytes;
-  });
-  Placement placement;
-  for (const Candidate& candidate : candidates) {
-    const double share = follows_weights ? candidate.weight / total_weight : candidate.available_bytes / total_bytes;
-    const double bytes = std::min(share * memory_bytes + 1, candidate.available_bytes);
-    placement.push_back({candidate.load->worker, share, static_cast<uint64_t>(bytes)});
-  }
-  return placement;
+bool can_join(const WorkerPlan& plan, const RunPlan& run) {
+  const WorkerState& worker = *plan.worker;
+  const WorkerIdentity& identity = worker.get_identity();
+  if (!plan.is_usable || !supports_arithmetic_version(identity, run.job->get_record().arithmetic_version)) return false;
+  if (run.attempt == nullptr || run.attempt->members.empty()) return true;
+  // A worker that has left the attempt has to forget it first.
+  const uint64_t attempt_id = run.attempt->plan->attempt_id;
+  const bool has_left = worker.reported_attempt_ids.contains(attempt_id) && !worker.attempt_ids.contains(attempt_id);
+  return !has_left && run.attempt->members.front().worker->get_identity().source_digest == identity.source_digest;
+}
+
+Candidate make_candidate(WorkerPlan& worker, const PlacementRequest& request) {
+  const RunPlan& run = *request.run;
+  const MemberState* member = find_own_member(worker, run);
+  const auto plannable_bytes = static_cast<double>(get_plannable_bytes(*worker.worker));
+  auto bytes = static_cast<double>(worker.unclaimed_bytes);
+  if (request.leaves_margin) bytes -= kGrowthMargin * (plannable_bytes - bytes);
+  const int64_t own_bytes = member != nullptr ? get_reserved_bytes(*run.attempt, *member) : 0;
+  if (!request.may_displace) bytes = std::min(bytes, static_cast<double>(worker.free_bytes + own_bytes));
+  const auto is_other = [&](const RunPlan* other) { return other != nullptr && other != &run; };
+  Candidate candidate{&worker, bytes, request.preferred_workers.contains(worker.worker) && !worker.is_slow,
+                      is_other(worker.claimant) || (is_other(worker.owner) && !request.may_displace)};
+
+  // A run with a quota displaces those without, and any other needs a thread that is free now.
+  const double missing_thread_count =
+      run.quota > 0 || request.worker_count > 1 || run.attempt != nullptr
+          ? std::min<double>(std::max(run.quota, 1.0), worker.thread_count) - count_unreserved_threads(worker, run)
+          : 1 - worker.free_thread_count;
+  const bool is_staying = member != nullptr && candidate.is_preferred;
+  const bool lacks_memory = worker.peak_bytes + run.cost.peak_bytes / request.worker_count > plannable_bytes;
+  const double leader_seconds = worker.has_leader ? run.cost.thread_seconds / worker.thread_count : 0;
+  candidate.rank = {is_other(worker.owner) && (missing_thread_count > 0 || request.worker_count > 1),
+                    worker.is_slow,
+                    is_staying ? -1 : std::max(missing_thread_count, 0.0),
+                    lacks_memory && !is_staying,
+                    !candidate.is_preferred,
+                    worker.backlog_seconds + leader_seconds / worker.thread_count};
+  return candidate;
 }
 
 // There are several groups during an upgrade. The one with the most free threads is first.
-std::vector<std::vector<Candidate>> group_by_source_digest(const std::vector<Candidate>& candidates) {
+std::vector<std::vector<Candidate>> list_candidate_groups(Plan& plan, const PlacementRequest& request) {
   std::vector<std::vector<Candidate>> groups;
-  const auto get_digest = [](const Candidate& candidate) -> const std::string& {
-    return candidate.load->worker->get_identity().source_digest;
-  };
-  for (const Candidate& candidate : candidates) {
-    const auto group = std::ranges::find_if(
-        groups, [&](const auto& other) { return get_digest(other.front()) == get_digest(candidate); });
-    (group == groups.end() ? groups.emplace_back() : *group).push_back(candidate);
+  for (WorkerPlan& worker : plan.workers) {
+    if (!can_join(worker, *request.run)) continue;
+    const auto group = std::ranges::find_if(groups, [&](const std::vector<Candidate>& other) {
+      return other.front().worker->worker->get_identity().source_digest == worker.worker->get_identity().source_digest;
+    });
+    (group == groups.end() ? groups.emplace_back() : *group).push_back(make_candidate(worker, request));
   }
   std::ranges::stable_sort(groups, std::greater(), [](const std::vector<Candidate>& group) {
     int64_t free_thread_count = 0;
-    for (const Candidate& candidate : group) free_thread_count += std::max(candidate.load->free_thread_count, 0);
+    for (const Candidate& candidate : group) free_thread_count += std::max(candidate.worker->free_thread_count, 0);
     return free_thread_count;
   });
   return groups;
 }
 
-Placement select_members(const ClusterState& state, const PlacementRequest& request,
-                         std::vector<Candidate> candidates) {
-  const std::optional<uint32_t> fixed_count = request.record->settings.worker_count;
-  const size_t min_count = std::min<size_t>(fixed_count.value_or(request.min_worker_count), candidates.size());
-  if (min_count == 0) return {};
-  if (min_count < fixed_count && min_count < get_job_capacity(state, *request.record).worker_count) return {};
-  const size_t max_count = fixed_count ? min_count : candidates.size();
-  const auto memory_bytes = static_cast<double>(request.memory_bytes);
-  const double share_bytes = kMemorySlack * memory_bytes / static_cast<double>(min_count);
-  std::ranges::partial_sort(candidates, candidates.begin() + min_count, {}, [&](const Candidate& candidate) {
-    const WorkerLoad& worker = *candidate.load;
-    const bool has_thread = has_thread_for(worker, request) || (candidate.is_preferred && request.attempt != nullptr);
-    return std::tuple(candidate.available_bytes < share_bytes, has_thread ? 0 : 1 - worker.free_thread_count,
-                      worker.worker->slow_until > state.now, !candidate.is_preferred,
-                      worker.get_backlog_seconds(request.work), -candidate.available_bytes, &worker);
+// Shares follow the workers' threads if memory allows, and else their memory.
+Placement assign_shares(const std::vector<Candidate>& candidates, double memory_bytes) {
+  double thread_count = 0;
+  double total_bytes = 0;
+  for (const Candidate& candidate : candidates) {
+    thread_count += candidate.worker->thread_count;
+    total_bytes += candidate.available_bytes;
+  }
+  if (total_bytes < memory_bytes) return {};
+  const bool follows_threads = std::ranges::all_of(candidates, [&](const Candidate& candidate) {
+    return kMemorySlack * memory_bytes * candidate.worker->thread_count / thread_count <= candidate.available_bytes;
   });
-  size_t count = min_count;
-  if (candidates[min_count - 1].available_bytes < share_bytes) {
+  Placement placement;
+  for (const Candidate& candidate : candidates) {
+    const double share =
+        follows_threads ? candidate.worker->thread_count / thread_count : candidate.available_bytes / total_bytes;
+    const double bytes = std::min(share * memory_bytes + 1, candidate.available_bytes);
+    placement.push_back({candidate.worker->worker, share, static_cast<uint64_t>(bytes)});
+  }
+  return placement;
+}
+
+// Selects the best `count` candidates, or if they lack memory, up to `max_count` with the most memory.
+Placement select_workers(std::vector<Candidate> candidates, double memory_bytes, size_t count, size_t max_count) {
+  count = std::min(count, candidates.size());
+  if (count == 0) return {};
+  const double share_bytes = kMemorySlack * memory_bytes / static_cast<double>(count);
+  std::ranges::partial_sort(candidates, candidates.begin() + count, {}, [&](const Candidate& candidate) {
+    return std::tuple(candidate.available_bytes < share_bytes, candidate.rank, candidate.worker);
+  });
+  if (candidates[count - 1].available_bytes < share_bytes) {
     // A present member is kept over a slightly larger worker, since fewer terms then move.
     std::ranges::stable_sort(candidates, {}, [&](const Candidate& candidate) {
-      return -candidate.available_bytes * (candidate.is_preferred && !fixed_count ? kMemorySlack : 1);
+      return -candidate.available_bytes * (candidate.is_preferred && max_count > count ? kMemorySlack : 1);
     });
     double total_bytes = 0;
-    for (count = 0; count < max_count && (count < min_count || total_bytes < kMemorySlack * memory_bytes); ++count) {
-      total_bytes += candidates[count].available_bytes;
+    size_t index = 0;
+    for (;
+         index < std::min(max_count, candidates.size()) && (index < count || total_bytes < kMemorySlack * memory_bytes);
+         ++index) {
+      total_bytes += candidates[index].available_bytes;
     }
+    count = index;
   }
   candidates.resize(count);
   return assign_shares(candidates, memory_bytes);
 }
 
-uint64_t get_initial_bytes(const ClusterLoad& load) {
+Placement place_in_group(const PlacementRequest& request, std::vector<Candidate> candidates) {
+  const RunPlan& run = *request.run;
+  const auto bytes = static_cast<double>(request.memory_bytes);
+  const std::optional<uint32_t> fixed_count = run.job->get_record().settings.worker_count;
+  const size_t min_count = std::min<size_t>(
+      fixed_count ? request.worker_count : (run.run != nullptr ? run.run->min_worker_count : 1), candidates.size());
+  std::erase_if(candidates, [](const Candidate& candidate) { return candidate.available_bytes <= 0; });
+  if (fixed_count) {
+    return candidates.size() < min_count ? Placement() : select_workers(candidates, bytes, min_count, min_count);
+  }
+  const Placement single = min_count == 1 ? select_workers(candidates, bytes, 1, 1) : Placement();
+  const bool has_slack = !single.empty() && std::ranges::any_of(candidates, [&](const Candidate& candidate) {
+    return candidate.available_bytes >= kMemorySlack * bytes;
+  });
+  if (has_slack && request.worker_count == 1) return single;
+  std::erase_if(candidates, [](const Candidate& candidate) { return candidate.is_taken; });
+  const Placement spread =
+      select_workers(candidates, bytes, std::max<size_t>(request.worker_count, min_count), SIZE_MAX);
+  return spread.size() >= min_count ? spread : single;
+}
+
+// On a worker with little memory, eight new runs fit for each thread.
+uint64_t get_initial_bytes(const Plan& plan) {
   uint64_t bytes = kMaxInitialBytes;
-  for (const WorkerLoad& worker : load.workers) {
-    const WorkerIdentity& identity = worker.worker->get_identity();
-    if (worker.is_usable)
-      bytes = std::min(bytes, identity.memory_bytes / identity.thread_count / kInitialRunsPerThread);
+  for (const WorkerPlan& worker : plan.workers) {
+    if (worker.is_usable) bytes = std::min(bytes, worker.worker->get_identity().memory_bytes / worker.thread_count / 8);
   }
   return bytes;
 }
 
 }  // namespace
 
-ClusterLoad::ClusterLoad(ClusterState& state) {
-  // Under load, the leader takes about one processor from the workers on its host.
-  const auto is_on_leader_host = [&](const WorkerState& worker) {
-    const std::string_view address = worker.get_identity().worker.address;
-    const std::string_view url = state.options.leader_url;
-    return url.substr(url.find("//") + 1).starts_with(fmt::format("/{}", address.substr(0, address.rfind(':') + 1)));
-  };
-  const double leader_worker_count =
-      std::ranges::count_if(state.workers, [&](const auto& entry) { return is_on_leader_host(entry.second); });
-  workers.reserve(state.workers.size());
-  for (auto& [name, worker] : state.workers) {
-    indices_[&worker] = workers.size();
-    WorkerLoad& load = workers.emplace_back();
-    load.worker = &worker;
-    load.is_usable = is_usable(state, worker);
-    load.free_bytes = load.unclaimed_bytes = get_plannable_bytes(worker);
-    load.free_thread_count = static_cast<int32_t>(worker.get_identity().thread_count);
-    const double leader_thread_count =
-        is_on_leader_host(worker) ? std::min(1.0 / leader_worker_count, kMaxLeaderFraction * load.free_thread_count)
-                                  : 0;
-    load.capacity = (load.free_thread_count - leader_thread_count) * get_speed(worker);
-    thread_count += load.is_usable ? load.free_thread_count : 0;
-    capacity += load.is_usable ? load.capacity : 0;
-  }
-  for (ActiveJob* job : state.planned_jobs) {
-    if (capacity > 0 && job->pause_reason.empty()) drain_seconds += estimate_job_work(*job) / capacity;
-    for (auto& [run_index, run] : job->runs) {
-      if (run.attempt_id != 0) add_attempt({job, &run, &state.attempts.at(run.attempt_id)});
-    }
-  }
-}
-
-void ClusterLoad::add_attempt(const RunningAttempt& running) {
-  for (MemberState& member : running.attempt->members) {
-    WorkerLoad& load = get_load(member.worker);
-    load.members.emplace_back(running, &member);
-    load.free_bytes -= get_reserved_bytes(*running.attempt, member);
-    load.backlog_work += member.share * estimate_run_work(*running.job, *running.run);
-    --load.free_thread_count;
-  }
-}
-
-void ClusterLoad::remove_attempt(const RunningAttempt& running) {
-  const ActiveAttempt& attempt = *running.attempt;
-  for (const MemberState& member : attempt.members) {
-    WorkerLoad& load = get_load(member.worker);
-    std::erase_if(load.members, [&](const auto& entry) { return entry.second == &member; });
-    load.free_bytes += get_reserved_bytes(attempt, member);
-    load.backlog_work -= member.share * estimate_run_work(*running.job, *running.run);
-    ++load.free_thread_count;
-  }
-}
-
-Placement find_placement(const ClusterState& state, ClusterLoad& load, const PlacementRequest& request) {
-  for (std::vector<Candidate>& candidates : group_by_source_digest(list_candidates(state, load, request))) {
-    if (Placement placement = select_members(state, request, std::move(candidates)); !placement.empty())
-      return placement;
+Placement find_placement(Plan& plan, const PlacementRequest& request) {
+  for (std::vector<Candidate>& candidates : list_candidate_groups(plan, request)) {
+    if (Placement placement = place_in_group(request, std::move(candidates)); !placement.empty()) return placement;
   }
   return {};
 }
 
-PlacementRequest make_start_request(const ClusterState& state, ClusterLoad& load, const ActiveJob& job,
-                                    uint32_t run_index) {
-  const JobRecord& record = *job.record;
-  PlacementRequest request{.record = &record, .memory_bytes = get_initial_bytes(load)};
-  if (state.options.policy == SchedulingPolicy::kFirstInFirstOut) request.min_worker_count = UINT32_MAX;
-  const auto entry = job.runs.find(run_index);
-  request.leaves_margin = entry != job.runs.end();
-  request.work = entry == job.runs.end() ? estimate_next_run_work(job) : estimate_run_work(job, entry->second);
-  if (entry == job.runs.end()) {
-    request.is_long = has_pilot_forecast(job) && load.is_long(request.work);
-    return request;
-  }
-  const ActiveRun& run = entry->second;
-  request.memory_bytes = std::max({request.memory_bytes, run.memory_bytes, run.min_memory_bytes});
-  request.min_worker_count = std::max(request.min_worker_count, run.min_worker_count);
-  if (const CheckpointRecord* checkpoint = find_latest_checkpoint(state, job, run_index)) {
-    const uint64_t term_bytes = record.settings.has_gradient ? kBytesPerTermWithGradient : kBytesPerTerm;
-    request.memory_bytes = std::max(request.memory_bytes, checkpoint->term_count * term_bytes);
+PlacementRequest make_start_request(Plan& plan, const RunPlan& run) {
+  PlacementRequest request{.run = &run,
+                           .memory_bytes = get_initial_bytes(plan),
+                           .worker_count = run.worker_count,
+                           .leaves_margin = run.run != nullptr};
+  if (run.run == nullptr) return request;
+  uint64_t bytes = run.run->memory_bytes;
+  if (const CheckpointRecord* checkpoint = find_latest_checkpoint(plan.state, *run.job->job, run.index)) {
+    uint64_t file_bytes = 0;
     for (const FileReference& file : checkpoint->files) {
-      for (const WorkerAddress& holder : locate_file(state, file).holders) {
-        request.preferred_workers.insert(&state.workers.at(holder.name));
+      file_bytes += file.size;
+      for (const WorkerAddress& holder : locate_file(plan.state, file).holders) {
+        request.preferred_workers.insert(&plan.state.workers.at(holder.name));
       }
     }
-    // A run that was spread returns to as many workers, if they are idle.
-    const uint32_t idle_count = std::ranges::count_if(
-        load.workers, [](const WorkerLoad& worker) { return worker.is_usable && worker.members.empty(); });
-    request.min_worker_count = std::max(request.min_worker_count, std::min(run.previous_worker_count, idle_count));
-  } else if (run.forecast_work) {
-    request.work += compute_work(run.progress.statistics, run.progress.step_index);
-    request.is_long = load.is_long(request.work);
+    // A new leader has no report of the run. Terms take about twice as much in memory as in a file.
+    if (bytes == 0) bytes = 2 * file_bytes;
   }
-  if (!run.is_recovering)
-    request.memory_bytes += static_cast<uint64_t>(kGrowthMargin * static_cast<double>(request.memory_bytes));
+  bytes = std::max({request.memory_bytes, bytes, run.run->min_memory_bytes});
+  if (!run.run->is_recovering) bytes += static_cast<uint64_t>(kGrowthMargin * static_cast<double>(bytes));
   // An estimate refuses nothing: a run that seems too large gets the whole cluster.
-  request.memory_bytes = std::min(request.memory_bytes, get_job_capacity(state, record).memory_bytes);
+  request.memory_bytes = std::min(bytes, get_job_capacity(plan.state, run.job->get_record()).memory_bytes);
   return request;
 }
 
-RunningAttempt start_run(ClusterState& state, ClusterLoad& load, ActiveJob& job, uint32_t run_index,
-                         const Placement& placement) {
-  ActiveAttempt& attempt = start_attempt(state, job, run_index, placement);
-  const RunningAttempt running{&job, &job.runs.at(run_index), &attempt};
-  load.add_attempt(running);
-  for (const Assignment& assignment : placement) {
-    load.get_load(assignment.worker).unclaimed_bytes -= static_cast<int64_t>(assignment.memory_bytes);
+PlacementRequest make_resize_request(const RunPlan& run) {
+  PlacementRequest request{.run = &run, .worker_count = static_cast<uint32_t>(run.attempt->members.size())};
+  for (const MemberState& member : run.attempt->members) {
+    request.memory_bytes += get_reserved_bytes(*run.attempt, member);
+    request.preferred_workers.insert(member.worker);
   }
-  return running;
+  return request;
 }
 
-void move_attempt(ClusterState& state, ClusterLoad& load, const RunningAttempt& running, const Placement& placement,
-                  const std::string& reason) {
-  load.remove_attempt(running);
-  resize_attempt(state, *running.attempt, placement, reason);
-  load.add_attempt(running);
+double count_unreserved_threads(const WorkerPlan& worker, const RunPlan& run) {
+  const MemberState* member = find_own_member(worker, run);
+  return worker.thread_count - worker.reserved_thread_count +
+         (member != nullptr ? get_reserved_thread_count(run, *member) : 0);
 }
 
-bool has_thread_for(const WorkerLoad& load, const PlacementRequest& request) {
-  const auto thread_count = static_cast<int32_t>(load.worker->get_identity().thread_count);
-  return load.free_thread_count > (request.is_long ? -thread_count / 2 : 0);
-}
-
-bool can_join(const WorkerLoad& load, const JobRecord& record, const ActiveAttempt* attempt) {
-  const WorkerState& worker = *load.worker;
-  // A worker that has left the attempt has to forget it first.
-  const bool has_left = attempt != nullptr && worker.reported_attempt_ids.contains(attempt->plan->attempt_id) &&
-                        !worker.attempt_ids.contains(attempt->plan->attempt_id);
-  const WorkerIdentity& identity = worker.get_identity();
-  const bool is_compatible = attempt == nullptr || attempt->members.empty() ||
-                             attempt->members.front().worker->get_identity().source_digest == identity.source_digest;
-  return load.is_usable && supports_arithmetic_version(identity, record.arithmetic_version) && is_compatible &&
-         !has_left;
-}
-
-int64_t get_reserved_bytes(const ActiveAttempt& attempt, const MemberState& member) {
-  const uint64_t used_bytes = member.report ? member.report->memory_bytes : 0;
-  if (member.report && has_ended(member.report->phase)) return 0;
-  const uint64_t expected_bytes = has_entered_epoch(attempt, member)
-                                      ? std::min(member.report->required_memory_bytes, member.memory_bytes)
-                                      : member.planned_memory_bytes;
-  return static_cast<int64_t>(std::max(used_bytes, expected_bytes));
-}
-
-double get_efficient_thread_count(const ActiveRun& run) {
-  // Within a long step, only the memory shows that the operator is growing.
-  const uint64_t term_count = std::max(run.progress.term_count, run.progress.memory_bytes / (4 * kBytesPerTerm));
-  return std::max(1.0, static_cast<double>(term_count) / kTermsPerEfficientThread);
+uint32_t get_min_growth(const ActiveAttempt& attempt, uint32_t final_count, uint32_t resize_count) {
+  const auto count = static_cast<double>(attempt.members.size());
+  return std::lround(count * std::pow(final_count / count, 1.0 / std::max(resize_count, 1U)));
 }
 
 }  // namespace paulimesh

@@ -1,12 +1,12 @@
 #pragma once
 
-#include "coordinator/scheduler/thread_allocator.h"
+#include <vector>
+
+#include "coordinator/scheduler/plan.h"
 
 namespace paulimesh {
 
-// For users who found no free thread: starts an extra run on a full worker, or suspends a run that they outrank.
-// `users` is in fair-share order.
-void preempt_runs(ClusterState& state, ClusterLoad& load, ThreadAllocator& allocator,
-                  const std::vector<UserAccount*>& users);
+// When no thread is free: starts extra runs, and suspends others, for those of `users` whose turn it is.
+void preempt_runs(Plan& plan, const std::vector<UserPlan*>& users);
 
 }  // namespace paulimesh

@@ -1,11 +1,11 @@
 #pragma once
 
-#include "coordinator/scheduler/placement.h"
+#include "coordinator/scheduler/plan.h"
 
 namespace paulimesh {
 
-// Resizes attempts for speed: moves them off the longest backlogs, spreads them onto idle workers, gathers them when
-// their workers are contended, and evicts stragglers. Call it after plan_threads.
-void rebalance_attempts(ClusterState& state, ClusterLoad& load);
+// Brings the running attempts to their planned workers where that repays the move, takes stragglers out of them, and
+// clears the workers of spread runs. It leaves each attempt one of its kMaxResizeCount resizes for lack of memory.
+void rebalance_attempts(Plan& plan);
 
 }  // namespace paulimesh

@@ -3,165 +3,265 @@
 #include <algorithm>
 #include <cmath>
 #include <queue>
-#include <span>
 
-#include "coordinator/scheduler/long_runs.h"
+#include "coordinator/scheduler/placement.h"
 #include "coordinator/scheduler/preemption.h"
-#include "coordinator/scheduler/thread_allocator.h"
 
 namespace paulimesh {
 namespace {
 
 constexpr double kUsageTimeConstantSeconds = 60;
-constexpr double kUsageResolution = 0.25;  // Smaller differences in usage move no threads.
-constexpr double kMinStoredUsage = 0.01;
 constexpr double kUsageStoreIntervalSeconds = 5;
+constexpr size_t kMaxStartCountPerPass = 512;
+// A user with this many runs waiting for memory starts no more, since each would only add a checkpoint.
+constexpr size_t kMaxMemoryWaitCount = 4;
+constexpr size_t kShortRunsPerThread = 4;
+
+bool is_short(const Plan& plan, const RunPlan& run) {
+  return run.attempt->is_short && plan.state.now < run.attempt->started_at + kMinTimeSliceSeconds;
+}
+
+// An attempt that is being suspended holds no thread, and neither do the short runs of a thread that is not full.
+void charge_first_threads(Plan& plan) {
+  for (WorkerPlan& worker : plan.workers) {
+    std::map<const JobPlan*, size_t> short_run_counts;
+    for (const auto& [run, member_index] : worker.members) {
+      if (run->attempt->directive == Directive::kSuspend ||
+          (is_short(plan, *run) && ++short_run_counts[run->job] % kShortRunsPerThread != 0)) {
+        ++worker.free_thread_count;
+      } else {
+        ++run->job->user->thread_count;
+        ++run->job->user->run_count;
+      }
+    }
+  }
+}
+
+void fill_thread_with_short_runs(Plan& plan, RunPlan& first, const Placement& placement) {
+  JobPlan& job = *first.job;
+  WorkerPlan& worker = plan.get_worker(placement.front().worker);
+  first.attempt->is_short = true;
+  size_t count = std::ranges::count_if(
+      worker.members, [&](const auto& entry) { return entry.first->job == &job && is_short(plan, *entry.first); });
+  for (; count % kShortRunsPerThread != 0 && job.next_run != nullptr; ++count) {
+    if (std::cmp_less(std::min(worker.free_bytes, worker.unclaimed_bytes), placement.front().memory_bytes)) return;
+    RunPlan& run = *job.next_run;
+    plan.start_run(run, placement);
+    run.attempt->is_short = true;
+    ++worker.free_thread_count;
+  }
+}
+
+void add_thread(Plan& plan, RunPlan& run, size_t member_index) {
+  ++run.thread_counts[member_index];
+  --plan.get_worker(run.attempt->members[member_index].worker).free_thread_count;
+  ++run.job->user->thread_count;
+}
+
+void assign_reserved_threads(Plan& plan, RunPlan& run) {
+  for (size_t index = 0; index < run.attempt->members.size(); ++index) {
+    const MemberState& member = run.attempt->members[index];
+    while (run.thread_counts[index] < get_reserved_thread_count(run, member) &&
+           plan.get_worker(member.worker).free_thread_count > 0) {
+      add_thread(plan, run, index);
+    }
+  }
+}
+
+void assign_quota_threads(Plan& plan) {
+  std::vector<RunPlan*> runs;
+  for (RunPlan& run : plan.runs) {
+    if (run.quota > 0) runs.push_back(&run);
+  }
+  std::ranges::stable_sort(runs, std::greater(), [](const RunPlan* run) { return run->cost.thread_seconds; });
+  for (RunPlan* run : runs) {
+    const bool is_running = run->attempt != nullptr && run->attempt->directive == Directive::kRun;
+    if (is_running || (run == find_next_run(plan, *run->job) && try_start_run(plan, *run, 0))) {
+      assign_reserved_threads(plan, *run);
+    }
+  }
+}
+
+// Members advance in lock-step, so they gain threads together.
+bool add_thread_to_members(Plan& plan, RunPlan& run) {
+  const auto has_free_thread = [&](const MemberState& member) {
+    return plan.get_worker(member.worker).free_thread_count > 0;
+  };
+  if (run.attempt == nullptr || run.attempt->directive == Directive::kSuspend ||
+      run.count_threads() + 1 > run.cost.max_thread_count ||
+      !std::ranges::all_of(run.attempt->members, has_free_thread)) {
+    return false;
+  }
+  for (size_t index = 0; index < run.attempt->members.size(); ++index) add_thread(plan, run, index);
+  return true;
+}
 
 // Where a user's next thread goes. The earlier jobs, and the earlier runs of this one, cannot use another.
 struct UserCursor {
-  UserAccount* user = nullptr;
-  std::span<LongRun> long_runs;
+  UserPlan* user = nullptr;
   size_t job_index = 0;
-  uint32_t run_index = 0;
+  size_t run_index = 0;
 };
 
-// Among users with equal usage, the higher priority goes first.
-auto get_turn_order(const UserAccount& user) {
-  const JobRecord& first_job = *user.jobs.front()->record;
-  return std::tuple(user.thread_count + std::floor(user.recent_thread_count / kUsageResolution) * kUsageResolution,
-                    std::min(user.recent_thread_count, kUsageResolution), -first_job.priority,
-                    first_job.sequence_number);
-}
-
-bool assign_thread_to_job(ClusterState& state, ThreadAllocator& allocator, UserCursor& cursor) {
-  UserAccount& user = *cursor.user;
-  ActiveJob& job = *user.jobs[cursor.job_index];
-  for (auto entry = job.runs.lower_bound(cursor.run_index); entry != job.runs.end(); ++entry) {
-    cursor.run_index = entry->first;
-    ActiveRun& run = entry->second;
-    if (run.attempt_id == 0) continue;
-    ActiveAttempt& attempt = state.attempts.at(run.attempt_id);
-    if (allocator.get_thread_count(attempt) + 1 <= get_efficient_thread_count(run) &&
-        allocator.add_threads({&job, &run, &attempt})) {
+bool assign_thread(Plan& plan, UserCursor& cursor) {
+  UserPlan& user = *cursor.user;
+  for (; cursor.job_index < user.jobs.size(); ++cursor.job_index, cursor.run_index = 0) {
+    JobPlan& job = *user.jobs[cursor.job_index];
+    for (; cursor.run_index < job.runs.size(); ++cursor.run_index) {
+      if (add_thread_to_members(plan, *job.runs[cursor.run_index])) return true;
+    }
+    if (RunPlan* run = find_next_run(plan, job); run != nullptr && try_start_run(plan, *run, 0)) {
+      plan.state.scheduler.fair_start_at = plan.state.now;
       return true;
     }
+    if (job.job->wait_reason == WaitReason::kMemory) ++user.memory_wait_count;
   }
-  if (job.runs.empty()) job.wait_reason = WaitReason::kThreads;
-  if (allocator.start_next_run(job, 0)) {
-    state.fair_start_at = state.now;
-    return true;
-  }
-  if (job.wait_reason == WaitReason::kMemory) ++user.memory_wait_count;
   return false;
 }
 
-bool assign_thread(ClusterState& state, ThreadAllocator& allocator, UserCursor& cursor) {
-  for (; !cursor.long_runs.empty(); cursor.long_runs = cursor.long_runs.subspan(1)) {
-    if (assign_thread_to_long_run(state, allocator, cursor.long_runs.front())) return true;
-  }
-  for (; cursor.job_index < cursor.user->jobs.size(); ++cursor.job_index, cursor.run_index = 0) {
-    if (assign_thread_to_job(state, allocator, cursor)) return true;
-  }
-  return false;
+// Among users with equal usage, the higher priority goes first.
+auto get_turn_order(const UserPlan* user) {
+  const JobRecord& first_job = user->jobs.front()->get_record();
+  return std::tuple(std::floor(user->get_usage() / kUsageResolution), user->recent_thread_count > 0,
+                    -first_job.priority, first_job.sequence_number);
 }
 
 // The user with the least usage gets the next thread, until no user can use one efficiently.
-void share_threads(ClusterState& state, ThreadAllocator& allocator, const std::vector<LongRun>& long_runs) {
-  std::map<std::string_view, std::vector<LongRun>> long_runs_by_user;
-  for (const LongRun& run : long_runs) long_runs_by_user[run.job->record->user].push_back(run);
+void share_threads(Plan& plan) {
   const auto is_later = [](const UserCursor& left, const UserCursor& right) {
-    return get_turn_order(*left.user) > get_turn_order(*right.user);
+    return get_turn_order(left.user) > get_turn_order(right.user);
   };
   std::priority_queue<UserCursor, std::vector<UserCursor>, decltype(is_later)> queue;
-  for (auto& [name, user] : allocator.get_users()) queue.push({&user, long_runs_by_user[name]});
-  while (!queue.empty() && allocator.has_free_thread()) {
+  std::vector<UserPlan*> users;
+  for (auto& [name, user] : plan.users) queue.push({users.emplace_back(&user)});
+  // Free threads only become fewer during a pass.
+  auto worker = plan.workers.begin();
+  while (!queue.empty() && worker != plan.workers.end()) {
+    if (!worker->is_usable || worker->free_thread_count <= 0) {
+      ++worker;
+      continue;
+    }
     UserCursor cursor = queue.top();
     queue.pop();
-    if (assign_thread(state, allocator, cursor)) queue.push(cursor);
+    if (assign_thread(plan, cursor)) queue.push(cursor);
   }
+  if (worker != plan.workers.end()) return;
+  std::ranges::sort(users, {}, get_turn_order);
+  preempt_runs(plan, users);
 }
 
-std::vector<UserAccount*> list_users_in_turn_order(ThreadAllocator& allocator) {
-  std::vector<UserAccount*> users;
-  users.reserve(allocator.get_users().size());
-  for (auto& [name, user] : allocator.get_users()) users.push_back(&user);
-  std::ranges::sort(users, {}, [](const UserAccount* user) { return get_turn_order(*user); });
-  return users;
-}
-
-void start_first_run(ClusterState& state, ThreadAllocator& allocator) {
-  ActiveJob* first_job = nullptr;
-  bool is_busy = !allocator.list_attempts().empty();
-  for (auto& [job_id, job] : state.active_jobs) {
-    is_busy |=
-        !job.runs.empty() && job.runs.begin()->second.is_recovering && job.runs.begin()->second.pause_reason.empty();
-    if (job.runs.empty()) job.wait_reason = WaitReason::kEarlierJobs;
-    if (allocator.find_next_run(job) &&
-        (first_job == nullptr || job.record->sequence_number < first_job->record->sequence_number)) {
-      first_job = &job;
+void start_first_run(Plan& plan) {
+  RunPlan* first_run = nullptr;
+  bool is_busy = !plan.state.attempts.empty();
+  for (JobPlan& job : plan.jobs) {
+    is_busy |= !job.runs.empty() && job.runs.front()->run->is_recovering && job.runs.front()->run->pause_reason.empty();
+    if (job.runs.empty()) job.job->wait_reason = WaitReason::kEarlierJobs;
+    RunPlan* run = find_next_run(plan, job);
+    if (run != nullptr &&
+        (first_run == nullptr || job.get_record().sequence_number < first_run->job->get_record().sequence_number)) {
+      first_run = run;
     }
   }
-  if (first_job != nullptr && !is_busy) allocator.start_next_run(*first_job, 0);
+  if (first_run != nullptr && !is_busy) try_start_run(plan, *first_run, 0);
 }
 
-// Threads that would idle go to the members with the most terms for each thread.
-void distribute_spare_threads(ClusterLoad& load, ThreadAllocator& allocator) {
-  for (WorkerLoad& worker : load.workers) {
-    worker.spare_thread_count = worker.free_thread_count;
-    for (; worker.free_thread_count > 0 && !worker.members.empty(); --worker.free_thread_count) {
-      const auto& [running, member] = *std::ranges::max_element(worker.members, {}, [&](const auto& entry) {
-        const auto term_count = static_cast<double>(entry.first.run->progress.term_count + 1);
-        return term_count * std::max(entry.second->share, 0.01) / allocator.get_thread_count(*entry.second);
-      });
-      allocator.add_spare_thread(*member);
-    }
+// Threads that would idle go, without charge, to the members with the largest operator for each thread.
+void apply_thread_counts(Plan& plan, WorkerPlan& worker) {
+  for (; worker.free_thread_count > 0 && !worker.members.empty(); --worker.free_thread_count) {
+    const auto& [run, index] = *std::ranges::max_element(worker.members, {}, [](const auto& entry) {
+      const auto& [member_run, member_index] = entry;
+      return member_run->cost.max_thread_count / member_run->thread_counts.size() /
+             member_run->thread_counts[member_index];
+    });
+    ++run->thread_counts[index];
   }
-}
-
-void apply_thread_counts(ClusterState& state, ClusterLoad& load, const ThreadAllocator& allocator) {
-  for (WorkerLoad& worker : load.workers) {
-    for (const auto& [running, member] : worker.members) {
-      const uint32_t thread_count = allocator.get_thread_count(*member);
-      if (std::exchange(member->thread_count, thread_count) != thread_count) mark_worker_changed(state, *worker.worker);
+  for (const auto& [run, index] : worker.members) {
+    const uint32_t thread_count = run->thread_counts[index];
+    if (std::exchange(run->attempt->members[index].thread_count, thread_count) != thread_count) {
+      mark_worker_changed(plan.state, *worker.worker);
     }
   }
 }
 
 // The averages are stored, so that a new leader continues with them.
-void update_usage(ClusterState& state, ThreadAllocator& allocator) {
+void update_usage(Plan& plan) {
+  ClusterState& state = plan.state;
   std::map<std::string, double>& recent_counts = state.cluster.recent_thread_counts;
   const double weight = 1 - std::exp((state.updated_at - state.now) / kUsageTimeConstantSeconds);
   for (auto& [name, recent_count] : recent_counts) {
-    const auto user = allocator.get_users().find(name);
-    recent_count += weight * ((user == allocator.get_users().end() ? 0 : user->second.thread_count) - recent_count);
+    const auto user = plan.users.find(name);
+    recent_count += weight * ((user == plan.users.end() ? 0 : user->second.thread_count) - recent_count);
   }
   // While etcd is unavailable, these writes do not accumulate.
-  if (recent_counts.empty() || state.now < state.usage_stored_at + kUsageStoreIntervalSeconds ||
+  if (recent_counts.empty() || state.now < state.scheduler.usage_stored_at + kUsageStoreIntervalSeconds ||
       !state.write_error.empty()) {
     return;
   }
-  state.usage_stored_at = state.now;
+  state.scheduler.usage_stored_at = state.now;
   std::erase_if(recent_counts, [&](const auto& entry) {
-    return entry.second < kMinStoredUsage && !allocator.get_users().contains(entry.first);
+    return entry.second < kUsageResolution && !plan.users.contains(entry.first);
   });
   queue_put(state, kClusterKey, encode_record(state.cluster));
 }
 
 }  // namespace
 
-void plan_threads(ClusterState& state, ClusterLoad& load) {
-  ThreadAllocator allocator(state, load);
-  if (state.options.policy == SchedulingPolicy::kFirstInFirstOut) {
-    start_first_run(state, allocator);
-  } else {
-    std::vector<LongRun> long_runs = list_long_runs(state, load, allocator);
-    assign_critical_threads(state, load, allocator, long_runs);
-    share_threads(state, allocator, long_runs);
-    if (!allocator.has_free_thread()) preempt_runs(state, load, allocator, list_users_in_turn_order(allocator));
+RunPlan* find_next_run(Plan& plan, JobPlan& job) {
+  for (RunPlan* run : job.runs) {
+    if (run->attempt != nullptr || run->run->pending_outcome || !run->run->pause_reason.empty()) continue;
+    // A run that has started goes before the new ones.
+    return run->run->is_requeued && is_ready(plan.state, *run) ? run : nullptr;
   }
-  distribute_spare_threads(load, allocator);
-  apply_thread_counts(state, load, allocator);
-  update_usage(state, allocator);
+  plan.update_next_run(job);
+  return job.next_run != nullptr && is_ready(plan.state, *job.next_run) ? job.next_run : nullptr;
+}
+
+bool try_start_run(Plan& plan, RunPlan& run, int32_t extra_run_limit) {
+  if (plan.start_count >= kMaxStartCountPerPass) return false;
+  UserPlan& user = *run.job->user;
+  Placement placement;
+  if (user.memory_wait_count < kMaxMemoryWaitCount) placement = find_placement(plan, make_start_request(plan, run));
+  // A new run that would soon be suspended waits for the workers of the spread runs instead.
+  const bool is_fixed = run.job->get_record().settings.worker_count.has_value();
+  if (run.run == nullptr && !is_fixed && !run.job->runs.empty() && placement.size() < run.required_worker_count &&
+      std::ranges::any_of(plan.workers, [](const WorkerPlan& worker) { return worker.owner != nullptr; })) {
+    placement.clear();
+  }
+  const bool has_thread = std::ranges::any_of(placement, [&](const Assignment& assignment) {
+    const WorkerPlan& worker = plan.get_worker(assignment.worker);
+    const bool is_reserved = run.is_critical && count_unreserved_threads(worker, run) >= 1;
+    return is_reserved || worker.free_thread_count + extra_run_limit * ((worker.thread_count + 3) / 4) > 0;
+  });
+  if (!has_thread) {
+    // It is this run's turn, so from now on the memory planner reserves memory for it.
+    if (placement.empty() && run.run != nullptr) run.run->is_requeued = false;
+    // In its user's turn a thread is free somewhere, but not the memory beside it.
+    const bool lacks_memory = placement.empty() || (extra_run_limit == 0 && run.quota == 0);
+    run.job->job->wait_reason = lacks_memory ? WaitReason::kMemory : WaitReason::kThreads;
+    return false;
+  }
+  const JobHistory& history = *run.job->history;
+  const bool is_short_run =
+      placement.size() == 1 && run.run == nullptr && history.last_run_work &&
+      std::max(estimate_last_run_seconds(history), estimate_max_run_seconds(history)) < kShortRunSeconds;
+  plan.start_run(run, placement);
+  user.thread_count += placement.size();
+  ++user.run_count;
+  ++plan.start_count;
+  if (is_short_run) fill_thread_with_short_runs(plan, run, placement);
+  return true;
+}
+
+void plan_threads(Plan& plan) {
+  charge_first_threads(plan);
+  if (plan.state.options.policy == SchedulingPolicy::kFirstInFirstOut) {
+    start_first_run(plan);
+  } else {
+    assign_quota_threads(plan);
+    share_threads(plan);
+  }
+  for (WorkerPlan& worker : plan.workers) apply_thread_counts(plan, worker);
+  update_usage(plan);
 }
 
 }  // namespace paulimesh

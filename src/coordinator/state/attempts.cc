@@ -38,7 +38,7 @@ void apply_plan(ClusterState& state, ActiveAttempt& attempt, AttemptPlan plan) {
     member.worker->attempt_ids.insert(plan.attempt_id);
   }
   attempt.plan = std::make_shared<const AttemptPlan>(std::move(plan));
-  attempt.epoch_started_at = attempt.contended_since = state.now;
+  attempt.epoch_started_at = state.now;
   attempt.ignore_memory_estimate = false;
   mark_members_changed(state, attempt);
 }
@@ -128,6 +128,7 @@ void resize_attempt(ClusterState& state, ActiveAttempt& attempt, const Placement
   AttemptPlan plan = *attempt.plan;
   plan.epoch = create_epoch(state);
   plan.checkpoint.reset();
+  ++plan.resize_count;
   attempt.resized_step_index = get_run(state, attempt).progress.step_index;
   apply_placement(state, attempt, std::move(plan), placement);
   add_attempt_event(state, "attempt_resized", attempt, {{"reason", reason}});
@@ -176,6 +177,7 @@ void adopt_attempt(ClusterState& state, WorkerState& worker, const AttemptOrder&
     apply_plan(state, attempt, plan);
   }
   attempt.is_short = order.is_short;
+  attempt.saves_early = order.saves_early;
   if (order.directive == Directive::kSuspend) attempt.directive = order.directive;
   if (const CheckpointRecord* checkpoint = find_checkpoint(state, plan.job_id, plan.run_index)) {
     for (const FileReference& file : checkpoint->files) attempt.reported_files.insert(file.name);
@@ -224,12 +226,6 @@ uint32_t count_threads(const ActiveAttempt& attempt) {
   uint32_t thread_count = 0;
   for (const MemberState& member : attempt.members) thread_count += member.thread_count;
   return thread_count;
-}
-
-double get_remaining_seconds(const ActiveRun& run) {
-  const AttemptReport& progress = run.progress;
-  if (progress.step_work > 0) return progress.step_seconds * progress.remaining_work / progress.step_work;
-  return progress.step_seconds * (static_cast<double>(progress.step_count) - static_cast<double>(progress.step_index));
 }
 
 }  // namespace paulimesh

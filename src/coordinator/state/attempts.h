@@ -40,7 +40,5 @@ bool has_completed_resize(const ActiveAttempt& attempt);
 bool is_steady(const ActiveAttempt& attempt);
 bool has_attempt(const ActiveJob& job);
 uint32_t count_threads(const ActiveAttempt& attempt);
-// Assumes the rate of the last step. Without a forecast, as from an older worker, all steps count as equal.
-double get_remaining_seconds(const ActiveRun& run);
 
 }  // namespace paulimesh

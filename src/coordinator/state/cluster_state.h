@@ -14,6 +14,7 @@
 #include <vector>
 
 #include "coordinator/metadata/records.h"
+#include "coordinator/scheduler/scheduler_state.h"
 #include "coordinator/state/health.h"
 #include "coordinator/state/job_results.h"
 #include "job/job_result.h"
@@ -45,10 +46,6 @@ struct WorkerState {
   double isolated_until = 0;  // Until then it is left out, since links between it and its peers failed.
   uint32_t isolation_count = 0;
   WorkerHealth health;
-  double slow_until = 0;  // Until then no running job is spread onto it.
-  // Moving sums over its pilots, from a prior of speed 1.
-  double pilot_work = 0.2;
-  double pilot_seconds = 0.2;
   std::set<std::string> file_names;
 
   // The desired state.
@@ -78,14 +75,13 @@ struct ActiveAttempt {
   Directive directive = Directive::kRun;
   bool ignore_memory_estimate = false;
   bool is_short = false;     // It was started to share a thread with other runs of its job.
-  bool is_critical = false;  // It has threads ahead of fair share; see long_runs.h.
+  bool saves_early = false;  // It has been critical; see quotas.h.
   double started_at = 0;
   double epoch_started_at = 0;
   std::optional<uint64_t> resized_step_index;
   std::optional<double> interrupted_at;
   std::string lost_worker;                    // A member that was evicted or has restarted.
   std::optional<uint64_t> shared_step_index;  // The last step during which another attempt used one of its workers.
-  double contended_since = 0;                 // The last time that it had most of its workers' threads.
 
   // Saves.
   std::map<uint64_t, std::map<uint32_t, SavedPart>> parts;  // By step and part index, until all have arrived.
@@ -110,7 +106,6 @@ struct ActiveRun {
   uint64_t min_memory_bytes = 0;  // After running out of memory; applies until the run passes `limiting_step_index`.
   uint64_t limiting_step_index = 0;
   uint32_t min_worker_count = 1;
-  uint32_t previous_worker_count = 1;
   uint64_t insufficient_memory_bytes = 0;  // All live workers together had this much, and it was too little.
 
   bool is_requeued = false;    // It restarts in fair-share order, like a new run, and not as soon as memory allows.
@@ -120,18 +115,13 @@ struct ActiveRun {
   uint32_t interruption_count = 0;  // Since the run last advanced.
   uint64_t max_step_index = 0;
   uint32_t failure_count = 0;
-  double thread_seconds = 0;
-  // The latest forecast, and the step and the value of `thread_seconds` at which it arrived.
-  std::optional<double> forecast_work;
-  uint64_t forecast_step_index = 0;
-  double forecast_thread_seconds = 0;
   RunRecovery recovery;
   std::optional<double> data_missing_since;
   std::string pause_reason;  // Why it cannot run on the present workers; the job is then paused.
   std::string message;
 };
 
-enum class WaitReason : uint8_t { kThreads, kMemory, kEarlierJobs };
+enum class WaitReason : uint8_t { kThreads, kMemory, kEarlierJobs, kIdenticalRun };
 
 struct ActiveJob {
   JobRecord* record = nullptr;
@@ -141,14 +131,8 @@ struct ActiveJob {
   uint32_t next_run_index = 0;  // All lower ones are in `runs` or `outcomes`.
   uint32_t end_run_index = 0;   // No run from this one on starts: the run count, or the first refused run.
   uint32_t refused_run_count = 0;
-  double finished_thread_seconds = 0;
-  uint32_t timed_run_count = 0;
-  double finished_work = 0;  // Of the `timed_run_count` runs.
-  std::optional<double> last_run_work;
-  std::optional<ForecastReport> pilot;
-  std::optional<double> queue_end_at;       // From the model of the whole queue; see end_estimates.h.
-  std::optional<double> memory_precedence;  // A time; see memory_planner.cc.
-  int32_t precedence_priority = 0;          // The priority for which `memory_precedence` was set.
+  std::vector<std::string> run_digests;  // Of a new job, until the scheduler takes them; see identical_runs.h.
+  std::optional<double> estimated_end_at;
   double waiting_since = 0;
   WaitReason wait_reason = WaitReason::kThreads;
   std::string pause_reason;
@@ -202,15 +186,11 @@ struct ClusterState {
   std::map<uint64_t, ActiveAttempt> attempts;
   std::unordered_map<std::string, JobEntry> jobs;
   std::map<std::string, ActiveJob> active_jobs;
-  // The values of `active_jobs` during the planning of one update. Walking the tree costs a cache miss for each job.
-  std::vector<ActiveJob*> planned_jobs;
   std::map<uint64_t, const JobEntry*> jobs_by_sequence;
   std::map<std::string, std::map<uint64_t, const JobEntry*>> jobs_by_user;
   std::map<std::string, std::map<uint32_t, CheckpointRecord>> checkpoints;  // By job and run.
   std::map<std::string, TokenRecord> tokens;                                // By SHA-256.
-  double fair_start_at = 0;  // The last time that a run got a thread in its user's turn.
-  double usage_stored_at = 0;
-  double ends_estimated_at = 0;
+  SchedulerState scheduler;
 
   std::map<std::string, std::shared_ptr<const std::string>> cached_blobs;  // The inline blobs written in this term.
   std::map<uint64_t, std::string> archive_queue;  // Finished jobs that may have inline blobs, by sequence number.

@@ -185,7 +185,7 @@ TEST(SchedulerTest, NoPilotRunsBesideARunThatHasAllMemory) {
   const std::string queued_id = cluster.submit_job({});
   cluster.advance_time(1);
   EXPECT_EQ(cluster.get_status(large_id).state, JobState::kRunning);
-  EXPECT_FALSE(cluster.state.active_jobs.at(queued_id).pilot.has_value());
+  EXPECT_FALSE(cluster.state.scheduler.jobs.at(queued_id).forecast.has_value());
   EXPECT_TRUE(cluster.run_until_state(queued_id, JobState::kSucceeded));
 }
 

@@ -29,7 +29,6 @@ ActiveJob& activate_job(ClusterState& state, JobRecord& record) {
       ActiveRun& run = job.runs[run_index];
       run.is_requeued = job.runs.size() > 1;
       run.waiting_since = state.now;
-      run.previous_worker_count = checkpoint.files.size() - 1;
       run.progress.step_index = checkpoint.step_index;
       run.progress.layer = checkpoint.layer;
       run.progress.term_count = checkpoint.term_count;

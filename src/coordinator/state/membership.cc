@@ -202,6 +202,7 @@ DesiredState build_desired_state(ClusterState& state, const WorkerState& worker,
     order.ignore_memory_estimate = attempt.ignore_memory_estimate;
     order.closed_step_index = attempt.closed_step_index;
     order.is_short = attempt.is_short;
+    order.saves_early = attempt.saves_early;
   }
   for (const ForecastOrder& pilot : worker.pilots) {
     const auto job = state.jobs.find(pilot.job_id);

@@ -42,8 +42,7 @@ bool has_ended_in(const ActiveAttempt& attempt, AttemptPhase phase) {
          });
 }
 
-void update_progress(ClusterState& state, JobRecord& record, ActiveRun& run, ActiveAttempt& attempt) {
-  run.thread_seconds += count_threads(attempt) * (state.now - std::max(state.updated_at, attempt.started_at));
+void update_progress(JobRecord& record, ActiveRun& run, const ActiveAttempt& attempt) {
   const AttemptReport* latest = nullptr;
   uint64_t memory_bytes = 0;
   for (const MemberState& member : attempt.members) {
@@ -76,8 +75,6 @@ void release_departed_members(ClusterState& state, ActiveAttempt& attempt) {
 }
 
 void end_attempt(ClusterState& state, ActiveRun& run) {
-  const ActiveAttempt& attempt = state.attempts.at(run.attempt_id);
-  run.previous_worker_count = std::ranges::count_if(attempt.members, [](auto& member) { return member.share > 0; });
   remove_attempt(state, run.attempt_id);
   run.attempt_id = 0;
   run.waiting_since = state.now;
@@ -203,7 +200,7 @@ void handle_capacity_report(ClusterState& state, ActiveJob& job, uint32_t run_in
 nlohmann::json update_attempt(ClusterState& state, ActiveJob& job, uint32_t run_index) {
   ActiveRun& run = job.runs.at(run_index);
   ActiveAttempt& attempt = state.attempts.at(run.attempt_id);
-  update_progress(state, *job.record, run, attempt);
+  update_progress(*job.record, run, attempt);
   release_departed_members(state, attempt);
   track_attempt_progress(state, run, attempt);
   if (const MemberState* member = find_phase(attempt, AttemptPhase::kInvalidInput)) {

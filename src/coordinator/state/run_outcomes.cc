@@ -6,7 +6,6 @@
 #include "coordinator/state/checkpoints.h"
 #include "coordinator/state/file_catalog.h"
 #include "engine/result_codec.h"
-#include "engine/work_forecaster.h"
 
 namespace paulimesh {
 namespace {
@@ -110,11 +109,6 @@ bool has_all_outcomes(const ActiveJob& job) {
 }
 
 void add_outcome(ClusterState& state, ActiveJob& job, uint32_t run_index, RunOutcome outcome) {
-  const ActiveRun& run = job.runs.at(run_index);
-  job.finished_thread_seconds += run.thread_seconds;
-  job.last_run_work = compute_work(outcome.statistics, run.progress.step_count);
-  job.finished_work += *job.last_run_work;
-  ++job.timed_run_count;
   job.waiting_since = state.now;
   erase_run(state, job, run_index);
   put_outcome(job, run_index, std::make_shared<const RunOutcome>(std::move(outcome)));

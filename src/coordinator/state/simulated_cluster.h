@@ -4,6 +4,7 @@
 
 #include <functional>
 #include <map>
+#include <random>
 #include <set>
 #include <string>
 #include <vector>
@@ -25,6 +26,21 @@ struct SimulatedJob {
   int32_t priority = 0;
   JobSettings settings{};
   double save_interval_seconds = 5;
+  double forecast_factor = 1;  // Of the pilot's figures over the true ones; 0 if the pilot fails.
+  std::vector<std::string> run_digests{};
+};
+
+// Applies to each message between the leader and a worker. Random delays also reorder them.
+struct MessageFaults {
+  double max_delay_seconds = 0;
+  double loss_probability = 0;
+  double duplication_probability = 0;
+};
+
+// What a checkpoint file holds.
+struct SimulatedFile {
+  uint64_t step_index = 0;
+  double term_fraction = 0;
 };
 
 struct SimulatedWorker {
@@ -37,12 +53,20 @@ struct SimulatedWorker {
   uint64_t incarnation = 0;
   std::set<std::string> files;
   std::set<std::string> reported_files;
+  std::map<std::string, bool> file_changes;  // Those that no reply has confirmed.
+  uint64_t pending_sequence_number = 0;      // Of the heartbeat that awaits its reply.
+  double heartbeat_deadline = 0;
+  std::pair<uint64_t, uint64_t> applied_version;  // The leader's term, and the version of its desired state.
   std::vector<AttemptOrder> orders;
   std::vector<ForecastOrder> pilots;
   std::map<uint64_t, AttemptReport> reports;
   EndedAttempts ended_attempts;
   std::vector<std::string> unreachable_peers;
 };
+
+// Returns the digest of a run's operator after `step_index` steps, if it holds `term_fraction` of its terms.
+std::string format_simulated_digest(const std::string& job_id, uint32_t run_index, uint64_t step_index,
+                                    double term_fraction = 1);
 
 class SimulatedCluster {
  public:
@@ -68,7 +92,12 @@ class SimulatedCluster {
   ClusterState state;
   std::map<std::string, SimulatedWorker> workers;
   std::map<std::string, std::string> etcd;
+  std::map<std::string, SimulatedJob> jobs;
+  std::map<std::string, SimulatedFile> file_contents;
+  std::map<std::string, std::map<uint32_t, std::shared_ptr<const RunOutcome>>> outcomes;  // Of the ended jobs.
   bool has_quorum = true;
+  MessageFaults message_faults;
+  std::mt19937_64 generator{0};
   uint64_t computed_step_count = 0;
   std::vector<ControlEvent> events;
 
@@ -76,6 +105,7 @@ class SimulatedCluster {
   struct Run {
     AttemptPlan plan;
     uint64_t step_index = 0;
+    double term_fraction = 1;  // Differs from 1 after terms were lost, repeated or taken from another layer.
     double work = 0;
     double step_seconds = 0;
     double saved_at = 0;
@@ -84,7 +114,11 @@ class SimulatedCluster {
   };
 
   void run_tick();
-  void exchange_messages(SimulatedWorker& worker);
+  void send_message(const std::function<void()>& deliver);
+  void send_heartbeat(SimulatedWorker& worker);
+  void send_desired_state(SimulatedWorker& worker);
+  void apply_desired_state(SimulatedWorker& worker, const DesiredState& desired);
+  bool restore_run(Run& run, const CheckpointSource& checkpoint);
   void commit_writes();
   void advance_run(Run& run);
   bool enter_plan(Run& run, const AttemptPlan& plan);
@@ -94,8 +128,8 @@ class SimulatedCluster {
   [[nodiscard]] uint64_t get_term_count(const Run& run, uint64_t step_index) const;
   [[nodiscard]] bool exceeds_partition_capacity(const Run& run) const;
 
-  std::map<std::string, SimulatedJob> jobs_;
   std::map<uint64_t, Run> runs_;
+  std::multimap<double, std::function<void()>> messages_;  // By the time of arrival.
   uint64_t sequence_number_ = 0;
 };
 

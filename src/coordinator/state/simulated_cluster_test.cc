@@ -1,6 +1,7 @@
 #include "coordinator/state/simulated_cluster.h"
 
 #include <algorithm>
+#include <cmath>
 
 #include <fmt/format.h>
 
@@ -14,12 +15,31 @@ namespace paulimesh {
 namespace {
 
 constexpr double kTickSeconds = 0.1;
+constexpr double kReplyTimeoutSeconds = 0.8;
 
 double get_completed_work(const SimulatedJob& job, uint64_t step_index) {
   return job.thread_seconds * step_index * (step_index + 1) / (job.step_count * (job.step_count + 1));
 }
 
+ForecastReport make_forecast(const SimulatedJob& job, const ForecastOrder& order) {
+  ForecastReport report{.order = order,
+                        .step_count = job.step_count,
+                        .layer_count = job.step_count,
+                        .peak_stored_term_count = job.forecast_factor * static_cast<double>(job.term_count),
+                        .cutoff_scales = {1}};
+  report.peak_bytes = kSimulatedBytesPerTerm * report.peak_stored_term_count;
+  for (uint64_t step_index = 0; job.forecast_factor > 0 && step_index <= job.step_count; ++step_index) {
+    report.cumulative_works.push_back(job.forecast_factor * get_completed_work(job, step_index));
+  }
+  return report;
+}
+
 }  // namespace
+
+std::string format_simulated_digest(const std::string& job_id, uint32_t run_index, uint64_t step_index,
+                                    double term_fraction) {
+  return fmt::format("job {} run {} step {} terms {:.6f}", job_id, run_index, step_index, term_fraction);
+}
 
 SimulatedCluster::SimulatedCluster(uint32_t worker_count, uint32_t thread_count, uint64_t memory_bytes,
                                    ControlOptions options) {
@@ -33,15 +53,16 @@ SimulatedCluster::SimulatedCluster(uint32_t worker_count, uint32_t thread_count,
 
 std::string SimulatedCluster::submit_job(const SimulatedJob& job) {
   JobRecord record;
-  record.id = fmt::format("{:016x}", jobs_.size());
+  record.id = fmt::format("{:016x}", jobs.size());
   record.user = job.user;
   record.priority = job.priority;
   record.settings = job.settings;
   record.arithmetic_version = 1;
   const FileReference input_file{make_file_name(state, record.id, "input") + kInlineSuffix};
   record.input = add_blob(state, {input_file, std::make_shared<std::string>("{}")});
-  jobs_[record.id] = job;
-  return add_job(state, record).record->id;
+  jobs[record.id] = job;
+  add_job(state, record).run_digests = job.run_digests;
+  return record.id;
 }
 
 void SimulatedCluster::add_worker(const std::string& name, uint32_t thread_count, uint64_t memory_bytes) {
@@ -52,6 +73,9 @@ void SimulatedCluster::kill_worker(const std::string& name) {
   SimulatedWorker& worker = workers.at(name);
   worker.is_alive = worker.has_registered = worker.has_applied_state = false;
   worker.ended_attempts = {};
+  worker.applied_version = {};
+  worker.pending_sequence_number = 0;
+  worker.pilots.clear();
   worker.orders.clear();
   worker.reports.clear();
 }
@@ -125,14 +149,18 @@ void SimulatedCluster::run_tick() {
     ActiveJob& job = (entry++)->second;
     if (!job.runs.empty() || find_new_run(job)) continue;
     const bool is_refused = job.refused_run_count > 0;
+    outcomes[job.record->id] = job.outcomes;
     finish_job(state, job, is_refused ? JobState::kRefused : JobState::kSucceeded,
                is_refused ? nlohmann::json(*job.outcomes.at(*job.results.first_refused_run)->error) : nlohmann::json());
   }
   if (has_quorum) commit_writes();
   std::ranges::move(std::exchange(state.events, {}), std::back_inserter(events));
   state.changed_workers.clear();
+  while (!messages_.empty() && messages_.begin()->first <= state.now) messages_.extract(messages_.begin()).mapped()();
   for (auto& [name, worker] : workers) {
-    if (worker.is_alive) exchange_messages(worker);
+    if (!worker.is_alive) continue;
+    if (worker.pending_sequence_number == 0 || state.now > worker.heartbeat_deadline) send_heartbeat(worker);
+    send_desired_state(worker);
   }
   std::erase_if(runs_, [&](const auto& entry) {
     return std::ranges::none_of(entry.second.plan.members,
@@ -151,10 +179,23 @@ void SimulatedCluster::commit_writes() {
   state.durable_write_count = state.write_count;
 }
 
-void SimulatedCluster::exchange_messages(SimulatedWorker& worker) {
+void SimulatedCluster::send_message(const std::function<void()>& deliver) {
+  const auto draw_fraction = [&] { return std::ldexp(static_cast<double>(generator() >> 11), -53); };
+  if (draw_fraction() < message_faults.loss_probability) return;
+  // A duplicate may arrive long after its original.
+  if (draw_fraction() < message_faults.duplication_probability) {
+    messages_.emplace(state.now + 20 * draw_fraction() * message_faults.max_delay_seconds, deliver);
+  }
+  if (message_faults.max_delay_seconds == 0) return deliver();
+  messages_.emplace(state.now + draw_fraction() * message_faults.max_delay_seconds, deliver);
+}
+
+void SimulatedCluster::send_heartbeat(SimulatedWorker& worker) {
   Heartbeat heartbeat;
   heartbeat.key = {worker.identity.worker.name, std::to_string(worker.incarnation), state.cluster.leader_term};
   heartbeat.sequence_number = ++sequence_number_;
+  // From now on the worker rejects the orders of earlier leaders.
+  worker.applied_version = std::max(worker.applied_version, {heartbeat.key.leader_term, 0});
   if (!worker.has_registered) {
     heartbeat.registration = {.identity = worker.identity,
                               .file_names = {worker.files.begin(), worker.files.end()},
@@ -162,32 +203,55 @@ void SimulatedCluster::exchange_messages(SimulatedWorker& worker) {
                               .has_applied_state = worker.has_applied_state};
   }
   for (const std::string& name : worker.files) {
-    if (worker.reported_files.erase(name) == 0) heartbeat.file_changes[name] = true;
+    if (worker.reported_files.erase(name) == 0) worker.file_changes[name] = true;
   }
-  for (const std::string& name : std::exchange(worker.reported_files, worker.files))
-    heartbeat.file_changes[name] = false;
+  for (const std::string& name : std::exchange(worker.reported_files, worker.files)) worker.file_changes[name] = false;
+  heartbeat.file_changes = worker.file_changes;
   for (const auto& [attempt_id, report] : worker.reports) heartbeat.report.attempts.push_back(report);
-  for (const ForecastOrder& order : worker.pilots) {
-    const SimulatedJob& job = jobs_.at(order.job_id);
-    heartbeat.report.pilots.push_back({order, job.thread_seconds, job.thread_seconds, job.step_count});
-  }
+  for (const ForecastOrder& order : worker.pilots)
+    heartbeat.report.pilots.push_back(make_forecast(jobs.at(order.job_id), order));
   heartbeat.report.disk_free_bytes = UINT64_MAX;
   heartbeat.report.disk_error = worker.has_disk_error ? "No space left on device" : "";
   heartbeat.report.unreachable_peers = worker.unreachable_peers;
-  bool needs_update = false;
   worker.ended_attempts.add_reports(worker.orders, heartbeat.report.attempts);
   worker.ended_attempts.fill_heartbeat(heartbeat);
-  const HeartbeatReply reply = apply_heartbeat(state, heartbeat, needs_update);
-  worker.has_registered = !reply.needs_registration;
-  if (!worker.has_registered) return;
-  worker.ended_attempts.remove_saved(heartbeat, reply);
-  if (state.adoption_deadline || !worker.receives_orders) return;
-  worker.has_applied_state = true;
+  worker.pending_sequence_number = heartbeat.sequence_number;
+  worker.heartbeat_deadline = state.now + kReplyTimeoutSeconds;
+  send_message([this, &worker, heartbeat] {
+    // A connection does not outlive the process that opened it.
+    if (!worker.is_alive || heartbeat.key.incarnation != std::to_string(worker.incarnation)) return;
+    bool needs_update = false;
+    send_message([&worker, heartbeat, reply = apply_heartbeat(state, heartbeat, needs_update)] {
+      if (worker.pending_sequence_number != heartbeat.sequence_number) return;
+      worker.pending_sequence_number = 0;
+      worker.has_registered = !reply.needs_registration;
+      if (!worker.has_registered) return;
+      worker.ended_attempts.remove_saved(heartbeat, reply);
+      worker.file_changes.clear();
+    });
+  });
+}
 
-  const DesiredState desired = build_desired_state(state, *find_session(state, heartbeat.key), {});
+void SimulatedCluster::send_desired_state(SimulatedWorker& worker) {
+  const SessionKey key{worker.identity.worker.name, std::to_string(worker.incarnation), state.cluster.leader_term};
+  const WorkerState* session = find_session(state, key);
+  if (session == nullptr || !worker.has_registered || state.adoption_deadline || !worker.receives_orders) return;
+  send_message([this, &worker, key, version = std::pair(key.leader_term, session->version),
+                desired = build_desired_state(state, *session, {})] {
+    if (!worker.is_alive || key.incarnation != std::to_string(worker.incarnation) || version < worker.applied_version) {
+      return;
+    }
+    worker.applied_version = version;
+    apply_desired_state(worker, desired);
+  });
+}
+
+void SimulatedCluster::apply_desired_state(SimulatedWorker& worker, const DesiredState& desired) {
+  worker.has_applied_state = true;
   worker.orders = desired.attempts;
   worker.pilots = desired.pilots;
-  std::erase_if(worker.reports, [&](const auto& entry) { return !find_order(heartbeat.key.name, entry.first); });
+  std::erase_if(worker.reports,
+                [&](const auto& entry) { return !find_order(worker.identity.worker.name, entry.first); });
   for (const AttemptOrder& order : worker.orders) {
     worker.reports[order.plan.attempt_id].attempt_id = order.plan.attempt_id;
     runs_.try_emplace(order.plan.attempt_id, Run{.plan = order.plan, .saved_at = -1});
@@ -209,20 +273,45 @@ const AttemptOrder* SimulatedCluster::find_order(const std::string& worker_name,
 }
 
 uint64_t SimulatedCluster::get_term_count(const Run& run, uint64_t step_index) const {
-  const SimulatedJob& job = jobs_.at(run.plan.job_id);
+  const SimulatedJob& job = jobs.at(run.plan.job_id);
   return job.term_count * std::min(step_index, job.step_count) / job.step_count;
 }
 
 bool SimulatedCluster::exceeds_partition_capacity(const Run& run) const {
   return get_term_count(run, run.step_index + 1) >
-         jobs_.at(run.plan.job_id).settings.partition_capacity.value_or(UINT64_MAX);
+         jobs.at(run.plan.job_id).settings.partition_capacity.value_or(UINT64_MAX);
+}
+
+// Returns false if a file is on no live worker.
+bool SimulatedCluster::restore_run(Run& run, const CheckpointSource& checkpoint) {
+  const auto is_readable = [&](const FileLocation& location) {
+    return std::ranges::any_of(location.holders, [&](const WorkerAddress& holder) {
+      return workers.at(holder.name).is_alive && workers.at(holder.name).files.contains(location.file.name);
+    });
+  };
+  if (!is_readable(checkpoint.state_file) || !std::ranges::all_of(checkpoint.term_files, is_readable)) return false;
+  run.step_index = run.saved_step_index = file_contents.at(checkpoint.state_file.file.name).step_index;
+  run.term_fraction = 0;
+  for (const FileLocation& location : checkpoint.term_files) {
+    const SimulatedFile& file = file_contents.at(location.file.name);
+    run.term_fraction += file.step_index == run.step_index ? file.term_fraction : 0;
+  }
+  return true;
 }
 
 // Returns false while a member lacks its order.
 bool SimulatedCluster::enter_plan(Run& run, const AttemptPlan& plan) {
-  const auto lacks_order = [&](const Member& member) { return !find_order(member.worker.name, plan.attempt_id); };
-  if (std::ranges::any_of(plan.members, lacks_order)) return false;
-  if (plan.checkpoint) run.step_index = run.saved_step_index = plan.checkpoint->step_index;
+  const auto lacks_order = [&](const Member& member) {
+    const AttemptOrder* order = find_order(member.worker.name, plan.attempt_id);
+    return order == nullptr || order->plan.epoch != plan.epoch;
+  };
+  // Only the members of the previous epoch have the terms.
+  if (std::ranges::any_of(plan.members, lacks_order) || (run.saved_at < 0 && plan.epoch != plan.attempt_id))
+    return false;
+  if (plan.checkpoint && !restore_run(run, *plan.checkpoint)) {
+    report_run(run, AttemptPhase::kInterrupted);
+    return false;
+  }
   if (run.saved_at < 0) run.saved_at = state.now;
   for (const Member& member : plan.members) {
     AttemptReport& report = workers.at(member.worker.name).reports.at(plan.attempt_id);
@@ -242,23 +331,27 @@ void SimulatedCluster::report_run(Run& run, AttemptPhase phase) {
     AttemptReport& report = workers.at(member.worker.name).reports.at(run.plan.attempt_id);
     report.phase = phase;
     report.step_index = report.layer = run.step_index;
-    report.step_count = report.layer_count = jobs_.at(run.plan.job_id).step_count;
+    report.step_count = report.layer_count = jobs.at(run.plan.job_id).step_count;
     report.term_count = get_term_count(run, run.step_index);
     report.memory_bytes = run.has_ended ? 0 : member.share * kSimulatedBytesPerTerm * report.term_count;
     report.required_memory_bytes = member.share * kSimulatedBytesPerTerm * get_term_count(run, run.step_index + 1);
     report.step_seconds = report.busy_seconds = run.step_seconds;
-    const SimulatedJob& job = jobs_.at(run.plan.job_id);
+    const SimulatedJob& job = jobs.at(run.plan.job_id);
     const double completed_work = get_completed_work(job, run.step_index);
     report.step_work = run.step_seconds > 0 ? completed_work - get_completed_work(job, run.step_index - 1) : 0;
     report.remaining_work = job.thread_seconds - completed_work;
     report.statistics.branch_count = completed_work / compute_work({.branch_count = 1}, 0);
-    report.result.emplace().operator_digest = run.has_ended ? "digest" : "";
+    report.result.emplace().operator_digest =
+        run.has_ended ? format_simulated_digest(run.plan.job_id, run.plan.run_index, run.step_index, run.term_fraction)
+                      : "";
     if (phase == AttemptPhase::kCapacityExceeded) {
       report.capacity_error = {
           .kind = exceeds_partition_capacity(run) ? CapacityKind::kPartitionCapacity : CapacityKind::kMemory,
           .message = "",
           .step_index = run.step_index,
-          .layer = run.step_index};
+          .layer = run.step_index,
+          .term_count = report.term_count,
+          .required_count = get_term_count(run, run.step_index + 1)};
     }
   }
 }
@@ -274,6 +367,10 @@ void SimulatedCluster::save_run(Run& run) {
         run.plan.epoch, run.step_index, run.step_index, get_term_count(run, run.step_index), rank, part_count, {}, {}};
     if (!worker.has_disk_error) {
       part.term_file.name = *worker.files.insert(name).first;
+      part.term_file.size =
+          static_cast<uint64_t>(run.plan.members[rank].share * kSimulatedBytesPerTerm / 2 * part.term_count);
+      file_contents[name] = {run.step_index, run.term_fraction * run.plan.members[rank].share};
+      if (rank == 0) file_contents[name + ".state"] = {run.step_index, 0};
       if (rank == 0) part.state_file.name = *worker.files.insert(name + ".state").first;
     }
     worker.reports.at(run.plan.attempt_id).saved_part = part;
@@ -281,10 +378,11 @@ void SimulatedCluster::save_run(Run& run) {
 }
 
 void SimulatedCluster::advance_run(Run& run) {
-  const SimulatedJob& job = jobs_.at(run.plan.job_id);
+  const SimulatedJob& job = jobs.at(run.plan.job_id);
   const AttemptOrder* first_order = find_order(run.plan.members.front().worker.name, run.plan.attempt_id);
   const bool is_new_epoch = first_order != nullptr && (run.saved_at < 0 || first_order->plan.epoch > run.plan.epoch);
-  if (is_new_epoch && !enter_plan(run, first_order->plan)) return;
+  // Until all members have the order for a resize, they go on in the present epoch.
+  if (is_new_epoch) enter_plan(run, first_order->plan);
   if (run.saved_at < 0) return;  // The members wait for each other's first orders.
   double speed = 1e9;
   bool lacks_memory = false;

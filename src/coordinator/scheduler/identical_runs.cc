@@ -1,0 +1,96 @@
+#include "coordinator/scheduler/identical_runs.h"
+
+#include <fmt/format.h>
+
+#include "coordinator/requests/accounts.h"
+#include "coordinator/state/run_outcomes.h"
+
+namespace paulimesh {
+namespace {
+
+constexpr size_t kMaxTextBytes = size_t{1} << 20;
+constexpr size_t kMaxRunCount = 10'000;
+
+bool is_being_computed(const ClusterState& state, const IdenticalRuns& group) {
+  if (!group.source || !group.runs.contains(*group.source)) return false;
+  const std::map<uint32_t, ActiveRun>& runs = state.active_jobs.at(group.source->job_id).runs;
+  const auto run = runs.find(group.source->run_index);
+  // A source that waits for threads may have a lower priority than the runs that would wait for it.
+  return run != runs.end() && (run->second.attempt_id != 0 || run->second.is_recovering);
+}
+
+}  // namespace
+
+std::vector<std::string> compute_run_digests(std::string_view text, const Job& job) {
+  if (text.size() > kMaxTextBytes || count_runs(job) > kMaxRunCount) return {};
+  const std::vector<RunSelection> runs = list_runs(job);
+  nlohmann::json document = nlohmann::json::parse(text, nullptr, false);
+  if (!document.is_object() || document.contains("resources") || document.contains("checkpoint")) return {};
+  // Every field counts unless it is listed here, so that a new field cannot make different runs equal.
+  for (const char* field : {"name", "priority", "parameters"}) document.erase(field);
+  if (const auto truncation = document.find("truncation"); truncation != document.end() && truncation->is_object()) {
+    for (const char* field : {"cutoff", "branch_cutoff", "tolerance"}) truncation->erase(field);
+  }
+  const std::string job_digest =
+      compute_sha256(nlohmann::json::array({document, job.parameter_names, job.computes_corrections}).dump());
+  std::vector<std::string> digests;
+  digests.reserve(runs.size());
+  for (const RunSelection& run : runs) {
+    const Truncation& truncation = job.truncations[run.truncation];
+    digests.push_back(compute_sha256(fmt::format("{} {} {} {} {}", job_digest, run.observable, truncation.cutoff,
+                                                 truncation.branch_cutoff,
+                                                 fmt::join(job.parameter_points[run.parameter_point], " "))));
+  }
+  return digests;
+}
+
+void add_identical_runs(SchedulerState& scheduler, ActiveJob& job, JobHistory& history) {
+  const JobRecord& record = *job.record;
+  for (const std::string& digest : std::exchange(job.run_digests, {})) {
+    const auto run_index = static_cast<uint32_t>(history.run_keys.size());
+    history.run_keys.push_back(fmt::format("{} {} {}", digest, record.arithmetic_version, record.user));
+    scheduler.identical_runs[history.run_keys.back()].runs.insert({record.id, run_index});
+  }
+}
+
+void remove_identical_runs(SchedulerState& scheduler, const std::string& job_id, const JobHistory& history) {
+  for (uint32_t run_index = 0; run_index < history.run_keys.size(); ++run_index) {
+    const auto group = scheduler.identical_runs.find(history.run_keys[run_index]);
+    group->second.runs.erase({job_id, run_index});
+    if (group->second.runs.empty()) scheduler.identical_runs.erase(group);
+  }
+}
+
+std::optional<uint32_t> skip_identical_runs(const ClusterState& state, const ActiveJob& job, const JobHistory& history,
+                                            uint32_t run_index) {
+  if (history.run_keys.empty()) return run_index;
+  for (; run_index < job.end_run_index; ++run_index) {
+    if (job.runs.contains(run_index) || job.outcomes.contains(run_index)) continue;
+    if (!is_being_computed(state, state.scheduler.identical_runs.at(history.run_keys[run_index]))) return run_index;
+  }
+  return std::nullopt;
+}
+
+void record_source_run(ClusterState& state, const ActiveJob& job, const JobHistory& history, uint32_t run_index) {
+  if (history.run_keys.empty()) return;
+  state.scheduler.identical_runs.at(history.run_keys[run_index]).source = {job.record->id, run_index};
+}
+
+void share_outcome(ClusterState& state, const ActiveJob& job, const JobHistory& history, uint32_t run_index) {
+  const std::shared_ptr<const RunOutcome> outcome = job.outcomes.at(run_index);
+  // A refusal depends on the memory at the time. The leader holds no result that is saved, or in a worker's file.
+  if (history.run_keys.empty() || outcome->error || outcome->result.operator_digest.empty()) return;
+  for (const RunReference& run : state.scheduler.identical_runs.at(history.run_keys[run_index]).runs) {
+    ActiveJob& other = state.active_jobs.at(run.job_id);
+    if (run.run_index >= other.end_run_index || other.outcomes.contains(run.run_index)) continue;
+    other.results.final_files.erase(run.run_index);
+    if (!other.record->started_at) {
+      other.record->started_at = state.now;
+      other.record->layer_count = job.record->layer_count;
+    }
+    add_outcome(state, other, run.run_index, *outcome);
+    add_event(state, "run_reused", {{"job", run.job_id}, {"run", run.run_index}, {"source_job", job.record->id}});
+  }
+}
+
+}  // namespace paulimesh

@@ -1,0 +1,188 @@
+#include <cmath>
+#include <random>
+
+#include <fmt/format.h>
+#include <gmock/gmock.h>
+
+#include "circuit/job_file/job_reader.h"
+#include "coordinator/scheduler/identical_runs.h"
+#include "coordinator/scheduler/placement.h"
+#include "coordinator/scheduler/promise_checker.h"
+#include "coordinator/state/job_lifecycle.h"
+
+namespace paulimesh {
+namespace {
+
+using testing::AllOf;
+using testing::Each;
+using testing::Ge;
+using testing::HasSubstr;
+using testing::IsEmpty;
+using testing::Le;
+using testing::Not;
+using testing::SizeIs;
+
+constexpr uint64_t kMemoryBytes = 25'000'000'000;
+
+SimulatedJob make_job(const std::string& user, double thread_seconds) {
+  return {.user = user,
+          .term_count = static_cast<uint64_t>(thread_seconds * 3e5),
+          .thread_seconds = thread_seconds,
+          .step_count = 40,
+          .save_interval_seconds = 60};
+}
+
+uint32_t get_max_resize_count(const SimulatedCluster& cluster) {
+  uint32_t count = 0;
+  for (const auto& [attempt_id, attempt] : cluster.state.attempts) count = std::max(count, attempt.plan->resize_count);
+  return count;
+}
+
+TEST(PlanTest, ANightEndsNearItsBoundWithFewResizesAndDisjointSpreadRuns) {
+  SimulatedCluster cluster(24, 4, kMemoryBytes);
+  cluster.message_faults = {.max_delay_seconds = 0.1, .loss_probability = 0.01};
+  std::mt19937_64 generator(1);
+  double thread_seconds = 0;
+  for (int index = 0; index < 100; ++index) {
+    SimulatedJob job = make_job(fmt::format("user{}", generator() % (index % 2 == 0 ? 3 : 15)),
+                                index % 25 == 9 ? 1000 + 30 * index : 5 + generator() % 100);
+    job.forecast_factor = 0.7 + 0.1 * static_cast<double>(generator() % 8);
+    thread_seconds += job.thread_seconds;
+    cluster.submit_job(job);
+  }
+  const double start_time = cluster.state.now;
+  PromiseChecker checker;
+  ASSERT_TRUE(cluster.run_until([&] {
+    EXPECT_THAT(checker.list_violations(cluster), IsEmpty());
+    EXPECT_LE(get_max_resize_count(cluster), kMaxResizeCount);
+    return cluster.state.active_jobs.empty() || testing::Test::HasFailure();
+  }));
+  EXPECT_LT((cluster.state.now - start_time) / (thread_seconds / 96), 1.3);
+  EXPECT_EQ(cluster.count_events("capacity_exceeded"), 0);
+}
+
+TEST(PlanTest, GivesALargeRunTheFewestWholeWorkersThatEndItWithTheQueue) {
+  SimulatedCluster cluster(16, 4, kMemoryBytes);
+  SimulatedJob sweep = make_job("bob", 10);
+  sweep.settings.run_count = 1000;
+  cluster.submit_job(sweep);
+  const std::string job_id = cluster.submit_job(make_job("ada", 1500));
+  cluster.advance_time(30);
+  // The queue takes about 190 s, in which two workers are too few.
+  const JobStatus status = cluster.get_status(job_id);
+  EXPECT_THAT(status.workers, SizeIs(AllOf(Ge(3), Le(4))));
+  EXPECT_EQ(status.thread_count, 4 * status.workers.size());
+  for (const std::string& name : status.workers) {
+    ASSERT_THAT(cluster.workers.at(name).orders, SizeIs(1));
+    EXPECT_TRUE(cluster.workers.at(name).orders.front().saves_early);
+  }
+}
+
+TEST(PlanTest, ARunWithoutAForecastReachesTheWholeClusterInFourResizes) {
+  SimulatedCluster cluster(32, 1, kMemoryBytes);
+  const std::string job_id = cluster.submit_job({.term_count = 26 * kMemoryBytes / kSimulatedBytesPerTerm,
+                                                 .thread_seconds = 1,
+                                                 .step_count = 200,
+                                                 .forecast_factor = 0});
+  ASSERT_TRUE(cluster.run_until_state(job_id, JobState::kSucceeded));
+  EXPECT_EQ(cluster.count_events("attempt_started"), 1);
+  EXPECT_LE(cluster.count_events("attempt_resized"), kMaxResizeCount);
+}
+
+TEST(PlanTest, ARunOnAllWorkersGivesHalfToAnotherUser) {
+  SimulatedCluster cluster(8, 4, 10 * kMemoryBytes);
+  const std::string first_id = cluster.submit_job(make_job("ada", 10'000));
+  cluster.advance_time(20);
+  ASSERT_THAT(cluster.get_status(first_id).workers, SizeIs(8));
+  const std::string second_id = cluster.submit_job(make_job("bob", 10'000));
+  cluster.advance_time(100);
+  EXPECT_THAT(cluster.get_status(first_id).workers, SizeIs(AllOf(Ge(3), Le(5))));
+  EXPECT_THAT(cluster.get_status(second_id).workers, SizeIs(AllOf(Ge(3), Le(5))));
+}
+
+TEST(PlanTest, ALightUserStartsBesideARunOnAllWorkers) {
+  SimulatedCluster cluster(4, 4, 10 * kMemoryBytes);
+  cluster.submit_job(make_job("ada", 10'000));
+  cluster.advance_time(20);
+  const std::string job_id = cluster.submit_job({.user = "light", .thread_seconds = 0.1, .step_count = 1});
+  EXPECT_TRUE(cluster.run_until_state(job_id, JobState::kSucceeded, 1));
+  EXPECT_EQ(cluster.count_events("attempt_suspended"), 0);
+}
+
+TEST(PlanTest, EstimatesTheEndOfALargeRunAfterATenthOfItsTime) {
+  for (const double forecast_factor : {0.6, 1.0, 1.7}) {
+    SimulatedCluster cluster(16, 4, kMemoryBytes);
+    SimulatedJob job = make_job("ada", 10'000);
+    job.forecast_factor = forecast_factor;
+    const std::string job_id = cluster.submit_job(job);
+    const double start_time = cluster.state.now;
+    std::map<double, double> estimated_seconds;
+    ASSERT_TRUE(cluster.run_until([&] {
+      const std::optional<double> end_time = cluster.get_status(job_id).estimated_end_at;
+      estimated_seconds[cluster.state.now - start_time] = end_time.value_or(start_time) - start_time;
+      return cluster.state.active_jobs.empty();
+    }));
+    const double seconds = cluster.state.now - start_time;
+    EXPECT_THAT(estimated_seconds.lower_bound(seconds / 10)->second / seconds, AllOf(Ge(1 / 1.5), Le(1.5)))
+        << forecast_factor;
+  }
+}
+
+SimulatedJob make_sweep(const std::string& user, const std::vector<std::string>& run_digests) {
+  SimulatedJob job{.user = user, .thread_seconds = 5, .step_count = 10, .run_digests = run_digests};
+  job.settings.run_count = run_digests.size();
+  return job;
+}
+
+TEST(IdenticalRunsTest, AreComputedOnceForEachUser) {
+  for (const uint32_t thread_count : {1, 8}) {
+    SimulatedCluster cluster(1, thread_count, kMemoryBytes);
+    const std::string first_id = cluster.submit_job(make_sweep("ada", {"a", "b", "a"}));
+    const std::string second_id = cluster.submit_job(make_sweep("ada", {"b", "c"}));
+    cluster.submit_job(make_sweep("bob", {"a"}));
+    ASSERT_TRUE(cluster.run_until_idle());
+    EXPECT_EQ(cluster.count_events("attempt_started"), 4);
+    EXPECT_EQ(cluster.outcomes.at(first_id).at(2)->result, cluster.outcomes.at(first_id).at(0)->result);
+    EXPECT_EQ(cluster.outcomes.at(second_id).at(0)->result, cluster.outcomes.at(first_id).at(1)->result);
+    EXPECT_EQ(cluster.outcomes.at(second_id).at(1)->result.operator_digest, format_simulated_digest(second_id, 1, 10));
+    cluster.advance_time(1);
+    EXPECT_THAT(cluster.state.scheduler.identical_runs, IsEmpty());
+  }
+}
+
+TEST(IdenticalRunsTest, ARunIsComputedAfterAllIfItsSourceIsCancelled) {
+  SimulatedCluster cluster(1, 2, kMemoryBytes);
+  const std::string first_id = cluster.submit_job(make_sweep("ada", {"a"}));
+  const std::string second_id = cluster.submit_job(make_sweep("ada", {"a"}));
+  cluster.advance_time(1);
+  EXPECT_THAT(cluster.get_status(second_id).message, HasSubstr("identical run"));
+  finish_job(cluster.state, cluster.state.active_jobs.at(first_id), JobState::kCancelled, nullptr);
+  ASSERT_TRUE(cluster.run_until_state(second_id, JobState::kSucceeded));
+  EXPECT_EQ(cluster.outcomes.at(second_id).at(0)->result.operator_digest, format_simulated_digest(second_id, 0, 10));
+}
+
+std::vector<std::string> compute_digests(const char* patch) {
+  nlohmann::json document = nlohmann::json::parse(R"({"qubits": 1, "initial_states": ["0"],
+      "circuit": {"layers": [[{"pauli": "X0", "parameter": "a"}]]}, "observable": [{"pauli": "Z0", "coefficient": 1}],
+      "truncation": {"cutoff": 1e-3}, "parameters": [{"a": 0.1}]})");
+  document.merge_patch(nlohmann::json::parse(patch));
+  const std::string text = document.dump();
+  return compute_run_digests(text, parse_job(text, "job"));
+}
+
+TEST(IdenticalRunsTest, DigestsCoverEveryInputButTheLabels) {
+  const std::string digest = compute_digests("{}").at(0);
+  EXPECT_EQ(compute_digests(R"({"name": "other", "priority": 3})").at(0), digest);
+  EXPECT_THAT(compute_digests(R"({"parameters": [{"a": 0.2}, {"a": 0.1}]})"),
+              testing::ElementsAre(Not(digest), digest));
+  for (const char* patch : {R"({"initial_states": ["1"]})", R"({"gradient": true})", R"({"circuit": {"repeat": 2}})",
+                            R"({"symmetry": false})", R"({"truncation": {"cutoff": 1.0000001e-3}})",
+                            R"({"truncation": {"branch_cutoff": 1e-4}})", R"({"truncation": {"max_weight": 1}})",
+                            R"({"observable": [{"pauli": "Y0", "coefficient": 1}]})"}) {
+    EXPECT_THAT(compute_digests(patch), AllOf(SizeIs(1), Each(Not(digest)))) << patch;
+  }
+  EXPECT_THAT(compute_digests(R"({"checkpoint": {"keep_operator": true}})"), IsEmpty());
+}
+
+}  // namespace
+}  // namespace paulimesh
