@@ -28,7 +28,7 @@ endif()
 
 install(TARGETS paulimesh)
 install(FILES packaging/systemd/paulimesh.service DESTINATION lib/systemd/system)
-install(DIRECTORY docs examples DESTINATION share/doc/paulimesh PATTERN __pycache__ EXCLUDE)
+install(DIRECTORY docs examples packaging/slurm DESTINATION share/doc/paulimesh PATTERN __pycache__ EXCLUDE)
 install(CODE "set(license_directory share/doc/paulimesh/licenses)")
 install(SCRIPT packaging/install_licenses.cmake)
 

@@ -52,10 +52,19 @@ Election::Clock::time_point Election::get_deadline(const EtcdLease& lease) const
   return std::min(lease.get_renewal_time(), confirmation_time_) + std::min(lease.get_duration(), lease_duration_);
 }
 
+// Reads are fast on a slow disk while nothing is written. Deleting an absent key appends to etcd's log.
+void Election::check_write_latency() {
+  const Clock::time_point start_time = Clock::now();
+  etcd_.call_method("kv/deleterange", {{"key", encode_base64("absent")}});
+  if (Clock::now() - start_time > kSlowLatency) long_lease_deadline_ = Clock::now() + kLongLeasePeriod;
+}
+
 LeaderInfo Election::update_leader() {
   std::optional<EtcdEntry> entry = read_leader_key();
+  const Clock::time_point now = Clock::now();
+  if (lease_ && lease_duration_ == kLongLeaseDuration && now >= long_lease_deadline_) check_write_latency();
   // The caller gets a deadline for the short duration before the key moves to a short lease.
-  const bool needs_long_lease = Clock::now() < long_lease_deadline_;
+  const bool needs_long_lease = now < long_lease_deadline_;
   if (needs_long_lease || !lease_) lease_duration_ = needs_long_lease ? kLongLeaseDuration : kShortLeaseDuration;
   if (!entry || (lease_ && lease_->get_duration() != lease_duration_)) {
     write_leader_key(entry ? entry->mod_revision : 0);

@@ -38,6 +38,7 @@ class Election {
   void write_leader_key(int64_t mod_revision);
   std::optional<EtcdEntry> read_leader_key();
   [[nodiscard]] Clock::time_point get_deadline(const EtcdLease& lease) const;
+  void check_write_latency();
   void revoke_lease(int64_t lease_id);
 
   const ClusterConfig config_;
