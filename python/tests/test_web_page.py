@@ -112,6 +112,38 @@ def test_refused_job_shows_the_reason(page, config, cluster_path):
     expect(page.locator("#job-message")).to_contain_text(str(raised.value))
 
 
+def test_error_bars_and_the_untrusted_interval_are_shown(page, config, cluster_path):
+    job = build_ising_job(repeat=20, cutoff=[1e-2, 1e-3], name="error bars")
+    job["truncation"]["tolerance"] = 0.02
+    handle = paulimesh.submit(job, cluster_path)
+    result = handle.result()
+    page.goto(f"/#{handle.id}")
+    sign_in(page, config["token"])
+    expect(page.locator("#job-chart-note")).to_contain_text(f"0.02 for {result.trusted_repetitions[1, 0]} repetitions")
+    expect(page.locator("svg[aria-label='Value'] :is(polygon, .untrusted)")).to_have_count(2)
+    with page.expect_download() as download:
+        page.get_by_role("button", name="Download result").click()
+    assert json.loads(download.value.path().read_text())["points"] == result.document["points"]
+
+
+def test_search_and_cancel(page, config, cluster_path):
+    cluster = paulimesh.Cluster(cluster_path)
+    handle = cluster.submit_job(build_long_job(name="long scan"), tags=["mistake"])
+    try:
+        paulimesh.run(build_rotation_job(name="other scan"), cluster)
+        sign_in(page, config["token"])
+        page.get_by_role("searchbox").fill("scan")
+        expect(page.get_by_role("link")).to_have_text(["long scan", "other scan"])
+        page.get_by_role("searchbox").fill("scan #mistake")
+        expect(page.get_by_role("link")).to_have_text(["long scan"])
+        page.get_by_role("link").click()
+        page.on("dialog", lambda dialog: dialog.accept())
+        page.get_by_role("button", name="Cancel job").click()
+        expect(find_fact(page, "State")).to_have_text("cancelled")
+    finally:
+        handle.cancel()
+
+
 def test_names_are_text(page, config, cluster_path):
     observables = [
         {"name": f"{MARKUP}{letter}", "terms": [{"pauli": f"{letter}0", "coefficient": 1}]} for letter in "YZ"

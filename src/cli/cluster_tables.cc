@@ -1,5 +1,7 @@
 #include "cli/cluster_tables.h"
 
+#include <ctime>
+
 #include <fmt/chrono.h>
 #include <fmt/format.h>
 #include <nlohmann/json.hpp>
@@ -23,7 +25,10 @@ std::string format_fraction(const Json& object, const char* numerator_key, const
 }
 
 std::string format_time(const Json& seconds) {
-  return seconds.is_null() ? "-" : fmt::format("{:%Y-%m-%d %H:%M:%S}", fmt::localtime(seconds.get<std::time_t>()));
+  if (seconds.is_null()) return "-";
+  const auto time = seconds.get<std::time_t>();
+  std::tm fields{};
+  return fmt::format("{:%Y-%m-%d %H:%M:%S}", *localtime_r(&time, &fields));
 }
 
 std::string format_end_time(const Json& status) {

@@ -1,7 +1,8 @@
 """Error bars, tolerances and verdicts of agreement."""
 
-import os
+import re
 import subprocess
+from pathlib import Path
 
 import numpy as np
 import pytest
@@ -158,10 +159,10 @@ def test_memory_of_a_sweep_does_not_follow_its_result(binary, tmp_path):
         '"observable":[{"pauli":"Z0","coefficient":1}],"initial_states":["0"],"truncation":{"cutoff":0},'
         f'"parameters":[{points}]}}'
     )
-    with open(tmp_path / "result.json", "wb") as output:
-        process = subprocess.Popen([binary, "run", tmp_path / "job.json", "--threads", "2", "--quiet"], stdout=output)
-        _, status, usage = os.wait4(process.pid, 0)
-        process.returncode = os.waitstatus_to_exitcode(status)
+    command = [binary, "run", tmp_path / "job.json", "--threads", "2", "--quiet"]
+    with subprocess.Popen(command, stdout=subprocess.PIPE) as process:
+        assert len(process.stdout.read(75_000_000)) == 75_000_000
+        peak_kib = int(re.search(r"VmHWM:\s*(\d+)", Path(f"/proc/{process.pid}/status").read_text())[1])
+        process.stdout.read()
     assert process.returncode == 0
-    assert (tmp_path / "result.json").stat().st_size > 75e6
-    assert usage.ru_maxrss < 75 * 1024
+    assert peak_kib < 70_000

@@ -60,7 +60,7 @@ Job read_job(std::string_view text, std::string_view source_name, const ParseOpt
   Job job;
   if (const auto name = root.find_member("name")) job.name = name->get_name();
   ParameterTable parameters(root, job);
-  const std::optional<HubbardModel> model = read_circuit_and_states(root, options, parameters, qasm_files, job);
+  const std::optional<Model> model = read_circuit_and_states(root, options, parameters, qasm_files, job);
   if (job.time_step) {
     const nlohmann::ordered_json model_object = extract_model(text);
     job.model_text = model_object.dump();

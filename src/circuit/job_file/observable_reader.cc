@@ -6,6 +6,7 @@
 #include <cmath>
 #include <unordered_set>
 
+#include "circuit/job_file/operator_reader.h"
 #include "circuit/job_file/pauli_reader.h"
 #include "circuit/job_file/quantity_reader.h"
 #include "circuit/model/input_limits.h"
@@ -32,7 +33,7 @@ void check_identity_ratio(const JsonField& field, const PauliSum& sum) {
   }
 }
 
-PauliSum read_terms(const JsonField& field, uint32_t qubit_count) {
+PauliSum read_pauli_terms(const JsonField& field, uint32_t qubit_count) {
   PauliSum sum;
   sum.reserve(field.check_array(1, kMaxObservableTermCount));
   field.visit_elements([&](const JsonField& term) {
@@ -41,12 +42,17 @@ PauliSum read_terms(const JsonField& field, uint32_t qubit_count) {
     const double coefficient = term.get_member("coefficient").get_number();
     sum.push_back({std::move(pauli), coefficient});
   });
-  sum = merge_terms(std::move(sum));
+  return sum;
+}
+
+PauliSum read_terms(const JsonField& field, uint32_t qubit_count, const std::optional<Model>& model) {
+  std::optional<PauliSum> fermionic_sum = read_fermionic_observable(field, qubit_count, model);
+  PauliSum sum = merge_terms(fermionic_sum ? std::move(*fermionic_sum) : read_pauli_terms(field, qubit_count));
   check_identity_ratio(field, sum);
   return sum;
 }
 
-Observable read_model_quantity(const JsonField& field, const std::optional<HubbardModel>& model) {
+Observable read_model_quantity(const JsonField& field, const std::optional<Model>& model) {
   if (!model) {
     const JsonField quantity = field.get_member("quantity");
     quantity.throw_error(fmt::format("{} requires a job with a \"model\"", quantity.format_value()));
@@ -56,12 +62,11 @@ Observable read_model_quantity(const JsonField& field, const std::optional<Hubba
   return observable;
 }
 
-Observable read_named_observable(const JsonField& field, uint32_t qubit_count,
-                                 const std::optional<HubbardModel>& model) {
+Observable read_named_observable(const JsonField& field, uint32_t qubit_count, const std::optional<Model>& model) {
   Observable observable;
   if (field.select_key({"terms", "quantity"}) == "terms") {
     field.check_object({"name", "terms"});
-    observable.terms = read_terms(field.get_member("terms"), qubit_count);
+    observable.terms = read_terms(field.get_member("terms"), qubit_count, model);
   } else {
     observable = read_model_quantity(field, model);
     if (!field.find_member("name")) return observable;
@@ -110,7 +115,7 @@ void summarize_observables(Job& job, bool computes_initial_values) {
 }
 
 std::vector<Observable> read_observables(const JsonField& root, uint32_t qubit_count,
-                                         const std::optional<HubbardModel>& model) {
+                                         const std::optional<Model>& model) {
   std::vector<Observable> observables;
   if (root.select_key({"observable", "observables"}) == "observable") {
     const JsonField field = root.get_member("observable");
@@ -119,7 +124,7 @@ std::vector<Observable> read_observables(const JsonField& root, uint32_t qubit_c
       name->throw_error("a name requires the list \"observables\", got " + name->format_value());
     }
     observables.push_back(is_quantity ? read_model_quantity(field, model)
-                                      : Observable{"", read_terms(field, qubit_count)});
+                                      : Observable{"", read_terms(field, qubit_count, model)});
     observables.back().name.clear();
     return observables;
   }

@@ -2,8 +2,6 @@
 
 #include <fmt/format.h>
 
-#include <cmath>
-
 #include "circuit/job_file/model_reader.h"
 
 namespace paulimesh {
@@ -11,7 +9,7 @@ namespace {
 
 class QuantityReader {
  public:
-  QuantityReader(const JsonField& field, const HubbardModel& model) : field_(&field), model_(&model) {}
+  QuantityReader(const JsonField& field, const Model& model) : field_(&field), model_(&model) {}
 
   Observable read_observable() {
     const std::string_view quantity = field_->get_member("quantity")
@@ -24,6 +22,10 @@ class QuantityReader {
 
  private:
   PauliSum read_terms(std::string_view quantity) {
+    if (!model_->has_spin() &&
+        (quantity == "double_occupancy" || quantity == "current" || field_->find_member("spin"))) {
+      field_->throw_error(fmt::format("{} requires a model of fermions with spin", field_->format_value()));
+    }
     if (quantity == "density") {
       field_->check_object({"quantity", "name", "site", "spin"});
       const auto spins = read_spins();
@@ -51,18 +53,13 @@ class QuantityReader {
     }
     if (model_->has_parameters()) {
       field_->get_member("quantity")
-          .throw_error(fmt::format("\"{}\" requires a model whose coefficients have no parameters", quantity));
+          .throw_error(fmt::format("\"{}\" requires a model whose coefficients have no parameters or time dependence",
+                                   quantity));
     }
-    cutoff_scale_ = get_energy_unit();
+    cutoff_scale_ = model_->get_energy_unit();
     if (quantity == "current") return read_current();
     field_->check_object({"quantity", "name"});
     return model_->make_energy();
-  }
-
-  // Returns the magnitude of the hopping amplitude, or of the first other coefficient that is not 0.
-  [[nodiscard]] double get_energy_unit() const {
-    if (!model_->hopping_terms.empty()) return std::abs(model_->hopping_terms[0].amplitude.constant);
-    return model_->interaction.constant != 0 ? std::abs(model_->interaction.constant) : 1;
   }
 
   PauliSum read_current() {
@@ -115,14 +112,14 @@ class QuantityReader {
   }
 
   const JsonField* field_;
-  const HubbardModel* model_;
+  const Model* model_;
   std::vector<std::string> arguments_;  // The members that have been read, for the name.
   double cutoff_scale_ = 1;
 };
 
 }  // namespace
 
-Observable read_quantity(const JsonField& field, const HubbardModel& model) {
+Observable read_quantity(const JsonField& field, const Model& model) {
   return QuantityReader(field, model).read_observable();
 }
 

@@ -2,6 +2,7 @@
 
 #include <array>
 #include <cstdint>
+#include <memory>
 #include <optional>
 #include <stdexcept>
 #include <string>
@@ -124,6 +125,8 @@ inline constexpr uint32_t kArithmeticVersion = 2;
 // Stored jobs of this and later versions finish with the arithmetic with which they started.
 inline constexpr uint32_t kMinArithmeticVersion = 1;
 
+class PreparedState;
+
 // A validated job file.
 struct Job {
   std::string name;
@@ -134,12 +137,16 @@ struct Job {
   std::string model_text;  // The field `model` as JSON, or empty.
   std::vector<Observable> observables;
   std::vector<std::string> initial_states;  // Character k is qubit k, one of "01+-rl".
-  std::vector<Truncation> truncations;      // One for each cutoff.
+  // Empty, or one for each entry of `initial_states`, which is then only a placeholder.
+  std::vector<std::shared_ptr<const PreparedState>> prepared_states;
+  std::vector<Truncation> truncations;  // One for each cutoff.
   std::optional<double> convergence_tolerance;
   std::optional<AccuracyTarget> accuracy;  // If set, `truncations` has one entry, with cutoffs of 1.
   std::vector<std::string> parameter_names;
   std::vector<std::vector<double>> parameter_points;  // [point][parameter]; one empty point without parameters.
-  bool gradient = false;                              // Only for unitary circuits.
+  // Empty, or for each parameter point the number of leading layers of `circuit` that it runs.
+  std::vector<size_t> point_layer_counts;
+  bool gradient = false;  // Only for unitary circuits.
   bool use_symmetry = true;
   bool computes_corrections = false;                 // Set for a job whose result has error bars.
   uint32_t arithmetic_version = kArithmeticVersion;  // No field of the file: a cluster sets it from the job's record.

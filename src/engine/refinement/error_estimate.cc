@@ -8,11 +8,15 @@ namespace paulimesh {
 namespace {
 
 // The constants are calibrated in journal/error-bars.md.
-constexpr double kSafetyFactor = 1;
-constexpr double kMaxCutoffRatio = 16.5;
+constexpr double kNominalCutoffRatio = 16;  // Of the coarsest compared cutoff to the finest one.
+constexpr double kMaxCreditedCutoffRatio = 64;
 constexpr size_t kMinComparisonCount = 2;
 constexpr double kMinGain = 1.1;
-constexpr double kFloorFactor = 2.5;
+constexpr double kPlainTruncationFactor = 2.5;
+constexpr double kCorrectedDifferenceFactor = 0.75;
+constexpr double kCorrectionFactor = 0.3;
+constexpr double kCorrectedTruncationFactor = 0.05;
+constexpr double kCorrectionRoundingError = 1e-6;  // The reference state's tables have single precision.
 constexpr double kWeightLimitFactor = 3;
 constexpr double kRoundingErrorPerLayer = 1e-15;
 constexpr double kMinRoundedLayerCount = 100;
@@ -26,24 +30,27 @@ struct Comparison {
 // What the error bars of all states at one repetition share.
 struct RepetitionEvidence {
   std::vector<Comparison> comparisons;
-  double min_error = 0;
+  double truncated_size = 0;  // The observable's 1-norm times the truncated share of the 2-norm.
   double rounding_error = 0;
 };
 
-// Errors are taken to be proportional to the truncated 2-norm. A coarser run that truncated about as much as the finest
-// one has about the same error, so its agreement is no evidence.
+// A coarser run that truncated about as much as the finest one has about the same error, so its difference understates
+// the error, and at equal truncated norms its agreement is no evidence at all.
 std::vector<Comparison> list_comparisons(std::span<const ComparedRun> runs, size_t repetition) {
   const double truncated_norm = runs[0].result->steps[repetition].truncated_norm_squared;
   std::vector<Comparison> comparisons;
+  double max_ratio = 1;
   for (const ComparedRun& run : runs.subspan(1)) {
-    if (comparisons.size() >= kMinComparisonCount && run.cutoff > kMaxCutoffRatio * runs[0].cutoff) break;
+    const double ratio = runs[0].cutoff > 0 ? run.cutoff / runs[0].cutoff : kMaxCreditedCutoffRatio;
+    if (comparisons.size() >= kMinComparisonCount && ratio > kNominalCutoffRatio * (1 + 0x1p-20)) break;
     if (repetition >= run.result->steps.size()) continue;
-    double gain = runs[0].cutoff > 0 ? run.cutoff / runs[0].cutoff : kMaxCutoffRatio;
-    if (truncated_norm > 0) {
-      gain = std::min(gain, std::sqrt(run.result->steps[repetition].truncated_norm_squared / truncated_norm));
-    }
-    if (gain >= kMinGain) comparisons.push_back({run.result, kSafetyFactor / (gain - 1)});
+    const double other_norm = run.result->steps[repetition].truncated_norm_squared;
+    const double gain = truncated_norm > 0 ? std::min(ratio, other_norm / truncated_norm) : ratio;
+    if (gain < kMinGain) continue;
+    comparisons.push_back({run.result, std::max(1.0, 1 / (gain - 1))});
+    max_ratio = std::min(ratio, kMaxCreditedCutoffRatio);
   }
+  for (Comparison& comparison : comparisons) comparison.weight *= std::sqrt(kNominalCutoffRatio / max_ratio);
   return comparisons;
 }
 
@@ -51,10 +58,8 @@ RepetitionEvidence collect_evidence(std::span<const ComparedRun> runs, size_t re
   const StepRecord& step = runs[0].result->steps[repetition];
   const double initial_norm = step.retained_norm_squared + step.truncated_norm_squared + step.damped_norm_squared;
   const double truncated_fraction = initial_norm > 0 ? step.truncated_norm_squared / initial_norm : 0;
-  // No cutoff reveals what a weight limit removed, and that may be all of the truncated norm.
-  const double factor = model.has_weight_limit ? kWeightLimitFactor : kFloorFactor;
   return {.comparisons = list_comparisons(runs, repetition),
-          .min_error = factor * model.l1_norm * std::sqrt(truncated_fraction),
+          .truncated_size = model.l1_norm * std::sqrt(truncated_fraction),
           .rounding_error = kRoundingErrorPerLayer * (kMinRoundedLayerCount + static_cast<double>(step.layer)) *
                             (model.l1_norm + std::abs(model.identity_coefficient))};
 }
@@ -81,26 +86,41 @@ class Series {
   std::optional<Interval> compute_interval(size_t repetition, const RepetitionEvidence& evidence) {
     const std::optional<double> value = find_value(*result_, state_, repetition, is_corrected_);
     if (!value) return std::nullopt;
-    const double rigorous_bound =
-        std::min(result_->steps[repetition].truncated_l1 + std::abs(*value - result_->values[state_][repetition]),
-                 model_->l1_norm + std::abs(*value - model_->identity_coefficient));
-    std::optional<double> error;
+    const double correction = std::abs(*value - result_->values[state_][repetition]);
+    const double rounding_error =
+        evidence.rounding_error + (is_corrected_ ? kCorrectionRoundingError * model_->l1_norm : 0);
+    const double rigorous_bound = std::min(result_->steps[repetition].truncated_l1 + correction,
+                                           model_->l1_norm + std::abs(*value - model_->identity_coefficient));
+    // Differences and corrections pass through zero as time goes on, so the largest ones so far count.
+    max_correction_ = std::max(max_correction_, correction);
+    bool is_compared = false;
     for (const Comparison& comparison : evidence.comparisons) {
       if (const auto other = find_value(*comparison.result, state_, repetition, is_corrected_)) {
-        error = std::max(error.value_or(evidence.min_error), comparison.weight * std::abs(*value - *other));
+        max_difference_ = std::max(max_difference_, comparison.weight * std::abs(*value - *other));
+        is_compared = true;
       }
     }
-    // Differences pass through zero as time goes on, so the largest one so far counts.
-    if (error) max_error_ = std::max(max_error_, std::min(*error, rigorous_bound));
-    return Interval{*value, (error ? std::min(max_error_, rigorous_bound) : rigorous_bound) + evidence.rounding_error};
+    return Interval{*value, std::min(rigorous_bound, estimate_error(evidence, is_compared)) + rounding_error};
   }
 
  private:
+  [[nodiscard]] double estimate_error(const RepetitionEvidence& evidence, bool is_compared) const {
+    // No cutoff reveals what a weight limit removed, and that may be all of the truncated norm.
+    const double limit_error = model_->has_weight_limit ? kWeightLimitFactor * evidence.truncated_size : 0;
+    const double plain_error =
+        std::max({limit_error, max_difference_, kPlainTruncationFactor * evidence.truncated_size});
+    if (!is_corrected_) return plain_error;
+    if (!is_compared) return plain_error + max_correction_;
+    return std::max(limit_error, kCorrectedDifferenceFactor * max_difference_ + kCorrectionFactor * max_correction_ +
+                                     kCorrectedTruncationFactor * evidence.truncated_size);
+  }
+
   const RunResult* result_;
   const ErrorModel* model_;
   size_t state_;
   bool is_corrected_;
-  double max_error_ = 0;
+  double max_difference_ = 0;
+  double max_correction_ = 0;
 };
 
 // Returns the narrower interval, widened if necessary until it meets the other one.
