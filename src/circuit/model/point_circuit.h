@@ -1,0 +1,12 @@
+#pragma once
+
+#include <cstddef>
+
+#include "circuit/model/job.h"
+
+namespace paulimesh {
+
+// Returns `job`, which has `point_layer_counts`, without them and with the circuit of parameter point `point`.
+Job select_point_circuit(Job job, size_t point);
+
+}  // namespace paulimesh

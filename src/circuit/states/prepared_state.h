@@ -1,0 +1,23 @@
+#pragma once
+
+#include <cstdint>
+
+#include "pauli/pauli_string.h"
+
+namespace paulimesh {
+
+// An initial state other than a product of Pauli eigenstates. Its methods are thread-safe, and give the same bits on
+// every machine.
+class PreparedState {
+ public:
+  virtual ~PreparedState() = default;
+
+  // The phase of `string` is 0 or 2.
+  [[nodiscard]] virtual double get_expectation(const PauliString& string) const = 0;
+  // Returns 64 parities, which are all 0 if `string` has a nonzero expectation value. Those of a product of strings are
+  // the exclusive or of those of its factors.
+  [[nodiscard]] virtual uint64_t get_parities(const PauliString& string) const = 0;
+  [[nodiscard]] virtual uint64_t get_byte_count() const = 0;
+};
+
+}  // namespace paulimesh
