@@ -18,7 +18,7 @@ struct MergeOutcome {
 // Merges the rotations of `circuit.layers`, and sets `circuit.segment`.
 MergeOutcome merge_and_lower(LoweredCircuit& circuit, uint32_t qubit_count, std::span<const double> parameter_values) {
   std::vector<const Gate*>& gates = circuit.layers.gates;
-  // A merged rotation can be a Clifford gate, after whose removal further generators are equal.
+  bool may_merge = true;
   for (size_t pass = 0;; ++pass) {
     circuit.segment = try_lower_gates(gates, qubit_count, parameter_values);
     std::optional<Segment> scrambled_segment;
@@ -27,10 +27,11 @@ MergeOutcome merge_and_lower(LoweredCircuit& circuit, uint32_t qubit_count, std:
       scrambled_segment = lower_gates(gates, qubit_count, parameter_values);
     }
     const Segment& segment = circuit.segment ? *circuit.segment : *scrambled_segment;
-    std::map<uint32_t, UnitaryGate> replacements;
-    if (pass < kMaxMergePassCount) replacements = merge_rotations(segment, parameter_values);
-    if (replacements.empty()) return {pass > 0, segment.instructions.size()};
-    for (auto& [index, gate] : replacements) gates[index] = &circuit.rewritten_gates.emplace_back(std::move(gate));
+    MergedGates merged = may_merge ? merge_rotations(segment, parameter_values) : MergedGates{};
+    may_merge = merged.has_new_clifford_gate && pass + 1 < kMaxMergePassCount;
+    if (merged.replacements.empty()) return {pass > 0, segment.instructions.size()};
+    for (auto& [index, gate] : merged.replacements)
+      gates[index] = &circuit.rewritten_gates.emplace_back(std::move(gate));
   }
 }
 

@@ -1,6 +1,7 @@
 #include "compiler/rotation_merging.h"
 
 #include <algorithm>
+#include <boost/unordered/unordered_flat_map.hpp>
 #include <cmath>
 #include <utility>
 
@@ -90,10 +91,12 @@ struct ResidualAngle {
   }
 };
 
-// Returns the new angle of each instruction that changes.
-std::map<uint32_t, ResidualAngle> merge_angles(const Segment& segment) {
+// The new angle of each instruction that changes.
+using AngleMap = boost::unordered_flat_map<uint32_t, ResidualAngle>;
+
+AngleMap merge_angles(const Segment& segment) {
   constexpr uint32_t kNone = UINT32_MAX;
-  std::map<uint32_t, ResidualAngle> angles;
+  AngleMap angles;
   const auto get_original_angle = [&](uint32_t index) {
     return ResidualAngle{segment.instructions[index].angle, segment.instructions[index].rotation->parameter_terms};
   };
@@ -129,14 +132,21 @@ std::map<uint32_t, ResidualAngle> merge_angles(const Segment& segment) {
 
 }  // namespace
 
-std::map<uint32_t, UnitaryGate> merge_rotations(const Segment& segment, std::span<const double> parameter_values) {
-  std::map<uint32_t, UnitaryGate> replacements;
-  if (segment.generators.size() == segment.instructions.size()) return replacements;
+MergedGates merge_rotations(const Segment& segment, std::span<const double> parameter_values) {
+  MergedGates merged;
+  if (segment.generators.size() == segment.instructions.size()) return merged;
+  AngleMap angles = merge_angles(segment);
   // The instructions of a gate are in reverse order, so an edit does not move the rotations that are edited next.
-  for (auto& [index, angle] : merge_angles(segment)) {
+  for (uint32_t index = 0; index < segment.instructions.size(); ++index) {
+    const auto entry = angles.find(index);
+    if (entry == angles.end()) continue;
+    ResidualAngle& angle = entry->second;
     const Instruction& instruction = segment.instructions[index];
     const auto& gate = std::get<UnitaryGate>(*segment.gates[instruction.gate_index]);
-    std::vector<Rotation>& rotations = replacements.try_emplace(instruction.gate_index, gate).first->second.rotations;
+    if (merged.replacements.empty() || merged.replacements.back().first != instruction.gate_index) {
+      merged.replacements.emplace_back(instruction.gate_index, gate);
+    }
+    std::vector<Rotation>& rotations = merged.replacements.back().second.rotations;
     auto position = rotations.erase(rotations.begin() + (instruction.rotation - gate.rotations.data()));
     const SparsePauli& generator = instruction.rotation->generator;
     if (const uint32_t turns = reduce_angle(*instruction.rotation, parameter_values).quarter_turns; turns != 0) {
@@ -145,9 +155,10 @@ std::map<uint32_t, UnitaryGate> merge_rotations(const Segment& segment, std::spa
     if (angle.is_zero()) continue;
     double parameter_sum = 0;
     for (const ParameterTerm& term : angle.derivatives) parameter_sum += term.scale * parameter_values[term.parameter];
-    rotations.insert(position, {generator, angle.value - parameter_sum, std::move(angle.derivatives)});
+    position = rotations.insert(position, {generator, angle.value - parameter_sum, std::move(angle.derivatives)});
+    merged.has_new_clifford_gate |= !needs_instruction(*position, reduce_angle(*position, parameter_values));
   }
-  return replacements;
+  return merged;
 }
 
 }  // namespace paulimesh

@@ -14,6 +14,7 @@ constexpr double kMinSynthesizedAngle = 0.15;
 constexpr double kCostPerRadian = 10;  // A rotation costs 1 plus this times its residual.
 constexpr double kMaxCostRatio = 0.995;
 constexpr double kMaxCostRatioWithLargerAngles = 0.8;
+constexpr double kMaxCostRatioWithoutRoundingErrors = 0.6;
 constexpr double kMinRoundingErrorFraction = 0.01;  // Of the distinct angles. Fewer are nearly equal by chance.
 constexpr size_t kTrialGateCount = 20'000;
 
@@ -27,9 +28,9 @@ class AngleSurvey {
 
   [[nodiscard]] bool has_large_single_qubit_angle() const { return has_large_single_qubit_angle_; }
 
-  [[nodiscard]] bool is_cheaper_than(const AngleSurvey& other) const {
+  [[nodiscard]] bool is_cheaper_than(const AngleSurvey& other, double max_ratio) const {
     const bool has_larger_angles = max_residual_ > other.max_residual_ + kSynthesisTolerance;
-    return cost_ < (has_larger_angles ? kMaxCostRatioWithLargerAngles : kMaxCostRatio) * other.cost_;
+    return cost_ < std::min(max_ratio, has_larger_angles ? kMaxCostRatioWithLargerAngles : 1) * other.cost_;
   }
 
   // Two angles without quarter turns that differ in their last bits are no sign: they are what the user wrote.
@@ -73,10 +74,10 @@ class AngleSurvey {
 };
 
 std::optional<std::vector<Rotation>> recover_if_cheaper(std::span<const Gate> gates, const AngleSurvey& survey,
-                                                        uint32_t qubit_count) {
+                                                        uint32_t qubit_count, double max_ratio) {
   const std::optional<BlockCircuit> circuit = collect_blocks(gates, qubit_count);
   std::optional<std::vector<Rotation>> rotations = circuit ? recover_rotations(*circuit) : std::nullopt;
-  if (rotations && !AngleSurvey(*rotations).is_cheaper_than(survey)) rotations.reset();
+  if (rotations && !AngleSurvey(*rotations).is_cheaper_than(survey, max_ratio)) rotations.reset();
   return rotations;
 }
 
@@ -118,11 +119,13 @@ std::optional<std::vector<Rotation>> undo_synthesis(std::span<const Gate> gates,
   const AngleSurvey survey(gates);
   const bool has_rounding_errors = survey.has_rounding_errors();
   if (!has_rounding_errors && !survey.has_large_single_qubit_angle()) return std::nullopt;
+  const double max_ratio = has_rounding_errors ? kMaxCostRatio : kMaxCostRatioWithoutRoundingErrors;
   // A trial on the first gates keeps the time low for long circuits that gain nothing.
   const std::span trial_gates = gates.first(std::min(gates.size(), kTrialGateCount));
   const bool skips_trial = has_rounding_errors || gates.size() <= 2 * kTrialGateCount;
-  if (!skips_trial && !recover_if_cheaper(trial_gates, AngleSurvey(trial_gates), qubit_count)) return std::nullopt;
-  std::optional<std::vector<Rotation>> rotations = recover_if_cheaper(gates, survey, qubit_count);
+  if (!skips_trial && !recover_if_cheaper(trial_gates, AngleSurvey(trial_gates), qubit_count, max_ratio))
+    return std::nullopt;
+  std::optional<std::vector<Rotation>> rotations = recover_if_cheaper(gates, survey, qubit_count, max_ratio);
   if (!rotations && has_rounding_errors) rotations = split_rotations(gates);
   if (rotations) equalize_angles(*rotations);
   return rotations;
