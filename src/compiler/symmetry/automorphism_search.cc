@@ -1,7 +1,9 @@
 #include "compiler/symmetry/automorphism_search.h"
 
+#include <algorithm>
 #include <boost/container_hash/hash.hpp>
 #include <boost/unordered/unordered_flat_set.hpp>
+#include <numeric>
 #include <optional>
 
 #include "compiler/symmetry/partition_refiner.h"
@@ -10,6 +12,8 @@ namespace paulimesh {
 namespace {
 
 constexpr size_t kMaxBaseLength = 256;
+// Costs are estimates, so a larger group is preferred unless it costs this much more than the cheapest one.
+constexpr double kMaxCostRatio = 1.15;
 
 // Individualization and refinement: the first path of the search tree ends in a reference leaf, and each other leaf
 // with the same traces is a candidate. Levels are searched from the last, so the group grows along a stabilizer chain.
@@ -87,8 +91,11 @@ class AutomorphismSearch {
     if (level + 1 == levels_.size()) return check_leaf(partition.vertices);
     const Level& next = levels_[level + 1];
     if (partition.size_of_cell[next.target_cell] != next.partition.size_of_cell[next.target_cell]) return std::nullopt;
-    for (const uint32_t candidate : partition.get_cell(next.target_cell)) {
-      if (budget_.is_exhausted()) break;
+    // An automorphism that fixes the later base vertices is likely to generate the smallest group.
+    const std::span cell = partition.get_cell(next.target_cell);
+    const size_t first_index = std::ranges::find(cell, next.get_base_vertex()) - cell.begin();
+    for (size_t offset = 0; offset < cell.size() && !budget_.is_exhausted(); ++offset) {
+      const uint32_t candidate = cell[(first_index + offset) % cell.size()];
       if (auto automorphism = search_subtree(level + 1, partition, candidate)) return automorphism;
     }
     return std::nullopt;
@@ -111,26 +118,45 @@ class AutomorphismSearch {
     return images;
   }
 
-  // Adds `generator` unless the order would exceed the limit. The images of the base identify a group element.
+  // Returns the elements that the generators produce, on the costed vertices, or nothing if there are too many.
+  std::optional<std::vector<VertexPermutation>> list_elements() {
+    std::vector<std::vector<uint32_t>> base_images(1);  // They identify an element.
+    for (const Level& level : levels_) base_images.front().push_back(level.get_base_vertex());
+    boost::unordered_flat_set<std::vector<uint32_t>> known_images(base_images.begin(), base_images.end());
+    std::vector<std::pair<size_t, const VertexPermutation*>> factors;  // Of each element but the identity.
+    std::vector<uint32_t> product;
+    for (size_t index = 0; index < base_images.size(); ++index) {
+      budget_.charge_operations(generators_.size() * (2 + levels_.size() / 4));
+      for (const VertexPermutation& generator : generators_) {
+        product = base_images[index];
+        for (uint32_t& vertex : product) vertex = generator[vertex];
+        if (!known_images.insert(product).second) continue;
+        if (base_images.size() == query_.max_order) return std::nullopt;
+        base_images.push_back(product);
+        factors.emplace_back(index, &generator);
+      }
+    }
+    std::vector<VertexPermutation> elements(1, VertexPermutation(query_.costed_vertex_count));
+    std::iota(elements.front().begin(), elements.front().end(), 0);
+    for (const auto& [index, generator] : factors) {
+      elements.push_back(elements[index]);
+      for (uint32_t& vertex : elements.back()) vertex = (*generator)[vertex];
+    }
+    budget_.charge_operations(elements.size() * (16 + query_.costed_vertex_count / 16));
+    return elements;
+  }
+
   void try_add_generator(VertexPermutation generator) {
     generators_.push_back(std::move(generator));
-    std::vector<std::vector<uint32_t>> elements(1);
-    for (const Level& level : levels_) elements.front().push_back(level.get_base_vertex());
-    boost::unordered_flat_set<std::vector<uint32_t>> known_elements(elements.begin(), elements.end());
-    std::vector<uint32_t> product;
-    for (size_t index = 0; index < elements.size() && elements.size() <= query_.max_order; ++index) {
-      for (const VertexPermutation& factor : generators_) {
-        product = elements[index];
-        for (uint32_t& vertex : product) vertex = factor[vertex];
-        if (known_elements.insert(product).second) elements.push_back(product);
+    if (const std::optional<std::vector<VertexPermutation>> elements = list_elements()) {
+      const double cost = query_.estimate_cost(*elements);
+      if (cost <= kMaxCostRatio * min_cost_) {
+        order_ = elements->size();
+        min_cost_ = std::min(min_cost_, cost);
+        return;
       }
-      budget_.charge_operations(generators_.size() * levels_.size() / 4);
     }
-    if (elements.size() > query_.max_order) {
-      generators_.pop_back();
-    } else {
-      order_ = elements.size();
-    }
+    generators_.pop_back();
   }
 
   const ColoredGraph& graph_;
@@ -141,6 +167,7 @@ class AutomorphismSearch {
   std::vector<uint32_t> reference_leaf_;
   std::vector<VertexPermutation> generators_;
   size_t order_ = 1;
+  double min_cost_ = 1;
 };
 
 }  // namespace

@@ -2,6 +2,7 @@
 
 #include <cstdint>
 #include <functional>
+#include <span>
 #include <vector>
 
 #include "compiler/symmetry/colored_graph.h"
@@ -19,10 +20,14 @@ struct AutomorphismQuery {
   uint32_t max_order = 0;
   // Selects a subgroup of the automorphisms.
   std::function<bool(const VertexPermutation&)> is_admissible;
+  // Returns the cost of a group, relative to the trivial one, from each element's images of the first
+  // `costed_vertex_count` vertices, which every automorphism permutes among themselves.
+  std::function<double(std::span<const VertexPermutation>)> estimate_cost;
+  uint32_t costed_vertex_count = 0;
 };
 
 // Returns generators of the group of admissible automorphisms, each verified edge by edge. They generate only a
-// subgroup if the order would exceed `query.max_order` or if `budget` is exhausted.
+// subgroup if the order would exceed `query.max_order`, if the cost would rise, or if `budget` is exhausted.
 std::vector<VertexPermutation> find_automorphisms(const ColoredGraph& graph, const AutomorphismQuery& query,
                                                   WorkBudget& budget);
 

@@ -6,6 +6,7 @@
 
 #include "compiler/hashing.h"
 #include "compiler/symmetry/automorphism_search.h"
+#include "compiler/symmetry/group_cost_model.h"
 #include "compiler/symmetry/parity_solver.h"
 
 namespace paulimesh {
@@ -39,9 +40,14 @@ class SumSymmetrySearch {
       if (permutation) solutions.emplace_back(automorphism, std::move(*permutation));
       return permutation.has_value();
     };
+    std::optional<GroupCostModel> cost_model;
+    const auto estimate_cost = [&](std::span<const VertexPermutation> elements) {
+      if (!cost_model) cost_model.emplace(algebra_, mode_count_, graph, terms_, sums_.front().terms.size());
+      return cost_model->estimate_time(elements);
+    };
     SumSymmetries result{{}, std::vector<bool>(sums_.size())};
-    for (const VertexPermutation& generator :
-         find_automorphisms(graph, {part_count_ + mode_count_, max_order, is_admissible}, budget_)) {
+    for (const VertexPermutation& generator : find_automorphisms(
+             graph, {part_count_ + mode_count_, max_order, is_admissible, estimate_cost, mode_count_}, budget_)) {
       result.generators.push_back(
           std::ranges::find(
               solutions, generator, [](const auto& solution) -> auto& { return solution.first; })
@@ -84,7 +90,7 @@ class SumSymmetrySearch {
   }
 
   // Recolors modes whose exchange would change no key of the operator: those that are not connected to the observable,
-  // and anticommuting ones that only occur together.
+  // anticommuting ones that only occur together, and qubits without gates that occur alike in the observable.
   void distinguish_redundant_modes(ColoredGraph& graph) const {
     std::vector<bool> is_reached(graph.get_vertex_count());
     std::vector<uint32_t> stack;
@@ -97,11 +103,21 @@ class SumSymmetrySearch {
         is_reached[neighbor] = true;
       }
     }
-    boost::unordered_flat_map<uint64_t, uint32_t> twin_counts;
-    for (uint32_t mode = 0; mode < mode_count_; ++mode) {
-      uint64_t hash = algebra_ == Algebra::kPauli ? mix_hash(0, mode / 2) : 0;
+    const auto hash_terms = [&](uint32_t mode) {
+      uint64_t hash = 0;
       for (const uint32_t neighbor : graph.get_neighbors(mode)) {
         if (neighbor >= mode_count_) hash = mix_hash(hash, neighbor);
+      }
+      return hash;
+    };
+    const auto has_gates = [&](uint32_t mode) {
+      return graph.get_neighbors(mode).back() >= mode_count_ + sums_.front().terms.size();
+    };
+    boost::unordered_flat_map<uint64_t, uint32_t> twin_counts;
+    for (uint32_t mode = 0; mode < mode_count_; ++mode) {
+      uint64_t hash = hash_terms(mode);
+      if (algebra_ == Algebra::kPauli) {
+        hash = mix_hash(hash, has_gates(mode) || has_gates(mode ^ 1) ? mode / 2 : hash_terms(mode ^ 1));
       }
       graph.set_color(mode, part_count_ + (is_reached[mode] ? twin_counts[hash]++ : mode_count_ + mode));
     }

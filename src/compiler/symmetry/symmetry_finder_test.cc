@@ -231,6 +231,37 @@ TEST(SymmetryFinderTest, QubitsApartFromTheObservableAddNoElements) {
   EXPECT_EQ(find_checked_order(make_circuit_job(10, layers)), 2);
 }
 
+TEST(SymmetryFinderTest, IdleQubitsOfTheObservableAddNoElements) {
+  Job job = measure_all_qubits(make_circuit_job(6, make_ising_ring(6)), Pauli::kZ);
+  job.qubit_count = 46;
+  for (ObservableTerm& term : job.observables[0].terms) {
+    for (uint32_t qubit = 6; qubit < 46; ++qubit) term.pauli.push_back({qubit, Pauli::kZ});
+  }
+  EXPECT_EQ(find_checked_order(job), 12);
+}
+
+TEST(SymmetryFinderTest, ElementsThatFixMostStringsAreLeftOut) {
+  // A string of few branches meets few of the 200 equivalent qubits around qubit 0.
+  Layers layers(2);
+  layers[1].push_back(make_named_gate("rx", {0}, {0.1}));
+  for (uint32_t qubit = 1; qubit <= 200; ++qubit) {
+    layers[0].push_back(make_named_gate("rzz", {0, qubit}, {0.2}));
+    layers[1].push_back(make_named_gate("rx", {qubit}, {0.1}));
+  }
+  EXPECT_LE(find_checked_order(make_circuit_job(201, layers)), 2);
+}
+
+TEST(SymmetryFinderTest, HeisenbergRingInAFieldKeepsItsLatticeMaps) {
+  Layers layers(3);
+  for (uint32_t qubit = 0; qubit < 6; ++qubit) {
+    for (const auto* name : {"rxx", "ryy", "rzz"}) {
+      layers[qubit % 2].push_back(make_named_gate(name, {qubit, (qubit + 1) % 6}, {0.1}));
+    }
+    layers[2].push_back(make_named_gate("rx", {qubit}, {0.2}));
+  }
+  EXPECT_EQ(find_checked_order(measure_all_qubits(make_circuit_job(6, layers, 2), Pauli::kZ)), 6);
+}
+
 TEST(SymmetryFinderTest, NoisyProgramHasNoSymmetry) {
   Layers layers = make_ising_ring(4);
   layers.push_back({AmplitudeDamping{1, 0.1}});
