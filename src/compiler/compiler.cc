@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "circuit/model/run_settings.h"
+#include "compiler/pair_selection.h"
 #include "compiler/repetition_compiler.h"
 #include "compiler/repetition_plan.h"
 
@@ -55,6 +56,7 @@ Program compile_program(const Job& job, const RunSelection& selection) {
     }
     program.steps.back().ends_repetition = period % period_count == 0;
   }
+  choose_pair_selection(program, job.use_symmetry);
   return program;
 }
 

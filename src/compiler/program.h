@@ -13,6 +13,8 @@
 namespace paulimesh {
 
 inline constexpr size_t kMaxRoundGateCount = 512;
+// For PairSelection::kPerRoundGroup, whose groups have to fit one scaling span.
+inline constexpr size_t kMaxGroupRoundCount = 4;
 
 // Maps each term P that anticommutes with the generator G to cos(angle) P + sin(angle) i G P.
 struct CompiledGate {

@@ -5,6 +5,7 @@
 #include <string>
 #include <vector>
 
+#include "engine/orbits/orbit_map.h"
 #include "engine/terms/parity_set.h"
 #include "pauli/basis.h"
 
@@ -14,14 +15,18 @@ namespace paulimesh {
 // stabilizer on every qubit. That condition is linear, so a few parities of modes rule out nearly all other strings.
 class Evaluator {
  public:
-  Evaluator(const Basis& basis, std::span<const std::string> states);
+  // `orbits` may be null. The states need not be symmetric.
+  Evaluator(const Basis& basis, std::span<const std::string> states, const OrbitMap* orbits = nullptr);
 
   [[nodiscard]] const Basis& get_basis() const { return basis_; }
   [[nodiscard]] size_t get_state_count() const { return states_.size(); }
-  // For each state, parities that are all even for a string with a nonzero value.
+  // If a string or one of its images has a nonzero value, then all parities of one of these sets are even.
   [[nodiscard]] const std::vector<ParitySet>& get_checks() const { return checks_; }
   // Returns 1, -1 or 0. The phase of `string` is 0 or 2.
   [[nodiscard]] int get_expectation(const PauliString& string, size_t state_index) const;
+  // Adds, for each state, the values of the images of `modes` under all elements of the group to `sums`, with the signs
+  // that the images have in a symmetric operator. `product` is scratch memory.
+  void add_image_expectations(std::span<const Mode> modes, PauliString& product, std::span<int> sums) const;
 
  private:
   struct State {
@@ -29,7 +34,10 @@ class Evaluator {
     std::vector<uint64_t> negative_qubits;  // Those in the -1 eigenstate of their stabilizer.
   };
 
+  void add_checks(const State& state);
+
   const Basis& basis_;
+  const OrbitMap* orbits_;
   std::vector<State> states_;
   std::vector<ParitySet> checks_;
 };

@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "engine/orbits/string_mapper.h"
 #include "engine/terms/term_record.h"
 
 namespace paulimesh {
@@ -38,8 +39,9 @@ void export_chunks(WorkerOperator& state, const std::function<void(std::string_v
     Buffer<char>& chunk = chunks[thread_index];
     if (chunk.empty()) chunk.push_back(kTermChunk);
     char* output = chunk.reserve_tail(kBlockSize * (1 + sizeof(uint64_t) * store.get_stride(block)));
-    store.visit_block(
-        block, [&](TermId id) { output = codec.write_record(store.get_key(id), store.get_columns(id), output); });
+    store.visit_block(block, [&](TermId id) {
+      if (state.count_strings(id) != 0) output = codec.write_record(store.get_key(id), store.get_columns(id), output);
+    });
     chunk.set_end(output);
     if (chunk.size() >= chunk_bytes) flush_chunk(chunk);
   });
@@ -63,6 +65,7 @@ std::string compute_operator_digest(WorkerOperator& state) {
   state.table->visit_blocks([&](TermId block, uint32_t thread_index) {
     std::array<uint64_t, 2> digest = thread_digests[thread_index];
     store.visit_block(block, [&](TermId id) {
+      if (state.count_strings(id) == 0) return;
       add_to_digest(
           KeyFormat::hash_words(store.get_key_words(id), state.format.get_word_count(store.get_size_class(id))),
           store.get_columns(id)[kCoefficientColumn], digest);
@@ -83,12 +86,20 @@ void visit_pauli_terms(const WorkerOperator& state, const Basis& basis, double s
   const TermStore& store = state.table->get_store();
   ModeList modes;
   PauliString product;
+  const auto visit_string = [&](const ModeList& string, double coefficient) {
+    basis.multiply_modes(string, product);
+    visit_term(product.list_factors(), coefficient / (product.phase == 0 ? scale : -scale));
+  };
+  std::optional<StringMapper> mapper;
+  if (state.orbits) mapper.emplace(*state.orbits);
   for (const TermId block : store.get_blocks()) {
     store.visit_block(block, [&](TermId id) {
+      if (state.count_strings(id) == 0) return;
       state.format.unpack_modes(store.get_key(id), modes);
-      basis.multiply_modes(modes, product);
-      visit_term(product.list_factors(),
-                 store.get_columns(id)[kCoefficientColumn] / (product.phase == 0 ? scale : -scale));
+      const double coefficient = store.get_columns(id)[kCoefficientColumn];
+      if (!mapper) return visit_string(modes, coefficient);
+      for (const auto& [image, is_negative] : mapper->list_orbit(modes))
+        visit_string(image, is_negative ? -coefficient : coefficient);
     });
   }
 }

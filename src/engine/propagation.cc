@@ -45,8 +45,9 @@ class Propagation::Implementation {
   void update_progress() {
     progress.step_index = run.step_index;
     progress.layer = get_scheduled_step(*program, run.step_index).first_layer;
-    progress.term_count = progress.stored_term_count = run.balance.term_count;
-    if (terms.workers.get_size() == 1) progress.worker_term_counts = {progress.term_count};
+    progress.term_count = run.balance.term_count;
+    progress.stored_term_count = run.balance.stored_term_count;
+    if (terms.workers.get_size() == 1) progress.worker_term_counts = {progress.stored_term_count};
     progress.worker_busy_seconds.resize(progress.worker_term_counts.size());
     run.identity_coefficient = terms.identity_coefficient;
   }
@@ -70,18 +71,22 @@ class Propagation::Implementation {
     if (!step.is_backward && step.program_step == 0 && step.state_index > 0) {
       steps.load_observable(terms.workers.get_rank());
       reset_ownership();
-      balancer.restart_pass(run.balance.term_count);
+      balancer.restart_pass(run.balance.stored_term_count);
       verify_moved_terms();
-    } else if (run.step_index > 0 && balancer.rebalance_terms(progress, step.program_step)) {
+    } else if (const BalanceAction action =
+                   run.step_index > 0 ? balancer.decide_action(progress) : BalanceAction::kKeep;
+               action != BalanceAction::kKeep) {
+      steps.discard_cache();
+      balancer.move_terms(action, progress.stored_term_count, step.program_step);
       verify_moved_terms();
       progress.move_seconds = std::chrono::duration<double>(std::chrono::steady_clock::now() - start_time).count();
     }
-    const uint64_t previous_term_count = run.balance.term_count;
+    const uint64_t previous_term_count = run.balance.stored_term_count;
     const double previous_work = compute_work(run.statistics, run.step_index);
     steps.run_step();
     update_progress();
     progress.step_work = compute_work(run.statistics, run.step_index) - previous_work;
-    forecaster.record_step(run.step_index - 1, previous_term_count, progress.term_count, progress.step_work);
+    forecaster.record_step(run.step_index - 1, previous_term_count, progress.stored_term_count, progress.step_work);
     progress.remaining_work = forecaster.forecast_remaining_work();
   }
 
@@ -209,7 +214,8 @@ void Propagation::join_workers(Communicator* communicator, std::span<const doubl
   Implementation& self = *implementation_;
   self.terms.workers = WorkerGroup(communicator);
   self.refuse_on_limit([&] {
-    self.balancer.join_workers(shares, self.run.balance.term_count, self.get_next_program_step());
+    self.steps.discard_cache();
+    self.balancer.join_workers(shares, self.run.balance.stored_term_count, self.get_next_program_step());
     self.verify_moved_terms();
   });
   if (!refinement_) return;
@@ -222,6 +228,7 @@ void Propagation::join_workers(Communicator* communicator, const PartitionMap& m
   Implementation& self = *implementation_;
   self.terms.workers = WorkerGroup(communicator);
   self.refuse_on_limit([&] {
+    self.steps.discard_cache();
     self.balancer.fix_map(map);
     self.verify_moved_terms();
   });

@@ -11,8 +11,8 @@
 
 namespace paulimesh {
 
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(NormBalance, term_count, retained_norm, skipped_norm, dropped_norm, damped_norm,
-                                   truncated_l1)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(NormBalance, term_count, stored_term_count, growth,
+                                                retained_norm, skipped_norm, dropped_norm, damped_norm, truncated_l1)
 
 // Calls `visit` with the stored name and the value of each field of a RunState but the result.
 template <typename State, typename Visitor>
@@ -65,7 +65,8 @@ bool has_noise(const Program& program) {
 
 }  // namespace
 
-void NormBalance::add_totals(const StepTotals& totals, uint32_t gate_count, const Truncation& truncation) {
+void NormBalance::add_totals(const StepTotals& totals, uint32_t gate_count, const Truncation& truncation,
+                             PairSelection pair_selection) {
   if (totals.sent_count != totals.served_count) {
     throw AccountingError(
         fmt::format("{} branches were sent and {} were received", totals.sent_count, totals.served_count));
@@ -91,13 +92,17 @@ void NormBalance::add_totals(const StepTotals& totals, uint32_t gate_count, cons
     return std::sqrt(addend_count * (std::max(norm, 0.0) + addend_count * kFixedPointUnit)) * (1 + 0x1p-40);
   };
   truncated_l1 += bound_l1(totals.dropped_count, convert_to_double(totals.dropped_norm));
-  // Without a branch cutoff no branch is skipped, and that totals is only rounding error.
+  // Without a branch cutoff no branch is skipped, and that sum is only rounding error.
   if (truncation.branch_cutoff > 0) {
-    truncated_l1 += std::min(bound_l1(totals.max_skipped_count, convert_to_double(totals.skipped_norm) + tolerance),
-                             static_cast<double>(totals.max_skipped_count) * truncation.branch_cutoff);
+    const double bound = bound_l1(totals.max_skipped_count, convert_to_double(totals.skipped_norm) + tolerance);
+    // A coefficient can grow within a round group, so a branch that the group skips may exceed the branch cutoff.
+    truncated_l1 += pair_selection == PairSelection::kPerGate
+                        ? std::min(bound, static_cast<double>(totals.max_skipped_count) * truncation.branch_cutoff)
+                        : bound;
     skipped_norm += totals.skipped_norm;
   }
   term_count = totals.retained_count;
+  stored_term_count = totals.stored_count;
   retained_norm = totals.retained_norm;
   dropped_norm += totals.dropped_norm;
   damped_norm += totals.damped_norm;
@@ -126,7 +131,10 @@ RunState decode_run_state(std::string_view text, uint32_t arithmetic_version) {
             fmt::format("the checkpoint has {} {}; expected {}", field, document.at(field).dump(), expected));
       }
     }
-    return document.get<RunState>();
+    auto state = document.get<RunState>();
+    if (!document.at("ledger").contains("stored_term_count"))
+      state.balance.stored_term_count = state.balance.term_count;
+    return state;
   } catch (const nlohmann::json::exception& error) {
     throw std::runtime_error(fmt::format("the checkpoint's state is invalid: {}", error.what()));
   }

@@ -13,6 +13,8 @@ namespace paulimesh {
 // The squared norms of the scaled operator in one forward or backward pass, and their check.
 struct NormBalance {
   uint64_t term_count = 0;
+  uint64_t stored_term_count = 0;
+  double growth = 1;  // The factor by which the last step changed `term_count`.
   FixedPoint retained_norm = 0;
   FixedPoint skipped_norm = 0;
   FixedPoint dropped_norm = 0;
@@ -21,7 +23,8 @@ struct NormBalance {
 
   // Adds the totals of all workers for a scaling span of `gate_count` gates. Throws AccountingError if terms, records
   // or norm are missing or in excess. `truncation` is scaled.
-  void add_totals(const StepTotals& totals, uint32_t gate_count, const Truncation& truncation);
+  void add_totals(const StepTotals& totals, uint32_t gate_count, const Truncation& truncation,
+                  PairSelection pair_selection = PairSelection::kPerGate);
   [[nodiscard]] StepRecord make_record(uint64_t layer, double scale) const;
 };
 

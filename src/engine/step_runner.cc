@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "engine/operator_io.h"
+#include "engine/orbits/string_mapper.h"
 #include "engine/rounds/probes.h"
 #include "engine/transforms/transforms.h"
 
@@ -26,17 +27,29 @@ StepRunner::StepRunner(const Program& program, const EngineOptions& options, con
       corrector_(program, options, scales, terms, run),
       rounds_(terms),
       scaling_spans_(program, terms.format, terms.budget),
-      requested_thread_count_(options.thread_count) {}
+      requested_thread_count_(options.thread_count) {
+  if (terms.orbits) groups_.emplace(program, options, terms);
+}
 
 void StepRunner::load_observable(uint32_t rank) {
+  discard_cache();
   terms_.clear_terms();
   terms_.identity_coefficient = program_.identity_coefficient * scales_.operator_scale;
   run_.balance = {.term_count = program_.observable.size()};
+  std::optional<StringMapper> mapper;
+  if (terms_.orbits) mapper.emplace(*terms_.orbits);
   LongKeyWords long_words;
   for (const CompiledTerm& term : program_.observable) {
     const std::array<double, kMaxColumnCount> columns = {term.coefficient * scales_.operator_scale};
     run_.balance.retained_norm += convert_to_fixed_point(columns[kCoefficientColumn] * columns[kCoefficientColumn]);
-    if (rank == 0) terms_.table->store_term(terms_.format.pack_modes(term.modes, long_words.data()), columns.data(), 0);
+    const Representative representative =
+        mapper ? mapper->find_representative(term.modes) : Representative{{term.modes}};
+    if (!std::ranges::equal(representative.modes, term.modes)) continue;
+    ++run_.balance.stored_term_count;
+    if (rank != 0) continue;
+    const TermId id =
+        terms_.table->store_term(terms_.format.pack_modes(term.modes, long_words.data()), columns.data(), 0);
+    if (representative.orbit_code != 0) *terms_.table->get_store().get_orbit_code(id) = representative.orbit_code;
   }
 }
 
@@ -45,6 +58,7 @@ void StepRunner::run_step() {
   step_start_time_ = std::chrono::steady_clock::now();
   terms_.workers.take_waiting_seconds();
   step_waiting_seconds_ = 0;
+  const auto initial_term_count = static_cast<double>(run_.balance.term_count);
   if (options_.partition_capacity) partition_counts_ = count_partition_terms();
   corrector_.begin_step(step);
   // A refused step goes on as far as memory allows, so that the error names the capacity that all of it needs.
@@ -57,6 +71,7 @@ void StepRunner::run_step() {
   corrector_.end_step(step);
   if (step.ends_pass && !step.is_backward && step.state_index == 0)
     run_.result.operator_digest = compute_operator_digest(terms_);
+  run_.balance.growth = static_cast<double>(run_.balance.term_count) / std::max(1.0, initial_term_count);
   ++run_.step_index;
 }
 
@@ -76,7 +91,7 @@ void StepRunner::apply_operations(const ScheduledStep& step) {
     ScalingSpan& scaling_span = scaling_spans_.get_scaling_span(operations, position, step.is_backward);
     if (program_.gradient)
       assign_probes(scaling_span, step.program_step, step.is_backward, program_.arithmetic_version);
-    run_rounds(scaling_span, step.is_backward);
+    run_rounds(scaling_span, step, position);
     position += scaling_span.rounds.size();
     apply_deferred_scaling(scaling_span, step, position);
     if (position == operations.size()) return;
@@ -84,6 +99,7 @@ void StepRunner::apply_operations(const ScheduledStep& step) {
 }
 
 void StepRunner::apply_transform(const Operation& operation, bool is_inverse) {
+  discard_cache();
   if (const auto* change = std::get_if<BasisChange>(&operation)) {
     change_basis(terms_, is_inverse ? *change->to : *change->from, is_inverse ? *change->from : *change->to);
   } else if (const auto* check = std::get_if<WeightCheck>(&operation)) {
@@ -93,17 +109,23 @@ void StepRunner::apply_transform(const Operation& operation, bool is_inverse) {
   }
 }
 
-void StepRunner::run_rounds(const ScalingSpan& scaling_span, bool is_backward) {
+void StepRunner::run_rounds(const ScalingSpan& scaling_span, const ScheduledStep& step, size_t position) {
   const size_t sum_count =
-      is_backward ? size_t{scaling_span.all_rounds.word_count} * 64 : program_.initial_states.size();
+      step.is_backward ? size_t{scaling_span.all_rounds.word_count} * 64 : program_.initial_states.size();
   for (Workspace& workspace : terms_.workspaces) workspace.sums.assign(sum_count, 0);
-  for (const RoundTable& round : scaling_span.rounds) {
+  for (size_t begin = 0, end = 1; end <= scaling_span.rounds.size(); ++end) {
+    const RoundTable& round = scaling_span.rounds[end - 1];
+    if (round.continues_group) continue;
     if (options_.cancelled != nullptr && *options_.cancelled) throw Interrupted("the run was cancelled");
     if (const uint32_t thread_count = requested_thread_count_; thread_count != terms_.pool.get_thread_count()) {
       terms_.set_thread_count(thread_count);
       for (Workspace& workspace : terms_.workspaces) workspace.sums.resize(sum_count);
     }
-    rounds_.run_round(scaling_span, round, is_backward);
+    if (groups_) {
+      groups_->run_group(scaling_span, std::exchange(begin, end), end, step.program_step, position, run_.balance);
+    } else {
+      rounds_.run_round(scaling_span, round, step.is_backward);
+    }
   }
 }
 
@@ -114,7 +136,7 @@ void StepRunner::apply_deferred_scaling(const ScalingSpan& scaling_span, const S
   const bool ends_step = end_position == growth_step.operations->size();
   const bool evaluates = ends_step && !step.is_backward && growth_step.ends_repetition;
   if (evaluates && (!evaluator_ || &evaluator_->get_basis() != growth_step.basis.get())) {
-    evaluator_.emplace(*growth_step.basis, program_.initial_states);
+    evaluator_.emplace(*growth_step.basis, program_.initial_states, terms_.orbits.get());
   }
   const bool sets_adjoint = evaluates && step.ends_pass && program_.gradient;
   const ScalingKey key{growth_step.operations.get(), end_position, step.is_backward,
@@ -123,7 +145,7 @@ void StepRunner::apply_deferred_scaling(const ScalingSpan& scaling_span, const S
   const std::vector<FixedPoint> sums =
       scale_terms({*terms_.table, scaling_span, ends_step ? terms_.truncation.cutoff : kNoCutoff,
                    evaluates ? &*evaluator_ : nullptr, scales_.value_scale,
-                   sets_adjoint ? std::optional(step.state_index) : std::nullopt, dictionaries},
+                   sets_adjoint ? std::optional(step.state_index) : std::nullopt, dictionaries, terms_.orbits.get()},
                   !(ends_step && step.ends_pass));
 
   const auto unscale_sum = [&](size_t index) { return convert_to_double(sums[index]) / scales_.value_scale; };
@@ -155,7 +177,7 @@ void StepRunner::verify_terms() {
   // The traffic of moving terms is no propagation traffic.
   terms_.workers.take_sent_bytes();
   terms_.workers.take_exchange_count();
-  scale_terms({*terms_.table, scaling_span, kNoCutoff, nullptr, 1, std::nullopt}, false);
+  scale_terms({*terms_.table, scaling_span, kNoCutoff, nullptr, 1, std::nullopt, nullptr, terms_.orbits.get()}, false);
   // This scaling pass is no step, and a worker that has just joined does not know the times of the last one.
   progress_.worker_busy_seconds.assign(terms_.workers.get_size(), 0);
 }
@@ -164,7 +186,7 @@ std::vector<FixedPoint> StepRunner::scale_terms(const ScalingContext& context, b
   terms_.table->visit_block_ranges([&](std::span<const TermId> blocks, uint32_t thread_index) {
     terms_.kernels->scale_blocks(context, blocks, terms_.workspaces[thread_index]);
   });
-  if (context.cutoff != kNoCutoff) terms_.table->reclaim_slots();
+  if (context.cutoff != kNoCutoff) groups_ ? terms_.table->forget_growth() : terms_.table->reclaim_slots();
 
   // One reduction carries the sums, each worker's term count and busy time, and the totals.
   WorkerGroup& workers = terms_.workers;
@@ -176,13 +198,14 @@ std::vector<FixedPoint> StepRunner::scale_terms(const ScalingContext& context, b
     totals += std::exchange(workspace.totals, {});
     for (size_t index = 0; index < sum_count; ++index) words[index] += workspace.sums[index];
   }
+  if (groups_) groups_->report_cache(totals);
   step_waiting_seconds_ += workers.take_waiting_seconds();
   const std::chrono::duration<double> elapsed = std::chrono::steady_clock::now() - step_start_time_;
-  words[sum_count + workers.get_rank()] = totals.retained_count;
+  words[sum_count + workers.get_rank()] = totals.stored_count;
   words[sum_count + worker_count + workers.get_rank()] =
       std::bit_cast<uint64_t>(elapsed.count() - step_waiting_seconds_);
-  totals.due_index_count =
-      worker_count > 1 && precedes_rounds && terms_.table->is_index_due(totals.created_count) ? 1 : 0;
+  const uint64_t created_count = totals.created_count / program_.symmetry.get_order();
+  totals.due_index_count = worker_count > 1 && precedes_rounds && terms_.table->is_index_due(created_count) ? 1 : 0;
   const auto fields = std::bit_cast<StepTotals::Fields>(totals);
   words.insert(words.end(), fields.begin(), fields.end());
   workers.sum_words(words);
@@ -190,9 +213,10 @@ std::vector<FixedPoint> StepRunner::scale_terms(const ScalingContext& context, b
   StepTotals::Fields total_fields;
   std::copy_n(&words[sum_count + 2 * worker_count], total_fields.size(), total_fields.begin());
   const auto total = std::bit_cast<StepTotals>(total_fields);
-  run_.balance.add_totals(total, context.scaling_span.gate_count, terms_.truncation);
+  run_.balance.add_totals(total, context.scaling_span.gate_count, terms_.truncation, program_.pair_selection);
+  if (groups_ && precedes_rounds) groups_->finish_scaling_span(total);
   // All workers wait for one that rebuilds its index within a round, so they rebuild together and in advance.
-  if (total.due_index_count != 0) terms_.table->renew_index(totals.created_count);
+  if (total.due_index_count != 0) terms_.table->renew_index(created_count);
   progress_.worker_term_counts.assign(&words[sum_count], &words[sum_count + worker_count]);
   progress_.worker_busy_seconds.resize(worker_count);
   for (size_t rank = 0; rank < worker_count; ++rank) {
@@ -210,18 +234,20 @@ void StepRunner::record_statistics(const StepTotals& totals) {
   statistics.remote_branch_count += totals.sent_count;
   statistics.wire_bytes += totals.wire_bytes;
   statistics.exchange_count += terms_.workers.take_exchange_count();
-  statistics.swept_term_count += totals.swept_count;
+  statistics.swept_term_count += totals.swept_stored_count;
+  statistics.peak_stored_term_count = std::max(statistics.peak_stored_term_count, totals.swept_stored_count);
+  statistics.symmetry_group_order = program_.symmetry.get_order();
   if (totals.swept_count < statistics.peak_term_count || totals.retained_count == 0) return;
-  statistics.peak_term_count = statistics.peak_stored_term_count = totals.swept_count;
+  statistics.peak_term_count = totals.swept_count;
   statistics.derivative_term_count = totals.derivative_count;
   const std::vector<uint64_t>& counts = progress_.worker_term_counts;
   statistics.max_worker_imbalance =
       static_cast<double>(*std::max_element(counts.begin(), counts.end()) * counts.size()) /
-      static_cast<double>(totals.retained_count);
+      static_cast<double>(totals.stored_count);
 }
 
 std::vector<uint64_t> StepRunner::count_partition_terms() {
-  std::vector<uint64_t> counts = terms_.count_partition_terms();
+  std::vector<uint64_t> counts = terms_.count_partition_terms(true);
   terms_.workers.sum_words(counts);
   return counts;
 }

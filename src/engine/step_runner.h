@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "engine/correction/corrector.h"
+#include "engine/groups/group_runner.h"
 #include "engine/rounds/round_runner.h"
 #include "engine/rounds/scaling_span_cache.h"
 #include "engine/run_state.h"
@@ -26,6 +27,10 @@ class StepRunner {
   void run_step();
   // Collective. Checks the terms against the norm balance and counts them by worker, without changing them.
   void verify_terms();
+  // Collective. Must precede any move of terms.
+  void discard_cache() {
+    if (groups_) groups_->discard_cache();
+  }
   // May be called from any thread.
   void request_thread_count(uint32_t thread_count) { requested_thread_count_ = thread_count; }
 
@@ -41,7 +46,8 @@ class StepRunner {
 
   void apply_operations(const ScheduledStep& step);
   void apply_transform(const Operation& operation, bool is_inverse);
-  void run_rounds(const ScalingSpan& scaling_span, bool is_backward);
+  // `position` counts the operations of the step before the scaling span.
+  void run_rounds(const ScalingSpan& scaling_span, const ScheduledStep& step, size_t position);
   // Returns the totals of Workspace::sums.
   std::vector<FixedPoint> scale_terms(const ScalingContext& context, bool precedes_rounds);
   // `end_position` counts the operations of the step that are applied.
@@ -58,6 +64,7 @@ class StepRunner {
   Progress& progress_;
   Corrector corrector_;
   RoundRunner rounds_;
+  std::optional<GroupRunner> groups_;  // Replaces `rounds_` for PairSelection::kPerRoundGroup.
   ScalingSpanCache scaling_spans_;
   std::optional<Evaluator> evaluator_;
   ScalingKey latest_scaling_;

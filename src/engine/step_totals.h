@@ -24,12 +24,20 @@ struct StepTotals {
   uint64_t swept_count = 0;       // Terms that the scaling pass found, including those that it removed.
   uint64_t retained_count = 0;    // Terms that the scaling pass left.
   uint64_t derivative_count = 0;  // Retained terms whose coefficient is at most the cutoff.
+  // The counts above describe the full operator. These two count its representatives.
+  uint64_t swept_stored_count = 0;
+  uint64_t stored_count = 0;
   uint64_t branch_count = 0;
   uint64_t sent_count = 0;  // Branches sent to other workers.
   uint64_t served_count = 0;
   uint64_t wire_bytes = 0;
   uint64_t memory_bytes = 0;
   uint64_t due_index_count = 0;  // Workers whose index would have to grow in the next scaling span.
+  // For the CachePolicy.
+  uint64_t zero_count = 0;         // Slots of terms with the value 0.
+  uint64_t listed_pair_count = 0;  // Pairs that were tested, selected or not.
+  uint64_t cached_pair_count = 0;
+  uint64_t memory_shortage_count = 0;  // Workers that lack the memory for a cache.
 
   // Accounts for a string that leaves the operator, or does not enter it, with `coefficient`.
   void drop_coefficient(double coefficient) {
@@ -37,7 +45,7 @@ struct StepTotals {
     dropped_count += coefficient != 0 ? 1 : 0;
   }
 
-  static constexpr size_t kFieldCount = 17;
+  static constexpr size_t kFieldCount = 23;
   using Fields = std::array<uint64_t, kFieldCount>;
 
   StepTotals& operator+=(const StepTotals& other) {

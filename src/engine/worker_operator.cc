@@ -1,5 +1,6 @@
 #include "engine/worker_operator.h"
 
+#include "engine/orbits/string_mapper.h"
 #include "engine/terms/term_record.h"
 
 namespace paulimesh {
@@ -13,6 +14,9 @@ WorkerOperator::WorkerOperator(const Program& program, const EngineOptions& opti
                  program.truncation.limits},
       arithmetic_version(program.arithmetic_version),
       kernels(make_kernels(options.instruction_set, format, layout)),
+      orbits(program.pair_selection == PairSelection::kPerRoundGroup
+                 ? std::make_unique<OrbitMap>(program.symmetry, algebra, format.get_mode_count())
+                 : nullptr),
       budget(budget) {
   clear_terms();
   set_thread_count(options.thread_count);
@@ -21,6 +25,7 @@ WorkerOperator::WorkerOperator(const Program& program, const EngineOptions& opti
 void WorkerOperator::clear_terms() {
   table.reset();
   table = std::make_unique<TermTable>(format, layout, truncation.branch_cutoff, index_ceiling, budget, pool);
+  if (orbits && orbits->get_order() > 1) table->get_store().enable_orbit_codes();
 }
 
 void WorkerOperator::set_thread_count(uint32_t thread_count) {
@@ -36,12 +41,18 @@ uint64_t WorkerOperator::store_records(std::string_view records, uint32_t thread
   const RecordCodec codec(format, layout.get_column_count());
   std::pmr::monotonic_buffer_resource long_keys;
   const char* end = records.data() + records.size();
+  std::optional<StringMapper> mapper;
+  if (orbits && orbits->get_order() > 1) mapper.emplace(*orbits);
+  ModeList& modes = workspaces[thread_index].modes;
   uint64_t count = 0;
   for (const char* input = records.data(); input != end; ++count) {
     PackedKey key;
     std::array<double, kMaxColumnCount> columns{};
     input = codec.read_record(input, end, key, columns.data(), long_keys);
-    table->store_term(key, columns.data(), thread_index);
+    const TermId id = table->store_term(key, columns.data(), thread_index);
+    if (!mapper) continue;
+    format.unpack_modes(key, modes);
+    *table->get_store().get_orbit_code(id) = mapper->find_orbit_code(modes);
   }
   return count;
 }
@@ -53,15 +64,18 @@ size_t WorkerOperator::label_block(TermId block, TermId* ids, Label* labels, uin
   return count;
 }
 
-std::vector<uint64_t> WorkerOperator::count_partition_terms() {
+std::vector<uint64_t> WorkerOperator::count_partition_terms(bool counts_orbits) {
   const PartitionMap& map = ownership->get_map();
   std::vector<std::vector<uint64_t>> thread_counts(pool.get_thread_count());
   table->visit_blocks([&](TermId block, uint32_t thread_index) {
     std::array<TermId, kBlockSize> ids;
     std::array<Label, kBlockSize> labels;
     thread_counts[thread_index].resize(map.owner_of_partition.size());
-    for (const Label label : std::span(labels.data(), label_block(block, ids.data(), labels.data(), thread_index))) {
-      ++thread_counts[thread_index][map.partition_of_label[label]];
+    const size_t count = label_block(block, ids.data(), labels.data(), thread_index);
+    for (size_t index = 0; index < count; ++index) {
+      const uint64_t string_count = count_strings(ids[index]);
+      thread_counts[thread_index][map.partition_of_label[labels[index]]] +=
+          counts_orbits ? string_count : std::min<uint64_t>(string_count, 1);
     }
   });
   std::vector<uint64_t> counts(map.owner_of_partition.size());

@@ -8,6 +8,7 @@
 #include "engine/distributed/ownership.h"
 #include "engine/distributed/worker_group.h"
 #include "engine/kernels/kernels.h"
+#include "engine/orbits/orbit_map.h"
 #include "engine/terms/term_table.h"
 
 namespace paulimesh {
@@ -24,8 +25,16 @@ struct WorkerOperator {
   uint64_t store_records(std::string_view records, uint32_t thread_index);
   // Stores the occupied slots of `block` and their labels under `ownership`. Returns their number.
   size_t label_block(TermId block, TermId* ids, Label* labels, uint32_t thread_index);
-  // Returns the number of this worker's terms in each partition of `ownership`.
-  [[nodiscard]] std::vector<uint64_t> count_partition_terms();
+  // Returns the number of this worker's terms in each partition of `ownership`. With `counts_orbits`, a term counts for
+  // all strings of its orbit.
+  [[nodiscard]] std::vector<uint64_t> count_partition_terms(bool counts_orbits = false);
+  // The number of strings of the operator that a slot stands for. It is 0 for a term that only the pair cache keeps.
+  [[nodiscard]] uint64_t count_strings(TermId id) const {
+    const TermStore& store = table->get_store();
+    if (!orbits) return 1;
+    if (*store.get_columns(id) == 0) return 0;
+    return orbits->get_order() > 1 ? orbits->get_orbit_size(*store.get_orbit_code(id)) : 1;
+  }
   // `basis` belongs to the program. The result is valid until a call with another basis.
   const WeightTable& get_weight_table(const Basis& basis);
 
@@ -36,6 +45,7 @@ struct WorkerOperator {
   const Truncation truncation;
   const uint32_t arithmetic_version;
   const std::unique_ptr<Kernels> kernels;
+  const std::unique_ptr<const OrbitMap> orbits;  // Null for PairSelection::kPerGate.
   MemoryBudget& budget;
   ThreadPool pool;
   std::deque<Workspace> workspaces;  // One for each thread, or more. The next scaling pass collects their tallies.

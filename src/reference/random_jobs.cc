@@ -136,6 +136,14 @@ void set_cutoffs(Job& job, double cutoff, double branch_cutoff) {
 }
 
 std::shared_ptr<const Program> compile_job(const Job& job) {
+  Job plain_job = job;
+  plain_job.use_symmetry = false;
+  Program program = compile_program(plain_job, {});
+  program.pair_selection = PairSelection::kPerGate;
+  return std::make_shared<const Program>(std::move(program));
+}
+
+std::shared_ptr<const Program> compile_job_as_default(const Job& job) {
   return std::make_shared<const Program>(compile_program(job, {}));
 }
 

@@ -37,7 +37,9 @@ Gate make_rotation(SparsePauli generator, double constant, std::vector<Parameter
 
 void set_cutoffs(Job& job, double cutoff, double branch_cutoff);
 
-// Compiles the first observable, truncation and parameter point.
+// Both compile the first observable, truncation and parameter point. The first gives PairSelection::kPerGate whatever
+// the angles are, and the second gives the program that a user gets.
 std::shared_ptr<const Program> compile_job(const Job& job);
+std::shared_ptr<const Program> compile_job_as_default(const Job& job);
 
 }  // namespace paulimesh

@@ -163,7 +163,7 @@ void Corrector::add_term(const OperatorPass& pass, std::span<const correction::I
     double weight = map.has_initial_value(modes) ? 1 : sample_weight;
     if (weight == 0) continue;
     const std::span<Mode> image = expander.load_string(modes);
-    weight *= map.map_term(terms_.algebra, image) * sum_scale_;
+    weight *= map.map_term(terms_.algebra, image) * static_cast<double>(terms_.count_strings(id)) * sum_scale_;
     if (pass.expansion_threshold) {
       expander.expand_string(coefficient * weight, *pass.expansion_threshold * std::abs(weight));
     } else {

@@ -66,20 +66,20 @@ void Balancer::restart_pass(uint64_t term_count) {
   }
 }
 
-bool Balancer::rebalance_terms(const Progress& progress, size_t step_index) {
+BalanceAction Balancer::decide_action(const Progress& progress) {
   ++steps_since_move_;
-  if (state_.workers.get_size() == 1 || is_map_fixed_ || progress.term_count < kMinPlannedTermCount) return false;
+  if (state_.workers.get_size() == 1 || is_map_fixed_ || progress.stored_term_count < kMinPlannedTermCount)
+    return BalanceAction::kKeep;
   const BalanceAction action = choose_action(progress);
   // If a move does not last, for example with few partitions, the next attempt waits twice as long.
   // An operator that has grown by a tenth has outdated the move, which is no reason to wait.
-  const bool has_grown = 10 * progress.term_count >= 11 * term_count_at_move_;
+  const bool has_grown = 10 * progress.stored_term_count >= 11 * term_count_at_move_;
   const bool is_first_plan = planned_term_count_ < kMinPlannedTermCount && !has_random_hash_;
   if (action == BalanceAction::kKeep || (steps_since_move_ < min_steps_between_moves_ && !has_grown && !is_first_plan))
-    return false;
+    return BalanceAction::kKeep;
   min_steps_between_moves_ =
       !has_grown && steps_since_move_ == min_steps_between_moves_ ? 2 * min_steps_between_moves_ : 1;
-  move_terms(action, progress.term_count, step_index);
-  return true;
+  return action;
 }
 
 bool Balancer::is_large(uint64_t term_count) const {
@@ -90,13 +90,14 @@ BalanceAction Balancer::choose_action(const Progress& progress) {
   BalanceEstimate estimate;
   estimate.imbalance = compute_imbalance(progress.worker_term_counts, shares_);
   estimate.previous_imbalance = std::exchange(previous_imbalance_, estimate.imbalance);
-  estimate.is_plan_outdated = !has_random_hash_ && (planned_term_count_ < kMinPlannedTermCount ||
-                                                    progress.term_count >= planned_term_count_ * kReplanGrowthFactor);
-  const auto term_count = static_cast<double>(progress.term_count);
+  estimate.is_plan_outdated =
+      !has_random_hash_ && (planned_term_count_ < kMinPlannedTermCount ||
+                            progress.stored_term_count >= planned_term_count_ * kReplanGrowthFactor);
+  const auto term_count = static_cast<double>(progress.stored_term_count);
   const double growth =
-      term_count / std::max(1.0, static_cast<double>(std::exchange(previous_term_count_, progress.term_count)));
+      term_count / std::max(1.0, static_cast<double>(std::exchange(previous_term_count_, progress.stored_term_count)));
   // A duration that was measured on a small operator is mostly the fixed cost.
-  if (!is_large(progress.term_count) || !is_large(kReplanGrowthFactor * planned_term_count_)) {
+  if (!is_large(progress.stored_term_count) || !is_large(kReplanGrowthFactor * planned_term_count_)) {
     const bool is_uneven = estimate.imbalance > kToleratedImbalance;
     return estimate.is_plan_outdated || is_uneven ? BalanceAction::kPlan : BalanceAction::kKeep;
   }

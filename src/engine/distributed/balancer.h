@@ -20,8 +20,10 @@ class Balancer {
   void fix_map(const PartitionMap& map);
   // Distributes the observable, which rank 0 has loaded again for the next initial state.
   void restart_pass(uint64_t term_count);
-  // Moves terms if the operator has grown much or become uneven, and if that pays. Returns whether it did.
-  bool rebalance_terms(const Progress& progress, size_t step_index);
+  // Asks for a move if the operator has grown much or become uneven, and if that pays. Called once before each step.
+  BalanceAction decide_action(const Progress& progress);
+  // `action` is kTrim or kPlan. A trim becomes a plan if it cannot restore the balance.
+  void move_terms(BalanceAction action, uint64_t term_count, size_t step_index);
 
   // The number of terms that this worker has sent away since the previous call.
   uint64_t take_moved_count();
@@ -36,8 +38,6 @@ class Balancer {
   [[nodiscard]] bool is_large(uint64_t term_count) const;
   // Updates the values that it keeps of the previous step.
   BalanceAction choose_action(const Progress& progress);
-  // `action` is kTrim or kPlan. A trim becomes a plan if it cannot restore the balance.
-  void move_terms(BalanceAction action, uint64_t term_count, size_t step_index);
   // Returns false, and leaves `map` unchanged, if a trim cannot restore the balance.
   bool trim_map(PartitionMap& map, const PartitionCounts& counts);
   void plan_map(PartitionMap& map, std::span<const uint64_t> partition_counts, size_t step_index);

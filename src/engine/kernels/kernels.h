@@ -36,6 +36,7 @@ struct alignas(kCacheLineBytes) Workspace {
   std::vector<FixedPoint> sums;  // By initial state, or in a backward pass by the scaling span's mask bit.
   ModeList modes;
   PauliString product;
+  std::vector<int> image_sums;  // By initial state.
 
   std::array<Buffer<ActiveTerm>, 2> sources;  // Of a sub-round, with positive and with negative branches.
   Buffer<TermId> target_ids;
@@ -91,6 +92,8 @@ struct ScalingContext {
   double value_scale;
   std::optional<size_t> adjoint_state;  // If set, the adjoint column becomes that state's scaled expectation value.
   FactorDictionaries* dictionaries = nullptr;  // See TermTable::prepare_factor_codes.
+  // If set, a term stands for its orbit, and removing it leaves a zero with magnitude bucket 0 in its slot.
+  const OrbitMap* orbits = nullptr;
 };
 
 // The inner loops, compiled from one source for each instruction set and column count. All give the same bits.

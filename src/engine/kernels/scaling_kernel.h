@@ -5,7 +5,8 @@
 namespace paulimesh::PAULIMESH_TARGET {
 
 // Ends a scaling span for one block. Free slots are zeros, so they pass through the loops and contribute nothing.
-template <ColumnLayout kLayout>
+// `kStoresOrbits` tells whether ScalingContext::orbits is set.
+template <ColumnLayout kLayout, bool kStoresOrbits>
 class ScalingKernel {
  public:
   // `slot_count` and the `factors` of scale_terms come from FactorKernel::visit_blocks.
@@ -20,43 +21,72 @@ class ScalingKernel {
         slot_count_(slot_count) {}
 
   void scale_terms(const double* factors) {
-    const uint64_t term_count = store_.count_terms(block_);
     read_terms();
-    multiply_columns(factors);
-    std::array<TermId, kBlockSize> removed;
-    const size_t removed_count = write_terms(removed.data());
-    context_.table.erase_terms({removed.data(), removed_count});
+    const TermCounts counts = multiply_columns(factors);
+    write_terms();
+    if constexpr (kStoresOrbits) {
+      add_counts(counts);
+      workspace_.totals.zero_count += store_.count_terms(block_) - counts.retained_slots;
+    } else {
+      const uint64_t term_count = store_.count_terms(block_);
+      const uint64_t retained_count = term_count - erase_terms();
+      add_counts({term_count, retained_count, term_count, retained_count});
+    }
     for (uint32_t word = 0; word < diagonal_slots_.size(); ++word) {
       for (uint64_t bits = diagonal_slots_[word] & store_.get_bitmap(block_)[word]; bits != 0; bits &= bits - 1) {
         evaluate_term(word * 64 + std::countr_zero(bits));
       }
     }
-
-    StepTotals& totals = workspace_.totals;
-    totals.max_skipped_count += term_count * bound_gate_count(context_, store_.get_size_class(block_));
-    totals.swept_count += term_count;
-    totals.erased_count += removed_count;
-    totals.retained_count += term_count - removed_count;
   }
 
  private:
+  // Before and after the removal of small terms.
+  struct TermCounts {
+    uint64_t swept_strings;
+    uint64_t retained_strings;
+    uint64_t swept_slots;
+    uint64_t retained_slots;
+  };
+
+  void add_counts(const TermCounts& counts) const {
+    StepTotals& totals = workspace_.totals;
+    totals.max_skipped_count += counts.swept_strings * bound_gate_count(context_, store_.get_size_class(block_));
+    totals.swept_count += counts.swept_strings;
+    totals.erased_count += counts.swept_strings - counts.retained_strings;
+    totals.retained_count += counts.retained_strings;
+    totals.swept_stored_count += counts.swept_slots;
+    totals.stored_count += counts.retained_slots;
+  }
+
   void read_terms() {
     const uint32_t slot_count = slot_count_;
     for (uint32_t slot = 0; slot < slot_count; ++slot) {
       for (uint32_t column = 0; column < kLayout.get_column_count(); ++column)
         columns_[column][slot] = slots_[slot * stride_ + column];
     }
+    if constexpr (kStoresOrbits) {
+      const OrbitMap& orbits = *context_.orbits;
+      std::fill_n(orbit_sizes_.begin(), slot_count, orbits.get_order());
+      for (uint32_t first = 0; orbits.get_order() > 1 && first < slot_count; first += 64) {
+        const OrbitCode* codes = store_.get_orbit_code(block_ + first);
+        visit_bits(find_bytes_at_least(codes, 1),
+                   [&](size_t bit) { orbit_sizes_[first + bit] = orbits.get_orbit_size(codes[bit]); });
+      }
+    }
   }
 
   // Multiplies the columns by their factors, tallies the norms, and finds the slots that may have an expectation value.
-  // Sets each term's magnitude bucket, or 0 if the term is to be removed.
-  void multiply_columns(const double* signed_factors) {
+  // Sets each term's magnitude bucket, or 0 if the term is to be removed. The result is set only with orbits.
+  TermCounts multiply_columns(const double* signed_factors) {
     using Integers = Vector<int64_t>;
     Words skipped_norms{};
     Words retained_norms{};
     Words dropped_norms{};
     Words dropped_counts{};
     Words derivative_counts{};
+    Words swept_counts{};  // Strings in the high half, and slots in the low half.
+    Words retained_counts{};
+    const double cutoff = kStoresOrbits ? std::max(context_.cutoff, 0.0) : context_.cutoff;
     const int64_t magnitude_bucket_offset = context_.table.get_magnitude_bucket_offset();
     for (uint32_t first = 0; first < slot_count_; first += kRealsPerVector) {
       // The same thread most likely scales the next block.
@@ -69,17 +99,22 @@ class ScalingKernel {
       if (const uint64_t diagonal = find_greater(Reals{}, factors); diagonal != 0) [[unlikely]]
         diagonal_slots_[first / 64] |= diagonal << (first % 64);
       const auto scaled = stored.multiply_columns(get_absolute(factors));
-      for (uint32_t column = 0; column < kLayout.get_column_count(); ++column)
-        store_value(&columns_[column][first], scaled.columns[column]);
-
       const Reals coefficients = scaled.columns[kCoefficientColumn];
       const Reals magnitudes = scaled.get_magnitudes();
-      const auto retained = Mask(add_where(retains_term(magnitudes, context_.cutoff), Words{}, ~Words{}));
-      const Words norms = scaled.get_norms();
-      skipped_norms += stored.get_norms() - norms;
+      const auto retained = Mask(add_where(retains_term(magnitudes, cutoff), Words{}, ~Words{}));
+      for (uint32_t column = 0; column < kLayout.get_column_count(); ++column)
+        store_value(&columns_[column][first], Words(scaled.columns[column]) & Words(retained));
+
+      const Words sizes = kStoresOrbits ? load_value<Words>(&orbit_sizes_[first]) : Words{} + 1;
+      const Words norms = scaled.get_norms() * sizes;
+      skipped_norms += stored.get_norms() * sizes - norms;
       retained_norms += norms & Words(retained);
       dropped_norms += norms & ~Words(retained);
-      dropped_counts -= Words(~retained & (coefficients != 0));
+      dropped_counts += sizes & Words(~retained & (coefficients != 0));
+      if constexpr (kStoresOrbits) {
+        swept_counts += (sizes << 32 | 1) & Words(stored.get_magnitudes() > 0);
+        retained_counts += (sizes << 32 | 1) & Words(retained);
+      }
       if constexpr (kLayout.has_gradient)
         derivative_counts = add_where(~retains_term(get_absolute(coefficients), context_.cutoff), derivative_counts,
                                       Words(retained) & 1);
@@ -95,10 +130,12 @@ class ScalingKernel {
     totals.dropped_norm += add_elements(dropped_norms);
     totals.dropped_count += add_elements(dropped_counts);
     totals.derivative_count += add_elements(derivative_counts);
+    const uint64_t swept = add_elements(swept_counts);
+    const uint64_t retained = add_elements(retained_counts);
+    return {swept >> 32, retained >> 32, swept & UINT32_MAX, retained & UINT32_MAX};
   }
 
-  // Stores the columns and magnitude buckets, and returns the number of terms to remove.
-  size_t write_terms(TermId* removed) {
+  void write_terms() {
     uint8_t* magnitude_buckets = store_.get_magnitude_bucket(block_);
     const uint32_t slot_count = slot_count_;
     for (uint32_t slot = 0; slot < slot_count; ++slot) {
@@ -107,9 +144,14 @@ class ScalingKernel {
     }
     for (uint32_t slot = 0; slot < slot_count; ++slot)
       magnitude_buckets[slot] = static_cast<uint8_t>(magnitude_buckets_[slot]);
+  }
 
+  // Returns the number of terms that were removed.
+  size_t erase_terms() {
+    uint8_t* magnitude_buckets = store_.get_magnitude_bucket(block_);
+    std::array<TermId, kBlockSize> removed;
     size_t removed_count = 0;
-    for (uint32_t first = 0; first < slot_count; first += 64) {
+    for (uint32_t first = 0; first < slot_count_; first += 64) {
       const uint64_t retained = find_bytes_at_least(magnitude_buckets + first, 1);
       for (uint64_t bits = occupied_[first / 64] & ~retained; bits != 0; bits &= bits - 1) {
         removed[removed_count++] = block_ + first + std::countr_zero(bits);
@@ -118,18 +160,33 @@ class ScalingKernel {
       for (uint64_t bits = retained & ~occupied_[first / 64]; bits != 0; bits &= bits - 1)
         magnitude_buckets[first + std::countr_zero(bits)] = 0;
     }
+    context_.table.erase_terms({removed.data(), removed_count});
     return removed_count;
   }
 
   void evaluate_term(uint32_t slot) {
     const Evaluator& evaluator = *context_.evaluator;
     context_.table.get_format().unpack_modes(store_.get_key(block_ + slot), workspace_.modes);
+    if constexpr (kStoresOrbits) return evaluate_orbit(slot);
     evaluator.get_basis().multiply_modes(workspace_.modes, workspace_.product);
     for (size_t state = 0; state < evaluator.get_state_count(); ++state) {
       const double expectation = evaluator.get_expectation(workspace_.product, state) * context_.value_scale;
       workspace_.sums[state] += convert_to_fixed_point(expectation * columns_[kCoefficientColumn][slot]);
       if (kLayout.has_gradient && state == context_.adjoint_state)
         slots_[size_t{slot} * stride_ + kAdjointColumn] = expectation;
+    }
+  }
+
+  void evaluate_orbit(uint32_t slot) {
+    std::vector<int>& sums = workspace_.image_sums;
+    sums.assign(context_.evaluator->get_state_count(), 0);
+    context_.evaluator->add_image_expectations(workspace_.modes, workspace_.product, sums);
+    // The elements reach each string of the orbit equally often.
+    const auto stabilizer_order = static_cast<int>(context_.orbits->get_order() / orbit_sizes_[slot]);
+    for (size_t state = 0; state < sums.size(); ++state) {
+      const int expectation = sums[state] / stabilizer_order;
+      workspace_.sums[state] +=
+          convert_to_fixed_point(expectation * context_.value_scale * columns_[kCoefficientColumn][slot]);
     }
   }
 
@@ -144,6 +201,17 @@ class ScalingKernel {
   BlockBitmap diagonal_slots_{};
   alignas(kCacheLineBytes) std::array<std::array<double, kBlockSize>, kLayout.get_column_count()> columns_;
   std::array<uint64_t, kBlockSize> magnitude_buckets_;
+  std::array<uint64_t, kStoresOrbits ? kBlockSize : 1> orbit_sizes_;
 };
+
+template <ColumnLayout kLayout>
+void scale_block(const ScalingContext& context, TermId block, uint32_t slot_count, const double* factors,
+                 Workspace& workspace) {
+  if (context.orbits != nullptr) {
+    ScalingKernel<kLayout, true>(context, block, slot_count, workspace).scale_terms(factors);
+  } else {
+    ScalingKernel<kLayout, false>(context, block, slot_count, workspace).scale_terms(factors);
+  }
+}
 
 }  // namespace paulimesh::PAULIMESH_TARGET

@@ -121,7 +121,7 @@ class TargetKernels final : public Kernels {
                     Workspace& workspace) const override {
     FactorKernel(context, keys_, workspace)
         .visit_blocks(blocks, [&](TermId block, uint32_t slot_count, const double* factors) {
-          ScalingKernel<kLayout>(context, block, slot_count, workspace).scale_terms(factors);
+          scale_block<kLayout>(context, block, slot_count, factors, workspace);
         });
   }
 

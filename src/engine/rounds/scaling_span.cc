@@ -22,6 +22,7 @@ RoundTable list_gates(const RoundReference& reference, bool is_inverse, const Ke
   RoundTable round;
   round.word_count = static_cast<uint32_t>((gates.size() + 63) / 64);
   round.operation_index = reference.operation_index;
+  round.continues_group = reference.continues_group;
   round.weight_basis = reference.round->weight_basis.get();
   round.gates.resize(gates.size());
   const double direction = is_inverse ? -1 : 1;
@@ -154,12 +155,28 @@ void classify_gates(ScalingSpan& scaling_span, const KeyFormat& format, Algebra 
   scaling_span.single_attenuations.resize(scaling_span.single_gates.get_group_count() * ParitySet::kGroupSize);
 }
 
+// Whether the masks have room for the round group with which `rounds` starts.
+bool has_room_for_group(const ScalingSpan& scaling_span, std::span<const RoundReference> rounds) {
+  size_t word_count = scaling_span.all_rounds.word_count;
+  for (const RoundReference& reference : rounds) {
+    word_count += (reference.round->gates.size() + 63) / 64;
+    if (!reference.continues_group) return word_count <= kMaxScalingSpanWordCount;
+  }
+  return false;
+}
+
 // Adds rounds to `scaling_span` until one of its limits is reached.
 void select_rounds(ScalingSpan& scaling_span, std::span<const RoundReference> rounds, bool is_inverse,
                    const KeyFormat& format, Algebra algebra) {
   std::vector<Attenuation> mode_attenuations(format.get_mode_count());
   Attenuation total_attenuation = 0;
+  bool continues_group = false;
   for (const RoundReference& reference : rounds) {
+    // The cosines of a part of a round group are not symmetric, so a scaling span has whole groups.
+    const bool starts_group = !std::exchange(continues_group, reference.continues_group);
+    if (starts_group && continues_group && !scaling_span.rounds.empty() &&
+        !has_room_for_group(scaling_span, {&reference, rounds.data() + rounds.size()}))
+      return;
     RoundTable round = list_gates(reference, is_inverse, format);
     for (const GateTable& gate : round.gates) {
       total_attenuation += gate.constants.attenuation;
@@ -167,8 +184,8 @@ void select_rounds(ScalingSpan& scaling_span, std::span<const RoundReference> ro
                                 [&](uint32_t mode) { mode_attenuations[mode] += gate.constants.attenuation; });
     }
     round.first_word = scaling_span.all_rounds.word_count;
-    if (total_attenuation > kMaxScalingSpanAttenuation ||
-        round.first_word + round.word_count > kMaxScalingSpanWordCount)
+    if (starts_group && (total_attenuation > kMaxScalingSpanAttenuation ||
+                         round.first_word + round.word_count > kMaxScalingSpanWordCount))
       return;
     round.earlier_rounds = scaling_span.all_rounds;
     add_attenuation_words(scaling_span, round);
@@ -177,6 +194,7 @@ void select_rounds(ScalingSpan& scaling_span, std::span<const RoundReference> ro
       earlier.max_later_strength = std::max(earlier.max_later_strength, round.max_strength);
     }
     scaling_span.rounds.push_back(std::move(round));
+    if (continues_group) continue;
     if (*std::max_element(mode_attenuations.begin(), mode_attenuations.end()) > kMaxModeAttenuation) return;
   }
 }

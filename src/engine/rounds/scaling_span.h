@@ -13,6 +13,7 @@ namespace paulimesh {
 
 inline constexpr uint32_t kMaxScalingSpanWordCount = 32;
 inline constexpr uint32_t kMaxRoundWordCount = kMaxRoundGateCount / 64;
+static_assert(kMaxGroupRoundCount * kMaxRoundWordCount <= kMaxScalingSpanWordCount);
 
 // Gates of earlier rounds, in one mask word and with one attenuation, that anticommute with a gate.
 struct NeighborGroup {
@@ -75,6 +76,7 @@ struct RoundTable {
   double max_strength = 0;
   double max_later_strength = 0;  // Over the later rounds of the scaling span.
   const Basis* weight_basis = nullptr;
+  bool continues_group = false;
 };
 
 // Indices into RoundTable::gates.
@@ -114,6 +116,7 @@ struct ScalingSpan {
 struct RoundReference {
   const Round* round = nullptr;
   size_t operation_index = 0;
+  bool continues_group = false;  // Never set for PairSelection::kPerGate.
 };
 
 // Builds the scaling span of the longest suitable prefix of `rounds`, which may be empty. With `is_inverse`, each round

@@ -8,7 +8,10 @@ constexpr uint64_t kMaxCachedBytes = 32 << 20;
 }  // namespace
 
 ScalingSpanCache::ScalingSpanCache(const Program& program, const KeyFormat& format, MemoryBudget& budget)
-    : format_(format), algebra_(program.initial_basis->algebra), reservation_(budget) {
+    : format_(format),
+      algebra_(program.initial_basis->algebra),
+      has_groups_(program.pair_selection == PairSelection::kPerRoundGroup),
+      reservation_(budget) {
   for (const GrowthStep& step : program.steps) ++use_counts_[step.operations.get()];
 }
 
@@ -22,7 +25,7 @@ ScalingSpan& ScalingSpanCache::get_scaling_span(const std::vector<Operation>& op
     const size_t index = is_inverse ? operations.size() - 1 - position : position;
     const Round* round = std::get_if<Round>(&operations[index]);
     if (round == nullptr) break;
-    rounds.push_back({round, index});
+    rounds.push_back({round, index, has_groups_ && round->continues_group});
   }
   uncached_scaling_span_ = build_scaling_span(rounds, is_inverse, format_, algebra_);
   const uint64_t cached_bytes = reservation_.get_bytes() + uncached_scaling_span_.get_byte_count();

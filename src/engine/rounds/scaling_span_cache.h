@@ -22,6 +22,7 @@ class ScalingSpanCache {
  private:
   const KeyFormat& format_;
   Algebra algebra_;
+  bool has_groups_;
   std::unordered_map<const void*, size_t> use_counts_;
   std::map<std::tuple<const void*, size_t, bool>, ScalingSpan> scaling_spans_;
   Reservation reservation_;

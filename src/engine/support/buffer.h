@@ -59,7 +59,13 @@ class Buffer {
   [[nodiscard]] T* begin() const { return data(); }
   [[nodiscard]] T* end() const { return data() + size_; }
   T& operator[](size_t index) const { return data()[index]; }
+  [[nodiscard]] size_t get_byte_count() const { return reservation_.get_bytes(); }
   void clear() { size_ = 0; }
+  void release_memory() {
+    elements_.reset();
+    size_ = capacity_ = 0;
+    reservation_.set_bytes(0);
+  }
   void push_back(const T& element) {
     *reserve_tail(1) = element;
     ++size_;
@@ -71,6 +77,22 @@ class Buffer {
     return end();
   }
   void set_end(const T* new_end) { size_ = new_end - data(); }
+
+  // Replaces the contents. It leaves little room for growth, which suits buffers that are many and last long.
+  void assign_elements(const T* elements, size_t count) {
+    if (count > capacity_ || !elements_) {
+      release_memory();
+      set_capacity(count + count / 8);
+    }
+    size_ = count;
+    std::copy_n(elements, count, data());
+  }
+
+  // Keeps the first `count` elements, and returns memory if they fill little of it.
+  void truncate_elements(size_t count) {
+    size_ = count;
+    if (count + count / 2 + 16 < capacity_) set_capacity(count + count / 8);
+  }
 
   // Discards the contents and returns an array of `count` elements.
   T* reset_size(size_t count) {
@@ -86,7 +108,10 @@ class Buffer {
   };
 
   __attribute__((noinline)) void grow_capacity(size_t required_count) {
-    const size_t capacity = required_count + std::max<size_t>(required_count / 2, 16);
+    set_capacity(required_count + std::max<size_t>(required_count / 2, 16));
+  }
+
+  void set_capacity(size_t capacity) {
     const size_t byte_count = capacity * sizeof(T) + kPaddingBytes;
     reservation_.set_bytes(reservation_.get_bytes() + byte_count);
     std::unique_ptr<T, Deleter> grown(static_cast<T*>(::operator new (byte_count, std::align_val_t{kCacheLineBytes})));

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <cstdint>
 #include <cstring>
 #include <span>
@@ -18,10 +19,16 @@ void append_value(std::string& output, const T& value) {
 
 inline constexpr size_t kMaxVarintBytes = 10;
 
-// Appends seven bits in each byte, lowest first. The high bit marks all bytes but the last.
+// Writes seven bits in each byte, lowest first, and returns the end. The high bit marks all bytes but the last.
+inline char* write_varint(char* output, uint64_t value) {
+  for (; value >= 0x80; value >>= 7) *output++ = static_cast<char>(value | 0x80);
+  *output++ = static_cast<char>(value);
+  return output;
+}
+
 inline void append_varint(std::string& output, uint64_t value) {
-  for (; value >= 0x80; value >>= 7) output += static_cast<char>(value | 0x80);
-  output += static_cast<char>(value);
+  std::array<char, kMaxVarintBytes> bytes;
+  output.append(bytes.data(), write_varint(bytes.data(), value) - bytes.data());
 }
 
 // Appends the number of elements and the elements.

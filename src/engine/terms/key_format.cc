@@ -58,8 +58,19 @@ PackedKey KeyFormat::pack_dense_words(const uint64_t* words) const {
 PackedKey KeyFormat::pack_modes(std::span<const Mode> modes, uint64_t* long_words) const {
   if (is_sparse_ && modes.size() <= max_lengths_[kLongClass - 1]) {
     PackedKey key{};
-    auto index = static_cast<uint32_t>(modes.size());
-    for (const Mode mode : modes) set_field(key, --index, mode + 1);
+    uint64_t* output = key.words.data();
+    uint64_t word = 0;
+    uint32_t bit = 0;
+    for (size_t index = modes.size(); index-- > 0;) {
+      const uint64_t field = modes[index] + 1;
+      word |= field << bit;
+      bit += field_bits_;
+      if (bit < 64) continue;
+      *output++ = word;
+      bit -= 64;
+      word = field >> (field_bits_ - bit);
+    }
+    if (bit != 0) *output = word;
     return key;
   }
   std::fill_n(long_words, dense_word_count_, 0);
@@ -82,13 +93,22 @@ PackedKey KeyFormat::toggle_modes(const PackedKey& key, std::span<const Mode> mo
 }
 
 void KeyFormat::unpack_modes(const PackedKey& key, ModeList& modes) const {
-  modes.clear();
   if (is_sparse_ && !is_long(key)) {
-    for (uint32_t index = max_lengths_[get_size_class(key)]; index-- > 0;) {
-      if (const uint32_t field = get_field(key, index); field != 0) modes.push_back(static_cast<Mode>(field - 1));
+    // The last field has the highest bit that is set.
+    const uint32_t last_word = key.words[1] == 0 && get_size_class(key) == 0 ? 0 : get_size_class(key) + 1;
+    const uint32_t length = (64 * last_word + std::bit_width(key.words[last_word]) + field_bits_ - 1) / field_bits_;
+    std::array<char, sizeof(PackedKey) + sizeof(uint32_t)> bytes{};
+    std::memcpy(bytes.data(), &key, sizeof(key));
+    modes.resize(length);
+    const uint32_t mask = (1U << field_bits_) - 1;
+    for (uint32_t index = length, bit = 0; index-- > 0; bit += field_bits_) {
+      uint32_t field = 0;
+      std::memcpy(&field, &bytes[bit / 8], sizeof(field));
+      modes[index] = static_cast<Mode>((field >> (bit % 8) & mask) - 1);
     }
     return;
   }
+  modes.clear();
   const uint64_t* words = get_words(key);
   for (uint32_t word = 0; word < dense_word_count_; ++word) {
     for (uint64_t bits = words[word]; bits != 0; bits &= bits - 1) {

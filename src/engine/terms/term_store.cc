@@ -21,10 +21,6 @@ size_t get_resident_bytes(size_t byte_count) {
 
 size_t get_factor_code_bytes(size_t block_count) { return get_resident_bytes(block_count * kBlockSize); }
 
-size_t get_metadata_bytes(size_t block_count) {
-  return get_resident_bytes(block_count * kBlockSize) + block_count * (sizeof(BlockBitmap) + 2 * sizeof(TermId));
-}
-
 [[noreturn]] void throw_ids_exhausted(uint64_t slot_count) {
   throw IndexCeilingExceeded(fmt::format("all {} term indices are in use", slot_count), slot_count + 1, slot_count);
 }
@@ -42,14 +38,19 @@ TermStore::TermStore(const KeyFormat& format, ColumnLayout layout, MemoryBudget&
   segments_[0] = {.slots = zero_slot_.data(), .bitmaps = &full_bitmap_};
 }
 
+size_t TermStore::get_metadata_bytes(size_t block_count) const {
+  return (has_orbit_codes_ ? 2 : 1) * get_resident_bytes(block_count * kBlockSize) +
+         block_count * (sizeof(BlockBitmap) + 2 * sizeof(TermId));
+}
+
 uint32_t TermStore::map_segment(SizeClass size_class) {
   const auto index = static_cast<uint32_t>(std::find(memory_.begin() + 1, memory_.end(), nullptr) - memory_.begin());
   if (index == kSegmentCount) throw_ids_exhausted(blocks_.size() * kBlockSize);
   const uint32_t stride = column_count_ + format_.get_word_count(size_class);
-  memory_[index] = std::make_unique<SegmentMemory>(
-      SegmentMemory{MappedRegion(size_t{kSegmentSize} * stride * sizeof(uint64_t), kHugePageBytes),
-                    MappedRegion(kSegmentSize + kSegmentSize / 8, kHugePageBytes),
-                    MappedRegion(kSegmentSize, kHugePageBytes), Reservation(budget_)});
+  memory_[index] = std::make_unique<SegmentMemory>(SegmentMemory{
+      MappedRegion(size_t{kSegmentSize} * stride * sizeof(uint64_t), kHugePageBytes),
+      MappedRegion(kSegmentSize + kSegmentSize / 8, kHugePageBytes), MappedRegion(kSegmentSize, kHugePageBytes),
+      has_orbit_codes_ ? MappedRegion(kSegmentSize, kHugePageBytes) : MappedRegion(), Reservation(budget_)});
   std::byte* metadata = memory_[index]->metadata.get_address();
   segments_[index] = {reinterpret_cast<double*>(memory_[index]->slots.get_address()),
                       reinterpret_cast<uint8_t*>(metadata), reinterpret_cast<BlockBitmap*>(metadata + kSegmentSize),
@@ -81,6 +82,8 @@ TermId TermStore::acquire_block(SizeClass size_class) {
   const TermId block = blocks.last_segment * kSegmentSize + memory.block_count++ * kBlockSize;
   blocks_.push_back(block);
   lock.unlock();
+  // A page that is read before it is written takes two faults, and the second interrupts all threads.
+  if (has_orbit_codes_) *get_orbit_code(block) = 0;
   if (populated_end > populated_begin) memory.slots.populate_range(populated_begin, populated_end - populated_begin);
   return block;
 }
@@ -154,6 +157,7 @@ void TermStore::compact_blocks(ThreadPool& pool) {
           const TermId target = allocate_slot(cursor, size_class);
           std::memcpy(get_columns(target), get_columns(source), get_stride(source) * sizeof(uint64_t));
           *get_magnitude_bucket(target) = *get_magnitude_bucket(source);
+          if (has_orbit_codes_) *get_orbit_code(target) = *get_orbit_code(source);
           free_slot(source);
         });
       }

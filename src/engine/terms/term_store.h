@@ -36,6 +36,9 @@ class IndexCeilingExceeded : public LimitExceeded {
   using LimitExceeded::LimitExceeded;
 };
 
+// Names the size of a term's symmetry orbit; see OrbitMap. Free slots and orbits of full size have 0.
+using OrbitCode = uint8_t;
+
 // The terms of one worker, at addresses that stay fixed until compact_blocks. A slot is the term's columns followed by
 // its key. A free slot is all zeros. Each slot also has a magnitude bucket: a byte that bounds the term's magnitude, or
 // 0 if free.
@@ -46,11 +49,15 @@ class TermStore {
     std::array<TermId, kSizeClassCount> words{};  // The first slot of the bitmap word that is searched next.
   };
 
+  static constexpr uint32_t kSegmentSize = 1 << 24;
   // Segment 0 has no slots, since it stands for kNoTerm.
   static constexpr uint64_t kMaxSlotCount = uint64_t{255} << 24;
 
   // The store has at most `slot_limit` slots, and fewer if several size classes leave segments partly used.
   TermStore(const KeyFormat& format, ColumnLayout layout, MemoryBudget& budget, uint64_t slot_limit = kMaxSlotCount);
+
+  // Gives each slot an orbit code. Must precede the first allocation.
+  void enable_orbit_codes() { has_orbit_codes_ = true; }
 
   [[nodiscard]] ColumnLayout get_layout() const { return layout_; }
   [[nodiscard]] uint32_t get_column_count() const { return column_count_; }
@@ -72,6 +79,9 @@ class TermStore {
   // May be written between reserve_factor_codes and release_factor_codes.
   [[nodiscard]] FactorCode* get_factor_code(TermId id) const {
     return reinterpret_cast<FactorCode*>(memory_[id / kSegmentSize]->factor_codes.get_address()) + id % kSegmentSize;
+  }
+  [[nodiscard]] OrbitCode* get_orbit_code(TermId id) const {
+    return reinterpret_cast<OrbitCode*>(memory_[id / kSegmentSize]->orbit_codes.get_address()) + id % kSegmentSize;
   }
   // The occupied slots of the block that contains `id`.
   [[nodiscard]] BlockBitmap& get_bitmap(TermId id) const {
@@ -112,6 +122,7 @@ class TermStore {
     std::memset(get_columns(id), 0, get_stride(id) * sizeof(uint64_t));
     *get_magnitude_bucket(id) = 0;
     if (has_factor_codes_) *get_factor_code(id) = kNoFactorCode;
+    if (has_orbit_codes_) *get_orbit_code(id) = 0;
     get_bitmap(id)[id % kBlockSize / 64] &= ~(uint64_t{1} << (id % 64));
   }
 
@@ -128,7 +139,6 @@ class TermStore {
   void compact_blocks(ThreadPool& pool);
 
  private:
-  static constexpr uint32_t kSegmentSize = 1 << 24;
   static constexpr uint32_t kSegmentCount = 256;
 
   struct alignas(32) Segment {
@@ -142,6 +152,7 @@ class TermStore {
     MappedRegion slots;
     MappedRegion metadata;  // Magnitude buckets, then bitmaps.
     MappedRegion factor_codes;
+    MappedRegion orbit_codes;
     Reservation reservation;
     uint32_t block_count = 0;
     size_t populated_bytes = 0;
@@ -154,6 +165,7 @@ class TermStore {
   };
 
   [[nodiscard]] const Segment& get_segment(TermId id) const { return segments_[id / kSegmentSize]; }
+  [[nodiscard]] size_t get_metadata_bytes(size_t block_count) const;
   TermId acquire_block(SizeClass size_class);
   uint32_t map_segment(SizeClass size_class);
   void truncate_class(SizeClass size_class, TermId last_kept_block);
@@ -165,6 +177,7 @@ class TermStore {
   MemoryBudget& budget_;
   Reservation factor_code_reservation_;
   bool has_factor_codes_ = false;
+  bool has_orbit_codes_ = false;
   std::array<Segment, kSegmentCount> segments_{};
   std::array<double, kMaxColumnCount + kPackedWordCount> zero_slot_{};
   BlockBitmap full_bitmap_{};

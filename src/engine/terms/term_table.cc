@@ -98,6 +98,20 @@ void TermTable::erase_terms(std::span<const TermId> ids) {
   for (const TermId id : ids) store_.free_slot(id);
 }
 
+void TermTable::erase_zero_terms() {
+  visit_blocks([&](TermId block, uint32_t) {
+    const uint8_t* magnitude_buckets = store_.get_magnitude_bucket(block);
+    std::array<TermId, kBlockSize> ids;
+    size_t count = 0;
+    store_.visit_block(block, [&](TermId id) {
+      ids[count] = id;
+      count += magnitude_buckets[id - block] == 0 ? 1 : 0;
+    });
+    erase_terms({ids.data(), count});
+  });
+  reclaim_slots();
+}
+
 bool TermTable::reserve_entries(uint64_t count) {
   if (entry_count_.fetch_add(count) + count <= entry_capacity_) return true;
   entry_count_ -= count;

@@ -71,6 +71,9 @@ class TermTable {
   // Removes terms of one block from the store and, if it is present, from the index.
   void erase_terms(std::span<const TermId> ids);
 
+  // Removes the terms whose magnitude bucket a scaling pass has set to 0, and reclaims their slots.
+  void erase_zero_terms();
+
   // Claims index entries for `count` insertions. If it fails, grow_index makes room while no other thread runs.
   [[nodiscard]] bool reserve_entries(uint64_t count);
   void release_entries(uint64_t unused_count) { entry_count_ -= unused_count; }
@@ -90,6 +93,8 @@ class TermTable {
   // Must follow a change of stored keys.
   void discard_factor_codes();
 
+  // Tells that a step has ended without reclaim_slots.
+  void forget_growth() { has_grown_since_sweep_ = false; }
   // Offers freed slots for reuse, and compacts the store or renews the index if erasures have degraded them.
   void reclaim_slots();
   // Makes store_term use only new blocks until reclaim_slots, so that it can run during visit_blocks.

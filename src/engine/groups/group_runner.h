@@ -1,0 +1,48 @@
+#pragma once
+
+#include <cstdint>
+#include <map>
+#include <memory>
+#include <unordered_map>
+
+#include "engine/groups/cache_policy.h"
+#include "engine/groups/shard_batch.h"
+#include "engine/run_state.h"
+
+namespace paulimesh {
+
+// Applies the round groups of a program with PairSelection::kPerRoundGroup, and caches their pairs between equal steps.
+class GroupRunner {
+ public:
+  GroupRunner(const Program& program, const EngineOptions& options, WorkerOperator& terms);
+
+  // Collective. Applies the rounds [first_round, end_round) of a scaling span, whose first round is `position`
+  // operations into program step `step_index`.
+  void run_group(const ScalingSpan& scaling_span, size_t first_round, size_t end_round, size_t step_index,
+                 size_t position, const NormBalance& balance);
+  // Must follow each scaling pass that ends a span of run_group calls, with the totals of all workers.
+  void finish_scaling_span(const StepTotals& totals);
+  // Adds this worker's figures for finish_scaling_span.
+  void report_cache(StepTotals& totals) const;
+  // Must precede any change of the terms' slots or of their owners, on all workers. Removes the zero terms.
+  void discard_cache();
+
+ private:
+  using GroupKey = std::pair<const void*, size_t>;  // A step's operations, and the position of the first round.
+
+  void run_locally(const GroupContext& context);
+  void run_in_batches(const GroupContext& context, uint64_t stored_count);
+  void discard_lists();
+
+  const Program& program_;
+  const EngineOptions& options_;
+  WorkerOperator& terms_;
+  CachePolicy policy_;
+  bool has_layout_ = false;
+  SourceList sources_;
+  ShardExecutor executor_;
+  std::unordered_map<const void*, size_t> last_steps_;  // The last step with each list of operations.
+  std::map<GroupKey, std::unique_ptr<GroupState>> groups_;
+};
+
+}  // namespace paulimesh

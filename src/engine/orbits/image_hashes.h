@@ -1,0 +1,85 @@
+#pragma once
+
+#include <emmintrin.h>
+
+#include <bit>
+#include <cstdint>
+#include <span>
+#include <vector>
+
+#include "pauli/symmetry_group.h"
+
+namespace paulimesh {
+
+// Eight 16-bit values, which every supported processor handles in one register.
+using ShortVector = int16_t __attribute__((vector_size(16)));
+inline constexpr uint32_t kShortVectorLength = sizeof(ShortVector) / sizeof(int16_t);
+
+// The index of an element of a SymmetryGroup.
+using ElementIndex = uint16_t;
+
+// One linear 16-bit hash, evaluated on the images of a string under all elements of a group at once.
+class ImageHashes {
+ public:
+  // `mode_hashes` has the hash of each mode.
+  ImageHashes(const SymmetryGroup& group, std::span<const uint16_t> mode_hashes)
+      : element_count_(group.get_order()),
+        vector_count_((element_count_ + kShortVectorLength - 1) / kShortVectorLength),
+        rows_(mode_hashes.size() * vector_count_) {
+    for (size_t mode = 0; mode < mode_hashes.size(); ++mode) {
+      // Padding repeats the identity, so it never lowers the minimum.
+      for (uint32_t element = 0; element < vector_count_ * kShortVectorLength; ++element) {
+        const size_t image = element == 0 || element >= element_count_ ? mode : group.elements[element].images[mode];
+        rows_[mode * vector_count_ + element / kShortVectorLength][element % kShortVectorLength] =
+            static_cast<int16_t>(mode_hashes[image]);
+      }
+    }
+  }
+
+  [[nodiscard]] uint32_t get_vector_count() const { return vector_count_; }
+  [[nodiscard]] size_t get_byte_count() const { return rows_.size() * sizeof(ShortVector); }
+
+  // Stores the hashes of the product of `modes` and a string with the hashes `factor`, which may be null.
+  void hash_product(std::span<const Mode> modes, const ShortVector* factor, ShortVector* hashes) const {
+    for (uint32_t index = 0; index < vector_count_; ++index) {
+      ShortVector hash = factor != nullptr ? factor[index] : ShortVector{};
+      for (const size_t mode : modes) hash ^= rows_[mode * vector_count_ + index];
+      hashes[index] = hash;
+    }
+  }
+
+  // Returns one element of the result of hash_product.
+  [[nodiscard]] uint16_t hash_image(std::span<const Mode> modes, const ShortVector* factor,
+                                    ElementIndex element) const {
+    const size_t index = element / kShortVectorLength;
+    ShortVector hash = factor[index];
+    for (const size_t mode : modes) hash ^= rows_[mode * vector_count_ + index];
+    return hash[element % kShortVectorLength];
+  }
+
+  // Stores the elements with the least hash in ascending order, and returns their number.
+  uint32_t find_least(const ShortVector* hashes, ElementIndex* elements) const {
+    const auto get_minimum = [](ShortVector left, ShortVector right) { return left < right ? left : right; };
+    ShortVector least = hashes[0];
+    for (uint32_t index = 1; index < vector_count_; ++index) least = get_minimum(least, hashes[index]);
+    least = get_minimum(least, __builtin_shufflevector(least, least, 4, 5, 6, 7, 0, 1, 2, 3));
+    least = get_minimum(least, __builtin_shufflevector(least, least, 2, 3, 0, 1, 6, 7, 4, 5));
+    least = get_minimum(least, __builtin_shufflevector(least, least, 1, 0, 3, 2, 5, 4, 7, 6));
+    uint32_t count = 0;
+    for (uint32_t first = 0; first < element_count_; first += kShortVectorLength) {
+      const auto is_least = __m128i(hashes[first / kShortVectorLength] == least);
+      uint32_t matches = _mm_movemask_epi8(_mm_packs_epi16(is_least, __m128i{}));
+      if (element_count_ - first < kShortVectorLength) matches &= (1U << (element_count_ - first)) - 1;
+      for (; matches != 0; matches &= matches - 1)
+        elements[count++] = static_cast<ElementIndex>(first + std::countr_zero(matches));
+    }
+    return count;
+  }
+
+ private:
+  uint32_t element_count_;
+  uint32_t vector_count_;
+  std::vector<ShortVector> rows_;  // [mode][element]
+};
+
+}  // namespace paulimesh
