@@ -4,6 +4,7 @@
 #include <cmath>
 
 #include "compiler/angle.h"
+#include "compiler/resynthesis/phase_balancing.h"
 #include "compiler/resynthesis/rotation_recovery.h"
 
 namespace paulimesh {
@@ -15,6 +16,7 @@ constexpr double kCostPerRadian = 10;  // A rotation costs 1 plus this times its
 constexpr double kMaxCostRatio = 0.995;
 constexpr double kMaxCostRatioWithLargerAngles = 0.8;
 constexpr double kMaxCostRatioWithoutRoundingErrors = 0.6;
+constexpr double kMaxBalancedCostRatio = 1.05;      // Balanced phases are periodic, which their cost does not show.
 constexpr double kMinRoundingErrorFraction = 0.01;  // Of the distinct angles. Fewer are nearly equal by chance.
 constexpr size_t kTrialGateCount = 20'000;
 
@@ -26,6 +28,7 @@ class AngleSurvey {
     for (const Gate& gate : gates) add_rotations(std::get<UnitaryGate>(gate).rotations);
   }
 
+  [[nodiscard]] double get_cost() const { return cost_; }
   [[nodiscard]] bool has_large_single_qubit_angle() const { return has_large_single_qubit_angle_; }
 
   [[nodiscard]] bool is_cheaper_than(const AngleSurvey& other, double max_ratio) const {
@@ -77,7 +80,12 @@ std::optional<std::vector<Rotation>> recover_if_cheaper(std::span<const Gate> ga
                                                         uint32_t qubit_count, double max_ratio) {
   const std::optional<BlockCircuit> circuit = collect_blocks(gates, qubit_count);
   std::optional<std::vector<Rotation>> rotations = circuit ? recover_rotations(*circuit) : std::nullopt;
-  if (rotations && !AngleSurvey(*rotations).is_cheaper_than(survey, max_ratio)) rotations.reset();
+  if (!rotations) return std::nullopt;
+  std::optional<std::vector<Rotation>> balanced = balance_phases(*rotations, qubit_count);
+  if (balanced && AngleSurvey(*balanced).get_cost() <= kMaxBalancedCostRatio * AngleSurvey(*rotations).get_cost()) {
+    rotations = std::move(balanced);
+  }
+  if (!AngleSurvey(*rotations).is_cheaper_than(survey, max_ratio)) rotations.reset();
   return rotations;
 }
 

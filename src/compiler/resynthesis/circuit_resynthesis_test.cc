@@ -5,6 +5,7 @@
 #include <cmath>
 
 #include "compiler/angle.h"
+#include "compiler/resynthesis/phase_balancing.h"
 #include "compiler/resynthesis/rotation_recovery.h"
 #include "reference/random_jobs.h"
 #include "reference/symmetry_checks.h"
@@ -27,7 +28,7 @@ size_t count_gates(const Program& program) {
 
 // XXZ steps on a ring. With `is_synthesized`, each bond is between opposite Z rotations of both its qubits, which
 // commute with it only as a whole, and each angle has a rounding error.
-Job make_xxz_ring(bool is_synthesized) {
+Job make_xxz_ring(bool is_synthesized, double max_field = 0) {
   constexpr uint32_t kQubitCount = 8;
   std::mt19937 random(1);
   const auto draw_number = [&] { return static_cast<double>(random() % 2001) / 1000 - 1; };
@@ -45,6 +46,9 @@ Job make_xxz_ring(bool is_synthesized) {
         layers[0].push_back(make_named_gate(name, qubits, {angle + (is_synthesized ? 1e-13 * draw_number() : 0)}));
       }
       add_phases(-phase);
+    }
+    for (uint32_t qubit = 0; qubit < kQubitCount && layer % 2 == 1 && max_field != 0; ++qubit) {
+      layers[0].push_back(make_named_gate("rz", {qubit}, {max_field * std::sin(qubit + 1)}));
     }
   }
   return flatten_job(make_circuit_job(kQubitCount, layers));
@@ -96,6 +100,51 @@ TEST(CircuitResynthesisTest, SynthesizedCircuitHasTheGatesAndSymmetriesOfItsSour
   expect_exact_values(job, actual);
   job.arithmetic_version = 1;
   EXPECT_GT(count_gates(compile_program(job, {})), 2 * count_gates(expected));
+}
+
+TEST(CircuitResynthesisTest, FieldsReturnToOneLayerOfEachStep) {
+  const Job job = make_xxz_ring(true, 0.1);
+  const Program expected = compile_with_symmetries(make_xxz_ring(false, 0.1));
+  const Program actual = compile_with_symmetries(job);
+  EXPECT_EQ(count_gates(actual), count_gates(expected));
+  EXPECT_EQ(actual.steps.back().end_layer, expected.steps.back().end_layer);
+  EXPECT_EQ(actual.steps.at(1).operations, actual.steps.at(2).operations);
+  expect_exact_values(job, actual);
+}
+
+// Exchange blocks about any axes with any signs, between fields, Clifford gates and other interactions.
+TEST(CircuitResynthesisTest, BalancedPhasesOfRandomCircuitsAgreeWithStateVectors) {
+  std::mt19937 random(1);
+  size_t balanced_count = 0;
+  for (uint32_t trial = 0; trial < 300; ++trial) {
+    Layers layers(1);
+    for (uint32_t index = 0; index < 30; ++index) {
+      const uint32_t first = random() % 4;
+      const uint32_t second = (first + 1 + random() % 3) % 4;
+      const double angle = static_cast<double>(random() % 2001) / 400 - 2.5;
+      const uint32_t kind = random() % 16;
+      if (kind < 7) {
+        layers[0].push_back(make_named_gate("rxx", {first, second}, {angle}));
+        layers[0].push_back(make_named_gate("ryy", {first, second}, {kind == 0 ? -angle : angle}));
+        if (kind < 4) layers[0].push_back(make_named_gate("rzz", {first, second}, {kind == 1 ? angle : 0.3}));
+      } else if (kind < 13 || trial % 2 == 0) {
+        layers[0].push_back(make_named_gate("rz", {first}, {angle}));
+      } else {
+        layers[0].push_back(kind == 13 ? make_named_gate("h", {first})
+                                       : make_named_gate(kind == 14 ? "cx" : "swap", {first, second}));
+      }
+    }
+    Job job = make_circuit_job(4, layers);
+    job.observables = {{"", {{{{0, Pauli::kX}, {1, Pauli::kY}}, 1}, {{{2, Pauli::kX}}, 0.5}, {{{3, Pauli::kZ}}, 0.2}}}};
+    const auto balanced = balance_phases(recover_rotations(collect_blocks(layers[0], 4).value()).value(), 4);
+    if (!balanced) continue;
+    ++balanced_count;
+    SCOPED_TRACE(trial);
+    Job balanced_job = replace_gates(job, *balanced);
+    balanced_job.arithmetic_version = 1;
+    expect_exact_values(job, compile_program(balanced_job, {}), 1e-9);
+  }
+  EXPECT_GT(balanced_count, 250);
 }
 
 TEST(CircuitResynthesisTest, CircuitsThatGainNothingAreKept) {

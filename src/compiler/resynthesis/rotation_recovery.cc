@@ -15,6 +15,8 @@ constexpr double kMaxInteractionError = kSynthesisTolerance * 10;
 // A rotation costs 1 plus its angle. The source circuit is likely to have rotations that get these discounts.
 constexpr double kKnownAngleDiscount = 0.4;
 constexpr double kSharedRoundDiscount = 0.3;
+// Of equivalent sequences, one without Clifford gates leaves the axes of the qubit as they are.
+constexpr double kQuarterTurnCost = 0.01;
 
 using GatePair = std::array<Quaternion, 2>;
 using SequencePair = std::array<RotationSequence, 2>;
@@ -139,6 +141,7 @@ class RotationRecovery {
   [[nodiscard]] double compute_cost(uint32_t qubit, const RotationSequence& sequence) const {
     double cost = 0;
     for (const auto& [axis, angle] : sequence.rotations) {
+      if (reduce_angle(angle).quarter_turns != 0) cost += kQuarterTurnCost;
       const double residual = get_residual(angle);
       if (residual == 0) continue;
       if (cost == 0 && wires_[qubit].last_axis == axis) cost -= kSharedRoundDiscount;
