@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "circuit/model/point_circuit.h"
 #include "circuit/model/run_settings.h"
 #include "compiler/pair_selection.h"
 #include "compiler/repetition_compiler.h"
@@ -14,13 +15,17 @@ Program compile_program(const Job& job, const RunSelection& selection) {
     return compile_program(halve_time_step(job),
                            {selection.observable, selection.truncation, selection.parameter_point});
   }
+  if (!job.point_layer_counts.empty()) {
+    return compile_program(select_point_circuit(job, selection.parameter_point), selection);
+  }
   Program program;
   program.initial_states = job.initial_states;
+  program.prepared_states = job.prepared_states;
   program.truncation = scale_truncation(job, selection.observable, selection.truncation);
   program.accuracy = job.accuracy;
   program.parameter_count = static_cast<uint32_t>(job.parameter_names.size());
   program.gradient = job.gradient;
-  program.computes_corrections = job.computes_corrections;
+  program.computes_corrections = job.computes_corrections && job.prepared_states.empty();
   program.arithmetic_version = job.arithmetic_version;
 
   std::vector<BlockString> strings;

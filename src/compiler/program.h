@@ -108,6 +108,7 @@ struct Program {
   double identity_coefficient = 0;
   std::vector<GrowthStep> steps;  // At least one for each repetition.
   std::vector<std::string> initial_states;
+  std::vector<std::shared_ptr<const PreparedState>> prepared_states;  // As in Job.
   Truncation truncation;
   std::optional<AccuracyTarget> accuracy;  // If set, the engine multiplies the cutoffs by descending powers of two.
   uint32_t parameter_count = 0;
