@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cmath>
 
+#include "compiler/angle_splitting.h"
 #include "compiler/symmetry/symmetry_finder.h"
 
 namespace paulimesh {
@@ -46,13 +47,13 @@ bool suits_round_groups(const Program& program) {
 }  // namespace
 
 void choose_pair_selection(Program& program, bool use_symmetry) {
-  if (!suits_round_groups(program)) return;
+  if (!suits_round_groups(program)) {
+    std::optional<Program> split_program = split_leading_rotations(program, kMaxAngle);
+    if (!split_program || !suits_round_groups(*split_program)) return;
+    program = std::move(*split_program);
+  }
   program.pair_selection = PairSelection::kPerRoundGroup;
-  if (!use_symmetry) return;
-  Program symmetric = program;
-  find_symmetries(symmetric);
-  // Joining two groups may have made one too long.
-  if (suits_round_groups(symmetric)) program = std::move(symmetric);
+  if (use_symmetry) find_symmetries(program);
 }
 
 }  // namespace paulimesh

@@ -37,6 +37,7 @@ size_t find_partner(Algebra algebra, size_t mode_count, std::span<const HashedLa
   for (size_t index = 1; index < std::min(layers.size(), kMaxPartnerDistance + 1); ++index) {
     const CommutingLayer candidate = layers[index].rounds;
     if (candidate.empty() || layers[index].invariant_hash != layers.front().invariant_hash) continue;
+    if (layers.front().rounds.size() + candidate.size() > kMaxGroupRoundCount) continue;
     const auto analyze_layer = [&](const HashedLayer& layer) {
       return analyze_commutation(algebra, mode_count, make_gate_sum(layer.rounds, candidate));
     };

@@ -85,6 +85,10 @@ TEST(SymmetryFinderTest, JoinsRoundsOnlyForAReflection) {
   EXPECT_THAT(list_continuation_flags(off_diagonal), ElementsAre(false, false, false, false, false));
 }
 
+TEST(SymmetryFinderTest, LayersTooLargeToJoinKeepTheOtherSymmetries) {
+  EXPECT_EQ(find_hubbard_order(R"("size": [26, 26])", "Z0"), 4);
+}
+
 TEST(SymmetryFinderTest, ReorderedRoundsKeepTheValues) {
   // One spin of the 4x4 lattice has 16 qubits, and all four hopping layers.
   Job job = make_hubbard_job(R"("size": [4, 4])", format_observable("Z5"), 1);
