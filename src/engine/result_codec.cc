@@ -3,14 +3,12 @@
 #include <fmt/format.h>
 
 #include <array>
-#include <boost/beast/core/detail/base64.hpp>
 
+#include "engine/support/base64.h"
 #include "engine/support/bytes.h"
 
 namespace paulimesh {
 namespace {
-
-namespace base64 = boost::beast::detail::base64;
 
 constexpr uint32_t kFormatVersion = 1;
 constexpr uint64_t kMaxUnpackedBytes = 256 << 10;
@@ -72,18 +70,12 @@ RunResult decode_run_result(std::string_view bytes) {
 
 nlohmann::json pack_run_result(const RunResult& result) {
   if (count_result_bytes(result) <= kMaxUnpackedBytes) return result;
-  const std::string bytes = encode_run_result(result);
-  std::string text(base64::encoded_size(bytes.size()), '\0');
-  base64::encode(text.data(), bytes.data(), bytes.size());
-  return text;
+  return convert_to_base64(encode_run_result(result));
 }
 
 RunResult unpack_run_result(const nlohmann::json& packed) {
   if (!packed.is_string()) return packed;
-  const auto& text = packed.get_ref<const std::string&>();
-  std::string bytes(base64::decoded_size(text.size() + 3), '\0');
-  bytes.resize(base64::decode(bytes.data(), text.data(), text.size()).first);
-  return decode_run_result(bytes);
+  return decode_run_result(convert_from_base64(packed.get_ref<const std::string&>()));
 }
 
 }  // namespace paulimesh

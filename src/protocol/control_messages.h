@@ -58,12 +58,15 @@ struct HeartbeatReply {
   double timeout_seconds = 0;  // After which the worker tries the next coordinator.
   // By job of `unsaved_job_ids`: the outcomes of all lower run indices are durable. An omitted job has ended durably.
   std::map<std::string, uint32_t> saved_run_counts{};
+  bool accepts_abbreviated_plans = false;
+  bool awaits_plan = false;  // With `needs_registration`: no member has sent one of the abbreviated plans whole yet.
 };
 
 struct PollRequest {
   SessionKey key;
   uint64_t version = 0;                // The leader answers when its version differs.
   std::vector<uint64_t> known_epochs;  // Their plans are abbreviated to `epoch`, since a plan lists every member.
+  bool accepts_packed_plans = false;
 };
 
 struct PollReply {
@@ -83,10 +86,12 @@ struct JobTextRequest {
 PAULIMESH_JSON_FIELDS(FileReference, name, size, checksum)
 PAULIMESH_JSON_FIELDS(WorkerAddress, name, address)
 PAULIMESH_JSON_FIELDS(FileLocation, file, holders)
-PAULIMESH_JSON_FIELDS(CheckpointSource, step_index, state_file, term_files)
+PAULIMESH_JSON_FIELDS(FileSlice, location, begin, end)
+PAULIMESH_JSON_FIELDS(CheckpointSource, step_index, state_file, term_files, own_slices)
 PAULIMESH_JSON_FIELDS(Member, worker, share, is_joining)
 PAULIMESH_JSON_FIELDS(AttemptPlan, attempt_id, epoch, job_id, job_revision, run_index, members, checkpoint, file_prefix,
-                      stop_step_index, refusal, resize_count, arithmetic_version, accepts_result_file)
+                      stop_step_index, refusal, resize_count, arithmetic_version, accepts_result_file, packed_members,
+                      is_abbreviated)
 PAULIMESH_JSON_FIELDS(AttemptOrder, plan, directive, thread_count, memory_bytes, ignore_memory_estimate,
                       closed_step_index, is_short, saves_early)
 PAULIMESH_JSON_FIELDS(ForecastOrder, job_id, job_revision, arithmetic_version)
@@ -108,8 +113,8 @@ PAULIMESH_JSON_FIELDS(EndedAttempt, order, report)
 PAULIMESH_JSON_FIELDS(Registration, protocol_version, identity, file_names, orders, ended_attempts, has_applied_state)
 PAULIMESH_JSON_FIELDS(Heartbeat, key, sequence_number, registration, file_changes, report, unsaved_job_ids)
 PAULIMESH_JSON_FIELDS(HeartbeatReply, leader_term, needs_registration, interval_seconds, timeout_seconds,
-                      saved_run_counts)
-PAULIMESH_JSON_FIELDS(PollRequest, key, version, known_epochs)
+                      saved_run_counts, accepts_abbreviated_plans, awaits_plan)
+PAULIMESH_JSON_FIELDS(PollRequest, key, version, known_epochs, accepts_packed_plans)
 PAULIMESH_JSON_FIELDS(PollReply, version, state)
 PAULIMESH_JSON_FIELDS(JobTextRequest, job_id, job_revision)
 

@@ -30,10 +30,19 @@ struct FileLocation {
   std::vector<WorkerAddress> holders;  // Live workers that have a copy.
 };
 
+// The records of a file that start at an offset in [begin, end).
+struct FileSlice {
+  FileLocation location;
+  uint64_t begin = 0;
+  uint64_t end = 0;
+};
+
 struct CheckpointSource {
   uint64_t step_index = 0;
   FileLocation state_file;
   std::vector<FileLocation> term_files;  // One for each member that saved. The new members divide them.
+  // Set if the leader has divided them. Only the first member then has `term_files`.
+  std::optional<std::vector<FileSlice>> own_slices{};
 };
 
 struct Member {
@@ -61,6 +70,9 @@ struct AttemptPlan {
   uint32_t resize_count = 0;             // Of the attempt, up to this epoch.
   uint32_t arithmetic_version = 1;       // The job's. A leader of 0.2.0 omits it.
   bool accepts_result_file = false;      // The leader reads AttemptReport::result_file.
+  // Only in messages; see compact_plans.h.
+  std::string packed_members;
+  bool is_abbreviated = false;
 };
 
 enum class Directive : uint8_t {

@@ -11,7 +11,7 @@
 
 #include "http/http_client.h"
 #include "logging/log.h"
-#include "protocol/control_messages.h"
+#include "protocol/compact_plans.h"
 #include "protocol/ended_attempts.h"
 #include "protocol/random_id.h"
 
@@ -29,6 +29,8 @@ constexpr Seconds kRetryDelay{0.1};
 constexpr Seconds kResultDelayPerValue{1e-3};
 constexpr size_t kMinBytesPerMillisecond = 5000;
 constexpr int kFailureCountBeforeForwarding = 2;
+// After this many tries the member that sends a plan whole is presumably lost, and each of the others sends it.
+constexpr int kMaxAbbreviatedRegistrationCount = 15;
 
 // What the leader has received of an attempt's result.
 struct SentResult {
@@ -159,6 +161,7 @@ class WorkerSession::Implementation {
     });
     apply_lock.unlock();
     ended_attempts_.fill_heartbeat(heartbeat);
+    if (heartbeat.registration && abbreviates_plans_) abbreviate_plans(*heartbeat.registration);
     auto next_results = filter_results(heartbeat.report);
     const HeartbeatReply reply =
         nlohmann::json::parse(post_message(client_, kHeartbeatPath, encode_heartbeat(heartbeat), heartbeat_timeout_));
@@ -173,8 +176,11 @@ class WorkerSession::Implementation {
     }
     heartbeat_timeout_ = std::chrono::ceil<std::chrono::milliseconds>(Seconds(reply.timeout_seconds));
     is_connected_ = is_registered_ = !reply.needs_registration;
+    deferred_registration_count_ = reply.awaits_plan ? deferred_registration_count_ + 1 : 0;
+    abbreviates_plans_ =
+        reply.accepts_abbreviated_plans && deferred_registration_count_ < kMaxAbbreviatedRegistrationCount;
     if (!is_registered_) {
-      return Seconds(0);
+      return reply.awaits_plan ? kRetryDelay : Seconds(0);
     }
     sent_results_ = std::move(next_results);
     ended_attempts_.remove_saved(heartbeat, reply);
@@ -219,6 +225,7 @@ class WorkerSession::Implementation {
   // Returns whether a desired state was applied.
   bool poll_desired_state() {
     PollRequest request;
+    request.accepts_packed_plans = true;
     update_state([&] {
       request.key = key_;
       request.version = version_;
@@ -235,8 +242,9 @@ class WorkerSession::Implementation {
     for (AttemptOrder& order : reply.state->attempts) {
       const auto known_order = std::ranges::find(orders_, order.plan.epoch, [](auto& item) { return item.plan.epoch; });
       if (known_order != orders_.end()) {
-        order.plan = std::move(known_order->plan);
+        order.plan = known_order->plan;
       }
+      unpack_members(order.plan);
     }
     orders_ = reply.state->attempts;
     version_ = reply.version;
@@ -278,6 +286,8 @@ class WorkerSession::Implementation {
   std::map<uint64_t, SentResult> sent_results_;
   EndedAttempts ended_attempts_;
   std::string leader_url_;
+  bool abbreviates_plans_ = false;
+  int deferred_registration_count_ = 0;
   std::chrono::milliseconds heartbeat_timeout_ = kInitialHeartbeatTimeout;
 
   // Orders a change of the leader term against apply_desired_state. Locked before `mutex_`.

@@ -7,8 +7,8 @@
 #include "engine/distributed/worker_group.h"
 #include "logging/log.h"
 #include "net/checksum.h"
+#include "storage/restore_plan.h"
 #include "worker/file_fetcher.h"
-#include "worker/restore_plan.h"
 
 namespace paulimesh {
 namespace {
@@ -82,9 +82,11 @@ void Membership::import_checkpoint(Propagation& propagation, const CheckpointSou
     throw AccountingError(fmt::format("file {} is of step {}, expected step {}", checkpoint.state_file.file.name,
                                       step_index, checkpoint.step_index));
   }
-  const auto slices = plan_restore(checkpoint.term_files, plan_.members);
-  for (const RestoreSlice& slice : slices[rank_]) {
-    fetcher.read_records(checkpoint.term_files[slice.file_index], slice.range,
+  const std::vector<FileLocation>& files = checkpoint.term_files;
+  for (const FileSlice& slice : checkpoint.own_slices
+                                    ? *checkpoint.own_slices
+                                    : locate_slices(files, plan_restore(files, plan_.members)[rank_])) {
+    fetcher.read_records(slice.location, {slice.begin, slice.end},
                          [&](const std::string& record) { propagation.import_terms(decompress_record(record)); });
   }
 }

@@ -8,6 +8,7 @@
 #include "coordinator/metadata/blob_store.h"
 #include "coordinator/metadata/metadata_store.h"
 #include "coordinator/runtime/blob_streams.h"
+#include "coordinator/runtime/plan_packer.h"
 #include "coordinator/runtime/shared_state.h"
 #include "protocol/control_messages.h"
 
@@ -41,12 +42,14 @@ class Leader {
   void run_update_loop();
   void run_maintenance_loop();
   bool commit_writes();
+  PollReply wait_for_desired_state(const PollRequest& request, LargePlans* large_plans);
 
   const std::unique_ptr<TlsContext> tls_;
   SharedState shared_;
   MetadataStore metadata_;
   BlobStore blobs_;
   const BlobStreams streams_{shared_, blobs_, tls_.get()};
+  PlanPacker plan_packer_;
   std::atomic<bool> is_ready_ = false;
   std::vector<std::jthread> threads_;
 };

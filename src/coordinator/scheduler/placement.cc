@@ -7,6 +7,7 @@
 #include "coordinator/state/capacity.h"
 #include "coordinator/state/checkpoints.h"
 #include "coordinator/state/file_catalog.h"
+#include "coordinator/state/worker_eligibility.h"
 
 namespace paulimesh {
 namespace {
@@ -33,7 +34,7 @@ const MemberState* find_own_member(const WorkerPlan& worker, const RunPlan& run)
 bool can_join(const WorkerPlan& plan, const RunPlan& run) {
   const WorkerState& worker = *plan.worker;
   const WorkerIdentity& identity = worker.get_identity();
-  if (!plan.is_usable || !supports_arithmetic_version(identity, run.job->get_record().arithmetic_version)) return false;
+  if (!plan.is_usable || !can_run_job(worker, *run.job->job)) return false;
   if (run.attempt == nullptr || run.attempt->members.empty()) return true;
   // A worker that has left the attempt has to forget it first.
   const uint64_t attempt_id = run.attempt->plan->attempt_id;

@@ -6,6 +6,8 @@
 
 #include <fmt/format.h>
 
+#include "coordinator/state/worker_eligibility.h"
+
 namespace paulimesh {
 namespace {
 
@@ -28,10 +30,11 @@ int64_t get_plannable_bytes(const WorkerState& worker) {
 }
 
 JobCapacity get_job_capacity(const ClusterState& state, const JobRecord& record) {
+  const ActiveJob& job = state.active_jobs.at(record.id);
   std::vector<uint64_t> usable_sizes;
   std::vector<uint64_t> all_sizes;
   for (const auto& [name, worker] : state.workers) {
-    if (!supports_arithmetic_version(worker.get_identity(), record.arithmetic_version)) continue;
+    if (!can_run_job(worker, job)) continue;
     // A draining worker counts, since maintenance is no reason to refuse a job.
     all_sizes.push_back(get_plannable_bytes(worker));
     if (is_usable(state, worker)) usable_sizes.push_back(get_plannable_bytes(worker));

@@ -12,6 +12,7 @@
 #include "coordinator/state/file_catalog.h"
 #include "coordinator/state/run_outcomes.h"
 #include "coordinator/state/stalls.h"
+#include "protocol/compact_plans.h"
 
 namespace paulimesh {
 namespace {
@@ -112,6 +113,25 @@ bool apply_attempt_report(ClusterState& state, const WorkerState& worker, Attemp
          report.straggler != previous.straggler;
 }
 
+// Whether `plan` is abbreviated, and of an attempt that the leader would adopt but does not know.
+bool is_plan_missing(const ClusterState& state, const AttemptPlan& plan) {
+  const auto job = state.active_jobs.find(plan.job_id);
+  if (!plan.is_abbreviated || job == state.active_jobs.end() || job->second.record->revision != plan.job_revision ||
+      job->second.outcomes.contains(plan.run_index)) {
+    return false;
+  }
+  const auto run = job->second.runs.find(plan.run_index);
+  if (run == job->second.runs.end() || run->second.attempt_id < plan.attempt_id) return true;
+  return run->second.attempt_id == plan.attempt_id && state.attempts.at(plan.attempt_id).plan->epoch < plan.epoch;
+}
+
+bool lacks_plan(const ClusterState& state, const Registration& registration) {
+  return std::ranges::any_of(registration.orders,
+                             [&](const auto& order) { return is_plan_missing(state, order.plan); }) ||
+         std::ranges::any_of(registration.ended_attempts,
+                             [&](const auto& ended) { return is_plan_missing(state, ended.order.plan); });
+}
+
 void adopt_attempts(ClusterState& state, WorkerState& worker, Registration& registration) {
   for (const AttemptOrder& order : registration.orders) adopt_attempt(state, worker, order);
   for (EndedAttempt& ended : registration.ended_attempts) {
@@ -145,13 +165,17 @@ HeartbeatReply apply_heartbeat(ClusterState& state, Heartbeat heartbeat, bool& n
   const double timeout_seconds = state.options.worker_timeout_seconds;
   HeartbeatReply reply{.leader_term = state.cluster.leader_term,
                        .interval_seconds = timeout_seconds / kHeartbeatsPerTimeout,
-                       .timeout_seconds = timeout_seconds / 2};
+                       .timeout_seconds = timeout_seconds / 2,
+                       .accepts_abbreviated_plans = true};
   WorkerState* worker = find_session(state, heartbeat.key);
   for (const std::string& job_id : heartbeat.unsaved_job_ids) {
     if (const auto count = count_saved_runs(state, job_id)) reply.saved_run_counts[job_id] = *count;
   }
   if (worker != nullptr && heartbeat.sequence_number <= worker->sequence_number) return reply;
   if (heartbeat.registration && heartbeat.key.leader_term == state.cluster.leader_term) {
+    reply.needs_registration = reply.awaits_plan =
+        state.adoption_deadline && lacks_plan(state, *heartbeat.registration);
+    if (reply.awaits_plan) return reply;
     worker = &register_worker(state, heartbeat.key, *heartbeat.registration);
     if (state.adoption_deadline) adopt_attempts(state, *worker, *heartbeat.registration);
   }
@@ -181,7 +205,7 @@ WorkerState* find_session(ClusterState& state, const SessionKey& key) {
 }
 
 DesiredState build_desired_state(ClusterState& state, const WorkerState& worker,
-                                 const std::vector<uint64_t>& known_epochs) {
+                                 const std::vector<uint64_t>& known_epochs, LargePlans* large_plans) {
   DesiredState desired;
   for (const uint64_t attempt_id : worker.attempt_ids) {
     ActiveAttempt& attempt = state.attempts.at(attempt_id);
@@ -189,13 +213,20 @@ DesiredState build_desired_state(ClusterState& state, const WorkerState& worker,
     const MemberState& member = *find_member(attempt, worker);
     // The worker would start an adopted EndedAttempt again.
     if (member.report && has_ended(member.report->phase) && !worker.reported_attempt_ids.contains(attempt_id)) continue;
+    const AttemptPlan& plan = *attempt.plan;
+    const bool is_known = std::ranges::count(known_epochs, plan.epoch) > 0;
+    // A plan that was adopted from another than the first member lacks the files, so the attempt has to restart.
+    if (!is_known && plan.checkpoint && plan.checkpoint->own_slices && plan.checkpoint->term_files.empty()) continue;
     AttemptOrder& order = desired.attempts.emplace_back();
-    order.plan.epoch = attempt.plan->epoch;
-    if (std::ranges::count(known_epochs, order.plan.epoch) == 0) {
-      order.plan = *attempt.plan;
+    order.plan.epoch = plan.epoch;
+    if (!is_known && large_plans != nullptr && plan.members.size() > kMaxPlainMemberCount) {
+      (*large_plans)[plan.epoch] = attempt.plan;
+    } else if (!is_known) {
+      order.plan = plan;
       order.plan.accepts_result_file = true;
-      order.plan.arithmetic_version = state.jobs.at(order.plan.job_id).record.arithmetic_version;
+      if (plan.checkpoint) order.plan.checkpoint->own_slices.reset();
     }
+    order.plan.arithmetic_version = state.jobs.at(plan.job_id).record.arithmetic_version;
     order.directive = attempt.directive;
     order.thread_count = member.thread_count;
     order.memory_bytes = member.memory_bytes;

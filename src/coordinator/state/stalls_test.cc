@@ -26,6 +26,7 @@ class StallTest : public testing::Test {
  protected:
   struct ScriptedWorker {
     WorkerReport report;
+    uint64_t memory_bytes = kAmpleDiskBytes;
     bool is_up = true;
     bool is_registered = false;
     std::map<uint64_t, double> start_times;  // By attempt.
@@ -53,7 +54,7 @@ class StallTest : public testing::Test {
     heartbeat.report = worker.report;
     heartbeat.file_changes = std::exchange(worker.file_changes, {});
     if (!std::exchange(worker.is_registered, true)) {
-      heartbeat.registration.emplace().identity = {{name, name}, name, name, 1, 1, kAmpleDiskBytes};
+      heartbeat.registration.emplace().identity = {{name, name}, name, name, 1, 1, worker.memory_bytes};
     } else {
       const DesiredState desired = build_desired_state(state, state.workers.at(name), {});
       for (const ForecastOrder& order : desired.pilots) heartbeat.report.pilots.emplace_back().order = order;
@@ -190,6 +191,23 @@ TEST_F(StallTest, PausesWithoutIsolatingAnyWorkerIfAllDisksAreFull) {
   apply_fault = nullptr;
   advance_time(1);
   EXPECT_EQ(get_status().state, JobState::kRunning);
+}
+
+TEST_F(StallTest, JobThatSmallWorkersCannotCompileMovesToALargerOne) {
+  workers["large"].memory_bytes = 2 * kAmpleDiskBytes;
+  advance_time(1);
+  apply_fault = [](const std::string& name, const AttemptOrder&, double, AttemptReport& report) {
+    if (name == "large") return;
+    report.phase = AttemptPhase::kCapacityExceeded;
+    report.obstacle = Obstacle::kJobExceedsWorker;
+  };
+  advance_time(5);
+  EXPECT_THAT(get_status().workers, ElementsAre("large"));
+  EXPECT_EQ(get_status().recovery_count, 1);
+  workers.at("large").is_up = false;
+  advance_time(10);
+  EXPECT_EQ(get_status().state, JobState::kPaused);
+  EXPECT_THAT(get_status().message, HasSubstr("memory to compile the job (large is down)"));
 }
 
 TEST_F(StallTest, StatusBlamesADeadWorkerOnlyIfNoCopyIsUnderWay) {

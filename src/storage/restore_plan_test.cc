@@ -1,4 +1,4 @@
-#include "worker/restore_plan.h"
+#include "storage/restore_plan.h"
 
 #include <gtest/gtest.h>
 

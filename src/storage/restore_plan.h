@@ -17,5 +17,6 @@ struct RestoreSlice {
 // follow their shares, and a member reads from its own disk where that is possible.
 std::vector<std::vector<RestoreSlice>> plan_restore(const std::vector<FileLocation>& files,
                                                     const std::vector<Member>& members);
+std::vector<FileSlice> locate_slices(const std::vector<FileLocation>& files, const std::vector<RestoreSlice>& slices);
 
 }  // namespace paulimesh

@@ -1,4 +1,4 @@
-#include "worker/restore_plan.h"
+#include "storage/restore_plan.h"
 
 #include <map>
 
@@ -53,6 +53,14 @@ std::vector<std::vector<RestoreSlice>> plan_restore(const std::vector<FileLocati
     }
   }
   return slices;
+}
+
+std::vector<FileSlice> locate_slices(const std::vector<FileLocation>& files, const std::vector<RestoreSlice>& slices) {
+  std::vector<FileSlice> located;
+  located.reserve(slices.size());
+  for (const RestoreSlice& slice : slices)
+    located.push_back({files[slice.file_index], slice.range.begin, slice.range.end});
+  return located;
 }
 
 }  // namespace paulimesh
