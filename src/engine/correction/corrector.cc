@@ -10,7 +10,7 @@ namespace {
 using correction::kLaneCount;
 
 // Expansions merge no strings, so with large angles they can outgrow the propagation. The corrections then end.
-constexpr uint64_t kMaxEvaluationsPerTerm = 256;
+constexpr uint64_t kMaxEvaluationsPerTerm = 32;
 constexpr uint64_t kFreeEvaluationCount = uint64_t{1} << 22;
 // Of the scaled operator; below the rounding error of the tables.
 constexpr double kMinExpansionThreshold = 0x1p-28;
@@ -104,7 +104,7 @@ correction::TermSampler Corrector::make_sampler(size_t step_count) const {
   size_t observable_length = 0;
   for (const CompiledTerm& term : program_.observable)
     observable_length = std::max(observable_length, term.modes.size());
-  return {terms_.truncation.cutoff, run_.balance.term_count, step_count, observable_length};
+  return {terms_.truncation.cutoff, run_.balance.stored_term_count, step_count, observable_length};
 }
 
 bool Corrector::add_operator_values(const OperatorPass& pass) {
@@ -157,17 +157,19 @@ void Corrector::add_term(const OperatorPass& pass, std::span<const correction::I
   if (coefficient == 0) return;
   const PackedKey key = store.get_key(id);
   terms_.format.unpack_modes(key, modes);
-  const double sample_weight = pass.sampler.draw_weight(terms_.format.hash_key(key), modes.size(), coefficient);
+  correction::Sample sample = pass.sampler.start_sample(terms_.format.hash_key(key), modes.size());
+  const double sample_weight = sample.draw_weight(coefficient);
   for (const correction::ImageMap& map : maps) {
     // No later step cancels what a term contributes at lag 0, so those that contribute there are not sampled.
-    double weight = map.has_initial_value(modes) ? 1 : sample_weight;
+    const double weight = map.has_initial_value(modes) ? 1 : sample_weight;
     if (weight == 0) continue;
-    const std::span<Mode> image = expander.load_string(modes);
-    weight *= map.map_term(terms_.algebra, image) * static_cast<double>(terms_.count_strings(id)) * sum_scale_;
+    const double scale = map.map_term(terms_.algebra, expander.load_string(modes)) *
+                         static_cast<double>(terms_.count_strings(id)) * sum_scale_;
     if (pass.expansion_threshold) {
-      expander.expand_string(coefficient * weight, *pass.expansion_threshold * std::abs(weight));
+      expander.expand_string(coefficient * weight * scale, *pass.expansion_threshold * weight * std::abs(scale),
+                             {sample.threshold * std::abs(scale), sample.random_state});
     } else {
-      expander.evaluate_string(coefficient * weight);
+      expander.evaluate_string(coefficient * weight * scale);
     }
   }
 }

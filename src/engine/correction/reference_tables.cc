@@ -130,27 +130,31 @@ std::unique_ptr<ReferenceTables> ReferenceTables::create_tables(const Program& p
                        ? make_gaussian_model(gates, signatures)
                        : make_block_model(gates, mode_count, program.observable.front().modes.front());
   if (is_periodic) tables->lag_grid_ = LagGrid(compute_rotation_rate(gates, mode_count));
-  const uint64_t byte_count = tables->estimate_byte_count(signatures.size());
+  tables->signatures_ = std::move(signatures);
+  // A circuit is charged when it is compiled.
+  const uint64_t byte_count = tables->count_table_bytes() + tables->count_snapshot_bytes();
   if (byte_count > kMaxByteCount) return nullptr;
   tables->reservation_.set_bytes(byte_count);
-  for (size_t index = 0; index < signatures.size(); ++index) {
+  for (size_t index = 0; index < program.initial_states.size(); ++index) {
     tables->initial_states_.push_back(
-        compute_initial_reference(*tables->model_, basis, program.initial_states[index], signatures[index]));
+        compute_initial_reference(*tables->model_, basis, program.initial_states[index], tables->signatures_[index]));
   }
-  tables->signatures_ = std::move(signatures);
   return tables;
 }
 
-// Counts the tables and the snapshots. A circuit is charged when it is compiled.
-uint64_t ReferenceTables::estimate_byte_count(size_t state_count) const {
+uint64_t ReferenceTables::count_table_bytes() const {
   size_t stage_count = 0;
   for (const GrowthStep& step : steps_) {
     stage_count = std::max(stage_count, count_expanded_stages(*model_, *step.operations));
   }
-  const uint64_t table_bytes = (stage_count + 2) * sizeof(TableEntry);
-  const uint64_t snapshot_bytes = (std::bit_width(steps_.size()) + 2) * lag_grid_.get_lags().size() * sizeof(double);
-  return state_count *
-         (model_->entry_count * (table_bytes + snapshot_bytes) + stage_count * kMaxRoundGateCount * sizeof(TableEntry));
+  return signatures_.size() * sizeof(TableEntry) *
+         ((stage_count + 2) * model_->entry_count + stage_count * kMaxRoundGateCount);
+}
+
+// Counts the states that record_tables evolves, and one more for each initial state.
+uint64_t ReferenceTables::count_snapshot_bytes() const {
+  const size_t snapshot_count = steps_.size() == 1 ? 1 : std::bit_width(steps_.size()) + 2;
+  return signatures_.size() * (snapshot_count * lag_grid_.get_lags().size() + 1) * model_->entry_count * sizeof(double);
 }
 
 void ReferenceTables::compile_circuit(size_t step_index) {
@@ -199,7 +203,14 @@ bool ReferenceTables::select_step(size_t step_index, ThreadPool& pool) {
     snapshots_.push_back(std::move(snapshot));
   }
   compile_circuit(step_index);
-  record_tables(snapshots_.back().states, pool);
+  if (steps_.size() > 1) {
+    record_tables(snapshots_.back().states, pool);
+    return true;
+  }
+  // The tables of a single step are never built again.
+  record_tables(std::move(snapshots_.back().states), pool);
+  snapshots_.clear();
+  reservation_.set_bytes(reservation_.get_bytes() - count_snapshot_bytes());
   return true;
 }
 

@@ -61,7 +61,8 @@ class ReferenceTables {
 
   ReferenceTables(std::span<const GrowthStep> steps, MemoryBudget& budget) : steps_(steps), reservation_(budget) {}
 
-  [[nodiscard]] uint64_t estimate_byte_count(size_t state_count) const;
+  [[nodiscard]] uint64_t count_table_bytes() const;
+  [[nodiscard]] uint64_t count_snapshot_bytes() const;
   void compile_circuit(size_t step_index);
   void apply_steps(Snapshot& snapshot, size_t applied_count, ThreadPool& pool);
   void build_first_snapshot(ThreadPool& pool);

@@ -71,17 +71,23 @@ struct TermExpander::Kernel {
       const Stage& stage = self.circuit_.stages[stage_index];
       const StageTables& tables = self.tables_.stages[stage_index];
       const uint32_t first_index = stage_index == branch.stage_index ? branch.first_index : 0;
-      // Adds amplitude x i^phase x generator x string. Returns false if that is left to a later call.
+      // Adds amplitude x i^phase x generator x string. Returns true if that is above the threshold.
       const auto add_branch = [&](std::span<const Mode> generator, double amplitude, uint32_t phase, uint32_t next) {
         const ModeProduct product = multiply_modes(kAlgebra, generator, modes, self.product_modes_.data());
         const std::span<const Mode> product_modes(self.product_modes_.data(), product.length);
         amplitude *= convert_phase_to_sign(product.phase + phase);
-        if (std::abs(coefficient * amplitude) > self.threshold_) {
-          push_branch(self, {coefficient * amplitude, stage_index, next, product.length});
-          return false;
+        const bool is_large = std::abs(coefficient * amplitude) > branch.threshold;
+        const double weight = is_large ? self.sample_.draw_weight(coefficient * amplitude) : 0;
+        if (weight != 0) {
+          push_branch(self,
+                      {coefficient * amplitude * weight, branch.threshold * weight, stage_index, next, product.length});
         }
-        add_value<kAlgebra>(self, tables.branch_table, product_modes, weights, static_cast<float>(amplitude), sum);
-        return true;
+        // Only the difference between expanding a branch and evaluating it here is sampled.
+        if (weight != 1) {
+          add_value<kAlgebra>(self, tables.branch_table, product_modes, weights,
+                              static_cast<float>(amplitude * (1 - weight)), sum);
+        }
+        return is_large;
       };
       if (!stage.channels.empty()) {
         const double factor = stage.apply_channels(modes, first_index, [&](const StageChannel& channel, double gamma) {
@@ -95,10 +101,10 @@ struct TermExpander::Kernel {
       stage.masks.visit_strings(modes, first_index, [&](uint32_t index) {
         const StageGate& gate = stage.gates[index];
         if (add_branch(gate.generator, gate.constants.sine, 1, index + 1)) {
-          evaluated_factors *= tables.gate_factors[index].values;
-        } else {
           coefficient *= gate.constants.cosine;
           weights *= static_cast<float>(gate.constants.cosine);
+        } else {
+          evaluated_factors *= tables.gate_factors[index].values;
         }
       });
       weights *= evaluated_factors;
@@ -153,12 +159,13 @@ TermExpander::TermExpander(const ReferenceTables& reference, size_t state_index,
       product_modes_(model_.layouts.size()) {}
 
 void TermExpander::evaluate_string(double coefficient) {
-  expand_branch_(*this, branch_modes_, {coefficient, static_cast<uint32_t>(tables_.stages.size())}, tables_.end_table);
+  expand_branch_(*this, branch_modes_, {coefficient, 0, static_cast<uint32_t>(tables_.stages.size())},
+                 tables_.end_table);
 }
 
-void TermExpander::expand_string(double coefficient, double threshold) {
-  threshold_ = threshold;
-  expand_branch_(*this, branch_modes_, {coefficient}, tables_.expanded_table);
+void TermExpander::expand_string(double coefficient, double threshold, const Sample& sample) {
+  sample_ = sample;
+  expand_branch_(*this, branch_modes_, {coefficient, threshold}, tables_.expanded_table);
   while (!pending_branches_.empty() && evaluation_count_ <= max_evaluation_count_) {
     const Branch branch = pending_branches_.back();
     pending_branches_.pop_back();

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "engine/correction/reference_tables.h"
+#include "engine/correction/term_sampler.h"
 #include "engine/propagation.h"
 
 namespace paulimesh::correction {
@@ -26,8 +27,8 @@ class alignas(kCacheLineBytes) TermExpander {
   // Adds the value of the string where the operator leaves the step.
   void evaluate_string(double coefficient);
   // Adds the value there of the image of a string that enters the step. Branches above `threshold` are expanded in
-  // turn, and the others are evaluated where they arise.
-  void expand_string(double coefficient, double threshold);
+  // turn if `sample` includes them, and the others are evaluated where they arise.
+  void expand_string(double coefficient, double threshold, const Sample& sample);
 
   [[nodiscard]] const std::array<FixedPoint, kLaneCount>& get_sums() const { return sums_; }
   [[nodiscard]] uint64_t get_evaluation_count() const { return evaluation_count_; }
@@ -36,6 +37,7 @@ class alignas(kCacheLineBytes) TermExpander {
   // A string that has yet to pass a stage from a position in Stage::masks on, and all later stages.
   struct Branch {
     double coefficient = 0;
+    double threshold = 0;  // Has the same sampling weight as `coefficient`.
     uint32_t stage_index = 0;
     uint32_t first_index = 0;
     uint32_t length = 0;
@@ -48,7 +50,7 @@ class alignas(kCacheLineBytes) TermExpander {
   // Expands `modes` as the given branch, with a table for the end of its path.
   void (*expand_branch_)(TermExpander& self, std::span<const Mode> modes, const Branch& branch, const Table& end_table);
   uint64_t max_evaluation_count_;
-  double threshold_ = 0;
+  Sample sample_;
   std::vector<Branch> pending_branches_;
   ModeList pending_modes_;  // Of pending_branches_, concatenated.
   ModeList branch_modes_;
