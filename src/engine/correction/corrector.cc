@@ -76,11 +76,7 @@ bool Corrector::select_reference(size_t program_step) {
                                                             is_periodic_, terms_.budget);
     if (!reference_) return false;
   }
-  if (!reference_->select_step(step_index, terms_.pool)) return true;
-  image_maps_.clear();
-  for (size_t state_index = 0; state_index < program_.initial_states.size(); ++state_index) {
-    image_maps_.push_back(correction::list_image_maps(program_.symmetry, *reference_, state_index));
-  }
+  reference_->select_step(step_index, terms_.pool);
   return true;
 }
 
@@ -134,6 +130,7 @@ std::vector<uint64_t> Corrector::sum_local_terms(const OperatorPass& pass, size_
   std::array<std::atomic<uint64_t>, kLaneCount + 1> sums{};
   std::atomic<uint64_t>& evaluation_count = sums[kLaneCount];
   const TermStore& store = terms_.table->get_store();
+  const std::vector<correction::ImageMap>& maps = reference_->get_tables(state_index).image_maps;
   terms_.table->visit_block_ranges([&](std::span<const TermId> blocks, uint32_t) {
     correction::TermExpander expander(*reference_, state_index, options_.instruction_set, max_evaluation_count);
     ModeList modes;
@@ -141,7 +138,7 @@ std::vector<uint64_t> Corrector::sum_local_terms(const OperatorPass& pass, size_
     for (const TermId block : blocks) {
       if (options_.cancelled != nullptr && *options_.cancelled) throw Interrupted("the run was cancelled");
       if (evaluation_count > max_evaluation_count) break;
-      store.visit_block(block, [&](TermId id) { add_term(pass, image_maps_[state_index], id, modes, expander); });
+      store.visit_block(block, [&](TermId id) { add_term(pass, maps, id, modes, expander); });
       evaluation_count += expander.get_evaluation_count() - counted_evaluations;
       counted_evaluations = expander.get_evaluation_count();
     }

@@ -4,7 +4,6 @@
 #include <optional>
 #include <vector>
 
-#include "engine/correction/image_maps.h"
 #include "engine/correction/reference_tables.h"
 #include "engine/correction/term_expander.h"
 #include "engine/correction/term_sampler.h"
@@ -56,7 +55,6 @@ class Corrector {
   std::unique_ptr<correction::ReferenceTables> reference_;
   bool is_periodic_ = false;  // A repetition ends in the basis that it starts in, so one reference serves all.
   size_t first_reference_step_ = 0;
-  std::vector<std::vector<correction::ImageMap>> image_maps_;  // By initial state.
 };
 
 }  // namespace paulimesh

@@ -79,14 +79,11 @@ double ImageMap::map_term(Algebra algebra, std::span<Mode> modes) const {
   return weight * convert_phase_to_sign(2 * negated_count) * map_modes(algebra, images, modes);
 }
 
-std::vector<ImageMap> list_image_maps(const SymmetryGroup& symmetry, const ReferenceTables& reference,
-                                      size_t state_index) {
-  const ReferenceModel& model = reference.get_model();
-  std::vector<ImageMap> maps = merge_equivalent_maps(symmetry, model, reference.get_tables(state_index).end_table);
+std::vector<ImageMap> list_image_maps(const SymmetryGroup& symmetry, const ReferenceModel& model, const Table& table,
+                                      const ModeSignatures& signatures) {
+  std::vector<ImageMap> maps = merge_equivalent_maps(symmetry, model, table);
   for (ImageMap& map : maps) {
-    for (const Mode image : map.images) {
-      map.signatures.push_back(reference.get_signatures(state_index)[model.program_modes[image]]);
-    }
+    for (const Mode image : map.images) map.signatures.push_back(signatures[model.program_modes[image]]);
   }
   return maps;
 }

@@ -2,7 +2,8 @@
 
 #include <vector>
 
-#include "engine/correction/reference_tables.h"
+#include "engine/correction/lag_grid.h"
+#include "engine/correction/reference_model.h"
 #include "pauli/symmetry_group.h"
 
 namespace paulimesh::correction {
@@ -25,9 +26,9 @@ struct ImageMap {
   double map_term(Algebra algebra, std::span<Mode> modes) const;
 };
 
-// Returns maps whose weighted sum gives the mean value of an orbit's terms at the end of the selected step. Elements of
-// `symmetry` that differ by one that leaves the reference there invariant share a map.
-std::vector<ImageMap> list_image_maps(const SymmetryGroup& symmetry, const ReferenceTables& reference,
-                                      size_t state_index);
+// Returns maps whose weighted sum gives the mean value of an orbit's terms in the states of `table`. Elements of
+// `symmetry` that differ by one that leaves those states invariant share a map.
+std::vector<ImageMap> list_image_maps(const SymmetryGroup& symmetry, const ReferenceModel& model, const Table& table,
+                                      const ModeSignatures& signatures);
 
 }  // namespace paulimesh::correction

@@ -13,6 +13,12 @@ inline constexpr size_t kLaneCount = 16;
 using Lanes = float __attribute__((vector_size(kLaneCount * sizeof(float)), aligned(kLaneCount * sizeof(float))));
 using LaneValues = std::array<double, kLaneCount>;
 
+// A table is a reference state for each lag. The wrapper keeps the alignment of Lanes in containers.
+struct TableEntry {
+  Lanes values;
+};
+using Table = std::vector<TableEntry>;
+
 // The lags that have a lane, and the interpolation to the others.
 class LagGrid {
  public:

@@ -4,7 +4,8 @@
 #include <bit>
 #include <cstdint>
 
-#include "engine/correction/reference_tables.h"
+#include "engine/correction/lag_grid.h"
+#include "engine/correction/reference_model.h"
 
 namespace paulimesh::correction {
 

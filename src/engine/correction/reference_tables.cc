@@ -9,6 +9,7 @@ namespace paulimesh::correction {
 namespace {
 
 constexpr uint64_t kMaxByteCount = uint64_t{512} << 20;
+constexpr uint64_t kMaxCachedByteCount = uint64_t{128} << 20;
 // Smaller entries are below the rounding error of the tables, and their products would be slow subnormal numbers.
 constexpr double kMinTableValue = 0x1p-27;
 constexpr size_t kMinRangeSize = 4096;
@@ -125,14 +126,16 @@ std::unique_ptr<ReferenceTables> ReferenceTables::create_tables(const Program& p
   signatures.reserve(program.initial_states.size());
   for (const std::string& state : program.initial_states) signatures.push_back(compute_mode_signatures(basis, state));
 
-  std::unique_ptr<ReferenceTables> tables(new ReferenceTables(steps, budget));
+  std::unique_ptr<ReferenceTables> tables(new ReferenceTables(program.symmetry, steps, budget));
   tables->model_ = basis.algebra == Algebra::kMajorana
                        ? make_gaussian_model(gates, signatures)
                        : make_block_model(gates, mode_count, program.observable.front().modes.front());
   if (is_periodic) tables->lag_grid_ = LagGrid(compute_rotation_rate(gates, mode_count));
   tables->signatures_ = std::move(signatures);
-  // A circuit is charged when it is compiled.
-  const uint64_t byte_count = tables->count_table_bytes() + tables->count_snapshot_bytes();
+  const uint64_t table_bytes = tables->count_table_bytes();
+  tables->cached_steps_.resize(
+      tables->lag_grid_.get_lags().size() > 1 && steps.size() * table_bytes <= kMaxCachedByteCount ? steps.size() : 1);
+  const uint64_t byte_count = tables->cached_steps_.size() * table_bytes + tables->count_snapshot_bytes();
   if (byte_count > kMaxByteCount) return nullptr;
   tables->reservation_.set_bytes(byte_count);
   for (size_t index = 0; index < program.initial_states.size(); ++index) {
@@ -157,14 +160,17 @@ uint64_t ReferenceTables::count_snapshot_bytes() const {
   return signatures_.size() * (snapshot_count * lag_grid_.get_lags().size() + 1) * model_->entry_count * sizeof(double);
 }
 
+ReferenceTables::ChargedCircuit::ChargedCircuit(const ReferenceModel& model, std::span<const Operation> operations,
+                                                MemoryBudget& budget)
+    : StepCircuit(model, operations), reservation(budget) {
+  reservation.set_bytes(get_byte_count());
+}
+
 void ReferenceTables::compile_circuit(size_t step_index) {
   const std::vector<Operation>* operations = steps_[step_index].operations.get();
   if (operations == compiled_operations_) return;
-  const uint64_t other_bytes = reservation_.get_bytes() - (circuit_ ? circuit_->get_byte_count() : 0);
-  circuit_.reset();
-  circuit_ = std::make_unique<StepCircuit>(*model_, *operations);
+  circuit_ = std::make_shared<ChargedCircuit>(*model_, *operations, budget_);
   compiled_operations_ = operations;
-  reservation_.set_bytes(other_bytes + circuit_->get_byte_count());
 }
 
 void ReferenceTables::apply_steps(Snapshot& snapshot, size_t applied_count, ThreadPool& pool) {
@@ -188,12 +194,12 @@ void ReferenceTables::build_first_snapshot(ThreadPool& pool) {
       states[index * lags.size() + lane] = trajectory.states[index];
     }
   }
-  tables_.resize(trajectory.states.size());
   snapshots_.push_back({0, std::move(states)});
 }
 
-bool ReferenceTables::select_step(size_t step_index, ThreadPool& pool) {
-  if (std::exchange(selected_step_, step_index) == step_index) return false;
+void ReferenceTables::select_step(size_t step_index, ThreadPool& pool) {
+  selected_step_ = &cached_steps_[step_index % cached_steps_.size()];
+  if (std::exchange(selected_step_->step_index, step_index) == step_index) return;
   if (snapshots_.empty()) build_first_snapshot(pool);
   const size_t applied_count = steps_.size() - 1 - step_index;
   while (snapshots_.back().applied_count > applied_count) snapshots_.pop_back();
@@ -203,26 +209,29 @@ bool ReferenceTables::select_step(size_t step_index, ThreadPool& pool) {
     snapshots_.push_back(std::move(snapshot));
   }
   compile_circuit(step_index);
-  if (steps_.size() > 1) {
+  selected_step_->circuit = circuit_;
+  if (cached_steps_.size() < steps_.size() ||
+      std::ranges::any_of(cached_steps_, [](const CachedStep& step) { return !step.step_index; })) {
     record_tables(snapshots_.back().states, pool);
-    return true;
+    return;
   }
-  // The tables of a single step are never built again.
+  // These are the last tables that are ever built.
   record_tables(std::move(snapshots_.back().states), pool);
   snapshots_.clear();
   reservation_.set_bytes(reservation_.get_bytes() - count_snapshot_bytes());
-  return true;
 }
 
 void ReferenceTables::record_tables(std::vector<ReferenceState> states, ThreadPool& pool) {
   const size_t lane_count = lag_grid_.get_lags().size();
-  for (size_t state_index = 0; state_index < tables_.size(); ++state_index) {
+  selected_step_->tables.resize(signatures_.size());
+  for (size_t state_index = 0; state_index < signatures_.size(); ++state_index) {
     const std::span<ReferenceState> lane_states(&states[state_index * lane_count], lane_count);
     const auto evolve_lanes = [&](const auto& evolve_state, const auto& operations) {
       pool.run_tasks(lane_count, [&](size_t lane, uint32_t) { evolve_state(*model_, operations, lane_states[lane]); });
     };
-    StepTables& tables = tables_[state_index];
+    StepTables& tables = selected_step_->tables[state_index];
     fill_table(lane_states, tables.end_table, pool);
+    tables.image_maps = list_image_maps(symmetry_, *model_, tables.end_table, signatures_[state_index]);
     evolve_lanes(apply_exact_stages, *circuit_);
     fill_table(lane_states, tables.expanded_table, pool);
     tables.stages.resize(circuit_->expanded_stage_count);

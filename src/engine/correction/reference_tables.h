@@ -5,6 +5,7 @@
 #include <span>
 #include <vector>
 
+#include "engine/correction/image_maps.h"
 #include "engine/correction/lag_grid.h"
 #include "engine/correction/reference_model.h"
 #include "engine/correction/step_circuit.h"
@@ -12,12 +13,6 @@
 #include "engine/support/thread_pool.h"
 
 namespace paulimesh::correction {
-
-// A table is a reference state for each lag. The wrapper keeps the alignment of Lanes in containers.
-struct TableEntry {
-  Lanes values;
-};
-using Table = std::vector<TableEntry>;
 
 struct StageTables {
   Table branch_table;  // Halfway through a round, or where the operator leaves a noise layer with damping.
@@ -28,9 +23,10 @@ struct StageTables {
 
 // The reference of one initial state at the positions of one growth step.
 struct StepTables {
-  std::vector<StageTables> stages;  // The expanded ones.
-  Table expanded_table;             // Where the operator leaves the expanded stages.
-  Table end_table;                  // Where the operator leaves the step.
+  std::vector<StageTables> stages;   // The expanded ones.
+  Table expanded_table;              // Where the operator leaves the expanded stages.
+  Table end_table;                   // Where the operator leaves the step.
+  std::vector<ImageMap> image_maps;  // For `end_table`.
 };
 
 // Evolves the reference states forward through a repetition, against the order of its growth steps. The tables of a
@@ -43,14 +39,13 @@ class ReferenceTables {
   static std::unique_ptr<ReferenceTables> create_tables(const Program& program, std::span<const GrowthStep> steps,
                                                         bool is_periodic, MemoryBudget& budget);
 
-  // Builds the circuit and the tables of steps[`step_index`]. Returns true if they have changed. Throws LimitExceeded.
-  bool select_step(size_t step_index, ThreadPool& pool);
+  // Builds the circuit and the tables of steps[`step_index`], unless they are cached. Throws LimitExceeded.
+  void select_step(size_t step_index, ThreadPool& pool);
 
   [[nodiscard]] const ReferenceModel& get_model() const { return *model_; }
   [[nodiscard]] const LagGrid& get_lag_grid() const { return lag_grid_; }
-  [[nodiscard]] const StepCircuit& get_circuit() const { return *circuit_; }
-  [[nodiscard]] const StepTables& get_tables(size_t state_index) const { return tables_[state_index]; }
-  [[nodiscard]] const ModeSignatures& get_signatures(size_t state_index) const { return signatures_[state_index]; }
+  [[nodiscard]] const StepCircuit& get_circuit() const { return *selected_step_->circuit; }
+  [[nodiscard]] const StepTables& get_tables(size_t state_index) const { return selected_step_->tables[state_index]; }
 
  private:
   // The states of all lanes of all initial states, after `applied_count` steps of the repetition.
@@ -59,7 +54,18 @@ class ReferenceTables {
     std::vector<ReferenceState> states;
   };
 
-  ReferenceTables(std::span<const GrowthStep> steps, MemoryBudget& budget) : steps_(steps), reservation_(budget) {}
+  struct ChargedCircuit : StepCircuit {
+    ChargedCircuit(const ReferenceModel& model, std::span<const Operation> operations, MemoryBudget& budget);
+    Reservation reservation;
+  };
+  struct CachedStep {
+    std::optional<size_t> step_index;
+    std::shared_ptr<const StepCircuit> circuit;
+    std::vector<StepTables> tables;  // By initial state.
+  };
+
+  ReferenceTables(const SymmetryGroup& symmetry, std::span<const GrowthStep> steps, MemoryBudget& budget)
+      : symmetry_(symmetry), steps_(steps), budget_(budget), reservation_(budget) {}
 
   [[nodiscard]] uint64_t count_table_bytes() const;
   [[nodiscard]] uint64_t count_snapshot_bytes() const;
@@ -68,7 +74,9 @@ class ReferenceTables {
   void build_first_snapshot(ThreadPool& pool);
   void record_tables(std::vector<ReferenceState> states, ThreadPool& pool);
 
+  const SymmetryGroup& symmetry_;
   std::span<const GrowthStep> steps_;
+  MemoryBudget& budget_;
   Reservation reservation_;
   std::unique_ptr<ReferenceModel> model_;
   LagGrid lag_grid_;
@@ -77,9 +85,9 @@ class ReferenceTables {
   // By ascending applied_count. Each halves the distance to the selected step, which bounds both time and memory.
   std::vector<Snapshot> snapshots_;
   const std::vector<Operation>* compiled_operations_ = nullptr;
-  std::unique_ptr<StepCircuit> circuit_;
-  std::optional<size_t> selected_step_;
-  std::vector<StepTables> tables_;  // By initial state.
+  std::shared_ptr<const StepCircuit> circuit_;  // Of compiled_operations_.
+  std::vector<CachedStep> cached_steps_;        // One for each step if they repeat and fit, and otherwise one for all.
+  CachedStep* selected_step_ = nullptr;
 };
 
 }  // namespace paulimesh::correction
