@@ -1,0 +1,107 @@
+# Correcting values for truncation
+
+## Problem
+
+At cutoff 1e-5 the 12x12 Hubbard quench keeps 99.98% of the squared norm and is off by 7% after 20 steps: many small
+truncated terms add up with one sign. A prototype showed that the value of everything truncated in a mean-field state
+removes most of that error. It evaluated each truncated branch inside its own rounds, in an order that depended on
+threads.
+
+All times are processor seconds of one thread on a shared 32-core AMD EPYC virtual machine with AVX-512, at a load of 10
+to 25. Equal runs differed by up to 1.7x. Errors are the largest over the steps named. `main` is the 12x12 quench,
+against a corrected run at cutoff 1e-7 (5.9e7 terms), which differs from the one at 4e-7 by 4.9e-5. The other problems
+have state-vector values: `4x4` Hubbard, the critical transverse-field Ising model on 4x6 (`Ising`), and `XXZ` on 4x5.
+
+## Where to read the operator
+
+| Option | Result |
+|---|---|
+| Evaluate truncated branches inside the rounds | Not built. Every kind of round would need it, and rounds never visit most branches that they truncate. |
+| Read the terms between rounds | Not built. Cosines are deferred within a scaling span, and ending spans early would change the bits of values. |
+| First order in the interaction, from the terms between steps | Rejected on paper. Its error does not shrink with the cutoff, so no comparison of cutoffs would show it. |
+| Expand each term through the step down to the cutoff, and subtract the operator after the step | Chosen. It knows nothing about rounds. |
+
+A branch below the cutoff is evaluated in the reference where it arises. That approximates it for the rest of one step,
+where a truncated branch is approximated for all later steps. The first version, without sampling:
+
+| Problem, steps | Cutoff | Terms | Plain error | Corrected error | Seconds, plain / corrected |
+|---|---|---|---|---|---|
+| main, 1-20 | 3e-5 | 8.6e4 | 1.8e-2 | 2.9e-3 | 0.15 / 0.56 |
+| main, 1-20 | 1e-5 | 3.3e5 | 1.5e-2 | 7.6e-4 | 0.68 / 1.5 |
+| 4x4, 1-40 | 2e-5 | 2.8e6 | 2.7e-2 | 1.3e-2 | 6.5 / 20 |
+| Ising, 1-40 | 1e-5 | 3.6e6 | 1.3e-2 | 4.1e-3 | 5.8 / 160 |
+| XXZ, 1-10 | 1e-4 | 3.9e4 | 7.4e-2 | 4.5e-2 | 0.02 / 0.69 |
+| XXZ brickwork at angle 0.5, 1-2 | 1e-3 | 5.5e4 | 1.6e-3 | **0.47** | 0.08 / 0.49 |
+
+## Sampling
+
+Spin models cost 30 times their propagation, so the terms are sampled. A term's value at the end of one step and that
+of its image under the next nearly cancel, so one sample for both adds little noise. Strings that have a value in the
+initial state have no such partner at lag 0 and are always included.
+
+The table has geometric means of the error over four cutoffs. T is the magnitude, in cutoffs, from which every term is
+included. The weight makes T 1.43 times larger for each mode beyond six, and smaller for shorter strings.
+
+| Sample | main, 1-20 | 4x4, 1-30 | Ising, 1-20 | XXZ, 1-6 |
+|---|---|---|---|---|
+| (no correction) | 9.4e-3 | 1.1e-1 | 1.6e-2 | 1.8e-2 |
+| all terms | 5.7e-4 | 1.7e-2 | 7.7e-4 | 2.3e-3 |
+| T = 16 | 5.6e-4 | 1.7e-2 | 7.8e-4 | 1.6e-3 |
+| T = 64 | 5.8e-4 | 1.7e-2 | 9.4e-4 | 5.0e-3 |
+| T = 256 | 6.5e-4 | 2.0e-2 | 2.1e-3 | 7.2e-3 |
+| T = 64 with the length weight | 5.4e-4 | 1.7e-2 | 8.3e-4 | 2.5e-3 |
+| the same, less for small operators (chosen) | 5.3e-4 | 1.6e-2 | 7.6e-4 | 2.2e-3 |
+| and sampled branches (chosen) | 5.4e-4 | 1.6e-2 | 1.0e-3 | 2.2e-3 |
+
+On main at 2e-6, the two passes took 2.6 s with all terms, 2.0 s at T = 16, 1.3 s at T = 64, and 0.6 s with nothing but
+the strings that are always included. Sampling terms left the expansions of the large ones, which dominate in spin
+models. Sampling the difference between expanding a branch and evaluating it halved the whole time of the XXZ runs (4.3
+to 2.1 s) and took a third off the Ising runs. Large operators now take 1.1 evaluations for each term on main and 2 to 3
+on the spin models, besides the pass that subtracts.
+
+## Trials that changed little or failed
+
+Same measure, at T = 16, where the base is 5.6e-4, 1.7e-2, 7.8e-4 and 1.6e-3.
+
+| Trial | main, 1-20 | 4x4, 1-30 | Ising, 1-20 | XXZ, 1-6 | Verdict |
+|---|---|---|---|---|---|
+| Expand branches above 4 cutoffs | 5.4e-4 | 1.6e-2 | 3.2e-3 | 2.3e-3 | biased for spins |
+| Expand branches above 1/4 cutoff | 5.5e-4 | 1.7e-2 | 7.4e-4 | 1.5e-3 | twice the time for spins |
+| Plain cosine for a string whose branch is evaluated halfway | 5.8e-4 | 1.7e-2 | 7.7e-4 | 1.6e-3 | the field-dependent factor is kept: up to 2x better in steps 1-5 of main |
+| Horizon 4.7 rad instead of 7 | 5.6e-4 | 1.6e-2 | 7.5e-4 | 1.6e-3 | chosen; also 0.17 against 0.20 on 4x4, 1-80 |
+| Horizon 14 rad | 6.0e-4 | 1.7e-2 | 1.4e-3 | 1.6e-3 | lags too sparse |
+| Taper over 10% or 60% of the horizon | 5.6e-4 | 1.7e-2 | 7.8e-4 | 1.6e-3 | no effect |
+| Reference decays with the lag, to 1/e | 6.9e-4 | 2.1e-2 | 7.1e-4 | 1.6e-3 | worse |
+| Mean field times 0.8 | 4.2e-4 | 1.5e-2 | 1.0e-3 | 1.6e-3 | depends on the model |
+| Mean field times 1.2 | 7.3e-4 | 2.0e-2 | 1.7e-3 | 1.6e-3 | worse |
+| Correction times 1.05 | 4.4e-4 | 1.6e-2 | 1.4e-3 | 1.9e-3 | depends on the model |
+| Omit terms below 8 cutoffs (final sampler) | 6.2e-4 | 1.6e-2 | 6.5e-4 | 2.8e-3 | no gain |
+| Omit terms of 8 or more modes below 64 cutoffs (final sampler) | 7.5e-4 | 1.4e-2 | 8.6e-4 | 2.2e-3 | no gain |
+
+I expected the decaying reference to help, since Hartree-Fock does not relax. It does not, and the taper hardly
+matters: most truncation happens in the last steps before a value, at short lags.
+
+Conserved charges do not help to skip strings in the Hubbard quench. Each spin's parity is conserved, so no stored string
+is odd in a spin, and particle number makes no single Majorana string vanish. Strings that are odd in a group are
+skipped for other circuits.
+
+## Other truncation settings under the correction
+
+These change the operator, so they are the user's choice. They were measured with per-gate rounds.
+
+| Setting | Problem, steps | Terms | Corrected error | Without the setting |
+|---|---|---|---|---|
+| `branch_cutoff` = `cutoff` / 10 | main, 1-20 | 1.6e6 | 1.9e-4 | 2.0e-4 at 1.6e6 terms, in a third of the time |
+| `max_majorana_length` 6 | main, 1-20 | 9.7e5 | 6.6e-5 | 2.6e-4 at 7.6e5 terms |
+| `max_majorana_length` 6 | 4x4, 1-30 | 1.3e6 | 1.1e-3 | 9.4e-3 at 1.5e6 terms |
+| `max_majorana_length` 6 | 4x4, 1-40 | 1.3e6 | 1.7e-2 | 2.1e-2 at 1.5e6 terms |
+| `max_majorana_length` 8 | main, 1-20 | 1.6e6 | 2.0e-4 | 2.0e-4 at 1.6e6 terms |
+
+A sparsely populated sector of length 8 is worse than its mean field. A length limit has an error of its own that no
+comparison of cutoffs shows, so it is no default.
+
+## Not tried
+
+Projecting dropped strings onto shorter ones, the interaction picture and learned importance weights all change the
+operator, which the correction must not. A reference with first-order correlations needs a four-index table, about 2e9
+entries for each lag at 12x12.
