@@ -3,6 +3,7 @@
 
 #include <gtest/gtest.h>
 
+#include "compiler/compiler.h"
 #include "reference/density_matrix.h"
 #include "reference/expectations.h"
 #include "reference/hubbard_quench.h"
@@ -15,9 +16,14 @@ namespace {
 
 using Table = std::vector<std::vector<double>>;
 
+// Unlike compile_job, this uses the job's symmetries.
+std::shared_ptr<const Program> compile_plain_job(const Job& job) {
+  return std::make_shared<const Program>(compile_program(job, {}));
+}
+
 std::shared_ptr<const Program> compile_corrected_job(Job job) {
   job.computes_corrections = true;
-  return compile_job(job);
+  return compile_plain_job(job);
 }
 
 Table compute_estimates(const RunResult& result) {
@@ -75,7 +81,7 @@ void add_noise_layer(Job& job, double strength) {
 TEST(CorrectionTest, IsEmptyWithoutTheFlagWithoutTruncationAndForArithmeticVersionOne) {
   Job job = make_hubbard_job({.size = 2, .step_count = 3}, 1e-3);
   EXPECT_EQ(run_program(compile_corrected_job(job)).corrections.at(0).size(), 3);
-  EXPECT_TRUE(run_program(compile_job(job)).corrections.empty());
+  EXPECT_TRUE(run_program(compile_plain_job(job)).corrections.empty());
   job.arithmetic_version = 1;
   EXPECT_TRUE(run_program(compile_corrected_job(job)).corrections.empty());
   EXPECT_TRUE(run_program(compile_corrected_job(make_hubbard_job({.size = 2}, 0))).corrections.empty());
@@ -112,7 +118,7 @@ TEST(CorrectionTest, ReducesTheErrorOfSpinlessFermions) {
     }
   }
   set_cutoffs(job, 1e-3, 1e-3);
-  ASSERT_EQ(compile_job(job)->initial_basis->algebra, Algebra::kMajorana);
+  ASSERT_EQ(compile_plain_job(job)->initial_basis->algebra, Algebra::kMajorana);
   expect_error_reduction(job, compute_exact_values(job), 10);
 }
 
@@ -135,7 +141,7 @@ TEST(CorrectionTest, ReducesTheErrorOfAnUnrolledCircuit) {
   for (int step = 1; step < 15; ++step) {
     job.circuit.layers.insert(job.circuit.layers.end(), step_layers.begin(), step_layers.end());
   }
-  ASSERT_GT(compile_job(job)->steps.size(), 4);
+  ASSERT_GT(compile_plain_job(job)->steps.size(), 4);
   expect_error_reduction(job, compute_exact_values(job), 10);
 }
 
@@ -175,6 +181,25 @@ TEST(CorrectionTest, VanishesWithTheTruncation) {
   EXPECT_GT(std::ranges::min(counts_by_algebra), 5);
 }
 
+// The Neel state is invariant under the group, and the doped one under only part of it.
+TEST(CorrectionTest, OrbitsGiveTheCorrectionOfTheFullOperator) {
+  for (const bool is_spin_difference : {false, true}) {
+    Job job = make_hubbard_job({.size = 4, .step_count = 10}, 2e-4);
+    if (is_spin_difference) job.observables.front().terms.push_back({{{26, Pauli::kZ}}, -1});
+    job.initial_states.emplace_back("11001000100110010001011001100100");
+    const auto program = compile_corrected_job(job);
+    ASSERT_GE(program->symmetry.get_order(), is_spin_difference ? 8 : 4);
+    const RunResult result = run_program(program);
+    job.use_symmetry = false;
+    const RunResult expected = run_program(compile_corrected_job(job));
+    for (size_t state = 0; state < 2; ++state) {
+      const double correction = compute_max_error({compute_estimates(expected)[state]}, {expected.values[state]});
+      EXPECT_GT(correction, 1e-3);
+      expect_tables_near({compute_estimates(result)[state]}, {compute_estimates(expected)[state]}, correction / 20);
+    }
+  }
+}
+
 TEST(CorrectionTest, EndsWhenTheExpansionOutgrowsThePropagation) {
   Job job = make_empty_job(8, {{{{0, Pauli::kX}}, 1}});
   std::vector<Gate>& layer = job.circuit.layers.emplace_back();
@@ -187,14 +212,14 @@ TEST(CorrectionTest, EndsWhenTheExpansionOutgrowsThePropagation) {
   }
   set_cutoffs(job, 1e-9, 1e-9);
   expect_identical_results(run_program(compile_corrected_job(job), make_cluster_options(2, 2)),
-                           run_program(compile_job(job)));
+                           run_program(compile_plain_job(job)));
 }
 
 TEST(CorrectionTest, TablesAreChargedToTheMemoryBudget) {
   const Job job = make_hubbard_job({.step_count = 2}, 1e-3);
   ThreadClusterOptions options;
   options.worker_memory_bytes = 16 << 20;
-  EXPECT_EQ(run_program(compile_job(job), options).values.front().size(), 2);
+  EXPECT_EQ(run_program(compile_plain_job(job), options).values.front().size(), 2);
   EXPECT_THROW(run_program(compile_corrected_job(job), options), CapacityExceeded);
 }
 
@@ -228,7 +253,7 @@ class CorrectionBitsTest : public ::testing::TestWithParam<std::string> {
 
 TEST_P(CorrectionBitsTest, TheRestOfTheResultIsUnchanged) {
   expected_.corrections.clear();
-  expect_identical_results(run_program(compile_job(make_job())), expected_);
+  expect_identical_results(run_program(compile_plain_job(make_job())), expected_);
 }
 
 TEST_P(CorrectionBitsTest, DoNotDependOnThreadsWorkersOrInstructionSets) {
