@@ -19,8 +19,9 @@ every leader fail on invalid JSON, and zeroed pages made the member crash for ev
 A false verdict of damage is harmless, since a disk is erased only after the others have committed the member's addition,
 and damaged disks start anyway if no majority is intact. A damaged disk never counts as "no data", which would bootstrap.
 
-Left open: records of 0.2.0 get a checksum only when they are next written. If one is damaged on the member whose
-snapshot the third receives, the damaged copy has the majority. Nothing rereads records between changes of leader.
+A record without a checksum could still get a majority, if it is damaged on the member whose snapshot the third receives.
+So the leader's hourly scrub adds the missing checksums, conditional on each key's revision. That leaves damage that
+precedes the upgrade.
 
 A rolling upgrade from the 0.2.0 binary, with 144 submissions and both versions leading in turn after each machine, finished
 every job; 48 results that were read meanwhile were unchanged, and a distributed job kept its points.

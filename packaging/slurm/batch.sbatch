@@ -29,4 +29,6 @@ srun --ntasks-per-node=1 --cpu-bind=none --no-kill --wait=0 --kill-on-bad-exit=0
 trap 'scontrol requeue "$SLURM_JOB_ID"' USR1
 # In the background, since the shell runs a trap only between commands.
 paulimesh submit "$job_directory" --output-directory "$result_directory" --timeout 300 --cluster "$cluster" &
-wait $!
+submit_pid=$!
+trap 'kill "$submit_pid" 2>/dev/null || true' EXIT
+wait "$submit_pid"

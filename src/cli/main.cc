@@ -5,6 +5,7 @@
 #include "circuit/model/job.h"
 #include "cli/commands.h"
 #include "cli/output.h"
+#include "engine/memory_budget.h"
 #include "engine/support/address_space.h"
 
 namespace paulimesh {
@@ -47,6 +48,9 @@ ExitCode run_command_line(int argument_count, char** arguments) {
   } catch (const InvalidInput& error) {
     print_error(error.what());
     return ExitCode::kInvalidInput;
+  } catch (const LimitExceeded& error) {
+    print_error(error.what());
+    return ExitCode::kRefused;
   } catch (const std::exception& error) {
     print_error(error.what());
     return ExitCode::kFailure;

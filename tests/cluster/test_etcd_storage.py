@@ -49,12 +49,16 @@ def assert_members_agree(cluster):
     assert entries[0] == entries[1] == entries[2]
 
 
+def commit_databases(cluster):
+    for index in range(3):  # The read waits until the member is current, and hashing commits its database.
+        cluster.call_etcd("kv/range", {"key": encode_base64(b"absent")}, index)
+        cluster.call_etcd("maintenance/hash", {}, index)
+
+
 def store_result(cluster):
     job_id = cluster.submit_job(make_chain_job(repeat=2))
     result = cluster.wait_for_result(job_id)
-    for index in range(3):  # Hashing commits the member's database.
-        cluster.call_etcd("kv/range", {"key": encode_base64(b"absent")}, index)
-        cluster.call_etcd("maintenance/hash", {}, index)
+    commit_databases(cluster)
     return job_id, result
 
 
@@ -90,10 +94,16 @@ def test_intact_databases_pass_the_check(start_cluster):
 def test_records_without_checksums_are_decided_by_majority(start_cluster):
     cluster = start_cluster(WORKER_COUNT)
     job_ids = load_fixture(cluster, FIXTURE_DIRECTORY)
-    store_result(cluster)
+    key = f"paulimesh/finished/{job_ids['kept']}"
+    wait_until(lambda: "record_checksum" in read_records(cluster)[key], "the leader adds the checksum")
+    cluster.kill_processes(*cluster.list_names("coordinator"))
+    record = json.loads((FIXTURE_DIRECTORY / "etcd.json").read_text())[key].encode()
+    cluster.call_etcd("kv/put", {"key": encode_base64(key.encode()), "value": encode_base64(record)})
+    commit_databases(cluster)
     cluster.kill_processes(*cluster.list_names())
     path = cluster.directory / "etcd-0/member/snap/db"
-    path.write_bytes(flip_last_bit(path.read_bytes(), job_ids["kept"].encode() + rb'-result-[0-9a-f]+(?=\.etcd")'))
+    assert record in (data := path.read_bytes())
+    path.write_bytes(data.replace(record, flip_last_bit(record, rb"-result-[0-9a-f]")))
     assert "etcd_disk_damaged" not in cluster.start_processes().stderr
     for name in FINISHED_JOBS:
         result = cluster.wait_for_result(job_ids[name], exit_code=3 if name == "refused" else 0)

@@ -16,6 +16,7 @@ namespace paulimesh {
 namespace {
 
 constexpr std::chrono::milliseconds kRetryInterval{2000};
+constexpr std::chrono::hours kScrubInterval{1};
 // etcd's defaults are 128 operations and 1.5 MiB.
 constexpr size_t kMaxBatchWriteCount = 120;
 constexpr size_t kMaxBatchBytes = size_t{1} << 20;
@@ -177,6 +178,35 @@ void MetadataStore::write_batch(const std::vector<MetadataWrite>& batch) {
   }
   ++transaction_count_;
   transaction_id_ = next_id;
+}
+
+void MetadataStore::add_checksums(const std::vector<EtcdEntry>& entries) {
+  nlohmann::json transaction;
+  size_t byte_count = 0;
+  const auto send_transaction = [&] {
+    // If a record has changed meanwhile, the others wait for the next scrub.
+    if (std::exchange(byte_count, 0) > 0) etcd_.call_method("kv/txn", std::exchange(transaction, {}));
+  };
+  for (const EtcdEntry& entry : entries) {
+    const bool is_record = entry.key != kLeaderKey && entry.key != kTransactionKey && !entry.is_damaged;
+    if (!is_record || has_checksum(entry.key, entry.value)) continue;
+    if (byte_count + entry.value.size() > kMaxBatchBytes || transaction["success"].size() == kMaxBatchWriteCount)
+      send_transaction();
+    byte_count += entry.value.size();
+    transaction["compare"].push_back(
+        {{"key", encode_base64(entry.key)}, {"target", "MOD"}, {"mod_revision", std::to_string(entry.mod_revision)}});
+    transaction["success"].push_back(make_put(entry.key, append_checksum(entry.key, entry.value)));
+  }
+  send_transaction();
+}
+
+void MetadataStore::scrub_records(const std::function<bool()>& is_cancelled) {
+  if (EtcdClient::Clock::now() < next_scrub_time_) return;
+  const auto visit_page = [&](const std::vector<EtcdEntry>& page) {
+    if (reader_.has_compared_all_pages()) add_checksums(page);
+  };
+  reader_.read_prefix("paulimesh/", visit_page, is_cancelled);
+  next_scrub_time_ = EtcdClient::Clock::now() + kScrubInterval;
 }
 
 void MetadataStore::compact_history() {

@@ -42,12 +42,16 @@ class MetadataStore {
   // Applies `batch` exactly once, even if an earlier try is still in transit: after EtcdError, call it again with the
   // same batch. Throws LeadershipLost. One thread calls it.
   void write_batch(const std::vector<MetadataWrite>& batch);
+  // Once an hour, compares the members' copies of all records, and adds the checksums that earlier versions did not
+  // write.
+  void scrub_records(const std::function<bool()>& is_cancelled);
   // Discards the history before the previous call.
   void compact_history();
   void shut_down() { etcd_.shut_down(); }
 
  private:
   JobRecord decode_job(const EtcdEntry& entry);
+  void add_checksums(const std::vector<EtcdEntry>& entries);
 
   EtcdClient etcd_;
   VerifiedReader reader_{etcd_};
@@ -56,6 +60,7 @@ class MetadataStore {
   uint64_t transaction_count_ = 0;
   std::string transaction_id_;  // The value of kTransactionKey; empty if there is none.
   int64_t compaction_revision_ = 0;
+  EtcdClient::Clock::time_point next_scrub_time_;
   Mutex mutex_;
   std::set<std::string> damaged_job_ids_ PAULIMESH_GUARDED_BY(mutex_);
 };

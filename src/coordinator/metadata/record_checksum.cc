@@ -15,6 +15,8 @@ constexpr size_t kDigitCount = 16;
 struct TrailerFormat {
   std::string_view prefix;
   std::string_view suffix;
+
+  [[nodiscard]] size_t get_size() const { return prefix.size() + kDigitCount + suffix.size(); }
 };
 
 TrailerFormat get_trailer_format(std::string_view key) {
@@ -36,13 +38,16 @@ std::string append_checksum(std::string_view key, std::string_view value) {
   return std::string(value) + format_trailer(key, value);
 }
 
+bool has_checksum(std::string_view key, std::string_view stored_value) {
+  const size_t trailer_size = get_trailer_format(key).get_size();
+  return stored_value.size() > trailer_size &&
+         stored_value.substr(stored_value.size() - trailer_size).starts_with(get_trailer_format(key).prefix);
+}
+
 bool is_intact_value(std::string_view key, std::string_view stored_value) {
-  const TrailerFormat format = get_trailer_format(key);
-  const size_t trailer_size = format.prefix.size() + kDigitCount + format.suffix.size();
-  if (stored_value.size() > trailer_size) {
-    const std::string_view body = stored_value.substr(0, stored_value.size() - trailer_size);
-    const std::string_view trailer = stored_value.substr(body.size());
-    if (trailer.starts_with(format.prefix)) return trailer == format_trailer(key, body);
+  if (has_checksum(key, stored_value)) {
+    const size_t body_size = stored_value.size() - get_trailer_format(key).get_size();
+    return stored_value.substr(body_size) == format_trailer(key, stored_value.substr(0, body_size));
   }
   // Before version 0.3.0 the transaction id was plain text.
   return key.starts_with(kBlobPrefix) || key == kTransactionKey || nlohmann::json::accept(stored_value);

@@ -10,6 +10,8 @@ namespace paulimesh {
 
 std::string append_checksum(std::string_view key, std::string_view value);
 
+bool has_checksum(std::string_view key, std::string_view stored_value);
+
 // Returns false if the checksum does not match or, for a record without one, if the value is not JSON.
 bool is_intact_value(std::string_view key, std::string_view stored_value);
 

@@ -14,6 +14,7 @@ constexpr size_t kMaxPageEntryCount = 2000;
 constexpr size_t kInitialPageEntryCount = 64;
 constexpr size_t kTargetPageBytes = size_t{2} << 20;
 constexpr std::chrono::milliseconds kRetryDelay{100};
+constexpr std::chrono::minutes kRemovalInterval{10};
 
 std::vector<EtcdPage> parse_pages(const std::vector<nlohmann::json>& responses) {
   std::vector<EtcdPage> pages;
@@ -56,7 +57,11 @@ void VerifiedReader::replace_damaged_members(const PageVote& vote, const std::ve
     const std::string member_id = get_member_id(responses[index]);
     log_warning("etcd_member_damaged", {{"member_id", member_id}});
     // If several are damaged, each may hold the only intact copy of some record.
-    if (vote.damaged_indices.size() > 1 || !vote.outvoted_indices.contains(index) || has_removed_member_.exchange(true))
+    if (vote.damaged_indices.size() > 1 || !vote.outvoted_indices.contains(index)) continue;
+    // Threads that read other pages must not remove a second member before the first has rejoined.
+    const EtcdClient::Clock::time_point now = EtcdClient::Clock::now();
+    EtcdClient::Clock::time_point removal_time = next_removal_time_;
+    if (now < removal_time || !next_removal_time_.compare_exchange_strong(removal_time, now + kRemovalInterval))
       continue;
     etcd_.exclude_member(member_id);
     try {

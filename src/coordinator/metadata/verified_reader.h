@@ -32,7 +32,7 @@ class VerifiedReader {
 
   EtcdClient& etcd_;
   std::atomic<bool> has_compared_all_pages_ = true;
-  std::atomic<bool> has_removed_member_ = false;
+  std::atomic<EtcdClient::Clock::time_point> next_removal_time_;
 };
 
 }  // namespace paulimesh

@@ -9,6 +9,7 @@
 #include "coordinator/requests/request_error.h"
 #include "coordinator/runtime/job_parser.h"
 #include "coordinator/scheduler/identical_runs.h"
+#include "coordinator/runtime/job_tasks.h"
 #include "coordinator/state/arithmetic_version.h"
 #include "coordinator/state/checkpoints.h"
 #include "coordinator/state/file_catalog.h"
@@ -65,7 +66,8 @@ JobStatus restart_with_text(Leader& leader, const Principal& principal, const Jo
   std::shared_ptr<const StagedBlob> input;
   JobSettings settings = observed.settings;
   if (edit_text) {
-    auto document = nlohmann::ordered_json::parse(leader.get_blob_store().read_blob(observed.input));
+    const JobText stored = read_job_text(leader.get_blob_streams(), observed);
+    auto document = nlohmann::ordered_json::parse(stored.text);
     edit_text(document);
     const std::string text = document.dump();
     settings = parse_job_text(text).settings;
