@@ -36,7 +36,7 @@ every job; 48 results that were read meanwhile were unchanged, and a distributed
 | Linearizable read | 2.3 to 2.5 |
 | Lease renewal | 2.2 to 2.4 |
 
-Raft kept its leader. Our timeouts were 0.8 s and 2 s, so every request failed. The first guess was that renewals need no
+In that run Raft kept its leader. Our timeouts were 0.8 s and 2 s, so every request failed. The first guess was that renewals need no
 disk, and that a majority of them could replace the read. They wait for the applied index, so only a longer lease helps.
 
 - A request's tries now overlap: a silent member is skipped as early as before, and a slow one's response still counts.
@@ -44,6 +44,11 @@ disk, and that a majority of them could replace the read. They wait for the appl
 - After two slow responses in a row the leader moves its key to a 20 s lease, which keeps the key's creation revision and
   so the term. One slow response is not enough: a paused process gives one, and would slow the next fail-over.
 - Before it returns to 3 s it times a write, since reads are fast on an idle slow disk.
+
+Raft does not always keep its leader: in one test run of six, at a load average of 100, a follower timed out during the
+leader's sync, and the elections that followed failed repeatedly, since a vote takes two syncs. etcd's election timeout is
+now 2.5 s instead of 1 s. That costs 1.5 to 3 s when etcd's leader dies, and 1 s when a coordinator's does, since etcd
+grants no lease under 4 s. The figures below are from before this change.
 
 The move takes three slow requests, so the leader serves nothing for about 9 s when the disks turn slow. With 3.4.23 it kept
 its term in 4 of 4 runs. With 3.5.30 it lost the short lease in 2 of 3, and a new leader with a long lease followed 20 s

@@ -64,6 +64,8 @@ ManagedProcess EtcdMember::make_process(const DaemonContext& context) const {
                        "--advertise-client-urls=" + member.get_client_url(),
                        "--initial-advertise-peer-urls=" + member.get_peer_url(), "--pre-vote=true",
                        "--auto-compaction-retention=10m", "--quota-backend-bytes=8589934592", "--logger=zap",
+                       // A sync blocks heartbeats, and a vote takes two. With 1 s, slow disks cause endless elections.
+                       "--election-timeout=2500",
                        // The check would delay the addition of a learner, which cannot affect the quorum, by 5 s.
                        "--strict-reconfig-check=false"};
   for (const std::string prefix : {"--", "--peer-"}) {

@@ -10,7 +10,7 @@ namespace {
 
 // A leader can serve without gaps only if its lease lasts for more than two requests. On disks with slow syncs even
 // reads and renewals wait for the writes before them, so the lease is longer, at the price of a slower fail-over.
-constexpr std::chrono::seconds kShortLeaseDuration{3};
+constexpr std::chrono::seconds kShortLeaseDuration{4};  // etcd's minimum: 1.5 election timeouts.
 constexpr std::chrono::seconds kLongLeaseDuration{20};
 constexpr std::chrono::milliseconds kSlowLatency{700};
 constexpr std::chrono::seconds kLongLeasePeriod{60};

@@ -9,8 +9,8 @@
 namespace paulimesh {
 namespace {
 
-// Longer than etcd's own limit of 7 s, so that a reachable member's explanation arrives.
-constexpr std::chrono::seconds kRequestTimeout{10};
+// Longer than etcd's own limit of 10 s, so that a reachable member's explanation arrives.
+constexpr std::chrono::seconds kRequestTimeout{12};
 // How long call_all_members waits for the other members once it has one response, and once it has two.
 constexpr std::chrono::milliseconds kSecondResponseTimeout{2000};
 constexpr std::chrono::milliseconds kThirdResponseTimeout{300};

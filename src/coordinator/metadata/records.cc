@@ -34,7 +34,8 @@ PAULIMESH_JSON_FIELDS(JobSettings, name, run_count, repeat, has_gradient, worker
                       restart_timeout_seconds, keep_operator)
 PAULIMESH_JSON_FIELDS(JobRecord, id, user, input_digest, sequence_number, revision, arithmetic_version, priority, tags,
                       settings, state, submitted_at, started_at, finished_at, is_computing, recovery_count, layer_count,
-                      input, result, outcome_batches, layer, term_count, finished_run_count, saved_layer, error)
+                      input, result, outcome_batches, layer, term_count, finished_run_count, saved_layer, error,
+                      accuracy_summary)
 PAULIMESH_JSON_FIELDS(CheckpointRecord, job_id, run_index, step_index, layer, term_count, is_replicated, files)
 PAULIMESH_JSON_FIELDS(WorkerRecord, identity, is_draining, was_up)
 PAULIMESH_JSON_FIELDS(TokenRecord, id, user, sha256, created_at)

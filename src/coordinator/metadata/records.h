@@ -90,6 +90,7 @@ struct JobRecord {
   uint32_t finished_run_count = 0;
   std::optional<uint64_t> saved_layer;
   nlohmann::json error;
+  std::string accuracy_summary{};  // Of a succeeded job; empty without error bars.
 
   // Not stored. Marks the failed job that stands for a record without an intact copy. Its files are all kept.
   bool is_damaged = false;
