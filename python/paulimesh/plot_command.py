@@ -19,13 +19,14 @@ def parse_arguments() -> argparse.Namespace:
     )
     parser.add_argument(
         "--kind",
-        choices=["summary", "values", "sweep", "terms", "norm", "convergence"],
+        choices=["summary", "values", "sweep", "map", "terms", "norm", "convergence"],
         default="summary",
         help="the plot to draw; summary, the default, combines the others",
     )
     parser.add_argument("--time-step", type=float, help="time per repetition (default: that of the job's model)")
     parser.add_argument("--table", type=int, default=0, help="index of the convergence table (default: %(default)s)")
     parser.add_argument("--parameter", help="horizontal axis of a sweep (default: the first parameter that varies)")
+    parser.add_argument("--repetition", type=int, help="repetition of a map, from 1 (default: the last)")
     return parser.parse_args()
 
 
@@ -43,6 +44,7 @@ def write_plot(arguments: argparse.Namespace) -> None:
         "summary": lambda: plots.plot_summary(result, time_step=arguments.time_step, table_index=arguments.table),
         "values": lambda: plots.plot_values(result, time_step=arguments.time_step),
         "sweep": lambda: plots.plot_sweep(result, parameter=arguments.parameter),
+        "map": lambda: plots.plot_map(result, repetition=arguments.repetition),
         "terms": lambda: plots.plot_term_counts(result),
         "norm": lambda: plots.plot_retained_norm(result),
         "convergence": lambda: plots.plot_convergence(result, table_index=arguments.table),

@@ -80,6 +80,37 @@ def plot_sweep(result: Result, axes: Axes | None = None, *, parameter: str | Non
     return axes
 
 
+def plot_map(result: Result, axes: Axes | None = None, *, repetition: int | None = None, state: int = 0) -> Axes:
+    """Draw the first site map of a model as a heat map, at its finest cutoff and its first parameter point.
+
+    `repetition` counts from 1; the default is the last one that all sites completed.
+    """
+    from paulimesh.result_tables import SITE_PATTERN
+
+    frame = result.to_dataframe()
+    if "row" not in frame:
+        raise InvalidInputError('a map requires a two-dimensional model and a quantity with "site": "all"')
+    frame = frame[frame["site"].notna() & (frame["initial_state"] == state)]
+    names = frame["observable"].str.replace(SITE_PATTERN, r"\1all\3", regex=True)
+    frame = frame[names == (name := names.value_counts(sort=False).idxmax())]
+    if repetition is None:
+        repetition = int(frame.groupby("site")["repetition"].max().min())
+    frame = frame[frame["repetition"] == repetition]
+    if frame.empty:
+        raise InvalidInputError(f"the result has no values for repetition {repetition} and state {state}")
+    frame = frame.sort_values(["cutoff", "point"] if result.convergence else ["point"]).drop_duplicates("site")
+    grid = frame.pivot(index="row", columns="column", values="estimate" if result.has_errors else "value")
+    axes = axes or create_axes()
+    extreme = float(np.nanmax(np.abs(grid)))
+    colors = {"cmap": "RdBu_r", "vmin": -extreme, "vmax": extreme} if np.nanmin(grid) < 0 < np.nanmax(grid) else {}
+    axes.figure.colorbar(axes.pcolormesh(grid.columns, grid.index, grid, **colors), label=escape_text(str(name)))  # type: ignore[arg-type]
+    accuracy = f"error up to {frame['error'].max():.1e}" if result.has_errors else "no error estimate"
+    axes.set(xlabel="Column", ylabel="Row", title=f"Time {frame['time'].iloc[0]:g}, {accuracy}", aspect="equal")
+    axes.invert_yaxis()
+    axes.locator_params(integer=True)
+    return axes
+
+
 def plot_term_counts(result: Result, axes: Axes | None = None) -> Axes:
     """Plot the number of stored terms against the layer."""
     axes = plot_step_field(result, axes, "term_count")

@@ -14,8 +14,8 @@ from paulimesh.result import STEP_FIELDS, FloatArray, Result
 if TYPE_CHECKING:
     import xarray as xr
 
-# The name that a built-in quantity at one site gets by default.
-SITE_PATTERN = re.compile(r"\w+\(site=(\d+)[,)]")
+# The default name of a built-in quantity at a site or at the second of two sites, and the names in a named map.
+SITE_PATTERN = re.compile(r"(.*\((?:site=|sites=\[\d+, ))(\d+)(\]?(?:, [^()]*)?\))")
 
 
 def list_series(result: Result) -> dict[str, Any]:
@@ -43,13 +43,14 @@ def list_gradients(result: Result) -> dict[str, FloatArray]:
 
 def list_site_coordinates(result: Result) -> dict[str, FloatArray]:
     """Return the site, row and column of each point, with NaN for other observables; empty if none has a site."""
-    matches = [SITE_PATTERN.match(point.observable) for point in result.points]
+    matches = [SITE_PATTERN.fullmatch(point.observable) for point in result.points]
     if result.model is None or not any(matches):
         return {}
-    sites = np.array([int(match[1]) if match else np.nan for match in matches])
-    if len(result.model["size"]) != 2 or result.model.get("lattice", "square") not in ("square", "triangular"):
+    sites = np.array([int(match[2]) if match else np.nan for match in matches])
+    size = result.model.get("size", [])
+    if len(size) != 2:
         return {"site": sites}
-    return {"site": sites, "row": sites // result.model["size"][1], "column": sites % result.model["size"][1]}
+    return {"site": sites, "row": sites // size[1], "column": sites % size[1]}
 
 
 def build_dataframe(result: Result) -> pd.DataFrame:

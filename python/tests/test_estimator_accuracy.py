@@ -16,7 +16,7 @@ PUB = (ANSATZ, OBSERVABLES, np.random.default_rng(2).uniform(-0.6, 0.6, (3, ANSA
 def test_stds_cover_the_truncation_error(cutoff, precision):
     exact_values = StatevectorEstimator().run([PUB]).result()[0].data.evs
     data = Estimator(cutoff=cutoff, threads=2).run([PUB], precision=precision).result()[0].data
-    assert np.max(np.abs(data.evs - exact_values)) > 1e-6
+    assert np.max(data.stds) > 1e-4
     assert np.all(np.abs(data.evs - exact_values) <= data.stds)
     assert np.all(data.stds <= (precision or 1))
 

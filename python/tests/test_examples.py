@@ -21,10 +21,9 @@ def run_example(tmp_path, monkeypatch):
 
 
 def test_hubbard_quench(run_example):
-    table = run_example("hubbard_quench.py")["table"]
+    result = run_example("hubbard_quench.py")["result"]
     # S^z is -Z/2 of the site's spin-up qubit in the Neel quench, and the converged value of Z is -0.2229.
-    assert table.values[-1, -1] == pytest.approx(0.2229 / 2, abs=3e-3)
-    assert 5 < table.last_agreeing_step < 20
+    assert abs(result.estimates[0, 0, -1] - 0.2229 / 2) <= result.errors[0, 0, -1] <= 5e-3
     assert Path("hubbard_quench.png").exists()
 
 
@@ -62,6 +61,6 @@ def test_tutorial(tmp_path):
     subprocess.run(["bash", "-ec", script], cwd=tmp_path, env=environment, check=True)
     local, remote = (json.loads((tmp_path / name).read_text()) for name in ("local.json", "remote.json"))
     assert local["points"] == remote["points"]
-    assert local["convergence"][0]["last_agreeing_step"] == 6
-    assert local["points"][-1]["values"][0][-1] == pytest.approx(0.214, abs=5e-4)
+    assert local["points"][0]["trusted_repetitions"] == [6]
+    assert local["points"][0]["estimates"][0][-1] == pytest.approx(0.214, abs=1e-3)
     assert (tmp_path / "doped.png").exists()

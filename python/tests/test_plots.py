@@ -66,6 +66,14 @@ def test_step_fields_against_layer(result, plot, field):
     np.testing.assert_array_equal(plot(result).lines[1].get_xydata(), expected)
 
 
+def test_map_has_a_cell_for_each_site():
+    model = {"type": "hubbard", "size": [2, 3], "interaction": 4, "time_step": 0.1, "steps": 2}
+    quantities = [{"quantity": "energy"}, {"quantity": "spin_correlation", "sites": [0, "all"]}]
+    result = paulimesh.run({"model": model, "observables": quantities, "truncation": {"cutoff": [1e-3, 1e-2]}})
+    (mesh,) = plots.plot_map(result, repetition=1).collections
+    np.testing.assert_array_equal(mesh.get_array(), result.estimates[2::2, 0, 0].reshape(2, 3))
+
+
 def test_many_series_share_one_line():
     sweep = paulimesh.run(build_rotation_job(initial_states=["0", "1", "r"] * 10))
     (line,) = plots.plot_values(sweep).lines

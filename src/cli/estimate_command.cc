@@ -4,7 +4,6 @@
 
 #include <fmt/format.h>
 
-#include "circuit/job_file/job_reader.h"
 #include "cli/byte_size.h"
 #include "cli/commands.h"
 #include "cli/local_job.h"
@@ -80,7 +79,7 @@ std::string format_estimate(const Json& document) {
 }
 
 ExitCode print_estimate(const EstimateArguments& arguments) {
-  Job job = read_job_file(arguments.local.job_path);
+  Job job = arguments.local.read_job();
   const uint64_t process_bytes = get_peak_resident_bytes();
   ProgressPrinter printer(arguments.local.get_progress_style());
   const LocalOptions options = arguments.local.make_local_options(printer);

@@ -1,20 +1,42 @@
 #include "cli/local_job.h"
 
+#include <fmt/format.h>
+
 #include <algorithm>
 
+#include "circuit/job_file/job_reader.h"
+#include "engine/heap_meter.h"
+#include "engine/resident_memory.h"
 #include "job/system_resources.h"
 
 namespace paulimesh {
 namespace {
 
 constexpr uint32_t kMaxThreadCount = 1024;
-constexpr uint64_t kUntrackedBytes = 8 << 20;  // Stacks, code pages and allocator slack.
+constexpr uint64_t kUntrackedBytes = 8 << 20;    // Stacks, code pages and allocator slack.
+constexpr uint64_t kMinReadingBytes = 32 << 20;  // So that a tiny limit gives a refusal with a result.
 
 }  // namespace
 
 ProgressStyle LocalArguments::get_progress_style() const {
   if (has_json_progress) return ProgressStyle::kJson;
   return is_quiet ? ProgressStyle::kNone : ProgressStyle::kText;
+}
+
+Job LocalArguments::read_job() const {
+  const uint64_t process_bytes = memory_bytes != 0 ? memory_bytes : get_default_memory_bytes();
+  limit_resident_memory(std::max(process_bytes + kUntrackedBytes, kMinReadingBytes),
+                        thread_count != 0 ? thread_count : get_default_thread_count());
+  MemoryBudget budget(std::max(process_bytes, kMinReadingBytes));
+  Reservation reservation(budget);
+  Job job;
+  try {
+    run_with_heap_meter(reservation, [&] { job = read_job_file(job_path); });
+  } catch (const HeapLimitExceeded& error) {
+    throw LimitExceeded(fmt::format("the job cannot be read within --memory: {}", error.what()), error.required,
+                        error.limit);
+  }
+  return job;
 }
 
 LocalOptions LocalArguments::make_local_options(ProgressPrinter& printer) const {

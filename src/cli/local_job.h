@@ -20,6 +20,8 @@ struct LocalArguments {
   bool has_json_progress = false;
 
   [[nodiscard]] ProgressStyle get_progress_style() const;
+  // Limits the process's resident memory, and reads the job within that limit. Throws InvalidInput or LimitExceeded.
+  [[nodiscard]] Job read_job() const;
   // Applies the defaults and sends progress to `printer`. The engine's memory excludes what the process already uses.
   [[nodiscard]] LocalOptions make_local_options(ProgressPrinter& printer) const;
 };

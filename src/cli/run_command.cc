@@ -1,6 +1,5 @@
 #include <memory>
 
-#include "circuit/job_file/job_reader.h"
 #include "cli/commands.h"
 #include "cli/local_job.h"
 #include "cli/output.h"
@@ -18,7 +17,7 @@ struct RunArguments {
 
 ExitCode run_job(const RunArguments& arguments) {
   OutcomeStore store;
-  const CompletedJob completed = run_local_job(read_job_file(arguments.local.job_path), arguments.local, &store);
+  const CompletedJob completed = run_local_job(arguments.local.read_job(), arguments.local, &store);
   const ResultWriter result(completed.job,
                             {completed.outcome.state, completed.outcome.seconds, 0, get_peak_resident_bytes()},
                             [&](size_t run_index) { return store.load_outcome(run_index); });

@@ -139,7 +139,8 @@ class PilotRunner {
     const JobCost& last = pilots_.back();
     if (is_extrapolation_reliable() && last.seconds >= kSufficientPilotSeconds) return std::nullopt;
     // The last step is shortened to end at the term limit.
-    const double growth = std::min(kPilotGrowth, static_cast<double>(limits_.term_count) / last.term_count);
+    const double growth =
+        std::min(kPilotGrowth, static_cast<double>(limits_.term_count) / (last.term_count * last.orbit_size));
     if (growth < 1.2) return std::nullopt;
     const double exponent = pilots_.size() < kMinFitPilotCount ? 2 : fit_term_exponent(pilots_);
     // The cutoff of a tolerance is only a prediction, and error bars need cutoffs that are well apart.

@@ -2,7 +2,28 @@
 
 #include <fmt/format.h>
 
+#include "engine/result_codec.h"
+#include "engine/support/buffer.h"
+
 namespace paulimesh {
+namespace {
+
+// The engine's result with its spare capacity, and the copies that are made of it when the run ends.
+constexpr uint64_t kResultCopyCount = 9;
+
+// Throws CapacityExceeded.
+void reserve_result(Reservation& reservation, const Propagation& propagation) {
+  try {
+    reservation.set_bytes(kResultCopyCount * count_result_bytes(propagation.get_result()));
+  } catch (const LimitExceeded& error) {
+    const Progress& progress = propagation.get_progress();
+    throw CapacityExceeded({CapacityKind::kMemory,
+                            fmt::format("the result after layer {} is too long: {}", progress.layer, error.what()),
+                            progress.step_index, progress.layer, 0, progress.term_count, error.required, error.limit});
+  }
+}
+
+}  // namespace
 
 LocalRun::LocalRun(std::shared_ptr<const Program> program, const EngineOptions& options, MemoryBudget& budget)
     : program_(std::move(program)), options_(options), budget_(budget) {}
@@ -27,8 +48,10 @@ bool LocalRun::advance_to_step(uint64_t step_index, const StepCallback& before_s
     propagation_ = std::make_unique<Propagation>(program_, options_, budget_);
     propagation_->load_observable();
     is_observable_loaded_ = true;
+    Reservation result_reservation(budget_);
     while (!propagation_->is_finished() && propagation_->get_progress().step_index < step_index) {
       propagation_->set_thread_count(before_step(propagation_->get_progress()));
+      reserve_result(result_reservation, *propagation_);
       propagation_->advance_step();
     }
     outcome_.result = propagation_->get_result();

@@ -1,8 +1,12 @@
 #include "job/local_runner.h"
 
+#include <fmt/format.h>
+
 #include <algorithm>
 #include <chrono>
 #include <thread>
+
+#include "job/metered_compiler.h"
 
 namespace paulimesh {
 
@@ -15,8 +19,11 @@ JobOutcome LocalRunner::run_job() {
   const auto start_time = std::chrono::steady_clock::now();
   concurrency_limit_ = std::min<size_t>(options_.thread_count, run_count_);
   if (concurrency_limit_ > 1) execute_side_by_side();
-  for (const size_t index : deferred_runs_) execute_run(index, /*is_alone=*/true);
-  while (next_run_ < run_count_) execute_run(next_run_++, /*is_alone=*/true);
+  std::ranges::sort(deferred_runs_);
+  for (const size_t index : deferred_runs_) {
+    if (!is_program_too_large_) execute_run(index, /*is_alone=*/true);
+  }
+  while (next_run_ < run_count_ && !is_program_too_large_) execute_run(next_run_++, /*is_alone=*/true);
 
   outcome_.state = is_refused_ ? "refused" : "succeeded";
   outcome_.seconds = std::chrono::duration<double>(std::chrono::steady_clock::now() - start_time).count();
@@ -51,8 +58,20 @@ void LocalRunner::execute_run(size_t index, bool is_alone) {
   EngineOptions engine_options = make_engine_options(job_);
   engine_options.thread_count = is_alone ? options_.thread_count : 1;
   engine_options.cancelled = &has_failed_;
-  auto run = std::make_unique<LocalRun>(
-      std::make_shared<const Program>(compile_program(job_, get_run_selection(job_, index))), engine_options, budget_);
+  std::unique_ptr<LocalRun> run;
+  try {
+    run = std::make_unique<LocalRun>(compile_within_budget(job_, get_run_selection(job_, index), budget_),
+                                     engine_options, budget_);
+  } catch (const HeapLimitExceeded& error) {
+    if (!is_alone) return finish_run(index, std::nullopt);
+    // As on a cluster, the later runs are not tried, since they are the same circuit.
+    is_program_too_large_ = true;
+    const CapacityError refusal{.kind = CapacityKind::kMemory,
+                                .message = fmt::format("the job cannot be compiled: {}", error.what()),
+                                .required_count = error.required,
+                                .capacity = error.limit};
+    return finish_run(index, RunOutcome{{}, {}, refusal});
+  }
   const auto before_step = [&](const Progress& progress) { return record_progress(index, progress); };
   const auto must_retry_alone = [&] {
     const std::optional<CapacityError>& error = run->get_outcome().error;

@@ -75,6 +75,7 @@ class LocalRunner {
   uint64_t finished_run_count_ = 0;
   uint64_t run_layer_count_ = 0;
   bool is_refused_ = false;
+  bool is_program_too_large_ = false;
 };
 
 }  // namespace paulimesh

@@ -8,6 +8,8 @@
 #include <string>
 #include <system_error>
 
+#include "engine/result_codec.h"
+
 namespace paulimesh {
 namespace {
 
@@ -26,7 +28,7 @@ std::string get_temporary_directory() {
 }  // namespace
 
 void OutcomeStore::store_outcome(size_t run_index, const RunOutcome& outcome) {
-  nlohmann::json document = {{"result", outcome.result}, {"statistics", outcome.statistics}};
+  nlohmann::json document = {{"result", pack_run_result(outcome.result)}, {"statistics", outcome.statistics}};
   if (outcome.error) document["error"] = *outcome.error;
   const size_t start = buffer_.size();
   nlohmann::json::to_msgpack(document, buffer_);
@@ -63,7 +65,7 @@ std::shared_ptr<const RunOutcome> OutcomeStore::load_outcome(size_t run_index) c
   }
   const nlohmann::json document = nlohmann::json::from_msgpack(bytes);
   auto outcome = std::make_shared<RunOutcome>();
-  document.at("result").get_to(outcome->result);
+  outcome->result = unpack_run_result(document.at("result"));
   document.at("statistics").get_to(outcome->statistics);
   if (document.contains("error")) outcome->error = document["error"].get<CapacityError>();
   return outcome;

@@ -127,6 +127,14 @@ def test_result_carries_its_model_and_times(run_job):
     assert (result["times"], result["initial_values"]) == ([0, 0.25, 0.5], [[-0.5]])
 
 
+def test_site_map_equals_the_list_of_its_sites(run_job):
+    job = {"model": build_model(steps=2), "truncation": {"cutoff": 1e-3}}
+    expected = run_job(job | {"observables": [{"quantity": "spin", "site": site} for site in range(5)]})["points"]
+    assert run_job(job | {"observable": {"quantity": "spin", "site": "all"}})["points"] == expected
+    named = run_job(job | {"observables": [{"name": "m", "quantity": "spin", "site": "ALL"}]})["points"]
+    assert named[3] == expected[3] | {"observable": "m(site=3)"}
+
+
 def test_estimate_says_whether_a_tolerance_fits(run_job):
     job = {"model": build_model((4, 4), steps=6), "observable": SPIN}
     cheap = run_job(job | {"accuracy": {"tolerance": 0.1}}, "--pilot-terms", 50_000, subcommand="estimate")

@@ -108,7 +108,8 @@ def test_gradient_example_prints_its_derivatives(binary):
 @pytest.mark.parametrize("name", ["hubbard", "hubbard_convergence"])
 def test_example_succeeds_with_a_coarser_cutoff(run_job, name):
     job = json.loads((EXAMPLES / f"{name}.json").read_text())
-    job["truncation"]["cutoff"] = [1e-2, 1e-3]
+    job.pop("accuracy", None)
+    job["truncation"] = {"cutoff": [1e-2, 1e-3]}
     assert [point["finished"] for point in run_job(job)["points"]] == [True, True]
 
 

@@ -52,29 +52,36 @@ PauliSum read_terms(const JsonField& field, uint32_t qubit_count, const std::opt
   return sum;
 }
 
-Observable read_model_quantity(const JsonField& field, const std::optional<Model>& model) {
+Observable read_model_quantity(const JsonField& field, const std::optional<Model>& model,
+                               std::optional<uint32_t> map_site = std::nullopt) {
   if (!model) {
     const JsonField quantity = field.get_member("quantity");
     quantity.throw_error(fmt::format("{} requires a job with a \"model\"", quantity.format_value()));
   }
-  Observable observable = read_quantity(field, *model);
+  Observable observable = read_quantity(field, *model, map_site);
   observable.terms = merge_terms(std::move(observable.terms));
   return observable;
 }
 
-Observable read_named_observable(const JsonField& field, uint32_t qubit_count, const std::optional<Model>& model) {
+Observable read_named_observable(const JsonField& field, uint32_t qubit_count, const std::optional<Model>& model,
+                                 std::optional<uint32_t> map_site) {
   Observable observable;
   if (field.select_key({"terms", "quantity"}) == "terms") {
     field.check_object({"name", "terms"});
     observable.terms = read_terms(field.get_member("terms"), qubit_count, model);
   } else {
-    observable = read_model_quantity(field, model);
+    observable = read_model_quantity(field, model, map_site);
     if (!field.find_member("name")) return observable;
   }
   const JsonField name = field.get_member("name");
   observable.name = name.get_name();
   if (observable.name.empty()) name.throw_unexpected("a name that is not empty");
+  if (map_site) observable.name += fmt::format("(site={})", *map_site);
   return observable;
+}
+
+bool is_quantity_map(const JsonField& field, const std::optional<Model>& model) {
+  return model && field.is_object() && field.find_member("quantity") && is_site_map(field);
 }
 
 // `state` is one of "01+-rl".
@@ -117,8 +124,10 @@ void summarize_observables(Job& job, bool computes_initial_values) {
 std::vector<Observable> read_observables(const JsonField& root, uint32_t qubit_count,
                                          const std::optional<Model>& model) {
   std::vector<Observable> observables;
-  if (root.select_key({"observable", "observables"}) == "observable") {
-    const JsonField field = root.get_member("observable");
+  const std::string_view key = root.select_key({"observable", "observables"});
+  const JsonField member = root.get_member(key);
+  if (key == "observable" && !is_quantity_map(member, model)) {
+    const JsonField& field = member;
     const bool is_quantity = field.is_object() && field.find_member("quantity");
     if (const auto name = is_quantity ? field.find_member("name") : std::nullopt) {
       name->throw_error("a name requires the list \"observables\", got " + name->format_value());
@@ -128,13 +137,14 @@ std::vector<Observable> read_observables(const JsonField& root, uint32_t qubit_c
     observables.back().name.clear();
     return observables;
   }
-  const JsonField list = root.get_member("observables");
-  list.check_array(1, kMaxObservableCount);
   std::unordered_set<std::string> names;
   uint64_t term_count = 0;
   uint64_t factor_count = 0;
-  list.visit_elements([&](const JsonField& field) {
-    const Observable& observable = observables.emplace_back(read_named_observable(field, qubit_count, model));
+  const auto add_observable = [&](const JsonField& field, std::optional<uint32_t> map_site) {
+    if (observables.size() == kMaxObservableCount) {
+      field.throw_error(fmt::format("the site maps give more than the limit of {} observables", kMaxObservableCount));
+    }
+    const Observable& observable = observables.emplace_back(read_named_observable(field, qubit_count, model, map_site));
     if (!names.insert(observable.name).second) {
       field.throw_error(fmt::format("the name {} is repeated", quote_text(observable.name)));
     }
@@ -144,7 +154,17 @@ std::vector<Observable> read_observables(const JsonField& root, uint32_t qubit_c
       field.throw_error(fmt::format("the observables have {} terms with {} Pauli factors; the limits are {} and {}",
                                     term_count, factor_count, kMaxObservableTermCount, kMaxObservableFactorCount));
     }
-  });
+  };
+  const auto add_entry = [&](const JsonField& field) {
+    if (!is_quantity_map(field, model)) return add_observable(field, std::nullopt);
+    for (uint32_t site = 0; site < model->lattice.get_site_count(); ++site) add_observable(field, site);
+  };
+  if (key == "observable") {
+    add_entry(member);
+  } else {
+    member.check_array(1, kMaxObservableCount);
+    member.visit_elements(add_entry);
+  }
   return observables;
 }
 

@@ -9,7 +9,8 @@ namespace {
 
 class QuantityReader {
  public:
-  QuantityReader(const JsonField& field, const Model& model) : field_(&field), model_(&model) {}
+  QuantityReader(const JsonField& field, const Model& model, std::optional<uint32_t> map_site)
+      : field_(&field), model_(&model), map_site_(map_site) {}
 
   Observable read_observable() {
     const std::string_view quantity = field_->get_member("quantity")
@@ -75,7 +76,7 @@ class QuantityReader {
   template <typename OperatorFactory>
   PauliSum read_site_operator(const OperatorFactory& make_operator) {
     if (const auto member = field_->find_member("site")) {
-      const uint32_t site = read_site(*member, model_->lattice);
+      const uint32_t site = map_site_ ? *map_site_ : read_site(*member, model_->lattice);
       arguments_.insert(arguments_.begin(), fmt::format("site={}", site));
       return make_operator(site);
     }
@@ -89,7 +90,8 @@ class QuantityReader {
   std::pair<uint32_t, uint32_t> read_site_pair() {
     const JsonField member = field_->get_member("sites");
     const auto [first, second] = member.get_pair();
-    const std::pair sites{read_site(first, model_->lattice), read_site(second, model_->lattice)};
+    const std::pair sites{read_site(first, model_->lattice),
+                          map_site_ ? *map_site_ : read_site(second, model_->lattice)};
     arguments_.insert(arguments_.begin(), fmt::format("sites=[{}, {}]", sites.first, sites.second));
     return sites;
   }
@@ -113,14 +115,23 @@ class QuantityReader {
 
   const JsonField* field_;
   const Model* model_;
+  std::optional<uint32_t> map_site_;    // The site that "all" stands for.
   std::vector<std::string> arguments_;  // The members that have been read, for the name.
   double cutoff_scale_ = 1;
 };
 
+bool is_all_sites(const JsonField& field) { return field.is_string() && field.get_keyword({"all"}) == "all"; }
+
 }  // namespace
 
-Observable read_quantity(const JsonField& field, const Model& model) {
-  return QuantityReader(field, model).read_observable();
+bool is_site_map(const JsonField& field) {
+  if (const auto site = field.find_member("site")) return is_all_sites(*site);
+  const auto sites = field.find_member("sites");
+  return sites && is_all_sites(sites->get_pair().second);
+}
+
+Observable read_quantity(const JsonField& field, const Model& model, std::optional<uint32_t> map_site) {
+  return QuantityReader(field, model, map_site).read_observable();
 }
 
 }  // namespace paulimesh

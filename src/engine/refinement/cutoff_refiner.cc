@@ -5,15 +5,27 @@
 #include <algorithm>
 #include <cmath>
 
+#include "engine/result_codec.h"
 #include "engine/run_statistics.h"
 #include "engine/work_forecaster.h"
 
 namespace paulimesh {
 
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(RefinementLevel, exponent, result, peak_term_counts)
+void to_json(nlohmann::json& document, const RefinementLevel& level) {
+  document = {{"exponent", level.exponent},
+              {"result", pack_run_result(level.result)},
+              {"peak_term_counts", level.peak_term_counts}};
+}
+
+void from_json(const nlohmann::json& document, RefinementLevel& level) {
+  document.at("exponent").get_to(level.exponent);
+  level.result = unpack_run_result(document.at("result"));
+  document.at("peak_term_counts").get_to(level.peak_term_counts);
+}
+
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(RefinerState, level, previous_levels, has_level_ended, exponent_step,
                                    peak_term_count, repetition_limit, work, step_offset, layer_offset,
-                                   previous_statistics, reported_result)
+                                   previous_statistics)
 
 namespace {
 
@@ -204,7 +216,11 @@ CapacityError CutoffRefiner::convert_refusal(CapacityError error) const {
 }
 
 std::string CutoffRefiner::save_state(std::string_view level_state) const {
-  return nlohmann::json{{"format_version", kFormatVersion}, {"refiner", state_}, {"level_state", level_state}}.dump();
+  return nlohmann::json{{"format_version", kFormatVersion},
+                        {"refiner", state_},
+                        {"reported_result", pack_run_result(state_.reported_result)},
+                        {"level_state", level_state}}
+      .dump();
 }
 
 std::string CutoffRefiner::restore_state(std::string_view text) {
@@ -215,6 +231,7 @@ std::string CutoffRefiner::restore_state(std::string_view text) {
                                            document["format_version"].dump(), kFormatVersion));
     }
     document.at("refiner").get_to(state_);
+    state_.reported_result = unpack_run_result(document.at("reported_result"));
     return document.at("level_state").get<std::string>();
   } catch (const nlohmann::json::exception& error) {
     throw std::runtime_error(fmt::format("the checkpoint's state is invalid: {}", error.what()));

@@ -14,7 +14,8 @@ constexpr size_t kMinComparisonCount = 2;
 constexpr double kMinGain = 1.1;
 constexpr double kPlainTruncationFactor = 2.5;
 constexpr double kCorrectedDifferenceFactor = 0.75;
-constexpr double kCorrectionFactor = 0.3;
+constexpr double kCorrectionFactor = 0.1;
+constexpr double kSingleComparisonCorrectionFactor = 0.3;
 constexpr double kCorrectedTruncationFactor = 0.05;
 constexpr double kCorrectionRoundingError = 1e-6;  // The reference state's tables have single precision.
 constexpr double kWeightLimitFactor = 3;
@@ -93,25 +94,26 @@ class Series {
                                            model_->l1_norm + std::abs(*value - model_->identity_coefficient));
     // Differences and corrections pass through zero as time goes on, so the largest ones so far count.
     max_correction_ = std::max(max_correction_, correction);
-    bool is_compared = false;
+    size_t comparison_count = 0;
     for (const Comparison& comparison : evidence.comparisons) {
       if (const auto other = find_value(*comparison.result, state_, repetition, is_corrected_)) {
         max_difference_ = std::max(max_difference_, comparison.weight * std::abs(*value - *other));
-        is_compared = true;
+        ++comparison_count;
       }
     }
-    return Interval{*value, std::min(rigorous_bound, estimate_error(evidence, is_compared)) + rounding_error};
+    return Interval{*value, std::min(rigorous_bound, estimate_error(evidence, comparison_count)) + rounding_error};
   }
 
  private:
-  [[nodiscard]] double estimate_error(const RepetitionEvidence& evidence, bool is_compared) const {
+  [[nodiscard]] double estimate_error(const RepetitionEvidence& evidence, size_t comparison_count) const {
     // No cutoff reveals what a weight limit removed, and that may be all of the truncated norm.
     const double limit_error = model_->has_weight_limit ? kWeightLimitFactor * evidence.truncated_size : 0;
     const double plain_error =
         std::max({limit_error, max_difference_, kPlainTruncationFactor * evidence.truncated_size});
     if (!is_corrected_) return plain_error;
-    if (!is_compared) return plain_error + max_correction_;
-    return std::max(limit_error, kCorrectedDifferenceFactor * max_difference_ + kCorrectionFactor * max_correction_ +
+    if (comparison_count == 0) return plain_error + max_correction_;
+    const double correction_factor = comparison_count == 1 ? kSingleComparisonCorrectionFactor : kCorrectionFactor;
+    return std::max(limit_error, kCorrectedDifferenceFactor * max_difference_ + correction_factor * max_correction_ +
                                      kCorrectedTruncationFactor * evidence.truncated_size);
   }
 

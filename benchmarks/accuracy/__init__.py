@@ -1,0 +1,1 @@
+"""Calibration of the error bars against exactly solved problems."""
