@@ -1,6 +1,7 @@
 #include "engine/evaluator.h"
 
 #include <algorithm>
+#include <array>
 #include <numeric>
 #include <string_view>
 
@@ -36,6 +37,31 @@ std::vector<ModeList> encode_stabilizers(const Basis& basis, const PauliString& 
   return lists;
 }
 
+// Each argument has 64 parities for each mode. Returns whether `checks` pass every string that `other_checks` pass.
+bool are_checks_implied(const std::vector<uint64_t>& checks, const std::vector<uint64_t>& other_checks) {
+  std::array<std::pair<uint64_t, uint64_t>, 64> pivots{};
+  for (size_t mode = 0; mode < checks.size(); ++mode) {
+    std::pair row(other_checks[mode], checks[mode]);
+    while (row.first != 0) {
+      auto& pivot = pivots[std::countr_zero(row.first)];
+      if (pivot.first == 0) pivot = row;
+      row = {row.first ^ pivot.first, row.second ^ pivot.second};
+    }
+    if (row.second != 0) return false;
+  }
+  return true;
+}
+
+ParitySet make_parity_set(const std::vector<uint64_t>& checks_by_mode) {
+  std::vector<ModeList> checks(64);
+  for (size_t mode = 0; mode < checks_by_mode.size(); ++mode) {
+    for (uint64_t bits = checks_by_mode[mode]; bits != 0; bits &= bits - 1)
+      checks[std::countr_zero(bits)].push_back(static_cast<Mode>(mode));
+  }
+  while (checks.size() > 1 && checks.back().empty()) checks.pop_back();
+  return ParitySet(checks);
+}
+
 }  // namespace
 
 Evaluator::Evaluator(const Basis& basis, std::span<const std::string> states, const OrbitMap* orbits)
@@ -51,6 +77,27 @@ Evaluator::Evaluator(const Basis& basis, std::span<const std::string> states, co
     }
   }
   for (const State& state : states_) add_checks(state);
+}
+
+Evaluator::Evaluator(const Basis& basis, std::span<const std::shared_ptr<const PreparedState>> states,
+                     const OrbitMap* orbits)
+    : basis_(basis), orbits_(orbits), prepared_states_(states) {
+  for (const auto& state : states) add_checks(*state);
+}
+
+void Evaluator::add_checks(const PreparedState& state) {
+  std::vector<uint64_t> odd_checks;
+  for (const PauliString& mode : basis_.modes) odd_checks.push_back(state.get_parities(mode));
+  std::vector<std::vector<uint64_t>> added_checks;
+  for (uint32_t element = 0; element < (orbits_ != nullptr ? orbits_->get_order() : 1); ++element) {
+    std::vector<uint64_t> image_checks = odd_checks;
+    for (size_t mode = 0; element != 0 && mode < odd_checks.size(); ++mode)
+      image_checks[mode] = odd_checks[orbits_->get_group().elements[element].images[mode]];
+    if (std::ranges::any_of(added_checks, [&](const auto& checks) { return are_checks_implied(checks, image_checks); }))
+      continue;
+    checks_.push_back(make_parity_set(image_checks));
+    added_checks.push_back(std::move(image_checks));
+  }
 }
 
 void Evaluator::add_checks(const State& state) {
@@ -84,17 +131,13 @@ void Evaluator::add_checks(const State& state) {
       });
     };
     if (std::ranges::any_of(added_checks, covers_element)) continue;
-    std::vector<ModeList> checks(std::min(basis_.get_qubit_count(), 64U));
-    for (size_t mode = 0; mode < image_checks.size(); ++mode) {
-      for (uint64_t bits = image_checks[mode]; bits != 0; bits &= bits - 1)
-        checks[std::countr_zero(bits)].push_back(static_cast<Mode>(mode));
-    }
-    checks_.emplace_back(checks);
+    checks_.push_back(make_parity_set(image_checks));
     added_checks.push_back(std::move(image_checks));
   }
 }
 
-void Evaluator::add_image_expectations(std::span<const Mode> modes, PauliString& product, std::span<int> sums) const {
+void Evaluator::add_image_expectations(std::span<const Mode> modes, PauliString& product,
+                                       std::span<double> sums) const {
   for (uint32_t element = 0; element < orbits_->get_order(); ++element) {
     const uint16_t* images = orbits_->get_signed_images(static_cast<ElementIndex>(element));
     basis_.multiply_modes({}, product);
@@ -104,11 +147,12 @@ void Evaluator::add_image_expectations(std::span<const Mode> modes, PauliString&
       sign ^= images[mode];
     }
     product.phase = (product.phase + (has_imaginary_phase(basis_.algebra, modes) ? 1 : 0) + 2 * sign) % 4;
-    for (size_t state = 0; state < states_.size(); ++state) sums[state] += get_expectation(product, state);
+    for (size_t state = 0; state < sums.size(); ++state) sums[state] += get_expectation(product, state);
   }
 }
 
-int Evaluator::get_expectation(const PauliString& string, size_t state_index) const {
+double Evaluator::get_expectation(const PauliString& string, size_t state_index) const {
+  if (!prepared_states_.empty()) return prepared_states_[state_index]->get_expectation(string);
   const State& state = states_[state_index];
   uint64_t negative_factors = string.phase / 2;
   for (size_t word = 0; word < string.x.size(); ++word) {

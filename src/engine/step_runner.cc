@@ -136,7 +136,11 @@ void StepRunner::apply_deferred_scaling(const ScalingSpan& scaling_span, const S
   const bool ends_step = end_position == growth_step.operations->size();
   const bool evaluates = ends_step && !step.is_backward && growth_step.ends_repetition;
   if (evaluates && (!evaluator_ || &evaluator_->get_basis() != growth_step.basis.get())) {
-    evaluator_.emplace(*growth_step.basis, program_.initial_states, terms_.orbits.get());
+    if (program_.prepared_states.empty()) {
+      evaluator_.emplace(*growth_step.basis, program_.initial_states, terms_.orbits.get());
+    } else {
+      evaluator_.emplace(*growth_step.basis, program_.prepared_states, terms_.orbits.get());
+    }
   }
   const bool sets_adjoint = evaluates && step.ends_pass && program_.gradient;
   const ScalingKey key{growth_step.operations.get(), end_position, step.is_backward,

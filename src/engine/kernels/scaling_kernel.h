@@ -178,13 +178,13 @@ class ScalingKernel {
   }
 
   void evaluate_orbit(uint32_t slot) {
-    std::vector<int>& sums = workspace_.image_sums;
+    thread_local std::vector<double> sums;  // By initial state.
     sums.assign(context_.evaluator->get_state_count(), 0);
     context_.evaluator->add_image_expectations(workspace_.modes, workspace_.product, sums);
     // The elements reach each string of the orbit equally often.
     const auto stabilizer_order = static_cast<int>(context_.orbits->get_order() / orbit_sizes_[slot]);
     for (size_t state = 0; state < sums.size(); ++state) {
-      const int expectation = sums[state] / stabilizer_order;
+      const double expectation = sums[state] / stabilizer_order;
       workspace_.sums[state] +=
           convert_to_fixed_point(expectation * context_.value_scale * columns_[kCoefficientColumn][slot]);
     }
