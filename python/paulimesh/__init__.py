@@ -20,6 +20,7 @@ from paulimesh.errors import (
 from paulimesh.execution import estimate, run, submit
 from paulimesh.job_builder import build_job
 from paulimesh.job_handle import JobHandle, JobStatus
+from paulimesh.model_builder import build_model_job
 from paulimesh.objective import Objective
 from paulimesh.result import ConvergenceTable, Point, Result, load_result
 
@@ -44,6 +45,7 @@ __all__ = [
     "Point",
     "Result",
     "build_job",
+    "build_model_job",
     "estimate",
     "load_result",
     "run",

@@ -2,9 +2,10 @@
 
 import gc
 import json
-from collections.abc import Iterator, Mapping, Sequence
+from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from contextlib import contextmanager
 from dataclasses import dataclass, field
+from functools import partial
 from typing import Any
 
 import numpy as np
@@ -16,6 +17,7 @@ from paulimesh.observables import convert_observable, count_observable_qubits, g
 from paulimesh.resets import ResetEntry, split_initial_resets
 
 ParameterValues = ArrayLike | Mapping[Any, float] | Sequence[Mapping[Any, float]]
+InitialStates = str | Mapping[str, Any] | Sequence[str | Mapping[str, Any]]
 
 
 @contextmanager
@@ -38,8 +40,10 @@ def build_job(
     cutoff: float | Sequence[float] | None = None,
     tolerance: float | None = None,
     observables: Mapping[str, Any] | None = None,
-    initial_states: str | Sequence[str] | None = None,
+    initial_states: InitialStates | None = None,
+    prepare: Any = None,
     repeat: int = 1,
+    output_steps: Iterable[int] | None = None,
     parameters: ParameterValues | None = None,
     truncation: Mapping[str, Any] | None = None,
     **fields: Any,
@@ -49,22 +53,26 @@ def build_job(
     Args:
         circuit: A Qiskit `QuantumCircuit` or the text of an OpenQASM program; or a list, in circuit order, of these
             and of the job format's gate and noise entries.
-        observable: A Qiskit `SparsePauliOp`, `SparseObservable` or `Pauli`; an OpenFermion operator; a Pauli string of
-            the job format such as "Z0 Z1"; or a mapping from such strings to coefficients.
+        observable: A Qiskit `SparsePauliOp`, `SparseObservable` or `Pauli`; an OpenFermion or ffsim operator; a Pauli
+            string of the job format such as "Z0 Z1"; or a mapping from such strings to coefficients.
         cutoff: The coefficient cutoff, or several for a convergence table. 0 is exact.
         tolerance: In place of `cutoff`, the largest error. The field `accuracy` may set limits as well.
         observables: Several observables by name, in place of `observable`.
         initial_states: Product states. Character k is qubit k, the reverse of a Qiskit label. The default is all zeros.
+            A mapping is a mixed or entangled state of the job format.
+        prepare: A circuit, in any form of `circuit`, that is applied once to each initial state.
         repeat: The number of repetitions of the circuit. There is a value after each.
+        output_steps: The repetitions after which to compute a value, each as a point with its own propagation.
         parameters: One point or a list of points. A point maps parameters or their names to values, or is a vector in
             the order of `QuantumCircuit.parameters`, or of OpenQASM's `input` declarations.
         truncation: The other fields of the job's "truncation", such as "max_weight".
         **fields: Other fields of the job, such as `name`, `gradient`, `qubits` or `resources`.
     """
-    converted = convert_blocks(circuit if isinstance(circuit, list | tuple) else [circuit])
-    qubit_count = converted.qubit_count
+    converted = convert_blocks(circuit, allows_measurements=True)
+    preparation = convert_blocks([] if prepare is None else prepare, allows_measurements=False)
+    qubit_count = max(converted.qubit_count, preparation.qubit_count)
     if converted.has_physical_qubits:  # The device may have further qubits, on which no gate acts.
-        states = [initial_states] if isinstance(initial_states, str) else initial_states or []
+        states = [state for state in list_initial_states(initial_states or []) if isinstance(state, str)]
         operators = [observable] if observables is None else observables.values()
         qubit_count = max(
             [qubit_count, *(len("".join(state.split())) for state in states), *map(count_observable_qubits, operators)]
@@ -72,30 +80,55 @@ def build_job(
     qubit_count = fields.get("qubits", qubit_count)
     if not qubit_count:
         raise InvalidInputError("qubits is required if no part of the circuit is a Qiskit or OpenQASM circuit")
-    if (observable is None) == (observables is None):
-        raise InvalidInputError("exactly one of observable and observables is required")
-    if initial_states is None:
-        initial_states = "0" * qubit_count
-
     job = {
         "qubits": qubit_count,
         "circuit": {"gates": converted.gates, "repeat": repeat},
-        "initial_states": [initial_states] if isinstance(initial_states, str) else initial_states,
-        "truncation": {**(truncation or {}), **({} if cutoff is None else {"cutoff": cutoff})},
+        "initial_states": list_initial_states("0" * qubit_count if initial_states is None else initial_states),
+        **format_observables(observable, observables, partial(convert_observable, qubit_count=qubit_count)),
     }
+    if output_steps is not None:
+        job["circuit"]["output_steps"] = list(output_steps)
+    if prepare is not None:
+        job["prepare"] = {"gates": preparation.gates}
+    if parameters is not None:
+        names = list(dict.fromkeys(preparation.parameter_names + converted.parameter_names))
+        job["parameters"] = convert_parameter_points(parameters, names)
+    return job | add_truncation_fields(fields, cutoff, tolerance, truncation)
+
+
+def list_initial_states(states: InitialStates) -> Sequence[Any]:
+    return [states] if isinstance(states, str | Mapping) else states
+
+
+def format_observables(
+    observable: Any, observables: Mapping[str, Any] | None, convert: Callable[[Any], Any]
+) -> dict[str, Any]:
+    """Return the job's field for one of the two arguments. `convert` returns a list of terms or a quantity."""
+    if (observable is None) == (observables is None):
+        raise InvalidInputError("exactly one of observable and observables is required")
+    if observables is None:
+        return {"observable": convert(observable)}
+    entries = {name: convert(value) for name, value in observables.items()}
+    return {
+        "observables": [
+            {"name": name, **({"terms": entry} if isinstance(entry, list) else entry)}
+            for name, entry in entries.items()
+        ]
+    }
+
+
+def add_truncation_fields(
+    fields: dict[str, Any],
+    cutoff: float | Sequence[float] | None,
+    tolerance: float | None,
+    truncation: Mapping[str, Any] | None,
+) -> dict[str, Any]:
+    fields = {"truncation": {**(truncation or {}), **({} if cutoff is None else {"cutoff": cutoff})}, **fields}
     if tolerance is not None:
         fields["accuracy"] = {**fields.get("accuracy", {}), "tolerance": tolerance}
     if (cutoff is None) != ("accuracy" in fields):
         raise InvalidInputError("exactly one of cutoff and tolerance is required")
-    if observables is None:
-        job["observable"] = convert_observable(observable, qubit_count)
-    else:
-        job["observables"] = [
-            {"name": name, "terms": convert_observable(terms, qubit_count)} for name, terms in observables.items()
-        ]
-    if parameters is not None:
-        job["parameters"] = convert_parameter_points(parameters, converted.parameter_names)
-    return job | fields
+    return fields
 
 
 @dataclass
@@ -106,7 +139,8 @@ class ConvertedCircuit:
     has_physical_qubits: bool = False
 
 
-def convert_blocks(blocks: Sequence[Any]) -> ConvertedCircuit:
+def convert_blocks(circuit: Any, *, allows_measurements: bool) -> ConvertedCircuit:
+    blocks = circuit if isinstance(circuit, list | tuple) else [circuit]
     converted = ConvertedCircuit()
     for index, block in enumerate(blocks):
         if isinstance(block, Mapping):
@@ -114,7 +148,9 @@ def convert_blocks(blocks: Sequence[Any]) -> ConvertedCircuit:
         elif isinstance(block, str):
             append_qasm(block, converted)
         else:
-            append_qiskit_circuit(block, converted, allows_measurements=index == len(blocks) - 1)
+            append_qiskit_circuit(
+                block, converted, allows_measurements=allows_measurements and index == len(blocks) - 1
+            )
     converted.parameter_names = list(dict.fromkeys(converted.parameter_names))
     resets, gates = split_initial_resets(converted.gates)
     for gate in gates:

@@ -8,14 +8,13 @@ from typing import Any
 import numpy as np
 
 from paulimesh.errors import InvalidInputError
+from paulimesh.fermions import Terms, check_hermiticity, list_ffsim_terms, list_openfermion_terms
 
 IDENTITY = "I"
 # An imaginary part up to this fraction of the largest coefficient is rounding error.
 HERMITICITY_TOLERANCE = 1e-12
 # A term with k projectors expands to 2^k Pauli strings.
 MAX_EXPANDED_TERM_COUNT = 2**24
-# OpenFermion's sums drop coefficients below 1e-8. This exact factor lowers that threshold to 1e-14.
-JORDAN_WIGNER_SCALE = 2.0**20
 
 
 def get_library_names(value: object) -> set[str]:
@@ -23,25 +22,40 @@ def get_library_names(value: object) -> set[str]:
     return {base.__module__.partition(".")[0] for base in type(value).__mro__}
 
 
-def convert_observable(observable: Any, qubit_count: int) -> list[dict[str, Any]]:
-    """Return the job file's terms for any observable type that `build_job` accepts."""
-    libraries = get_library_names(observable)
-    terms: Iterable[tuple[str, complex]]
-    if isinstance(observable, str):
-        terms = [(observable, 1.0)]
-    elif isinstance(observable, Mapping):
-        terms = observable.items()
-    elif "qiskit" in libraries:
-        if observable.num_qubits != qubit_count:
+def list_operator_terms(operator: Any, qubit_count: int, mode_order: str | None, has_spin: bool) -> tuple[str, Terms]:
+    """Return "pauli" or "fermion", and the job format's strings of that kind with their coefficients.
+
+    With `has_spin`, the job has all modes of spin up before those of spin down, and `mode_order` is the operator's.
+    """
+    libraries = get_library_names(operator)
+    if isinstance(operator, str):
+        return "pauli", [(operator, 1.0)]
+    if "ffsim" in libraries:
+        return "fermion", list_ffsim_terms(operator, qubit_count, has_spin)
+    if isinstance(operator, Mapping):
+        return "pauli", operator.items()
+    if "qiskit" in libraries:
+        if operator.num_qubits != qubit_count:
             raise InvalidInputError(
-                f"the observable has {observable.num_qubits} qubits, but the circuit has {qubit_count}"
+                f"the observable has {operator.num_qubits} qubits, but the circuit has {qubit_count}"
             )
-        terms = list_qiskit_terms(observable)
-    elif "openfermion" in libraries:
-        terms = list_openfermion_terms(observable)
-    else:
-        raise InvalidInputError(f"unsupported observable type {type(observable).__name__}")
-    return format_hermitian_terms(terms)
+        return "pauli", list_qiskit_terms(operator)
+    if "openfermion" in libraries:
+        return list_openfermion_terms(operator, qubit_count, mode_order, has_spin)
+    raise InvalidInputError(f"unsupported observable type {type(operator).__name__}")
+
+
+def convert_observable(
+    observable: Any, qubit_count: int, mode_order: str | None = None, has_spin: bool = False
+) -> list[dict[str, Any]]:
+    """Return the job file's terms for any observable type that `build_job` accepts."""
+    kind, terms = list_operator_terms(observable, qubit_count, mode_order, has_spin)
+    if kind == "pauli":
+        return format_hermitian_terms(terms)
+    if "openfermion" in get_library_names(observable):
+        check_hermiticity(observable)
+    entries = [{"fermion": text, "coefficient": [complex(value).real, complex(value).imag]} for text, value in terms]
+    return entries or format_hermitian_terms([])
 
 
 def list_pauli_qubits(pauli: str) -> list[int]:
@@ -53,7 +67,9 @@ def count_observable_qubits(observable: Any) -> int:
     if observable is None or "qiskit" in get_library_names(observable):
         return getattr(observable, "num_qubits", 0)
     terms = convert_observable(observable, 0)
-    return 1 + max((qubit for term in terms for qubit in list_pauli_qubits(term["pauli"])), default=0)
+    return 1 + max(
+        (qubit for term in terms for qubit in list_pauli_qubits(term.get("pauli") or term["fermion"])), default=0
+    )
 
 
 def format_hermitian_terms(terms: Iterable[tuple[str, complex]]) -> list[dict[str, Any]]:
@@ -104,30 +120,3 @@ def list_qiskit_terms(observable: Any) -> Iterable[tuple[str, complex]]:
     factors = factor_table[np.asarray(paulis.bit_terms), np.asarray(paulis.indices)].tolist()
     strings = [" ".join(factors[start:end]) for start, end in pairwise(np.asarray(paulis.boundaries).tolist())]
     return zip(strings, np.asarray(paulis.coeffs).tolist(), strict=True)
-
-
-def list_openfermion_terms(operator: Any) -> Iterable[tuple[str, complex]]:
-    from openfermion import (
-        DiagonalCoulombHamiltonian,
-        IsingOperator,
-        PolynomialTensor,
-        QubitOperator,
-        get_fermion_operator,
-        jordan_wigner,
-    )
-
-    scale = 1.0
-    if not isinstance(operator, QubitOperator | IsingOperator):
-        scale = JORDAN_WIGNER_SCALE
-        try:
-            operator = operator * scale
-            # For these types, jordan_wigner reads only half of each matrix, as if the operator were Hermitian.
-            if isinstance(operator, PolynomialTensor | DiagonalCoulombHamiltonian):
-                operator = get_fermion_operator(operator)
-            operator = jordan_wigner(operator)
-        except TypeError as error:
-            raise InvalidInputError(f"unsupported observable of type {type(operator).__name__}: {error}") from error
-    return [
-        (" ".join([f"{letter}{qubit}" for qubit, letter in factors]), coefficient / scale)
-        for factors, coefficient in operator.terms.items()
-    ]

@@ -202,7 +202,7 @@ def test_openqasm_between_other_entries(cluster):
     result = paulimesh.run(job, cluster)
     assert result.values.item() == pytest.approx(-np.cos(0.5))
     np.testing.assert_allclose(result.gradients[0, 0], np.sin(0.5) * np.array([1, 0, 2]))
-    with pytest.raises(paulimesh.InvalidInputError, match="only the last entry may have measurements"):
+    with pytest.raises(paulimesh.InvalidInputError, match="further gates follow this program"):
         paulimesh.run(paulimesh.build_job(blocks[::-1], "Z1", cutoff=0, parameters=[0.1, 5, 0.2]))
 
 

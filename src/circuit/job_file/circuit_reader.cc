@@ -7,6 +7,9 @@
 
 #include "circuit/job_file/layer_reader.h"
 #include "circuit/job_file/model_reader.h"
+#include "circuit/job_file/preparation_reader.h"
+#include "circuit/job_file/state_reader.h"
+#include "circuit/job_file/unrolled_circuit.h"
 #include "circuit/model/text.h"
 #include "circuit/qasm/qasm_reader.h"
 
@@ -18,21 +21,26 @@ bool is_true(const JsonField& object, std::string_view key) {
   return member && member->get_boolean();
 }
 
+// Returns the job's only parameter point if there is no gradient, or else no values.
+std::span<const double> get_fixed_parameter_values(const JsonField& root, const Job& job) {
+  if (job.parameter_points.size() != 1 || is_true(root, "gradient")) return {};
+  return job.parameter_points[0];
+}
+
 class CircuitReader {
  public:
   CircuitReader(const JsonField& root, const ParseOptions& options, ParameterTable& parameters, QasmFiles* qasm_files,
                 const Job& job)
       : root_(&root), parameters_(&parameters), qasm_files_(qasm_files), qasm_context_{options} {
     qasm_context_.find_parameter = [&parameters](const std::string& name) { return parameters.find_parameter(name); };
-    if (job.parameter_points.size() == 1 && !is_true(root, "gradient")) {
-      qasm_context_.parameter_values = job.parameter_points[0];
-    }
+    if (const auto values = get_fixed_parameter_values(root, job); !values.empty())
+      qasm_context_.parameter_values = values;
   }
 
   // Reads the field `key` of the job.
   Circuit read_circuit(const std::string& key, uint32_t qubit_count) {
     const JsonField field = root_->get_member(key);
-    field.check_object({"layers", "gates", "qasm", "qasm_source", "repeat"});
+    field.check_object({"layers", "gates", "qasm", "qasm_source", "repeat", "output_steps"});
     Circuit circuit;
     if (const auto repeat = field.find_member("repeat")) circuit.repeat = repeat->get_integer<uint64_t>(1, kMaxRepeat);
     const std::string_view kind = field.select_key({"layers", "gates", "qasm", "qasm_source"});
@@ -42,6 +50,7 @@ class CircuitReader {
       return circuit;
     }
     circuit.has_layers = false;
+    qasm_context_.allows_measurements = key != "prepare";
     if (kind == "gates") {
       circuit.layers.push_back(read_gates(source, qubit_count, *parameters_, qasm_context_));
       return circuit;
@@ -80,37 +89,37 @@ class CircuitReader {
   QasmContext qasm_context_;
 };
 
-// A reset at the start of the circuit has no effect on a qubit that is 0 in every initial state. Without it, the
-// circuit may be unitary, which a gradient requires.
-void remove_initial_resets(Job& job) {
-  std::vector<Gate>& gates = job.circuit.layers.front();
+// A reset at the start of a circuit has no effect on a qubit that is 0 in every initial state. Without it, the circuit
+// may be unitary, which a gradient and a prepared state require.
+void remove_initial_resets(std::span<const InitialState> states, Circuit& circuit) {
+  std::vector<Gate>& gates = circuit.layers.front();
   const auto is_reset = [](const Gate& gate) {
     const auto* damping = std::get_if<AmplitudeDamping>(&gate);
     return damping != nullptr && damping->gamma == 1;
   };
   const auto is_redundant = [&](const Gate& gate) {
     const uint32_t qubit = std::get<AmplitudeDamping>(gate).qubit;
-    return std::ranges::all_of(job.initial_states, [&](const std::string& state) { return state[qubit] == '0'; });
+    return std::ranges::all_of(states,
+                               [&](const InitialState& state) { return !state.recipe && state.symbols[qubit] == '0'; });
   };
   const auto resets_end = std::ranges::find_if_not(gates, is_reset);
   gates.erase(std::remove_if(gates.begin(), resets_end, is_redundant), resets_end);
 }
 
-std::vector<std::string> read_initial_states(const JsonField& field, uint32_t qubit_count) {
-  std::vector<std::string> states;
-  states.reserve(field.check_array(1, kMaxInitialStateCount));
-  field.visit_elements([&](const JsonField& element) {
-    const std::string& state = states.emplace_back(normalize_keyword(element.get_string()));
-    if (const size_t index = state.find_first_not_of("01+-rl"); index != std::string::npos) {
-      element.throw_error(fmt::format("character {} of {} is {}; expected one of 0 1 + - r l", index,
-                                      element.format_value(), quote_text(state.substr(index, 1))));
-    }
-    if (state.size() != qubit_count) {
-      element.throw_error(fmt::format("{} has {} characters; expected {}, one for each qubit", element.format_value(),
-                                      state.size(), qubit_count));
-    }
-  });
-  return states;
+// Its gates are needed even to validate a job, so their size is limited.
+Circuit read_preparation(const JsonField& root, uint32_t arithmetic_version, ParameterTable& parameters,
+                         QasmFiles* qasm_files, const Job& job) {
+  const JsonField field = root.get_member("prepare");
+  field.check_object({"layers", "gates", "qasm", "qasm_source"});
+  uint64_t total_byte_count = 0;
+  const auto check_size = [&](uint64_t byte_count) {
+    total_byte_count += byte_count;
+    if (total_byte_count <= kMaxUnreservedQasmBytes) return;
+    field.throw_error(
+        fmt::format("the gates take {} bytes; the limit is {}", total_byte_count, kMaxUnreservedQasmBytes));
+  };
+  const ParseOptions options{.arithmetic_version = arithmetic_version, .reserve_qasm_bytes = check_size};
+  return CircuitReader(root, options, parameters, qasm_files, job).read_circuit("prepare", job.qubit_count);
 }
 
 }  // namespace
@@ -126,22 +135,65 @@ std::string QasmFiles::embed_texts(std::string job_text) const {
   return document.dump(-1, ' ', false, nlohmann::json::error_handler_t::replace);
 }
 
-std::optional<HubbardModel> read_circuit_and_states(const JsonField& root, const ParseOptions& options,
-                                                    ParameterTable& parameters, QasmFiles* qasm_files, Job& job) {
+std::optional<Model> read_circuit_and_states(const JsonField& root, const ParseOptions& options,
+                                             ParameterTable& parameters, QasmFiles* qasm_files, Job& job) {
   job.arithmetic_version = options.arithmetic_version;
-  if (const auto prepare = root.find_member("prepare")) prepare->throw_error("unknown field");
-  if (root.select_key({"circuit", "model"}) == "model") {
-    for (const auto* key : {"qubits", "initial_states"}) std::ignore = root.select_key({"model", key});
-    return read_model(root.get_member("model"), parameters, job);
+  const auto prepare = root.find_member("prepare");
+  const JsonField field = root.get_member(root.select_key({"circuit", "model"}));
+  std::optional<ModelDynamics> dynamics;
+  StepSequence steps{.make_step = [&](size_t /*step*/) { return job.circuit.layers; }};
+  if (root.find_member("model")) {
+    std::ignore = root.select_key({"model", "qubits"});
+    dynamics = read_model(field, parameters, prepare.has_value());
+    job.qubit_count = dynamics->model.get_qubit_count();
+    job.circuit = {dynamics->make_step(0), dynamics->step_count};
+    steps.time_step = dynamics->time_step;
+    if (dynamics->has_time_dependence) steps.make_step = [&](size_t step) { return dynamics->make_step(step); };
+  } else {
+    job.qubit_count = root.get_member("qubits").get_integer<uint32_t>(1, kMaxQubitCount);
+    job.circuit = CircuitReader(root, options, parameters, qasm_files, job).read_circuit("circuit", job.qubit_count);
   }
-  job.qubit_count = root.get_member("qubits").get_integer<uint32_t>(1, kMaxQubitCount);
-  job.circuit = CircuitReader(root, options, parameters, qasm_files, job).read_circuit("circuit", job.qubit_count);
-  job.initial_states = read_initial_states(root.get_member("initial_states"), job.qubit_count);
-  // A kept operator may be exported, or extended by further repetitions, in which the resets matter.
+
+  // A kept operator may be exported, or extended by further repetitions, in which resets matter and the preparation
+  // must not recur.
   const auto checkpoint = root.find_member("checkpoint");
   const bool keeps_operator = checkpoint && is_true(*checkpoint, "keep_operator");
-  if (job.arithmetic_version >= 2 && job.circuit.repeat == 1 && !keeps_operator) remove_initial_resets(job);
-  return std::nullopt;
+  const bool is_applied_once = job.circuit.repeat == 1 && !keeps_operator;
+  const std::vector<InitialState> states =
+      read_initial_states(root, job.qubit_count, dynamics ? &dynamics->model : nullptr);
+  std::optional<Circuit> preparation;
+  if (prepare) {
+    remove_initial_resets(
+        states, preparation.emplace(read_preparation(root, job.arithmetic_version, parameters, qasm_files, job)));
+  } else if (job.arithmetic_version >= 2 && is_applied_once) {
+    remove_initial_resets(states, job.circuit);
+  }
+  if (set_initial_states(root, states, preparation ? &*preparation : nullptr, get_fixed_parameter_values(root, job),
+                         job)) {
+    preparation.reset();
+  }
+  uint64_t byte_count = 0;
+  for (const auto& state : job.prepared_states) byte_count += state->get_byte_count();
+
+  const bool has_separate_steps = (dynamics && dynamics->has_time_dependence) || field.find_member("output_steps");
+  if (preparation && !has_separate_steps && !is_applied_once) {
+    prepare->throw_error(
+        "the values after all steps follow from one propagation only if the preparation has no noise and no varying "
+        "parameters, and its non-Clifford gates act within small clusters of qubits or on free fermions; list the "
+        "steps "
+        "that you need in \"output_steps\", for one propagation each");
+  }
+  if (preparation || has_separate_steps) {
+    if (keeps_operator) checkpoint->throw_error("keep_operator requires equal steps, and no \"output_steps\"");
+    byte_count += unroll_circuit(field, steps, std::move(preparation), is_true(root, "gradient"), job);
+  } else {
+    job.time_step = steps.time_step;
+  }
+  if (byte_count != 0 && options.stores_qasm_gates && options.reserve_qasm_bytes)
+    options.reserve_qasm_bytes(byte_count);
+  if (!options.stores_qasm_gates) job.prepared_states.clear();
+  if (!dynamics) return std::nullopt;
+  return std::move(dynamics->model);
 }
 
 }  // namespace paulimesh

@@ -8,8 +8,8 @@
 
 #include "circuit/job_file/json_field.h"
 #include "circuit/job_file/parameter_table.h"
-#include "circuit/model/hubbard_model.h"
 #include "circuit/model/job.h"
+#include "circuit/model/model.h"
 #include "circuit/model/parse_options.h"
 
 namespace paulimesh {
@@ -23,9 +23,9 @@ struct QasmFiles {
   [[nodiscard]] std::string embed_texts(std::string job_text) const;
 };
 
-// Reads the fields "qubits", "circuit", "initial_states" and "prepare" of `root`, or "model", into `job`, and returns
+// Reads the fields "qubits", "circuit", "model", "initial_states" and "prepare" of `root` into `job`, and returns
 // the model. With null `qasm_files`, no file is opened.
-std::optional<HubbardModel> read_circuit_and_states(const JsonField& root, const ParseOptions& options,
-                                                    ParameterTable& parameters, QasmFiles* qasm_files, Job& job);
+std::optional<Model> read_circuit_and_states(const JsonField& root, const ParseOptions& options,
+                                             ParameterTable& parameters, QasmFiles* qasm_files, Job& job);
 
 }  // namespace paulimesh

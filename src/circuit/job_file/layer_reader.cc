@@ -66,19 +66,19 @@ class LayerReader {
   void read_qasm(const JsonField& field, bool is_last) {
     field.check_object({"qasm_source"});
     const JsonField source = field.get_member("qasm_source");
-    qasm_context_->rotation_count = operation_count_;
-    QasmCircuit circuit = parse_qasm(source.get_string(), source.format_location(), *qasm_context_);
+    QasmContext context = *qasm_context_;
+    context.rotation_count = operation_count_;
+    context.allows_measurements &= is_last;
+    QasmCircuit circuit = parse_qasm(source.get_string(), source.format_location(), context);
     if (circuit.qubit_count > qubit_count_) {
       source.throw_error(
           fmt::format("the program has {} qubits, but the job's \"qubits\" is {}", circuit.qubit_count, qubit_count_));
     }
-    if (circuit.has_measurements && !is_last) {
-      source.throw_error("only the last entry may have measurements; a mid-circuit measurement cannot be simulated");
-    }
     if (!circuit.reset_qubits.empty() && operation_count_ != 0) {
       source.throw_error("\"reset\" follows the gates of an earlier entry; a mid-circuit reset cannot be simulated");
     }
-    operation_count_ = qasm_context_->rotation_count;
+    operation_count_ = context.rotation_count;
+    qasm_context_->step_count = context.step_count;
     append_qasm_gates(std::move(circuit), layer_);
   }
 

@@ -2,104 +2,199 @@
 
 #include <fmt/format.h>
 
+#include <algorithm>
+#include <cmath>
+
+#include "circuit/job_file/operator_reader.h"
+#include "circuit/model/hubbard_model.h"
+#include "circuit/model/spin_model.h"
+#include "circuit/model/term_layering.h"
+
 namespace paulimesh {
 namespace {
 
-bool read_is_periodic(const JsonField& field) { return field.get_keyword({"open", "periodic"}) == "periodic"; }
+using Components = SpinHamiltonian::Components;
 
-Lattice read_lattice(const JsonField& model) {
-  constexpr uint32_t kMaxSiteCount = kMaxQubitCount / 2;
-  const JsonField size = model.get_member("size");
-  const auto [rows, columns] = size.get_pair();
-  Lattice lattice{.row_count = rows.get_integer<uint32_t>(1, kMaxSiteCount),
-                  .column_count = columns.get_integer<uint32_t>(1, kMaxSiteCount)};
-  if (lattice.get_site_count() > kMaxSiteCount) size.throw_unexpected(fmt::format("at most {} sites", kMaxSiteCount));
-  if (const auto boundary = model.find_member("boundary")) {
-    const auto [row_boundary, column_boundary] =
-        boundary->is_array() ? boundary->get_pair() : std::pair(*boundary, *boundary);
-    lattice.wraps_row_index = read_is_periodic(row_boundary);
-    lattice.wraps_column_index = read_is_periodic(column_boundary);
-  }
-  return lattice;
+// Reads [x, y, z]. `z` may be omitted, and is then 0.
+Components read_components(const JsonField& field, CoefficientReader& coefficients, size_t min_count) {
+  field.check_array(min_count, 3);
+  Components components;
+  size_t axis = 0;
+  field.visit_elements([&](const JsonField& element) { components[axis++] = coefficients.read_coefficient(element); });
+  return components;
 }
 
-// Every gate of the model receives a copy of its coefficient's terms, so their number is limited.
-LinearExpression read_coefficient(const JsonField& field, ParameterTable& parameters) {
-  LinearExpression coefficient = parameters.read_expression(field);
-  if (coefficient.terms.size() > kMaxParametersPerModelCoefficient) {
-    field.throw_error(fmt::format("{} parameters exceed the limit of {} in a model coefficient",
-                                  coefficient.terms.size(), kMaxParametersPerModelCoefficient));
-  }
-  return coefficient;
+// Returns the member `key`, which a list of bonds excludes because its sites have no positions.
+std::optional<JsonField> find_geometric_member(const JsonField& field, std::string_view key) {
+  if (field.find_member("bonds")) std::ignore = field.select_key({"bonds", key});
+  return field.find_member(key);
 }
 
-void append_hopping_terms(std::vector<Matching> matchings, const LinearExpression& amplitude, HubbardModel& model) {
-  if (amplitude.is_zero()) return;
-  for (Matching& bonds : matchings) model.hopping_terms.push_back({std::move(bonds), amplitude});
+void check_phase_coefficient(const JsonField& field, const Coefficient& coefficient) {
+  if (coefficient.count_numbers() != coefficient.values.size() || coefficient.get_magnitude() > kMaxPhase) {
+    field.throw_unexpected(fmt::format("numbers of magnitude at most {}, without parameters", kMaxPhase));
+  }
 }
 
-std::string read_occupations(const JsonField& field, const HubbardModel& model) {
-  const Lattice& lattice = model.lattice;
-  if (!field.is_object()) {
-    std::ignore = field.get_keyword({"neel"});
-    return model.make_neel_state();
+void read_peierls_phases(const JsonField& field, const Lattice& lattice, CoefficientReader& coefficients,
+                         HubbardHamiltonian& hamiltonian) {
+  if (const auto flux = find_geometric_member(field, "flux")) {
+    hamiltonian.flux = coefficients.read_coefficient(*flux);
+    check_phase_coefficient(*flux, hamiltonian.flux);
+    const uint32_t plaquette_count = lattice.count_torus_plaquettes();
+    for (const LinearExpression& value : hamiltonian.flux.values) {
+      if (std::abs(std::remainder(value.constant * plaquette_count, 1)) < 1e-9) continue;
+      flux->throw_error(fmt::format("the flux through a torus must be an integer; expected a multiple of 1/{}, got {}",
+                                    plaquette_count, value.constant));
+    }
   }
-  field.check_object({"up", "down"});
-  std::string state(size_t{2} * lattice.get_site_count(), '0');
-  for (const Spin spin : kSpins) {
-    field.get_member(spin == Spin::kUp ? "up" : "down").visit_elements([&](const JsonField& site) {
-      char& occupation = state[model.get_qubit(read_site(site, lattice), spin)];
-      if (occupation == '1') site.throw_error(fmt::format("site {} is repeated", site.format_value()));
-      occupation = '1';
-    });
+  if (const auto potential = find_geometric_member(field, "vector_potential")) {
+    hamiltonian.vector_potential = read_components(*potential, coefficients, 2);
+    for (const Coefficient& component : hamiltonian.vector_potential) check_phase_coefficient(*potential, component);
   }
-  return state;
+}
+
+// The Jordan-Wigner string of a bond has a factor for each site between its ends.
+void check_string_lengths(const JsonField& field, const Lattice& lattice) {
+  uint64_t length = 0;
+  for (const Bond& bond : lattice.graph_bonds) length += bond.second_site - bond.first_site;
+  if (length > kMaxTotalBondSpan) {
+    field.throw_error(fmt::format("the differences of the bonds' site indices sum to {}; the limit is {}", length,
+                                  kMaxTotalBondSpan));
+  }
+}
+
+void read_hubbard_model(const JsonField& field, CoefficientReader& coefficients, bool has_preparation,
+                        ModelDynamics& dynamics) {
+  field.check_object({"type", "lattice", "size", "boundary", "sites", "bonds", "hopping", "next_hopping", "interaction",
+                      "potentials", "flux", "vector_potential", "time_step", "steps", "output_steps", "order",
+                      "occupations"});
+  Model& model = dynamics.model;
+  model.lattice = read_lattice(field, kMaxQubitCount / 2);
+  check_string_lengths(field, model.lattice);
+  HubbardHamiltonian hamiltonian;
+  hamiltonian.evolves_particle_number = has_preparation;
+  const auto append_hoppings = [&](std::vector<Matching> matchings, const Coefficient& amplitude) {
+    if (amplitude.is_zero()) return;
+    for (Matching& bonds : matchings) hamiltonian.hoppings.push_back({std::move(bonds), amplitude});
+  };
+  append_hoppings(model.lattice.list_nearest_matchings(), coefficients.read_member(field, "hopping", 1));
+  if (const auto next_hopping = find_geometric_member(field, "next_hopping")) {
+    append_hoppings(model.lattice.list_next_nearest_matchings(), coefficients.read_coefficient(*next_hopping));
+  }
+  hamiltonian.interaction = coefficients.read_coefficient(field.get_member("interaction"));
+  const uint32_t site_count = model.lattice.get_site_count();
+  if (const auto potentials = field.find_member("potentials")) {
+    potentials->check_array(site_count, site_count);
+    potentials->visit_elements(
+        [&](const JsonField& element) { hamiltonian.potentials.push_back(coefficients.read_coefficient(element)); });
+  }
+  hamiltonian.potentials.resize(site_count);
+  read_peierls_phases(field, model.lattice, coefficients, hamiltonian);
+  hamiltonian.complete_model(model);
+  dynamics.make_layers = [hamiltonian, sites = Model{model.lattice}](size_t step) {
+    return hamiltonian.make_layers(sites, step);
+  };
+}
+
+Components read_couplings(const JsonField& field, CoefficientReader& coefficients, bool is_ising) {
+  if (!is_ising && field.is_array()) return read_components(field, coefficients, 3);
+  const Coefficient coupling = coefficients.read_coefficient(field);
+  return is_ising ? Components{{{}, {}, coupling}} : Components{coupling, coupling, coupling};
+}
+
+void read_spin_model(const JsonField& field, CoefficientReader& coefficients, bool is_ising, ModelDynamics& dynamics) {
+  field.check_object({"type", "lattice", "size", "boundary", "sites", "bonds", "coupling", "next_coupling", "field",
+                      "time_step", "steps", "output_steps", "order"});
+  const Lattice& lattice = dynamics.model.lattice = read_lattice(field, kMaxQubitCount);
+  if (std::ranges::any_of(lattice.graph_bonds, [](const Bond& bond) { return bond.phase != 0; })) {
+    field.get_member("bonds").throw_error("only the bonds of a Hubbard model have phases");
+  }
+  SpinHamiltonian hamiltonian;
+  hamiltonian.site_count = lattice.get_site_count();
+  hamiltonian.coupling_factor = is_ising ? -1 : 0.25;
+  hamiltonian.field_factor = is_ising ? -1 : -0.5;
+  const auto append_exchanges = [&](std::vector<Matching> matchings, const Components& couplings) {
+    for (Matching& bonds : matchings) hamiltonian.exchanges.push_back({std::move(bonds), couplings});
+  };
+  const Coefficient one{{1}};
+  const auto coupling = field.find_member("coupling");
+  const Components couplings = coupling ? read_couplings(*coupling, coefficients, is_ising)
+                                        : (is_ising ? Components{{{}, {}, one}} : Components{one, one, one});
+  append_exchanges(lattice.list_nearest_matchings(), couplings);
+  if (const auto next_coupling = find_geometric_member(field, "next_coupling")) {
+    append_exchanges(lattice.list_next_nearest_matchings(), read_couplings(*next_coupling, coefficients, is_ising));
+  }
+  if (const auto member = field.find_member("field"); member && member->is_array()) {
+    hamiltonian.fields = read_components(*member, coefficients, 3);
+  } else if (member) {
+    hamiltonian.fields[is_ising ? 0 : 2] = coefficients.read_coefficient(*member);
+  }
+  dynamics.make_layers = [hamiltonian](size_t step) { return hamiltonian.make_layers(step); };
+  dynamics.model.site_kind = SiteKind::kQubit;
+  dynamics.model.hamiltonian = sum_layers(hamiltonian.make_layers(0));
+  const double unit = std::ranges::max(couplings, {}, &Coefficient::get_magnitude).get_magnitude();
+  if (unit != 0) dynamics.model.energy_unit = unit;
+}
+
+void read_general_model(const JsonField& field, CoefficientReader& coefficients, ModelDynamics& dynamics) {
+  field.check_object(
+      {"type", "qubits", "sites", "terms", "time_step", "steps", "output_steps", "order", "occupations"});
+  Model& model = dynamics.model;
+  const std::string_view size_key = field.select_key({"qubits", "sites"});
+  model.site_kind = size_key == "sites" ? SiteKind::kTwoModes : SiteKind::kQubit;
+  model.lattice.kind = LatticeKind::kGraph;
+  model.lattice.column_count =
+      field.get_member(size_key).get_integer<uint32_t>(1, kMaxQubitCount / (model.has_spin() ? 2 : 1));
+  std::vector<OperatorTerm> terms =
+      read_operator(field.get_member("terms"), model.get_qubit_count(), model.has_spin(), coefficients);
+  std::vector<SparsePauli> strings;
+  double unit = 0;
+  for (const OperatorTerm& term : terms) {
+    strings.push_back(term.pauli);
+    model.hamiltonian.push_back({term.pauli, term.coefficient.values[0].constant});
+    if (!term.pauli.empty()) unit = std::max(unit, term.coefficient.get_magnitude());
+  }
+  if (unit != 0) model.energy_unit = unit;
+  dynamics.make_layers = [terms = std::move(terms), index_layers = form_commuting_layers(strings)](size_t step) {
+    std::vector<TermLayer> layers;
+    for (const std::vector<size_t>& indices : index_layers) {
+      TermLayer& layer = layers.emplace_back();
+      for (const size_t index : indices)
+        layer.push_back({terms[index].pauli, terms[index].coefficient.get_value(step)});
+    }
+    return layers;
+  };
 }
 
 }  // namespace
 
-HubbardModel read_model(const JsonField& field, ParameterTable& parameters, Job& job) {
-  field.check_object({"type", "size", "boundary", "hopping", "next_hopping", "interaction", "potentials", "time_step",
-                      "steps", "order", "occupations"});
-  std::ignore = field.get_member("type").get_keyword({"hubbard"});
-  HubbardModel model;
-  model.lattice = read_lattice(field);
-  const uint32_t site_count = model.lattice.get_site_count();
-
-  const auto hopping = field.find_member("hopping");
-  append_hopping_terms(model.lattice.list_nearest_matchings(), hopping ? read_coefficient(*hopping, parameters) : 1,
-                       model);
-  if (const auto next_hopping = field.find_member("next_hopping")) {
-    append_hopping_terms(model.lattice.list_next_nearest_matchings(), read_coefficient(*next_hopping, parameters),
-                         model);
-  }
-  model.interaction = read_coefficient(field.get_member("interaction"), parameters);
-  if (const auto potentials = field.find_member("potentials")) {
-    potentials->check_array(site_count, site_count);
-    potentials->visit_elements([&](const JsonField& element) { model.potentials.push_back(element.get_number()); });
-  }
-  model.potentials.resize(site_count);
-
-  const auto order = field.find_member("order");
-  job.qubit_count = 2 * site_count;
-  job.circuit.repeat = field.get_member("steps").get_integer<uint64_t>(1, kMaxRepeat);
-  job.time_step = field.get_member("time_step").get_number();
-  job.circuit.layers = model.make_trotter_step(*job.time_step, order ? order->get_integer<uint32_t>(1, 2) : 1);
-  if (const auto occupations = field.find_member("occupations")) {
-    occupations->visit_value_or_elements(kMaxInitialStateCount, [&](const JsonField& element) {
-      job.initial_states.push_back(read_occupations(element, model));
-    });
+ModelDynamics read_model(const JsonField& field, ParameterTable& parameters, bool has_preparation) {
+  const std::string_view type = field.get_member("type").get_keyword({"hubbard", "heisenberg", "ising", "hamiltonian"});
+  ModelDynamics dynamics;
+  // A misspelt "steps" is first reported as an unknown field.
+  const auto steps = field.find_member("steps");
+  CoefficientReader coefficients(&parameters, steps ? steps->get_integer<uint64_t>(1, kMaxRepeat) : 1);
+  if (type == "hubbard") {
+    read_hubbard_model(field, coefficients, has_preparation, dynamics);
+  } else if (type == "hamiltonian") {
+    read_general_model(field, coefficients, dynamics);
   } else {
-    job.initial_states.push_back(model.make_neel_state());
+    read_spin_model(field, coefficients, type == "ising", dynamics);
   }
-  return model;
-}
-
-uint32_t read_site(const JsonField& field, const Lattice& lattice) {
-  if (!field.is_array()) return field.get_integer<uint32_t>(0, lattice.get_site_count() - 1);
-  const auto [row, column] = field.get_pair();
-  const uint32_t row_offset = row.get_integer<uint32_t>(0, lattice.row_count - 1) * lattice.column_count;
-  return row_offset + column.get_integer<uint32_t>(0, lattice.column_count - 1);
+  dynamics.step_count = field.get_member("steps").get_integer<uint64_t>(1, kMaxRepeat);
+  dynamics.time_step = field.get_member("time_step").get_number();
+  if (const auto order = field.find_member("order")) dynamics.order = order->get_integer<uint32_t>(1, 2);
+  dynamics.has_time_dependence = coefficients.has_time_dependence();
+  if (dynamics.has_time_dependence &&
+      dynamics.step_count * (dynamics.model.hamiltonian.size() + dynamics.model.get_qubit_count()) >
+          kMaxOperationCount) {
+    field.throw_error(fmt::format("{} different steps of {} terms on {} qubits exceed the limit of {} rotations",
+                                  dynamics.step_count, dynamics.model.hamiltonian.size(),
+                                  dynamics.model.get_qubit_count(), kMaxOperationCount));
+  }
+  dynamics.model.is_constant = !coefficients.has_time_dependence() && !coefficients.has_parameters();
+  return dynamics;
 }
 
 }  // namespace paulimesh

@@ -27,9 +27,6 @@ std::vector<LadderOperator> read_ladder_operators(const JsonField& field, uint32
   const uint32_t index_count = has_spin ? qubit_count / 2 : qubit_count;
   std::vector<LadderOperator> factors;
   for (std::string_view text = trim_white_space(field.get_string()); !text.empty();) {
-    if (factors.size() == kMaxLadderOperatorCount) {
-      field.throw_unexpected(fmt::format("at most {} ladder operators", kMaxLadderOperatorCount));
-    }
     const auto accept_character = [&](char character) {
       const bool is_present = !text.empty() && convert_to_lowercase(text[0]) == character;
       if (is_present) text = trim_white_space(text.substr(1));
@@ -57,6 +54,23 @@ std::vector<LadderOperator> read_ladder_operators(const JsonField& field, uint32
 
 class OperatorSum {
  public:
+  ComplexPauliSum expand_product(const JsonField& field, const std::vector<LadderOperator>& factors,
+                                 uint32_t qubit_count) {
+    ComplexPauliSum product = {{{}, 1}};
+    for (const LadderOperator& factor : factors) {
+      product = multiply_by_ladder_operator(product, factor, qubit_count);
+      uint64_t size = 0;
+      for (const auto& term : product) size += 1 + term.first.size() / 16;
+      expansion_size_ += size;
+      if (size > kMaxFermionProductSize || expansion_size_ > kMaxFermionExpansionSize) {
+        field.throw_error(fmt::format(
+            "the Jordan-Wigner transformation exceeds the limit of {} strings in one product or {} in total",
+            kMaxFermionProductSize, kMaxFermionExpansionSize));
+      }
+    }
+    return product;
+  }
+
   void add_term(const JsonField& field, const SparsePauli& pauli, std::complex<double> factor, const Coefficient& real,
                 const Coefficient& imaginary) {
     Parts& parts = terms_[pauli];
@@ -100,6 +114,7 @@ class OperatorSum {
   std::map<SparsePauli, Parts> terms_;
   uint64_t number_count_ = 0;
   uint64_t factor_count_ = 0;
+  uint64_t expansion_size_ = 0;
 };
 
 }  // namespace
@@ -108,6 +123,7 @@ class OperatorSum {
 LinearExpression CoefficientReader::read_value(const JsonField& field) {
   if (parameters_ == nullptr) return field.get_number();
   LinearExpression value = parameters_->read_expression(field);
+  has_parameters_ |= !value.terms.empty();
   if (value.terms.size() > kMaxParametersPerModelCoefficient) {
     field.throw_error(fmt::format("{} parameters exceed the limit of {} in a model coefficient", value.terms.size(),
                                   kMaxParametersPerModelCoefficient));
@@ -151,10 +167,9 @@ std::vector<OperatorTerm> read_operator(const JsonField& field, uint32_t qubit_c
     if (term.select_key({"pauli", "fermion"}) == "pauli") {
       return sum.add_term(term, read_pauli(term.get_member("pauli"), qubit_count), 1, real, imaginary);
     }
-    const auto factors = read_ladder_operators(term.get_member("fermion"), qubit_count, has_spin);
-    for (const auto& [pauli, factor] : expand_ladder_operators(qubit_count, factors)) {
-      sum.add_term(term, pauli, factor, real, imaginary);
-    }
+    const ComplexPauliSum product =
+        sum.expand_product(term, read_ladder_operators(term.get_member("fermion"), qubit_count, has_spin), qubit_count);
+    for (const auto& [pauli, factor] : product) sum.add_term(term, pauli, factor, real, imaginary);
   });
   return sum.release_real_terms(field);
 }

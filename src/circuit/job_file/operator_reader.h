@@ -12,7 +12,7 @@
 
 namespace paulimesh {
 
-// Reads the coefficients of a model, and records whether any depends on the step.
+// Reads the coefficients of a model, and records whether any depends on the step or on a parameter.
 class CoefficientReader {
  public:
   // Without `parameters`, only numbers are allowed.
@@ -22,6 +22,7 @@ class CoefficientReader {
   Coefficient read_coefficient(const JsonField& field);
   Coefficient read_member(const JsonField& object, std::string_view key, double default_value);
   [[nodiscard]] bool has_time_dependence() const { return has_time_dependence_; }
+  [[nodiscard]] bool has_parameters() const { return has_parameters_; }
 
  private:
   LinearExpression read_value(const JsonField& field);
@@ -29,6 +30,7 @@ class CoefficientReader {
   ParameterTable* parameters_;
   size_t step_count_;
   bool has_time_dependence_ = false;
+  bool has_parameters_ = false;
 };
 
 struct OperatorTerm {

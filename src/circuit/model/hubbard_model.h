@@ -1,57 +1,34 @@
 #pragma once
 
 #include <array>
-#include <cmath>
-#include <cstdint>
-#include <span>
-#include <string>
 #include <vector>
 
-#include "circuit/model/job.h"
-#include "circuit/model/lattice.h"
-#include "circuit/model/linear_expression.h"
-#include "circuit/model/pauli_sum.h"
+#include "circuit/model/coefficient.h"
+#include "circuit/model/model.h"
+#include "circuit/model/trotter_step.h"
 
 namespace paulimesh {
 
-enum class Spin : uint8_t { kUp, kDown };
-
-inline constexpr std::array kSpins = {Spin::kUp, Spin::kDown};
-
-// The Fermi-Hubbard model of docs/job-format.md.
-struct HubbardModel {
-  struct HoppingTerm {
+// The coefficients of the Fermi-Hubbard model of docs/job-format.md.
+struct HubbardHamiltonian {
+  struct Hopping {
     Matching bonds;
-    LinearExpression amplitude;
+    Coefficient amplitude;
   };
 
-  Lattice lattice;
-  std::vector<HoppingTerm> hopping_terms;
-  LinearExpression interaction;
-  std::vector<double> potentials;  // One for each site.
+  std::vector<Hopping> hoppings;
+  Coefficient interaction;
+  std::vector<Coefficient> potentials;  // One for each site.
+  // These two have no parameters.
+  Coefficient flux;
+  std::array<Coefficient, 3> vector_potential;
+  // U n_up n_down = U Z_up Z_down / 4 + U (n_up + n_down) / 2 - U / 4. Summed over the sites, the second term is the
+  // particle number. It has no effect on a state that commutes with it, and is omitted unless this is set.
+  bool evolves_particle_number = false;
 
-  [[nodiscard]] uint32_t get_qubit(uint32_t site, Spin spin) const {
-    return spin == Spin::kUp ? site : lattice.get_site_count() + site;
-  }
-  [[nodiscard]] bool has_parameters() const;
-  [[nodiscard]] bool has_spin() const { return true; }
-  // The magnitude of the hopping amplitude, or of the first other coefficient that is not 0.
-  [[nodiscard]] double get_energy_unit() const {
-    if (!hopping_terms.empty()) return std::abs(hopping_terms[0].amplitude.constant);
-    return interaction.constant != 0 ? std::abs(interaction.constant) : 1;
-  }
-  [[nodiscard]] std::string make_neel_state() const;
-  // Returns one Trotter step of order 1 or 2.
-  [[nodiscard]] std::vector<std::vector<Gate>> make_trotter_step(double time_step, uint32_t order) const;
-
-  [[nodiscard]] PauliSum make_density(uint32_t site, std::span<const Spin> spins = kSpins) const;
-  [[nodiscard]] PauliSum make_double_occupancy(uint32_t site) const;
-  [[nodiscard]] PauliSum make_spin(uint32_t site, Pauli axis) const;
-  // These two require a model without parameters. The current is empty if the sites have no bond.
-  [[nodiscard]] PauliSum make_current(uint32_t source, uint32_t target, std::span<const Spin> spins) const;
-  [[nodiscard]] PauliSum make_energy() const;
+  [[nodiscard]] std::vector<TermLayer> make_layers(const Model& model, size_t step) const;
+  // Sets the model's Hamiltonian, hopping bonds and energy unit, for the first step.
+  void complete_model(Model& model) const;
 };
-
-using Model = HubbardModel;
 
 }  // namespace paulimesh

@@ -26,8 +26,18 @@ inline constexpr uint64_t kMaxResultValueCount = 100'000'000;
 inline constexpr uint32_t kMaxNameBytes = 256;
 inline constexpr uint32_t kMaxDepolarizingQubitCount = 4;
 inline constexpr uint32_t kMaxParametersPerModelCoefficient = 16;
-// In one product, which expands to 2^count Pauli strings.
-inline constexpr uint32_t kMaxLadderOperatorCount = 8;
+// The strings, plus a sixteenth of their factors, of all partial products of a fermionic operator.
+inline constexpr uint64_t kMaxFermionExpansionSize = 50'000'000;
+inline constexpr uint64_t kMaxFermionProductSize = 1'100'000;
+inline constexpr uint64_t kMaxBondCount = 100'000;
+// The sum of the differences of the site indices of a Hubbard model's listed bonds.
+inline constexpr uint64_t kMaxTotalBondSpan = 1'000'000;
+inline constexpr double kMaxPhase = 1e6;
+// The gates of steps that are stored separately, because they differ or have their own propagations.
+inline constexpr uint64_t kMaxUnrolledBytes = uint64_t{256} << 20;
+inline constexpr uint64_t kMaxPreparedStateBytes = uint64_t{64} << 20;
+inline constexpr double kMaxPreparationOperationCount = 2e9;
+inline constexpr uint32_t kMaxGaussianModeCount = 1024;
 inline constexpr uint32_t kMaxWorkerCount = 4096;
 inline constexpr uint32_t kMaxPartitionCount = 65'536;
 inline constexpr uint32_t kMaxCheckpointCopyCount = 16;

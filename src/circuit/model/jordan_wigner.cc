@@ -1,8 +1,6 @@
 #include "circuit/model/jordan_wigner.h"
 
 #include <array>
-#include <cmath>
-#include <vector>
 
 namespace paulimesh {
 
@@ -15,28 +13,22 @@ PauliString make_majorana_operator(uint32_t qubit_count, uint32_t index) {
   return string;
 }
 
-std::map<SparsePauli, std::complex<double>> expand_ladder_operators(uint32_t qubit_count,
-                                                                    std::span<const LadderOperator> factors) {
-  // A ladder operator is (first -+ i second) / 2, in terms of the two Majorana operators of its mode.
-  std::vector<PauliString> products = {PauliString(qubit_count)};
-  for (const LadderOperator& factor : factors) {
-    const PauliString first = make_majorana_operator(qubit_count, 2 * factor.mode);
-    PauliString second = make_majorana_operator(qubit_count, 2 * factor.mode + 1);
-    second.phase = factor.is_creation ? 3 : 1;
-    const size_t count = products.size();
-    products.resize(2 * count);
-    for (size_t index = 0; index < count; ++index) {
-      products[count + index] = products[index];
-      products[index] *= first;
-      products[count + index] *= second;
+// A ladder operator is (first -+ i second) / 2, in terms of the two Majorana operators of its mode.
+ComplexPauliSum multiply_by_ladder_operator(const ComplexPauliSum& sum, LadderOperator factor, uint32_t qubit_count) {
+  constexpr std::array<std::complex<double>, 4> kHalfPhases = {{{0.5, 0}, {0, 0.5}, {-0.5, 0}, {0, -0.5}}};
+  std::array operators = {make_majorana_operator(qubit_count, 2 * factor.mode),
+                          make_majorana_operator(qubit_count, 2 * factor.mode + 1)};
+  operators[1].phase = factor.is_creation ? 3 : 1;
+  ComplexPauliSum result;
+  for (const auto& [pauli, coefficient] : sum) {
+    for (const PauliString& majorana_operator : operators) {
+      PauliString product(qubit_count, pauli);
+      product *= majorana_operator;
+      result[product.list_factors()] += coefficient * kHalfPhases[product.phase % 4];
     }
   }
-  constexpr std::array<std::complex<double>, 4> kPhases = {{{1, 0}, {0, 1}, {-1, 0}, {0, -1}}};
-  const double scale = std::ldexp(1.0, -static_cast<int>(factors.size()));
-  std::map<SparsePauli, std::complex<double>> terms;
-  for (const PauliString& product : products) terms[product.list_factors()] += kPhases[product.phase % 4] * scale;
-  std::erase_if(terms, [](const auto& term) { return term.second == 0.0; });
-  return terms;
+  std::erase_if(result, [](const auto& term) { return term.second == 0.0; });
+  return result;
 }
 
 }  // namespace paulimesh

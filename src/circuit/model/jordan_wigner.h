@@ -3,7 +3,6 @@
 #include <complex>
 #include <cstdint>
 #include <map>
-#include <span>
 
 #include "pauli/pauli_string.h"
 
@@ -18,8 +17,9 @@ struct LadderOperator {
 // Returns Majorana operator `index`: Z...Z X = c+ + c for 2 x mode, and Z...Z Y = i (c+ - c) for 2 x mode + 1.
 PauliString make_majorana_operator(uint32_t qubit_count, uint32_t index);
 
-// Returns the product of `factors`, from left to right, as Pauli strings with nonzero coefficients.
-std::map<SparsePauli, std::complex<double>> expand_ladder_operators(uint32_t qubit_count,
-                                                                    std::span<const LadderOperator> factors);
+using ComplexPauliSum = std::map<SparsePauli, std::complex<double>>;
+
+// Returns `sum` times `factor`, without zero coefficients.
+ComplexPauliSum multiply_by_ladder_operator(const ComplexPauliSum& sum, LadderOperator factor, uint32_t qubit_count);
 
 }  // namespace paulimesh

@@ -1,65 +1,152 @@
 #include "circuit/model/lattice.h"
 
 #include <algorithm>
-#include <bit>
+#include <numbers>
 #include <optional>
 #include <set>
+#include <utility>
 
 namespace paulimesh {
 namespace {
 
-std::optional<uint32_t> shift_coordinate(uint32_t coordinate, int32_t shift, uint32_t extent, bool wraps) {
-  const int64_t shifted = int64_t{coordinate} + shift;
-  if (shifted >= 0 && shifted < extent) return static_cast<uint32_t>(shifted);
-  // Around an extent of 1 or 2, a bond would join a site to itself or repeat another bond.
-  if (!wraps || extent <= 2) return std::nullopt;
-  return static_cast<uint32_t>((shifted + extent) % extent);
+constexpr double kTriangleHeight = std::numbers::sqrt3 / 2;
+
+// Layer, row and column.
+using Coordinates = std::array<int32_t, 3>;
+
+Coordinates get_coordinates(const Lattice& lattice, uint32_t site) {
+  const uint32_t line = site / lattice.column_count;
+  return {static_cast<int32_t>(line / lattice.row_count), static_cast<int32_t>(line % lattice.row_count),
+          static_cast<int32_t>(site % lattice.column_count)};
 }
 
-// Appends the bonds of one displacement, each in the first matching in which both of its sites are unused.
-void append_matchings(const Lattice& lattice, int32_t row_shift, int32_t column_shift,
-                      std::vector<Matching>& matchings) {
+Position get_position(LatticeKind kind, const Coordinates& coordinates) {
+  const auto [layer, row, column] = coordinates;
+  if (kind == LatticeKind::kTriangular) return {column + row / 2.0, row * kTriangleHeight, 0};
+  if (kind == LatticeKind::kHoneycomb)
+    return {column * kTriangleHeight, 1.5 * row + ((row + column) % 2 == 0 ? 0.5 : 0), 0};
+  return {static_cast<double>(column), static_cast<double>(row), static_cast<double>(layer)};
+}
+
+double get_plaquette_area(LatticeKind kind) {
+  if (kind == LatticeKind::kTriangular) return kTriangleHeight / 2;
+  return kind == LatticeKind::kHoneycomb ? 3 * kTriangleHeight : 1;
+}
+
+// Around an extent of 1 or 2, a bond would join a site to itself or repeat another bond. The two rows of a honeycomb
+// lattice are the exception, since each site has a bond to only one other row.
+bool is_periodic(const Lattice& lattice, size_t axis) {
+  if (axis == 0) return lattice.wraps_layer_index && lattice.layer_count > 2;
+  if (axis == 2) return lattice.wraps_column_index && lattice.column_count > 2;
+  return lattice.wraps_row_index && lattice.row_count > (lattice.kind == LatticeKind::kHoneycomb ? 1 : 2);
+}
+
+std::optional<Bond> make_bond(const Lattice& lattice, uint32_t site, const Coordinates& shift) {
+  const std::array extents = {lattice.layer_count, lattice.row_count, lattice.column_count};
+  const Coordinates start = get_coordinates(lattice, site);
+  Coordinates end;
+  Coordinates wrapped_end;
+  uint32_t neighbor = 0;
+  for (size_t axis = 0; axis < extents.size(); ++axis) {
+    const auto extent = static_cast<int32_t>(extents[axis]);
+    end[axis] = start[axis] + shift[axis];
+    wrapped_end[axis] = (end[axis] + 2 * extent) % extent;
+    if (wrapped_end[axis] != end[axis] && !is_periodic(lattice, axis)) return std::nullopt;
+    neighbor = neighbor * extents[axis] + static_cast<uint32_t>(wrapped_end[axis]);
+  }
+  const Position source = get_position(lattice.kind, start);
+  const Position target = get_position(lattice.kind, end);
+  const Position wrapped_target = get_position(lattice.kind, wrapped_end);
+  const double sign = site < neighbor ? 1 : -1;
+  Bond bond{std::min(site, neighbor), std::max(site, neighbor)};
+  for (size_t axis = 0; axis < source.size(); ++axis) bond.displacement[axis] = sign * (target[axis] - source[axis]);
+  // The line integral of the vector potential (-y, 0, 0), and the gauge transformation across a periodic row index.
+  const double area =
+      -(source[1] + target[1]) / 2 * (target[0] - source[0]) + (target[1] - wrapped_target[1]) * wrapped_target[0];
+  bond.phase_per_flux = sign * 2 * std::numbers::pi * area / get_plaquette_area(lattice.kind);
+  return bond;
+}
+
+// Appends matchings for `bonds`, with each bond in the first one in which both of its sites are unused.
+void append_matchings(const std::vector<Bond>& bonds, uint32_t site_count, std::vector<Matching>& matchings) {
   const size_t first_matching = matchings.size();
-  matchings.resize(first_matching + 2);
-  std::vector<uint32_t> matching_masks(lattice.get_site_count());
-  std::set<Bond> bonds;
-  for (uint32_t site = 0; site < lattice.get_site_count(); ++site) {
-    const auto row =
-        shift_coordinate(site / lattice.column_count, row_shift, lattice.row_count, lattice.wraps_row_index);
-    const auto column =
-        shift_coordinate(site % lattice.column_count, column_shift, lattice.column_count, lattice.wraps_column_index);
-    if (!row || !column) continue;
-    const uint32_t neighbor = *row * lattice.column_count + *column;
-    const Bond bond{std::min(site, neighbor), std::max(site, neighbor)};
-    if (!bonds.insert(bond).second) continue;
-    const auto index = static_cast<size_t>(std::countr_one(matching_masks[site] | matching_masks[neighbor]));
-    matching_masks[site] |= 1U << index;
-    matching_masks[neighbor] |= 1U << index;
-    matchings.resize(std::max(matchings.size(), first_matching + index + 1));
+  std::vector<std::vector<bool>> is_site_used;
+  for (const Bond& bond : bonds) {
+    size_t index = 0;
+    while (index < is_site_used.size() &&
+           (is_site_used[index][bond.first_site] || is_site_used[index][bond.second_site]))
+      ++index;
+    if (index == is_site_used.size()) {
+      is_site_used.emplace_back(site_count);
+      matchings.emplace_back();
+    }
+    is_site_used[index][bond.first_site] = true;
+    is_site_used[index][bond.second_site] = true;
     matchings[first_matching + index].push_back(bond);
   }
 }
 
-}  // namespace
-
-std::vector<Matching> Lattice::list_nearest_matchings() const {
+std::vector<Matching> list_matchings(const Lattice& lattice, const std::vector<Coordinates>& shifts) {
   std::vector<Matching> matchings;
-  if (column_count > 1) append_matchings(*this, 0, 1, matchings);
-  if (row_count > 1) append_matchings(*this, 1, 0, matchings);
+  std::set<std::pair<uint32_t, uint32_t>> joined_sites;
+  for (const Coordinates& shift : shifts) {
+    const bool needs_even_site = lattice.kind == LatticeKind::kHoneycomb && shift == Coordinates{0, 1, 0};
+    std::vector<Bond> bonds;
+    for (uint32_t site = 0; site < lattice.get_site_count(); ++site) {
+      if (needs_even_site && lattice.get_sublattice(site) != 0) continue;
+      const std::optional<Bond> bond = make_bond(lattice, site, shift);
+      if (bond && joined_sites.emplace(bond->first_site, bond->second_site).second) bonds.push_back(*bond);
+    }
+    const size_t min_count = matchings.size() + (lattice.kind == LatticeKind::kSquare ? 2 : 0);
+    append_matchings(bonds, lattice.get_site_count(), matchings);
+    matchings.resize(std::max(matchings.size(), min_count));
+  }
   return matchings;
 }
 
-std::vector<Matching> Lattice::list_next_nearest_matchings() const {
-  std::vector<Matching> matchings;
-  if (row_count == 1) {
-    append_matchings(*this, 0, 2, matchings);
-  } else if (column_count == 1) {
-    append_matchings(*this, 2, 0, matchings);
-  } else {
-    append_matchings(*this, 1, 1, matchings);
-    append_matchings(*this, 1, -1, matchings);
+}  // namespace
+
+uint32_t Lattice::get_sublattice(uint32_t site) const {
+  const auto [layer, row, column] = get_coordinates(*this, site);
+  return static_cast<uint32_t>(layer + row + column) % 2;
+}
+
+uint32_t Lattice::count_torus_plaquettes() const {
+  if (!is_periodic(*this, 1) || !is_periodic(*this, 2)) return 0;
+  const uint32_t site_count = row_count * column_count;
+  if (kind == LatticeKind::kTriangular) return 2 * site_count;
+  return kind == LatticeKind::kHoneycomb ? site_count / 2 : site_count;
+}
+
+std::vector<Matching> Lattice::list_nearest_matchings() const {
+  if (kind == LatticeKind::kGraph) {
+    std::vector<Matching> matchings;
+    append_matchings(graph_bonds, get_site_count(), matchings);
+    return matchings;
   }
-  return matchings;
+  std::vector<Coordinates> shifts;
+  if (column_count > 1) shifts.push_back({0, 0, 1});
+  if (row_count > 1) shifts.push_back({0, 1, 0});
+  if (kind == LatticeKind::kTriangular) shifts.push_back({0, 1, -1});
+  if (layer_count > 1) shifts.push_back({1, 0, 0});
+  return list_matchings(*this, shifts);
+}
+
+std::vector<Matching> Lattice::list_next_nearest_matchings() const {
+  switch (kind) {
+    case LatticeKind::kSquare:
+      if (row_count == 1) return list_matchings(*this, {{0, 0, 2}});
+      if (column_count == 1) return list_matchings(*this, {{0, 2, 0}});
+      return list_matchings(*this, {{0, 1, 1}, {0, 1, -1}});
+    case LatticeKind::kTriangular:
+      return list_matchings(*this, {{0, 1, 1}, {0, 1, -2}, {0, 2, -1}});
+    case LatticeKind::kHoneycomb:
+      return list_matchings(*this, {{0, 0, 2}, {0, 1, 1}, {0, 1, -1}});
+    case LatticeKind::kCubic:
+      return list_matchings(*this, {{0, 1, 1}, {0, 1, -1}, {1, 0, 1}, {1, 0, -1}, {1, 1, 0}, {1, -1, 0}});
+    default:
+      return {};
+  }
 }
 
 }  // namespace paulimesh

@@ -1,3 +1,52 @@
 #pragma once
 
-#include "circuit/model/hubbard_model.h"
+#include <array>
+#include <cstdint>
+#include <span>
+#include <vector>
+
+#include "circuit/model/lattice.h"
+#include "circuit/model/pauli_sum.h"
+
+namespace paulimesh {
+
+enum class Spin : uint8_t { kUp, kDown };
+
+inline constexpr std::array kSpins = {Spin::kUp, Spin::kDown};
+
+enum class SiteKind : uint8_t {
+  kQubit,     // A spin 1/2, where 0 is up, or one fermionic mode, where 1 is occupied.
+  kTwoModes,  // Fermions with spin. All modes of spin up precede those of spin down.
+};
+
+// The sites and the Hamiltonian of a job's model (docs/models.md), from which its observables are formed.
+struct Model {
+  Lattice lattice;
+  SiteKind site_kind = SiteKind::kTwoModes;
+  bool is_constant = true;           // No coefficient depends on a parameter or on time.
+  bool has_constant_hopping = true;  // The first step's hopping has no parameters.
+  // These three describe the first step, with all parameters at 0.
+  PauliSum hamiltonian{};
+  std::vector<Bond> hopping_bonds{};  // Each is the term -weight (exp(i phase) c+_second c_first + h.c.).
+  double energy_unit = 1;
+
+  [[nodiscard]] bool has_spin() const { return site_kind == SiteKind::kTwoModes; }
+  [[nodiscard]] bool has_parameters() const { return !is_constant; }
+  [[nodiscard]] double get_energy_unit() const { return energy_unit; }
+  [[nodiscard]] uint32_t get_qubit_count() const { return lattice.get_site_count() * (has_spin() ? 2 : 1); }
+  [[nodiscard]] uint32_t get_qubit(uint32_t site, Spin spin) const {
+    return spin == Spin::kUp ? site : lattice.get_site_count() + site;
+  }
+
+  [[nodiscard]] PauliSum make_density(uint32_t site, std::span<const Spin> spins = kSpins) const;
+  [[nodiscard]] PauliSum make_spin(uint32_t site, Pauli axis) const;
+  // These two require has_spin(). The current is empty if the sites have no hopping term.
+  [[nodiscard]] PauliSum make_double_occupancy(uint32_t site) const;
+  [[nodiscard]] PauliSum make_current(uint32_t source, uint32_t target, std::span<const Spin> spins) const;
+  [[nodiscard]] PauliSum make_energy() const { return hamiltonian; }
+};
+
+// Returns the cosine and the sine of a hopping phase, with exact zeros at multiples of pi/2.
+std::array<double, 2> resolve_phase(double phase);
+
+}  // namespace paulimesh

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <iterator>
 
+#include "circuit/model/circuit_size.h"
 #include "circuit/model/input_limits.h"
 #include "circuit/qasm/syntax.h"
 
@@ -15,20 +16,8 @@ namespace {
 // A large one, such as a whole Trotter step, is a subcircuit, in which they must bound the operator's growth.
 constexpr uint64_t kMaxRotationsPerGate = 256;
 
-template <typename Element>
-uint64_t count_allocated_bytes(const std::vector<Element>& vector) {
-  constexpr uint64_t kAllocatorOverheadBytes = 24;
-  return vector.capacity() == 0 ? 0 : vector.capacity() * sizeof(Element) + kAllocatorOverheadBytes;
-}
-
-uint64_t count_gate_bytes(const UnitaryGate& gate) {
-  // The list of gates has spare capacity, and is copied once.
-  uint64_t byte_count = 2 * sizeof(UnitaryGate) + sizeof(Gate) + count_allocated_bytes(gate.rotations);
-  for (const Rotation& rotation : gate.rotations) {
-    byte_count += count_allocated_bytes(rotation.generator) + count_allocated_bytes(rotation.parameter_terms);
-  }
-  return byte_count;
-}
+// The list of gates has spare capacity, and is copied once.
+constexpr uint64_t kListBytesPerGate = 2 * sizeof(UnitaryGate) + sizeof(Gate);
 
 }  // namespace
 
@@ -49,7 +38,7 @@ void GateCollector::append_gate(UnitaryGate gate, uint64_t rotation_count) {
   const bool is_in_block = outputs_.size() > 1;
   if (is_in_block) block_rotation_count_ += rotation_count;
   if (gate.rotations.empty()) return;
-  if (!is_in_block) byte_count_ += count_gate_bytes(gate);
+  if (!is_in_block) byte_count_ += kListBytesPerGate + count_gate_bytes(gate);
   if (is_in_block || has_all_gates()) {
     output.block.gates.push_back(std::move(gate));
   } else {

@@ -174,6 +174,9 @@ std::vector<uint32_t> Interpreter::list_qubits(const Value& operand) {
 
 Value Interpreter::measure_qubits(const Value& operand) {
   if (gates_->find_block_phase() != nullptr) throw QasmError("a gate with modifiers cannot contain a measurement");
+  if (!context_->allows_measurements) {
+    throw QasmError("further gates follow this program; a mid-circuit measurement cannot be simulated");
+  }
   const std::vector<uint32_t> qubits = list_qubits(operand);
   for (const uint32_t qubit : qubits) qubits_->record_measurement(qubit, line_);
   Value bit{.type = Type::kBit, .knowledge = Knowledge::kMeasured};

@@ -45,8 +45,7 @@ class ProgramRun {
   [[nodiscard]] uint64_t get_step_count() const { return step_count_; }
 
   QasmCircuit release_circuit() {
-    return {qubits_.get_qubit_count(), qubits_.has_declarations(), qubits_.has_measurements(),
-            qubits_.list_reset_qubits(), gates_.release_gates()};
+    return {qubits_.get_qubit_count(), qubits_.has_declarations(), qubits_.list_reset_qubits(), gates_.release_gates()};
   }
 
  private:

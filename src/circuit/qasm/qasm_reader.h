@@ -20,6 +20,7 @@ struct QasmContext {
   std::function<std::optional<uint32_t>(const std::string& name)> find_parameter{};
   // Set if the job needs the circuit at only this point. A program may then be nonlinear in its inputs.
   std::optional<std::span<const double>> parameter_values{};
+  bool allows_measurements = true;  // False if further gates follow the program.
   // The totals so far, which count against the limits.
   uint64_t rotation_count = 0;
   uint64_t step_count = 0;
@@ -29,7 +30,6 @@ struct QasmCircuit {
   uint32_t qubit_count = 0;
   // False for a program with physical qubits, whose device may have more than `qubit_count`.
   bool has_declared_qubits = false;
-  bool has_measurements = false;
   std::vector<uint32_t> reset_qubits;  // They are reset before all gates.
   std::vector<UnitaryGate> gates;
 };

@@ -65,10 +65,6 @@ void QubitTable::record_reset(uint32_t qubit) {
   qubits_[qubit].is_reset = true;
 }
 
-bool QubitTable::has_measurements() const {
-  return std::ranges::any_of(qubits_, [](const Qubit& qubit) { return qubit.measurement_line != 0; });
-}
-
 std::vector<uint32_t> QubitTable::list_reset_qubits() const {
   std::vector<uint32_t> qubits;
   for (uint32_t qubit = 0; qubit < qubits_.size(); ++qubit) {

@@ -24,7 +24,6 @@ class QubitTable {
 
   [[nodiscard]] uint32_t get_qubit_count() const { return static_cast<uint32_t>(qubits_.size()); }
   [[nodiscard]] bool has_declarations() const { return has_declarations_; }
-  [[nodiscard]] bool has_measurements() const;
   [[nodiscard]] std::vector<uint32_t> list_reset_qubits() const;
 
  private:

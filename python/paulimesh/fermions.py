@@ -1,0 +1,89 @@
+"""Lists the terms of OpenFermion's and ffsim's operators in the notation of the job format."""
+
+from collections.abc import Iterable
+from typing import Any
+
+from paulimesh.errors import InvalidInputError
+
+Terms = Iterable[tuple[str, complex]]
+
+MODE_ORDERS = ("interleaved", "blocked")
+SPIN_LETTERS = "ud"
+# OpenFermion's sums drop coefficients below 1e-8. This exact factor lowers that threshold to 1e-14.
+CONVERSION_SCALE = 2.0**20
+
+
+def convert_to_fermion_operator(operator: Any) -> Any:
+    """Return an OpenFermion operator of any type as a `FermionOperator`."""
+    from openfermion import FermionOperator, QubitOperator, get_fermion_operator, reverse_jordan_wigner
+
+    if isinstance(operator, FermionOperator):
+        return operator
+    convert = reverse_jordan_wigner if isinstance(operator, QubitOperator) else get_fermion_operator
+    try:
+        return convert(operator * CONVERSION_SCALE) / CONVERSION_SCALE
+    except TypeError as error:
+        raise InvalidInputError(f"unsupported operator of type {type(operator).__name__}: {error}") from error
+
+
+def check_hermiticity(operator: Any) -> None:
+    """Refuse an operator when its job is built. The engine repeats the check with a smaller tolerance."""
+    from openfermion import is_hermitian
+
+    operator = convert_to_fermion_operator(operator)
+    if not is_hermitian(operator / (max(map(abs, operator.terms.values()), default=0) or 1)):
+        raise InvalidInputError("the observable is not Hermitian")
+
+
+def list_openfermion_terms(
+    operator: Any, qubit_count: int, mode_order: str | None, has_spin: bool
+) -> tuple[str, Terms]:
+    from openfermion import IsingOperator, MajoranaOperator, QubitOperator, jordan_wigner
+
+    is_qubit_operator = isinstance(operator, QubitOperator | IsingOperator)
+    if has_spin and is_qubit_operator and mode_order is None:
+        raise InvalidInputError(
+            f'a {type(operator).__name__} does not show its order of spins; pass mode_order="interleaved" if it is the '
+            'Jordan-Wigner transformation of an OpenFermion model, or "blocked" if it acts on the qubits of the job'
+        )
+    is_interleaved = has_spin and mode_order != "blocked"
+    if not is_interleaved and (is_qubit_operator or isinstance(operator, MajoranaOperator)):
+        terms = operator.terms if is_qubit_operator else jordan_wigner(operator * CONVERSION_SCALE).terms
+        scale = 1 if is_qubit_operator else CONVERSION_SCALE
+        return "pauli", [
+            (" ".join([f"{letter}{qubit}" for qubit, letter in factors]), value / scale)
+            for factors, value in terms.items()
+        ]
+
+    def format_mode(mode: int) -> str:
+        if not has_spin:
+            return str(mode)
+        site, spin = divmod(mode, 2) if is_interleaved else divmod(mode, qubit_count // 2)[::-1]
+        if spin > 1:
+            raise InvalidInputError(f"mode {mode} is out of range; the job has {qubit_count} modes")
+        return f"{site}{SPIN_LETTERS[spin]}"
+
+    return "fermion", [
+        (" ".join([format_mode(mode) + "^" * action for mode, action in factors]), value)
+        for factors, value in convert_to_fermion_operator(operator).terms.items()
+    ]
+
+
+def list_ffsim_terms(operator: Any, qubit_count: int, has_spin: bool) -> Terms:
+    """ffsim's own Jordan-Wigner transformation has all modes of spin alpha (up) first, as a model does."""
+    import ffsim  # type: ignore[import-not-found, unused-ignore]
+
+    if not isinstance(operator, ffsim.FermionOperator):
+        operator = ffsim.fermion_operator(operator)
+
+    def format_mode(spin: bool, orbital: int) -> str:
+        if orbital >= qubit_count // 2:
+            raise InvalidInputError(
+                f"orbital {orbital} is out of range; the job has {qubit_count // 2} with two spins each"
+            )
+        return f"{orbital}{SPIN_LETTERS[spin]}" if has_spin else str(orbital + spin * (qubit_count // 2))
+
+    return [
+        (" ".join([format_mode(spin, orbital) + "^" * action for action, spin, orbital in factors]), value)
+        for factors, value in operator.items()
+    ]

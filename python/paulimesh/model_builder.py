@@ -1,0 +1,101 @@
+"""Builds job documents for the time evolution under a model or an operator."""
+
+import math
+from collections.abc import Mapping, Sequence
+from typing import Any
+
+import numpy as np
+
+from paulimesh.errors import InvalidInputError
+from paulimesh.fermions import MODE_ORDERS
+from paulimesh.job_builder import (
+    InitialStates,
+    ParameterValues,
+    add_truncation_fields,
+    convert_blocks,
+    convert_parameter_points,
+    format_observables,
+    list_initial_states,
+    pause_garbage_collection,
+)
+from paulimesh.observables import convert_observable, list_operator_terms
+
+
+@pause_garbage_collection()
+def build_model_job(
+    model: Mapping[str, Any],
+    observable: Any = None,
+    *,
+    cutoff: float | Sequence[float] | None = None,
+    tolerance: float | None = None,
+    observables: Mapping[str, Any] | None = None,
+    initial_states: InitialStates | None = None,
+    prepare: Any = None,
+    mode_order: str | None = None,
+    parameters: ParameterValues | None = None,
+    truncation: Mapping[str, Any] | None = None,
+    **fields: Any,
+) -> dict[str, Any]:
+    """Return a job for `run` or `submit`. The arguments that are not listed are those of `build_job`.
+
+    Args:
+        model: The job format's "model". Its "terms" may be an operator of any type that `observable` accepts, or a list
+            of pairs of an operator and a factor. A factor is a number, the name of a parameter, or a sequence with one
+            number for each step. The "type" defaults to "hamiltonian".
+        observable: As for `build_job`, or a quantity such as `{"quantity": "energy"}`.
+        mode_order: How OpenFermion operators number the modes, if the model has fermions with spin. The default
+            "interleaved" is OpenFermion's own order, 2 x site + spin. "blocked" is site + spin x site count, the order
+            of the job's qubits.
+    """
+    model = {"type": "hamiltonian", **model}
+    model_type = str(model["type"]).strip().lower()
+    has_spin = model_type == "hubbard" or (model_type == "hamiltonian" and "sites" in model)
+    if mode_order is not None and (mode_order not in MODE_ORDERS or not has_spin):
+        raise InvalidInputError(
+            f"mode_order is {mode_order!r}; expected one of {MODE_ORDERS}, for a model of fermions with spin"
+        )
+    site_count = model.get("qubits") or model.get("sites") or math.prod(model.get("size", [0]))
+    if not site_count:
+        raise InvalidInputError('the model needs "size", "sites" or "qubits"')
+    qubit_count = int(site_count) * (2 if has_spin else 1)
+
+    def convert(operator: Any) -> Any:
+        if isinstance(operator, dict) and "quantity" in operator:
+            return operator
+        return convert_observable(operator, qubit_count, mode_order, has_spin)
+
+    if "terms" in model:
+        model["terms"] = convert_terms(model["terms"], qubit_count, mode_order, has_spin)
+    job = {"model": model, **format_observables(observable, observables, convert)}
+    if initial_states is not None or not has_spin:
+        job["initial_states"] = list_initial_states("0" * qubit_count if initial_states is None else initial_states)
+    if prepare is not None:
+        job["prepare"] = {"gates": convert_blocks(prepare, allows_measurements=False).gates}
+    if parameters is not None:
+        job["parameters"] = convert_parameter_points(parameters, [])
+    return job | add_truncation_fields(fields, cutoff, tolerance, truncation)
+
+
+def convert_terms(terms: Any, qubit_count: int, mode_order: str | None, has_spin: bool) -> list[Mapping[str, Any]]:
+    entries: list[Mapping[str, Any]] = []
+    for part in terms if isinstance(terms, list) else [(terms, 1)]:
+        if isinstance(part, dict) and "coefficient" in part:
+            entries.append(part)
+            continue
+        operator, factor = part if isinstance(part, tuple) else (part, 1)
+        kind, operator_terms = list_operator_terms(operator, qubit_count, mode_order, has_spin)
+        entries += [
+            {kind: text, "coefficient": multiply_coefficient(complex(value), factor)} for text, value in operator_terms
+        ]
+    return entries
+
+
+def multiply_coefficient(value: complex, factor: Any) -> Any:
+    """Return the job format's coefficient for `value` times a factor of `build_model_job`."""
+    if isinstance(factor, str):
+        product = np.asarray(value)
+        parts: list[Any] = [{"parameter": factor, "scale": scale} for scale in (value.real, value.imag)]
+    else:
+        product = np.asarray(value * np.asarray(factor))
+        parts = [{"values": part.tolist()} if product.ndim else part.item() for part in (product.real, product.imag)]
+    return parts if product.imag.any() else parts[0]

@@ -1,0 +1,22 @@
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "circuit/job_file/json_field.h"
+#include "circuit/model/model.h"
+#include "circuit/states/state_preparation.h"
+
+namespace paulimesh {
+
+struct InitialState {
+  std::string symbols;  // As in Job::initial_states, if there is no recipe.
+  std::optional<StateRecipe> recipe{};
+};
+
+// Reads "initial_states", or "occupations" of a model of fermions with spin. `model` may be null.
+std::vector<InitialState> read_initial_states(const JsonField& root, uint32_t qubit_count, const Model* model);
+
+}  // namespace paulimesh

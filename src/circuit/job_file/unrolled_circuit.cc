@@ -1,0 +1,77 @@
+#include "circuit/job_file/unrolled_circuit.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <utility>
+
+#include "circuit/model/circuit_size.h"
+
+namespace paulimesh {
+namespace {
+
+std::vector<uint64_t> read_output_steps(const JsonField& field, uint64_t step_count) {
+  std::vector<uint64_t> steps;
+  field.check_array(1, kMaxPointCount);
+  field.visit_elements([&](const JsonField& element) {
+    steps.push_back(element.get_integer<uint64_t>(steps.empty() ? 0 : static_cast<int64_t>(steps.back()) + 1,
+                                                  static_cast<int64_t>(step_count)));
+  });
+  return steps;
+}
+
+void add_output_parameter(const JsonField& field, const StepSequence& steps, const std::vector<uint64_t>& output_steps,
+                          const std::vector<size_t>& layer_counts, Job& job) {
+  const std::string name = steps.time_step ? "time" : "repetition";
+  if (std::ranges::count(job.parameter_names, name) != 0) {
+    field.throw_error(
+        fmt::format("the result's parameter \"{}\" is also a parameter of the job; rename that one", name));
+  }
+  const uint64_t point_count = job.parameter_points.size() * output_steps.size();
+  if (point_count > kMaxPointCount || point_count * job.parameter_names.size() > kMaxUnrolledBytes / sizeof(double)) {
+    field.throw_error(fmt::format("{} parameter points x {} output steps exceed the limit of {} points or {} bytes",
+                                  job.parameter_points.size(), output_steps.size(), kMaxPointCount, kMaxUnrolledBytes));
+  }
+  job.parameter_names.push_back(name);
+  for (const std::vector<double>& point : std::exchange(job.parameter_points, {})) {
+    for (const uint64_t step : output_steps) {
+      job.parameter_points.emplace_back(point).push_back(static_cast<double>(step) * steps.time_step.value_or(1));
+      job.point_layer_counts.push_back(layer_counts[step]);
+    }
+  }
+}
+
+}  // namespace
+
+uint64_t unroll_circuit(const JsonField& field, const StepSequence& steps, std::optional<Circuit> preparation,
+                        bool has_gradient, Job& job) {
+  const auto output_field = field.find_member("output_steps");
+  if (output_field && has_gradient) output_field->throw_error("a gradient is that of the last step; omit this field");
+  const std::vector<uint64_t> output_steps =
+      output_field ? read_output_steps(*output_field, job.circuit.repeat) : std::vector{job.circuit.repeat};
+  // The first layer lets a point have no gates.
+  Circuit circuit = preparation ? std::move(*preparation) : Circuit{.layers = {{}}};
+  circuit.has_layers &= job.circuit.has_layers;
+  std::vector<size_t> layer_counts = {circuit.layers.size()};
+  uint64_t byte_count = 0;
+  for (size_t step = 0; step < output_steps.back(); ++step) {
+    for (std::vector<Gate>& layer : steps.make_step(step)) {
+      byte_count += count_layer_bytes(layer);
+      circuit.layers.push_back(std::move(layer));
+    }
+    layer_counts.push_back(circuit.layers.size());
+    if (byte_count > kMaxUnrolledBytes) {
+      field.throw_error(
+          fmt::format("the gates of {} separate steps exceed the limit of {} bytes", step + 1, kMaxUnrolledBytes));
+    }
+  }
+  job.circuit = std::move(circuit);
+  if (!has_gradient && (output_field || steps.time_step)) {
+    add_output_parameter(output_field.value_or(field), steps, output_steps, layer_counts, job);
+  } else {
+    job.point_layer_counts.assign(job.parameter_points.size(), layer_counts.back());
+  }
+  return byte_count;
+}
+
+}  // namespace paulimesh

@@ -1,0 +1,130 @@
+#include "circuit/states/slater_determinant.h"
+
+#include <algorithm>
+#include <cmath>
+
+namespace paulimesh {
+namespace {
+
+using Complex = std::complex<double>;
+using Vector = std::vector<Complex>;
+
+// Relative tolerances.
+constexpr double kMinIndependentNorm = 1e-8;
+constexpr double kDegeneracyTolerance = 1e-10;
+constexpr double kMinOffDiagonalMagnitude = 1e-16;
+
+// std::abs and std::norm call the C library.
+double square_magnitude(Complex value) { return value.real() * value.real() + value.imag() * value.imag(); }
+
+double compute_norm(const Vector& vector) {
+  double sum = 0;
+  for (const Complex value : vector) sum += square_magnitude(value);
+  return std::sqrt(sum);
+}
+
+void add_occupied_orbital(const Vector& orbital, double occupation, ComplexMatrix& correlations) {
+  for (size_t row = 0; row < orbital.size(); ++row) {
+    const Complex factor = std::conj(orbital[row]) * occupation;
+    for (size_t column = 0; column < orbital.size(); ++column) correlations[row][column] += factor * orbital[column];
+  }
+}
+
+void rotate_vectors(Vector& first, Vector& second, double cosine, Complex sine) {
+  for (size_t index = 0; index < first.size(); ++index) {
+    const Complex value = first[index];
+    first[index] = cosine * value - sine * second[index];
+    second[index] = cosine * second[index] + std::conj(sine) * value;
+  }
+}
+
+// One step of Jacobi's method, which makes matrix[first][second] zero.
+void eliminate_element(size_t first, size_t second, ComplexMatrix& matrix, ComplexMatrix& eigenvectors) {
+  const double magnitude = std::sqrt(square_magnitude(matrix[first][second]));
+  const double first_diagonal = matrix[first][first].real();
+  const double second_diagonal = matrix[second][second].real();
+  const double ratio = (second_diagonal - first_diagonal) / (2 * magnitude);
+  const double tangent = std::copysign(1.0, ratio) / (std::abs(ratio) + std::sqrt(1 + ratio * ratio));
+  const double cosine = 1 / std::sqrt(1 + tangent * tangent);
+  const Complex sine = matrix[first][second] * (tangent * cosine / magnitude);
+  rotate_vectors(matrix[first], matrix[second], cosine, sine);
+  rotate_vectors(eigenvectors[first], eigenvectors[second], cosine, std::conj(sine));
+  matrix[first][first] = first_diagonal - tangent * magnitude;
+  matrix[second][second] = second_diagonal + tangent * magnitude;
+  matrix[first][second] = matrix[second][first] = 0;
+  for (size_t index = 0; index < matrix.size(); ++index) {
+    matrix[index][first] = std::conj(matrix[first][index]);
+    matrix[index][second] = std::conj(matrix[second][index]);
+  }
+}
+
+// Diagonalizes a Hermitian matrix whose rows have norms of at most 1, and returns its eigenvectors.
+ComplexMatrix diagonalize_matrix(ComplexMatrix& matrix) {
+  constexpr int kMaxSweepCount = 50;
+  const size_t size = matrix.size();
+  ComplexMatrix eigenvectors(size, Vector(size));
+  for (size_t index = 0; index < size; ++index) eigenvectors[index][index] = 1;
+  bool is_diagonal = false;
+  for (int sweep = 0; sweep < kMaxSweepCount && !is_diagonal; ++sweep) {
+    is_diagonal = true;
+    for (size_t first = 0; first < size; ++first) {
+      for (size_t second = first + 1; second < size; ++second) {
+        if (square_magnitude(matrix[first][second]) < kMinOffDiagonalMagnitude * kMinOffDiagonalMagnitude) continue;
+        eliminate_element(first, second, matrix, eigenvectors);
+        is_diagonal = false;
+      }
+    }
+  }
+  return eigenvectors;
+}
+
+}  // namespace
+
+std::optional<ComplexMatrix> compute_slater_correlations(ComplexMatrix orbitals, size_t mode_count) {
+  ComplexMatrix correlations(mode_count, Vector(mode_count));
+  for (size_t index = 0; index < orbitals.size(); ++index) {
+    Vector& orbital = orbitals[index];
+    const double initial_norm = compute_norm(orbital);
+    // The second pass of Gram-Schmidt removes the rounding error of the first.
+    for (size_t count = 0; count < 2 * index; ++count) {
+      const Vector& other = orbitals[count % index];
+      Complex overlap = 0;
+      for (size_t mode = 0; mode < mode_count; ++mode) overlap += std::conj(other[mode]) * orbital[mode];
+      for (size_t mode = 0; mode < mode_count; ++mode) orbital[mode] -= overlap * other[mode];
+    }
+    const double norm = compute_norm(orbital);
+    if (norm <= kMinIndependentNorm * initial_norm) return std::nullopt;
+    for (Complex& amplitude : orbital) amplitude /= norm;
+    add_occupied_orbital(orbital, 1, correlations);
+  }
+  return correlations;
+}
+
+ComplexMatrix compute_fermi_sea_correlations(ComplexMatrix hamiltonian, size_t particle_count) {
+  const size_t size = hamiltonian.size();
+  ComplexMatrix correlations(size, Vector(size));
+  if (particle_count == 0) return correlations;
+  double scale = 0;
+  for (const Vector& row : hamiltonian) scale = std::max(scale, compute_norm(row));
+  for (Vector& row : hamiltonian) {
+    for (Complex& element : row) element /= scale == 0 ? 1 : scale;
+  }
+  const ComplexMatrix orbitals = diagonalize_matrix(hamiltonian);
+  std::vector<double> energies;
+  for (size_t index = 0; index < size; ++index) energies.push_back(hamiltonian[index][index].real());
+  std::vector<double> levels = energies;
+  std::ranges::sort(levels);
+  const double fermi_energy = levels[particle_count - 1];
+  const auto filled_count = std::ranges::lower_bound(levels, fermi_energy - kDegeneracyTolerance) - levels.begin();
+  const auto end_count = std::ranges::upper_bound(levels, fermi_energy + kDegeneracyTolerance) - levels.begin();
+  const double filling =
+      (static_cast<double>(particle_count) - filled_count) / static_cast<double>(end_count - filled_count);
+  for (size_t index = 0; index < size; ++index) {
+    if (energies[index] > fermi_energy + kDegeneracyTolerance) continue;
+    add_occupied_orbital(orbitals[index], energies[index] < fermi_energy - kDegeneracyTolerance ? 1 : filling,
+                         correlations);
+  }
+  return correlations;
+}
+
+}  // namespace paulimesh

@@ -1,0 +1,19 @@
+#pragma once
+
+#include <cstddef>
+#include <optional>
+
+#include "circuit/states/state_preparation.h"
+
+// These functions use only correctly rounded operations, so every machine computes the same state.
+namespace paulimesh {
+
+// Returns <c+_row c_column> for the Slater determinant of `orbitals`, each of which has `mode_count` amplitudes. They
+// need not be orthonormal. Returns nothing if they are linearly dependent.
+std::optional<ComplexMatrix> compute_slater_correlations(ComplexMatrix orbitals, size_t mode_count);
+
+// The same for the ground state of `particle_count` fermions under sum(hamiltonian[row][column] c+_row c_column).
+// A degenerate level that is partly filled has the same occupation in all its orbitals, as at temperatures near 0.
+ComplexMatrix compute_fermi_sea_correlations(ComplexMatrix hamiltonian, size_t particle_count);
+
+}  // namespace paulimesh

@@ -1,0 +1,39 @@
+#pragma once
+
+#include <array>
+#include <complex>
+#include <cstdint>
+#include <memory>
+#include <span>
+#include <vector>
+
+#include "circuit/model/job.h"
+#include "circuit/states/prepared_state.h"
+
+namespace paulimesh {
+
+// The expectation values of X, Y and Z.
+using BlochVector = std::array<double, 3>;
+
+// A square matrix, by rows.
+using ComplexMatrix = std::vector<std::vector<std::complex<double>>>;
+
+// A product state or a Gaussian state of fermions, followed by rotations.
+struct StateRecipe {
+  std::vector<BlochVector> bloch_vectors{};  // One for each qubit, unless there are `correlations`.
+  ComplexMatrix correlations{};              // <c+_row c_column>.
+  std::vector<Rotation> rotations{};         // In circuit order, without parameters.
+};
+
+// The symbols are those of Job::initial_states.
+std::vector<BlochVector> list_bloch_vectors(std::string_view symbols);
+
+// Returns the state after `recipe` and then `rotations`, or null if its expectation values have no efficient form.
+//
+// Clifford rotations are moved to the end, where they only map strings. The other rotations must then either form
+// clusters of few qubits in a product state, or keep the state Gaussian. `operation_count` accumulates the work, and
+// the result is also null beyond kMaxPreparationOperationCount.
+std::shared_ptr<const PreparedState> prepare_state(const StateRecipe& recipe, std::span<const Rotation> rotations,
+                                                   uint32_t qubit_count, double& operation_count);
+
+}  // namespace paulimesh
