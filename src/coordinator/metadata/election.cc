@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include <fmt/format.h>
+
 #include "coordinator/metadata/records.h"
 #include "logging/log.h"
 
@@ -23,19 +25,24 @@ Election::Election(const ClusterConfig& config, std::string name, std::string ur
 void Election::write_leader_key(int64_t mod_revision) {
   if (!next_lease_) next_lease_ = std::make_unique<EtcdLease>(writer_, config_, lease_duration_);
   compared_revision_ = mod_revision;
-  const std::string key = encode_base64(kLeaderKey);
+  const std::string key = convert_to_base64(kLeaderKey);
   const nlohmann::json value = {{"version", kRecordVersion}, {"name", name_}, {"url", url_}};
   nlohmann::json transaction;
   transaction["compare"].push_back({{"key", key}, {"target", "MOD"}, {"mod_revision", std::to_string(mod_revision)}});
   transaction["success"].push_back(
       {{"request_put",
-        {{"key", key}, {"value", encode_base64(value.dump())}, {"lease", std::to_string(next_lease_->get_id())}}}});
+        {{"key", key}, {"value", convert_to_base64(value.dump())}, {"lease", std::to_string(next_lease_->get_id())}}}});
   writer_.call_method("kv/txn", transaction);
 }
 
 std::optional<EtcdEntry> Election::read_leader_key() {
   const Clock::time_point start_time = Clock::now();
-  std::optional<EtcdEntry> entry = etcd_.read_entry(kLeaderKey);
+  std::optional<EtcdEntry> entry;
+  try {
+    entry = etcd_.read_entry(kLeaderKey);
+  } catch (const EtcdError& error) {
+    throw EtcdError(fmt::format("etcd has no quorum or is unreachable: {}", error.what()));
+  }
   confirmation_time_ = start_time;
   if (entry && next_lease_ && entry->lease == next_lease_->get_id()) lease_ = std::move(next_lease_);
   if (next_lease_ && ((entry ? entry->mod_revision : 0) != compared_revision_ ||
@@ -55,7 +62,7 @@ Election::Clock::time_point Election::get_deadline(const EtcdLease& lease) const
 // Reads are fast on a slow disk while nothing is written. Deleting an absent key appends to etcd's log.
 void Election::check_write_latency() {
   const Clock::time_point start_time = Clock::now();
-  etcd_.call_method("kv/deleterange", {{"key", encode_base64("absent")}});
+  etcd_.call_method("kv/deleterange", {{"key", convert_to_base64("absent")}});
   if (Clock::now() - start_time > kSlowLatency) long_lease_deadline_ = Clock::now() + kLongLeasePeriod;
 }
 

@@ -4,7 +4,6 @@
 #include <utility>
 
 #include <fmt/format.h>
-#include <openssl/evp.h>
 
 namespace paulimesh {
 namespace {
@@ -15,24 +14,7 @@ constexpr std::chrono::seconds kRequestTimeout{12};
 constexpr std::chrono::milliseconds kSecondResponseTimeout{2000};
 constexpr std::chrono::milliseconds kThirdResponseTimeout{300};
 
-std::string decode_base64(const std::string& text) {
-  std::string bytes(text.size() / 4 * 3, '\0');
-  if (EVP_DecodeBlock(reinterpret_cast<unsigned char*>(bytes.data()),
-                      reinterpret_cast<const unsigned char*>(text.data()), static_cast<int>(text.size())) < 0) {
-    throw EtcdError("etcd returned invalid Base64");
-  }
-  bytes.resize(bytes.size() - (text.ends_with("==") ? 2 : text.ends_with('=') ? 1 : 0));
-  return bytes;
-}
-
 }  // namespace
-
-std::string encode_base64(std::string_view bytes) {
-  std::string text((bytes.size() + 2) / 3 * 4 + 1, '\0');
-  text.resize(EVP_EncodeBlock(reinterpret_cast<unsigned char*>(text.data()),
-                              reinterpret_cast<const unsigned char*>(bytes.data()), static_cast<int>(bytes.size())));
-  return text;
-}
 
 int64_t get_etcd_integer(const nlohmann::json& object, const char* field) {
   return std::stoll(object.value(field, "0"));
@@ -46,7 +28,7 @@ std::vector<EtcdEntry> parse_entries(const nlohmann::json& range_response) {
   std::vector<EtcdEntry> entries;
   if (!range_response.contains("kvs")) return entries;
   for (const nlohmann::json& entry : range_response.at("kvs")) {
-    entries.push_back({decode_base64(entry.value("key", "")), decode_base64(entry.value("value", "")),
+    entries.push_back({convert_from_base64(entry.value("key", "")), convert_from_base64(entry.value("value", "")),
                        get_etcd_integer(entry, "create_revision"), get_etcd_integer(entry, "mod_revision"),
                        get_etcd_integer(entry, "lease")});
   }
@@ -175,7 +157,7 @@ std::vector<nlohmann::json> EtcdClient::call_all_members(std::string_view method
 }
 
 std::optional<EtcdEntry> EtcdClient::read_entry(std::string_view key) {
-  return parse_first_entry(call_method("kv/range", {{"key", encode_base64(key)}}));
+  return parse_first_entry(call_method("kv/range", {{"key", convert_to_base64(key)}}));
 }
 
 bool EtcdClient::exclude_member(const std::string& member_id) {

@@ -16,6 +16,7 @@
 
 #include <nlohmann/json.hpp>
 
+#include "engine/support/base64.h"
 #include "http/http_client.h"
 #include "logging/mutex.h"
 
@@ -25,6 +26,10 @@ namespace paulimesh {
 class EtcdError : public std::runtime_error {
  public:
   using std::runtime_error::runtime_error;
+
+  [[nodiscard]] bool has_text(std::string_view text) const {
+    return std::string_view(what()).find(text) != std::string_view::npos;
+  }
 };
 
 struct EtcdEntry {
@@ -80,7 +85,6 @@ class EtcdClient {
 };
 
 // The gateway encodes bytes in Base64 and 64-bit integers as strings, and omits fields that have their default value.
-std::string encode_base64(std::string_view bytes);
 int64_t get_etcd_integer(const nlohmann::json& object, const char* field);
 std::string get_member_id(const nlohmann::json& response);
 std::vector<EtcdEntry> parse_entries(const nlohmann::json& range_response);

@@ -3,17 +3,30 @@
 #include <condition_variable>
 #include <mutex>
 
+#include "protocol/random_id.h"
+
 namespace paulimesh {
 namespace {
 
 constexpr std::chrono::milliseconds kRenewalInterval{200};
+
+// With an id of its own choice, the overlapping tries create one lease. Each expiry would cost a slow disk two syncs.
+int64_t grant_lease(EtcdWriter& etcd, std::chrono::seconds duration) {
+  const int64_t id = std::stoll(generate_random_id(7), nullptr, 16) + 1;
+  try {
+    etcd.call_method("lease/grant", {{"ID", std::to_string(id)}, {"TTL", duration.count()}});
+  } catch (const EtcdError& error) {
+    if (!error.has_text("lease already exists")) throw;
+  }
+  return id;
+}
 
 }  // namespace
 
 EtcdLease::EtcdLease(EtcdWriter& etcd, const ClusterConfig& config, std::chrono::seconds duration)
     : duration_(duration),
       renewal_time_(Clock::now()),
-      id_(get_etcd_integer(etcd.call_method("lease/grant", {{"TTL", duration.count()}}), "ID")),
+      id_(grant_lease(etcd, duration)),
       renewal_client_(config, kLeaseRetryInterval),
       thread_([this](const std::stop_token& stop_token) { run_renewal_loop(stop_token); }) {}
 

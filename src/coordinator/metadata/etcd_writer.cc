@@ -8,17 +8,13 @@ namespace {
 
 constexpr std::chrono::seconds kReclaimInterval{10};
 
-bool has_message(const EtcdError& error, std::string_view text) {
-  return std::string_view(error.what()).find(text) != std::string_view::npos;
-}
-
 }  // namespace
 
 nlohmann::json EtcdWriter::call_method(std::string_view method, const nlohmann::json& request) {
   try {
     return etcd_.call_method(method, request);
   } catch (const EtcdError& error) {
-    if (has_message(error, "database space exceeded") && EtcdClient::Clock::now() >= next_reclaim_time_) {
+    if (error.has_text("database space exceeded") && EtcdClient::Clock::now() >= next_reclaim_time_) {
       log_warning("etcd_quota_exceeded");
       next_reclaim_time_ = EtcdClient::Clock::now() + kReclaimInterval;
       reclaim_space();
@@ -28,12 +24,12 @@ nlohmann::json EtcdWriter::call_method(std::string_view method, const nlohmann::
 }
 
 void EtcdWriter::reclaim_space() {
-  const nlohmann::json range = etcd_.call_method("kv/range", {{"key", encode_base64(kTransactionKey)}});
+  const nlohmann::json range = etcd_.call_method("kv/range", {{"key", convert_to_base64(kTransactionKey)}});
   const nlohmann::json compaction = {{"revision", range.at("header").at("revision")}, {"physical", true}};
   try {
     etcd_.call_method("kv/compaction", compaction);
   } catch (const EtcdError& error) {
-    if (!has_message(error, "has been compacted")) throw;
+    if (!error.has_text("has been compacted")) throw;
   }
   // Compaction frees pages, but the quota applies to the size of each member's file.
   etcd_.call_all_members("maintenance/defragment", nlohmann::json::object());

@@ -24,11 +24,11 @@ constexpr size_t kMaxBatchBytes = size_t{1} << 20;
 size_t get_size(const MetadataWrite& write) { return write.key.size() + (write.value ? write.value->size() : 0); }
 
 nlohmann::json make_put(const std::string& key, std::string_view value) {
-  return {{"request_put", {{"key", encode_base64(key)}, {"value", encode_base64(value)}}}};
+  return {{"request_put", {{"key", convert_to_base64(key)}, {"value", convert_to_base64(value)}}}};
 }
 
 nlohmann::json make_range(const char* operation, const std::string& key) {
-  return {{operation, {{"key", encode_base64(key)}}}};
+  return {{operation, {{"key", convert_to_base64(key)}}}};
 }
 
 }  // namespace
@@ -152,15 +152,16 @@ std::string MetadataStore::read_blob(const std::string& name) {
 void MetadataStore::write_batch(const std::vector<MetadataWrite>& batch) {
   const std::string next_id =
       append_checksum(kTransactionKey, fmt::format(R"({{"id":"{}.{}"}})", leader_revision_, transaction_count_ + 1));
-  const std::string transaction_key = encode_base64(kTransactionKey);
+  const std::string transaction_key = convert_to_base64(kTransactionKey);
   nlohmann::json transaction;
-  transaction["compare"].push_back({{"key", encode_base64(kLeaderKey)},
+  transaction["compare"].push_back({{"key", convert_to_base64(kLeaderKey)},
                                     {"target", "CREATE"},
                                     {"create_revision", std::to_string(leader_revision_)}});
   transaction["compare"].push_back(
       transaction_id_.empty()
           ? nlohmann::json{{"key", transaction_key}, {"target", "CREATE"}, {"create_revision", 0}}
-          : nlohmann::json{{"key", transaction_key}, {"target", "VALUE"}, {"value", encode_base64(transaction_id_)}});
+          : nlohmann::json{
+                {"key", transaction_key}, {"target", "VALUE"}, {"value", convert_to_base64(transaction_id_)}});
   transaction["failure"].push_back(make_range("request_range", kTransactionKey));
   nlohmann::json& operations = transaction["success"];
   operations.push_back(make_put(kTransactionKey, next_id));
@@ -193,8 +194,9 @@ void MetadataStore::add_checksums(const std::vector<EtcdEntry>& entries) {
     if (byte_count + entry.value.size() > kMaxBatchBytes || transaction["success"].size() == kMaxBatchWriteCount)
       send_transaction();
     byte_count += entry.value.size();
-    transaction["compare"].push_back(
-        {{"key", encode_base64(entry.key)}, {"target", "MOD"}, {"mod_revision", std::to_string(entry.mod_revision)}});
+    transaction["compare"].push_back({{"key", convert_to_base64(entry.key)},
+                                      {"target", "MOD"},
+                                      {"mod_revision", std::to_string(entry.mod_revision)}});
     transaction["success"].push_back(make_put(entry.key, append_checksum(entry.key, entry.value)));
   }
   send_transaction();
@@ -210,7 +212,7 @@ void MetadataStore::scrub_records(const std::function<bool()>& is_cancelled) {
 }
 
 void MetadataStore::compact_history() {
-  const nlohmann::json response = etcd_.call_method("kv/range", {{"key", encode_base64(kTransactionKey)}});
+  const nlohmann::json response = etcd_.call_method("kv/range", {{"key", convert_to_base64(kTransactionKey)}});
   const int64_t revision = std::exchange(compaction_revision_, get_etcd_integer(response.at("header"), "revision"));
   if (revision > 0 && revision < compaction_revision_) {
     etcd_.call_method("kv/compaction", {{"revision", std::to_string(revision)}});

@@ -73,7 +73,7 @@ void VerifiedReader::replace_damaged_members(const PageVote& vote, const std::ve
 }
 
 std::optional<EtcdEntry> VerifiedReader::read_entry(std::string_view key) {
-  PageVote vote = read_page({{"key", encode_base64(key)}});
+  PageVote vote = read_page({{"key", convert_to_base64(key)}});
   return vote.entries.empty() ? std::nullopt : std::optional(std::move(vote.entries.front()));
 }
 
@@ -87,7 +87,8 @@ void VerifiedReader::read_prefix(std::string_view prefix, const std::function<vo
     if (is_cancelled()) throw EtcdError(fmt::format("reading {} was cancelled", prefix));
     PageVote vote;
     try {
-      vote = read_page({{"key", encode_base64(*start_key)}, {"range_end", encode_base64(end_key)}, {"limit", limit}});
+      vote = read_page(
+          {{"key", convert_to_base64(*start_key)}, {"range_end", convert_to_base64(end_key)}, {"limit", limit}});
     } catch (const EtcdError& error) {
       if (std::exchange(last_message, error.what()) != error.what() && !is_cancelled()) {
         log_warning("etcd_read_failed", {{"prefix", prefix}, {"message", error.what()}});

@@ -77,7 +77,7 @@ void Coordinator::update_leadership() {
   } catch (const std::exception& error) {
     // The term goes on, since the lease may outlast the outage; it serves nothing beyond the lease's deadline.
     leader.reset();
-    message = fmt::format("etcd has no quorum or is unreachable: {}", error.what());
+    message = fmt::format("no coordinator is known to lead: {}", error.what());
     if (leadership_.leader) log_warning("etcd_unavailable", {{"message", error.what()}});
   }
   const std::scoped_lock lock(mutex_);
