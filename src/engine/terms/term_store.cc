@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include "engine/support/address_space.h"
+
 namespace paulimesh {
 namespace {
 
@@ -43,18 +45,33 @@ size_t TermStore::get_metadata_bytes(size_t block_count) const {
          block_count * (sizeof(BlockBitmap) + 2 * sizeof(TermId));
 }
 
+// Under an address space limit, segments grow with their size class, so that little of what is mapped is unused.
+size_t TermStore::choose_segment_size(SizeClass size_class) const {
+  constexpr size_t kSizeUnit = 64 * kBlockSize;
+  constexpr uint64_t kLimitBytesPerSlot = 32 << 10;
+  constexpr size_t kGrowthDivisor = 8;
+  const std::optional<uint64_t> limit_bytes = get_address_space_limit();
+  if (!limit_bytes) return kSegmentSize;
+  const size_t block_count =
+      std::ranges::count(blocks_, size_class, [&](TermId block) { return get_size_class(block); });
+  const size_t slot_count = std::max(*limit_bytes / kLimitBytesPerSlot, block_count * kBlockSize / kGrowthDivisor);
+  return std::min<size_t>(round_up(slot_count + 1, kSizeUnit), kSegmentSize);
+}
+
 uint32_t TermStore::map_segment(SizeClass size_class) {
   const auto index = static_cast<uint32_t>(std::find(memory_.begin() + 1, memory_.end(), nullptr) - memory_.begin());
   if (index == kSegmentCount) throw_ids_exhausted(blocks_.size() * kBlockSize);
   const uint32_t stride = column_count_ + format_.get_word_count(size_class);
+  const size_t slot_count = choose_segment_size(size_class);
   memory_[index] = std::make_unique<SegmentMemory>(SegmentMemory{
-      MappedRegion(size_t{kSegmentSize} * stride * sizeof(uint64_t), kHugePageBytes),
-      MappedRegion(kSegmentSize + kSegmentSize / 8, kHugePageBytes), MappedRegion(kSegmentSize, kHugePageBytes),
-      has_orbit_codes_ ? MappedRegion(kSegmentSize, kHugePageBytes) : MappedRegion(), Reservation(budget_)});
+      MappedRegion(slot_count * stride * sizeof(uint64_t), kHugePageBytes),
+      MappedRegion(slot_count + slot_count / 8, kHugePageBytes), MappedRegion(slot_count, kHugePageBytes),
+      has_orbit_codes_ ? MappedRegion(slot_count, kHugePageBytes) : MappedRegion(), Reservation(budget_)});
   std::byte* metadata = memory_[index]->metadata.get_address();
   segments_[index] = {reinterpret_cast<double*>(memory_[index]->slots.get_address()),
-                      reinterpret_cast<uint8_t*>(metadata), reinterpret_cast<BlockBitmap*>(metadata + kSegmentSize),
+                      reinterpret_cast<uint8_t*>(metadata), reinterpret_cast<BlockBitmap*>(metadata + slot_count),
                       stride, size_class};
+  memory_[index]->block_capacity = slot_count / kBlockSize;
   return index;
 }
 
@@ -65,7 +82,8 @@ TermId TermStore::acquire_block(SizeClass size_class) {
 
   std::unique_lock lock(mutex_);
   if (blocks_.size() * kBlockSize >= slot_limit_) throw_ids_exhausted(blocks_.size() * kBlockSize);
-  if (blocks.last_segment == 0 || memory_[blocks.last_segment]->block_count == kSegmentSize / kBlockSize) {
+  if (blocks.last_segment == 0 ||
+      memory_[blocks.last_segment]->block_count == memory_[blocks.last_segment]->block_capacity) {
     blocks.last_segment = map_segment(size_class);
   }
   SegmentMemory& memory = *memory_[blocks.last_segment];
@@ -76,7 +94,7 @@ TermId TermStore::acquire_block(SizeClass size_class) {
   const size_t populated_begin = std::max(memory.populated_bytes, kHugePageBytes);
   const size_t populated_end =
       std::max(memory.populated_bytes,
-               get_resident_bytes(std::min(used_bytes + lookahead_bytes, block_bytes * (kSegmentSize / kBlockSize))));
+               get_resident_bytes(std::min(used_bytes + lookahead_bytes, block_bytes * memory.block_capacity)));
   memory.reservation.set_bytes(populated_end + get_metadata_bytes(memory.block_count + 1));
   memory.populated_bytes = populated_end;
   const TermId block = blocks.last_segment * kSegmentSize + memory.block_count++ * kBlockSize;

@@ -155,6 +155,7 @@ class TermStore {
     MappedRegion orbit_codes;
     Reservation reservation;
     uint32_t block_count = 0;
+    uint32_t block_capacity = 0;
     size_t populated_bytes = 0;
     size_t populated_code_bytes = 0;
   };
@@ -167,6 +168,7 @@ class TermStore {
   [[nodiscard]] const Segment& get_segment(TermId id) const { return segments_[id / kSegmentSize]; }
   [[nodiscard]] size_t get_metadata_bytes(size_t block_count) const;
   TermId acquire_block(SizeClass size_class);
+  [[nodiscard]] size_t choose_segment_size(SizeClass size_class) const;
   uint32_t map_segment(SizeClass size_class);
   void truncate_class(SizeClass size_class, TermId last_kept_block);
 
