@@ -37,7 +37,23 @@ uint32_t get_gate_index(const Segment& segment, const ScheduledGroup& group) {
   return segment.instructions[group.first_instruction].gate_index;
 }
 
+uint32_t count_rounds(std::span<const ScheduledGroup> groups) {
+  return groups.empty() ? 0 : std::ranges::max(groups, {}, &ScheduledGroup::slot).get_round();
+}
+
+std::optional<PeriodicRange> find_periodic_rounds(const Segment& segment, std::span<const ScheduledGroup> groups) {
+  std::vector<uint64_t> hashes(count_rounds(groups));
+  for (const ScheduledGroup& group : groups) {
+    const Instruction& instruction = segment.instructions[group.first_instruction];
+    if (group.is_noise() || instruction.angle == 0) continue;
+    hashes[group.get_round() - 1] +=
+        mix_hash(mix_hash(0, instruction.generator), std::bit_cast<uint64_t>(instruction.sign * instruction.angle));
+  }
+  return find_periodic_range(hashes);
+}
+
 // `boundaries` are those of the layers of a gate sequence, in which the segment starts at `first_gate`.
+// They are empty if the rounds become the layers.
 std::vector<ScheduledGroup> schedule_segment(const Segment& segment, std::span<const size_t> boundaries,
                                              size_t first_gate, const PlanInput& input) {
   std::vector<ScheduledGroup> groups = schedule_instructions(segment, input.keep_gates_whole);
@@ -47,20 +63,9 @@ std::vector<ScheduledGroup> schedule_segment(const Segment& segment, std::span<c
        boundary != boundaries.end() && *boundary - first_gate < starts_layer.size(); ++boundary) {
     starts_layer[*boundary - first_gate] = 1;
   }
-  prefer_consecutive_rounds(segment, starts_layer, groups);
+  if (prefer_consecutive_rounds(segment, starts_layer, groups) || !segment.noise_strings.empty()) return groups;
+  if (boundaries.empty() && find_periodic_rounds(segment, groups)) prefer_uniform_rounds(segment, groups);
   return groups;
-}
-
-std::optional<PeriodicRange> find_periodic_rounds(const Segment& segment, std::span<const ScheduledGroup> groups,
-                                                  uint32_t round_count) {
-  std::vector<uint64_t> hashes(round_count);
-  for (const ScheduledGroup& group : groups) {
-    const Instruction& instruction = segment.instructions[group.first_instruction];
-    if (group.is_noise() || instruction.angle == 0) continue;
-    hashes[group.get_round() - 1] +=
-        mix_hash(mix_hash(0, instruction.generator), std::bit_cast<uint64_t>(instruction.sign * instruction.angle));
-  }
-  return find_periodic_range(hashes);
 }
 
 // Returns the number of rounds before each sweep. Each period ends with a sweep, as a repetition would.
@@ -81,10 +86,9 @@ std::vector<uint32_t> select_sweep_rounds(uint32_t round_count, const std::optio
 // Makes each round of a circuit without layers a layer.
 PlannedSegment split_by_rounds(Segment segment, const PlanInput& input) {
   const std::vector<ScheduledGroup> groups = schedule_segment(segment, {}, 0, input);
-  const uint32_t round_count =
-      groups.empty() ? 1 : std::max(std::ranges::max(groups, {}, &ScheduledGroup::slot).get_round(), 1U);
+  const uint32_t round_count = std::max(count_rounds(groups), 1U);
   const std::optional<PeriodicRange> periodic_rounds =
-      input.may_rewrite_gates() ? find_periodic_rounds(segment, groups, round_count) : std::nullopt;
+      input.may_rewrite_gates() ? find_periodic_rounds(segment, groups) : std::nullopt;
   const std::vector<uint32_t> sweep_rounds = select_sweep_rounds(round_count, periodic_rounds);
   const size_t step_count = sweep_rounds.size();
   std::vector<PlannedStep> steps(step_count);

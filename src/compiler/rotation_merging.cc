@@ -118,7 +118,8 @@ AngleMap merge_angles(const Segment& segment) {
       sum.add_scaled(get_original_angle(index), instruction.sign * segment.instructions[last].sign);
       if (sum.derivatives.size() <= kMaxDerivativeCount) {
         angles[index] = {};
-        if (!(angles[last] = std::move(sum)).is_zero()) continue;
+        angles[last] = std::move(sum);
+        if (!angles[last].is_zero()) continue;
         live.remove_instruction(last);
         last = predecessors[last];
         continue;

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <array>
 #include <bit>
+#include <boost/unordered/unordered_flat_set.hpp>
 #include <span>
 #include <utility>
 
@@ -12,6 +13,7 @@ namespace {
 // These limits keep the time per gate constant. They determine the gate order, so they belong to kArithmeticVersion.
 constexpr uint32_t kRetainedSlotCount = 1024;  // No instruction moves further back from the last slot.
 constexpr uint32_t kMaxScannedSlotCount = 64;  // Nor further from the last slot that overlaps it.
+constexpr uint32_t kMaxDelayedSlotCount = 8;   // Nor forward from its earliest slot.
 
 // The strings of one slot as a transposed bit matrix, which tests a string against a group of 64 others per word. A
 // group stores only the tiles of 64 qubits that it acts on, so local strings cost the same in any register.
@@ -114,6 +116,15 @@ class SlotTable {
   uint32_t last_slot_ = 0;
 };
 
+uint32_t find_round_after(uint32_t slot) { return slot + 1 + slot % 2; }
+
+// Returns the distance from the first qubit of `string` to its last, which tells the directions of a lattice apart.
+uint32_t measure_extent(const BlockString& string) {
+  const BlockString::Block& first = string.blocks.front();
+  const BlockString::Block& last = string.blocks.back();
+  return 64 * (last.index - first.index) + std::bit_width(last.x | last.z) - 1 - std::countr_zero(first.x | first.z);
+}
+
 // Returns the length of the longest run of commuting instructions from `first` on, and adds them to a new slot.
 template <typename Iterator>
 size_t count_commuting_instructions(const Segment& segment, Iterator first, Iterator end, SlotTable& table) {
@@ -162,7 +173,7 @@ std::vector<ScheduledGroup> schedule_instructions(const Segment& segment, bool k
       conflict = std::max(conflict, table.find_last_conflict(segment.get_string(instruction)));
     }
     // The channels of a slot apply in gate order, so a channel may share the slot of its conflict.
-    const uint32_t slot = is_noise ? conflict + conflict % 2 : conflict + 1 + conflict % 2;
+    const uint32_t slot = is_noise ? conflict + conflict % 2 : find_round_after(conflict);
     for (const Instruction& instruction : group) {
       uint32_t& last_slot = last_slots[is_noise ? 1 : 0][instruction.generator];
       if (std::exchange(last_slot, slot) != slot) table.add_string(segment.get_string(instruction), slot);
@@ -177,15 +188,16 @@ std::vector<ScheduledGroup> schedule_instructions(const Segment& segment, bool k
   return groups;
 }
 
-void prefer_consecutive_rounds(const Segment& segment, std::span<const uint8_t> starts_layer,
+bool prefer_consecutive_rounds(const Segment& segment, std::span<const uint8_t> starts_layer,
                                std::span<ScheduledGroup> groups) {
-  if (!segment.noise_strings.empty() || std::ranges::is_sorted(groups, {}, &ScheduledGroup::slot)) return;
+  if (!segment.noise_strings.empty()) return false;
+  if (std::ranges::is_sorted(groups, {}, &ScheduledGroup::slot)) return true;
   const std::span instructions = segment.instructions;
   const uint32_t round_count = std::ranges::max(groups, {}, &ScheduledGroup::slot).get_round();
   SlotTable table(segment.frame.get_qubit_count());
   std::vector<size_t> earliest_ends;  // Of each round, from the last to the first.
   for (size_t end = instructions.size(); end > 0;) {
-    if (earliest_ends.size() == round_count) return;
+    if (earliest_ends.size() == round_count) return false;
     earliest_ends.push_back(end);
     end -= count_commuting_instructions(segment, instructions.rend() - end, instructions.rend(), table);
   }
@@ -197,6 +209,41 @@ void prefer_consecutive_rounds(const Segment& segment, std::span<const uint8_t> 
         end = candidate;
     }
     for (; first < end; ++first) groups[first].slot = slot;
+  }
+  return true;
+}
+
+void prefer_uniform_rounds(const Segment& segment, std::span<ScheduledGroup> groups) {
+  const uint32_t last_slot = std::ranges::max(groups, {}, &ScheduledGroup::slot).slot;
+  const auto get_string = [&](size_t index) -> auto& { return segment.get_string(segment.instructions[index]); };
+  std::vector<uint32_t> extents;
+  extents.reserve(segment.generators.size());
+  for (const BlockString& generator : segment.generators) extents.push_back(measure_extent(generator));
+  const auto make_key = [&](size_t index, uint32_t slot) {
+    return uint64_t{slot} << 32 | extents[segment.instructions[index].generator];
+  };
+
+  std::vector<uint32_t> latest_slots(groups.size());
+  boost::unordered_flat_set<uint64_t> fixed_keys;
+  SlotTable reverse_table(segment.frame.get_qubit_count());
+  for (size_t index = groups.size(); index-- > 0;) {
+    const uint32_t reverse_slot = find_round_after(reverse_table.find_last_conflict(get_string(index)));
+    if (reverse_slot > last_slot) return;  // The limits of the scan apply differently in the two directions.
+    reverse_table.add_string(get_string(index), reverse_slot);
+    latest_slots[index] = last_slot + 1 - reverse_slot;
+    if (latest_slots[index] == groups[index].slot) fixed_keys.insert(make_key(index, groups[index].slot));
+  }
+  SlotTable table(segment.frame.get_qubit_count());
+  for (size_t index = 0; index < groups.size(); ++index) {
+    uint32_t slot = find_round_after(table.find_last_conflict(get_string(index)));
+    const uint32_t latest_slot = std::min(latest_slots[index], slot + kMaxDelayedSlotCount);
+    for (uint32_t candidate = slot; candidate <= latest_slot; candidate += 2) {
+      if (!fixed_keys.contains(make_key(index, candidate))) continue;
+      slot = candidate;
+      break;
+    }
+    table.add_string(get_string(index), slot);
+    groups[index].slot = slot;
   }
 }
 

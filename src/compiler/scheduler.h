@@ -26,7 +26,12 @@ std::vector<ScheduledGroup> schedule_instructions(const Segment& segment, bool k
 // Moves the rotations of `groups` to rounds of consecutive instructions, if that takes no more rounds. The earliest
 // rounds would mix the layers of a Trotter step at the boundary of a lattice, which hides its symmetries. `groups` is
 // the result of schedule_instructions without `keep_gates_whole`. `starts_layer` has an entry for each gate.
-void prefer_consecutive_rounds(const Segment& segment, std::span<const uint8_t> starts_layer,
+// Returns false, and changes nothing, if there are no such rounds or if there is noise.
+bool prefer_consecutive_rounds(const Segment& segment, std::span<const uint8_t> starts_layer,
                                std::span<ScheduledGroup> groups);
+
+// Does the same for a circuit whose gates a transpiler has reordered: a rotation waits, as long as that adds no round,
+// for a round with a rotation of the same extent that cannot move. `groups` is as above, and there is no noise.
+void prefer_uniform_rounds(const Segment& segment, std::span<ScheduledGroup> groups);
 
 }  // namespace paulimesh

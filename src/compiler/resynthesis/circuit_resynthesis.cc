@@ -79,7 +79,8 @@ class AngleSurvey {
 std::optional<std::vector<Rotation>> recover_if_cheaper(std::span<const Gate> gates, const AngleSurvey& survey,
                                                         uint32_t qubit_count, double max_ratio) {
   const std::optional<BlockCircuit> circuit = collect_blocks(gates, qubit_count);
-  std::optional<std::vector<Rotation>> rotations = circuit ? recover_rotations(*circuit) : std::nullopt;
+  if (!circuit) return std::nullopt;
+  std::optional<std::vector<Rotation>> rotations = recover_rotations(*circuit);
   if (!rotations) return std::nullopt;
   std::optional<std::vector<Rotation>> balanced = balance_phases(*rotations, qubit_count);
   if (balanced && AngleSurvey(*balanced).get_cost() <= kMaxBalancedCostRatio * AngleSurvey(*rotations).get_cost()) {

@@ -160,6 +160,24 @@ TEST(SymmetryFinderTest, UnrolledStepsKeepTheirGroupAndShareTheirOperations) {
   }
 }
 
+TEST(SymmetryFinderTest, ReorderedGatesOfAnOddLatticeKeepTheReflection) {
+  Job job = flatten_job(make_hubbard_job(R"("size": [5, 5])", format_observable("Z12"), 6));
+  // As in a topological order, the hopping gates of one spin come before those of the other in each step.
+  std::vector<Gate>& gates = job.circuit.layers.front();
+  const size_t step_size = gates.size() / 6;
+  for (size_t step = 0; step < 6; ++step) {
+    std::stable_partition(gates.begin() + step * step_size, gates.begin() + (step + 1) * step_size - 25,
+                          [&](const Gate& gate) {
+                            return (std::get<UnitaryGate>(gate).rotations[0].generator[0].qubit < 25) == (step == 0);
+                          });
+  }
+  const Program program = compile_with_symmetries(job);
+  EXPECT_EQ(program.symmetry.get_order(), 8);
+  EXPECT_EQ(program.steps.back().end_layer, 30);
+  EXPECT_EQ(program.steps.front().operations, program.steps.back().operations);
+  expect_invariant_terms(program);
+}
+
 TEST(SymmetryFinderTest, AngleThatDiffersInItsLastBitBreaksASymmetry) {
   Layers layers = make_ising_ring(6);
   EXPECT_EQ(find_checked_order(make_circuit_job(6, layers)), 2);
