@@ -2,7 +2,6 @@
 
 #include <fmt/format.h>
 
-#include "circuit/job_file/job_reader.h"
 #include "cli/client_command.h"
 #include "cli/commands.h"
 #include "cli/local_job.h"
@@ -58,7 +57,7 @@ ExitCode write_operator(const ExportArguments& arguments, const OperatorWriter::
       return export_cluster_operator(client, arguments, sink);
     });
   }
-  Job job = select_point(read_job_file(arguments.local.job_path), arguments.point_index);
+  Job job = select_point(arguments.local.read_job(), arguments.point_index);
   OperatorWriter writer(sink, job.qubit_count, arguments.largest_count);
   const CompletedJob completed = run_local_job(std::move(job), arguments.local);
   if (const std::optional<CapacityError>& error = completed.outcome.runs[0]->error) {

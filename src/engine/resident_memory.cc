@@ -67,7 +67,7 @@ void limit_resident_memory(uint64_t limit_bytes, uint32_t thread_count) {
 void check_resident_memory(uint64_t byte_count) {
   ResidentLimit& limit = get_resident_limit();
   const uint64_t limit_bytes = limit.limit_bytes;
-  if (limit_bytes == 0 || (limit.unchecked_bytes += byte_count) < kCheckIntervalBytes) return;
+  if (limit_bytes == 0 || limit.unchecked_bytes.fetch_add(byte_count) + byte_count < kCheckIntervalBytes) return;
   limit.unchecked_bytes = 0;
   if (read_resident_bytes() + byte_count <= limit_bytes) return;
   malloc_trim(0);

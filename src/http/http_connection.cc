@@ -35,7 +35,7 @@ class BodyCharge {
   void set_body_size(uint64_t byte_count) {
     if (byte_count <= kMaxUnchargedBytes) return;
     const uint64_t added_bytes = byte_count - std::exchange(charged_bytes_, byte_count);
-    if ((total_bytes += added_bytes) - byte_count > kMaxOtherBytes) {
+    if (total_bytes.fetch_add(added_bytes) + added_bytes - byte_count > kMaxOtherBytes) {
       release_bytes();
       throw HttpMessageError("the coordinator is receiving large requests up to its memory limit", 503);
     }

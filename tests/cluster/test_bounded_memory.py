@@ -1,9 +1,13 @@
-"""Workers and coordinators stay within their memory, whatever a job is large in."""
+"""Workers, coordinators and `paulimesh run` stay within their memory, whatever a job is large in."""
 
+import contextlib
+import json
+import subprocess
+import time
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
-from cluster_jobs import compute_reference
+from cluster_jobs import compute_reference, get_binary
 from large_jobs import (
     make_damping_job,
     make_long_job,
@@ -61,3 +65,17 @@ def test_concurrent_submissions_are_parsed_in_bounded_memory(start_cluster):
         assert len(set(pool.map(cluster.submit_job, [make_many_gate_job()] * 4))) == 4
     # The gates of one of them take over 300 MB.
     assert read_role_peak_bytes(cluster, "coordinator") < 300 * MEBIBYTE
+
+
+@pytest.mark.parametrize("make_job", LARGE_JOBS)
+def test_local_run_refuses_a_large_job_within_its_memory(make_job, tmp_path):
+    (tmp_path / "job.json").write_text(json.dumps(make_job()))
+    command = [get_binary(), "run", tmp_path / "job.json", "--quiet", "--threads=2", f"--memory={MEMORY_LIMIT_BYTES}"]
+    peak_bytes = 0
+    with subprocess.Popen(command, stdout=subprocess.DEVNULL) as process:
+        while process.poll() is None:
+            with contextlib.suppress(TypeError):  # A process that has exited has no memory statistics.
+                peak_bytes = max(peak_bytes, read_peak_resident_bytes(process.pid))
+            time.sleep(0.001)
+    assert process.returncode == 3
+    assert 0 < peak_bytes <= MEMORY_LIMIT_BYTES + 16 * MEBIBYTE

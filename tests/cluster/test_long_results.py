@@ -62,3 +62,10 @@ def test_refused_job_has_the_points_of_a_local_run(start_cluster, worker_count):
     assert len(terms) == refusal["points"][1]["steps"][-1]["term_count"]
     cluster.run_command("resume", job_id, "--partition-capacity", 10_000)
     assert cluster.wait_for_result(job_id)["points"] == compute_reference(remove_capacity(job))["points"]
+
+
+def test_status_of_a_succeeded_job_states_its_accuracy(shared_cluster):
+    job = make_long_job(5, accuracy={"tolerance": 1e-3})
+    del job["truncation"]
+    job_id = shared_cluster.submit_job(job)
+    assert "within 0.001" in shared_cluster.wait_for_state(job_id, "succeeded")["message"]

@@ -160,7 +160,7 @@ JobStatus build_job_status(const ClusterState& state, const JobRecord& record) {
   status.started_at = record.started_at;
   status.finished_at = record.finished_at;
   status.error = record.error;
-  if (record.error.is_object()) status.message = record.error.value("message", "");
+  status.message = record.error.is_object() ? record.error.value("message", "") : record.accuracy_summary;
   if (is_active(record.state)) add_active_status(state, state.active_jobs.at(record.id), status);
   return status;
 }

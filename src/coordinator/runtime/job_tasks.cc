@@ -60,7 +60,9 @@ TaskBody prepare_result(const ClusterState& cluster, const ActiveJob& job, Share
     const auto batch = kept_runs.empty() ? nullptr : stage_outcome_batch(streams, record, kept_runs);
     const nlohmann::json error =
         final_state == JobState::kRefused ? nlohmann::json(writer.get_header().at("error")) : nlohmann::json();
+    const std::string accuracy_summary = final_state == JobState::kSucceeded ? writer.describe_accuracy() : "";
     return [=](ClusterState& state, ActiveJob& active_job) {
+      active_job.record->accuracy_summary = accuracy_summary;
       if (batch) add_outcome_batch(state, active_job, *batch, kept_runs);
       finish_job(state, active_job, final_state, error, *result);
     };

@@ -144,6 +144,7 @@ void restart_job(ClusterState& state, JobRecord updated) {
   updated.is_computing = false;
   updated.finished_at.reset();
   updated.result.reset();
+  updated.accuracy_summary.clear();
   updated.error = nullptr;
   replace_record(state, record, std::move(updated));
   activate_job(state, record);
