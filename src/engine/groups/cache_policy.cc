@@ -22,9 +22,9 @@ constexpr uint32_t kSymmetricShardDivisor = 2;
 // In units of the rotation of one cached pair.
 constexpr double kListingWork = 8;
 constexpr double kZeroTermWork = 0.3;
-// Coefficients oscillate, so the pairs of a term stay until it is well below the selected magnitudes.
-constexpr double kEvictionFraction = 0.6;
-constexpr uint64_t kEvictionPeriod = 4;
+// Terms stop changing just below the selected magnitudes, so a wider margin keeps many idle pairs.
+constexpr double kEvictionFraction = 0.95;
+constexpr uint64_t kEvictionPeriod = 3;
 constexpr double kMaxListedPerSelectedPair = 1.3;
 
 }  // namespace

@@ -6,12 +6,13 @@
 #include <cmath>
 #include <numeric>
 
+#include "compiler/symmetry/symmetry_finder.h"
+
 namespace paulimesh {
 namespace {
 
 constexpr uint32_t kMaxSourceDepth = UINT8_MAX;
 constexpr size_t kMinBlocksPerRange = 4;
-constexpr size_t kPrefetchDistance = 16;
 
 // Returns one bit for each of 64 bytes.
 uint64_t find_bytes_at_least(const uint8_t* bytes, uint8_t minimum) {
@@ -24,84 +25,99 @@ uint64_t find_bytes_at_least(const uint8_t* bytes, uint8_t minimum) {
   return bits;
 }
 
-// Bounds the depths of terms by their magnitude buckets.
-class DepthScale {
+// Finds the terms that are deeper than their marks. Magnitude buckets rule out nearly all others.
+class SourceScanner {
  public:
-  DepthScale(const TermTable& table, const Truncation& truncation, double max_sine)
-      : store_(table.get_store()), truncation_(truncation), max_sine_(max_sine) {
+  SourceScanner(const TermTable& table, const GroupState& group) : store_(table.get_store()), group_(group) {
     double strength = 1;
-    for (uint32_t depth = 1; depth <= kMaxSourceDepth; ++depth) {
-      strength *= max_sine * (1 + 0x1p-50);  // The margin covers the rounding of a bound.
-      const uint8_t bucket = table.compute_magnitude_bucket(get_selection_threshold(truncation, strength));
-      if (depth <= min_buckets_.size()) min_buckets_[depth - 1] = bucket;
-      if (bucket == UINT8_MAX && depth >= min_buckets_.size()) break;
-      std::fill(depths_.begin() + bucket, depths_.end(), depth);
+    for (uint8_t& bucket : min_buckets_) {
+      strength *= group.table.get_max_sine() * (1 + 0x1p-50);  // The margin covers the rounding of a bound.
+      bucket = table.compute_magnitude_bucket(get_selection_threshold(group.truncation, strength));
     }
   }
 
-  // Returns the terms among the 64 from `first` that may be deeper than their marks.
-  [[nodiscard]] uint64_t find_deeper_terms(TermId first, const DepthMarks::Words& marks) const {
-    const uint8_t* buckets = store_.get_magnitude_bucket(first);
-    uint64_t deeper = 0;
-    for (uint32_t index = 0; index < min_buckets_.size(); ++index) {
-      const uint64_t deep = find_bytes_at_least(buckets, min_buckets_[index]);
-      if (deep == 0) break;
-      deeper |= index < marks.size() ? deep & ~marks[index] : deep;
+  // Appends the sources of `blocks`, without their shards, and updates the marks.
+  void scan_blocks(std::span<const TermId> blocks, Buffer<Source>& sources) const {
+    const size_t begin = sources.size();
+    for (const TermId block : blocks) append_candidates(block, sources);
+    Source* end = sources.begin() + begin;
+    for (Source& source : std::span(end, sources.end())) {
+      const uint32_t depth = compute_depth(*store_.get_columns(source.id));
+      const bool is_deeper = depth > source.depth;
+      *end = {source.id, 0, depth};
+      end += is_deeper ? 1 : 0;
     }
-    return deeper;
-  }
-
-  [[nodiscard]] uint32_t get_depth(TermId id) const {
-    const uint8_t bucket = *store_.get_magnitude_bucket(id);
-    if (bucket < UINT8_MAX) [[likely]]
-      return depths_[bucket];
-    // The last bucket has no upper bound.
-    uint32_t depth = 0;
-    for (double bound = std::abs(*store_.get_columns(id)); passes_branch_test(bound, max_sine_, truncation_); ++depth)
-      bound *= max_sine_;
-    return std::min(depth, kMaxSourceDepth);
+    sources.set_end(end);
+    if (!group_.marks) return;
+    for (const Source& source : std::span(sources.begin() + begin, end)) {
+      DepthMarks::Words& marks = *group_.marks->find_words(source.id);
+      for (uint32_t index = 0; index < marks.size(); ++index)
+        marks[index] |= static_cast<uint64_t>(index < source.depth) << source.id % 64;
+    }
+    if (!group_.eviction_threshold) return;
+    for (const TermId block : blocks) trim_marks(block);
   }
 
  private:
-  const TermStore& store_;
-  const Truncation& truncation_;
-  double max_sine_;
-  std::array<uint8_t, DepthMarks::kMaxDepth + 1> min_buckets_{};  // For the depths from 1 on.
-  std::array<uint8_t, UINT8_MAX + 1> depths_{};
-};
-
-// After an eviction, the cache has the pairs next to the large terms, and may lack all others.
-void trim_marks(TermId first, const TermStore& store, double eviction_threshold, DepthMarks::Words& marks) {
-  uint64_t large_terms = 0;
-  for (uint64_t bits = marks[0]; bits != 0; bits &= bits - 1)
-    large_terms |= std::abs(*store.get_columns(first + std::countr_zero(bits))) > eviction_threshold ? bits & -bits : 0;
-  marks = {large_terms};
-}
-
-void scan_block(TermId block, const TermStore& store, const DepthScale& scale, const GroupState& group,
-                Buffer<Source>& sources) {
-  DepthMarks::Words* block_marks = group.marks ? group.marks->find_words(block) : nullptr;
-  for (uint32_t word = 0; word < kBlockSize / 64; ++word) {
-    DepthMarks::Words no_marks{};
-    DepthMarks::Words& marks = block_marks != nullptr ? block_marks[word] : no_marks;
-    for (uint64_t bits = scale.find_deeper_terms(block + word * 64, marks); bits != 0; bits &= bits - 1) {
-      const TermId id = block + word * 64 + std::countr_zero(bits);
-      const uint32_t depth = scale.get_depth(id);
-      for (uint32_t index = 0; index < marks.size(); ++index) marks[index] |= index < depth ? bits & -bits : 0;
-      if (depth != 0) sources.push_back({id, 0, depth});
+  // A candidate's depth is that of its mark.
+  void append_candidates(TermId block, Buffer<Source>& sources) const {
+    const DepthMarks::Words* block_marks = group_.marks ? group_.marks->find_words(block) : nullptr;
+    Source* output = sources.reserve_tail(kBlockSize);
+    for (uint32_t word = 0; word < kBlockSize / 64; ++word) {
+      const DepthMarks::Words marks = block_marks != nullptr ? block_marks[word] : DepthMarks::Words();
+      const uint8_t* buckets = store_.get_magnitude_bucket(block + word * 64);
+      uint64_t candidates = 0;
+      for (uint32_t index = 0; index < min_buckets_.size(); ++index) {
+        const uint64_t deep = find_bytes_at_least(buckets, min_buckets_[index]);
+        if (deep == 0) break;
+        candidates |= index < marks.size() ? deep & ~marks[index] : deep;
+      }
+      for (; candidates != 0; candidates &= candidates - 1) {
+        const int bit = std::countr_zero(candidates);
+        uint32_t marked_depth = 0;
+        for (const uint64_t bits : marks) marked_depth += bits >> bit & 1;
+        __builtin_prefetch(store_.get_columns(block + word * 64 + bit));
+        *output++ = {block + word * 64 + bit, 0, marked_depth};
+      }
     }
-    if (group.eviction_threshold) trim_marks(block + word * 64, store, *group.eviction_threshold, marks);
+    sources.set_end(output);
   }
-}
+
+  [[nodiscard]] uint32_t compute_depth(double value) const {
+    const double sine = group_.table.get_max_sine();
+    double bound = std::abs(value);
+    uint32_t depth = passes_branch_test(bound, sine, group_.truncation) ? 1 : 0;
+    while (passes_branch_test(bound *= sine, sine, group_.truncation)) ++depth;
+    return std::min(depth, kMaxSourceDepth);
+  }
+
+  // After an eviction, the cache has the pairs next to the large terms, and may lack all others.
+  void trim_marks(TermId block) const {
+    const double* values = store_.get_columns(block);
+    const size_t stride = store_.get_stride(block);
+    for (DepthMarks::Words& marks : std::span(group_.marks->find_words(block), kBlockSize / 64)) {
+      uint64_t large_terms = 0;
+      for (uint64_t bits = marks[0]; bits != 0; bits &= bits - 1) {
+        const int bit = std::countr_zero(bits);
+        large_terms |= static_cast<uint64_t>(std::abs(values[bit * stride]) > *group_.eviction_threshold) << bit;
+      }
+      marks = {large_terms};
+      values += 64 * stride;
+    }
+  }
+
+  const TermStore& store_;
+  const GroupState& group_;
+  std::array<uint8_t, DepthMarks::kMaxDepth + 1> min_buckets_{};  // For the depths from 1 on.
+};
 
 void assign_shards(std::span<Source> sources, const GroupState& group, const WorkerOperator& terms, ModeList& modes) {
   if (sources.empty()) return;
   const TermStore& store = terms.table->get_store();
   const ImageHashes& frame_hashes = group.table.get_frame_hashes();
-  std::vector<ShortVector> hashes(frame_hashes.get_vector_count());
-  std::vector<ElementIndex> frames(terms.orbits->get_order());
+  std::array<ShortVector, kMaxSymmetryOrder / kShortVectorLength> hashes;
+  std::array<ElementIndex, kMaxSymmetryOrder> frames;
   for (size_t index = 0; index < sources.size(); ++index) {
-    __builtin_prefetch(store.get_key_words(sources[std::min(index + kPrefetchDistance, sources.size() - 1)].id));
     terms.format.unpack_modes(store.get_key(sources[index].id), modes);
     frame_hashes.hash_product(modes, nullptr, hashes.data());
     const uint32_t frame_count = frame_hashes.find_least(hashes.data(), frames.data());
@@ -121,19 +137,18 @@ void SourceList::find_sources(GroupState& group) {
   for (Part& part : parts_) part.found.clear();
   const TermStore& store = terms_.table->get_store();
   if (group.marks) group.marks->add_blocks(store);
-  const DepthScale scale(*terms_.table, group.truncation, group.table.get_max_sine());
+  const SourceScanner scanner(*terms_.table, group);
   const std::vector<TermId>& blocks = store.get_blocks();
   // Blocks of similar age have similar numbers of sources, so each task takes blocks of all ages.
   const size_t task_count =
       std::clamp<size_t>(blocks.size() / kMinBlocksPerRange, 1, size_t{4} * terms_.pool.get_thread_count());
   terms_.pool.run_tasks(task_count, [&](size_t task, uint32_t thread_index) {
     Buffer<Source>& found = parts_[thread_index].found;
-    const size_t begin = found.size();
     for (size_t first = task * kMinBlocksPerRange; first < blocks.size(); first += task_count * kMinBlocksPerRange) {
-      for (size_t index = first; index < std::min(first + kMinBlocksPerRange, blocks.size()); ++index)
-        scan_block(blocks[index], store, scale, group, found);
+      const size_t begin = found.size();
+      scanner.scan_blocks(std::span(blocks).subspan(first, std::min(kMinBlocksPerRange, blocks.size() - first)), found);
+      assign_shards({found.begin() + begin, found.end()}, group, terms_, terms_.workspaces[thread_index].modes);
     }
-    assign_shards({found.begin() + begin, found.end()}, group, terms_, terms_.workspaces[thread_index].modes);
   });
 
   filled_parts_.clear();
