@@ -35,7 +35,7 @@ struct EngineOptions {
   uint64_t large_worker_term_count = 500'000;
   bool caches_pairs = true;  // Off only in tests. Equal on all workers, as is the next option.
   // The terms of a worker for each batch of messages in a round group. Smaller batches add latency; lowered in tests.
-  uint64_t batch_term_count = 1 << 17;
+  uint64_t batch_term_count = 1 << 19;
   const std::atomic<bool>* cancelled = nullptr;  // Once it is true, advance_step throws Interrupted.
 };
 

@@ -11,8 +11,8 @@
 
 namespace paulimesh {
 
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(NormBalance, term_count, stored_term_count, growth,
-                                                retained_norm, skipped_norm, dropped_norm, damped_norm, truncated_l1)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(NormBalance, term_count, stored_term_count, growth, retained_norm,
+                                                skipped_norm, dropped_norm, damped_norm, truncated_l1)
 
 // Calls `visit` with the stored name and the value of each field of a RunState but the result.
 template <typename State, typename Visitor>

@@ -218,7 +218,10 @@ std::vector<FixedPoint> StepRunner::scale_terms(const ScalingContext& context, b
   std::copy_n(&words[sum_count + 2 * worker_count], total_fields.size(), total_fields.begin());
   const auto total = std::bit_cast<StepTotals>(total_fields);
   run_.balance.add_totals(total, context.scaling_span.gate_count, terms_.truncation, program_.pair_selection);
-  if (groups_ && precedes_rounds) groups_->finish_scaling_span(total);
+  if (groups_) {
+    groups_->finish_scaling_span(total, precedes_rounds);
+    progress_.cache_bytes = groups_->get_cache_bytes();
+  }
   // All workers wait for one that rebuilds its index within a round, so they rebuild together and in advance.
   if (total.due_index_count != 0) terms_.table->renew_index(created_count);
   progress_.worker_term_counts.assign(&words[sum_count], &words[sum_count + worker_count]);

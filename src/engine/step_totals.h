@@ -37,6 +37,7 @@ struct StepTotals {
   uint64_t zero_count = 0;         // Slots of terms with the value 0.
   uint64_t listed_pair_count = 0;  // Pairs that were tested, selected or not.
   uint64_t cached_pair_count = 0;
+  uint64_t thread_count = 0;
   uint64_t memory_shortage_count = 0;  // Workers that lack the memory for a cache.
 
   // Accounts for a string that leaves the operator, or does not enter it, with `coefficient`.
@@ -45,7 +46,7 @@ struct StepTotals {
     dropped_count += coefficient != 0 ? 1 : 0;
   }
 
-  static constexpr size_t kFieldCount = 23;
+  static constexpr size_t kFieldCount = 24;
   using Fields = std::array<uint64_t, kFieldCount>;
 
   StepTotals& operator+=(const StepTotals& other) {

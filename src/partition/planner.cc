@@ -6,10 +6,10 @@
 #include <utility>
 
 #include "partition/drift.h"
-#include "partition/label_selection.h"
 #include "partition/owner_tree.h"
 #include "partition/partition_forming.h"
 #include "partition/shares.h"
+#include "partition/symmetric_labels.h"
 #include "partition/traffic_model.h"
 
 namespace paulimesh {
@@ -48,7 +48,8 @@ class Planner {
  public:
   Planner(const Program& program, size_t step_index, const OperatorSample& sample, const PartitionMap& current,
           std::vector<double> fractions)
-      : model_(build_traffic_model(program, step_index, sample.branching_terms)),
+      : symmetry_(program.symmetry),
+        model_(build_traffic_model(program, step_index, sample.branching_terms)),
         terms_(sample.terms),
         drifted_terms_(simulate_drift(program, program.steps[step_index], sample.terms)),
         current_(current),
@@ -58,7 +59,7 @@ class Planner {
 
   [[nodiscard]] Plan make_plan(double bit_cost) const {
     PartitionMap map = current_;
-    map.mode_labels = select_mode_labels(model_, terms_, current_.mode_labels, bit_cost);
+    map.mode_labels = select_symmetric_labels(symmetry_, model_, terms_, current_.mode_labels, bit_cost);
     const std::vector<LabeledTerm> terms = label_terms(map);
     form_partitions(map, assign_labels(model_, map, terms, fractions_), terms, fractions_);
     return evaluate_map(std::move(map));
@@ -118,6 +119,7 @@ class Planner {
     return crossing_count / std::max(1.0, static_cast<double>(model_.branch_count));
   }
 
+  const SymmetryGroup& symmetry_;
   TrafficModel model_;
   std::span<const CompiledTerm> terms_;
   std::vector<CompiledTerm> drifted_terms_;  // Empty, or as many as `terms_`.

@@ -11,11 +11,10 @@ namespace {
 constexpr uint64_t kSmallTermCount = 1 << 13;
 constexpr uint32_t kSmallShardCount = 8;
 // A new layout discards the cache, so it starts with small shards and lasts until they outgrow a core's own cache.
-constexpr uint64_t kInitialTermsPerShard = 1 << 11;
+constexpr uint64_t kInitialTermsPerShard = 1 << 12;
 constexpr uint64_t kMaxTermsPerShard = 1 << 16;
 constexpr uint32_t kShardsPerThread = 32;
 // Each worker has a member list for each shard of each worker.
-constexpr uint32_t kMinSharedShardCount = 1 << 12;
 constexpr uint32_t kMaxShardCount = 1 << 19;
 constexpr uint32_t kSymmetricShardDivisor = 2;
 
@@ -31,7 +30,7 @@ constexpr double kMaxListedPerSelectedPair = 1.3;
 
 void CachePolicy::reset_policy(uint32_t worker_count, uint32_t thread_count, uint64_t stored_count) {
   const uint64_t term_count = stored_count / worker_count;
-  const uint32_t min_count = worker_count == 1 ? kShardsPerThread * thread_count : kMinSharedShardCount / worker_count;
+  const uint32_t min_count = kShardsPerThread * thread_count;
   const uint64_t shard_count = std::min<uint64_t>(std::max<uint64_t>(min_count, term_count / kInitialTermsPerShard),
                                                   kMaxShardCount / worker_count);
   const auto regular_count = static_cast<uint32_t>(

@@ -15,7 +15,7 @@ class CachePolicy {
  public:
   explicit CachePolicy(uint32_t group_order) : group_order_(group_order) {}
 
-  // Starts with an empty cache. `stored_count` is over all workers; `thread_count` counts only on a single worker.
+  // Starts with an empty cache. `stored_count` is over all workers, and `thread_count` is their mean.
   void reset_policy(uint32_t worker_count, uint32_t thread_count, uint64_t stored_count);
   // Returns whether the cache has to be discarded after a scaling pass with `totals`.
   [[nodiscard]] bool record_totals(const StepTotals& totals);

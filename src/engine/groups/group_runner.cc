@@ -11,7 +11,7 @@ namespace {
 constexpr size_t kMaxKeptGroupCount = 24;
 // With this many, the messages in transit are a small part of the memory of the terms.
 constexpr uint64_t kMaxBatchCount = 32;
-constexpr uint32_t kMinShardsPerBatch = 16;
+constexpr uint32_t kMinShardsPerBatchAndThread = 8;
 
 // While the operator grows, its coefficients rise within a round group, after their pairs were selected. A lower
 // threshold makes up for that. The constants belong to kArithmeticVersion.
@@ -25,6 +25,7 @@ GroupRunner::GroupRunner(const Program& program, const EngineOptions& options, W
     : program_(program),
       options_(options),
       terms_(terms),
+      cache_budget_(UINT64_MAX, &terms.budget),
       policy_(program.symmetry.get_order()),
       sources_(terms),
       executor_(terms) {
@@ -35,15 +36,14 @@ void GroupRunner::run_group(const ScalingSpan& scaling_span, size_t first_round,
                             size_t position, const NormBalance& balance) {
   const uint64_t stored_count = balance.stored_term_count;
   const uint32_t worker_count = terms_.workers.get_size();
-  if (!std::exchange(has_layout_, true))
-    policy_.reset_policy(worker_count, terms_.pool.get_thread_count(), stored_count);
+  if (!std::exchange(has_layout_, true)) policy_.reset_policy(worker_count, thread_count_, stored_count);
   const void* operations = program_.steps[step_index].operations.get();
   const auto entry = groups_.try_emplace({operations, position + first_round}).first;
   const bool is_kept = last_steps_[operations] > step_index && groups_.size() <= kMaxKeptGroupCount;
   if (!entry->second) {
     const PartitionMap* map = worker_count > 1 ? &terms_.ownership->get_map() : nullptr;
     entry->second = std::make_unique<GroupState>(GroupTable(scaling_span, first_round, end_round, *terms_.orbits, map),
-                                                 terms_.budget);
+                                                 cache_budget_);
   }
   GroupState& group = *entry->second;
   if (group.members.empty())
@@ -86,20 +86,16 @@ void GroupRunner::run_locally(const GroupContext& context) {
     group.owned_shards[shard].pairs.add_pairs(workspace.expander.get_pairs(), members.get_size(), workspace.scratch);
     members.gather_values(terms_.table->get_store(), workspace.values.reset_size(members.get_size()));
     executor_.rotate_shard(group, shard, workspace);
-    members.scatter_values(context.scatter, workspace.values.data(), workspace.member_scratch,
-                           terms_.workspaces[workspace.thread_index].totals);
-    if (group.eviction_threshold) members.keep_members(workspace.flags.data(), workspace.member_scratch);
-    if (group.is_cached()) return;
-    members = MemberList(terms_.budget);
-    group.owned_shards[shard] = OwnedShard(terms_.budget);
+    store_members(context, shard, workspace.values.data(), workspace.flags.data(), workspace);
+    if (!group.is_cached()) group.owned_shards[shard] = OwnedShard(cache_budget_);
   });
 }
 
 void GroupRunner::run_in_batches(const GroupContext& context, uint64_t stored_count) {
   const ShardLayout& layout = context.group.layout;
-  const auto batch_count = static_cast<uint32_t>(
-      std::clamp<uint64_t>(stored_count / layout.worker_count / options_.batch_term_count, 1,
-                           std::min<uint64_t>(kMaxBatchCount, layout.regular_count / kMinShardsPerBatch + 1)));
+  const auto batch_count = static_cast<uint32_t>(std::clamp<uint64_t>(
+      stored_count / layout.worker_count / options_.batch_term_count, 1,
+      std::min<uint64_t>(kMaxBatchCount, layout.regular_count / (kMinShardsPerBatchAndThread * thread_count_) + 1)));
   // Each turn advances up to four batches by one stage. Phases are received in the order in which they were sent.
   std::deque<ShardBatch> batches;
   for (uint32_t turn = 0; turn + 1 < batch_count + ShardBatch::kStageCount; ++turn) {
@@ -111,10 +107,13 @@ void GroupRunner::run_in_batches(const GroupContext& context, uint64_t stored_co
 
 void GroupRunner::report_cache(StepTotals& totals) const {
   for (const auto& entry : groups_) totals.cached_pair_count += entry.second->pair_count;
+  totals.thread_count += terms_.pool.get_thread_count();
   totals.memory_shortage_count += policy_.lacks_memory(terms_.budget) ? 1 : 0;
 }
 
-void GroupRunner::finish_scaling_span(const StepTotals& totals) {
+void GroupRunner::finish_scaling_span(const StepTotals& totals, bool precedes_rounds) {
+  thread_count_ = static_cast<uint32_t>(totals.thread_count) / terms_.workers.get_size();
+  if (!precedes_rounds) return;
   const bool has_cache = std::ranges::any_of(groups_, [](const auto& entry) { return entry.second->is_cached(); });
   if (policy_.record_totals(totals) || !has_cache) discard_lists();
 }
@@ -125,8 +124,8 @@ void GroupRunner::discard_lists() {
     GroupState& group = *entry.second;
     terms_.pool.run_ranges(group.is_cached() ? group.members.size() : 0, 256, [&](size_t begin, size_t end, uint32_t) {
       for (size_t shard = begin; shard < end; ++shard) {
-        group.members[shard] = MemberList(terms_.budget);
-        if (shard < group.owned_shards.size()) group.owned_shards[shard] = OwnedShard(terms_.budget);
+        group.members[shard] = MemberList(cache_budget_);
+        if (shard < group.owned_shards.size()) group.owned_shards[shard] = OwnedShard(cache_budget_);
       }
     });
     group.members.clear();

@@ -20,10 +20,11 @@ class GroupRunner {
   // operations into program step `step_index`.
   void run_group(const ScalingSpan& scaling_span, size_t first_round, size_t end_round, size_t step_index,
                  size_t position, const NormBalance& balance);
-  // Must follow each scaling pass that ends a span of run_group calls, with the totals of all workers.
-  void finish_scaling_span(const StepTotals& totals);
+  // Must follow each scaling pass, with the totals of all workers.
+  void finish_scaling_span(const StepTotals& totals, bool precedes_rounds);
   // Adds this worker's figures for finish_scaling_span.
   void report_cache(StepTotals& totals) const;
+  [[nodiscard]] uint64_t get_cache_bytes() const { return cache_budget_.get_used_bytes(); }
   // Must precede any change of the terms' slots or of their owners, on all workers. Removes the zero terms.
   void discard_cache();
 
@@ -37,8 +38,10 @@ class GroupRunner {
   const Program& program_;
   const EngineOptions& options_;
   WorkerOperator& terms_;
+  MemoryBudget cache_budget_;
   CachePolicy policy_;
   bool has_layout_ = false;
+  uint32_t thread_count_ = 1;  // The mean over the workers, at the last scaling pass.
   SourceList sources_;
   ShardExecutor executor_;
   std::unordered_map<const void*, size_t> last_steps_;  // The last step with each list of operations.

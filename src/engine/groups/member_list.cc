@@ -14,6 +14,11 @@ double load_double(const void* values, size_t index) {
   return value;
 }
 
+void prefetch_first_terms(const TermStore& store, std::span<const TermId> ids) {
+  for (const TermId id : ids.first(std::min(kPrefetchDistance, ids.size())))
+    __builtin_prefetch(store.get_columns(id), 1);
+}
+
 // Writes stored values, and counts the terms that become nonzero or zero.
 class ValueWriter {
  public:
@@ -48,8 +53,7 @@ class ValueWriter {
 
 void MemberList::gather_values(const TermStore& store, void* values) const {
   const std::span<const TermId> ids(ids_.data(), ids_.size());
-  for (size_t index = 0; index < std::min(kPrefetchDistance, ids.size()); ++index)
-    __builtin_prefetch(store.get_columns(ids[index]), 1);
+  prefetch_first_terms(store, ids);
   for (size_t index = 0; index < ids.size(); ++index) {
     __builtin_prefetch(store.get_columns(ids[std::min(index + kPrefetchDistance, ids.size() - 1)]), 1);
     std::memcpy(static_cast<char*>(values) + index * sizeof(double), store.get_columns(ids[index]), sizeof(double));
@@ -58,6 +62,7 @@ void MemberList::gather_values(const TermStore& store, void* values) const {
 
 void MemberList::scatter_values(const ScatterContext& context, const void* values, Scratch& scratch,
                                 StepTotals& totals) const {
+  prefetch_first_terms(context.table.get_store(), ids_);
   if (!images_.empty()) return scatter_means(context, values, scratch, totals);
   const TermStore& store = context.table.get_store();
   const std::span<const TermId> ids(ids_.data(), ids_.size());

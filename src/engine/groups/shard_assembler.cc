@@ -120,19 +120,22 @@ void encode_pairs(const Expander& expander, const WeightDictionary& weights, Fla
   section.resize(size);
 }
 
-void assemble_shard(std::span<const ShardSection> value_sections, std::span<const ShardSection> pair_sections,
-                    OwnedShard& shard, WeightDictionary& weights, ShardWorkspace& workspace) {
+uint32_t assemble_shard(std::span<const ShardSection> value_sections, std::span<const ShardSection> pair_sections,
+                        uint32_t rank, OwnedShard& shard, WeightDictionary& weights, ShardWorkspace& workspace) {
   Buffer<double>& values = workspace.values;
   values.clear();
   std::vector<ValueRange> ranges;
   ranges.reserve(value_sections.size());
   std::vector<Answers> answers;
+  uint32_t own_offset = 0;
   for (const ShardSection& section : value_sections) {
     ByteReader reader(section.bytes);
     const auto count = static_cast<uint32_t>(reader.read_varint());
     ranges.push_back({section.sender, static_cast<uint32_t>(values.size()), count});
-    const std::string_view bytes = reader.read_bytes(count * sizeof(double));
-    values.set_end(static_cast<double*>(std::memcpy(values.reserve_tail(count), bytes.data(), bytes.size())) + count);
+    if (section.sender == rank) own_offset = ranges.back().offset;
+    const std::string_view bytes = reader.read_bytes(section.sender == rank ? 0 : count * sizeof(double));
+    bytes.copy(reinterpret_cast<char*>(values.reserve_tail(count)), bytes.size());
+    values.set_end(values.end() + count);
     while (!reader.is_at_end()) {
       const uint64_t ranks = reader.read_varint() << 32 | section.sender;
       answers.push_back({ranks, &ranges.back(), ByteReader(reader.read_bytes(reader.read_varint()))});
@@ -144,6 +147,7 @@ void assemble_shard(std::span<const ShardSection> value_sections, std::span<cons
   for (const ShardSection& section : pair_sections)
     decode_pairs(section, find_range(ranges, section.sender), answers, weights, workspace);
   shard.pairs.add_pairs(workspace.pairs, static_cast<uint32_t>(values.size()), workspace.scratch);
+  return own_offset;
 }
 
 }  // namespace paulimesh

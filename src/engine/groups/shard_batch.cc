@@ -101,17 +101,18 @@ void ShardBatch::send_values() {
     std::string& section = workspace.section;
     section.clear();
     append_varint(section, members.get_size());
-    const size_t offset = section.size();
-    section.resize(offset + members.get_size() * sizeof(double));
-    members.gather_values(context_.terms.table->get_store(), &section[offset]);
+    const uint32_t owner = group_.layout.get_owner(shard);
+    if (owner != context_.terms.workers.get_rank()) {
+      const size_t offset = section.size();
+      section.resize(offset + members.get_size() * sizeof(double));
+      members.gather_values(context_.terms.table->get_store(), &section[offset]);
+      context_.terms.workspaces[workspace.thread_index].totals.sent_count += members.get_size();
+    }
     for (size_t position = 0; position < requests.size(); ++position) {
       append_varint(section, requests[position].sender);
       append_varint(section, answers[position].size());
       section += answers[position];
     }
-    const uint32_t owner = group_.layout.get_owner(shard);
-    if (owner != context_.terms.workers.get_rank())
-      context_.terms.workspaces[workspace.thread_index].totals.sent_count += members.get_size();
     values_.add_section(owner, shard, section, workspace.thread_index);
   });
   values_.send_sections();
@@ -120,7 +121,7 @@ void ShardBatch::send_values() {
 void ShardBatch::rotate_shards() {
   values_.receive_sections();
   context_.executor.run_tasks(
-      shards_.size() / group_.layout.worker_count, values_.get_received_bytes() / sizeof(double),
+      shards_.size() / group_.layout.worker_count, values_.get_received_bytes() + group_.pair_count / batch_count_,
       [&](size_t index, ShardWorkspace& workspace) { rotate_shard(shards_[index], workspace); });
   expansions_.release_sections();
   values_.release_sections();
@@ -129,22 +130,29 @@ void ShardBatch::rotate_shards() {
 
 void ShardBatch::rotate_shard(uint32_t shard, ShardWorkspace& workspace) {
   OwnedShard& owned = group_.owned_shards[group_.layout.get_local_index(shard)];
-  assemble_shard(values_.find_sections(shard), expansions_.find_sections(get_pair_topic(shard)), owned, group_.weights,
-                 workspace);
+  const uint32_t rank = context_.terms.workers.get_rank();
+  const uint32_t own_offset =
+      assemble_shard(values_.find_sections(shard), expansions_.find_sections(get_pair_topic(shard)), rank, owned,
+                     group_.weights, workspace);
+  if (workspace.values.empty()) return;
+  // This worker's own terms are read and written while they are in the processor's cache.
+  group_.members[shard].gather_values(context_.terms.table->get_store(), &workspace.values[own_offset]);
   context_.executor.rotate_shard(group_, shard, workspace);
   // A result has the values and, after an eviction, a bit for each member that stays.
   size_t offset = 0;
   OwnedShard::Contribution* kept_end = owned.contributions.begin();
   for (OwnedShard::Contribution contribution : owned.contributions) {
     const uint32_t count = contribution.member_count;
-    std::string& section = workspace.section;
-    section.assign(reinterpret_cast<const char*>(&workspace.values[offset]), count * sizeof(double));
-    if (group_.eviction_threshold) {
-      const std::span<const uint8_t> flags(&workspace.flags[offset], count);
-      append_flags(section, flags);
-      contribution.member_count = std::accumulate(flags.begin(), flags.end(), 0U);
+    const std::span<const uint8_t> flags =
+        group_.eviction_threshold ? std::span(workspace.flags).subspan(offset, count) : std::span<uint8_t>();
+    if (contribution.rank == rank) {
+      store_members(context_, shard, &workspace.values[offset], flags.data(), workspace);
+    } else {
+      workspace.section.assign(reinterpret_cast<const char*>(&workspace.values[offset]), count * sizeof(double));
+      append_flags(workspace.section, flags);
+      results_.add_section(contribution.rank, shard, workspace.section, workspace.thread_index);
     }
-    results_.add_section(contribution.rank, shard, section, workspace.thread_index);
+    if (group_.eviction_threshold) contribution.member_count = std::accumulate(flags.begin(), flags.end(), 0U);
     if (contribution.member_count != 0) *kept_end++ = contribution;
     offset += count;
   }
@@ -157,22 +165,17 @@ void ShardBatch::store_values() {
   const uint64_t work = results_.get_received_bytes() / sizeof(double);
   context_.executor.run_tasks(shards_.size(), work, [&](size_t index, ShardWorkspace& workspace) {
     const uint32_t shard = shards_[index];
-    MemberList& members = group_.members[shard];
-    if (members.get_size() == 0) return;
+    const MemberList& members = group_.members[shard];
+    if (members.get_size() == 0 || group_.layout.get_owner(shard) == context_.terms.workers.get_rank()) return;
     const std::span<const ShardSection> results = results_.find_sections(shard);
     const size_t value_bytes = members.get_size() * sizeof(double);
     const size_t flag_bytes = group_.eviction_threshold ? (members.get_size() + 7) / 8 : 0;
     if (results.size() != 1 || results.front().bytes.size() != value_bytes + flag_bytes)
       throw AccountingError(fmt::format("shard {} did not return its {} values", shard, members.get_size()));
-    StepTotals& totals = context_.terms.workspaces[workspace.thread_index].totals;
-    members.scatter_values(context_.scatter, results.front().bytes.data(), workspace.member_scratch, totals);
-    if (results.front().sender != context_.terms.workers.get_rank()) totals.served_count += members.get_size();
-    if (group_.eviction_threshold) {
-      uint8_t* flags = workspace.flags.reset_size(members.get_size());
-      read_flags(results.front().bytes.substr(value_bytes), {flags, members.get_size()});
-      members.keep_members(flags, workspace.member_scratch);
-    }
-    if (!group_.is_cached()) members = MemberList(group_.budget);
+    context_.terms.workspaces[workspace.thread_index].totals.served_count += members.get_size();
+    uint8_t* flags = workspace.flags.reset_size(flag_bytes != 0 ? members.get_size() : 0);
+    read_flags(results.front().bytes.substr(value_bytes), workspace.flags);
+    store_members(context_, shard, results.front().bytes.data(), flags, workspace);
   });
   results_.release_sections();
 }

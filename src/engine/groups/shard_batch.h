@@ -3,18 +3,10 @@
 #include <cstdint>
 #include <vector>
 
+#include "engine/groups/group_context.h"
 #include "engine/groups/section_exchange.h"
-#include "engine/groups/shard_executor.h"
 
 namespace paulimesh {
-
-struct GroupContext {
-  WorkerOperator& terms;
-  GroupState& group;
-  const SourceList& sources;
-  ShardExecutor& executor;
-  ScatterContext scatter;
-};
 
 // Applies a round group to some shards of all workers, in three message phases. Each method but the last ends by
 // sending a phase, and the next one starts by receiving it. In between, other batches can compute.
