@@ -2,53 +2,14 @@
 
 #include <algorithm>
 #include <cmath>
-#include <iterator>
 
 namespace paulimesh {
-namespace {
-
-// Returns a linear hash that is 0 for each generator of `rounds`, and otherwise pseudorandom above the label's bits.
-// The bits above the label's determine the frames, so they belong to kArithmeticVersion.
-std::vector<uint64_t> build_coset_hashes(std::span<const RoundTable> rounds, uint32_t mode_count,
-                                         const PartitionMap* map) {
-  // Gaussian elimination. A row's pivot is its last mode.
-  std::vector<ModeList> row_of_pivot(mode_count);
-  ModeList row;
-  ModeList reduced;
-  for (const RoundTable& round : rounds) {
-    for (const GateTable& gate : round.gates) {
-      row = gate.source->generator;
-      while (!row.empty() && !row_of_pivot[row.back()].empty()) {
-        reduced.clear();
-        std::ranges::set_symmetric_difference(row, row_of_pivot[row.back()], std::back_inserter(reduced));
-        row.swap(reduced);
-      }
-      if (!row.empty()) row_of_pivot[row.back()] = row;
-    }
-  }
-  std::vector<uint64_t> hashes(mode_count);
-  for (uint32_t mode = 0; mode < mode_count; ++mode) {
-    uint64_t hash = mix_bits(~uint64_t{mode}) << kLabelBitCount | (map != nullptr ? map->mode_labels[mode] : 0);
-    if (!row_of_pivot[mode].empty()) hash = 0;
-    for (const Mode other : row_of_pivot[mode]) hash ^= hashes[other];
-    hashes[mode] = hash;
-  }
-  return hashes;
-}
-
-std::vector<uint16_t> list_high_bits(std::span<const uint64_t> hashes) {
-  std::vector<uint16_t> high_bits;
-  for (const uint64_t hash : hashes) high_bits.push_back(static_cast<uint16_t>(hash >> 48));
-  return high_bits;
-}
-
-}  // namespace
 
 GroupTable::GroupTable(const ScalingSpan& scaling_span, size_t first_round, size_t end_round, const OrbitMap& orbits,
                        const PartitionMap* map)
-    : coset_hashes_(build_coset_hashes(std::span(scaling_span.rounds).subspan(first_round, end_round - first_round),
-                                       orbits.get_mode_count(), map)),
-      frame_hashes_(orbits.get_group(), list_high_bits(coset_hashes_)),
+    : coset_hash_(std::span(scaling_span.rounds).subspan(first_round, end_round - first_round), orbits.get_mode_count(),
+                  map),
+      frame_hashes_(orbits.get_group(), coset_hash_.list_short_hashes()),
       word_count_(scaling_span.rounds[end_round - 1].first_word + scaling_span.rounds[end_round - 1].word_count),
       mask_rows_(size_t{orbits.get_mode_count()} * word_count_) {
   if (map != nullptr) labels_.emplace(orbits.get_group(), map->mode_labels);
@@ -97,7 +58,7 @@ void GroupTable::add_gates(const RoundTable& round, std::span<const Attenuation>
 }
 
 size_t GroupTable::get_byte_count() const {
-  return (coset_hashes_.size() + mask_rows_.size()) * sizeof(uint64_t) + 2 * frame_hashes_.get_byte_count() +
+  return coset_hash_.get_byte_count() + mask_rows_.size() * sizeof(uint64_t) + 2 * frame_hashes_.get_byte_count() +
          gates_.size() * sizeof(Gate) + neighbors_.size() * sizeof(Neighbor);
 }
 

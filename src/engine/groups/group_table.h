@@ -5,17 +5,16 @@
 #include <span>
 #include <vector>
 
+#include "engine/groups/coset_hash.h"
 #include "engine/orbits/orbit_map.h"
-#include "engine/rounds/scaling_span.h"
-#include "partition/partition_map.h"
 
 namespace paulimesh {
 
 // What the expansion of terms needs to know about one round group. A gate's number is its bit in the masks of the
 // scaling span.
 //
-// Gates connect only strings of one coset of the span of their generators. Of the images of a coset under the symmetry
-// group, only those with the least hash are computed; the elements that lead there are the frames of its strings.
+// Of the images of a coset under the symmetry group, only those with the least short hash are computed. The elements
+// that lead there are the frames of its strings.
 class GroupTable {
  public:
   struct Gate {
@@ -47,6 +46,7 @@ class GroupTable {
   // The distinct magnitudes of the angles.
   [[nodiscard]] std::span<const GateConstants> get_angles() const { return angles_; }
   [[nodiscard]] double get_max_sine() const { return max_sine_; }
+  [[nodiscard]] const CosetHash& get_coset_hash() const { return coset_hash_; }
   [[nodiscard]] const ImageHashes& get_frame_hashes() const { return frame_hashes_; }
   // The labels of the partition map. Null on a single worker.
   [[nodiscard]] const ImageHashes* get_labels() const { return labels_ ? &*labels_ : nullptr; }
@@ -69,18 +69,11 @@ class GroupTable {
       removed += neighbor.attenuation & -(mask[neighbor.gate / 64] >> (neighbor.gate % 64) & 1);
     return static_cast<int64_t>(gate.neighbor_attenuation - 2 * removed);
   }
-  // Returns a hash of the coset of the image of `modes` under `images`; see OrbitMap::get_signed_images. Its low bits
-  // are the label of one of the coset's strings.
-  [[nodiscard]] uint64_t hash_coset(std::span<const Mode> modes, const uint16_t* images) const {
-    uint64_t hash = 0;
-    for (const Mode mode : modes) hash ^= coset_hashes_[images[mode] / 2];
-    return hash;
-  }
 
  private:
   void add_gates(const RoundTable& round, std::span<const Attenuation> attenuations, Algebra algebra);
 
-  std::vector<uint64_t> coset_hashes_;  // By mode.
+  CosetHash coset_hash_;
   ImageHashes frame_hashes_;
   std::optional<ImageHashes> labels_;
   uint32_t word_count_;

@@ -124,7 +124,7 @@ void assign_shards(std::span<Source> sources, const GroupState& group, const Wor
     // By a collision of their short hashes, the frames may lead to different cosets. Those share a shard.
     uint64_t hash = UINT64_MAX;
     for (const ElementIndex frame : std::span(frames).first(frame_count))
-      hash = std::min(hash, group.table.hash_coset(modes, terms.orbits->get_signed_images(frame)));
+      hash = std::min(hash, group.table.get_coset_hash().hash_coset(modes, terms.orbits->get_signed_images(frame)));
     const uint32_t owner = group.layout.worker_count > 1 ? terms.ownership->get_owner(static_cast<Label>(hash)) : 0;
     sources[index].shard = group.layout.choose_shard(owner, hash, frame_count > 1);
   }
