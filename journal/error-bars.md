@@ -51,3 +51,13 @@ The held-out problems were written after the form of the bar was fixed, and were
 
 A mean over N sites divides its coefficients by N, so an absolute cutoff acted N times more coarsely. Propagating the sum and
 dividing afterwards would change the units of every norm and of exported operators. Scaling the cutoff changes neither.
+
+## A bar of 5e-14 on an error of 1e-8
+
+The truncated squared norm is a difference of sums near 1, so a truncated coefficient of 1e-8 leaves it at 0, and S with it.
+S now has a floor at that resolution. The rigorous 1-norm bound still makes the bar vanish when nothing is truncated.
+
+## Median on the held-out problems
+
+The aim was a median bar within 15 times the error. The held-out problems give about 19, with a worst ratio of 0.87. Scaling
+all constants by 0.75 would meet the aim, but the data above then has about 2% misses at coarse cutoffs, so they stay.

@@ -93,7 +93,11 @@ class PilotRunner {
     estimate.cost.cutoff = target_cutoff_;
     estimate.cost.work *= sampling_ratio_ * work_factor_;
     estimate.cost.seconds *= sampling_ratio_ * work_factor_;
-    if (forecaster_) estimate.trusted_repetition_count = forecaster_->predict_trusted_count();
+    if (!forecaster_) return estimate;
+    // Each halving of the cutoff repeats the fixed part of the time.
+    const double level_count = coarsest_cutoff_ > target_cutoff_ ? std::log2(coarsest_cutoff_ / target_cutoff_) : 0;
+    estimate.cost.seconds += level_count * sampling_ratio_ * std::ranges::min(pilots_, {}, &JobCost::seconds).seconds;
+    estimate.trusted_repetition_count = forecaster_->predict_trusted_count();
     return estimate;
   }
 

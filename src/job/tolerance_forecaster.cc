@@ -21,6 +21,7 @@ void ToleranceForecaster::record_pilot(const Job& job, double cutoff, JobOutcome
   Pilot& pilot = pilots_.front();
   for (size_t index = 0; index < pilot.outcome.runs.size(); ++index) {
     std::vector<ComparedRun> runs;
+    runs.reserve(pilots_.size());
     for (const Pilot& other : pilots_) runs.push_back({other.cutoff, &other.outcome.runs[index].value().result});
     const ErrorEstimates estimates =
         estimate_errors(runs, make_error_model(job, get_run_selection(job, index).observable));

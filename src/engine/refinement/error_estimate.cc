@@ -18,6 +18,7 @@ constexpr double kCorrectionFactor = 0.1;
 constexpr double kSingleComparisonCorrectionFactor = 0.3;
 constexpr double kCorrectedTruncationFactor = 0.05;
 constexpr double kCorrectionRoundingError = 1e-6;  // The reference state's tables have single precision.
+constexpr double kNormResolution = 1e-15;          // A smaller truncated share of the squared norm is lost in rounding.
 constexpr double kWeightLimitFactor = 3;
 constexpr double kRoundingErrorPerLayer = 1e-15;
 constexpr double kMinRoundedLayerCount = 100;
@@ -60,7 +61,7 @@ RepetitionEvidence collect_evidence(std::span<const ComparedRun> runs, size_t re
   const double initial_norm = step.retained_norm_squared + step.truncated_norm_squared + step.damped_norm_squared;
   const double truncated_fraction = initial_norm > 0 ? step.truncated_norm_squared / initial_norm : 0;
   return {.comparisons = list_comparisons(runs, repetition),
-          .truncated_size = model.l1_norm * std::sqrt(truncated_fraction),
+          .truncated_size = model.l1_norm * std::sqrt(std::max(truncated_fraction, kNormResolution)),
           .rounding_error = kRoundingErrorPerLayer * (kMinRoundedLayerCount + static_cast<double>(step.layer)) *
                             (model.l1_norm + std::abs(model.identity_coefficient))};
 }
