@@ -52,12 +52,16 @@ The held-out problems were written after the form of the bar was fixed, and were
 A mean over N sites divides its coefficients by N, so an absolute cutoff acted N times more coarsely. Propagating the sum and
 dividing afterwards would change the units of every norm and of exported operators. Scaling the cutoff changes neither.
 
-## A bar of 5e-14 on an error of 1e-8
+## Rounding
 
-The truncated squared norm is a difference of sums near 1, so a truncated coefficient of 1e-8 leaves it at 0, and S with it.
-S now has a floor at that resolution. The rigorous 1-norm bound still makes the bar vanish when nothing is truncated.
+- A corrected value was 1.1e-8 off with a bar of 5e-14: the reference state's tables have single precision, and that error
+  is equal at all cutoffs. Corrected values have a floor of 1e-6, so plain values win below it.
+- The truncated squared norm is a difference of sums near 1, so a truncated coefficient of 1e-8 can leave it at 0, and S with
+  it (reasoned, not observed). S has a floor at that resolution. The rigorous bound still vanishes if nothing is truncated.
 
-## Median on the held-out problems
+## The held-out problems
 
-The aim was a median bar within 15 times the error. The held-out problems give about 19, with a worst ratio of 0.87. Scaling
-all constants by 0.75 would meet the aim, but the data above then has about 2% misses at coarse cutoffs, so they stay.
+The aims were misses under 1%, none by 3x, and a median bar within 15 times the error. The first run of the held-out problems
+gave no miss in 676 values, a worst ratio of 0.87 and a median of 19. After later changes to the engine and its corrections,
+with the same constants, they gave 7 misses in 694 (1.0%), a worst ratio of 1.18 and medians of 17 and 18. Over all 24 problems
+the misses are 0.4%. Smaller constants would meet the aim for the median and miss the one for coverage, so they stay.
