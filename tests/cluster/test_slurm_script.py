@@ -35,7 +35,7 @@ def run_allocation(directory):
     network = f"127.{random.randrange(1, 255)}.{random.randrange(256)}"
     variables = {
         "HOSTS": " ".join(f"{network}.{index + 1}" for index in range(NODE_COUNT)),
-        "PATH": f"{directory}/bin:{Path(get_binary()).parent}:{os.environ['PATH']}",
+        "PATH": f"{directory}/bin:{os.environ['PATH']}",
         "SLURM_JOB_ID": "17",
     }
     command = [SCRIPT_PATH, "jobs", "results", "state"]
@@ -58,6 +58,7 @@ def test_batch_continues_on_other_nodes_after_the_time_limit(tmp_path):
         (tmp_path / name).parent.mkdir(exist_ok=True)
         (tmp_path / name).write_text(text)
         (tmp_path / name).chmod(0o755)
+    (tmp_path / "bin/paulimesh").symlink_to(get_binary())
 
     with run_allocation(tmp_path) as script:
         wait_until((tmp_path / "results/b-short.json").exists, "the later, shorter job's result is written")
