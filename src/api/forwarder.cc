@@ -16,7 +16,7 @@ HttpResponse Forwarder::send_request(const std::string& leader_url, const HttpEx
                                      const BodySink& sink) {
   std::shared_ptr<HttpClient> client;
   {
-    const std::scoped_lock lock(mutex_);
+    const MutexLock lock(mutex_);
     if (!client_ || url_ != leader_url) {
       if (client_) client_->shut_down();
       client_ = std::make_shared<HttpClient>(std::vector{leader_url}, tls_, "");
@@ -45,7 +45,7 @@ HttpResponse Forwarder::check_token(const std::string& leader_url, const HttpExc
 }
 
 void Forwarder::abort_requests() {
-  const std::scoped_lock lock(mutex_);
+  const MutexLock lock(mutex_);
   if (client_) client_->abort_requests();
 }
 

@@ -1,10 +1,10 @@
 #pragma once
 
 #include <memory>
-#include <mutex>
 #include <string>
 
 #include "api/http_server.h"
+#include "logging/mutex.h"
 
 namespace paulimesh {
 
@@ -25,9 +25,9 @@ class Forwarder {
                             const BodySink& sink);
 
   const TlsFiles tls_;
-  std::mutex mutex_;
-  std::string url_;
-  std::shared_ptr<HttpClient> client_;
+  Mutex mutex_;
+  std::string url_ PAULIMESH_GUARDED_BY(mutex_);
+  std::shared_ptr<HttpClient> client_ PAULIMESH_GUARDED_BY(mutex_);
 };
 
 // Set on a forwarded request, which is never forwarded again.

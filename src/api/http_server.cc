@@ -4,7 +4,6 @@
 
 #include <atomic>
 #include <list>
-#include <mutex>
 #include <set>
 #include <thread>
 
@@ -15,6 +14,7 @@
 #include "circuit/model/job.h"
 #include "logging/json_text.h"
 #include "logging/log.h"
+#include "logging/mutex.h"
 
 namespace paulimesh {
 namespace {
@@ -131,7 +131,7 @@ class HttpServer::Implementation {
         if (descriptor < 0) throw std::system_error(errno, std::generic_category(), "accept");
         auto connection = std::make_shared<HttpConnection>(tls_);
         connection->adopt_socket(descriptor);
-        const std::scoped_lock lock(mutex_);
+        const MutexLock lock(mutex_);
         sessions_.remove_if([](const Session& session) { return session.connection.expired(); });
         if (sessions_.size() >= kMaxConnectionCount) throw std::runtime_error("too many connections");
         sessions_.emplace_back().connection = connection;
@@ -175,8 +175,8 @@ class HttpServer::Implementation {
   boost::asio::io_context context_;
   std::list<ip::tcp::acceptor> acceptors_;
   std::atomic<bool> is_stopping_ = false;
-  std::mutex mutex_;
-  std::list<Session> sessions_;
+  Mutex mutex_;
+  std::list<Session> sessions_ PAULIMESH_GUARDED_BY(mutex_);
   std::vector<std::jthread> accept_threads_;
 };
 

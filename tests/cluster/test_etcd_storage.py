@@ -102,7 +102,8 @@ def test_records_without_checksums_are_decided_by_majority(start_cluster):
     commit_databases(cluster)
     cluster.kill_processes(*cluster.list_names())
     path = cluster.directory / "etcd-0/member/snap/db"
-    assert record in (data := path.read_bytes())
+    data = path.read_bytes()
+    assert record in data
     path.write_bytes(data.replace(record, flip_last_bit(record, rb"-result-[0-9a-f]")))
     assert "etcd_disk_damaged" not in cluster.start_processes().stderr
     for name in FINISHED_JOBS:
