@@ -74,6 +74,7 @@ class LiveInstructions {
 // The angle of an instruction, without the quarter turns of its rotation.
 struct ResidualAngle {
   double value = 0;
+  // In gate order. Parameter indices follow the key order of the job file, on which no rounding error may depend.
   std::vector<ParameterTerm> derivatives;
 
   [[nodiscard]] bool is_zero() const { return std::abs(value) <= kCliffordTolerance && derivatives.empty(); }
@@ -81,10 +82,8 @@ struct ResidualAngle {
   void add_scaled(const ResidualAngle& addend, double sign) {
     value += sign * addend.value;
     for (const ParameterTerm& term : addend.derivatives) {
-      auto entry = std::ranges::lower_bound(derivatives, term.parameter, {}, &ParameterTerm::parameter);
-      if (entry == derivatives.end() || entry->parameter != term.parameter) {
-        entry = derivatives.insert(entry, {term.parameter, 0});
-      }
+      auto entry = std::ranges::find(derivatives, term.parameter, &ParameterTerm::parameter);
+      if (entry == derivatives.end()) entry = derivatives.insert(entry, {term.parameter, 0});
       entry->scale += sign * term.scale;
       if (entry->scale == 0) derivatives.erase(entry);
     }

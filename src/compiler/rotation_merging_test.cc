@@ -64,6 +64,24 @@ TEST(RotationMergingTest, NoiseWeightLimitsAndOldJobsKeepTheirRotations) {
   EXPECT_EQ(count_gates_with([](Job& edited) { edited.arithmetic_version = 1; }), 2);
 }
 
+TEST(RotationMergingTest, MergedAngleDoesNotDependOnTheOrderOfTheParameters) {
+  constexpr uint32_t kParameterCount = 100;
+  const auto list_angles = [&](uint32_t stride) {
+    Job job = make_circuit_job(1, {{}});
+    job.parameter_names.resize(kParameterCount);
+    job.parameter_points[0].resize(kParameterCount);
+    for (uint32_t index = 0; index < kParameterCount; ++index) {
+      const uint32_t parameter = index * stride % kParameterCount;
+      job.parameter_points[0][parameter] = 1.0 / (index + 3);
+      job.circuit.layers[0].push_back(make_rotation({{0, Pauli::kX}}, 0, {{parameter, 1}}));
+    }
+    std::vector<double> angles;
+    for (const CompiledGate& gate : list_compiled_gates(job)) angles.push_back(gate.angle);
+    return angles;
+  };
+  for (const uint32_t stride : {3, 7, 37, 99}) EXPECT_EQ(list_angles(stride), list_angles(1));
+}
+
 TEST(RotationMergingTest, MirrorCircuitsHaveNoRotations) {
   for (const uint32_t qubit_count : {3, 30, 200}) {
     for (const uint32_t parameter_count : {0, 3}) {

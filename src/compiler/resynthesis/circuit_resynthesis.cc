@@ -14,7 +14,7 @@ namespace {
 constexpr double kMinSynthesizedAngle = 0.15;
 constexpr double kCostPerRadian = 10;  // A rotation costs 1 plus this times its residual.
 constexpr double kMaxCostRatio = 0.995;
-constexpr double kMaxCostRatioWithLargerAngles = 0.8;
+constexpr double kMaxCostRatioWithLargerAngles = 0.9;
 constexpr double kMaxCostRatioWithoutRoundingErrors = 0.6;
 constexpr double kMaxBalancedCostRatio = 1.05;      // Balanced phases are periodic, which their cost does not show.
 constexpr double kMinRoundingErrorFraction = 0.01;  // Of the distinct angles. Fewer are nearly equal by chance.

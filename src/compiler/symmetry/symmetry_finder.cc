@@ -59,27 +59,6 @@ bool has_equivalent_modes(const Program& program, std::span<const OperationList>
   return std::ranges::adjacent_find(hashes) != hashes.end();
 }
 
-// Returns the map from the generators of one repetition to those of the next, if it is a short-period permutation.
-std::optional<ModePermutation> find_frame_permutation(const Program& program) {
-  const Basis& start_basis = *program.initial_basis;
-  const Basis& end_basis = *get_first_repetition(program).back().basis;
-  const ModePermutation identity = make_identity_permutation(start_basis.modes.size());
-  if (&start_basis == &end_basis) return identity;
-  const Encoding encoding = derive_encoding(end_basis);
-  ModePermutation frame = identity;
-  for (size_t mode = 0; mode < frame.images.size(); ++mode) {
-    const SignedModeList image = encoding.encode_pauli(BlockString(start_basis.modes[mode]));
-    if (image.modes.size() != 1) return std::nullopt;
-    frame.images[mode] = image.modes.front();
-    frame.is_negated[mode] = image.sign < 0 ? 1 : 0;
-  }
-  ModePermutation power = frame;
-  for (size_t period = 1; period <= kMaxFramePeriod; ++period, power = compose_permutations(power, frame)) {
-    if (power == identity) return frame;
-  }
-  return std::nullopt;
-}
-
 // The observable and the distinct sums of the layer groups, which a symmetry has to preserve.
 class ConstraintSet {
  public:
@@ -195,6 +174,26 @@ void find_symmetries_in_basis(Program& program) {
 }
 
 }  // namespace
+
+std::optional<ModePermutation> find_frame_permutation(const Program& program) {
+  const Basis& start_basis = *program.initial_basis;
+  const Basis& end_basis = *get_first_repetition(program).back().basis;
+  const ModePermutation identity = make_identity_permutation(start_basis.modes.size());
+  if (&start_basis == &end_basis) return identity;
+  const Encoding encoding = derive_encoding(end_basis);
+  ModePermutation frame = identity;
+  for (size_t mode = 0; mode < frame.images.size(); ++mode) {
+    const SignedModeList image = encoding.encode_pauli(BlockString(start_basis.modes[mode]));
+    if (image.modes.size() != 1) return std::nullopt;
+    frame.images[mode] = image.modes.front();
+    frame.is_negated[mode] = image.sign < 0 ? 1 : 0;
+  }
+  ModePermutation power = frame;
+  for (size_t period = 1; period <= kMaxFramePeriod; ++period, power = compose_permutations(power, frame)) {
+    if (power == identity) return frame;
+  }
+  return std::nullopt;
+}
 
 void find_symmetries(Program& program) {
   if (program.observable.empty() || program.steps.empty()) return;

@@ -1,12 +1,16 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
 
 #include "compiler/program.h"
 
 namespace paulimesh {
 
 inline constexpr uint32_t kMaxSymmetryOrder = 1152;
+
+// Returns the map from the generators of one repetition to those of the next, if it is a short-period permutation.
+std::optional<ModePermutation> find_frame_permutation(const Program& program);
 
 // Fills Program::symmetry with exact symmetries of the gates and the observable, sorted by their images. It may
 // reorder commuting round groups and join them in pairs; steps that shared their operations still share them.
