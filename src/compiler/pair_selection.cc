@@ -2,6 +2,10 @@
 
 #include <algorithm>
 #include <cmath>
+#include <limits>
+#include <span>
+#include <unordered_set>
+#include <utility>
 
 #include "compiler/angle_splitting.h"
 #include "compiler/symmetry/symmetry_finder.h"
@@ -15,6 +19,11 @@ namespace {
 constexpr double kMaxAngle = 0.26;
 // Relative to the observable's largest coefficient. Smaller cutoffs ask for exact results.
 constexpr double kMinCutoff = 1e-13;
+// The choice must not depend on `repeat`, so a repetition with few groups is taken to be repeated.
+constexpr size_t kMaxRepeatedGroupCount = 12;
+// The time of a pair, relative to that of a branch in a round of single gates.
+constexpr double kCachedTime = 0.7;
+constexpr double kUncachedTime = 3;
 
 bool has_small_rotations(const std::vector<Operation>& operations) {
   size_t group_round_count = 0;
@@ -44,16 +53,48 @@ bool suits_round_groups(const Program& program) {
   return true;
 }
 
+// Estimates the time of a run with round groups, relative to one with rounds of single gates.
+double estimate_relative_time(const Program& program) {
+  std::unordered_set<const void*> visited_lists;
+  size_t group_count = 0;
+  size_t step_count = 0;
+  // The pairs of all gates of a group are listed once its strongest gate can select one.
+  double listed_strength = 0;
+  double selected_strength = 0;
+  for (const GrowthStep& step : program.steps) {
+    double max_angle = 0;
+    size_t gate_count = 0;
+    ++step_count;
+    const bool is_new = visited_lists.insert(step.operations.get()).second;
+    for (const Operation& operation : std::span(*step.operations).first(is_new ? step.operations->size() : 0)) {
+      const Round* round = std::get_if<Round>(&operation);
+      if (round == nullptr) return std::numeric_limits<double>::infinity();  // A basis change discards the cache.
+      for (const CompiledGate& gate : round->gates) {
+        max_angle = std::max(max_angle, std::abs(gate.angle));
+        selected_strength += std::abs(gate.angle);
+      }
+      gate_count += round->gates.size();
+      if (round->continues_group) continue;
+      listed_strength += std::exchange(max_angle, 0) * static_cast<double>(std::exchange(gate_count, 0));
+      ++group_count;
+    }
+    if (step.ends_repetition) break;
+  }
+  if (group_count == 0) return std::numeric_limits<double>::infinity();
+  const double excess = listed_strength / selected_strength;
+  const bool is_cached = group_count <= kMaxRepeatedGroupCount ||
+                         (group_count <= 2 * kMaxRepeatedGroupCount && step_count >= 3 * visited_lists.size());
+  return excess * std::sqrt(excess) * (is_cached ? kCachedTime : kUncachedTime) / program.symmetry.get_order();
+}
+
 }  // namespace
 
 void choose_pair_selection(Program& program, bool use_symmetry) {
-  if (!suits_round_groups(program)) {
-    std::optional<Program> split_program = split_leading_rotations(program, kMaxAngle);
-    if (!split_program || !suits_round_groups(*split_program)) return;
-    program = std::move(*split_program);
-  }
-  program.pair_selection = PairSelection::kPerRoundGroup;
-  if (use_symmetry) find_symmetries(program);
+  std::optional<Program> grouped = suits_round_groups(program) ? program : split_leading_rotations(program, kMaxAngle);
+  if (!grouped || !suits_round_groups(*grouped)) return;
+  grouped->pair_selection = PairSelection::kPerRoundGroup;
+  if (use_symmetry) find_symmetries(*grouped);
+  if (estimate_relative_time(*grouped) < 1) program = std::move(*grouped);
 }
 
 }  // namespace paulimesh

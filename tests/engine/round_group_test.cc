@@ -96,7 +96,7 @@ TEST(RoundGroupTest, RandomCircuitsAgreeWithStateVectors) {
     RandomJobOptions options;
     options.repeat = 3;
     options.use_majorana_factors = seed % 2 == 0;
-    options.max_angle = 0.06;  // Rotations with one generator may be merged.
+    options.max_angle = 0.25;
     options.clifford_fraction = seed % 3 == 0 ? 0.3 : 0;
     options.cutoff = kTinyCutoff;
     if (seed % 4 >= 2) {
@@ -105,7 +105,10 @@ TEST(RoundGroupTest, RandomCircuitsAgreeWithStateVectors) {
       options.use_majorana_factors = false;
     }
     const Job job = make_random_job(options, seed);
-    expect_tables_near(run_program(compile_with_groups(job), make_cluster_options(1 + seed % 3)).values,
+    // With such uneven angles, the compiler prefers rounds of single gates.
+    Program program = *compile_job(job);
+    program.pair_selection = PairSelection::kPerRoundGroup;
+    expect_tables_near(run_program(std::make_shared<Program>(program), make_cluster_options(1 + seed % 3)).values,
                        compute_exact_values(job), 1e-10);
   }
 }
@@ -120,7 +123,7 @@ TEST(RoundGroupTest, LongKeysAgreeWithRoundsOfSingleGates) {
   }
   // These rotations commute with every string, and keep the finder from permuting their qubits.
   for (uint32_t qubit = 100; qubit < 140; ++qubit)
-    job.circuit.layers[3].push_back(make_rotation({{qubit, Pauli::kZ}}, 0.001 * qubit));
+    job.circuit.layers[3].push_back(make_rotation({{qubit, Pauli::kZ}}, 0.15 + 0.0001 * qubit));
   const RunResult expected = run_program(compile_job(job));
   for (const uint32_t worker_count : {1, 3})
     expect_tables_near(run_program(compile_with_groups(job), make_cluster_options(worker_count)).values,
@@ -198,6 +201,15 @@ TEST(RoundGroupTest, KeepsTheAccuracyAndTheTermsOfRoundsOfSingleGates) {
   EXPECT_LT(compute_error(result), 1.15 * compute_error(expected));
   EXPECT_GT(result.steps.back().term_count, 0.9 * expected.steps.back().term_count);
   EXPECT_LT(std::abs(result.values[0].back() - exact_values.back()), result.steps.back().truncated_l1);
+}
+
+TEST(RoundGroupTest, UnevenAnglesWithoutASymmetryKeepRoundsOfSingleGates) {
+  Job job = make_empty_job(12, {{{{0, Pauli::kX}}, 1}});
+  set_cutoffs(job, 1e-4, 1e-4);
+  job.circuit.layers.resize(1);
+  for (uint32_t qubit = 1; qubit < job.qubit_count; ++qubit)
+    job.circuit.layers[0].push_back(make_rotation({{0, Pauli::kZ}, {qubit, Pauli::kZ}}, 0.2 / (qubit * qubit)));
+  EXPECT_EQ(compile_job_as_default(job)->pair_selection, PairSelection::kPerGate);
 }
 
 TEST(RoundGroupTest, RoundGroupTakesThreeMessagePhases) {

@@ -1,0 +1,90 @@
+# Round groups: selected pairs, orbits and cached pairs
+
+## Problem
+
+0.2.0 took 120-220 ns for each branch, nearly all of it in key arithmetic and two random memory accesses, and local tuning
+had gone flat. A round needed one exchange for each crossing sub-round. A Hubbard-only prototype had shown that orbits
+give 4-8x and a cache 3.4x, with a round matrix that loses the norm identity.
+
+Figures are processor seconds with 8 threads on a Zen 4 virtual machine whose other cores were busy, one run each, unless
+stated. They show directions; docs/performance.md has the alternating runs on an idle machine.
+
+## The rule: round matrix or selected pairs
+
+Only selected pairs were built. The matrix was judged by the prototype's figures: its error is 1.3x that of 0.2.0 on
+`ising` at 1e-5 and 1.2x on `hubbard` at 1e-7, above the allowed 1.15x; its norm residual is as large as the truncated
+weight; and joined rounds are inexact. **It was not built or timed in the product**, so whether it is 1.5x faster is open.
+Its advantage would be locality: only the crossing pairs' ends would travel.
+
+Gate order is not symmetric, so rotating selected pairs in gate order breaks the symmetry. Two things restore it. One
+image of each coset is computed and stands for the others. A coset that a symmetry maps to itself is computed in full, and
+projected by taking the mean over each term's images. I expected 15-20% of the members in such cosets; on `hubbard` it is
+50%, because a particle and its hole usually share a plaquette.
+
+Selecting from the old coefficients kept only 86% of the terms on `ising` (limit 90%) and 94% on `hubbard_converged`.
+
+| Threshold | `ising` terms | `hubbard` branches | Ising 4x6, error against 0.2.0 |
+|---|---|---|---|
+| the branch cutoff | 86% | 1.68e8 | not measured |
+| divided by 1 + growth / 6 (chosen) | 93% | 1.72e8 | 1.10-1.17 |
+| divided by 1 + growth / 4 | not measured | not measured | 1.11-1.17 |
+
+A constant margin was rejected by estimate: late in `hubbard` the terms go as cutoff^-2, so 6% costs 13%. The Ising error
+does not respond to the margin, and its cause is not known.
+
+## What each step gained
+
+| Step | `hubbard` | `hubbard_converged` | `ising` |
+|---|---|---|---|
+| 0.2.0 | 234 | 94 | 154 |
+| First version, `"symmetry": false` | 231 | | |
+| First version with orbits (order 8, 8, 2); the cache is dropped as a whole | 42 | 15 | 85 |
+| Sorting network for 16 products at once; chained member index; means without lists; prefetches in one loop; eviction | 25 | 9.4 | 67 |
+| Sources by exact values instead of magnitude buckets; eviction at 0.95 of the threshold | 19-22 | | |
+
+The four changes of the fourth row were not timed apart.
+
+- **Eviction margin.** I expected that coefficients oscillate and need hysteresis. They do not: a term below the threshold
+  stops changing, so terms pile up just under it. Listed pairs for 1.72e8 selected ones: 4.9e8, 3.9e8, 3.4e8 and 2.9e8
+  at 0.6, 0.8, 0.9 and 0.97 of the threshold, while new pairs only rose from 1.9e7 to 2.1e7. Periods of 2, 4 and 8 steps
+  gave 3.3e8, 3.4e8 and 3.7e8.
+- **A prefetch next to arithmetic stalls.** One prefetch of an index bucket was 20% of the expansion, probably for its page
+  walk. In a loop of their own the walks overlap.
+- **Vector width.** The sorting network uses 16-byte vectors only. By instruction counts AVX-512 would save about 20 of
+  500 cycles for each new pair, which does not justify three builds.
+
+## Where it loses
+
+All gates of a group are listed once the strongest can branch. With power-law couplings (`long_range`) that ran over 6x
+as long as 0.2.0 before I stopped it. Without a cache, a group of order 4 only breaks even (`hubbard_by_site`: 22.8 against
+23.3). So the compiler estimates the relative time from the spread of the angles, the number of groups and the order,
+and keeps rounds of single gates if it exceeds 1. `hubbard_flux` still lists 2.7 pairs for each selected one, and 40% of
+its slots are zeros. Marks in powers of two of the magnitude, with a threshold for each gate, should fix both; untried.
+
+Elements that fix most strings cost the square of the stabilizer's order. The compiler now chooses a subgroup.
+
+## Several workers
+
+`hubbard` on local workers; counts do not depend on the machine.
+
+| Change | Result |
+|---|---|
+| First version, labels not symmetric | 64% and 85% as many values cross as pairs are selected, on 2 and 4 machines |
+| One label for each orbit of modes | 45-52% on 4 workers, 63-68% on 16 |
+| The shard's owner keeps its own values out of messages; a quarter of the shards | 60 to 36 processor seconds on 4 x 2 threads (one process: 20) |
+| 32 choices of the string that names a coset's owner, instead of one | busiest worker's pairs over the mean: 3.27 to 1.55 on 16 workers, 1.54 to 1.26 on 4; 8-13% more values cross |
+
+The owner of a coset cannot know which string is the large one, so a star of ten pairs with two crossing gates usually
+sends most of its values. Exchanging halo values at each crossing sub-round would send about a third of the bytes, in about
+eight phases instead of three; untried.
+
+## A bug that a test found
+
+Sources were expanded in parts. A deep source in a later part could first be reached as a child, with a smaller depth, and
+was then skipped. Only runs without a cache differed; the comparison of cached and uncached bits found it.
+
+## Not done
+
+Gradients and large angles have no orbits. A gradient needs each pair's absolute deferred cosine, where values need only the
+ratio, and a weight for the derivative of a symmetric coset. The energy of a Hubbard ansatz should have a large group, so
+this is the largest gain left for the night's sweeps.
