@@ -23,6 +23,9 @@ A record without a checksum could still get a majority, if it is damaged on the 
 So the leader's hourly scrub adds the missing checksums, conditional on each key's revision. That leaves damage that
 precedes the upgrade.
 
+In 40 full stops with 1, 5 or 50 random bits flipped in one member's database (30) or log (10), every earlier result was
+served unchanged, and the members agreed afterwards.
+
 A rolling upgrade from the 0.2.0 binary, with 144 submissions and both versions leading in turn after each machine, finished
 every job; 48 results that were read meanwhile were unchanged, and a distributed job kept its points.
 
