@@ -1,9 +1,9 @@
 #include <algorithm>
 #include <cmath>
+#include <numbers>
 
 #include <gtest/gtest.h>
 
-#include "compiler/compiler.h"
 #include "reference/density_matrix.h"
 #include "reference/expectations.h"
 #include "reference/hubbard_quench.h"
@@ -16,14 +16,9 @@ namespace {
 
 using Table = std::vector<std::vector<double>>;
 
-// Unlike compile_job, this uses the job's symmetries.
-std::shared_ptr<const Program> compile_plain_job(const Job& job) {
-  return std::make_shared<const Program>(compile_program(job, {}));
-}
-
 std::shared_ptr<const Program> compile_corrected_job(Job job) {
   job.computes_corrections = true;
-  return compile_plain_job(job);
+  return compile_job_as_default(job);
 }
 
 Table compute_estimates(const RunResult& result) {
@@ -81,7 +76,7 @@ void add_noise_layer(Job& job, double strength) {
 TEST(CorrectionTest, IsEmptyWithoutTheFlagWithoutTruncationAndForArithmeticVersionOne) {
   Job job = make_hubbard_job({.size = 2, .step_count = 3}, 1e-3);
   EXPECT_EQ(run_program(compile_corrected_job(job)).corrections.at(0).size(), 3);
-  EXPECT_TRUE(run_program(compile_plain_job(job)).corrections.empty());
+  EXPECT_TRUE(run_program(compile_job_as_default(job)).corrections.empty());
   job.arithmetic_version = 1;
   EXPECT_TRUE(run_program(compile_corrected_job(job)).corrections.empty());
   EXPECT_TRUE(run_program(compile_corrected_job(make_hubbard_job({.size = 2}, 0))).corrections.empty());
@@ -118,7 +113,7 @@ TEST(CorrectionTest, ReducesTheErrorOfSpinlessFermions) {
     }
   }
   set_cutoffs(job, 1e-3, 1e-3);
-  ASSERT_EQ(compile_plain_job(job)->initial_basis->algebra, Algebra::kMajorana);
+  ASSERT_EQ(compile_job_as_default(job)->initial_basis->algebra, Algebra::kMajorana);
   expect_error_reduction(job, compute_exact_values(job), 10);
 }
 
@@ -141,8 +136,31 @@ TEST(CorrectionTest, ReducesTheErrorOfAnUnrolledCircuit) {
   for (int step = 1; step < 15; ++step) {
     job.circuit.layers.insert(job.circuit.layers.end(), step_layers.begin(), step_layers.end());
   }
-  ASSERT_GT(compile_plain_job(job)->steps.size(), 4);
+  ASSERT_GT(compile_job_as_default(job)->steps.size(), 4);
   expect_error_reduction(job, compute_exact_values(job), 10);
+}
+
+TEST(CorrectionTest, RestoresTheExactValuesOfOneBlockWhoseQubitsAreFlipped) {
+  Job job = make_ising_job(6, 10, 1e-2);
+  for (uint32_t qubit = 0; qubit < job.qubit_count; ++qubit) {
+    job.circuit.layers[1].push_back(make_rotation({{qubit, Pauli::kX}}, std::numbers::pi));
+  }
+  expect_error_reduction(job, compute_exact_values(job), 1000);
+}
+
+// The phase gates permute the Majorana modes with period 4.
+TEST(CorrectionTest, ReducesTheErrorOfACircuitThatPermutesTheModes) {
+  for (const bool use_symmetry : {false, true}) {
+    Job job = make_hubbard_job({.size = 2, .step_count = 12}, 1e-3);
+    job.use_symmetry = use_symmetry;
+    job.initial_states.emplace_back("11000110");
+    job.circuit.layers.push_back(
+        {make_rotation({{0, Pauli::kZ}}, std::numbers::pi / 2), make_rotation({{4, Pauli::kZ}}, std::numbers::pi / 2)});
+    const auto program = compile_job_as_default(job);
+    ASSERT_EQ(program->symmetry.get_order() > 1, use_symmetry);
+    ASSERT_NE(*program->steps.front().basis, *program->initial_basis);
+    expect_error_reduction(job, compute_exact_values(job), 10);
+  }
 }
 
 TEST(CorrectionTest, ReducesTheErrorOfAWeightLimit) {
@@ -212,14 +230,14 @@ TEST(CorrectionTest, EndsWhenTheExpansionOutgrowsThePropagation) {
   }
   set_cutoffs(job, 1e-9, 1e-9);
   expect_identical_results(run_program(compile_corrected_job(job), make_cluster_options(2, 2)),
-                           run_program(compile_plain_job(job)));
+                           run_program(compile_job_as_default(job)));
 }
 
 TEST(CorrectionTest, TablesAreChargedToTheMemoryBudget) {
   const Job job = make_hubbard_job({.step_count = 2}, 1e-3);
   ThreadClusterOptions options;
   options.worker_memory_bytes = 16 << 20;
-  EXPECT_EQ(run_program(compile_plain_job(job), options).values.front().size(), 2);
+  EXPECT_EQ(run_program(compile_job_as_default(job), options).values.front().size(), 2);
   EXPECT_THROW(run_program(compile_corrected_job(job), options), CapacityExceeded);
 }
 
@@ -253,7 +271,7 @@ class CorrectionBitsTest : public ::testing::TestWithParam<std::string> {
 
 TEST_P(CorrectionBitsTest, TheRestOfTheResultIsUnchanged) {
   expected_.corrections.clear();
-  expect_identical_results(run_program(compile_plain_job(make_job())), expected_);
+  expect_identical_results(run_program(compile_job_as_default(make_job())), expected_);
 }
 
 TEST_P(CorrectionBitsTest, DoNotDependOnThreadsWorkersOrInstructionSets) {

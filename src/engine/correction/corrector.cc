@@ -25,6 +25,12 @@ bool is_corrected(const Program& program) {
          (truncation.cutoff > 0 || truncation.branch_cutoff > 0 || truncation.limits.has_limit());
 }
 
+// The tables of the first repetition do not apply after a later one has changed the basis.
+bool has_basis_change(const GrowthStep& step) {
+  return std::ranges::any_of(*step.operations,
+                             [](const Operation& operation) { return std::holds_alternative<BasisChange>(operation); });
+}
+
 }  // namespace
 
 Corrector::Corrector(const Program& program, const EngineOptions& options, const ProgramScales& scales,
@@ -68,15 +74,19 @@ bool Corrector::select_reference(size_t program_step) {
   const std::span<const GrowthStep> steps = program_.steps;
   const size_t step_count = std::ranges::find_if(steps, &GrowthStep::ends_repetition) - steps.begin() + 1;
   const size_t step_index = program_step % step_count;
-  if (!reference_ || (!is_periodic_ && first_reference_step_ != program_step - step_index)) {
-    is_periodic_ = *steps[step_count - 1].basis == *program_.initial_basis;
-    first_reference_step_ = is_periodic_ ? 0 : program_step - step_index;
+  const auto create_reference = [&](size_t first_step) {
     reference_.reset();
-    reference_ = correction::ReferenceTables::create_tables(program_, steps.subspan(first_reference_step_, step_count),
-                                                            is_periodic_, terms_.budget);
-    if (!reference_) return false;
+    reference_ =
+        correction::ReferenceTables::create_tables(program_, steps.subspan(first_step, step_count), terms_.budget);
+    first_reference_step_ = first_step;
+  };
+  // The first repetition tells whether the reference is periodic, also after a restore.
+  if (!reference_) create_reference(0);
+  if (reference_ && !reference_->is_periodic() && first_reference_step_ != program_step - step_index) {
+    create_reference(program_step - step_index);
   }
-  reference_->select_step(step_index, terms_.pool);
+  if (!reference_ || has_basis_change(steps[program_step])) return false;
+  reference_->select_step(program_step / step_count, step_index, terms_.pool);
   return true;
 }
 

@@ -53,7 +53,6 @@ class Corrector {
   WorkerOperator& terms_;
   RunState& run_;
   std::unique_ptr<correction::ReferenceTables> reference_;
-  bool is_periodic_ = false;  // A repetition ends in the basis that it starts in, so one reference serves all.
   size_t first_reference_step_ = 0;
 };
 

@@ -11,7 +11,7 @@ namespace paulimesh::correction {
 // Maps a stored term to a string of its orbit, in the modes of the reference model.
 struct ImageMap {
   ModeList images;
-  std::vector<uint8_t> is_negated;  // By mode of the program; empty if no mode is.
+  std::vector<uint8_t> is_negated;  // By mode of the program.
   double weight = 1;
   ModeSignatures signatures{};  // Of the images, by mode of the program.
 
@@ -26,9 +26,19 @@ struct ImageMap {
   double map_term(Algebra algebra, std::span<Mode> modes) const;
 };
 
+struct SignedEntry {
+  uint32_t entry = 0;
+  double sign = 1;
+};
+
+// Returns the image of each entry of `model`, or nothing if one of the images is no entry.
+std::vector<SignedEntry> permute_entries(const ModePermutation& permutation, const ReferenceModel& model);
+
 // Returns maps whose weighted sum gives the mean value of an orbit's terms in the states of `table`. Elements of
-// `symmetry` that differ by one that leaves those states invariant share a map.
-std::vector<ImageMap> list_image_maps(const SymmetryGroup& symmetry, const ReferenceModel& model, const Table& table,
-                                      const ModeSignatures& signatures);
+// `symmetry` that differ by one that leaves those states invariant share a map. `frame` maps the mode lists of the
+// repetition that `model` was built from to those of the present one.
+std::vector<ImageMap> list_image_maps(const SymmetryGroup& symmetry, const ModePermutation& frame,
+                                      const ModePermutation& inverse_frame, const ReferenceModel& model,
+                                      const Table& table, const ModeSignatures& signatures);
 
 }  // namespace paulimesh::correction

@@ -18,11 +18,13 @@ constexpr ptrdiff_t kStencilSize = 6;
 
 }  // namespace
 
-LagGrid::LagGrid(double rotation_rate) {
+LagGrid::LagGrid(double rotation_rate, bool is_smooth) {
   const double unit = kAngleUnit / std::max(rotation_rate, kAngleUnit / kMaxRepetitionsPerUnit);
   horizon_ = std::max(kHorizonPosition * unit, 1.0);
+  if (!is_smooth) horizon_ = std::min<double>(horizon_, kLaneCount);
   for (size_t lane = 1; lane < kLaneCount && lags_.back() + 1 < horizon_; ++lane) {
-    lags_.push_back(std::max(static_cast<uint32_t>(kLanePositions[lane] * unit + 0.5), lags_.back() + 1));
+    const uint32_t lag = is_smooth ? static_cast<uint32_t>(std::round(kLanePositions[lane] * unit)) : 0;
+    lags_.push_back(std::max(lag, lags_.back() + 1));
   }
 }
 

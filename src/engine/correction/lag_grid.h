@@ -25,7 +25,8 @@ class LagGrid {
   // Has only lag 0.
   LagGrid() = default;
   // `rotation_rate` is the largest total angle of the gates of one repetition that anticommute with one mode.
-  explicit LagGrid(double rotation_rate);
+  // Without `is_smooth`, which Clifford gates rule out, the lags are consecutive.
+  LagGrid(double rotation_rate, bool is_smooth);
 
   // In ascending order, from 0.
   [[nodiscard]] const std::vector<uint32_t>& get_lags() const { return lags_; }

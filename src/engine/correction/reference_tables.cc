@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <cmath>
 
+#include "compiler/symmetry/mode_algebra.h"
+#include "compiler/symmetry/symmetry_finder.h"
 #include "engine/correction/initial_reference.h"
 
 namespace paulimesh::correction {
@@ -76,6 +78,12 @@ void apply_circuit(const ReferenceModel& model, const StepCircuit& circuit, Refe
   }
 }
 
+void permute_state(std::span<const SignedEntry> images, ReferenceState& state) {
+  const ReferenceState previous = state;
+  for (size_t entry = 0; entry < state.size(); ++entry)
+    state[images[entry].entry] = images[entry].sign * previous[entry];
+}
+
 void fill_table(std::span<const ReferenceState> lane_states, Table& table, ThreadPool& pool) {
   table.resize(lane_states.front().size());
   pool.run_ranges(table.size(), kMinRangeSize, [&](size_t begin, size_t end, uint32_t) {
@@ -107,7 +115,7 @@ void fill_gate_factors(std::span<const ReferenceState> lane_states, const Stage&
 }  // namespace
 
 std::unique_ptr<ReferenceTables> ReferenceTables::create_tables(const Program& program,
-                                                                std::span<const GrowthStep> steps, bool is_periodic,
+                                                                std::span<const GrowthStep> steps,
                                                                 MemoryBudget& budget) {
   std::vector<const CompiledGate*> gates;
   for (const GrowthStep& step : steps) {
@@ -130,7 +138,9 @@ std::unique_ptr<ReferenceTables> ReferenceTables::create_tables(const Program& p
   tables->model_ = basis.algebra == Algebra::kMajorana
                        ? make_gaussian_model(gates, signatures)
                        : make_block_model(gates, mode_count, program.observable.front().modes.front());
-  if (is_periodic) tables->lag_grid_ = LagGrid(compute_rotation_rate(gates, mode_count));
+  tables->find_frames(program);
+  if (tables->is_periodic())
+    tables->lag_grid_ = LagGrid(compute_rotation_rate(gates, mode_count), tables->frames_.size() == 1);
   tables->signatures_ = std::move(signatures);
   const uint64_t table_bytes = tables->count_table_bytes();
   tables->cached_steps_.resize(
@@ -143,6 +153,17 @@ std::unique_ptr<ReferenceTables> ReferenceTables::create_tables(const Program& p
         compute_initial_reference(*tables->model_, basis, program.initial_states[index], tables->signatures_[index]));
   }
   return tables;
+}
+
+void ReferenceTables::find_frames(const Program& program) {
+  frames_ = {make_identity_permutation(model_->layouts.size())};
+  if (steps_.data() != program.steps.data()) return;
+  const std::optional<ModePermutation> frame = find_frame_permutation(program);
+  if (frame) frame_entries_ = permute_entries(*frame, *model_);
+  if (!is_periodic()) return;
+  for (ModePermutation power = *frame; power != frames_.front(); power = compose_permutations(power, *frame)) {
+    frames_.push_back(power);
+  }
 }
 
 uint64_t ReferenceTables::count_table_bytes() const {
@@ -189,6 +210,7 @@ void ReferenceTables::build_first_snapshot(ThreadPool& pool) {
     for (; lag < lags[lane]; ++lag) {
       trajectory.applied_count = 0;
       apply_steps(trajectory, steps_.size(), pool);
+      for (ReferenceState& state : trajectory.states) permute_state(frame_entries_, state);
     }
     for (size_t index = 0; index < trajectory.states.size(); ++index) {
       states[index * lags.size() + lane] = trajectory.states[index];
@@ -197,9 +219,23 @@ void ReferenceTables::build_first_snapshot(ThreadPool& pool) {
   snapshots_.push_back({0, std::move(states)});
 }
 
-void ReferenceTables::select_step(size_t step_index, ThreadPool& pool) {
+void ReferenceTables::select_step(uint64_t repetition, size_t step_index, ThreadPool& pool) {
   selected_step_ = &cached_steps_[step_index % cached_steps_.size()];
-  if (std::exchange(selected_step_->step_index, step_index) == step_index) return;
+  if (std::exchange(selected_step_->step_index, step_index) != step_index) {
+    selected_step_->frame_index.reset();
+    build_step(step_index, pool);
+  }
+  const size_t frame_index = repetition % frames_.size();
+  if (std::exchange(selected_step_->frame_index, frame_index) == frame_index) return;
+  const ModePermutation& inverse_frame = frames_[(frames_.size() - frame_index) % frames_.size()];
+  for (size_t state_index = 0; state_index < signatures_.size(); ++state_index) {
+    StepTables& tables = selected_step_->tables[state_index];
+    tables.image_maps = list_image_maps(symmetry_, frames_[frame_index], inverse_frame, *model_, tables.end_table,
+                                        signatures_[state_index]);
+  }
+}
+
+void ReferenceTables::build_step(size_t step_index, ThreadPool& pool) {
   if (snapshots_.empty()) build_first_snapshot(pool);
   const size_t applied_count = steps_.size() - 1 - step_index;
   while (snapshots_.back().applied_count > applied_count) snapshots_.pop_back();
@@ -231,7 +267,6 @@ void ReferenceTables::record_tables(std::vector<ReferenceState> states, ThreadPo
     };
     StepTables& tables = selected_step_->tables[state_index];
     fill_table(lane_states, tables.end_table, pool);
-    tables.image_maps = list_image_maps(symmetry_, *model_, tables.end_table, signatures_[state_index]);
     evolve_lanes(apply_exact_stages, *circuit_);
     fill_table(lane_states, tables.expanded_table, pool);
     tables.stages.resize(circuit_->expanded_stage_count);

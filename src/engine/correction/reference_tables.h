@@ -33,14 +33,16 @@ struct StepTables {
 // step do not depend on the steps that were selected before.
 class ReferenceTables {
  public:
-  // `steps` is one repetition of `program`. With `is_periodic`, all later repetitions have the same operations and
-  // bases; otherwise there is only lag 0. Returns null if the repetition has a basis change or the tables would be too
-  // large. Throws LimitExceeded.
+  // `steps` is one repetition of `program`. Returns null if it has a basis change or the tables would be too large.
+  // Throws LimitExceeded.
   static std::unique_ptr<ReferenceTables> create_tables(const Program& program, std::span<const GrowthStep> steps,
-                                                        bool is_periodic, MemoryBudget& budget);
+                                                        MemoryBudget& budget);
 
+  // True if `steps` is the first repetition and the Clifford gates of a repetition only permute the model's entries.
+  // The tables then serve all repetitions. Otherwise they serve one, and have only lag 0.
+  [[nodiscard]] bool is_periodic() const { return !frame_entries_.empty(); }
   // Builds the circuit and the tables of steps[`step_index`], unless they are cached. Throws LimitExceeded.
-  void select_step(size_t step_index, ThreadPool& pool);
+  void select_step(uint64_t repetition, size_t step_index, ThreadPool& pool);
 
   [[nodiscard]] const ReferenceModel& get_model() const { return *model_; }
   [[nodiscard]] const LagGrid& get_lag_grid() const { return lag_grid_; }
@@ -60,6 +62,7 @@ class ReferenceTables {
   };
   struct CachedStep {
     std::optional<size_t> step_index;
+    std::optional<size_t> frame_index;  // Of the image maps.
     std::shared_ptr<const StepCircuit> circuit;
     std::vector<StepTables> tables;  // By initial state.
   };
@@ -69,6 +72,8 @@ class ReferenceTables {
 
   [[nodiscard]] uint64_t count_table_bytes() const;
   [[nodiscard]] uint64_t count_snapshot_bytes() const;
+  void find_frames(const Program& program);
+  void build_step(size_t step_index, ThreadPool& pool);
   void compile_circuit(size_t step_index);
   void apply_steps(Snapshot& snapshot, size_t applied_count, ThreadPool& pool);
   void build_first_snapshot(ThreadPool& pool);
@@ -79,6 +84,9 @@ class ReferenceTables {
   MemoryBudget& budget_;
   Reservation reservation_;
   std::unique_ptr<ReferenceModel> model_;
+  // Element r maps the mode lists of `steps_` to those of r repetitions later, up to the period.
+  std::vector<ModePermutation> frames_;
+  std::vector<SignedEntry> frame_entries_;  // The images of the entries after one repetition.
   LagGrid lag_grid_;
   std::vector<ModeSignatures> signatures_;  // By initial state.
   std::vector<ReferenceState> initial_states_;
