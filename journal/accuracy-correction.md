@@ -85,6 +85,41 @@ Conserved charges do not help to skip strings in the Hubbard quench. Each spin's
 is odd in a spin, and particle number makes no single Majorana string vanish. Strings that are odd in a group are
 skipped for other circuits.
 
+## Repetitions with Clifford gates, and with several steps
+
+- A repetition that flips each spin ends in another basis, and at first had only lag 0. Mapping the terms back through the
+  permutation of the modes gives it all lags. With interpolated lags the error on a 14-qubit ladder fell only from 1.5e-2
+  to 7.0e-3, because contributions alternate in sign with the lag. Consecutive lags give 2.9e-3.
+- A second-order Hubbard step is two growth steps. Rebuilding the tables for each took 3.0 s over 20 steps at cutoff 3e-5,
+  and keeping both sets takes 0.5 s.
+- With the interaction first, the hopping rounds have to be expanded too: 14 s against 7 s plain at cutoff 1e-6. Twenty steps
+  unrolled into one repetition took 7.3 s against 4.2 s.
+
+## Terms at equal error
+
+Main, with round groups and orbits, against corrected runs at 2.5e-8 (steps 1-20) and 1.8e-6 (steps 1-40).
+
+| Cutoff | Terms | Plain, 1-20 | Corrected | | Cutoff | Terms | Plain, 1-40 | Corrected |
+|---|---|---|---|---|---|---|---|---|
+| 1e-5 | 3.4e5 | 1.5e-2 | 7.8e-4 | | 8e-5 | 4.0e5 | 1.5e-1 | 6.0e-2 |
+| 5e-6 | 8.1e5 | 7.6e-3 | 2.9e-4 | | 4e-5 | 1.4e6 | 6.4e-2 | 3.8e-2 |
+| 3.5e-6 | 1.3e6 | 5.0e-3 | 1.8e-4 | | 2.8e-5 | 2.8e6 | 4.5e-2 | 2.2e-2 |
+| 1.8e-6 | 2.4e6 | 2.3e-3 | 2.7e-4 | | 2e-5 | 4.9e6 | 3.4e-2 | 1.1e-2 |
+| 9e-7 | 5.7e6 | 1.2e-3 | 2.3e-4 | | 1.4e-5 | 9.1e6 | 2.3e-2 | 1.4e-2 |
+| 6e-7 | 8.9e6 | 8.1e-4 | 1.6e-4 | | 1e-5 | 1.6e7 | 1.9e-2 | 1.4e-2 |
+| 2e-7 | 2.9e7 | 2.6e-4 | 3.3e-5 | | 7e-6 | 3.0e7 | 3.1e-2 | 9.2e-3 |
+| 1e-7 | 6.2e7 | 2.8e-4 | 1.8e-5 | | 5e-6 | 5.3e7 | 2.4e-2 | 5.2e-3 |
+| 5e-8 | 1.3e8 | 2.0e-4 | 3.4e-6 | | 3.5e-6 | 9.5e7 | 9.2e-3 | 2.7e-3 |
+
+The aims were 30x fewer terms and 8x less time at 2e-4 over 20 steps, and 10x and 3x over 40 steps. The error oscillates,
+so the gain depends on whether one counts the first cutoff that reaches an error or the one from which it stays below.
+
+| Steps, error | First reached: terms, time | Stays below: terms, time |
+|---|---|---|
+| 1-20, 2e-4 | 100x, 41x | 15x, 10x |
+| 1-40, 2e-2 | 3.3x, not timed | 19x, 10x |
+| 1-40, 1e-2 | 3.2x, 1.7x | 3.2x, 1.7x |
+
 ## Other truncation settings under the correction
 
 These change the operator, so they are the user's choice. They were measured with per-gate rounds.
