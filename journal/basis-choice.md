@@ -66,4 +66,4 @@ A design that would work, as an opt-in field, since it changes `points`:
 3. Emit a frame as rotations only where it is not a Clifford gate within 1e-12.
 
 The decomposition needs an eigenvalue routine and an arctangent that give the same bits on every machine. Until then the
-documentation recommends level 0 or 1.
+documentation recommends level 0 or 1. It was built later: [circuit-rewriting.md](circuit-rewriting.md).
