@@ -10,13 +10,20 @@ binary. The version 2 reader expanded gates from a static table, which cannot ex
   dropped, so only definitions stay in memory. A PEGTL grammar with actions was not extended: version 3 needs the symbol
   table to tell an assignment from a gate call, and keywords of version 3 are ordinary names in version 2.
 - **Memory.** A short text can expand to 16 million rotations. Lowering that limit would refuse jobs that the manual allows.
-  The first pass keeps at most 32 MiB and only counts beyond that; a second pass stores a valid large circuit after its size
-  has been reserved. A coordinator makes only the first pass.
+  The first pass keeps a bounded amount and only counts beyond that; a second pass stores a valid large circuit. A coordinator
+  makes only the first pass and stores nothing: 14.7 million rotations from 700 bytes take 10 MB and 5.6 s. With a fixed
+  bound of 32 MiB, a flat file of a million gates was read twice (2.8 s of CPU time against 0.67 s in 0.2.0), so the bound
+  now grows with the text. A callback that reserved the size before the second pass was removed: the cluster limits
+  allocations itself.
 - **Modifiers** act on a captured list of rotations with its global phase. The phase of `U` is that of the `stdgates.inc`
   that Qiskit ships (`x` is `U(pi, 0, pi)` and `gphase(-pi/2)`). The same file defines `CX` as `ctrl @ U(pi, 0, pi)`, which
   contradicts it, and Qiskit writes that definition too, so it is recognized.
 - **Functions.** Series in binary128 replace libm. Boost.Multiprecision was not used because its inverse functions start
   from libm's values; it was not timed. In 18,000 samples the error against `long double` is at most 0.502 ulp.
+- **Cost.** A million gates of flat OpenQASM 2 take 1.4 to 1.6 s of CPU time against 0.8 to 1.0 s in 0.2.0 (three alternating
+  runs, busy machine). The profile is flat: tokens, allocation and values.
+- **Compatibility.** With arithmetic version 1, 30 random programs with nested definitions and 60 random Hubbard models give
+  the same gates and observables as 0.2.0, bit for bit. 1.1 million fuzzer inputs under ASan and UBSan found no fault.
 
 ## Exponentials in the Estimator
 

@@ -87,6 +87,7 @@ Evaluator::Evaluator(const Basis& basis, std::span<const std::shared_ptr<const P
 
 void Evaluator::add_checks(const PreparedState& state) {
   std::vector<uint64_t> odd_checks;
+  odd_checks.reserve(basis_.modes.size());
   for (const PauliString& mode : basis_.modes) odd_checks.push_back(state.get_parities(mode));
   std::vector<std::vector<uint64_t>> added_checks;
   for (uint32_t element = 0; element < (orbits_ != nullptr ? orbits_->get_order() : 1); ++element) {

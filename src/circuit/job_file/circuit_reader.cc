@@ -50,7 +50,10 @@ class CircuitReader {
       return circuit;
     }
     circuit.has_layers = false;
-    qasm_context_.allows_measurements = key != "prepare";
+    if (key == "prepare") {
+      qasm_context_.allows_measurements = false;
+      qasm_context_.max_byte_count = kMaxPreparationQasmBytes;
+    }
     if (kind == "gates") {
       circuit.layers.push_back(read_gates(source, qubit_count, *parameters_, qasm_context_));
       return circuit;
@@ -111,14 +114,7 @@ Circuit read_preparation(const JsonField& root, uint32_t arithmetic_version, Par
                          QasmFiles* qasm_files, const Job& job) {
   const JsonField field = root.get_member("prepare");
   field.check_object({"layers", "gates", "qasm", "qasm_source"});
-  uint64_t total_byte_count = 0;
-  const auto check_size = [&](uint64_t byte_count) {
-    total_byte_count += byte_count;
-    if (total_byte_count <= kMaxUnreservedQasmBytes) return;
-    field.throw_error(
-        fmt::format("the gates take {} bytes; the limit is {}", total_byte_count, kMaxUnreservedQasmBytes));
-  };
-  const ParseOptions options{.arithmetic_version = arithmetic_version, .reserve_qasm_bytes = check_size};
+  const ParseOptions options{.arithmetic_version = arithmetic_version};
   return CircuitReader(root, options, parameters, qasm_files, job).read_circuit("prepare", job.qubit_count);
 }
 
@@ -172,8 +168,6 @@ std::optional<Model> read_circuit_and_states(const JsonField& root, const ParseO
                          job)) {
     preparation.reset();
   }
-  uint64_t byte_count = 0;
-  for (const auto& state : job.prepared_states) byte_count += state->get_byte_count();
 
   const bool has_separate_steps = (dynamics && dynamics->has_time_dependence) || field.find_member("output_steps");
   if (preparation && !has_separate_steps && !is_applied_once) {
@@ -185,12 +179,10 @@ std::optional<Model> read_circuit_and_states(const JsonField& root, const ParseO
   }
   if (preparation || has_separate_steps) {
     if (keeps_operator) checkpoint->throw_error("keep_operator requires equal steps, and no \"output_steps\"");
-    byte_count += unroll_circuit(field, steps, std::move(preparation), is_true(root, "gradient"), job);
+    unroll_circuit(field, steps, std::move(preparation), is_true(root, "gradient"), job);
   } else {
     job.time_step = steps.time_step;
   }
-  if (byte_count != 0 && options.stores_qasm_gates && options.reserve_qasm_bytes)
-    options.reserve_qasm_bytes(byte_count);
   if (!options.stores_qasm_gates) job.prepared_states.clear();
   if (!dynamics) return std::nullopt;
   return std::move(dynamics->model);

@@ -79,6 +79,7 @@ class LayerReader {
     }
     operation_count_ = context.rotation_count;
     qasm_context_->step_count = context.step_count;
+    qasm_context_->byte_count = context.byte_count;
     append_qasm_gates(std::move(circuit), layer_);
   }
 

@@ -37,7 +37,8 @@ bool prepare_states(std::span<const InitialState> states, std::span<const Rotati
   for (const InitialState& state : states) {
     auto prepared = prepare_state(state.recipe ? *state.recipe : StateRecipe{list_bloch_vectors(state.symbols)},
                                   rotations, job.qubit_count, operation_count);
-    if (prepared == nullptr || (byte_count += prepared->get_byte_count()) > kMaxPreparedStateBytes) {
+    if (prepared != nullptr) byte_count += prepared->get_byte_count();
+    if (prepared == nullptr || byte_count > kMaxPreparedStateBytes) {
       job.prepared_states.clear();
       return false;
     }

@@ -43,8 +43,8 @@ void add_output_parameter(const JsonField& field, const StepSequence& steps, con
 
 }  // namespace
 
-uint64_t unroll_circuit(const JsonField& field, const StepSequence& steps, std::optional<Circuit> preparation,
-                        bool has_gradient, Job& job) {
+void unroll_circuit(const JsonField& field, const StepSequence& steps, std::optional<Circuit> preparation,
+                    bool has_gradient, Job& job) {
   const auto output_field = field.find_member("output_steps");
   if (output_field && has_gradient) output_field->throw_error("a gradient is that of the last step; omit this field");
   const std::vector<uint64_t> output_steps =
@@ -71,7 +71,6 @@ uint64_t unroll_circuit(const JsonField& field, const StepSequence& steps, std::
   } else {
     job.point_layer_counts.assign(job.parameter_points.size(), layer_counts.back());
   }
-  return byte_count;
 }
 
 }  // namespace paulimesh

@@ -18,8 +18,7 @@ struct StepSequence {
 
 // Replaces the job's circuit by `preparation` and one step for each repetition. `field` is "circuit" or "model".
 // Each of its "output_steps" multiplies the job's parameter points, with the further parameter "time" or "repetition".
-// Returns the size of the circuit in bytes.
-uint64_t unroll_circuit(const JsonField& field, const StepSequence& steps, std::optional<Circuit> preparation,
-                        bool has_gradient, Job& job);
+void unroll_circuit(const JsonField& field, const StepSequence& steps, std::optional<Circuit> preparation,
+                    bool has_gradient, Job& job);
 
 }  // namespace paulimesh

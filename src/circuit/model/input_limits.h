@@ -36,6 +36,7 @@ inline constexpr double kMaxPhase = 1e6;
 // The gates of steps that are stored separately, because they differ or have their own propagations.
 inline constexpr uint64_t kMaxUnrolledBytes = uint64_t{256} << 20;
 inline constexpr uint64_t kMaxPreparedStateBytes = uint64_t{64} << 20;
+inline constexpr uint64_t kMaxPreparationQasmBytes = uint64_t{32} << 20;
 inline constexpr double kMaxPreparationOperationCount = 2e9;
 inline constexpr uint32_t kMaxGaussianModeCount = 1024;
 inline constexpr uint32_t kMaxWorkerCount = 4096;

@@ -88,7 +88,7 @@ void StatementParser::parse_classical_declaration(Statement& statement) {
 
 void StatementParser::parse_alias(Statement& statement) {
   lexer_.take_token();
-  statement.kind = StatementKind::kDeclare;
+  statement.kind = StatementKind::kAlias;
   statement.name = lexer_.take_identifier();
   lexer_.expect_token("=");
   expressions_.parse_expression(statement.code);
@@ -156,7 +156,7 @@ void StatementParser::parse_subroutine_definition(Statement& /*statement*/) {
 void StatementParser::parse_subroutine_argument(std::vector<Statement>& body) {
   Statement conversion{.kind = StatementKind::kDeclare, .line = lexer_.get_token().line};
   const bool is_readonly = lexer_.accept_token("readonly");
-  const bool is_reference = is_readonly || lexer_.accept_token("mutable");
+  const bool is_mutable = !is_readonly && lexer_.accept_token("mutable");
   if (lexer_.is_at("qubit") || lexer_.is_at("qreg") || lexer_.is_at("creg")) {
     const Type type = lexer_.is_at("creg") ? Type::kBit : Type::kQubit;
     const bool has_size = parse_register(conversion);
@@ -168,7 +168,11 @@ void StatementParser::parse_subroutine_argument(std::vector<Statement>& body) {
   conversion.target = symbols_.declare_variable(conversion.name, NameKind::kValue, is_readonly);
   conversion.code.push_back(make_load_instruction(conversion.target));
   conversion.code.push_back({.opcode = Opcode::kConvert, .integer = 0});
-  if (!is_reference) body.push_back(std::move(conversion));
+  if (is_mutable) {
+    conversion.kind = StatementKind::kCheckMutable;
+    conversion.code = {make_load_instruction(conversion.target)};
+  }
+  if (!is_readonly) body.push_back(std::move(conversion));
 }
 
 }  // namespace paulimesh::qasm

@@ -22,7 +22,9 @@ struct Entry {
 
 template <typename Content, size_t Size>
 std::optional<Content> find_entry(const std::array<Entry<Content>, Size>& table, std::string_view name) {
-  const auto* entry = std::ranges::find(table, name, &Entry<Content>::name);
+  const auto* entry = std::ranges::find_if(table, [&](const Entry<Content>& candidate) {
+    return candidate.name.size() == name.size() && candidate.name[0] == name[0] && candidate.name == name;
+  });
   return entry == table.end() ? std::nullopt : std::optional(entry->content);
 }
 

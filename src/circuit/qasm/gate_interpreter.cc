@@ -43,6 +43,17 @@ void check_angle(const Definition& gate, double angle) {
   }
 }
 
+void check_block_angles(const Definition& gate, const GateBlock& block) {
+  check_angle(gate, block.phase.constant);
+  for (const ParameterTerm& term : block.phase.terms) check_angle(gate, term.scale);
+  for (const UnitaryGate& unitary : block.gates) {
+    for (const Rotation& rotation : unitary.rotations) {
+      check_angle(gate, rotation.constant);
+      for (const ParameterTerm& term : rotation.parameter_terms) check_angle(gate, term.scale);
+    }
+  }
+}
+
 // The steps for the time and memory of one copy of the block.
 uint64_t count_block_steps(const GateBlock& block) {
   uint64_t count = 0;
@@ -119,6 +130,7 @@ void Interpreter::apply_modified_gate(const Statement& statement, std::span<cons
     if (!is_inversion)
       values_.add_steps(kStepsPerPowerRotation * std::min(block.count_rotations(), kMaxLogarithmRotationCount));
     raise_to_power(*exponent, block);
+    check_block_angles(gate, block);
     values_.add_steps(count_block_steps(block));
   }
   check_modified_rotation_count(

@@ -75,6 +75,14 @@ Interpreter::Flow Interpreter::execute_with_arguments(const Statement& statement
     case StatementKind::kDeclare:
       get_variable(statement.target) = std::move(arguments[0]);
       break;
+    case StatementKind::kAlias:
+      declare_alias(statement, std::move(arguments[0]));
+      break;
+    case StatementKind::kCheckMutable:
+      // A slice is a copy, which only the argument and its value on the stack share.
+      if (arguments[0].elements.use_count() <= 2)
+        throw QasmError("a mutable argument must be an array, and no slice of one");
+      break;
     case StatementKind::kAssign:
       assign_value(statement, arguments);
       break;
@@ -124,8 +132,8 @@ Interpreter::Flow Interpreter::execute_while(const Statement& statement) {
   }
 }
 
-Interpreter::Flow Interpreter::execute_for(const Statement& statement, std::span<const Value> arguments) {
-  const Value prototype = arguments[0];
+Interpreter::Flow Interpreter::execute_for(const Statement& statement, std::span<Value> arguments) {
+  const Value prototype = std::move(arguments[0]);
   const bool is_range = arguments.size() > 2;
   const Range range = is_range ? values_.get_range(arguments.subspan(1), std::nullopt) : Range();
   const auto elements = is_range ? nullptr : arguments[1].elements;
@@ -151,6 +159,18 @@ void Interpreter::declare_qubits(const Statement& statement, std::span<const Val
   Value array = values_.make_array(size);
   for (Value& element : *array.elements) element = {.type = Type::kQubit, .integer = qubit++};
   get_variable(statement.target) = arguments.empty() ? array.elements->front() : array;
+}
+
+// An alias holds copies. That is exact for qubits, and for bits as long as none has a known value.
+void Interpreter::declare_alias(const Statement& statement, Value value) {
+  for (const Value& element : value.is_array() ? *value.elements : std::span<const Value>(&value, 1)) {
+    if (element.type == Type::kQubit) continue;
+    if (element.type != Type::kBit || element.knowledge == Knowledge::kKnown) {
+      throw QasmError("an alias must consist of qubits, or of bits that only receive measurements");
+    }
+    has_bit_alias_ = true;
+  }
+  get_variable(statement.target) = std::move(value);
 }
 
 // Each element of an array is a parameter of its own, such as "theta[2]".
@@ -198,6 +218,9 @@ void Interpreter::assign_value(const Statement& statement, std::span<const Value
 // An array is changed element by element, because a subroutine's argument may share it.
 void Interpreter::overwrite_value(Value& target, Value value) {
   if (target.type == Type::kQubit) throw QasmError("cannot assign to a qubit");
+  if (has_bit_alias_ && value.type == Type::kBit && value.knowledge == Knowledge::kKnown) {
+    throw QasmError("after an alias of bits, only measurements can be assigned to bits");
+  }
   if (!target.is_array()) {
     target = std::move(value);
     return;

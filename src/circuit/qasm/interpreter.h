@@ -36,8 +36,9 @@ class Interpreter {
   Flow execute_with_arguments(const Statement& statement, std::span<Value> arguments);
   Flow execute_switch(const Statement& statement, int64_t value);
   Flow execute_while(const Statement& statement);
-  Flow execute_for(const Statement& statement, std::span<const Value> arguments);
+  Flow execute_for(const Statement& statement, std::span<Value> arguments);
   void declare_qubits(const Statement& statement, std::span<const Value> arguments);
+  void declare_alias(const Statement& statement, Value value);
   Value read_input(const std::string& name, const Value& prototype);
   void assign_value(const Statement& statement, std::span<const Value> arguments);
   void overwrite_value(Value& target, Value value);
@@ -75,6 +76,7 @@ class Interpreter {
   uint32_t statement_depth_ = 0;
   size_t line_ = 1;
   bool has_ended_ = false;
+  bool has_bit_alias_ = false;
 };
 
 }  // namespace paulimesh::qasm

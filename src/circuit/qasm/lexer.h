@@ -32,7 +32,10 @@ class Lexer {
   [[nodiscard]] bool is_version_3() const { return version_ == Version::k3; }
   [[nodiscard]] const Token& get_token() const { return token_; }
   [[nodiscard]] Token peek_next_token() const;
-  [[nodiscard]] bool is_at(std::string_view text) const { return token_.text == text; }
+  [[nodiscard]] bool is_at(std::string_view text) const {
+    // Nearly all comparisons fail, and the first byte decides them without a call.
+    return token_.text.size() == text.size() && token_.text[0] == text[0] && token_.text == text;
+  }
 
   // Returns the current token and advances.
   Token take_token();

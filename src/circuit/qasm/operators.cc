@@ -108,7 +108,7 @@ double OperatorEvaluator::apply_function(Operator function, double argument) {
 }
 
 Value OperatorEvaluator::apply_unary_operator(Operator operation, const Value& operand) {
-  const Value value = context_->pack_bits(operand);
+  Value value = context_->pack_bits(operand);
   if (value.knowledge != Knowledge::kKnown || value.type == Type::kDuration) return value;
   switch (operation) {
     case Operator::kNegate:

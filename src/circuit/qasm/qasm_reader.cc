@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include <algorithm>
+
 #include "circuit/model/text.h"
 #include "circuit/qasm/interpreter.h"
 #include "circuit/qasm/statement_parser.h"
@@ -73,17 +75,23 @@ class ProgramRun {
 
 }  // namespace
 
-// A short text can expand to gigabytes. The first pass keeps only a small circuit, so that the memory for a large one
-// is allocated after it has proved valid and its size has been reserved.
+// A short text can expand to gigabytes. The first pass keeps only a circuit that is small or in proportion to its text,
+// so that the memory for any other is allocated after it has proved valid.
 QasmCircuit parse_qasm(std::string_view text, std::string_view source_name, QasmContext& context) {
-  const ParseOptions& options = context.options;
-  std::optional<ProgramRun> run(std::in_place, context, options.stores_qasm_gates ? kMaxUnreservedQasmBytes : 0);
+  constexpr uint64_t kMinFirstPassBytes = uint64_t{32} << 20;
+  constexpr uint64_t kFirstPassBytesPerTextByte = 32;
+  const bool stores_gates = context.options.stores_qasm_gates;
+  const uint64_t first_pass_bytes = std::max(kMinFirstPassBytes, kFirstPassBytesPerTextByte * text.size());
+  std::optional<ProgramRun> run(std::in_place, context,
+                                stores_gates ? std::min(first_pass_bytes, context.max_byte_count) : 0);
   run->execute_program(text, source_name, InputHandling::kRequireValues);
-  if (options.stores_qasm_gates) {
-    if (options.reserve_qasm_bytes) options.reserve_qasm_bytes(run->get_gates().get_byte_count());
-    if (!run->get_gates().has_all_gates()) {
-      run.emplace(context, UINT64_MAX).execute_program(text, source_name, InputHandling::kRequireValues);
-    }
+  context.byte_count += run->get_gates().get_byte_count();
+  if (context.byte_count > context.max_byte_count) {
+    throw InvalidInput(fmt::format("{}: the gates take {} bytes; the limit is {}", source_name, context.byte_count,
+                                   context.max_byte_count));
+  }
+  if (stores_gates && !run->get_gates().has_all_gates()) {
+    run.emplace(context, UINT64_MAX).execute_program(text, source_name, InputHandling::kRequireValues);
   }
   context.rotation_count = run->get_gates().get_rotation_count();
   context.step_count = run->get_step_count();

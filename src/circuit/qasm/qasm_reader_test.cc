@@ -135,14 +135,16 @@ TEST(QasmReaderTest, SelectsFunctionsByArithmeticVersion) {
   EXPECT_THROW(parse_statements("rx(sin(1e19)) q[0];"), InvalidInput);
 }
 
-TEST(QasmReaderTest, ReservesLargeCircuitBeforeStoringIt) {
-  const std::string statements = define_doubling_gates(18, "t a;") + "g18 q[0];";
-  std::vector<uint64_t> byte_counts;
-  const ParseOptions options{.reserve_qasm_bytes = [&](uint64_t count) { byte_counts.push_back(count); }};
-  const QasmCircuit circuit = parse_statements(statements, options);
+TEST(QasmReaderTest, ExpandsLargeCircuitAfterCheckingItsSize) {
+  const std::string text = "qreg q[1];" + define_doubling_gates(18, "t a;") + "g18 q;";
+  QasmContext context;
+  const QasmCircuit circuit = parse_qasm(text, "a.qasm", context);
   ASSERT_EQ(circuit.gates.size(), 1024);
   EXPECT_EQ(circuit.gates.back().rotations.size(), 256);
-  EXPECT_THAT(byte_counts, ElementsAre(testing::Gt(kMaxUnreservedQasmBytes)));
+  EXPECT_GT(context.byte_count, 32 << 20);
+  QasmContext limited_context{.max_byte_count = context.byte_count - 1};
+  EXPECT_THAT([&] { parse_qasm(text, "a.qasm", limited_context); },
+              testing::ThrowsMessage<InvalidInput>(HasSubstr("a.qasm: the gates take")));
 }
 
 TEST(QasmReaderTest, ValidatesWithoutStoringGates) {

@@ -146,7 +146,9 @@ void StatementParser::parse_modifiers(Statement& statement) {
 }
 
 void StatementParser::parse_gate_call(Statement& statement) {
+  constexpr size_t kUsualInstructionCount = 8;
   statement.kind = StatementKind::kGateCall;
+  statement.code.reserve(kUsualInstructionCount);
   parse_modifiers(statement);
   const Definition& gate = symbols_.get_gate(lexer_.take_identifier());
   statement.gate = &gate;

@@ -122,6 +122,8 @@ enum class StatementKind : uint8_t {
   kDeclareQubits,  // The size, or nothing for one qubit.
   kDeclareInput,   // A prototype.
   kDeclare,        // The value of `target`.
+  kAlias,          // The same.
+  kCheckMutable,   // An argument that the subroutine may change.
   kAssign,         // The arguments of `subscripts`, and the value.
   kBlock,
   kIf,      // The condition. `body` has a block for true and possibly one for false.

@@ -108,7 +108,7 @@ std::shared_ptr<const PreparedState> prepare_state(const StateRecipe& recipe, st
   uint64_t inner_factor_count = 0;
   for (const std::span<const Rotation> part : {std::span<const Rotation>(recipe.rotations), rotations}) {
     for (const Rotation& rotation : part) {
-      operation_count += static_cast<double>(rotation.generator.size() * (40 + qubit_count / 4));
+      operation_count += static_cast<double>(rotation.generator.size()) * (40 + qubit_count / 4.0);
       if (operation_count > kMaxPreparationOperationCount ||
           inner_factor_count > kMaxPreparedStateBytes / sizeof(PauliFactor))
         return nullptr;
