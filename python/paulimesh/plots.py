@@ -105,7 +105,8 @@ def plot_map(result: Result, axes: Axes | None = None, *, repetition: int | None
     colors = {"cmap": "RdBu_r", "vmin": -extreme, "vmax": extreme} if np.nanmin(grid) < 0 < np.nanmax(grid) else {}
     axes.figure.colorbar(axes.pcolormesh(grid.columns, grid.index, grid, **colors), label=escape_text(str(name)))  # type: ignore[arg-type]
     accuracy = f"error up to {frame['error'].max():.1e}" if result.has_errors else "no error estimate"
-    axes.set(xlabel="Column", ylabel="Row", title=f"Time {frame['time'].iloc[0]:g}, {accuracy}", aspect="equal")
+    time = frame["time" if "time" in frame else "parameter:time"].iloc[0]
+    axes.set(xlabel="Column", ylabel="Row", title=f"Time {time:g}, {accuracy}", aspect="equal")
     axes.invert_yaxis()
     axes.locator_params(integer=True)
     return axes

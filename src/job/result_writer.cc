@@ -32,9 +32,9 @@ Json build_step(const StepRecord& step) {
 }
 
 void add_model_fields(const Job& job, Json& header) {
+  if (!job.model_text.empty()) header["model"] = Json::parse(job.model_text);
   if (!job.time_step) return;
   header["time_step"] = *job.time_step;
-  if (!job.model_text.empty()) header["model"] = Json::parse(job.model_text);
   Json& times = header["times"] = Json::array();
   for (uint64_t step = 0; step <= job.circuit.repeat; ++step)
     times.push_back(static_cast<double>(step) * *job.time_step);

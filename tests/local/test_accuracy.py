@@ -127,6 +127,13 @@ def test_result_carries_its_model_and_times(run_job):
     assert (result["times"], result["initial_values"]) == ([0, 0.25, 0.5], [[-0.5]])
 
 
+def test_time_dependent_model_is_carried_without_times(run_job):
+    model = build_model(interaction={"values": [1, 2]}, steps=2)
+    result = run_job({"model": model, "observable": SPIN, "accuracy": {"tolerance": 1e-2}})
+    assert result["model"]["interaction"] == {"values": [1, 2]}
+    assert "times" not in result
+
+
 def test_site_map_equals_the_list_of_its_sites(run_job):
     job = {"model": build_model(steps=2), "truncation": {"cutoff": 1e-3}}
     expected = run_job(job | {"observables": [{"quantity": "spin", "site": site} for site in range(5)]})["points"]

@@ -61,14 +61,14 @@ Job read_job(std::string_view text, std::string_view source_name, const ParseOpt
   if (const auto name = root.find_member("name")) job.name = name->get_name();
   ParameterTable parameters(root, job);
   const std::optional<Model> model = read_circuit_and_states(root, options, parameters, qasm_files, job);
-  if (job.time_step) {
+  if (model) {
     const nlohmann::ordered_json model_object = extract_model(text);
     job.model_text = model_object.dump();
     job.trotter_order = model_object.value("order", 1U);
   }
   parameters.check_all_used(root);
   job.observables = read_observables(root, job.qubit_count, model);
-  summarize_observables(job, job.time_step && !root.find_member("prepare"));
+  summarize_observables(job, job.time_step && job.prepared_states.empty() && !root.find_member("prepare"));
   read_truncation(root, job);
   job.computes_corrections = job.accuracy || job.truncations.size() > 1;
   if (const auto gradient = root.find_member("gradient")) {

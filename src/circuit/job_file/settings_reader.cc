@@ -67,7 +67,7 @@ void read_accuracy(const JsonField& field, Job& job) {
   if (const auto trotter_error = field.find_member("trotter_error")) {
     accuracy.estimates_trotter_error = trotter_error->get_boolean();
     if (accuracy.estimates_trotter_error && !job.time_step)
-      trotter_error->throw_error("true requires a job with a \"model\"");
+      trotter_error->throw_error("true requires a \"model\" whose steps are all equal, without output_steps");
   }
 }
 
