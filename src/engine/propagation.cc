@@ -10,6 +10,7 @@
 #include "engine/heap_meter.h"
 #include "engine/operator_io.h"
 #include "engine/refinement/cutoff_refiner.h"
+#include "engine/result_codec.h"
 #include "engine/step_runner.h"
 #include "engine/work_forecaster.h"
 #include "partition/planner.h"
@@ -250,6 +251,10 @@ const RunResult& Propagation::get_result() const {
 }
 const RunStatistics& Propagation::get_statistics() const {
   return refinement_ ? refinement_->refiner.get_statistics() : implementation_->run.statistics;
+}
+uint64_t Propagation::count_state_result_bytes() const {
+  return count_result_bytes(implementation_->run.result) +
+         (refinement_ ? refinement_->refiner.count_kept_result_bytes() : 0);
 }
 std::string Propagation::compute_digest() { return compute_operator_digest(implementation_->terms); }
 void Propagation::set_thread_count(uint32_t thread_count) {

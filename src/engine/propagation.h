@@ -104,6 +104,8 @@ class Propagation {
   [[nodiscard]] const Progress& get_progress() const;
   // The repetitions completed so far; equal on all workers. The digest and gradients are set once it is finished.
   [[nodiscard]] const RunResult& get_result() const;
+  // Returns the size of all results that the state holds: with a tolerance, those of several cutoffs.
+  [[nodiscard]] uint64_t count_state_result_bytes() const;
   // Sums over all workers, including the attempts that a restored state came from.
   [[nodiscard]] const RunStatistics& get_statistics() const;
   // Collective. Covers every string and coefficient bit of the present operator.

@@ -2,7 +2,6 @@
 
 #include <fmt/format.h>
 
-#include "engine/result_codec.h"
 #include "engine/support/buffer.h"
 
 namespace paulimesh {
@@ -14,7 +13,7 @@ constexpr uint64_t kResultCopyCount = 9;
 // Throws CapacityExceeded.
 void reserve_result(Reservation& reservation, const Propagation& propagation) {
   try {
-    reservation.set_bytes(kResultCopyCount * count_result_bytes(propagation.get_result()));
+    reservation.set_bytes(kResultCopyCount * propagation.count_state_result_bytes());
   } catch (const LimitExceeded& error) {
     const Progress& progress = propagation.get_progress();
     throw CapacityExceeded({CapacityKind::kMemory,

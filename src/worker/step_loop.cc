@@ -4,7 +4,6 @@
 
 #include <algorithm>
 
-#include "engine/result_codec.h"
 #include "logging/log.h"
 
 namespace paulimesh {
@@ -181,7 +180,7 @@ void StepLoop::advance_step() {
   const auto start_time = Clock::now();
   propagation_.advance_step();
   step_seconds_ = std::chrono::duration<double>(Clock::now() - start_time).count();
-  result_reservation_.set_bytes(kResultCopyCount * count_result_bytes(propagation_.get_result()));
+  result_reservation_.set_bytes(kResultCopyCount * propagation_.count_state_result_bytes());
   // Before a backward pass, the remaining work shows that the growth does not continue.
   const double work_ratio = propagation_.get_progress().remaining_work / propagation_.get_progress().step_work;
   term_growth_ = std::clamp(static_cast<double>(propagation_.get_progress().term_count) / previous_term_count, 1.0,

@@ -46,5 +46,13 @@ def make_damping_job(qubit_count=40):
     return make_small_job(qubit_count, circuit, observable=observable, truncation={"cutoff": 0})
 
 
+def make_long_tolerance_job():
+    job = make_long_job(
+        2000, accuracy={"tolerance": 1e-3}, initial_states=["00"] * 200, checkpoint={"interval_layers": 500}
+    )
+    del job["truncation"]
+    return job
+
+
 def make_many_state_job():
     return make_long_job(20_000, initial_states=["00"] * 2000)

@@ -12,6 +12,7 @@ from large_jobs import (
     make_damping_job,
     make_long_job,
     make_long_string_job,
+    make_long_tolerance_job,
     make_many_gate_job,
     make_many_state_job,
     make_many_step_job,
@@ -20,7 +21,14 @@ from local_cluster import read_peak_resident_bytes
 
 MEBIBYTE = 2**20
 MEMORY_LIMIT_BYTES = 100 * MEBIBYTE
-LARGE_JOBS = [make_many_step_job, make_many_gate_job, make_long_string_job, make_damping_job, make_many_state_job]
+LARGE_JOBS = [
+    make_many_step_job,
+    make_many_gate_job,
+    make_long_string_job,
+    make_damping_job,
+    make_many_state_job,
+    make_long_tolerance_job,
+]
 
 pytestmark = pytest.mark.large
 

@@ -207,6 +207,15 @@ void CutoffRefiner::update_totals(const Progress& progress, const RunStatistics&
   progress_.remaining_work = 0;
 }
 
+uint64_t CutoffRefiner::count_kept_result_bytes() const {
+  const auto count_level_bytes = [](const RefinementLevel& level) {
+    return count_result_bytes(level.result) + level.peak_term_counts.size() * sizeof(uint64_t);
+  };
+  uint64_t byte_count = count_result_bytes(state_.reported_result) + count_level_bytes(state_.level);
+  for (const RefinementLevel& level : state_.previous_levels) byte_count += count_level_bytes(level);
+  return byte_count;
+}
+
 CapacityError CutoffRefiner::convert_refusal(CapacityError error) const {
   error.step_index += state_.step_offset;
   error.layer += state_.layer_offset;

@@ -58,6 +58,8 @@ class CutoffRefiner {
   [[nodiscard]] const RunStatistics& get_statistics() const { return statistics_; }
   // The result of the best level that has ended.
   [[nodiscard]] const RunResult& get_result() const { return state_.reported_result; }
+  // Of all levels that have ended, and of the reported result.
+  [[nodiscard]] uint64_t count_kept_result_bytes() const;
   // Returns the refusal of a step of the present level as that of a step of the run.
   [[nodiscard]] CapacityError convert_refusal(CapacityError error) const;
 
