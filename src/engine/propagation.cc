@@ -253,8 +253,9 @@ const RunStatistics& Propagation::get_statistics() const {
   return refinement_ ? refinement_->refiner.get_statistics() : implementation_->run.statistics;
 }
 uint64_t Propagation::count_state_result_bytes() const {
-  return count_result_bytes(implementation_->run.result) +
-         (refinement_ ? refinement_->refiner.count_kept_result_bytes() : 0);
+  const uint64_t level_bytes = count_result_bytes(implementation_->run.result);
+  // The end of a level adds its estimates and errors at once, so they are counted in advance.
+  return refinement_ ? 3 * level_bytes + refinement_->refiner.count_kept_result_bytes() : level_bytes;
 }
 std::string Propagation::compute_digest() { return compute_operator_digest(implementation_->terms); }
 void Propagation::set_thread_count(uint32_t thread_count) {
