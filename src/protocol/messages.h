@@ -117,7 +117,7 @@ struct ForecastReport {
   uint64_t layer_count = 0;
   double seconds_per_work = 1;  // Of one thread.
   double peak_stored_term_count = 0;
-  double peak_bytes = 0;
+  double peak_bytes = 0;  // Without the engine's cache.
   // Run i is smaller by the factor cutoff_scales[i / point_count % cutoff_scales.size()].
   std::vector<double> cutoff_scales{};
   uint32_t point_count = 1;

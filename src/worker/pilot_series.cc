@@ -4,6 +4,7 @@
 #include <cmath>
 #include <ctime>
 #include <numeric>
+#include <span>
 
 #include "engine/propagation.h"
 #include "engine/work_forecaster.h"
@@ -12,12 +13,13 @@
 namespace paulimesh {
 namespace {
 
-// The processor time of all pilots of a job: this part of the forecast, within the two limits.
+// The processor time of all pilots of a job: this part of the forecast, up to the limit.
 constexpr double kPilotTimeFraction = 0.01;
-constexpr double kMinPilotSeconds = 0.03;
 constexpr double kMaxPilotSeconds = 3;
-constexpr double kPilotGrowth = 4;  // Intended ratio of the term counts of successive pilots.
-constexpr double kMaxCutoffRatio = 8;
+// A smaller operator grows more slowly with the cutoff, and forecasts from it were up to 450 times too low.
+constexpr double kMinPowerLawTermCount = 40'000;
+constexpr double kPilotGrowth = 3;  // Intended ratio of the term counts of successive pilots.
+constexpr double kMaxCutoffRatio = 4;
 constexpr double kMaxExtrapolationFactor = 1e7;
 constexpr uint64_t kMaxSegmentCount = 40;
 
@@ -49,7 +51,8 @@ class PilotSeries {
       if (cutoff < std::max(target_cutoff_, 1e-16 * max_magnitude)) cutoff = target_cutoff_;
     }
     if (!is_target_reached() && !can_extrapolate()) return {};
-    const JobCost cost = is_target_reached() ? pilots_.back() : extrapolate_size(pilots_, target_cutoff_, HUGE_VAL);
+    const JobCost cost =
+        is_target_reached() ? pilots_.back() : extrapolate_size(get_fitted_pilots(), target_cutoff_, HUGE_VAL);
     if (cost.work > kMaxExtrapolationFactor * pilots_.back().work) return {};
     report_.cumulative_works = extrapolate_segments(cost.work);
     report_.seconds_per_work = extrapolate_seconds(pilots_, cost.work, 1) / cost.work;
@@ -60,10 +63,16 @@ class PilotSeries {
 
   // Returns the size of a run at `cutoff` over that of the target.
   [[nodiscard]] double compute_scale(double cutoff) const {
-    return cutoff > target_cutoff_ ? std::pow(std::max(target_cutoff_ / cutoff, 1e-3), fit_term_exponent(pilots_)) : 1;
+    return cutoff > target_cutoff_
+               ? std::pow(std::max(target_cutoff_ / cutoff, 1e-3), fit_term_exponent(get_fitted_pilots()))
+               : 1;
   }
 
  private:
+  // The exponent rises with the size, so only the last two pilots count.
+  [[nodiscard]] std::span<const JobCost> get_fitted_pilots() const {
+    return std::span(pilots_).last(std::min<size_t>(pilots_.size(), 2));
+  }
   [[nodiscard]] bool is_target_reached() const { return !pilots_.empty() && pilots_.back().cutoff == target_cutoff_; }
   [[nodiscard]] bool can_extrapolate() const { return target_cutoff_ > 0 && pilots_.size() >= 3; }
   [[nodiscard]] double get_elapsed_seconds() const { return read_thread_seconds() - start_seconds_; }
@@ -71,12 +80,10 @@ class PilotSeries {
   [[nodiscard]] bool has_time_for_pilot() const {
     double seconds = kMaxPilotSeconds;
     if (can_extrapolate()) {
-      const double work = extrapolate_size(pilots_, target_cutoff_, HUGE_VAL).work;
-      seconds = std::clamp(kPilotTimeFraction * extrapolate_seconds(pilots_, work, 1), kMinPilotSeconds, seconds);
+      const double work = extrapolate_size(get_fitted_pilots(), target_cutoff_, HUGE_VAL).work;
+      const bool shows_power_law = pilots_.back().term_count >= kMinPowerLawTermCount;
+      if (shows_power_law) seconds = std::min(kPilotTimeFraction * extrapolate_seconds(pilots_, work, 1), seconds);
     }
-    // The power law shows only in a pilot whose time is not mostly fixed.
-    const double fixed_seconds = std::ranges::min(pilots_, {}, &JobCost::seconds).seconds;
-    if (pilots_.back().seconds < 2 * fixed_seconds) seconds = kMaxPilotSeconds;
     return get_elapsed_seconds() + extrapolate_seconds(pilots_, kPilotGrowth * pilots_.back().work, 1) < seconds;
   }
 
@@ -92,6 +99,7 @@ class PilotSeries {
     const Progress& progress = propagation.get_progress();
     JobCost cost{.cutoff = cutoff};
     std::vector<double> works(std::min(progress.step_count, kMaxSegmentCount));
+    uint64_t max_cache_bytes = 0;
     try {
       propagation.load_observable();
       while (!propagation.is_finished()) {
@@ -99,12 +107,14 @@ class PilotSeries {
         propagation.advance_step();
         works[(progress.step_index - 1) * works.size() / progress.step_count] += progress.step_work;
         cost.work += progress.step_work;
+        max_cache_bytes = std::max(max_cache_bytes, progress.cache_bytes);
       }
     } catch (const CapacityExceeded&) {
       return false;
     }
     cost.term_count = static_cast<double>(propagation.get_statistics().peak_stored_term_count);
-    cost.memory_bytes = static_cast<double>(budget.get_peak_bytes());
+    // A run without its cache is faster than one that is spread to make room for it.
+    cost.memory_bytes = static_cast<double>(budget.get_peak_bytes() - max_cache_bytes);
     cost.seconds = read_thread_seconds() - start_seconds;
     pilots_.push_back(cost);
     previous_works_ = std::exchange(works_, std::move(works));

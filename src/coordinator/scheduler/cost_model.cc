@@ -11,7 +11,7 @@ namespace paulimesh {
 namespace {
 
 // Each doubling of a run's workers adds this part to its work, and this wait to each layer. See journal/scheduler.md.
-constexpr double kSpreadWorkFraction = 0.3;
+constexpr double kSpreadWorkFraction = 0.5;
 constexpr double kSpreadLayerSeconds = 0.01;
 constexpr double kMovedBytesPerSecond = 1e8;  // Of each member.
 constexpr double kStoredTermsPerThread = 100'000;
@@ -19,8 +19,8 @@ constexpr double kStoredTermsPerThread = 100'000;
 constexpr double kForecastWeight = 0.1;
 // A step's time loses a factor e of its weight over this part of the attempt's age.
 constexpr double kRateMemoryFraction = 0.2;
-
-bool has_profile(const JobHistory& history) { return history.forecast && !history.forecast->cumulative_works.empty(); }
+// Without new measurements, the cluster's overhead returns to the model's with this time constant.
+constexpr double kOverheadMemorySeconds = 3600;
 
 double get_seconds_per_work(const JobHistory& history) {
   return has_profile(history) ? history.forecast->seconds_per_work : 1;
@@ -77,10 +77,11 @@ double get_max_thread_count(const JobHistory& history, double scale, const Attem
   return std::max(1.0, std::max(peak_term_count, static_cast<double>(term_count)) / kStoredTermsPerThread);
 }
 
-void record_steps(const ClusterState& state, const JobHistory& job, const ActiveRun& run, RunHistory& history) {
+void record_steps(ClusterState& state, const JobHistory& job, const ActiveRun& run, RunHistory& history) {
   const ActiveAttempt& attempt = state.attempts.at(run.attempt_id);
   const AttemptReport& progress = run.progress;
   history.step_thread_seconds += count_threads(attempt) * (state.now - state.updated_at);
+  history.worker_count = attempt.members.size();
   // Starting, restoring and moving say nothing about the later steps.
   const bool is_measured = history.attempt_id == run.attempt_id && progress.attempt_id == run.attempt_id &&
                            is_steady(attempt) && progress.step_index >= history.step_index;
@@ -88,13 +89,21 @@ void record_steps(const ClusterState& state, const JobHistory& job, const Active
   const double work = compute_work(progress.statistics, progress.step_index);
   const double seconds = state.now - history.step_started_at;
   if (is_measured && seconds > 0 && history.step_started_at > attempt.epoch_started_at) {
-    const RunCost cost{.thread_seconds = std::max(0.0, work - history.work) * get_seconds_per_work(job),
+    const bool is_spread = attempt.members.size() > 1;
+    const RunCost cost{.thread_seconds = std::max(0.0, work - history.work) * get_seconds_per_work(job) *
+                                         (is_spread ? history.computation.get_factor() : 1),
                        .layer_count = static_cast<double>(progress.layer - history.layer),
                        .max_thread_count = get_max_thread_count(job, 0, progress)};
     const double decay = std::exp(-seconds / (kRateMemoryFraction * (state.now - attempt.started_at)));
-    history.measured_seconds = decay * history.measured_seconds + seconds;
-    history.predicted_seconds = decay * history.predicted_seconds +
-                                predict_seconds(cost, history.step_thread_seconds / seconds, attempt.members.size());
+    const double thread_count = history.step_thread_seconds / seconds;
+    const double base_seconds = predict_seconds(cost, thread_count, 1);
+    const double overhead_seconds = predict_seconds(cost, thread_count, attempt.members.size()) - base_seconds;
+    if (is_spread) {
+      history.overhead.add_sample(decay, seconds - base_seconds, overhead_seconds);
+      state.scheduler.overhead.add_sample(1, seconds - base_seconds, overhead_seconds);
+    } else {
+      history.computation.add_sample(decay, seconds, base_seconds);
+    }
   }
   history.attempt_id = progress.attempt_id;
   history.step_index = progress.step_index;
@@ -106,19 +115,22 @@ void record_steps(const ClusterState& state, const JobHistory& job, const Active
 
 }  // namespace
 
+bool has_profile(const JobHistory& history) { return history.forecast && !history.forecast->cumulative_works.empty(); }
+
 double predict_seconds(const RunCost& cost, double thread_count, size_t worker_count) {
-  const double doubling_count = std::log2(std::max<size_t>(worker_count, 1));
-  return cost.thread_seconds * (1 + kSpreadWorkFraction * doubling_count) /
-             std::clamp(thread_count, 1.0, cost.max_thread_count) +
-         cost.layer_count * kSpreadLayerSeconds * doubling_count;
+  const double seconds = cost.thread_seconds / std::clamp(thread_count, 1.0, cost.max_thread_count);
+  return seconds + cost.overhead_factor * std::log2(std::max<size_t>(worker_count, 1)) *
+                       (kSpreadWorkFraction * seconds + kSpreadLayerSeconds * cost.layer_count);
 }
 
-double predict_move_seconds(const ActiveAttempt& attempt) {
+double predict_move_seconds(const ClusterState& state, const ActiveAttempt& attempt) {
   uint64_t bytes = 0;
   for (const MemberState& member : attempt.members) {
     if (member.report) bytes = std::max(bytes, member.report->memory_bytes);
   }
-  return 1 + static_cast<double>(bytes) / kMovedBytesPerSecond;
+  // A network on which spreading costs little also moves terms quickly.
+  return 1 + std::clamp(state.scheduler.overhead.get_factor(), 0.1, 1.0) * static_cast<double>(bytes) /
+                 kMovedBytesPerSecond;
 }
 
 bool has_measured_cost(const JobHistory& history) {
@@ -131,13 +143,12 @@ RunCost estimate_run_cost(const JobHistory& history, uint32_t run_index, const A
   const AttemptReport& progress = run != nullptr ? run->progress : no_progress;
   const double scale = get_run_scale(history, run_index);
   const auto [work, step_work] = estimate_remaining_work(history, scale, progress);
-  double seconds_per_work = get_seconds_per_work(history);
-  double step_thread_seconds = 0;
-  if (const auto entry = history.runs.find(run_index); entry != history.runs.end()) {
-    // The model counts as one second of measurements.
-    seconds_per_work *= (entry->second.measured_seconds + 1) / (entry->second.predicted_seconds + 1);
-    step_thread_seconds = entry->second.step_thread_seconds;
-  }
+  const auto entry = history.runs.find(run_index);
+  const RunHistory run_history = entry != history.runs.end() ? entry->second : RunHistory();
+  const double seconds_per_work = get_seconds_per_work(history) * run_history.computation.get_factor();
+  const double overhead_factor = run_history.overhead.get_factor(history.overhead_factor);
+  const double step_thread_seconds = run_history.step_thread_seconds /
+                                     (1 + overhead_factor * kSpreadWorkFraction * std::log2(run_history.worker_count));
   // Half of a step that has outlasted its forecast is assumed to remain.
   const double step_seconds = std::max(step_work * seconds_per_work - step_thread_seconds, step_thread_seconds / 2);
   const uint64_t layer_count = has_profile(history) ? history.forecast->layer_count : progress.layer_count;
@@ -145,7 +156,9 @@ RunCost estimate_run_cost(const JobHistory& history, uint32_t run_index, const A
   return {.thread_seconds = (work - step_work) * seconds_per_work + step_seconds,
           .layer_count = static_cast<double>(layer_count - std::min(layer_count, progress.layer)),
           .peak_bytes = std::max(forecast_bytes, run != nullptr ? static_cast<double>(run->memory_bytes) : 0),
-          .max_thread_count = get_max_thread_count(history, scale, progress)};
+          .max_thread_count = get_max_thread_count(history, scale, progress),
+          .overhead_factor = overhead_factor,
+          .step_thread_seconds = step_seconds};
 }
 
 double estimate_max_run_seconds(const JobHistory& history) {
@@ -163,7 +176,12 @@ double estimate_mean_run_seconds(const JobHistory& history) {
          static_cast<double>(scales.size());
 }
 
-std::vector<uint32_t> update_history(const ClusterState& state, const ActiveJob& job, JobHistory& history) {
+void age_overhead(ClusterState& state) {
+  state.scheduler.overhead.add_sample(std::exp((state.updated_at - state.now) / kOverheadMemorySeconds), 0, 0);
+}
+
+std::vector<uint32_t> update_history(ClusterState& state, const ActiveJob& job, JobHistory& history) {
+  history.overhead_factor = state.scheduler.overhead.get_factor();
   for (const auto& [run_index, run] : job.runs) {
     RunHistory& run_history = history.runs[run_index];
     if (run.attempt_id != 0) record_steps(state, history, run, run_history);

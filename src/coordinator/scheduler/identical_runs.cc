@@ -10,6 +10,7 @@ namespace {
 
 constexpr size_t kMaxTextBytes = size_t{1} << 20;
 constexpr size_t kMaxRunCount = 10'000;
+constexpr size_t kMaxTotalRunCount = 200'000;  // Each takes about 400 bytes of the leader's memory.
 
 bool is_being_computed(const ClusterState& state, const IdenticalRuns& group) {
   if (!group.source || !group.runs.contains(*group.source)) return false;
@@ -22,7 +23,7 @@ bool is_being_computed(const ClusterState& state, const IdenticalRuns& group) {
 }  // namespace
 
 std::vector<std::string> compute_run_digests(std::string_view text, const Job& job) {
-  if (text.size() > kMaxTextBytes || count_runs(job) > kMaxRunCount) return {};
+  if (text.size() > kMaxTextBytes || count_runs(job) > kMaxRunCount || !job.point_layer_counts.empty()) return {};
   const std::vector<RunSelection> runs = list_runs(job);
   nlohmann::json document = nlohmann::json::parse(text, nullptr, false);
   if (!document.is_object() || document.contains("resources") || document.contains("checkpoint")) return {};
@@ -46,7 +47,10 @@ std::vector<std::string> compute_run_digests(std::string_view text, const Job& j
 
 void add_identical_runs(SchedulerState& scheduler, ActiveJob& job, JobHistory& history) {
   const JobRecord& record = *job.record;
-  for (const std::string& digest : std::exchange(job.run_digests, {})) {
+  const std::vector<std::string> digests = std::exchange(job.run_digests, {});
+  if (scheduler.identical_run_count + digests.size() > kMaxTotalRunCount) return;
+  scheduler.identical_run_count += digests.size();
+  for (const std::string& digest : digests) {
     const auto run_index = static_cast<uint32_t>(history.run_keys.size());
     history.run_keys.push_back(fmt::format("{} {} {}", digest, record.arithmetic_version, record.user));
     scheduler.identical_runs[history.run_keys.back()].runs.insert({record.id, run_index});
@@ -54,6 +58,7 @@ void add_identical_runs(SchedulerState& scheduler, ActiveJob& job, JobHistory& h
 }
 
 void remove_identical_runs(SchedulerState& scheduler, const std::string& job_id, const JobHistory& history) {
+  scheduler.identical_run_count -= history.run_keys.size();
   for (uint32_t run_index = 0; run_index < history.run_keys.size(); ++run_index) {
     const auto group = scheduler.identical_runs.find(history.run_keys[run_index]);
     group->second.runs.erase({job_id, run_index});

@@ -11,8 +11,9 @@
 
 namespace paulimesh {
 
-// Returns a digest of each run's inputs; `job` is the parsed `text`. Returns none for a large job, and for one with
-// `resources` or `checkpoint`, whose owner asks for an execution of its own.
+// Returns a digest of each run's inputs; `job` is the parsed `text`. Returns none for a large job, for one whose
+// points differ in their circuits, and for one with `resources` or `checkpoint`, whose owner asks for an execution of
+// its own.
 std::vector<std::string> compute_run_digests(std::string_view text, const Job& job);
 
 // Takes the job's `run_digests`.

@@ -147,11 +147,8 @@ Placement place_in_group(const PlacementRequest& request, std::vector<Candidate>
   if (fixed_count) {
     return candidates.size() < min_count ? Placement() : select_workers(candidates, bytes, min_count, min_count);
   }
-  const Placement single = min_count == 1 ? select_workers(candidates, bytes, 1, 1) : Placement();
-  const bool has_slack = !single.empty() && std::ranges::any_of(candidates, [&](const Candidate& candidate) {
-    return candidate.available_bytes >= kMemorySlack * bytes;
-  });
-  if (has_slack && request.worker_count == 1) return single;
+  Placement single = min_count == 1 ? select_workers(candidates, bytes, 1, 1) : Placement();
+  if (!single.empty() && request.worker_count == 1) return single;
   std::erase_if(candidates, [](const Candidate& candidate) { return candidate.is_taken; });
   const Placement spread =
       select_workers(candidates, bytes, std::max<size_t>(request.worker_count, min_count), SIZE_MAX);
@@ -195,7 +192,11 @@ PlacementRequest make_start_request(Plan& plan, const RunPlan& run) {
     if (bytes == 0) bytes = 2 * file_bytes;
   }
   bytes = std::max({request.memory_bytes, bytes, run.run->min_memory_bytes});
-  if (!run.run->is_recovering) bytes += static_cast<uint64_t>(kGrowthMargin * static_cast<double>(bytes));
+  if (!run.run->is_recovering) {
+    // The room to grow is no reason to spread.
+    const double max_bytes = run.worker_count * plan.plannable_bytes / std::max(plan.worker_count, 1U);
+    bytes = std::max<uint64_t>(bytes, std::min((1 + kGrowthMargin) * static_cast<double>(bytes), max_bytes));
+  }
   // An estimate refuses nothing: a run that seems too large gets the whole cluster.
   request.memory_bytes = std::min(bytes, get_job_capacity(plan.state, run.job->get_record()).memory_bytes);
   return request;

@@ -54,7 +54,7 @@ void suspend_victim(Plan& plan, RunPlan& victim) {
   --victim.job->user->run_count;
 }
 
-// Suspends a run on the worker of `run`, if `run` could use its thread. The next pass assigns that thread.
+// Suspends a run on the worker of `run`, if `run` could use its thread. One suspension there is pending at a time.
 bool suspend_neighbor(Plan& plan, const RunPlan& run) {
   if (run.attempt == nullptr || run.thread_counts.size() != 1 || run.count_threads() + 1 > run.cost.max_thread_count ||
       !is_steady(*run.attempt) || ends_soon(run)) {
@@ -63,6 +63,8 @@ bool suspend_neighbor(Plan& plan, const RunPlan& run) {
   std::vector<RunPlan*> neighbors;
   for (const auto& entry : plan.get_worker(run.attempt->members.front().worker).members)
     neighbors.push_back(entry.first);
+  const auto is_stopping = [](const RunPlan* other) { return other->attempt->directive == Directive::kSuspend; };
+  if (std::ranges::any_of(neighbors, is_stopping)) return true;
   RunPlan* victim = find_victim(plan.state, neighbors, *run.job);
   if (victim != nullptr) suspend_victim(plan, *victim);
   return victim != nullptr;

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <functional>
 #include <numeric>
 
 #include "coordinator/scheduler/forecasts.h"
@@ -12,6 +13,8 @@ namespace {
 
 // A run is long if one thread would need this part of the horizon for it. It is critical if a whole worker would.
 constexpr double kLongRunFraction = 0.25;
+// For this long after its submission, a job spreads only if the other jobs have their forecasts.
+constexpr double kMaxSettlingSeconds = 10;
 
 // Returns the least value in [`low`, `high`] for which the monotonic `predicate` holds, or `high`.
 template <typename Predicate>
@@ -34,14 +37,18 @@ uint32_t count_required_workers(const Plan& plan, const RunPlan& run) {
   return worker_count <= 1 ? 1 : std::min<double>(std::ceil(kMemorySlack * worker_count), plan.worker_count);
 }
 
-// Returns the fewest workers that end the run within `seconds`, or else the number beyond which it gains little.
+// Returns the fewest workers that end the run within `seconds`, or else the fewest that are nearly the fastest.
 uint32_t choose_worker_count(const Plan& plan, const RunPlan& run, double seconds) {
-  uint32_t count = run.required_worker_count;
-  if (run.job->get_record().settings.worker_count) return count;
-  while (count < plan.worker_count && predict_on_workers(plan, run, count) > seconds) {
-    if (kMinResizeGain * predict_on_workers(plan, run, 2 * count) > predict_on_workers(plan, run, count)) break;
-    count = std::min(count + 1 + count / 16, plan.worker_count);
+  if (run.job->get_record().settings.worker_count) return run.required_worker_count;
+  const auto get_next = [&](uint32_t count) { return std::min(count + 1 + count / 16, plan.worker_count); };
+  double min_seconds = HUGE_VAL;
+  for (uint32_t count = run.required_worker_count;; count = get_next(count)) {
+    min_seconds = std::min(min_seconds, predict_on_workers(plan, run, count));
+    if (min_seconds <= seconds) return count;
+    if (count == plan.worker_count) break;
   }
+  uint32_t count = run.required_worker_count;
+  while (predict_on_workers(plan, run, count) > kMinResizeGain * min_seconds) count = get_next(count);
   return count;
 }
 
@@ -80,6 +87,30 @@ double compute_request(const Plan& plan, const RunPlan& run) {
                                  worker_count * worker_thread_count}));
 }
 
+using Requests = std::vector<std::pair<RunPlan*, double>>;
+
+// The runs that end after the horizon even with their requests are served first. The others get equal parts of theirs,
+// since one that fell behind alone would have to move a large operator to catch up.
+void assign_critical_quotas(const Plan& plan, const Requests& requests) {
+  double available_count = std::floor(plan.state.options.critical_thread_fraction * plan.thread_count);
+  Requests timely_requests;
+  double timely_count = 0;
+  for (const auto& [run, request] : requests) {
+    const double delay_seconds = predict_on_workers(plan, *run, 1) - run->cost.thread_seconds / plan.thread_count;
+    if (delay_seconds < kLongRunFraction * plan.horizon_seconds) continue;
+    if (predict_on_workers(plan, *run, run->desired_worker_count) > plan.horizon_seconds) {
+      available_count -= run->quota = std::min(request, available_count);
+    } else {
+      timely_count += timely_requests.emplace_back(run, request).second;
+    }
+  }
+  for (const auto& [run, request] : timely_requests) {
+    available_count -= run->quota = std::min(request, std::ceil(available_count * request / timely_count));
+    timely_count -= request;
+  }
+  for (const auto& [run, request] : requests) run->is_critical = run->quota > 1;
+}
+
 struct Share {
   double demand = 0;  // The threads that the user's runs could use.
   double quota = 0;   // The sum of theirs.
@@ -104,11 +135,13 @@ void assign_quotas(Plan& plan) {
   if (plan.state.options.policy == SchedulingPolicy::kFirstInFirstOut) return;
 
   std::map<const UserPlan*, Share> shares;
-  std::vector<std::pair<RunPlan*, double>> requests;
+  Requests requests;
   double required_count = 0;
+  const bool is_settled = std::ranges::count_if(plan.jobs, std::not_fn(has_final_forecast)) <= 1;
   for (RunPlan* run : runs) {
-    // A resize for a forecast that is about to be replaced would be wasted.
-    if (has_final_forecast(*run->job))
+    // A resize for a forecast or a horizon that is about to be replaced would be wasted.
+    if (has_final_forecast(*run->job) &&
+        (is_settled || plan.state.now > run->job->get_record().submitted_at + kMaxSettlingSeconds))
       run->desired_worker_count = choose_worker_count(plan, *run, plan.horizon_seconds);
     const double request = compute_request(plan, *run);
     if (request > 0) requests.emplace_back(run, request);
@@ -123,15 +156,8 @@ void assign_quotas(Plan& plan) {
     return entry.first->cost.thread_seconds * (attempt == nullptr ? 1 : (attempt->saves_early ? 4 : 2));
   });
 
-  double critical_count = std::floor(plan.state.options.critical_thread_fraction * plan.thread_count);
-  for (const auto& [run, request] : requests) {
-    const double delay_seconds = predict_on_workers(plan, *run, 1) - run->cost.thread_seconds / plan.thread_count;
-    if (delay_seconds < kLongRunFraction * plan.horizon_seconds) continue;
-    run->quota = std::min(request, critical_count);
-    run->is_critical = run->quota > 1;
-    critical_count -= run->quota;
-    shares[run->job->user].quota += run->quota;
-  }
+  assign_critical_quotas(plan, requests);
+  for (const auto& [run, request] : requests) shares[run->job->user].quota += run->quota;
 
   double max_level = 0;
   for (const auto& [user, share] : shares) max_level = std::max(max_level, user->recent_thread_count + share.demand);

@@ -11,6 +11,7 @@ namespace paulimesh {
 namespace {
 
 constexpr double kSlowWorkerSeconds = 180;
+constexpr double kDwellFraction = 0.05;  // Of the horizon.
 
 // Members change only between steps.
 bool can_interrupt(const RunPlan& run) {
@@ -19,8 +20,10 @@ bool can_interrupt(const RunPlan& run) {
          progress.step_index + 1 < progress.step_count && run.attempt->resized_step_index != progress.step_index;
 }
 
+// The last resize is kept for a lack of memory, unless a pilot has forecast the run's peak.
 uint32_t count_spare_resizes(const RunPlan& run) {
-  return kMaxResizeCount - 1 - std::min(run.attempt->plan->resize_count, kMaxResizeCount - 1);
+  const uint32_t max_count = kMaxResizeCount - (has_profile(*run.job->history) ? 0 : 1);
+  return max_count - std::min(run.attempt->plan->resize_count, max_count);
 }
 
 // Counts the other runs on the worker that hold a thread without a quota.
@@ -96,30 +99,42 @@ bool evict_straggler(Plan& plan, RunPlan& run) {
 void resize_to_plan(Plan& plan, RunPlan& run) {
   const size_t member_count = run.attempt->members.size();
   const double seconds = predict_on_members(plan, run);
-  const double move_seconds = predict_move_seconds(*run.attempt);
+  const double move_seconds = predict_move_seconds(plan.state, *run.attempt);
   // A run gives up workers only if it frees a third of them, for several times as long as the move takes.
   // It keeps a margin, unless its user's share has none.
-  const auto narrow_count = static_cast<uint32_t>(
-      run.worker_count < run.desired_worker_count ? run.worker_count : std::lround(kPaceFactor * run.worker_count));
-  const bool is_too_wide = plan.is_contended && 3 * narrow_count <= 2 * member_count && seconds > 4 * move_seconds;
+  const auto narrow_count = static_cast<uint32_t>(std::lround(std::clamp<double>(
+      run.quota * plan.worker_count / plan.thread_count, run.worker_count, kPaceFactor * run.worker_count)));
+  const bool is_too_wide = plan.is_contended && count_spare_resizes(run) > 1 && 3 * narrow_count <= 2 * member_count &&
+                           seconds > 4 * move_seconds;
   const bool is_late = seconds > std::max(plan.horizon_seconds, move_seconds) && run.quota > 0;
   // The operator is cheaper to move now than when it no longer fits.
   const bool lacks_workers = member_count < run.required_worker_count &&
                              run.cost.peak_bytes > member_count * plan.plannable_bytes / plan.worker_count;
-  if (!is_too_wide && !is_late && !lacks_workers) return;
+  const uint32_t resize_count = run.attempt->plan->resize_count;
+  // The plan varies most at first. Each resize therefore waits longer than the last, and must gain more.
+  const bool has_waited =
+      plan.state.now > run.attempt->epoch_started_at + resize_count * kDwellFraction * plan.horizon_seconds;
+  const double min_gain = std::pow(kMinResizeGain, std::max(resize_count, 1U));
+  if (!lacks_workers && !(has_waited && (is_too_wide || is_late))) return;
 
+  // The present step ends on the present workers.
+  const double later_fraction = 1 - run.cost.step_thread_seconds / run.cost.thread_seconds;
   PlacementRequest request = make_resize_request(run);
-  request.worker_count = is_too_wide ? narrow_count : std::max<uint32_t>(run.worker_count, member_count);
-  if (request.worker_count == 1 && !is_too_wide) request.preferred_workers.clear();
+  request.worker_count = is_too_wide ? narrow_count : run.worker_count;
+  if (request.worker_count == 1 && member_count == 1) request.preferred_workers.clear();
   const Placement placement = find_new_placement(plan, request);
   const auto is_slow = [&](const Assignment& assignment) { return plan.get_worker(assignment.worker).is_slow; };
-  if (placement.empty() || std::ranges::any_of(placement, is_slow)) return;
+  if (placement.empty() || (member_count > 1 && placement.size() == member_count) ||
+      std::ranges::any_of(placement, is_slow))
+    return;
   if (is_too_wide) {
     if (placement.size() < member_count) move_run(plan, run, placement, "other jobs");
   } else if (lacks_workers && placement.size() >= run.required_worker_count) {
     move_run(plan, run, placement, "memory forecast");
-  } else if (placement.size() >= get_min_growth(*run.attempt, run.worker_count, count_spare_resizes(run) + 1) &&
-             kMinResizeGain * (predict_on_placement(plan, run, placement) + move_seconds) < seconds) {
+  } else if (placement.size() >= std::min(run.worker_count, get_min_growth(*run.attempt, run.worker_count,
+                                                                           count_spare_resizes(run) + 1)) &&
+             min_gain * (later_fraction * predict_on_placement(plan, run, placement) + move_seconds) <
+                 later_fraction * seconds) {
     move_run(plan, run, placement, "time forecast");
   }
 }
@@ -131,12 +146,12 @@ void evict_guest(Plan& plan, RunPlan& run) {
   const bool must_yield =
       worker.owner != nullptr || (run.quota == 0 && std::ranges::any_of(worker.members, is_critical));
   if (!must_yield || count_unreserved_threads(worker, run) - count_guests(worker, run) >= 1 ||
-      run.cost.thread_seconds < 2 * predict_move_seconds(*run.attempt)) {
+      run.cost.thread_seconds < 2 * (run.cost.step_thread_seconds + predict_move_seconds(plan.state, *run.attempt))) {
     return;
   }
   PlacementRequest request = make_resize_request(run);
   request.preferred_workers.clear();
-  const Placement placement = count_spare_resizes(run) > 0 ? find_new_placement(plan, request) : Placement();
+  const Placement placement = count_spare_resizes(run) > 2 ? find_new_placement(plan, request) : Placement();
   if (placement.size() == 1) {
     const WorkerPlan& target = plan.get_worker(placement.front().worker);
     const double unreserved_count = count_unreserved_threads(target, run);
@@ -144,13 +159,17 @@ void evict_guest(Plan& plan, RunPlan& run) {
       return move_run(plan, run, placement, "larger job");
     }
   }
-  // A user's only run would start again at once.
+  // A user's only run would start again at once. One with a quota is better off on any other worker than on a spread
+  // run's.
+  const bool has_unowned_worker = std::ranges::any_of(plan.workers, [&](const WorkerPlan& other) {
+    return other.is_usable && other.owner == nullptr && count_unreserved_threads(other, run) >= 1;
+  });
   const bool has_other_run = std::ranges::any_of(run.job->user->jobs, [&](const JobPlan* job) {
     return std::ranges::any_of(job->runs, [&](const RunPlan* other) {
       return other != &run && other->attempt != nullptr && other->attempt->directive == Directive::kRun;
     });
   });
-  if (has_other_run && run.quota == 0) plan.requeue_run(run, "to leave a worker to a larger job");
+  if (run.quota > 0 ? has_unowned_worker : has_other_run) plan.requeue_run(run, "to leave a worker to a larger job");
 }
 
 }  // namespace

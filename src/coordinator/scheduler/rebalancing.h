@@ -5,7 +5,7 @@
 namespace paulimesh {
 
 // Brings the running attempts to their planned workers where that repays the move, takes stragglers out of them, and
-// clears the workers of spread runs. It leaves each attempt one of its kMaxResizeCount resizes for lack of memory.
+// clears the workers of spread runs.
 void rebalance_attempts(Plan& plan);
 
 }  // namespace paulimesh

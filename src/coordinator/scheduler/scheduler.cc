@@ -97,6 +97,7 @@ void estimate_ends(Plan& plan) {
 }  // namespace
 
 void schedule_jobs(ClusterState& state) {
+  age_overhead(state);
   update_histories(state);
   apply_forecast_reports(state);
   Plan plan(state);

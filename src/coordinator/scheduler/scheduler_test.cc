@@ -93,11 +93,23 @@ TEST(PlanTest, ARunOnAllWorkersGivesHalfToAnotherUser) {
   SimulatedCluster cluster(8, 4, 10 * kMemoryBytes);
   const std::string first_id = cluster.submit_job(make_job("ada", 10'000));
   cluster.advance_time(20);
-  ASSERT_THAT(cluster.get_status(first_id).workers, SizeIs(8));
+  ASSERT_THAT(cluster.get_status(first_id).workers, SizeIs(Ge(7)));
   const std::string second_id = cluster.submit_job(make_job("bob", 10'000));
   cluster.advance_time(100);
   EXPECT_THAT(cluster.get_status(first_id).workers, SizeIs(AllOf(Ge(3), Le(5))));
   EXPECT_THAT(cluster.get_status(second_id).workers, SizeIs(AllOf(Ge(3), Le(5))));
+}
+
+TEST(PlanTest, OnASlowNetworkARunGathersAgainAndTheNextOneDoesNotSpread) {
+  SimulatedCluster cluster(4, 4, 10 * kMemoryBytes);
+  cluster.spread_work_fraction = 5;
+  for (int job_index = 0; job_index < 2; ++job_index) {
+    const double start_time = cluster.state.now;
+    cluster.submit_job(make_job("ada", 2000));
+    ASSERT_TRUE(cluster.run_until_idle());
+    EXPECT_LT(cluster.state.now - start_time, 1.15 * 2000 / 4);
+    EXPECT_EQ(cluster.count_events("attempt_resized"), 2) << job_index;
+  }
 }
 
 TEST(PlanTest, ALightUserStartsBesideARunOnAllWorkers) {

@@ -21,13 +21,14 @@ bool is_short(const Plan& plan, const RunPlan& run) {
   return run.attempt->is_short && plan.state.now < run.attempt->started_at + kMinTimeSliceSeconds;
 }
 
-// An attempt that is being suspended holds no thread, and neither do the short runs of a thread that is not full.
+// An attempt that is being suspended keeps a thread until its step ends, without charge. The short runs of a thread
+// that is not full hold none.
 void charge_first_threads(Plan& plan) {
   for (WorkerPlan& worker : plan.workers) {
     std::map<const JobPlan*, size_t> short_run_counts;
     for (const auto& [run, member_index] : worker.members) {
-      if (run->attempt->directive == Directive::kSuspend ||
-          (is_short(plan, *run) && ++short_run_counts[run->job] % kShortRunsPerThread != 0)) {
+      if (run->attempt->directive == Directive::kSuspend) continue;
+      if (is_short(plan, *run) && ++short_run_counts[run->job] % kShortRunsPerThread != 0) {
         ++worker.free_thread_count;
       } else {
         ++run->job->user->thread_count;

@@ -48,7 +48,7 @@ void update_progress(JobRecord& record, ActiveRun& run, const ActiveAttempt& att
   for (const MemberState& member : attempt.members) {
     if (!member.report || member.report->phase == AttemptPhase::kStarting) continue;
     const AttemptReport& report = *member.report;
-    memory_bytes += std::max(report.memory_bytes, report.required_memory_bytes);
+    memory_bytes += report.required_memory_bytes;
     if (report.step_count > 0 && (latest == nullptr || report.step_index > latest->step_index)) latest = &report;
   }
   if (latest == nullptr) return;

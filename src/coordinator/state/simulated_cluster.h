@@ -96,6 +96,7 @@ class SimulatedCluster {
   std::map<std::string, SimulatedFile> file_contents;
   std::map<std::string, std::map<uint32_t, std::shared_ptr<const RunOutcome>>> outcomes;  // Of the ended jobs.
   bool has_quorum = true;
+  double spread_work_fraction = 0;  // What each doubling of a run's workers adds to its work.
   MessageFaults message_faults;
   std::mt19937_64 generator{0};
   uint64_t computed_step_count = 0;

@@ -421,6 +421,7 @@ void SimulatedCluster::advance_run(Run& run) {
   }
   if (lacks_memory) return report_run(run, AttemptPhase::kWaitingForMemory);
   const double step_work = get_completed_work(job, run.step_index + 1) - get_completed_work(job, run.step_index);
+  speed /= 1 + spread_work_fraction * std::log2(run.plan.members.size());
   run.work += speed * kTickSeconds;
   if (run.work >= step_work) {
     run.work = std::min(run.work - step_work, step_work);
