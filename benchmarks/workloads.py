@@ -43,7 +43,10 @@ STANDARD_WORKLOADS = {
     "ising": Workload(standard_jobs.build_ising, 1e-7, {21: (0.98211, 3e-4)}),
     "heisenberg": Workload(standard_jobs.build_heisenberg, 1e-4, {3: (-0.046, 1e-2)}),
     "heisenberg_all_branches": Workload(
-        lambda: standard_jobs.build_heisenberg() | {"truncation": {"branch_cutoff": 0}}, 1e-4, peer_arguments=None
+        lambda: standard_jobs.build_heisenberg() | {"truncation": {"branch_cutoff": 0}},
+        1e-4,
+        {3: (-0.05079, 1e-3)},
+        peer_arguments=None,
     ),
     "ansatz": Workload(standard_jobs.build_ansatz, 1e-6, {1: (-66.9215, 5e-4)}),
 }
@@ -71,12 +74,21 @@ WIDE_WORKLOADS = {
     "noisy_ising": Workload(wide_jobs.build_noisy_ising, 5e-5, peer_arguments=None),
 }
 
+# The check values are those of release 0.2.0, and the term counts are 90% of its own.
 HUBBARD_WORKLOADS = {
-    "hubbard_off_diagonal": Workload(hubbard_jobs.build_hubbard_off_diagonal, 1e-5, peer_arguments=None),
-    "hubbard_periodic": Workload(hubbard_jobs.build_hubbard_periodic, 1.5e-6, peer_arguments=None),
-    "hubbard_flux": Workload(hubbard_jobs.build_hubbard_flux, 1e-5, peer_arguments=None),
-    "hubbard_sweep": Workload(hubbard_jobs.build_hubbard_sweep, 1e-4, peer_arguments=None),
-    "hubbard_sweep_6x6": Workload(partial(hubbard_jobs.build_hubbard_sweep, 6), 3e-4, peer_arguments=None),
+    "hubbard_off_diagonal": Workload(
+        hubbard_jobs.build_hubbard_off_diagonal, 1e-5, {20: (-0.20800, 5e-4), 40: (-0.10055, 3e-3)}, 49_806_292, None
+    ),
+    "hubbard_periodic": Workload(
+        hubbard_jobs.build_hubbard_periodic, 1.5e-6, {8: (-0.03394, 1e-3), 16: (-0.05403, 5e-3)}, 27_819_395, None
+    ),
+    "hubbard_flux": Workload(
+        hubbard_jobs.build_hubbard_flux, 1e-5, {20: (-0.34180, 1e-3), 40: (-0.21834, 5e-3)}, 26_908_269, None
+    ),
+    "hubbard_sweep": Workload(hubbard_jobs.build_hubbard_sweep, 1e-4, {1: (-6.596438, 1e-4)}, 14_137_421, None),
+    "hubbard_sweep_6x6": Workload(
+        partial(hubbard_jobs.build_hubbard_sweep, 6), 3e-4, {1: (-14.092376, 1e-3)}, 14_940_522, None
+    ),
 }
 
 WORKLOADS = STANDARD_WORKLOADS | WIDE_WORKLOADS | HUBBARD_WORKLOADS

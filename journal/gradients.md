@@ -35,3 +35,22 @@ two applications of a gate can put opposite tangents on one string although thei
 frame flips the sign of the derivative and not that of the probe. The string was then removed at any cutoff above 0, and a
 gradient of 0.389 came out as 0. Since arithmetic version 2 the step's index enters the hash. Of the five tests in
 `gradient_differential_test.cc`, three fail under version 1.
+
+## Cancelled terms in the backward pass
+
+The backward pass of `ansatz` took about two thirds of the term-rounds: inverting a round cancels the terms that it created,
+but they stayed until the step's sweep, up to seven rounds later. Since arithmetic version 2, each scaling pass of a backward
+pass removes small terms. I first removed all below a fraction of the cutoff. At cutoff 1e-4, against a run at 2e-6:
+
+| Fraction | Terms swept | RMS error of the gradient | Convergence tests |
+|---|---|---|---|
+| none | 5.74e6 | 3.82e-3 | pass |
+| 1/8 | 5.14e6 | 3.81e-3 | pass |
+| 1/4 | 4.78e6 | 3.81e-3 | pass |
+| 1/2 | 4.25e6 | 3.90e-3 | fail |
+| 1 | 3.76e6 | 4.22e-3 | fail on mirrored circuits, by 1.6x |
+| **1, but terms with an adjoint stay** | 4.11e6 | 3.81e-3 | pass |
+
+A quarter seemed safe, until a change in the compiler gave the mirrored circuit other probes: then 1/4 and 1/8 both failed.
+The loss comes from a term whose tangent cancels by chance while it carries an adjoint, so such terms now stay until the
+sweep. That is both more accurate and faster than a fraction.

@@ -36,6 +36,8 @@ struct EngineOptions {
   bool caches_pairs = true;  // Off only in tests. Equal on all workers, as is the next option.
   // The terms of a worker for each batch of messages in a round group. Smaller batches add latency; lowered in tests.
   uint64_t batch_term_count = 1 << 19;
+  // If set, rounds are streamed wherever possible, or never, instead of where that is faster. For tests.
+  std::optional<bool> streams_rounds;
   const std::atomic<bool>* cancelled = nullptr;  // Once it is true, advance_step throws Interrupted.
 };
 

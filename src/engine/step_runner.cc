@@ -10,11 +10,6 @@
 #include "engine/transforms/transforms.h"
 
 namespace paulimesh {
-namespace {
-
-constexpr double kNoCutoff = -1;
-
-}  // namespace
 
 StepRunner::StepRunner(const Program& program, const EngineOptions& options, const ProgramScales& scales,
                        WorkerOperator& terms, RunState& run, Progress& progress)
@@ -26,6 +21,7 @@ StepRunner::StepRunner(const Program& program, const EngineOptions& options, con
       progress_(progress),
       corrector_(program, options, scales, terms, run),
       rounds_(terms),
+      streams_(terms, program, options),
       scaling_spans_(program, terms.format, terms.budget),
       requested_thread_count_(options.thread_count) {
   if (terms.orbits) groups_.emplace(program, options, terms);
@@ -77,6 +73,7 @@ void StepRunner::run_step() {
 
 void StepRunner::apply_operations(const ScheduledStep& step) {
   const std::vector<Operation>& operations = *program_.steps[step.program_step].operations;
+  streams_.start_step(operations, step.is_backward, run_.statistics.branch_count, run_.balance.term_count);
   for (size_t position = 0;;) {
     if (options_.cancelled != nullptr && *options_.cancelled) throw Interrupted("the run was cancelled");
     if (position < operations.size()) {
@@ -123,7 +120,7 @@ void StepRunner::run_rounds(const ScalingSpan& scaling_span, const ScheduledStep
     }
     if (groups_) {
       groups_->run_group(scaling_span, std::exchange(begin, end), end, step.program_step, position, run_.balance);
-    } else {
+    } else if (!streams_.run_round(scaling_span, round)) {
       rounds_.run_round(scaling_span, round, step.is_backward);
     }
   }
@@ -146,11 +143,11 @@ void StepRunner::apply_deferred_scaling(const ScalingSpan& scaling_span, const S
   const ScalingKey key{growth_step.operations.get(), end_position, step.is_backward,
                        evaluates ? growth_step.basis.get() : nullptr};
   FactorDictionaries* dictionaries = terms_.table->prepare_factor_codes(std::exchange(latest_scaling_, key) == key);
-  const std::vector<FixedPoint> sums =
-      scale_terms({*terms_.table, scaling_span, ends_step ? terms_.truncation.cutoff : kNoCutoff,
-                   evaluates ? &*evaluator_ : nullptr, scales_.value_scale,
-                   sets_adjoint ? std::optional(step.state_index) : std::nullopt, dictionaries, terms_.orbits.get()},
-                  !(ends_step && step.ends_pass));
+  const std::vector<FixedPoint> sums = scale_terms(
+      {*terms_.table, scaling_span, terms_.get_scaling_cutoff(ends_step, step.is_backward),
+       evaluates ? &*evaluator_ : nullptr, scales_.value_scale,
+       sets_adjoint ? std::optional(step.state_index) : std::nullopt, dictionaries, terms_.orbits.get(), !ends_step},
+      !(ends_step && step.ends_pass));
 
   const auto unscale_sum = [&](size_t index) { return convert_to_double(sums[index]) / scales_.value_scale; };
   RunResult& result = run_.result;
@@ -187,10 +184,9 @@ void StepRunner::verify_terms() {
 }
 
 std::vector<FixedPoint> StepRunner::scale_terms(const ScalingContext& context, bool precedes_rounds) {
-  terms_.table->visit_block_ranges([&](std::span<const TermId> blocks, uint32_t thread_index) {
-    terms_.kernels->scale_blocks(context, blocks, terms_.workspaces[thread_index]);
-  });
-  if (context.cutoff != kNoCutoff) groups_ ? terms_.table->forget_growth() : terms_.table->reclaim_slots();
+  if (!streams_.finish_scaling(context)) terms_.scale_blocks(context);
+  if (context.cutoff != kNoCutoff && streams_.is_table_valid())
+    groups_ ? terms_.table->forget_growth() : terms_.table->reclaim_slots();
 
   // One reduction carries the sums, each worker's term count and busy time, and the totals.
   WorkerGroup& workers = terms_.workers;

@@ -11,6 +11,7 @@
 #include "engine/rounds/scaling_span_cache.h"
 #include "engine/run_state.h"
 #include "engine/schedule.h"
+#include "engine/streaming/stream_runner.h"
 #include "engine/worker_operator.h"
 
 namespace paulimesh {
@@ -65,6 +66,7 @@ class StepRunner {
   Corrector corrector_;
   RoundRunner rounds_;
   std::optional<GroupRunner> groups_;  // Replaces `rounds_` for PairSelection::kPerRoundGroup.
+  StreamRunner streams_;
   ScalingSpanCache scaling_spans_;
   std::optional<Evaluator> evaluator_;
   ScalingKey latest_scaling_;

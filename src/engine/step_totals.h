@@ -46,6 +46,15 @@ struct StepTotals {
     dropped_count += coefficient != 0 ? 1 : 0;
   }
 
+  // Accounts for the number of terms before and after a scaling pass, if each term is its own orbit.
+  void add_swept_terms(uint64_t term_count, uint64_t kept_count) {
+    swept_count += term_count;
+    erased_count += term_count - kept_count;
+    retained_count += kept_count;
+    swept_stored_count += term_count;
+    stored_count += kept_count;
+  }
+
   static constexpr size_t kFieldCount = 24;
   using Fields = std::array<uint64_t, kFieldCount>;
 

@@ -12,27 +12,32 @@
 // absolute sine of a rotation, or the rate of a damping. Magnitudes and cutoffs are those of the scaled operator.
 namespace paulimesh {
 
+// The cutoff of a scaling pass that is no sweep: it retains every term.
+inline constexpr double kNoCutoff = -1;
+
 // A sum that cancels to a fraction kMaxResidueRatio of an addend, and to kMaxResidue, is the rounding error of zero.
 inline constexpr double kMaxResidueRatio = 0x1p-16;
 inline constexpr double kMaxResidue = 0x1p-46;
 
 // A macro, because the kernels define the rule for their vectors under their own instruction set. There, find_greater
 // and therefore each test returns one bit for each element.
-#define PAULIMESH_DEFINE_TRUNCATION_RULE(Real)                                                                 \
-  /* Whether the branch of a term is applied. A pair is rotated if either of its terms passes. */              \
-  inline auto passes_branch_test(Real magnitude, Real strength, const Truncation& truncation) {                \
-    return find_greater(magnitude * strength, Real{} + truncation.branch_cutoff);                              \
-  }                                                                                                            \
-  /* Whether an applied branch creates its string, if that is absent. */                                       \
-  inline auto creates_term(Real branch_magnitude, const Truncation& truncation) {                              \
-    return find_greater(branch_magnitude, Real{} + truncation.cutoff);                                         \
-  }                                                                                                            \
-  /* Whether a sweep keeps a stored term. */                                                                   \
-  inline auto retains_term(Real magnitude, double cutoff) { return find_greater(magnitude, Real{} + cutoff); } \
-  /* Whether a sum is replaced by zero, if clears_residues holds. The arguments are absolute values. */        \
-  inline auto is_rounding_residue(Real sum, Real addend) {                                                     \
-    return find_greater(Real{} + kMaxResidue, sum) & find_greater(addend * kMaxResidueRatio, sum);             \
+// NOLINTBEGIN(bugprone-macro-parentheses): the argument is a type.
+#define PAULIMESH_DEFINE_TRUNCATION_RULE(Real)                                                                         \
+  /* Whether the branch of a term is applied. A pair is rotated if either of its terms passes. */                      \
+  inline auto passes_branch_test(Real magnitude, Real strength, const Truncation& truncation) {                        \
+    return find_greater(magnitude * strength, Real{} + truncation.branch_cutoff);                                      \
+  }                                                                                                                    \
+  /* Whether an applied branch creates its string, if that is absent. */                                               \
+  inline auto creates_term(Real branch_magnitude, const Truncation& truncation) {                                      \
+    return find_greater(branch_magnitude, Real{} + truncation.cutoff);                                                 \
+  }                                                                                                                    \
+  /* Whether a sweep keeps a stored term. */                                                                           \
+  inline auto retains_term(Real magnitude, double cutoff) { return find_greater(magnitude, Real{} + cutoff); }         \
+  /* Whether a sum is replaced by zero, if clears_residues holds. The arguments are absolute values. */                \
+  inline auto is_rounding_residue(Real sum, Real addend) {                                                             \
+    return uint64_t{find_greater(Real{} + kMaxResidue, sum)} & uint64_t{find_greater(addend * kMaxResidueRatio, sum)}; \
   }
+// NOLINTEND(bugprone-macro-parentheses)
 
 inline bool find_greater(double left, double right) { return left > right; }
 PAULIMESH_DEFINE_TRUNCATION_RULE(double)

@@ -85,6 +85,33 @@ std::vector<uint64_t> WorkerOperator::count_partition_terms(bool counts_orbits) 
   return counts;
 }
 
+double WorkerOperator::get_scaling_cutoff(bool ends_step, bool is_backward) const {
+  // Inverting a round cancels the terms that it created, and they would cost time in every round up to the step's end.
+  // Until then, those with an adjoint stay; see ScalingContext::keeps_adjoints and journal/gradients.md.
+  return ends_step || (is_backward && arithmetic_version >= 2) ? truncation.cutoff : kNoCutoff;
+}
+
+void WorkerOperator::scale_blocks(const ScalingContext& context) {
+  table->visit_block_ranges([&](std::span<const TermId> blocks, uint32_t thread_index) {
+    kernels->scale_blocks(context, blocks, workspaces[thread_index]);
+  });
+}
+
+RoundContext WorkerOperator::make_round_context(const ScalingSpan& scaling_span, const RoundTable& round,
+                                                bool is_backward) {
+  return {.table = *table,
+          .scaling_span = scaling_span,
+          .round = round,
+          .gates = {0, static_cast<uint32_t>(round.gates.size())},
+          .max_later_strength = round.max_later_strength,
+          .truncation = truncation,
+          .clears_residues = clears_residues(truncation, arithmetic_version),
+          .algebra = algebra,
+          .is_backward = is_backward,
+          .routing = nullptr,
+          .weights = round.weight_basis != nullptr ? &get_weight_table(*round.weight_basis) : nullptr};
+}
+
 const WeightTable& WorkerOperator::get_weight_table(const Basis& basis) {
   if (&basis != weight_basis_) weight_table_.emplace(basis, truncation.limits, format);
   weight_basis_ = &basis;

@@ -38,6 +38,14 @@ struct WorkerOperator {
   // `basis` belongs to the program. The result is valid until a call with another basis.
   const WeightTable& get_weight_table(const Basis& basis);
 
+  // Returns ScalingContext::cutoff for the end of a scaling span.
+  [[nodiscard]] double get_scaling_cutoff(bool ends_step, bool is_backward) const;
+  // Runs Kernels::scale_blocks on all blocks.
+  void scale_blocks(const ScalingContext& context);
+  // Describes all gates of `round`, without routing.
+  [[nodiscard]] RoundContext make_round_context(const ScalingSpan& scaling_span, const RoundTable& round,
+                                                bool is_backward);
+
   const Algebra algebra;
   const KeyFormat format;
   const ColumnLayout layout;

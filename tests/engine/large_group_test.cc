@@ -1,4 +1,4 @@
-// Classes and worker groups that are large enough to take the engine's split rounds and relayed messages.
+// Components and worker groups that are large enough to take the engine's split rounds and relayed messages.
 #include <gtest/gtest.h>
 
 #include <cmath>
@@ -14,7 +14,7 @@ constexpr uint32_t kQubitCount = 15;
 constexpr double kAngle = 0.1;
 constexpr uint64_t kRepeat = 3;
 
-// Z on all qubits under X rotations: all 2^kQubitCount strings of Y and Z are one class.
+// Z on all qubits under X rotations: all 2^kQubitCount strings of Y and Z are one component.
 Job make_single_component_job() {
   SparsePauli observable;
   std::vector<Gate> layer;
@@ -36,7 +36,7 @@ TEST(LargeComponentTest, SplitRoundsGiveTheSameBitsInLessMemory) {
   const RunResult expected = run_program(program);
   EXPECT_NEAR(expected.values[0].back(), std::pow(std::cos(kAngle * kRepeat), kQubitCount), 1e-12);
 
-  // The limit is below what the first round took for the whole class.
+  // The limit is below what the first round took for the whole component.
   for (const uint32_t worker_count : {1, 2}) {
     ThreadClusterOptions options = make_cluster_options(worker_count);
     options.worker_memory_bytes = unsplit.get_budget(0).get_peak_bytes() * 3 / 4 / worker_count;

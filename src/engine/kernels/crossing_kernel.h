@@ -1,6 +1,18 @@
 #pragma once
 
+#include <algorithm>
+#include <array>
+#include <bit>
+#include <cstddef>
+#include <cstdint>
+#include <numeric>
+#include <span>
+#include <utility>
+#include <vector>
+
+#include "engine/kernels/kernels.h"
 #include "engine/kernels/term_batch_kernel.h"
+#include "engine/rounds/branch_codec.h"
 
 namespace paulimesh::PAULIMESH_TARGET {
 
@@ -45,7 +57,7 @@ class CrossingKernel : TermBatchKernel<kLayout> {
           key_codec_.write_key(batch_.targets.keys[pair], writer);
           std::array<double, kLayout.get_column_count()> coefficients;
           batch_.pairs.source.get_columns(pair, coefficients.data());
-          for (double& value : coefficients) value *= std::bit_cast<double>(batch_.pairs.source.attenuations[pair]);
+          for (double& value : coefficients) value *= batch_.pairs.source.factors[pair];
           write_values(request_codec_, coefficients.data(), true, writer);
         }
         term_batch_.output.set_end(writer.finish_byte());
@@ -132,11 +144,10 @@ class CrossingKernel : TermBatchKernel<kLayout> {
   void prepare_requests(std::span<const ActiveTerm> sources) {
     this->set_sources(batch_, sources);
     this->multiply_keys(batch_, sources);
-    store_value(&batch_.pairs.source.attenuations[sources.size()], Words{});
-    replace_with_factors(batch_.pairs.source.attenuations.data(), sources.size());
+    batch_.pairs.source.set_factors(sources.size());
   }
 
-  // Moves the sources whose targets other workers own from Workspace::sources to Term batch::waiting, sorted by owner.
+  // Moves the sources whose targets other workers own from Workspace::sources to TermBatch::waiting, sorted by owner.
   void separate_remote_sources() {
     const size_t count = workspace_.sources[0].size() + workspace_.sources[1].size();
     uint16_t* owner = workspace_.small_values.reset_size(count);
@@ -173,10 +184,11 @@ class CrossingKernel : TermBatchKernel<kLayout> {
     locate_gates(middle, count, crossing_index);
     batch_.targets.prefetch_other_candidates(table_);
     const uint64_t present = batch_.targets.read_targets(table_, batch_.pairs.target);
+    batch_.pairs.target.set_factors(count);
     const PairOutcomes outcomes =
         batch_.pairs.template rotate_pairs<PairSides::kTarget>(context_, count, present, workspace_.totals);
     this->write_targets(batch_, count, outcomes);
-    this->add_derivatives(batch_, count);
+    batch_.pairs.add_derivatives(context_, count, workspace_);
     workspace_.totals.served_count += count;
 
     const uint64_t with_value = present & ~outcomes.branching_targets;
@@ -194,10 +206,11 @@ class CrossingKernel : TermBatchKernel<kLayout> {
 
   void apply_batch(std::span<const ActiveTerm> sources) {
     this->set_sources(batch_, sources);
+    batch_.pairs.source.set_factors(sources.size());
     this->write_sources(
         batch_, sources,
         batch_.pairs.template rotate_pairs<PairSides::kSource>(context_, sources.size(), 0, workspace_.totals));
-    this->add_derivatives(batch_, sources.size());
+    batch_.pairs.add_derivatives(context_, sources.size(), workspace_);
   }
 
   // Finds the gate of each request in a range, and the target's attenuation before it.

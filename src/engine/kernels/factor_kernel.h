@@ -6,8 +6,7 @@ namespace paulimesh::PAULIMESH_TARGET {
 
 // A bound on the number of the scaling span's gates that a term of `size_class` anticommutes with.
 inline uint64_t bound_gate_count(const ScalingContext& context, SizeClass size_class) {
-  const uint64_t max_length = context.table.get_format().get_max_length(size_class);
-  return std::min<uint64_t>(context.scaling_span.gate_count, max_length * context.scaling_span.max_mode_degree);
+  return context.scaling_span.bound_gate_count(context.table.get_format(), size_class);
 }
 
 // Finds the product of the scaling span's cosines for each term of a scaling pass. The factor is negated if the term

@@ -11,6 +11,7 @@
 #include "engine/rounds/scaling_span.h"
 #include "engine/rounds/term_batch.h"
 #include "engine/step_totals.h"
+#include "engine/streaming/stream_workspace.h"
 #include "engine/terms/term_table.h"
 #include "engine/transforms/weight_table.h"
 #include "engine/truncation_rule.h"
@@ -36,7 +37,6 @@ struct alignas(kCacheLineBytes) Workspace {
   std::vector<FixedPoint> sums;  // By initial state, or in a backward pass by the scaling span's mask bit.
   ModeList modes;
   PauliString product;
-  std::vector<int> image_sums;  // By initial state.
 
   std::array<Buffer<ActiveTerm>, 2> sources;  // Of a sub-round, with positive and with negative branches.
   Buffer<TermId> target_ids;
@@ -94,6 +94,7 @@ struct ScalingContext {
   FactorDictionaries* dictionaries = nullptr;  // See TermTable::prepare_factor_codes.
   // If set, a term stands for its orbit, and removing it leaves a zero with magnitude bucket 0 in its slot.
   const OrbitMap* orbits = nullptr;
+  bool keeps_adjoints = false;  // A term with a nonzero adjoint is not removed.
 };
 
 // The inner loops, compiled from one source for each instruction set and column count. All give the same bits.
@@ -107,22 +108,30 @@ class Kernels {
   virtual void hash_terms(const TermTable& table, const LinearTable<uint16_t>& function, std::span<const TermId> ids,
                           uint16_t* hashes, Workspace& workspace) const = 0;
   // Describes the terms that may anticommute with a gate of `components`, and returns their number.
-  virtual size_t classify_terms(const RoundContext& context, const ComponentHash& classes, std::span<const TermId> ids,
-                                const ClassifiedTerms& output, Workspace& workspace) const = 0;
+  virtual size_t classify_terms(const RoundContext& context, const ComponentHash& components,
+                                std::span<const TermId> ids, const ClassifiedTerms& output,
+                                Workspace& workspace) const = 0;
   // Stores function.get_stride() words for each term. The stride is a result of choose_stride.
   virtual void evaluate_terms(const TermTable& table, const LinearTable<uint64_t>& function,
                               std::span<const TermId> ids, uint64_t* words, Workspace& workspace) const = 0;
 
-  // Starts the terms of Term batch::activations, and runs sub-rounds until every active term has finished or is
+  // Starts the terms of TermBatch::activations, and runs sub-rounds until every active term has finished or is
   // blocked. Returns false if the index has to grow first.
   virtual bool run_term_batch(const RoundContext& context, TermBatch& term_batch, Workspace& workspace) const = 0;
-  // The three phases of a crossing sub-round. They communicate through Term batch::output and Term batch::input.
+  // The three phases of a crossing sub-round. They communicate through TermBatch::output and TermBatch::input.
   virtual void write_requests(const RoundContext& context, TermBatch& term_batch, Workspace& workspace) const = 0;
   virtual void serve_requests(const RoundContext& context, uint32_t crossing_index, TermBatch& term_batch,
                               Workspace& workspace) const = 0;
   virtual void apply_replies(const RoundContext& context, TermBatch& term_batch, Workspace& workspace) const = 0;
 
-  // Applies the scaling span's cosines to the terms of `blocks`, removes small terms, and tallies and evaluates the
+  // Moves the terms of `blocks` to the streams of `target`, which has a bucket hash.
+  virtual void distribute_blocks(TermTable& table, std::span<const TermId> blocks, const StreamTarget& target,
+                                 StreamWorkspace& stream) const = 0;
+  // Applies `pass` to the bucket in StreamWorkspace::chunks.
+  virtual void stream_bucket(const RoundContext& context, const StreamedPass& pass, StreamWorkspace& stream,
+                             Workspace& workspace) const = 0;
+
+  // Applies the scaling span's cosines to the terms of `blocks`, removes small terms, and counts and evaluates the
   // others.
   virtual void scale_blocks(const ScalingContext& context, std::span<const TermId> blocks,
                             Workspace& workspace) const = 0;

@@ -1,5 +1,15 @@
 #pragma once
 
+#include <immintrin.h>
+
+#include <algorithm>
+#include <array>
+#include <bit>
+#include <cstddef>
+#include <cstdint>
+#include <span>
+
+#include "engine/kernels/kernels.h"
 #include "engine/kernels/sparse_products.h"
 
 // Operations on batches of keys: multiplication by a generator, and linear functions.

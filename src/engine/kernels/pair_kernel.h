@@ -1,10 +1,16 @@
 #pragma once
 
+#include <array>
+#include <bit>
+#include <cstddef>
+#include <cstdint>
+
+#include "engine/kernels/kernels.h"
 #include "engine/kernels/key_kernel.h"
 
 namespace paulimesh::PAULIMESH_TARGET {
 
-// A batch and the cache lines that it touches fit the first-magnitude bucket cache, and a word has one bit for each of
+// A batch and the cache lines that it touches fit the L1 cache, and a word has one bit for each of
 // its pairs.
 inline constexpr size_t kPairBatchSize = 64;
 
@@ -43,7 +49,14 @@ class alignas(kCacheLineBytes) PairBatch {
     std::array<Array<double>, kLayout.get_column_count()>
         stored;  // rotate_pairs replaces the old values with the new ones.
     Array<Attenuation> attenuations;
+    Array<double> factors;  // rotate_pairs reads those of the local sides.
 
+    // Computes the first `count` factors from the attenuations.
+    void set_factors(size_t count) {
+      store_value(&attenuations[count], Words{});
+      for (size_t first = 0; first < count; first += kRealsPerVector)
+        store_value(&factors[first], compute_factors(load_value<Words>(&attenuations[first])));
+    }
     PAULIMESH_INLINE void set_columns(size_t pair, const double* columns) {
       for (uint32_t column = 0; column < kLayout.get_column_count(); ++column) stored[column][pair] = columns[column];
     }
@@ -65,8 +78,6 @@ class alignas(kCacheLineBytes) PairBatch {
   template <PairSides kSides>
   PairOutcomes rotate_pairs(const RoundContext& context, size_t count, uint64_t present_targets, StepTotals& totals) {
     pad_pairs(count);
-    if constexpr (kSides != PairSides::kTarget) replace_with_factors(source.attenuations.data(), count);
-    if constexpr (kSides != PairSides::kSource) replace_with_factors(target.attenuations.data(), count);
     const Truncation truncation = context.truncation;
     const bool clears_residues = context.clears_residues;
     const Reals max_strength = Reals{} + context.round.max_strength;
@@ -130,7 +141,7 @@ class alignas(kCacheLineBytes) PairBatch {
         outcomes.activated_targets |= (kept & may_be_active & ~was_active) << first;
         derivative += get_derivatives(targets, sources, signs);
       }
-      if constexpr (kLayout.has_gradient) store_value(&derivatives[first], derivative);
+      if constexpr (kLayout.has_gradient) store_value(&derivatives_[first], derivative);
     }
     outcomes.created_targets &= ~present_targets;
     outcomes.raised_targets &= present_targets;
@@ -140,10 +151,16 @@ class alignas(kCacheLineBytes) PairBatch {
     return outcomes;
   }
 
+  // Follows rotate_pairs. In a backward pass, it adds each pair's part to the derivative by its gate's angle.
+  void add_derivatives(const RoundContext& context, size_t count, Workspace& workspace) const {
+    if (!kLayout.has_gradient || !context.is_backward) return;
+    FixedPoint* sums = workspace.sums.data() + size_t{context.round.first_word} * 64;
+    for (size_t pair = 0; pair < count; ++pair) sums[items[pair] & kGateIndexMask] += derivatives_[pair];
+  }
+
   Side source;
   Side target;
   Array<double> target_coefficients;  // After the rotation.
-  Array<FixedPoint> derivatives;      // The pair's part of the derivative by the gate's angle.
   Array<GateItem> items;
 
  private:
@@ -170,7 +187,7 @@ class alignas(kCacheLineBytes) PairBatch {
     if (count % kRealsPerVector == 0) return;
     for (Side* side : {&source, &target}) {
       for (Array<double>& column : side->stored) store_value(&column[count], Reals{});
-      store_value(&side->attenuations[count], Words{});
+      store_value(&side->factors[count], Reals{} + 1.0);
     }
     store_value(&sines_[count], Reals{});
     store_value(&probes_[count], Reals{});
@@ -184,7 +201,7 @@ class alignas(kCacheLineBytes) PairBatch {
     for (uint32_t column = 0; column < kLayout.get_column_count(); ++column) {
       terms.stored.columns[column] = load_value<Reals>(&side.stored[column][first]);
     }
-    terms.factors = kIsLocal ? load_value<Reals>(&side.attenuations[first]) : Reals{} + 1.0;
+    terms.factors = kIsLocal ? load_value<Reals>(&side.factors[first]) : Reals{} + 1.0;
     terms.coefficients = terms.stored.multiply_columns(terms.factors);
     return terms;
   }
@@ -255,6 +272,7 @@ class alignas(kCacheLineBytes) PairBatch {
   alignas(kCacheLineBytes) Array<double> sines_;
   Array<double> cosines_;
   Array<double> probes_;
+  Array<FixedPoint> derivatives_;
 };
 
 }  // namespace paulimesh::PAULIMESH_TARGET

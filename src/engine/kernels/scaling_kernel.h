@@ -101,7 +101,8 @@ class ScalingKernel {
       const auto scaled = stored.multiply_columns(get_absolute(factors));
       const Reals coefficients = scaled.columns[kCoefficientColumn];
       const Reals magnitudes = scaled.get_magnitudes();
-      const auto retained = Mask(add_where(retains_term(magnitudes, cutoff), Words{}, ~Words{}));
+      const auto retained =
+          Mask(add_where(scaled.find_retained_terms(cutoff, context_.keeps_adjoints), Words{}, ~Words{}));
       for (uint32_t column = 0; column < kLayout.get_column_count(); ++column)
         store_value(&columns_[column][first], Words(scaled.columns[column]) & Words(retained));
 

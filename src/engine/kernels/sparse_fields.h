@@ -1,5 +1,15 @@
 #pragma once
 
+#include <immintrin.h>
+
+#include <algorithm>
+#include <array>
+#include <bit>
+#include <cstddef>
+#include <cstdint>
+#include <utility>
+
+#include "engine/kernels/kernels.h"
 #include "engine/kernels/vectors.h"
 
 // One key in vector registers: loading, comparing, and the fields of the sparse form.

@@ -1,5 +1,11 @@
 #pragma once
 
+#include <array>
+#include <cstddef>
+#include <cstdint>
+#include <utility>
+
+#include "engine/kernels/kernels.h"
 #include "engine/kernels/sparse_fields.h"
 
 namespace paulimesh::PAULIMESH_TARGET {

@@ -1,5 +1,11 @@
 #pragma once
 
+#include <array>
+#include <bit>
+#include <cstddef>
+#include <cstdint>
+
+#include "engine/kernels/kernels.h"
 #include "engine/kernels/pair_kernel.h"
 
 namespace paulimesh::PAULIMESH_TARGET {

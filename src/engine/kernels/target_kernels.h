@@ -2,14 +2,21 @@
 
 // Compiles the kernels in namespace PAULIMESH_TARGET with the instructions PAULIMESH_TARGET_FEATURES.
 //
-// Every header that other files share is included before the target pragma, and the kernel headers include nothing
-// else. So no shared inline function is emitted with instructions that the processor may lack.
+// Every header that other files share is included before the target pragma, so that including it again in a
+// kernel header has no effect. Thus no shared inline function is emitted with instructions that the processor may lack.
 #include <immintrin.h>
 
 #include <algorithm>
+#include <array>
+#include <bit>
+#include <cstddef>
+#include <cstdint>
+#include <memory>
 #include <numbers>
 #include <numeric>
+#include <span>
 #include <utility>
+#include <vector>
 
 #include "engine/kernels/kernels.h"
 #include "engine/rounds/branch_codec.h"
@@ -28,6 +35,7 @@ PAULIMESH_BEGIN_TARGET(PAULIMESH_TARGET_FEATURES)
 
 #include "engine/kernels/crossing_kernel.h"
 #include "engine/kernels/scaling_kernel.h"
+#include "engine/kernels/stream_kernel.h"
 #include "engine/kernels/term_batch_kernel.h"
 
 namespace paulimesh::PAULIMESH_TARGET {
@@ -66,14 +74,14 @@ class TargetKernels final : public Kernels {
     });
   }
 
-  size_t classify_terms(const RoundContext& context, const ComponentHash& classes, std::span<const TermId> ids,
+  size_t classify_terms(const RoundContext& context, const ComponentHash& components, std::span<const TermId> ids,
                         const ClassifiedTerms& output, Workspace& workspace) const override {
-    const uint64_t min_value = classes.lists_gates ? UINT16_MAX + 1 : 0;
+    const uint64_t min_value = components.lists_gates ? UINT16_MAX + 1 : 0;
     size_t kept_count = 0;
     visit_batches(context.table.get_store(), ids, workspace, [&](const RowBatch& rows, size_t first, size_t count) {
       std::array<uint64_t, kKeyBatchSize> values;
       for (size_t index = 0; index < count; ++index)
-        values[index] = evaluate_scalar(classes.table, rows.get_rows(index));
+        values[index] = evaluate_scalar(components.table, rows.get_rows(index));
       if (context.routing != nullptr) {
         std::array<uint32_t, kKeyBatchSize> counts;
         rows.count_gates(context.scaling_span.masks, context.round.first_word,
@@ -115,6 +123,24 @@ class TargetKernels final : public Kernels {
 
   void apply_replies(const RoundContext& context, TermBatch& term_batch, Workspace& workspace) const override {
     CrossingKernel<kLayout>(context, keys_, term_batch, workspace).apply_replies();
+  }
+
+  void distribute_blocks(TermTable& table, std::span<const TermId> blocks, const StreamTarget& target,
+                         StreamWorkspace& stream) const override {
+    for (const TermId block : blocks) {
+      if (has_short_streamed_keys(table.get_format())) {
+        StreamOutput<kLayout, 2>(table, target, stream).write_block(block);
+      } else {
+        StreamOutput<kLayout, kMaxStreamedWordCount>(table, target, stream).write_block(block);
+      }
+    }
+  }
+
+  void stream_bucket(const RoundContext& context, const StreamedPass& pass, StreamWorkspace& stream,
+                     Workspace& workspace) const override {
+    if (has_short_streamed_keys(context.table.get_format()))
+      return StreamKernel<kLayout, 2>(context, pass, stream, workspace).stream_bucket();
+    StreamKernel<kLayout, kMaxStreamedWordCount>(context, pass, stream, workspace).stream_bucket();
   }
 
   void scale_blocks(const ScalingContext& context, std::span<const TermId> blocks,

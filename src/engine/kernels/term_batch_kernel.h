@@ -1,6 +1,15 @@
 #pragma once
 
+#include <algorithm>
+#include <array>
+#include <bit>
+#include <cstddef>
+#include <cstdint>
+#include <span>
+#include <utility>
+
 #include "engine/kernels/activator.h"
+#include "engine/kernels/kernels.h"
 #include "engine/kernels/target_batch.h"
 
 namespace paulimesh::PAULIMESH_TARGET {
@@ -171,13 +180,6 @@ class TermBatchKernel {
     term_batch_.new_terms.set_end(term);
   }
 
-  void add_derivatives(const Batch& batch, size_t count) {
-    if (!kLayout.has_gradient || !context_.is_backward) return;
-    FixedPoint* sums = workspace_.sums.data() + size_t{context_.round.first_word} * 64;
-    for (size_t pair = 0; pair < count; ++pair)
-      sums[batch.pairs.items[pair] & kGateIndexMask] += batch.pairs.derivatives[pair];
-  }
-
   Batch batch_;
   Batch other_batch_;
   const RoundContext& context_;
@@ -220,11 +222,13 @@ class TermBatchKernel {
       next->targets.hash_keys(table_, next_sources.size());
 
       const uint64_t present = current->targets.read_targets(table_, current->pairs.target);
+      current->pairs.source.set_factors(sources.size());
+      current->pairs.target.set_factors(sources.size());
       const PairOutcomes outcomes =
           current->pairs.template rotate_pairs<PairSides::kBoth>(context_, sources.size(), present, workspace_.totals);
       write_sources(*current, sources, outcomes);
       write_targets(*current, sources.size(), outcomes);
-      add_derivatives(*current, sources.size());
+      current->pairs.add_derivatives(context_, sources.size(), workspace_);
       visit_bits(outcomes.branching_targets & outcomes.same_signatures,
                  [&](size_t pair) { workspace_.target_ids.push_back(current->targets.ids[pair]); });
     }

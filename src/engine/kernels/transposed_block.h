@@ -1,5 +1,13 @@
 #pragma once
 
+#include <algorithm>
+#include <array>
+#include <bit>
+#include <cstddef>
+#include <cstdint>
+#include <span>
+
+#include "engine/kernels/kernels.h"
 #include "engine/kernels/key_kernel.h"
 
 namespace paulimesh::PAULIMESH_TARGET {

@@ -1,5 +1,16 @@
 #pragma once
 
+#include <immintrin.h>
+
+#include <array>
+#include <bit>
+#include <cstddef>
+#include <cstdint>
+#include <numbers>
+#include <numeric>
+
+#include "engine/kernels/kernels.h"
+
 #define PAULIMESH_INLINE __attribute__((always_inline)) inline
 
 // Vector types of the target's width, and the few operations that the compiler's vector extensions cannot express.
@@ -99,8 +110,33 @@ PAULIMESH_INLINE Words add_where(uint64_t bits, Words sums, Words addends) {
 #endif
 }
 
+// Moves the elements whose bit is set in `bits`, which has no other bits, to the front. The other elements are
+// undefined.
+PAULIMESH_INLINE Words compress_words(uint64_t bits, Words words) {
+#if PAULIMESH_VECTOR_BYTES == 64
+  return Words(_mm512_mask_compress_epi64(__m512i(words), static_cast<__mmask8>(bits), __m512i(words)));
+#elif PAULIMESH_VECTOR_BYTES == 32
+  alignas(kCacheLineBytes) static constexpr auto kPermutations = [] {
+    std::array<std::array<uint32_t, 8>, 16> permutations{};
+    for (size_t pattern = 0; pattern < permutations.size(); ++pattern) {
+      for (uint32_t half = 0, position = 0; half < 8; ++half) {
+        if ((pattern >> (half / 2) & 1) != 0) permutations[pattern][position++] = half;
+      }
+    }
+    return permutations;
+  }();
+  return Words(_mm256_permutevar8x32_epi32(__m256i(words), load_value<__m256i>(&kPermutations[bits])));
+#else
+  return Words{words[~bits & 1], words[1]};
+#endif
+}
+
 // The compiler deletes calls of a function that only has __builtin_prefetch, but not of one with volatile assembly.
 PAULIMESH_INLINE void prefetch_address(const void* address) { asm volatile("prefetcht0 (%0)" : : "r"(address)); }
+
+PAULIMESH_INLINE void prefetch_to_second_level(const void* address) {
+  asm volatile("prefetcht1 (%0)" : : "r"(address));
+}
 
 // Returns one bit for each byte of `condition`, the result of a vector comparison.
 template <typename Condition>
@@ -173,13 +209,6 @@ PAULIMESH_INLINE Reals compute_factors(Words attenuations) {
   return Reals(Words(power) - (rounded & ~(kAttenuationUnit - 1)));
 }
 
-// Overwrites attenuations with the bits of their factors, up to a multiple of kRealsPerVector.
-inline void replace_with_factors(Attenuation* attenuations, size_t count) {
-  for (size_t first = 0; first < count; first += kRealsPerVector) {
-    store_value(attenuations + first, compute_factors(load_value<Words>(attenuations + first)));
-  }
-}
-
 // The columns of kRealsPerVector terms.
 template <ColumnLayout kLayout>
 struct ColumnVectors {
@@ -199,6 +228,14 @@ struct ColumnVectors {
     for (uint32_t column = 0; column < kLayout.get_column_count(); ++column)
       products.columns[column] = columns[column] * factors;
     return products;
+  }
+  // Returns one bit for each term that a scaling pass keeps; see ScalingContext.
+  [[nodiscard]] PAULIMESH_INLINE uint64_t find_retained_terms(double cutoff, bool keeps_adjoints) const {
+    uint64_t retained = retains_term(get_magnitudes(), cutoff);
+    if constexpr (kLayout.has_gradient) {
+      if (keeps_adjoints) retained |= find_greater(get_absolute(columns[kAdjointColumn]), Reals{});
+    }
+    return retained;
   }
   [[nodiscard]] Words get_norms() const {
     return convert_to_fixed_point(columns[kCoefficientColumn] * columns[kCoefficientColumn]);

@@ -68,12 +68,12 @@ void CandidateList::Slice::sort_terms(std::span<const TermId> unsorted_ids, cons
     ids[offsets[term_batches[index] + 1]++] = unsorted_ids[index];
 }
 
-void CandidateList::group_local_terms(WorkerOperator& state, const RoundContext& context, const ComponentHash& classes,
-                                      uint32_t term_batch_count) {
+void CandidateList::group_local_terms(WorkerOperator& state, const RoundContext& context,
+                                      const ComponentHash& components, uint32_t term_batch_count) {
   term_batch_count_ = term_batch_count;
   const auto group_slice = [&](size_t slice_index, uint32_t thread_index) {
     Slice& slice = slices_[slice_index];
-    if (term_batch_count == 1 && !classes.lists_gates) {
+    if (term_batch_count == 1 && !components.lists_gates) {
       uint32_t* offsets = slice.term_batch_offsets.reset_size(2);
       offsets[0] = 0;
       offsets[1] = slice.max_term_batch_size = static_cast<uint32_t>(slice.ids.size());
@@ -83,7 +83,7 @@ void CandidateList::group_local_terms(WorkerOperator& state, const RoundContext&
     uint16_t* term_batches = workspace.small_values.reset_size(slice.ids.size());
     TermId* unsorted_ids = workspace.target_ids.reset_size(slice.ids.size());
     const size_t count =
-        state.kernels->classify_terms(context, classes, slice.ids, {unsorted_ids, term_batches, nullptr}, workspace);
+        state.kernels->classify_terms(context, components, slice.ids, {unsorted_ids, term_batches, nullptr}, workspace);
     for (size_t index = 0; index < count; ++index)
       term_batches[index] = get_term_batch(term_batches[index], {0, term_batch_count});
     slice.sort_terms({unsorted_ids, count}, term_batches, term_batch_count);
@@ -93,7 +93,7 @@ void CandidateList::group_local_terms(WorkerOperator& state, const RoundContext&
 }
 
 CrossingHistogram CandidateList::classify_crossing_terms(WorkerOperator& state, const RoundContext& context,
-                                                         const ComponentHash& classes) {
+                                                         const ComponentHash& components) {
   CrossingHistogram total;
   std::mutex mutex;
   state.pool.run_tasks(slice_count_, [&](size_t slice_index, uint32_t thread_index) {
@@ -101,7 +101,7 @@ CrossingHistogram CandidateList::classify_crossing_terms(WorkerOperator& state, 
     const ClassifiedTerms output{slice.ids.data(), slice.hashes.reset_size(slice.ids.size()),
                                  slice.crossing_counts.reset_size(slice.ids.size())};
     const size_t count =
-        state.kernels->classify_terms(context, classes, slice.ids, output, state.workspaces[thread_index]);
+        state.kernels->classify_terms(context, components, slice.ids, output, state.workspaces[thread_index]);
     slice.ids.set_end(slice.ids.data() + count);
     CrossingHistogram histogram;
     for (const uint32_t crossing_count : std::span(output.crossing_counts, count)) {

@@ -37,10 +37,10 @@ class CandidateList {
   // Selects the terms whose stored magnitude may exceed `threshold`, and returns their number.
   uint64_t select_terms(WorkerOperator& state, double threshold);
   // These two also discard the candidates that `components` shows to commute with all gates.
-  void group_local_terms(WorkerOperator& state, const RoundContext& context, const ComponentHash& classes,
+  void group_local_terms(WorkerOperator& state, const RoundContext& context, const ComponentHash& components,
                          uint32_t term_batch_count);
   CrossingHistogram classify_crossing_terms(WorkerOperator& state, const RoundContext& context,
-                                            const ComponentHash& classes);
+                                            const ComponentHash& components);
   // Follows classify_crossing_terms. Each bin with a candidate has a term batch in `layout`.
   void group_crossing_terms(WorkerOperator& state, const TermBatchLayout& layout);
   // A quick upper bound on the results of count_term_batch_terms.

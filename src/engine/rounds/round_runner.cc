@@ -39,25 +39,17 @@ void RoundRunner::run_gates(const ScalingSpan& scaling_span, const RoundTable& r
     routing = state_.ownership->route_gates(round, gates, state_.workers.get_rank(), state_.workers.get_size());
   }
   const bool ends_round = gates.end == round.gates.size();
-  const RoundContext context{
-      .table = *state_.table,
-      .scaling_span = scaling_span,
-      .round = round,
-      .gates = gates,
-      .max_later_strength = std::max(round.max_later_strength, ends_round ? 0 : round.max_strength),
-      .truncation = state_.truncation,
-      .clears_residues = clears_residues(state_.truncation, state_.arithmetic_version),
-      .algebra = state_.algebra,
-      .is_backward = is_backward,
-      .routing = routing ? &*routing : nullptr,
-      .weights = round.weight_basis != nullptr ? &state_.get_weight_table(*round.weight_basis) : nullptr};
+  RoundContext context = state_.make_round_context(scaling_span, round, is_backward);
+  context.gates = gates;
+  context.routing = routing ? &*routing : nullptr;
+  if (!ends_round) context.max_later_strength = std::max(round.max_later_strength, round.max_strength);
   const uint64_t candidate_count =
       candidates_.select_terms(state_, get_selection_threshold(state_.truncation, round.max_strength));
   const bool is_whole_round = gates.begin == 0 && ends_round;
-  const ComponentHash partial_classes =
+  const ComponentHash partial_components =
       is_whole_round ? ComponentHash() : build_component_hash(round, gates, state_.format, state_.algebra);
-  const ComponentHash& classes = is_whole_round ? round.classes : partial_classes;
-  if (routing ? run_crossing_gates(context, classes) : run_local_gates(context, classes, candidate_count)) {
+  const ComponentHash& components = is_whole_round ? round.components : partial_components;
+  if (routing ? run_crossing_gates(context, components) : run_local_gates(context, components, candidate_count)) {
     if (term_batch_budget_.is_exceeded()) release_term_batches();
     return;
   }
@@ -88,19 +80,20 @@ bool RoundRunner::needs_split(const RoundContext& context, std::span<const uint6
          std::max({kMinSplitTermBatchSize, std::min(memory_limit, serial_limit), 2 * total / term_batch_sizes.size()});
 }
 
-bool RoundRunner::run_local_gates(const RoundContext& context, const ComponentHash& classes, uint64_t candidate_count) {
+bool RoundRunner::run_local_gates(const RoundContext& context, const ComponentHash& components,
+                                  uint64_t candidate_count) {
   if (candidate_count == 0) return true;
   const uint32_t thread_count = state_.pool.get_thread_count();
   const auto term_batch_count = static_cast<uint32_t>(
       std::clamp<uint64_t>(candidate_count / choose_term_batch_size(candidate_count, kLocalTermBatchSize, thread_count),
                            1, CandidateList::kMaxTermBatchCount));
-  candidates_.group_local_terms(state_, context, classes, term_batch_count);
+  candidates_.group_local_terms(state_, context, components, term_batch_count);
   if (candidates_.bound_term_batch_size() > kMinSplitTermBatchSize &&
       needs_split(context, candidates_.count_term_batch_terms())) {
     return false;
   }
 
-  // Each task reuses one Term batch for one term batch after another. If the index fills up, all tasks stop, and resume
+  // Each task reuses one TermBatch for one term batch after another. If the index fills up, all tasks stop, and resume
   // afterwards.
   const uint32_t task_count = std::min(term_batch_count, thread_count);
   while (local_term_batches_.size() < task_count) local_term_batches_.emplace_back(term_batch_budget_.get_budget());
@@ -123,9 +116,9 @@ bool RoundRunner::run_local_gates(const RoundContext& context, const ComponentHa
   return true;
 }
 
-bool RoundRunner::run_crossing_gates(const RoundContext& context, const ComponentHash& classes) {
+bool RoundRunner::run_crossing_gates(const RoundContext& context, const ComponentHash& components) {
   ExchangeBatchPlanner planner(state_.workers, term_batch_budget_,
-                               candidates_.classify_crossing_terms(state_, context, classes),
+                               candidates_.classify_crossing_terms(state_, context, components),
                                state_.pool.get_thread_count());
   if (planner.is_finished()) return true;
   candidates_.group_crossing_terms(state_, planner.get_layout());

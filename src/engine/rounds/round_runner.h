@@ -24,8 +24,8 @@ class RoundRunner {
  private:
   void run_gates(const ScalingSpan& scaling_span, const RoundTable& round, GateRange gates, bool is_backward);
   // These return false, and change no term, if the range of gates has to be split.
-  bool run_local_gates(const RoundContext& context, const ComponentHash& classes, uint64_t candidate_count);
-  bool run_crossing_gates(const RoundContext& context, const ComponentHash& classes);
+  bool run_local_gates(const RoundContext& context, const ComponentHash& components, uint64_t candidate_count);
+  bool run_crossing_gates(const RoundContext& context, const ComponentHash& components);
   [[nodiscard]] bool needs_split(const RoundContext& context, std::span<const uint64_t> term_batch_sizes) const;
   void run_exchange_batches(const RoundContext& context, std::span<const ExchangeBatch> exchange_batches);
   void release_term_batches();

@@ -224,7 +224,7 @@ size_t ScalingSpan::get_byte_count() const {
   for (const GateClass& gate_class : gate_classes) byte_count += gate_class.gates.get_byte_count();
   for (const RoundTable& round : rounds) {
     byte_count += sizeof(round) + round.gates.size() * sizeof(GateTable) + round.reordering_signs.get_byte_count() +
-                  round.neighbor_groups.size() * sizeof(NeighborGroup) + round.classes.table.get_byte_count();
+                  round.neighbor_groups.size() * sizeof(NeighborGroup) + round.components.table.get_byte_count();
   }
   return byte_count;
 }
@@ -249,7 +249,7 @@ ScalingSpan build_scaling_span(std::span<const RoundReference> rounds, bool is_i
           });
     }
     build_signs(round, format, algebra);
-    round.classes = build_component_hash(round, {0, static_cast<uint32_t>(round.gates.size())}, format, algebra);
+    round.components = build_component_hash(round, {0, static_cast<uint32_t>(round.gates.size())}, format, algebra);
     build_neighbor_groups(round, mask_rows, stride, attenuations);
   }
   classify_gates(scaling_span, format, algebra);

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 #include <span>
 #include <vector>
@@ -43,7 +44,7 @@ struct AttenuationWeights {
   // For each word in which all gates have one attenuation, that attenuation; 0 for the other words.
   alignas(kCacheLineBytes) std::array<Attenuation, kMaxScalingSpanWordCount> uniform{};
   uint32_t word_count = 0;
-  uint32_t mixed_word_count = 0;  // A prefix of Scaling span::mixed_words.
+  uint32_t mixed_word_count = 0;  // A prefix of ScalingSpan::mixed_words.
 };
 
 // A mask word whose gates differ in attenuation: the sum for each value of each group of four bits.
@@ -72,7 +73,7 @@ struct RoundTable {
   // Bit g is the sign of reordering the modes in the product of a term and generator g.
   LinearTable<uint64_t> reordering_signs;
   std::array<uint64_t, kMaxRoundWordCount> imaginary_generators{};  // See has_imaginary_phase.
-  ComponentHash classes;
+  ComponentHash components;
   double max_strength = 0;
   double max_later_strength = 0;  // Over the later rounds of the scaling span.
   const Basis* weight_basis = nullptr;
@@ -110,6 +111,10 @@ struct ScalingSpan {
   uint32_t max_mode_degree = 0;  // The largest number of gates that one mode anticommutes with.
 
   [[nodiscard]] size_t get_byte_count() const;
+  // A bound on the number of gates that a term of `size_class` anticommutes with.
+  [[nodiscard]] uint64_t bound_gate_count(const KeyFormat& format, SizeClass size_class) const {
+    return std::min<uint64_t>(gate_count, uint64_t{format.get_max_length(size_class)} * max_mode_degree);
+  }
 };
 
 // A round of a growth step, with its position there.

@@ -78,17 +78,22 @@ PackedKey KeyFormat::pack_modes(std::span<const Mode> modes, uint64_t* long_word
   return pack_dense_words(long_words);
 }
 
-PackedKey KeyFormat::toggle_modes(const PackedKey& key, std::span<const Mode> modes, uint64_t* long_words) const {
-  const auto toggle_mode = [&](uint32_t mode) { long_words[mode / 64] ^= uint64_t{1} << (mode % 64); };
-  if (is_sparse_ && !is_long(key)) {
-    std::fill_n(long_words, dense_word_count_, 0);
-    for (uint32_t index = 0; index < max_lengths_[kLongClass - 1]; ++index) {
-      if (const uint32_t field = get_field(key, index); field != 0) toggle_mode(field - 1);
-    }
-  } else {
-    std::copy_n(get_words(key), dense_word_count_, long_words);
+void KeyFormat::unpack_dense_words(const PackedKey& key, uint64_t* words) const {
+  if (!is_sparse_ || is_long(key)) {
+    std::copy_n(get_words(key), dense_word_count_, words);
+    return;
   }
-  for (const Mode mode : modes) toggle_mode(mode);
+  for (uint32_t index = 0; index < max_lengths_[kLongClass - 1]; ++index) {
+    const uint32_t field = get_field(key, index);
+    if (field == 0) break;
+    words[(field - 1) / 64] |= uint64_t{1} << ((field - 1) % 64);
+  }
+}
+
+PackedKey KeyFormat::toggle_modes(const PackedKey& key, std::span<const Mode> modes, uint64_t* long_words) const {
+  if (is_sparse_ && !is_long(key)) std::fill_n(long_words, dense_word_count_, 0);
+  unpack_dense_words(key, long_words);
+  for (const Mode mode : modes) long_words[mode / 64] ^= uint64_t{1} << (mode % 64);
   return pack_dense_words(long_words);
 }
 

@@ -62,6 +62,10 @@ class LinearTable {
   }
 
   [[nodiscard]] const T* get_elements() const { return elements_.data(); }
+  // The value for the key of one mode.
+  [[nodiscard]] const T* get_mode_row(const KeyFormat& format, size_t mode) const {
+    return &elements_[(format.is_sparse() ? mode + 1 : mode / 4 * 16 + (size_t{1} << (mode % 4))) * stride_];
+  }
   [[nodiscard]] uint32_t get_stride() const { return stride_; }
   [[nodiscard]] size_t get_byte_count() const { return elements_.size() * sizeof(T); }
 

@@ -117,6 +117,8 @@ class TermStore {
       first = first == kNoTerm || (first + 64) % kBlockSize == 0 ? acquire_block(size_class) : first + 64;
     }
   }
+  // Returns an open block, or else a new one. Threads may call it concurrently. Throws LimitExceeded.
+  TermId acquire_block(SizeClass size_class);
   // Only one thread at a time may free or allocate slots of a block.
   void free_slot(TermId id) const {
     std::memset(get_columns(id), 0, get_stride(id) * sizeof(uint64_t));
@@ -167,7 +169,6 @@ class TermStore {
 
   [[nodiscard]] const Segment& get_segment(TermId id) const { return segments_[id / kSegmentSize]; }
   [[nodiscard]] size_t get_metadata_bytes(size_t block_count) const;
-  TermId acquire_block(SizeClass size_class);
   [[nodiscard]] size_t choose_segment_size(SizeClass size_class) const;
   uint32_t map_segment(SizeClass size_class);
   void truncate_class(SizeClass size_class, TermId last_kept_block);

@@ -112,6 +112,13 @@ void TermTable::erase_zero_terms() {
   reclaim_slots();
 }
 
+void TermTable::check_term_count(uint64_t term_count) const {
+  if (term_count <= index_ceiling_) return;
+  throw IndexCeilingExceeded(
+      fmt::format("{} terms are required and the index ceiling is {} terms", term_count, index_ceiling_), term_count,
+      index_ceiling_);
+}
+
 bool TermTable::reserve_entries(uint64_t count) {
   if (entry_count_.fetch_add(count) + count <= entry_capacity_) return true;
   entry_count_ -= count;
@@ -154,11 +161,7 @@ void TermTable::ensure_index() {
 void TermTable::build_index(uint64_t extra_count, std::optional<uint64_t> spare_count) {
   const uint64_t term_count = count_terms();
   const uint64_t required_count = term_count + extra_count;
-  if (required_count > index_ceiling_) {
-    throw IndexCeilingExceeded(
-        fmt::format("{} terms are required and the index ceiling is {} terms", required_count, index_ceiling_),
-        required_count, index_ceiling_);
-  }
+  check_term_count(required_count);
   // Close to the memory limit, the index takes no more room for growth than the store has.
   const uint64_t free_bytes = budget_.get_free_bytes();
   const uint64_t tight_capacity = required_count + required_count / 8 +

@@ -74,6 +74,8 @@ class TermTable {
   // Removes the terms whose magnitude bucket a scaling pass has set to 0, and reclaims their slots.
   void erase_zero_terms();
 
+  // Throws IndexCeilingExceeded if the index could not hold `term_count` terms.
+  void check_term_count(uint64_t term_count) const;
   // Claims index entries for `count` insertions. If it fails, grow_index makes room while no other thread runs.
   [[nodiscard]] bool reserve_entries(uint64_t count);
   void release_entries(uint64_t unused_count) { entry_count_ -= unused_count; }

@@ -4,7 +4,7 @@
 #include "engine/worker_operator.h"
 
 // Collective passes that run between scaling spans, when stored values are coefficients. Each adds the terms that it
-// creates or erases, and the norm that it drops or damps, to the tallies of the workspaces; the next scaling pass
+// creates or erases, and the norm that it drops or damps, to the totals of the workspaces; the next scaling pass
 // checks them.
 namespace paulimesh {
 

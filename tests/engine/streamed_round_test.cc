@@ -1,0 +1,126 @@
+#include <gtest/gtest.h>
+
+#include "reference/expectations.h"
+#include "reference/random_jobs.h"
+#include "reference/thread_cluster.h"
+
+namespace paulimesh {
+namespace {
+
+ThreadClusterOptions make_streaming_options(bool streams_rounds, uint32_t thread_count) {
+  ThreadClusterOptions options = make_cluster_options(1, thread_count);
+  options.engine.streams_rounds = streams_rounds;
+  return options;
+}
+
+// Streamed rounds must give the bits and the counts of rounds through the index, with each instruction set up to this
+// processor's.
+void expect_bits_of_indexed_rounds(const Job& job, uint64_t min_term_count) {
+  Program per_gate_program = *compile_job(job);
+  ASSERT_EQ(per_gate_program.pair_selection, PairSelection::kPerGate);
+  const auto program = std::make_shared<const Program>(std::move(per_gate_program));
+  ThreadCluster indexed_cluster(program, make_streaming_options(false, 1));
+  const RunResult expected = indexed_cluster.finish_run();
+  const RunStatistics& expected_statistics = indexed_cluster.get_worker().get_statistics();
+  EXPECT_GE(expected_statistics.peak_term_count, min_term_count);
+  for (const InstructionSet set : {InstructionSet::kBaseline, InstructionSet::kAvx2, InstructionSet::kAvx512}) {
+    SCOPED_TRACE(::testing::Message() << "instruction_set " << static_cast<int>(set));
+    ThreadClusterOptions options = make_streaming_options(true, 1 + 2 * static_cast<uint32_t>(set));
+    options.engine.instruction_set = set;
+    ThreadCluster cluster(program, options);
+    expect_identical_results(cluster.finish_run(), expected);
+    const RunStatistics& statistics = cluster.get_worker().get_statistics();
+    EXPECT_EQ(statistics.branch_count, expected_statistics.branch_count);
+    EXPECT_EQ(statistics.peak_term_count, expected_statistics.peak_term_count);
+    EXPECT_EQ(statistics.derivative_term_count, expected_statistics.derivative_term_count);
+  }
+}
+
+RandomJobOptions make_job_options(uint32_t qubit_count, uint32_t active_count) {
+  RandomJobOptions options;
+  options.qubit_count = qubit_count;
+  for (uint32_t index = 0; index < active_count; ++index)
+    options.active_qubits.push_back((qubit_count - 1) * index / (active_count - 1));
+  options.layer_count = 5;
+  options.layer_gate_count = active_count;
+  options.state_count = 1;
+  options.cutoff = 2e-3;
+  return options;
+}
+
+TEST(StreamedRoundTest, EachKeyFormWithAndWithoutAGradient) {
+  uint64_t seed = 0;
+  for (const uint32_t qubit_count : {12, 64, 70, 128}) {
+    for (const bool use_majorana_factors : {false, true}) {
+      for (const uint32_t parameter_count : {0, 5}) {
+        SCOPED_TRACE(::testing::Message() << "qubit_count " << qubit_count << ", seed " << ++seed);
+        RandomJobOptions options = make_job_options(qubit_count, 12);
+        options.use_majorana_factors = use_majorana_factors;
+        options.parameter_count = parameter_count;
+        options.clifford_fraction = seed % 3 == 0 ? 0.2 : 0;
+        expect_bits_of_indexed_rounds(make_random_job(options, seed), 1000);
+      }
+    }
+  }
+}
+
+TEST(StreamedRoundTest, ScalingSpansOfSeveralRoundsAndASmallerBranchCutoff) {
+  for (uint64_t seed = 0; seed < 4; ++seed) {
+    SCOPED_TRACE(::testing::Message() << "seed " << seed);
+    RandomJobOptions options = make_job_options(seed < 2 ? 10 : 100, 10);
+    options.max_angle = 0.1;
+    options.parameter_count = seed % 2 == 0 ? 0 : 7;
+    Job job = make_random_job(options, seed);
+    set_cutoffs(job, 1e-5, seed == 0 ? 0 : 3e-6);
+    expect_bits_of_indexed_rounds(job, 1000);
+  }
+}
+
+// Returns a step of ZZ rotations on a ring, and of rotations about Y and X on each qubit.
+Job make_chain_job(uint32_t qubit_count, SparsePauli observable, double cutoff) {
+  Job job = make_empty_job(qubit_count, {{std::move(observable), 1}});
+  job.circuit.layers.resize(3);
+  for (uint32_t qubit = 0; qubit < qubit_count; ++qubit) {
+    job.circuit.layers[0].push_back(make_rotation({{qubit, Pauli::kZ}, {(qubit + 1) % qubit_count, Pauli::kZ}}, 0.4));
+    job.circuit.layers[1].push_back(make_rotation({{qubit, Pauli::kY}}, 0.3 + 0.003 * qubit));
+    job.circuit.layers[2].push_back(make_rotation({{qubit, Pauli::kX}}, 0.7));
+  }
+  set_cutoffs(job, cutoff, cutoff);
+  return job;
+}
+
+TEST(StreamedRoundTest, RoundsOfMoreThanSixtyFourGates) {
+  Job job = make_chain_job(120, {{63, Pauli::kZ}, {64, Pauli::kZ}}, 3e-4);
+  job.circuit.repeat = 4;
+  expect_bits_of_indexed_rounds(job, 5000);
+}
+
+// The first round makes 2^17 terms, and the second one has the same generators, so they are one component of it.
+TEST(StreamedRoundTest, OversizedComponentGoesThroughTheIndex) {
+  constexpr uint32_t kQubitCount = 17;
+  SparsePauli observable;
+  for (uint32_t qubit = 0; qubit < kQubitCount; ++qubit) observable.push_back({qubit, Pauli::kZ});
+  Job job = make_chain_job(kQubitCount, observable, 0);
+  job.circuit.layers = {job.circuit.layers[2]};
+  Program program = *compile_job(job);
+  const Operation round = program.steps.front().operations->front();
+  program.steps.front().operations = std::make_shared<const std::vector<Operation>>(3, round);
+  const auto shared_program = std::make_shared<const Program>(std::move(program));
+  const RunResult result = run_program(shared_program, make_streaming_options(true, 8));
+  expect_identical_results(result, run_program(shared_program, make_streaming_options(false, 1)));
+  expect_tables_near(result.values, {{std::pow(std::cos(3 * 0.7), kQubitCount)}}, 1e-14);
+}
+
+TEST(StreamedRoundTest, ThreadCountThatChangesBetweenStepsAndACheckpoint) {
+  const auto program = compile_job(make_random_job(make_job_options(14, 14), 1));
+  ThreadCluster cluster(program, make_streaming_options(true, 4));
+  cluster.advance_steps(1);
+  cluster.get_worker().set_thread_count(2);
+  cluster.advance_steps(1);
+  const SavedOperator saved = cluster.save_operator();
+  const RunResult expected = ThreadCluster(program, make_cluster_options(3), &saved).finish_run();
+  expect_identical_results(cluster.finish_run(), expected);
+}
+
+}  // namespace
+}  // namespace paulimesh
