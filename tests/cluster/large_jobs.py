@@ -47,9 +47,7 @@ def make_damping_job(qubit_count=40):
 
 
 def make_long_tolerance_job():
-    job = make_long_job(
-        2000, accuracy={"tolerance": 1e-3}, initial_states=["00"] * 200, checkpoint={"interval_layers": 500}
-    )
+    job = make_long_job(40_000, accuracy={"tolerance": 1e-3}, checkpoint={"interval_layers": 10_000})
     del job["truncation"]
     return job
 
