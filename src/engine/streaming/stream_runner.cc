@@ -24,6 +24,8 @@ constexpr double kMinDensityWithLargeAngles = 0.1;
 constexpr double kMinDensityWithSmallAngles = 0.4;
 constexpr double kMinDensityWithLongKeys = 0.5;
 constexpr size_t kMinRoundsPerTableRead = 2;
+// Each thread has a StreamWorkspace and partly filled chunks, which must not bring a refusal forward.
+constexpr uint64_t kMinFreeBytesPerThread = 4 << 20;
 constexpr uint64_t kMinFreeBytesPerLongKey = 1024;
 
 }  // namespace
@@ -53,6 +55,7 @@ bool StreamRunner::supports_step() const {
 bool StreamRunner::is_streaming_faster(const ScalingSpan& first_span) const {
   // Without byte shuffles, a NibbleMatrix is slow.
   if (std::min(options_.instruction_set, detect_instruction_set()) == InstructionSet::kBaseline) return false;
+  if (state_.budget.get_free_bytes() / kMinFreeBytesPerThread < state_.pool.get_thread_count()) return false;
   const auto round_count = static_cast<size_t>(std::ranges::count_if(
       operations_, [](const Operation& operation) { return std::holds_alternative<Round>(operation); }));
   if (round_count < kMinRoundsPerTableRead * (operations_.size() - round_count + 1)) return false;
