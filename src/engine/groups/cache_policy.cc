@@ -16,7 +16,6 @@ constexpr uint64_t kMaxTermsPerShard = 1 << 16;
 constexpr uint32_t kShardsPerThread = 32;
 // Each worker has a member list for each shard of each worker.
 constexpr uint32_t kMaxShardCount = 1 << 19;
-constexpr uint32_t kSymmetricShardDivisor = 2;
 
 // In units of the rotation of one cached pair.
 constexpr double kListingWork = 8;
@@ -30,13 +29,13 @@ constexpr double kMaxListedPerSelectedPair = 1.3;
 
 void CachePolicy::reset_policy(uint32_t worker_count, uint32_t thread_count, uint64_t stored_count) {
   const uint64_t term_count = stored_count / worker_count;
-  const uint32_t min_count = kShardsPerThread * thread_count;
+  const uint32_t min_count = kShardsPerThread * thread_count / (group_order_ > 1 ? 2 : 1);
   const uint64_t shard_count = std::min<uint64_t>(std::max<uint64_t>(min_count, term_count / kInitialTermsPerShard),
                                                   kMaxShardCount / worker_count);
   const auto regular_count = static_cast<uint32_t>(
       term_count < kSmallTermCount ? kSmallShardCount
                                    : std::bit_ceil(std::max<uint64_t>(shard_count, 2 * kSmallShardCount)));
-  layout_ = {worker_count, regular_count, group_order_ > 1 ? regular_count / kSymmetricShardDivisor : 0};
+  layout_ = {worker_count, regular_count, group_order_ > 1 ? regular_count : 0};
   stored_count_ = stored_count;
   wasted_work_ = 0;
 }

@@ -1,7 +1,10 @@
 #include "engine/groups/group_runner.h"
 
+#include <malloc.h>
+
 #include <algorithm>
 #include <deque>
+#include <numeric>
 
 namespace paulimesh {
 
@@ -11,6 +14,7 @@ namespace {
 constexpr size_t kMaxKeptGroupCount = 24;
 // With this many, the messages in transit are a small part of the memory of the terms.
 constexpr uint64_t kMaxBatchCount = 32;
+constexpr uint64_t kMinTrimmedBytes = 16 << 20;
 constexpr uint32_t kMinShardsPerBatchAndThread = 8;
 
 // While the operator grows, its coefficients rise within a round group, after their pairs were selected. A lower
@@ -77,8 +81,11 @@ void GroupRunner::run_group(const ScalingSpan& scaling_span, size_t first_round,
 void GroupRunner::run_locally(const GroupContext& context) {
   GroupState& group = context.group;
   const uint64_t work = kWorkPerSource * sources_.get_size() + group.pair_count;
-  executor_.run_tasks(group.layout.get_shard_count(), work, [&](size_t index, ShardWorkspace& workspace) {
-    const auto shard = static_cast<uint32_t>(index);
+  std::vector<uint32_t> shards(group.layout.get_shard_count());
+  std::iota(shards.begin(), shards.end(), 0);
+  order_shards(group, shards);
+  executor_.run_tasks(shards.size(), work, [&](size_t index, ShardWorkspace& workspace) {
+    const uint32_t shard = shards[index];
     MemberList& members = group.members[shard];
     sources_.copy_sources(shard, workspace.sources);
     workspace.expander.expand_sources(group, shard, workspace.sources);
@@ -119,6 +126,7 @@ void GroupRunner::finish_scaling_span(const StepTotals& totals, bool precedes_ro
 }
 
 void GroupRunner::discard_lists() {
+  const uint64_t cache_bytes = get_cache_bytes();
   // Freeing the many small lists takes long enough to share it among the threads.
   for (const auto& entry : groups_) {
     GroupState& group = *entry.second;
@@ -132,6 +140,8 @@ void GroupRunner::discard_lists() {
     group.marks.reset();
     group.pair_count = 0;
   }
+  // The allocator's free lists are outside the budget.
+  if (cache_bytes - get_cache_bytes() > kMinTrimmedBytes) malloc_trim(0);
   has_layout_ = false;
   terms_.table->erase_zero_terms();
 }

@@ -26,7 +26,9 @@ class ValueWriter {
       : table_(context.table), later_bits_(get_bucket_bits(context.later_threshold) - 1) {}
 
   void write_value(TermId id, double* stored, double value, uint64_t orbit_size) {
-    const double old_value = std::exchange(*stored, value);
+    const double old_value = *stored;
+    // Rewriting an unchanged value would make the processor write its cache line back.
+    *(value != old_value ? stored : &unchanged_value_) = value;
     created_count_ += orbit_size & -static_cast<uint64_t>((old_value == 0) & (value != 0));
     erased_count_ += orbit_size & -static_cast<uint64_t>((old_value != 0) & (value == 0));
     // Most terms are too small for a later round, and the scaling pass sets their magnitude buckets.
@@ -45,6 +47,7 @@ class ValueWriter {
 
   const TermTable& table_;
   int64_t later_bits_;
+  double unchanged_value_ = 0;
   uint64_t created_count_ = 0;
   uint64_t erased_count_ = 0;
 };

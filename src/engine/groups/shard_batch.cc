@@ -43,6 +43,7 @@ ShardBatch::ShardBatch(const GroupContext& context, uint32_t batch_index, uint32
   // A worker has most members in its own shards, so the longest tasks come first.
   const uint32_t first_own_shard = context.terms.workers.get_rank() * layout.get_local_count();
   std::ranges::rotate(shards_, std::ranges::lower_bound(shards_, first_own_shard));
+  order_shards(group_, std::span(shards_).first(shards_.size() / layout.worker_count));
 }
 
 void ShardBatch::run_stage(uint32_t stage) {

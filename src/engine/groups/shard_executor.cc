@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <atomic>
+#include <numeric>
 
 namespace paulimesh {
 namespace {
@@ -23,7 +24,7 @@ void ShardExecutor::run_tasks(size_t task_count, uint64_t work, const Task& task
   const size_t range_count =
       std::clamp<size_t>(work / kMinWorkPerRange, 1, std::min(task_count, kMaxRangesPerThread * workspaces_.size()));
   std::vector<size_t> next_tasks(range_count);
-  for (size_t range = 0; range < range_count; ++range) next_tasks[range] = task_count * range / range_count;
+  std::iota(next_tasks.begin(), next_tasks.end(), 0);
   while (true) {
     std::atomic<bool> is_index_full = false;
     terms_.pool.run_tasks(range_count, [&](size_t range, uint32_t thread_index) {
@@ -31,7 +32,7 @@ void ShardExecutor::run_tasks(size_t task_count, uint64_t work, const Task& task
       if (!workspace) workspace = std::make_unique<ShardWorkspace>(terms_, thread_index);
       size_t index = next_tasks[range];
       try {
-        for (; index < task_count * (range + 1) / range_count && !is_index_full; ++index) task(index, *workspace);
+        for (; index < task_count && !is_index_full; index += range_count) task(index, *workspace);
       } catch (const IndexFull&) {
         is_index_full = true;
       }

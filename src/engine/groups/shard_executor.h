@@ -44,6 +44,7 @@ class ShardExecutor {
 
   explicit ShardExecutor(WorkerOperator& terms) : terms_(terms) {}
 
+  // Tasks start roughly in the order of their indices.
   // A task that throws IndexFull is repeated once the index has grown. `work` estimates all tasks, in cached pairs.
   void run_tasks(size_t task_count, uint64_t work, const Task& task);
   // Rotates the pairs of `shard` on ShardWorkspace::values, accounts for them, and evicts pairs if the group does.
