@@ -18,8 +18,9 @@ from benchmarks.standard_jobs import build_hubbard
 SIZE = 12
 MODE_COUNT = 2 * SIZE**2
 STEP_COUNT = 20
-# Another Jordan-Wigner order can exchange the two commuting rotations of a hopping term, which changes the truncation.
-TOLERANCE_PER_CUTOFF = 10
+# Another Jordan-Wigner order changes the order of commuting rotations, and which image of a string stands for its
+# orbit. Both change the truncation, whose error is about 1,000 times the cutoff here.
+TOLERANCE_PER_CUTOFF = 50
 
 
 def list_qubits(gate: Json) -> list[int]:

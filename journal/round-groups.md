@@ -42,7 +42,9 @@ does not respond to the margin, and its cause is not known.
 | Sorting network for 16 products at once; chained member index; means without lists; prefetches in one loop; eviction | 25 | 9.4 | 67 |
 | Sources by exact values instead of magnitude buckets; eviction at 0.95 of the threshold | 19-22 | | |
 
-The four changes of the fourth row were not timed apart.
+The changes of the fourth row were not timed apart. Starting the largest shards first and not rewriting unchanged values
+came later, and were not timed apart either. On 32 idle processors just before them, `hubbard` took 1.02 s against 7.75 s:
+9.3x less processor time but 7.6x less wall time. One symmetric coset had as many members as a thread's share of its group.
 
 - **Eviction margin.** I expected that coefficients oscillate and need hysteresis. They do not: a term below the threshold
   stops changing, so terms pile up just under it. Listed pairs for 1.72e8 selected ones: 4.9e8, 3.9e8, 3.4e8 and 2.9e8
@@ -77,6 +79,13 @@ Elements that fix most strings cost the square of the stabilizer's order. The co
 The owner of a coset cannot know which string is the large one, so a star of ten pairs with two crossing gates usually
 sends most of its values. Exchanging halo values at each crossing sub-round would send about a third of the bytes, in about
 eight phases instead of three; untried.
+
+## Values depend on the labels of the modes
+
+The hash of the mode numbers chooses the image of each coset, and so the gate order within it. The same circuit in snake
+order differs by 4.7e-6 at cutoff 3e-7, where the truncation error is about 4e-4. The comparison of compiled circuits
+allowed 10 times the cutoff, and now allows 50. For a mean double occupancy on a periodic 4x4 lattice, three steps at cutoff
+1e-6, the error is 1.4e-5 with orbits and 3e-6 without; one case, cause not traced.
 
 ## A bug that a test found
 

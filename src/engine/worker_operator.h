@@ -56,7 +56,7 @@ struct WorkerOperator {
   const std::unique_ptr<const OrbitMap> orbits;  // Null for PairSelection::kPerGate.
   MemoryBudget& budget;
   ThreadPool pool;
-  std::deque<Workspace> workspaces;  // One for each thread, or more. The next scaling pass collects their tallies.
+  std::deque<Workspace> workspaces;  // One for each thread, or more. The next scaling pass collects their totals.
   std::unique_ptr<TermTable> table;
   WorkerGroup workers;
   std::optional<Ownership> ownership;  // Absent on a single worker, unless partitions have a capacity.

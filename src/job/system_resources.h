@@ -10,7 +10,8 @@ namespace paulimesh {
 // Returns 80% of the lowest of the machine's memory, the cgroup's memory limit and the address space limit.
 uint64_t get_default_memory_bytes(const std::filesystem::path& root = "/");
 
-// Returns the number of processors in the affinity mask, capped by the cgroup's CPU quota rounded up, and by one thread for each 128 MiB of the address space limit.
+// Returns the number of processors in the affinity mask, capped by the cgroup's CPU quota rounded up, and by one thread
+// for each 128 MiB of the address space limit.
 uint32_t get_default_thread_count(const std::filesystem::path& root = "/");
 
 // Returns the largest resident set size of this process so far.

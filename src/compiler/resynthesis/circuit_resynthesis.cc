@@ -80,13 +80,14 @@ std::optional<std::vector<Rotation>> recover_if_cheaper(std::span<const Gate> ga
                                                         uint32_t qubit_count, double max_ratio) {
   const std::optional<BlockCircuit> circuit = collect_blocks(gates, qubit_count);
   if (!circuit) return std::nullopt;
-  std::optional<std::vector<Rotation>> rotations = recover_rotations(*circuit);
-  if (!rotations) return std::nullopt;
-  std::optional<std::vector<Rotation>> balanced = balance_phases(*rotations, qubit_count);
-  if (balanced && AngleSurvey(*balanced).get_cost() <= kMaxBalancedCostRatio * AngleSurvey(*rotations).get_cost()) {
-    rotations = std::move(balanced);
+  std::optional<std::vector<Rotation>> recovered = recover_rotations(*circuit);
+  if (!recovered) return std::nullopt;
+  std::vector<Rotation> rotations = std::move(*recovered);
+  std::optional<std::vector<Rotation>> balanced = balance_phases(rotations, qubit_count);
+  if (balanced && AngleSurvey(*balanced).get_cost() <= kMaxBalancedCostRatio * AngleSurvey(rotations).get_cost()) {
+    rotations = std::move(*balanced);
   }
-  if (!AngleSurvey(*rotations).is_cheaper_than(survey, max_ratio)) rotations.reset();
+  if (!AngleSurvey(rotations).is_cheaper_than(survey, max_ratio)) return std::nullopt;
   return rotations;
 }
 

@@ -75,7 +75,7 @@ class ScalingKernel {
     }
   }
 
-  // Multiplies the columns by their factors, tallies the norms, and finds the slots that may have an expectation value.
+  // Multiplies the columns by their factors, sums the norms, and finds the slots that may have an expectation value.
   // Sets each term's magnitude bucket, or 0 if the term is to be removed. The result is set only with orbits.
   TermCounts multiply_columns(const double* signed_factors) {
     using Integers = Vector<int64_t>;
