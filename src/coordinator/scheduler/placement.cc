@@ -141,8 +141,10 @@ Placement place_in_group(const PlacementRequest& request, std::vector<Candidate>
   const RunPlan& run = *request.run;
   const auto bytes = static_cast<double>(request.memory_bytes);
   const std::optional<uint32_t> fixed_count = run.job->get_record().settings.worker_count;
-  const size_t min_count = std::min<size_t>(
-      fixed_count ? request.worker_count : (run.run != nullptr ? run.run->min_worker_count : 1), candidates.size());
+  // On fewer workers than its forecast needs, a run would only repeat its largest step later.
+  const uint32_t required_count =
+      std::max(run.required_worker_count, run.run != nullptr ? run.run->min_worker_count : 1);
+  const size_t min_count = std::min<size_t>(fixed_count ? request.worker_count : required_count, candidates.size());
   std::erase_if(candidates, [](const Candidate& candidate) { return candidate.available_bytes <= 0; });
   if (fixed_count) {
     return candidates.size() < min_count ? Placement() : select_workers(candidates, bytes, min_count, min_count);

@@ -112,6 +112,21 @@ TEST(PlanTest, OnASlowNetworkARunGathersAgainAndTheNextOneDoesNotSpread) {
   }
 }
 
+TEST(PlanTest, ARunWaitsForTheWorkersThatItsForecastMemoryNeeds) {
+  SimulatedCluster cluster(4, 1, kMemoryBytes);
+  SimulatedJob sweep{.term_count = 2 * kMemoryBytes / kSimulatedBytesPerTerm, .thread_seconds = 30};
+  sweep.settings.run_count = 8;
+  cluster.submit_job(sweep);
+  cluster.advance_time(5);
+  cluster.events.clear();
+  ASSERT_TRUE(cluster.run_until_idle());
+  EXPECT_GE(cluster.count_events("attempt_started"), 4);
+  for (const ControlEvent& event : cluster.events) {
+    if (event.name != "attempt_started" && event.name != "attempt_resized") continue;
+    EXPECT_GE(event.fields.at("worker_count"), 3) << event.name;
+  }
+}
+
 TEST(PlanTest, ALightUserStartsBesideARunOnAllWorkers) {
   SimulatedCluster cluster(4, 4, 10 * kMemoryBytes);
   cluster.submit_job(make_job("ada", 10'000));

@@ -222,12 +222,6 @@ bool try_start_run(Plan& plan, RunPlan& run, int32_t extra_run_limit) {
   UserPlan& user = *run.job->user;
   Placement placement;
   if (user.memory_wait_count < kMaxMemoryWaitCount) placement = find_placement(plan, make_start_request(plan, run));
-  // A new run that would soon be suspended waits for the workers of the spread runs instead.
-  const bool is_fixed = run.job->get_record().settings.worker_count.has_value();
-  if (run.run == nullptr && !is_fixed && !run.job->runs.empty() && placement.size() < run.required_worker_count &&
-      std::ranges::any_of(plan.workers, [](const WorkerPlan& worker) { return worker.owner != nullptr; })) {
-    placement.clear();
-  }
   const bool has_thread = std::ranges::any_of(placement, [&](const Assignment& assignment) {
     const WorkerPlan& worker = plan.get_worker(assignment.worker);
     const bool is_reserved = run.is_critical && count_unreserved_threads(worker, run) >= 1;
