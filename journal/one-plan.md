@@ -57,6 +57,17 @@ The simulated night of `PlanTest`, as time over work per thread, with spreading 
 | Each resize waits longer and must gain more; the fourth is free if there is a forecast | 1.58 |
 | Moves are as cheap as the measured overhead suggests | below 1.3 |
 
+At real size on 64 x 8 cores, with the third row's scheduler, 299 of 300 jobs were done after 900 s, against 289 with 0.2.0
+(docs/night-benchmark.md). That is far from the aim of 8x, and the cores were 28% busy. The trace shows:
+
+- The last job, a periodic quench, ran out of memory on one machine and then stayed on two, where it was slower than on one.
+  Its operator was by then too large for a move to pay.
+- 17 runs ran out of memory within a step, mostly Floquet circuits and gradients. Some had been gathered or restarted on
+  fewer workers than their forecast needed. That is now excluded, but has been tested only in the simulator.
+- Runs start before their forecasts, and 310 were then moved or suspended to clear the workers of larger ones. A large Floquet
+  run that was suspended after 3 s finished its step on one thread, and restarted only after 187 s. Holding new runs until
+  their pilots end, and discarding a young run instead of saving it, are untried.
+
 ## Not done
 
 - The simulator calls `finish_job` itself. `job_tasks`, `Leader`, `WorkerSession` and `StepLoop` are modelled, not run.
