@@ -20,7 +20,7 @@ constexpr uint32_t kMinShardsPerBatchAndThread = 8;
 // While the operator grows, its coefficients rise within a round group, after their pairs were selected. A lower
 // threshold makes up for that. The constants belong to kArithmeticVersion.
 double anticipate_growth(double branch_cutoff, double growth) {
-  return branch_cutoff / (1 + std::clamp(growth - 1, 0.0, 1.0) / 6);
+  return branch_cutoff / (1 + std::clamp(growth - 1, 0.0, 3.0) / 6);
 }
 
 }  // namespace
