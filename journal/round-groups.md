@@ -29,6 +29,11 @@ Selecting from the old coefficients kept only 86% of the terms on `ising` (limit
 | divided by 1 + growth / 6 (chosen) | 93% | 1.72e8 | 1.10-1.17 |
 | divided by 1 + growth / 4 | not measured | not measured | 1.11-1.17 |
 
+The growth was first limited to 1. On a periodic 4x4 Hubbard lattice with a lattice sum as observable, after three steps,
+the error was then 1.06-2.9x that of 0.2.0 over six cutoffs (geometric mean 1.4), since such an operator grows many-fold in
+each step. With the limit 3 (chosen) it is 0.56-1.9x (1.03), and with 6 it is 0.56-1.16x (0.77) but with up to 1.9x the terms.
+After eight steps, the limits 1 and 3 give 0.95-1.15x and 0.82-1.0x. The other figures here predate that change.
+
 A constant margin was rejected by estimate: late in `hubbard` the terms go as cutoff^-2, so 6% costs 13%. The Ising error
 does not respond to the margin, and its cause is not known.
 
@@ -84,8 +89,7 @@ eight phases instead of three; untried.
 
 The hash of the mode numbers chooses the image of each coset, and so the gate order within it. The same circuit in snake
 order differs by 4.7e-6 at cutoff 3e-7, where the truncation error is about 4e-4. The comparison of compiled circuits
-allowed 10 times the cutoff, and now allows 50. For a mean double occupancy on a periodic 4x4 lattice, three steps at cutoff
-1e-6, the error is 1.4e-5 with orbits and 3e-6 without; one case, cause not traced.
+allowed 10 times the cutoff, and now allows 50.
 
 ## A bug that a test found
 
