@@ -304,6 +304,15 @@ TEST(RoundGroupTest, CacheGivesWayUnderAMemoryLimit) {
   ThreadClusterOptions options = make_cluster_options(1);
   options.worker_memory_bytes = unlimited.get_budget(0).get_peak_bytes() * 9 / 10;
   expect_identical_results(run_program(program, options), expected);
+
+  // A worker that joins, or restores a checkpoint, must know that the memory is too short for a cache.
+  ThreadCluster limited(program, options);
+  limited.advance_steps(program->steps.size() - 3);
+  ASSERT_LT(limited.get_worker().get_progress().cache_bytes, options.worker_memory_bytes / 20);
+  const SavedOperator saved = limited.save_operator();
+  limited.add_workers(1);
+  expect_identical_results(limited.finish_run(), expected);
+  expect_identical_results(ThreadCluster(program, options, &saved).finish_run(), expected);
 }
 
 }  // namespace

@@ -31,7 +31,7 @@ class CachePolicy {
  private:
   uint32_t group_order_;
   ShardLayout layout_;
-  bool allows_cache_ = true;
+  bool allows_cache_ = false;
   bool has_idle_pairs_ = false;
   uint64_t stored_count_ = 0;
   double growth_ = 0;       // The relative growth of the stored terms in the last scaling span.

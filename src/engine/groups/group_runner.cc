@@ -120,9 +120,11 @@ void GroupRunner::report_cache(StepTotals& totals) const {
 
 void GroupRunner::finish_scaling_span(const StepTotals& totals, bool precedes_rounds) {
   thread_count_ = static_cast<uint32_t>(totals.thread_count) / terms_.workers.get_size();
+  // A worker that has just joined learns the policy's decisions from the scaling pass that checks the moved terms.
+  const bool is_outdated = policy_.record_totals(totals);
   if (!precedes_rounds) return;
   const bool has_cache = std::ranges::any_of(groups_, [](const auto& entry) { return entry.second->is_cached(); });
-  if (policy_.record_totals(totals) || !has_cache) discard_lists();
+  if (is_outdated || !has_cache) discard_lists();
 }
 
 void GroupRunner::discard_lists() {
