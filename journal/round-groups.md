@@ -91,10 +91,14 @@ The hash of the mode numbers chooses the image of each coset, and so the gate or
 order differs by 4.7e-6 at cutoff 3e-7, where the truncation error is about 4e-4. The comparison of compiled circuits
 allowed 10 times the cutoff, and now allows 50.
 
-## A bug that a test found
+## Bugs
 
 Sources were expanded in parts. A deep source in a later part could first be reached as a child, with a smaller depth, and
 was then skipped. Only runs without a cache differed; the comparison of cached and uncached bits found it.
+
+A worker that joined assumed that pairs were cached, while workers that were short of memory had no cache. Their lists
+then disagreed, and the attempt ended with an error. Reading the code found it. My first test, with one joining worker,
+passed without the fix; with two it fails.
 
 ## Not done
 

@@ -310,7 +310,7 @@ TEST(RoundGroupTest, CacheGivesWayUnderAMemoryLimit) {
   limited.advance_steps(program->steps.size() - 3);
   ASSERT_LT(limited.get_worker().get_progress().cache_bytes, options.worker_memory_bytes / 20);
   const SavedOperator saved = limited.save_operator();
-  limited.add_workers(1);
+  limited.add_workers(2);
   expect_identical_results(limited.finish_run(), expected);
   expect_identical_results(ThreadCluster(program, options, &saved).finish_run(), expected);
 }
