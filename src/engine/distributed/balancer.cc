@@ -19,6 +19,9 @@ constexpr uint64_t kMinPlannedTermCount = 20000;
 constexpr uint64_t kReplanGrowthFactor = 4;
 // The cost of a trim over that of a plan, until a plan has been measured.
 constexpr double kTrimCostRatio = 0.3;
+// A move discards the cached pairs. Listing them again, and sending their keys, takes as long as computing this many
+// steps.
+constexpr double kCacheRebuildStepCount = 6;
 // A restore may scatter the terms. Beyond this fraction, the located owners are too arbitrary to keep.
 constexpr uint64_t kMisplacedTermDivisor = 20;
 
@@ -106,6 +109,7 @@ BalanceAction Balancer::choose_action(const Progress& progress) {
   estimate.busy_seconds = growth * std::accumulate(busy_seconds.begin(), busy_seconds.end(), 0.0) /
                           static_cast<double>(state_.workers.get_size());
   estimate.plan_seconds = plan_seconds_per_term_ * term_count;
+  if (state_.orbits) estimate.plan_seconds += kCacheRebuildStepCount * estimate.busy_seconds;
   estimate.trimmed_fraction = trimmed_fraction_;
   return choose_balance_action(estimate);
 }

@@ -14,6 +14,7 @@ namespace {
 constexpr size_t kMaxKeptGroupCount = 24;
 // With this many, the messages in transit are a small part of the memory of the terms.
 constexpr uint64_t kMaxBatchCount = 32;
+constexpr uint64_t kMaxMessagesPerPhase = 128;
 constexpr uint64_t kMinTrimmedBytes = 16 << 20;
 constexpr uint32_t kMinShardsPerBatchAndThread = 8;
 
@@ -100,9 +101,13 @@ void GroupRunner::run_locally(const GroupContext& context) {
 
 void GroupRunner::run_in_batches(const GroupContext& context, uint64_t stored_count) {
   const ShardLayout& layout = context.group.layout;
+  // Each batch sends a message to every worker, so with many workers only a lack of memory justifies many batches.
+  const uint64_t max_batch_count = has_spare_memory_ ? std::clamp<uint64_t>(kMaxMessagesPerPhase / layout.worker_count,
+                                                                            ShardBatch::kStageCount, kMaxBatchCount)
+                                                     : kMaxBatchCount;
   const auto batch_count = static_cast<uint32_t>(std::clamp<uint64_t>(
       stored_count / layout.worker_count / options_.batch_term_count, 1,
-      std::min<uint64_t>(kMaxBatchCount, layout.regular_count / (kMinShardsPerBatchAndThread * thread_count_) + 1)));
+      std::min<uint64_t>(max_batch_count, layout.regular_count / (kMinShardsPerBatchAndThread * thread_count_) + 1)));
   // Each turn advances up to four batches by one stage. Phases are received in the order in which they were sent.
   std::deque<ShardBatch> batches;
   for (uint32_t turn = 0; turn + 1 < batch_count + ShardBatch::kStageCount; ++turn) {
@@ -115,11 +120,13 @@ void GroupRunner::run_in_batches(const GroupContext& context, uint64_t stored_co
 void GroupRunner::report_cache(StepTotals& totals) const {
   for (const auto& entry : groups_) totals.cached_pair_count += entry.second->pair_count;
   totals.thread_count += terms_.pool.get_thread_count();
+  totals.spare_memory_count += terms_.budget.get_free_bytes() / 2 > terms_.budget.get_used_bytes() ? 1 : 0;
   totals.memory_shortage_count += policy_.lacks_memory(terms_.budget) ? 1 : 0;
 }
 
 void GroupRunner::finish_scaling_span(const StepTotals& totals, bool precedes_rounds) {
   thread_count_ = static_cast<uint32_t>(totals.thread_count) / terms_.workers.get_size();
+  has_spare_memory_ = totals.spare_memory_count == terms_.workers.get_size();
   // A worker that has just joined learns the policy's decisions from the scaling pass that checks the moved terms.
   const bool is_outdated = policy_.record_totals(totals);
   if (!precedes_rounds) return;

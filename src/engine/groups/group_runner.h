@@ -41,7 +41,8 @@ class GroupRunner {
   MemoryBudget cache_budget_;
   CachePolicy policy_;
   bool has_layout_ = false;
-  uint32_t thread_count_ = 1;  // The mean over the workers, at the last scaling pass.
+  bool has_spare_memory_ = false;  // All workers had, at the last scaling pass.
+  uint32_t thread_count_ = 1;      // The mean over the workers, at the last scaling pass.
   SourceList sources_;
   ShardExecutor executor_;
   std::unordered_map<const void*, size_t> last_steps_;  // The last step with each list of operations.
