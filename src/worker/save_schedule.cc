@@ -9,6 +9,9 @@ constexpr double kDefaultIntervalSeconds = 60;
 constexpr double kEarlyIntervalSeconds = 20;
 // Checkpoints may cost 10%, and their cost is only an estimate.
 constexpr double kMaxCostFraction = 0.08;
+// The cost of a small save is mostly fixed cost and noise. Scaled to a much larger operator, it would prevent all
+// saves.
+constexpr double kMaxSizeRatio = 4;
 
 }  // namespace
 
@@ -54,7 +57,8 @@ bool SaveSchedule::is_save_due(uint64_t layer, uint64_t remaining_step_count, Cl
   // The cost of the last save is known only after a step without it.
   if (disturbed_.term_count > 0) return false;
   const double remaining_seconds = static_cast<double>(remaining_step_count) * last_step_.seconds;
-  const double cost_with_next_save = get_cost_seconds() * (1 + last_step_.term_count / (saved_term_count_ + 1));
+  const double size_ratio = std::min(last_step_.term_count / (saved_term_count_ + 1), kMaxSizeRatio);
+  const double cost_with_next_save = get_cost_seconds() * (1 + size_ratio);
   return remaining_seconds >= min_commit_seconds_ &&
          cost_with_next_save <= kMaxCostFraction * std::chrono::duration<double>(now - start_time_).count();
 }

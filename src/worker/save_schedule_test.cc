@@ -21,6 +21,15 @@ TEST(SaveScheduleTest, DefaultIsEveryMinuteUnlessSavingIsSlow) {
   EXPECT_FALSE(schedule.is_save_due(5, 100, kStart + 260s));
 }
 
+TEST(SaveScheduleTest, AnEarlySmallSaveDoesNotPreventThoseOfAMuchLargerOperator) {
+  SaveSchedule schedule({}, 0, kStart);
+  schedule.record_step(1, 1000, false);
+  schedule.record_save(5, 1000, kStart + 20s);
+  schedule.record_standstill(0.8);
+  schedule.record_step(5, 50000, false);
+  EXPECT_TRUE(schedule.is_save_due(50, 100, kStart + 80s));
+}
+
 TEST(SaveScheduleTest, SlowerStepsDuringTheCopyCountAsCost) {
   SaveSchedule schedule({}, 0, kStart);
   schedule.record_step(10, 1000, false);
