@@ -23,7 +23,7 @@ constexpr double kMinCutoff = 1e-13;
 constexpr size_t kMaxRepeatedGroupCount = 12;
 // The time of a pair, relative to that of a branch in a round of single gates.
 constexpr double kCachedTime = 0.7;
-constexpr double kUncachedTime = 3;
+constexpr double kUncachedTime = 4.5;
 
 bool has_small_rotations(const std::vector<Operation>& operations) {
   size_t group_round_count = 0;

@@ -173,7 +173,7 @@ TEST(RoundGroupTest, TruncatesByTheDocumentedRule) {
   double growth = 1;
   for (const GrowthStep& step : program->steps) {
     const auto previous_count = static_cast<double>(expected.size());
-    const double threshold = kCutoff / (1 + std::clamp(growth - 1, 0.0, 3.0) / 6);
+    const double threshold = kCutoff / (1 + std::clamp(growth - 1, 0.0, 3.0) * (1.0 / 6));
     for (const Operation& operation : *step.operations)
       apply_selected_pairs(std::get<Round>(operation), *step.basis, threshold, expected);
     std::erase_if(expected, [&](const auto& term) { return std::abs(term.second) <= kCutoff; });

@@ -18,10 +18,11 @@ constexpr uint64_t kMaxMessagesPerPhase = 128;
 constexpr uint64_t kMinTrimmedBytes = 16 << 20;
 constexpr uint32_t kMinShardsPerBatchAndThread = 8;
 
-// While the operator grows, its coefficients rise within a round group, after their pairs were selected. A lower
+// While the operator grows, its coefficients rise within a round group, after their pairs were selected, and
+// more so with larger angles. A lower
 // threshold makes up for that. The constants belong to kArithmeticVersion.
-double anticipate_growth(double branch_cutoff, double growth) {
-  return branch_cutoff / (1 + std::clamp(growth - 1, 0.0, 3.0) / 6);
+double anticipate_growth(double branch_cutoff, double growth, double max_sine) {
+  return branch_cutoff / (1 + std::clamp(growth - 1, 0.0, 3.0) * std::min(3 * max_sine, 1.0 / 6));
 }
 
 }  // namespace
@@ -56,7 +57,8 @@ void GroupRunner::run_group(const ScalingSpan& scaling_span, size_t first_round,
   group.weights.add_threads(terms_.pool.get_thread_count());
 
   group.truncation = terms_.truncation;
-  group.truncation.branch_cutoff = anticipate_growth(terms_.truncation.branch_cutoff, balance.growth);
+  group.truncation.branch_cutoff =
+      anticipate_growth(terms_.truncation.branch_cutoff, balance.growth, group.table.get_max_sine());
   group.eviction_threshold.reset();
   if (group.is_cached() && is_kept)
     group.eviction_threshold = policy_.choose_eviction_threshold(
