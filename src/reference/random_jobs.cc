@@ -139,7 +139,7 @@ std::shared_ptr<const Program> compile_job(const Job& job) {
   Job plain_job = job;
   plain_job.use_symmetry = false;
   Program program = compile_program(plain_job, {});
-  program.pair_selection = PairSelection::kPerGate;
+  program.round_path = RoundPath::kSingleRounds;
   return std::make_shared<const Program>(std::move(program));
 }
 

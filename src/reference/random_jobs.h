@@ -37,7 +37,7 @@ Gate make_rotation(SparsePauli generator, double constant, std::vector<Parameter
 
 void set_cutoffs(Job& job, double cutoff, double branch_cutoff);
 
-// Both compile the first observable, truncation and parameter point. The first gives PairSelection::kPerGate whatever
+// Both compile the first observable, truncation and parameter point. The first gives RoundPath::kSingleRounds whatever
 // the angles are, and the second gives the program that a user gets.
 std::shared_ptr<const Program> compile_job(const Job& job);
 std::shared_ptr<const Program> compile_job_as_default(const Job& job);

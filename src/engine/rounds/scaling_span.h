@@ -121,7 +121,7 @@ struct ScalingSpan {
 struct RoundReference {
   const Round* round = nullptr;
   size_t operation_index = 0;
-  bool continues_group = false;  // Never set for PairSelection::kPerGate.
+  bool continues_group = false;  // Never set for RoundPath::kSingleRounds.
 };
 
 // Builds the scaling span of the longest suitable prefix of `rounds`, which may be empty. With `is_inverse`, each round

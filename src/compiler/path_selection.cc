@@ -1,4 +1,4 @@
-#include "compiler/pair_selection.h"
+#include "compiler/path_selection.h"
 
 #include <algorithm>
 #include <cmath>
@@ -91,13 +91,13 @@ double estimate_relative_time(const Program& program) {
 
 }  // namespace
 
-void choose_pair_selection(Program& program, bool use_symmetry) {
+void choose_round_path(Program& program, bool use_symmetry) {
   if (!suits_round_groups(program, std::numeric_limits<double>::infinity())) return;
   std::optional<Program> grouped =
       suits_round_groups(program, kMaxAngle) ? program : split_leading_rotations(program, kMaxAngle);
   const bool has_small_angles = grouped && suits_round_groups(*grouped, kMaxAngle);
   if (!has_small_angles) grouped = program;
-  grouped->pair_selection = PairSelection::kPerRoundGroup;
+  grouped->round_path = RoundPath::kOrbitRounds;
   if (use_symmetry) find_symmetries(*grouped);
   if (grouped->symmetry.get_order() >= kMinProfitableOrder ||
       (has_small_angles && estimate_relative_time(*grouped) < 1))

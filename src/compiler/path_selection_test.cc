@@ -24,14 +24,14 @@ Job make_ring_job(uint32_t step_count, uint32_t large_layer_index) {
   return job;
 }
 
-TEST(PairSelectionTest, OnlyTheLastLayerOfADeepCircuitMayHaveLargeAngles) {
+TEST(PathSelectionTest, OnlyTheLastLayerOfADeepCircuitMayHaveLargeAngles) {
   const Job job = make_ring_job(40, 40);
   const Program program = compile_program(job, {});
-  EXPECT_EQ(program.pair_selection, PairSelection::kPerRoundGroup);
+  EXPECT_EQ(program.round_path, RoundPath::kOrbitRounds);
   EXPECT_EQ(program.symmetry.get_order(), 2);
   expect_exact_values(job, program);
-  EXPECT_EQ(compile_program(make_ring_job(40, 20), {}).pair_selection, PairSelection::kPerGate);
-  EXPECT_EQ(compile_program(make_ring_job(3, 3), {}).pair_selection, PairSelection::kPerGate);
+  EXPECT_EQ(compile_program(make_ring_job(40, 20), {}).round_path, RoundPath::kSingleRounds);
+  EXPECT_EQ(compile_program(make_ring_job(3, 3), {}).round_path, RoundPath::kSingleRounds);
 }
 
 }  // namespace

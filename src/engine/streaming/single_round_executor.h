@@ -1,0 +1,39 @@
+#pragma once
+
+#include <utility>
+
+#include "engine/round_executor.h"
+#include "engine/rounds/round_runner.h"
+#include "engine/streaming/stream_runner.h"
+
+namespace paulimesh {
+
+// RoundPath::kSingleRounds: each round is streamed or applied through the index, with the same bits.
+class SingleRoundExecutor final : public RoundExecutor {
+ public:
+  SingleRoundExecutor(const Program& program, const EngineOptions& options, WorkerOperator& terms)
+      : terms_(terms), rounds_(terms), streams_(terms, program, options) {}
+
+  void start_step(const StepDescription& step) override;
+  void run_group(const ScalingSpan& scaling_span, size_t first_round, size_t end_round, size_t position) override;
+  void scale_terms(ScalingContext context, const std::optional<ScalingKey>& key) override;
+  void report_resources(StepTotals& /*totals*/) const override {}
+  void finish_span(const StepTotals& /*totals*/, bool /*precedes_rounds*/) override {}
+
+  void clear_terms() override;
+  void restore_table() override { streams_.get_terms().restore_table(); }
+  void release_cache() override { restore_table(); }
+  [[nodiscard]] uint64_t get_cache_bytes() const override { return 0; }
+  [[nodiscard]] const BucketedTerms* get_bucketed_terms() const override;
+
+  void set_round_observer(RoundObserver observer) { streams_.set_round_observer(std::move(observer)); }
+
+ private:
+  WorkerOperator& terms_;
+  RoundRunner rounds_;
+  StreamRunner streams_;
+  bool is_backward_ = false;
+  std::pair<ScalingKey, bool> latest_scaling_;  // With the direction of its step.
+};
+
+}  // namespace paulimesh
