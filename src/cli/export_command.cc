@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "circuit/model/point_circuit.h"
 #include "cli/client_command.h"
 #include "cli/commands.h"
 #include "cli/local_job.h"
@@ -34,8 +35,8 @@ Job select_point(Job job, size_t point_index) {
   const RunSelection& selection = selections[point_index];
   job.observables = {job.observables[selection.observable]};
   job.truncations = {job.truncations[selection.truncation]};
+  if (!job.point_layer_counts.empty()) job = select_point_circuit(std::move(job), selection.parameter_point);
   job.parameter_points = {job.parameter_points[selection.parameter_point]};
-  job.gradient = false;
   return job;
 }
 
@@ -57,7 +58,7 @@ ExitCode write_operator(const ExportArguments& arguments, const OperatorWriter::
       return export_cluster_operator(client, arguments, sink);
     });
   }
-  Job job = select_point(arguments.local.read_job(), arguments.point_index);
+  Job job = select_point(arguments.local.read_job({.exports_operator = true}), arguments.point_index);
   OperatorWriter writer(sink, job.qubit_count, arguments.largest_count);
   const CompletedJob completed = run_local_job(std::move(job), arguments.local);
   if (const std::optional<CapacityError>& error = completed.outcome.runs[0]->error) {

@@ -23,7 +23,7 @@ ProgressStyle LocalArguments::get_progress_style() const {
   return is_quiet ? ProgressStyle::kNone : ProgressStyle::kText;
 }
 
-Job LocalArguments::read_job() const {
+Job LocalArguments::read_job(const ParseOptions& options) const {
   const uint64_t process_bytes = memory_bytes != 0 ? memory_bytes : get_default_memory_bytes();
   limit_resident_memory(std::max(process_bytes + kUntrackedBytes, kMinReadingBytes),
                         thread_count != 0 ? thread_count : get_default_thread_count());
@@ -31,7 +31,7 @@ Job LocalArguments::read_job() const {
   Reservation reservation(budget);
   Job job;
   try {
-    run_with_heap_meter(reservation, [&] { job = read_job_file(job_path); });
+    run_with_heap_meter(reservation, [&] { job = read_job_file(job_path, options); });
   } catch (const HeapLimitExceeded& error) {
     throw LimitExceeded(fmt::format("the job cannot be read within --memory: {}", error.what()), error.required,
                         error.limit);

@@ -4,6 +4,7 @@
 #include <string>
 
 #include "circuit/model/job.h"
+#include "circuit/model/parse_options.h"
 #include "cli/command.h"
 #include "cli/progress.h"
 #include "job/local_runner.h"
@@ -21,7 +22,7 @@ struct LocalArguments {
 
   [[nodiscard]] ProgressStyle get_progress_style() const;
   // Limits the process's resident memory, and reads the job within that limit. Throws InvalidInput or LimitExceeded.
-  [[nodiscard]] Job read_job() const;
+  [[nodiscard]] Job read_job(const ParseOptions& options = {}) const;
   // Applies the defaults and sends progress to `printer`. The engine's memory excludes what the process already uses.
   [[nodiscard]] LocalOptions make_local_options(ProgressPrinter& printer) const;
 };

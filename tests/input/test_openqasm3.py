@@ -12,7 +12,7 @@ from qiskit.circuit import library
 from qiskit.circuit.random import random_circuit
 from qiskit.quantum_info import Operator
 from qiskit_reference import compute_values, make_random_problem
-from scipy.linalg import block_diag, schur
+from scipy.linalg import block_diag, expm, schur
 
 ANGLES = [2.3, -1.1, 4.2, 0.7]
 GATES = {
@@ -134,3 +134,60 @@ def test_check_of_a_large_expansion_needs_little_memory():
     source = "qubit[1000] q; for int i in [1:3000] rx(0.1) q;"
     output = subprocess.check_output([BINARY_PATH, "check-qasm", "-"], input=source, text=True, preexec_fn=limit_memory)
     assert json.loads(output) == {"qubits": 1000, "declares_qubits": True, "inputs": []}
+
+
+@pytest.mark.parametrize(
+    ("definitions", "target_matrix"),
+    [
+        ("gate cx a, b { ctrl @ U(3.141592653589793, 0.0, pi) a, b; }", get_matrix("x")),
+        ("gate cx a, b { ctrl @ U(2.3, -1.1, 4.2) a, b; }", get_matrix("U")),
+        ("gate cx a, b { ctrl @ U(0, 0, pi) b, a; }", get_matrix("z")),
+        ("gate U(a, b, c) p { h p; } gate cx a, b { ctrl @ U(pi, 0, pi) a, b; }", get_matrix("h")),
+    ],
+)
+def test_definition_of_cx_takes_precedence(check_call, definitions, target_matrix):
+    check_call("cx", add_control(target_matrix), 1, definitions)
+
+
+def test_definition_of_cx_with_exchanged_operands(check_call):
+    check_call("cx", add_control(1j * get_matrix("x")), 0, "gate cx t, c { ctrl @ U(pi, 0, pi) c, t; }")
+
+
+def make_braket_matrices(a, b, c):
+    """Return the matrices of Braket's documentation by call. The first operand is the most significant qubit."""
+    x, y, z = map(get_matrix, "xyz")
+
+    def make_axis(angle):
+        return np.cos(angle) * x + np.sin(angle) * y
+
+    def make_rotation(generator, angle):
+        return expm(-0.5j * angle * generator)
+
+    phases = [np.diag(np.exp(1j * a * row)) for row in np.eye(4)]
+    return {
+        "i": np.eye(2),
+        "si": raise_to_power(z, -0.5),
+        "ti": raise_to_power(z, -0.25),
+        "v": raise_to_power(x, 0.5),
+        "vi": raise_to_power(x, -0.5),
+        "cv": add_control(raise_to_power(x, 0.5)),
+        "cnot": add_control(x),
+        "ccnot": add_control(add_control(x)),
+        f"phaseshift({a})": np.diag([1, np.exp(1j * a)]),
+        **{f"cphaseshift{bits}({a})": phases[index] for index, bits in enumerate(["00", "01", "10", ""])},
+        **{f"{name * 2}({a})": make_rotation(np.kron(get_matrix(name), get_matrix(name)), a) for name in "xyz"},
+        f"xy({a})": make_rotation(np.kron(x, x) + np.kron(y, y), -a / 2),
+        f"pswap({a})": get_matrix("swap") @ phases[1] @ phases[2],
+        f"prx({a}, {b})": make_rotation(make_axis(b), a),
+        f"gpi({a})": make_axis(a),
+        f"gpi2({a})": make_rotation(make_axis(a), np.pi / 2),
+        f"ms({a}, {b}, {c})": make_rotation(np.kron(make_axis(a), make_axis(b)), c),
+    }
+
+
+BRAKET_MATRICES = make_braket_matrices(*ANGLES[:3])
+
+
+@pytest.mark.parametrize("call", BRAKET_MATRICES)
+def test_braket_gate(check_call, call):
+    check_call(f"ctrl @ {call}", add_control(Operator(BRAKET_MATRICES[call]).reverse_qargs().data), 1)

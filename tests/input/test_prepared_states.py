@@ -307,3 +307,48 @@ def test_invalid_state(run_job_text, fields, message):
     process = run_job_text(json.dumps(job | {"truncation": {"cutoff": 0}} | fields))
     assert process.returncode == 2
     assert message in process.stderr
+
+
+TRAP = {"type": "hubbard", "size": [1, 6], "interaction": 0, "time_step": 0.01, "steps": 2, "output_steps": [0]}
+
+
+@pytest.mark.parametrize("options", [{}, {"potentials": True}, {"potentials": False}])
+def test_fermi_sea_is_the_ground_state_in_the_potentials(compute_points, options):
+    potentials = 0.5 * (np.arange(6) - 2.2) ** 2
+    model = TRAP | {"potentials": potentials.tolist(), "occupations": {"fermi_sea": {"up": 2, "down": 1} | options}}
+    points = compute_points(model=model, observables=[{"quantity": "density", "site": "all"}])
+    _, orbitals = np.linalg.eigh(np.diag(potentials) * options.get("potentials", True) - np.eye(6, k=-1))
+    np.testing.assert_allclose([point["values"][0][0] for point in points], orbitals[:, :2] ** 2 @ [2, 1])
+
+
+@pytest.mark.parametrize(
+    ("model_fields", "fields", "message"),
+    [
+        ({}, {"prepare": {"gates": []}}, 'prepare: requires "model.occupations"'),
+        (
+            {"potentials": [{"parameter": "v"}, 0, 0, 0, 0, 0], "occupations": {"fermi_sea": {"up": 1, "down": 1}}},
+            {"parameters": [{"v": 1}, {"v": 2}]},
+            "potentials have parameters",
+        ),
+    ],
+)
+def test_ambiguous_state_of_a_model_is_refused(run_job_text, model_fields, fields, message):
+    job = {"model": TRAP | model_fields, "observable": {"quantity": "density"}, "truncation": {"cutoff": 0}}
+    process = run_job_text(json.dumps(job | fields))
+    assert process.returncode == 2
+    assert message in process.stderr
+
+
+@pytest.mark.parametrize("output_fields", [{}, {"output_steps": [3]}])
+def test_gradient_of_a_preparation_before_several_repetitions(compute_points, output_fields):
+    (point,) = compute_points(
+        qubits=1,
+        prepare={"gates": [{"pauli": "Y0", "parameter": "a"}]},
+        circuit={"gates": [{"pauli": "X0", "parameter": "b"}], "repeat": 3} | output_fields,
+        parameters=[{"a": 0.4, "b": 0.1}],
+        gradient=True,
+        observable=[{"pauli": "Z0", "coefficient": 1}],
+        initial_states=["0"],
+    )
+    assert point["values"] == [[pytest.approx(np.cos(0.4) * np.cos(0.3))]]
+    assert point["gradients"] == [pytest.approx({"a": -np.sin(0.4) * np.cos(0.3), "b": -3 * np.cos(0.4) * np.sin(0.3)})]

@@ -1,4 +1,5 @@
 import json
+import math
 
 import pytest
 from qiskit import QuantumCircuit, qasm2
@@ -42,3 +43,44 @@ def test_unwritable_output_path_is_reported_before_the_run(run_command, build_hu
     path = tmp_path / "missing/operator.json"
     process = run_command("export", "-", "--output", path, job=build_hubbard_job(), exit_code=1)
     assert process.stderr == f"paulimesh: cannot write {path}: No such file or directory\n"
+
+
+def test_exported_point_has_the_circuit_of_its_output_step(run_job):
+    model = {"type": "ising", "size": [1, 4], "coupling": {"parameter": "j"}, "field": {"values": [0.5, 1, 2]}}
+    job = {
+        "model": model | {"time_step": 0.1, "steps": 3, "output_steps": [0, 1, 3]},
+        "parameters": [{"j": 1}, {"j": 2}],
+        "initial_states": ["0000"],
+        "observable": {"quantity": "spin", "site": 1},
+        "truncation": {"cutoff": 1e-6},
+    }
+    for index, point in enumerate(run_job(job)["points"]):
+        terms = run_job(job, "--point", index, subcommand="export")["terms"]
+        assert len(terms) == point["steps"][-1]["term_count"]
+        assert sum(term[2] for term in terms if set(term[0]) == {"Z"}) == pytest.approx(point["values"][0][0])
+
+
+@pytest.mark.parametrize("is_preparation", [False, True])
+@pytest.mark.parametrize("state", ["0", "1"])
+def test_exported_operator_includes_an_initial_reset(run_job, state, is_preparation):
+    circuit = {"qasm_source": "input float a; qubit q; reset q; rx(a) q;"}
+    job = {
+        "qubits": 1,
+        **({"prepare": circuit, "circuit": {"gates": []}} if is_preparation else {"circuit": circuit}),
+        "parameters": [{"a": 0.3}],
+        "gradient": True,
+        "observable": [{"pauli": "Z0", "coefficient": 1}],
+        "initial_states": [state],
+        "truncation": {"cutoff": 0},
+    }
+    assert run_job(job, subcommand="export")["terms"] == [["", [], pytest.approx(math.cos(0.3))]]
+
+
+def test_exported_pairing_operator_has_the_phase_of_the_interaction(run_job):
+    job = {
+        "model": {"type": "hubbard", "size": [1, 1], "interaction": 4, "time_step": 0.1, "steps": 2},
+        "observable": [{"pauli": "X0 X1", "coefficient": 0.5}, {"pauli": "Y0 Y1", "coefficient": -0.5}],
+        "truncation": {"cutoff": 0},
+    }
+    matrix = SparsePauliOp.from_sparse_list(run_job(job, subcommand="export")["terms"], 2).to_matrix()
+    assert matrix[3, 0] == pytest.approx(complex(math.cos(0.8), math.sin(0.8)))

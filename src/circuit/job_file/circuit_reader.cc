@@ -93,8 +93,8 @@ class CircuitReader {
 };
 
 // A reset at the start of a circuit has no effect on a qubit that is 0 in every initial state. Without it, the circuit
-// may be unitary, which a gradient and a prepared state require.
-void remove_initial_resets(std::span<const InitialState> states, Circuit& circuit) {
+// may be unitary, which a gradient and a prepared state require. Returns the removed resets.
+std::vector<Gate> remove_initial_resets(std::span<const InitialState> states, Circuit& circuit) {
   std::vector<Gate>& gates = circuit.layers.front();
   const auto is_reset = [](const Gate& gate) {
     const auto* damping = std::get_if<AmplitudeDamping>(&gate);
@@ -106,15 +106,18 @@ void remove_initial_resets(std::span<const InitialState> states, Circuit& circui
                                [&](const InitialState& state) { return !state.recipe && state.symbols[qubit] == '0'; });
   };
   const auto resets_end = std::ranges::find_if_not(gates, is_reset);
-  gates.erase(std::remove_if(gates.begin(), resets_end, is_redundant), resets_end);
+  const auto redundant_end = std::stable_partition(gates.begin(), resets_end, is_redundant);
+  std::vector<Gate> resets(gates.begin(), redundant_end);
+  gates.erase(gates.begin(), redundant_end);
+  return resets;
 }
 
 // Its gates are needed even to validate a job, so their size is limited.
-Circuit read_preparation(const JsonField& root, uint32_t arithmetic_version, ParameterTable& parameters,
-                         QasmFiles* qasm_files, const Job& job) {
+Circuit read_preparation(const JsonField& root, ParseOptions options, ParameterTable& parameters, QasmFiles* qasm_files,
+                         const Job& job) {
   const JsonField field = root.get_member("prepare");
   field.check_object({"layers", "gates", "qasm", "qasm_source"});
-  const ParseOptions options{.arithmetic_version = arithmetic_version};
+  options.stores_qasm_gates = true;
   return CircuitReader(root, options, parameters, qasm_files, job).read_circuit("prepare", job.qubit_count);
 }
 
@@ -140,7 +143,7 @@ std::optional<Model> read_circuit_and_states(const JsonField& root, const ParseO
   StepSequence steps{.make_step = [&](size_t /*step*/) { return job.circuit.layers; }};
   if (root.find_member("model")) {
     std::ignore = root.select_key({"model", "qubits"});
-    dynamics = read_model(field, parameters, prepare.has_value());
+    dynamics = read_model(field, parameters, prepare || options.evolves_particle_number);
     job.qubit_count = dynamics->model.get_qubit_count();
     job.circuit = {dynamics->make_step(0), dynamics->step_count};
     steps.time_step = dynamics->time_step;
@@ -156,30 +159,38 @@ std::optional<Model> read_circuit_and_states(const JsonField& root, const ParseO
   const bool keeps_operator = checkpoint && is_true(*checkpoint, "keep_operator");
   const bool is_applied_once = job.circuit.repeat == 1 && !keeps_operator;
   const std::vector<InitialState> states =
-      read_initial_states(root, job.qubit_count, dynamics ? &dynamics->model : nullptr);
+      read_initial_states(root, job.qubit_count, dynamics ? &dynamics->model : nullptr, options);
   std::optional<Circuit> preparation;
+  std::vector<Gate> preparation_resets;
   if (prepare) {
-    remove_initial_resets(
-        states, preparation.emplace(read_preparation(root, job.arithmetic_version, parameters, qasm_files, job)));
-  } else if (job.arithmetic_version >= 2 && is_applied_once) {
+    preparation = read_preparation(root, options, parameters, qasm_files, job);
+    preparation_resets = remove_initial_resets(states, *preparation);
+  } else if (is_applied_once && !options.exports_operator) {
     remove_initial_resets(states, job.circuit);
   }
   if (set_initial_states(root, states, preparation ? &*preparation : nullptr, get_fixed_parameter_values(root, job),
                          job)) {
     preparation.reset();
+  } else if (preparation && options.exports_operator) {
+    std::vector<Gate>& gates = preparation->layers.front();
+    gates.insert(gates.begin(), preparation_resets.begin(), preparation_resets.end());
   }
 
   const bool has_separate_steps = (dynamics && dynamics->has_time_dependence) || field.find_member("output_steps");
-  if (preparation && !has_separate_steps && !is_applied_once) {
+  if (keeps_operator && (preparation || has_separate_steps)) {
+    checkpoint->throw_error(
+        "keep_operator requires equal steps, no \"output_steps\", and no \"prepare\" that becomes part of the circuit");
+  }
+  // A gradient needs only the last step.
+  const bool has_gradient = is_true(root, "gradient");
+  if (preparation && !has_separate_steps && !is_applied_once && !has_gradient) {
     prepare->throw_error(
         "the values after all steps follow from one propagation only if the preparation has no noise and no varying "
         "parameters, and its non-Clifford gates act within small clusters of qubits or on free fermions; list the "
-        "steps "
-        "that you need in \"output_steps\", for one propagation each");
+        "steps that you need in \"output_steps\", for one propagation each");
   }
   if (preparation || has_separate_steps) {
-    if (keeps_operator) checkpoint->throw_error("keep_operator requires equal steps, and no \"output_steps\"");
-    unroll_circuit(field, steps, std::move(preparation), is_true(root, "gradient"), job);
+    unroll_circuit(field, steps, std::move(preparation), has_gradient, job);
   } else {
     job.time_step = steps.time_step;
   }

@@ -50,8 +50,21 @@ nlohmann::ordered_json extract_model(std::string_view text) {
   return Json::parse(text, is_kept).at("model");
 }
 
+// The particle-number term of a Hubbard model changes no value, but rotates an exported or kept operator that does not
+// commute with it.
+bool lacks_particle_number_phase(const JsonField& root, const ParseOptions& options, const Job& job) {
+  const auto model = root.find_member("model");
+  if (!model || !model->find_member("interaction") || root.find_member("prepare") || options.evolves_particle_number) {
+    return false;
+  }
+  const auto is_conserving = [](const Observable& observable) { return conserves_particle_number(observable.terms); };
+  return (options.exports_operator || job.checkpoint.keep_operator) && !options.is_older_job() &&
+         !std::ranges::all_of(job.observables, is_conserving);
+}
+
 // With a null `qasm_files`, no file is opened.
-Job read_job(std::string_view text, std::string_view source_name, const ParseOptions& options, QasmFiles* qasm_files) {
+Job read_job(std::string_view text, std::string_view source_name, const ParseOptions& options, QasmFiles* qasm_files,
+             bool* has_name = nullptr) {
   const JsonDocument document(text, source_name);
   const JsonField& root = document.get_root();
   root.check_object({"name", "qubits", "circuit", "model", "prepare", "observable", "observables", "initial_states",
@@ -59,6 +72,7 @@ Job read_job(std::string_view text, std::string_view source_name, const ParseOpt
                      "checkpoint"});
   Job job;
   if (const auto name = root.find_member("name")) job.name = name->get_name();
+  if (has_name != nullptr) *has_name = root.find_member("name").has_value();
   ParameterTable parameters(root, job);
   const std::optional<Model> model = read_circuit_and_states(root, options, parameters, qasm_files, job);
   if (model) {
@@ -72,7 +86,7 @@ Job read_job(std::string_view text, std::string_view source_name, const ParseOpt
   read_truncation(root, job);
   job.computes_corrections = job.accuracy || job.truncations.size() > 1;
   if (const auto gradient = root.find_member("gradient")) {
-    job.gradient = gradient->get_boolean();
+    job.gradient = gradient->get_boolean() && !options.exports_operator;
     if (job.gradient) check_circuit_is_unitary(*gradient, job.circuit);
   }
   if (const auto symmetry = root.find_member("symmetry")) job.use_symmetry = symmetry->get_boolean();
@@ -90,20 +104,39 @@ Job read_job(std::string_view text, std::string_view source_name, const ParseOpt
         .throw_error("checkpoint.keep_operator needs a separate job with the cutoff that this job's result reports");
   }
   check_result_size(root, job);
-  return job;
+  if (!lacks_particle_number_phase(root, options, job)) return job;
+  job = {};
+  ParseOptions phase_options = options;
+  phase_options.evolves_particle_number = true;
+  return read_job(text, source_name, phase_options, qasm_files);
+}
+
+// Returns the file's name without its extension, or nothing for a pipe or a name that is invalid for a job.
+std::string get_default_name(const std::filesystem::path& path) {
+  std::error_code error;
+  const std::string name = path.stem();
+  const bool is_file = path != "-" && std::filesystem::is_regular_file(path, error);
+  return is_file && is_valid_name(name) && simdjson::validate_utf8(name) ? name : "";
 }
 
 }  // namespace
 
 Job read_job_file(const std::filesystem::path& path, const ParseOptions& options) {
   QasmFiles qasm_files{path.parent_path()};
-  return read_job(read_input_file(path), get_source_name(path), options, &qasm_files);
+  bool has_name = false;
+  Job job = read_job(read_input_file(path), get_source_name(path), options, &qasm_files, &has_name);
+  if (!has_name) job.name = get_default_name(path);
+  return job;
 }
 
 std::string bundle_job_file(const std::filesystem::path& path) {
   QasmFiles qasm_files{path.parent_path()};
   std::string text = read_input_file(path);
-  read_job(text, get_source_name(path), {.stores_qasm_gates = false}, &qasm_files);
+  bool has_name = false;
+  read_job(text, get_source_name(path), {.stores_qasm_gates = false}, &qasm_files, &has_name);
+  if (const std::string name = get_default_name(path); !has_name && !name.empty()) {
+    text.insert(text.find('{') + 1, fmt::format("\"name\": {}, ", nlohmann::json(name).dump()));
+  }
   text = qasm_files.embed_texts(std::move(text));
   check_input_size(text.size(), get_source_name(path));
   return text;

@@ -9,8 +9,8 @@
 
 namespace paulimesh {
 
-// Reads a job file and the files that it refers to. Here and below, the path "-" is standard input. Throws
-// InvalidInput.
+// Reads a job file and the files that it refers to. Here and below, the path "-" is standard input, and a job
+// without "name" takes that of its file. Throws InvalidInput.
 Job read_job_file(const std::filesystem::path& path, const ParseOptions& options = {});
 
 // Returns the job file as one JSON document that refers to no other file, for submission and storage.

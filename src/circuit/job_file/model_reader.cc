@@ -64,7 +64,7 @@ void check_string_lengths(const JsonField& field, const Lattice& lattice) {
   }
 }
 
-void read_hubbard_model(const JsonField& field, CoefficientReader& coefficients, bool has_preparation,
+void read_hubbard_model(const JsonField& field, CoefficientReader& coefficients, bool evolves_particle_number,
                         ModelDynamics& dynamics) {
   field.check_object({"type", "lattice", "size", "boundary", "sites", "bonds", "hopping", "next_hopping", "interaction",
                       "potentials", "flux", "vector_potential", "time_step", "steps", "output_steps", "order",
@@ -73,7 +73,7 @@ void read_hubbard_model(const JsonField& field, CoefficientReader& coefficients,
   model.lattice = read_lattice(field, kMaxQubitCount / 2);
   check_string_lengths(field, model.lattice);
   HubbardHamiltonian hamiltonian;
-  hamiltonian.evolves_particle_number = has_preparation;
+  hamiltonian.evolves_particle_number = evolves_particle_number;
   const auto append_hoppings = [&](std::vector<Matching> matchings, const Coefficient& amplitude) {
     if (amplitude.is_zero()) return;
     for (Matching& bonds : matchings) hamiltonian.hoppings.push_back({std::move(bonds), amplitude});
@@ -169,14 +169,14 @@ void read_general_model(const JsonField& field, CoefficientReader& coefficients,
 
 }  // namespace
 
-ModelDynamics read_model(const JsonField& field, ParameterTable& parameters, bool has_preparation) {
+ModelDynamics read_model(const JsonField& field, ParameterTable& parameters, bool evolves_particle_number) {
   const std::string_view type = field.get_member("type").get_keyword({"hubbard", "heisenberg", "ising", "hamiltonian"});
   ModelDynamics dynamics;
   // A misspelt "steps" is first reported as an unknown field.
   const auto steps = field.find_member("steps");
   CoefficientReader coefficients(&parameters, steps ? steps->get_integer<uint64_t>(1, kMaxRepeat) : 1);
   if (type == "hubbard") {
-    read_hubbard_model(field, coefficients, has_preparation, dynamics);
+    read_hubbard_model(field, coefficients, evolves_particle_number, dynamics);
   } else if (type == "hamiltonian") {
     read_general_model(field, coefficients, dynamics);
   } else {

@@ -26,8 +26,7 @@ struct ModelDynamics {
   }
 };
 
-// Reads the field `model`, without its states and "output_steps". A preparation may give a state without a definite
-// particle number.
-ModelDynamics read_model(const JsonField& field, ParameterTable& parameters, bool has_preparation);
+// Reads the field `model`, without its states and "output_steps". HubbardHamiltonian explains the flag.
+ModelDynamics read_model(const JsonField& field, ParameterTable& parameters, bool evolves_particle_number);
 
 }  // namespace paulimesh

@@ -23,8 +23,9 @@ InitialState make_initial_state(std::string symbols) {
 class StateReader {
  public:
   // The sites of a job without a model are its qubits.
-  StateReader(uint32_t qubit_count, const Model* model)
-      : qubit_count_(qubit_count),
+  StateReader(uint32_t qubit_count, const Model* model, const ParseOptions& options)
+      : options_(options),
+        qubit_count_(qubit_count),
         model_(model),
         lattice_(model != nullptr ? model->lattice : Lattice{.column_count = qubit_count}) {}
 
@@ -70,7 +71,11 @@ class StateReader {
       const auto member = field.find_member(kind);
       if (!member) continue;
       field.check_object({kind});
-      member->check_object({"up", "down"});
+      if (kind == std::string_view("fermi_sea")) {
+        member->check_object({"up", "down", "potentials"});
+      } else {
+        member->check_object({"up", "down"});
+      }
       return {"", kind == std::string_view("densities") ? read_densities(*member) : read_gaussian_state(*member, kind)};
     }
     field.check_object({"up", "down", "singlets", "densities", "orbitals", "fermi_sea"});
@@ -218,7 +223,18 @@ class StateReader {
     return std::move(*correlations);
   }
 
-  [[nodiscard]] ComplexMatrix read_fermi_sea(const JsonField& field) const {
+  [[nodiscard]] bool includes_potentials(const JsonField& fermi_sea) const {
+    const auto potentials = fermi_sea.find_member("potentials");
+    if (potentials ? !potentials->get_boolean() : options_.is_older_job()) return false;
+    if (!model_->has_constant_potentials) {
+      fermi_sea.throw_error(
+          "the model's potentials have parameters, and all points share one initial state; use one job for each value, "
+          "or add \"potentials\": false for the ground state of the hopping terms alone");
+    }
+    return true;
+  }
+
+  [[nodiscard]] ComplexMatrix read_fermi_sea(const JsonField& field, bool has_potentials) const {
     const uint32_t site_count = lattice_.get_site_count();
     if (model_->hopping_bonds.empty() || !model_->has_constant_hopping) {
       field.throw_error("a Fermi sea requires a Hubbard model whose hopping has no parameters");
@@ -229,6 +245,8 @@ class StateReader {
       hamiltonian[bond.second_site][bond.first_site] -= bond.weight * std::complex(cosine, sine);
       hamiltonian[bond.first_site][bond.second_site] -= bond.weight * std::complex(cosine, -sine);
     }
+    for (uint32_t site = 0; has_potentials && site < site_count; ++site)
+      hamiltonian[site][site] = model_->potentials[site];
     return compute_fermi_sea_correlations(std::move(hamiltonian), field.get_integer<size_t>(0, site_count));
   }
 
@@ -238,7 +256,8 @@ class StateReader {
     StateRecipe recipe{.correlations = ComplexMatrix(qubit_count_, std::vector<std::complex<double>>(qubit_count_))};
     for (const Spin spin : kSpins) {
       const JsonField member = field.get_member(get_spin_name(spin));
-      const ComplexMatrix block = kind == "orbitals" ? read_orbitals(member, site_count) : read_fermi_sea(member);
+      const ComplexMatrix block =
+          kind == "orbitals" ? read_orbitals(member, site_count) : read_fermi_sea(member, includes_potentials(field));
       const uint32_t offset = model_->get_qubit(0, spin);
       for (uint32_t row = 0; row < site_count; ++row)
         std::ranges::copy(block[row], recipe.correlations[offset + row].begin() + offset);
@@ -246,6 +265,7 @@ class StateReader {
     return recipe;
   }
 
+  ParseOptions options_;
   uint32_t qubit_count_;
   const Model* model_;
   Lattice lattice_;
@@ -261,8 +281,9 @@ uint64_t count_recipe_bytes(const StateRecipe& recipe) {
 
 }  // namespace
 
-std::vector<InitialState> read_initial_states(const JsonField& root, uint32_t qubit_count, const Model* model) {
-  StateReader reader(qubit_count, model);
+std::vector<InitialState> read_initial_states(const JsonField& root, uint32_t qubit_count, const Model* model,
+                                              const ParseOptions& options) {
+  StateReader reader(qubit_count, model, options);
   std::vector<InitialState> states;
   uint64_t byte_count = 0;
   const auto append_state = [&](const JsonField& field, InitialState state) {
@@ -276,6 +297,11 @@ std::vector<InitialState> read_initial_states(const JsonField& root, uint32_t qu
   const auto occupations = model_field ? model_field->find_member("occupations") : std::nullopt;
   if (model != nullptr && model->has_spin()) {
     std::ignore = root.select_key({"model", "initial_states"});
+    if (const auto prepare = root.find_member("prepare"); prepare && !occupations && !options.is_older_job()) {
+      prepare->throw_error(
+          R"(requires "model.occupations", the state on which it acts: {"up": [], "down": []} for the vacuum, )"
+          R"(which ffsim's preparation gates expect, or "neel")");
+    }
     if (!occupations) return {reader.make_neel_state()};
     occupations->visit_value_or_elements(
         kMaxInitialStateCount, [&](const JsonField& field) { append_state(field, reader.read_occupations(field)); });

@@ -7,6 +7,7 @@
 
 #include "circuit/job_file/json_field.h"
 #include "circuit/model/model.h"
+#include "circuit/model/parse_options.h"
 #include "circuit/states/state_preparation.h"
 
 namespace paulimesh {
@@ -17,6 +18,7 @@ struct InitialState {
 };
 
 // Reads "initial_states", or "occupations" of a model of fermions with spin. `model` may be null.
-std::vector<InitialState> read_initial_states(const JsonField& root, uint32_t qubit_count, const Model* model);
+std::vector<InitialState> read_initial_states(const JsonField& root, uint32_t qubit_count, const Model* model,
+                                              const ParseOptions& options);
 
 }  // namespace paulimesh

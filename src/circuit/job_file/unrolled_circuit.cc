@@ -46,9 +46,11 @@ void add_output_parameter(const JsonField& field, const StepSequence& steps, con
 void unroll_circuit(const JsonField& field, const StepSequence& steps, std::optional<Circuit> preparation,
                     bool has_gradient, Job& job) {
   const auto output_field = field.find_member("output_steps");
-  if (output_field && has_gradient) output_field->throw_error("a gradient is that of the last step; omit this field");
   const std::vector<uint64_t> output_steps =
       output_field ? read_output_steps(*output_field, job.circuit.repeat) : std::vector{job.circuit.repeat};
+  if (output_field && has_gradient && output_steps.front() != job.circuit.repeat) {
+    output_field->throw_error("a gradient is that of the last step; omit this field");
+  }
   // The first layer lets a point have no gates.
   Circuit circuit = preparation ? std::move(*preparation) : Circuit{.layers = {{}}};
   circuit.has_layers &= job.circuit.has_layers;

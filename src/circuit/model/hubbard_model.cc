@@ -56,6 +56,8 @@ void HubbardHamiltonian::complete_model(Model& model) const {
   for (uint32_t site = 0; site < model.lattice.get_site_count(); ++site) {
     add_scaled(model.make_double_occupancy(site), interaction.values[0].constant, model.hamiltonian);
     add_scaled(model.make_density(site), potentials[site].values[0].constant, model.hamiltonian);
+    model.potentials.push_back(potentials[site].values[0].constant);
+    model.has_constant_potentials &= potentials[site].values[0].terms.empty();
   }
   for (const Hopping& hopping : hoppings) {
     model.has_constant_hopping &= hopping.amplitude.values[0].terms.empty();

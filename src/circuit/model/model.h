@@ -23,11 +23,13 @@ enum class SiteKind : uint8_t {
 struct Model {
   Lattice lattice;
   SiteKind site_kind = SiteKind::kTwoModes;
-  bool is_constant = true;           // No coefficient depends on a parameter or on time.
-  bool has_constant_hopping = true;  // The first step's hopping has no parameters.
-  // These three describe the first step, with all parameters at 0.
+  bool is_constant = true;              // No coefficient depends on a parameter or on time.
+  bool has_constant_hopping = true;     // The first step's hopping has no parameters.
+  bool has_constant_potentials = true;  // The same for its potentials.
+  // These four describe the first step, with all parameters at 0.
   PauliSum hamiltonian{};
   std::vector<Bond> hopping_bonds{};  // Each is the term -weight (exp(i phase) c+_second c_first + h.c.).
+  std::vector<double> potentials{};   // For each site of a Hubbard model.
   double energy_unit = 1;
 
   [[nodiscard]] bool has_spin() const { return site_kind == SiteKind::kTwoModes; }

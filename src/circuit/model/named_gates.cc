@@ -204,6 +204,55 @@ constexpr auto kNamedGates = std::to_array<NamedGate>({
     {"c4x", 5, 0, 31, [](Decomposer gate) { gate.add_phase("zzzzx", kPi); }},
 });
 
+// Multiplies the state in which only the control of `pattern` is 1 by exp(i angle).
+void add_exclusive_phase(Decomposer gate, std::string_view pattern) {
+  gate.add_phase(pattern, gate.get_angle(0));
+  gate.add_phase("zz", gate.get_angle(0) * -1);
+}
+
+void decompose_cphaseshift00(Decomposer gate) {
+  for (const auto* pattern : {"Z", "IZ", "ZZ"}) gate.add_rotation(pattern, gate.get_angle(0) * -0.5);
+  gate.add_global_phase(gate.get_angle(0), 0.25);
+}
+
+void decompose_pswap(Decomposer gate) {
+  decompose_swap(gate);
+  gate.add_rotation("ZZ", gate.get_angle(0));
+  gate.add_global_phase(gate.get_angle(0), 0.5);
+}
+
+void decompose_xy(Decomposer gate) {
+  for (const auto* pattern : {"XX", "YY"}) gate.add_rotation(pattern, gate.get_angle(0) * -0.5);
+}
+
+void decompose_gpi(Decomposer gate) {
+  gate.add_phase("x", kPi);
+  gate.add_rotation("Z", gate.get_angle(0) * 2);
+}
+
+void decompose_gpi2(Decomposer gate) {
+  add_euler_rotations(gate, kPi / 2, gate.get_angle(0) - kPi / 2, kPi / 2 - gate.get_angle(0));
+}
+
+void decompose_ms(Decomposer gate) {
+  gate.add_rotation("Z", gate.get_angle(0) * -1);
+  gate.add_rotation("IZ", gate.get_angle(1) * -1);
+  gate.add_rotation("XX", gate.get_angle(2));
+  gate.add_rotation("Z", gate.get_angle(0));
+  gate.add_rotation("IZ", gate.get_angle(1));
+}
+
+constexpr auto kBraketGates = std::to_array<NamedGate>({
+    {"gpi", 1, 1, 2, decompose_gpi},
+    {"gpi2", 1, 1, 3, decompose_gpi2},
+    {"cphaseshift00", 2, 1, 3, decompose_cphaseshift00},
+    {"cphaseshift01", 2, 1, 4, [](Decomposer gate) { add_exclusive_phase(gate, "Iz"); }},
+    {"cphaseshift10", 2, 1, 4, [](Decomposer gate) { add_exclusive_phase(gate, "z"); }},
+    {"pswap", 2, 1, 4, decompose_pswap},
+    {"xy", 2, 1, 2, decompose_xy},
+    {"ms", 2, 3, 5, decompose_ms},
+});
+
 }  // namespace
 
 void NamedGate::append_rotations(std::span<const uint32_t> qubits, std::span<const LinearExpression> angles,
@@ -213,6 +262,8 @@ void NamedGate::append_rotations(std::span<const uint32_t> qubits, std::span<con
 }
 
 std::span<const NamedGate> list_named_gates() { return kNamedGates; }
+
+std::span<const NamedGate> list_braket_gates() { return kBraketGates; }
 
 const NamedGate* find_named_gate(std::string_view name) {
   static const auto kGatesByName = [] {

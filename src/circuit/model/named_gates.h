@@ -27,6 +27,9 @@ struct NamedGate {
 
 std::span<const NamedGate> list_named_gates();
 
+// The gates of Amazon Braket that Qiskit lacks, with Braket's names and matrices.
+std::span<const NamedGate> list_braket_gates();
+
 // Returns nullptr for an unknown name.
 const NamedGate* find_named_gate(std::string_view name);
 

@@ -1,6 +1,7 @@
 #include "circuit/model/pauli_sum.h"
 
 #include <algorithm>
+#include <cmath>
 #include <tuple>
 #include <utility>
 
@@ -66,6 +67,25 @@ PauliSum multiply_commuting(const PauliSum& left, const PauliSum& right) {
     }
   }
   return product;
+}
+
+// The commutator with Z replaces X by Y, and Y by -X.
+bool conserves_particle_number(const PauliSum& sum) {
+  constexpr double kRelativeTolerance = 1e-12;
+  PauliSum commutator;
+  double scale = 0;
+  for (const auto& [pauli, coefficient] : sum) {
+    for (size_t index = 0; index < pauli.size(); ++index) {
+      if (pauli[index].pauli == Pauli::kZ) continue;
+      const bool is_x = pauli[index].pauli == Pauli::kX;
+      commutator.push_back({pauli, is_x ? coefficient : -coefficient});
+      commutator.back().pauli[index].pauli = is_x ? Pauli::kY : Pauli::kX;
+      scale = std::max(scale, std::abs(coefficient));
+    }
+  }
+  return std::ranges::all_of(merge_terms(std::move(commutator)), [&](const ObservableTerm& term) {
+    return std::abs(term.coefficient) <= kRelativeTolerance * scale;
+  });
 }
 
 PauliSum make_number_operator(uint32_t mode) { return {{{}, 0.5}, {{{mode, Pauli::kZ}}, -0.5}}; }

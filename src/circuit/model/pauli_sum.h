@@ -22,6 +22,9 @@ PauliSum multiply_commuting(const PauliSum& left, const PauliSum& right);
 
 // Fermionic operators under the Jordan-Wigner transformation in qubit order, where |1> is occupied.
 
+// Returns whether `sum` commutes with the particle number, up to rounding.
+bool conserves_particle_number(const PauliSum& sum);
+
 // c+_mode c_mode.
 PauliSum make_number_operator(uint32_t mode);
 // c+_first c_second + h.c., for distinct modes.

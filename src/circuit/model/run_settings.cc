@@ -3,7 +3,7 @@
 namespace paulimesh {
 
 Truncation scale_truncation(const Job& job, size_t observable, size_t truncation) {
-  const double scale = job.arithmetic_version >= 2 ? job.observables.at(observable).cutoff_scale : 1;
+  const double scale = job.observables.at(observable).cutoff_scale;
   Truncation scaled = job.truncations.at(truncation);
   scaled.cutoff *= scale;
   scaled.branch_cutoff *= scale;

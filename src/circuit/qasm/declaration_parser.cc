@@ -1,6 +1,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <numbers>
 
 #include "circuit/model/input_limits.h"
 #include "circuit/model/text.h"
@@ -16,11 +17,26 @@ bool is_delay_name(std::string_view name) {
                              name.find_first_not_of("0123456789", kPrefix.size()) == std::string_view::npos);
 }
 
+bool is_literal(const Instruction& instruction, double value) {
+  if (instruction.opcode == Opcode::kInteger) return static_cast<double>(instruction.integer) == value;
+  return instruction.opcode == Opcode::kFloat && instruction.real == value;
+}
+
+bool is_argument(const Instruction& instruction, int64_t slot) {
+  return instruction.opcode == Opcode::kLocal && instruction.integer == slot;
+}
+
 // stdgates.inc and Qiskit both define the CNOT gate as "ctrl @ U(pi, 0, pi)", although U has the global phase i there.
 bool is_standard_cnot_definition(const Definition& gate) {
   if ((gate.name != "cx" && gate.name != "CX") || gate.qubit_count != 2 || gate.body.size() != 1) return false;
   const Statement& call = gate.body[0];
-  return call.gate != nullptr && call.gate->name == "U" && call.modifiers == std::vector{Modifier::kControl};
+  if (gate.argument_count != 0 || call.gate == nullptr || call.gate->name != "U" || call.gate->named_gate == nullptr) {
+    return false;
+  }
+  const Code& code = call.code;
+  return call.modifiers == std::vector{Modifier::kControl} && code.size() == 6 && is_literal(code[0], 1) &&
+         is_literal(code[1], std::numbers::pi) && is_literal(code[2], 0) && is_literal(code[3], std::numbers::pi) &&
+         is_argument(code[4], 0) && is_argument(code[5], 1);
 }
 
 // Sums the cost of the calls that the gate makes unconditionally.

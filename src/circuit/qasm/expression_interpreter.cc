@@ -49,9 +49,15 @@ void Interpreter::replace_last_values(size_t count, Value value) {
 void Interpreter::execute_instruction(const Instruction& instruction) {
   switch (instruction.opcode) {
     case Opcode::kInteger:
+      if (instruction.type == Type::kUint) return stack_.push_back(wrap_integer(instruction.integer, Type::kUint, 0));
       return stack_.push_back({.type = instruction.type, .integer = instruction.integer});
     case Opcode::kFloat:
       return stack_.push_back({.type = Type::kFloat, .real = instruction.real});
+    case Opcode::kNanoseconds:
+    case Opcode::kSamples:
+      return stack_.push_back({.type = Type::kDuration,
+                               .counts_samples = instruction.opcode == Opcode::kSamples,
+                               .real = instruction.real});
     case Opcode::kGlobal:
     case Opcode::kLocal: {
       Value value = get_variable({static_cast<uint32_t>(instruction.integer), instruction.opcode == Opcode::kLocal});
@@ -69,7 +75,8 @@ void Interpreter::execute_instruction(const Instruction& instruction) {
     case Opcode::kIndex:
     case Opcode::kSlice: {
       const auto operands = get_last_values(instruction.opcode == Opcode::kIndex ? 2 : 4);
-      return replace_last_values(operands.size(), values_.apply_subscript(operands[0], operands.subspan(1)));
+      return replace_last_values(operands.size(),
+                                 values_.apply_subscript(operands[0], operands.subspan(1), instruction.integer));
     }
     case Opcode::kMakeArray: {
       const auto elements = get_last_values(static_cast<size_t>(instruction.integer));

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <array>
 #include <charconv>
+#include <limits>
 #include <numbers>
 #include <string>
 
@@ -114,11 +115,20 @@ Number parse_number(std::string_view text, Base... base) {
   return value;
 }
 
-int64_t parse_integer(std::string_view text) {
+uint64_t parse_integer(std::string_view text) {
   for (const auto& [letter, base] : {std::pair('x', 16), {'o', 8}, {'b', 2}}) {
-    if (text.size() > 2 && convert_to_lowercase(text[1]) == letter) return parse_number<int64_t>(text.substr(2), base);
+    if (text.size() > 2 && convert_to_lowercase(text[1]) == letter) return parse_number<uint64_t>(text.substr(2), base);
   }
-  return parse_number<int64_t>(text);
+  return parse_number<uint64_t>(text);
+}
+
+Instruction parse_duration(std::string_view text) {
+  // The remaining units are the spellings of a microsecond.
+  constexpr auto kUnitScales = std::to_array<Entry<double>>({{"dt", 1}, {"ns", 1}, {"ms", 1e6}, {"s", 1e9}});
+  const size_t number_size = text.find_last_of("0123456789.") + 1;
+  const std::string_view unit = trim_white_space(text.substr(number_size));
+  return {.opcode = unit == "dt" ? Opcode::kSamples : Opcode::kNanoseconds,
+          .real = parse_number<double>(text.substr(0, number_size)) * find_entry(kUnitScales, unit).value_or(1e3)};
 }
 
 Instruction make_float_instruction(double value) { return {.opcode = Opcode::kFloat, .real = value}; }
@@ -224,11 +234,12 @@ void ExpressionParser::parse_primary(Code& code) {
 void ExpressionParser::parse_literal(Code& code) {
   const auto [kind, text, line] = lexer_->get_token();
   if (kind == TokenKind::kInteger && lexer_->is_version_3()) {
-    code.push_back(make_integer_instruction(parse_integer(text)));
+    const auto bits = static_cast<int64_t>(parse_integer(text));
+    code.push_back(make_integer_instruction(bits, bits < 0 ? Type::kUint : Type::kInt));
   } else if (kind == TokenKind::kInteger || kind == TokenKind::kFloat) {
     code.push_back(make_float_instruction(parse_number<double>(text)));
   } else if (kind == TokenKind::kDuration) {
-    code.push_back(make_integer_instruction(0, Type::kDuration));
+    code.push_back(parse_duration(text));
   } else if (kind == TokenKind::kString && text.size() > 2 && text.find_first_not_of("01_", 1) == text.size() - 1) {
     const size_t start = code.size();
     for (auto digit = text.rbegin() + 1; digit + 1 != text.rend(); ++digit) {
@@ -259,7 +270,7 @@ void ExpressionParser::parse_name(Code& code) {
 void ExpressionParser::parse_call(std::string_view name, Code& code) {
   if (name == "durationof") {
     skip_parenthesized_tokens();
-    code.push_back(make_integer_instruction(0, Type::kDuration));
+    code.push_back({.opcode = Opcode::kNanoseconds, .real = std::numeric_limits<double>::quiet_NaN()});
     return;
   }
   const Definition* subroutine = symbols_->find_subroutine(name);
@@ -317,7 +328,7 @@ void ExpressionParser::parse_operand(Code& code) {
   parse_subscripts(code, nullptr);
 }
 
-Variable ExpressionParser::parse_assignment_target(Code& code, std::vector<Opcode>& subscripts) {
+Variable ExpressionParser::parse_assignment_target(Code& code, Code& subscripts) {
   const std::string_view name = lexer_->get_token().text;
   const Variable variable = parse_variable(NameKind::kOperand);
   if (variable.is_constant) throw QasmError(fmt::format("cannot assign to {}, which is constant", quote_text(name)));
@@ -325,20 +336,15 @@ Variable ExpressionParser::parse_assignment_target(Code& code, std::vector<Opcod
   return variable;
 }
 
-void ExpressionParser::parse_subscripts(Code& code, std::vector<Opcode>* target_subscripts) {
+void ExpressionParser::parse_subscripts(Code& code, Code* target_subscripts) {
   while (lexer_->accept_token("[")) {
-    for (bool has_dimension = true; has_dimension;) {
+    int64_t dimension = 0;  // An index removes its dimension, and a range or set keeps it.
+    do {
+      const bool is_set = lexer_->is_at("{");
       const Opcode opcode = parse_index_or_range(code);
-      if (target_subscripts != nullptr) {
-        target_subscripts->push_back(opcode);
-      } else {
-        code.push_back({.opcode = opcode, .integer = 0});
-      }
-      has_dimension = lexer_->accept_token(",") && !lexer_->is_at("]");
-      if (has_dimension && opcode == Opcode::kSlice) {
-        throw QasmError("only the last dimension of an array can have a range");
-      }
-    }
+      (target_subscripts != nullptr ? *target_subscripts : code).push_back({.opcode = opcode, .integer = dimension});
+      if (is_set || opcode == Opcode::kSlice) ++dimension;
+    } while (lexer_->accept_token(",") && !lexer_->is_at("]"));
     lexer_->expect_token("]");
   }
 }

@@ -3,7 +3,6 @@
 #include <cstdint>
 #include <optional>
 #include <string_view>
-#include <vector>
 
 #include "circuit/qasm/lexer.h"
 #include "circuit/qasm/symbol_table.h"
@@ -36,8 +35,8 @@ class ExpressionParser {
   uint32_t parse_expression_list(std::string_view terminator, Code& code);
   // A register, one of its bits, a slice or a physical qubit.
   void parse_operand(Code& code);
-  // Computes only the arguments of the subscripts, and appends their opcodes to `subscripts`.
-  Variable parse_assignment_target(Code& code, std::vector<Opcode>& subscripts);
+  // Computes only the arguments of the subscripts, and appends their instructions to `subscripts`.
+  Variable parse_assignment_target(Code& code, Code& subscripts);
   // Parses an index (kIndex), or a range as start, step and end (kSlice).
   Opcode parse_index_or_range(Code& code);
   // Parses "[size]".
@@ -60,7 +59,7 @@ class ExpressionParser {
   void parse_name(Code& code);
   void parse_call(std::string_view name, Code& code);
   void parse_physical_qubit(Code& code);
-  void parse_subscripts(Code& code, std::vector<Opcode>* target_subscripts);
+  void parse_subscripts(Code& code, Code* target_subscripts);
   Variable parse_variable(NameKind kind);
   void skip_parenthesized_tokens();
 

@@ -67,6 +67,16 @@ uint64_t count_block_steps(const GateBlock& block) {
 
 }  // namespace
 
+LinearExpression Interpreter::get_gate_argument(const Value& value, std::string_view role) {
+  if (value.division != Division::kExact && !context_->options.is_older_job()) {
+    throw QasmError(fmt::format(
+        "{} depends on an integer division with a remainder, which OpenQASM 3 truncates and Qiskit does not; write "
+        "1.0 / 2 or float(a) / b for the real quotient, or int(a / b) for the truncated one",
+        role));
+  }
+  return values_.get_real(value, role);
+}
+
 void Interpreter::execute_gate_call(const Statement& statement, size_t argument_count) {
   const Definition& gate = *statement.gate;
   const size_t first_argument = stack_.size() - argument_count;
@@ -75,7 +85,7 @@ void Interpreter::execute_gate_call(const Statement& statement, size_t argument_
   std::vector<LinearExpression> angles;
   angles.reserve(gate.argument_count);
   for (size_t index = first_angle; index < first_operand; ++index) {
-    angles.push_back(values_.get_real(stack_[index], "an angle"));
+    angles.push_back(get_gate_argument(stack_[index], "an angle"));
   }
   std::vector<uint32_t> qubits(stack_.size() - first_operand);
   const size_t application_count = count_applications(gate, get_last_values(qubits.size()));
@@ -106,7 +116,7 @@ void Interpreter::apply_modified_gate(const Statement& statement, std::span<cons
   std::vector<LinearExpression> exponents;
   for (size_t index = 0; index < statement.modifiers.size(); ++index) {
     if (statement.modifiers[index] == Modifier::kPower) {
-      exponents.push_back(values_.get_real(modifier_arguments[index], "an exponent"));
+      exponents.push_back(get_gate_argument(modifier_arguments[index], "an exponent"));
       continue;
     }
     const int64_t count = values_.get_integer(modifier_arguments[index], "the number of controls");

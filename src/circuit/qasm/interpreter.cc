@@ -21,7 +21,7 @@ Interpreter::Interpreter(const QasmContext& context, uint64_t& step_count, Qubit
       qubits_(&qubits),
       gates_(&gates),
       values_(step_count, context.parameter_values),
-      operators_(values_, context.options.arithmetic_version) {}
+      operators_(values_) {}
 
 void Interpreter::execute_global_statement(const Statement& statement, uint32_t global_slot_count) {
   const bool is_declaration = statement.kind == StatementKind::kDeclareQubits || statement.target.is_constant;
@@ -84,7 +84,7 @@ Interpreter::Flow Interpreter::execute_with_arguments(const Statement& statement
         throw QasmError("a mutable argument must be an array, and no slice of one");
       break;
     case StatementKind::kAssign:
-      assign_value(statement, arguments);
+      assign_value(get_variable(statement.target), statement.subscripts, arguments, arguments.back());
       break;
     case StatementKind::kBlock:
       return execute_statements(statement.body);
@@ -182,37 +182,49 @@ Value Interpreter::read_input(const std::string& name, const Value& prototype) {
     }
     return array;
   }
-  if (prototype.type == Type::kDuration) return {.type = Type::kDuration};
+  if (prototype.type == Type::kDuration) return prototype;
   const std::optional<uint32_t> parameter = context_->find_parameter ? context_->find_parameter(name) : std::nullopt;
   if (!parameter) throw QasmError(fmt::format("input {} has no value in the job's \"parameters\"", quote_text(name)));
-  Value value{.type = Type::kFloat};
+  Value value{.type = Type::kFloat, .width = prototype.type == Type::kAngle ? prototype.width : 0};
   value.real.terms.push_back({*parameter, 1});
-  return prototype.is_real() ? value : values_.convert_value(prototype, value);
+  if (prototype.is_real()) return value;
+  Value integer = values_.convert_value(prototype, value);
+  const double number = values_.get_number(value.real);
+  if (static_cast<double>(integer.integer) != number && !context_->options.is_older_job()) {
+    throw QasmError(fmt::format("the type of input {} cannot represent its value {}", quote_text(name), number));
+  }
+  return integer;
 }
 
-void Interpreter::assign_value(const Statement& statement, std::span<const Value> arguments) {
-  Value* target = &get_variable(statement.target);
-  const Value& value = arguments.back();
-  for (size_t level = 0; level < statement.subscripts.size(); ++level) {
-    if (!target->is_array()) {
-      throw QasmError(fmt::format("cannot assign to an element of {}", get_type_name(target->type)));
-    }
-    const auto subscript = arguments.first(statement.subscripts[level] == Opcode::kSlice ? 3 : 1);
-    arguments = arguments.subspan(subscript.size());
-    std::vector<Value>& elements = *target->elements;
-    if (subscript.size() == 1 && !subscript[0].is_array()) {
-      target = &elements[values_.get_index(subscript[0], elements.size())];
-      continue;
-    }
-    if (level + 1 < statement.subscripts.size()) throw QasmError("only the last subscript of a target can be a range");
-    Value converted = values_.convert_value(values_.apply_subscript(*target, subscript), value);
-    auto source = converted.elements->begin();
-    for (const size_t index : values_.select_indices(subscript, elements.size())) {
-      overwrite_value(elements[index], std::move(*source++));
-    }
+void Interpreter::assign_value(Value& target, std::span<const Instruction> subscripts, std::span<const Value> arguments,
+                               const Value& value, int64_t dimension) {
+  if (subscripts.empty()) return overwrite_value(target, values_.convert_value(target, value));
+  if (subscripts[0].integer != dimension) throw QasmError("only the last brackets of a target can contain a range");
+  if (!target.is_array()) {
+    Value bits = values_.unpack_bits(target);
+    if (!bits.is_array()) throw QasmError(fmt::format("cannot assign to an element of {}", get_type_name(target.type)));
+    assign_value(bits, subscripts, arguments, value, dimension);
+    target = values_.convert_value(target, bits);
     return;
   }
-  overwrite_value(*target, values_.convert_value(*target, value));
+  const auto subscript = arguments.first(subscripts[0].opcode == Opcode::kSlice ? 3 : 1);
+  subscripts = subscripts.subspan(1);
+  arguments = arguments.subspan(subscript.size());
+  std::vector<Value>& elements = *target.elements;
+  if (is_single_index(subscript)) {
+    Value& element = elements[values_.get_index(subscript[0], elements.size())];
+    return assign_value(element, subscripts, arguments, value, dimension);
+  }
+  // The conversion copies the value, which may share its rows with the target.
+  const Value source =
+      values_.convert_value(subscripts.empty() ? values_.apply_subscript(target, subscript) : value, value);
+  const std::vector<size_t> indices = values_.select_indices(subscript, elements.size());
+  if (!source.is_array() || source.elements->size() != indices.size()) {
+    throw QasmError(fmt::format("expected an array of {} elements as the value of the assignment", indices.size()));
+  }
+  for (size_t index = 0; index < indices.size(); ++index) {
+    assign_value(elements[indices[index]], subscripts, arguments, (*source.elements)[index], dimension + 1);
+  }
 }
 
 // An array is changed element by element, because a subroutine's argument may share it.

@@ -40,7 +40,9 @@ class Interpreter {
   void declare_qubits(const Statement& statement, std::span<const Value> arguments);
   void declare_alias(const Statement& statement, Value value);
   Value read_input(const std::string& name, const Value& prototype);
-  void assign_value(const Statement& statement, std::span<const Value> arguments);
+  // `arguments` are those of `subscripts`, and `dimension` counts the ranges and sets that have selected `target`.
+  void assign_value(Value& target, std::span<const Instruction> subscripts, std::span<const Value> arguments,
+                    const Value& value, int64_t dimension = 0);
   void overwrite_value(Value& target, Value value);
   Value& get_variable(const Variable& variable);
   // The arguments are the last values of the stack, and are removed.
@@ -54,6 +56,7 @@ class Interpreter {
 
   // Quantum operations (gate_interpreter.cc).
   void execute_gate_call(const Statement& statement, size_t argument_count);
+  LinearExpression get_gate_argument(const Value& value, std::string_view role);
   void apply_modified_gate(const Statement& statement, std::span<const Value> modifier_arguments,
                            std::span<const LinearExpression> angles, std::span<const uint32_t> qubits);
   void apply_gate(const Definition& gate, std::span<const LinearExpression> angles, std::span<const uint32_t> qubits);

@@ -114,27 +114,31 @@ std::string_view Lexer::take_identifier() {
   return take_token().text;
 }
 
-void Lexer::skip_line() {
-  remainder_.remove_prefix(match_prefix<LineRemainder>(remainder_));
+std::string_view Lexer::peek_line() const {
+  return {token_.text.data(), token_.text.size() + match_prefix<LineRemainder>(remainder_)};
+}
+
+std::string_view Lexer::take_line() {
+  const std::string_view line = peek_line();
+  remainder_.remove_prefix(line.size() - token_.text.size());
   read_token();
+  return line;
 }
 
 void Lexer::throw_unexpected(std::string_view expectation) const {
   const std::string start =
       token_.line == statement_line_ ? "" : fmt::format(" in the statement that starts on line {}", statement_line_);
-  const std::string_view line(token_.text.data(), token_.text.size() + match_prefix<LineRemainder>(remainder_));
   throw QasmError(fmt::format("expected {}{}, got {}", expectation, start,
-                              token_.kind == TokenKind::kEnd ? "the end of the file" : quote_text(line)),
+                              token_.kind == TokenKind::kEnd ? "the end of the file" : quote_text(peek_line())),
                   token_.line);
 }
 
-Version detect_version(std::string_view text, uint32_t arithmetic_version) {
+Version detect_version(std::string_view text) {
   constexpr auto kVersion3Keywords =
       std::to_array<std::string_view>({"qubit", "bit", "const", "input", "int", "uint", "float", "for", "while", "def",
                                        "let", "ctrl", "negctrl", "inv", "pow"});
   Lexer lexer(text, Version::k2);
   if (lexer.accept_token("OPENQASM")) return lexer.get_token().text.starts_with('2') ? Version::k2 : Version::k3;
-  if (arithmetic_version < 2) return Version::k2;
   bool has_qreg = false;
   for (bool starts_statement = true; lexer.get_token().kind != TokenKind::kEnd;) {
     const std::string_view token = lexer.take_token().text;

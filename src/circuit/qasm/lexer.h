@@ -43,8 +43,8 @@ class Lexer {
   bool accept_token(std::string_view text);
   void expect_token(std::string_view text);
   std::string_view take_identifier();
-  // Discards the rest of the current token's line.
-  void skip_line();
+  // Returns the current token and the rest of its line, and advances past them.
+  std::string_view take_line();
 
   // Marks the current token as the start of a statement, for messages, and returns its line.
   size_t begin_statement() { return statement_line_ = token_.line; }
@@ -54,6 +54,7 @@ class Lexer {
 
  private:
   void read_token();
+  [[nodiscard]] std::string_view peek_line() const;
 
   std::string_view remainder_;  // The text after the current token.
   Version version_;
@@ -62,7 +63,7 @@ class Lexer {
 };
 
 // Returns the version in the header. Without one, it is 2 for a text that declares its qubits with `qreg` and has no
-// statement that only version 3 has, and for every job of arithmetic version 1.
-Version detect_version(std::string_view text, uint32_t arithmetic_version);
+// statement that only version 3 has.
+Version detect_version(std::string_view text);
 
 }  // namespace paulimesh::qasm

@@ -4,10 +4,11 @@
 
 #include <algorithm>
 #include <array>
-#include <bit>
 #include <cmath>
+#include <limits>
 
 #include "circuit/model/portable_math.h"
+#include "circuit/qasm/integer_operators.h"
 
 namespace paulimesh::qasm {
 namespace {
@@ -17,19 +18,18 @@ constexpr uint64_t kStepsPerFunctionCall = 50;
 
 struct Function {
   Operator operation;
-  double (*evaluate_portably)(double);
-  double (*evaluate_with_c_library)(double);
+  double (*evaluate)(double);
 };
 
 constexpr auto kFunctions = std::to_array<Function>({
-    {Operator::kSin, portable_math::compute_sin, [](double value) { return std::sin(value); }},
-    {Operator::kCos, portable_math::compute_cos, [](double value) { return std::cos(value); }},
-    {Operator::kTan, portable_math::compute_tan, [](double value) { return std::tan(value); }},
-    {Operator::kAsin, portable_math::compute_asin, [](double value) { return std::asin(value); }},
-    {Operator::kAcos, portable_math::compute_acos, [](double value) { return std::acos(value); }},
-    {Operator::kAtan, portable_math::compute_atan, [](double value) { return std::atan(value); }},
-    {Operator::kExp, portable_math::compute_exp, [](double value) { return std::exp(value); }},
-    {Operator::kLog, portable_math::compute_log, [](double value) { return std::log(value); }},
+    {Operator::kSin, portable_math::compute_sin},
+    {Operator::kCos, portable_math::compute_cos},
+    {Operator::kTan, portable_math::compute_tan},
+    {Operator::kAsin, portable_math::compute_asin},
+    {Operator::kAcos, portable_math::compute_acos},
+    {Operator::kAtan, portable_math::compute_atan},
+    {Operator::kExp, portable_math::compute_exp},
+    {Operator::kLog, portable_math::compute_log},
 });
 
 Value make_bool(bool value) { return {.type = Type::kBool, .integer = value ? 1 : 0}; }
@@ -40,58 +40,25 @@ Value make_float(LinearExpression value) { return {.type = Type::kFloat, .real =
 
 bool is_comparison(Operator operation) { return operation >= Operator::kLess && operation <= Operator::kNotEqual; }
 
+bool is_bitwise(Operator operation) { return operation >= Operator::kShiftLeft && operation <= Operator::kBitXor; }
+
 template <typename Number>
 Value compare_numbers(Operator operation, Number left, Number right) {
   const std::array results = {left<right, left <= right, left> right, left >= right, left == right, left != right};
   return make_bool(results[static_cast<size_t>(operation) - static_cast<size_t>(Operator::kLess)]);
 }
 
-[[noreturn]] void throw_integer_overflow(int64_t left, int64_t right) {
-  throw QasmError(fmt::format("an operation on the integers {} and {} exceeds 64 bits", left, right));
+// Returns the width of a result of `type`: that of the wider operand of this type, or 0 if one states none.
+uint32_t get_common_width(Type type, const Value& left, const Value& right) {
+  if (left.type != type || right.type != type) return left.type == type ? left.width : right.width;
+  return left.width == 0 || right.width == 0 ? 0 : std::max(left.width, right.width);
 }
 
-int64_t multiply_integers(int64_t left, int64_t right) {
-  int64_t product = 0;
-  if (__builtin_mul_overflow(left, right, &product)) throw_integer_overflow(left, right);
-  return product;
-}
-
-int64_t raise_integer(int64_t base, int64_t exponent) {
-  int64_t power = 1;
-  for (; exponent != 0; exponent /= 2) {
-    if (exponent % 2 != 0) power = multiply_integers(power, base);
-    if (exponent > 1) base = multiply_integers(base, base);
-  }
-  return power;
-}
-
-int64_t apply_integer_arithmetic(Operator operation, int64_t left, int64_t right) {
-  int64_t result = 0;
-  if (operation == Operator::kMultiply) return multiply_integers(left, right);
-  if (operation == Operator::kPower) return raise_integer(left, right);
-  if (operation == Operator::kAdd || operation == Operator::kSubtract) {
-    if (operation == Operator::kAdd ? __builtin_add_overflow(left, right, &result)
-                                    : __builtin_sub_overflow(left, right, &result)) {
-      throw_integer_overflow(left, right);
-    }
-    return result;
-  }
-  if (right == 0) throw QasmError(fmt::format("the integer {} is divided by 0", left));
-  if (left == INT64_MIN && right == -1) throw_integer_overflow(left, right);
-  return operation == Operator::kDivide ? left / right : left % right;
-}
-
-uint64_t shift_bits(Operator operation, const Value& value, int64_t distance) {
-  const auto bits = static_cast<uint64_t>(value.integer);
-  if (operation == Operator::kRotateLeft || operation == Operator::kRotateRight) {
-    const int64_t width = value.width == 0 ? 64 : value.width;
-    const int64_t shift = ((operation == Operator::kRotateLeft ? 1 : -1) * (distance % width) + width) % width;
-    return shift == 0 ? bits : bits << shift | bits >> (width - shift);
-  }
-  if (distance < 0) throw QasmError(fmt::format("expected a shift that is not negative, got {}", distance));
-  if (operation == Operator::kShiftRight)
-    return static_cast<uint64_t>(value.integer >> std::min<int64_t>(distance, 63));
-  return distance >= 64 ? 0 : bits << distance;
+// Sums of angles, and their multiples and fractions by integers, are angles.
+bool has_angle_result(Operator operation, const Value& left, const Value& right) {
+  if (left.type == Type::kFloat || right.type == Type::kFloat || operation == Operator::kPower) return false;
+  if (operation == Operator::kMultiply) return left.is_integer() || right.is_integer();
+  return operation != Operator::kDivide || right.is_integer();
 }
 
 }  // namespace
@@ -101,30 +68,33 @@ double OperatorEvaluator::apply_function(Operator function, double argument) {
   if (function == Operator::kAbs) return std::abs(argument);
   if (function == Operator::kFloor) return std::floor(argument);
   if (function == Operator::kCeiling) return std::ceil(argument);
-  const Function& entry = *std::ranges::find(kFunctions, function, &Function::operation);
-  if (uses_c_library_) return entry.evaluate_with_c_library(argument);
   context_->add_steps(kStepsPerFunctionCall);
-  return entry.evaluate_portably(argument);
+  return std::ranges::find(kFunctions, function, &Function::operation)->evaluate(argument);
 }
 
 Value OperatorEvaluator::apply_unary_operator(Operator operation, const Value& operand) {
-  Value value = context_->pack_bits(operand);
-  if (value.knowledge != Knowledge::kKnown || value.type == Type::kDuration) return value;
+  Value result = context_->pack_bits(operand);
+  if (result.knowledge == Knowledge::kKnown) result = evaluate_unary_operator(operation, result);
+  const bool is_explicit_floor = operation == Operator::kFloor && operand.division == Division::kFloorQuotient;
+  if (operand.division != Division::kExact && !is_explicit_floor) result.division = Division::kInexact;
+  return operand.is_array() && operation == Operator::kBitNot ? context_->unpack_bits(result) : result;
+}
+
+Value OperatorEvaluator::evaluate_unary_operator(Operator operation, const Value& operand) {
   switch (operation) {
     case Operator::kNegate:
-      return apply_binary_operator(Operator::kMultiply, value, make_int(-1));
+      return apply_binary_operator(Operator::kMultiply, operand, make_int(-1));
     case Operator::kLogicalNot:
-      return make_bool(!context_->get_condition(value));
+      return make_bool(!context_->get_condition(operand));
     case Operator::kBitNot:
-      if (value.type == Type::kBool || value.type == Type::kBit) return make_bool(value.integer == 0);
-      return context_->convert_value(value, make_int(~context_->get_integer(value, "the operand of ~")));
+      return invert_bits(operand);
     case Operator::kPopcount:
-      return make_int(std::popcount(static_cast<uint64_t>(context_->get_integer(value, "the argument of popcount"))));
+      return count_set_bits(operand);
     default:
-      if (operation == Operator::kAbs && value.is_integer()) {
-        return make_int(multiply_integers(value.integer, value.integer < 0 ? -1 : 1));
+      if (operation == Operator::kAbs && operand.is_integer()) {
+        return apply_integer_arithmetic(Operator::kMultiply, operand, make_int(operand.integer < 0 ? -1 : 1));
       }
-      return make_float(apply_function(operation, context_->get_number(context_->get_real(value, "an argument"))));
+      return make_float(apply_function(operation, context_->get_number(context_->get_real(operand, "an argument"))));
   }
 }
 
@@ -135,54 +105,90 @@ Value OperatorEvaluator::apply_binary_operator(Operator operation, const Value& 
     const Value packed_left = context_->pack_bits(left);
     const Value packed_right = context_->pack_bits(right);
     if (packed_left.is_array() || packed_right.is_array()) throw QasmError("an operator needs numbers, got an array");
-    return apply_binary_operator(operation, packed_left, packed_right);
+    const Value result = apply_binary_operator(operation, packed_left, packed_right);
+    return left.is_array() && is_bitwise(operation) && result.type == Type::kUint ? context_->unpack_bits(result)
+                                                                                  : result;
+  }
+  Value result = apply_scalar_operator(operation, left, right);
+  if (std::max(left.division, right.division) != Division::kExact) result.division = Division::kInexact;
+  return result;
+}
+
+Value OperatorEvaluator::apply_scalar_operator(Operator operation, const Value& left, const Value& right) {
+  if (left.type == Type::kDuration || right.type == Type::kDuration) {
+    return apply_duration_operator(operation, left, right);
   }
   const Knowledge knowledge = std::max(left.knowledge, right.knowledge);
-  if (left.type == Type::kDuration || right.type == Type::kDuration) return {.type = Type::kDuration};
   if (knowledge != Knowledge::kKnown) return {.type = Type::kInt, .knowledge = knowledge};
   if (operation == Operator::kLogicalAnd || operation == Operator::kLogicalOr) {
     return make_bool(context_->get_condition(right));  // The left operand has not decided the result.
   }
+  if (is_bitwise(operation)) return apply_bit_operator(operation, left, right);
   const bool has_negative_exponent = operation == Operator::kPower && right.integer < 0;
   if (left.is_integer() && right.is_integer() && !has_negative_exponent) {
-    return apply_integer_operator(operation, left, right);
+    if (!is_comparison(operation)) return apply_integer_arithmetic(operation, left, right);
+    return compare_numbers(operation, promote_integer(left, right), promote_integer(right, left));
   }
+  if (is_comparison(operation)) return compare_reals(operation, left, right);
+  if (std::optional<Value> result = apply_angle_arithmetic(operation, left, right)) return std::move(*result);
   return apply_real_operator(operation, left, right);
 }
 
-Value OperatorEvaluator::apply_integer_operator(Operator operation, const Value& left, const Value& right) {
-  if (is_comparison(operation)) return compare_numbers(operation, left.integer, right.integer);
-  if (operation <= Operator::kPower) return make_int(apply_integer_arithmetic(operation, left.integer, right.integer));
-  if (operation == Operator::kBitAnd) return make_int(left.integer & right.integer);
-  if (operation == Operator::kBitOr) return make_int(left.integer | right.integer);
-  if (operation == Operator::kBitXor) return make_int(left.integer ^ right.integer);
-  const Value shifted = make_int(static_cast<int64_t>(shift_bits(operation, left, right.integer)));
-  return left.width == 0 ? shifted : context_->convert_value(left, shifted);
+// Arithmetic on durations that only a device can determine gives NaN.
+Value OperatorEvaluator::apply_duration_operator(Operator operation, const Value& left, const Value& right) {
+  const bool are_durations = left.type == right.type;
+  const bool is_ratio = operation == Operator::kDivide && left.type == Type::kDuration;
+  const bool is_number = are_durations && (is_ratio || is_comparison(operation));
+  if (!is_number && (are_durations ? operation > Operator::kSubtract : !is_ratio && operation != Operator::kMultiply)) {
+    throw QasmError(
+        fmt::format("the operator is not defined for {} and {}", get_type_name(left.type), get_type_name(right.type)));
+  }
+  const auto remove_unit = [](const Value& value) {
+    return value.type == Type::kDuration ? Value{.type = Type::kFloat, .knowledge = value.knowledge, .real = value.real}
+                                         : value;
+  };
+  const bool needs_device = (are_durations && left.counts_samples != right.counts_samples) ||
+                            std::isnan(left.real.constant) || std::isnan(right.real.constant);
+  Value result = apply_scalar_operator(operation, remove_unit(left), remove_unit(right));
+  if (is_number) {
+    if (needs_device) result.knowledge = std::max(result.knowledge, Knowledge::kDeviceTiming);
+    return result;
+  }
+  result.type = Type::kDuration;
+  result.counts_samples = left.counts_samples || right.counts_samples;
+  if (needs_device) result.real = std::numeric_limits<double>::quiet_NaN();
+  return result;
+}
+
+// An angle equals a number that is converted to the same angle.
+Value OperatorEvaluator::compare_reals(Operator operation, const Value& left, const Value& right) {
+  const auto get_number = [&](const Value& operand, const Value& other) {
+    const bool is_converted = operation >= Operator::kEqual && other.type == Type::kAngle && other.real.terms.empty() &&
+                              operand.type != Type::kAngle;
+    return context_->get_number(
+        context_->get_real(is_converted ? context_->convert_value(other, operand) : operand, "an operand"));
+  };
+  return compare_numbers(operation, get_number(left, right), get_number(right, left));
 }
 
 Value OperatorEvaluator::apply_real_operator(Operator operation, const Value& left, const Value& right) {
   LinearExpression left_real = context_->get_real(left, "an operand");
-  const LinearExpression right_real = context_->get_real(right, "an operand");
-  if (is_comparison(operation)) {
-    return compare_numbers(operation, context_->get_number(left_real), context_->get_number(right_real));
+  Value result = make_float(apply_arithmetic(operation, std::move(left_real), context_->get_real(right, "an operand")));
+  if (left.type == Type::kAngle && right.type == Type::kAngle && operation == Operator::kDivide) {
+    // The rounding errors of the two doubles must not lower an integral quotient.
+    constexpr double kRelativeTolerance = 1e-14;
+    const double ratio = context_->get_number(result.real);
+    result = context_->convert_value({.type = Type::kUint}, make_float(ratio * (1 + kRelativeTolerance)));
+    if (static_cast<double>(result.integer) < ratio * (1 - kRelativeTolerance))
+      result.division = Division::kFloorQuotient;
+    return result;
   }
-  if (operation > Operator::kPower) {
-    throw QasmError(operation == Operator::kBitXor ? "^ is the exclusive or of integers in OpenQASM 3; the power is **"
-                                                   : "a bitwise operator needs integers, got a float or an angle");
-  }
-  const Value result = make_float(apply_arithmetic(operation, std::move(left_real), right_real));
-  const bool is_left_angle = left.type == Type::kAngle;
-  const bool is_right_angle = right.type == Type::kAngle;
-  if (is_left_angle && is_right_angle && operation == Operator::kDivide) {
-    return context_->convert_value({.type = Type::kUint}, result);
-  }
-  // Angles stay angles, modulo 2 pi, unless they are combined with a float.
-  const bool is_angle = (is_left_angle || is_right_angle) && left.type != Type::kFloat && right.type != Type::kFloat;
-  return is_angle ? context_->convert_value(
-                        {.type = Type::kAngle,
-                         .width = std::max(is_left_angle ? left.width : 0, is_right_angle ? right.width : 0)},
-                        result)
-                  : result;
+  if (left.is_integer() && right.is_integer()) return result;
+  const Type type = has_angle_result(operation, left, right) ? Type::kAngle : Type::kFloat;
+  if (left.type != type && right.type != type) return result;
+  const uint32_t width = get_common_width(type, left, right);
+  if (type == Type::kFloat && width == 0) return result;
+  return context_->convert_value({.type = type, .width = width}, result);
 }
 
 LinearExpression OperatorEvaluator::apply_arithmetic(Operator operation, LinearExpression left,
@@ -199,7 +205,6 @@ LinearExpression OperatorEvaluator::apply_arithmetic(Operator operation, LinearE
   }
   const double left_number = context_->get_number(left);
   if (operation == Operator::kRemainder) return std::fmod(left_number, right_number);
-  if (uses_c_library_) return std::pow(left_number, right_number);
   context_->add_steps(2 * kStepsPerFunctionCall);
   return portable_math::compute_pow(left_number, right_number);
 }

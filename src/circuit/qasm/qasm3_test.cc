@@ -33,8 +33,8 @@ std::string format_program(const std::string& text, std::optional<std::span<cons
 
 TEST(Qasm3Test, EvaluatesExpressions) {
   constexpr double kPi = std::numbers::pi;
-  const std::vector<std::pair<std::string, double>> cases = {{"7 / 2", 3},
-                                                             {"-7 / 2", -3},
+  const std::vector<std::pair<std::string, double>> cases = {{"int(7 / 2)", 3},
+                                                             {"int(-7 / 2)", -3},
                                                              {"7.0 / 2", 3.5},
                                                              {"7 % 4 + mod(9, 4)", 4},
                                                              {"-2 ** 2", -4},
@@ -71,6 +71,132 @@ TEST(Qasm3Test, EvaluatesExpressions) {
   }
 }
 
+struct TypedCase {
+  std::string statements;
+  std::string expression;
+  double expected;
+};
+
+void expect_values(const std::vector<TypedCase>& cases) {
+  for (const auto& [statements, expression, expected] : cases) {
+    SCOPED_TRACE(statements + expression);
+    QasmContext context;
+    const std::string text = fmt::format("{}{} rz(0.5 + float({})) q[0];", kHeader, statements, expression);
+    EXPECT_DOUBLE_EQ(parse_qasm(text, "a.qasm", context).gates.at(0).rotations.at(0).constant, 0.5 + expected);
+  }
+}
+
+TEST(Qasm3Test, BitOperatorsKeepTheWidth) {
+  const std::string registers = R"(bit[8] a = "10001111"; bit[8] b = "01110000";)";
+  expect_values({{"bit a = 1; bit b = ~(a & a);", "b", 0},
+                 {"bit a = 1;", "a << 1", 0},
+                 {"", "~(true ^ false)", 0},
+                 {registers, "popcount(~(a | b))", 0},
+                 {registers, "rotl(a, 2)", 0b00111110},
+                 {registers, "a << 1", 0b00011110},
+                 {registers, "(a & b) ++ ~a", 0b01110000 << 8},
+                 {"uint[4] a = 9; uint[4] b = 3;", "rotl(a ^ b, 1)", 5},
+                 {"uint[4] a = 9;", "~(3 & a)", 14},
+                 {"uint[4] a = 9;", "a | 16", 25},
+                 {"uint[4] a = 9; uint[6] b = 32;", "~(a | b)", 22},
+                 {"int[4] a = -1;", "popcount(a)", 4},
+                 {"int[4] a = -8;", "rotl(a, 1)", 1},
+                 {"int[4] a = -8;", "a >> 1", -4},
+                 {R"(int[32] a = 15; a[4:7] = "1010";)", "a", 0xAF},
+                 {R"(array[int, 3] a = {4, 5, 6}; bit[2] b = "10";)", "a[b]", 6}});
+}
+
+TEST(Qasm3Test, UnsignedIntegersHave64Bits) {
+  const std::string maximum = "uint[64] a = 0; a -= 1;";
+  expect_values({{"uint[64] a = 1; a <<= 63; a >>= 62;", "a", 2},
+                 {maximum, "a > 0 && a == 0xFFFFFFFFFFFFFFFF && a == 18446744073709551615", 1},
+                 {maximum, "a", 0x1p64},
+                 {maximum, "a % 10", 5},
+                 {maximum, "int(a / (1 << 62))", 3},
+                 {maximum, "a * a + (a + 3)", 3},
+                 {maximum, "int[64](a)", -1},
+                 {maximum, "popcount(bit[64](a))", 64},
+                 {"uint a = 0; a -= 1;", "a >> 61", 7},
+                 {"uint[8] a = 1;", "a - 3", -2},
+                 {"", "uint[64](1e19) >> 60", 8},
+                 {"int[128] a = -5;", "a", -5}});
+}
+
+TEST(Qasm3Test, SizedAnglesAndFloatsAreRounded) {
+  constexpr double kUnit = std::numbers::pi / 8;
+  const std::string angles = "angle[4] a = 7 * (pi / 8); angle[4] b = pi / 8; angle[4] d = 5 * (pi / 4);";
+  expect_values({{angles, "a + b", 8 * kUnit},
+                 {angles, "b - a", 10 * kUnit},
+                 {angles, "a / uint[4](2)", 3 * kUnit},
+                 {angles, "2 * d", 4 * kUnit},
+                 {angles, "d / b", 10},
+                 {angles, "-a", 9 * kUnit},
+                 {angles, "~a", 8 * kUnit},
+                 {angles, "a & d", 2 * kUnit},
+                 {angles, "d << 1", 4 * kUnit},
+                 {angles, "d >> 2", 2 * kUnit},
+                 {angles, "rotr(a, 1)", 11 * kUnit},
+                 {angles, "a + angle[5](pi / 16)", 7.5 * kUnit},
+                 {angles, "angle[3](a)", 8 * kUnit},
+                 {angles, "angle[2](d)", 8 * kUnit},
+                 {angles, "uint(bit[4](d)) + d[1] + popcount(a)", 14},
+                 {angles, "d == -3 * pi / 4 && d < 2 * pi", 1},
+                 {"", R"(angle[4]("0100"))", 4 * kUnit},
+                 {"", "angle[1](bit(1))", 8 * kUnit},
+                 {"", "angle[8](tau * (127.0 / 512))", 4 * kUnit},
+                 {"", "angle[64](-pi / 2) >> 1", 6 * kUnit},
+                 {"", "angle[8](11 * (pi / 128)) / angle[8](pi / 128)", 11},
+                 {"", "angle(11 * (pi / 128)) / angle(pi / 128)", 11},
+                 {"", "angle(3) ** 2", 9},
+                 {"float[32] a = 16777216;", "a + 1 - a", 0},
+                 {"", "float[16](2049)", 2048}});
+  EXPECT_EQ(format_program("input float a0; qubit q; rx(angle[2](a0)) q;", std::vector{1.4}), "X0=1.571");
+}
+
+TEST(Qasm3Test, DurationsHaveRatios) {
+  expect_values({{"duration a = 40ns;", "a / 0.1 us", 0.4},
+                 {"duration a = 1ms; a += 2 * 500\u00b5s;", "-a / 2 / 1s", -1e-3},
+                 {"", "(30dt - 1e1dt) / 5dt", 4},
+                 {"", "1us > 999ns", 1}});
+}
+
+TEST(Qasm3Test, RangesApplyToAnyDimension) {
+  const std::string matrix = "array[int, 3, 2] a = {{1, 2}, {3, 4}, {5, 6}}; int sum = 0;";
+  expect_values({{matrix + "for int v in a[0:1, 1] sum += v;", "sum", 6},
+                 {matrix + "for int v in a[{0, 2}, 1] sum += v;", "sum", 8},
+                 {matrix, "a[1:2, 1:1][1][0]", 6},
+                 {matrix + "a[1:2, 0] = a[0:1, 1];", "10 * a[1, 0] + a[2, 0]", 24},
+                 {matrix + "a[1:2, 0:1] = a[0:1];", "10 * a[1, 0] + a[2, 0]", 13},
+                 {"", "sizeof(q[1:2:4])", 2}});
+}
+
+TEST(Qasm3Test, InexactIntegerDivisionMustBeExplicitInAGateArgument) {
+  expect_values({{"const int half = 7 / 2;", "half", 3},
+                 {"", "floor(7 / 2) + 8 / 2 + sizeof(q[0:5 / 2])", 10},
+                 {"float unused = 1 / 2; int a = 0; if (3 / 2 == 1) a = 2;", "a", 2}});
+  for (const auto* statements :
+       {"rx(1 / 2) q;", "pow(1 / 2) @ x q;", "rx(-(3 / 2) * pi) q;", "rx(sin(2 ** (1 / 2))) q;", "rx(floor(-7 / 2)) q;",
+        "float a = 1 / 2; rx(a) q;", "angle[8] a = 3 / 2; rx(2 * a) q;", "for float a in {1 / 2} rx(a) q;",
+        "def f(int a) -> float { return a / 2; } ctrl @ gphase(f(1)) q[0];", "input float a0; rx(1 / 2 * a0) q;"}) {
+    EXPECT_THAT([&] { format_program(std::string(kHeader) + statements); },
+                testing::ThrowsMessage<InvalidInput>(HasSubstr("depends on an integer division")))
+        << statements;
+  }
+}
+
+TEST(Qasm3Test, OlderJobOpensDespiteAmbiguousInput) {
+  QasmContext context{.options = {.arithmetic_version = kArithmeticVersion - 1}};
+  const auto* text = "qubit q; rx(3 / 2) q;\n#pragma braket noise bit_flip(0.2) q";
+  EXPECT_EQ(parse_qasm(text, "a.qasm", context).gates.at(0).rotations.at(0).constant, 1);
+}
+
+TEST(Qasm3Test, RefusesInputThatItsTypeCannotRepresent) {
+  for (const double value : {2.5, 4.0, -1.0}) {
+    EXPECT_THAT([&] { format_program("input uint[2] n0;", std::vector{value}); },
+                testing::ThrowsMessage<InvalidInput>(HasSubstr("\"n0\" cannot represent its value")));
+  }
+}
+
 TEST(Qasm3Test, ExecutesStatements) {
   const std::vector<std::pair<std::string, std::string>> cases = {
       {"gate g(theta, phi) b, a { rx(theta / 2) a; rz(phi) b; } g(1, 2) q[0], q[1];", "X1=0.5 Z0=2"},
@@ -102,6 +228,8 @@ TEST(Qasm3Test, ExecutesStatements) {
        "X0=1"},
       {"reset q; rx(1) q[0]; c = measure q; measure q[0] -> c[1]; bit b = measure q[1]; measure q; int n = int(c) + 1;",
        "X0=1"},
+      {"#pragma braket verbatim\nbox { rx(1) q[0]; }\n#pragma braket result expectation z(q[0])", "X0=1"},
+      {"gate nop a { rx(1) a; } gate v a { ry(1) a; } nop q[0]; v q[0];", "X0=1 Y0=1"},
       {"rx(1) q[0]; end; rx(2) q[0];", "X0=1"},
   };
   for (const auto& [statements, expected] : cases) {
@@ -111,8 +239,8 @@ TEST(Qasm3Test, ExecutesStatements) {
 
 TEST(Qasm3Test, DetectsVersionWithoutHeader) {
   EXPECT_EQ(format_program("qreg q[1]; rx(3/2) q;"), "X0=1.5");
-  EXPECT_EQ(format_program("qubit q; rx(3/2) q;"), "X0=1");
-  EXPECT_EQ(format_program("rx(3/2) $5;"), "X5=1");
+  EXPECT_EQ(format_program("qubit q; rx(3^2) q;"), "X0=1");
+  EXPECT_EQ(format_program("rx(3^2) $5;"), "X5=1");
 }
 
 TEST(Qasm3Test, EvaluatesNonlinearInputsAtOnePoint) {
@@ -140,6 +268,23 @@ TEST(Qasm3Test, NamesLineOfInvalidStatements) {
       {"rx(pi ^ 2) q;", "2: ^ is the exclusive or of integers in OpenQASM 3; the power is **"},
       {"rx(1 / 0) q;", "2: the integer 1 is divided by 0"},
       {"rx(2 ** 64) q;", "2: an operation on the integers"},
+      {"\n#pragma braket noise bit_flip(0.2) q[0]\n", "3: the pragma or annotation \"#pragma braket noise"},
+      {"pragma braket unitary([[0, 1], [1, 0]]) q[0]", "2: the pragma or annotation"},
+      {"#pragma braket other q[0]", "2: the pragma or annotation"},
+      {"pragma qiskit.simulator noise model a", "2: the pragma or annotation"},
+      {"@noise profile a\nx q;", "2: the pragma or annotation"},
+      {"#include \"gates.inc\"", "2: expected #pragma"},
+      {"rx(1dt / 1ns) q;", "2: an angle depends on the timing of a device"},
+      {"if (1dt + 1ns > 1ns) x q;", "2: a condition depends on the timing of a device"},
+      {"rx(2 * durationof({x q;}) / 1ns) q;", "2: an angle depends on the timing of a device"},
+      {"stretch s; rx((s + 1ns) / 1ns) q;", "2: an angle depends on a variable that has no value"},
+      {"rx(1 / 1ns) q;", "2: the operator is not defined for an int and a duration"},
+      {"uint[128] a = 1; a <<= 100;", "2: a bitwise operator takes at most 64 bits, got 128"},
+      {"uint[128] a = -1;", "2: -1 as a uint exceeds 64 bits"},
+      {"rx(1 << 64) q;", "2: an operation on the integers"},
+      {"c = 1; rx(angle[8](c)) q;", "2: 4 bits can only be converted to an angle[4]"},
+      {std::string("x\0 \0q\0;\0", 8), "2: the encoding is not UTF-8"},
+      {"x q[-5:1];", "2: index -5 is out of range for size 4"},
       {"x q[0:4];", "2: index 4 is out of range for size 4"},
       {"x q[2:1];", "2: a subscript selects no element"},
       {"x q[0:0:1];", "2: the step of a range is 0"},

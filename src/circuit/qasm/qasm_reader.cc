@@ -1,6 +1,7 @@
 #include "circuit/qasm/qasm_reader.h"
 
 #include <fmt/format.h>
+#include <simdjson.h>
 
 #include <algorithm>
 
@@ -30,7 +31,7 @@ class ProgramRun {
     qasm::Interpreter interpreter(*context_, step_count_, qubits_, gates_);
     bool is_parsing = true;
     try {
-      parser.emplace(text, qasm::detect_version(text, context_->options.arithmetic_version));
+      parser.emplace(text, qasm::detect_version(text), context_->options);
       while (const auto statement = parser->parse_global_statement()) {
         qubits_.add_physical_qubits(parser->get_physical_qubit_count());
         is_parsing = false;
@@ -39,7 +40,11 @@ class ProgramRun {
       }
     } catch (const qasm::QasmError& error) {
       const size_t line = error.line != 0 ? error.line : (is_parsing ? parser->get_line() : interpreter.get_line());
-      throw InvalidInput(fmt::format("{}: line {}: {}", source_name, line, error.what()));
+      // Comments may have any bytes, so the encoding matters only once the program has proved invalid.
+      const bool is_utf8 = simdjson::validate_utf8(text) && text.find('\0') == std::string_view::npos;
+      throw InvalidInput(
+          fmt::format("{}: line {}: {}{}", source_name, line,
+                      is_utf8 ? "" : "the encoding is not UTF-8; save the file as UTF-8: ", error.what()));
     }
   }
 

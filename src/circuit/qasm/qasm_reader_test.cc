@@ -127,11 +127,7 @@ TEST(QasmReaderTest, AllowsKeywordsOfVersion3AndSharedNames) {
               ElementsAre("X2: 0.5"));
 }
 
-TEST(QasmReaderTest, SelectsFunctionsByArithmeticVersion) {
-  // The portable sine has no value for this argument, and that of the C library has one.
-  const double angle =
-      parse_statements("rx(sin(1e19)) q[0];", {.arithmetic_version = 1}).gates.at(0).rotations[0].constant;
-  EXPECT_DOUBLE_EQ(angle, std::sin(1e19));
+TEST(QasmReaderTest, RefusesArgumentBeyondThePortableSine) {
   EXPECT_THROW(parse_statements("rx(sin(1e19)) q[0];"), InvalidInput);
 }
 

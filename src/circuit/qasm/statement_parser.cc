@@ -11,9 +11,37 @@
 #include "circuit/model/text.h"
 
 namespace paulimesh::qasm {
+namespace {
 
-StatementParser::StatementParser(std::string_view text, Version version)
-    : lexer_(text, version), symbols_(version), expressions_(lexer_, symbols_) {}
+// Removes the next run of letters from `text`, with all that precedes it, and returns it in lowercase.
+std::string take_word(std::string_view& text) {
+  const auto is_letter = [](char character) {
+    return convert_to_lowercase(character) >= 'a' && convert_to_lowercase(character) <= 'z';
+  };
+  const auto* start = std::ranges::find_if(text, is_letter);
+  const auto* end = std::find_if_not(start, text.end(), is_letter);
+  text = {end, text.end()};
+  return normalize_keyword({start, end});
+}
+
+// The specification asks to ignore unknown pragmas and annotations. Those that change the state are Braket's, apart
+// from "result" and "verbatim", and any whose leading words, such as "pragma simulator noise model", name an operation.
+bool changes_state(std::string_view directive) {
+  constexpr int kLeadingWordCount = 4;
+  for (int index = 0; index < kLeadingWordCount; ++index) {
+    const std::string word = take_word(directive);
+    if (word == "noise" || word == "kraus" || word == "unitary") return true;
+    if (word != "braket" || index > 1) continue;
+    const std::string kind = take_word(directive);
+    return kind != "result" && kind != "verbatim";
+  }
+  return false;
+}
+
+}  // namespace
+
+StatementParser::StatementParser(std::string_view text, Version version, const ParseOptions& options)
+    : options_(options), lexer_(text, version), symbols_(version), expressions_(lexer_, symbols_) {}
 
 std::optional<Statement> StatementParser::parse_global_statement() {
   if (!std::exchange(has_parsed_header_, true)) parse_header();
@@ -64,15 +92,35 @@ StatementParser::ParseMethod StatementParser::find_parse_method() const {
     return methods;
   }();
   const MethodMap& methods = lexer_.is_version_3() ? kVersion3Methods : kVersion2Methods;
-  if (const auto entry = methods.find(lexer_.get_token().text); entry != methods.end()) return entry->second;
+  if (const auto entry = methods.find(lexer_.get_token().text); entry != methods.end()) {
+    // A program may define a gate "nop", which version 3.0 does not reserve.
+    return lexer_.is_at("nop") && symbols_.has_definition("nop") ? nullptr : entry->second;
+  }
   return expressions_.is_at_type() ? &Parser::parse_classical_declaration : nullptr;
+}
+
+// Pragmas and annotations extend to the end of their line.
+void StatementParser::skip_directives() {
+  while (lexer_.is_at("@") || lexer_.is_at("#") || lexer_.is_at("pragma")) {
+    const size_t line = lexer_.begin_statement();
+    const std::string_view directive = lexer_.take_line();
+    if (options_.is_older_job()) continue;
+    if (directive.starts_with('#') && !normalize_keyword(directive).starts_with("#pragma")) {
+      throw QasmError(fmt::format("expected #pragma, got {}; a comment starts with //", quote_text(directive)), line);
+    }
+    if (changes_state(directive)) {
+      throw QasmError(
+          fmt::format("the pragma or annotation {} changes the state, and is not supported; write a unitary as gates, "
+                      "and put noise entries between the \"qasm_source\" entries of the job's \"circuit.gates\"",
+                      quote_text(directive)),
+          line);
+    }
+  }
 }
 
 Statement StatementParser::parse_statement() {
   const NestingGuard guard(block_depth_, kMaxQasmDepth, "a block");
-  // Pragmas and annotations extend to the end of their line, and have no effect on the state.
-  while (lexer_.is_version_3() && (lexer_.is_at("@") || lexer_.is_at("#") || lexer_.is_at("pragma")))
-    lexer_.skip_line();
+  if (lexer_.is_version_3()) skip_directives();
   Statement statement{.line = lexer_.begin_statement()};
   if (lexer_.accept_token(";") || lexer_.get_token().kind == TokenKind::kEnd) return statement;
   if (const ParseMethod method = find_parse_method()) {

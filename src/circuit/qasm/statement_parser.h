@@ -5,6 +5,7 @@
 #include <string_view>
 #include <vector>
 
+#include "circuit/model/parse_options.h"
 #include "circuit/qasm/expression_parser.h"
 #include "circuit/qasm/lexer.h"
 #include "circuit/qasm/symbol_table.h"
@@ -15,7 +16,7 @@ namespace paulimesh::qasm {
 // Parses a program one global statement at a time, and keeps only its definitions. Methods throw QasmError.
 class StatementParser {
  public:
-  StatementParser(std::string_view text, Version version);
+  StatementParser(std::string_view text, Version version, const ParseOptions& options);
   StatementParser(const StatementParser&) = delete;
   StatementParser& operator=(const StatementParser&) = delete;
 
@@ -31,6 +32,7 @@ class StatementParser {
 
   void parse_header();
   Statement parse_statement();
+  void skip_directives();
   // Returns the method for the keyword at the current token, or null.
   [[nodiscard]] ParseMethod find_parse_method() const;
   void check_global_scope(std::string_view keyword) const;
@@ -70,6 +72,7 @@ class StatementParser {
   void parse_box(Statement& statement);
   void parse_jump(Statement& statement);
 
+  ParseOptions options_;
   Lexer lexer_;
   SymbolTable symbols_;
   ExpressionParser expressions_;

@@ -12,7 +12,23 @@ namespace {
 
 using GateMap = std::unordered_map<std::string_view, Definition>;
 
-GateMap make_predefined_gates() {
+// The Braket SDK writes OpenQASM 3 with its own gate names, and no definitions.
+constexpr auto kBraketAliases = std::to_array<std::pair<std::string_view, std::string_view>>({{"i", "id"},
+                                                                                              {"si", "sdg"},
+                                                                                              {"ti", "tdg"},
+                                                                                              {"v", "sx"},
+                                                                                              {"vi", "sxdg"},
+                                                                                              {"phaseshift", "p"},
+                                                                                              {"prx", "r"},
+                                                                                              {"cnot", "cx"},
+                                                                                              {"cv", "csx"},
+                                                                                              {"cphaseshift", "cp"},
+                                                                                              {"xx", "rxx"},
+                                                                                              {"yy", "ryy"},
+                                                                                              {"zz", "rzz"},
+                                                                                              {"ccnot", "ccx"}});
+
+GateMap make_predefined_gates(Version version) {
   GateMap gates;
   const auto add_gate = [&](std::string_view name, const NamedGate& gate) {
     gates[name] = {.kind = Definition::Kind::kNamedGate,
@@ -25,6 +41,10 @@ GateMap make_predefined_gates() {
   for (const NamedGate& gate : list_named_gates()) add_gate(gate.name, gate);
   for (const auto& [alias, name] : {std::pair("U", "u"), {"CX", "cx"}, {"phase", "p"}, {"cphase", "cp"}}) {
     add_gate(alias, *find_named_gate(name));
+  }
+  if (version == Version::k3) {
+    for (const auto& [alias, name] : kBraketAliases) add_gate(alias, *find_named_gate(name));
+    for (const NamedGate& gate : list_braket_gates()) add_gate(gate.name, gate);
   }
   gates["gphase"] = {
       .kind = Definition::Kind::kGlobalPhase, .name = "gphase", .argument_count = 1, .phase_scales = {1}};
@@ -95,8 +115,10 @@ Definition& SymbolTable::add_definition(Definition definition) {
 }
 
 const Definition& SymbolTable::get_gate(std::string_view name) const {
-  static const GateMap kPredefinedGates = make_predefined_gates();
-  for (const GateMap* gates : {&definitions_, &kPredefinedGates}) {
+  static const GateMap kVersion2Gates = make_predefined_gates(Version::k2);
+  static const GateMap kVersion3Gates = make_predefined_gates(Version::k3);
+  const GateMap& predefined_gates = version_ == Version::k2 ? kVersion2Gates : kVersion3Gates;
+  for (const GateMap* gates : {&definitions_, &predefined_gates}) {
     const auto entry = gates->find(name);
     if (entry == gates->end()) continue;
     if (entry->second.kind == Definition::Kind::kSubroutine) {
@@ -104,7 +126,7 @@ const Definition& SymbolTable::get_gate(std::string_view name) const {
     }
     return entry->second;
   }
-  const bool has_other_case = kPredefinedGates.contains(normalize_keyword(name));
+  const bool has_other_case = predefined_gates.contains(normalize_keyword(name));
   throw QasmError(
       fmt::format("unknown gate {}{}", quote_text(name), has_other_case ? "; OpenQASM gate names are lowercase" : ""));
 }

@@ -34,6 +34,7 @@ class SymbolTable {
 
   // The reference stays valid as long as the table. A definition takes precedence over a predefined gate.
   Definition& add_definition(Definition definition);
+  [[nodiscard]] bool has_definition(std::string_view name) const { return definitions_.contains(name); }
   [[nodiscard]] const Definition& get_gate(std::string_view name) const;
   [[nodiscard]] const Definition* find_subroutine(std::string_view name) const;
 

@@ -74,13 +74,15 @@ enum class Operator : uint8_t {
 enum class Opcode : uint8_t {
   kInteger,         // Pushes `integer` as a value of `type`.
   kFloat,           // Pushes `real`.
+  kNanoseconds,     // Pushes `real` as a duration; NaN if only a device can determine it.
+  kSamples,         // The same in units of dt.
   kGlobal,          // Pushes the variable in slot `integer`.
   kLocal,           // The same for the current gate or subroutine.
   kPhysicalQubit,   // Pushes qubit `integer`.
   kOperator,        // Applies `operation` to one or two values.
   kShortCircuit,    // Skips `integer` instructions if the last value decides the logical `operation`.
-  kIndex,           // Array, and an index or an array of indices.
-  kSlice,           // Array, start, step and end.
+  kIndex,           // Array, and an index or an array of indices. It applies to dimension `integer`.
+  kSlice,           // The same with start, step and end.
   kMakeArray,       // `integer` elements.
   kPrototype,       // Pushes a prototype of `type`; pops its width if `integer` is 1.
   kArrayPrototype,  // The prototype of an element, and `integer` dimensions.
@@ -143,7 +145,7 @@ struct Statement {
   Code code{};
   std::string_view name{};  // Of a declaration.
   Variable target{};
-  std::vector<Opcode> subscripts{};  // kIndex or kSlice.
+  Code subscripts{};  // kIndex or kSlice.
   const Definition* gate = nullptr;
   std::vector<Modifier> modifiers{};
   std::vector<Statement> body{};

@@ -13,39 +13,56 @@ namespace paulimesh::qasm {
 namespace {
 
 constexpr uint64_t kStepsPerParameterTerm = 16;
-constexpr uint32_t kIntegerWidth = 64;
+constexpr double kFullTurn = 2 * std::numbers::pi;
+// An angle of at least this width rounds by less than 1e-9, which a linear function of the inputs omits.
+constexpr uint32_t kMinLinearAngleWidth = 32;
 
 void check_known(const Value& value, std::string_view role) {
   if (value.knowledge == Knowledge::kMeasured) {
     throw QasmError(fmt::format("{} depends on a measurement; a dynamic circuit cannot be simulated", role));
+  }
+  if (value.knowledge == Knowledge::kDeviceTiming) {
+    throw QasmError(
+        fmt::format("{} depends on the timing of a device: durationof, or the length of dt in seconds", role));
   }
   if (value.knowledge == Knowledge::kUninitialized) {
     throw QasmError(fmt::format("{} depends on a variable that has no value", role));
   }
 }
 
-int64_t wrap_integer(int64_t value, Type type, uint32_t width) {
-  if (width == 0 || width >= kIntegerWidth) return value;
-  const uint32_t shift = kIntegerWidth - width;
-  const uint64_t shifted = static_cast<uint64_t>(value) << shift;
-  return type == Type::kInt ? static_cast<int64_t>(shifted) >> shift : static_cast<int64_t>(shifted >> shift);
+// Rounds to the IEEE 754 format of 16 or 32 bits. Any other width is a double.
+double round_float(double number, uint32_t width) {
+  if (width == 32) return static_cast<float>(number);
+  if (width != 16 || !std::isnormal(number)) return number;
+  const double unit = std::ldexp(1.0, std::max(std::ilogb(number), -14) - 10);
+  return std::nearbyint(number / unit) * unit;
 }
 
-// Returns the angle in [0, 2 pi), rounded to a multiple of 2 pi / 2^width.
-double wrap_angle(double angle, uint32_t width) {
-  constexpr double kFullTurn = 2 * std::numbers::pi;
-  angle = std::fmod(angle, kFullTurn);
-  if (angle < 0) angle += kFullTurn;
-  if (width == 0 || width > 52) return angle;
-  const double unit = std::ldexp(kFullTurn, -static_cast<int>(width));
-  return std::fmod(std::nearbyint(angle / unit) * unit, kFullTurn);
-}
-
-bool is_bit_register(const Value& value) {
-  return value.is_array() && !value.elements->empty() && value.elements->front().type == Type::kBit;
+size_t check_index(int64_t index, int64_t minimum, size_t size) {
+  const auto signed_size = static_cast<int64_t>(size);
+  if (index < minimum || index >= signed_size) {
+    throw QasmError(fmt::format("index {} is out of range for size {}", index, size));
+  }
+  return static_cast<size_t>(index < 0 ? index + signed_size : index);
 }
 
 }  // namespace
+
+Value wrap_integer(Integer bits, Type type, uint32_t width) {
+  const uint32_t shift = width == 0 || width > kIntegerWidth ? 0 : kIntegerWidth - width;
+  const uint64_t shifted = static_cast<uint64_t>(bits) << shift;
+  Value result{.type = type, .width = width, .integer = shifted >> shift};
+  if (type == Type::kInt) result.integer = static_cast<int64_t>(shifted) >> shift;
+  if (result.integer != bits && (width > kIntegerWidth || (width == 0 && type == Type::kInt))) {
+    throw QasmError(fmt::format("{} as {} exceeds 64 bits", bits, get_type_name(type)));
+  }
+  if (type == Type::kAngle) result.real = static_cast<double>(shifted) * 0x1p-64 * kFullTurn;
+  return result;
+}
+
+bool is_single_index(std::span<const Value> arguments) {
+  return arguments.size() == 1 && (!arguments[0].is_array() || arguments[0].is_bit_register());
+}
 
 std::string_view get_type_name(Type type) {
   constexpr auto kNames = std::to_array<std::string_view>({"no value", "a bool", "a bit", "an int", "a uint", "a float",
@@ -106,7 +123,7 @@ Value ValueContext::make_prototype(Type type, std::optional<int64_t> width) {
     return array;
   }
   if (*width < 1) throw QasmError(fmt::format("expected a positive width for {}, got {}", get_type_name(type), *width));
-  prototype.width = static_cast<uint32_t>(std::min<int64_t>(*width, kIntegerWidth));
+  prototype.width = static_cast<uint32_t>(std::min<int64_t>(*width, UINT32_MAX));
   return prototype;
 }
 
@@ -122,25 +139,31 @@ Value ValueContext::make_array_prototype(const Value& element, std::span<const V
 }
 
 Value ValueContext::pack_bits(const Value& value) {
-  if (!is_bit_register(value)) return value;
+  if (!value.is_bit_register()) return value;
   const std::vector<Value>& bits = *value.elements;
   add_steps(bits.size());
-  Value packed{.type = Type::kUint, .width = static_cast<uint32_t>(std::min<size_t>(bits.size(), kIntegerWidth))};
+  Value packed{.type = Type::kUint, .width = static_cast<uint32_t>(bits.size())};
   for (size_t index = 0; index < bits.size(); ++index) {
     packed.knowledge = std::max(packed.knowledge, bits[index].knowledge);
     if (bits[index].integer == 0) continue;
-    if (index >= kIntegerWidth - 1)
-      throw QasmError(fmt::format("bit {} of a register does not fit in an integer", index));
-    packed.integer |= int64_t{1} << index;
+    if (index >= kIntegerWidth) throw QasmError(fmt::format("bit {} of a register does not fit in an integer", index));
+    packed.integer |= Integer{1} << index;
   }
   return packed;
 }
 
-Value ValueContext::unpack_bits(const Value& value, int64_t size) {
+Value ValueContext::unpack_bits(const Value& value) {
+  if (value.type != Type::kInt && value.type != Type::kUint && !value.is_fixed_point_angle()) return value;
+  return make_bit_register(value, value.width == 0 ? kIntegerWidth : value.width);
+}
+
+Value ValueContext::make_bit_register(const Value& value, int64_t size) {
   Value array = make_array(size);
   for (int64_t index = 0; index < size; ++index) {
     (*array.elements)[static_cast<size_t>(index)] = {
-        .type = Type::kBit, .knowledge = value.knowledge, .integer = value.integer >> std::min<int64_t>(index, 63) & 1};
+        .type = Type::kBit,
+        .knowledge = value.knowledge,
+        .integer = value.integer >> std::min<int64_t>(index, kIntegerWidth) & 1};
   }
   return array;
 }
@@ -151,11 +174,22 @@ Value ValueContext::convert_value(const Value& prototype, const Value& value) {
     if (prototype.type == Type::kBit && value.is_array() && !is_single_element) {
       throw QasmError(fmt::format("cannot assign {} elements to 1 bit", value.elements->size()));
     }
+    if (prototype.type == Type::kAngle && (value.is_bit_register() || value.type == Type::kBit)) {
+      const Value bits = pack_bits(value);
+      if (bits.knowledge != Knowledge::kKnown) return convert_scalar(prototype, bits);
+      const uint32_t width = std::max(bits.width, 1U);
+      if (width != prototype.width || width > kIntegerWidth) {
+        throw QasmError(fmt::format("{0} bits can only be converted to an angle[{0}], of at most 64 bits", width));
+      }
+      return wrap_integer(bits.integer, Type::kAngle, width);
+    }
     return convert_scalar(prototype, is_single_element ? value.elements->front() : pack_bits(value));
   }
   const size_t size = prototype.elements->size();
   const bool is_number = value.is_integer() && (value.type != Type::kBit || size == 1);
-  if (is_bit_register(prototype) && is_number) return unpack_bits(value, static_cast<int64_t>(size));
+  if (prototype.is_bit_register() && (is_number || (value.is_fixed_point_angle() && value.width == size))) {
+    return make_bit_register(value, static_cast<int64_t>(size));
+  }
   const std::span<const Value> elements = value.is_array() ? *value.elements : std::span<const Value>(&value, 1);
   if (elements.size() != size) throw QasmError(fmt::format("cannot assign {} elements to {}", elements.size(), size));
   Value array = make_array(static_cast<int64_t>(size));
@@ -166,35 +200,54 @@ Value ValueContext::convert_value(const Value& prototype, const Value& value) {
 }
 
 Value ValueContext::convert_scalar(const Value& prototype, const Value& value) {
-  Value result{
-      .type = prototype.type, .knowledge = value.knowledge, .width = prototype.width, .integer = value.integer};
+  Value result{.type = prototype.type, .knowledge = value.knowledge, .width = prototype.width};
   const bool are_numbers = (result.is_real() || result.is_integer()) && (value.is_real() || value.is_integer());
-  if (!are_numbers && value.type != result.type) {
+  if (!are_numbers) {
+    if (value.type == result.type) return value;
     throw QasmError(fmt::format("cannot convert {} to {}", get_type_name(value.type), get_type_name(result.type)));
   }
-  if (!are_numbers || value.knowledge != Knowledge::kKnown) return result;
-  if (result.is_real()) {
-    // A function of the inputs keeps its full precision and range, so that it stays linear.
+  if (value.knowledge != Knowledge::kKnown) return result;
+  if (result.type == Type::kAngle) {
+    result = convert_to_angle(result.width, value);
+  } else if (result.type == Type::kFloat) {
     result.real = get_real(value, "a value");
-    if (!result.real.terms.empty()) return result;
-    double& number = result.real.constant;
-    if (result.type == Type::kAngle) number = wrap_angle(number, result.width);
-    if (result.type == Type::kFloat && result.width == 32) number = static_cast<float>(number);
+    if (result.real.terms.empty()) result.real = round_float(result.real.constant, result.width);
   } else if (result.type == Type::kBool || result.type == Type::kBit) {
     result.integer = get_condition(value) ? 1 : 0;
+  } else if (value.is_real()) {
+    const double number = get_number(value.real);
+    if (!(std::abs(number) < 0x1p64)) throw QasmError(fmt::format("{} does not fit in an integer", number));
+    result = wrap_integer(static_cast<Integer>(number), result.type, result.width);
   } else {
-    if (value.is_real()) {
-      const double number = get_number(value.real);
-      if (!(std::abs(number) < 0x1p63)) throw QasmError(fmt::format("{} does not fit in an integer", number));
-      result.integer = static_cast<int64_t>(number);
-    }
-    result.integer = wrap_integer(result.integer, result.type, result.width);
+    result = wrap_integer(value.integer, result.type, result.width);
   }
+  if (result.is_real()) result.division = value.division;
   return result;
 }
 
+// The result is in [0, 2 pi), and is rounded to a multiple of 2 pi / 2^width with ties to even.
+Value ValueContext::convert_to_angle(uint32_t width, const Value& value) {
+  Value result{.type = Type::kAngle, .width = width, .real = get_real(value, "a value")};
+  // A function of the inputs keeps its full precision and range, so that it stays linear.
+  const bool needs_rounding = width != 0 && width < kMinLinearAngleWidth && width != value.width;
+  if (!result.real.terms.empty() && !needs_rounding) return result;
+  const double number = get_number(result.real);
+  if (!std::isfinite(number)) throw QasmError(fmt::format("cannot convert {} to an angle", number));
+  const double remainder = std::fmod(number, kFullTurn);
+  result.real = remainder < 0 ? remainder + kFullTurn : remainder;
+  if (!result.is_fixed_point_angle()) return result;
+  if (value.is_fixed_point_angle() && value.width <= width) {
+    return wrap_integer(value.integer << (width - value.width), Type::kAngle, width);
+  }
+  const double turns = value.is_fixed_point_angle()
+                           ? std::ldexp(static_cast<double>(value.integer), -static_cast<int>(value.width))
+                           : remainder / kFullTurn;
+  const double bits = std::nearbyint(std::ldexp(turns, static_cast<int>(width)));
+  return wrap_integer(static_cast<Integer>(bits), Type::kAngle, width);
+}
+
 LinearExpression ValueContext::get_real(const Value& value, std::string_view role) {
-  if (is_bit_register(value)) return get_real(pack_bits(value), role);
+  if (value.is_bit_register()) return get_real(pack_bits(value), role);
   if (!value.is_real() && !value.is_integer()) {
     throw QasmError(fmt::format("expected a number as {}, got {}", role, get_type_name(value.type)));
   }
@@ -204,12 +257,13 @@ LinearExpression ValueContext::get_real(const Value& value, std::string_view rol
 }
 
 int64_t ValueContext::get_integer(const Value& value, std::string_view role) {
-  if (is_bit_register(value)) return get_integer(pack_bits(value), role);
+  if (value.is_bit_register()) return get_integer(pack_bits(value), role);
   if (!value.is_integer()) {
     throw QasmError(fmt::format("expected an integer as {}, got {}", role, get_type_name(value.type)));
   }
   check_known(value, role);
-  return value.integer;
+  if (value.integer > INT64_MAX) throw QasmError(fmt::format("{} is out of range as {}", value.integer, role));
+  return static_cast<int64_t>(value.integer);
 }
 
 bool ValueContext::get_condition(const Value& value) { return get_number(get_real(value, "a condition")) != 0; }
@@ -225,12 +279,7 @@ double ValueContext::get_number(const LinearExpression& expression) const {
 }
 
 size_t ValueContext::get_index(const Value& index, size_t size) {
-  const int64_t integer = get_integer(index, "an index");
-  const auto signed_size = static_cast<int64_t>(size);
-  if (integer < -signed_size || integer >= signed_size) {
-    throw QasmError(fmt::format("index {} is out of range for size {}", integer, size));
-  }
-  return static_cast<size_t>(integer < 0 ? integer + signed_size : integer);
+  return check_index(get_integer(index, "an index"), -static_cast<int64_t>(size), size);
 }
 
 Range ValueContext::get_range(std::span<const Value> arguments, std::optional<size_t> array_size) {
@@ -240,7 +289,8 @@ Range ValueContext::get_range(std::span<const Value> arguments, std::optional<si
   const auto get_bound = [&](const Value& bound, bool is_upper) -> int64_t {
     if (!array_size) return get_integer(bound, "the bound of a range");
     if (bound.type == Type::kNone) return is_upper ? static_cast<int64_t>(*array_size) - 1 : 0;
-    return static_cast<int64_t>(get_index(bound, *array_size));
+    const int64_t index = get_integer(bound, "an index");
+    return index < 0 ? static_cast<int64_t>(get_index(bound, *array_size)) : index;
   };
   range.start = get_bound(arguments[0], range.step < 0);
   range.end = get_bound(arguments[2], range.step > 0);
@@ -250,26 +300,33 @@ Range ValueContext::get_range(std::span<const Value> arguments, std::optional<si
 std::vector<size_t> ValueContext::select_indices(std::span<const Value> arguments, size_t size) {
   std::vector<size_t> indices;
   if (arguments.size() == 1) {
-    for (const Value& index : arguments[0].is_array() ? *arguments[0].elements : arguments) {
+    for (const Value& index : *arguments[0].elements) {
       indices.push_back(get_index(index, size));
     }
   } else {
     const Range range = get_range(arguments, size);
     for (uint64_t index = 0; index < range.get_size(); ++index) {
-      indices.push_back(static_cast<size_t>(range.get_element(index)));
+      indices.push_back(check_index(range.get_element(index), 0, size));
     }
   }
   if (indices.empty()) throw QasmError("a subscript selects no element");
   return indices;
 }
 
-Value ValueContext::apply_subscript(const Value& value, std::span<const Value> arguments) {
-  if (value.type == Type::kInt || value.type == Type::kUint) {
-    return apply_subscript(unpack_bits(value, value.width == 0 ? kIntegerWidth : value.width), arguments);
+Value ValueContext::apply_subscript(const Value& value, std::span<const Value> arguments, int64_t dimension) {
+  if (!value.is_array()) {
+    const Value bits = unpack_bits(value);
+    if (!bits.is_array()) throw QasmError(fmt::format("{} cannot have an index", get_type_name(value.type)));
+    return apply_subscript(bits, arguments, dimension);
   }
-  if (!value.is_array()) throw QasmError(fmt::format("{} cannot have an index", get_type_name(value.type)));
   const std::vector<Value>& elements = *value.elements;
-  if (arguments.size() == 1 && !arguments[0].is_array()) {
+  if (dimension > 0) {
+    Value rows = make_array(std::ssize(elements));
+    std::ranges::transform(elements, rows.elements->begin(),
+                           [&](const Value& row) { return apply_subscript(row, arguments, dimension - 1); });
+    return rows;
+  }
+  if (is_single_index(arguments)) {
     const Value& element = elements[get_index(arguments[0], elements.size())];
     add_copy_steps(element.real);
     return element;

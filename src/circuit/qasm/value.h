@@ -19,20 +19,46 @@ class InputValueRequired : public QasmError {
 };
 
 // A value that is not known propagates through operators, and is an error where it would affect the circuit.
-enum class Knowledge : uint8_t { kKnown, kUninitialized, kMeasured };
+enum class Knowledge : uint8_t { kKnown, kUninitialized, kDeviceTiming, kMeasured };
+
+// The specification truncates the quotient of two integers, and Qiskit does not.
+enum class Division : uint8_t {
+  kExact,          // The value is the same for both, or the program has converted it to an integer type.
+  kFloorQuotient,  // The value is a quotient that was rounded down.
+  kInexact,        // The value depends on a truncated quotient in any other way.
+};
+
+// Holds every value of an int[64] and of a uint[64].
+__extension__ using Integer = __int128;
+inline constexpr uint32_t kIntegerWidth = 64;
 
 struct Value {
   Type type = Type::kNone;
   Knowledge knowledge = Knowledge::kKnown;
-  uint32_t width = 0;       // In bits; 0 if the type states none.
-  int64_t integer = 0;      // For bool, bit, int and uint, and the index of a qubit.
-  LinearExpression real{};  // For float and angle. Its parameters are the program's inputs.
+  Division division = Division::kExact;
+  bool counts_samples = false;  // The unit of a duration is dt instead of ns.
+  uint32_t width = 0;           // In bits; 0 if the type states none.
+  Integer integer = 0;      // For bool, bit, int and uint, the bits of a fixed-point angle, and the index of a qubit.
+  LinearExpression real{};  // For float, angle and duration. Its parameters are the program's inputs.
   std::shared_ptr<std::vector<Value>> elements{};
 
   [[nodiscard]] bool is_array() const { return type == Type::kArray; }
   [[nodiscard]] bool is_real() const { return type == Type::kFloat || type == Type::kAngle; }
   [[nodiscard]] bool is_integer() const { return type >= Type::kBool && type <= Type::kUint; }
+  [[nodiscard]] bool is_fixed_point_angle() const {
+    return type == Type::kAngle && width != 0 && width <= kIntegerWidth && real.terms.empty();
+  }
+  [[nodiscard]] bool is_bit_register() const {
+    return is_array() && !elements->empty() && elements->front().type == Type::kBit;
+  }
 };
+
+// Returns the integer or fixed-point angle of `type` that has the lowest `width` bits of `bits`. Throws QasmError if
+// the result needs more than 64 bits.
+Value wrap_integer(Integer bits, Type type, uint32_t width);
+
+// Returns whether the arguments of a subscript are one index, instead of a range or a set.
+bool is_single_index(std::span<const Value> arguments);
 
 std::string_view get_type_name(Type type);
 
@@ -70,6 +96,8 @@ class ValueContext {
   Value convert_value(const Value& prototype, const Value& value);
   // Returns a register of bits as an unsigned integer, and any other value unchanged.
   Value pack_bits(const Value& value);
+  // Returns an int, uint or fixed-point angle as a register of bits, and any other value unchanged.
+  Value unpack_bits(const Value& value);
 
   // These three require a known value. `role` names it in messages, such as "an index".
   [[nodiscard]] LinearExpression get_real(const Value& value, std::string_view role);
@@ -81,12 +109,13 @@ class ValueContext {
   // `arguments` is an index, an array of indices, or the start, step and end of a range.
   std::vector<size_t> select_indices(std::span<const Value> arguments, size_t size);
   size_t get_index(const Value& index, size_t size);
-  Value apply_subscript(const Value& value, std::span<const Value> arguments);
+  Value apply_subscript(const Value& value, std::span<const Value> arguments, int64_t dimension = 0);
   Range get_range(std::span<const Value> arguments, std::optional<size_t> array_size);
 
  private:
   Value convert_scalar(const Value& prototype, const Value& value);
-  Value unpack_bits(const Value& value, int64_t size);
+  Value convert_to_angle(uint32_t width, const Value& value);
+  Value make_bit_register(const Value& value, int64_t size);
 
   uint64_t* step_count_;
   std::optional<std::span<const double>> parameter_values_;
