@@ -17,6 +17,7 @@ from qiskit import QuantumCircuit, qasm3
 from qiskit.circuit import Parameter
 from qiskit.circuit.library import PauliEvolutionGate, efficient_su2
 from qiskit.quantum_info import SparseObservable, SparsePauliOp
+from qiskit.synthesis import LieTrotter
 
 import paulimesh
 from paulimesh.command import encode_json
@@ -57,8 +58,9 @@ def list_hubbard_terms() -> list[tuple[str, list[int], float]]:
 def build_hubbard_circuit() -> QuantumCircuit:
     circuit = QuantumCircuit(2 * SITE_COUNT)
     circuit.x([site + SITE_COUNT * (sum(divmod(site, LATTICE_SIZE)) % 2) for site in range(SITE_COUNT)])
-    step = PauliEvolutionGate(SparsePauliOp.from_sparse_list(list_hubbard_terms(), circuit.num_qubits), 0.025)
-    for _ in range(80):
+    hamiltonian = SparsePauliOp.from_sparse_list(list_hubbard_terms(), circuit.num_qubits)
+    step = PauliEvolutionGate(hamiltonian, 0.05, synthesis=LieTrotter(reps=2))
+    for _ in range(40):
         circuit.append(step, circuit.qubits)
     return circuit
 

@@ -36,6 +36,8 @@ ERROR_TYPES: dict[str, type[errors.PaulimeshError]] = {
 def convert_numpy_value(value: object) -> Any:
     if isinstance(value, np.ndarray | np.generic):
         return value.tolist()
+    if isinstance(value, complex):
+        return [value.real, value.imag]
     raise TypeError(f"{value!r} of type {type(value).__name__} is not a JSON value")
 
 

@@ -7,7 +7,7 @@ from typing import Any
 import numpy as np
 from qiskit.circuit.library import PauliEvolutionGate
 from qiskit.quantum_info import SparseObservable, SparsePauliOp
-from qiskit.synthesis import SuzukiTrotter
+from qiskit.synthesis import LieTrotter, SuzukiTrotter
 from scipy.sparse import coo_array
 
 from paulimesh.errors import InvalidInputError, NonlinearParameterError
@@ -23,6 +23,11 @@ ERROR_CONSTANTS = {2: 0.25, 4: 1e-2, 6: 1e-4, 8: 1e-7}
 MAX_ROTATION_COUNT = 2_000_000
 
 
+def has_default_synthesis(gate: PauliEvolutionGate) -> bool:
+    """Qiskit stores an omitted `synthesis` as `LieTrotter()`, so the two cannot be distinguished."""
+    return type(gate.synthesis) is LieTrotter and vars(gate.synthesis) == vars(LieTrotter())
+
+
 def decompose_evolution(gate: PauliEvolutionGate, tolerance: float) -> Iterator[Rotation]:
     """Yield rotations in circuit order whose product is exp(-i time operator), to about `tolerance` in norm."""
     parts = gate.operator if isinstance(gate.operator, list) else [gate.operator]
@@ -35,7 +40,10 @@ def decompose_evolution(gate: PauliEvolutionGate, tolerance: float) -> Iterator[
     if not rates.any():
         return
     if getattr(gate.time, "parameters", None):
-        raise NonlinearParameterError("the exponential of terms that do not commute needs a bound time")
+        raise NonlinearParameterError(
+            "the exponential of a PauliEvolutionGate whose terms do not commute needs a bound time. Bind "
+            f"{gate.time}, or pass circuit.decompose() for the gate's product formula"
+        )
     yield from apply_product_formula(operator[rates != 0], float(gate.time), rates.max(), tolerance)
 
 

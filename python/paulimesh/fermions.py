@@ -14,14 +14,13 @@ CONVERSION_SCALE = 2.0**20
 
 
 def convert_to_fermion_operator(operator: Any) -> Any:
-    """Return an OpenFermion operator of any type as a `FermionOperator`."""
-    from openfermion import FermionOperator, QubitOperator, get_fermion_operator, reverse_jordan_wigner
+    """Return a fermionic OpenFermion operator of any type as a `FermionOperator`."""
+    from openfermion import FermionOperator, get_fermion_operator
 
     if isinstance(operator, FermionOperator):
         return operator
-    convert = reverse_jordan_wigner if isinstance(operator, QubitOperator) else get_fermion_operator
     try:
-        return convert(operator * CONVERSION_SCALE) / CONVERSION_SCALE
+        return get_fermion_operator(operator * CONVERSION_SCALE) / CONVERSION_SCALE
     except TypeError as error:
         raise InvalidInputError(f"unsupported operator of type {type(operator).__name__}: {error}") from error
 
@@ -38,6 +37,7 @@ def check_hermiticity(operator: Any) -> None:
 def list_openfermion_terms(
     operator: Any, qubit_count: int, mode_order: str | None, has_spin: bool
 ) -> tuple[str, Terms]:
+    """Fermionic terms name their spins. Pauli terms keep the order of the operator's modes."""
     from openfermion import IsingOperator, MajoranaOperator, QubitOperator, jordan_wigner
 
     is_qubit_operator = isinstance(operator, QubitOperator | IsingOperator)
@@ -47,7 +47,7 @@ def list_openfermion_terms(
             'Jordan-Wigner transformation of an OpenFermion model, or "blocked" if it acts on the qubits of the job'
         )
     is_interleaved = has_spin and mode_order != "blocked"
-    if not is_interleaved and (is_qubit_operator or isinstance(operator, MajoranaOperator)):
+    if is_qubit_operator or (isinstance(operator, MajoranaOperator) and not is_interleaved):
         terms = operator.terms if is_qubit_operator else jordan_wigner(operator * CONVERSION_SCALE).terms
         scale = 1 if is_qubit_operator else CONVERSION_SCALE
         return "pauli", [

@@ -11,13 +11,18 @@ from typing import Any
 import numpy as np
 from numpy.typing import ArrayLike
 
-from paulimesh.command import Command
+from paulimesh.command import Command, encode_json
 from paulimesh.errors import InvalidInputError
 from paulimesh.observables import convert_observable, count_observable_qubits, get_library_names
 from paulimesh.resets import ResetEntry, split_initial_resets
 
 ParameterValues = ArrayLike | Mapping[Any, float] | Sequence[Mapping[Any, float]]
 InitialStates = str | Mapping[str, Any] | Sequence[str | Mapping[str, Any]]
+
+# The accuracy of an exponential at cutoff 0. Further steps would add as much rounding error as they remove.
+MIN_EVOLUTION_TOLERANCE = 1e-11
+# The accuracy of an exponential relative to a requested tolerance, whose remainder is left for truncation.
+EVOLUTION_PRECISION_FRACTION = 1e-3
 
 
 @contextmanager
@@ -68,10 +73,10 @@ def build_job(
         truncation: The other fields of the job's "truncation", such as "max_weight".
         **fields: Other fields of the job, such as `name`, `gradient`, `qubits` or `resources`.
     """
-    converted = convert_blocks(circuit, allows_measurements=True)
-    preparation = convert_blocks([] if prepare is None else prepare, allows_measurements=False)
-    qubit_count = max(converted.qubit_count, preparation.qubit_count)
-    if converted.has_physical_qubits:  # The device may have further qubits, on which no gate acts.
+    step = describe_circuit(circuit)
+    preparation = describe_circuit([] if prepare is None else prepare)
+    qubit_count = max(step.qubit_count, preparation.qubit_count)
+    if step.has_physical_qubits:  # The device may have further qubits, on which no gate acts.
         states = [state for state in list_initial_states(initial_states or []) if isinstance(state, str)]
         operators = [observable] if observables is None else observables.values()
         qubit_count = max(
@@ -82,22 +87,46 @@ def build_job(
         raise InvalidInputError("qubits is required if no part of the circuit is a Qiskit or OpenQASM circuit")
     job = {
         "qubits": qubit_count,
-        "circuit": {"gates": converted.gates, "repeat": repeat},
+        "circuit": {"repeat": repeat},
         "initial_states": list_initial_states("0" * qubit_count if initial_states is None else initial_states),
         **format_observables(observable, observables, partial(convert_observable, qubit_count=qubit_count)),
     }
+    settings = add_truncation_fields(fields, cutoff, tolerance, truncation)
+    evolution_tolerance = choose_evolution_tolerance(job | settings, repeat)
+    job["circuit"]["gates"] = convert_blocks(circuit, evolution_tolerance, allows_measurements=True)
     if output_steps is not None:
         job["circuit"]["output_steps"] = list(output_steps)
     if prepare is not None:
-        job["prepare"] = {"gates": preparation.gates}
+        job["prepare"] = {"gates": convert_blocks(prepare, evolution_tolerance, allows_measurements=False)}
     if parameters is not None:
-        names = list(dict.fromkeys(preparation.parameter_names + converted.parameter_names))
+        names = list(dict.fromkeys(preparation.parameter_names + step.parameter_names))
         job["parameters"] = convert_parameter_points(parameters, names)
-    return job | add_truncation_fields(fields, cutoff, tolerance, truncation)
+    return job | settings
 
 
 def list_initial_states(states: InitialStates) -> Sequence[Any]:
-    return [states] if isinstance(states, str | Mapping) else states
+    return list(convert_to_json([states] if isinstance(states, str | Mapping) else states))
+
+
+def convert_to_json(value: Any) -> Any:
+    """Return `value` with lists in place of NumPy arrays, and [real, imaginary] in place of complex numbers."""
+    return json.loads(encode_json({"value": value}))["value"]
+
+
+def choose_evolution_tolerance(job: Mapping[str, Any], repeat: int) -> float:
+    """Return the accuracy of one exponential. Invalid settings are left for the engine to report."""
+
+    def get_minimum(values: Any) -> float:
+        return min((value for value in np.ravel(values).tolist() if isinstance(value, int | float)), default=0.0)
+
+    if "accuracy" not in job:
+        return max(MIN_EVOLUTION_TOLERANCE, get_minimum(job["truncation"]["cutoff"]))
+    observables = job.get("observables", [{"terms": job.get("observable")}])
+    terms = [term for entry in observables if isinstance(entry.get("terms"), list) for term in entry["terms"]]
+    coefficients = [term["coefficient"] for term in terms]
+    scale = max([1, *(abs(complex(*value) if isinstance(value, list) else value) for value in coefficients)])
+    tolerance = get_minimum(job["accuracy"].get("tolerance")) / (scale * max(1, get_minimum(repeat)))
+    return max(MIN_EVOLUTION_TOLERANCE, EVOLUTION_PRECISION_FRACTION * float(tolerance))
 
 
 def format_observables(
@@ -132,54 +161,59 @@ def add_truncation_fields(
 
 
 @dataclass
-class ConvertedCircuit:
-    gates: list[Mapping[str, Any]] = field(default_factory=list)
+class CircuitDescription:
     qubit_count: int = 0
     parameter_names: list[str] = field(default_factory=list)
     has_physical_qubits: bool = False
 
 
-def convert_blocks(circuit: Any, *, allows_measurements: bool) -> ConvertedCircuit:
-    blocks = circuit if isinstance(circuit, list | tuple) else [circuit]
-    converted = ConvertedCircuit()
+def list_blocks(circuit: Any) -> Sequence[Any]:
+    return circuit if isinstance(circuit, list | tuple) else [circuit]
+
+
+def describe_circuit(circuit: Any) -> CircuitDescription:
+    descriptions = [describe_block(block) for block in list_blocks(circuit) if not isinstance(block, Mapping)]
+    return CircuitDescription(
+        max((description.qubit_count for description in descriptions), default=0),
+        list(dict.fromkeys(name for description in descriptions for name in description.parameter_names)),
+        any(description.has_physical_qubits for description in descriptions),
+    )
+
+
+def describe_block(block: Any) -> CircuitDescription:
+    if isinstance(block, str):
+        program = json.loads(Command(["check-qasm"], block.encode()).read_output(InvalidInputError))
+        return CircuitDescription(program["qubits"], program["inputs"], not program["declares_qubits"])
+    if "qiskit" not in get_library_names(block):
+        raise InvalidInputError(f"unsupported circuit type {type(block).__name__}")
+    from qiskit import QuantumCircuit
+
+    if not isinstance(block, QuantumCircuit):
+        raise InvalidInputError(f"unsupported circuit type {type(block).__name__}; append it to a QuantumCircuit")
+    return CircuitDescription(block.num_qubits, [parameter.name for parameter in block.parameters])
+
+
+def convert_blocks(circuit: Any, evolution_tolerance: float, *, allows_measurements: bool) -> list[Mapping[str, Any]]:
+    """Return the gate entries of a circuit that `describe_circuit` has accepted."""
+    blocks = list_blocks(circuit)
+    entries: list[Mapping[str, Any]] = []
     for index, block in enumerate(blocks):
-        if isinstance(block, Mapping):
-            converted.gates.append(block)
-        elif isinstance(block, str):
-            append_qasm(block, converted)
-        else:
-            append_qiskit_circuit(
-                block, converted, allows_measurements=allows_measurements and index == len(blocks) - 1
-            )
-    converted.parameter_names = list(dict.fromkeys(converted.parameter_names))
-    resets, gates = split_initial_resets(converted.gates)
+        if isinstance(block, Mapping | str):
+            entries.append({"qasm_source": block} if isinstance(block, str) else block)
+            continue
+        from paulimesh.qiskit_circuits import convert_circuit
+
+        entries += convert_circuit(
+            block,
+            allows_measurements=allows_measurements and index == len(blocks) - 1,
+            evolution_tolerance=evolution_tolerance,
+            follows_synthesis=True,
+        )
+    resets, gates = split_initial_resets(entries)
     for gate in gates:
         if isinstance(gate, ResetEntry):
             raise InvalidInputError(f'"reset" on qubits {gate["qubits"]} follows a gate; it must come first')
-    converted.gates = [*resets, *gates]
-    return converted
-
-
-def append_qasm(source: str, converted: ConvertedCircuit) -> None:
-    description = json.loads(Command(["check-qasm"], source.encode()).read_output(InvalidInputError))
-    converted.gates.append({"qasm_source": source})
-    converted.qubit_count = max(converted.qubit_count, description["qubits"])
-    converted.parameter_names += description["inputs"]
-    converted.has_physical_qubits |= not description["declares_qubits"]
-
-
-def append_qiskit_circuit(circuit: Any, converted: ConvertedCircuit, *, allows_measurements: bool) -> None:
-    if "qiskit" not in get_library_names(circuit):
-        raise InvalidInputError(f"unsupported circuit type {type(circuit).__name__}")
-    from qiskit import QuantumCircuit
-
-    from paulimesh.qiskit_circuits import convert_circuit
-
-    if not isinstance(circuit, QuantumCircuit):
-        raise InvalidInputError(f"unsupported circuit type {type(circuit).__name__}; append it to a QuantumCircuit")
-    converted.gates += convert_circuit(circuit, allows_measurements=allows_measurements)
-    converted.qubit_count = max(converted.qubit_count, circuit.num_qubits)
-    converted.parameter_names += [parameter.name for parameter in circuit.parameters]
+    return [*resets, *gates]
 
 
 def convert_parameter_points(points: Any, names: Sequence[str]) -> list[dict[str, float]]:

@@ -12,8 +12,11 @@ from paulimesh.job_builder import (
     InitialStates,
     ParameterValues,
     add_truncation_fields,
+    choose_evolution_tolerance,
     convert_blocks,
     convert_parameter_points,
+    convert_to_json,
+    describe_circuit,
     format_observables,
     list_initial_states,
     pause_garbage_collection,
@@ -43,9 +46,10 @@ def build_model_job(
             of pairs of an operator and a factor. A factor is a number, the name of a parameter, or a sequence with one
             number for each step. The "type" defaults to "hamiltonian".
         observable: As for `build_job`, or a quantity such as `{"quantity": "energy"}`.
-        mode_order: How OpenFermion operators number the modes, if the model has fermions with spin. The default
-            "interleaved" is OpenFermion's own order, 2 x site + spin. "blocked" is site + spin x site count, the order
-            of the job's qubits.
+        mode_order: How operators number the modes, if the model has fermions with spin. "interleaved" is OpenFermion's
+            order, 2 x site + spin. "blocked" is site + spin x site count, the order of the job's qubits. It applies to
+            OpenFermion's operators and to Pauli terms of any type. Without it, OpenFermion's fermionic operators are
+            interleaved, its qubit operators are refused, and other Pauli terms are blocked.
     """
     model = {"type": "hamiltonian", **model}
     model_type = str(model["type"]).strip().lower()
@@ -53,6 +57,11 @@ def build_model_job(
     if mode_order is not None and (mode_order not in MODE_ORDERS or not has_spin):
         raise InvalidInputError(
             f"mode_order is {mode_order!r}; expected one of {MODE_ORDERS}, for a model of fermions with spin"
+        )
+    if mode_order == "interleaved" and prepare is not None:
+        raise InvalidInputError(
+            'mode_order="interleaved" cannot be applied to prepare, whose qubit site + spin x site count is a mode. '
+            'Omit mode_order and give fermionic operators, or give all operators with mode_order="blocked"'
         )
     site_count = model.get("qubits") or model.get("sites") or math.prod(model.get("size", [0]))
     if not site_count:
@@ -66,20 +75,30 @@ def build_model_job(
 
     if "terms" in model:
         model["terms"] = convert_terms(model["terms"], qubit_count, mode_order, has_spin)
+    if "occupations" in model:
+        model["occupations"] = convert_to_json(model["occupations"])
     job = {"model": model, **format_observables(observable, observables, convert)}
     if initial_states is not None or not has_spin:
         job["initial_states"] = list_initial_states("0" * qubit_count if initial_states is None else initial_states)
+    settings = add_truncation_fields(fields, cutoff, tolerance, truncation)
+    preparation = describe_circuit([] if prepare is None else prepare)
     if prepare is not None:
-        job["prepare"] = {"gates": convert_blocks(prepare, allows_measurements=False).gates}
+        evolution_tolerance = choose_evolution_tolerance(job | settings, repeat=1)
+        job["prepare"] = {"gates": convert_blocks(prepare, evolution_tolerance, allows_measurements=False)}
     if parameters is not None:
-        job["parameters"] = convert_parameter_points(parameters, [])
-    return job | add_truncation_fields(fields, cutoff, tolerance, truncation)
+        job["parameters"] = convert_parameter_points(parameters, preparation.parameter_names)
+    return job | settings
 
 
 def convert_terms(terms: Any, qubit_count: int, mode_order: str | None, has_spin: bool) -> list[Mapping[str, Any]]:
     entries: list[Mapping[str, Any]] = []
     for part in terms if isinstance(terms, list) else [(terms, 1)]:
         if isinstance(part, dict) and "coefficient" in part:
+            if "pauli" in part and mode_order == "interleaved":
+                raise InvalidInputError(
+                    f'mode_order="interleaved" cannot be applied to the entry {part} of the job format; '
+                    "give it as a pair of the Pauli string and a factor"
+                )
             entries.append(part)
             continue
         operator, factor = part if isinstance(part, tuple) else (part, 1)

@@ -9,6 +9,7 @@ import numpy as np
 
 from paulimesh.errors import InvalidInputError
 from paulimesh.fermions import Terms, check_hermiticity, list_ffsim_terms, list_openfermion_terms
+from paulimesh.mode_order import convert_interleaved_term
 
 IDENTITY = "I"
 # An imaginary part up to this fraction of the largest coefficient is rounding error.
@@ -27,6 +28,13 @@ def list_operator_terms(operator: Any, qubit_count: int, mode_order: str | None,
 
     With `has_spin`, the job has all modes of spin up before those of spin down, and `mode_order` is the operator's.
     """
+    kind, terms = list_library_terms(operator, qubit_count, mode_order, has_spin)
+    if kind == "pauli" and mode_order == "interleaved":
+        terms = [convert_interleaved_term(pauli, coefficient, qubit_count) for pauli, coefficient in terms]
+    return kind, terms
+
+
+def list_library_terms(operator: Any, qubit_count: int, mode_order: str | None, has_spin: bool) -> tuple[str, Terms]:
     libraries = get_library_names(operator)
     if isinstance(operator, str):
         return "pauli", [(operator, 1.0)]

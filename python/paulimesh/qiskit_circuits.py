@@ -12,7 +12,7 @@ from qiskit.quantum_info import Operator, SparseObservable
 from qiskit.synthesis import ProductFormula
 
 from paulimesh.errors import InvalidInputError, NonlinearParameterError
-from paulimesh.exact_evolution import decompose_evolution
+from paulimesh.exact_evolution import decompose_evolution, has_default_synthesis
 from paulimesh.observables import IDENTITY, expand_projectors
 from paulimesh.qiskit_angles import convert_angle
 from paulimesh.resets import ResetEntry
@@ -33,13 +33,14 @@ IDENTITY_INSTRUCTIONS = frozenset({"barrier", "delay"})
 
 
 def convert_circuit(
-    circuit: QuantumCircuit, *, allows_measurements: bool, evolution_tolerance: float | None = None
+    circuit: QuantumCircuit, *, allows_measurements: bool, evolution_tolerance: float, follows_synthesis: bool = False
 ) -> list[GateEntry]:
     """Return the gates in circuit order. Qiskit's qubit k is the job's qubit k. Final measurements are dropped.
 
-    With an `evolution_tolerance`, a `PauliEvolutionGate` is its exponential to that accuracy, instead of its synthesis.
+    A `PauliEvolutionGate` is its exponential to within `evolution_tolerance`. With `follows_synthesis`, a gate whose
+    `synthesis` is not the default is that synthesis instead.
     """
-    converter = CircuitConverter(allows_measurements, evolution_tolerance)
+    converter = CircuitConverter(allows_measurements, evolution_tolerance, follows_synthesis)
     converter.append_circuit(circuit, range(circuit.num_qubits))
     if circuit.num_parameters:
         # The engine rejects unused parameters. This identity rotation covers those that only affect the global phase.
@@ -49,10 +50,11 @@ def convert_circuit(
 
 
 class CircuitConverter:
-    def __init__(self, allows_measurements: bool, evolution_tolerance: float | None) -> None:
+    def __init__(self, allows_measurements: bool, evolution_tolerance: float, follows_synthesis: bool) -> None:
         self.entries: list[GateEntry] = []
         self._allows_measurements = allows_measurements
         self._evolution_tolerance = evolution_tolerance
+        self._follows_synthesis = follows_synthesis
         self._convert_angle = partial(convert_angle, {})
         self._measured_qubits: set[int] = set()
         # A Trotter circuit appends one gate object many times. A value retains its object, so the id stays unique.
@@ -98,10 +100,23 @@ class CircuitConverter:
         self._append_operation(operation, qubits)
         self._expansions[key] = (operation, self.entries[start:])
 
+    def _is_exponential(self, operation: Any) -> bool:
+        return isinstance(operation, PauliEvolutionGate) and (
+            not self._follows_synthesis or has_default_synthesis(operation)
+        )
+
+    def _contains_exponential(self, operation: Any) -> bool:
+        if isinstance(operation, AnnotatedOperation):
+            return self._contains_exponential(operation.base_op)
+        if isinstance(operation, PauliEvolutionGate):
+            return self._is_exponential(operation)
+        definition = getattr(operation, "definition", None) or []
+        return any(not part.is_standard_gate() and self._contains_exponential(part.operation) for part in definition)
+
     def _append_operation(self, operation: Any, qubits: list[int]) -> None:
-        if isinstance(operation, PauliEvolutionGate) and self._evolution_tolerance is not None:
+        if self._is_exponential(operation):
             self._append_rotations(decompose_evolution(operation, self._evolution_tolerance), qubits)
-        elif isinstance(operation, PauliEvolutionGate) and isinstance(operation.synthesis, ProductFormula):
+        elif isinstance(operation, PauliEvolutionGate) and is_product_of_rotations(operation.synthesis):
             self._append_rotations(operation.synthesis.expand(operation), qubits)
         elif isinstance(operation, ControlFlowOp):
             self._append_control_flow(operation, qubits)
@@ -115,7 +130,7 @@ class CircuitConverter:
     def _append_decomposition(self, operation: Any, qubits: list[int]) -> None:
         if isinstance(operation, UnitaryGate | HamiltonianGate):
             self.entries += decompose_unitary(compute_matrix(operation), qubits)
-        elif self._evolution_tolerance is not None and has_modified_evolution(operation):
+        elif isinstance(operation, AnnotatedOperation) and self._contains_exponential(operation):
             if len(qubits) > MAX_MATRIX_QUBIT_COUNT:
                 raise InvalidInputError(
                     f'"{operation.name}" modifies a gate that contains a PauliEvolutionGate, and has {len(qubits)} '
@@ -158,17 +173,8 @@ def compute_matrix(operation: Any) -> Any:
     return Operator(operation).data
 
 
-def contains_evolution(operation: Any) -> bool:
-    if isinstance(operation, AnnotatedOperation):
-        return contains_evolution(operation.base_op)
-    if isinstance(operation, PauliEvolutionGate):
-        return True
-    definition = getattr(operation, "definition", None) or []
-    return any(not part.is_standard_gate() and contains_evolution(part.operation) for part in definition)
-
-
-def has_modified_evolution(operation: Any) -> bool:
-    return isinstance(operation, AnnotatedOperation) and contains_evolution(operation)
+def is_product_of_rotations(synthesis: Any) -> bool:
+    return isinstance(synthesis, ProductFormula) and synthesis.atomic_evolution is None
 
 
 def synthesize_operation(operation: Any, qubits: list[int]) -> QuantumCircuit:

@@ -10,12 +10,15 @@ import numpy as np
 import pandas as pd
 
 from paulimesh.result import STEP_FIELDS, FloatArray, Result
+from paulimesh.step_times import round_times
 
 if TYPE_CHECKING:
     import xarray as xr
 
 # The default name of a built-in quantity at a site or at the second of two sites, and the names in a named map.
 SITE_PATTERN = re.compile(r"(.*\((?:site=|sites=\[\d+, ))(\d+)(\]?(?:, [^()]*)?\))")
+# A longer field of a model, such as a list of terms, is not repeated in every row.
+MAX_LABEL_LENGTH = 100
 
 
 def list_series(result: Result) -> dict[str, Any]:
@@ -53,6 +56,48 @@ def list_site_coordinates(result: Result) -> dict[str, FloatArray]:
     return {"site": sites, "row": sites // size[1], "column": sites % size[1]}
 
 
+def list_step_labels(result: Result) -> dict[str, Any]:
+    """Return "repetition", and for a model "time", as arrays that are indexed by [point, repetition].
+
+    If each step needs its own propagation, a point has one value, and consecutive points are its output steps.
+    """
+    points, model = result.points, result.model
+    repetitions: Any = np.arange(1, result.values.shape[2] + 1)
+    labels = {}
+    if result.times is not None:
+        labels["time"] = round_times(result.times[1:])
+    elif model is not None:
+        steps = np.array(model.get("output_steps", [model["steps"]]), dtype=np.int64)
+        repetitions = np.resize(steps, (len(points), 1))
+        labels["time"] = np.resize(round_times(steps * model["time_step"]), (len(points), 1))
+    elif has_circuit_output_steps(result):
+        repetitions = np.array([[int(point.parameters["repetition"])] for point in points])
+    labels["repetition"] = repetitions
+    return {name: np.broadcast_to(array, result.values[:, 0].shape) for name, array in labels.items()}
+
+
+def has_circuit_output_steps(result: Result) -> bool:
+    """Return whether the last parameter is "repetition", and cycles through ascending integers."""
+    points = result.points
+    if list(points[0].parameters)[-1:] != ["repetition"] or result.values.shape[2] > 1 or list_gradients(result):
+        return False
+    values = [point.parameters["repetition"] for point in points]
+    steps = sorted(set(map(int, values)))
+    return values == steps * (len(values) // len(steps))
+
+
+def list_job_labels(result: Result) -> dict[str, Any]:
+    """Return what distinguishes the rows of this job from those of others: its name, id and model."""
+    labels: dict[str, Any] = {"job": result.name}
+    if "id" in result.document:
+        labels["job_id"] = result.document["id"]
+    for name, value in (result.model or {}).items():
+        label = json.dumps(value) if isinstance(value, list | dict) else value
+        if len(str(label)) <= MAX_LABEL_LENGTH:
+            labels["model" if name == "type" else f"model:{name}"] = label
+    return labels
+
+
 def build_dataframe(result: Result) -> pd.DataFrame:
     points = result.points
     indices = point_indices, states, repetitions = np.nonzero(~np.isnan(result.values))
@@ -60,25 +105,25 @@ def build_dataframe(result: Result) -> pd.DataFrame:
     step_offsets = np.cumsum(step_counts) - step_counts
     steps = np.concatenate([point.steps for point in points])[step_offsets[point_indices] + repetitions]
     parameters = np.array([list(point.parameters.values()) for point in points])[point_indices]
+    step_labels = {name: array[point_indices, repetitions] for name, array in list_step_labels(result).items()}
     columns = {
         "point": point_indices,
         "observable": np.array([point.observable for point in points], dtype=object)[point_indices],
         "cutoff": np.array([point.cutoff for point in points])[point_indices],
         **{f"parameter:{name}": column for name, column in zip(points[0].parameters, parameters.T, strict=True)},
         "initial_state": states,
-        "repetition": repetitions + 1,
+        "repetition": step_labels.pop("repetition"),
         "value": result.values[indices],
         **{name: steps[name] for name in STEP_FIELDS},
         **{name: array[indices] for name, array in list_series(result).items()},
         **{name: array[point_indices] for name, array in list_site_coordinates(result).items()},
+        **step_labels,
     }
-    if result.times is not None:
-        columns["time"] = result.times[repetitions + 1]
     is_last = repetitions + 1 == step_counts[point_indices]
     for prefix, array in list_gradients(result).items():
         rows = np.where(is_last[:, None], array[point_indices, states], np.nan)
         columns |= {f"{prefix}:{name}": column for name, column in zip(points[0].parameters, rows.T, strict=True)}
-    return pd.DataFrame(columns)
+    return pd.DataFrame(columns | list_job_labels(result))
 
 
 def build_dataset(result: Result) -> xr.Dataset:
@@ -88,12 +133,18 @@ def build_dataset(result: Result) -> xr.Dataset:
     observables = list(dict.fromkeys(point.observable for point in points))
     has_tolerance = "stop_reason" in result.document["points"][0]
     cutoffs = [np.nan] if has_tolerance else list(dict.fromkeys(point.cutoff for point in points))
-    shape = (len(observables), len(cutoffs), len(points) // len(observables) // len(cutoffs))
+    step_labels = list_step_labels(result)
+    # The number of consecutive points that form one time series.
+    output_count = max(1, len(np.unique(step_labels["repetition"][:, :1])))
+    shape = (len(observables), len(cutoffs), len(points) // len(observables) // len(cutoffs) // output_count)
     point_axes = ("observable", "cutoff", "parameter_point")
-    time_axis = "repetition" if result.times is None else "time"
-    repetitions = np.arange(1, result.values.shape[2] + 1)
+    time_axis = "time" if "time" in step_labels else "repetition"
+
+    def join_output_steps(array: Any) -> Any:
+        return np.concatenate([array[index::output_count] for index in range(output_count)], axis=-1)
 
     def make_variable(array: Any, *axes: str) -> tuple[tuple[str, ...], Any]:
+        array = join_output_steps(array)
         return (*point_axes, *axes), array.reshape(*shape, *array.shape[1:])
 
     variables = {name: make_variable(array, "initial_state", time_axis) for name, array in list_series(result).items()}
@@ -107,17 +158,21 @@ def build_dataset(result: Result) -> xr.Dataset:
     if result.initial_values is not None:
         variables["initial_value"] = make_variable(result.initial_values, "initial_state")
 
-    coordinates: dict[str, Any] = {"observable": observables, "cutoff": cutoffs, "repetition": (time_axis, repetitions)}
-    if result.times is not None:
-        coordinates["time"] = result.times[1:]
+    coordinates: dict[str, Any] = {"observable": observables, "cutoff": cutoffs}
+    coordinates |= {name: (time_axis, join_output_steps(array)[0]) for name, array in step_labels.items()}
     if "gradient" in variables:
         coordinates["parameter"] = list(points[0].parameters)
     for name in points[0].parameters:
-        coordinates[f"parameter:{name}"] = ("parameter_point", [point.parameters[name] for point in points[: shape[2]]])
+        values = np.reshape([point.parameters[name] for point in points], (-1, output_count))
+        is_output_step = name == time_axis and output_count > 1
+        coordinates[f"parameter:{name}"] = (
+            (time_axis, values[0]) if is_output_step else ("parameter_point", values[: shape[2], 0])
+        )
     for name, array in list_site_coordinates(result).items():
-        coordinates[name] = ("observable", array.reshape(shape)[:, 0, 0])
+        coordinates[name] = ("observable", array.reshape(len(observables), -1)[:, 0])
     attributes = {
         "name": result.name,
+        "id": result.document.get("id"),
         "state": result.state,
         "engine_version": result.engine_version,
         "tolerance": result.tolerance,

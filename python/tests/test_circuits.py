@@ -14,7 +14,7 @@ from qiskit.quantum_info import (
     random_hermitian,
     random_unitary,
 )
-from qiskit.synthesis import MatrixExponential, SuzukiTrotter
+from qiskit.synthesis import LieTrotter, MatrixExponential, SuzukiTrotter
 from qiskit.transpiler.passes import UnrollForLoops
 from scipy.linalg import expm
 
@@ -98,10 +98,33 @@ def test_other_operation(name):
     assert_matches_statevector(wrap_operation(OPERATIONS[name]))
 
 
-@pytest.mark.parametrize("synthesis", [None, SuzukiTrotter(order=2, reps=3), SuzukiTrotter(order=4)])
+@pytest.mark.parametrize("synthesis", [LieTrotter(reps=2), SuzukiTrotter(order=2, reps=3), SuzukiTrotter(order=4)])
 def test_evolution_follows_its_product_formula(synthesis):
     circuit = wrap_operation(library.PauliEvolutionGate(HAMILTONIAN, Parameter("time") / 2, synthesis=synthesis))
     assert_matches_statevector(circuit, circuit.assign_parameters([0.9]).decompose(), parameters={"time": 0.9})
+
+
+@pytest.mark.parametrize("accuracy", [{"cutoff": 0}, {"cutoff": [1e-9, 1e-10]}, {"tolerance": 1e-6}])
+def test_default_evolution_is_the_exponential(accuracy):
+    circuit = QuantumCircuit(2)
+    circuit.append(library.PauliEvolutionGate(SparsePauliOp(["ZZ", "IX", "XI"]), 1.0), [0, 1])
+    expected = [Statevector(circuit.power(count)).expectation_value(SparsePauliOp("IZ")).real for count in (2, 3)]
+    result = paulimesh.run(paulimesh.build_job(circuit, "Z0", prepare=circuit, repeat=2, **accuracy), threads=1)
+    np.testing.assert_allclose(result.values[-1, 0], expected, atol=1e-6)
+
+
+def test_default_evolution_with_a_parameter_needs_its_product_formula():
+    circuit = wrap_operation(library.PauliEvolutionGate(HAMILTONIAN, Parameter("time") / 2))
+    with pytest.raises(paulimesh.NonlinearParameterError, match=r"circuit\.decompose"):
+        paulimesh.build_job(circuit, "Z0", cutoff=0, parameters=[0.9])
+    decomposed = circuit.decompose()
+    assert_matches_statevector(decomposed, decomposed.assign_parameters([0.9]), parameters={"time": 0.9})
+
+
+def test_evolution_follows_its_atomic_evolution():
+    synthesis = LieTrotter(atomic_evolution=lambda circuit, _operator, time: circuit.rx(time, 0))
+    circuit = wrap_operation(library.PauliEvolutionGate(HAMILTONIAN, 0.4, synthesis=synthesis))
+    assert_matches_statevector(circuit, circuit.decompose())
 
 
 @pytest.mark.parametrize("gate", [library.XXPlusYYGate(np.pi), library.UnitaryGate(library.iSwapGate().to_matrix())])

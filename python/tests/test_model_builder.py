@@ -5,6 +5,7 @@ from qiskit import QuantumCircuit
 from qiskit.quantum_info import SparsePauliOp
 
 import paulimesh
+from paulimesh.mode_order import convert_interleaved_term
 
 STEPS = {"time_step": 0.05, "steps": 4, "order": 2}
 HUBBARD = {
@@ -84,3 +85,37 @@ def test_build_job_applies_its_preparation_once():
     step.rx(0.2, 0)
     job = paulimesh.build_job(step, "Z0", cutoff=0, repeat=3, prepare=step, initial_states={"bloch": [[0, 0, 0.5]] * 2})
     np.testing.assert_allclose(paulimesh.run(job).values.ravel(), 0.5 * np.cos([0.4, 0.6, 0.8]))
+
+
+def test_interleaved_pauli_strings_match_openfermions_reordering():
+    for letters in np.random.default_rng(0).choice(list("IXYZ"), (20, 6)):
+        pauli = " ".join(f"{letter}{qubit}" for qubit, letter in enumerate(letters) if letter != "I")
+        operator = openfermion.reverse_jordan_wigner(openfermion.QubitOperator(pauli), 6)
+        expected = openfermion.jordan_wigner(openfermion.reorder(operator, openfermion.up_then_down, 6))
+        assert openfermion.QubitOperator(*convert_interleaved_term(pauli, 1, 6)) == expected
+
+
+@pytest.mark.parametrize("hopping", [SparsePauliOp(["IXZX", "IYZY"], [-0.5, -0.5]), {"x0z1x2": -0.5, "Y2 Z1 Y0": -0.5}])
+@pytest.mark.parametrize("observable", ["Z2", SparsePauliOp("IZII"), openfermion.IsingOperator("Z2")])
+def test_mode_order_applies_to_pauli_terms_of_any_type(hopping, observable):
+    model = {"sites": 2, "terms": hopping, "occupations": {"up": [0], "down": []}} | STEPS
+    assert compute_values(model, observable, mode_order="interleaved")[0, 0, -1] == pytest.approx(np.cos(0.4))
+
+
+@pytest.mark.parametrize(("terms", "prepare"), [([{"pauli": "Z1", "coefficient": 1}], None), ("Z1", QuantumCircuit(4))])
+def test_mode_order_is_refused_where_it_cannot_be_applied(terms, prepare):
+    with pytest.raises(paulimesh.InvalidInputError, match="mode_order"):
+        compute_values({"sites": 2, "terms": terms} | STEPS, "Z0", mode_order="interleaved", prepare=prepare)
+
+
+def test_complex_orbitals_carry_a_current():
+    orbitals = {"up": np.array([[1, 1j]]) / np.sqrt(2), "down": []}
+    model = HUBBARD | {"size": [1, 2], "occupations": {"orbitals": orbitals}}
+    density = compute_values(model, {"quantity": "density", "site": 1})[0, 0, -1]
+    assert density == pytest.approx((1 + np.sin(0.4)) / 2)
+
+
+def test_parameter_vector_follows_the_preparation():
+    model = {"qubits": 1, "terms": "Z0"} | STEPS
+    values = compute_values(model, "Z0", prepare="input float a; qubit q; rx(a) q;", parameters=[0.3])
+    np.testing.assert_allclose(values, np.cos(0.3))
