@@ -76,8 +76,10 @@ struct AttemptPlan {
 };
 
 enum class Directive : uint8_t {
-  kRun,      // Save at the job's checkpoint interval, and at the end if checkpoint.keep_operator is set.
-  kSuspend,  // Save at the next step boundary and end in kStopped. Never reverts to kRun.
+  kRun,  // Save at the job's checkpoint interval, and at the end if checkpoint.keep_operator is set.
+  // Save at the next step boundary and end in kStopped. While a member's save fails, the run goes on and tries again.
+  // Never reverts to kRun.
+  kSuspend,
 };
 
 // What one worker is to do for one attempt. Everything but `plan` may change within an epoch.

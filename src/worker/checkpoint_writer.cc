@@ -30,8 +30,7 @@ void write_terms(Propagation& propagation, RecordFileWriter& writer, Compression
 
 }  // namespace
 
-void CheckpointWriter::start_save(Propagation& propagation, const AttemptPlan& plan, uint32_t rank,
-                                  FailurePolicy policy) {
+void CheckpointWriter::start_save(Propagation& propagation, const AttemptPlan& plan, uint32_t rank) {
   wait_for_save();
   const Progress& progress = propagation.get_progress();
   SavedPart part;
@@ -59,16 +58,16 @@ void CheckpointWriter::start_save(Propagation& propagation, const AttemptPlan& p
     write_terms(propagation, *term_writer, has_ample_space ? Compression::kFastest : Compression::kFast,
                 state_.get_cancellation_flag());
   } catch (const std::system_error& error) {
-    publish_failure(part, error.what(), policy);
+    publish_failure(part, error.what());
     return;
   }
-  auto sync_files = [this, part, policy, term_writer, state_writer]() mutable {
+  auto sync_files = [this, part, term_writer, state_writer]() mutable {
     try {
       if (state_writer) part.state_file = context_.store.commit_file(*state_writer);
       part.term_file = context_.store.commit_file(*term_writer);
       publish_part(part);
     } catch (const std::system_error& error) {
-      publish_failure(part, error.what(), policy);
+      publish_failure(part, error.what());
     }
     // An open descriptor would keep the disk space after the file is deleted.
     term_writer.reset();
@@ -83,12 +82,18 @@ bool CheckpointWriter::is_saving() const {
 
 bool CheckpointWriter::wait_for_save() {
   if (background_sync_.valid()) background_sync_.get();
-  return !has_failed_;
+  return !failed_part_;
+}
+
+void CheckpointWriter::abandon_failed_save() {
+  if (is_saving() || wait_for_save() || std::exchange(is_abandoned_, true)) return;
+  state_.update_report([&](AttemptReport& report) { report.saved_part = failed_part_; });
+  context_.leader.request_heartbeat();
 }
 
 void CheckpointWriter::publish_part(const SavedPart& part) {
   log_event("checkpoint_written", {{"file", part.term_file.name}, {"bytes", part.term_file.size}});
-  has_failed_ = false;
+  failed_part_.reset();
   state_.update_report([&](AttemptReport& report) {
     report.saved_part = part;
     report.message.clear();
@@ -96,17 +101,15 @@ void CheckpointWriter::publish_part(const SavedPart& part) {
   context_.leader.request_heartbeat();
 }
 
-void CheckpointWriter::publish_failure(SavedPart part, const std::string& reason, FailurePolicy policy) {
+void CheckpointWriter::publish_failure(SavedPart part, const std::string& reason) {
   const std::string message =
       fmt::format("the save of layer {} is delayed by the disk of {}: {}", part.layer, context_.settings.name, reason);
   log_warning("checkpoint_write_failed", {{"message", message}});
-  has_failed_ = true;
   context_.health.record_disk_error(reason);
   part.state_file = {};
-  state_.update_report([&](AttemptReport& report) {
-    if (policy == FailurePolicy::kAbandon) report.saved_part = part;
-    report.message = message;
-  });
+  failed_part_ = std::move(part);
+  is_abandoned_ = false;
+  state_.update_report([&](AttemptReport& report) { report.message = message; });
   context_.leader.request_heartbeat();
 }
 

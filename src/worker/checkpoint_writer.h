@@ -1,6 +1,7 @@
 #pragma once
 
 #include <future>
+#include <optional>
 #include <string>
 
 #include "engine/propagation.h"
@@ -13,26 +14,25 @@ namespace paulimesh {
 // Writes one member's parts of the checkpoints of an attempt, and puts each in the report once it is synced.
 class CheckpointWriter {
  public:
-  enum class FailurePolicy : uint8_t {
-    kAbandon,  // Report a part without a file, so that the leader abandons the checkpoint.
-    kRetry,    // Report only a message; the caller repeats the save.
-  };
-
   CheckpointWriter(WorkerContext& context, AttemptState& state) : context_(context), state_(state) {}
 
   // Returns once `propagation` may advance again. Syncing continues in the background.
-  void start_save(Propagation& propagation, const AttemptPlan& plan, uint32_t rank, FailurePolicy policy);
+  void start_save(Propagation& propagation, const AttemptPlan& plan, uint32_t rank);
   [[nodiscard]] bool is_saving() const;
   // Returns whether the last save, if any, succeeded.
   bool wait_for_save();
+  // If the last save has failed, reports its part without a file, so that the leader abandons the checkpoint and
+  // ignores further saves of its step. Until then the failure is only a message, and the save may be repeated.
+  void abandon_failed_save();
 
  private:
   void publish_part(const SavedPart& part);
-  void publish_failure(SavedPart part, const std::string& reason, FailurePolicy policy);
+  void publish_failure(SavedPart part, const std::string& reason);
 
   WorkerContext& context_;
   AttemptState& state_;
-  bool has_failed_ = false;
+  std::optional<SavedPart> failed_part_;  // Of the last save.
+  bool is_abandoned_ = false;
   std::future<void> background_sync_;
 };
 

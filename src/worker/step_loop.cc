@@ -40,10 +40,9 @@ StepLoop::StepLoop(WorkerContext& context, AttemptState& state, Membership& memb
       propagation_(propagation),
       budget_(budget),
       keeps_operator_(settings.keep_operator),
-      writer_(context, state),
+      saves_(context, state, membership, propagation, settings),
       publisher_(context, state),
-      result_reservation_(budget),
-      schedule_(settings, propagation.get_progress().layer, Clock::now()) {}
+      result_reservation_(budget) {}
 
 AttemptPhase StepLoop::run_steps() {
   enter_epoch();
@@ -62,24 +61,15 @@ AttemptPhase StepLoop::run_steps() {
     } else {
       const StepDecision decision = agree_on_step(membership_.get_communicator(), make_status(*state_.get_order()),
                                                   [&](const auto& statuses) { return make_decision(statuses); });
-      // The agreement has waited for the slowest member's save.
-      if (const auto start_time = std::exchange(save_start_time_, std::nullopt)) {
-        schedule_.record_standstill(std::chrono::duration<double>(Clock::now() - *start_time).count());
-      }
+      saves_.record_agreement();
       final_phase = apply_decision(decision, *state_.get_order());
     }
   }
-  writer_.wait_for_save();
+  saves_.finish_saves();
   return *final_phase;
 }
 
-bool StepLoop::is_save_pending(const AttemptOrder& order) const {
-  return writer_.is_saving() ||
-         (last_save_epoch_ == membership_.get_plan().epoch && order.closed_step_index < last_save_step_);
-}
-
 MemberStatus StepLoop::make_status(const AttemptOrder& order) {
-  const Progress& progress = propagation_.get_progress();
   const uint64_t limit_bytes = context_.memory.get_limit_bytes();
   MemberStatus status;
   status.ordered_epoch = order.plan.epoch;
@@ -87,10 +77,9 @@ MemberStatus StepLoop::make_status(const AttemptOrder& order) {
   status.available_memory_bytes =
       limit_bytes - std::min(limit_bytes, context_.memory.get_used_bytes()) + budget_.get_used_bytes();
   status.transit = transit_;
-  status.is_suspend_ordered = order.directive == Directive::kSuspend;
-  schedule_.set_saves_early(order.saves_early);
-  status.is_save_due = schedule_.is_save_due(progress.layer, progress.step_count - progress.step_index, Clock::now());
-  status.can_save = !is_save_pending(order) && last_save_step_ != progress.step_index;
+  status.is_suspend_ordered = saves_.is_suspension_due(order);
+  status.is_save_due = saves_.is_save_due(order);
+  status.can_save = saves_.can_save(order);
   status.lacks_memory = status.required_memory_bytes > order.memory_bytes && !order.ignore_memory_estimate;
   publish_progress(status.lacks_memory ? AttemptPhase::kWaitingForMemory : AttemptPhase::kRunning);
   return status;
@@ -135,7 +124,7 @@ std::optional<AttemptPhase> StepLoop::apply_decision(const StepDecision& decisio
       if (membership_.get_rank() == 0) state_.wait_for_order(&order, kWaitInterval);
       break;
     case StepAction::kSave:
-      start_save();
+      saves_.start_save();
       break;
     case StepAction::kRebalance:
       membership_.move_terms(propagation_, decision.shares);
@@ -150,17 +139,14 @@ std::optional<AttemptPhase> StepLoop::apply_decision(const StepDecision& decisio
       enter_epoch();
       break;
     case StepAction::kSuspend:
-      // Terms may have moved since an earlier save of this step, and its parts must not mix with new ones.
-      if (last_save_step_ != propagation_.get_progress().step_index ||
-          last_save_epoch_ != membership_.get_plan().epoch) {
-        start_save();
-      }
-      return AttemptPhase::kStopped;
+      if (saves_.save_for_suspension()) return AttemptPhase::kStopped;
+      break;
   }
   return std::nullopt;
 }
 
 void StepLoop::record_membership_move() {
+  saves_.record_move();
   last_move_ = {membership_.get_move_seconds(), static_cast<double>(propagation_.get_progress().term_count + 1)};
 }
 
@@ -176,7 +162,8 @@ void StepLoop::advance_step() {
   SocketCommunicator* communicator = membership_.get_communicator();
   if (communicator != nullptr) communicator->take_transit_summary();
   const auto previous_term_count = static_cast<double>(std::max<uint64_t>(propagation_.get_progress().term_count, 1));
-  const bool overlaps_save = is_save_pending(*state_.get_order());
+  const bool overlaps_save = saves_.is_save_pending(*state_.get_order());
+  saves_.prepare_step();
   const auto start_time = Clock::now();
   propagation_.advance_step();
   step_seconds_ = std::chrono::duration<double>(Clock::now() - start_time).count();
@@ -188,7 +175,7 @@ void StepLoop::advance_step() {
   transit_ = communicator == nullptr ? TransitSummary() : communicator->take_transit_summary();
   const double move_seconds = propagation_.get_progress().move_seconds;
   if (move_seconds > 0) last_move_ = {move_seconds, previous_term_count};
-  schedule_.record_step(step_seconds_ - move_seconds, propagation_.get_progress().term_count, overlaps_save);
+  saves_.record_step(step_seconds_ - move_seconds, overlaps_save);
   has_unbalanced_step_ = true;
   if (communicator != nullptr && membership_.get_rank() == 0 && step_seconds_ >= kMinLoggedStepSeconds) {
     const Progress& progress = propagation_.get_progress();
@@ -203,22 +190,6 @@ void StepLoop::advance_step() {
   if (propagation_.is_finished() || membership_.get_plan().stop_step_index) publish_progress(AttemptPhase::kRunning);
 }
 
-void StepLoop::start_save() {
-  const Progress& progress = propagation_.get_progress();
-  const auto start_time = Clock::now();
-  writer_.start_save(propagation_, membership_.get_plan(), membership_.get_rank(),
-                     CheckpointWriter::FailurePolicy::kAbandon);
-  const auto end_time = Clock::now();
-  log_event("checkpoint_exported", {{"job", membership_.get_plan().job_id},
-                                    {"layer", progress.layer},
-                                    {"seconds", std::chrono::duration<double>(end_time - start_time).count()},
-                                    {"earlier_cost_seconds", schedule_.get_cost_seconds()}});
-  schedule_.record_save(progress.layer, progress.term_count, start_time);
-  save_start_time_ = start_time;
-  last_save_step_ = progress.step_index;
-  last_save_epoch_ = membership_.get_plan().epoch;
-}
-
 void StepLoop::repeat_final_write(const std::function<bool()>& try_write) {
   while (!try_write()) {
     state_.update_report([](AttemptReport& report) { report.obstacle = Obstacle::kFinalWrite; });
@@ -231,11 +202,7 @@ void StepLoop::repeat_final_write(const std::function<bool()>& try_write) {
 }
 
 void StepLoop::save_final_operator() {
-  repeat_final_write([&] {
-    writer_.start_save(propagation_, membership_.get_plan(), membership_.get_rank(),
-                       CheckpointWriter::FailurePolicy::kRetry);
-    return writer_.wait_for_save();
-  });
+  repeat_final_write([&] { return saves_.save_final_operator(); });
 }
 
 void StepLoop::publish_final_result(const std::string& operator_digest) {

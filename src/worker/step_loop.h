@@ -4,10 +4,9 @@
 
 #include "engine/propagation.h"
 #include "worker/attempt_state.h"
-#include "worker/checkpoint_writer.h"
 #include "worker/membership.h"
 #include "worker/result_publisher.h"
-#include "worker/save_schedule.h"
+#include "worker/save_controller.h"
 #include "worker/share_balancer.h"
 #include "worker/step_agreement.h"
 
@@ -31,13 +30,11 @@ class StepLoop {
 
   // Returns the final phase if the attempt ends at this boundary.
   std::optional<AttemptPhase> apply_decision(const StepDecision& decision, const AttemptOrder& order);
-  [[nodiscard]] bool is_save_pending(const AttemptOrder& order) const;
   MemberStatus make_status(const AttemptOrder& order);
   StepDecision make_decision(const std::vector<MemberStatus>& statuses);
   void record_membership_move();
   void enter_epoch();
   void advance_step();
-  void start_save();
   // Repeats `try_write` until the disk accepts it, because there is no later step at which to write.
   void repeat_final_write(const std::function<bool()>& try_write);
   void save_final_operator();
@@ -51,14 +48,10 @@ class StepLoop {
   Propagation& propagation_;
   const MemoryBudget& budget_;
   bool keeps_operator_;
-  CheckpointWriter writer_;
+  SaveController saves_;
   ResultPublisher publisher_;
   Reservation result_reservation_;
-  SaveSchedule schedule_;
   std::optional<ShareBalancer> balancer_;
-  std::optional<uint64_t> last_save_step_;
-  uint64_t last_save_epoch_ = 0;
-  std::optional<SaveSchedule::Clock::time_point> save_start_time_;  // Until the next agreement.
   Move last_move_;
   bool has_unbalanced_step_ = false;  // The balancer has not seen the last step yet.
   double term_growth_ = 1;

@@ -192,6 +192,46 @@ TEST(WorkerTest, ASuspensionSavesTheCurrentStep) {
   expect_reference_result(cluster.wait_for_end(1));
 }
 
+// Member 1 has a full disk, and the run cannot advance.
+AttemptOrder suspend_on_full_disk(TestCluster& cluster) {
+  AttemptOrder order = start_waiting_attempt(cluster, {0, 1}, run_to_stop_step(cluster, {0}));
+  cluster.nodes[1].disk.is_full = true;
+  order.directive = Directive::kSuspend;
+  cluster.send_order(order);
+  const auto has_message = [](const AttemptReport& report) { return !report.message.empty(); };
+  EXPECT_THAT(cluster.wait_for_report(1, has_message).message, HasSubstr("No space left"));
+  return order;
+}
+
+TEST(WorkerTest, ASuspensionOnAFullDiskLetsTheRunContinue) {
+  TestCluster cluster(2, make_job_text());
+  AttemptOrder order = suspend_on_full_disk(cluster);
+  order.ignore_memory_estimate = true;
+  cluster.send_order(order);
+  expect_reference_result(cluster.wait_for_end(0));
+}
+
+TEST(WorkerTest, ASuspensionCompletesOnceTheDiskHasSpace) {
+  TestCluster cluster(2, make_job_text());
+  suspend_on_full_disk(cluster);
+  // The leader would ignore the repeated save after a part without a file.
+  EXPECT_FALSE(cluster.nodes[1].worker->get_report().attempts.at(0).saved_part);
+  cluster.nodes[1].disk.is_full = false;
+  AttemptOrder order = cluster.make_order({1});
+  order.plan.checkpoint = cluster.collect_checkpoint({0, 1});
+  EXPECT_EQ(order.plan.checkpoint->step_index, kStopStep);
+  cluster.send_order(order);
+  expect_reference_result(cluster.wait_for_end(1));
+}
+
+TEST(WorkerTest, ASuspendedRunThatCanNeitherSaveNorAdvanceReportsItsRestart) {
+  TestCluster cluster(2, make_job_text());
+  suspend_on_full_disk(cluster);
+  const AttemptReport report = cluster.wait_for_end(1);
+  EXPECT_EQ(report.phase, AttemptPhase::kInterrupted);
+  EXPECT_THAT(report.message, testing::AllOf(HasSubstr("restarts from its last saved layer"), HasSubstr("No space")));
+}
+
 TEST(WorkerTest, APeriodicSaveWaitsForThePreviousOneAndAFullDiskDoesNotStopTheRun) {
   TestCluster cluster(2, make_job_text({{"checkpoint", {{"interval_layers", 4}}}}));
   cluster.nodes[1].disk.is_full = true;

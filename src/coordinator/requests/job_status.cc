@@ -56,6 +56,15 @@ std::string describe_save_delay(const ClusterState& state, const JobRecord& reco
                      describe_copy_obstacle(state, record, checkpoint).value_or("copying is in progress"));
 }
 
+// Returns a suffix for the message of a run that goes on because the save of its suspension has failed.
+std::string describe_delayed_suspension(const ClusterState& state, const ActiveRun& run) {
+  if (run.attempt_id == 0 || state.attempts.at(run.attempt_id).directive != Directive::kSuspend) return {};
+  for (const MemberState& member : state.attempts.at(run.attempt_id).members) {
+    if (member.report && !member.report->message.empty()) return " once it has saved; " + member.report->message;
+  }
+  return {};
+}
+
 std::string describe_job(const ClusterState& state, const ActiveJob& job, JobState job_state) {
   constexpr double kSaveDelaySeconds = 2;
   constexpr double kStartDelaySeconds = 10;
@@ -65,7 +74,7 @@ std::string describe_job(const ClusterState& state, const ActiveJob& job, JobSta
   if (state.adoption_deadline) return "a new leader is waiting for the workers to report";
   for (const auto& [run_index, run] : job.runs) {
     if (job_state == JobState::kQueued && !run.message.empty()) return run.message + "; " + describe_wait(job);
-    if (!run.message.empty()) return run.message;
+    if (!run.message.empty()) return run.message + describe_delayed_suspension(state, run);
     if (run.pending_checkpoint && state.now > run.pending_since + kSaveDelaySeconds) {
       return describe_save_delay(state, *job.record, *run.pending_checkpoint);
     }
