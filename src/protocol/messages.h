@@ -12,6 +12,7 @@
 #include <vector>
 
 #include "engine/run_result.h"
+#include "forecast/run_forecast.h"
 #include "protocol/file_reference.h"
 
 namespace paulimesh {
@@ -85,8 +86,9 @@ struct AttemptOrder {
   AttemptPlan plan;
   Directive directive = Directive::kRun;
   uint32_t thread_count = 1;
-  // A soft limit; the hard limit is the worker's. A member whose estimate for the next step is higher waits in
-  // kWaitingForMemory until this limit is raised, `ignore_memory_estimate` is set, or it is resized or suspended.
+  // The reservation: other attempts cannot take it. The member extends it in place from the worker's unreserved
+  // memory. If its estimate for the next step exceeds both, it saves and waits in kWaitingForMemory until there is
+  // room, `ignore_memory_estimate` is set, or it is resized or suspended.
   uint64_t memory_bytes = 0;
   bool ignore_memory_estimate = false;
   // The last step of this attempt whose checkpoint was committed or abandoned. A periodic save starts only when the
@@ -94,6 +96,8 @@ struct AttemptOrder {
   uint64_t closed_step_index = 0;
   bool is_short = false;     // It shares a thread with other short runs of its job, so it gets a low priority.
   bool saves_early = false;  // Repeating its work would delay the whole queue, so its default save interval is shorter.
+  // The same on all members, and it may arrive late. They correct it as the run advances; see AttemptReport.
+  std::optional<RunForecast> forecast{};
 };
 
 // A pilot runs a job at coarser cutoffs, only to forecast its cost.
@@ -111,6 +115,7 @@ struct ForecastOrder {
 // The forecast for a run with the job's finest cutoff. Work is in the unit of engine/work_forecaster.h.
 struct ForecastReport {
   ForecastOrder order;
+  JobForecast forecast{};
   // After 0 steps, `step_count` steps, and evenly spaced counts between them. Empty if the pilot failed.
   std::vector<double> cumulative_works{};
   uint64_t step_count = 0;
@@ -192,6 +197,14 @@ struct AttemptReport {
   uint64_t memory_bytes = 0;
   // This member's estimate of its peak in the next step, with a save and without the engine's cache.
   uint64_t required_memory_bytes = 0;
+  uint64_t reserved_memory_bytes = 0;  // AttemptOrder::memory_bytes plus the member's extension in place.
+  // The corrected forecast: this member's largest required memory from now on, and the wall time to the end with the
+  // present members and threads. Both are 0 until a step has ended.
+  uint64_t forecast_memory_bytes = 0;
+  double remaining_seconds = 0;
+  // Of the last step and of the later ones, in the unit of RunForecast::thread_seconds.
+  double step_thread_seconds = 0;
+  double remaining_thread_seconds = 0;
   double step_seconds = 0;  // Wall time of the last step.
   double busy_seconds = 0;  // This member's part of it outside Communicator::receive_message.
   double step_work = 0;     // As in Progress.
@@ -218,6 +231,7 @@ struct WorkerIdentity {
   // Of the sources that define the messages between members. All members of an attempt have the same.
   std::string source_digest{};
   uint32_t max_arithmetic_version = 0;  // A worker of 0.2.0 omits it.
+  double machine_speed = 1;             // Of one thread, measured at the start; see forecast/machine_speed.h.
 };
 
 [[nodiscard]] inline bool supports_arithmetic_version(const WorkerIdentity& identity, uint32_t version) {

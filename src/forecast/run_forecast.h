@@ -1,0 +1,57 @@
+#pragma once
+
+#include <cstdint>
+#include <vector>
+
+#include <nlohmann/json.hpp>
+
+namespace paulimesh {
+
+// The predicted cost of one run.
+struct RunForecast {
+  double thread_seconds = 0;  // On one thread of a machine with speed 1 (machine_speed.h).
+  double peak_stored_term_count = 0;
+  double operator_bytes = 0;  // The required memory at the peak that workers divide among them.
+  double table_bytes = 0;     // The required memory that each worker holds whole: the program and its tables.
+  double cache_bytes = 0;     // Further memory, divided among the workers, that only saves time.
+  uint64_t step_count = 0;
+  uint64_t layer_count = 0;
+  // For the cost of spreading the run.
+  bool has_orbits = false;
+  bool has_gradient = false;
+  // After 0 steps, `step_count` steps and evenly spaced counts between them: the elapsed fraction of `thread_seconds`,
+  // and the stored terms over `peak_stored_term_count`.
+  std::vector<double> time_fractions{};
+  std::vector<double> term_fractions{};
+
+  [[nodiscard]] double get_worker_bytes(uint32_t worker_count) const {
+    return table_bytes + operator_bytes / worker_count;
+  }
+  bool operator==(const RunForecast&) const = default;
+};
+
+// The runs of a job with one of its truncations.
+struct TruncationForecast {
+  RunForecast largest_run;         // Of the sampled observables and parameter points.
+  double mean_thread_seconds = 0;  // Over them.
+};
+
+struct JobForecast {
+  std::vector<TruncationForecast> truncations{};  // As in Job::truncations. Empty if the pilots permit no forecast.
+  uint32_t point_count = 1;
+  // The job chooses its cutoff as it runs, and the forecast is that of the term limit or of a predicted cutoff.
+  bool has_tolerance = false;
+
+  // `run_index` is an index into list_runs. Requires a forecast.
+  [[nodiscard]] const TruncationForecast& get_truncation(uint32_t run_index) const {
+    return truncations[run_index / point_count % truncations.size()];
+  }
+};
+
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(RunForecast, thread_seconds, peak_stored_term_count, operator_bytes,
+                                                table_bytes, cache_bytes, step_count, layer_count, has_orbits,
+                                                has_gradient, time_fractions, term_fractions)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(TruncationForecast, largest_run, mean_thread_seconds)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(JobForecast, truncations, point_count, has_tolerance)
+
+}  // namespace paulimesh
