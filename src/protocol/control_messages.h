@@ -102,9 +102,9 @@ PAULIMESH_JSON_FIELDS(SavedPart, epoch, step_index, layer, term_count, part_inde
 PAULIMESH_JSON_FIELDS(ResultFile, file, content_bytes, term_count, is_final)
 PAULIMESH_JSON_FIELDS(AttemptReport, attempt_id, epoch, phase, message, step_index, step_count, layer, layer_count,
                       term_count, stored_term_count, memory_bytes, required_memory_bytes, reserved_memory_bytes,
-                      forecast_memory_bytes, remaining_seconds, step_thread_seconds, remaining_thread_seconds,
-                      step_seconds, busy_seconds, step_work, remaining_work, straggler, saved_part, capacity_error,
-                      result, result_file, obstacle, statistics)
+                      forecast_memory_bytes, uses_forecast, step_thread_seconds, remaining_thread_seconds, step_seconds,
+                      busy_seconds, step_work, remaining_work, straggler, saved_part, capacity_error, result,
+                      result_file, obstacle, statistics)
 PAULIMESH_JSON_FIELDS(WorkerIdentity, worker, machine, disk_id, arithmetic_version, thread_count, memory_bytes,
                       source_digest, max_arithmetic_version, machine_speed)
 PAULIMESH_JSON_FIELDS(WorkerReport, attempts, pilots, memory_used_bytes, disk_free_bytes, disk_error, unreachable_peers,

@@ -198,10 +198,9 @@ struct AttemptReport {
   // This member's estimate of its peak in the next step, with a save and without the engine's cache.
   uint64_t required_memory_bytes = 0;
   uint64_t reserved_memory_bytes = 0;  // AttemptOrder::memory_bytes plus the member's extension in place.
-  // The corrected forecast: this member's largest required memory from now on, and the wall time to the end with the
-  // present members and threads. Both are 0 until a step has ended.
+  // The corrected forecast of this member's largest required memory from now on.
   uint64_t forecast_memory_bytes = 0;
-  double remaining_seconds = 0;
+  bool uses_forecast = false;  // That and `remaining_thread_seconds` rest on AttemptOrder::forecast.
   // Of the last step and of the later ones, in the unit of RunForecast::thread_seconds.
   double step_thread_seconds = 0;
   double remaining_thread_seconds = 0;
