@@ -285,6 +285,8 @@ TEST(Qasm3Test, NamesLineOfInvalidStatements) {
       {"c = 1; rx(angle[8](c)) q;", "2: 4 bits can only be converted to an angle[4]"},
       {std::string("x\0 \0q\0;\0", 8), "2: the encoding is not UTF-8"},
       {"x q[-5:1];", "2: index -5 is out of range for size 4"},
+      {"v q[0];\nctrl @ U(1, 2, 3) q[0], q[1];", "3: the program has Braket's gates or pragmas and a modifier on U"},
+      {"pow(0.5) @ U(1, 2, 3) q;\n#pragma braket result state_vector", "3: the program has Braket's gates"},
       {"x q[0:4];", "2: index 4 is out of range for size 4"},
       {"x q[2:1];", "2: a subscript selects no element"},
       {"x q[0:0:1];", "2: the step of a range is 0"},

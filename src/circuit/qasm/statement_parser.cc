@@ -46,7 +46,13 @@ StatementParser::StatementParser(std::string_view text, Version version, const P
 std::optional<Statement> StatementParser::parse_global_statement() {
   if (!std::exchange(has_parsed_header_, true)) parse_header();
   if (lexer_.get_token().kind == TokenKind::kEnd) return std::nullopt;
-  return parse_statement();
+  Statement statement = parse_statement();
+  if (is_braket_program_ && has_modified_u_gate_) {
+    throw QasmError(
+        "the program has Braket's gates or pragmas and a modifier on U, whose global phase differs between Braket and "
+        "OpenQASM 3; write u for Braket's U");
+  }
+  return statement;
 }
 
 void StatementParser::parse_header() {
@@ -108,6 +114,7 @@ void StatementParser::skip_directives() {
     if (directive.starts_with('#') && !normalize_keyword(directive).starts_with("#pragma")) {
       throw QasmError(fmt::format("expected #pragma, got {}; a comment starts with //", quote_text(directive)), line);
     }
+    is_braket_program_ |= normalize_keyword(directive).starts_with("#pragmabraket");
     if (changes_state(directive)) {
       throw QasmError(
           fmt::format("the pragma or annotation {} changes the state, and is not supported; write a unitary as gates, "
@@ -200,6 +207,8 @@ void StatementParser::parse_gate_call(Statement& statement) {
   parse_modifiers(statement);
   const Definition& gate = symbols_.get_gate(lexer_.take_identifier());
   statement.gate = &gate;
+  is_braket_program_ |= gate.is_braket_gate;
+  has_modified_u_gate_ |= !statement.modifiers.empty() && gate.named_gate != nullptr && gate.name == "U";
   const uint32_t angle_count = lexer_.accept_token("(") ? expressions_.parse_expression_list(")", statement.code) : 0;
   if (lexer_.is_version_3() && lexer_.is_at("[")) {
     Code duration;

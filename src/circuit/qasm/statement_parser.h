@@ -77,6 +77,8 @@ class StatementParser {
   SymbolTable symbols_;
   ExpressionParser expressions_;
   bool has_parsed_header_ = false;
+  bool is_braket_program_ = false;
+  bool has_modified_u_gate_ = false;
   uint32_t block_depth_ = 0;
   uint32_t loop_depth_ = 0;
   std::optional<Code> return_prototype_;  // Set inside a subroutine; empty if it returns nothing.

@@ -30,12 +30,13 @@ constexpr auto kBraketAliases = std::to_array<std::pair<std::string_view, std::s
 
 GateMap make_predefined_gates(Version version) {
   GateMap gates;
-  const auto add_gate = [&](std::string_view name, const NamedGate& gate) {
+  const auto add_gate = [&](std::string_view name, const NamedGate& gate, bool is_braket_gate = false) {
     gates[name] = {.kind = Definition::Kind::kNamedGate,
                    .name = name,
                    .argument_count = gate.angle_count,
                    .qubit_count = gate.qubit_count,
                    .named_gate = &gate,
+                   .is_braket_gate = is_braket_gate,
                    .min_rotation_count = gate.max_rotation_count};
   };
   for (const NamedGate& gate : list_named_gates()) add_gate(gate.name, gate);
@@ -43,8 +44,8 @@ GateMap make_predefined_gates(Version version) {
     add_gate(alias, *find_named_gate(name));
   }
   if (version == Version::k3) {
-    for (const auto& [alias, name] : kBraketAliases) add_gate(alias, *find_named_gate(name));
-    for (const NamedGate& gate : list_braket_gates()) add_gate(gate.name, gate);
+    for (const auto& [alias, name] : kBraketAliases) add_gate(alias, *find_named_gate(name), true);
+    for (const NamedGate& gate : list_braket_gates()) add_gate(gate.name, gate, true);
   }
   gates["gphase"] = {
       .kind = Definition::Kind::kGlobalPhase, .name = "gphase", .argument_count = 1, .phase_scales = {1}};

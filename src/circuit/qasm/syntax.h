@@ -162,6 +162,7 @@ struct Definition {
   uint32_t slot_count = 0;
   std::vector<Statement> body{};
   const NamedGate* named_gate = nullptr;
+  bool is_braket_gate = false;
   // The gate has the global phase exp(i sum(scale x angle)) in addition to that of `named_gate`.
   std::array<double, 3> phase_scales{};
   // Lower bounds on the cost of one call, for a quick refusal. They saturate just above their limits.
