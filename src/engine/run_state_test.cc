@@ -9,7 +9,9 @@ namespace {
 
 class NormBalanceTest : public testing::Test {
  protected:
-  void add_totals() { balance_.add_totals(totals_, 10, {.cutoff = 1e-3, .branch_cutoff = 1e-3, .limits = {}}); }
+  void add_totals() {
+    balance_.add_totals(totals_, 10, {.cutoff = 1e-3, .branch_cutoff = 1e-3, .limits = {}}, Program{});
+  }
 
   NormBalance balance_{.term_count = 5, .retained_norm = convert_to_fixed_point(0.5)};
   StepTotals totals_{.retained_norm = convert_to_fixed_point(0.25),

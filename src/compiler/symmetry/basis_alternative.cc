@@ -75,6 +75,7 @@ Program convert_program(Program program, const Encoding& encoding, const Encodin
     return encoded.sign;
   };
   for (CompiledTerm& term : program.observable) term.coefficient *= convert_modes(term.modes);
+  for (CompiledTerm& term : program.conserved_terms) term.coefficient *= convert_modes(term.modes);
   program.initial_basis = std::make_shared<const Basis>(encoding.build_basis());
   const Tableau conversion = encoding.tableau.compose_after(old_encoding.tableau.compute_inverse());
   std::unordered_map<std::shared_ptr<const Basis>, std::shared_ptr<const Basis>> bases{

@@ -16,11 +16,28 @@ void ParitySolver::add_equation(std::vector<uint32_t> variables, WorkBudget& bud
       return;
     }
     added_pivots_.push_back(pivot);
-    row_sum_.clear();
-    std::ranges::set_symmetric_difference(variables, pivots_[pivot].variables, std::back_inserter(row_sum_));
-    budget.charge_operations(1 + (variables.size() + row_sum_.size()) / 8);
-    variables.swap(row_sum_);
+    add_pivot_row(pivot, variables, budget);
   }
+}
+
+void ParitySolver::add_pivot_row(uint32_t pivot, std::vector<uint32_t>& variables, WorkBudget& budget) {
+  row_sum_.clear();
+  std::ranges::set_symmetric_difference(variables, pivots_[pivot].variables, std::back_inserter(row_sum_));
+  budget.charge_operations(1 + (variables.size() + row_sum_.size()) / 8);
+  variables.swap(row_sum_);
+}
+
+std::vector<uint32_t> ParitySolver::compute_remainder(std::vector<uint32_t> variables, WorkBudget& budget) {
+  std::vector<uint32_t> remainder;
+  while (!variables.empty() && !budget.is_exhausted()) {
+    if (const uint32_t pivot = pivot_of_variable_[variables.back()]; pivot != kNoPivot) {
+      add_pivot_row(pivot, variables, budget);
+    } else {
+      remainder.push_back(variables.back());
+      variables.pop_back();
+    }
+  }
+  return remainder;
 }
 
 std::vector<uint8_t> ParitySolver::solve_system(std::span<const uint8_t> right_sides, WorkBudget& budget) const {

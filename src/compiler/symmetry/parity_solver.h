@@ -18,6 +18,8 @@ class ParitySolver {
   // Returns the solution if one exists for `right_sides`, which has one bit for each equation. The caller checks that:
   // equations that depend on earlier ones are ignored. Free variables are 0.
   [[nodiscard]] std::vector<uint8_t> solve_system(std::span<const uint8_t> right_sides, WorkBudget& budget) const;
+  // Returns a list that is equal for two sums of `variables` exactly if they differ by a sum of equations.
+  [[nodiscard]] std::vector<uint32_t> compute_remainder(std::vector<uint32_t> variables, WorkBudget& budget);
 
  private:
   static constexpr uint32_t kNoPivot = UINT32_MAX;
@@ -28,6 +30,8 @@ class ParitySolver {
     std::vector<uint32_t> added_pivots;
     std::vector<uint32_t> variables;
   };
+
+  void add_pivot_row(uint32_t pivot, std::vector<uint32_t>& variables, WorkBudget& budget);
 
   std::vector<PivotRow> pivots_;
   std::vector<uint32_t> pivot_of_variable_;

@@ -1,4 +1,4 @@
-#include "compiler/angle_splitting.h"
+#include "compiler/stored_layout/angle_splitting.h"
 
 #include <cmath>
 #include <unordered_map>
@@ -6,7 +6,7 @@
 namespace paulimesh {
 namespace {
 
-// These constants belong to kArithmeticVersion.
+// These constants belong to arithmetic version 2.
 constexpr size_t kPartCount = 4;  // A power of two, so that the division is exact.
 constexpr size_t kMinRoundCount = 20;
 

@@ -1,0 +1,56 @@
+#include "compiler/round_profile.h"
+
+#include <algorithm>
+#include <cmath>
+#include <span>
+#include <unordered_set>
+#include <utility>
+
+namespace paulimesh {
+namespace {
+
+// Relative to the observable's largest coefficient. It belongs to kArithmeticVersion.
+constexpr double kMinRelativeCutoff = 1e-13;
+
+}  // namespace
+
+std::optional<RoundProfile> profile_rounds(const Program& program) {
+  RoundProfile profile;
+  std::unordered_set<const void*> visited_lists;
+  double max_angle_sum = 0;
+  double angle_sum = 0;
+  for (const GrowthStep& step : get_first_repetition(program)) {
+    ++profile.step_count;
+    if (!visited_lists.insert(step.operations.get()).second) continue;
+    double group_max_angle = 0;
+    size_t group_gate_count = 0;
+    size_t group_round_count = 0;
+    for (const Operation& operation : *step.operations) {
+      const Round* round = std::get_if<Round>(&operation);
+      if (round == nullptr || ++group_round_count > kMaxGroupRoundCount) return std::nullopt;
+      for (const CompiledGate& gate : round->gates) {
+        group_max_angle = std::max(group_max_angle, std::abs(gate.angle));
+        angle_sum += std::abs(gate.angle);
+      }
+      group_gate_count += round->gates.size();
+      if (round->continues_group) continue;
+      profile.max_angle = std::max(profile.max_angle, group_max_angle);
+      max_angle_sum += std::exchange(group_max_angle, 0) * static_cast<double>(std::exchange(group_gate_count, 0));
+      group_round_count = 0;
+      ++profile.group_count;
+    }
+  }
+  if (profile.group_count == 0) return std::nullopt;
+  profile.distinct_step_count = visited_lists.size();
+  profile.angle_spread = max_angle_sum / angle_sum;
+  return profile;
+}
+
+bool is_negligible_cutoff(const Program& program, double cutoff) {
+  double max_coefficient = 0;
+  for (const CompiledTerm& term : program.observable)
+    max_coefficient = std::max(max_coefficient, std::abs(term.coefficient));
+  return cutoff <= kMinRelativeCutoff * max_coefficient;
+}
+
+}  // namespace paulimesh

@@ -1,0 +1,51 @@
+#include "compiler/streamed_orbits.h"
+
+#include <cmath>
+#include <limits>
+#include <utility>
+
+#include "compiler/symmetry/symmetry_finder.h"
+
+namespace paulimesh {
+namespace {
+
+// These constants belong to kArithmeticVersion.
+constexpr size_t kMaxModeCount = 0;
+constexpr uint32_t kMinOrder = 4;
+
+// Estimates the time with orbits under a group of `order`, relative to that without orbits. Rounds with orbits are
+// always streamed, so they pay for every term in every round, also if few terms branch.
+double estimate_relative_time(const Program& program, uint32_t order) {
+  double strength_sum = 0;
+  size_t round_count = 0;
+  for (const GrowthStep& step : get_first_repetition(program)) {
+    for (const Operation& operation : *step.operations) {
+      const Round* round = std::get_if<Round>(&operation);
+      if (round == nullptr || round->continues_group) return std::numeric_limits<double>::infinity();
+      for (const CompiledGate& gate : round->gates) {
+        const bool has_large_probe = !gate.derivatives.empty() && std::abs(gate.angle) < kNearZeroAngle;
+        const double strength = has_large_probe ? kNearZeroProbe : std::abs(gate.angle);
+        strength_sum += strength * static_cast<double>(gate.generator.size());
+      }
+      ++round_count;
+    }
+  }
+  if (strength_sum == 0) return std::numeric_limits<double>::infinity();
+  const double mode_strength = strength_sum / static_cast<double>(round_count * program.initial_basis->modes.size());
+  return 1 / (std::sqrt(mode_strength) * order);
+}
+
+}  // namespace
+
+bool choose_streamed_orbits(Program& program) {
+  if (program.initial_basis->modes.size() > kMaxModeCount || estimate_relative_time(program, kMaxSymmetryOrder) >= 1)
+    return false;
+  Program symmetric = program;
+  find_symmetries(symmetric, LayerJoining::kForbidden);
+  const uint32_t order = symmetric.symmetry.get_order();
+  if (order < kMinOrder || estimate_relative_time(symmetric, order) >= 1) return false;
+  program = std::move(symmetric);
+  return true;
+}
+
+}  // namespace paulimesh

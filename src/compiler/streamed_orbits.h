@@ -1,0 +1,19 @@
+#pragma once
+
+#include "compiler/program.h"
+
+namespace paulimesh {
+
+// A gate with a derivative and an angle below the first constant branches as if its sine were the second.
+inline constexpr double kNearZeroAngle = 0x1p-7;
+inline constexpr double kNearZeroProbe = 0x1p-3;
+
+// Whether the program stores orbits with RoundPath::kSingleRounds. Its symmetries then permute the gates of each round.
+inline bool has_streamed_orbits(const Program& program) {
+  return program.round_path == RoundPath::kSingleRounds && program.symmetry.get_order() > 1;
+}
+
+// Sets Program::symmetry and returns true if streamed rounds are expected to gain from orbits.
+bool choose_streamed_orbits(Program& program);
+
+}  // namespace paulimesh
