@@ -34,7 +34,7 @@ constexpr int kMaxAbbreviatedRegistrationCount = 15;
 
 // What the leader has received of an attempt's result.
 struct SentResult {
-  size_t repetition_count = 0;
+  RunResult result;
   bool is_final = false;
   Clock::time_point time;
 };
@@ -130,9 +130,9 @@ class WorkerSession::Implementation {
       const size_t repetition_count = attempt.result->steps.size();
       const auto value_count = static_cast<double>(repetition_count * (attempt.result->values.size() + 1));
       const bool is_due =
-          repetition_count != sent.repetition_count && Clock::now() - sent.time >= value_count * kResultDelayPerValue;
+          Clock::now() - sent.time >= value_count * kResultDelayPerValue && *attempt.result != sent.result;
       if (!sent.is_final && (has_ended(attempt.phase) || is_due)) {
-        sent = {repetition_count, has_ended(attempt.phase), Clock::now()};
+        sent = {*attempt.result, has_ended(attempt.phase), Clock::now()};
       } else {
         attempt.result.reset();
       }
