@@ -3,7 +3,8 @@
 #
 # Usage: sbatch batch.sbatch JOB_DIRECTORY RESULT_DIRECTORY STATE_DIRECTORY
 # Runs the job files on a cluster of the allocation's nodes, and writes each result when its job ends. Before the time
-# limit it requeues itself, and the next allocation continues from the saved layers in STATE_DIRECTORY.
+# limit it requeues itself, and the next allocation continues from the saved layers in STATE_DIRECTORY. It stops
+# requeuing after two allocations in a row that saved nothing, and after MAX_REQUEUE_COUNT (default: 20) requeues.
 set -eu
 usage="usage: sbatch batch.sbatch JOB_DIRECTORY RESULT_DIRECTORY STATE_DIRECTORY"
 job_directory=${1:?$usage} result_directory=${2:?$usage} state_directory=${3:?$usage}
@@ -26,7 +27,27 @@ cluster=$(paulimesh credentials "$deployment")
 
 srun --ntasks-per-node=1 --cpu-bind=none --no-kill --wait=0 --kill-on-bad-exit=0 \
   sh -c 'exec paulimesh machine start "$0" --name "node$SLURM_NODEID"' "$deployment" &
-trap 'scontrol requeue "$SLURM_JOB_ID"' USR1
+
+list_saved_progress() {
+  paulimesh jobs --all --json --timeout 20 --cluster "$cluster" |
+    grep -oE '"(saved_layer|finished_run_count)": *[1-9][0-9]*'
+}
+
+requeue_batch() {
+  # One line for each allocation of this Slurm job, after one for the state without progress.
+  local history=$state_directory/progress-$SLURM_JOB_ID
+  [ -e "$history" ] || cksum < /dev/null > "$history"
+  list_saved_progress | cksum >> "$history"
+  if [ "$(tail -n 3 "$history" | grep -cxF "$(tail -n 1 "$history")")" -eq 3 ]; then
+    echo "not requeued: two allocations finished no point and saved no layer on two nodes; raise --time or --nodes" >&2
+  elif [ "${SLURM_RESTART_COUNT:-0}" -ge "${MAX_REQUEUE_COUNT:=20}" ]; then
+    echo "not requeued: MAX_REQUEUE_COUNT is $MAX_REQUEUE_COUNT; repeat the sbatch command to continue" >&2
+  else
+    scontrol requeue "$SLURM_JOB_ID"
+  fi
+  exit 1
+}
+trap requeue_batch USR1
 # In the background, since the shell runs a trap only between commands.
 paulimesh submit "$job_directory" --output-directory "$result_directory" --timeout 300 --cluster "$cluster" &
 submit_pid=$!

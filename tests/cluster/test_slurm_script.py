@@ -30,13 +30,14 @@ for index in range({NODE_COUNT}):
 
 
 @contextlib.contextmanager
-def run_allocation(directory):
+def run_allocation(directory, **extra_variables):
     """Run the script on new nodes, and kill all its processes afterwards, as Slurm does."""
     network = f"127.{random.randrange(1, 255)}.{random.randrange(256)}"
     variables = {
         "HOSTS": " ".join(f"{network}.{index + 1}" for index in range(NODE_COUNT)),
         "PATH": f"{directory}/bin:{os.environ['PATH']}",
         "SLURM_JOB_ID": "17",
+        **extra_variables,
     }
     command = [SCRIPT_PATH, "jobs", "results", "state"]
     with subprocess.Popen(command, cwd=directory, env=os.environ | variables, start_new_session=True) as script:
@@ -49,16 +50,52 @@ def run_allocation(directory):
                 kill_pids([entry["pid"] for entry in json.loads(path.read_text())["processes"] if entry["pid"]])
 
 
+def write_batch(directory, jobs):
+    files = {"bin/scontrol": SCONTROL, "bin/srun": SRUN}
+    files |= {f"jobs/{name}.json": json.dumps(job) for name, job in jobs.items()}
+    for name, text in files.items():
+        (directory / name).parent.mkdir(exist_ok=True)
+        (directory / name).write_text(text)
+        (directory / name).chmod(0o755)
+    (directory / "bin/paulimesh").symlink_to(get_binary())
+
+
+def is_requeued_at_time_limit(directory, wait_for_job, **variables):
+    config_path = directory / "state/credentials/cluster.json"
+    for path in (config_path, directory / "requeued"):
+        path.unlink(missing_ok=True)
+    with run_allocation(directory, **variables) as script:
+        wait_until(config_path.exists, "the credentials exist")
+        client = ClusterClient(config_path)
+        (status,) = wait_until(lambda: client.run_json_command("jobs")["jobs"], "the job is submitted")
+        wait_for_job(client, status)
+        script.send_signal(signal.SIGUSR1)
+        assert script.wait() == 1
+    return (directory / "requeued").exists()
+
+
+def test_batch_without_saved_progress_is_requeued_once(tmp_path):
+    def wait_for_start(client, status):
+        client.wait_for_state(status["id"], "running")
+
+    write_batch(tmp_path, {"long": make_chain_job(repeat=100_000, checkpoint={"interval_layers": 1_000_000})})
+    assert [is_requeued_at_time_limit(tmp_path, wait_for_start) for _ in range(2)] == [True, False]
+
+
+def test_batch_with_saved_progress_is_requeued_up_to_the_limit(tmp_path):
+    def wait_for_save(client, status):
+        client.wait_for_save(status["id"], status["saved_layer"] or 0)
+
+    write_batch(tmp_path, {"long": distribute_job(make_chain_job(repeat=100_000), NODE_COUNT)})
+    for restart_count in range(4):
+        variables = {"SLURM_RESTART_COUNT": str(restart_count), "MAX_REQUEUE_COUNT": "3"}
+        assert is_requeued_at_time_limit(tmp_path, wait_for_save, **variables) == (restart_count < 3)
+
+
 def test_batch_continues_on_other_nodes_after_the_time_limit(tmp_path):
     long_job = distribute_job(make_chain_job(repeat=400), NODE_COUNT)
     short_job = make_chain_job(repeat=2, priority=1)
-    files = {"bin/scontrol": SCONTROL, "bin/srun": SRUN}
-    files |= {"jobs/a-long.json": json.dumps(long_job), "jobs/b-short.json": json.dumps(short_job)}
-    for name, text in files.items():
-        (tmp_path / name).parent.mkdir(exist_ok=True)
-        (tmp_path / name).write_text(text)
-        (tmp_path / name).chmod(0o755)
-    (tmp_path / "bin/paulimesh").symlink_to(get_binary())
+    write_batch(tmp_path, {"a-long": long_job, "b-short": short_job})
 
     with run_allocation(tmp_path) as script:
         wait_until((tmp_path / "results/b-short.json").exists, "the later, shorter job's result is written")
