@@ -42,6 +42,10 @@ void register_up_command(CLI::App& group) {
   CLI::App& command = *group.add_subcommand("up", "Start a cluster on this machine, or restart its dead processes");
   command.add_option("--directory", options.directory, "Directory for data, credentials and logs")->required();
   command.add_option("--workers", options.worker_count, "Worker count; default: 3")->check(CLI::Range(1, 10000));
+  command
+      .add_option("--port", options.api_port,
+                  "API port of the first coordinator; the other two take the next ports. Default: free ports")
+      ->check(CLI::Range(1, UINT16_MAX - 2));
   command.add_option("--threads", arguments->thread_count, "Threads of each worker; default: an equal share")
       ->check(CLI::Range(1, 1024));
   add_size_option(command, "--memory", arguments->memory_bytes, "Memory limit of each worker; default: an equal share");

@@ -45,7 +45,11 @@ class LocalCluster {
       layout_ = nlohmann::json(document["launcher"]);
       previous_processes = document.at("processes");
     }
+    const bool changes_api_port =
+        options.api_port && !layout_.ports.empty() && layout_.get_coordinator_port(0) != options.api_port;
     layout_.apply_options(options, directory);
+    // Running daemons would keep the coordinators' previous URLs.
+    if (changes_api_port) stop_processes(previous_processes);
 
     const CredentialStore credentials(directory / "credentials");
     credentials.create_authority();

@@ -12,6 +12,7 @@ namespace paulimesh {
 struct LocalClusterOptions {
   std::filesystem::path directory;
   std::optional<uint32_t> worker_count;
+  std::optional<uint16_t> api_port;  // Of the first coordinator. The others take the next ports.
   DaemonSettings settings;
   std::chrono::seconds timeout{120};
 };

@@ -1,5 +1,11 @@
 #include "launcher/local_layout.h"
 
+#include <algorithm>
+#include <numeric>
+
+#include <fmt/format.h>
+
+#include "circuit/model/job.h"
 #include "job/system_resources.h"
 #include "launcher/port_allocator.h"
 
@@ -16,9 +22,19 @@ void LocalLayout::apply_options(const LocalClusterOptions& options, const std::f
   apply_setting(&DaemonSettings::coordinator_options);
   worker_count = options.worker_count.value_or(worker_count);
 
+  std::vector<uint16_t> api_ports(options.api_port ? kControlReplicaCount : 0);
+  std::iota(api_ports.begin(), api_ports.end(), options.api_port.value_or(0));
+  std::vector<uint16_t> used_ports = api_ports;
+  std::ranges::copy(ports, std::back_inserter(used_ports));
   const size_t port_count = 3 * kControlReplicaCount + worker_count;
   if (ports.size() < port_count) {
-    std::ranges::copy(allocate_ports(port_count - ports.size(), directory), std::back_inserter(ports));
+    std::ranges::copy(allocate_ports(port_count - ports.size(), directory, used_ports), std::back_inserter(ports));
+  }
+  std::ranges::copy(api_ports, ports.begin() + 2 * kControlReplicaCount);
+  for (const uint16_t port : api_ports) {
+    if (std::ranges::count(ports, port) > 1) {
+      throw InvalidInput(fmt::format("--port: an etcd member or a worker of this cluster has the port {}", port));
+    }
   }
 }
 

@@ -32,7 +32,8 @@ bool is_port_free(uint16_t port) {
 
 }  // namespace
 
-std::vector<uint16_t> allocate_ports(size_t port_count, const std::filesystem::path& cluster_directory) {
+std::vector<uint16_t> allocate_ports(size_t port_count, const std::filesystem::path& cluster_directory,
+                                     const std::vector<uint16_t>& excluded_ports) {
   // A reservation is a symbolic link from the block's first port to the cluster's directory.
   const std::filesystem::path registry =
       std::filesystem::temp_directory_path() / fmt::format("paulimesh-ports-{}", getuid());
@@ -50,7 +51,8 @@ std::vector<uint16_t> allocate_ports(size_t port_count, const std::filesystem::p
     if (std::filesystem::exists(reservation) || !std::ranges::all_of(block, is_port_free)) continue;
     std::filesystem::remove(reservation);
     std::filesystem::create_directory_symlink(cluster_directory, reservation);
-    ports.insert(ports.end(), block.begin(), block.end());
+    std::ranges::copy_if(block, std::back_inserter(ports),
+                         [&](uint16_t port) { return std::ranges::count(excluded_ports, port) == 0; });
   }
   if (ports.size() < port_count) {
     throw std::runtime_error(
