@@ -58,6 +58,7 @@ paths:
       summary: Get the result (200), or the status of a job that is active (202), failed or cancelled (409)
       parameters:
         - $ref: "#/components/parameters/wait"
+        - $ref: "#/components/parameters/previous"
       responses:
         "200": {$ref: "#/components/responses/Result"}
         "202": {$ref: "#/components/responses/Status"}
@@ -87,6 +88,7 @@ paths:
       parameters:
         - $ref: "#/components/parameters/point"
         - $ref: "#/components/parameters/largest"
+        - $ref: "#/components/parameters/previous"
       responses:
         "200": {$ref: "#/components/responses/Operator"}
         default: {$ref: "#/components/responses/Error"}
@@ -248,6 +250,11 @@ components:
       in: query
       description: Seconds to wait for the job to end; more than 60 counts as 60
       schema: {type: number, minimum: 0, default: 0}
+    previous:
+      name: previous
+      in: query
+      description: Selects the result that the job had before it was extended, resumed or recomputed
+      schema: {type: boolean, default: false}
     point:
       name: point
       in: query
@@ -325,6 +332,9 @@ components:
         finished_at: {type: [number, "null"]}
         estimated_end_at: {type: [number, "null"]}
         error: {oneOf: [{type: "null"}, {$ref: "#/components/schemas/JobError"}]}
+        arithmetic_version: {type: integer}
+        recomputed_from_arithmetic_version: {type: [integer, "null"]}
+        has_previous_result: {type: boolean}
     JobError:
       type: object
       required: [code, message]

@@ -56,3 +56,45 @@ grants no lease under 4 s. The figures below are from before this change.
 The move takes three slow requests, so the leader serves nothing for about 9 s when the disks turn slow. With 3.4.23 it kept
 its term in 4 of 4 runs. With 3.5.30 it lost the short lease in 2 of 3, and a new leader with a long lease followed 20 s
 later. With the 4 s lease, 3.4.23 kept it in 6 of 6 runs and 3.5.30 in 1 of 5. A standby lease would shorten the gap by one request; it was not built.
+
+## Damage on a running member
+
+A bit flipped in the database of Raft's running leader, and a rolling restart then copied it to all members: each one
+erased its intact disk and received the leader's snapshot. The check of a stopped member's file never ran.
+
+| Option | Outcome |
+|---|---|
+| Restart from the own disk if it passes the check | Rejected: an outdated disk passes too, and would vote |
+| Check the learner's database before its promotion | Rejected: its intact copy is gone by then, and the time with two voters grows with the database |
+| Only rewrite damaged records through Raft | Not sufficient. It needs a leading coordinator, and a conditional put on a key that a snapshot has renamed takes different branches on different members |
+| Before erasing, read every record from Raft's leader, and move the leadership to an intact peer | Kept. It costs one scan while nothing is damaged, and precedes the member's removal |
+| If no peer is intact, rewrite the leader's damaged records from a peer or from the stopped member's file | Kept. A lagging follower receives a snapshot without any launcher, so one flip can reach two members |
+| The leading coordinator scrubs when a member has joined, and rewrites what it cannot cure by a removal | Kept |
+
+Not covered: a flip in a record's *key* that reaches a second member, through a lagging follower's snapshot or between
+the scan and the snapshot. The key's absence then has the majority.
+
+The leader key had no checksum and was read from one member, so one flip stopped all requests. Voting on it five times a
+second would triple the election's requests. It now has a checksum, and a damaged response counts as a failed try.
+A flip in the transaction key is worse than it looks: that member fails the condition of every later transaction, lacks
+their revisions, and so dropped out of the vote, which reads at a fixed revision. The leader now compares both keys every
+second, and removes a member whose linearizable read is behind a revision that two others had already served.
+
+## Hung disks
+
+A Raft leader whose sync hangs never learns that it is deposed. It answers renewals of later leases with TTL 0, and of
+earlier ones with success that the real leader never sees. Renewing through all members would keep 60 threads waiting for
+a silent one. A renewal now counts only with a positive TTL and the Raft term of the holder's last read; any other
+response starts a try on the next member. With a frozen file system, 9 to 17 elections in a minute became 1.
+
+The leading coordinator blocked in a write to its log while another thread renewed its lease. Resigning on a hung disk
+would cost a fail-over, although a coordinator needs no disk. Log lines now go through spdlog's queue, which drops the
+oldest of 4,096. A crash can lose the lines that are still queued. Renewals also cease 25 s after the election thread's
+last read.
+
+## Versions
+
+etcd's CHANGELOG/README.md recommends at least 3.4.22 or 3.5.6, and its robustness record lists a lost write of a single
+member before 3.5 and two inconsistencies after a crash in early 3.5. Earlier versions are refused. The newest that
+conda-forge offered was 3.4.16, so the remedy without root is Debian's package, unpacked with `dpkg -x` (3.4.23; it needs
+glibc 2.34), or etcd's own archive, which could not be downloaded for a test.

@@ -21,6 +21,7 @@ struct ResultArguments {
   std::string job_id;
   bool waits = false;
   bool is_partial = false;
+  bool selects_previous = false;
   bool is_quiet = false;
 };
 
@@ -48,8 +49,9 @@ void wait_with_progress(ClusterClient& client, const ResultArguments& arguments)
 }
 
 ExitCode print_job_result(ClusterClient& client, const ResultArguments& arguments, bool has_json_flag) {
-  if (arguments.is_partial) {
-    print_result(client.call_route("GET", format_job_path(arguments.job_id) + "/progress"), has_json_flag);
+  if (arguments.is_partial || arguments.selects_previous) {
+    const char* route = arguments.is_partial ? "/progress" : "/result?previous=true";
+    print_result(client.call_route("GET", format_job_path(arguments.job_id) + route), has_json_flag);
     return ExitCode::kSuccess;
   }
   if (arguments.waits) wait_with_progress(client, arguments);
@@ -166,6 +168,10 @@ void register_submit_commands(CLI::App& app) {
   CLI::Option* wait_option = add_wait_options(result_command, *result);
   result_command.add_flag("--partial", result->is_partial, "Print the repetitions that are complete so far")
       ->excludes(wait_option);
+  result_command
+      .add_flag("--previous", result->selects_previous, "Print the result from before `extend`, `resume` or an upgrade")
+      ->excludes(wait_option)
+      ->excludes("--partial");
 }
 
 }  // namespace paulimesh

@@ -19,6 +19,7 @@ struct ResultSummary {
   double seconds = 0;
   uint64_t recovery_count = 0;
   std::optional<uint64_t> peak_memory_bytes{};  // Replaces the engine's figure.
+  std::optional<uint32_t> recomputed_from_arithmetic_version{};
 };
 
 // Returns the run with an index into list_runs, or null if it has not started. A run may be loaded several times.

@@ -53,6 +53,14 @@ struct LeafElement {
 constexpr uint16_t kBranchPage = 1;
 constexpr uint16_t kLeafPage = 2;
 constexpr uint32_t kDefaultPageBytes = 4096;
+constexpr const char* kDatabasePath = "member/snap/db";
+
+// The fields of a mvccpb.KeyValue.
+constexpr size_t kKeyField = 1;
+constexpr size_t kRevisionField = 3;
+constexpr size_t kValueField = 5;
+
+using Visitor = std::function<void(std::string_view key, std::string_view value)>;
 
 std::string_view slice_bytes(std::string_view bytes, size_t offset, size_t size) {
   if (offset + size > bytes.size()) throw std::runtime_error("an element exceeds its page");
@@ -68,9 +76,6 @@ Value load_value(std::string_view bytes, size_t offset = 0) {
 
 // A key of the bucket "key" starts with a big-endian revision. Its value is a mvccpb.KeyValue.
 void check_revision(std::string_view key, std::string_view value) {
-  constexpr size_t kKeyField = 1;
-  constexpr size_t kRevisionField = 3;
-  constexpr size_t kValueField = 5;
   constexpr size_t kTombstoneKeyBytes = 18;
   const uint64_t revision = __builtin_bswap64(load_value<uint64_t>(key));
   const std::optional<MessageFields> entry = parse_message(value);
@@ -84,28 +89,26 @@ void check_revision(std::string_view key, std::string_view value) {
 }
 
 // Methods throw std::runtime_error for damage.
-class DatabaseChecker {
+class DatabaseReader {
  public:
-  explicit DatabaseChecker(const std::filesystem::path& path)
+  explicit DatabaseReader(const std::filesystem::path& path)
       : file_(path, std::ios::binary), file_bytes_(std::filesystem::file_size(path)) {}
 
-  void check_buckets() {
+  void visit_revisions(const Visitor& visit_revision) {
     std::optional<DatabaseHeader> header = read_header(0);
     const std::optional<DatabaseHeader> second = read_header(header ? header->page_bytes : kDefaultPageBytes);
     if (!header || (second && second->transaction_id > header->transaction_id)) header = second;
     if (!header) throw std::runtime_error("both header pages are invalid");
     page_bytes_ = header->page_bytes;
-    visit_tree(read_page(header->root_page_id), [this](std::string_view name, std::string_view bucket) {
+    visit_tree(read_page(header->root_page_id), [&](std::string_view name, std::string_view bucket) {
       // A small bucket has no page of its own: its leaf follows the page id and a counter.
       const auto page_id = load_value<std::array<uint64_t, 2>>(bucket)[0];
       visit_tree(page_id == 0 ? std::string(bucket.substr(2 * sizeof(page_id))) : read_page(page_id),
-                 name == "key" ? check_revision : Visitor());
+                 name == "key" ? visit_revision : Visitor());
     });
   }
 
  private:
-  using Visitor = std::function<void(std::string_view key, std::string_view value)>;
-
   std::string read_bytes(uint64_t offset, uint64_t size) {
     if (offset > file_bytes_ || size > file_bytes_ - offset) throw std::runtime_error("a page exceeds the file");
     std::string bytes(size, '\0');
@@ -165,11 +168,28 @@ class DatabaseChecker {
 
 std::optional<std::string> find_database_damage(const std::filesystem::path& data_directory) {
   try {
-    DatabaseChecker(data_directory / "member/snap/db").check_buckets();
+    DatabaseReader(data_directory / kDatabasePath).visit_revisions(check_revision);
     return std::nullopt;
   } catch (const std::runtime_error& error) {
     return error.what();
   }
+}
+
+std::optional<std::string> find_stored_value(const std::filesystem::path& data_directory, const std::string& key,
+                                             uint64_t revision) {
+  std::optional<std::string> value;
+  try {
+    DatabaseReader(data_directory / kDatabasePath).visit_revisions([&](std::string_view, std::string_view message) {
+      const std::optional<MessageFields> entry = parse_message(message);
+      if (entry && entry->integers[kRevisionField] == revision && entry->strings[kKeyField] == key &&
+          is_intact_value(key, entry->strings[kValueField])) {
+        value = entry->strings[kValueField];
+      }
+    });
+  } catch (const std::runtime_error&) {
+    return value;  // The database is absent, or damaged beyond the revisions that were visited.
+  }
+  return value;
 }
 
 }  // namespace paulimesh

@@ -6,6 +6,7 @@
 
 #include "circuit/model/job.h"
 #include "launcher/etcd_database.h"
+#include "launcher/etcd_join_check.h"
 #include "launcher/etcd_version.h"
 #include "launcher/files.h"
 #include "logging/log.h"
@@ -47,11 +48,10 @@ EtcdMemberStatus EtcdMember::read_status(const ManagedProcess& process) const {
 
 EtcdMember::EtcdMember(std::vector<EtcdMemberAddress> members, size_t member_index, TlsFiles tls)
     : members_(std::move(members)), member_index_(member_index), tls_(std::move(tls)) {
-  std::vector<std::string> urls;
   for (size_t index = 0; index < members_.size(); ++index) {
-    if (index != member_index_) urls.push_back(members_[index].get_client_url());
+    if (index != member_index_) peer_urls_.push_back(members_[index].get_client_url());
   }
-  if (!urls.empty()) peer_client_ = std::make_unique<HttpClient>(urls, tls_, "");
+  if (!peer_urls_.empty()) peer_client_ = std::make_unique<HttpClient>(peer_urls_, tls_, "");
 }
 
 ManagedProcess EtcdMember::make_process(const DaemonContext& context) const {
@@ -151,7 +151,7 @@ bool EtcdMember::remove_previous_members() {
 }
 
 void EtcdMember::join_as_learner(ManagedProcess& process) {
-  if (!remove_previous_members()) return;
+  if (!prepare_snapshot_source(peer_urls_, tls_, process.data_directory) || !remove_previous_members()) return;
   const std::optional<json> addition =
       call_peers("cluster/member/add", {{"peerURLs", json::array({get_peer_url()})}, {"isLearner", true}});
   if (!addition) return;

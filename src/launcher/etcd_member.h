@@ -28,7 +28,7 @@ struct EtcdMemberAddress {
 
 // Starts one etcd member so that an empty or outdated disk never decides an election. An outdated disk looks like a
 // current one, so whenever the other members have a quorum, the member is removed, erased, added as a learner, and
-// promoted once it has caught up. Otherwise choose_etcd_start_action applies.
+// promoted once it has caught up; prepare_snapshot_source precedes that. Otherwise choose_etcd_start_action applies.
 class EtcdMember {
  public:
   EtcdMember(std::vector<EtcdMemberAddress> members, size_t member_index, TlsFiles tls);
@@ -61,6 +61,7 @@ class EtcdMember {
   std::vector<EtcdMemberAddress> members_;
   size_t member_index_;
   TlsFiles tls_;
+  std::vector<std::string> peer_urls_;       // The client URLs of the other members.
   std::unique_ptr<HttpClient> peer_client_;  // Null for the only member.
   std::optional<std::chrono::steady_clock::time_point> wait_start_time_;
   bool has_version_options_ = false;

@@ -1,8 +1,8 @@
 #include "launcher/etcd_version.h"
 
+#include <array>
 #include <cstdio>
 #include <system_error>
-#include <utility>
 
 #include <fmt/format.h>
 
@@ -13,11 +13,15 @@
 namespace paulimesh {
 namespace {
 
+using Version = std::array<int, 3>;
+
 [[noreturn]] void throw_unusable(const std::string& reason) {
-  throw std::runtime_error(
-      fmt::format("{}. A cluster needs etcd 3.4 or later: run `conda install -c conda-forge etcd` or `apt install "
-                  "etcd-server`, or give its path as --etcd-program or etcd_program",
-                  reason));
+  throw std::runtime_error(fmt::format(
+      "{}. A cluster needs etcd 3.4.22 or later, except 3.5.0 to 3.5.5: the others, such as conda-forge's 3.4.16, can "
+      "lose data. Run `apt install etcd-server`. Without root, run `apt-get download etcd-server && dpkg -x "
+      "etcd-server_*.deb etcd`, or unpack the latest 3.5 release from https://github.com/etcd-io/etcd/releases, and "
+      "give the path of etcd as --etcd-program or etcd_program",
+      reason));
 }
 
 std::string read_version_text(const std::string& program, const std::filesystem::path& output_path) {
@@ -37,16 +41,18 @@ std::string read_version_text(const std::string& program, const std::filesystem:
 
 std::vector<std::string> query_etcd_options(const std::string& program, const std::filesystem::path& output_path) {
   const std::string text = read_version_text(program, output_path);
-  std::pair<int, int> version;
+  Version version{};
+  auto& [major, minor, patch] = version;
   const size_t start = std::min(text.find("etcd Version:"), text.size());
-  if (std::sscanf(text.c_str() + start, "etcd Version: %d.%d", &version.first, &version.second) != 2) {
+  if (std::sscanf(text.c_str() + start, "etcd Version: %d.%d.%d", &major, &minor, &patch) != 3) {
     throw_unusable(fmt::format("`{} --version` printed {}", program, quote_text(text)));
   }
-  // Earlier versions have no learners.
-  if (version < std::pair(3, 4))
-    throw_unusable(fmt::format("{} is etcd {}.{}", program, version.first, version.second));
+  // These are the minimum versions that etcd's CHANGELOG/README.md recommends for production.
+  if (version < Version{3, 4, 22} || (version >= Version{3, 5, 0} && version < Version{3, 5, 6})) {
+    throw_unusable(fmt::format("{} is etcd {}", program, fmt::join(version, ".")));
+  }
   // The CA authenticates peers. Matching source addresses to names would need reverse DNS.
-  if (version >= std::pair(3, 6)) return {"--peer-skip-client-san-verification=true"};
+  if (version >= Version{3, 6, 0}) return {"--peer-skip-client-san-verification=true"};
   return {"--experimental-peer-skip-client-san-verification=true", "--snapshot-count=10000"};
 }
 

@@ -5,13 +5,14 @@ Usage: stored_cluster.py fixtures/VERSION
 """
 
 import base64
+import hashlib
 import json
 import shutil
 import sys
 import tempfile
 from pathlib import Path
 
-from cluster_jobs import compute_reference, make_chain_job, make_gradient_job, remove_capacity
+from cluster_jobs import make_chain_job, make_gradient_job
 from local_cluster import LocalCluster, wait_until
 
 WORKER_COUNT = 2
@@ -29,10 +30,38 @@ HUBBARD_JOB = {
     "observable": {"quantity": "spin", "site": [6, 6]},
     "truncation": {"cutoff": [3e-3, 1e-4]},
 }
+ORBIT_JOB = {
+    "model": {"type": "hubbard", "size": [5, 5], "interaction": 4, "time_step": 0.05, "steps": 5},
+    "observable": {"quantity": "spin", "site": [2, 2]},
+    "checkpoint": {"keep_operator": True},
+}
+TOLERANCE_JOB = {**ORBIT_JOB, "checkpoint": {}, "accuracy": {"tolerance": 2e-3}}
+ISING_JOB = {
+    "model": {"type": "ising", "size": [3, 3], "field": [0.7, 0.2, 0.4], "time_step": 0.05, "steps": 6},
+    "observable": {"quantity": "spin", "site": [1, 1]},
+    "initial_states": ["0" * 9],
+    "truncation": {"cutoff": 1e-3},
+}
+QASM_LAYER = (
+    "h q[0]; cx q[0],q[1]; rz(0.3) q[1]; cx q[0],q[1]; u3(0.4,1.1,2.0) q[2]; cx q[1],q[2]; rx(0.6) q[1]; rx(0.5) q[1];"
+)
+QASM_JOB = {
+    "qubits": 3,
+    "circuit": {"qasm_source": f'OPENQASM 2.0; include "qelib1.inc"; qreg q[3]; {QASM_LAYER * 4}'},
+    "observable": [{"pauli": "Z1", "coefficient": 40.0}, {"pauli": "X0 X2", "coefficient": -3.0}],
+    "initial_states": ["000"],
+    "truncation": {"cutoff": 1e-6},
+}
 FINISHED_JOBS = {
     "archived": make_chain_job(seed=1, qubit_count=3, repeat=2),
     "kept": make_chain_job(seed=2, qubit_count=4, repeat=3, checkpoint={"keep_operator": True}),
     "refused": limit_capacity(make_chain_job(seed=3, qubit_count=5, repeat=5), 120),
+    "orbits": {**ORBIT_JOB, "truncation": {"cutoff": [1e-2, 1e-3]}},
+    "refused_orbits": limit_capacity({**ORBIT_JOB, "truncation": {"cutoff": [1e-2, 1e-4]}}, 150),
+    "tolerance": TOLERANCE_JOB,
+    "refused_tolerance": limit_capacity(TOLERANCE_JOB, 150),
+    "ising": {**ISING_JOB, "checkpoint": {"keep_operator": True}},
+    "qasm": {**QASM_JOB, "checkpoint": {"keep_operator": True}},
 }
 # Sparse keys with one finished run, and dense keys with the three columns of a gradient.
 ACTIVE_JOBS = {
@@ -56,6 +85,23 @@ def read_records(cluster):
     return records
 
 
+def export_terms(cluster, job_id, query=""):
+    return sorted(cluster.fetch_document(f"/v1/jobs/{job_id}/operator?{query}")["terms"])
+
+
+def summarize_operators(cluster, result):
+    """Return the term count and the SHA-256 of each point's exported operator."""
+    operators = [export_terms(cluster, result["id"], f"point={index}") for index in range(len(result["points"]))]
+    return [
+        {"term_count": len(terms), "sha256": hashlib.sha256(json.dumps(terms).encode()).hexdigest()}
+        for terms in operators
+    ]
+
+
+def write_operators(cluster, directory, name, result):
+    write_json(directory / "operators" / f"{name}.json", summarize_operators(cluster, result))
+
+
 def run_jobs(cluster, directory):
     job_ids = {}
     for name, job in (FINISHED_JOBS | ACTIVE_JOBS).items():
@@ -63,8 +109,10 @@ def run_jobs(cluster, directory):
         result = cluster.wait_for_result(job_ids[name], exit_code=3 if "resources" in job else 0)
         if name in FINISHED_JOBS:
             write_json(directory / "results" / f"{name}.json", result)
-        if "resources" in job:
-            write_json(directory / "points" / f"{name}.json", compute_reference(remove_capacity(job))["points"])
+        if name in FINISHED_JOBS and name not in ("archived", "tolerance"):
+            write_operators(cluster, directory, name, result)
+        if name == "hubbard":
+            write_json(directory / "points/hubbard.json", result["points"])
         if name == "archived":
             wait_until(lambda: not any("/blobs/" in key for key in read_records(cluster)), "the job is archived")
             cluster.stop_processes()

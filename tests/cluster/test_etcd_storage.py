@@ -10,7 +10,7 @@ from pathlib import Path
 import pytest
 from cluster_jobs import make_chain_job
 from local_cluster import run_binary, wait_until
-from stored_cluster import FINISHED_JOBS, WORKER_COUNT, load_fixture, read_records
+from stored_cluster import WORKER_COUNT, load_fixture, read_records
 
 FIXTURE_DIRECTORY = Path(__file__).parent / "fixtures/0.2.0"
 
@@ -106,7 +106,7 @@ def test_records_without_checksums_are_decided_by_majority(start_cluster):
     assert record in data
     path.write_bytes(data.replace(record, flip_last_bit(record, rb"-result-[0-9a-f]")))
     assert "etcd_disk_damaged" not in cluster.start_processes().stderr
-    for name in FINISHED_JOBS:
+    for name in ("archived", "kept", "refused"):
         result = cluster.wait_for_result(job_ids[name], exit_code=3 if name == "refused" else 0)
         assert result == json.loads((FIXTURE_DIRECTORY / f"results/{name}.json").read_text())
     assert_members_agree(cluster)
@@ -195,10 +195,11 @@ def test_slow_syncs_keep_the_leader_and_report_no_lost_quorum(start_cluster):
     assert len(cluster.read_events("leader_elected", "coordinator")) == term_count
 
 
-def test_old_etcd_is_refused_with_the_remedy(tmp_path):
-    option = write_etcd_wrapper(tmp_path, "echo etcd Version: 3.3.25")
+@pytest.mark.parametrize("version", ["3.3.25", "3.4.16", "3.4.21", "3.5.0", "3.5.5"])
+def test_old_etcd_is_refused_with_the_remedy(tmp_path, version):
+    option = write_etcd_wrapper(tmp_path, f"echo etcd Version: {version}")
     message = run_binary("cluster", "up", "--directory", tmp_path / "cluster", option, exit_code=1).stderr
-    assert "is etcd 3.3. A cluster needs etcd 3.4 or later" in message
+    assert f"is etcd {version}. A cluster needs etcd 3.4.22 or later" in message
 
 
 def test_new_etcd_gets_no_experimental_option(tmp_path):

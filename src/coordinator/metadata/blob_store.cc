@@ -185,9 +185,7 @@ void BlobStore::archive_blobs() {
     for (const auto& [sequence_number, job_id] : state->archive_queue) {
       if (byte_count <= state->options.archive_threshold_bytes || job_ids.size() == kMaxArchiveJobCount) break;
       job_ids.push_back(job_id);
-      for (const FileReference* blob : list_blobs(state->jobs.at(job_id).record)) {
-        byte_count -= is_inline(*blob) ? blob->size : 0;
-      }
+      for (const auto& [name, size] : list_inline_blobs(state->jobs.at(job_id).record)) byte_count -= size;
     }
   }
   std::vector<std::future<void>> results;

@@ -4,6 +4,7 @@
 
 #include <fmt/format.h>
 
+#include "coordinator/metadata/record_checksum.h"
 #include "coordinator/metadata/records.h"
 #include "logging/log.h"
 
@@ -17,6 +18,31 @@ constexpr std::chrono::seconds kLongLeaseDuration{20};
 constexpr std::chrono::milliseconds kSlowLatency{700};
 constexpr std::chrono::seconds kLongLeasePeriod{60};
 
+bool is_intact_response(const nlohmann::json& response) {
+  const std::optional<EtcdEntry> entry = parse_first_entry(response);
+  return !entry || is_intact_value(entry->key, entry->value);
+}
+
+// Returns the range response of a member with an intact copy of `key`, if there is one.
+nlohmann::json read_key(EtcdClient& etcd, std::string_view key) {
+  try {
+    return etcd.call_method("kv/range", {{"key", convert_to_base64(key)}}, is_intact_response);
+  } catch (const EtcdError& error) {
+    throw EtcdError(fmt::format("etcd has no quorum or is unreachable: {}", error.what()));
+  }
+}
+
+// Returns 0 for a damaged entry.
+uint32_t get_record_version(const EtcdEntry& entry) {
+  return is_intact_value(entry.key, entry.value) ? nlohmann::json::parse(entry.value).value("version", 0U) : 0;
+}
+
+// Returns the kRecordVersion that a coordinator needs in order to lead.
+uint32_t read_required_version(EtcdClient& etcd) {
+  const std::optional<EtcdEntry> entry = parse_first_entry(read_key(etcd, kClusterKey));
+  return entry ? std::max(get_record_version(*entry), 1U) : 1;
+}
+
 }  // namespace
 
 Election::Election(const ClusterConfig& config, std::string name, std::string url)
@@ -25,24 +51,19 @@ Election::Election(const ClusterConfig& config, std::string name, std::string ur
 void Election::write_leader_key(int64_t mod_revision) {
   if (!next_lease_) next_lease_ = std::make_unique<EtcdLease>(writer_, config_, lease_duration_);
   compared_revision_ = mod_revision;
-  const std::string key = convert_to_base64(kLeaderKey);
   const nlohmann::json value = {{"version", kRecordVersion}, {"name", name_}, {"url", url_}};
   nlohmann::json transaction;
-  transaction["compare"].push_back({{"key", key}, {"target", "MOD"}, {"mod_revision", std::to_string(mod_revision)}});
-  transaction["success"].push_back(
-      {{"request_put",
-        {{"key", key}, {"value", convert_to_base64(value.dump())}, {"lease", std::to_string(next_lease_->get_id())}}}});
+  add_conditional_put(transaction, {.key = kLeaderKey,
+                                    .value = append_checksum(kLeaderKey, value.dump()),
+                                    .mod_revision = mod_revision,
+                                    .lease = next_lease_->get_id()});
   writer_.call_method("kv/txn", transaction);
 }
 
 std::optional<EtcdEntry> Election::read_leader_key() {
   const Clock::time_point start_time = Clock::now();
-  std::optional<EtcdEntry> entry;
-  try {
-    entry = etcd_.read_entry(kLeaderKey);
-  } catch (const EtcdError& error) {
-    throw EtcdError(fmt::format("etcd has no quorum or is unreachable: {}", error.what()));
-  }
+  const nlohmann::json response = read_key(etcd_, kLeaderKey);
+  std::optional<EtcdEntry> entry = parse_first_entry(response);
   confirmation_time_ = start_time;
   if (entry && next_lease_ && entry->lease == next_lease_->get_id()) lease_ = std::move(next_lease_);
   if (next_lease_ && ((entry ? entry->mod_revision : 0) != compared_revision_ ||
@@ -50,6 +71,7 @@ std::optional<EtcdEntry> Election::read_leader_key() {
     next_lease_.reset();
   }
   if (lease_ && (!entry || entry->lease != lease_->get_id())) lease_.reset();
+  if (lease_) lease_->confirm_holder(get_etcd_integer(response.at("header"), "raft_term"));
   if (etcd_.get_sustained_latency() > kSlowLatency) long_lease_deadline_ = Clock::now() + kLongLeasePeriod;
   return entry;
 }
@@ -66,6 +88,22 @@ void Election::check_write_latency() {
   if (Clock::now() - start_time > kSlowLatency) long_lease_deadline_ = Clock::now() + kLongLeasePeriod;
 }
 
+// Coordinators of record version 1 campaign regardless, fail to load the state, and campaign again at once.
+void Election::check_versions(std::optional<EtcdEntry>& leader_entry) {
+  if (leader_entry && get_record_version(*leader_entry) >= kRecordVersion) return;
+  const uint32_t required_version = read_required_version(etcd_);
+  if (leader_entry && get_record_version(*leader_entry) >= required_version) return;
+  if (required_version > kRecordVersion) {
+    throw std::runtime_error(
+        fmt::format("the stored records have version {}, but this coordinator reads up to {}; upgrade it",
+                    required_version, kRecordVersion));
+  }
+  if (!leader_entry) return;
+  // With the lease at hand, this campaign needs one request less than the others.
+  if (!next_lease_) next_lease_ = std::make_unique<EtcdLease>(writer_, config_, lease_duration_);
+  revoke_lease(std::exchange(leader_entry, std::nullopt)->lease);
+}
+
 LeaderInfo Election::update_leader() {
   std::optional<EtcdEntry> entry = read_leader_key();
   const Clock::time_point now = Clock::now();
@@ -73,6 +111,7 @@ LeaderInfo Election::update_leader() {
   // The caller gets a deadline for the short duration before the key moves to a short lease.
   const bool needs_long_lease = now < long_lease_deadline_;
   if (needs_long_lease || !lease_) lease_duration_ = needs_long_lease ? kLongLeaseDuration : kShortLeaseDuration;
+  check_versions(entry);
   if (!entry || (lease_ && lease_->get_duration() != lease_duration_)) {
     write_leader_key(entry ? entry->mod_revision : 0);
     entry = read_leader_key();

@@ -26,7 +26,7 @@ class Election {
   Election(const ClusterConfig& config, std::string name, std::string url);
 
   // Confirms this coordinator's lease, or campaigns if there is no leader. Call it several times a second.
-  // Throws EtcdError.
+  // Throws std::runtime_error.
   LeaderInfo update_leader();
   // Lets another coordinator take over without waiting for the lease to expire.
   void resign_leadership();
@@ -38,6 +38,9 @@ class Election {
   void write_leader_key(int64_t mod_revision);
   std::optional<EtcdEntry> read_leader_key();
   [[nodiscard]] Clock::time_point get_deadline(const EtcdLease& lease) const;
+  // Throws if this coordinator's release is too old to campaign. Deletes `leader_entry` if its owner's is too old to
+  // lead, or if no member has an intact copy.
+  void check_versions(std::optional<EtcdEntry>& leader_entry);
   void check_write_latency();
   void revoke_lease(int64_t lease_id);
 

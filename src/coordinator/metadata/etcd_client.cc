@@ -40,6 +40,15 @@ std::optional<EtcdEntry> parse_first_entry(const nlohmann::json& range_response)
   return entries.empty() ? std::nullopt : std::optional(std::move(entries.front()));
 }
 
+void add_conditional_put(nlohmann::json& transaction, const EtcdEntry& entry) {
+  const std::string key = convert_to_base64(entry.key);
+  transaction["compare"].push_back(
+      {{"key", key}, {"target", "MOD"}, {"mod_revision", std::to_string(entry.mod_revision)}});
+  const nlohmann::json put = {
+      {"key", key}, {"value", convert_to_base64(entry.value)}, {"lease", std::to_string(entry.lease)}};
+  transaction["success"].push_back({{"request_put", put}});
+}
+
 // All fields but `request` are guarded by the client's mutex.
 struct EtcdClient::Call {
   Call(std::string_view method, const nlohmann::json& body)
@@ -52,6 +61,8 @@ struct EtcdClient::Call {
   }
 
   const HttpRequest request;
+  ResponseFilter is_plausible;
+  std::optional<nlohmann::json> implausible_response;
   std::condition_variable try_ended;
   std::vector<nlohmann::json> responses;
   std::set<size_t> responding_members;
@@ -103,6 +114,9 @@ void EtcdClient::run_try(Call& call, size_t member_index) {
   } else if (excluded_member_ids_.contains(get_member_id(body))) {
     call.connection_message = fmt::format("member {} is damaged", get_member_id(body));
     call.failed_members.insert(member_index);
+  } else if (call.is_plausible && !call.is_plausible(body)) {
+    call.implausible_response = std::move(body);
+    call.failed_members.insert(member_index);
   } else {
     if (call.responding_members.empty()) {
       preferred_index_ = member_index;
@@ -114,8 +128,10 @@ void EtcdClient::run_try(Call& call, size_t member_index) {
   }
 }
 
-nlohmann::json EtcdClient::call_method(std::string_view method, const nlohmann::json& request) {
+nlohmann::json EtcdClient::call_method(std::string_view method, const nlohmann::json& request,
+                                       ResponseFilter is_plausible) {
   const auto call = std::make_shared<Call>(method, request);
+  call->is_plausible = std::move(is_plausible);
   const Clock::time_point deadline = Clock::now() + kRequestTimeout;
   MutexLock lock(mutex_);
   for (size_t member_index = preferred_index_; call->failed_members.size() < clients_.size() && Clock::now() < deadline;
@@ -131,6 +147,7 @@ nlohmann::json EtcdClient::call_method(std::string_view method, const nlohmann::
     }
     if (!call->responses.empty()) return std::move(call->responses.front());
   }
+  if (call->implausible_response) return *call->implausible_response;
   throw call->make_error();
 }
 
@@ -156,8 +173,10 @@ std::vector<nlohmann::json> EtcdClient::call_all_members(std::string_view method
   return std::move(call->responses);
 }
 
-std::optional<EtcdEntry> EtcdClient::read_entry(std::string_view key) {
-  return parse_first_entry(call_method("kv/range", {{"key", convert_to_base64(key)}}));
+void EtcdClient::rewrite_entry(const EtcdEntry& entry) {
+  nlohmann::json transaction;
+  add_conditional_put(transaction, entry);
+  call_method("kv/txn", transaction);
 }
 
 bool EtcdClient::exclude_member(const std::string& member_id) {

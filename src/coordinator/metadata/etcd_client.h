@@ -4,6 +4,7 @@
 
 #include <chrono>
 #include <cstdint>
+#include <functional>
 #include <future>
 #include <list>
 #include <memory>
@@ -46,6 +47,7 @@ struct EtcdEntry {
 class EtcdClient {
  public:
   using Clock = std::chrono::steady_clock;
+  using ResponseFilter = std::function<bool(const nlohmann::json& response)>;
 
   // A member that is silent cannot be told from one whose disk is slow. So after each `retry_interval` a request is
   // also sent to the next member, while the earlier tries stay open, and the first response counts.
@@ -54,11 +56,13 @@ class EtcdClient {
   EtcdClient(const EtcdClient&) = delete;
   EtcdClient& operator=(const EtcdClient&) = delete;
 
-  // Posts `request`, which must be idempotent, to /v3/`method`.
-  nlohmann::json call_method(std::string_view method, const nlohmann::json& request);
+  // Posts `request`, which must be idempotent, to /v3/`method`. A response for which `is_plausible` returns false
+  // counts only if no member gives a better one. It is called from other threads, also after this method has returned.
+  nlohmann::json call_method(std::string_view method, const nlohmann::json& request, ResponseFilter is_plausible = {});
   // Posts `request` to all members. Returns at least one response, without waiting long for a silent member.
   std::vector<nlohmann::json> call_all_members(std::string_view method, const nlohmann::json& request);
-  std::optional<EtcdEntry> read_entry(std::string_view key);
+  // Writes `entry.value` on all members, unless the key has changed since `entry.mod_revision`.
+  void rewrite_entry(const EtcdEntry& entry);
 
   // Treats the later responses of the member with `member_id` as errors. Returns false if it is excluded already.
   bool exclude_member(const std::string& member_id);
@@ -89,5 +93,7 @@ int64_t get_etcd_integer(const nlohmann::json& object, const char* field);
 std::string get_member_id(const nlohmann::json& response);
 std::vector<EtcdEntry> parse_entries(const nlohmann::json& range_response);
 std::optional<EtcdEntry> parse_first_entry(const nlohmann::json& range_response);
+// Adds a put of `entry`, and the condition that its key's last change is `entry.mod_revision`, or 0 if it is absent.
+void add_conditional_put(nlohmann::json& transaction, const EtcdEntry& entry);
 
 }  // namespace paulimesh

@@ -25,12 +25,17 @@ class EtcdLease {
   [[nodiscard]] std::chrono::seconds get_duration() const { return duration_; }
   // When the last successful renewal was sent.
   [[nodiscard]] Clock::time_point get_renewal_time() const { return renewal_time_; }
+  // The holder calls it after each read of its key, with the response's Raft term. Without calls the renewals cease, so
+  // that a blocked holder loses the lease.
+  void confirm_holder(int64_t raft_term);
 
  private:
   void run_renewal_loop(const std::stop_token& stop_token);
 
   const std::chrono::seconds duration_;
   std::atomic<Clock::time_point> renewal_time_;
+  std::atomic<Clock::time_point> confirmation_time_ = Clock::now();
+  std::atomic<int64_t> raft_term_ = 0;
   const int64_t id_;
   EtcdClient renewal_client_;
   std::jthread thread_;

@@ -189,26 +189,32 @@ void MetadataStore::add_checksums(const std::vector<EtcdEntry>& entries) {
     if (std::exchange(byte_count, 0) > 0) etcd_.call_method("kv/txn", std::exchange(transaction, {}));
   };
   for (const EtcdEntry& entry : entries) {
-    const bool is_record = entry.key != kLeaderKey && entry.key != kTransactionKey && !entry.is_damaged;
-    if (!is_record || has_checksum(entry.key, entry.value)) continue;
+    if (is_fencing_key(entry.key) || entry.is_damaged || has_checksum(entry.key, entry.value)) continue;
     if (byte_count + entry.value.size() > kMaxBatchBytes || transaction["success"].size() == kMaxBatchWriteCount)
       send_transaction();
     byte_count += entry.value.size();
-    transaction["compare"].push_back({{"key", convert_to_base64(entry.key)},
-                                      {"target", "MOD"},
-                                      {"mod_revision", std::to_string(entry.mod_revision)}});
-    transaction["success"].push_back(make_put(entry.key, append_checksum(entry.key, entry.value)));
+    add_conditional_put(
+        transaction,
+        {.key = entry.key, .value = append_checksum(entry.key, entry.value), .mod_revision = entry.mod_revision});
   }
   send_transaction();
 }
 
 void MetadataStore::scrub_records(const std::function<bool()>& is_cancelled) {
-  if (EtcdClient::Clock::now() < next_scrub_time_) return;
+  for (const char* key : {kLeaderKey, kTransactionKey}) reader_.read_entry(key);
+  const nlohmann::json listing = etcd_.call_method("cluster/member/list", nlohmann::json::object());
+  std::set<std::string> voter_ids;
+  for (const nlohmann::json& member : listing.at("members")) {
+    if (!member.value("isLearner", false)) voter_ids.insert(member.at("ID").get<std::string>());
+  }
+  if (EtcdClient::Clock::now() < next_scrub_time_ && std::ranges::includes(scrubbed_member_ids_, voter_ids)) return;
   const auto visit_page = [&](const std::vector<EtcdEntry>& page) {
     if (reader_.has_compared_all_pages()) add_checksums(page);
   };
-  reader_.read_prefix("paulimesh/", visit_page, is_cancelled);
+  reader_.read_prefix(kKeyPrefix, visit_page, is_cancelled);
   next_scrub_time_ = EtcdClient::Clock::now() + kScrubInterval;
+  scrubbed_member_ids_.merge(voter_ids);
+  log_event("records_scrubbed");
 }
 
 void MetadataStore::compact_history() {

@@ -42,8 +42,8 @@ class MetadataStore {
   // Applies `batch` exactly once, even if an earlier try is still in transit: after EtcdError, call it again with the
   // same batch. Throws LeadershipLost. One thread calls it.
   void write_batch(const std::vector<MetadataWrite>& batch);
-  // Once an hour, compares the members' copies of all records, and adds the checksums that earlier versions did not
-  // write.
+  // Compares the members' copies of the fencing keys. Once an hour, and when a member has joined, it compares all
+  // records, and adds the checksums that earlier versions did not write.
   void scrub_records(const std::function<bool()>& is_cancelled);
   // Discards the history before the previous call.
   void compact_history();
@@ -61,6 +61,7 @@ class MetadataStore {
   std::string transaction_id_;  // The value of kTransactionKey; empty if there is none.
   int64_t compaction_revision_ = 0;
   EtcdClient::Clock::time_point next_scrub_time_;
+  std::set<std::string> scrubbed_member_ids_;
   Mutex mutex_;
   std::set<std::string> damaged_job_ids_ PAULIMESH_GUARDED_BY(mutex_);
 };

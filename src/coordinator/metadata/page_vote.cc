@@ -21,10 +21,11 @@ void vote_on_key(std::string_view key, const Copies& copies, PageVote& vote) {
   const auto count_votes = [&](const EtcdEntry* copy) {
     return std::ranges::count_if(copies, [&](const EtcdEntry* other) { return is_same_copy(copy, other); });
   };
+  const auto is_intact = [&](const EtcdEntry* copy) { return copy == nullptr || is_intact_value(key, copy->value); };
   Copies candidates;
   for (auto copy = copies.begin(); copy != copies.end(); ++copy) {
     const bool is_repeated = std::any_of(copies.begin(), copy, [&](auto* other) { return is_same_copy(*copy, other); });
-    if (!is_repeated && (*copy == nullptr || is_intact_value(key, (*copy)->value))) candidates.push_back(*copy);
+    if (!is_repeated && is_intact(*copy)) candidates.push_back(*copy);
   }
   if (candidates.empty()) {
     vote.entries.emplace_back(*copies.front()).is_damaged = true;
@@ -36,6 +37,7 @@ void vote_on_key(std::string_view key, const Copies& copies, PageVote& vote) {
     throw EtcdError(fmt::format("the members disagree on the key {}, and no majority of them is available", key));
   }
   if (winner != nullptr) vote.entries.push_back(*winner);
+  if (winner != nullptr && !std::ranges::all_of(copies, is_intact)) vote.repairs.push_back(*winner);
   for (size_t index = 0; index < copies.size(); ++index) {
     if (is_same_copy(copies[index], winner)) continue;
     vote.damaged_indices.insert(index);

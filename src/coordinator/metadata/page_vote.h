@@ -18,6 +18,7 @@ struct EtcdPage {
 
 struct PageVote {
   std::vector<EtcdEntry> entries;
+  std::vector<EtcdEntry> repairs;       // Those of `entries` of which some page has a copy that is not intact.
   std::optional<std::string> next_key;  // Where the range continues.
   std::set<size_t> damaged_indices;     // The pages with a damaged, missing or surplus entry.
   std::set<size_t> outvoted_indices;    // Of those, the ones that two other pages contradict.

@@ -6,10 +6,13 @@
 
 #include <fmt/format.h>
 
+#include "circuit/model/job.h"
 #include "protocol/control_messages.h"
 
 namespace paulimesh {
 namespace {
+
+static_assert(kArithmeticVersion <= kRecordVersion + 1, "a new kArithmeticVersion needs a new kRecordVersion");
 
 constexpr std::array<std::string_view, 7> kJobStateNames = {"queued",    "running", "paused",   "refused",
                                                             "succeeded", "failed",  "cancelled"};
@@ -35,8 +38,9 @@ PAULIMESH_JSON_FIELDS(JobSettings, name, run_count, repeat, has_gradient, worker
 PAULIMESH_JSON_FIELDS(JobRecord, id, user, input_digest, sequence_number, revision, arithmetic_version, priority, tags,
                       settings, state, submitted_at, started_at, finished_at, is_computing, recovery_count, layer_count,
                       input, result, outcome_batches, layer, term_count, finished_run_count, saved_layer, error,
-                      accuracy_summary)
-PAULIMESH_JSON_FIELDS(CheckpointRecord, job_id, run_index, step_index, layer, term_count, is_replicated, files)
+                      accuracy_summary, recomputed_from_arithmetic_version, previous)
+PAULIMESH_JSON_FIELDS(CheckpointRecord, job_id, run_index, step_index, layer, term_count, is_replicated, files,
+                      arithmetic_version, final_repeat)
 PAULIMESH_JSON_FIELDS(WorkerRecord, identity, is_draining, was_up)
 PAULIMESH_JSON_FIELDS(TokenRecord, id, user, sha256, created_at)
 

@@ -16,8 +16,11 @@
 
 namespace paulimesh {
 
-inline constexpr uint32_t kRecordVersion = 1;
+// A leader's first write stores kClusterKey with this version, and no coordinator with a lower one leads afterwards.
+// Raise it in each release whose jobs or results an earlier coordinator would mishandle.
+inline constexpr uint32_t kRecordVersion = 2;
 
+inline constexpr const char* kKeyPrefix = "paulimesh/";
 inline constexpr const char* kLeaderKey = "paulimesh/leader";
 inline constexpr const char* kTransactionKey = "paulimesh/transaction";
 inline constexpr const char* kClusterKey = "paulimesh/cluster";
@@ -27,6 +30,9 @@ inline constexpr const char* kCheckpointPrefix = "paulimesh/checkpoints/";
 inline constexpr const char* kBlobPrefix = "paulimesh/blobs/";
 inline constexpr const char* kWorkerPrefix = "paulimesh/workers/";
 inline constexpr const char* kTokenPrefix = "paulimesh/tokens/";
+
+// The leader's transactions are conditional on these keys, so nothing else may rewrite them.
+[[nodiscard]] inline bool is_fencing_key(std::string_view key) { return key == kLeaderKey || key == kTransactionKey; }
 
 // Ends the name of a blob that is in etcd, under kBlobPrefix. Every other blob is a file on the workers.
 inline constexpr const char* kInlineSuffix = ".etcd";
@@ -68,6 +74,7 @@ struct JobRecord {
   // cannot mistake the job for a deleted one with the same id.
   uint64_t revision = 1;
   uint32_t arithmetic_version = 0;
+  std::optional<uint32_t> recomputed_from_arithmetic_version;  // The version with which the job had started before.
   int32_t priority = 0;
   std::set<std::string> tags;
   JobSettings settings;
@@ -92,6 +99,9 @@ struct JobRecord {
   nlohmann::json error;
   std::string accuracy_summary{};  // Of a succeeded job; empty without error bars.
 
+  // At most one: the job as it was before a restart, until a new result supersedes it; see previous_result.h.
+  std::vector<JobRecord> previous;
+
   // Not stored. Marks the failed job that stands for a record without an intact copy. Its files are all kept.
   bool is_damaged = false;
 };
@@ -105,6 +115,8 @@ struct CheckpointRecord {
   uint64_t term_count = 0;
   bool is_replicated = false;        // False only on a cluster of one machine.
   std::vector<FileReference> files;  // The state file, then the term files.
+  uint32_t arithmetic_version = 0;   // 0 in records of version 1.
+  uint64_t final_repeat = 0;         // If it holds the run's final operator: the JobSettings::repeat of that run.
 };
 
 struct WorkerRecord {

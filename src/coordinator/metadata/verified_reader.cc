@@ -5,6 +5,7 @@
 
 #include <fmt/format.h>
 
+#include "coordinator/metadata/records.h"
 #include "logging/log.h"
 
 namespace paulimesh {
@@ -42,34 +43,59 @@ PageVote VerifiedReader::read_page(nlohmann::json request) {
   if (pages.size() == 1) has_compared_all_pages_ = false;
   if (std::ranges::adjacent_find(pages, std::not_equal_to()) != pages.end()) {
     // A write may have come between the members' reads.
-    request["revision"] = std::to_string(get_median_revision(responses));
+    const int64_t revision = get_median_revision(responses);
+    request["revision"] = std::to_string(revision);
     responses = etcd_.call_all_members("kv/range", request);
     if (responses.size() == 1) throw EtcdError("the members disagree, and only one has repeated its response");
+    if (responses.size() < pages.size()) replace_diverged_member(revision);
     pages = parse_pages(responses);
   }
   PageVote vote = vote_on_pages(pages);
-  replace_damaged_members(vote, responses);
+  repair_damage(vote, responses);
   return vote;
 }
 
-void VerifiedReader::replace_damaged_members(const PageVote& vote, const std::vector<nlohmann::json>& responses) {
+// A member with a damaged fencing key skips the leader's transactions, so it lacks revisions for good.
+void VerifiedReader::replace_diverged_member(int64_t committed_revision) {
+  for (const nlohmann::json& response : etcd_.call_all_members("kv/range", {{"key", convert_to_base64(kLeaderKey)}})) {
+    if (get_etcd_integer(response.at("header"), "revision") >= committed_revision) continue;
+    log_warning("etcd_member_damaged", {{"member_id", get_member_id(response)}});
+    remove_member(get_member_id(response));
+  }
+}
+
+void VerifiedReader::repair_damage(const PageVote& vote, const std::vector<nlohmann::json>& responses) {
   for (const size_t index : vote.damaged_indices) {
     const std::string member_id = get_member_id(responses[index]);
     log_warning("etcd_member_damaged", {{"member_id", member_id}});
     // If several are damaged, each may hold the only intact copy of some record.
-    if (vote.damaged_indices.size() > 1 || !vote.outvoted_indices.contains(index)) continue;
-    // Threads that read other pages must not remove a second member before the first has rejoined.
-    const EtcdClient::Clock::time_point now = EtcdClient::Clock::now();
-    EtcdClient::Clock::time_point removal_time = next_removal_time_;
-    if (now < removal_time || !next_removal_time_.compare_exchange_strong(removal_time, now + kRemovalInterval))
-      continue;
-    etcd_.exclude_member(member_id);
+    if (vote.damaged_indices.size() == 1 && vote.outvoted_indices.contains(index) && remove_member(member_id)) return;
+  }
+  for (const EtcdEntry& entry : vote.repairs) {
+    if (is_fencing_key(entry.key)) continue;
     try {
-      etcd_.call_method("cluster/member/remove", {{"ID", member_id}});
+      etcd_.rewrite_entry(entry);
+      log_event("record_repaired", {{"key", entry.key}});
     } catch (const EtcdError& error) {
-      log_warning("etcd_member_not_removed", {{"member_id", member_id}, {"message", error.what()}});
+      log_warning("record_not_repaired", {{"key", entry.key}, {"message", error.what()}});
     }
   }
+}
+
+bool VerifiedReader::remove_member(const std::string& member_id) {
+  // Threads that read other pages must not remove a second member before the first has rejoined.
+  const EtcdClient::Clock::time_point now = EtcdClient::Clock::now();
+  EtcdClient::Clock::time_point removal_time = next_removal_time_;
+  if (now < removal_time || !next_removal_time_.compare_exchange_strong(removal_time, now + kRemovalInterval))
+    return false;
+  etcd_.exclude_member(member_id);
+  try {
+    etcd_.call_method("cluster/member/remove", {{"ID", member_id}});
+  } catch (const EtcdError& error) {
+    log_warning("etcd_member_not_removed", {{"member_id", member_id}, {"message", error.what()}});
+    return false;
+  }
+  return true;
 }
 
 std::optional<EtcdEntry> VerifiedReader::read_entry(std::string_view key) {

@@ -13,7 +13,8 @@
 namespace paulimesh {
 
 // Reads from all etcd members and compares, since each member answers from its own database, which has no checksums. A
-// member that two others contradict is removed from etcd, whereupon its supervisor erases it and lets it rejoin.
+// member that two others contradict is removed from etcd, whereupon its supervisor erases it and lets it rejoin. Where
+// no member can be removed, a damaged record is written again from an intact copy.
 // Thread-safe. Methods throw EtcdError.
 class VerifiedReader {
  public:
@@ -28,7 +29,10 @@ class VerifiedReader {
 
  private:
   PageVote read_page(nlohmann::json request);
-  void replace_damaged_members(const PageVote& vote, const std::vector<nlohmann::json>& responses);
+  void replace_diverged_member(int64_t committed_revision);
+  void repair_damage(const PageVote& vote, const std::vector<nlohmann::json>& responses);
+  // Returns whether the member was removed.
+  bool remove_member(const std::string& member_id);
 
   EtcdClient& etcd_;
   std::atomic<bool> has_compared_all_pages_ = true;

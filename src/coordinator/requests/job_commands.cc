@@ -10,8 +10,6 @@
 #include "coordinator/runtime/job_parser.h"
 #include "coordinator/runtime/job_tasks.h"
 #include "coordinator/scheduler/identical_runs.h"
-#include "coordinator/state/arithmetic_version.h"
-#include "coordinator/state/checkpoints.h"
 #include "coordinator/state/file_catalog.h"
 #include "logging/control_characters.h"
 #include "protocol/random_id.h"
@@ -72,6 +70,8 @@ JobStatus restart_with_text(Leader& leader, const Principal& principal, const Jo
     const std::string text = document.dump();
     settings = parse_job_text(text).settings;
     input = leader.get_blob_store().stage_blob(observed.id, "input", text, settings.copy_count);
+  } else if (observed.arithmetic_version != kArithmeticVersion) {
+    settings = parse_job_text(read_job_text(leader.get_blob_streams(), observed).text).settings;
   }
   auto state = leader.get_shared_state().lock_as_leader();
   const JobEntry& job = get_accessible_job(*state, principal, observed.id);
@@ -83,13 +83,8 @@ JobStatus restart_with_text(Leader& leader, const Principal& principal, const Jo
   JobRecord updated = job.record;
   updated.layer_count = updated.layer_count / updated.settings.repeat * settings.repeat;
   updated.settings = settings;
-  if (from_start && !is_arithmetic_version_available(*state, updated.arithmetic_version)) {
-    updated.arithmetic_version = choose_arithmetic_version(*state);
-    updated.outcome_batches.clear();
-  }
   if (input) updated.input = add_blob(*state, *input);
-  if (from_start) delete_checkpoints(*state, updated.id);
-  restart_job(*state, std::move(updated));
+  restart_job(*state, std::move(updated), from_start);
   return commit_job(state, job);
 }
 
@@ -116,7 +111,7 @@ JobStatus submit_job(Leader& leader, const Submission& submission) {
   auto state = leader.get_shared_state().lock_as_leader();
   if (!state->jobs.contains(record.id)) {
     check_active_job_count(*state, record.user);
-    record.arithmetic_version = choose_arithmetic_version(*state);
+    record.arithmetic_version = kArithmeticVersion;
     record.input = add_blob(*state, *input);
     ActiveJob& active_job = add_job(*state, record);
     active_job.description = parsed.cacheable_description;
@@ -148,8 +143,7 @@ JobStatus resume_job(Leader& leader, const Principal& principal, const std::stri
     const JobEntry& job = get_changeable_job(*state, principal, job_id);
     record = job.record;
     // A repeated request must not restart the job again.
-    from_start &= !is_active(record.state) || get_job_state(*state, record) == JobState::kPaused ||
-                  !is_arithmetic_version_available(*state, record.arithmetic_version);
+    from_start &= !is_active(record.state) || get_job_state(*state, record) == JobState::kPaused;
     if (partition_capacity == record.settings.partition_capacity) partition_capacity.reset();
     if (is_active(record.state) && !from_start && !partition_capacity) return commit_job(state, job);
   }
@@ -169,11 +163,14 @@ JobStatus extend_job(Leader& leader, const Principal& principal, const std::stri
     if (has_restarted && job.record.settings.repeat == repeat) return commit_job(state, job);
     record = job.record;
   }
-  if (record.state != JobState::kSucceeded || !record.settings.keep_operator) {
+  // After a cancelled extension, the next one starts from the previous result.
+  const JobRecord& base =
+      record.state == JobState::kCancelled && !record.previous.empty() ? record.previous.front() : record;
+  if (base.state != JobState::kSucceeded || !base.settings.keep_operator) {
     throw_conflict(record, "only a job that has succeeded with checkpoint.keep_operator can be extended");
   }
-  if (repeat <= record.settings.repeat) {
-    throw InvalidInput(fmt::format("repeat: expected more than the job's {}, got {}", record.settings.repeat, repeat));
+  if (repeat <= base.settings.repeat) {
+    throw InvalidInput(fmt::format("repeat: expected more than the job's {}, got {}", base.settings.repeat, repeat));
   }
   const TextEdit set_repeat = [&](nlohmann::ordered_json& document) {
     (document.contains("model") ? document["model"]["steps"] : document["circuit"]["repeat"]) = repeat;

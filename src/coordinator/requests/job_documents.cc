@@ -31,6 +31,27 @@ JobRecord read_durable_record(Leader& leader, const Principal& principal, const 
   return record;
 }
 
+const JobRecord& get_previous_record(const JobRecord& record) {
+  if (!record.previous.empty()) return record.previous.front();
+  throw RequestError(RequestErrorKind::kConflict,
+                     fmt::format("job {} has no previous result: one is kept from the time when a job is extended, "
+                                 "resumed or recomputed until it has a new result",
+                                 record.id));
+}
+
+// Returns the finished runs of a job that has ended without a result.
+OutcomeSnapshot read_stored_snapshot(const BlobStreams& streams, const JobRecord& record) {
+  OutcomeSnapshot snapshot;
+  for (uint32_t batch_index = 0; batch_index < record.outcome_batches.size(); ++batch_index) {
+    snapshot.batches.push_back({record.outcome_batches[batch_index], nullptr});
+    snapshot.batch_indices.resize(record.settings.run_count, kNoBatch);
+    for (const OutcomeSummary& summary : summarize_outcome_batch(streams, record, batch_index)) {
+      snapshot.batch_indices.at(summary.run_index) = batch_index;
+    }
+  }
+  return snapshot;
+}
+
 void write_blob(Leader& leader, const FileReference& blob, const TextSink& sink) {
   constexpr uint64_t kBufferBytes = 1 << 20;
   const auto ticket = get_reading_gate().acquire_ticket(std::min(blob.size + kBufferBytes, kStreamBytes));
@@ -68,6 +89,7 @@ bool write_partial_document(Leader& leader, const JobRecord& record, const TextS
       return false;
     }
   }
+  if (!is_active(job_state)) snapshot = read_stored_snapshot(leader.get_blob_streams(), record);
   OutcomeReader reader(leader.get_blob_streams(), snapshot, description->truncations.size());
   make_result_writer(*description, record, job_state, reader, now).write_document(sink);
   return true;
@@ -77,14 +99,8 @@ CheckpointSource locate_kept_operator(const ClusterState& state, const JobRecord
   if (run_index >= record.settings.run_count) {
     throw InvalidInput(fmt::format("point: expected 0 to {}, got {}", record.settings.run_count - 1, run_index));
   }
-  const CheckpointRecord* checkpoint = find_checkpoint(state, record.id, run_index);
-  const bool is_refused = record.state == JobState::kRefused;
-  const bool is_kept =
-      checkpoint != nullptr && (is_refused || record.state == JobState::kSucceeded) &&
-      (is_refused && record.error.at("point") == run_index
-           ? checkpoint->layer == record.layer
-           : record.settings.keep_operator && (!is_refused || checkpoint->layer == record.layer_count));
-  if (!is_kept) {
+  const CheckpointRecord* checkpoint = find_kept_operator(state, record, run_index);
+  if (checkpoint == nullptr) {
     throw RequestError(RequestErrorKind::kConflict,
                        fmt::format("job {} has no operator for point {}: one is kept after a refusal, and after "
                                    "success with checkpoint.keep_operator",
@@ -122,6 +138,9 @@ void write_job_text(Leader& leader, const JobTextRequest& request, const TextSin
 void write_job_progress(Leader& leader, const Principal& principal, const std::string& job_id, const TextSink& sink) {
   const JobRecord record = read_durable_record(leader, principal, job_id);
   if (record.result) return write_blob(leader, *record.result, sink);
+  if (record.state == JobState::kCancelled && !record.previous.empty()) {
+    return write_previous_result(leader, principal, job_id, sink);
+  }
   bool has_written = false;
   try {
     const auto write_text = [&](std::string_view text) {
@@ -142,10 +161,19 @@ void write_job_result(Leader& leader, const Principal& principal, const std::str
   write_blob(leader, *record.result, sink);
 }
 
+void write_previous_result(Leader& leader, const Principal& principal, const std::string& job_id,
+                           const TextSink& sink) {
+  const JobRecord previous = get_previous_record(read_durable_record(leader, principal, job_id));
+  if (previous.result) return write_blob(leader, *previous.result, sink);
+  write_partial_document(leader, previous, sink);
+}
+
 KeptOperator load_kept_operator(Leader& leader, const Principal& principal, const std::string& job_id,
-                                uint32_t run_index, bool holds_many_terms) {
+                                uint32_t run_index, bool selects_previous, bool holds_many_terms) {
   static MemoryGate gate("exporting operators", kExportingBytes);
-  const JobRecord record = read_durable_record(leader, principal, job_id);
+  const JobRecord current = read_durable_record(leader, principal, job_id);
+  selects_previous |= !current.result && !current.previous.empty();
+  const JobRecord& record = selects_previous ? get_previous_record(current) : current;
   KeptOperator kept;
   kept.checkpoint = locate_kept_operator(*leader.get_shared_state().lock_as_leader(), record, run_index);
   const JobText input = read_job_text(leader.get_blob_streams(), record);

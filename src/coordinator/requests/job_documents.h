@@ -22,11 +22,14 @@ struct KeptOperator {
 void write_job_input(Leader& leader, const Principal& principal, const std::string& job_id, const TextSink& sink);
 // Writes the text of an active job for a worker.
 void write_job_text(Leader& leader, const JobTextRequest& request, const TextSink& sink);
-// Writes the result document of a job that has one, and otherwise a document with the repetitions so far.
+// Writes the result document of a job that has one, and otherwise a document with the repetitions so far. A
+// cancelled job has only those of its previous result.
 void write_job_progress(Leader& leader, const Principal& principal, const std::string& job_id, const TextSink& sink);
 void write_job_result(Leader& leader, const Principal& principal, const std::string& job_id, const TextSink& sink);
+void write_previous_result(Leader& leader, const Principal& principal, const std::string& job_id, const TextSink& sink);
+// Takes the operator from the previous result with `selects_previous`, and while the job has no newer result.
 // `holds_many_terms` is set for an export that is large whatever the program's size.
 KeptOperator load_kept_operator(Leader& leader, const Principal& principal, const std::string& job_id,
-                                uint32_t run_index, bool holds_many_terms);
+                                uint32_t run_index, bool selects_previous, bool holds_many_terms);
 
 }  // namespace paulimesh

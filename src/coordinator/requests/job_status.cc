@@ -137,6 +137,16 @@ void add_active_status(const ClusterState& state, const ActiveJob& job, JobStatu
       checkpoint != nullptr && checkpoint->is_replicated ? std::optional(checkpoint->layer) : std::nullopt;
 }
 
+void add_restart_notes(const JobRecord& record, std::string& message) {
+  const auto add_note = [&](const std::string& note) { message += (message.empty() ? "" : "; ") + note; };
+  if (record.recomputed_from_arithmetic_version) {
+    add_note(fmt::format("recomputed from the job file, since it started with arithmetic version {} and now has {}",
+                         *record.recomputed_from_arithmetic_version, record.arithmetic_version));
+  }
+  if (!record.previous.empty() && !is_active(record.state))
+    add_note("`result --previous` gives the job's previous result");
+}
+
 const char* get_worker_state_name(const ClusterState& state, const WorkerState& worker) {
   if (!worker.is_up) return "down";
   if (worker.record.is_draining) return is_drained(state, worker) ? "drained" : "draining";
@@ -171,6 +181,10 @@ JobStatus build_job_status(const ClusterState& state, const JobRecord& record) {
   status.error = record.error;
   status.message = record.error.is_object() ? record.error.value("message", "") : record.accuracy_summary;
   if (is_active(record.state)) add_active_status(state, state.active_jobs.at(record.id), status);
+  status.arithmetic_version = record.arithmetic_version;
+  status.recomputed_from_arithmetic_version = record.recomputed_from_arithmetic_version;
+  status.has_previous_result = !record.previous.empty();
+  add_restart_notes(record, status.message);
   return status;
 }
 
@@ -240,6 +254,9 @@ void to_json(nlohmann::json& json, const JobStatus& status) {
   json["finished_at"] = status.finished_at;
   json["estimated_end_at"] = status.estimated_end_at;
   json["error"] = status.error;
+  json["arithmetic_version"] = status.arithmetic_version;
+  json["recomputed_from_arithmetic_version"] = status.recomputed_from_arithmetic_version;
+  json["has_previous_result"] = status.has_previous_result;
 }
 
 }  // namespace paulimesh

@@ -34,6 +34,9 @@ struct JobStatus {
   std::optional<double> finished_at;
   std::optional<double> estimated_end_at;
   nlohmann::json error;
+  uint32_t arithmetic_version = 0;
+  std::optional<uint32_t> recomputed_from_arithmetic_version;
+  bool has_previous_result = false;
 };
 
 JobState get_job_state(const ClusterState& state, const JobRecord& record);

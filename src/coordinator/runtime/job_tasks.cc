@@ -157,7 +157,8 @@ ResultWriter make_result_writer(const Job& description, const JobRecord& record,
                                 double now) {
   ResultSummary summary{.state = format_job_state(state),
                         .seconds = now - record.started_at.value_or(now),
-                        .recovery_count = record.recovery_count};
+                        .recovery_count = record.recovery_count,
+                        .recomputed_from_arithmetic_version = record.recomputed_from_arithmetic_version};
   return {description, std::move(summary), [&reader](size_t run_index) { return reader.load_run(run_index); }};
 }
 

@@ -138,8 +138,8 @@ void Leader::run_maintenance_loop() {
       if (SharedState::Clock::now() >= compaction_time) {
         compaction_time = SharedState::Clock::now() + kCompactionInterval;
         metadata_.compact_history();
-        metadata_.scrub_records([&] { return shared_.has_ended(); });
       }
+      metadata_.scrub_records([&] { return shared_.has_ended(); });
       blobs_.archive_blobs();
     } catch (const std::runtime_error& error) {
       if (std::exchange(last_message, error.what()) != error.what()) {

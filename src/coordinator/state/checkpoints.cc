@@ -34,7 +34,8 @@ std::optional<CheckpointRecord> assemble_checkpoint(const AttemptPlan& plan,
                               .step_index = first_part.step_index,
                               .layer = first_part.layer,
                               .term_count = first_part.term_count,
-                              .files = {first_part.state_file}};
+                              .files = {first_part.state_file},
+                              .arithmetic_version = kArithmeticVersion};
   for (const auto& [index, part] : parts) {
     if (part.epoch != first_part.epoch || index >= first_part.part_count) return std::nullopt;
     checkpoint.files.push_back(part.term_file);
@@ -84,13 +85,19 @@ void resolve_pending_checkpoint(ClusterState& state, const JobRecord& record, Ac
             {{"job", record.id}, {"run", checkpoint.run_index}, {"layer", checkpoint.layer}, {"copies", copy_count}});
   if (copy_count > 0) {
     checkpoint.is_replicated = copy_count >= 2;
-    queue_put(state, make_checkpoint_key(record.id, checkpoint.run_index), encode_record(checkpoint));
-    state.checkpoints[record.id][checkpoint.run_index] = checkpoint;
+    store_checkpoint(state, checkpoint);
   } else {
     run.pending_outcome.reset();
   }
   mark_job_written(state, record.id);
   run.pending_checkpoint.reset();
+}
+
+void store_checkpoint(ClusterState& state, CheckpointRecord checkpoint) {
+  queue_put(state, make_checkpoint_key(checkpoint.job_id, checkpoint.run_index), encode_record(checkpoint));
+  mark_job_written(state, checkpoint.job_id);
+  CheckpointRecord& stored = state.checkpoints[checkpoint.job_id][checkpoint.run_index];
+  stored = std::move(checkpoint);
 }
 
 void delete_checkpoint(ClusterState& state, const std::string& job_id, uint32_t run_index) {
@@ -102,9 +109,15 @@ void delete_checkpoint(ClusterState& state, const std::string& job_id, uint32_t 
 }
 
 void delete_checkpoints(ClusterState& state, const std::string& job_id) {
-  while (state.checkpoints.contains(job_id)) {
-    delete_checkpoint(state, job_id, state.checkpoints.at(job_id).begin()->first);
+  for (const uint32_t run_index : list_checkpointed_runs(state, job_id)) delete_checkpoint(state, job_id, run_index);
+}
+
+std::vector<uint32_t> list_checkpointed_runs(const ClusterState& state, const std::string& job_id) {
+  std::vector<uint32_t> run_indices;
+  if (const auto checkpoints = state.checkpoints.find(job_id); checkpoints != state.checkpoints.end()) {
+    for (const auto& [run_index, checkpoint] : checkpoints->second) run_indices.push_back(run_index);
   }
+  return run_indices;
 }
 
 const CheckpointRecord* find_checkpoint(const ClusterState& state, const std::string& job_id, uint32_t run_index) {
@@ -118,6 +131,20 @@ const CheckpointRecord* find_latest_checkpoint(const ClusterState& state, const 
   const auto run = job.runs.find(run_index);
   if (run != job.runs.end() && run->second.pending_checkpoint) return &*run->second.pending_checkpoint;
   return find_checkpoint(state, job.record->id, run_index);
+}
+
+const CheckpointRecord* find_kept_operator(const ClusterState& state, const JobRecord& record, uint32_t run_index) {
+  const CheckpointRecord* checkpoint = find_checkpoint(state, record.id, run_index);
+  if (checkpoint == nullptr) return nullptr;
+  const bool is_refused = record.state == JobState::kRefused;
+  if (is_refused && record.error.at("point") == run_index)
+    return checkpoint->layer == record.layer ? checkpoint : nullptr;
+  // Records of version 1 have no `final_repeat`.
+  const bool is_final =
+      checkpoint->arithmetic_version == 0
+          ? record.state == JobState::kSucceeded || (is_refused && checkpoint->layer == record.layer_count)
+          : checkpoint->final_repeat == record.settings.repeat;
+  return record.settings.keep_operator && is_final ? checkpoint : nullptr;
 }
 
 CheckpointSource locate_checkpoint(const ClusterState& state, const CheckpointRecord& checkpoint) {

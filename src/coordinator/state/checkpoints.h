@@ -4,6 +4,7 @@
 
 #include <cstdint>
 #include <string>
+#include <vector>
 
 #include "coordinator/state/cluster_state.h"
 
@@ -13,12 +14,16 @@ namespace paulimesh {
 void collect_saved_part(ClusterState& state, ActiveAttempt& attempt, ActiveRun& run, const SavedPart& part);
 // Commits the pending checkpoint once every file has enough copies, and abandons it if a file has none.
 void resolve_pending_checkpoint(ClusterState& state, const JobRecord& record, ActiveRun& run);
+void store_checkpoint(ClusterState& state, CheckpointRecord checkpoint);
 void delete_checkpoint(ClusterState& state, const std::string& job_id, uint32_t run_index);
 void delete_checkpoints(ClusterState& state, const std::string& job_id);
 
+std::vector<uint32_t> list_checkpointed_runs(const ClusterState& state, const std::string& job_id);
 // These return null if there is none. The latest checkpoint may be the pending one.
 const CheckpointRecord* find_checkpoint(const ClusterState& state, const std::string& job_id, uint32_t run_index);
 const CheckpointRecord* find_latest_checkpoint(const ClusterState& state, const ActiveJob& job, uint32_t run_index);
+// The operator that can be exported: the refused one, or with JobSettings::keep_operator a finished run's.
+const CheckpointRecord* find_kept_operator(const ClusterState& state, const JobRecord& record, uint32_t run_index);
 
 CheckpointSource locate_checkpoint(const ClusterState& state, const CheckpointRecord& checkpoint);
 // Returns, for a message, the files that no live worker has; empty if there are none.

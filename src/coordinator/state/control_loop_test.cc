@@ -145,10 +145,11 @@ TEST(SchedulerTest, CancellationFreesTheWorkers) {
 TEST(SchedulerTest, SkipsWorkersOfAnotherArithmeticVersion) {
   SimulatedCluster cluster(0, 1, kMemoryBytes);
   cluster.add_worker("w0", 1, kMemoryBytes);
-  cluster.workers.at("w0").identity.arithmetic_version = 2;
+  cluster.workers.at("w0").identity.arithmetic_version = kArithmeticVersion - 1;
   const std::string job_id = cluster.submit_job({.thread_seconds = 10});
   cluster.advance_time(5);
-  EXPECT_THAT(cluster.get_status(job_id).message, HasSubstr("arithmetic version 1"));
+  EXPECT_THAT(cluster.get_status(job_id).message,
+              HasSubstr("arithmetic version " + std::to_string(kArithmeticVersion)));
   cluster.add_worker("w1", 1, kMemoryBytes);
   cluster.advance_time(1);
   EXPECT_THAT(cluster.get_status(job_id).workers, ElementsAre("w1"));

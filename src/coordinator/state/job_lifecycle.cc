@@ -6,6 +6,7 @@
 #include "coordinator/state/attempts.h"
 #include "coordinator/state/checkpoints.h"
 #include "coordinator/state/file_catalog.h"
+#include "coordinator/state/previous_result.h"
 
 namespace paulimesh {
 namespace {
@@ -24,15 +25,18 @@ ActiveJob& activate_job(ClusterState& state, JobRecord& record) {
   job.end_run_index = record.settings.run_count;
   job.waiting_since = job.outcomes_saved_at = state.now;
   job.has_loaded_outcomes = record.outcome_batches.empty();
-  if (const auto checkpoints = state.checkpoints.find(record.id); checkpoints != state.checkpoints.end()) {
-    for (const auto& [run_index, checkpoint] : checkpoints->second) {
-      ActiveRun& run = job.runs[run_index];
-      run.is_requeued = job.runs.size() > 1;
-      run.waiting_since = state.now;
-      run.progress.step_index = checkpoint.step_index;
-      run.progress.layer = checkpoint.layer;
-      run.progress.term_count = checkpoint.term_count;
+  for (const uint32_t run_index : list_checkpointed_runs(state, record.id)) {
+    const CheckpointRecord& checkpoint = *find_checkpoint(state, record.id, run_index);
+    if (checkpoint.arithmetic_version != kArithmeticVersion) {
+      delete_checkpoint(state, record.id, run_index);
+      continue;
     }
+    ActiveRun& run = job.runs[run_index];
+    run.is_requeued = job.runs.size() > 1;
+    run.waiting_since = state.now;
+    run.progress.step_index = checkpoint.step_index;
+    run.progress.layer = checkpoint.layer;
+    run.progress.term_count = checkpoint.term_count;
   }
   return job;
 }
@@ -43,16 +47,16 @@ void deactivate_job(ClusterState& state, const std::string& job_id) {
   for (const auto& [run_index, run] : node.mapped().runs) remove_attempt(state, run.attempt_id);
 }
 
-void delete_blob(ClusterState& state, const FileReference& blob) {
-  if (!is_inline(blob)) return;
-  state.cached_blobs.erase(blob.name);
-  state.inline_blob_bytes -= blob.size;
-  queue_deletion(state, kBlobPrefix + blob.name);
+void delete_inline_blobs(ClusterState& state, const std::map<std::string, uint64_t>& blobs) {
+  for (const auto& [name, size] : blobs) {
+    state.cached_blobs.erase(name);
+    state.inline_blob_bytes -= size;
+    queue_deletion(state, kBlobPrefix + name);
+  }
 }
 
 void queue_for_archive(ClusterState& state, JobRecord& record) {
-  if (!is_active(record.state) &&
-      std::ranges::any_of(list_blobs(record), [](auto* blob) { return is_inline(*blob); })) {
+  if (!is_active(record.state) && !list_inline_blobs(record).empty()) {
     state.archive_queue[record.sequence_number] = record.id;
   } else {
     state.archive_queue.erase(record.sequence_number);
@@ -63,13 +67,34 @@ bool retains_checkpoints(const JobRecord& record) {
   return record.state == JobState::kSucceeded ? record.settings.keep_operator : record.state != JobState::kCancelled;
 }
 
+// Returns the runs whose checkpoints `resume --from-start` deletes: all but the final operators that are available.
+std::vector<uint32_t> list_discarded_runs(const ClusterState& state, const JobRecord& record) {
+  const auto job = state.active_jobs.find(record.id);
+  std::vector<uint32_t> run_indices = list_checkpointed_runs(state, record.id);
+  std::erase_if(run_indices, [&](uint32_t run_index) {
+    const CheckpointRecord& checkpoint = *find_checkpoint(state, record.id, run_index);
+    return checkpoint.final_repeat == record.settings.repeat && describe_missing_files(state, checkpoint).empty() &&
+           (job == state.active_jobs.end() || !job->second.runs.contains(run_index));
+  });
+  return run_indices;
+}
+
 }  // namespace
 
 std::vector<FileReference*> list_blobs(JobRecord& record) {
   std::vector<FileReference*> blobs{&record.input};
   if (record.result) blobs.push_back(&*record.result);
   for (FileReference& batch : record.outcome_batches) blobs.push_back(&batch);
+  for (JobRecord& previous : record.previous) std::ranges::copy(list_blobs(previous), std::back_inserter(blobs));
   return blobs;
+}
+
+std::map<std::string, uint64_t> list_inline_blobs(JobRecord& record) {
+  std::map<std::string, uint64_t> sizes;
+  for (const FileReference* blob : list_blobs(record)) {
+    if (is_inline(*blob)) sizes[blob->name] = blob->size;
+  }
+  return sizes;
 }
 
 FileReference add_blob(ClusterState& state, const StagedBlob& blob) {
@@ -85,31 +110,35 @@ void replace_record(ClusterState& state, JobRecord& record, JobRecord updated) {
   std::swap(record, updated);
   store_job(state, record);
   queue_for_archive(state, record);
-  const std::vector<FileReference*> blobs = list_blobs(record);
-  for (const FileReference* blob : list_blobs(updated)) {
-    if (std::ranges::count(blobs, blob->name, &FileReference::name) == 0) delete_blob(state, *blob);
-  }
+  std::map<std::string, uint64_t> obsolete_blobs = list_inline_blobs(updated);
+  for (const FileReference* blob : list_blobs(record)) obsolete_blobs.erase(blob->name);
+  delete_inline_blobs(state, obsolete_blobs);
 }
 
 void load_job(ClusterState& state, JobRecord record) {
   if (state.jobs.contains(record.id) || state.deleted_job_ids.contains(record.id)) return;
   JobEntry& entry = insert_job(state, std::move(record));
+  for (const auto& [name, size] : list_inline_blobs(entry.record)) state.inline_blob_bytes += size;
   for (const FileReference* blob : list_blobs(entry.record)) {
-    state.inline_blob_bytes += is_inline(*blob) ? blob->size : 0;
     if (!is_inline(*blob) || state.files.contains(entry.record.id))
       state.jobs_with_changed_files.insert(entry.record.id);
   }
   queue_for_archive(state, entry.record);
-  if (is_active(entry.record.state)) activate_job(state, entry.record);
+  if (!is_active(entry.record.state)) return;
+  if (entry.record.arithmetic_version != kArithmeticVersion) return restart_job(state, entry.record);
+  activate_job(state, entry.record);
 }
 
 void finish_loading(ClusterState& state) {
   state.has_loaded_finished_jobs = true;
   state.deleted_job_ids.clear();
   std::vector<std::string> obsolete_job_ids;
-  for (const auto& [job_id, checkpoints] : state.checkpoints) {
-    const auto job = state.jobs.find(job_id);
-    if (job == state.jobs.end() || !retains_checkpoints(job->second.record)) obsolete_job_ids.push_back(job_id);
+  const auto is_retained = [](const JobRecord& record, const std::string& record_id) {
+    return record_id == record.id ? retains_checkpoints(record) : record.is_damaged || !record.previous.empty();
+  };
+  for (const auto& [record_id, checkpoints] : state.checkpoints) {
+    const auto job = state.jobs.find(get_owning_job_id(record_id));
+    if (job == state.jobs.end() || !is_retained(job->second.record, record_id)) obsolete_job_ids.push_back(record_id);
   }
   for (const std::string& job_id : obsolete_job_ids) delete_checkpoints(state, job_id);
   for (const auto& [job_id, files] : state.files) {
@@ -136,9 +165,19 @@ ActiveJob& add_job(ClusterState& state, JobRecord record) {
   return activate_job(state, entry.record);
 }
 
-void restart_job(ClusterState& state, JobRecord updated) {
+void restart_job(ClusterState& state, JobRecord updated, bool from_start) {
   JobRecord& record = state.jobs.at(updated.id).record;
+  const std::vector<uint32_t> discarded_runs =
+      from_start ? list_discarded_runs(state, record) : std::vector<uint32_t>();
   deactivate_job(state, record.id);
+  if (record.arithmetic_version != kArithmeticVersion) {
+    if (record.started_at) updated.recomputed_from_arithmetic_version = record.arithmetic_version;
+    updated.arithmetic_version = kArithmeticVersion;
+    updated.outcome_batches.clear();
+  }
+  if (record.state == JobState::kCancelled && !from_start) restore_previous_checkpoints(state, record.id);
+  // The copies of the manifests precede the record and the deletions follow it, since only a prefix may become durable.
+  retain_previous_result(state, record, updated);
   ++updated.revision;
   updated.state = JobState::kQueued;
   updated.is_computing = false;
@@ -147,6 +186,7 @@ void restart_job(ClusterState& state, JobRecord updated) {
   updated.accuracy_summary.clear();
   updated.error = nullptr;
   replace_record(state, record, std::move(updated));
+  for (const uint32_t run_index : discarded_runs) delete_checkpoint(state, record.id, run_index);
   activate_job(state, record);
   add_event(state, "job_restarted", {{"job", record.id}, {"revision", record.revision}});
 }
@@ -165,9 +205,11 @@ void finish_job(ClusterState& state, ActiveJob& job, JobState final_state, nlohm
   updated.error = std::move(error);
   if (result) updated.result = add_blob(state, *result);
   if (final_state == JobState::kSucceeded || final_state == JobState::kCancelled) updated.outcome_batches.clear();
+  if (supersedes_previous_result(updated)) updated.previous.clear();
   deactivate_job(state, record.id);
   replace_record(state, record, std::move(updated));
   if (!retains_checkpoints(record)) delete_checkpoints(state, record.id);
+  if (record.previous.empty()) delete_checkpoints(state, make_previous_id(record.id));
   add_event(state, "job_finished", {{"job", record.id}, {"state", format_job_state(final_state)}});
 }
 
@@ -179,8 +221,9 @@ void delete_job(ClusterState& state, const std::string& job_id) {
   state.jobs_by_user[record.user].erase(record.sequence_number);
   if (!state.has_loaded_finished_jobs) state.deleted_job_ids.insert(record.id);
   queue_deletion(state, kFinishedJobPrefix + record.id);
-  for (const FileReference* blob : list_blobs(record)) delete_blob(state, *blob);
+  delete_inline_blobs(state, list_inline_blobs(record));
   delete_checkpoints(state, record.id);
+  delete_checkpoints(state, make_previous_id(record.id));
   state.deletion_write_count = state.write_count;
   state.jobs_with_changed_files.insert(record.id);
   add_event(state, "job_deleted", {{"job", record.id}});

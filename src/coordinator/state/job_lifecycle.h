@@ -3,6 +3,7 @@
 // The transitions of jobs' records, and the blobs that they refer to.
 
 #include <cstdint>
+#include <map>
 #include <memory>
 #include <optional>
 #include <string>
@@ -18,7 +19,10 @@ struct StagedBlob {
   std::shared_ptr<const std::string> contents;
 };
 
+// Includes those of the previous result, so a name may occur twice.
 std::vector<FileReference*> list_blobs(JobRecord& record);
+// Returns the sizes of the blobs in etcd by name.
+std::map<std::string, uint64_t> list_inline_blobs(JobRecord& record);
 // Queues the blob's write, which has to precede that of the record that refers to it.
 FileReference add_blob(ClusterState& state, const StagedBlob& blob);
 // Stores `updated` in place of `record`, and deletes the blobs that it no longer refers to.
@@ -32,8 +36,9 @@ void delete_orphan_blob(ClusterState& state, const std::string& name);
 
 // Stores a new job, and sets its sequence number and submission time.
 ActiveJob& add_job(ClusterState& state, JobRecord record);
-// Makes the job active with a new revision.
-void restart_job(ClusterState& state, JobRecord updated);
+// Makes the job active with a new revision. With `from_start` its unfinished runs start from layer 0. A job of another
+// arithmetic version is recomputed whole. The result that it had stays; see previous_result.h.
+void restart_job(ClusterState& state, JobRecord updated, bool from_start = false);
 // Sets the final state, which `error` explains. `result` is a new blob.
 void finish_job(ClusterState& state, ActiveJob& job, JobState final_state, nlohmann::json error,
                 const std::optional<StagedBlob>& result = {});

@@ -5,7 +5,6 @@
 
 #include <fmt/format.h>
 
-#include "coordinator/state/arithmetic_version.h"
 #include "coordinator/state/attempts.h"
 #include "coordinator/state/capacity.h"
 #include "coordinator/state/checkpoints.h"
@@ -217,6 +216,10 @@ nlohmann::json update_attempt(ClusterState& state, ActiveJob& job, uint32_t run_
   } else if (has_ended_in(attempt, AttemptPhase::kStopped)) {
     if (run.refusal && run.progress.step_index == run.refusal->step_index) {
       complete_run(state, job, run_index, *find_phase(attempt, AttemptPhase::kStopped));
+    } else if (const CheckpointRecord* checkpoint = find_latest_checkpoint(state, job, run_index);
+               (checkpoint != nullptr ? checkpoint->step_index : 0) <
+               find_phase(attempt, AttemptPhase::kStopped)->report->step_index) {
+      recover_run(state, job, run_index, "the suspended run's layer was not saved");
     } else {
       end_attempt(state, run);
       run.retry_at = state.now + kMinSuspensionSeconds;
@@ -240,6 +243,19 @@ bool has_eligible_worker(const ClusterState& state, const ActiveJob& job) {
 std::string append_missing_workers(const ClusterState& state, const std::string& text) {
   const std::string workers = describe_missing_workers(state);
   return workers.empty() ? text : fmt::format("{} ({})", text, workers);
+}
+
+// Returns an empty string if some worker can compute.
+std::string describe_lack_of_workers(const ClusterState& state) {
+  bool has_usable_worker = false;
+  for (const auto& [name, worker] : state.workers) {
+    if (!is_usable(state, worker)) continue;
+    if (supports_arithmetic_version(worker.get_identity(), kArithmeticVersion)) return {};
+    has_usable_worker = true;
+  }
+  if (!has_usable_worker) return append_missing_workers(state, "no worker is available");
+  return fmt::format("no worker has arithmetic version {}; the job resumes when a worker of the leader's release is up",
+                     kArithmeticVersion);
 }
 
 // Handles a checkpoint whose holders are up, but which the last attempt could not read.
@@ -318,27 +334,14 @@ nlohmann::json update_job(ClusterState& state, ActiveJob& job) {
 }  // namespace
 
 void update_runs(ClusterState& state) {
-  std::set<uint32_t> versions;
-  for (const auto& [name, worker] : state.workers) {
-    if (!is_usable(state, worker)) continue;
-    const WorkerIdentity& identity = worker.get_identity();
-    for (uint32_t version = identity.arithmetic_version; supports_arithmetic_version(identity, version); ++version) {
-      versions.insert(version);
-    }
-  }
-  const std::string no_workers = versions.empty() ? append_missing_workers(state, "no worker is available") : "";
+  const std::string no_workers = describe_lack_of_workers(state);
   for (auto entry = state.active_jobs.begin(); entry != state.active_jobs.end();) {
     ActiveJob& job = (entry++)->second;
     const JobRecord& record = *job.record;
     if (nlohmann::json error = update_job(state, job); !error.is_null()) {
       finish_job(state, job, JobState::kFailed, std::move(error));
-    } else if (versions.empty()) {
+    } else if (!no_workers.empty()) {
       job.pause_reason = no_workers;
-    } else if (!versions.contains(record.arithmetic_version)) {
-      job.pause_reason = fmt::format("no worker has the job's arithmetic version {}; {}", record.arithmetic_version,
-                                     is_arithmetic_version_available(state, record.arithmetic_version)
-                                         ? "the job resumes when a worker of this release is up"
-                                         : "`resume --from-start` recomputes it");
     } else if (job.results.insufficient_worker_bytes > 0 && !has_eligible_worker(state, job)) {
       job.pause_reason = append_missing_workers(state, "no live worker has the memory to compile the job");
     } else if (!is_inline(record.input) && count_copies(state, record.input.name) == 0) {

@@ -5,6 +5,7 @@
 
 #include "coordinator/state/file_catalog.h"
 #include "coordinator/state/job_lifecycle.h"
+#include "coordinator/state/previous_result.h"
 
 namespace paulimesh {
 namespace {
@@ -29,7 +30,9 @@ JobFiles list_job_files(ClusterState& state, const std::string& job_id) {
   for (const FileReference* blob : list_blobs(job->second.record)) {
     if (!is_inline(*blob)) add_file(*blob);
   }
-  if (const auto checkpoints = state.checkpoints.find(job_id); checkpoints != state.checkpoints.end()) {
+  for (const std::string& record_id : {job_id, make_previous_id(job_id)}) {
+    const auto checkpoints = state.checkpoints.find(record_id);
+    if (checkpoints == state.checkpoints.end()) continue;
     for (const auto& [index, checkpoint] : checkpoints->second) std::ranges::for_each(checkpoint.files, add_file);
   }
   const auto active_job = state.active_jobs.find(job_id);

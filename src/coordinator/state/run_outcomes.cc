@@ -111,6 +111,12 @@ bool has_all_outcomes(const ActiveJob& job) {
 void add_outcome(ClusterState& state, ActiveJob& job, uint32_t run_index, RunOutcome outcome) {
   job.waiting_since = state.now;
   erase_run(state, job, run_index);
+  const CheckpointRecord* checkpoint = find_checkpoint(state, job.record->id, run_index);
+  if (job.record->settings.keep_operator && !outcome.error && checkpoint != nullptr) {
+    CheckpointRecord final_checkpoint = *checkpoint;
+    final_checkpoint.final_repeat = job.record->settings.repeat;
+    store_checkpoint(state, std::move(final_checkpoint));
+  }
   put_outcome(job, run_index, std::make_shared<const RunOutcome>(std::move(outcome)));
   job.unsaved_outcomes.push_back(run_index);
   const uint64_t byte_count = count_run_bytes(get_unsaved_run(job, run_index));
@@ -126,7 +132,12 @@ void refuse_remaining_runs(ClusterState& state, ActiveJob& job, uint32_t run_ind
   put_outcome(job, run_index, std::make_shared<const RunOutcome>(RunOutcome{{}, {}, error}));
 }
 
-void add_loaded_outcomes(ClusterState& state, ActiveJob& job, const std::vector<OutcomeSummary>& summaries) {
+void add_loaded_outcomes(ClusterState& state, ActiveJob& job, std::vector<OutcomeSummary> summaries) {
+  // A run that has lost its final operator is computed again.
+  std::erase_if(summaries, [&](const OutcomeSummary& summary) {
+    return job.record->settings.keep_operator && !summary.error &&
+           find_kept_operator(state, *job.record, summary.run_index) == nullptr;
+  });
   // Workers may have reported some of them again meanwhile.
   std::set<uint32_t> repeated_runs;
   for (const OutcomeSummary& summary : summaries) {

@@ -48,7 +48,7 @@ bool has_all_outcomes(const ActiveJob& job);
 void add_outcome(ClusterState& state, ActiveJob& job, uint32_t run_index, RunOutcome outcome);
 // Refuses a run that cannot even start, and discards all later runs, which are the same circuit.
 void refuse_remaining_runs(ClusterState& state, ActiveJob& job, uint32_t run_index, const CapacityError& error);
-void add_loaded_outcomes(ClusterState& state, ActiveJob& job, const std::vector<OutcomeSummary>& summaries);
+void add_loaded_outcomes(ClusterState& state, ActiveJob& job, std::vector<OutcomeSummary> summaries);
 
 // Returns the outcomes for the next batch.
 UnsavedRuns select_batch_runs(const ActiveJob& job);

@@ -57,7 +57,7 @@ std::string SimulatedCluster::submit_job(const SimulatedJob& job) {
   record.user = job.user;
   record.priority = job.priority;
   record.settings = job.settings;
-  record.arithmetic_version = 1;
+  record.arithmetic_version = kArithmeticVersion;
   const FileReference input_file{make_file_name(state, record.id, "input") + kInlineSuffix};
   record.input = add_blob(state, {input_file, std::make_shared<std::string>("{}")});
   jobs[record.id] = job;
@@ -66,7 +66,7 @@ std::string SimulatedCluster::submit_job(const SimulatedJob& job) {
 }
 
 void SimulatedCluster::add_worker(const std::string& name, uint32_t thread_count, uint64_t memory_bytes) {
-  workers[name].identity = {{name, name + ":1"}, name, name, 1, thread_count, memory_bytes};
+  workers[name].identity = {{name, name + ":1"}, name, name, kArithmeticVersion, thread_count, memory_bytes};
 }
 
 void SimulatedCluster::kill_worker(const std::string& name) {

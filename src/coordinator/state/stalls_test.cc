@@ -40,7 +40,7 @@ class StallTest : public testing::Test {
     advance_time(1);
     JobRecord record;
     record.id = kJobId;
-    record.arithmetic_version = 1;
+    record.arithmetic_version = kArithmeticVersion;
     record.settings.worker_count = 3;
     record.input.name = std::string("input") + kInlineSuffix;
     add_job(state, record);
@@ -54,7 +54,8 @@ class StallTest : public testing::Test {
     heartbeat.report = worker.report;
     heartbeat.file_changes = std::exchange(worker.file_changes, {});
     if (!std::exchange(worker.is_registered, true)) {
-      heartbeat.registration.emplace().identity = {{name, name}, name, name, 1, 1, worker.memory_bytes};
+      heartbeat.registration.emplace().identity = {{name, name},       name, name,
+                                                   kArithmeticVersion, 1,    worker.memory_bytes};
     } else {
       const DesiredState desired = build_desired_state(state, state.workers.at(name), {});
       for (const ForecastOrder& order : desired.pilots) heartbeat.report.pilots.emplace_back().order = order;
@@ -139,6 +140,14 @@ TEST_F(StallTest, RestartTimeoutRecomputesALayerThatIsCutOff) {
   advance_time(2 * kReactionSeconds);
   EXPECT_EQ(find_checkpoint(state, kJobId, 0), nullptr);
   EXPECT_EQ(get_status().state, JobState::kRunning);
+}
+
+TEST_F(StallTest, SuspensionWithoutASavedLayerCountsAsARecovery) {
+  apply_fault = [](const std::string&, const AttemptOrder&, double age_seconds, AttemptReport& report) {
+    if (age_seconds > 4) report.phase = AttemptPhase::kStopped;
+  };
+  advance_time(1);
+  EXPECT_EQ(get_status().recovery_count, 1);
 }
 
 TEST_F(StallTest, PausesOnEndlessInterruptions) {

@@ -1,0 +1,97 @@
+"""Coordinators and etcd members that run, but cannot write or must not lead."""
+
+import contextlib
+import json
+import os
+import time
+
+import pytest
+from cluster_jobs import make_chain_job
+from local_cluster import wait_until
+from stored_cluster import read_records
+from test_etcd_storage import delay_syncs, encode_base64, store_result
+from test_live_etcd_damage import find_raft_leader
+
+LEADER_KEY = encode_base64(b"paulimesh/leader")
+LEASE_SECONDS = 4
+
+
+@contextlib.contextmanager
+def block_log(path):
+    """Replace the log by a full pipe, so that writes block as on a hung disk."""
+    path.unlink()
+    os.mkfifo(path)
+    descriptor = os.open(path, os.O_RDWR | os.O_NONBLOCK)
+    try:
+        os.write(descriptor, bytes(1 << 24))
+        yield
+    finally:
+        os.close(descriptor)
+        path.unlink()
+
+
+def assert_job_succeeds(cluster):
+    assert cluster.wait_for_result(cluster.submit_job(make_chain_job(repeat=2)))["state"] == "succeeded"
+
+
+def test_blocked_logs_stop_no_daemon(start_cluster):
+    cluster = start_cluster(1)
+    names = cluster.list_names("coordinator") + cluster.list_names("worker")
+    cluster.kill_processes(*names)
+    with contextlib.ExitStack() as stack:
+        for name in names:
+            stack.enter_context(block_log(cluster.get_log_path(name)))
+        cluster.start_processes()
+        assert_job_succeeds(cluster)
+
+
+@pytest.mark.large
+def test_hung_raft_leader_expires_no_new_lease(start_cluster):
+    cluster = start_cluster(1)
+    # A new lease is first renewed through the first member.
+    member_id = cluster.call_etcd("maintenance/status", {})["header"]["member_id"]
+    cluster.call_etcd("maintenance/transfer-leadership", {"targetID": member_id}, find_raft_leader(cluster))
+    with delay_syncs([cluster.get_pid("etcd-0")], "600s"):
+        assert_job_succeeds(cluster)
+
+        def read_leader_key():
+            with contextlib.suppress(OSError, KeyError):
+                return cluster.call_etcd("kv/range", {"key": LEADER_KEY}, 1)["kvs"][0]
+            return None
+
+        cluster.call_etcd("lease/revoke", {"ID": wait_until(read_leader_key, "a coordinator leads")["lease"]}, 1)
+        revision = wait_until(read_leader_key, "a coordinator leads again")["create_revision"]
+        time.sleep(3 * LEASE_SECONDS)
+        assert_job_succeeds(cluster)
+        assert read_leader_key()["create_revision"] == revision
+
+
+def test_coordinator_of_an_earlier_release_loses_the_leader_key(start_cluster):
+    cluster = start_cluster(1)
+    assert json.loads(read_records(cluster)["paulimesh/cluster"])["version"] > 1
+    value = encode_base64(
+        json.dumps({"version": 1, "name": "earlier", "url": cluster.config["etcd_endpoints"][0]}).encode()
+    )
+    lease_id = cluster.call_etcd("lease/grant", {"TTL": 3600})["ID"]
+    cluster.call_etcd("kv/put", {"key": LEADER_KEY, "value": value, "lease": lease_id})
+    wait_until(lambda: cluster.call_etcd("lease/timetolive", {"ID": lease_id})["TTL"] == "-1", "the lease is revoked")
+    assert_job_succeeds(cluster)
+
+
+def test_no_coordinator_campaigns_after_a_later_release_has_led(start_cluster):
+    cluster = start_cluster(1)
+    job_id, result = store_result(cluster)
+    record = read_records(cluster)["paulimesh/cluster"]
+
+    def put_cluster_record(text):
+        cluster.call_etcd("kv/put", {"key": encode_base64(b"paulimesh/cluster"), "value": encode_base64(text.encode())})
+
+    def names_remedy(coordinator_index):
+        return "upgrade it" in json.dumps(cluster.api.send_once(coordinator_index, "GET", "/v1/jobs").body)
+
+    put_cluster_record(json.dumps({"version": json.loads(record)["version"] + 1}))
+    cluster.call_etcd("kv/deleterange", {"key": LEADER_KEY})
+    wait_until(lambda: all(map(names_remedy, range(3))), "every coordinator names the remedy")
+    assert "kvs" not in cluster.call_etcd("kv/range", {"key": LEADER_KEY})
+    put_cluster_record(record)
+    assert cluster.wait_for_result(job_id) == result

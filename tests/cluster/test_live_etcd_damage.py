@@ -1,0 +1,120 @@
+"""Damage to the databases of running etcd members."""
+
+import concurrent.futures
+import contextlib
+import json
+import os
+import re
+from http.client import HTTPSConnection
+
+import pytest
+from cluster_jobs import make_chain_job
+from local_cluster import wait_until
+from test_etcd_storage import assert_members_agree, commit_databases, encode_base64, store_result, write_etcd_wrapper
+
+RESULT_NAME = rb'"name":"[0-9a-f-]+-result-[0-9a-f]+(?=\.etcd")'
+JOB_KEY = rb"paulimesh/finished/[0-9a-f]"
+
+
+def flip_bits(cluster, member_index, pattern):
+    """Change the last byte of every match in place, since etcd has mapped the file."""
+    with (cluster.directory / f"etcd-{member_index}/member/snap/db").open("r+b") as file:
+        matches = list(re.finditer(pattern, file.read()))
+        assert matches
+        for match in matches:
+            os.pwrite(file.fileno(), bytes([match[0][-1] ^ 1]), match.end() - 1)
+
+
+def find_raft_leader(cluster):
+    statuses = [cluster.call_etcd("maintenance/status", {}, index) for index in range(3)]
+    return [status["header"]["member_id"] for status in statuses].index(statuses[0]["leader"])
+
+
+def compact_raft_log(cluster):
+    """Append more than the 5,000 entries that etcd keeps, so that a new member receives the leader's database."""
+    address = cluster.config["etcd_endpoints"][0].removeprefix("https://")
+
+    def append_entries(count):
+        with contextlib.closing(HTTPSConnection(address, context=cluster.make_daemon_tls_context())) as connection:
+            for _ in range(count):
+                connection.request("POST", "/v3/kv/deleterange", json.dumps({"key": encode_base64(b"absent")}).encode())
+                connection.getresponse().read()
+
+    with concurrent.futures.ThreadPoolExecutor(16) as executor:
+        list(executor.map(append_entries, [340] * 16))
+
+
+def restart_member(cluster, member_index):
+    cluster.kill_processes(f"etcd-{member_index}")
+    return cluster.start_processes().stderr
+
+
+@pytest.mark.large
+@pytest.mark.parametrize("pattern", [RESULT_NAME, JOB_KEY], ids=["value", "key"])
+def test_rolling_restart_does_not_spread_the_raft_leaders_damage(start_cluster, tmp_path, pattern):
+    cluster = start_cluster(1, write_etcd_wrapper(tmp_path, 'exec etcd "$@" --snapshot-count=200'))
+    job_id, result = store_result(cluster)
+    compact_raft_log(cluster)
+    leader_index = find_raft_leader(cluster)
+    flip_bits(cluster, leader_index, pattern)
+    for offset in (1, 2, 3):
+        restart_member(cluster, (leader_index + offset) % 3)
+    cluster.kill_processes(*cluster.list_names("coordinator"))
+    cluster.start_processes()
+    assert cluster.wait_for_result(job_id) == result
+    assert_members_agree(cluster)
+
+
+def test_only_intact_copy_is_saved_before_its_disk_is_erased(start_cluster):
+    cluster = start_cluster(1)
+    wait_until(lambda: cluster.read_events("records_scrubbed", "coordinator"), "the leader's first scrub ends")
+    job_id, result = store_result(cluster)
+    cluster.kill_processes("etcd-2")
+    for member_index in (0, 1):
+        flip_bits(cluster, member_index, RESULT_NAME)
+    assert "record_repaired" in restart_member(cluster, 2)
+    cluster.kill_processes(*cluster.list_names("coordinator"))
+    cluster.start_processes()
+    assert cluster.wait_for_result(job_id) == result
+
+
+def test_leader_repairs_a_record_that_two_members_have_damaged(start_cluster):
+    cluster = start_cluster(1)
+    job_id, result = store_result(cluster)
+    cluster.kill_processes(*cluster.list_names("coordinator"))
+    for member_index in (0, 1):
+        flip_bits(cluster, member_index, RESULT_NAME)
+    cluster.start_processes()
+    assert cluster.wait_for_result(job_id) == result
+    assert_members_agree(cluster)
+
+
+FENCING_DAMAGES = {
+    "leader_syntax": (rb'\{(?="name":"coordinator-)', [0]),
+    "leader_url": (rb'"url":"https://127.0.0.1:\d+"', [1]),
+    "leader_name": (rb'"name":"coordinator-\d', [2]),
+    "leader_on_all_members": (rb'\{(?="name":"coordinator-)', [0, 1, 2]),
+    "transaction_id": (rb'\{"id":"\d+\.\d', [0]),
+}
+
+
+@pytest.mark.parametrize("damage", FENCING_DAMAGES)
+def test_damaged_fencing_key_stops_no_job_and_is_repaired(start_cluster, damage):
+    cluster = start_cluster(1)
+    job_id, result = store_result(cluster)
+    pattern, member_indices = FENCING_DAMAGES[damage]
+    commit_databases(cluster)
+    for member_index in member_indices:
+        flip_bits(cluster, member_index, pattern)
+    for seed in range(3):
+        assert cluster.wait_for_result(cluster.submit_job(make_chain_job(seed, repeat=2)))["state"] == "succeeded"
+
+    def is_repaired():
+        cluster.start_processes()
+        with contextlib.suppress(AssertionError, OSError):
+            assert_members_agree(cluster)
+            return True
+        return False
+
+    wait_until(is_repaired, "the members agree again")
+    assert cluster.wait_for_result(job_id) == result
