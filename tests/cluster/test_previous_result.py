@@ -54,6 +54,8 @@ def test_refused_extension_keeps_the_result_until_the_job_is_deleted(start_clust
     cluster.wait_for_result(job_id, exit_code=3)
     assert cluster.run_json_command("result", job_id, "--previous")["points"] == points
     assert export_terms(cluster, job_id, "previous=true") == terms
+    starts = sorted(cluster.read_events("attempt_started", "coordinator"), key=lambda event: event["time"])
+    assert starts[1]["layer"] == 0  # A single repetition is not continued.
     cluster.run_command("delete", job_id)
     wait_for_files(cluster, 0)
     assert [key for key in read_records(cluster) if job_id in key] == []

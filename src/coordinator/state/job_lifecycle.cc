@@ -19,6 +19,12 @@ JobEntry& insert_job(ClusterState& state, JobRecord record) {
   return entry;
 }
 
+// The operator of a single repetition may be stored with symmetries that further repetitions lack.
+bool can_continue_from(const CheckpointRecord& checkpoint, const JobRecord& record) {
+  return checkpoint.arithmetic_version == kArithmeticVersion &&
+         (checkpoint.final_repeat != 1 || record.settings.repeat == 1);
+}
+
 ActiveJob& activate_job(ClusterState& state, JobRecord& record) {
   ActiveJob& job = state.active_jobs[record.id];
   job.record = &record;
@@ -27,7 +33,7 @@ ActiveJob& activate_job(ClusterState& state, JobRecord& record) {
   job.has_loaded_outcomes = record.outcome_batches.empty();
   for (const uint32_t run_index : list_checkpointed_runs(state, record.id)) {
     const CheckpointRecord& checkpoint = *find_checkpoint(state, record.id, run_index);
-    if (checkpoint.arithmetic_version != kArithmeticVersion) {
+    if (!can_continue_from(checkpoint, record)) {
       delete_checkpoint(state, record.id, run_index);
       continue;
     }
