@@ -90,25 +90,16 @@ def test_leader_repairs_a_record_that_two_members_have_damaged(start_cluster):
 
 
 FENCING_DAMAGES = {
-    "leader_syntax": (rb'\{(?="name":"coordinator-)', [0]),
-    "leader_url": (rb'"url":"https://127.0.0.1:\d+"', [1]),
-    "leader_name": (rb'"name":"coordinator-\d', [2]),
-    "leader_on_all_members": (rb'\{(?="name":"coordinator-)', [0, 1, 2]),
-    "transaction_id": (rb'\{"id":"\d+\.\d', [0]),
+    "leader_syntax": (rb'\{(?="name":"coordinator-)', [[0], [1], [2]]),
+    "leader_host": (rb'"url":"https://127.0.0.1:', [[0], [1], [2]]),
+    "leader_on_all_members": (rb'\{(?="name":"coordinator-)', [[0, 1, 2]]),
+    "transaction_id": (rb'\{"id":"\d+\.\d', [[0], [1], [2]]),
 }
 
 
+@pytest.mark.large
 @pytest.mark.parametrize("damage", FENCING_DAMAGES)
 def test_damaged_fencing_key_stops_no_job_and_is_repaired(start_cluster, damage):
-    cluster = start_cluster(1)
-    job_id, result = store_result(cluster)
-    pattern, member_indices = FENCING_DAMAGES[damage]
-    commit_databases(cluster)
-    for member_index in member_indices:
-        flip_bits(cluster, member_index, pattern)
-    for seed in range(3):
-        assert cluster.wait_for_result(cluster.submit_job(make_chain_job(seed, repeat=2)))["state"] == "succeeded"
-
     def is_repaired():
         cluster.start_processes()
         with contextlib.suppress(AssertionError, OSError):
@@ -116,5 +107,16 @@ def test_damaged_fencing_key_stops_no_job_and_is_repaired(start_cluster, damage)
             return True
         return False
 
-    wait_until(is_repaired, "the members agree again")
-    assert cluster.wait_for_result(job_id) == result
+    cluster = start_cluster(1)
+    job_id, result = store_result(cluster)
+    pattern, rounds = FENCING_DAMAGES[damage]
+    for member_indices in rounds:
+        commit_databases(cluster)
+        for member_index in member_indices:
+            flip_bits(cluster, member_index, pattern)
+        assert cluster.wait_for_result(cluster.submit_job(make_chain_job(repeat=2)))["state"] == "succeeded"
+        wait_until(is_repaired, "the members agree again")
+        # A leader removes one member in ten minutes.
+        cluster.kill_processes(*cluster.list_names("coordinator"))
+        cluster.start_processes()
+        assert cluster.wait_for_result(job_id) == result

@@ -17,7 +17,9 @@ bool is_same_copy(const EtcdEntry* first, const EtcdEntry* second) {
   return first == nullptr || second == nullptr ? first == second : *first == *second;
 }
 
-void vote_on_key(std::string_view key, const Copies& copies, PageVote& vote) {
+// `damaged_values` are those of all entries that are not intact.
+void vote_on_key(std::string_view key, const Copies& copies, const std::set<std::string_view>& damaged_values,
+                 PageVote& vote) {
   const auto count_votes = [&](const EtcdEntry* copy) {
     return std::ranges::count_if(copies, [&](const EtcdEntry* other) { return is_same_copy(copy, other); });
   };
@@ -26,6 +28,11 @@ void vote_on_key(std::string_view key, const Copies& copies, PageVote& vote) {
   for (auto copy = copies.begin(); copy != copies.end(); ++copy) {
     const bool is_repeated = std::any_of(copies.begin(), copy, [&](auto* other) { return is_same_copy(*copy, other); });
     if (!is_repeated && is_intact(*copy)) candidates.push_back(*copy);
+  }
+  // A checksum covers the key, so an equal value that is not intact is this record under a damaged key.
+  if (std::ranges::any_of(candidates,
+                          [&](auto* copy) { return copy != nullptr && damaged_values.contains(copy->value); })) {
+    std::erase(candidates, nullptr);
   }
   if (candidates.empty()) {
     vote.entries.emplace_back(*copies.front()).is_damaged = true;
@@ -50,10 +57,12 @@ void vote_on_key(std::string_view key, const Copies& copies, PageVote& vote) {
 PageVote vote_on_pages(const std::vector<EtcdPage>& pages) {
   std::optional<std::string_view> last_key;  // Beyond it, some page says nothing.
   std::map<std::string_view, Copies> copies_by_key;
+  std::set<std::string_view> damaged_values;
   for (size_t index = 0; index < pages.size(); ++index) {
     const EtcdPage& page = pages[index];
     for (const EtcdEntry& entry : page.entries) {
       copies_by_key.try_emplace(entry.key, pages.size(), nullptr).first->second[index] = &entry;
+      if (!is_intact_value(entry.key, entry.value)) damaged_values.insert(entry.value);
     }
     if (page.has_more && !page.entries.empty() && (!last_key || page.entries.back().key < *last_key)) {
       last_key = page.entries.back().key;
@@ -61,7 +70,7 @@ PageVote vote_on_pages(const std::vector<EtcdPage>& pages) {
   }
   PageVote vote;
   for (const auto& [key, copies] : copies_by_key) {
-    if (!last_key || key <= *last_key) vote_on_key(key, copies, vote);
+    if (!last_key || key <= *last_key) vote_on_key(key, copies, damaged_values, vote);
   }
   if (last_key) vote.next_key = std::string(*last_key) + '\0';
   return vote;

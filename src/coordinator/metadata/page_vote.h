@@ -25,7 +25,8 @@ struct PageVote {
 };
 
 // Combines the members' pages of one range at one revision. For each key, copies that are not intact are discarded, and
-// the most frequent of the others is chosen, where the absence of the key counts as a copy. Throws EtcdError for a tie.
+// the most frequent of the others is chosen, where the absence of the key counts as a copy unless a damaged key
+// explains it. Throws EtcdError for a tie.
 PageVote vote_on_pages(const std::vector<EtcdPage>& pages);
 
 }  // namespace paulimesh

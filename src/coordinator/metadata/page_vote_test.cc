@@ -57,6 +57,14 @@ TEST(PageVoteTest, OneIntactCopyBeatsTwoDamagedOnes) {
   EXPECT_THAT(vote.outvoted_indices, IsEmpty());
 }
 
+TEST(PageVoteTest, OneIntactKeyBeatsTwoDamagedOnes) {
+  const EtcdEntry entry = make_entry(kKey);
+  const EtcdEntry damaged{kKey + "b", entry.value};
+  const PageVote vote = vote_on_pages({{{damaged}}, {{damaged}}, {{entry}}});
+  EXPECT_THAT(vote.entries, ElementsAre(entry));
+  EXPECT_THAT(vote.damaged_indices, ElementsAre(0, 1));
+}
+
 TEST(PageVoteTest, MajorityDecidesWithoutChecksums) {
   const EtcdEntry entry{kKey, kValue};
   const PageVote vote = vote_on_pages({{{change_user(entry)}}, {{entry}}, {{entry}}});
