@@ -18,13 +18,15 @@ struct EtcdPage {
 
 struct PageVote {
   std::vector<EtcdEntry> entries;
+  std::vector<EtcdEntry> repairs;       // Those of `entries` of which some page has a copy that is not intact.
   std::optional<std::string> next_key;  // Where the range continues.
   std::set<size_t> damaged_indices;     // The pages with a damaged, missing or surplus entry.
   std::set<size_t> outvoted_indices;    // Of those, the ones that two other pages contradict.
 };
 
 // Combines the members' pages of one range at one revision. For each key, copies that are not intact are discarded, and
-// the most frequent of the others is chosen, where the absence of the key counts as a copy. Throws EtcdError for a tie.
+// the most frequent of the others is chosen, where the absence of the key counts as a copy unless a damaged key
+// explains it. Throws EtcdError for a tie.
 PageVote vote_on_pages(const std::vector<EtcdPage>& pages);
 
 }  // namespace paulimesh
