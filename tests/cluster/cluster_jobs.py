@@ -63,6 +63,35 @@ def make_gradient_job(seed=0, point_count=2, **arguments):
     return {**job, "parameters": points, "gradient": True}
 
 
+def make_quench_job(step_count, qubit_count, **model_fields):
+    """Return a 4x4 Hubbard quench, which stores orbits, with about the terms of a chain job on `qubit_count` qubits."""
+    model = {"type": "hubbard", "size": [4, 4], "interaction": 4, "time_step": 0.06, "steps": step_count}
+    return {
+        "model": model | model_fields,
+        "observable": [{"pauli": "Z5", "coefficient": 1.0}],
+        "truncation": {"cutoff": 0.03 / 2**qubit_count},
+    }
+
+
+def make_ring_gradient_job(repeat, qubit_count):
+    """Return the gradient of a kicked Ising ring's magnetization, which has the symmetries of the ring."""
+    qubits = range(qubit_count + 1)
+    layers = [
+        [{"pauli": f"Z{qubit} Z{(qubit + 1) % len(qubits)}", "parameter": "coupling"} for qubit in qubits],
+        [{"pauli": f"X{qubit}", "parameter": "kick"} for qubit in qubits],
+        [{"pauli": f"Z{qubit}", "angle": 0.4} for qubit in qubits],
+    ]
+    return {
+        "qubits": len(qubits),
+        "circuit": {"layers": layers, "repeat": repeat},
+        "observable": [{"pauli": f"Z{qubit}", "coefficient": 1.0} for qubit in qubits],
+        "initial_states": ["1".ljust(len(qubits), "0")],
+        "truncation": {"cutoff": 1e-4},
+        "parameters": [{"coupling": 0.6, "kick": 0.5}],
+        "gradient": True,
+    }
+
+
 def distribute_job(job, worker_count, interval_layers=15):
     """Return `job` spread over `worker_count` workers, with frequent checkpoints."""
     return {

@@ -16,7 +16,15 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 from api_session import ACTIVE_STATES, ApiSession
-from cluster_jobs import compute_reference, distribute_job, make_chain_job, make_gradient_job, remove_capacity
+from cluster_jobs import (
+    compute_reference,
+    distribute_job,
+    make_chain_job,
+    make_gradient_job,
+    make_quench_job,
+    make_ring_gradient_job,
+    remove_capacity,
+)
 
 POLL_SECONDS = 0.1
 REQUEST_TIMEOUT_SECONDS = 2.0
@@ -33,6 +41,9 @@ def make_workload(repeat, qubit_count=7):
         "coarse": make_chain_job(3, repeat=repeat // 2, cutoff=2e-3, **size),
         "short": make_chain_job(4, repeat=5, **size),
         "gradient": make_gradient_job(5, repeat=repeat // 10, **size),
+        "quench": make_quench_job(repeat // 5, qubit_count),
+        "periodic": make_quench_job(repeat // 20, qubit_count, boundary="periodic", next_hopping=-0.25, order=2),
+        "symmetric_gradient": make_ring_gradient_job(repeat // 20, qubit_count),
         "refused": make_chain_job(6, repeat=repeat // 4, resources=limited_resources, **size),
     }
 
