@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <cmath>
 
+#include "compiler/pair_selection.h"
 #include "engine/result_codec.h"
 #include "engine/run_statistics.h"
 #include "engine/work_forecaster.h"
@@ -63,11 +64,7 @@ CutoffRefiner::CutoffRefiner(std::shared_ptr<const Program> program)
 }
 
 std::shared_ptr<const Program> CutoffRefiner::make_level_program() const {
-  auto program = std::make_shared<Program>(*program_);
-  program->accuracy.reset();
-  program->truncation.cutoff = std::ldexp(program->truncation.cutoff, -state_.level.exponent);
-  program->truncation.branch_cutoff = std::ldexp(program->truncation.branch_cutoff, -state_.level.exponent);
-  return program;
+  return std::make_shared<const Program>(scale_cutoffs(*program_, -state_.level.exponent));
 }
 
 bool CutoffRefiner::record_step(const Progress& progress, const RunResult& result) {
