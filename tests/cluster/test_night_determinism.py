@@ -21,6 +21,7 @@ CALIBRATION_CUTOFF_FACTOR = 16
 LIMITED_BASE_BYTES = 24 << 20
 LIMITED_BYTES_PER_TERM = 70
 LIMITED_BYTES_PER_GRADIENT_TERM = 140
+PARSER_BYTES_PER_QASM_BYTE = 8
 
 
 def scale_angles(job, scale):
@@ -58,6 +59,7 @@ def test_points_are_independent_of_memory_and_workers(shared_cluster, family_nam
     expected = compute_reference(job)
     bytes_per_term = LIMITED_BYTES_PER_GRADIENT_TERM if "gradient" in job else LIMITED_BYTES_PER_TERM
     limit_bytes = LIMITED_BASE_BYTES + bytes_per_term * expected["statistics"]["peak_stored_term_count"]
+    limit_bytes += PARSER_BYTES_PER_QASM_BYTE * len(job.get("circuit", {}).get("qasm_source", ""))
     for thread_count, memory in ((3, "4GiB"), (2, f"{limit_bytes >> 20}MiB")):
         options = ("--threads", thread_count, "--memory", memory)
         process = run_binary("run", "-", "--quiet", *options, input_text=json.dumps(job))
