@@ -122,8 +122,8 @@ struct CheckpointSettings {
 
 // Changes whenever the bits of a result can change: gate order, sweep positions or the engine's arithmetic.
 inline constexpr uint32_t kArithmeticVersion = 3;
-// Stored jobs of this and later versions finish with the arithmetic with which they started.
-inline constexpr uint32_t kMinArithmeticVersion = 1;
+// Stored jobs of earlier versions are recomputed if they continue.
+inline constexpr uint32_t kMinArithmeticVersion = kArithmeticVersion;
 
 class PreparedState;
 
