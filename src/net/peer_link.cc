@@ -4,7 +4,7 @@
 
 namespace paulimesh {
 
-PeerLink::PeerLink(const StreamId& stream) : stream_(stream), reader_(kMaxMessageSize) {}
+PeerLink::PeerLink(const StreamId& stream) : stream_(stream), reader_(kMaxDataFrameSize) {}
 
 void PeerLink::attach_connection(Connection connection) {
   const std::scoped_lock lock(mutex_);

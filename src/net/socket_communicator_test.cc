@@ -117,6 +117,16 @@ TEST_P(SocketCommunicatorTest, CompletesLargeMessagesWhileTheSenderIsBusy) {
   EXPECT_TRUE(second->receive_message(0) == make_message(0, 1, kLargerThanSocketBuffers));
 }
 
+TEST_P(SocketCommunicatorTest, SplitsAMessageThatExceedsOneFrameForEachChannel) {
+  constexpr size_t kSize = SocketCommunicator::kStripeChannelCount * kMaxDataFrameSize + 1;
+  start_nodes(2);
+  const auto sender = make_communicator(0);
+  const auto receiver = make_communicator(1);
+  for (const size_t size : {kSize, size_t{70'000}}) sender->send_message(1, make_message(0, 1, size));
+  for (const size_t size : {kSize, size_t{70'000}})
+    EXPECT_TRUE(receiver->receive_message(0) == make_message(0, 1, size));
+}
+
 TEST_P(SocketCommunicatorTest, HoldsAConnectionUntilItsEpochStartsAndIgnoresStaleOnes) {
   start_nodes(2);
   const auto stale = make_communicator(0, 60s, {.job = kStream.job, .epoch = kStream.epoch - 1});

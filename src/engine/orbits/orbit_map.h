@@ -10,6 +10,13 @@
 
 namespace paulimesh {
 
+// Which string of a stored term's orbit is meant. See Representative.
+struct OrbitPosition {
+  ElementIndex element = 0;
+  OrbitCode orbit_code = 0;
+  bool vanishes = false;
+};
+
 // The action of a symmetry group on strings. The operator's coefficients are equal, up to signs, on each orbit, so only
 // one representative is stored: the image with the least hash, and the lexicographically first of several such.
 class OrbitMap {

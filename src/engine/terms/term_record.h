@@ -61,11 +61,7 @@ class RecordCodec {
       void* words = std::memcpy(long_keys.allocate(key_bytes), input, key_bytes);
       key = KeyFormat::make_long_key(static_cast<const uint64_t*>(words));
     } else if (available_bytes >= sizeof(key)) [[likely]] {
-      // A copy of fixed size with a mask avoids a branch on the length.
-      PackedKey mask;
-      std::memcpy(&mask, kMaskBytes.data() + sizeof(key) - byte_count, sizeof(key));
-      std::memcpy(&key, input, sizeof(key));
-      for (uint32_t word = 0; word < kPackedWordCount; ++word) key.words[word] &= mask.words[word];
+      key = KeyFormat::load_key_prefix(input, byte_count);
     } else {
       key = {};
       std::memcpy(&key, input, byte_count);
@@ -75,12 +71,6 @@ class RecordCodec {
   }
 
  private:
-  static constexpr auto kMaskBytes = [] {
-    std::array<uint8_t, 2 * sizeof(PackedKey)> bytes{};
-    std::fill_n(bytes.begin(), sizeof(PackedKey), 0xff);
-    return bytes;
-  }();
-
   [[nodiscard]] size_t get_long_bytes() const { return format_.get_word_count(kLongClass) * sizeof(uint64_t); }
   void copy_columns(void* target, const void* source) const {
     if (column_bytes_ == sizeof(double)) [[likely]] {

@@ -4,12 +4,11 @@
 #include <cstdint>
 #include <span>
 
-#include "engine/groups/member_list.h"
 #include "engine/worker_operator.h"
 
 namespace paulimesh {
 
-// The index has to grow before a shard can be expanded. What the attempt has added so far is valid.
+// The index has to grow before the targets can be added.
 class IndexFull : public std::exception {};
 
 // Representatives whose terms are looked up together, so that their cache misses overlap.
@@ -22,7 +21,6 @@ class LookupBatch {
     uint64_t hash;
     TermId id;
     OrbitPosition position;
-    bool is_new;
   };
 
   LookupBatch(WorkerOperator& terms, uint32_t thread_index) : terms_(terms), thread_index_(thread_index) {}
@@ -39,7 +37,6 @@ class LookupBatch {
       std::memcpy(&target.key.words[word], &key.words[word], 2 * sizeof(uint64_t));
     target.hash = terms_.format.hash_key(key);
     target.position = position;
-    target.is_new = false;
   }
 
   // Sets the targets' ids. Absent strings become terms with the value 0. Throws IndexFull or LimitExceeded.
@@ -65,7 +62,6 @@ class LookupBatch {
       target.id = table.store_term(target.key, kZeros.data(), thread_index_);
       if (target.position.orbit_code != 0) *table.get_store().get_orbit_code(target.id) = target.position.orbit_code;
       index.insert_id(target.hash, target.id);
-      target.is_new = true;
       --free_entry_count_;
     }
   }
