@@ -31,10 +31,17 @@ function listBandVertices({values, errors}) {
   return errors ? [...listEdge(1), ...listEdge(-1).reverse()] : [];
 }
 
-// Plots each of `series`, {label, values, errors}, against the repetition, and shades the repetitions after
-// `trustedCount`. `errors` is optional. The legend shows the latest values.
+// Returns the same for the sum of `errors` and `trotterErrors`, as far as the latter are known.
+function listTrotterVertices({values, errors, trotterErrors = []}) {
+  const sums = trotterErrors.map((error, index) => error + errors[index]);
+  return listBandVertices({values: values.slice(0, sums.length), errors: sums});
+}
+
+// Plots each of `series`, {label, values, errors, trotterErrors}, against the repetition, and shades the repetitions
+// after `trustedCount`. The errors are optional. The legend shows the latest values.
 export function createChart(title, series, repetitionCount, formatValue, trustedCount = Infinity) {
-  const values = series.flatMap((line) => [...line.values, ...listBandVertices(line).map(([, value]) => value)]);
+  const listLimits = (line) => [...listBandVertices(line), ...listTrotterVertices(line)].map(([, value]) => value);
+  const values = series.flatMap((line) => [...line.values, ...listLimits(line)]);
   const minimum = values.reduce((left, right) => Math.min(left, right));
   const maximum = values.reduce((left, right) => Math.max(left, right));
   const xTicks = listTicks(0, repetitionCount, 1);
@@ -64,12 +71,19 @@ export function createChart(title, series, repetitionCount, formatValue, trusted
     const className = `series-${index}`;
     const points = line.values.map((value, repetition) => [scaleX(repetition + 1), scaleY(value)]);
     const [cx, cy] = points.at(-1);
-    const band = listBandVertices(line).map(([repetition, value]) => [scaleX(repetition), scaleY(value)]);
-    if (line.errors) svg.append(createSvgElement("polygon", {class: className, points: band.join(" ")}));
+    for (const [vertices, bandClass] of [[listBandVertices(line), ""], [listTrotterVertices(line), " trotter-error"]]) {
+      const band = vertices.map(([repetition, value]) => [scaleX(repetition), scaleY(value)]).join(" ");
+      if (band) svg.append(createSvgElement("polygon", {class: className + bandClass, points: band}));
+    }
     svg.append(
         createSvgElement("polyline", {class: className, points: points.join(" ")}),
         createSvgElement("circle", {class: className, cx, cy, r: 3}));
-    const errorText = line.errors ? ` ± ${line.errors.at(-1).toExponential(1)}` : "";
+    let errorText = line.errors ? ` ± ${line.errors.at(-1).toExponential(1)}` : "";
+    const describeEnd = ({length}) => length < repetitionCount ? ` at repetition ${length}` : "";
+    errorText += describeEnd(line.values);
+    if (line.trotterErrors?.length) {
+      errorText += `, Trotter error ${line.trotterErrors.at(-1).toExponential(1)}${describeEnd(line.trotterErrors)}`;
+    }
     const text = [line.label, formatValue(line.values.at(-1)) + errorText].filter(Boolean).join(": ");
     legend.append(createElement("li", {className}, createElement("span", {}, text)));
   });

@@ -15,6 +15,9 @@ function describePoint(point, points) {
   return [...parts, ...names.slice(0, 3).map((name) => `${name} = ${formatNumber(point.parameters[name])}`)];
 }
 
+// The lists of a job with a tolerance end in null for the repetitions that were not computed.
+const selectComputed = (values) => values.filter((value) => value !== null);
+
 function renderCharts({points = [], tolerance, convergence}) {
   const valueSeries = [];
   const shownRuns = [];
@@ -24,18 +27,19 @@ function renderCharts({points = [], tolerance, convergence}) {
   for (const point of startedPoints.slice(0, MAX_SERIES_COUNT)) {
     const parts = describePoint(point, points);
     const hasBand = point.errors && point.cutoff <= finestCutoff;
-    shownRuns.push({label: parts.join(", "), steps: point.steps});
+    shownRuns.push({label: parts.join(", "), steps: point.steps, repetitionCount: point.values[0].length});
     (point.estimates ?? point.values).forEach((values, state) => valueSeries.push({
       label: [...parts, ...(point.values.length > 1 ? [`state ${state}`] : [])].join(", "),
-      values,
-      errors: hasBand ? point.errors[state] : undefined,
+      values: selectComputed(values),
+      errors: hasBand ? selectComputed(point.errors[state]) : undefined,
+      trotterErrors: selectComputed(point.trotter_errors?.[state] ?? []),
       trustedCount: hasBand ? point.trusted_repetitions[state] : Infinity,
     }));
   }
   const shownSeries = valueSeries.slice(0, MAX_SERIES_COUNT);
   const trustedCount = Math.min(...shownSeries.map((line) => line.trustedCount));
   const listStepSeries = (getValue) => shownRuns.map(({label, steps}) => ({label, values: steps.map(getValue)}));
-  const repetitionCount = Math.max(...shownRuns.map((run) => run.steps.length));
+  const repetitionCount = Math.max(...shownRuns.map((run) => run.repetitionCount));
   updateChildren(document.getElementById("job-charts"), shownRuns.length === 0 ? [] : [
     createChart("Value", shownSeries, repetitionCount, formatNumber, trustedCount),
     createChart("Terms", listStepSeries((step) => step.term_count), repetitionCount, formatCompactCount),

@@ -7,7 +7,12 @@ const formatLayer = (job) => `${formatCount(job.layer)} / ${formatCount(job.laye
 // A job that has not started has no progress to show.
 const createLayerCell = (job) => job.started_at ? createProgressBar(job.progress, 1, formatLayer(job)) : "";
 
-const STATE_COLUMN = {title: "State", getCell: (row) => createStateLabel(row.state)};
+// The message of a succeeded job starts with this text if its result has a warning.
+const MISSED_TOLERANCE = "tolerance missed";
+const describeState = ({state, message}) =>
+    state === "succeeded" && message.startsWith(MISSED_TOLERANCE) ? MISSED_TOLERANCE : state;
+
+const STATE_COLUMN = {title: "State", getCell: (row) => createStateLabel(describeState(row))};
 const MESSAGE_COLUMN = {title: "Message", className: "wrapped", getCell: (row) => row.message};
 
 export const JOB_COLUMNS = {

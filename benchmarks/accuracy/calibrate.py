@@ -3,88 +3,144 @@
 import argparse
 import json
 import subprocess
-from concurrent.futures import ThreadPoolExecutor
+from collections import defaultdict
+from concurrent.futures import ProcessPoolExecutor
 from pathlib import Path
+from random import Random
 from typing import Any
 
 import numpy as np
 
+from benchmarks.accuracy.held_out_families import HELD_OUT_FAMILIES
 from benchmarks.accuracy.problems import HELD_OUT_PROBLEMS, PROBLEMS, TUNING_PROBLEMS, Job
 from benchmarks.accuracy.solve_problems import EXACT_DIRECTORY
+from benchmarks.accuracy.tuning_families import TUNING_FAMILIES
 from benchmarks.compare import DEFAULT_BINARY, print_row
 
+FAMILIES = TUNING_FAMILIES | HELD_OUT_FAMILIES
+GROUPS = {
+    "tuning problems": list(TUNING_PROBLEMS),
+    "held-out problems": list(HELD_OUT_PROBLEMS),
+    "tuning families": list(TUNING_FAMILIES),
+    "held-out families": list(HELD_OUT_FAMILIES),
+}
 TOLERANCES = (1e-1, 1e-2, 1e-3)
 CUTOFF_LIST_RATIOS = ((1, 4, 16), (1, 3, 10), (1, 10))
+FAMILY_TOLERANCES = (1e-1, 3e-2, 1e-2, 3e-3, 1e-3)
+FAMILY_LIMITS = {"max_terms": 3e4, "max_work": 2e6}
+MAX_FAMILY_CUTOFF = 2e-3  # Below the largest coefficient of each observable.
 # Smaller errors are those of rounding or of the exact gradients' finite differences. They are left out of the medians.
 MIN_TRUE_ERROR = 1e-9
-KINDS = ("tolerance", "list", "gradient")
 
-Samples = dict[str, list[tuple[float, float]]]  # By kind, pairs of a true error and its error bar.
+Ratios = dict[str, list[float]]  # By "tolerance", "list" or "gradient": the true errors over their error bars.
 
 
-def run_job(job: Job, binary: Path) -> list[dict[str, Any]]:
-    command = [str(binary), "run", "-", "--threads", "2", "--quiet"]
+def run_first_point(job: Job, binary: Path) -> dict[str, Any]:
+    command = [str(binary), "run", "-", "--threads", "1", "--quiet"]
     output = subprocess.run(command, input=json.dumps(job), capture_output=True, text=True, check=True).stdout
-    return list(json.loads(output)["points"])
+    return dict(json.loads(output)["points"][0])
 
 
-def collect_samples(name: str, binary: Path, max_term_count: int) -> Samples:
+def run_cutoff_list(job: Job, cutoffs: list[float], binary: Path) -> dict[str, Any]:
+    return run_first_point(job | {"truncation": job.get("truncation", {}) | {"cutoff": cutoffs}}, binary)
+
+
+def add_ratios(ratios: Ratios, kind: str, point: dict[str, Any], exact: dict[str, Any]) -> None:
+    def compute_ratios(actual: list[float], expected: list[float], bars: list[float]) -> list[float]:
+        true_errors = np.abs(np.subtract(actual, expected))
+        return list(np.where(true_errors > MIN_TRUE_ERROR, true_errors / bars, 0))
+
+    count = len(point["steps"])
+    ratios[kind] += compute_ratios(point["estimates"][0][:count], exact["values"][:count], point["errors"][0][:count])
+    if point.get("gradients"):
+        gradient, bars = (list(point[key][0].values()) for key in ("gradients", "gradient_errors"))
+        ratios["gradient"] += compute_ratios(gradient, exact["gradient"], bars)
+
+
+def measure_problem(name: str, binary: Path, max_term_count: int) -> Ratios:
     """Run each tolerance, and after it a list whose finest cutoff is the one that the tolerance chose."""
     exact = json.loads((EXACT_DIRECTORY / f"{name}.json").read_text())
-    samples: Samples = {kind: [] for kind in KINDS}
-
-    def add_point(kind: str, point: dict[str, Any]) -> None:
-        true_errors = np.abs(np.subtract(point["estimates"][0], exact["values"][: len(point["steps"])]))
-        samples[kind] += zip(true_errors, point["errors"][0], strict=True)
-        if point.get("gradients"):
-            true_errors = np.abs(np.subtract(list(point["gradients"][0].values()), exact["gradient"]))
-            samples["gradient"] += zip(true_errors, point["gradient_errors"][0].values(), strict=True)
-
+    ratios: Ratios = defaultdict(list)
     job = PROBLEMS[name]
     largest_cutoff = (job["observable"][0]["coefficient"] if "circuit" in job else 1 / 16) / 2
-    for tolerance, ratios in zip(TOLERANCES, CUTOFF_LIST_RATIOS, strict=True):
-        (point,) = run_job(job | {"accuracy": {"tolerance": tolerance, "max_terms": max_term_count}}, binary)
-        add_point("tolerance", point)
+    for tolerance, factors in zip(TOLERANCES, CUTOFF_LIST_RATIOS, strict=True):
+        point = run_first_point(job | {"accuracy": {"tolerance": tolerance, "max_terms": max_term_count}}, binary)
+        add_ratios(ratios, "tolerance", point, exact)
         section, key = ("circuit", "repeat") if "circuit" in job else ("model", "steps")
-        cutoff = min(point["cutoff"], largest_cutoff / ratios[-1])
-        fields = {
-            section: job[section] | {key: len(point["steps"])},
-            "truncation": {"cutoff": [cutoff * ratio for ratio in ratios]},
-        }
-        add_point("list", run_job(job | fields, binary)[0])
-    return samples
+        cutoff = min(point["cutoff"], largest_cutoff / factors[-1])
+        shortened_job = job | {section: job[section] | {key: len(point["steps"])}}
+        add_ratios(
+            ratios, "list", run_cutoff_list(shortened_job, [cutoff * factor for factor in factors], binary), exact
+        )
+    return ratios
 
 
-def print_statistics(label: str, pairs: list[tuple[float, float]]) -> None:
-    true_errors, bars = np.transpose(pairs)
-    ratios = np.where(true_errors > MIN_TRUE_ERROR, true_errors / bars, 0)
+def measure_family_member(name: str, seed: int, binary: Path) -> Ratios:
+    """Run one random tolerance and one list of cutoffs."""
+    rng = Random(f"{name} {seed}")
+    job, values = FAMILIES[name](rng)
+    exact: dict[str, Any] = {"values": values}
+    if values is None:
+        point = run_first_point(job | {"truncation": {"cutoff": 0}}, binary)
+        exact = {"values": point["values"][0], "gradient": list(point.get("gradients", [{}])[0].values())}
+    ratios: Ratios = defaultdict(list)
+    point = run_first_point(job | {"accuracy": {"tolerance": rng.choice(FAMILY_TOLERANCES), **FAMILY_LIMITS}}, binary)
+    add_ratios(ratios, "tolerance", point, exact)
+    factors = rng.choice([(1, 2, 4), *CUTOFF_LIST_RATIOS])
+    cutoff = min(point["cutoff"] * rng.choice([1, 3, 10]), MAX_FAMILY_CUTOFF / factors[-1])
+    if point["stop_reason"] in ("tolerance", "no_improvement"):
+        add_ratios(ratios, "list", run_cutoff_list(job, [cutoff * factor for factor in factors], binary), exact)
+    return ratios
+
+
+def print_statistics(label: str, ratio_list: list[float]) -> None:
+    if not ratio_list:
+        return
+    ratios = np.array(ratio_list)
     median = f"{1 / np.median(ratios[ratios > 0]):.1f}" if ratios.any() else "-"
-    print_row([label, str(len(pairs)), f"{np.mean(ratios > 1):.1%}", f"{ratios.max():.2f}", median])
+    print_row([label, str(len(ratios)), f"{np.mean(ratios > 1):.2%}", f"{ratios.max():.2f}", median])
 
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("--problems", nargs="+", choices=PROBLEMS, default=list(PROBLEMS), metavar="NAME")
-    parser.add_argument("--max-terms", type=int, default=300_000)
-    parser.add_argument("--processes", type=int, default=4, help="jobs at a time, with two threads each")
+    names = [*PROBLEMS, *FAMILIES]
+    parser.add_argument("--problems", nargs="+", choices=names, default=names, metavar="NAME", help="or families")
+    parser.add_argument(
+        "--seeds",
+        nargs=2,
+        type=int,
+        default=[0, 30],
+        metavar=("FIRST", "END"),
+        help="of each family; tuning used 200 to 274",
+    )
+    parser.add_argument("--max-terms", type=int, default=300_000, help="of the problems that are not in a family")
+    parser.add_argument("--processes", type=int, default=4, help="jobs at a time")
     parser.add_argument("--binary", type=Path, default=DEFAULT_BINARY)
     arguments = parser.parse_args()
 
-    with ThreadPoolExecutor(arguments.processes) as executor:
+    with ProcessPoolExecutor(arguments.processes) as executor:
         futures = {
-            name: executor.submit(collect_samples, name, arguments.binary, arguments.max_terms)
+            name: [executor.submit(measure_problem, name, arguments.binary, arguments.max_terms)]
+            if name in PROBLEMS
+            else [
+                executor.submit(measure_family_member, name, seed, arguments.binary) for seed in range(*arguments.seeds)
+            ]
             for name in arguments.problems
         }
-    samples = {name: future.result() for name, future in futures.items()}
+
+    def list_ratios(names: list[str], kinds: list[str]) -> list[float]:
+        results = [future.result() for name in names for future in futures.get(name, [])]
+        return [ratio for ratios in results for kind in kinds for ratio in ratios[kind]]
+
+    kinds = ["tolerance", "list", "gradient"]
     header = ["problem", "values", "error above the bar", "largest error / bar", "median bar / error"]
     print_row(header)
     print_row(["---"] * len(header))
-    for name, problem_samples in samples.items():
-        print_statistics(name, problem_samples["tolerance"] + problem_samples["list"])
-    for label, problems in (("tuning", TUNING_PROBLEMS), ("held out", HELD_OUT_PROBLEMS)):
-        for kind in KINDS:
-            if pairs := [pair for name in samples if name in problems for pair in samples[name][kind]]:
-                print_statistics(f"{label}, {kind}", pairs)
+    for name in futures:
+        print_statistics(name, list_ratios([name], kinds))
+    for label, members in GROUPS.items():
+        for kind in kinds:
+            print_statistics(f"{label}, {kind}", list_ratios(members, [kind]))
 
 
 if __name__ == "__main__":

@@ -1,5 +1,6 @@
-"""Exact values of jobs with `layers` of rotations and single-qubit noise, from a state vector or a density matrix."""
+"""Exact values of jobs of rotations and single-qubit noise, from a state vector or a density matrix."""
 
+from functools import cache
 from typing import Any
 
 import numpy as np
@@ -8,7 +9,7 @@ from numpy.typing import NDArray
 ComplexArray = NDArray[np.complex128]
 
 PAULI_MATRICES = {"X": [[0, 1], [1, 0]], "Y": [[0, -1j], [1j, 0]], "Z": [[1, 0], [0, -1]]}
-STATE_VECTORS = {"0": [1, 0], "1": [0, 1], "+": [0.5**0.5, 0.5**0.5], "-": [0.5**0.5, -(0.5**0.5)]}
+STATE_VECTORS = {"0": [1, 0], "1": [0, 1], "+": [1, 1], "-": [1, -1], "r": [1, 1j], "l": [1, -1j]}
 DIFFERENCE_STEP = 1e-5
 
 
@@ -21,12 +22,21 @@ def apply_matrix(tensor: ComplexArray, matrix: Any, axis: int) -> ComplexArray:
     return output.ravel()
 
 
+@cache
+def compile_pauli(pauli: str, first_axis: int, axis_count: int) -> tuple[tuple[int, ...], ComplexArray]:
+    """Return the axes that `pauli` reverses, and the phases with which it then multiplies by broadcasting."""
+    axes = {first_axis + int(factor[1:]): factor[0] for factor in pauli.split()}
+    phases = np.ones([1] * axis_count, dtype=np.complex128)
+    for axis, letter in axes.items():
+        phases = phases * np.sum(np.array(PAULI_MATRICES[letter]), axis=1).reshape([2] + [1] * (axis_count - axis - 1))
+    return tuple(axis for axis, letter in axes.items() if letter != "Z"), phases.conj() if first_axis else phases
+
+
 def apply_pauli(tensor: ComplexArray, pauli: str, first_axis: int = 0) -> ComplexArray:
     """Apply `pauli`; to the column indices of a density matrix, which start at `first_axis`, as its conjugate."""
-    for factor in pauli.split():
-        matrix = np.array(PAULI_MATRICES[factor[0]])
-        tensor = apply_matrix(tensor, matrix.conj() if first_axis else matrix, first_axis + int(factor[1:]))
-    return tensor
+    axis_count = tensor.size.bit_length() - 1
+    reversed_axes, phases = compile_pauli(pauli, first_axis, axis_count)
+    return (phases * np.flip(tensor.reshape([2] * axis_count), reversed_axes)).ravel()
 
 
 def list_kraus_operators(channel: dict[str, Any]) -> list[Any]:
@@ -38,11 +48,14 @@ def list_kraus_operators(channel: dict[str, Any]) -> list[Any]:
 
 def compute_values(job: dict[str, Any], parameters: dict[str, float]) -> list[float]:
     qubit_count = job["qubits"]
-    gates = [gate for layer in job["circuit"]["layers"] for gate in layer]
+    gates = job["circuit"].get("gates") or [gate for layer in job["circuit"]["layers"] for gate in layer]
     is_noisy = any("noise" in gate for gate in gates)
     state = np.ones(1, dtype=np.complex128)
-    for character in job["initial_states"][0] * (2 if is_noisy else 1):
-        state = np.outer(state, STATE_VECTORS[character]).ravel()
+    for character in job["initial_states"][0]:
+        state = np.outer(state, np.array(STATE_VECTORS[character])).ravel()
+    state /= np.linalg.norm(state)
+    if is_noisy:
+        state = np.outer(state, state.conj()).ravel()
 
     def measure_pauli(pauli: str) -> float:
         product = apply_pauli(state, pauli)

@@ -2,6 +2,7 @@
 
 import math
 import threading
+import warnings
 from collections import defaultdict
 from collections.abc import Callable, Iterable, Iterator, Mapping
 from dataclasses import dataclass
@@ -13,11 +14,16 @@ from qiskit.primitives import BaseEstimatorV2, DataBin, PrimitiveJob, PrimitiveR
 from qiskit.primitives.containers.estimator_pub import EstimatorPub
 from qiskit.providers import JobStatus
 
-from paulimesh.accuracy import estimate_value
+from paulimesh.accuracy import AccuracyWarning, add_compared_cutoffs, get_last_value
 from paulimesh.errors import JobCancelledError, NonlinearParameterError
 from paulimesh.execution import ClusterSource, submit
 from paulimesh.initial_gates import fold_initial_gates
-from paulimesh.job_builder import convert_parameter_points, pause_garbage_collection
+from paulimesh.job_builder import (
+    EVOLUTION_PRECISION_FRACTION,
+    MIN_EVOLUTION_TOLERANCE,
+    convert_parameter_points,
+    pause_garbage_collection,
+)
 from paulimesh.job_handle import JobHandle
 from paulimesh.observables import IDENTITY, convert_observable
 from paulimesh.qiskit_circuits import convert_circuit
@@ -25,10 +31,6 @@ from paulimesh.result import Point
 
 # The power of the observable's scale to which each field is proportional.
 METADATA_DEGREES = {"truncated_norm_squared": 2, "truncated_l1": 1, "retained_fraction": 0, "term_count": 0}
-# The accuracy of an exponential at cutoff 0. Further steps would add as much rounding error as they remove.
-MIN_EVOLUTION_TOLERANCE = 1e-11
-# The accuracy of an exponential relative to a requested precision, whose remainder is left for truncation.
-EVOLUTION_PRECISION_FRACTION = 1e-3
 
 
 @dataclass
@@ -39,6 +41,11 @@ class Batch:
     observable_indices: list[int]
     point_indices: list[int]
     observable_scales: list[float]  # The job has each observable divided by its scale.
+
+    def select_points(self, points: list[Point]) -> list[Point]:
+        """Return the points of the job's first cutoff. The other cutoffs only serve its error bars."""
+        stride = len(points) // len(self.observable_indices)
+        return [point for index, point in enumerate(points) if index % stride < len(self.point_indices)]
 
 
 class Estimator(BaseEstimatorV2):  # type: ignore[misc]
@@ -83,12 +90,15 @@ class Estimator(BaseEstimatorV2):  # type: ignore[misc]
         tolerance = max(self._cutoff or EVOLUTION_PRECISION_FRACTION * precision, MIN_EVOLUTION_TOLERANCE)
         entries = convert_circuit(circuit, allows_measurements=True, evolution_tolerance=tolerance)
         state, gates = fold_initial_gates(entries, circuit.num_qubits)
-        return {
-            "qubits": len(state),
-            "circuit": {"gates": gates},
-            "initial_states": [state],
-            "truncation": self._truncation,
-        }
+        return {"qubits": len(state), "circuit": {"gates": gates}, "initial_states": [state]}
+
+    def _build_truncation(self, observables: list[dict[str, Any]], precision: float) -> dict[str, Any]:
+        if precision and self._cutoff == 0 and "branch_cutoff" not in self._truncation:
+            limits = {name: value for name, value in self._truncation.items() if name != "cutoff"}
+            return {"accuracy": {"tolerance": precision}, "truncation": limits}
+        max_cutoff = min(find_largest_magnitude(observable["terms"]) for observable in observables)
+        is_constant = max_cutoff == math.inf
+        return {"truncation": self._truncation if is_constant else add_compared_cutoffs(self._truncation, max_cutoff)}
 
     def _list_batches(self, pub: EstimatorPub) -> Iterator[Batch]:
         observables: list[dict[str, Any]] = [
@@ -102,12 +112,9 @@ class Estimator(BaseEstimatorV2):  # type: ignore[misc]
             template = self._build_job(pub.circuit, pub.precision)
         except NonlinearParameterError:
             template = None
-        accuracy: dict[str, Any] = {}
-        if pub.precision and self._cutoff == 0 and "branch_cutoff" not in self._truncation:
-            limits = {name: value for name, value in self._truncation.items() if name != "cutoff"}
-            accuracy = {"accuracy": {"tolerance": pub.precision}, "truncation": limits}
         for point_indices, observable_indices in group_observables(pub).items():
-            selection = {"observables": [observables[index] for index in observable_indices], **accuracy}
+            selection = {"observables": [observables[index] for index in observable_indices]}
+            selection |= self._build_truncation(selection["observables"], pub.precision)
             selected_scales = [scales[index] for index in observable_indices]
             if template is None:
                 for index in point_indices:
@@ -118,13 +125,14 @@ class Estimator(BaseEstimatorV2):  # type: ignore[misc]
                 yield Batch(template | selection | parameters, observable_indices, list(point_indices), selected_scales)
 
 
-def compute_l1_norm(terms: list[dict[str, Any]]) -> float:
-    return float(sum(abs(term["coefficient"]) for term in terms if term["pauli"] != IDENTITY))
+def find_largest_magnitude(terms: list[dict[str, Any]]) -> float:
+    """Return that of the coefficients apart from the identity's, or infinity if there is none."""
+    return float(max((abs(term["coefficient"]) for term in terms if term["pauli"] != IDENTITY), default=math.inf))
 
 
 def normalize_small_observable(terms: list[dict[str, Any]], cutoff: float) -> float:
     """If `cutoff` would remove all `terms`, divide them by a power of 2 that makes it relative. Return the divisor."""
-    largest = max((abs(term["coefficient"]) for term in terms if term["pauli"] != IDENTITY), default=math.inf)
+    largest = find_largest_magnitude(terms)
     if largest > cutoff:
         return 1.0
     scale = math.ldexp(0.5, math.frexp(largest)[1])
@@ -153,14 +161,17 @@ def group_observables(pub: EstimatorPub) -> dict[tuple[int, ...], list[int]]:
     return groups
 
 
-def build_pub_result(pub: EstimatorPub, points: Mapping[tuple[int, int], tuple[Point, float, float]]) -> PubResult:
+def build_pub_result(pub: EstimatorPub, points: Mapping[tuple[int, int], tuple[Point, float]]) -> PubResult:
     elements = [points[pair] for pair in list_index_pairs(pub)]
-    pairs = [scale * np.array(estimate_value(point, l1_norm, pub.precision)) for point, scale, l1_norm in elements]
+    pairs = [[scale * (number or 0.0) for number in get_last_value(point)] for point, scale in elements]
     values, stds = np.reshape(np.transpose(pairs), (2, *pub.shape))
+    if pub.precision and np.any(stds > pub.precision):
+        message = f"an error bar exceeds the precision {pub.precision:g}; see `stds`"
+        warnings.warn(message, AccuracyWarning, stacklevel=2)
     metadata = {
-        name: np.array(
-            [point.steps[name][-1] * (scale**degree if degree else 1) for point, scale, _ in elements]
-        ).reshape(pub.shape)
+        name: np.array([point.steps[name][-1] * (scale**degree if degree else 1) for point, scale in elements]).reshape(
+            pub.shape
+        )
         for name, degree in METADATA_DEGREES.items()
     }
     return PubResult(
@@ -206,14 +217,13 @@ class EstimatorJob(PrimitiveJob):  # type: ignore[misc]
             if not self._is_local:
                 handles = iter(list(handles))
             for pub, batches in pubs:
-                points: dict[tuple[int, int], tuple[Point, float, float]] = {}
+                points: dict[tuple[int, int], tuple[Point, float]] = {}
                 for batch in batches:
                     handle = next(handles)
                     pairs = [(first, second) for first in batch.observable_indices for second in batch.point_indices]
                     scales = [scale for scale in batch.observable_scales for _ in batch.point_indices]
-                    norms = [compute_l1_norm(observable["terms"]) for observable in batch.job["observables"]]
-                    l1_norms = [norm for norm in norms for _ in batch.point_indices]
-                    points.update(zip(pairs, zip(handle.result().points, scales, l1_norms, strict=True), strict=True))
+                    selected_points = batch.select_points(handle.result().points)
+                    points.update(zip(pairs, zip(selected_points, scales, strict=True), strict=True))
                     with self._lock:
                         self._active_handles.discard(handle)
                 results.append(build_pub_result(pub, points))

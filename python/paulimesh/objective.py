@@ -7,14 +7,16 @@ from typing import Any
 import numpy as np
 from numpy.typing import ArrayLike
 
-from paulimesh.accuracy import AccuracyWarning, estimate_plain_error, get_estimate
+from paulimesh.accuracy import AccuracyWarning, get_last_value
 from paulimesh.command import encode_json
 from paulimesh.errors import InvalidInputError, JobFailedError
 from paulimesh.execution import ClusterSource, run
 from paulimesh.job_builder import convert_parameter_points
-from paulimesh.result import FloatArray, Result
+from paulimesh.result import FloatArray, Point, Result
 
-MAX_SILENT_RELATIVE_ERROR = 1e-3
+MAX_SILENT_TRUNCATED_FRACTION = 1e-7  # Of the squared norm, with a cutoff.
+MAX_RELATIVE_GRADIENT_ERROR = 0.05
+MIN_RELATIVE_TOLERANCE = 2.0**-5
 
 
 def count_initial_states(job: Mapping[str, Any]) -> int:
@@ -22,18 +24,33 @@ def count_initial_states(job: Mapping[str, Any]) -> int:
     return 1 if states is None or isinstance(states, str | Mapping) else len(states)
 
 
-def describe_inaccuracy(result: Result) -> str | None:
-    (point,) = result.points
-    value, error = get_estimate(point)
-    if error is not None and result.tolerance is not None:
-        message = f"the error bar {error:.1e} of the value {value:g} exceeds the tolerance {result.tolerance:g}"
-        return f"{message} (stop_reason {point.stop_reason})" if error > result.tolerance else None
-    if estimate_plain_error(point, l1_norm=1) <= MAX_SILENT_RELATIVE_ERROR:
+def describe_inaccuracy(point: Point, tolerance: float | None) -> str | None:
+    value, error = get_last_value(point)
+    if error is not None and tolerance is not None:
+        message = f"the error bar {error:.1e} of the value {value:g} exceeds the tolerance {tolerance:g}"
+        return f"{message} (stop_reason {point.stop_reason})" if error > tolerance else None
+    if (truncated_fraction := 1 - point.steps["retained_fraction"][-1]) <= MAX_SILENT_TRUNCATED_FRACTION:
         return None
     return (
         f"the value {value:g} has no error estimate, and cutoff {point.cutoff:g} truncated "
-        f'{1 - point.steps["retained_fraction"][-1]:.1e} of the squared norm; use "accuracy" in place of the cutoff'
+        f'{truncated_fraction:.1e} of the squared norm; use "accuracy" in place of the cutoff'
     )
+
+
+def choose_lower_tolerance(point: Point, tolerance: float) -> float | None:
+    """Return a tolerance that resolves the gradient, or None if `point` does so or no lower one is possible.
+
+    Truncation makes the value discontinuous. A line search stalls where the jumps exceed the decrease that a small
+    gradient gives, and optimizers report that as convergence.
+    """
+    if point.stop_reason != "tolerance" or point.gradients is None or point.gradient_errors is None:
+        return None
+    gradient_error = float(np.linalg.norm(point.gradient_errors[0]))
+    max_gradient_error = MAX_RELATIVE_GRADIENT_ERROR * float(np.linalg.norm(point.gradients[0]))
+    value_error, min_tolerance = get_last_value(point)[1] or 0, MIN_RELATIVE_TOLERANCE * tolerance
+    if gradient_error <= max_gradient_error or value_error <= min_tolerance:
+        return None
+    return max(value_error * min(max_gradient_error / gradient_error, 0.5), min_tolerance)
 
 
 class Objective:
@@ -42,8 +59,9 @@ class Objective:
     `job` has one observable, initial state and parameter point, and "accuracy" or one cutoff. That point gives
     `parameter_names` and `initial_values`. The other arguments are those of `submit`.
 
-    With "accuracy", `last_error` and `last_gradient_error` are the error bars of the latest call. With a cutoff they
-    are None, and an `AccuracyWarning` says so once if the truncation may matter.
+    With "accuracy", a call lowers the tolerance where the gradient is small, and `last_error` and
+    `last_gradient_error` are its error bars. With a cutoff they are None, and an `AccuracyWarning` says so once if the
+    truncation may matter.
     """
 
     def __init__(
@@ -74,21 +92,33 @@ class Objective:
         self._cluster = cluster
         self._threads = threads
         self._memory = memory
-        # The circuit and the observable are encoded once, without the closing brace; a call appends its point.
-        constant_fields = {name: value for name, value in job.items() if name != "parameters"}
+        self._accuracy = dict(job.get("accuracy", {}))
+        # The circuit and the observable are encoded once, without the closing brace; a call appends the other fields.
+        constant_fields = {name: value for name, value in job.items() if name not in ("parameters", "accuracy")}
         self._encoded_prefix = encode_json(constant_fields | {"gradient": True})[:-1] + b","
+
+    def _run_job(self, values: ArrayLike, **accuracy_fields: float) -> Result:
+        fields: dict[str, Any] = {"parameters": convert_parameter_points(np.ravel(values), self.parameter_names)}
+        if self._accuracy:
+            fields["accuracy"] = self._accuracy | accuracy_fields
+        job = self._encoded_prefix + encode_json(fields)[1:]
+        with warnings.catch_warnings():
+            warnings.simplefilter("ignore", AccuracyWarning)
+            return run(job, self._cluster, threads=self._threads, memory=self._memory)
 
     def __call__(self, values: ArrayLike) -> tuple[float, FloatArray]:
         """Return the value after the last repetition, and its gradient."""
-        points = convert_parameter_points(np.ravel(values), self.parameter_names)
-        job = self._encoded_prefix + encode_json({"parameters": points})[1:]
-        self.last_result = run(job, self._cluster, threads=self._threads, memory=self._memory)
-        (point,) = self.last_result.points
+        result = self._run_job(values)
+        tolerance = result.tolerance
+        while tolerance and (lower_tolerance := choose_lower_tolerance(result.points[0], tolerance)):
+            result = self._run_job(values, tolerance=lower_tolerance)
+        self.last_result = result
+        (point,) = result.points
         if point.gradients is None:
             raise JobFailedError(f"even the coarsest cutoff exceeds accuracy.{point.stop_reason}")
-        value, self.last_error = get_estimate(point)
+        value, self.last_error = get_last_value(point)
         self.last_gradient_error = None if point.gradient_errors is None else point.gradient_errors[0]
-        if not self._has_warned and (message := describe_inaccuracy(self.last_result)):
+        if not self._has_warned and (message := describe_inaccuracy(point, tolerance)):
             self._has_warned = True
             warnings.warn(message, AccuracyWarning, stacklevel=2)
         return value, point.gradients[0]

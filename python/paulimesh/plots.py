@@ -16,6 +16,7 @@ MAX_LEGEND_ENTRY_COUNT = 20
 MAX_LABEL_PARAMETER_COUNT = 3
 MAX_TABLE_ROW_COUNT = 12
 MAX_MARKER_COUNT = 30
+TROTTER_ERROR_LABEL = "with the Trotter error"
 
 
 class Series(NamedTuple):
@@ -23,12 +24,14 @@ class Series(NamedTuple):
     x: NDArray[Any]
     y: NDArray[Any]
     errors: NDArray[Any] | None = None
+    trotter_errors: NDArray[Any] | None = None
 
 
 def plot_values(result: Result, axes: Axes | None = None, *, time_step: float | None = None) -> Axes:
     """Plot the value against time for each point and initial state.
 
     A result with error bars shows its estimates with bands, and the times that no cutoff is trusted for are shaded.
+    Dotted lines add the Trotter error to the bands.
     `time_step` defaults to that of the job's model. Without either, the horizontal axis counts repetitions.
     """
     axes = axes or create_axes()
@@ -38,10 +41,12 @@ def plot_values(result: Result, axes: Axes | None = None, *, time_step: float | 
     series = []
     trusted_counts = []
     for point, label in zip(result.points, format_labels(result), strict=True):
-        times = np.arange(1, len(point.steps) + 1) * (time_step or 1)
+        times = np.arange(1, point.values.shape[1] + 1) * (time_step or 1)
         for state, values in enumerate(point.values if point.estimates is None else point.estimates):
             errors = point.errors[state] if point.errors is not None and point.cutoff <= finest_cutoff else None
-            series.append(Series(f"{label}, state {state}" if len(point.values) > 1 else label, times, values, errors))
+            trotter_errors = None if point.trotter_errors is None else point.trotter_errors[state]
+            state_label = f"{label}, state {state}" if len(point.values) > 1 else label
+            series.append(Series(state_label, times, values, errors, trotter_errors))
             if errors is not None and point.trusted_repetitions is not None:
                 trusted_counts.append(point.trusted_repetitions[state])
     repetition_count = result.values.shape[2]
@@ -51,17 +56,23 @@ def plot_values(result: Result, axes: Axes | None = None, *, time_step: float | 
     draw_series(axes, series)
     axes.set(xlabel="Time" if time_step else "Repetition", ylabel=format_value_label(result))
     axes.locator_params(axis="x", integer=not time_step)
+    show_warning(result, axes)
     return axes
 
 
 def plot_sweep(result: Result, axes: Axes | None = None, *, parameter: str | None = None) -> Axes:
-    """Plot the value after the last repetition against `parameter`; by default, the first one that varies."""
+    """Plot the value after the last repetition against `parameter`; by default, the first one that varies.
+
+    The parameter values at which that repetition is missing, or misses accuracy.tolerance, are shaded.
+    """
     varying_names = list_varying_parameters(result.points)
     parameter = parameter or next(iter(varying_names), None)
     if parameter not in varying_names:
         raise InvalidInputError(f"expected a parameter that varies, one of {varying_names[:10]}, got {parameter!r}")
     assert parameter is not None
     last_values = (result.estimates if result.has_errors else result.values)[:, :, -1:]
+    has_trotter_errors = result.points[0].trotter_errors is not None
+    all_trotter_errors = result.stack_series([point.trotter_errors for point in result.points])
     # Other parameters separate the curves only if each curve then has several points, as on a grid.
     curves = group_points(format_labels(result, [name for name in varying_names if name != parameter]))
     if len(curves) == len(result.points):
@@ -73,11 +84,31 @@ def plot_sweep(result: Result, axes: Axes | None = None, *, parameter: str | Non
         for state in range(last_values.shape[1] if last_values.size else 0):
             errors = result.errors[indices, state, -1] if result.has_errors else None
             state_label = f"{label}, state {state}" if last_values.shape[1] > 1 else label
-            series.append(Series(state_label, x, last_values[indices, state, 0], errors))
+            trotter_errors = all_trotter_errors[indices, state, -1] if has_trotter_errors else None
+            series.append(Series(state_label, x, last_values[indices, state, 0], errors, trotter_errors))
     axes = axes or create_axes()
+    mark_missed_points(result, parameter, axes)
+    show_warning(result, axes)
     draw_series(axes, series)
     axes.set(xlabel=escape_text(parameter), ylabel=format_value_label(result))
     return axes
+
+
+def mark_missed_points(result: Result, parameter: str, axes: Axes) -> None:
+    positions = [
+        point.parameters[parameter]
+        for point in result.points
+        if point.stop_reason not in (None, "tolerance") or len(point.steps) < result.values.shape[2]
+    ]
+    if not positions:
+        return
+    label = "tolerance missed" if any(point.stop_reason for point in result.points) else "not finished"
+    axes.vlines(positions, 0, 1, transform=axes.get_xaxis_transform(), color="0.85", linewidth=8, zorder=0, label=label)
+
+
+def show_warning(result: Result, axes: Axes) -> None:
+    if result.warning:
+        axes.set_title(result.warning.replace(": ", ":\n", 1), color="firebrick", fontsize="medium")
 
 
 def plot_map(result: Result, axes: Axes | None = None, *, repetition: int | None = None, state: int = 0) -> Axes:
@@ -87,7 +118,7 @@ def plot_map(result: Result, axes: Axes | None = None, *, repetition: int | None
     """
     from paulimesh.result_tables import SITE_PATTERN
 
-    frame = result.to_dataframe()
+    frame = result.to_dataframe().dropna(subset="value")
     if "row" not in frame:
         raise InvalidInputError('a map requires a two-dimensional model and a quantity with "site": "all"')
     frame = frame[frame["site"].notna() & (frame["initial_state"] == state)]
@@ -105,6 +136,10 @@ def plot_map(result: Result, axes: Axes | None = None, *, repetition: int | None
     colors = {"cmap": "RdBu_r", "vmin": -extreme, "vmax": extreme} if np.nanmin(grid) < 0 < np.nanmax(grid) else {}
     axes.figure.colorbar(axes.pcolormesh(grid.columns, grid.index, grid, **colors), label=escape_text(str(name)))  # type: ignore[arg-type]
     accuracy = f"error up to {frame['error'].max():.1e}" if result.has_errors else "no error estimate"
+    if "trotter_error" in frame and frame["trotter_error"].notna().all():
+        accuracy += f", Trotter error up to {frame['trotter_error'].max():.1e}"
+    if result.warning:
+        accuracy += f"\n{result.warning.partition(':')[0]}"
     time = frame["time" if "time" in frame else "parameter:time"].iloc[0]
     axes.set(xlabel="Column", ylabel="Row", title=f"Time {time:g}, {accuracy}", aspect="equal")
     axes.invert_yaxis()
@@ -223,6 +258,21 @@ def draw_errors(axes: Axes, line: Series, color: Any) -> None:
         axes.vlines(line.x, line.y - line.errors, line.y + line.errors, color=color)
     else:
         axes.fill_between(line.x, line.y - line.errors, line.y + line.errors, color=color, alpha=0.25, linewidth=0)
+        # A band needs two neighbouring values.
+        is_missing = np.pad(np.isnan(line.y), 1, constant_values=True)
+        if np.any(is_isolated := is_missing[:-2] & is_missing[2:] & ~is_missing[1:-1]):
+            axes.errorbar(line.x[is_isolated], line.y[is_isolated], line.errors[is_isolated], fmt="none", color=color)
+    if line.trotter_errors is None:
+        return
+    has_label = TROTTER_ERROR_LABEL in axes.get_legend_handles_labels()[1]
+    limits = [np.append(line.y + sign * (line.errors + line.trotter_errors), np.nan) for sign in (1, -1)]
+    axes.plot(
+        np.tile(np.append(line.x, np.nan), 2),
+        np.concatenate(limits),
+        ":_" if len(line.x) <= MAX_MARKER_COUNT else ":",
+        color=color,
+        label=None if has_label else TROTTER_ERROR_LABEL,
+    )
 
 
 def draw_series(axes: Axes, series: Sequence[Series]) -> None:
@@ -242,7 +292,9 @@ def draw_series(axes: Axes, series: Sequence[Series]) -> None:
     (artist,) = axes.plot(x, y, marker=marker, linewidth=0.7, label=f"{len(series)} series")
     if any(line.errors is not None for line in series):
         errors = [np.append(np.zeros(len(line.x)) if line.errors is None else line.errors, np.nan) for line in series]
-        draw_errors(axes, Series("", x, y, np.concatenate(errors)), artist.get_color())
+        rows = [np.append(line.trotter_errors, np.nan) for line in series if line.trotter_errors is not None]
+        trotter_errors = np.concatenate(rows) if rows else None
+        draw_errors(axes, Series("", x, y, np.concatenate(errors), trotter_errors), artist.get_color())
     axes.legend(fontsize="small", loc="upper right")
 
 

@@ -4,6 +4,7 @@ from __future__ import annotations
 
 import json
 import os
+import warnings
 from collections.abc import Mapping, Sequence
 from dataclasses import dataclass
 from functools import cached_property
@@ -14,6 +15,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from paulimesh.errors import InvalidInputError
+from paulimesh.step_times import round_times
 
 if TYPE_CHECKING:
     import pandas as pd
@@ -36,6 +38,10 @@ STEP_DTYPE = np.dtype(
 STEP_FIELDS = STEP_DTYPE.names or ()
 
 
+class AccuracyWarning(UserWarning):
+    """A value has no error estimate, or its error bar exceeds the tolerance."""
+
+
 @dataclass(frozen=True, eq=False)
 class Point:
     """One propagation: an observable, a cutoff and a value for each parameter."""
@@ -43,7 +49,7 @@ class Point:
     observable: str
     cutoff: float
     parameters: dict[str, float]
-    values: FloatArray  # [state, repetition]
+    values: FloatArray  # [state, repetition]. With "accuracy" these are the estimates, and NaN where not computed.
     gradients: FloatArray | None  # [state, parameter], in the order of `parameters`
     steps: NDArray[np.void]  # [repetition], with the fields of STEP_DTYPE
     operator_digest: str | None  # None if the propagation is incomplete
@@ -54,6 +60,7 @@ class Point:
     gradient_errors: FloatArray | None = None  # [state, parameter]
     trotter_errors: FloatArray | None = None  # [state, repetition], with "trotter_error": true; NaN where unknown
     stop_reason: str | None = None  # Why the refinement of a job with "accuracy" ended
+    uncorrected_values: FloatArray | None = None  # With "accuracy": the values of the truncated operator
 
 
 @dataclass(frozen=True, eq=False)
@@ -83,9 +90,11 @@ class Result:
         self.engine_version: str | None = document.get("engine_version")
         self.model: dict[str, Any] | None = document.get("model")
         self.tolerance: float | None = document.get("tolerance")
+        self.warning: str | None = document.get("warning")  # Set if a job with "accuracy" missed its tolerance.
 
     def __repr__(self) -> str:
-        return f"Result(name={self.name!r}, state={self.state!r}, values.shape={self.values.shape})"
+        warning = f", warning={self.warning!r}" if self.warning else ""
+        return f"Result(name={self.name!r}, state={self.state!r}, values.shape={self.values.shape}{warning})"
 
     @cached_property
     def points(self) -> list[Point]:
@@ -94,12 +103,19 @@ class Result:
 
     @cached_property
     def values(self) -> FloatArray:
-        """Indexed by [point, state, repetition]. Repetitions that only other points completed are NaN."""
+        """Indexed by [point, state, repetition]. Repetitions that were not computed are NaN."""
         return self.stack_series([point.values for point in self.points])
+
+    @cached_property
+    def uncorrected_values(self) -> FloatArray:
+        """The values of the truncated operator. They differ from `values` only for a job with "accuracy"."""
+        return self.stack_series(
+            [point.values if point.uncorrected_values is None else point.uncorrected_values for point in self.points]
+        )
 
     def stack_series(self, series: Sequence[FloatArray | None]) -> FloatArray:
         """Combine an array [state, repetition] or None for each point into one array, padded with NaN."""
-        repetition_count = max(len(point.steps) for point in self.points)
+        repetition_count = max(point.values.shape[1] for point in self.points)
         stacked = np.full((len(self.points), len(self.points[0].values), repetition_count), np.nan)
         for target, source in zip(stacked, series, strict=True):
             if source is not None:
@@ -147,8 +163,8 @@ class Result:
         """For a model: 0, and then the time after each repetition of `values`."""
         count = self.values.shape[2] + 1
         if "times" in self.document:
-            return np.array(self.document["times"][:count], dtype=np.float64)
-        return self.document["time_step"] * np.arange(count) if "time_step" in self.document else None
+            return round_times(self.document["times"][:count])
+        return round_times(self.document["time_step"] * np.arange(count)) if "time_step" in self.document else None
 
     @cached_property
     def initial_values(self) -> FloatArray | None:
@@ -198,10 +214,12 @@ class Result:
 
 
 def parse_point(point: Mapping[str, Any]) -> Point:
+    values = np.array(point["values"], dtype=np.float64)
+
     def parse_series(key: str) -> FloatArray | None:
         if key not in point:
             return None
-        series = np.full((len(point["values"]), len(point["steps"])), np.nan)
+        series = np.full(values.shape, np.nan)
         for target, row in zip(series, point[key], strict=True):
             target[: len(row)] = row
         return series
@@ -214,7 +232,7 @@ def parse_point(point: Mapping[str, Any]) -> Point:
         observable=point["observable"],
         cutoff=point["cutoff"],
         parameters=point["parameters"],
-        values=np.array(point["values"], dtype=np.float64),
+        values=values,
         gradients=parse_gradients("gradients"),
         steps=np.array([tuple([step[name] for name in STEP_FIELDS]) for step in point["steps"]], dtype=STEP_DTYPE),
         operator_digest=point["operator_digest"],
@@ -224,6 +242,7 @@ def parse_point(point: Mapping[str, Any]) -> Point:
         gradient_errors=parse_gradients("gradient_errors"),
         trotter_errors=parse_series("trotter_errors"),
         stop_reason=point.get("stop_reason"),
+        uncorrected_values=parse_series("uncorrected_values"),
     )
 
 
@@ -234,7 +253,10 @@ def parse_result(content: bytes, source_name: str) -> Result:
         raise InvalidInputError(f"{source_name} is not JSON: {error}") from error
     if not isinstance(document, dict) or "points" not in document:
         raise InvalidInputError(f'{source_name} is not a result: it has no field "points"')
-    return Result(document)
+    result = Result(document)
+    if result.warning:
+        warnings.warn(result.warning, AccuracyWarning, stacklevel=3)
+    return result
 
 
 def load_result(path: str | os.PathLike[str]) -> Result:

@@ -27,6 +27,8 @@ def list_series(result: Result) -> dict[str, Any]:
     if result.has_errors:
         is_trusted = np.arange(result.values.shape[2]) < result.trusted_repetitions[:, :, None]
         series |= {"estimate": result.estimates, "error": result.errors, "trusted": is_trusted}
+    if result.points[0].uncorrected_values is not None:
+        series["uncorrected_value"] = result.uncorrected_values
     if result.points[0].trotter_errors is not None:
         series["trotter_error"] = result.stack_series([point.trotter_errors for point in result.points])
     return series
@@ -65,7 +67,7 @@ def list_step_labels(result: Result) -> dict[str, Any]:
     repetitions: Any = np.arange(1, result.values.shape[2] + 1)
     labels = {}
     if result.times is not None:
-        labels["time"] = round_times(result.times[1:])
+        labels["time"] = result.times[1:]
     elif model is not None:
         steps = np.array(model.get("output_steps", [model["steps"]]), dtype=np.int64)
         repetitions = np.resize(steps, (len(points), 1))
@@ -100,10 +102,12 @@ def list_job_labels(result: Result) -> dict[str, Any]:
 
 def build_dataframe(result: Result) -> pd.DataFrame:
     points = result.points
-    indices = point_indices, states, repetitions = np.nonzero(~np.isnan(result.values))
+    # A missed tolerance leaves rows with NaN, so that the last row is still that of the last repetition.
+    indices = point_indices, states, repetitions = np.nonzero(~np.isnan(result.values) | bool(result.warning))
     step_counts = np.array([len(point.steps) for point in points])
     step_offsets = np.cumsum(step_counts) - step_counts
-    steps = np.concatenate([point.steps for point in points])[step_offsets[point_indices] + repetitions]
+    step_indices = np.where(repetitions < step_counts[point_indices], step_offsets[point_indices] + repetitions, -1)
+    steps = pd.DataFrame(np.concatenate([point.steps for point in points])).reindex(step_indices)
     parameters = np.array([list(point.parameters.values()) for point in points])[point_indices]
     step_labels = {name: array[point_indices, repetitions] for name, array in list_step_labels(result).items()}
     columns = {
@@ -114,12 +118,12 @@ def build_dataframe(result: Result) -> pd.DataFrame:
         "initial_state": states,
         "repetition": step_labels.pop("repetition"),
         "value": result.values[indices],
-        **{name: steps[name] for name in STEP_FIELDS},
+        **{name: steps[name].to_numpy() for name in STEP_FIELDS},
         **{name: array[indices] for name, array in list_series(result).items()},
         **{name: array[point_indices] for name, array in list_site_coordinates(result).items()},
         **step_labels,
     }
-    is_last = repetitions + 1 == step_counts[point_indices]
+    is_last = repetitions + 1 == result.values.shape[2]
     for prefix, array in list_gradients(result).items():
         rows = np.where(is_last[:, None], array[point_indices, states], np.nan)
         columns |= {f"{prefix}:{name}": column for name, column in zip(points[0].parameters, rows.T, strict=True)}
@@ -176,6 +180,7 @@ def build_dataset(result: Result) -> xr.Dataset:
         "state": result.state,
         "engine_version": result.engine_version,
         "tolerance": result.tolerance,
+        "warning": result.warning,
         "model": None if result.model is None else json.dumps(result.model),
     }
     dataset = xr.Dataset(variables, coordinates, {key: value for key, value in attributes.items() if value is not None})

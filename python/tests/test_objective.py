@@ -1,5 +1,7 @@
 import numpy as np
 import pytest
+from qiskit import QuantumCircuit
+from qiskit.circuit import ParameterVector
 from qiskit.circuit.library import real_amplitudes
 from qiskit.quantum_info import SparsePauliOp, Statevector
 from scipy.optimize import minimize
@@ -65,3 +67,22 @@ def test_model_must_have_one_initial_state():
 def test_job_must_be_a_dictionary():
     with pytest.raises(paulimesh.InvalidInputError, match=r"dictionary, got 'job\.json'"):
         paulimesh.Objective("job.json")
+
+
+@pytest.mark.large
+def test_minimize_with_a_tolerance_reaches_the_exact_minimum():
+    bonds = [(site, site + 1) for site in range(6) if site != 2 and site != 5] + [(0, 3), (1, 4), (2, 5)]
+    terms = [("ZZ", bond, -1) for bond in bonds] + [("X", [site], -3) for site in range(6)]
+    angles = ParameterVector("p", 6)
+    ansatz = QuantumCircuit(6)
+    ansatz.h(range(6))
+    for layer_index in range(3):
+        ansatz.rzz(angles[2 * layer_index], *zip(*bonds, strict=True))
+        ansatz.rx(angles[2 * layer_index + 1], range(6))
+
+    def find_minimum(**options):
+        job = paulimesh.build_job(ansatz, SparsePauliOp.from_sparse_list(terms, 6), parameters=[-0.1] * 6, **options)
+        objective = paulimesh.Objective(job, threads=1)
+        return minimize(objective, objective.initial_values, jac=True, method="L-BFGS-B").fun
+
+    assert find_minimum(tolerance=0.02) == pytest.approx(find_minimum(cutoff=0), abs=0.02)

@@ -126,6 +126,23 @@ def test_error_bars_and_the_untrusted_interval_are_shown(page, config, cluster_p
     assert json.loads(download.value.path().read_text())["points"] == result.document["points"]
 
 
+def test_missed_tolerance_and_trotter_error_are_shown(page, config, cluster_path):
+    job = {
+        "model": {"type": "hubbard", "size": [4, 4], "interaction": 4, "time_step": 0.1, "steps": 20},
+        "observable": {"quantity": "spin", "site": 5},
+        "accuracy": {"tolerance": 0.01, "max_terms": 10000, "trotter_error": True},
+    }
+    handle = paulimesh.submit(job, cluster_path)
+    with pytest.warns(paulimesh.AccuracyWarning):
+        warning = handle.result().warning
+    assert handle.status().message == warning
+    page.goto(f"/#{handle.id}")
+    sign_in(page, config["token"])
+    expect(find_fact(page, "State")).to_have_text("tolerance missed")
+    expect(page.locator("#job-message")).to_have_text(warning)
+    expect(page.locator("svg[aria-label='Value'] :is(.trotter-error, .untrusted)")).to_have_count(2)
+
+
 def test_search_and_cancel(page, config, cluster_path):
     cluster = paulimesh.Cluster(cluster_path)
     handle = cluster.submit_job(build_long_job(name="long scan"), tags=["mistake"])

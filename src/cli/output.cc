@@ -33,6 +33,11 @@ void print_result(const nlohmann::ordered_json& document, bool has_json_flag) {
   } else {
     print_text(format_result(document));
   }
+  print_result_diagnostics(document);
+}
+
+void print_result_diagnostics(const nlohmann::ordered_json& document) {
+  if (document.contains("warning")) print_error(document["warning"].get<std::string>());
   if (document.contains("error") && document["error"].contains("message")) {
     print_error(document["error"]["message"].get<std::string>());
   }

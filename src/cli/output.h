@@ -25,6 +25,8 @@ void print_json(const nlohmann::ordered_json& document);
 
 // Writes a result document as JSON or as tables (see is_json_output), and its error message to standard error.
 void print_result(const nlohmann::ordered_json& document, bool has_json_flag);
+// Prints the fields `warning` and `error` of a result, or of its header, to standard error.
+void print_result_diagnostics(const nlohmann::ordered_json& document);
 
 // Writes "paulimesh: `message`" to standard error.
 void print_error(std::string_view message);

@@ -76,8 +76,9 @@ std::optional<ExitCode> ResultDirectory::store_result(ClusterClient& client, con
   OutputFile file(get_result_path(job.job_file));
   file.append_text(document.dump() + '\n');
   file.commit_contents();
-  if (!is_quiet || state != "succeeded")
-    print_error(fmt::format("{}: {}", get_result_path(job.job_file).string(), state));
+  const std::string summary = document.contains("warning") ? state + ", " + document.value("warning", "") : state;
+  if (!is_quiet || summary != "succeeded")
+    print_error(fmt::format("{}: {}", get_result_path(job.job_file).string(), summary));
   return get_exit_code(state);
 }
 

@@ -62,17 +62,20 @@ std::string format_steps(const Json& point) {
   const Json& steps = point.at("steps");
   Table table = {{"step"}};
   for (size_t index = 0; index < steps.size(); ++index) table.push_back({std::to_string(index + 1)});
-  visit_state_columns(point,
-                      {{"estimates", "estimate", format_value},
-                       {"errors", "error", format_error},
-                       {"trotter_errors", "Trotter error", format_error},
-                       {"values", "value", format_value}},
-                      [&](const std::string& title, const Json& cells, const auto& format_cell) {
-                        table[0].push_back(title);
-                        for (size_t index = 0; index < steps.size(); ++index) {
-                          table[index + 1].push_back(index < cells.size() ? format_cell(cells[index]) : " -");
-                        }
-                      });
+  visit_state_columns(
+      point,
+      {{"estimates", "estimate", format_value},
+       {"errors", "error", format_error},
+       {"trotter_errors", "Trotter error", format_error},
+       point.contains("uncorrected_values") ? StateColumn{"uncorrected_values", "uncorrected", format_value}
+                                            : StateColumn{"values", "value", format_value}},
+      [&](const std::string& title, const Json& cells, const auto& format_cell) {
+        table[0].push_back(title);
+        for (size_t index = 0; index < steps.size(); ++index) {
+          const bool has_cell = index < cells.size() && !cells[index].is_null();
+          table[index + 1].push_back(has_cell ? format_cell(cells[index]) : " -");
+        }
+      });
   table[0].insert(table[0].end(), {"retained", "terms"});
   for (size_t index = 0; index < steps.size(); ++index) {
     table[index + 1].push_back(format_percentage(steps[index].at("retained_fraction")));
@@ -161,6 +164,7 @@ std::string format_summary(const Json& document, bool is_error_estimate_missing)
   }
   const std::string name = escape_control_characters(document.value("name", ""));
   text += fmt::format("{}: {}", name.empty() ? "job" : name, document.at("state").get<std::string>());
+  if (document.contains("warning")) text += ", tolerance missed";
   if (document.contains("statistics")) {
     const Json& statistics = document["statistics"];
     text += fmt::format(", {:.2f} s, peak {} terms, {}", statistics.at("seconds").get<double>(),

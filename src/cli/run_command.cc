@@ -27,7 +27,7 @@ ExitCode run_job(const RunArguments& arguments) {
   } else {
     print_result_tables(result, count_points(completed.job));
   }
-  if (result.get_header().contains("error")) print_error(result.get_header()["error"]["message"].get<std::string>());
+  print_result_diagnostics(result.get_header());
   return get_exit_code(completed.outcome.state);
 }
 

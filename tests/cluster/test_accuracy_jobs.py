@@ -27,7 +27,7 @@ def test_estimates_equal_local_run(shared_cluster, name, worker_count):
     job = distribute_job(JOBS[name](), worker_count)
     points = shared_cluster.wait_for_result(shared_cluster.submit_job(job))["points"]
     assert points == compute_reference(job)["points"]
-    assert all(len(point["errors"][0]) == len(point["steps"]) > 0 for point in points)
+    assert all(sum(error is not None for error in point["errors"][0]) == len(point["steps"]) > 0 for point in points)
 
 
 def test_refusal_keeps_the_best_estimates_and_resume_completes(shared_cluster):

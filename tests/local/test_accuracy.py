@@ -1,5 +1,6 @@
 """Error bars, tolerances and verdicts of agreement."""
 
+import json
 import re
 import subprocess
 from pathlib import Path
@@ -20,7 +21,10 @@ def compute_exact(run_job, job):
 def assert_errors_cover(point, exact_values):
     count = len(point["steps"])
     assert count > 0
-    assert np.all(np.abs(np.array(point["estimates"]) - np.array(exact_values)[:, :count]) <= point["errors"])
+    estimates, expected, errors = (
+        np.array(rows, float)[:, :count] for rows in (point["estimates"], exact_values, point["errors"])
+    )
+    assert np.all(np.abs(estimates - expected) <= errors)
 
 
 SPIN = {"quantity": "spin", "site": 1}
@@ -39,7 +43,8 @@ def test_reported_cutoff_reproduces_the_values_of_a_mean(run_job):
     job = {"model": build_model(steps=3), "observable": {"quantity": "double_occupancy"}}
     (point,) = run_job(job | {"accuracy": {"tolerance": 1e-2}})["points"]
     (plain,) = run_job(job | {"truncation": {"cutoff": point["cutoff"]}})["points"]
-    assert (plain["values"], plain["operator_digest"]) == (point["values"], point["operator_digest"])
+    assert (plain["values"], plain["operator_digest"]) == (point["uncorrected_values"], point["operator_digest"])
+    assert point["values"] == point["estimates"]
     assert "errors" not in plain
 
 
@@ -49,6 +54,20 @@ def test_term_limit_ends_the_trusted_repetitions(run_job):
     assert (point["finished"], point["stop_reason"]) == (True, "max_terms")
     assert 0 < point["trusted_repetitions"][0] < 8
     assert_errors_cover(point, compute_exact(run_job, job)["values"])
+
+
+def test_missed_tolerance_is_reported_and_lists_keep_their_length(run_command):
+    accuracy = {"tolerance": 1e-3, "max_terms": 3000, "trotter_error": True}
+    job = {"model": build_model((4, 4), steps=30), "observable": SPIN, "accuracy": accuracy}
+    process = run_command("run", "-", "--quiet", "--threads", 2, job=job)
+    result = json.loads(process.stdout)
+    (point,) = result["points"]
+    expected = f"within 0.001 for {point['trusted_repetitions'][0]} of 30 repetitions; raise accuracy.max_terms"
+    assert result["warning"] == f"tolerance missed: {expected}"
+    assert result["warning"] in process.stderr
+    for key in ("values", "uncorrected_values", "estimates", "errors", "corrections", "trotter_errors"):
+        (row,) = point[key]
+        assert (len(row), row[0] is None, row[-1]) == (30, False, None), key
 
 
 def test_each_cutoff_of_a_list_has_error_bars(run_job):

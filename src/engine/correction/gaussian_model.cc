@@ -2,6 +2,7 @@
 #include <array>
 #include <numeric>
 #include <unordered_map>
+#include <utility>
 
 #include <boost/pending/disjoint_sets.hpp>
 
@@ -16,18 +17,21 @@ void rotate_pair(double cosine, double sine, double& first, double& second) {
   first = rotated_first;
 }
 
+// A string of odd length stands for its product with the auxiliary mode, which follows all others and belongs to the
+// last group.
 class GaussianModel final : public ReferenceModel {
  public:
   explicit GaussianModel(std::span<const ModeList> groups) {
     algebra = Algebra::kMajorana;
     for (const ModeList& group : groups) model_modes.resize(model_modes.size() + group.size());
     for (const ModeList& group : groups) {
-      const auto end = static_cast<uint32_t>(layouts.size() + group.size());
+      const auto end = static_cast<uint32_t>(layouts.size() + group.size() + (&group == &groups.back() ? 1 : 0));
       for (const Mode program_mode : group) {
         const auto mode = static_cast<Mode>(layouts.size());
         model_modes[program_mode] = mode;
         program_modes.push_back(program_mode);
-        layouts.push_back({static_cast<uint32_t>(group_starts_.size() - 1), entry_count - (mode + 1)});
+        layouts.push_back({static_cast<uint32_t>(group_starts_.size() - 1), entry_count - (mode + 1),
+                           &group == &groups.back() ? end - 1 : 0});
         first_entries_.push_back(entry_count);
         entry_count += end - (mode + 1);
       }
@@ -37,15 +41,16 @@ class GaussianModel final : public ReferenceModel {
 
   [[nodiscard]] std::optional<uint32_t> find_entry(std::span<const Mode> modes) const override {
     if (modes.empty()) return kIdentityEntry;
-    if (modes.size() != 2 || layouts[modes[0]].group != layouts[modes[1]].group) return std::nullopt;
-    return get_entry(modes[0], modes[1]);
+    if (modes.size() > 2) return std::nullopt;
+    return find_pair_entry(modes[0], modes.size() == 2 ? modes[1] : layouts.size());
   }
 
   void get_entry_modes(uint32_t entry, ModeList& modes) const override {
     modes.clear();
     if (entry == kIdentityEntry) return;
     const auto [first, second] = get_mode_pair(entry);
-    modes.assign({first, second});
+    modes.push_back(static_cast<Mode>(first));
+    if (second != layouts.size()) modes.push_back(static_cast<Mode>(second));
   }
 
   // A quartic generator is a product of two pairs in three ways: the Hartree, Fock and pairing terms. Other generators
@@ -53,10 +58,12 @@ class GaussianModel final : public ReferenceModel {
   [[nodiscard]] std::vector<MeanFieldRotation> decompose_gate(std::span<const Mode> generator) const override {
     if (const std::optional<uint32_t> entry = find_entry(generator)) return {{*entry, 1, {}}};
     std::vector<MeanFieldRotation> rotations;
-    if (generator.size() != 4) return rotations;
+    if (generator.size() != 3 && generator.size() != 4) return rotations;
+    const std::array<size_t, 4> modes = {generator[0], generator[1], generator[2],
+                                         generator.size() == 4 ? generator[3] : layouts.size()};
     for (const auto& [partner, third, fourth] : {std::array{1, 2, 3}, {2, 1, 3}, {3, 1, 2}}) {
-      const std::optional<uint32_t> first = find_entry(std::array{generator[0], generator[partner]});
-      const std::optional<uint32_t> second = find_entry(std::array{generator[third], generator[fourth]});
+      const std::optional<uint32_t> first = find_pair_entry(modes[0], modes[partner]);
+      const std::optional<uint32_t> second = find_pair_entry(modes[third], modes[fourth]);
       if (!first || !second) continue;
       const double sign = partner == 2 ? -1 : 1;
       rotations.push_back({*first, sign, {*second}});
@@ -83,9 +90,14 @@ class GaussianModel final : public ReferenceModel {
 
  private:
   [[nodiscard]] uint32_t get_entry(uint32_t first, uint32_t second) const { return layouts[first].offset + second; }
-  [[nodiscard]] std::array<Mode, 2> get_mode_pair(uint32_t entry) const {
-    const auto first = static_cast<Mode>(std::ranges::upper_bound(first_entries_, entry) - first_entries_.begin() - 1);
-    return {first, static_cast<Mode>(entry - layouts[first].offset)};
+  [[nodiscard]] std::optional<uint32_t> find_pair_entry(size_t first, size_t second) const {
+    if (second >= group_starts_[layouts[first].group + 1]) return std::nullopt;
+    return get_entry(static_cast<uint32_t>(first), static_cast<uint32_t>(second));
+  }
+  [[nodiscard]] std::array<uint32_t, 2> get_mode_pair(uint32_t entry) const {
+    const auto first =
+        static_cast<uint32_t>(std::ranges::upper_bound(first_entries_, entry) - first_entries_.begin() - 1);
+    return {first, entry - layouts[first].offset};
   }
 
   std::vector<uint32_t> group_starts_ = {0};
@@ -95,11 +107,19 @@ class GaussianModel final : public ReferenceModel {
 }  // namespace
 
 std::unique_ptr<ReferenceModel> make_gaussian_model(std::span<const CompiledGate* const> gates,
-                                                    std::span<const ModeSignatures> initial_states) {
+                                                    std::span<const ModeSignatures> initial_states,
+                                                    std::span<const ModeSignatures> parities) {
   const size_t mode_count = initial_states.front().size();
-  boost::disjoint_sets_with_storage<> connected_modes(mode_count);
+  const size_t auxiliary_mode = mode_count;
+  boost::disjoint_sets_with_storage<> connected_modes(mode_count + 1);
   for (const CompiledGate* gate : gates) {
-    if (gate->generator.size() == 2) connected_modes.union_set<size_t>(gate->generator[0], gate->generator[1]);
+    const ModeList& modes = gate->generator;
+    if (modes.size() <= 2) connected_modes.union_set<size_t>(modes[0], modes.size() == 2 ? modes[1] : auxiliary_mode);
+  }
+  for (const ModeSignatures& signatures : parities) {
+    for (size_t mode = 0; mode < mode_count; ++mode) {
+      if (signatures[mode] == 0) connected_modes.union_set(mode, auxiliary_mode);
+    }
   }
   for (const ModeSignatures& signatures : initial_states) {
     std::unordered_map<uint64_t, size_t> first_modes;
@@ -107,13 +127,20 @@ std::unique_ptr<ReferenceModel> make_gaussian_model(std::span<const CompiledGate
       connected_modes.union_set(mode, first_modes.try_emplace(signatures[mode], mode).first->second);
     }
   }
-  std::vector<ModeList> groups;
-  std::unordered_map<size_t, size_t> group_indices;
+  std::vector<ModeList> groups(1);
+  std::unordered_map<size_t, size_t> group_indices = {{connected_modes.find_set(auxiliary_mode), 0}};
   for (size_t mode = 0; mode < mode_count; ++mode) {
     const auto [group, is_new] = group_indices.try_emplace(connected_modes.find_set(mode), groups.size());
     if (is_new) groups.emplace_back();
     groups[group->second].push_back(static_cast<Mode>(mode));
   }
+  // A mode with a value leaves another one without a partner, and a mean field can rotate the two.
+  ModeList last_group = std::exchange(groups.front(), {});
+  for (ModeList& group : groups) {
+    if (group.size() == 1) last_group.push_back(std::exchange(group, {}).front());
+  }
+  std::erase(groups, ModeList());
+  groups.push_back(std::move(last_group));
   return std::make_unique<GaussianModel>(groups);
 }
 

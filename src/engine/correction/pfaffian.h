@@ -52,9 +52,11 @@ class PfaffianExpansion {
 template <uint32_t kSize>
 inline constexpr PfaffianExpansion<kSize> kPfaffianExpansion;
 
-// Multiplies `product` by the expectation value of `kSize` modes of one group in a Gaussian state.
+// Multiplies `product` by the expectation value of `kSize` modes of one group in a Gaussian state. The last of them is
+// `last_mode`.
 template <uint32_t kSize>
-void multiply_by_pfaffian(const TableEntry* table, const ModeLayout* layouts, const Mode* modes, Lanes& product) {
+void multiply_by_pfaffian(const TableEntry* table, const ModeLayout* layouts, const Mode* modes, uint32_t last_mode,
+                          Lanes& product) {
   constexpr const auto& kExpansion = kPfaffianExpansion<kSize>;
   std::array<TableEntry, kExpansion.slot_count> slots;
   uint32_t slot = 0;
@@ -63,7 +65,7 @@ void multiply_by_pfaffian(const TableEntry* table, const ModeLayout* layouts, co
     const uint32_t offset = layouts[modes[row]].offset;
 #pragma GCC unroll 16
     for (uint32_t column = row + 1; column < kSize; ++column)
-      slots[slot++].values = table[offset + modes[column]].values;
+      slots[slot++].values = table[offset + (column + 1 == kSize ? last_mode : modes[column])].values;
   }
   const auto add_product = [&](uint32_t index) {
     const auto& [target_slot, entry_slot, minor_slot, column_rank] = kExpansion.products[index];

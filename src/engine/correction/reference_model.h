@@ -25,7 +25,8 @@ struct MeanFieldRotation {
 // A reference state is a product over groups of modes. Models number the modes so that each group is contiguous.
 struct ModeLayout {
   uint32_t group = 0;
-  // Majorana algebra: the entry of this mode and a later mode m of its group is `offset` + m, modulo 2^32.
+  // Majorana algebra: the entry of this mode and a later mode m of its group is `offset` + m, modulo 2^32. If
+  // `bit` is not 0, the mode alone has the entry `offset` + `bit`.
   // Pauli algebra: the entry of a string within the group is `offset` plus the sum of the `bit` of its modes.
   uint32_t offset = 0;
   uint32_t bit = 0;
@@ -55,9 +56,11 @@ class ReferenceModel {
 using ModeSignatures = std::vector<uint64_t>;
 
 // Hartree-Fock: Gaussian states, with the modes that quadratic gates or an initial state connect as a group. The
-// entries are the pairs of modes in a group.
+// entries are the pairs of modes in a group, and the single modes of the last group, which may be empty. That makes
+// every product state Gaussian. A mode has the value 0 in an initial state unless its signature in `parities` is 0.
 std::unique_ptr<ReferenceModel> make_gaussian_model(std::span<const CompiledGate* const> gates,
-                                                    std::span<const ModeSignatures> initial_states);
+                                                    std::span<const ModeSignatures> initial_states,
+                                                    std::span<const ModeSignatures> parities);
 
 // Products of arbitrary states of blocks of strongly coupled qubits. The largest blocks are those nearest to
 // `seed_mode`. The entries are all strings on a block.

@@ -15,16 +15,19 @@ void multiply_by_gaussian_value(const TableEntry* table, const ModeLayout* layou
     const uint32_t group = layouts[modes[begin]].group;
     while (end < modes.size() && layouts[modes[end]].group == group) ++end;
     const Mode* group_modes = &modes[begin];
-    if (end - begin == 2) {
-      multiply_by_pfaffian<2>(table, layouts, group_modes, product);
-    } else if (end - begin == 4) {
-      multiply_by_pfaffian<4>(table, layouts, group_modes, product);
-    } else if (end - begin == 6) {
-      multiply_by_pfaffian<6>(table, layouts, group_modes, product);
-    } else if (end - begin == 8) {
-      multiply_by_pfaffian<8>(table, layouts, group_modes, product);
-    } else if (end - begin == 10) {
-      multiply_by_pfaffian<10>(table, layouts, group_modes, product);
+    const bool is_odd = (end - begin) % 2 != 0;
+    const uint32_t last_mode = is_odd ? layouts[modes[begin]].bit : modes[end - 1];
+    const size_t size = last_mode == 0 ? 0 : end - begin + (is_odd ? 1 : 0);
+    if (size == 2) {
+      multiply_by_pfaffian<2>(table, layouts, group_modes, last_mode, product);
+    } else if (size == 4) {
+      multiply_by_pfaffian<4>(table, layouts, group_modes, last_mode, product);
+    } else if (size == 6) {
+      multiply_by_pfaffian<6>(table, layouts, group_modes, last_mode, product);
+    } else if (size == 8) {
+      multiply_by_pfaffian<8>(table, layouts, group_modes, last_mode, product);
+    } else if (size == 10) {
+      multiply_by_pfaffian<10>(table, layouts, group_modes, last_mode, product);
     } else {
       product = Lanes{};
       return;

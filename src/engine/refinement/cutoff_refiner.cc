@@ -39,6 +39,7 @@ constexpr double kSlowGrowth = 1.25;
 constexpr int32_t kMaxExponentStep = 4;
 // Growth rates are extrapolated to the term limit only from this share of it on.
 constexpr double kMinExtrapolatedShare = 1.0 / 256;
+constexpr uint64_t kSmallTermCount = 2048;
 constexpr double kErrorMargin = 4;
 constexpr double kMinTruncatedNormRatio = 1.1;
 
@@ -78,14 +79,10 @@ bool CutoffRefiner::record_step(const Progress& progress, const RunResult& resul
 bool CutoffRefiner::is_work_exhausted() const { return target_.max_work && state_.work > *target_.max_work; }
 
 size_t CutoffRefiner::count_trusted(const ErrorEstimates& estimates) const {
-  size_t count = estimates.errors.empty() ? 0 : repetition_count_;
-  for (const auto& errors : estimates.errors)
-    count = std::min(count, count_trusted_repetitions(errors, target_.tolerance));
-  return count;
+  return count_trusted_repetitions(estimates, target_.tolerance);
 }
 
-bool CutoffRefiner::is_level_complete() const {
-  const RunResult& result = state_.level.result;
+bool CutoffRefiner::is_complete(const RunResult& result) const {
   return program_->gradient ? result.gradients.size() == result.values.size()
                             : result.steps.size() == repetition_count_;
 }
@@ -104,12 +101,24 @@ void CutoffRefiner::end_level(RunResult result) {
   RunResult& reported = state_.reported_result;
   const bool is_informative =
       trusted_count < completed_count || completed_count > count_trusted(reported.refinement.error_estimates);
-  if (state_.previous_levels.empty() || is_level_complete() || (!program_->gradient && is_informative)) {
+  if (state_.previous_levels.empty() || is_complete(state_.level.result) || (!program_->gradient && is_informative)) {
     reported = state_.level.result;
     reported.refinement = {.cutoff = runs[0].cutoff, .error_estimates = estimates, .stop_reason = {}};
   }
   if (!program_->gradient) lower_repetition_limit(estimates, trusted_count);
-  reported.refinement.stop_reason = select_stop_reason(trusted_count);
+  std::string& reason = reported.refinement.stop_reason = select_stop_reason(trusted_count);
+  // A limit may end a level that only served as a further comparison.
+  if (!reason.empty() && is_complete(reported) &&
+      count_trusted(reported.refinement.error_estimates) == repetition_count_)
+    reason = "tolerance";
+}
+
+// The tolerance applies to the gradient too as long as that is cheap.
+bool CutoffRefiner::needs_finer_gradient() const {
+  return state_.peak_term_count < kSmallTermCount && state_.level.exponent < max_exponent_ &&
+         std::ranges::any_of(
+             state_.reported_result.refinement.error_estimates.gradient_errors,
+             [&](const auto& errors) { return count_trusted_repetitions(errors, target_.tolerance) < errors.size(); });
 }
 
 // Returns the ratio of the term counts of the last two levels, or 1 if it is unknown.
@@ -157,11 +166,11 @@ bool CutoffRefiner::is_improvement_possible(size_t repetition) const {
 std::string CutoffRefiner::select_stop_reason(size_t trusted_count) const {
   const RunResult& result = state_.level.result;
   const bool is_limited = is_work_exhausted() || state_.peak_term_count > target_.max_term_count;
-  if (trusted_count == repetition_count_ && is_level_complete()) {
+  if (trusted_count == repetition_count_ && is_complete(result)) {
     // A gradient has no rigorous bound, and a value whose error is not bounded needs all comparisons.
     const bool is_bounded = !program_->gradient && result.steps.back().truncated_l1 <= target_.tolerance;
-    if (is_bounded || is_limited || state_.previous_levels.size() == kComparedLevelCount) return "tolerance";
-    return "";
+    const bool is_compared = state_.previous_levels.size() == kComparedLevelCount;
+    return is_bounded || is_limited || (is_compared && !needs_finer_gradient()) ? "tolerance" : "";
   }
   if (is_work_exhausted()) return "max_work";
   if (trusted_count >= state_.repetition_limit || (program_->gradient && is_limited)) return "max_terms";

@@ -71,7 +71,8 @@ class CutoffRefiner {
   [[nodiscard]] bool is_finished() const { return !state_.reported_result.refinement.stop_reason.empty(); }
   [[nodiscard]] bool is_work_exhausted() const;
   [[nodiscard]] size_t count_trusted(const ErrorEstimates& estimates) const;
-  [[nodiscard]] bool is_level_complete() const;
+  [[nodiscard]] bool is_complete(const RunResult& result) const;
+  [[nodiscard]] bool needs_finer_gradient() const;
   [[nodiscard]] double measure_growth(size_t repetition) const;
   [[nodiscard]] bool is_improvement_possible(size_t repetition) const;
   void lower_repetition_limit(const ErrorEstimates& estimates, size_t trusted_count);

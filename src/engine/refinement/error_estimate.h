@@ -31,5 +31,7 @@ ErrorEstimates estimate_run_errors(std::span<const ComparedRun> runs, size_t ind
 
 // Returns the number of leading `errors` that are at most `tolerance`.
 size_t count_trusted_repetitions(std::span<const double> errors, double tolerance);
+// The least of that number over the states; 0 without any.
+size_t count_trusted_repetitions(const ErrorEstimates& estimates, double tolerance);
 
 }  // namespace paulimesh
