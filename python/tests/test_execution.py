@@ -178,4 +178,5 @@ def test_results_of_released_versions_load(path):
     document = json.loads(path.read_text())
     result = paulimesh.load_result(path)
     assert result.state == document["state"]
-    assert result.to_dataframe()["value"].tolist() == np.ravel(document["points"][0]["values"]).tolist()
+    expected_values = [value for point in document["points"] for row in point["values"] for value in row]
+    assert result.to_dataframe()["value"].tolist() == expected_values

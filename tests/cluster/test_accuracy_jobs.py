@@ -30,6 +30,11 @@ def test_estimates_equal_local_run(shared_cluster, name, worker_count):
     assert all(sum(error is not None for error in point["errors"][0]) == len(point["steps"]) > 0 for point in points)
 
 
+def test_run_with_half_the_time_step_is_not_shared_with_the_full_one(shared_cluster):
+    job = JOBS["trotter_error"]()  # Runs are shared only in jobs without `resources`.
+    assert shared_cluster.wait_for_result(shared_cluster.submit_job(job))["points"] == compute_reference(job)["points"]
+
+
 def test_refusal_keeps_the_best_estimates_and_resume_completes(shared_cluster):
     job = distribute_job(JOBS["tolerance"]() | {"resources": {"partitions": 4, "partition_capacity": 100}}, 2)
     job_id = shared_cluster.submit_job(job)

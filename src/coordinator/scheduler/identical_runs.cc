@@ -38,8 +38,8 @@ std::vector<std::string> compute_run_digests(std::string_view text, const Job& j
   digests.reserve(runs.size());
   for (const RunSelection& run : runs) {
     const Truncation& truncation = job.truncations[run.truncation];
-    digests.push_back(compute_sha256(fmt::format("{} {} {} {} {}", job_digest, run.observable, truncation.cutoff,
-                                                 truncation.branch_cutoff,
+    digests.push_back(compute_sha256(fmt::format("{} {} {} {} {} {}", job_digest, run.observable, run.halves_time_step,
+                                                 truncation.cutoff, truncation.branch_cutoff,
                                                  fmt::join(job.parameter_points[run.parameter_point], " "))));
   }
   return digests;
