@@ -1,5 +1,6 @@
 """`points` of every night family are independent of threads, memory, workers and restarts."""
 
+import dataclasses
 import functools
 import json
 import random
@@ -9,10 +10,15 @@ import pytest
 from cluster_jobs import compute_reference, distribute_job
 from local_cluster import run_binary
 
-from benchmarks.night.families import FAMILIES
+from benchmarks.hubbard_jobs import build_hubbard_periodic
+from benchmarks.night import families
 
 pytestmark = pytest.mark.large
 
+# A spin correlation has a larger group than the night's periodic jobs, and round groups with very unequal angles.
+FAMILIES = families.FAMILIES | {
+    "correlation": dataclasses.replace(families.FAMILIES["periodic"], build_job=lambda _: build_hubbard_periodic())
+}
 ANGLE_SCALES = (0.5, 1, 2.3)
 # Smaller operators stay on one worker.
 MIN_STORED_TERM_COUNT = 300_000
@@ -21,6 +27,7 @@ CALIBRATION_CUTOFF_FACTOR = 16
 LIMITED_BASE_BYTES = 24 << 20
 LIMITED_BYTES_PER_TERM = 70
 LIMITED_BYTES_PER_GRADIENT_TERM = 140
+PARSER_BYTES_PER_QASM_BYTE = 40
 
 
 def scale_angles(job, scale):
@@ -58,6 +65,7 @@ def test_points_are_independent_of_memory_and_workers(shared_cluster, family_nam
     expected = compute_reference(job)
     bytes_per_term = LIMITED_BYTES_PER_GRADIENT_TERM if "gradient" in job else LIMITED_BYTES_PER_TERM
     limit_bytes = LIMITED_BASE_BYTES + bytes_per_term * expected["statistics"]["peak_stored_term_count"]
+    limit_bytes += PARSER_BYTES_PER_QASM_BYTE * len(job.get("circuit", {}).get("qasm_source", ""))
     for thread_count, memory in ((3, "4GiB"), (2, f"{limit_bytes >> 20}MiB")):
         options = ("--threads", thread_count, "--memory", memory)
         process = run_binary("run", "-", "--quiet", *options, input_text=json.dumps(job))
