@@ -3,6 +3,8 @@
 #include <cmath>
 #include <cstdint>
 
+#include "engine/truncation_rule.h"
+
 namespace paulimesh {
 
 // Rounds the values up to kMaxUnitCount units to multiples of a unit. Larger values stay exact.
@@ -27,8 +29,8 @@ struct RoundingGrid {
   double limit = 0;
 };
 
-// The rounding of what each string of a pair adds to the other one. It lets a crossing pair take three bytes instead of
-// eighteen, and applies to local pairs too, so that the bits do not depend on the workers. Stored values are not
+// The rounding of what each string of a pair adds to the other one. It lets a crossing pair take four bytes instead of
+// twenty, and applies to local pairs too, so that the bits do not depend on the workers. Stored values are not
 // rounded. The grids belong to kArithmeticVersion.
 struct AddendRounding {
   // The error of an addend is at most this times the cutoff, half of it from each grid.
@@ -46,6 +48,24 @@ struct AddendRounding {
 
   RoundingGrid operands;
   RoundingGrid addends;
+};
+
+// An announcement estimates an addend one sub-round early, from an estimate of its source's value. The errors below are
+// those of coefficients. A value's estimate lacks or wrongly includes at most one branch that fails the branch test,
+// and has the error of one addend. An addend's estimate has that of its source times the sine, and its rounding.
+struct AddendEstimation {
+  // `max_sine` is the largest of the round group.
+  AddendEstimation(const Truncation& truncation, double max_sine) {
+    const double rounding_error = AddendRounding::kMaxRelativeError * truncation.cutoff;
+    if (rounding_error > 0) grid = RoundingGrid(rounding_error);
+    max_value_error =
+        (truncation.branch_cutoff * (1 + AddendRounding::kMaxRelativeError) + 2 * rounding_error) / (1 - max_sine);
+    max_addend_error = max_sine * max_value_error + 2 * rounding_error;
+  }
+
+  RoundingGrid grid;
+  double max_value_error;
+  double max_addend_error;
 };
 
 }  // namespace paulimesh

@@ -13,15 +13,6 @@ constexpr size_t kPaddingBytes = sizeof(PackedKey);
 
 }  // namespace
 
-BatchMessages::BatchMessages(WorkerGroup& workers, const Neighborhood& neighborhood, MemoryBudget& budget,
-                             const BatchMessages* requests)
-    : workers_(workers), neighborhood_(neighborhood), peers_(neighborhood.ranks.size()), reservation_(budget) {
-  for (size_t peer = 0; requests != nullptr && peer < peers_.size(); ++peer) {
-    peers_[peer].is_receiver = requests->peers_[peer].has_input;
-    peers_[peer].is_sender = requests->peers_[peer].has_output;
-  }
-}
-
 bool BatchMessages::is_relayed(const Neighborhood& neighborhood) {
   return neighborhood.max_peer_count > WorkerGroup::kMaxDirectPeerCount;
 }
@@ -47,13 +38,12 @@ void BatchMessages::add_sections(uint32_t shard, SectionWriter& sections) {
 
 void BatchMessages::send_messages(uint32_t maximum) {
   maximum_ = maximum;
-  for (Peer& peer : peers_) peer.has_output = !peer.output.empty();
   if (is_relayed(neighborhood_)) return;
   // Each worker starts with its successor, so that they do not all send to one worker first.
   const size_t first_peer = neighborhood_.peer_of_rank[workers_.get_rank()];
   for (size_t distance = 0; distance < peers_.size(); ++distance) {
     const size_t peer = (first_peer + distance) % peers_.size();
-    if (peers_[peer].is_receiver && neighborhood_.ranks[peer] != workers_.get_rank())
+    if (neighborhood_.ranks[peer] != workers_.get_rank())
       workers_.send_with_maximum(neighborhood_.ranks[peer], std::move(peers_[peer].output), maximum);
   }
 }
@@ -75,7 +65,7 @@ bool BatchMessages::receive_messages(bool is_blocking) {
     Peer& peer = peers_[index];
     if (ranks[index] == workers_.get_rank()) {
       store_input(peer, std::exchange(peer.output, {}));
-    } else if (peer.is_sender) {
+    } else {
       if (!is_blocking && !workers_.has_message(ranks[index])) return false;
       store_input(peer, workers_.receive_with_maximum(ranks[index], maximum_));
     }
@@ -84,8 +74,7 @@ bool BatchMessages::receive_messages(bool is_blocking) {
 }
 
 void BatchMessages::store_input(Peer& peer, std::string_view message) {
-  peer.has_input = !message.empty();
-  if (!peer.has_input) return;
+  if (message.empty()) return;
   reservation_.set_bytes(reservation_.get_bytes() + message.size() + kPaddingBytes);
   peer.input.reserve(message.size() + kPaddingBytes);
   peer.input.append(message).append(kPaddingBytes, 0);
@@ -93,7 +82,7 @@ void BatchMessages::store_input(Peer& peer, std::string_view message) {
 
 void BatchMessages::visit_sections(const SectionVisitor& visit_section) const {
   for (size_t peer = 0; peer < peers_.size(); ++peer) {
-    if (!peers_[peer].has_input) continue;
+    if (peers_[peer].input.empty()) continue;
     const std::string_view input = peers_[peer].input;
     for (ByteReader reader(input.substr(0, input.size() - kPaddingBytes)); !reader.is_at_end();) {
       const auto shard = static_cast<uint32_t>(reader.read_varint());

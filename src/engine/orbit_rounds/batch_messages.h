@@ -31,15 +31,14 @@ class SectionWriter {
 
 // The messages between a worker and its peers about one stage of a batch of shards.
 //
-// Every peer gets a message of requests, since an empty one tells it to go on. Only the peers that have sent a request
-// get one of replies. If some worker has too many peers for a connection each, all workers relay all messages.
+// Every peer gets a message, since an empty one tells it to go on. If some worker has too many peers for a connection
+// each, all workers relay all messages.
 class BatchMessages {
  public:
   using SectionVisitor = std::function<void(uint32_t shard, const ShardSection& section)>;
 
-  // For replies, `requests` are the received messages that they answer. Otherwise it is null.
-  BatchMessages(WorkerGroup& workers, const Neighborhood& neighborhood, MemoryBudget& budget,
-                const BatchMessages* requests);
+  BatchMessages(WorkerGroup& workers, const Neighborhood& neighborhood, MemoryBudget& budget)
+      : workers_(workers), neighborhood_(neighborhood), peers_(neighborhood.ranks.size()), reservation_(budget) {}
 
   // If true, the messages of a batch must be received before those of the next are sent.
   static bool is_relayed(const Neighborhood& neighborhood);
@@ -60,10 +59,6 @@ class BatchMessages {
   struct Peer {
     std::string output;
     std::string input;
-    bool is_receiver = true;
-    bool is_sender = true;
-    bool has_output = false;
-    bool has_input = false;
   };
 
   void store_input(Peer& peer, std::string_view message);

@@ -9,11 +9,11 @@
 #include "engine/support/buffer.h"
 
 // Most branches that cross in one use of a round group also cross in the next. Both workers therefore number the
-// requests that one sends the other about a shard. In the next use, that number replaces the partner's key. No worker
-// learns another's term ids, so each frees its slots and evicts its branches without a message.
+// announcements that one sends the other about a shard. In the next use, that number replaces the partner's key. No
+// worker learns another's term ids, so each frees its slots and evicts its branches without a message.
 namespace paulimesh {
 
-// The string that a request has named.
+// The string that an announcement has named.
 struct Link {
   TermId id;
   OrbitPosition position;
@@ -21,13 +21,13 @@ struct Link {
   uint16_t peer;         // The sender.
 };
 
-// The requests that this worker served in the latest use of a shard.
+// The announcements that this worker received in the latest use of a shard.
 class LinkTable {
  public:
   explicit LinkTable(MemoryBudget& budget) : links_(budget), peer_ends_(budget) {}
 
   [[nodiscard]] std::span<const Link> get_links() const { return links_; }
-  // In the order of the requests.
+  // In the order of the announcements.
   [[nodiscard]] std::span<const Link> get_links(uint32_t peer) const {
     if (links_.empty()) return {};
     return {links_.data() + (peer == 0 ? 0 : peer_ends_[peer - 1]), links_.data() + peer_ends_[peer]};
@@ -57,7 +57,7 @@ class LinkTable {
 struct LinkNumbers {
   static constexpr uint32_t kEnd = TermStore::kSegmentSize;  // No term has a smaller id.
 
-  // Of the first request to each peer in the previous use, and in the open or next use.
+  // Of the first announcement to each peer in the previous use, and in the open or next use.
   uint32_t previous_begin = kNoTerm + 1;
   uint32_t begin = kNoTerm + 1;
 };

@@ -11,12 +11,11 @@ inline constexpr size_t kPrefetchDistance = 12;
 struct GrownPartner {
   // These two replace `remaining_count`.
   static constexpr uint16_t kAllGates = UINT16_MAX;
-  static constexpr uint16_t kGatesAfterCrossing = UINT16_MAX - 1;  // See ShardStage::crossing_count.
+  static constexpr uint16_t kGatesOfLaterStages = UINT16_MAX - 1;
 
   double* value = nullptr;
   TermId id = kNoTerm;
   uint16_t remaining_count = kAllGates;  // Of the gates in the layer.
-  bool is_waiting = false;               // It has grown by a crossing gate.
 };
 
 // The shard on which one thread works, as the parts of the ShardKernel share it.
@@ -26,8 +25,7 @@ struct OpenShard {
         totals(terms.workspaces[thread_index].totals),
         builder(terms, thread_index),
         active_sources(terms.budget),
-        grown_partners(terms.budget),
-        remote_sources(terms.budget) {}
+        grown_partners(terms.budget) {}
 
   [[nodiscard]] const FrameTable& get_table() const { return context->group.table; }
   [[nodiscard]] CachedShard& get_cached_shard() const { return context->group.shards[index]; }
@@ -47,8 +45,6 @@ struct OpenShard {
   BranchBuilder builder;
   Buffer<ActiveSource> active_sources;
   Buffer<GrownPartner> grown_partners;
-  // The sources that have selected a partner on another worker, as they were before that branch.
-  Buffer<ActiveSource> remote_sources;
 
   const OrbitRoundContext* context = nullptr;
   const ShardStage* stage = nullptr;  // Null while no stage is open.

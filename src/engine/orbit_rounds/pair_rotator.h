@@ -10,8 +10,8 @@ class PairRotator {
   explicit PairRotator(OpenShard& shard)
       : shard_(shard), selected_(shard.terms.budget), unresolved_pairs_(shard.terms.budget) {}
 
-  // Tests each active source against its next gate. With kHasCrossingGates, the sources that pass a crossing gate move
-  // to ShardState::waiting_sources, and their pairs with a remote partner to OpenShard::remote_sources.
+  // Tests each active source against its next gate. With kHasCrossingGates, it skips the pairs with a remote partner,
+  // and the sources that have completed the stage move to ShardState::waiting_sources.
   template <bool kHasCrossingGates>
   __attribute__((noinline)) void select_pairs() {
     const TermStore& store = *shard_.store;
@@ -24,7 +24,7 @@ class PairRotator {
     ActiveSource* active_end = shard_.active_sources.begin();
     Buffer<ActiveSource>& waiting = shard_.state->waiting_sources;
     ActiveSource* waiting_end = kHasCrossingGates ? waiting.reserve_tight_tail(sources.size()) : nullptr;
-    ActiveSource* remote_end = kHasCrossingGates ? shard_.remote_sources.reserve_tail(sources.size()) : nullptr;
+    uint32_t unannounced_count = 0;
     for (size_t index = 0; index < sources.size(); ++index) {
       const ActiveSource& later = sources[std::min(index + kSelectionDistance, sources.size() - 1)];
       prefetch_address(later.value);
@@ -42,14 +42,13 @@ class PairRotator {
       uint32_t is_selected = passes_branch_test(std::abs(value) * source.factor, angle.sine, truncation);
       uint32_t is_active = source.branch + 1 != source.end_branch;
       if constexpr (kHasCrossingGates) {
-        const uint32_t is_crossing = angle.is_crossing;
-        const uint32_t is_remote = neighborhood->is_remote(source.label ^ angle.label);
-        *remote_end = source;
-        remote_end += is_selected & is_remote;
-        is_selected &= ~is_remote;
+        const uint32_t is_waiting =
+            ShardStage::starts_stage(angles[(&branch)[is_active].get_gate()].is_crossing, angle.is_crossing);
+        // The source of an announced pair is pending, and its NaN fails the test.
+        unannounced_count += is_selected & neighborhood->is_remote(source.label ^ angle.label);
         write_advanced_source(waiting_end);
-        waiting_end += is_active & is_crossing;
-        is_active &= ~is_crossing;
+        waiting_end += is_active & is_waiting;
+        is_active &= ~is_waiting;
       }
       double* stored_partner = store.get_columns(branch.partner & -is_selected);
       prefetch_address(stored_partner);
@@ -64,7 +63,7 @@ class PairRotator {
     shard_.active_sources.set_end(active_end);
     if constexpr (kHasCrossingGates) {
       waiting.set_end(waiting_end);
-      shard_.remote_sources.set_end(remote_end);
+      if (unannounced_count != 0) throw std::logic_error("a selected crossing branch was not announced");
     }
   }
 
@@ -103,9 +102,8 @@ class PairRotator {
     for (size_t first = 0; first < selected_.size(); first += ValueBatch::kSize) {
       const std::span pairs(&selected_[first], std::min(ValueBatch::kSize, selected_.size() - first));
       load_pairs<kIsUnfolded>(pairs);
-      const auto [rotated, grown] = compute_rotations(pairs.size());
-      sources_.write_values(rotated);
-      partners_.write_values(rotated);
+      const auto [candidates, grown] = compute_rotations(pairs.size());
+      const uint64_t rotated = write_pairs(candidates);
       shard_.totals.branch_count += std::popcount(rotated);
       if constexpr (!kIsUnfolded) {
         shard_.account_changes(sources_, rotated, orbit_sizes_.data(),
@@ -113,12 +111,11 @@ class PairRotator {
         shard_.account_changes(partners_, rotated, orbit_sizes_.data(),
                                [&](size_t index) { return list.branches[pairs[index].branch - 1].partner; });
       }
-      visit_bits(grown, [&](size_t index) {
+      visit_bits(grown & rotated, [&](size_t index) {
         const Branch& branch = list.branches[pairs[index].branch - 1];
         const auto remaining_count = static_cast<uint16_t>(pairs[index].end_branch - pairs[index].branch);
         if (is_last_layer && remaining_count == 0) return;
-        shard_.grown_partners.push_back({partners_.addresses[index], branch.partner, remaining_count,
-                                         shard_.angles[branch.get_gate()].is_crossing});
+        shard_.grown_partners.push_back({partners_.addresses[index], branch.partner, remaining_count});
       });
     }
     selected_.clear();
@@ -147,7 +144,6 @@ class PairRotator {
         partner = unfolded_values.find_value(branch.partner, partner, positions[pair.branch - 1], pair.weight);
       sources_.addresses[index] = pair.value;
       sources_.old_values[index] = pair.source_value;
-      sources_.new_values[index] = *pair.value;
       partners_.addresses[index] = partner;
       partners_.old_values[index] = *partner;
       branch_bits_[index] = branch.bits;
@@ -157,33 +153,28 @@ class PairRotator {
     }
   }
 
-  // Sets the new values. Returns one bit for each pair that is to be written, and one for each partner that may have to
+  // Sets the new values. Returns one bit for each candidate of write_pairs, and one for each partner that may have to
   // become active. PairWeights and AddendRounding have the scalar form.
   PAULIMESH_INLINE std::pair<uint64_t, uint64_t> compute_rotations(size_t count) {
     const AddendRounding rounding = shard_.context->rounding;
     const Reals source_threshold = Reals{} + shard_.context->source_threshold;
     const Reals active_threshold = source_threshold * (1 + 2 * kFactorMargin);
-    uint64_t rotated = 0;
+    uint64_t candidates = 0;
     uint64_t grown = 0;
     for (size_t first = 0; first < count; first += kRealsPerVector) {
       const auto bits = load_value<Words>(&branch_bits_[first]);
       const Reals ratios = Branch::kRatioOffset - Reals(bits >> Branch::kRatioShift | std::bit_cast<uint64_t>(2.0));
       const Reals inverses = 1 / ratios;
       const uint64_t is_inverse = ~find_equal(bits & Branch::kInverseBit, Words{});
-      const uint64_t is_positive = find_equal(bits & Branch::kNegativeBit, Words{});
       const Reals partner_ratios = select_reals(is_inverse, inverses, ratios);
       const Reals source_ratios = select_reals(is_inverse, ratios, inverses);
       const auto tangents = Reals(load_value<Words>(&tangents_[first]) ^ bits / Branch::kNegativeBit << 63);
       const auto sources = load_value<Reals>(&sources_.old_values[first]);
       const auto partners = load_value<Reals>(&partners_.old_values[first]);
 
-      // Both strings may have selected the pair. The larger one rotates it, and both compare the same two numbers. If
-      // the partner has rotated it in an earlier batch, the source's value is no longer that of the selection.
-      const Reals source_sizes = get_absolute(sources) * select_reals(is_inverse, ratios, Reals{} + 1);
-      const Reals partner_sizes = get_absolute(partners) * select_reals(is_inverse, Reals{} + 1, ratios);
-      const uint64_t is_larger = find_greater(source_sizes, partner_sizes) |
-                                 (find_equal(Words(source_sizes), Words(partner_sizes)) & is_positive);
-      rotated |= (is_larger & find_equal(Words(sources), load_value<Words>(&sources_.new_values[first]))) << first;
+      // A partner that is clearly larger has selected the pair too, and rotates it.
+      candidates |= find_greater(get_absolute(sources) * (1 + kFactorMargin), get_absolute(partners) * partner_ratios)
+                    << first;
 
       const Reals new_partners = partners + compute_addends(rounding, tangents * source_ratios, sources);
       store_value(&sources_.new_values[first],
@@ -195,8 +186,21 @@ class PairRotator {
                 ~find_greater(get_absolute(partners) * partner_factors, active_threshold))
                << first;
     }
-    rotated &= UINT64_MAX >> (64 - count);
-    return {rotated, grown & rotated};
+    return {candidates & UINT64_MAX >> (64 - count), grown};
+  }
+
+  // Returns the pairs that were written. If both strings of a pair are candidates, the later one finds its value
+  // changed.
+  [[nodiscard]] PAULIMESH_INLINE uint64_t write_pairs(uint64_t candidates) const {
+    visit_bits(candidates, [&](size_t index) {
+      if (*sources_.addresses[index] == sources_.old_values[index]) [[likely]] {
+        *sources_.addresses[index] = sources_.new_values[index];
+        *partners_.addresses[index] = partners_.new_values[index];
+      } else {
+        candidates ^= uint64_t{1} << index;
+      }
+    });
+    return candidates;
   }
 
   static PAULIMESH_INLINE Reals select_reals(uint64_t bits, Reals if_set, Reals if_clear) {

@@ -29,6 +29,7 @@ class SourceActivator {
     };
     for (size_t index = 0; index < kPrefetchDistance; ++index) prefetch_source(index);
     shard_.is_unfolded ? load_records<true>() : load_records<false>();
+    if (context.neighborhood != nullptr) defer_crossing_sources();
     for (size_t index = 0; index < new_ids_.size(); ++index) {
       prefetch_source(index + kPrefetchDistance);
       add_records({.id = new_ids_[index]});
@@ -142,6 +143,21 @@ class SourceActivator {
     for (const uint32_t index : inactive_records_) index_record(index);
   }
 
+  // The branches of a first gate that is crossing have to be announced.
+  void defer_crossing_sources() const {
+    Buffer<ActiveSource>& waiting = shard_.state->waiting_sources;
+    ActiveSource* active_end = shard_.active_sources.begin();
+    ActiveSource* waiting_end = waiting.reserve_tight_tail(shard_.active_sources.size());
+    for (const ActiveSource source : shard_.active_sources) {
+      const bool is_crossing = shard_.angles[shard_.list->branches[source.branch].get_gate()].is_crossing;
+      *active_end = *waiting_end = source;
+      active_end += !is_crossing;
+      waiting_end += is_crossing;
+    }
+    shard_.active_sources.set_end(active_end);
+    waiting.set_end(waiting_end);
+  }
+
   void index_record(uint32_t record_index) const {
     shard_.state->record_indices.find_or_add({shard_.state->sources[record_index].value}, [&] { return record_index; });
   }
@@ -205,18 +221,24 @@ class SourceActivator {
     if (state.active_layer == layer) return nullptr;
     uint32_t branch = state.first_branch + (layer == 0 ? 0 : record.layer_ends[layer - 1]);
     const uint32_t end_branch = state.first_branch + record.layer_ends[layer];
-    if (grown.remaining_count == GrownPartner::kGatesAfterCrossing) {
-      for (uint32_t count = 0; count < shard_.stage->crossing_count && branch < end_branch; ++branch)
-        count += get_angle(branch).is_crossing;
+    const uint32_t layer_begin = branch;
+    const auto starts_stage = [&](uint32_t index) {
+      return ShardStage::starts_stage(get_angle(index).is_crossing,
+                                      index != layer_begin && get_angle(index - 1).is_crossing);
+    };
+    if (grown.remaining_count == GrownPartner::kGatesOfLaterStages) {
+      for (uint32_t stage = 0; stage < shard_.stage->index && branch < end_branch; ++branch)
+        stage += starts_stage(branch);
     } else if (grown.remaining_count != GrownPartner::kAllGates) {
       branch = end_branch - grown.remaining_count;
     }
     if (branch >= end_branch) return nullptr;
     double factor = record.factor;
     for (uint32_t index = state.first_branch; index < branch; ++index) factor *= get_angle(index).cosine;
+    // A pending value is a NaN, so its source becomes active.
     if (std::abs(*state.value) * factor <= shard_.context->source_threshold) return nullptr;
     state.active_layer = layer;
-    Buffer<ActiveSource>& sources = grown.is_waiting ? shard_.state->waiting_sources : shard_.active_sources;
+    Buffer<ActiveSource>& sources = starts_stage(branch) ? shard_.state->waiting_sources : shard_.active_sources;
     sources.push_back(
         {state.value, factor, branch, end_branch, record_index, get_weight(record, shard_.is_unfolded), record.label});
     return sources.end() - 1;
