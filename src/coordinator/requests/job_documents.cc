@@ -138,7 +138,7 @@ void write_job_text(Leader& leader, const JobTextRequest& request, const TextSin
 void write_job_progress(Leader& leader, const Principal& principal, const std::string& job_id, const TextSink& sink) {
   const JobRecord record = read_durable_record(leader, principal, job_id);
   if (record.result) return write_blob(leader, *record.result, sink);
-  if (record.state == JobState::kCancelled && !record.previous.empty()) {
+  if (!is_active(record.state) && record.outcome_batches.empty() && !record.previous.empty()) {
     return write_previous_result(leader, principal, job_id, sink);
   }
   bool has_written = false;

@@ -23,7 +23,7 @@ void write_job_input(Leader& leader, const Principal& principal, const std::stri
 // Writes the text of an active job for a worker.
 void write_job_text(Leader& leader, const JobTextRequest& request, const TextSink& sink);
 // Writes the result document of a job that has one, and otherwise a document with the repetitions so far. A
-// cancelled job has only those of its previous result.
+// job that has ended without a finished run has those of its previous result.
 void write_job_progress(Leader& leader, const Principal& principal, const std::string& job_id, const TextSink& sink);
 void write_job_result(Leader& leader, const Principal& principal, const std::string& job_id, const TextSink& sink);
 void write_previous_result(Leader& leader, const Principal& principal, const std::string& job_id, const TextSink& sink);
