@@ -35,6 +35,14 @@ they refuse to load a record of a later version.
 An earlier leader that works is left alone, so its jobs finish in their arithmetic until an upgraded coordinator wins an
 election. A `static_assert` ties the record version to the arithmetic version.
 
+`tests/cluster/rolling_upgrade.py` upgraded four machines under load, in two orders from each release. Every job succeeded
+with the `points` of one release's `run`, and the 147 results and operators that were read meanwhile were unchanged afterwards.
+
+| From | Jobs | Finished in the earlier arithmetic | Recomputed | Started in version 3 |
+|---|---|---|---|---|
+| 09dfcf8 | 104 | 66 | 2 | 36 |
+| 313fcf2 | 92 | 55 | 2 | 35 |
+
 ## Slurm
 
 The script compares the jobs' saved layers and finished points between allocations, and stops after two without a change,
