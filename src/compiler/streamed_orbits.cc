@@ -1,5 +1,6 @@
 #include "compiler/streamed_orbits.h"
 
+#include <algorithm>
 #include <cmath>
 #include <limits>
 #include <utility>
@@ -9,8 +10,7 @@
 namespace paulimesh {
 namespace {
 
-// These constants belong to kArithmeticVersion.
-constexpr size_t kMaxModeCount = 0;
+// This constant and kMaxStreamedOrbitModeCount belong to kArithmeticVersion.
 constexpr uint32_t kMinOrder = 4;
 
 // Estimates the time with orbits under a group of `order`, relative to that without orbits. Rounds with orbits are
@@ -21,7 +21,7 @@ double estimate_relative_time(const Program& program, uint32_t order) {
   for (const GrowthStep& step : get_first_repetition(program)) {
     for (const Operation& operation : *step.operations) {
       const Round* round = std::get_if<Round>(&operation);
-      if (round == nullptr || round->continues_group) return std::numeric_limits<double>::infinity();
+      if (round == nullptr) return std::numeric_limits<double>::infinity();
       for (const CompiledGate& gate : round->gates) {
         const bool has_large_probe = !gate.derivatives.empty() && std::abs(gate.angle) < kNearZeroAngle;
         const double strength = has_large_probe ? kNearZeroProbe : std::abs(gate.angle);
@@ -35,15 +35,25 @@ double estimate_relative_time(const Program& program, uint32_t order) {
   return 1 / (std::sqrt(mode_strength) * order);
 }
 
+// Whether the group permutes the gates of each single round.
+bool has_symmetric_rounds(const Program& program) {
+  return std::ranges::none_of(program.steps, [](const GrowthStep& step) {
+    return std::ranges::any_of(*step.operations,
+                               [](const Operation& operation) { return std::get<Round>(operation).continues_group; });
+  });
+}
+
 }  // namespace
 
 bool choose_streamed_orbits(Program& program) {
-  if (program.initial_basis->modes.size() > kMaxModeCount || estimate_relative_time(program, kMaxSymmetryOrder) >= 1)
+  if (program.initial_basis->modes.size() > kMaxStreamedOrbitModeCount ||
+      estimate_relative_time(program, kMaxSymmetryOrder) >= 1)
     return false;
   Program symmetric = program;
   find_symmetries(symmetric, LayerJoining::kForbidden);
   const uint32_t order = symmetric.symmetry.get_order();
-  if (order < kMinOrder || estimate_relative_time(symmetric, order) >= 1) return false;
+  if (order < kMinOrder || !has_symmetric_rounds(symmetric) || estimate_relative_time(symmetric, order) >= 1)
+    return false;
   program = std::move(symmetric);
   return true;
 }

@@ -4,6 +4,9 @@
 
 namespace paulimesh {
 
+// The widest key of a streamed round has this many bits.
+inline constexpr size_t kMaxStreamedOrbitModeCount = 640;
+
 // A gate with a derivative and an angle below the first constant branches as if its sine were the second.
 inline constexpr double kNearZeroAngle = 0x1p-7;
 inline constexpr double kNearZeroProbe = 0x1p-3;
@@ -13,7 +16,8 @@ inline bool has_streamed_orbits(const Program& program) {
   return program.round_path == RoundPath::kSingleRounds && program.symmetry.get_order() > 1;
 }
 
-// Sets Program::symmetry and returns true if streamed rounds are expected to gain from orbits.
+// Sets Program::symmetry if streamed rounds can store its orbits and are expected to gain from that. Otherwise it
+// returns false, and leaves `program` unchanged.
 bool choose_streamed_orbits(Program& program);
 
 }  // namespace paulimesh

@@ -68,9 +68,20 @@ class alignas(kCacheLineBytes) PairBatch {
   // The sign of `item` is that of the branch from the source.
   PAULIMESH_INLINE void set_gate(size_t pair, const GateTable& gate, GateItem item) {
     items[pair] = item;
+    signs_[pair] = uint64_t{item} / kNegativeGateFlag << 63;
     sines_[pair] = gate.constants.sine;
     cosines_[pair] = gate.constants.cosine;
     if constexpr (kLayout.has_gradient) probes_[pair] = gate.probe;
+  }
+
+  // The same for a vector of pairs. It sets `items` only for add_derivatives.
+  PAULIMESH_INLINE void set_gates(size_t first, Reals sines, Reals cosines, Reals probes, Words gate_items) {
+    store_value(&signs_[first], gate_items / kNegativeGateFlag << 63);
+    if constexpr (kLayout.has_gradient)
+      store_value(&items[first], __builtin_convertvector(gate_items, Vector<GateItem, kVectorBytes / 4>));
+    store_value(&sines_[first], sines);
+    store_value(&cosines_[first], cosines);
+    if constexpr (kLayout.has_gradient) store_value(&probes_[first], probes);
   }
 
   // `present_targets` has a bit for each target that is stored. With PairSides::kTarget, the source's arrays receive
@@ -86,10 +97,9 @@ class alignas(kCacheLineBytes) PairBatch {
     PairOutcomes outcomes;
     Words skipped_norms{};
     Words dropped_norms{};
-    uint64_t dropped_targets = 0;
+    Words dropped_counts{};
     for (size_t first = 0; first < count; first += kRealsPerVector) {
-      const Words signs =
-          __builtin_convertvector(load_value<Vector<GateItem, kVectorBytes / 4>>(&items[first]), Words) >> 15 << 63;
+      const auto signs = load_value<Words>(&signs_[first]);
       const Gates gates{Reals(load_value<Words>(&sines_[first]) ^ signs), load_value<Reals>(&cosines_[first]),
                         kLayout.has_gradient ? Reals(load_value<Words>(&probes_[first]) ^ signs) : Reals{}};
       const Terms sources = load_terms<kSides != PairSides::kTarget>(source, first);
@@ -100,7 +110,7 @@ class alignas(kCacheLineBytes) PairBatch {
         const Update update =
             update_terms(sources, targets.coefficients, {-gates.sines, gates.cosines, -gates.probes}, clears_residues);
         store_columns(source, first, update.stored);
-        skipped_norms += update.skipped_norms;
+        skipped_norms += sum_over_strings(update.skipped_norms, first);
         outcomes.raised_sources |=
             find_raised_magnitude_buckets(sources.stored, update.stored, magnitude_bucket_threshold) << first;
         derivative -= get_derivatives(sources, targets, signs);
@@ -126,11 +136,11 @@ class alignas(kCacheLineBytes) PairBatch {
         branch.columns[kCoefficientColumn] = gates.sines * sources.coefficients.columns[kCoefficientColumn];
         const uint64_t kept = present_targets >> first | creates_term(branch.get_magnitudes(), truncation);
         outcomes.created_targets |= (kept & ((1U << kRealsPerVector) - 1)) << first;
-        skipped_norms = add_where(kept, skipped_norms, update.skipped_norms);
+        skipped_norms = add_where(kept, skipped_norms, sum_over_strings(update.skipped_norms, first));
         if (const uint64_t dropped = ~kept & find_greater(get_absolute(branch.columns[kCoefficientColumn]), Reals{});
             dropped != 0) {
-          dropped_norms = add_where(dropped, dropped_norms, branch.get_norms());
-          dropped_targets |= dropped << first;
+          dropped_norms = add_where(dropped, dropped_norms, sum_over_strings(branch.get_norms(), first));
+          dropped_counts = add_where(dropped, dropped_counts, sum_over_strings(Words{} + 1, first));
         }
 
         // A target that was large enough for the round's strongest gate is active already. Otherwise it becomes active
@@ -147,7 +157,7 @@ class alignas(kCacheLineBytes) PairBatch {
     outcomes.raised_targets &= present_targets;
     totals.skipped_norm += add_elements(skipped_norms);
     totals.dropped_norm += add_elements(dropped_norms);
-    totals.dropped_count += std::popcount(dropped_targets);
+    totals.dropped_count += add_elements(dropped_counts);
     return outcomes;
   }
 
@@ -162,6 +172,9 @@ class alignas(kCacheLineBytes) PairBatch {
   Side target;
   Array<double> target_coefficients;  // After the rotation.
   Array<GateItem> items;
+  // If set, a pair counts in the StepTotals for `string_counts` pairs of the full operator.
+  bool has_string_counts = false;
+  Array<uint64_t> string_counts;
 
  private:
   using Columns = ColumnVectors<kLayout>;
@@ -182,6 +195,10 @@ class alignas(kCacheLineBytes) PairBatch {
     Words skipped_norms;
   };
 
+  [[nodiscard]] PAULIMESH_INLINE Words sum_over_strings(Words addends, size_t first) const {
+    return has_string_counts ? addends * load_value<Words>(&string_counts[first]) : addends;
+  }
+
   // Fills the last vector with pairs that change nothing.
   void pad_pairs(size_t count) {
     if (count % kRealsPerVector == 0) return;
@@ -192,7 +209,7 @@ class alignas(kCacheLineBytes) PairBatch {
     store_value(&sines_[count], Reals{});
     store_value(&probes_[count], Reals{});
     store_value(&cosines_[count], Reals{} + 1.0);
-    store_value(&items[count], Vector<GateItem, kVectorBytes / 4>{});
+    store_value(&signs_[count], Words{});
   }
 
   template <bool kIsLocal>
@@ -272,6 +289,7 @@ class alignas(kCacheLineBytes) PairBatch {
   alignas(kCacheLineBytes) Array<double> sines_;
   Array<double> cosines_;
   Array<double> probes_;
+  Array<uint64_t> signs_;
   Array<FixedPoint> derivatives_;
 };
 

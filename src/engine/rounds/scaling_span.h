@@ -108,7 +108,8 @@ struct ScalingSpan {
   ParitySet single_gates;
   std::vector<Attenuation> single_attenuations;
   uint32_t gate_count = 0;
-  uint32_t max_mode_degree = 0;  // The largest number of gates that one mode anticommutes with.
+  uint32_t max_mode_degree = 0;       // The largest number of gates that one mode anticommutes with.
+  bool has_symmetric_probes = false;  // For assign_probes, if terms stand for their orbits.
 
   [[nodiscard]] size_t get_byte_count() const;
   // A bound on the number of gates that a term of `size_class` anticommutes with.

@@ -12,6 +12,7 @@ void SingleRoundExecutor::run_group(const ScalingSpan& scaling_span, size_t firs
   for (const RoundTable& round : std::span(scaling_span.rounds).subspan(first_round, end_round - first_round)) {
     if (!streams_.run_round(scaling_span, round)) rounds_.run_round(scaling_span, round, is_backward_);
   }
+  if (streams_.defers_sweep()) restore_table();
 }
 
 void SingleRoundExecutor::scale_terms(ScalingContext context, const std::optional<ScalingKey>& key) {
@@ -20,8 +21,26 @@ void SingleRoundExecutor::scale_terms(ScalingContext context, const std::optiona
     const bool repeats_scaling = std::exchange(latest_scaling_, scaling) == scaling;
     context.dictionaries = terms_.table->prepare_factor_codes(repeats_scaling && get_bucketed_terms() == nullptr);
   }
-  if (!streams_.finish_scaling()) terms_.scale_blocks(context);
-  if (context.cutoff != kNoCutoff && get_bucketed_terms() == nullptr) terms_.table->reclaim_slots();
+  const bool is_sweep = key && !context.keeps_adjoints;
+  if (!streams_.finish_scaling()) {
+    terms_.scale_blocks(context);
+  } else if (is_sweep && streams_.defers_sweep()) {
+    sweep_scaled_terms(context);
+  }
+  if (context.cutoff == kNoCutoff || get_bucketed_terms() != nullptr) return;
+  terms_.orbits ? terms_.table->erase_zero_terms() : terms_.table->reclaim_slots();
+}
+
+void SingleRoundExecutor::sweep_scaled_terms(const ScalingContext& context) {
+  // The pass counts the terms and their norm again.
+  for (Workspace& workspace : terms_.workspaces) {
+    StepTotals& totals = workspace.totals;
+    totals.retained_norm = totals.swept_count = totals.retained_count = totals.derivative_count = 0;
+    totals.swept_stored_count = totals.stored_count = 0;
+  }
+  const ScalingSpan empty_span = build_scaling_span({}, false, terms_.format, terms_.algebra);
+  terms_.scale_blocks({context.table, empty_span, context.cutoff, context.evaluator, context.value_scale,
+                       context.adjoint_state, nullptr, context.orbits});
 }
 
 void SingleRoundExecutor::clear_terms() {

@@ -29,6 +29,9 @@ class SingleRoundExecutor final : public RoundExecutor {
   void set_round_observer(RoundObserver observer) { streams_.set_round_observer(std::move(observer)); }
 
  private:
+  // See StreamRunner::defers_sweep.
+  void sweep_scaled_terms(const ScalingContext& context);
+
   WorkerOperator& terms_;
   RoundRunner rounds_;
   StreamRunner streams_;
