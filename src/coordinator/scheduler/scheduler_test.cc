@@ -102,10 +102,11 @@ TEST(PlanTest, ARunOnAllWorkersGivesHalfToAnotherUser) {
 
 TEST(PlanTest, OnASlowNetworkARunGathersAgainAndTheNextOneDoesNotSpread) {
   SimulatedCluster cluster(4, 4, 10 * kMemoryBytes);
-  cluster.spread_work_fraction = 5;
+  SimulatedJob job = make_job("ada", 2000);
+  job.spread_work_fraction = 5;
   for (int job_index = 0; job_index < 2; ++job_index) {
     const double start_time = cluster.state.now;
-    cluster.submit_job(make_job("ada", 2000));
+    cluster.submit_job(job);
     ASSERT_TRUE(cluster.run_until_idle());
     EXPECT_LT(cluster.state.now - start_time, 1.15 * 2000 / 4);
     EXPECT_EQ(cluster.count_events("attempt_resized"), 2) << job_index;

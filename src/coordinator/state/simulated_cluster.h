@@ -2,6 +2,7 @@
 
 // For tests: model workers and a model etcd around the real decision logic, on a simulated clock.
 
+#include <cmath>
 #include <functional>
 #include <map>
 #include <random>
@@ -16,8 +17,9 @@
 namespace paulimesh {
 
 inline constexpr uint64_t kSimulatedBytesPerTerm = 40;
+inline constexpr double kSimulatedTickSeconds = 0.1;
 
-// The term count rises linearly to `term_count`, and a step's work is proportional to it.
+// The term count rises to `term_count`, and a step's work is proportional to it.
 struct SimulatedJob {
   std::string user = "ada";
   uint64_t term_count = 1000;
@@ -28,6 +30,27 @@ struct SimulatedJob {
   double save_interval_seconds = 5;
   double forecast_factor = 1;  // Of the pilot's figures over the true ones; 0 if the pilot fails.
   std::vector<std::string> run_digests{};
+  double step_growth = 0;  // The ratio of successive steps' term counts; 0 for linear growth.
+  double growth_estimate_factor = 1;  // Of a member's estimate of the next step's new terms over the true count.
+  double pilot_seconds = 0;
+  bool has_gradient = false;
+  // What each doubling of a run's workers adds to its work, and to the time of each step.
+  double spread_work_fraction = 0;
+  double spread_step_seconds = 0;
+
+  // Both are after `step_index` steps.
+  [[nodiscard]] uint64_t get_term_count(uint64_t step_index) const;
+  [[nodiscard]] double get_completed_work(uint64_t step_index) const;
+  [[nodiscard]] ForecastReport make_forecast(const ForecastOrder& order) const;
+};
+
+// The defaults make everything but computation free.
+struct SimulatedCosts {
+  bool completes_steps = false;  // Whether a resize or suspension waits for the end of the step.
+  // Of each member.
+  double moved_bytes_per_second = HUGE_VAL;
+  double saved_bytes_per_second = HUGE_VAL;  // Also of a restore.
+  double serial_fraction = 0;                // Of the work, in Amdahl's law.
 };
 
 // Applies to each message between the leader and a worker. Random delays also reorder them.
@@ -45,6 +68,7 @@ struct SimulatedFile {
 
 struct SimulatedWorker {
   WorkerIdentity identity;
+  double speed = 1;  // Of one thread. `identity` has the measured value.
   bool is_alive = true;
   bool has_registered = false;
   bool has_disk_error = false;
@@ -58,7 +82,7 @@ struct SimulatedWorker {
   double heartbeat_deadline = 0;
   std::pair<uint64_t, uint64_t> applied_version;  // The leader's term, and the version of its desired state.
   std::vector<AttemptOrder> orders;
-  std::vector<ForecastOrder> pilots;
+  std::map<ForecastOrder, double> pilots;  // With the time at which each ends.
   std::map<uint64_t, AttemptReport> reports;
   EndedAttempts ended_attempts;
   std::vector<std::string> unreachable_peers;
@@ -96,10 +120,11 @@ class SimulatedCluster {
   std::map<std::string, SimulatedFile> file_contents;
   std::map<std::string, std::map<uint32_t, std::shared_ptr<const RunOutcome>>> outcomes;  // Of the ended jobs.
   bool has_quorum = true;
-  double spread_work_fraction = 0;  // What each doubling of a run's workers adds to its work.
+  SimulatedCosts costs;
   MessageFaults message_faults;
   std::mt19937_64 generator{0};
   uint64_t computed_step_count = 0;
+  double computed_thread_seconds = 0;  // Of the completed steps, with repetitions and without overhead.
   std::vector<ControlEvent> events;
 
  private:
@@ -109,6 +134,8 @@ class SimulatedCluster {
     double term_fraction = 1;  // Differs from 1 after terms were lost, repeated or taken from another layer.
     double work = 0;
     double step_seconds = 0;
+    double elapsed_step_seconds = 0;  // 0 between steps.
+    double busy_until = 0;            // With a move, a save or a restore.
     double saved_at = 0;
     uint64_t saved_step_index = 0;
     bool has_ended = false;
@@ -122,6 +149,8 @@ class SimulatedCluster {
   bool restore_run(Run& run, const CheckpointSource& checkpoint);
   void commit_writes();
   void advance_run(Run& run);
+  void compute_step(Run& run, double speed);
+  void add_transfer_time(Run& run, double term_fraction, double bytes_per_second);
   bool enter_plan(Run& run, const AttemptPlan& plan);
   void save_run(Run& run);
   void report_run(Run& run, AttemptPhase phase);

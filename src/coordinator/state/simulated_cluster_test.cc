@@ -9,30 +9,11 @@
 #include "coordinator/state/file_catalog.h"
 #include "coordinator/state/job_lifecycle.h"
 #include "coordinator/state/membership.h"
-#include "engine/work_forecaster.h"
 
 namespace paulimesh {
 namespace {
 
-constexpr double kTickSeconds = 0.1;
 constexpr double kReplyTimeoutSeconds = 0.8;
-
-double get_completed_work(const SimulatedJob& job, uint64_t step_index) {
-  return job.thread_seconds * step_index * (step_index + 1) / (job.step_count * (job.step_count + 1));
-}
-
-ForecastReport make_forecast(const SimulatedJob& job, const ForecastOrder& order) {
-  ForecastReport report{.order = order,
-                        .step_count = job.step_count,
-                        .layer_count = job.step_count,
-                        .peak_stored_term_count = job.forecast_factor * static_cast<double>(job.term_count),
-                        .cutoff_scales = {1}};
-  report.peak_bytes = kSimulatedBytesPerTerm * report.peak_stored_term_count;
-  for (uint64_t step_index = 0; job.forecast_factor > 0 && step_index <= job.step_count; ++step_index) {
-    report.cumulative_works.push_back(job.forecast_factor * get_completed_work(job, step_index));
-  }
-  return report;
-}
 
 }  // namespace
 
@@ -143,7 +124,7 @@ size_t SimulatedCluster::count_files() const {
 }
 
 void SimulatedCluster::run_tick() {
-  state.now += kTickSeconds;
+  state.now += kSimulatedTickSeconds;
   update_cluster(state);
   for (auto entry = state.active_jobs.begin(); entry != state.active_jobs.end();) {
     ActiveJob& job = (entry++)->second;
@@ -154,6 +135,7 @@ void SimulatedCluster::run_tick() {
                is_refused ? nlohmann::json(*job.outcomes.at(*job.results.first_refused_run)->error) : nlohmann::json());
   }
   if (has_quorum) commit_writes();
+  for (ControlEvent& event : state.events) event.fields["time"] = state.now;
   std::ranges::move(std::exchange(state.events, {}), std::back_inserter(events));
   state.changed_workers.clear();
   while (!messages_.empty() && messages_.begin()->first <= state.now) messages_.extract(messages_.begin()).mapped()();
@@ -208,8 +190,9 @@ void SimulatedCluster::send_heartbeat(SimulatedWorker& worker) {
   for (const std::string& name : std::exchange(worker.reported_files, worker.files)) worker.file_changes[name] = false;
   heartbeat.file_changes = worker.file_changes;
   for (const auto& [attempt_id, report] : worker.reports) heartbeat.report.attempts.push_back(report);
-  for (const ForecastOrder& order : worker.pilots)
-    heartbeat.report.pilots.push_back(make_forecast(jobs.at(order.job_id), order));
+  for (const auto& [order, end_time] : worker.pilots) {
+    if (end_time <= state.now) heartbeat.report.pilots.push_back(jobs.at(order.job_id).make_forecast(order));
+  }
   heartbeat.report.disk_free_bytes = UINT64_MAX;
   heartbeat.report.disk_error = worker.has_disk_error ? "No space left on device" : "";
   heartbeat.report.unreachable_peers = worker.unreachable_peers;
@@ -249,7 +232,10 @@ void SimulatedCluster::send_desired_state(SimulatedWorker& worker) {
 void SimulatedCluster::apply_desired_state(SimulatedWorker& worker, const DesiredState& desired) {
   worker.has_applied_state = true;
   worker.orders = desired.attempts;
-  worker.pilots = desired.pilots;
+  std::erase_if(worker.pilots, [&](const auto& entry) { return std::ranges::count(desired.pilots, entry.first) == 0; });
+  for (const ForecastOrder& order : desired.pilots) {
+    worker.pilots.try_emplace(order, state.now + jobs.at(order.job_id).pilot_seconds / worker.speed);
+  }
   std::erase_if(worker.reports,
                 [&](const auto& entry) { return !find_order(worker.identity.worker.name, entry.first); });
   for (const AttemptOrder& order : worker.orders) {
@@ -270,170 +256,6 @@ const AttemptOrder* SimulatedCluster::find_order(const std::string& worker_name,
   const auto order =
       std::ranges::find(orders, attempt_id, [](const AttemptOrder& item) { return item.plan.attempt_id; });
   return order == orders.end() ? nullptr : &*order;
-}
-
-uint64_t SimulatedCluster::get_term_count(const Run& run, uint64_t step_index) const {
-  const SimulatedJob& job = jobs.at(run.plan.job_id);
-  return job.term_count * std::min(step_index, job.step_count) / job.step_count;
-}
-
-bool SimulatedCluster::exceeds_partition_capacity(const Run& run) const {
-  return get_term_count(run, run.step_index + 1) >
-         jobs.at(run.plan.job_id).settings.partition_capacity.value_or(UINT64_MAX);
-}
-
-// Returns false if a file is on no live worker.
-bool SimulatedCluster::restore_run(Run& run, const CheckpointSource& checkpoint) {
-  const auto is_readable = [&](const FileLocation& location) {
-    return std::ranges::any_of(location.holders, [&](const WorkerAddress& holder) {
-      return workers.at(holder.name).is_alive && workers.at(holder.name).files.contains(location.file.name);
-    });
-  };
-  if (!is_readable(checkpoint.state_file) || !std::ranges::all_of(checkpoint.term_files, is_readable)) return false;
-  run.step_index = run.saved_step_index = file_contents.at(checkpoint.state_file.file.name).step_index;
-  run.term_fraction = 0;
-  for (const FileLocation& location : checkpoint.term_files) {
-    const SimulatedFile& file = file_contents.at(location.file.name);
-    run.term_fraction += file.step_index == run.step_index ? file.term_fraction : 0;
-  }
-  return true;
-}
-
-// Returns false while a member lacks its order.
-bool SimulatedCluster::enter_plan(Run& run, const AttemptPlan& plan) {
-  const auto lacks_order = [&](const Member& member) {
-    const AttemptOrder* order = find_order(member.worker.name, plan.attempt_id);
-    return order == nullptr || order->plan.epoch != plan.epoch;
-  };
-  // Only the members of the previous epoch have the terms.
-  if (std::ranges::any_of(plan.members, lacks_order) || (run.saved_at < 0 && plan.epoch != plan.attempt_id))
-    return false;
-  if (plan.checkpoint && !restore_run(run, *plan.checkpoint)) {
-    report_run(run, AttemptPhase::kInterrupted);
-    return false;
-  }
-  if (run.saved_at < 0) run.saved_at = state.now;
-  for (const Member& member : plan.members) {
-    AttemptReport& report = workers.at(member.worker.name).reports.at(plan.attempt_id);
-    report.epoch = plan.epoch;
-    report.phase = AttemptPhase::kLeft;
-  }
-  run.plan = AttemptPlan(plan);
-  std::erase_if(run.plan.members, [](const Member& member) { return member.share == 0; });
-  report_run(run, AttemptPhase::kRunning);
-  return true;
-}
-
-void SimulatedCluster::report_run(Run& run, AttemptPhase phase) {
-  run.has_ended = has_ended(phase);
-  for (const Member& member : run.plan.members) {
-    if (!find_order(member.worker.name, run.plan.attempt_id)) continue;
-    AttemptReport& report = workers.at(member.worker.name).reports.at(run.plan.attempt_id);
-    report.phase = phase;
-    report.step_index = report.layer = run.step_index;
-    report.step_count = report.layer_count = jobs.at(run.plan.job_id).step_count;
-    report.term_count = get_term_count(run, run.step_index);
-    report.memory_bytes = run.has_ended ? 0 : member.share * kSimulatedBytesPerTerm * report.term_count;
-    report.required_memory_bytes = member.share * kSimulatedBytesPerTerm * get_term_count(run, run.step_index + 1);
-    report.step_seconds = report.busy_seconds = run.step_seconds;
-    const SimulatedJob& job = jobs.at(run.plan.job_id);
-    const double completed_work = get_completed_work(job, run.step_index);
-    report.step_work = run.step_seconds > 0 ? completed_work - get_completed_work(job, run.step_index - 1) : 0;
-    report.remaining_work = job.thread_seconds - completed_work;
-    report.statistics.branch_count = completed_work / compute_work({.branch_count = 1}, 0);
-    report.result.emplace().operator_digest =
-        run.has_ended ? format_simulated_digest(run.plan.job_id, run.plan.run_index, run.step_index, run.term_fraction)
-                      : "";
-    if (phase == AttemptPhase::kCapacityExceeded) {
-      report.capacity_error = {
-          .kind = exceeds_partition_capacity(run) ? CapacityKind::kPartitionCapacity : CapacityKind::kMemory,
-          .message = "",
-          .step_index = run.step_index,
-          .layer = run.step_index,
-          .term_count = report.term_count,
-          .required_count = get_term_count(run, run.step_index + 1)};
-    }
-  }
-}
-
-void SimulatedCluster::save_run(Run& run) {
-  run.saved_at = state.now;
-  run.saved_step_index = run.step_index;
-  const uint32_t part_count = run.plan.members.size();
-  for (uint32_t rank = 0; rank < part_count; ++rank) {
-    SimulatedWorker& worker = workers.at(run.plan.members[rank].worker.name);
-    const std::string name = fmt::format("{}{}-{}-{}", run.plan.file_prefix, run.plan.epoch, run.step_index, rank);
-    SavedPart part{
-        run.plan.epoch, run.step_index, run.step_index, get_term_count(run, run.step_index), rank, part_count, {}, {}};
-    if (!worker.has_disk_error) {
-      part.term_file.name = *worker.files.insert(name).first;
-      part.term_file.size =
-          static_cast<uint64_t>(run.plan.members[rank].share * kSimulatedBytesPerTerm / 2 * part.term_count);
-      file_contents[name] = {run.step_index, run.term_fraction * run.plan.members[rank].share};
-      if (rank == 0) file_contents[name + ".state"] = {run.step_index, 0};
-      if (rank == 0) part.state_file.name = *worker.files.insert(name + ".state").first;
-    }
-    worker.reports.at(run.plan.attempt_id).saved_part = part;
-  }
-}
-
-void SimulatedCluster::advance_run(Run& run) {
-  const SimulatedJob& job = jobs.at(run.plan.job_id);
-  const AttemptOrder* first_order = find_order(run.plan.members.front().worker.name, run.plan.attempt_id);
-  const bool is_new_epoch = first_order != nullptr && (run.saved_at < 0 || first_order->plan.epoch > run.plan.epoch);
-  // Until all members have the order for a resize, they go on in the present epoch.
-  if (is_new_epoch) enter_plan(run, first_order->plan);
-  if (run.saved_at < 0) return;  // The members wait for each other's first orders.
-  double speed = 1e9;
-  bool lacks_memory = false;
-  for (const Member& member : run.plan.members) {
-    const SimulatedWorker& worker = workers.at(member.worker.name);
-    const AttemptOrder* order = find_order(member.worker.name, run.plan.attempt_id);
-    if (order == nullptr || (run.plan.members.size() > 1 && !worker.unreachable_peers.empty())) {
-      return report_run(run, AttemptPhase::kInterrupted);
-    }
-    double thread_count = 0;
-    uint64_t used_bytes = 0;
-    for (const AttemptOrder& other : worker.orders) {
-      const AttemptReport& report = worker.reports.at(other.plan.attempt_id);
-      if (has_ended(report.phase)) continue;
-      thread_count += other.thread_count;
-      used_bytes += &other == order ? report.required_memory_bytes : report.memory_bytes;
-    }
-    const bool must_wait = worker.reports.at(run.plan.attempt_id).required_memory_bytes > order->memory_bytes &&
-                           !order->ignore_memory_estimate;
-    const bool is_last_step = run.plan.stop_step_index == run.step_index || order->directive == Directive::kSuspend;
-    if (!must_wait && !is_last_step && (used_bytes > worker.identity.memory_bytes || exceeds_partition_capacity(run))) {
-      return report_run(run, AttemptPhase::kCapacityExceeded);
-    }
-    lacks_memory |= must_wait;
-    speed = std::min(speed,
-                     order->thread_count * std::min(1.0, worker.identity.thread_count / thread_count) / member.share);
-  }
-  first_order = find_order(run.plan.members.front().worker.name, run.plan.attempt_id);
-  if (first_order->directive == Directive::kSuspend || run.plan.stop_step_index == run.step_index) {
-    save_run(run);
-    return report_run(run, AttemptPhase::kStopped);
-  }
-  if (run.step_index == job.step_count) {
-    if (job.settings.keep_operator) save_run(run);
-    return report_run(run, AttemptPhase::kFinished);
-  }
-  if (lacks_memory) return report_run(run, AttemptPhase::kWaitingForMemory);
-  const double step_work = get_completed_work(job, run.step_index + 1) - get_completed_work(job, run.step_index);
-  speed /= 1 + spread_work_fraction * std::log2(run.plan.members.size());
-  run.work += speed * kTickSeconds;
-  if (run.work >= step_work) {
-    run.work = std::min(run.work - step_work, step_work);
-    run.step_seconds = step_work / speed;
-    const bool is_settled =
-        first_order->closed_step_index >= run.saved_step_index ||
-        !workers.at(run.plan.members.front().worker.name).reports.at(run.plan.attempt_id).saved_part;
-    ++run.step_index;
-    ++computed_step_count;
-    if (is_settled && state.now > run.saved_at + job.save_interval_seconds) save_run(run);
-  }
-  report_run(run, AttemptPhase::kRunning);
 }
 
 }  // namespace paulimesh

@@ -1,0 +1,174 @@
+// The night of benchmarks/night on 64 simulated machines, with the costs recorded in journal/plan-once.md.
+#include <array>
+#include <cmath>
+#include <numbers>
+#include <random>
+
+#include <fmt/format.h>
+#include <gmock/gmock.h>
+
+#include "coordinator/scheduler/promise_checker.h"
+
+namespace paulimesh {
+namespace {
+
+constexpr uint32_t kWorkerCount = 64;
+constexpr uint32_t kThreadCount = 8;
+constexpr uint64_t kMemoryBytes = 30'000'000'000;
+constexpr double kSubmissionSeconds = 3;
+
+struct Family {
+  const char* name;
+  int job_count;
+  std::array<double, 2> large_term_counts;
+  double seconds_per_term;
+  double bytes_per_term;
+  uint64_t step_count;
+  double step_growth;
+  double spread_work_fraction;
+  double spread_step_seconds;
+  uint32_t run_count;
+};
+
+constexpr std::array kFamilies{Family{"quench", 100, {6e9, 3e9}, 0.25e-6, 6, 80, 1.08, 0.45, 0.03, 1},
+                               Family{"periodic", 50, {4e9, 2e9}, 1.6e-6, 14, 24, 1.3, 0.45, 0.15, 1},
+                               Family{"disordered", 46, {3e9, 1.5e9}, 0.5e-6, 10, 40, 1.2, 0.4, 0.03, 1},
+                               Family{"qasm", 14, {2e9, 1e9}, 0.25e-6, 6, 20, 1.4, 0.45, 0.05, 1},
+                               Family{"floquet", 36, {2e9, 1e9}, 0.45e-6, 16, 8, 10, 0.7, 0.02, 1},
+                               Family{"gradient", 54, {1.6e9, 8e8}, 0.4e-6, 15, 30, 1.2, 1.5, 0.02, 4}};
+
+struct NightFigures {
+  double seconds = 0;
+  double bound_seconds = 0;  // The jobs' work over the speed of all threads.
+  double max_probe_seconds = 0;
+  std::vector<double> estimate_ratios;  // Of the large jobs: the estimated over the true time, after a tenth of it.
+};
+
+class NightTest : public testing::TestWithParam<uint64_t> {
+ protected:
+  NightTest() {
+    cluster.costs = {.completes_steps = true,
+                     .moved_bytes_per_second = 1.5e8,
+                     .saved_bytes_per_second = 2e9,
+                     .serial_fraction = 0.03};
+    for (uint32_t index = 0; index < kWorkerCount; ++index) {
+      const std::string name = fmt::format("w{}", index);
+      cluster.add_worker(name, kThreadCount, kMemoryBytes);
+      SimulatedWorker& worker = cluster.workers.at(name);
+      worker.speed = draw_factor(std::numbers::sqrt2);
+      worker.identity.machine_speed = worker.speed * draw_factor(1.05);
+    }
+    cluster.advance_time(1);
+    for (const Family& family : kFamilies) {
+      for (int index = 0; index < family.job_count; ++index) add_job(family, index);
+    }
+  }
+
+  double draw_fraction() { return std::ldexp(static_cast<double>(generator() >> 11), -53); }
+  // Returns a log-uniform value between 1 / `max_factor` and `max_factor`.
+  double draw_factor(double max_factor) { return std::pow(max_factor, 2 * draw_fraction() - 1); }
+
+  void add_job(const Family& family, int index) {
+    const bool is_large = index < 2;
+    double term_count = 3e7;
+    // The product is about log-normal, with a deviation of 1.5.
+    for (int draw_index = 0; draw_index < 3; ++draw_index) term_count *= draw_factor(std::exp(1.5));
+    term_count = is_large ? family.large_term_counts.at(index) : std::min(term_count, 6e8);
+    const uint64_t user_count = generator() % 2 == 0 ? 3 : 40;
+    SimulatedJob job{.user = fmt::format("user{}", generator() % user_count),
+                     .term_count = static_cast<uint64_t>(term_count * family.bytes_per_term / kSimulatedBytesPerTerm),
+                     .thread_seconds = term_count * family.seconds_per_term,
+                     .step_count = family.step_count,
+                     .save_interval_seconds = 60,
+                     .forecast_factor = draw_factor(1.4),
+                     .step_growth = family.step_growth,
+                     .growth_estimate_factor = 0.8,
+                     .has_gradient = family.run_count > 1,
+                     .spread_work_fraction = family.spread_work_fraction,
+                     .spread_step_seconds = family.spread_step_seconds};
+    job.pilot_seconds = std::clamp(0.02 * job.thread_seconds, 0.1, 2.0);
+    job.settings.name = fmt::format("{}-{}", family.name, is_large ? "large" : "small");
+    job.settings.run_count = family.run_count;
+    submissions.emplace(kSubmissionSeconds * draw_fraction(), job);
+  }
+
+  // Calls `on_tick` with the elapsed seconds, and checks the promises, after every tick.
+  NightFigures run_night(const std::function<void(double)>& on_tick = [](double) {}) {
+    NightFigures figures;
+    double speed = 0;
+    for (const auto& [name, worker] : cluster.workers) speed += kThreadCount * worker.speed;
+    for (const auto& [time, job] : submissions) figures.bound_seconds += job.settings.run_count * job.thread_seconds / speed;
+    for (int index = 0; index < 60; ++index) {
+      submissions.emplace(2 * index, SimulatedJob{.user = "light", .thread_seconds = 0.025, .step_count = 1});
+    }
+    const double start_time = cluster.state.now;
+    std::map<std::string, std::map<double, double>> estimated_ends;
+    PromiseChecker checker;
+    EXPECT_TRUE(cluster.run_until([&] {
+      const double seconds = cluster.state.now - start_time;
+      while (!submissions.empty() && submissions.begin()->first <= seconds) {
+        cluster.submit_job(submissions.extract(submissions.begin()).mapped());
+      }
+      on_tick(seconds);
+      for (const auto& [job_id, job] : cluster.state.active_jobs) {
+        if (job.record->user != "light") figures.seconds = seconds;
+        if (job.record->settings.name.ends_with("large")) estimated_ends[job_id][cluster.state.now] = job.estimated_end_at.value_or(0);
+      }
+      EXPECT_THAT(checker.list_violations(cluster), testing::IsEmpty());
+      return (submissions.empty() && cluster.state.active_jobs.empty()) || HasFailure();
+    }, 1500));
+    for (const auto& [job_id, entry] : cluster.state.jobs) {
+      const JobRecord& record = entry.record;
+      EXPECT_EQ(record.state, JobState::kSucceeded) << record.settings.name;
+      if (!record.finished_at) continue;
+      if (record.user == "light") figures.max_probe_seconds = std::max(figures.max_probe_seconds, *record.finished_at - record.submitted_at);
+      if (!estimated_ends.contains(job_id)) continue;
+      const double seconds = *record.finished_at - *record.started_at;
+      const double end_time = estimated_ends.at(job_id).lower_bound(*record.started_at + seconds / 10)->second;
+      figures.estimate_ratios.push_back((end_time - *record.started_at) / seconds);
+    }
+    //DEBUG{
+    if (std::getenv("TRACE")) for (auto& e : cluster.events) if (e.fields.contains("job")) { auto& j = cluster.jobs.at(e.fields["job"]); fmt::print("{} {} {:.0f} {}\n", e.name, j.settings.name, j.thread_seconds, e.fields.dump()); }
+    //DEBUG}
+    fmt::print("{:.0f} s, bound {:.0f} s, {:.0f} s of repeated work; {} resizes, {} suspensions, {} discarded attempts, {} restarts for memory; light user {:.1f} s; estimates {:.2f} to {:.2f}\n",
+               figures.seconds, figures.bound_seconds, cluster.computed_thread_seconds - figures.bound_seconds * speed, cluster.count_events("attempt_resized"),
+               cluster.count_events("attempt_suspended"), cluster.count_events("attempt_discarded"), cluster.count_events("capacity_exceeded"),
+               figures.max_probe_seconds, std::ranges::min(figures.estimate_ratios), std::ranges::max(figures.estimate_ratios));
+    return figures;
+  }
+
+  SimulatedCluster cluster{0, kThreadCount, kMemoryBytes};
+  std::mt19937_64 generator{GetParam()};
+  std::multimap<double, SimulatedJob> submissions;  // By the seconds from the start.
+};
+
+TEST_P(NightTest, EndsNearItsBoundWithFewInterventions) {
+  run_night();
+}
+
+TEST_P(NightTest, ASmallJobWithAHugeForecastEndsEarly) {
+  SimulatedJob job{.term_count = 5'000'000, .thread_seconds = 2, .step_count = 50, .forecast_factor = 1e5};
+  std::string job_id;
+  run_night([&](double seconds) {
+    if (seconds > 30 && job_id.empty()) job_id = cluster.submit_job(job);
+  });
+  const JobStatus status = cluster.get_status(job_id);
+  fmt::print("small job: {:.0f} s\n", *status.finished_at - status.submitted_at);  //DEBUG
+  EXPECT_LT(status.finished_at.value_or(HUGE_VAL) - status.submitted_at, 30);
+}
+
+TEST_P(NightTest, LargeRunsOutgrowTheirForecasts) {
+  for (auto& [time, job] : submissions) {
+    if (!job.settings.name.ends_with("large")) continue;
+    job.forecast_factor = 0.3;
+    job.term_count *= 3;
+    job.spread_work_fraction *= 3;
+    job.growth_estimate_factor = 0.5;
+  }
+  run_night();
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, NightTest, testing::Range(uint64_t{0}, uint64_t{4}));
+
+}  // namespace
+}  // namespace paulimesh

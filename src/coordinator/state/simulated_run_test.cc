@@ -1,0 +1,227 @@
+// The model of a run on its members: its steps, memory, saves and moves.
+#include <algorithm>
+#include <cmath>
+
+#include <fmt/format.h>
+
+#include "coordinator/state/simulated_cluster.h"
+#include "engine/work_forecaster.h"
+
+namespace paulimesh {
+namespace {
+
+double get_max_share(const AttemptPlan& plan) { return std::ranges::max(plan.members, {}, &Member::share).share; }
+
+}  // namespace
+
+uint64_t SimulatedJob::get_term_count(uint64_t step_index) const {
+  step_index = std::min(step_index, step_count);
+  if (step_growth == 0) return term_count * step_index / step_count;
+  return static_cast<uint64_t>(static_cast<double>(term_count) / std::pow(step_growth, step_count - step_index));
+}
+
+double SimulatedJob::get_completed_work(uint64_t step_index) const {
+  if (step_growth == 0) return thread_seconds * step_index * (step_index + 1) / (step_count * (step_count + 1));
+  return thread_seconds * (std::pow(step_growth, step_index) - 1) / (std::pow(step_growth, step_count) - 1);
+}
+
+ForecastReport SimulatedJob::make_forecast(const ForecastOrder& order) const {
+  ForecastReport report{.order = order,
+                        .step_count = step_count,
+                        .layer_count = step_count,
+                        .peak_stored_term_count = forecast_factor * static_cast<double>(term_count),
+                        .cutoff_scales = {1}};
+  report.peak_bytes = kSimulatedBytesPerTerm * report.peak_stored_term_count;
+  for (uint64_t step_index = 0; forecast_factor > 0 && step_index <= step_count; ++step_index) {
+    report.cumulative_works.push_back(forecast_factor * get_completed_work(step_index));
+  }
+  return report;
+}
+
+uint64_t SimulatedCluster::get_term_count(const Run& run, uint64_t step_index) const {
+  return jobs.at(run.plan.job_id).get_term_count(step_index);
+}
+
+void SimulatedCluster::add_transfer_time(Run& run, double term_fraction, double bytes_per_second) {
+  const double bytes = term_fraction * kSimulatedBytesPerTerm * get_term_count(run, run.step_index);
+  run.busy_until = std::max(run.busy_until, state.now) + bytes / bytes_per_second;
+}
+
+bool SimulatedCluster::exceeds_partition_capacity(const Run& run) const {
+  return get_term_count(run, run.step_index + 1) >
+         jobs.at(run.plan.job_id).settings.partition_capacity.value_or(UINT64_MAX);
+}
+
+// Returns false if a file is on no live worker.
+bool SimulatedCluster::restore_run(Run& run, const CheckpointSource& checkpoint) {
+  const auto is_readable = [&](const FileLocation& location) {
+    return std::ranges::any_of(location.holders, [&](const WorkerAddress& holder) {
+      return workers.at(holder.name).is_alive && workers.at(holder.name).files.contains(location.file.name);
+    });
+  };
+  if (!is_readable(checkpoint.state_file) || !std::ranges::all_of(checkpoint.term_files, is_readable)) return false;
+  run.step_index = run.saved_step_index = file_contents.at(checkpoint.state_file.file.name).step_index;
+  run.term_fraction = 0;
+  for (const FileLocation& location : checkpoint.term_files) {
+    const SimulatedFile& file = file_contents.at(location.file.name);
+    run.term_fraction += file.step_index == run.step_index ? file.term_fraction : 0;
+  }
+  return true;
+}
+
+// Returns false while a member lacks its order.
+bool SimulatedCluster::enter_plan(Run& run, const AttemptPlan& plan) {
+  const auto lacks_order = [&](const Member& member) {
+    const AttemptOrder* order = find_order(member.worker.name, plan.attempt_id);
+    return order == nullptr || order->plan.epoch != plan.epoch;
+  };
+  // Only the members of the previous epoch have the terms.
+  if (std::ranges::any_of(plan.members, lacks_order) || (run.saved_at < 0 && plan.epoch != plan.attempt_id))
+    return false;
+  if (plan.checkpoint && !restore_run(run, *plan.checkpoint)) {
+    report_run(run, AttemptPhase::kInterrupted);
+    return false;
+  }
+  // A new partition map moves about half of the fullest member's terms.
+  const double max_share = std::max(get_max_share(run.plan), get_max_share(plan));
+  if (run.saved_at < 0) {
+    run.saved_at = state.now;
+    add_transfer_time(run, max_share, costs.saved_bytes_per_second);
+  }
+  if (plan.members.size() > 1) add_transfer_time(run, max_share / 2, costs.moved_bytes_per_second);
+  for (const Member& member : plan.members) {
+    AttemptReport& report = workers.at(member.worker.name).reports.at(plan.attempt_id);
+    report.epoch = plan.epoch;
+    report.phase = AttemptPhase::kLeft;
+  }
+  run.plan = AttemptPlan(plan);
+  std::erase_if(run.plan.members, [](const Member& member) { return member.share == 0; });
+  report_run(run, AttemptPhase::kRunning);
+  return true;
+}
+
+void SimulatedCluster::report_run(Run& run, AttemptPhase phase) {
+  run.has_ended = has_ended(phase);
+  for (const Member& member : run.plan.members) {
+    if (!find_order(member.worker.name, run.plan.attempt_id)) continue;
+    AttemptReport& report = workers.at(member.worker.name).reports.at(run.plan.attempt_id);
+    report.phase = phase;
+    report.step_index = report.layer = run.step_index;
+    report.step_count = report.layer_count = jobs.at(run.plan.job_id).step_count;
+    report.term_count = get_term_count(run, run.step_index);
+    report.memory_bytes = run.has_ended ? 0 : member.share * kSimulatedBytesPerTerm * report.term_count;
+    const SimulatedJob& job = jobs.at(run.plan.job_id);
+    const double new_term_count = job.growth_estimate_factor * (job.get_term_count(run.step_index + 1) - report.term_count);
+    report.required_memory_bytes = member.share * kSimulatedBytesPerTerm * (report.term_count + new_term_count);
+    report.step_seconds = report.busy_seconds = run.step_seconds;
+    const double completed_work = job.get_completed_work(run.step_index);
+    report.step_work = run.step_seconds > 0 ? completed_work - job.get_completed_work(run.step_index - 1) : 0;
+    report.remaining_work = job.thread_seconds - completed_work;
+    report.statistics.branch_count = completed_work / compute_work({.branch_count = 1}, 0);
+    report.result.emplace().operator_digest =
+        run.has_ended ? format_simulated_digest(run.plan.job_id, run.plan.run_index, run.step_index, run.term_fraction)
+                      : "";
+    if (phase == AttemptPhase::kCapacityExceeded) {
+      report.capacity_error = {
+          .kind = exceeds_partition_capacity(run) ? CapacityKind::kPartitionCapacity : CapacityKind::kMemory,
+          .message = "",
+          .step_index = run.step_index,
+          .layer = run.step_index,
+          .term_count = report.term_count,
+          .required_count = get_term_count(run, run.step_index + 1)};
+    }
+  }
+}
+
+void SimulatedCluster::save_run(Run& run) {
+  run.saved_at = state.now;
+  run.saved_step_index = run.step_index;
+  add_transfer_time(run, get_max_share(run.plan), costs.saved_bytes_per_second);
+  const uint32_t part_count = run.plan.members.size();
+  for (uint32_t rank = 0; rank < part_count; ++rank) {
+    SimulatedWorker& worker = workers.at(run.plan.members[rank].worker.name);
+    const std::string name = fmt::format("{}{}-{}-{}", run.plan.file_prefix, run.plan.epoch, run.step_index, rank);
+    SavedPart part{
+        run.plan.epoch, run.step_index, run.step_index, get_term_count(run, run.step_index), rank, part_count, {}, {}};
+    if (!worker.has_disk_error) {
+      part.term_file.name = *worker.files.insert(name).first;
+      part.term_file.size =
+          static_cast<uint64_t>(run.plan.members[rank].share * kSimulatedBytesPerTerm / 2 * part.term_count);
+      file_contents[name] = {run.step_index, run.term_fraction * run.plan.members[rank].share};
+      if (rank == 0) file_contents[name + ".state"] = {run.step_index, 0};
+      if (rank == 0) part.state_file.name = *worker.files.insert(name + ".state").first;
+    }
+    worker.reports.at(run.plan.attempt_id).saved_part = part;
+  }
+}
+
+void SimulatedCluster::advance_run(Run& run) {
+  const SimulatedJob& job = jobs.at(run.plan.job_id);
+  const AttemptOrder* first_order = find_order(run.plan.members.front().worker.name, run.plan.attempt_id);
+  const bool is_new_epoch = first_order != nullptr && (run.saved_at < 0 || first_order->plan.epoch > run.plan.epoch);
+  // Until all members have the order for a resize, they go on in the present epoch.
+  const bool is_interruptible = !costs.completes_steps || (run.elapsed_step_seconds == 0 && run.busy_until <= state.now);
+  if (is_new_epoch && is_interruptible) enter_plan(run, first_order->plan);
+  if (run.saved_at < 0) return;  // The members wait for each other's first orders.
+  double speed = 1e9;
+  bool lacks_memory = false;
+  for (const Member& member : run.plan.members) {
+    const SimulatedWorker& worker = workers.at(member.worker.name);
+    const AttemptOrder* order = find_order(member.worker.name, run.plan.attempt_id);
+    if (order == nullptr || (run.plan.members.size() > 1 && !worker.unreachable_peers.empty())) {
+      return report_run(run, AttemptPhase::kInterrupted);
+    }
+    double thread_count = 0;
+    uint64_t used_bytes = member.share * kSimulatedBytesPerTerm * job.get_term_count(run.step_index + 1);
+    for (const AttemptOrder& other : worker.orders) {
+      const AttemptReport& report = worker.reports.at(other.plan.attempt_id);
+      if (has_ended(report.phase)) continue;
+      thread_count += other.thread_count;
+      if (&other != order) used_bytes += report.memory_bytes;
+    }
+    const bool must_wait = worker.reports.at(run.plan.attempt_id).required_memory_bytes > order->memory_bytes &&
+                           !order->ignore_memory_estimate && is_interruptible;
+    const bool is_last_step = run.plan.stop_step_index == run.step_index || order->directive == Directive::kSuspend;
+    if (!must_wait && !is_last_step && (used_bytes > worker.identity.memory_bytes || exceeds_partition_capacity(run))) {
+      return report_run(run, AttemptPhase::kCapacityExceeded);
+    }
+    lacks_memory |= must_wait;
+    const double thread_speedup = order->thread_count / (1 + costs.serial_fraction * (order->thread_count - 1));
+    speed = std::min(speed, worker.speed * thread_speedup * std::min(1.0, worker.identity.thread_count / thread_count) / member.share);
+  }
+  if (run.busy_until > state.now) return;
+  first_order = find_order(run.plan.members.front().worker.name, run.plan.attempt_id);
+  if ((first_order->directive == Directive::kSuspend && is_interruptible) || run.plan.stop_step_index == run.step_index) {
+    save_run(run);
+    return report_run(run, AttemptPhase::kStopped);
+  }
+  if (run.step_index == job.step_count) {
+    if (job.settings.keep_operator) save_run(run);
+    return report_run(run, AttemptPhase::kFinished);
+  }
+  if (lacks_memory) return report_run(run, AttemptPhase::kWaitingForMemory);
+  compute_step(run, speed);
+  report_run(run, AttemptPhase::kRunning);
+}
+
+void SimulatedCluster::compute_step(Run& run, double speed) {
+  const SimulatedJob& job = jobs.at(run.plan.job_id);
+  const double step_work = job.get_completed_work(run.step_index + 1) - job.get_completed_work(run.step_index);
+  const double doubling_count = std::log2(run.plan.members.size());
+  speed /= 1 + doubling_count * (job.spread_work_fraction + job.spread_step_seconds * speed / step_work);
+  run.work += speed * kSimulatedTickSeconds;
+  run.elapsed_step_seconds += (run.elapsed_step_seconds == 0 ? run.work / speed : kSimulatedTickSeconds);
+  if (run.work < step_work) return;
+  run.step_seconds = std::exchange(run.elapsed_step_seconds, 0) - (run.work - step_work) / speed;
+  run.work = std::min(run.work - step_work, step_work);
+  ++run.step_index;
+  ++computed_step_count;
+  computed_thread_seconds += step_work;
+  const std::string& first_name = run.plan.members.front().worker.name;
+  const bool is_settled = find_order(first_name, run.plan.attempt_id)->closed_step_index >= run.saved_step_index ||
+                          !workers.at(first_name).reports.at(run.plan.attempt_id).saved_part;
+  const bool is_finished = costs.completes_steps && run.step_index == job.step_count;
+  if (is_settled && !is_finished && state.now > run.saved_at + job.save_interval_seconds) save_run(run);
+}
+
+}  // namespace paulimesh
