@@ -5,12 +5,16 @@ import bisect
 import json
 import math
 from collections import Counter
+from datetime import datetime
 from pathlib import Path
 
 from benchmarks.circuits import Json
 from benchmarks.night.jobs import is_large_job
 from benchmarks.night.measure import hash_points
 from benchmarks.night.references import read_references
+
+OMITTED_EVENT_FIELDS = {"time", "event", "level", "job", "epoch"}
+TIMELINE_ROW_COUNT = 20
 
 
 def read_json_lines(path: Path) -> list[Json]:
@@ -60,17 +64,46 @@ def summarize_load(record: Json, paths: list[Path]) -> Json:
     return {f"{field}_busy_fraction": round(seconds / core_seconds, 2) for field, seconds in used_seconds.items()}
 
 
-def summarize_events(record: Json, paths: list[Path]) -> Json:
+def parse_time(text: str) -> float:
+    return datetime.fromisoformat(text).timestamp()
+
+
+def read_job_events(record: Json, paths: list[Path]) -> list[Json]:
     job_ids = {job["id"] for job in record["jobs"]}
-    events = [event for path in paths for event in read_json_lines(path) if event.get("job") in job_ids]
+    return [event for path in paths for event in read_json_lines(path) if event.get("job") in job_ids]
+
+
+def summarize_events(events: list[Json]) -> Json:
     resize_counts = Counter((event["job"], event["run"]) for event in events if event["event"] == "attempt_resized")
     event_counts = Counter(event["event"] for event in events)
     return {
         "resize_count": resize_counts.total(),
         "max_resize_count_of_a_run": max(resize_counts.values(), default=0),
         "suspension_count": event_counts["attempt_suspended"],
+        "discarded_attempt_count": event_counts["attempt_discarded"],
         "out_of_memory_count": event_counts["capacity_exceeded"],
     }
+
+
+def format_decision(record: Json, event: Json) -> str:
+    figures = " ".join(f"{key}={value}" for key, value in event.items() if key not in OMITTED_EVENT_FIELDS)
+    return f"    {parse_time(event['time']) - record['start_time']:6.1f} s  {event['event']} {figures}"
+
+
+def format_tail(record: Json, events: list[Json], job_count: int) -> str:
+    """Return the cluster's load over time, and the scheduler's decisions about the `job_count` jobs that ended last."""
+    lines = []
+    for sample in record["timeline"][:: max(len(record["timeline"]) // TIMELINE_ROW_COUNT, 1)]:
+        finished_count = sum((job["finished_at"] or math.inf) <= sample["time"] for job in record["jobs"])
+        lines.append(
+            f"{sample['time'] - record['start_time']:6.1f} s  {finished_count} jobs finished, "
+            f"{sum(sample['attempt_count'])} members running, {sample['attempt_count'].count(0)} workers idle"
+        )
+    for job in sorted(record["jobs"], key=lambda job: -(job["finished_at"] or math.inf))[:job_count]:
+        seconds = (job["finished_at"] or record["end_time"]) - record["start_time"]
+        lines.append(f"{job['name']}: {job['state']} after {seconds:.1f} s, layer {job['layer']}/{job['layer_count']}")
+        lines += [format_decision(record, event) for event in events if event["job"] == job["id"]]
+    return "\n".join(lines)
 
 
 def list_estimate_ratios(record: Json) -> list[float | None]:
@@ -111,6 +144,7 @@ def main() -> None:
         "--load", type=Path, nargs="+", help="the output of benchmarks.night.record_load on each machine"
     )
     parser.add_argument("--logs", type=Path, nargs="+", help="the coordinators' logs")
+    parser.add_argument("--tail", type=int, metavar="COUNT", help="also describe the COUNT jobs that ended last")
     arguments = parser.parse_args()
     record = json.loads(arguments.record.read_text())
     figures = summarize_record(record)
@@ -122,9 +156,12 @@ def main() -> None:
         figures["identical_to_other_count"] = count_identical_results(record["jobs"], hashes)
     if arguments.load:
         figures |= summarize_load(record, arguments.load)
+    events = read_job_events(record, arguments.logs or [])
     if arguments.logs:
-        figures |= summarize_events(record, arguments.logs)
+        figures |= summarize_events(events)
     print(json.dumps(figures))
+    if arguments.tail:
+        print(format_tail(record, events, arguments.tail))
 
 
 if __name__ == "__main__":

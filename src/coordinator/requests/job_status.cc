@@ -44,6 +44,8 @@ std::string describe_wait(const ActiveJob& job) {
       return "waiting for earlier jobs to finish";
     case WaitReason::kIdenticalRun:
       return "waiting for the result of an identical run of the same user";
+    case WaitReason::kForecast:
+      return "waiting for the pilots that forecast the sizes of the new jobs";
     case WaitReason::kThreads:
       break;
   }

@@ -1,198 +1,260 @@
 #include "coordinator/scheduler/cost_model.h"
 
 #include <algorithm>
-#include <cmath>
 #include <numeric>
 
 #include "coordinator/state/attempts.h"
+#include "coordinator/state/checkpoints.h"
 #include "engine/work_forecaster.h"
+#include "forecast/thread_speedup.h"
 
 namespace paulimesh {
 namespace {
 
-// Each doubling of a run's workers adds this part to its work, and this wait to each layer. See journal/scheduler.md.
-constexpr double kSpreadWorkFraction = 0.5;
-constexpr double kSpreadLayerSeconds = 0.01;
+using Terms = std::array<double, 3>;
+
+// RunCost::coefficients before any measurement, by get_kind_index. See journal/plan-once.md.
+constexpr std::array<Terms, 4> kPriorCoefficients{{{1, 0.5, 0.01}, {1, 0.25, 0.01}, {1, 1.5, 0.01}, {1, 1.5, 0.01}}};
 constexpr double kMovedBytesPerSecond = 1e8;  // Of each member.
+// For one worker. A wider run needs less, since it has fewer terms on each member to move.
+constexpr double kTimeMargin = 0.5;
+constexpr double kSpreadStartSeconds = 1;  // For connections and the first partition map.
 constexpr double kStoredTermsPerThread = 100'000;
-// Measurements outweigh a pilot's forecast once they cover this part of the run.
-constexpr double kForecastWeight = 0.1;
-// A step's time loses a factor e of its weight over this part of the attempt's age.
-constexpr double kRateMemoryFraction = 0.2;
-// Without new measurements, the cluster's overhead returns to the model's with this time constant.
-constexpr double kOverheadMemorySeconds = 3600;
+// The weight of a prior: in seconds of measured steps for a kind of run, and as a fraction of a run for its own steps.
+constexpr Terms kKindPriorSeconds{30, 1, 1};
+constexpr double kRunPriorFraction = 0.01;
+constexpr double kSmallStepFraction = 0.2;  // Of the mean work of the remaining steps.
+constexpr double kKindTimeConstantSeconds = 3600;
 
-double get_seconds_per_work(const JobHistory& history) {
-  return has_profile(history) ? history.forecast->seconds_per_work : 1;
+// Returns the seconds of computation, exchange and latency.
+Terms predict_terms(const RunCost& cost, const RunSize& size) {
+  const double speed = size.speed * predict_thread_speedup(std::max(size.thread_count, 1.0), cost.stored_term_count);
+  const double seconds = cost.coefficients[0] * cost.thread_seconds / speed;
+  const double doubling_count = size.worker_count > 1 ? std::log2(size.worker_count) : 0;
+  return {seconds, doubling_count * cost.coefficients[1] * seconds,
+          doubling_count * cost.coefficients[2] * cost.layer_count};
 }
 
-// Returns the size of the run over that of a run with the job's finest cutoff.
-double get_run_scale(const JobHistory& history, uint32_t run_index) {
-  if (!has_profile(history)) return 1;
-  const ForecastReport& forecast = *history.forecast;
-  return forecast.cutoff_scales[run_index / forecast.point_count % forecast.cutoff_scales.size()];
+size_t get_kind_index(const RunForecast* forecast) {
+  return forecast == nullptr ? 0 : 2 * size_t{forecast->has_gradient} + size_t{forecast->has_orbits};
 }
 
-double interpolate_work(const ForecastReport& forecast, uint64_t step_index) {
-  const std::vector<double>& works = forecast.cumulative_works;
-  const double position = static_cast<double>(std::min(step_index, forecast.step_count) * (works.size() - 1)) /
-                          static_cast<double>(forecast.step_count);
-  const size_t index = std::min(static_cast<size_t>(position), works.size() - 2);
-  return std::lerp(works[index], works[index + 1], position - static_cast<double>(index));
+// Returns the fraction of the forecast's `thread_seconds` that remains after `step_index` steps.
+double get_remaining_fraction(const RunForecast& forecast, uint64_t step_index) {
+  const std::vector<double>& fractions = forecast.time_fractions;
+  if (fractions.size() < 2 || step_index >= forecast.step_count) return step_index == 0 ? 1 : 0;
+  const double position =
+      static_cast<double>(step_index * (fractions.size() - 1)) / static_cast<double>(forecast.step_count);
+  const auto index = static_cast<size_t>(position);
+  return 1 - std::lerp(fractions[index], fractions[index + 1], position - static_cast<double>(index));
 }
 
-// Returns the work of a run of scale 1. The pilot counts as one finished run.
-double estimate_full_work(const JobHistory& history) {
-  if (has_profile(history)) {
-    return (history.forecast->cumulative_works.back() + history.finished_work) / (1 + history.finished_scale);
-  }
-  return history.finished_scale > 0 ? history.finished_work / history.finished_scale : 1;
-}
-
-// Returns the work from the start of the present step on, and that of the step.
-std::pair<double, double> estimate_remaining_work(const JobHistory& history, double scale,
-                                                  const AttemptReport& progress) {
-  const double total_work = scale * estimate_full_work(history);
-  const double completed_work = compute_work(progress.statistics, progress.step_index);
-  if (!has_profile(history)) {
-    const bool has_growth_forecast = progress.step_work > 0 && completed_work >= kMinForecastWork;
-    const double work = has_growth_forecast ? progress.remaining_work : total_work;
-    return {work, std::min(work, progress.step_work)};
-  }
-  const ForecastReport& forecast = *history.forecast;
-  const auto get_work = [&](uint64_t step_index) {
-    return total_work * interpolate_work(forecast, step_index) / forecast.cumulative_works.back();
+// The measurements of the run's kind refine the priors, and the run's own refine the result. `size` weighs the latter.
+void set_coefficients(const ClusterState& state, const RunForecast* forecast, const RunHistory& history,
+                      const RunSize& size, RunCost& cost) {
+  const auto refine = [](double prior, double prior_seconds, const Calibration& calibration) {
+    return (calibration.measured_seconds + prior_seconds) / (calibration.predicted_seconds + prior_seconds / prior);
   };
-  const double expected_work = get_work(progress.step_index);
-  const double prior_work = kForecastWeight * total_work;
-  // A run that a new leader knows only from its checkpoint has no statistics.
-  const double correction = progress.step_count == 0 ? 1 : (completed_work + prior_work) / (expected_work + prior_work);
-  return {correction * (total_work - expected_work), correction * (get_work(progress.step_index + 1) - expected_work)};
+  cost.coefficients = kPriorCoefficients[get_kind_index(forecast)];
+  const Terms seconds = predict_terms(cost, size);
+  const Calibrations& kind_calibrations = state.scheduler.kind_calibrations[get_kind_index(forecast)];
+  for (size_t index = 0; index < seconds.size(); ++index) {
+    double& coefficient = cost.coefficients[index];
+    coefficient = refine(coefficient, kKindPriorSeconds[index], kind_calibrations[index]);
+    coefficient = refine(coefficient, 1 + kRunPriorFraction * seconds[index], history.calibrations[index]);
+  }
 }
 
-double get_max_thread_count(const JobHistory& history, double scale, const AttemptReport& progress) {
-  // A worker of release 0.2.0 reports only `term_count`.
-  const uint64_t term_count = progress.stored_term_count > 0 ? progress.stored_term_count : progress.term_count;
-  const double peak_term_count = has_profile(history) ? scale * history.forecast->peak_stored_term_count : 0;
-  return std::max(1.0, std::max(peak_term_count, static_cast<double>(term_count)) / kStoredTermsPerThread);
+// The last step calibrates one term of the model: on one worker the computation, and on several the latency if the step
+// was small, or else the exchange.
+void calibrate_with_step(ClusterState& state, const RunForecast* forecast, const AttemptReport& progress,
+                         const RunSize& size, RunHistory& history) {
+  RunCost cost{.thread_seconds = progress.step_thread_seconds,
+               .layer_count = static_cast<double>(progress.layer_count) / static_cast<double>(progress.step_count),
+               .stored_term_count = static_cast<double>(progress.stored_term_count)};
+  set_coefficients(state, forecast, history, size, cost);
+  const bool is_small = cost.thread_seconds * static_cast<double>(progress.step_count - progress.step_index) <
+                        kSmallStepFraction * progress.remaining_thread_seconds;
+  const Terms terms = predict_terms(cost, size);
+  const size_t index = size.worker_count == 1 ? 0 : is_small && progress.step_seconds > terms[0] + terms[1] ? 2 : 1;
+  if (index == 0 && size.thread_count > 1 + cost.get_max_thread_count() / 2) return;
+  const double seconds = terms[index];
+  const double measured_seconds = std::max(seconds + progress.step_seconds - predict_seconds(cost, size), 0.0);
+  for (Calibrations* sums : {&history.calibrations, &state.scheduler.kind_calibrations[get_kind_index(forecast)]}) {
+    (*sums)[index].measured_seconds += measured_seconds;
+    (*sums)[index].predicted_seconds += seconds / cost.coefficients[index];
+  }
 }
 
-void record_steps(ClusterState& state, const JobHistory& job, const ActiveRun& run, RunHistory& history) {
+void record_corrections(const ActiveAttempt& attempt, const AttemptReport& progress, const RunForecast* forecast,
+                        RunHistory& history) {
+  double operator_bytes = 0;
+  for (const MemberState& member : attempt.members) {
+    if (forecast != nullptr && !member.report->uses_forecast) return;
+    if (member.report->forecast_memory_bytes == 0) return;
+    operator_bytes += static_cast<double>(member.report->forecast_memory_bytes);
+    operator_bytes -= forecast != nullptr ? forecast->table_bytes : 0;
+  }
+  history.operator_bytes = std::max(operator_bytes, 0.0);
+  const double thread_seconds =
+      forecast != nullptr ? forecast->thread_seconds * get_remaining_fraction(*forecast, progress.step_index) : 0;
+  if (thread_seconds > 0) history.work_factor = progress.remaining_thread_seconds / thread_seconds;
+}
+
+void record_progress(ClusterState& state, const ActiveRun& run, const RunForecast* forecast, RunHistory& history) {
   const ActiveAttempt& attempt = state.attempts.at(run.attempt_id);
   const AttemptReport& progress = run.progress;
-  history.step_thread_seconds += count_threads(attempt) * (state.now - state.updated_at);
-  history.worker_count = attempt.members.size();
-  // Starting, restoring and moving say nothing about the later steps.
-  const bool is_measured = history.attempt_id == run.attempt_id && progress.attempt_id == run.attempt_id &&
-                           is_steady(attempt) && progress.step_index >= history.step_index;
-  if (is_measured && progress.step_index == history.step_index) return;
-  const double work = compute_work(progress.statistics, progress.step_index);
-  const double seconds = state.now - history.step_started_at;
-  if (is_measured && seconds > 0 && history.step_started_at > attempt.epoch_started_at) {
-    const bool is_spread = attempt.members.size() > 1;
-    const RunCost cost{.thread_seconds = std::max(0.0, work - history.work) * get_seconds_per_work(job) *
-                                         (is_spread ? history.computation.get_factor() : 1),
-                       .layer_count = static_cast<double>(progress.layer - history.layer),
-                       .max_thread_count = get_max_thread_count(job, 0, progress)};
-    const double decay = std::exp(-seconds / (kRateMemoryFraction * (state.now - attempt.started_at)));
-    const double thread_count = history.step_thread_seconds / seconds;
-    const double base_seconds = predict_seconds(cost, thread_count, 1);
-    const double overhead_seconds = predict_seconds(cost, thread_count, attempt.members.size()) - base_seconds;
-    if (is_spread) {
-      history.overhead.add_sample(decay, seconds - base_seconds, overhead_seconds);
-      state.scheduler.overhead.add_sample(1, seconds - base_seconds, overhead_seconds);
-    } else {
-      history.computation.add_sample(decay, seconds, base_seconds);
-    }
+  const bool is_reported = is_steady(attempt) && progress.attempt_id == run.attempt_id;
+  if (is_reported) record_corrections(attempt, progress, forecast, history);
+  if (is_reported && history.epoch == attempt.plan->epoch && !is_waiting_for_memory(attempt)) {
+    RunSize size = get_attempt_size(attempt);
+    history.step_thread_seconds += size.thread_count * (state.now - state.updated_at);
+    if (progress.step_index == history.step_index || state.now <= history.step_started_at) return;
+    size.thread_count = history.step_thread_seconds / (state.now - history.step_started_at);
+    if (progress.step_thread_seconds > 0) calibrate_with_step(state, forecast, progress, size, history);
   }
-  history.attempt_id = progress.attempt_id;
+  history.epoch = is_reported ? attempt.plan->epoch : 0;
   history.step_index = progress.step_index;
-  history.layer = progress.layer;
-  history.work = work;
   history.step_started_at = state.now;
   history.step_thread_seconds = 0;
 }
 
+// Sets the work from the start of step `progress.step_index` on.
+void set_remaining_work(const RunForecast& forecast, const AttemptReport& progress, uint64_t saved_step_index,
+                        double work_factor, RunCost& cost) {
+  const auto get_remaining_seconds = [&](uint64_t step_index) {
+    return work_factor * forecast.thread_seconds * get_remaining_fraction(forecast, step_index);
+  };
+  const uint64_t step_index = progress.step_count > 0 ? progress.step_index : saved_step_index;
+  cost.thread_seconds = get_remaining_seconds(step_index);
+  cost.step_thread_seconds = cost.thread_seconds - get_remaining_seconds(step_index + 1);
+  // A restore costs as much as a move.
+  if (saved_step_index == 0) cost.unsaved_thread_seconds = get_remaining_seconds(0) - cost.thread_seconds;
+  const uint64_t step_count = std::max(forecast.step_count, step_index + 1);
+  cost.layer_count =
+      static_cast<double>(forecast.layer_count * (step_count - step_index)) / static_cast<double>(step_count);
+}
+
+void subtract_step_progress(const ClusterState& state, const RunHistory& history, RunSize size, RunCost& cost) {
+  const double seconds = state.now - history.step_started_at;
+  if (history.step_thread_seconds <= 0 || cost.thread_seconds <= 0) return;
+  size.thread_count = history.step_thread_seconds / seconds;
+  const double completed_seconds = seconds * cost.thread_seconds / predict_seconds(cost, size);
+  // A step that has outlasted its forecast is assumed to take a quarter longer still.
+  const double step_seconds = std::max(cost.step_thread_seconds - completed_seconds, completed_seconds / 4);
+  cost.thread_seconds += step_seconds - std::exchange(cost.step_thread_seconds, step_seconds);
+  cost.unsaved_thread_seconds += completed_seconds;
+}
+
 }  // namespace
 
-bool has_profile(const JobHistory& history) { return history.forecast && !history.forecast->cumulative_works.empty(); }
+double RunCost::get_max_thread_count() const { return std::max(1.0, stored_term_count / kStoredTermsPerThread); }
 
-double predict_seconds(const RunCost& cost, double thread_count, size_t worker_count) {
-  const double seconds = cost.thread_seconds / std::clamp(thread_count, 1.0, cost.max_thread_count);
-  return seconds + cost.overhead_factor * std::log2(std::max<size_t>(worker_count, 1)) *
-                       (kSpreadWorkFraction * seconds + kSpreadLayerSeconds * cost.layer_count);
+void RunSize::add_worker(double added_thread_count, double added_speed) {
+  ++worker_count;
+  thread_count += added_thread_count;
+  speed += (added_speed - speed) * added_thread_count / thread_count;
 }
 
-double predict_move_seconds(const ClusterState& state, const ActiveAttempt& attempt) {
+RunSize get_attempt_size(const ActiveAttempt& attempt) {
+  RunSize size{0, 0, 0};
+  for (const MemberState& member : attempt.members) {
+    if (member.share > 0) size.add_worker(member.thread_count, member.worker->get_identity().machine_speed);
+  }
+  return size.worker_count > 0 ? size : RunSize();
+}
+
+double predict_seconds(const RunCost& cost, const RunSize& size) {
+  const Terms seconds = predict_terms(cost, size);
+  return seconds[0] + seconds[1] + seconds[2];
+}
+
+double predict_seconds_with_margin(const RunCost& cost, const RunSize& size) {
+  return (1 + kTimeMargin / std::sqrt(size.worker_count)) * predict_seconds(cost, size) +
+         (size.worker_count > 1 ? kSpreadStartSeconds : 0);
+}
+
+double predict_move_seconds(const RunCost& cost, const ActiveAttempt& attempt) {
   uint64_t bytes = 0;
   for (const MemberState& member : attempt.members) {
-    if (member.report) bytes = std::max(bytes, member.report->memory_bytes);
+    if (member.report) bytes = std::max(bytes, member.report->required_memory_bytes);
   }
-  // A network on which spreading costs little also moves terms quickly.
-  return 1 + std::clamp(state.scheduler.overhead.get_factor(), 0.1, 1.0) * static_cast<double>(bytes) /
-                 kMovedBytesPerSecond;
+  // A network on which the exchange costs little also moves terms quickly.
+  const double network_factor = std::clamp(cost.coefficients[1] / kPriorCoefficients[1][1], 0.1, 1.0);
+  return 1 + network_factor * static_cast<double>(bytes) / kMovedBytesPerSecond;
 }
 
-bool has_measured_cost(const JobHistory& history) {
-  return has_profile(history) || history.last_run_work ||
-         std::ranges::any_of(history.runs, [](const auto& entry) { return entry.second.work >= kMinForecastWork; });
+RunCost estimate_run_cost(const ClusterState& state, const ActiveJob& job, const JobHistory& history,
+                          uint32_t run_index) {
+  static const ActiveRun new_run;
+  static const RunHistory new_history;
+  const ActiveRun& run = job.runs.contains(run_index) ? job.runs.at(run_index) : new_run;
+  const RunHistory& run_history = history.runs.contains(run_index) ? history.runs.at(run_index) : new_history;
+  const CheckpointRecord* checkpoint = &run != &new_run ? find_latest_checkpoint(state, job, run_index) : nullptr;
+  const RunForecast* forecast = history.find_forecast(run_index);
+  const AttemptReport& progress = run.progress;
+  RunCost cost{.is_known = true, .stored_term_count = static_cast<double>(progress.stored_term_count)};
+  if (forecast != nullptr) {
+    set_remaining_work(*forecast, progress.attempt_id == run.attempt_id ? progress : new_run.progress,
+                       checkpoint != nullptr ? checkpoint->step_index : 0, run_history.work_factor, cost);
+    cost.stored_term_count = std::max(cost.stored_term_count, forecast->peak_stored_term_count);
+    cost.operator_bytes = forecast->operator_bytes;
+    cost.table_bytes = forecast->table_bytes;
+    // The steps of a tolerance's levels do not follow the forecast's profile.
+    if (history.forecast->has_tolerance && progress.uses_forecast) {
+      cost.thread_seconds = progress.remaining_thread_seconds;
+      cost.step_thread_seconds = std::min(cost.thread_seconds, progress.step_thread_seconds);
+      cost.unsaved_thread_seconds = compute_work(progress.statistics, progress.step_index);
+    }
+  } else {
+    const bool is_extrapolated = progress.remaining_thread_seconds > 0 &&
+                                 compute_work(progress.statistics, progress.step_index) >= kMinForecastWork;
+    cost.is_known = is_extrapolated || history.finished_run_count > 0;
+    cost.thread_seconds = is_extrapolated ? progress.remaining_thread_seconds : estimate_mean_thread_seconds(history);
+    cost.step_thread_seconds = std::min(cost.thread_seconds, progress.step_thread_seconds);
+    cost.layer_count = static_cast<double>(progress.layer_count - std::min(progress.layer_count, progress.layer));
+    // Terms take about twice as much in memory as in a file.
+    for (size_t index = 0; checkpoint != nullptr && index < checkpoint->files.size(); ++index) {
+      cost.operator_bytes += 2 * static_cast<double>(checkpoint->files[index].size);
+    }
+  }
+  cost.operator_bytes =
+      std::max(run_history.operator_bytes.value_or(cost.operator_bytes), static_cast<double>(run.min_memory_bytes));
+  const RunSize size = run.attempt_id != 0 ? get_attempt_size(state.attempts.at(run.attempt_id)) : RunSize();
+  set_coefficients(state, forecast, run_history, size, cost);
+  if (run.attempt_id != 0) subtract_step_progress(state, run_history, size, cost);
+  return cost;
 }
 
-RunCost estimate_run_cost(const JobHistory& history, uint32_t run_index, const ActiveRun* run) {
-  static const AttemptReport no_progress;
-  const AttemptReport& progress = run != nullptr ? run->progress : no_progress;
-  const double scale = get_run_scale(history, run_index);
-  const auto [work, step_work] = estimate_remaining_work(history, scale, progress);
-  const auto entry = history.runs.find(run_index);
-  const RunHistory run_history = entry != history.runs.end() ? entry->second : RunHistory();
-  const double seconds_per_work = get_seconds_per_work(history) * run_history.computation.get_factor();
-  const double overhead_factor = run_history.overhead.get_factor(history.overhead_factor);
-  const double step_thread_seconds = run_history.step_thread_seconds /
-                                     (1 + overhead_factor * kSpreadWorkFraction * std::log2(run_history.worker_count));
-  // Half of a step that has outlasted its forecast is assumed to remain.
-  const double step_seconds = std::max(step_work * seconds_per_work - step_thread_seconds, step_thread_seconds / 2);
-  const uint64_t layer_count = has_profile(history) ? history.forecast->layer_count : progress.layer_count;
-  const double forecast_bytes = has_profile(history) ? scale * history.forecast->peak_bytes : 0;
-  return {.thread_seconds = (work - step_work) * seconds_per_work + step_seconds,
-          .layer_count = static_cast<double>(layer_count - std::min(layer_count, progress.layer)),
-          .peak_bytes = std::max(forecast_bytes, run != nullptr ? static_cast<double>(run->memory_bytes) : 0),
-          .max_thread_count = get_max_thread_count(history, scale, progress),
-          .overhead_factor = overhead_factor,
-          .step_thread_seconds = step_seconds};
+double estimate_mean_thread_seconds(const JobHistory& history) {
+  if (history.find_forecast(0) == nullptr) {
+    return history.finished_run_count > 0 ? history.finished_thread_seconds / history.finished_run_count : 1;
+  }
+  double thread_seconds = 0;
+  for (const TruncationForecast& truncation : history.forecast->truncations)
+    thread_seconds += truncation.mean_thread_seconds;
+  return thread_seconds / static_cast<double>(history.forecast->truncations.size());
 }
 
-double estimate_max_run_seconds(const JobHistory& history) {
-  return estimate_full_work(history) * get_seconds_per_work(history);
-}
-
-double estimate_last_run_seconds(const JobHistory& history) {
-  return history.last_run_work.value_or(0) * get_seconds_per_work(history);
-}
-
-double estimate_mean_run_seconds(const JobHistory& history) {
-  if (!has_profile(history)) return estimate_max_run_seconds(history);
-  const std::vector<double>& scales = history.forecast->cutoff_scales;
-  return estimate_max_run_seconds(history) * std::reduce(scales.begin(), scales.end()) /
-         static_cast<double>(scales.size());
-}
-
-void age_overhead(ClusterState& state) {
-  state.scheduler.overhead.add_sample(std::exp((state.updated_at - state.now) / kOverheadMemorySeconds), 0, 0);
+void decay_calibrations(ClusterState& state) {
+  const double decay = std::exp((state.updated_at - state.now) / kKindTimeConstantSeconds);
+  for (Calibrations& calibrations : state.scheduler.kind_calibrations) {
+    for (Calibration& sums : calibrations) sums = {decay * sums.measured_seconds, decay * sums.predicted_seconds};
+  }
 }
 
 std::vector<uint32_t> update_history(ClusterState& state, const ActiveJob& job, JobHistory& history) {
-  history.overhead_factor = state.scheduler.overhead.get_factor();
   for (const auto& [run_index, run] : job.runs) {
     RunHistory& run_history = history.runs[run_index];
-    if (run.attempt_id != 0) record_steps(state, history, run, run_history);
+    if (run.attempt_id != 0) record_progress(state, run, history.find_forecast(run_index), run_history);
   }
   std::vector<uint32_t> finished_indices;
   std::erase_if(history.runs, [&](const auto& entry) {
     const auto outcome = job.outcomes.find(entry.first);
     if (outcome != job.outcomes.end()) {
-      history.last_run_work = compute_work(outcome->second->statistics, entry.second.step_index);
-      history.finished_work += *history.last_run_work;
-      history.finished_scale += get_run_scale(history, entry.first);
+      history.last_run_thread_seconds = compute_work(outcome->second->statistics, entry.second.step_index);
+      history.finished_thread_seconds += history.last_run_thread_seconds;
+      ++history.finished_run_count;
       finished_indices.push_back(entry.first);
     }
     return !job.runs.contains(entry.first);

@@ -1,40 +1,54 @@
 #pragma once
 
-// What runs cost, and how long they take on a given set of workers. Every decision of the scheduler uses these figures.
+// What remains of each run, and how long it takes at a given size. Finished steps calibrate the model.
+
+#include <array>
+#include <cmath>
 
 #include "coordinator/state/cluster_state.h"
 
 namespace paulimesh {
 
-// What remains of a run.
 struct RunCost {
-  double thread_seconds = 0;  // On one worker.
+  bool is_known = false;           // Whether a pilot, a finished run or the run's own steps support the figures.
+  double thread_seconds = 0;       // In the unit of RunForecast::thread_seconds.
+  double step_thread_seconds = 0;  // The part of it before the attempt can be resized or suspended.
+  double unsaved_thread_seconds = HUGE_VAL;  // What a restart would repeat.
   double layer_count = 0;
-  double peak_bytes = 0;
-  double max_thread_count = 1;     // The operator is too small for more.
-  double overhead_factor = 1;      // Of the time that spreading costs this run, over the model's.
-  double step_thread_seconds = 0;  // The part of `thread_seconds` before the attempt can be resized or suspended.
+  double stored_term_count = 0;  // At the peak, like the next two.
+  double operator_bytes = 0;
+  double table_bytes = 0;
+  // The model's coefficients: seconds for each unit of `thread_seconds`; and for each doubling of the workers, the
+  // added fraction of the computation and the added seconds of a layer.
+  std::array<double, 3> coefficients{};
+
+  // Returns the thread count beyond which the operator is too small to gain.
+  [[nodiscard]] double get_max_thread_count() const;
 };
 
-double predict_seconds(const RunCost& cost, double thread_count, size_t worker_count);
-// Returns the time in which the attempt's terms are moved, or saved and loaded.
-double predict_move_seconds(const ClusterState& state, const ActiveAttempt& attempt);
+struct RunSize {
+  uint32_t worker_count = 1;
+  double thread_count = 1;  // On all of the workers.
+  double speed = 1;         // The mean WorkerIdentity::machine_speed of the threads.
 
-// Whether a pilot has forecast the job's steps.
-bool has_profile(const JobHistory& history);
-// Whether the job's costs rest on a measurement.
-bool has_measured_cost(const JobHistory& history);
-// `run` is null for a run that has not started.
-RunCost estimate_run_cost(const JobHistory& history, uint32_t run_index, const ActiveRun* run);
-// Of the job's runs before they start: the mean, and that of the finest cutoff.
-double estimate_mean_run_seconds(const JobHistory& history);
-double estimate_max_run_seconds(const JobHistory& history);
-// Of the run that finished last; 0 if there is none.
-double estimate_last_run_seconds(const JobHistory& history);
+  void add_worker(double added_thread_count, double added_speed);
+};
+
+RunSize get_attempt_size(const ActiveAttempt& attempt);
+double predict_seconds(const RunCost& cost, const RunSize& size);
+// The time by which runs are sized. It allows for a forecast that is too low, since moves are expensive.
+double predict_seconds_with_margin(const RunCost& cost, const RunSize& size);
+// Returns the time in which a resize moves the attempt's terms.
+double predict_move_seconds(const RunCost& cost, const ActiveAttempt& attempt);
+
+RunCost estimate_run_cost(const ClusterState& state, const ActiveJob& job, const JobHistory& history,
+                          uint32_t run_index);
+// Returns the mean `thread_seconds` of the job's runs before they start.
+double estimate_mean_thread_seconds(const JobHistory& history);
 
 // Call it once in each pass.
-void age_overhead(ClusterState& state);
-// Calibrates the job's costs with its runs' latest steps, and with the runs that have finished. Returns the latter.
+void decay_calibrations(ClusterState& state);
+// Records the latest steps of the job's runs, and the runs that have finished. Returns the indices of the latter.
 std::vector<uint32_t> update_history(ClusterState& state, const ActiveJob& job, JobHistory& history);
 
 }  // namespace paulimesh

@@ -2,8 +2,6 @@
 
 #include <algorithm>
 
-#include "coordinator/scheduler/thread_planner.h"
-
 namespace paulimesh {
 namespace {
 
@@ -21,15 +19,38 @@ bool can_run_pilots(const ClusterState& state, const WorkerState& worker) {
          });
 }
 
-}  // namespace
+// A forecast far above the memory of all workers is either wrong or that of a job that will be refused. Neither is a
+// reason to empty the cluster for the job, so it runs without a forecast.
+void set_forecast(ClusterState& state, const ActiveJob& job, JobForecast forecast, JobHistory& history) {
+  double max_bytes = 0;
+  for (const auto& [name, worker] : state.workers)
+    max_bytes += 3 * static_cast<double>(worker.get_identity().memory_bytes);
+  const auto is_too_large = [&](const TruncationForecast& truncation) {
+    return truncation.largest_run.operator_bytes > max_bytes;
+  };
+  if (std::ranges::any_of(forecast.truncations, is_too_large)) forecast.truncations.clear();
+  history.forecast = std::move(forecast);
+  history.forecast_at = state.now;
+  add_event(state, "forecast_received",
+            {{"job", job.record->id},
+             {"mean_thread_seconds", history.find_forecast(0) != nullptr ? estimate_mean_thread_seconds(history) : 0}});
+  for (auto& [run_index, run] : history.runs) {
+    if (const RunForecast* run_forecast = history.find_forecast(run_index)) {
+      run.operator_bytes = std::max(run.operator_bytes.value_or(0), run_forecast->operator_bytes);
+    }
+  }
+  for (const auto& [run_index, run] : job.runs) {
+    if (run.attempt_id != 0) mark_members_changed(state, state.attempts.at(run.attempt_id));
+  }
+}
 
-// A job file that is too large for etcd takes longer to parse and compile than a pilot may.
-bool has_final_forecast(const JobPlan& job) { return job.history->forecast || !is_inline(job.get_record().input); }
+}  // namespace
 
 void apply_forecast_reports(ClusterState& state) {
   for (auto& [name, worker] : state.workers) {
     for (ForecastReport& report : std::exchange(worker.report.pilots, {})) {
-      if (JobHistory* history = find_history(state, report.order)) history->forecast = std::move(report);
+      if (JobHistory* history = find_history(state, report.order))
+        set_forecast(state, state.active_jobs.at(report.order.job_id), std::move(report.forecast), *history);
     }
     const auto is_obsolete = [&, can_run = can_run_pilots(state, worker)](const ForecastOrder& order) {
       return !can_run || find_history(state, order) == nullptr;
@@ -56,8 +77,9 @@ void order_forecasts(Plan& plan) {
   }
   for (const JobPlan& job : plan.jobs) {
     const JobRecord& record = job.get_record();
-    const bool may_end_soon = job.new_run_count == 0 && state.now < record.submitted_at + kShortRunSeconds;
-    if (has_final_forecast(job) || may_end_soon || ordered_job_ids.contains(record.id)) continue;
+    const bool may_end_soon =
+        job.job->runs.size() == job.runs.size() && state.now < record.submitted_at + kShortRunSeconds;
+    if (!job.awaits_pilot() || may_end_soon || ordered_job_ids.contains(record.id)) continue;
     const auto entry = std::ranges::find_if(workers, [&](const auto& item) {
       return supports_arithmetic_version(item.second->worker->get_identity(), record.arithmetic_version);
     });

@@ -12,14 +12,6 @@ constexpr size_t kMaxTextBytes = size_t{1} << 20;
 constexpr size_t kMaxRunCount = 10'000;
 constexpr size_t kMaxTotalRunCount = 200'000;  // Each takes about 400 bytes of the leader's memory.
 
-bool is_being_computed(const ClusterState& state, const IdenticalRuns& group) {
-  if (!group.source || !group.runs.contains(*group.source)) return false;
-  const std::map<uint32_t, ActiveRun>& runs = state.active_jobs.at(group.source->job_id).runs;
-  const auto run = runs.find(group.source->run_index);
-  // A source that waits for threads may have a lower priority than the runs that would wait for it.
-  return run != runs.end() && (run->second.attempt_id != 0 || run->second.is_recovering);
-}
-
 }  // namespace
 
 std::vector<std::string> compute_run_digests(std::string_view text, const Job& job) {
@@ -66,14 +58,17 @@ void remove_identical_runs(SchedulerState& scheduler, const std::string& job_id,
   }
 }
 
-std::optional<uint32_t> skip_identical_runs(const ClusterState& state, const ActiveJob& job, const JobHistory& history,
-                                            uint32_t run_index) {
-  if (history.run_keys.empty()) return run_index;
-  for (; run_index < job.end_run_index; ++run_index) {
-    if (job.runs.contains(run_index) || job.outcomes.contains(run_index)) continue;
-    if (!is_being_computed(state, state.scheduler.identical_runs.at(history.run_keys[run_index]))) return run_index;
-  }
-  return std::nullopt;
+bool is_computed_elsewhere(const ClusterState& state, const JobHistory& history, uint32_t run_index) {
+  if (history.run_keys.empty()) return false;
+  const IdenticalRuns& group = state.scheduler.identical_runs.at(history.run_keys[run_index]);
+  if (!group.source || !group.runs.contains(*group.source)) return false;
+  const ActiveJob& job = state.active_jobs.at(group.source->job_id);
+  const auto entry = job.runs.find(group.source->run_index);
+  if (entry == job.runs.end()) return false;
+  const ActiveRun& run = entry->second;
+  // A paused source may never resume, and one that waits for threads may have a lower priority than this run.
+  const bool is_paused = !job.pause_reason.empty() || !run.pause_reason.empty() || !run.recovery.stall_reason.empty();
+  return !is_paused && (run.attempt_id != 0 || run.is_recovering);
 }
 
 void record_source_run(ClusterState& state, const ActiveJob& job, const JobHistory& history, uint32_t run_index) {

@@ -2,7 +2,6 @@
 
 // A user's active runs with equal inputs have equal results, so one of them is computed and the others get its outcome.
 
-#include <optional>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -19,9 +18,8 @@ std::vector<std::string> compute_run_digests(std::string_view text, const Job& j
 // Takes the job's `run_digests`.
 void add_identical_runs(SchedulerState& scheduler, ActiveJob& job, JobHistory& history);
 void remove_identical_runs(SchedulerState& scheduler, const std::string& job_id, const JobHistory& history);
-// Returns the first new run from `run_index` on of which no identical run is being computed.
-std::optional<uint32_t> skip_identical_runs(const ClusterState& state, const ActiveJob& job, const JobHistory& history,
-                                            uint32_t run_index);
+// Whether a run that is identical to this new one is being computed.
+bool is_computed_elsewhere(const ClusterState& state, const JobHistory& history, uint32_t run_index);
 void record_source_run(ClusterState& state, const ActiveJob& job, const JobHistory& history, uint32_t run_index);
 // Ends the runs that are identical to the one that has just finished.
 void share_outcome(ClusterState& state, const ActiveJob& job, const JobHistory& history, uint32_t run_index);

@@ -24,22 +24,24 @@ struct Family {
   double seconds_per_term;
   double bytes_per_term;
   uint64_t step_count;
+  uint64_t layers_per_step;
   double step_growth;
   double spread_work_fraction;
   double spread_step_seconds;
   uint32_t run_count;
 };
 
-constexpr std::array kFamilies{Family{"quench", 100, {6e9, 3e9}, 0.25e-6, 6, 80, 1.08, 0.45, 0.03, 1},
-                               Family{"periodic", 50, {4e9, 2e9}, 1.6e-6, 14, 24, 1.3, 0.45, 0.15, 1},
-                               Family{"disordered", 46, {3e9, 1.5e9}, 0.5e-6, 10, 40, 1.2, 0.4, 0.03, 1},
-                               Family{"qasm", 14, {2e9, 1e9}, 0.25e-6, 6, 20, 1.4, 0.45, 0.05, 1},
-                               Family{"floquet", 36, {2e9, 1e9}, 0.45e-6, 16, 8, 10, 0.7, 0.02, 1},
-                               Family{"gradient", 54, {1.6e9, 8e8}, 0.4e-6, 15, 30, 1.2, 1.5, 0.02, 4}};
+constexpr std::array kFamilies{Family{"quench", 100, {6e9, 3e9}, 0.25e-6, 6, 80, 5, 1.08, 0.25, 0.045, 1},
+                               Family{"periodic", 50, {4e9, 2e9}, 1.6e-6, 14, 24, 17, 1.3, 0.25, 0.19, 1},
+                               Family{"disordered", 46, {3e9, 1.5e9}, 0.5e-6, 10, 40, 5, 1.2, 0.25, 0.045, 1},
+                               Family{"qasm", 14, {2e9, 1e9}, 0.25e-6, 6, 20, 10, 1.4, 0.25, 0.05, 1},
+                               Family{"floquet", 36, {2e9, 1e9}, 0.45e-6, 16, 8, 2, 10, 0.7, 0.02, 1},
+                               Family{"gradient", 54, {1.6e9, 8e8}, 0.4e-6, 15, 30, 1, 1.2, 1.5, 0.02, 4}};
 
 struct NightFigures {
   double seconds = 0;
-  double bound_seconds = 0;  // The jobs' work over the speed of all threads.
+  double bound_seconds = 0;      // The jobs' work over the speed of all threads.
+  double repeated_fraction = 0;  // Of that work.
   double max_probe_seconds = 0;
   std::vector<double> estimate_ratios;  // Of the large jobs: the estimated over the true time, after a tenth of it.
 };
@@ -83,6 +85,8 @@ class NightTest : public testing::TestWithParam<uint64_t> {
                      .forecast_factor = draw_factor(1.4),
                      .step_growth = family.step_growth,
                      .growth_estimate_factor = 0.8,
+                     .layers_per_step = family.layers_per_step,
+                     .has_orbits = family.layers_per_step > 2,
                      .has_gradient = family.run_count > 1,
                      .spread_work_fraction = family.spread_work_fraction,
                      .spread_step_seconds = family.spread_step_seconds};
@@ -97,43 +101,49 @@ class NightTest : public testing::TestWithParam<uint64_t> {
     NightFigures figures;
     double speed = 0;
     for (const auto& [name, worker] : cluster.workers) speed += kThreadCount * worker.speed;
-    for (const auto& [time, job] : submissions) figures.bound_seconds += job.settings.run_count * job.thread_seconds / speed;
+    for (const auto& [time, job] : submissions)
+      figures.bound_seconds += job.settings.run_count * job.thread_seconds / speed;
     for (int index = 0; index < 60; ++index) {
       submissions.emplace(2 * index, SimulatedJob{.user = "light", .thread_seconds = 0.025, .step_count = 1});
     }
     const double start_time = cluster.state.now;
     std::map<std::string, std::map<double, double>> estimated_ends;
     PromiseChecker checker;
-    EXPECT_TRUE(cluster.run_until([&] {
-      const double seconds = cluster.state.now - start_time;
-      while (!submissions.empty() && submissions.begin()->first <= seconds) {
-        cluster.submit_job(submissions.extract(submissions.begin()).mapped());
-      }
-      on_tick(seconds);
-      for (const auto& [job_id, job] : cluster.state.active_jobs) {
-        if (job.record->user != "light") figures.seconds = seconds;
-        if (job.record->settings.name.ends_with("large")) estimated_ends[job_id][cluster.state.now] = job.estimated_end_at.value_or(0);
-      }
-      EXPECT_THAT(checker.list_violations(cluster), testing::IsEmpty());
-      return (submissions.empty() && cluster.state.active_jobs.empty()) || HasFailure();
-    }, 1500));
+    EXPECT_TRUE(cluster.run_until(
+        [&] {
+          const double seconds = cluster.state.now - start_time;
+          while (!submissions.empty() && submissions.begin()->first <= seconds) {
+            cluster.submit_job(submissions.extract(submissions.begin()).mapped());
+          }
+          on_tick(seconds);
+          for (const auto& [job_id, job] : cluster.state.active_jobs) {
+            if (job.record->user != "light") figures.seconds = seconds;
+            if (job.record->settings.name.ends_with("large"))
+              estimated_ends[job_id][cluster.state.now] = job.estimated_end_at.value_or(0);
+          }
+          EXPECT_THAT(checker.list_violations(cluster), testing::IsEmpty());
+          return (submissions.empty() && cluster.state.active_jobs.empty()) || HasFailure();
+        },
+        1500));
     for (const auto& [job_id, entry] : cluster.state.jobs) {
       const JobRecord& record = entry.record;
       EXPECT_EQ(record.state, JobState::kSucceeded) << record.settings.name;
       if (!record.finished_at) continue;
-      if (record.user == "light") figures.max_probe_seconds = std::max(figures.max_probe_seconds, *record.finished_at - record.submitted_at);
+      if (record.user == "light")
+        figures.max_probe_seconds = std::max(figures.max_probe_seconds, *record.finished_at - record.submitted_at);
       if (!estimated_ends.contains(job_id)) continue;
       const double seconds = *record.finished_at - *record.started_at;
       const double end_time = estimated_ends.at(job_id).lower_bound(*record.started_at + seconds / 10)->second;
       figures.estimate_ratios.push_back((end_time - *record.started_at) / seconds);
     }
-    //DEBUG{
-    if (std::getenv("TRACE")) for (auto& e : cluster.events) if (e.fields.contains("job")) { auto& j = cluster.jobs.at(e.fields["job"]); fmt::print("{} {} {:.0f} {}\n", e.name, j.settings.name, j.thread_seconds, e.fields.dump()); }
-    //DEBUG}
-    fmt::print("{:.0f} s, bound {:.0f} s, {:.0f} s of repeated work; {} resizes, {} suspensions, {} discarded attempts, {} restarts for memory; light user {:.1f} s; estimates {:.2f} to {:.2f}\n",
-               figures.seconds, figures.bound_seconds, cluster.computed_thread_seconds - figures.bound_seconds * speed, cluster.count_events("attempt_resized"),
-               cluster.count_events("attempt_suspended"), cluster.count_events("attempt_discarded"), cluster.count_events("capacity_exceeded"),
-               figures.max_probe_seconds, std::ranges::min(figures.estimate_ratios), std::ranges::max(figures.estimate_ratios));
+    figures.repeated_fraction = cluster.computed_thread_seconds / (figures.bound_seconds * speed) - 1;
+    fmt::print(
+        "{:.0f} s, bound {:.0f} s, {:.3f} of the work repeated; {} resizes, {} suspensions, {} discarded attempts, {} "
+        "restarts for memory; light user {:.1f} s; estimates {:.2f} to {:.2f}\n",
+        figures.seconds, figures.bound_seconds, figures.repeated_fraction, cluster.count_events("attempt_resized"),
+        cluster.count_events("attempt_suspended"), cluster.count_events("attempt_discarded"),
+        cluster.count_events("capacity_exceeded"), figures.max_probe_seconds, std::ranges::min(figures.estimate_ratios),
+        std::ranges::max(figures.estimate_ratios));
     return figures;
   }
 
@@ -142,8 +152,15 @@ class NightTest : public testing::TestWithParam<uint64_t> {
   std::multimap<double, SimulatedJob> submissions;  // By the seconds from the start.
 };
 
-TEST_P(NightTest, EndsNearItsBoundWithFewInterventions) {
-  run_night();
+TEST_P(NightTest, EndsWithFewInterventions) {
+  const NightFigures figures = run_night();
+  // Spreading about doubles the work.
+  EXPECT_LT(figures.seconds, 3 * figures.bound_seconds);
+  EXPECT_LE(cluster.count_events("attempt_resized") + cluster.count_events("attempt_suspended"), 40);
+  EXPECT_LE(cluster.count_events("capacity_exceeded"), 2);
+  EXPECT_LT(figures.repeated_fraction, 0.02);
+  EXPECT_LT(figures.max_probe_seconds, 1);
+  EXPECT_THAT(figures.estimate_ratios, testing::Each(testing::AllOf(testing::Gt(0.5), testing::Lt(2))));
 }
 
 TEST_P(NightTest, ASmallJobWithAHugeForecastEndsEarly) {
@@ -153,7 +170,6 @@ TEST_P(NightTest, ASmallJobWithAHugeForecastEndsEarly) {
     if (seconds > 30 && job_id.empty()) job_id = cluster.submit_job(job);
   });
   const JobStatus status = cluster.get_status(job_id);
-  fmt::print("small job: {:.0f} s\n", *status.finished_at - status.submitted_at);  //DEBUG
   EXPECT_LT(status.finished_at.value_or(HUGE_VAL) - status.submitted_at, 30);
 }
 
@@ -165,10 +181,25 @@ TEST_P(NightTest, LargeRunsOutgrowTheirForecasts) {
     job.spread_work_fraction *= 3;
     job.growth_estimate_factor = 0.5;
   }
-  run_night();
+  const NightFigures figures = run_night();
+  EXPECT_LT(figures.seconds, 9 * figures.bound_seconds);
+  EXPECT_LE(cluster.count_events("capacity_exceeded"), 2);
 }
 
-INSTANTIATE_TEST_SUITE_P(Seeds, NightTest, testing::Range(uint64_t{0}, uint64_t{4}));
+TEST_P(NightTest, TwoBusyMachinesAreLostAtThePeak) {
+  size_t lost_count = 0;
+  const NightFigures figures = run_night([&](double seconds) {
+    if (seconds < 90 || lost_count > 0) return;
+    std::multimap<size_t, std::string, std::greater<>> names;  // One member of each attempt, the widest first.
+    for (const auto& [attempt_id, attempt] : cluster.state.attempts)
+      names.emplace(attempt.members.size(), attempt.members.front().worker->get_name());
+    for (; lost_count < 2; ++lost_count) cluster.kill_worker(names.extract(names.begin()).mapped());
+  });
+  EXPECT_EQ(cluster.count_events("recovery_started"), 2);
+  EXPECT_LT(figures.seconds, 1.25 * 3 * figures.bound_seconds);
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, NightTest, testing::Range(uint64_t{0}, get_simulation_seed_count(1)));
 
 }  // namespace
 }  // namespace paulimesh

@@ -1,227 +1,380 @@
 #include "coordinator/scheduler/placement.h"
 
 #include <algorithm>
-#include <cmath>
+#include <set>
+#include <span>
 #include <tuple>
 
 #include "coordinator/state/capacity.h"
 #include "coordinator/state/checkpoints.h"
-#include "coordinator/state/file_catalog.h"
 #include "coordinator/state/worker_eligibility.h"
 
 namespace paulimesh {
 namespace {
 
-constexpr uint64_t kMaxInitialBytes = uint64_t{32} << 20;
-// Without it, a run would move into memory that an earlier run claims a step later.
-constexpr double kGrowthMargin = 0.5;
+// Covers the forecast's error and the imbalance between members.
+constexpr double kReservationFactor = 1.3;
+constexpr double kMinReservationBytes = 32 << 20;
+// Of a worker's plannable memory: what users without a thread may reserve beyond it, for runs of the least size.
+constexpr double kOvercommitFraction = 0.05;
+// A spread run tolerates other runs on its workers for this fraction of its time.
+constexpr double kColocationFraction = 0.1;
+constexpr size_t kMaxStartCountPerPass = 512;
+
+// Whose resources count as available: those of no other run, of the runs that have to give way, or of all.
+enum class Access : uint8_t { kFree, kEvict, kWait };
 
 struct Candidate {
   WorkerPlan* worker = nullptr;
   double available_bytes = 0;
-  bool is_preferred = false;
-  bool is_taken = false;  // By another spread run.
-  // Lower is better.
-  std::tuple<bool, bool, double, bool, bool, double> rank{};
+  std::tuple<double, double, double, bool, double, bool, double> rank{};  // Lower is better.
 };
 
-const MemberState* find_own_member(const WorkerPlan& worker, const RunPlan& run) {
-  if (run.attempt == nullptr) return nullptr;
-  const auto entry = std::ranges::find(worker.members, &run, [](const auto& item) { return item.first; });
-  return entry == worker.members.end() ? nullptr : &run.attempt->members[entry->second];
+double get_min_reservation(const WorkerPlan& worker) {
+  return std::min(kMinReservationBytes, worker.plannable_bytes / worker.thread_count / 8);
+}
+
+bool is_exclusive(const RunPlan& run, size_t worker_count) {
+  return worker_count > 1 && !run.job->get_record().settings.worker_count;
+}
+
+// A priority counts against the same user's jobs, and against those of a user with more usage.
+bool has_priority_over(const JobPlan& job, const JobPlan& other) {
+  return job.get_record().priority > other.get_record().priority &&
+         (job.user == other.user || other.user->recent_thread_count > job.user->recent_thread_count + kUsageResolution);
+}
+
+// Of two attempts that wait for memory, one can always evict the other, so they cannot deadlock.
+bool may_evict(const Plan& plan, const RunPlan& run, bool needs_whole_workers, const RunPlan& other) {
+  if (!other.is_running() || has_priority_over(*run.job, *other.job)) return true;
+  if (has_priority_over(*other.job, *run.job)) return false;
+  if (run.attempt != nullptr && is_waiting_for_memory(*run.attempt) && get_start_order(&run) < get_start_order(&other))
+    return true;
+  if (!run.is_critical) return false;
+  // It was sized before the other jobs were known.
+  if (other.is_spread())
+    return is_young(plan, other) && other.attempt->members.size() > size_t{2} * other.size.worker_count;
+  return other.attempt->members.size() == 1 && (needs_whole_workers || is_young(plan, other)) &&
+         (needs_whole_workers ? 1 : 4) * other.cost.thread_seconds < run.cost.thread_seconds / run.size.worker_count;
+}
+
+// Whether `other` ends so soon that `run` waits for its memory and shares its worker until then.
+bool is_tolerated(const Plan& plan, const RunPlan& run, const RunPlan& other) {
+  if (!other.cost.is_known) return plan.state.now < other.attempt->started_at + kMinTimeSliceSeconds;
+  return other.predict_remaining_seconds() <
+         std::max(kMinRemainingSeconds,
+                  run.is_critical ? kColocationFraction * predict_seconds(run.cost, run.size) : 0);
+}
+
+// Returns the memory that the run can have on the worker at once; negative if an exclusive run cannot have the worker.
+double get_free_bytes(const Plan& plan, const WorkerPlan& worker, const RunPlan& run, bool needs_whole_workers) {
+  double bytes = worker.free_bytes;
+  bool may_overcommit = run.job->user->thread_count == 0 && run.cost.operator_bytes < get_min_reservation(worker);
+  for (const auto& [other, index] : worker.members) {
+    if (other == &run) bytes += get_reserved_bytes(run.attempt->members[index]);
+    may_overcommit &= !other->attempt->ignore_memory_estimate && other->run->min_memory_bytes == 0;
+  }
+  if (may_overcommit && !needs_whole_workers) return bytes + kOvercommitFraction * worker.plannable_bytes;
+  const bool is_backfill = worker.claimed_bytes > 0 && run.cost.is_known &&
+                           plan.state.now + predict_seconds(run.cost, run.size) < worker.backfill_deadline;
+  if (worker.claimed_bytes == 0 || is_backfill) return bytes;
+  return needs_whole_workers ? -HUGE_VAL : bytes - worker.claimed_bytes;
 }
 
 bool can_join(const WorkerPlan& plan, const RunPlan& run) {
   const WorkerState& worker = *plan.worker;
-  const WorkerIdentity& identity = worker.get_identity();
   if (!plan.is_usable || !can_run_job(worker, *run.job->job)) return false;
   if (run.attempt == nullptr || run.attempt->members.empty()) return true;
   // A worker that has left the attempt has to forget it first.
   const uint64_t attempt_id = run.attempt->plan->attempt_id;
   const bool has_left = worker.reported_attempt_ids.contains(attempt_id) && !worker.attempt_ids.contains(attempt_id);
-  return !has_left && run.attempt->members.front().worker->get_identity().source_digest == identity.source_digest;
+  return !has_left &&
+         run.attempt->members.front().worker->get_identity().source_digest == worker.get_identity().source_digest;
 }
 
-Candidate make_candidate(WorkerPlan& worker, const PlacementRequest& request) {
+bool has_free_thread(const WorkerPlan& worker, double min_free_thread_count) {
+  return worker.free_thread_count > min_free_thread_count * std::ceil(worker.thread_count / 4);
+}
+
+// Returns the run's members, or the holders of its checkpoint: of a spread run's, one for each term file.
+std::set<const WorkerState*> list_preferred_workers(const ClusterState& state, const RunPlan& run) {
+  std::set<const WorkerState*> workers;
+  if (run.attempt != nullptr) {
+    for (const MemberState& member : run.attempt->members) workers.insert(member.worker);
+  } else if (const auto* checkpoint =
+                 run.run != nullptr ? find_latest_checkpoint(state, *run.job->job, run.index) : nullptr) {
+    for (const FileLocation& file : locate_checkpoint(state, *checkpoint).term_files) {
+      for (const WorkerAddress& holder : file.holders) {
+        if (workers.insert(&state.workers.at(holder.name)).second && checkpoint->files.size() > 2) break;
+      }
+    }
+  }
+  return workers;
+}
+
+std::optional<Candidate> make_candidate(const Plan& plan, WorkerPlan& worker, const PlacementRequest& request,
+                                        Access access, bool is_preferred) {
   const RunPlan& run = *request.run;
-  const MemberState* member = find_own_member(worker, run);
-  const auto plannable_bytes = static_cast<double>(get_plannable_bytes(*worker.worker));
-  auto bytes = static_cast<double>(worker.unclaimed_bytes);
-  if (request.leaves_margin) bytes -= kGrowthMargin * (plannable_bytes - bytes);
-  const int64_t own_bytes = member != nullptr ? get_reserved_bytes(*run.attempt, *member) : 0;
-  if (!request.may_displace) bytes = std::min(bytes, static_cast<double>(worker.free_bytes + own_bytes));
-  const auto is_other = [&](const RunPlan* other) { return other != nullptr && other != &run; };
-  Candidate candidate{&worker, bytes, request.preferred_workers.contains(worker.worker) && !worker.is_slow,
-                      is_other(worker.claimant) || (is_other(worker.owner) && !request.may_displace)};
-
-  // A run with a quota displaces those without, and any other needs a thread that is free now.
-  const double missing_thread_count =
-      run.quota > 0 || request.worker_count > 1 || run.attempt != nullptr
-          ? std::min<double>(std::max(run.quota, 1.0), worker.thread_count) - count_unreserved_threads(worker, run)
-          : 1 - worker.free_thread_count;
-  const bool is_staying = member != nullptr && candidate.is_preferred;
-  const bool lacks_memory = worker.peak_bytes + run.cost.peak_bytes / request.worker_count > plannable_bytes;
-  const double leader_seconds = worker.has_leader ? run.cost.thread_seconds / worker.thread_count : 0;
-  candidate.rank = {is_other(worker.owner) && (missing_thread_count > 0 || request.worker_count > 1),
-                    worker.is_slow,
-                    is_staying ? -1 : std::max(missing_thread_count, 0.0),
-                    lacks_memory && !is_staying,
-                    !candidate.is_preferred,
-                    worker.backlog_seconds + leader_seconds / worker.thread_count};
-  return candidate;
-}
-
-// There are several groups during an upgrade. The one with the most free threads is first.
-std::vector<std::vector<Candidate>> list_candidate_groups(Plan& plan, const PlacementRequest& request) {
-  std::vector<std::vector<Candidate>> groups;
-  for (WorkerPlan& worker : plan.workers) {
-    if (!can_join(worker, *request.run)) continue;
-    const auto group = std::ranges::find_if(groups, [&](const std::vector<Candidate>& other) {
-      return other.front().worker->worker->get_identity().source_digest == worker.worker->get_identity().source_digest;
-    });
-    (group == groups.end() ? groups.emplace_back() : *group).push_back(make_candidate(worker, request));
+  const bool needs_whole_workers = is_exclusive(run, request.worker_count);
+  double bytes = get_free_bytes(plan, worker, run, needs_whole_workers);
+  double free_bytes = bytes;  // Without further evictions.
+  double young_bytes = 0;
+  double colocated_seconds = 0;  // The work of the other runs that stay for longer than an exclusive run tolerates.
+  for (const auto& [other, index] : worker.members) {
+    if (other == &run) continue;
+    const bool is_leaving =
+        access == Access::kWait || (access == Access::kEvict && may_evict(plan, run, needs_whole_workers, *other));
+    const double other_bytes = is_leaving ? get_reserved_bytes(other->attempt->members[index]) : 0;
+    bytes += other_bytes;
+    free_bytes += other->is_running() ? 0 : other_bytes;
+    young_bytes += other->is_running() && is_young(plan, *other) ? other_bytes : 0;
+    if (!needs_whole_workers) continue;
+    if (other == worker.owner && !is_leaving) return std::nullopt;
+    if (other == worker.owner || !is_tolerated(plan, run, *other)) colocated_seconds += other->cost.thread_seconds;
   }
-  std::ranges::stable_sort(groups, std::greater(), [](const std::vector<Candidate>& group) {
-    int64_t free_thread_count = 0;
-    for (const Candidate& candidate : group) free_thread_count += std::max(candidate.worker->free_thread_count, 0);
-    return free_thread_count;
-  });
-  return groups;
+  const double reserved_bytes =
+      compute_reservation(worker, run, run.cost.table_bytes + run.cost.operator_bytes / request.worker_count);
+  const bool is_single = request.worker_count == 1;
+  // A long run would delay all members of a spread run, so only a user who has waited without a thread gets its worker.
+  const bool has_waited = run.job->user->thread_count == 0 &&
+                          run.job->history->blocked_since.value_or(HUGE_VAL) < plan.state.now - kMinTimeSliceSeconds;
+  if (is_single && access != Access::kWait && worker.owner != nullptr && worker.owner != &run && run.is_critical &&
+      !has_waited && !(access == Access::kEvict && may_evict(plan, run, false, *worker.owner)))
+    return std::nullopt;
+  if (bytes < (is_single ? reserved_bytes : run.cost.table_bytes + 1) ||
+      (access == Access::kFree && colocated_seconds > 0) ||
+      (is_single && access != Access::kWait && !has_free_thread(worker, request.min_free_thread_count))) {
+    return std::nullopt;
+  }
+  double contention = colocated_seconds;
+  double end_seconds =
+      (needs_whole_workers ? 0 : worker.backlog_seconds) + run.cost.thread_seconds / worker.get_capacity();
+  if (!needs_whole_workers && !(is_preferred && run.attempt != nullptr)) {
+    contention = worker.owner != nullptr                  ? HUGE_VAL
+                 : run.size.thread_count > 1 && is_single ? 0
+                                                          : std::max(0.0, 1 - std::ceil(worker.free_thread_count));
+  }
+  // Until the pilots of a batch have ended, the fastest workers stay empty for its large runs.
+  if (is_single && plan.pending_pilot_count > 1 && run.size.thread_count < 1 + worker.thread_count / 2)
+    end_seconds = worker.speed;
+  const double share_bytes =
+      std::max(reserved_bytes, run.cost.table_bytes + run.cost.operator_bytes / request.worker_count);
+  return Candidate{
+      &worker,
+      bytes,
+      {std::max(share_bytes - bytes, 0.0), std::max(reserved_bytes - free_bytes - young_bytes, 0.0),
+       std::max(reserved_bytes - free_bytes, 0.0), worker.is_slow, contention, !is_preferred, end_seconds}};
 }
 
-// Shares follow the workers' threads if memory allows, and else their memory.
-Placement assign_shares(const std::vector<Candidate>& candidates, double memory_bytes) {
-  double thread_count = 0;
-  double total_bytes = 0;
+// Shares follow the workers' capacities if memory allows, and else their memory.
+Placement assign_shares(std::span<const Candidate> candidates, const RunPlan& run) {
+  const RunCost& cost = run.cost;
+  double capacity = 0;
+  double operator_bytes = 0;
   for (const Candidate& candidate : candidates) {
-    thread_count += candidate.worker->thread_count;
-    total_bytes += candidate.available_bytes;
+    capacity += candidate.worker->get_capacity();
+    operator_bytes += candidate.available_bytes - cost.table_bytes;
   }
-  if (total_bytes < memory_bytes) return {};
-  const bool follows_threads = std::ranges::all_of(candidates, [&](const Candidate& candidate) {
-    return kMemorySlack * memory_bytes * candidate.worker->thread_count / thread_count <= candidate.available_bytes;
+  const bool follows_capacity = std::ranges::all_of(candidates, [&](const Candidate& candidate) {
+    return kReservationFactor * cost.operator_bytes * candidate.worker->get_capacity() / capacity <=
+           candidate.available_bytes - cost.table_bytes;
   });
   Placement placement;
-  for (const Candidate& candidate : candidates) {
+  for (const auto& [worker, available_bytes, rank] : candidates) {
     const double share =
-        follows_threads ? candidate.worker->thread_count / thread_count : candidate.available_bytes / total_bytes;
-    const double bytes = std::min(share * memory_bytes + 1, candidate.available_bytes);
-    placement.push_back({candidate.worker->worker, share, static_cast<uint64_t>(bytes)});
+        follows_capacity ? worker->get_capacity() / capacity : (available_bytes - cost.table_bytes) / operator_bytes;
+    const double bytes = compute_reservation(*worker, run, cost.table_bytes + share * cost.operator_bytes);
+    placement.push_back({worker->worker, share, static_cast<uint64_t>(std::min(bytes, available_bytes))});
   }
   return placement;
 }
 
-// Selects the best `count` candidates, or if they lack memory, up to `max_count` with the most memory.
-Placement select_workers(std::vector<Candidate> candidates, double memory_bytes, size_t count, size_t max_count) {
-  count = std::min(count, candidates.size());
-  if (count == 0) return {};
-  const double share_bytes = kMemorySlack * memory_bytes / static_cast<double>(count);
-  std::ranges::partial_sort(candidates, candidates.begin() + count, {}, [&](const Candidate& candidate) {
-    return std::tuple(candidate.available_bytes < share_bytes, candidate.rank, candidate.worker);
-  });
-  if (candidates[count - 1].available_bytes < share_bytes) {
-    // A present member is kept over a slightly larger worker, since fewer terms then move.
-    std::ranges::stable_sort(candidates, {}, [&](const Candidate& candidate) {
-      return -candidate.available_bytes * (candidate.is_preferred && max_count > count ? kMemorySlack : 1);
-    });
-    double total_bytes = 0;
-    size_t index = 0;
-    for (;
-         index < std::min(max_count, candidates.size()) && (index < count || total_bytes < kMemorySlack * memory_bytes);
-         ++index) {
-      total_bytes += candidates[index].available_bytes;
-    }
-    count = index;
-  }
-  candidates.resize(count);
-  return assign_shares(candidates, memory_bytes);
-}
-
-Placement place_in_group(const PlacementRequest& request, std::vector<Candidate> candidates) {
+// Takes the best candidates until they have the requested capacity and hold the operator.
+Placement select_workers(const Plan& plan, const PlacementRequest& request, std::vector<Candidate>& candidates) {
   const RunPlan& run = *request.run;
-  const auto bytes = static_cast<double>(request.memory_bytes);
-  const std::optional<uint32_t> fixed_count = run.job->get_record().settings.worker_count;
-  // On fewer workers than its forecast needs, a run would only repeat its largest step later.
-  const uint32_t required_count =
-      std::max(run.required_worker_count, run.run != nullptr ? run.run->min_worker_count : 1);
-  const size_t min_count = std::min<size_t>(fixed_count ? request.worker_count : required_count, candidates.size());
-  std::erase_if(candidates, [](const Candidate& candidate) { return candidate.available_bytes <= 0; });
-  if (fixed_count) {
-    return candidates.size() < min_count ? Placement() : select_workers(candidates, bytes, min_count, min_count);
+  const bool is_elastic = is_exclusive(run, request.worker_count);
+  const size_t max_count = std::min<size_t>(is_elastic ? SIZE_MAX : request.worker_count, candidates.size());
+  std::ranges::partial_sort(candidates, candidates.begin() + static_cast<ptrdiff_t>(max_count), {},
+                            [](const Candidate& candidate) { return std::tie(candidate.rank, candidate.worker); });
+  const RunSize& cluster = plan.cluster_size;
+  double missing_capacity =
+      is_elastic ? (request.worker_count - 0.25) * cluster.thread_count * cluster.speed / cluster.worker_count : 0;
+  double bytes = 0;
+  size_t count = 0;
+  RunSize size{0, 0, 0};
+  const auto holds_operator = [&] {
+    return bytes >= run.cost.operator_bytes + static_cast<double>(count) * run.cost.table_bytes;
+  };
+  for (; count < max_count &&
+         (count < request.min_worker_count ||
+          (request.ignores_speed ? count < request.worker_count : missing_capacity > 0) || !holds_operator());
+       ++count) {
+    const WorkerPlan& worker = *candidates[count].worker;
+    size.add_worker(worker.thread_count, worker.speed);
+    missing_capacity = predict_seconds_with_margin(run.cost, size) < request.max_seconds
+                           ? 0
+                           : missing_capacity - worker.get_capacity();
+    bytes += candidates[count].available_bytes;
   }
-  Placement single = min_count == 1 ? select_workers(candidates, bytes, 1, 1) : Placement();
-  if (!single.empty() && request.worker_count == 1) return single;
-  std::erase_if(candidates, [](const Candidate& candidate) { return candidate.is_taken; });
-  const Placement spread =
-      select_workers(candidates, bytes, std::max<size_t>(request.worker_count, min_count), SIZE_MAX);
-  return spread.size() >= min_count ? spread : single;
+  // A forecast refuses nothing: a run that seems too large gets all the memory that its job can have.
+  const bool fits =
+      count > 0 && (holds_operator() ||
+                    bytes >= static_cast<double>(get_job_capacity(plan.state, run.job->get_record()).memory_bytes));
+  return fits ? assign_shares(std::span(candidates).first(count), run) : Placement();
 }
 
-// On a worker with little memory, eight new runs fit for each thread.
-uint64_t get_initial_bytes(const Plan& plan) {
-  uint64_t bytes = kMaxInitialBytes;
-  for (const WorkerPlan& worker : plan.workers) {
-    if (worker.is_usable) bytes = std::min(bytes, worker.worker->get_identity().memory_bytes / worker.thread_count / 8);
+Placement find_placement(Plan& plan, const PlacementRequest& request, Access access) {
+  // All members are of one build. There are several during an upgrade.
+  struct Build {
+    size_t worker_count = 0;
+    double free_thread_count = 0;
+    std::vector<Candidate> candidates;
+  };
+  std::map<std::string_view, Build> builds;
+  const std::set<const WorkerState*> preferred_workers = list_preferred_workers(plan.state, *request.run);
+  for (WorkerPlan& worker : plan.workers) {
+    if (!can_join(worker, *request.run)) continue;
+    Build& build = builds[worker.worker->get_identity().source_digest];
+    ++build.worker_count;
+    build.free_thread_count += std::max(worker.free_thread_count, 0.0);
+    if (auto candidate = make_candidate(plan, worker, request, access, preferred_workers.contains(worker.worker)))
+      build.candidates.push_back(*candidate);
   }
-  return bytes;
+  Placement best_placement;
+  double max_free_thread_count = -1;
+  for (auto& [source_digest, build] : builds) {
+    if (build.free_thread_count <= max_free_thread_count) continue;
+    Placement placement = select_workers(plan, request, build.candidates);
+    if (placement.size() < std::min<size_t>(request.min_worker_count, build.worker_count)) continue;
+    best_placement = std::move(placement);
+    max_free_thread_count = build.free_thread_count;
+  }
+  return best_placement;
+}
+
+// Clears the assigned worker as far as necessary, of the latest runs first. It suspends runs that neither are young nor
+// end soon, and adds the young ones to `young_runs`. Returns whether the run can have the worker once those are gone.
+bool clear_worker(Plan& plan, const RunPlan& run, const Assignment& assignment, bool needs_whole_workers,
+                  std::vector<RunPlan*>& young_runs) {
+  const WorkerPlan& worker = plan.get_worker(assignment.worker);
+  double missing_bytes =
+      static_cast<double>(assignment.memory_bytes) - get_free_bytes(plan, worker, run, needs_whole_workers);
+  double pending_bytes = 0;
+  bool awaits_owner = false;
+  auto members = worker.members;
+  std::ranges::sort(members, std::greater(), [&](const auto& entry) {
+    return std::tuple(!entry.first->is_running(), is_young(plan, *entry.first), get_start_order(entry.first));
+  });
+  for (const auto& [other, index] : members) {
+    const bool lacks_memory = missing_bytes > pending_bytes;
+    const bool is_obstructing = needs_whole_workers && (other == worker.owner || !is_tolerated(plan, run, *other));
+    if (other == &run || !(lacks_memory || is_obstructing) || !may_evict(plan, run, needs_whole_workers, *other))
+      continue;
+    const double bytes = get_reserved_bytes(other->attempt->members[index]);
+    if (other->is_running() && is_young(plan, *other)) {
+      young_runs.push_back(other);
+      missing_bytes -= bytes;
+      continue;
+    }
+    if (other->is_running() && !is_tolerated(plan, run, *other))
+      plan.suspend_run(*other, lacks_memory ? "for lack of memory" : "to leave a worker to a larger job");
+    pending_bytes += bytes;
+    awaits_owner |= is_obstructing && other == worker.owner;
+  }
+  return missing_bytes <= 0 && !awaits_owner;
+}
+
+void claim_placement(Plan& plan, const RunPlan& run, const Placement& placement) {
+  for (const Assignment& assignment : placement) {
+    WorkerPlan& worker = plan.get_worker(assignment.worker);
+    worker.claimed_bytes +=
+        is_exclusive(run, placement.size()) ? worker.plannable_bytes : static_cast<double>(assignment.memory_bytes);
+    worker.backfill_deadline =
+        std::min(worker.backfill_deadline, run.attempt == nullptr ? run.job->history->backfill_deadline : 0);
+  }
+}
+
+// The deadline is set once, so that wrong forecasts of backfilled runs cannot delay the run again and again.
+void block_run(Plan& plan, const RunPlan& run, const Placement& placement) {
+  JobHistory& history = *run.job->history;
+  if (history.blocked_since) return;
+  double seconds = 0;
+  for (const Assignment& assignment : placement) {
+    for (const auto& [other, index] : plan.get_worker(assignment.worker).members) {
+      if (other->is_running())
+        seconds = std::max(seconds, predict_seconds(other->cost, get_attempt_size(*other->attempt)));
+    }
+  }
+  history.blocked_since = plan.state.now;
+  history.blocked_run_index = run.index;
+  history.backfill_deadline = is_exclusive(run, placement.size()) ? plan.state.now + seconds : 0;
+  add_event(plan.state, "run_blocked",
+            {{"job", run.job->get_record().id},
+             {"run", run.index},
+             {"operator_bytes", std::llround(run.cost.operator_bytes)},
+             {"worker_count", run.min_worker_count},
+             {"predicted_wait_seconds", std::round(seconds)}});
 }
 
 }  // namespace
 
-Placement find_placement(Plan& plan, const PlacementRequest& request) {
-  for (std::vector<Candidate>& candidates : list_candidate_groups(plan, request)) {
-    if (Placement placement = place_in_group(request, std::move(candidates)); !placement.empty()) return placement;
-  }
-  return {};
+double compute_reservation(const WorkerPlan& worker, const RunPlan& run, double peak_bytes) {
+  const double bytes = peak_bytes + (kReservationFactor - 1) * std::max(peak_bytes - run.cost.table_bytes, 0.0);
+  return std::floor(std::clamp(bytes, get_min_reservation(worker), worker.plannable_bytes));
 }
 
-PlacementRequest make_start_request(Plan& plan, const RunPlan& run) {
-  PlacementRequest request{.run = &run,
-                           .memory_bytes = get_initial_bytes(plan),
-                           .worker_count = run.worker_count,
-                           .leaves_margin = run.run != nullptr};
-  if (run.run == nullptr) return request;
-  uint64_t bytes = run.run->memory_bytes;
-  if (const CheckpointRecord* checkpoint = find_latest_checkpoint(plan.state, *run.job->job, run.index)) {
-    uint64_t file_bytes = 0;
-    for (const FileReference& file : checkpoint->files) {
-      file_bytes += file.size;
-      for (const WorkerAddress& holder : locate_file(plan.state, file).holders) {
-        request.preferred_workers.insert(&plan.state.workers.at(holder.name));
-      }
-    }
-    // A new leader has no report of the run. Terms take about twice as much in memory as in a file.
-    if (bytes == 0) bytes = 2 * file_bytes;
-  }
-  bytes = std::max({request.memory_bytes, bytes, run.run->min_memory_bytes});
-  if (!run.run->is_recovering) {
-    // The room to grow is no reason to spread.
-    const double max_bytes = run.worker_count * plan.plannable_bytes / std::max(plan.worker_count, 1U);
-    bytes = std::max<uint64_t>(bytes, std::min((1 + kGrowthMargin) * static_cast<double>(bytes), max_bytes));
-  }
-  // An estimate refuses nothing: a run that seems too large gets the whole cluster.
-  request.memory_bytes = std::min(bytes, get_job_capacity(plan.state, run.job->get_record()).memory_bytes);
-  return request;
+Placement find_free_placement(Plan& plan, const PlacementRequest& request) {
+  return find_placement(plan, request, Access::kFree);
 }
 
-PlacementRequest make_resize_request(const RunPlan& run) {
-  PlacementRequest request{.run = &run, .worker_count = static_cast<uint32_t>(run.attempt->members.size())};
-  for (const MemberState& member : run.attempt->members) {
-    request.memory_bytes += get_reserved_bytes(*run.attempt, member);
-    request.preferred_workers.insert(member.worker);
+Acquisition acquire_placement(Plan& plan, const PlacementRequest& request) {
+  Acquisition acquisition{find_placement(plan, request, Access::kEvict)};
+  acquisition.is_ready = !acquisition.placement.empty();
+  std::vector<RunPlan*> young_runs;
+  for (const Assignment& assignment : acquisition.placement) {
+    acquisition.is_ready &=
+        clear_worker(plan, *request.run, assignment, is_exclusive(*request.run, request.worker_count), young_runs);
   }
-  return request;
+  if (!acquisition.is_ready) claim_placement(plan, *request.run, acquisition.placement);
+  for (RunPlan* run : young_runs) {
+    if (acquisition.is_ready && run->attempt != nullptr) plan.discard_run(*run, "to leave a worker to another job");
+  }
+  return acquisition;
 }
 
-double count_unreserved_threads(const WorkerPlan& worker, const RunPlan& run) {
-  const MemberState* member = find_own_member(worker, run);
-  return worker.thread_count - worker.reserved_thread_count +
-         (member != nullptr ? get_reserved_thread_count(run, *member) : 0);
-}
-
-uint32_t get_min_growth(const ActiveAttempt& attempt, uint32_t final_count, uint32_t resize_count) {
-  const auto count = static_cast<double>(attempt.members.size());
-  return std::lround(count * std::pow(final_count / count, 1.0 / std::max(resize_count, 1U)));
+bool try_start_run(Plan& plan, RunPlan& run, double extra_run_limit) {
+  const auto can_start = [&](const WorkerPlan& worker) {
+    return has_free_thread(worker, -extra_run_limit) && can_join(worker, run);
+  };
+  const bool is_blocked = run.job->history->blocked_since.has_value();
+  if (plan.start_count >= kMaxStartCountPerPass ||
+      (run.job->job->wait_reason == WaitReason::kMemory && !run.is_critical) || run.has_claim ||
+      !(is_blocked || std::ranges::any_of(plan.workers, can_start))) {
+    return false;
+  }
+  PlacementRequest request{&run, run.min_worker_count, run.size.worker_count, run.max_seconds, -extra_run_limit};
+  const CheckpointRecord* checkpoint = run.run != nullptr && run.run->is_recovering
+                                           ? find_latest_checkpoint(plan.state, *run.job->job, run.index)
+                                           : nullptr;
+  if (checkpoint != nullptr && checkpoint->files.size() > 2 && is_exclusive(run, run.size.worker_count)) {
+    // With a member for each term file, the restore needs no network.
+    request.worker_count = std::max<uint32_t>(run.min_worker_count, checkpoint->files.size() - 1);
+    request.ignores_speed = true;
+  }
+  const Acquisition acquisition = acquire_placement(plan, request);
+  if (acquisition.is_ready) {
+    plan.start_run(run, acquisition.placement);
+    return true;
+  }
+  request.worker_count = run.min_worker_count;
+  const Placement placement =
+      acquisition.placement.empty() ? find_placement(plan, request, Access::kWait) : Placement();
+  run.has_claim = true;
+  block_run(plan, run, placement);
+  claim_placement(plan, run, placement);
+  run.job->job->wait_reason = WaitReason::kMemory;
+  if (run.run != nullptr) run.run->is_recovering = false;
+  return false;
 }
 
 }  // namespace paulimesh

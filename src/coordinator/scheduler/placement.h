@@ -2,37 +2,35 @@
 
 // The choice of workers for a run.
 
-#include <set>
-
 #include "coordinator/scheduler/plan.h"
 
 namespace paulimesh {
 
-// A run is placed where this many times its memory is available.
-inline constexpr double kMemorySlack = 1.25;
-// The factor by which a resize must shorten a run; smaller gains are within the errors of the cost model.
-inline constexpr double kMinResizeGain = 1.2;
-inline constexpr uint32_t kMaxResizeCount = 4;
-
 struct PlacementRequest {
-  const RunPlan* run = nullptr;  // If it has an attempt, the attempt's own memory and threads count as free.
-  uint64_t memory_bytes = 0;
-  uint32_t worker_count = 1;  // Fewer if no more are available, and more if `memory_bytes` needs them.
-  std::set<const WorkerState*> preferred_workers{};  // Present members, or holders of the checkpoint.
-  bool leaves_margin = true;  // Whether the runs that are earlier in precedence keep room to grow.
-  bool may_displace = false;  // Whether to count the memory and the workers of runs that are later in precedence.
+  RunPlan* run = nullptr;  // If it has an attempt, the attempt's own memory counts as free.
+  uint32_t min_worker_count = 1;
+  uint32_t worker_count = 1;  // Of mean speed. More are taken if memory requires them.
+  double max_seconds = 0;     // Fewer workers are taken if they end the run within this time.
+  // A run on one worker needs one with more free threads than this many for every four of its threads.
+  double min_free_thread_count = -HUGE_VAL;
+  bool ignores_speed = false;  // Whether `worker_count` applies to workers of any speed.
 };
 
-// Returns the least loaded workers that can hold `memory_bytes`, with some slack if possible; empty if there are none.
-Placement find_placement(Plan& plan, const PlacementRequest& request);
-// Returns the request for the next attempt of a run that waits or has never started.
-PlacementRequest make_start_request(Plan& plan, const RunPlan& run);
-// Returns the request with which the run's attempt would keep its workers.
-PlacementRequest make_resize_request(const RunPlan& run);
+// Returns a placement that disturbs no other run; empty if there is none.
+Placement find_free_placement(Plan& plan, const PlacementRequest& request);
 
-// Returns the threads of the worker that no other run's quota covers.
-double count_unreserved_threads(const WorkerPlan& worker, const RunPlan& run);
-// Returns the fewest workers that the next resize may have, if `resize_count` resizes are to reach `final_count`.
-uint32_t get_min_growth(const ActiveAttempt& attempt, uint32_t final_count, uint32_t resize_count);
+struct Acquisition {
+  Placement placement;    // Empty if runs with precedence hold or claim the resources.
+  bool is_ready = false;  // Otherwise the run has claimed the placement, from which other runs have yet to leave.
+};
+
+// Evicts the runs that have to give way, if no free placement exists.
+Acquisition acquire_placement(Plan& plan, const PlacementRequest& request);
+// Starts the run at its size. If it lacks memory or workers, it claims those that are free first, and from then on goes
+// before the other waiting runs. `extra_run_limit` allows that many runs beyond a worker's threads, for every four.
+bool try_start_run(Plan& plan, RunPlan& run, double extra_run_limit);
+
+// Returns the reservation on `worker` for a member that is forecast to peak at `peak_bytes`.
+double compute_reservation(const WorkerPlan& worker, const RunPlan& run, double peak_bytes);
 
 }  // namespace paulimesh

@@ -1,10 +1,7 @@
 #include "coordinator/scheduler/plan.h"
 
 #include <algorithm>
-#include <cmath>
 #include <numeric>
-
-#include <fmt/format.h>
 
 #include "coordinator/scheduler/identical_runs.h"
 #include "coordinator/state/capacity.h"
@@ -13,13 +10,20 @@
 namespace paulimesh {
 namespace {
 
-bool is_on_leader_host(const ClusterState& state, const WorkerState& worker) {
-  const std::string_view address = worker.get_identity().worker.address;
-  return state.options.leader_url.find(fmt::format("//{}", address.substr(0, address.rfind(':') + 1))) !=
-         std::string::npos;
-}
+constexpr size_t kListedNewRunCount = 12;  // Of each job.
+constexpr double kShortRunsPerThread = 4;
+// A run waits for other jobs' pilots for this fraction of its work, up to the limit.
+constexpr double kPilotWaitFraction = 0.2;
+constexpr double kMaxPilotWaitSeconds = 5;
+constexpr double kMaxTrialDelaySeconds = 1;
 
-bool can_start_runs(const ActiveJob& job) { return job.pause_reason.empty() && job.has_loaded_outcomes; }
+double round_for_log(double value) { return std::round(1000 * value) / 1000; }
+
+bool is_short(const RunPlan& run) {
+  const JobHistory& history = *run.job->history;
+  return run.run == nullptr && history.finished_run_count > 0 &&
+         std::max(history.last_run_thread_seconds, run.cost.thread_seconds) < kShortRunSeconds;
+}
 
 }  // namespace
 
@@ -30,7 +34,13 @@ bool RunPlan::is_spread() const {
          std::ranges::count_if(attempt->members, [](const MemberState& member) { return member.share > 0; }) > 1;
 }
 
-Plan::Plan(ClusterState& cluster_state) : state(cluster_state) {
+double RunPlan::predict_remaining_seconds() const {
+  return cost.is_known && !is_waiting_for_memory(*attempt) ? predict_seconds(cost, get_attempt_size(*attempt))
+                                                           : HUGE_VAL;
+}
+
+Plan::Plan(ClusterState& cluster_state)
+    : state(cluster_state), is_fair(state.options.policy == SchedulingPolicy::kFairShare) {
   std::erase_if(state.scheduler.slow_until, [&](const auto& entry) { return entry.second <= state.now; });
   workers.reserve(state.workers.size());
   for (auto& [name, worker] : state.workers) {
@@ -39,13 +49,10 @@ Plan::Plan(ClusterState& cluster_state) : state(cluster_state) {
     plan.worker = &worker;
     plan.is_usable = is_usable(state, worker);
     plan.is_slow = state.scheduler.slow_until.contains(name);
-    plan.has_leader = is_on_leader_host(state, worker);
-    plan.free_bytes = plan.unclaimed_bytes = get_plannable_bytes(worker);
-    plan.free_thread_count = plan.thread_count = static_cast<int32_t>(worker.get_identity().thread_count);
-    if (!plan.is_usable) continue;
-    ++worker_count;
-    thread_count += plan.thread_count;
-    plannable_bytes += static_cast<double>(plan.free_bytes);
+    plan.speed = worker.get_identity().machine_speed;
+    plan.free_thread_count = plan.thread_count = worker.get_identity().thread_count;
+    plan.free_bytes = plan.plannable_bytes = static_cast<double>(get_plannable_bytes(worker));
+    if (plan.is_usable) cluster_size.add_worker(plan.thread_count, plan.speed);
   }
   // Both maps have the same keys.
   auto history = state.scheduler.jobs.begin();
@@ -62,102 +69,181 @@ void Plan::add_job(ActiveJob& job, JobHistory& history) {
   UserPlan& user = users[job.record->user];
   JobPlan& plan = jobs.emplace_back(JobPlan{&job, &history, &user});
   user.jobs.push_back(&plan);
-  plan.new_run_count = job.end_run_index - std::min<size_t>(job.end_run_index, job.runs.size() + job.outcomes.size());
+  pending_pilot_count += is_fair && plan.awaits_pilot() && job.pause_reason.empty();
+  job.wait_reason = WaitReason::kThreads;
   for (auto& [run_index, run] : job.runs) {
     ActiveAttempt* attempt = run.attempt_id != 0 ? &state.attempts.at(run.attempt_id) : nullptr;
-    plan.runs.push_back(
-        &runs.emplace_back(RunPlan{&plan, run_index, &run, attempt, estimate_run_cost(history, run_index, &run)}));
-    plan.thread_seconds += plan.runs.back()->cost.thread_seconds;
+    plan.runs.push_back(&runs.emplace_back(
+        RunPlan{&plan, run_index, &run, attempt, estimate_run_cost(state, job, history, run_index)}));
   }
-  job.wait_reason = WaitReason::kThreads;
-  update_next_run(plan);
-  if (plan.next_run != nullptr && plan.new_run_count > 0) {
-    plan.thread_seconds += plan.next_run->cost.thread_seconds +
-                           static_cast<double>(plan.new_run_count - 1) * estimate_mean_run_seconds(history);
+  plan.unlisted_run_index = find_new_run(job).value_or(job.end_run_index);
+  plan.unlisted_run_count =
+      job.end_run_index - std::min<size_t>(job.end_run_index, job.runs.size() + job.outcomes.size());
+  while (plan.runs.size() < job.runs.size() + kListedNewRunCount && list_next_run(plan)) {
   }
+  if (!job.pause_reason.empty()) return;
+  plan.thread_seconds = static_cast<double>(plan.unlisted_run_count) * estimate_mean_thread_seconds(history);
+  if (!plan.runs.empty()) plan.thread_seconds *= plan.runs.back()->cost.coefficients[0];
+  for (const RunPlan* run : plan.runs) plan.thread_seconds += predict_seconds(run->cost, {});
 }
 
-void Plan::update_next_run(JobPlan& job) {
-  const std::optional<uint32_t> first_index = find_new_run(*job.job);
-  const std::optional<uint32_t> index =
-      first_index ? skip_identical_runs(state, *job.job, *job.history, *first_index) : std::nullopt;
-  if (first_index && !index) job.job->wait_reason = WaitReason::kIdenticalRun;
-  if (job.next_run != nullptr && job.next_run->index == index) return;
-  const uint32_t count = job.next_run != nullptr ? job.next_run->required_worker_count : 1;
-  job.next_run = nullptr;
-  if (!index) return;
-  // Until the next pass plans it, it needs the workers of its predecessor.
-  job.next_run = &runs.emplace_back(
-      RunPlan{&job, *index, nullptr, nullptr, estimate_run_cost(*job.history, *index, nullptr), count, count, count});
+bool Plan::list_next_run(JobPlan& job) {
+  while (job.unlisted_run_index < job.job->end_run_index) {
+    const uint32_t index = job.unlisted_run_index++;
+    if (job.job->runs.contains(index) || job.job->outcomes.contains(index)) continue;
+    if (is_computed_elsewhere(state, *job.history, index)) {
+      job.job->wait_reason = WaitReason::kIdenticalRun;
+      continue;
+    }
+    RunPlan& run = runs.emplace_back(
+        RunPlan{&job, index, nullptr, nullptr, estimate_run_cost(state, *job.job, *job.history, index)});
+    // Until size_runs sees it, it needs the workers of its predecessor.
+    if (!job.runs.empty()) run.size.worker_count = run.min_worker_count = job.runs.back()->min_worker_count;
+    job.runs.push_back(&run);
+    job.unlisted_run_count -= std::min<size_t>(job.unlisted_run_count, 1);
+    return true;
+  }
+  return false;
 }
 
+// An attempt that is being suspended keeps its threads until its step ends, without charge.
 void Plan::account_members(RunPlan& run, int32_t sign) {
+  const ActiveAttempt& attempt = *run.attempt;
   const bool is_spread = run.is_spread();
-  for (const MemberState& member : run.attempt->members) {
+  const bool shares_thread = attempt.is_short && state.now < attempt.started_at + kMinTimeSliceSeconds;
+  if (run.is_running()) run.job->user->run_count += sign;
+  for (size_t index = 0; index < attempt.members.size(); ++index) {
+    const MemberState& member = attempt.members[index];
     WorkerPlan& worker = get_worker(member.worker);
-    worker.free_bytes -= sign * get_reserved_bytes(*run.attempt, member);
-    worker.free_thread_count -= sign;
-    worker.reserved_thread_count += sign * get_reserved_thread_count(run, member);
-    worker.backlog_seconds += sign * member.share * run.cost.thread_seconds / worker.thread_count;
-    worker.peak_bytes += sign * member.share * run.cost.peak_bytes;
+    const double thread_count = run.thread_counts[index] - (shares_thread ? 1 - 1 / kShortRunsPerThread : 0);
+    worker.free_thread_count -= sign * thread_count;
+    if (run.is_running()) run.job->user->thread_count += sign * thread_count;
+    worker.free_bytes -= sign * get_reserved_bytes(member);
+    worker.backlog_seconds += sign * member.share * run.cost.thread_seconds / worker.get_capacity();
     if (sign < 0) std::erase_if(worker.members, [&](const auto& entry) { return entry.first == &run; });
-    if (sign > 0) worker.members.emplace_back(&run, &member - run.attempt->members.data());
-    if (is_spread && member.share > 0) worker.owner = sign > 0 ? &run : nullptr;
+    if (sign > 0) worker.members.emplace_back(&run, index);
+    if (sign < 0 && worker.owner == &run) worker.owner = nullptr;
+    if (sign > 0 && worker.owner == nullptr && is_spread && member.share > 0) worker.owner = &run;
   }
 }
 
 void Plan::add_attempt(RunPlan& run) {
-  run.thread_counts.assign(run.attempt->members.size(), 1);
+  const bool has_whole_workers = run.is_spread() || !is_fair;
+  run.thread_counts.clear();
+  for (const MemberState& member : run.attempt->members) {
+    const WorkerPlan& worker = get_worker(member.worker);
+    double thread_count = run.is_critical ? member.share * run.size.thread_count * run.size.speed / worker.speed : 1;
+    if (has_whole_workers) thread_count = worker.thread_count;
+    // It has yet to finish its step.
+    if (member.share == 0) thread_count = member.thread_count;
+    run.thread_counts.push_back(std::lround(std::clamp(thread_count, 1.0, worker.thread_count)));
+  }
   account_members(run, 1);
+}
+
+nlohmann::json Plan::describe_decision(const RunPlan& run, const Placement& placement) {
+  nlohmann::json fields = nlohmann::json::object();
+  if (!run.cost.is_known || run.cost.thread_seconds < kShortRunSeconds) return fields;
+  fields["thread_seconds"] = round_for_log(run.cost.thread_seconds);
+  fields["operator_bytes"] = std::llround(run.cost.operator_bytes);
+  for (const double coefficient : run.cost.coefficients)
+    fields["cost_coefficients"].push_back(round_for_log(coefficient));
+  fields["makespan_seconds"] = round_for_log(makespan_seconds);
+  fields["is_critical"] = run.is_critical;
+  fields["planned_worker_count"] = run.size.worker_count;
+  if (run.attempt != nullptr)
+    fields["remaining_seconds"] = round_for_log(predict_seconds(run.cost, get_attempt_size(*run.attempt)));
+  if (placement.empty()) return fields;
+  const RunSize size = get_placement_size(placement, placement.size() > 1 ? HUGE_VAL : run.size.thread_count);
+  fields["predicted_seconds"] = round_for_log(predict_seconds(run.cost, size));
+  fields["thread_count"] = round_for_log(size.thread_count);
+  fields["machine_speed"] = round_for_log(size.speed);
+  return fields;
 }
 
 void Plan::start_run(RunPlan& run, const Placement& placement) {
   JobPlan& job = *run.job;
-  run.attempt = &start_attempt(state, *job.job, run.index, placement);
-  run.run = &job.job->runs.at(run.index);
+  run.attempt = &start_attempt(state, *job.job, run.index, placement, describe_decision(run, placement));
+  run.attempt->is_short = placement.size() == 1 && is_short(run);
+  run.attempt->is_trial = job.awaits_pilot();
   job.history->runs.try_emplace(run.index);
-  add_attempt(run);
-  for (const Assignment& assignment : placement) {
-    get_worker(assignment.worker).unclaimed_bytes -= static_cast<int64_t>(assignment.memory_bytes);
-  }
+  if (job.history->blocked_run_index == run.index) job.history->blocked_since.reset();
   record_source_run(state, *job.job, *job.history, run.index);
-  if (&run != job.next_run) return;
-  job.runs.push_back(&run);
-  --job.new_run_count;
-  update_next_run(job);
+  if (std::exchange(run.run, &job.job->runs.at(run.index)) == nullptr) list_next_run(job);
+  add_attempt(run);
+  ++start_count;
 }
 
 void Plan::resize_run(RunPlan& run, const Placement& placement, const std::string& reason) {
   account_members(run, -1);
-  resize_attempt(state, *run.attempt, placement, reason);
+  resize_attempt(state, *run.attempt, placement, reason, describe_decision(run, placement));
   add_attempt(run);
 }
 
-void Plan::requeue_run(RunPlan& run, const std::string& reason) {
-  suspend_attempt(state, *run.attempt, reason);
-  run.run->is_requeued = true;
+void Plan::suspend_run(RunPlan& run, const std::string& reason) {
+  account_members(run, -1);
+  suspend_attempt(state, *run.attempt, reason, describe_decision(run, {}));
+  account_members(run, 1);
 }
 
-bool is_ready(const ClusterState& state, const RunPlan& run) {
-  if (!can_start_runs(*run.job->job) || run.attempt != nullptr) return false;
-  return run.run == nullptr ||
-         (run.run->pause_reason.empty() && !run.run->pending_outcome && run.run->retry_at <= state.now);
+void Plan::discard_run(RunPlan& run, const std::string& reason) {
+  account_members(run, -1);
+  discard_attempt(state, *run.attempt, reason, describe_decision(run, {}));
+  run.attempt = nullptr;
+  ++run.job->history->runs[run.index].discard_count;
 }
 
-int64_t get_reserved_bytes(const ActiveAttempt& attempt, const MemberState& member) {
-  const uint64_t used_bytes = member.report ? member.report->memory_bytes : 0;
+bool awaits_other_pilots(const Plan& plan, const RunPlan& run) {
+  const double seconds = std::min(kPilotWaitFraction * run.cost.thread_seconds, kMaxPilotWaitSeconds);
+  return plan.pending_pilot_count > 0 && !run.job->history->blocked_since &&
+         plan.state.now < run.job->history->forecast_at + seconds;
+}
+
+bool is_ready(const Plan& plan, const RunPlan& run) {
+  const JobPlan& job = *run.job;
+  if (run.attempt != nullptr || !job.job->pause_reason.empty() || !job.job->has_loaded_outcomes) return false;
+  if (run.run != nullptr) {
+    return run.run->pause_reason.empty() && !run.run->pending_outcome && run.run->retry_at <= plan.state.now &&
+           !(run.run->is_requeued && awaits_other_pilots(plan, run));
+  }
+  if (is_computed_elsewhere(plan.state, *job.history, run.index)) return false;
+  if (!plan.is_fair) return true;
+  // One run of a job starts without a forecast, in case the job is short. In a batch, only one of each user does.
+  // A pilot that takes long shows that it is not, unless the pilot itself is delayed.
+  const double age_seconds = plan.state.now - job.get_record().submitted_at;
+  const bool may_start = job.awaits_pilot() && !run.cost.is_known
+                             ? job.job->runs.empty() &&
+                                   (age_seconds < kMaxTrialDelaySeconds || age_seconds > kMaxPilotWaitSeconds) &&
+                                   (plan.pending_pilot_count == 1 || job.user->thread_count == 0)
+                             : !awaits_other_pilots(plan, run);
+  if (!may_start) job.job->wait_reason = WaitReason::kForecast;
+  return may_start;
+}
+
+bool is_young(const Plan& plan, const RunPlan& run) {
+  const double max_seconds = kMinTimeSliceSeconds + kMaxPilotWaitSeconds;
+  // An adopted attempt is older than its `started_at`.
+  return plan.state.now < run.job->get_record().started_at.value_or(0) + max_seconds ||
+         run.cost.unsaved_thread_seconds < max_seconds;
+}
+
+std::tuple<double, uint64_t, uint32_t> get_start_order(const RunPlan* run) {
+  const JobRecord& record = run->job->get_record();
+  return {record.started_at.value_or(HUGE_VAL), record.sequence_number, run->index};
+}
+
+double get_reserved_bytes(const MemberState& member) {
   if (member.report && has_ended(member.report->phase)) return 0;
-  const uint64_t expected_bytes = has_entered_epoch(attempt, member)
-                                      ? std::min(member.report->required_memory_bytes, member.memory_bytes)
-                                      : member.planned_memory_bytes;
-  return static_cast<int64_t>(std::max(used_bytes, expected_bytes));
+  return static_cast<double>(std::max(member.memory_bytes, member.report ? member.report->reserved_memory_bytes : 0));
 }
 
-double get_reserved_thread_count(const RunPlan& run, const MemberState& member) {
-  const double thread_count = member.worker->get_identity().thread_count;
-  const double part = std::ceil(run.quota * member.share);
-  // One other thread on one worker delays all members, so a spread run gets whole workers unless that is far too much.
-  return run.is_spread() && 3 * part >= 2 * thread_count ? thread_count : std::min(part, thread_count);
+RunSize get_placement_size(const Placement& placement, double max_thread_count) {
+  RunSize size{0, 0, 0};
+  for (const Assignment& assignment : placement) {
+    size.add_worker(assignment.worker->get_identity().thread_count, assignment.worker->get_identity().machine_speed);
+  }
+  size.thread_count = std::min(size.thread_count, max_thread_count);
+  return size;
 }
 
 }  // namespace paulimesh

@@ -1,6 +1,7 @@
 #pragma once
 
-// One scheduling pass's view of the users, jobs, runs and workers, with the resources that it has assigned so far.
+// One scheduling pass's snapshot of the users, jobs, runs and workers, with the resources that it has assigned so far.
+// Every action of the scheduler goes through a Plan, which logs it with the figures that led to it.
 
 #include <deque>
 #include <map>
@@ -15,15 +16,21 @@ namespace paulimesh {
 
 // In threads. Smaller differences between the usages of two users decide nothing.
 inline constexpr double kUsageResolution = 0.1;
+// A shorter run would leave its thread idle for much of the time, while the leader learns of its end and sends the
+// next. A shorter job delays the others on a full worker less than it would wait.
+inline constexpr double kShortRunSeconds = 0.15;
+// A younger attempt is not preempted.
+inline constexpr double kMinTimeSliceSeconds = 3;
+// A run that ends sooner is neither moved nor suspended, except for a user without usage.
+inline constexpr double kMinRemainingSeconds = 5;
 
 struct JobPlan;
 
 struct UserPlan {
   std::vector<JobPlan*> jobs;  // By priority, then by submission.
   double recent_thread_count = 0;
-  uint32_t thread_count = 0;
-  uint32_t run_count = 0;  // Those that hold a thread.
-  size_t memory_wait_count = 0;
+  double thread_count = 0;
+  int32_t run_count = 0;  // Those that hold a thread.
 
   [[nodiscard]] double get_usage() const { return thread_count + recent_thread_count; }
 };
@@ -34,46 +41,52 @@ struct RunPlan {
   ActiveRun* run = nullptr;          // Null until it starts.
   ActiveAttempt* attempt = nullptr;  // Null while it waits.
   RunCost cost{};
-  // From assign_quotas.
-  uint32_t required_worker_count = 1;  // For its peak memory.
-  uint32_t desired_worker_count = 1;   // The fewest that also end it within the horizon.
-  uint32_t worker_count = 1;           // The same within its user's fair share.
-  double quota = 0;                    // The threads that it gets before the users take turns.
-  bool is_critical = false;
+  // From size_runs.
+  uint32_t min_worker_count = 1;
+  RunSize size{};
+  double max_seconds = 0;                 // The time for which `size` was chosen.
+  bool is_critical = false;               // It gets `size` before the users take turns.
+  bool has_claim = false;                 // It has failed to start in this pass.
   std::vector<uint32_t> thread_counts{};  // By member.
 
   [[nodiscard]] uint32_t count_threads() const;
   // Whether the scheduler has given it several workers, which no other such run may use.
   [[nodiscard]] bool is_spread() const;
+  [[nodiscard]] bool is_running() const { return attempt != nullptr && attempt->directive == Directive::kRun; }
+  // With the threads that the attempt had at the start of the pass. Infinite if it is unknown.
+  [[nodiscard]] double predict_remaining_seconds() const;
 };
 
 struct JobPlan {
   ActiveJob* job = nullptr;
   JobHistory* history = nullptr;
   UserPlan* user = nullptr;
-  std::vector<RunPlan*> runs{};  // Those that have started.
-  RunPlan* next_run = nullptr;   // The next new one, if one may start.
-  size_t new_run_count = 0;
+  std::vector<RunPlan*> runs{};  // Those that have started, and the next few.
+  uint32_t unlisted_run_index = 0;
+  size_t unlisted_run_count = 0;
   double thread_seconds = 0;  // What remains of all its runs.
 
   [[nodiscard]] const JobRecord& get_record() const { return *job->record; }
+  // A job file that is too large for etcd takes longer to parse and compile than a pilot may, and gets none.
+  [[nodiscard]] bool awaits_pilot() const { return !history->forecast && is_inline(get_record().input); }
 };
 
 struct WorkerPlan {
   WorkerState* worker = nullptr;
   bool is_usable = false;
   bool is_slow = false;
-  bool has_leader = false;
-  int32_t thread_count = 0;
-  int32_t free_thread_count = 0;
-  double reserved_thread_count = 0;   // For its members' quotas.
-  double backlog_seconds = 0;         // What remains of its members' work, for each thread.
-  int64_t free_bytes = 0;             // Neither in use nor promised to an attempt.
-  int64_t unclaimed_bytes = 0;        // Not needed by the runs that the memory planner has handled so far.
-  double peak_bytes = 0;              // The sum of its members' forecasts.
-  const RunPlan* owner = nullptr;     // The spread run among its members.
-  const RunPlan* claimant = nullptr;  // The spread run that the memory planner has given it to.
+  double speed = 1;
+  double thread_count = 0;
+  double free_thread_count = 0;
+  double plannable_bytes = 0;
+  double free_bytes = 0;     // Plannable and not reserved.
+  double claimed_bytes = 0;  // By blocked runs; see JobHistory::blocked_since.
+  double backfill_deadline = HUGE_VAL;
+  double backlog_seconds = 0;                          // The time in which all threads finish the members' work.
+  const RunPlan* owner = nullptr;                      // The spread run among its members.
   std::vector<std::pair<RunPlan*, size_t>> members{};  // With the index of the member.
+
+  [[nodiscard]] double get_capacity() const { return speed * thread_count; }
 };
 
 class Plan {
@@ -83,41 +96,46 @@ class Plan {
   Plan& operator=(const Plan&) = delete;
 
   WorkerPlan& get_worker(const WorkerState* worker) { return workers[worker_indices_.at(worker)]; }
-  // Enters the members of the run's attempt in the workers' accounts, with one thread each.
+  // Charges the run's attempt to its workers and its user, with the threads of the run's size.
   void add_attempt(RunPlan& run);
-  // Sets the job's `next_run`, which changes when it or an identical run starts.
-  void update_next_run(JobPlan& job);
   void start_run(RunPlan& run, const Placement& placement);
   void resize_run(RunPlan& run, const Placement& placement, const std::string& reason);
-  // The run then waits for its user's turn, like a new one.
-  void requeue_run(RunPlan& run, const std::string& reason);
+  // After either, the run waits for its user's turn. A discarded attempt loses its unsaved work.
+  void suspend_run(RunPlan& run, const std::string& reason);
+  void discard_run(RunPlan& run, const std::string& reason);
 
   ClusterState& state;
+  const bool is_fair;
   std::vector<WorkerPlan> workers;
   std::map<std::string_view, UserPlan> users;
   std::deque<JobPlan> jobs;
   std::deque<RunPlan> runs;
-  // Of the usable workers.
-  uint32_t worker_count = 0;
-  double thread_count = 0;
-  double plannable_bytes = 0;
+  RunSize cluster_size{0, 0, 0};  // Of the usable workers.
   // The least time in which the cluster can finish all active jobs, with the overhead of the runs that must spread.
-  double horizon_seconds = 0;
-  bool is_contended = false;  // The runs need more threads than there are.
+  double makespan_seconds = 0;
+  size_t pending_pilot_count = 0;
   size_t start_count = 0;
 
  private:
   void add_job(ActiveJob& job, JobHistory& history);
+  bool list_next_run(JobPlan& job);
   void account_members(RunPlan& run, int32_t sign);
+  [[nodiscard]] nlohmann::json describe_decision(const RunPlan& run, const Placement& placement);
 
   std::unordered_map<const WorkerState*, size_t> worker_indices_;
 };
 
 // Whether the run waits, and nothing but resources keeps it from starting.
-bool is_ready(const ClusterState& state, const RunPlan& run);
-// What the member uses, or may use without asking.
-int64_t get_reserved_bytes(const ActiveAttempt& attempt, const MemberState& member);
-// Returns the member's part of the run's quota.
-double get_reserved_thread_count(const RunPlan& run, const MemberState& member);
+bool is_ready(const Plan& plan, const RunPlan& run);
+// Whether the run is long enough to wait for the pilots of the jobs that were submitted with it.
+bool awaits_other_pilots(const Plan& plan, const RunPlan& run);
+// Whether so little of the attempt's work is unsaved that repeating it is better than waiting for a save.
+bool is_young(const Plan& plan, const RunPlan& run);
+// The order of precedence for memory.
+std::tuple<double, uint64_t, uint32_t> get_start_order(const RunPlan* run);
+// Returns the member's reservation, with what the worker has added to it.
+double get_reserved_bytes(const MemberState& member);
+// Returns the size of the run on `placement`, if it gets at most `max_thread_count` threads.
+RunSize get_placement_size(const Placement& placement, double max_thread_count);
 
 }  // namespace paulimesh

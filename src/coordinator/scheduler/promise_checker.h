@@ -22,6 +22,7 @@ class PromiseChecker {
   void check_spread_attempts(const SimulatedCluster& cluster);
 
   std::vector<std::string> violations_;
+  std::set<std::pair<std::string, std::optional<double>>> checked_ends_;  // Job ids, with `finished_at`.
   std::map<std::string, double> blocked_since_;  // By job: since when it cannot run, and does not say so.
 };
 

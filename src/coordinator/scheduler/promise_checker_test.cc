@@ -54,7 +54,7 @@ void PromiseChecker::check_saved_layers(const SimulatedCluster& cluster) {
 // A result has every term, once and from the right layer. A refusal is justified, names its counts, and leaves the
 // operator of the last step that fitted.
 void PromiseChecker::check_outcomes(const SimulatedCluster& cluster, const JobRecord& record) {
-  if (record.state == JobState::kCancelled) return;
+  if (record.state == JobState::kCancelled || !checked_ends_.emplace(record.id, record.finished_at).second) return;
   if (record.state == JobState::kFailed) return violations_.push_back(fmt::format("job {} failed", record.id));
   const SimulatedJob& job = cluster.jobs.at(record.id);
   const auto& outcomes = cluster.outcomes.at(record.id);

@@ -92,13 +92,7 @@ TEST_P(RandomScheduleTest, KeepsThePromisesAndEndsEveryJob) {
   EXPECT_TRUE(cluster.run_until([&] { return cluster.count_files() == 0; }, 20));
 }
 
-// PAULIMESH_SIMULATION_SEEDS sets the number of seeds.
-uint64_t get_seed_count() {
-  const char* text = std::getenv("PAULIMESH_SIMULATION_SEEDS");  // NOLINT(concurrency-mt-unsafe)
-  return text != nullptr ? std::stoull(text) : 12;
-}
-
-INSTANTIATE_TEST_SUITE_P(Seeds, RandomScheduleTest, testing::Range(uint64_t{0}, get_seed_count()));
+INSTANTIATE_TEST_SUITE_P(Seeds, RandomScheduleTest, testing::Range(uint64_t{0}, get_simulation_seed_count(12)));
 
 }  // namespace
 }  // namespace paulimesh

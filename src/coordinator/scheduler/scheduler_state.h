@@ -2,7 +2,7 @@
 
 // What the scheduler remembers between passes. None of it is stored: a new leader measures it again.
 
-#include <algorithm>
+#include <array>
 #include <cstdint>
 #include <map>
 #include <optional>
@@ -11,51 +11,52 @@
 #include <unordered_map>
 #include <vector>
 
-#include "protocol/messages.h"
+#include "forecast/run_forecast.h"
 
 namespace paulimesh {
 
-// Moving sums over measured steps.
+// Exponentially weighted sums over measured steps.
 struct Calibration {
   double measured_seconds = 0;
   double predicted_seconds = 0;
-
-  void add_sample(double decay, double measured, double predicted) {
-    measured_seconds = decay * measured_seconds + measured;
-    predicted_seconds = decay * predicted_seconds + predicted;
-  }
-  // `prior_factor` counts as one second of measurements.
-  [[nodiscard]] double get_factor(double prior_factor = 1) const {
-    return (std::max(measured_seconds, 0.0) + prior_factor) / (predicted_seconds + 1);
-  }
 };
 
-// Compares the time that a run's steps take with the cost model.
+// One for each term of the cost model: computation, exchange and latency.
+using Calibrations = std::array<Calibration, 3>;
+
 struct RunHistory {
-  uint64_t attempt_id = 0;
-  size_t worker_count = 1;
-  // At the last step boundary that the attempt reported.
+  // The step in progress.
+  uint64_t epoch = 0;
   uint64_t step_index = 0;
-  uint64_t layer = 0;
-  double work = 0;
   double step_started_at = 0;
-  double step_thread_seconds = 0;  // Since then.
-  Calibration computation;         // From the steps on one worker.
-  Calibration overhead;            // From the steps on several.
+  double step_thread_seconds = 0;  // The attempt's thread count, integrated since `step_started_at`.
+
+  uint32_t discard_count = 0;
+  Calibrations calibrations{};
+  // The members' corrections of the forecast; they outlast the attempt.
+  double work_factor = 1;
+  std::optional<double> operator_bytes;
 };
 
 struct JobHistory {
   uint64_t revision = 0;
-  std::optional<ForecastReport> forecast;
+  std::optional<JobForecast> forecast;  // Set when the pilot has ended.
+  double forecast_at = 0;
   std::map<uint32_t, RunHistory> runs;
-  double overhead_factor = 1;  // The cluster's, for the runs that have not measured their own.
-  // Sums over the runs that finished under this leader.
-  double finished_work = 0;
-  double finished_scale = 0;
-  std::optional<double> last_run_work;
-  std::optional<double> precedence;   // A time; see memory_planner.cc.
-  int32_t precedence_priority = 0;    // The priority for which `precedence` was set.
+  // Of the runs that finished under this leader.
+  uint32_t finished_run_count = 0;
+  double finished_thread_seconds = 0;
+  double last_run_thread_seconds = 0;
+  // Set while a run whose turn has come lacks memory or workers. Runs that end before `backfill_deadline` may use what
+  // it claims.
+  std::optional<double> blocked_since;
+  uint32_t blocked_run_index = 0;
+  double backfill_deadline = 0;
   std::vector<std::string> run_keys;  // Into SchedulerState::identical_runs; empty if the job shares no runs.
+
+  [[nodiscard]] const RunForecast* find_forecast(uint32_t run_index) const {
+    return forecast && !forecast->truncations.empty() ? &forecast->get_truncation(run_index).largest_run : nullptr;
+  }
 };
 
 struct RunReference {
@@ -73,10 +74,10 @@ struct IdenticalRuns {
 struct SchedulerState {
   std::map<std::string, JobHistory> jobs;  // The active ones.
   std::unordered_map<std::string, IdenticalRuns> identical_runs;
-  size_t identical_run_count = 0;            // In all of them.
-  Calibration overhead;                      // Of all spread runs; it mostly reflects the network.
-  std::map<std::string, double> slow_until;  // By worker: until then it is avoided as a straggler.
-  double fair_start_at = 0;                  // The last time that a run got a thread in its user's turn.
+  size_t identical_run_count = 0;                   // In all of them.
+  std::array<Calibrations, 4> kind_calibrations{};  // By RunForecast::has_gradient and has_orbits.
+  std::map<std::string, double> slow_until;         // By worker: until then it is avoided as a straggler.
+  double run_started_at = 0;                        // The last time that a run started on a free thread.
   double usage_stored_at = 0;
 };
 

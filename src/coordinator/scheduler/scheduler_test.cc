@@ -6,8 +6,8 @@
 
 #include "circuit/job_file/job_reader.h"
 #include "coordinator/scheduler/identical_runs.h"
-#include "coordinator/scheduler/placement.h"
 #include "coordinator/scheduler/promise_checker.h"
+#include "coordinator/scheduler/resizing.h"
 #include "coordinator/state/job_lifecycle.h"
 
 namespace paulimesh {
@@ -109,7 +109,7 @@ TEST(PlanTest, OnASlowNetworkARunGathersAgainAndTheNextOneDoesNotSpread) {
     cluster.submit_job(job);
     ASSERT_TRUE(cluster.run_until_idle());
     EXPECT_LT(cluster.state.now - start_time, 1.15 * 2000 / 4);
-    EXPECT_EQ(cluster.count_events("attempt_resized"), 2) << job_index;
+    EXPECT_EQ(cluster.count_events("attempt_resized") + cluster.count_events("attempt_discarded"), 2) << job_index;
   }
 }
 
@@ -156,6 +156,57 @@ TEST(PlanTest, EstimatesTheEndOfALargeRunAfterATenthOfItsTime) {
   }
 }
 
+TEST(PlanTest, ALargeRunStartsAmidAStreamOfSmallerSpreadRuns) {
+  for (const double forecast_factor : {0.7, 1.0}) {
+    SimulatedCluster cluster(6, 1, kMemoryBytes);
+    constexpr uint64_t kWorkerTermCount = kMemoryBytes / kSimulatedBytesPerTerm;
+    const auto refill_queue = [&] {
+      while (cluster.state.active_jobs.size() < 8) {
+        cluster.submit_job({.term_count = kWorkerTermCount * 13 / 10,
+                            .thread_seconds = 20 + 3 * static_cast<double>(cluster.jobs.size() % 5),
+                            .forecast_factor = forecast_factor});
+      }
+      return false;
+    };
+    cluster.run_until(refill_queue, 40);
+    const std::string job_id =
+        cluster.submit_job({.user = "bob", .term_count = 4 * kWorkerTermCount, .thread_seconds = 100});
+    const auto has_all_workers = [&] { return refill_queue() || cluster.get_status(job_id).workers.size() == 6; };
+    EXPECT_TRUE(cluster.run_until(has_all_workers, 35)) << forecast_factor;
+  }
+}
+
+TEST(PlanTest, SmallerRunsBackfillTheWorkersThatABlockedRunClaims) {
+  SimulatedCluster cluster(3, 1, kMemoryBytes);
+  constexpr uint64_t kWorkerTermCount = kMemoryBytes / kSimulatedBytesPerTerm;
+  SimulatedJob first{.term_count = kWorkerTermCount * 7 / 10, .thread_seconds = 100};
+  first.settings.worker_count = 1;
+  const std::string first_id = cluster.submit_job(first);
+  cluster.advance_time(20);
+  const std::string large_id =
+      cluster.submit_job({.user = "bob", .term_count = kWorkerTermCount * 22 / 10, .thread_seconds = 60});
+  cluster.advance_time(2);
+  const std::string short_id = cluster.submit_job({.term_count = kWorkerTermCount / 2, .thread_seconds = 10});
+  const std::string long_id = cluster.submit_job(first);
+  ASSERT_TRUE(cluster.run_until_idle());
+  EXPECT_LT(cluster.get_status(short_id).finished_at, cluster.get_status(first_id).finished_at);
+  EXPECT_LT(cluster.get_status(large_id).finished_at, cluster.get_status(long_id).finished_at);
+  EXPECT_EQ(cluster.count_events("attempt_suspended"), 0);
+}
+
+TEST(PlanTest, TheLongestRunGetsTheFastestWorker) {
+  SimulatedCluster cluster(0, 1, kMemoryBytes);
+  for (const auto& [name, speed] : {std::pair("w0", 0.7), std::pair("w1", 1.4), std::pair("w2", 1.0)}) {
+    cluster.add_worker(name, 1, kMemoryBytes);
+    cluster.workers.at(name).speed = cluster.workers.at(name).identity.machine_speed = speed;
+  }
+  cluster.advance_time(1);
+  for (int index = 0; index < 5; ++index) cluster.submit_job({.thread_seconds = 20});
+  const std::string job_id = cluster.submit_job({.thread_seconds = 100});
+  cluster.advance_time(2);
+  EXPECT_THAT(cluster.get_status(job_id).workers, testing::ElementsAre("w1"));
+}
+
 SimulatedJob make_sweep(const std::string& user, const std::vector<std::string>& run_digests) {
   SimulatedJob job{.user = user, .thread_seconds = 5, .step_count = 10, .run_digests = run_digests};
   job.settings.run_count = run_digests.size();
@@ -187,6 +238,19 @@ TEST(IdenticalRunsTest, ARunIsComputedAfterAllIfItsSourceIsCancelled) {
   finish_job(cluster.state, cluster.state.active_jobs.at(first_id), JobState::kCancelled, nullptr);
   ASSERT_TRUE(cluster.run_until_state(second_id, JobState::kSucceeded));
   EXPECT_EQ(cluster.outcomes.at(second_id).at(0)->result.operator_digest, format_simulated_digest(second_id, 0, 10));
+}
+
+TEST(IdenticalRunsTest, ARunDoesNotWaitForAPausedSource) {
+  SimulatedCluster cluster(3, 1, kMemoryBytes);
+  SimulatedJob job = make_sweep("ada", {"a"});
+  job.thread_seconds = 30;
+  const std::string first_id = cluster.submit_job(job);
+  ASSERT_TRUE(cluster.run_until([&] { return cluster.get_status(first_id).saved_layer.has_value(); }));
+  for (const auto& [name, worker] : cluster.workers) {
+    if (!worker.files.empty()) cluster.kill_worker(name);
+  }
+  ASSERT_TRUE(cluster.run_until_state(first_id, JobState::kPaused));
+  EXPECT_TRUE(cluster.run_until_state(cluster.submit_job(job), JobState::kSucceeded, 35));
 }
 
 std::vector<std::string> compute_digests(const char* patch) {

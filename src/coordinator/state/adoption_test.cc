@@ -63,7 +63,7 @@ TEST(AdoptionTest, SpreadJobKeepsItsFinalOperator) {
 }
 
 TEST(AdoptionTest, GrowingJobCompletesItsResizes) {
-  const SimulatedJob job{.term_count = 2 * kMemoryBytes / kSimulatedBytesPerTerm};
+  const SimulatedJob job{.term_count = 2 * kMemoryBytes / kSimulatedBytesPerTerm, .forecast_factor = 0};
   expect_no_interruption([&](SimulatedCluster& cluster) { return cluster.submit_job(job); }, JobState::kSucceeded);
 }
 

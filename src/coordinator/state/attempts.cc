@@ -1,6 +1,7 @@
 #include "coordinator/state/attempts.h"
 
 #include <algorithm>
+#include <cmath>
 
 #include <fmt/format.h>
 
@@ -34,7 +35,6 @@ void apply_plan(ClusterState& state, ActiveAttempt& attempt, AttemptPlan plan) {
     member.worker = &worker->second;
     member.share = planned.share;
     member.is_joining = planned.is_joining;
-    member.planned_memory_bytes = 0;
     member.worker->attempt_ids.insert(plan.attempt_id);
   }
   attempt.plan = std::make_shared<const AttemptPlan>(std::move(plan));
@@ -64,8 +64,7 @@ void apply_placement(ClusterState& state, ActiveAttempt& attempt, AttemptPlan pl
   }
   apply_plan(state, attempt, std::move(plan));
   for (MemberState& member : attempt.members) {
-    member.planned_memory_bytes = assignments[member.worker].memory_bytes;
-    member.memory_bytes = std::max(member.memory_bytes, member.planned_memory_bytes);
+    member.memory_bytes = std::max(member.memory_bytes, assignments[member.worker].memory_bytes);
   }
 }
 
@@ -90,12 +89,14 @@ void add_attempt_event(ClusterState& state, std::string name, const ActiveAttemp
   const AttemptPlan& plan = *attempt.plan;
   const auto worker_count = std::ranges::count_if(plan.members, [](const Member& member) { return member.share > 0; });
   fields.update({{"job", plan.job_id}, {"run", plan.run_index}, {"epoch", plan.epoch}, {"worker_count", worker_count}});
+  fields["last_worker"] = plan.members.back().worker.name;
   add_event(state, std::move(name), std::move(fields));
 }
 
 }  // namespace
 
-ActiveAttempt& start_attempt(ClusterState& state, ActiveJob& job, uint32_t run_index, Placement placement) {
+ActiveAttempt& start_attempt(ClusterState& state, ActiveJob& job, uint32_t run_index, Placement placement,
+                             nlohmann::json fields) {
   JobRecord& record = *job.record;
   ActiveRun& run = job.runs[run_index];
   AttemptPlan plan;
@@ -119,26 +120,44 @@ ActiveAttempt& start_attempt(ClusterState& state, ActiveJob& job, uint32_t run_i
     record.started_at = record.started_at.value_or(state.now);
     store_job(state, record);
   }
-  add_attempt_event(state, "attempt_started", attempt, {{"layer", checkpoint != nullptr ? checkpoint->layer : 0}});
+  fields["layer"] = checkpoint != nullptr ? checkpoint->layer : 0;
+  add_attempt_event(state, "attempt_started", attempt, std::move(fields));
   return attempt;
 }
 
-void resize_attempt(ClusterState& state, ActiveAttempt& attempt, const Placement& placement,
-                    const std::string& reason) {
+void resize_attempt(ClusterState& state, ActiveAttempt& attempt, const Placement& placement, const std::string& reason,
+                    nlohmann::json fields) {
   AttemptPlan plan = *attempt.plan;
   plan.epoch = create_epoch(state);
   plan.checkpoint.reset();
   ++plan.resize_count;
   attempt.resized_step_index = get_run(state, attempt).progress.step_index;
   apply_placement(state, attempt, std::move(plan), placement);
-  add_attempt_event(state, "attempt_resized", attempt, {{"reason", reason}});
+  fields["reason"] = reason;
+  add_attempt_event(state, "attempt_resized", attempt, std::move(fields));
 }
 
-void suspend_attempt(ClusterState& state, ActiveAttempt& attempt, const std::string& reason) {
+void suspend_attempt(ClusterState& state, ActiveAttempt& attempt, const std::string& reason, nlohmann::json fields) {
   attempt.directive = Directive::kSuspend;
-  get_run(state, attempt).message = "suspended " + reason;
+  ActiveRun& run = get_run(state, attempt);
+  run.message = "suspended " + reason;
+  run.is_requeued = true;
   mark_members_changed(state, attempt);
-  add_attempt_event(state, "attempt_suspended", attempt, {{"reason", reason}});
+  fields["reason"] = reason;
+  add_attempt_event(state, "attempt_suspended", attempt, std::move(fields));
+}
+
+void discard_attempt(ClusterState& state, const ActiveAttempt& attempt, const std::string& reason,
+                     nlohmann::json fields) {
+  fields.update({{"reason", reason}, {"age_seconds", std::round(state.now - attempt.started_at)}});
+  add_attempt_event(state, "attempt_discarded", attempt, std::move(fields));
+  const ActiveJob& job = state.active_jobs.at(attempt.plan->job_id);
+  ActiveRun& run = get_run(state, attempt);
+  remove_attempt(state, std::exchange(run.attempt_id, 0));
+  run.is_requeued = true;
+  run.waiting_since = state.now;
+  job.record->is_computing = has_attempt(job);
+  store_job(state, *job.record);
 }
 
 void remove_attempt(ClusterState& state, uint64_t attempt_id) {
@@ -222,10 +241,10 @@ bool has_attempt(const ActiveJob& job) {
   return std::ranges::any_of(job.runs, [](const auto& entry) { return entry.second.attempt_id != 0; });
 }
 
-uint32_t count_threads(const ActiveAttempt& attempt) {
-  uint32_t thread_count = 0;
-  for (const MemberState& member : attempt.members) thread_count += member.thread_count;
-  return thread_count;
+bool is_waiting_for_memory(const ActiveAttempt& attempt) {
+  return std::ranges::any_of(attempt.members, [](const MemberState& member) {
+    return member.report && member.report->phase == AttemptPhase::kWaitingForMemory;
+  });
 }
 
 }  // namespace paulimesh

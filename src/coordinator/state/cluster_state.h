@@ -26,7 +26,7 @@ enum class SchedulingPolicy : uint8_t { kFairShare, kFirstInFirstOut };
 
 struct ControlOptions {
   SchedulingPolicy policy = SchedulingPolicy::kFairShare;
-  // The part of the threads that critical runs may take ahead of their users' turns.
+  // The part of the threads that one user's critical runs may take ahead of the other users' turns.
   double critical_thread_fraction = 0.5;
   double worker_timeout_seconds = 3;
   // Above this total, the blobs of the oldest finished jobs move from etcd to the workers.
@@ -63,9 +63,8 @@ struct MemberState {
   WorkerState* worker = nullptr;
   double share = 1;  // The shares of an attempt add up to 1.
   bool is_joining = false;
-  uint64_t planned_memory_bytes = 0;  // Assumed until the member reports from the present epoch.
   uint32_t thread_count = 1;
-  uint64_t memory_bytes = 0;
+  uint64_t memory_bytes = 0;            // The reservation.
   std::optional<AttemptReport> report;  // Without the result.
 };
 
@@ -75,7 +74,8 @@ struct ActiveAttempt {
   Directive directive = Directive::kRun;
   bool ignore_memory_estimate = false;
   bool is_short = false;     // It was started to share a thread with other runs of its job.
-  bool saves_early = false;  // It has been critical; see quotas.h.
+  bool is_trial = false;     // This leader started it before its forecast.
+  bool saves_early = false;  // It has been critical; see scheduler/sizing.h.
   double started_at = 0;
   double epoch_started_at = 0;
   std::optional<uint64_t> resized_step_index;
@@ -121,7 +121,7 @@ struct ActiveRun {
   std::string message;
 };
 
-enum class WaitReason : uint8_t { kThreads, kMemory, kEarlierJobs, kIdenticalRun };
+enum class WaitReason : uint8_t { kThreads, kMemory, kEarlierJobs, kIdenticalRun, kForecast };
 
 struct ActiveJob {
   JobRecord* record = nullptr;

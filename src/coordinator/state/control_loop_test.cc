@@ -109,15 +109,19 @@ TEST(SchedulerTest, EvictsAReportedStraggler) {
 }
 
 TEST(SchedulerTest, GrowingJobsNeitherDeadlockNorRunOutOfMemory) {
-  SimulatedCluster cluster(4, 4, kMemoryBytes);
-  for (int index = 0; index < 6; ++index) {
-    cluster.submit_job(
-        {.user = fmt::format("user{}", index), .term_count = 3 * kTermsPerWorker, .thread_seconds = 500});
+  for (const double forecast_factor : {0.0, 1.0}) {
+    SimulatedCluster cluster(4, 4, kMemoryBytes);
+    for (int index = 0; index < 6; ++index) {
+      cluster.submit_job({.user = fmt::format("user{}", index),
+                          .term_count = 3 * kTermsPerWorker,
+                          .thread_seconds = 500,
+                          .forecast_factor = forecast_factor});
+    }
+    ASSERT_TRUE(cluster.run_until_idle(1.5 * 6 * 500 / 16));
+    for (const auto& [job_id, job] : cluster.state.jobs) EXPECT_EQ(job.record.state, JobState::kSucceeded);
+    EXPECT_EQ(cluster.count_events("attempt_suspended") > 0, forecast_factor == 0);
+    EXPECT_EQ(cluster.count_events("capacity_exceeded"), 0);
   }
-  ASSERT_TRUE(cluster.run_until_idle(1.5 * 6 * 500 / 16));
-  for (const auto& [job_id, job] : cluster.state.jobs) EXPECT_EQ(job.record.state, JobState::kSucceeded);
-  EXPECT_GT(cluster.count_events("attempt_suspended"), 0);
-  EXPECT_EQ(cluster.count_events("capacity_exceeded"), 0);
 }
 
 TEST(SchedulerTest, AStreamOfSmallJobsDoesNotStarveALargeOne) {

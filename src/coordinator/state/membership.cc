@@ -234,6 +234,10 @@ DesiredState build_desired_state(ClusterState& state, const WorkerState& worker,
     order.closed_step_index = attempt.closed_step_index;
     order.is_short = attempt.is_short;
     order.saves_early = attempt.saves_early;
+    if (const auto history = state.scheduler.jobs.find(plan.job_id);
+        history != state.scheduler.jobs.end() && !attempt.is_short) {
+      if (const RunForecast* forecast = history->second.find_forecast(plan.run_index)) order.forecast = *forecast;
+    }
   }
   for (const ForecastOrder& pilot : worker.pilots) {
     const auto job = state.jobs.find(pilot.job_id);

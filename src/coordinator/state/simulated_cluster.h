@@ -30,9 +30,11 @@ struct SimulatedJob {
   double save_interval_seconds = 5;
   double forecast_factor = 1;  // Of the pilot's figures over the true ones; 0 if the pilot fails.
   std::vector<std::string> run_digests{};
-  double step_growth = 0;  // The ratio of successive steps' term counts; 0 for linear growth.
+  double step_growth = 0;             // The ratio of successive steps' term counts; 0 for linear growth.
   double growth_estimate_factor = 1;  // Of a member's estimate of the next step's new terms over the true count.
   double pilot_seconds = 0;
+  uint64_t layers_per_step = 1;
+  bool has_orbits = false;
   bool has_gradient = false;
   // What each doubling of a run's workers adds to its work, and to the time of each step.
   double spread_work_fraction = 0;
@@ -88,6 +90,8 @@ struct SimulatedWorker {
   std::vector<std::string> unreachable_peers;
 };
 
+// Returns PAULIMESH_SIMULATION_SEEDS, if it is set.
+uint64_t get_simulation_seed_count(uint64_t default_count);
 // Returns the digest of a run's operator after `step_index` steps, if it holds `term_fraction` of its terms.
 std::string format_simulated_digest(const std::string& job_id, uint32_t run_index, uint64_t step_index,
                                     double term_fraction = 1);

@@ -17,6 +17,11 @@ constexpr double kReplyTimeoutSeconds = 0.8;
 
 }  // namespace
 
+uint64_t get_simulation_seed_count(uint64_t default_count) {
+  const char* text = std::getenv("PAULIMESH_SIMULATION_SEEDS");  // NOLINT(concurrency-mt-unsafe)
+  return text != nullptr ? std::stoull(text) : default_count;
+}
+
 std::string format_simulated_digest(const std::string& job_id, uint32_t run_index, uint64_t step_index,
                                     double term_fraction) {
   return fmt::format("job {} run {} step {} terms {:.6f}", job_id, run_index, step_index, term_fraction);

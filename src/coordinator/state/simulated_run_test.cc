@@ -12,6 +12,17 @@ namespace {
 
 double get_max_share(const AttemptPlan& plan) { return std::ranges::max(plan.members, {}, &Member::share).share; }
 
+// Returns the memory that the worker's other attempts neither reserve nor use.
+uint64_t get_available_bytes(const SimulatedWorker& worker, const AttemptOrder& order) {
+  uint64_t bytes = worker.identity.memory_bytes;
+  for (const AttemptOrder& other : worker.orders) {
+    const AttemptReport& report = worker.reports.at(other.plan.attempt_id);
+    if (&other != &order && !has_ended(report.phase))
+      bytes -= std::min(bytes, std::max(other.memory_bytes, report.reserved_memory_bytes));
+  }
+  return std::max(bytes, order.memory_bytes);
+}
+
 }  // namespace
 
 uint64_t SimulatedJob::get_term_count(uint64_t step_index) const {
@@ -26,16 +37,19 @@ double SimulatedJob::get_completed_work(uint64_t step_index) const {
 }
 
 ForecastReport SimulatedJob::make_forecast(const ForecastOrder& order) const {
-  ForecastReport report{.order = order,
-                        .step_count = step_count,
-                        .layer_count = step_count,
-                        .peak_stored_term_count = forecast_factor * static_cast<double>(term_count),
-                        .cutoff_scales = {1}};
-  report.peak_bytes = kSimulatedBytesPerTerm * report.peak_stored_term_count;
-  for (uint64_t step_index = 0; forecast_factor > 0 && step_index <= step_count; ++step_index) {
-    report.cumulative_works.push_back(forecast_factor * get_completed_work(step_index));
+  if (forecast_factor == 0) return {.order = order};
+  const double peak_term_count = forecast_factor * static_cast<double>(term_count);
+  RunForecast run{.thread_seconds = forecast_factor * thread_seconds,
+                  .peak_stored_term_count = peak_term_count,
+                  .operator_bytes = kSimulatedBytesPerTerm * peak_term_count,
+                  .step_count = step_count,
+                  .layer_count = layers_per_step * step_count,
+                  .has_orbits = has_orbits,
+                  .has_gradient = has_gradient};
+  for (uint64_t step_index = 0; step_index <= step_count; ++step_index) {
+    run.time_fractions.push_back(get_completed_work(step_index) / thread_seconds);
   }
-  return report;
+  return {.order = order, .forecast = {.truncations = {{run, run.thread_seconds}}}};
 }
 
 uint64_t SimulatedCluster::get_term_count(const Run& run, uint64_t step_index) const {
@@ -103,20 +117,38 @@ bool SimulatedCluster::enter_plan(Run& run, const AttemptPlan& plan) {
 void SimulatedCluster::report_run(Run& run, AttemptPhase phase) {
   run.has_ended = has_ended(phase);
   for (const Member& member : run.plan.members) {
-    if (!find_order(member.worker.name, run.plan.attempt_id)) continue;
+    const AttemptOrder* order = find_order(member.worker.name, run.plan.attempt_id);
+    if (order == nullptr) continue;
     AttemptReport& report = workers.at(member.worker.name).reports.at(run.plan.attempt_id);
     report.phase = phase;
     report.step_index = report.layer = run.step_index;
-    report.step_count = report.layer_count = jobs.at(run.plan.job_id).step_count;
-    report.term_count = get_term_count(run, run.step_index);
+    report.step_count = jobs.at(run.plan.job_id).step_count;
+    report.layer_count = jobs.at(run.plan.job_id).layers_per_step * report.step_count;
+    report.term_count = report.stored_term_count = get_term_count(run, run.step_index);
     report.memory_bytes = run.has_ended ? 0 : member.share * kSimulatedBytesPerTerm * report.term_count;
     const SimulatedJob& job = jobs.at(run.plan.job_id);
-    const double new_term_count = job.growth_estimate_factor * (job.get_term_count(run.step_index + 1) - report.term_count);
+    const double new_term_count =
+        job.growth_estimate_factor * (job.get_term_count(run.step_index + 1) - report.term_count);
     report.required_memory_bytes = member.share * kSimulatedBytesPerTerm * (report.term_count + new_term_count);
     report.step_seconds = report.busy_seconds = run.step_seconds;
     const double completed_work = job.get_completed_work(run.step_index);
-    report.step_work = run.step_seconds > 0 ? completed_work - job.get_completed_work(run.step_index - 1) : 0;
-    report.remaining_work = job.thread_seconds - completed_work;
+    report.step_thread_seconds = run.step_seconds > 0 ? completed_work - job.get_completed_work(run.step_index - 1) : 0;
+    // The members' correction removes the forecast's error gradually.
+    report.uses_forecast = order->forecast.has_value();
+    const double error_factor =
+        report.uses_forecast
+            ? std::pow(job.forecast_factor, std::min(1 - static_cast<double>(run.step_index) / job.step_count,
+                                                     1 / (1 + 10 * completed_work / job.thread_seconds)))
+            : 1;
+    report.remaining_thread_seconds = error_factor * (job.thread_seconds - completed_work);
+    report.forecast_memory_bytes = std::max<uint64_t>(
+        report.required_memory_bytes,
+        report.uses_forecast ? error_factor * member.share * kSimulatedBytesPerTerm * job.term_count : 0);
+    report.reserved_memory_bytes = std::max(
+        order->memory_bytes,
+        phase == AttemptPhase::kWaitingForMemory
+            ? report.memory_bytes
+            : std::min(report.required_memory_bytes, get_available_bytes(workers.at(member.worker.name), *order)));
     report.statistics.branch_count = completed_work / compute_work({.branch_count = 1}, 0);
     report.result.emplace().operator_digest =
         run.has_ended ? format_simulated_digest(run.plan.job_id, run.plan.run_index, run.step_index, run.term_fraction)
@@ -160,7 +192,8 @@ void SimulatedCluster::advance_run(Run& run) {
   const AttemptOrder* first_order = find_order(run.plan.members.front().worker.name, run.plan.attempt_id);
   const bool is_new_epoch = first_order != nullptr && (run.saved_at < 0 || first_order->plan.epoch > run.plan.epoch);
   // Until all members have the order for a resize, they go on in the present epoch.
-  const bool is_interruptible = !costs.completes_steps || (run.elapsed_step_seconds == 0 && run.busy_until <= state.now);
+  const bool is_interruptible =
+      !costs.completes_steps || (run.elapsed_step_seconds == 0 && run.busy_until <= state.now);
   if (is_new_epoch && is_interruptible) enter_plan(run, first_order->plan);
   if (run.saved_at < 0) return;  // The members wait for each other's first orders.
   double speed = 1e9;
@@ -172,26 +205,26 @@ void SimulatedCluster::advance_run(Run& run) {
       return report_run(run, AttemptPhase::kInterrupted);
     }
     double thread_count = 0;
-    uint64_t used_bytes = member.share * kSimulatedBytesPerTerm * job.get_term_count(run.step_index + 1);
     for (const AttemptOrder& other : worker.orders) {
-      const AttemptReport& report = worker.reports.at(other.plan.attempt_id);
-      if (has_ended(report.phase)) continue;
-      thread_count += other.thread_count;
-      if (&other != order) used_bytes += report.memory_bytes;
+      if (!has_ended(worker.reports.at(other.plan.attempt_id).phase)) thread_count += other.thread_count;
     }
-    const bool must_wait = worker.reports.at(run.plan.attempt_id).required_memory_bytes > order->memory_bytes &&
+    const uint64_t used_bytes = member.share * kSimulatedBytesPerTerm * job.get_term_count(run.step_index + 1);
+    const uint64_t available_bytes = get_available_bytes(worker, *order);
+    const bool must_wait = worker.reports.at(run.plan.attempt_id).required_memory_bytes > available_bytes &&
                            !order->ignore_memory_estimate && is_interruptible;
     const bool is_last_step = run.plan.stop_step_index == run.step_index || order->directive == Directive::kSuspend;
-    if (!must_wait && !is_last_step && (used_bytes > worker.identity.memory_bytes || exceeds_partition_capacity(run))) {
+    if (!must_wait && !is_last_step && (used_bytes > available_bytes || exceeds_partition_capacity(run))) {
       return report_run(run, AttemptPhase::kCapacityExceeded);
     }
     lacks_memory |= must_wait;
     const double thread_speedup = order->thread_count / (1 + costs.serial_fraction * (order->thread_count - 1));
-    speed = std::min(speed, worker.speed * thread_speedup * std::min(1.0, worker.identity.thread_count / thread_count) / member.share);
+    speed = std::min(speed, worker.speed * thread_speedup * std::min(1.0, worker.identity.thread_count / thread_count) /
+                                member.share);
   }
   if (run.busy_until > state.now) return;
   first_order = find_order(run.plan.members.front().worker.name, run.plan.attempt_id);
-  if ((first_order->directive == Directive::kSuspend && is_interruptible) || run.plan.stop_step_index == run.step_index) {
+  if ((first_order->directive == Directive::kSuspend && is_interruptible) ||
+      run.plan.stop_step_index == run.step_index) {
     save_run(run);
     return report_run(run, AttemptPhase::kStopped);
   }
@@ -221,7 +254,10 @@ void SimulatedCluster::compute_step(Run& run, double speed) {
   const bool is_settled = find_order(first_name, run.plan.attempt_id)->closed_step_index >= run.saved_step_index ||
                           !workers.at(first_name).reports.at(run.plan.attempt_id).saved_part;
   const bool is_finished = costs.completes_steps && run.step_index == job.step_count;
-  if (is_settled && !is_finished && state.now > run.saved_at + job.save_interval_seconds) save_run(run);
+  if (is_settled && !is_finished &&
+      state.now > run.saved_at + std::min(job.save_interval_seconds,
+                                          find_order(first_name, run.plan.attempt_id)->saves_early ? 20 : HUGE_VAL))
+    save_run(run);
 }
 
 }  // namespace paulimesh

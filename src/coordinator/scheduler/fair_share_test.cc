@@ -35,12 +35,12 @@ double measure_batch_over_bound(double critical_thread_fraction) {
   return (cluster.state.now - start_time) / 100;
 }
 
-TEST(ThreadPlannerTest, GivesACriticalRunAWholeWorkerEarly) {
+TEST(FairShareTest, GivesACriticalRunAWholeWorkerEarly) {
   EXPECT_LT(measure_batch_over_bound(0.5), 1.2);
   EXPECT_GT(measure_batch_over_bound(0), 1.4);
 }
 
-TEST(ThreadPlannerTest, CriticalRunsLeaveHalfOfTheThreadsToFairShare) {
+TEST(FairShareTest, CriticalRunsLeaveHalfOfTheThreadsToFairShare) {
   SimulatedCluster cluster(8, 4, kMemoryBytes);
   for (int index = 0; index < 7; ++index) cluster.submit_job(make_wide_job("ada", 4000));
   SimulatedJob sweep = make_serial_job("bob", 10);
@@ -50,7 +50,7 @@ TEST(ThreadPlannerTest, CriticalRunsLeaveHalfOfTheThreadsToFairShare) {
   EXPECT_NEAR(cluster.get_status(sweep_id).progress * 5000 / 200, 16, 3);
 }
 
-TEST(ThreadPlannerTest, SpreadsARunThatOneWorkerWouldFinishLateOntoBusyWorkers) {
+TEST(FairShareTest, SpreadsARunThatOneWorkerWouldFinishLateOntoBusyWorkers) {
   SimulatedCluster cluster(16, 2, kMemoryBytes);
   SimulatedJob sweep = make_serial_job("bob", 10);
   sweep.settings.run_count = 1500;
@@ -61,7 +61,7 @@ TEST(ThreadPlannerTest, SpreadsARunThatOneWorkerWouldFinishLateOntoBusyWorkers) 
   EXPECT_THAT(cluster.get_status(job_id).workers, SizeIs(testing::Ge(3)));
 }
 
-TEST(ThreadPlannerTest, SuspendsAUsersRunsForTheirJobOfHigherPriority) {
+TEST(FairShareTest, SuspendsAUsersRunsForTheirJobOfHigherPriority) {
   SimulatedCluster cluster(1, 4, kMemoryBytes);
   std::vector<std::string> job_ids;
   job_ids.reserve(4);
@@ -75,7 +75,7 @@ TEST(ThreadPlannerTest, SuspendsAUsersRunsForTheirJobOfHigherPriority) {
   EXPECT_EQ(cluster.count_events("attempt_suspended"), 4);
 }
 
-TEST(ThreadPlannerTest, SuspendsRunsOfAnotherUserUpToAFairShareWhateverThePriority) {
+TEST(FairShareTest, SuspendsRunsOfAnotherUserUpToAFairShareWhateverThePriority) {
   for (const int32_t priority : {0, 1'000'000}) {
     SimulatedCluster cluster(1, 8, kMemoryBytes);
     for (int index = 0; index < 8; ++index) cluster.submit_job(make_serial_job("ada", 2000));
@@ -87,7 +87,7 @@ TEST(ThreadPlannerTest, SuspendsRunsOfAnotherUserUpToAFairShareWhateverThePriori
   }
 }
 
-TEST(ThreadPlannerTest, AHigherPriorityTakesMemoryOnlyFromAUserWithMoreUsage) {
+TEST(FairShareTest, AHigherPriorityTakesMemoryOnlyFromAUserWithMoreUsage) {
   for (const bool has_more_usage : {false, true}) {
     SimulatedCluster cluster(1, 4, kMemoryBytes);
     cluster.state.cluster.recent_thread_counts["bob"] = has_more_usage ? 100 : 0;
@@ -103,7 +103,7 @@ TEST(ThreadPlannerTest, AHigherPriorityTakesMemoryOnlyFromAUserWithMoreUsage) {
   }
 }
 
-TEST(ThreadPlannerTest, StartsATinyJobAtOnceWhileOtherNewUsersQueue) {
+TEST(FairShareTest, StartsATinyJobAtOnceWhileOtherNewUsersQueue) {
   SimulatedCluster cluster(1, 4, kMemoryBytes);
   cluster.submit_job(make_serial_job("heavy", 100));
   cluster.advance_time(30);
@@ -113,7 +113,7 @@ TEST(ThreadPlannerTest, StartsATinyJobAtOnceWhileOtherNewUsersQueue) {
   EXPECT_TRUE(cluster.run_until_state(job_id, JobState::kSucceeded, 3));
 }
 
-TEST(ThreadPlannerTest, KeepsUsageAcrossAChangeOfLeader) {
+TEST(FairShareTest, KeepsUsageAcrossAChangeOfLeader) {
   SimulatedCluster cluster(1, 1, kMemoryBytes);
   cluster.submit_job(make_serial_job("ada", 60));
   ASSERT_TRUE(cluster.run_until_idle());
@@ -124,7 +124,7 @@ TEST(ThreadPlannerTest, KeepsUsageAcrossAChangeOfLeader) {
   EXPECT_EQ(cluster.state.attempts.begin()->second.plan->job_id, job_id);
 }
 
-TEST(ThreadPlannerTest, EstimatesTheEndsOfQueuedJobs) {
+TEST(FairShareTest, EstimatesTheEndsOfQueuedJobs) {
   SimulatedCluster cluster(2, 2, kMemoryBytes);
   std::vector<std::string> job_ids;
   job_ids.reserve(60);

@@ -1,0 +1,275 @@
+#include "coordinator/scheduler/resizing.h"
+
+#include <algorithm>
+
+#include "coordinator/scheduler/placement.h"
+#include "coordinator/state/capacity.h"
+
+namespace paulimesh {
+namespace {
+
+// Reservations and shares that would change by less than this fraction stay as they are. It is also the fraction of
+// their memory by which workers can exceed the reservations.
+constexpr double kTolerance = 0.1;
+constexpr double kSlowWorkerSeconds = 180;
+// The factor by which a resize must shorten a run; smaller gains are within the errors of the cost model.
+constexpr double kMinResizeGain = 1.2;
+// A run that does not end last is resized only to save this much.
+constexpr double kMinSavedSeconds = 60;
+constexpr double kDwellFraction = 0.05;  // Of the makespan: the wait after a resize, for each resize so far.
+
+struct Relocation {
+  double seconds = 0;  // Until the run ends.
+  bool restarts = false;
+};
+
+// A resize waits for the end of the step and moves the terms. A restart repeats the unsaved work instead.
+Relocation predict_relocation(const RunPlan& run, const RunSize& size) {
+  RunCost cost = run.cost;
+  const double step_fraction = cost.thread_seconds > 0 ? cost.step_thread_seconds / cost.thread_seconds : 1;
+  const double resize_seconds =
+      predict_move_seconds(cost, *run.attempt) +
+      std::lerp(predict_seconds(cost, size), predict_seconds(cost, get_attempt_size(*run.attempt)), step_fraction);
+  cost.thread_seconds += cost.unsaved_thread_seconds;
+  cost.layer_count = static_cast<double>(run.run->progress.layer_count);
+  const double restart_seconds = predict_seconds(cost, size) + kMinTimeSliceSeconds;
+  return restart_seconds < resize_seconds ? Relocation{restart_seconds, true} : Relocation{resize_seconds, false};
+}
+
+void relocate_run(Plan& plan, RunPlan& run, const Placement& placement, bool restarts, const std::string& reason) {
+  if (!restarts) return plan.resize_run(run, placement, reason);
+  plan.discard_run(run, reason);
+  plan.start_run(run, placement);
+}
+
+bool is_same_placement(const ActiveAttempt& attempt, const Placement& placement, bool ignores_shares) {
+  std::map<const WorkerState*, double> shares;
+  for (const MemberState& member : attempt.members) shares[member.worker] = member.share;
+  return placement.size() == shares.size() && std::ranges::all_of(placement, [&](const Assignment& assignment) {
+           const double share = shares[assignment.worker];
+           return share > 0 && (ignores_shares || std::abs(assignment.share / share - 1) < kTolerance);
+         });
+}
+
+void update_reservation(Plan& plan, const RunPlan& run, MemberState& member) {
+  WorkerPlan& worker = plan.get_worker(member.worker);
+  const auto required_bytes = static_cast<double>(member.report ? member.report->required_memory_bytes : 0);
+  const auto ordered_bytes = static_cast<double>(member.memory_bytes);
+  const double peak_bytes = std::max(required_bytes, run.cost.table_bytes + member.share * run.cost.operator_bytes);
+  worker.free_bytes += get_reserved_bytes(member);
+  const double bytes =
+      std::min(compute_reservation(worker, run, peak_bytes), std::max(worker.free_bytes, ordered_bytes));
+  const bool is_needed = bytes > ordered_bytes && peak_bytes > ordered_bytes;
+  if (is_needed || std::abs(bytes - ordered_bytes) > kTolerance * ordered_bytes) {
+    member.memory_bytes = static_cast<uint64_t>(bytes);
+    mark_worker_changed(plan.state, *member.worker);
+  }
+  worker.free_bytes -= get_reserved_bytes(member);
+}
+
+struct MemoryStatus {
+  bool lacks_memory = false;    // The reservations do not suffice.
+  bool has_outgrown = false;    // Nor would all of the members' plannable memory.
+  bool exceeds_worker = false;  // Already in the next step.
+  bool is_exclusive = true;
+  double plannable_bytes = 0;
+};
+
+MemoryStatus get_memory_status(Plan& plan, const RunPlan& run) {
+  MemoryStatus status;
+  double missing_bytes = run.cost.operator_bytes;
+
+  for (const MemberState& member : run.attempt->members) {
+    const WorkerPlan& worker = plan.get_worker(member.worker);
+    missing_bytes +=
+        run.cost.table_bytes - static_cast<double>(member.memory_bytes) - kTolerance * worker.plannable_bytes;
+    status.plannable_bytes += worker.plannable_bytes;
+    status.lacks_memory |= member.report->phase == AttemptPhase::kWaitingForMemory &&
+                           member.report->required_memory_bytes > member.memory_bytes;
+    status.exceeds_worker |= static_cast<double>(member.report->required_memory_bytes) > worker.plannable_bytes;
+    status.is_exclusive &= worker.members.size() == 1;
+  }
+  status.lacks_memory |= missing_bytes > 0;
+  status.has_outgrown =
+      run.cost.operator_bytes + run.cost.table_bytes * run.attempt->members.size() > status.plannable_bytes ||
+      status.exceeds_worker;
+  return status;
+}
+
+// Without a forecast, the remaining resizes must be able to reach all `max_count` workers.
+uint32_t get_min_growth(const RunPlan& run, uint32_t max_count) {
+  const auto count = static_cast<double>(run.attempt->members.size());
+  const uint32_t resize_count = kMaxResizeCount - std::min(run.attempt->plan->resize_count, kMaxResizeCount - 1);
+  const bool has_forecast = run.job->history->find_forecast(run.index) != nullptr;
+  return std::ceil(count * (has_forecast ? 1.5 : std::pow(max_count / count, 1.0 / resize_count)));
+}
+
+// Finds other workers for an attempt that cannot stay as it is, or else stops it. Returns whether its present
+// placement is the best that it can have.
+bool relocate_or_stop_attempt(Plan& plan, RunPlan& run, bool must_leave, bool has_outgrown) {
+  ActiveAttempt& attempt = *run.attempt;
+  const uint32_t max_count = get_job_capacity(plan.state, run.job->get_record()).worker_count;
+  const uint32_t min_count =
+      std::max(run.min_worker_count, has_outgrown ? std::min(get_min_growth(run, max_count), max_count) : 1);
+  const uint32_t count =
+      std::max({min_count, run.size.worker_count, std::min<uint32_t>(attempt.members.size(), max_count)});
+  const auto [placement, is_ready] = acquire_placement(plan, {&run, min_count, count});
+  // If new shares did not suffice at this step, only other workers help.
+  if (is_same_placement(attempt, placement, attempt.resized_step_index == run.run->progress.step_index)) return true;
+  if (is_ready) {
+    const bool restarts =
+        !must_leave &&
+        predict_relocation(run, get_placement_size(placement, count > 1 ? HUGE_VAL : run.size.thread_count)).restarts;
+    relocate_run(plan, run, placement, restarts, must_leave ? "drain" : "memory");
+  } else if (placement.empty() && !must_leave && is_young(plan, run)) {
+    plan.discard_run(run, "for lack of memory");
+  } else if (placement.empty() && (must_leave || is_waiting_for_memory(attempt))) {
+    plan.suspend_run(run, must_leave ? "to leave a worker" : "for lack of memory");
+  }
+  return false;
+}
+
+// Members change only between steps.
+bool can_resize(const RunPlan& run) {
+  const AttemptReport& progress = run.run->progress;
+  return is_steady(*run.attempt) && !run.attempt->ignore_memory_estimate && run.run->min_memory_bytes == 0 &&
+         run.attempt->resized_step_index != progress.step_index;
+}
+
+// The members shift terms off a slow one by themselves, and name it if it still delays every exchange.
+void evict_straggler(Plan& plan, RunPlan& run) {
+  const std::string name = run.attempt->members.front().report->straggler;
+  const auto straggler = plan.state.workers.find(name);
+  if (straggler == plan.state.workers.end() || !can_resize(run)) return;
+  plan.state.scheduler.slow_until[name] = plan.state.now + kSlowWorkerSeconds;
+  WorkerPlan& worker = plan.get_worker(&straggler->second);
+  worker.is_slow = true;
+  const auto count = static_cast<uint32_t>(run.attempt->members.size() - 1);
+  // An owner's worker count is cut by at most a quarter.
+  if (count == 0 || (run.job->get_record().settings.worker_count && count < 3)) return;
+  const bool was_usable = std::exchange(worker.is_usable, false);
+  const Placement placement =
+      find_free_placement(plan, {.run = &run, .min_worker_count = count, .worker_count = count, .ignores_speed = true});
+  worker.is_usable = was_usable;
+  if (!placement.empty()) plan.resize_run(run, placement, "straggler " + name);
+}
+
+void maintain_attempt(Plan& plan, RunPlan& run) {
+  ActiveAttempt& attempt = *run.attempt;
+  const bool is_spread = run.is_spread();
+  bool must_leave = false;
+  for (MemberState& member : attempt.members) {
+    if (member.share > 0) update_reservation(plan, run, member);
+    // A new leader may have adopted two spread runs on one worker.
+    must_leave |= member.worker->record.is_draining || (is_spread && plan.get_worker(member.worker).owner != &run);
+  }
+  if (!is_steady(attempt)) return;
+  for (const MemberState& member : attempt.members) {
+    if (member.report->phase != AttemptPhase::kWaitingForMemory) continue;
+    // The placement has to suit the fullest member.
+    const double bytes = static_cast<double>(member.report->required_memory_bytes) - run.cost.table_bytes;
+    run.cost.operator_bytes = std::max(run.cost.operator_bytes, bytes / member.share);
+  }
+  const MemoryStatus status = get_memory_status(plan, run);
+  const bool has_all_memory =
+      status.exceeds_worker &&
+      status.plannable_bytes >= get_job_capacity(plan.state, run.job->get_record()).memory_bytes;
+  bool ignores_estimate = false;
+  if (must_leave || has_all_memory ||
+      (status.lacks_memory && (is_waiting_for_memory(attempt) || !awaits_other_pilots(plan, run)))) {
+    // An attempt that cannot get more memory tries its step, whatever the estimate.
+    ignores_estimate = relocate_or_stop_attempt(plan, run, must_leave, status.has_outgrown) && status.exceeds_worker &&
+                       status.is_exclusive;
+  } else if (plan.is_fair) {
+    evict_straggler(plan, run);
+  }
+  if (run.attempt != nullptr &&
+      std::exchange(run.attempt->ignore_memory_estimate, ignores_estimate) != ignores_estimate) {
+    mark_members_changed(plan.state, *run.attempt);
+  }
+}
+
+// `max_seconds` is the remaining time of the run that ends last.
+void accelerate_run(Plan& plan, RunPlan& run, double max_seconds) {
+  const double seconds = run.predict_remaining_seconds();
+  const Placement placement = find_free_placement(plan, {&run, run.min_worker_count, run.size.worker_count});
+  const auto is_slow = [&](const Assignment& assignment) { return plan.get_worker(assignment.worker).is_slow; };
+  if (placement.empty() || is_same_placement(*run.attempt, placement, true) || std::ranges::any_of(placement, is_slow))
+    return;
+  const WorkerPlan& worker = plan.get_worker(placement.front().worker);
+  const bool has_whole_workers = placement.size() > 1 || worker.owner == &run;
+  const Relocation relocation =
+      predict_relocation(run, get_placement_size(placement, has_whole_workers ? HUGE_VAL : worker.free_thread_count));
+  const double min_saved_seconds = kMinResizeGain * seconds > max_seconds ? kMinTimeSliceSeconds : kMinSavedSeconds;
+  if (std::max(kMinResizeGain * relocation.seconds, relocation.seconds + min_saved_seconds) < seconds) {
+    relocate_run(plan, run, placement, relocation.restarts, "time forecast");
+  }
+}
+
+// A run gives up workers only if it frees a third of them and a tenth of the cluster, for ten times as long as the
+// move takes.
+void shrink_run(Plan& plan, RunPlan& run) {
+  const size_t member_count = run.attempt->members.size();
+  const RunSize size = get_attempt_size(*run.attempt);
+  const RunSize& cluster = plan.cluster_size;
+  const uint32_t count = run.size.worker_count;
+  if (3 * count * cluster.thread_count * cluster.speed / cluster.worker_count > 2 * size.thread_count * size.speed ||
+      member_count < count + cluster.worker_count / 10 ||
+      run.predict_remaining_seconds() < 10 * predict_move_seconds(run.cost, *run.attempt)) {
+    return;
+  }
+  const Placement placement = find_free_placement(plan, {&run, run.min_worker_count, count});
+  if (!placement.empty() && placement.size() < member_count) plan.resize_run(run, placement, "other jobs");
+}
+
+std::vector<RunPlan*> list_running_runs(Plan& plan) {
+  std::vector<RunPlan*> runs;
+  for (RunPlan& run : plan.runs) {
+    if (run.is_running()) runs.push_back(&run);
+  }
+  return runs;
+}
+
+}  // namespace
+
+void maintain_attempts(Plan& plan) {
+  std::vector<RunPlan*> runs = list_running_runs(plan);
+  std::ranges::sort(runs, {}, get_start_order);
+  for (RunPlan* run : runs) {
+    if (!run->is_running()) continue;
+    const bool is_trial = run->attempt->is_trial && is_young(plan, *run) && run->cost.thread_seconds > kMinSavedSeconds;
+    if (is_trial && run->size.thread_count > run->attempt->members.size() && awaits_other_pilots(plan, *run)) {
+      plan.discard_run(*run, "to start at its size");
+    } else {
+      maintain_attempt(plan, *run);
+    }
+  }
+}
+
+void resize_attempts(Plan& plan) {
+  std::multimap<double, RunPlan*, std::greater<>> runs;
+  for (RunPlan* run : list_running_runs(plan)) {
+    const double seconds = run->predict_remaining_seconds();
+    if (std::isfinite(seconds) && seconds > kMinRemainingSeconds && is_steady(*run->attempt))
+      runs.emplace(seconds, run);
+  }
+  const bool is_contended = std::ranges::none_of(
+      plan.workers, [](const WorkerPlan& worker) { return worker.is_usable && worker.members.empty(); });
+  for (const auto& [seconds, run] : runs) {
+    const uint32_t resize_count = run->attempt->plan->resize_count;
+    const double dwell_seconds =
+        (resize_count + run->job->history->runs[run->index].discard_count) * kDwellFraction * plan.makespan_seconds;
+    // The last resize is kept for a lack of memory.
+    if (resize_count + 1 >= kMaxResizeCount || !can_resize(*run) || run->job->awaits_pilot() ||
+        awaits_other_pilots(plan, *run) || plan.state.now < run->attempt->epoch_started_at + dwell_seconds ||
+        run->job->get_record().settings.worker_count > 1U) {
+      continue;
+    }
+    if (run->is_critical && (seconds > plan.makespan_seconds || run->size.worker_count > run->attempt->members.size()))
+      accelerate_run(plan, *run, runs.begin()->first);
+    if (is_contended && can_resize(*run) && plan.state.now > run->attempt->epoch_started_at + kMinTimeSliceSeconds)
+      shrink_run(plan, *run);
+  }
+}
+
+}  // namespace paulimesh
