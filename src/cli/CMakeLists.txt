@@ -1,7 +1,7 @@
 add_component(cli LIBRARIES
   paulimesh_client
   paulimesh_api
-  paulimesh_job
+  paulimesh_forecast
   paulimesh_worker
   paulimesh_launcher
 )

@@ -8,7 +8,7 @@
 #include "cli/commands.h"
 #include "cli/local_job.h"
 #include "cli/output.h"
-#include "job/estimator.h"
+#include "forecast/estimator.h"
 #include "job/system_resources.h"
 
 namespace paulimesh {
@@ -28,8 +28,8 @@ uint64_t round_count(double count) { return count < 0x1p63 ? std::llround(count)
 
 Json build_cost_object(const JobCost& cost, uint64_t process_bytes) {
   return {{"cutoff", cost.cutoff},
-          {"peak_term_count", round_count(cost.term_count * cost.orbit_size)},
-          {"peak_stored_term_count", round_count(cost.term_count)},
+          {"peak_term_count", round_count(cost.term_count)},
+          {"peak_stored_term_count", round_count(cost.stored_term_count)},
           {"peak_memory_bytes", round_count(cost.memory_bytes) + process_bytes},
           {"seconds", cost.seconds}};
 }
@@ -79,14 +79,11 @@ std::string format_estimate(const Json& document) {
 }
 
 ExitCode print_estimate(const EstimateArguments& arguments) {
-  Job job = arguments.local.read_job();
+  const Job job = arguments.local.read_job();
   const uint64_t process_bytes = get_peak_resident_bytes();
   ProgressPrinter printer(arguments.local.get_progress_style());
   const LocalOptions options = arguments.local.make_local_options(printer);
-  Job settings;
-  settings.accuracy = job.accuracy;
-  settings.circuit.repeat = job.circuit.repeat;
-  const Estimate estimate = estimate_job(std::move(job), options, arguments.limits);
+  const Estimate estimate = estimate_job(job, options, arguments.limits);
   printer.clear_line();
   if (estimate.pilots.empty()) {
     throw std::runtime_error(fmt::format("the first pilot exceeds --pilot-seconds {} or the memory limit of {}",
@@ -100,12 +97,12 @@ ExitCode print_estimate(const EstimateArguments& arguments) {
                    {"message", describe_estimate(estimate, extrapolation_factor)},
                    {"thread_count", options.thread_count},
                    {"extrapolation_factor", extrapolation_factor}};
-  const bool fits_memory = estimate.cost.memory_bytes <= static_cast<double>(options.memory_bytes);
+  const bool fits_memory = estimate.cost.required_bytes <= static_cast<double>(options.memory_bytes);
   document["fits_memory"] = fits_memory;
   if (estimate.trusted_repetition_count) {
-    document["fits_max_terms"] = estimate.trusted_repetition_count == settings.circuit.repeat;
+    document["fits_max_terms"] = estimate.trusted_repetition_count == job.circuit.repeat;
     document["trusted_repetitions"] = *estimate.trusted_repetition_count;
-    document["message"].get_ref<std::string&>() += describe_fit(settings, estimate, fits_memory);
+    document["message"].get_ref<std::string&>() += describe_fit(job, estimate, fits_memory);
   }
   document.update(build_cost_object(estimate.cost, process_bytes));
   for (const JobCost& pilot : estimate.pilots) document["pilots"].push_back(build_cost_object(pilot, process_bytes));

@@ -20,9 +20,10 @@ struct RunForecast {
   bool has_orbits = false;
   bool has_gradient = false;
   // After 0 steps, `step_count` steps and evenly spaced counts between them: the elapsed fraction of `thread_seconds`,
-  // and the stored terms over `peak_stored_term_count`.
+  // and the peak of the stored terms so far over `peak_stored_term_count`.
   std::vector<double> time_fractions{};
   std::vector<double> term_fractions{};
+  double seconds_per_work = 1;  // Converts the work of work.h to the unit of `thread_seconds`.
 
   [[nodiscard]] double get_worker_bytes(uint32_t worker_count) const {
     return table_bytes + operator_bytes / worker_count;
@@ -50,7 +51,7 @@ struct JobForecast {
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(RunForecast, thread_seconds, peak_stored_term_count, operator_bytes,
                                                 table_bytes, cache_bytes, step_count, layer_count, has_orbits,
-                                                has_gradient, time_fractions, term_fractions)
+                                                has_gradient, time_fractions, term_fractions, seconds_per_work)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(TruncationForecast, largest_run, mean_thread_seconds)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(JobForecast, truncations, point_count, has_tolerance)
 

@@ -89,8 +89,8 @@ struct AttemptOrder {
   Directive directive = Directive::kRun;
   uint32_t thread_count = 1;
   // The reservation: other attempts cannot take it. The member extends it in place from the worker's unreserved
-  // memory. If its estimate for the next step exceeds both, it saves and waits in kWaitingForMemory until there is
-  // room, `ignore_memory_estimate` is set, or it is resized or suspended.
+  // memory, unless it is 0. If its estimate for the next step exceeds both, it waits in kWaitingForMemory until there
+  // is room, `ignore_memory_estimate` is set, or it is resized or suspended.
   uint64_t memory_bytes = 0;
   bool ignore_memory_estimate = false;
   // The last step of this attempt whose checkpoint was committed or abandoned. A periodic save starts only when the

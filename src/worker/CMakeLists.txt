@@ -1,4 +1,4 @@
-add_component(worker LIBRARIES paulimesh_job paulimesh_protocol paulimesh_storage)
+add_component(worker LIBRARIES paulimesh_forecast paulimesh_protocol paulimesh_storage)
 
 # The messages between the members of an attempt may change with any edit of these components, so their version is
 # derived from the sources.

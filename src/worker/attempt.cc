@@ -16,8 +16,6 @@
 namespace paulimesh {
 namespace {
 
-constexpr std::chrono::milliseconds kReleasePollInterval{2};
-constexpr std::chrono::seconds kReleaseTimeout{10};
 constexpr uint64_t kTrimDivisor = 16;
 // A job that takes more of the worker's memory before it has any terms is too large whatever else runs there.
 constexpr double kMaxJobFraction = 0.85;
@@ -40,27 +38,17 @@ class ThreadCountBinding {
   AttemptState& state_;
 };
 
-void wait_for_memory_release(const std::vector<std::shared_ptr<const MemoryBudget>>& budgets,
-                             const std::atomic<bool>& cancelled) {
-  const auto deadline = std::chrono::steady_clock::now() + kReleaseTimeout;
-  while (std::ranges::any_of(budgets, [](const auto& budget) { return budget->get_used_bytes() > 0; }) && !cancelled &&
-         std::chrono::steady_clock::now() < deadline) {
-    std::this_thread::sleep_for(kReleasePollInterval);
-  }
-}
-
 }  // namespace
 
-Attempt::Attempt(WorkerContext& context, JobCache& jobs, const AttemptOrder& order,
-                 std::vector<std::shared_ptr<const MemoryBudget>> predecessor_budgets)
+Attempt::Attempt(WorkerContext& context, JobCache& jobs, const AttemptOrder& order)
     : context_(context),
       jobs_(jobs),
       state_(order),
-      budget_(std::make_shared<MemoryBudget>(UINT64_MAX, &context.memory)),
+      memory_(context.arbiter, state_),
       membership_(context, state_.get_cancellation_flag()),
-      thread_([this, budgets = std::move(predecessor_budgets)] { run_thread(budgets); }) {}
+      thread_([this] { run_thread(); }) {}
 
-void Attempt::run_thread(const std::vector<std::shared_ptr<const MemoryBudget>>& predecessor_budgets) {
+void Attempt::run_thread() {
   const auto order = state_.get_order();
   // On Linux this applies to the calling thread and to the threads that it starts.
   std::ignore = nice(order->is_short ? kShortRunNiceIncrement : kComputeNiceIncrement);
@@ -75,7 +63,7 @@ void Attempt::run_thread(const std::vector<std::shared_ptr<const MemoryBudget>>&
   std::optional<CapacityError> capacity_error;
   Obstacle obstacle = Obstacle::kNone;
   try {
-    wait_for_memory_release(predecessor_budgets, state_.get_cancellation_flag());
+    memory_.wait_for_predecessors();
     phase = run_propagation();
     membership_.flush_messages();
   } catch (const CapacityExceeded& error) {
@@ -112,6 +100,12 @@ void Attempt::run_thread(const std::vector<std::shared_ptr<const MemoryBudget>>&
     phase = AttemptPhase::kFailed;
     message = error.what();
   }
+  memory_.release_reservation();
+  if (phase == AttemptPhase::kInterrupted && memory_.is_stopped_for_overrun()) {
+    capacity_error =
+        make_memory_error({"it has exceeded its reservation, and another run needs the memory",
+                           memory_.get_budget().take_peak_required_bytes(), state_.get_order()->memory_bytes});
+  }
   if (capacity_error) {
     phase = AttemptPhase::kCapacityExceeded;
     message = capacity_error->message;
@@ -127,22 +121,23 @@ void Attempt::run_thread(const std::vector<std::shared_ptr<const MemoryBudget>>&
     if (!message.empty()) report.message = message;
     report.capacity_error = capacity_error;
     report.obstacle = obstacle;
-    report.memory_bytes = 0;
+    report.reserved_memory_bytes = 0;
     report.required_memory_bytes = std::max(report.required_memory_bytes, job_bytes_);
   });
   context_.leader.request_heartbeat();
   // The allocator's free lists are outside the budget. Trimming locks every arena, so small attempts skip it.
-  if (budget_->get_peak_bytes() > context_.memory.get_limit_bytes() / kTrimDivisor) malloc_trim(0);
+  if (get_budget().get_peak_bytes() > context_.memory.get_limit_bytes() / kTrimDivisor) malloc_trim(0);
   has_thread_ended_ = true;
 }
 
 AttemptPhase Attempt::run_propagation() {
   const auto order = state_.get_order();
   const AttemptPlan& plan = order->plan;
+  MemoryBudget& budget = memory_.get_budget();
   const auto parsed = jobs_.load_job(plan.job_id, plan.job_revision, plan.arithmetic_version);
   job_bytes_ = parsed->heap_bytes;
-  const auto program = compile_within_budget(parsed->job, parsed->runs.at(plan.run_index), *budget_);
-  job_bytes_ += budget_->get_used_bytes();
+  const auto program = compile_within_budget(parsed->job, parsed->runs.at(plan.run_index), budget);
+  job_bytes_ += budget.get_used_bytes();
   state_.check_cancellation();
 
   EngineOptions options = make_engine_options(parsed->job);
@@ -150,9 +145,9 @@ AttemptPhase Attempt::run_propagation() {
   options.index_ceiling = context_.settings.index_ceiling;
   options.use_random_hash = options.use_random_hash || context_.settings.use_random_hash;
   options.cancelled = &state_.get_cancellation_flag();
-  Reservation table_reservation(*budget_);
+  Reservation table_reservation(budget);
   std::optional<Propagation> engine;
-  run_with_heap_meter(table_reservation, [&] { engine.emplace(program, options, *budget_); });
+  run_with_heap_meter(table_reservation, [&] { engine.emplace(program, options, budget); });
   Propagation& propagation = *engine;
   const ThreadCountBinding binding(state_, propagation);
   if (!plan.members[find_rank(plan, context_.settings.name)].is_joining) {
@@ -160,7 +155,7 @@ AttemptPhase Attempt::run_propagation() {
   } else if (!membership_.resize_attempt(propagation, plan)) {
     return AttemptPhase::kLeft;
   }
-  return StepLoop(context_, state_, membership_, propagation, *budget_, parsed->job.checkpoint).run_steps();
+  return StepLoop(context_, state_, membership_, *program, propagation, memory_, parsed->job.checkpoint).run_steps();
 }
 
 CapacityError Attempt::make_memory_error(const LimitExceeded& error) const {

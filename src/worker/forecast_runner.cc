@@ -4,9 +4,7 @@
 
 #include <boost/asio/post.hpp>
 
-#include "job/job_result.h"
-#include "job/metered_compiler.h"
-#include "worker/pilot_series.h"
+#include "forecast/job_forecaster.h"
 
 namespace paulimesh {
 namespace {
@@ -45,7 +43,7 @@ void ForecastRunner::run_pilot(const ForecastOrder& order) {
   if (const std::scoped_lock lock(mutex_); !reports_.contains(order)) return;
   ForecastReport report;
   try {
-    report = forecast_job(order);
+    report = make_report(order);
   } catch (const std::exception&) {
     report = {.order = order};  // The job's attempt reports the error, if it has it too.
   }
@@ -53,17 +51,13 @@ void ForecastRunner::run_pilot(const ForecastOrder& order) {
   context_.leader.request_heartbeat();
 }
 
-ForecastReport ForecastRunner::forecast_job(const ForecastOrder& order) {
+ForecastReport ForecastRunner::make_report(const ForecastOrder& order) {
   const auto parsed =
       jobs_.load_job(order.job_id, order.job_revision, order.arithmetic_version, budget_.get_limit_bytes());
-  const Job& job = parsed->job;
-  // Such a job chooses its cutoffs as it runs.
-  if (job.accuracy) return {.order = order};
-  const RunSelection& selection = *std::ranges::min_element(
-      parsed->runs, {}, [&](const RunSelection& run) { return job.truncations[run.truncation].cutoff; });
   MemoryBudget budget(kMaxPilotBytes, &budget_);
-  ForecastReport report = forecast_runs(job, *compile_within_budget(job, selection, budget), budget, is_stopping_);
-  report.order = order;
+  ForecastReport report{order, forecast_job(parsed->job, context_.settings.machine_speed, budget, is_stopping_)};
+  for (TruncationForecast& truncation : report.forecast.truncations)
+    truncation.largest_run.table_bytes += static_cast<double>(parsed->heap_bytes);
   return report;
 }
 

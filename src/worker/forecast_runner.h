@@ -28,7 +28,7 @@ class ForecastRunner {
  private:
   void run_pilot(const ForecastOrder& order);
   // Throws what JobCache::load_job and compile_program throw.
-  ForecastReport forecast_job(const ForecastOrder& order);
+  ForecastReport make_report(const ForecastOrder& order);
 
   WorkerContext& context_;
   JobCache& jobs_;

@@ -14,14 +14,13 @@ using Clock = std::chrono::steady_clock;
 constexpr std::chrono::milliseconds kWaitInterval{10};
 constexpr std::chrono::milliseconds kSaveRetryInterval{2000};
 constexpr double kMinLoggedStepSeconds = 0.1;
-constexpr uint64_t kMinAnnouncedTermCount = 50'000;
-constexpr double kMaxTermGrowth = 8;
 // The last move was of a smaller operator, and part of its cost was fixed.
 constexpr double kMaxMoveCostGrowth = 3;
-// The memory that does not grow with the operator is about that of this many terms.
-constexpr double kFixedMemoryTermCount = 200'000;
-// Buffers and lists during a step, as a fraction of the operator's size.
-constexpr double kTransientFraction = 0.2;
+// A step may fail if its estimate exceeds this fraction of the available memory.
+constexpr double kSafeMemoryFraction = 0.9;
+// Less work than this, or than this many times the last save, is repeated rather than saved before such a step.
+constexpr double kMinProtectedSeconds = 1;
+constexpr double kMinProtectedSaveRatio = 2;
 // The result with its spare capacity, and the encoded forms that exist together while a state is saved or restored.
 constexpr uint64_t kResultCopyCount = 7;
 
@@ -30,19 +29,26 @@ Value get_element_or_zero(const std::vector<Value>& values, size_t index) {
   return index < values.size() ? values[index] : 0;
 }
 
+double measure_seconds(const std::function<void()>& action) {
+  const auto start_time = Clock::now();
+  action();
+  return std::chrono::duration<double>(Clock::now() - start_time).count();
+}
+
 }  // namespace
 
-StepLoop::StepLoop(WorkerContext& context, AttemptState& state, Membership& membership, Propagation& propagation,
-                   MemoryBudget& budget, const CheckpointSettings& settings)
+StepLoop::StepLoop(WorkerContext& context, AttemptState& state, Membership& membership, const Program& program,
+                   Propagation& propagation, AttemptMemory& memory, const CheckpointSettings& settings)
     : context_(context),
       state_(state),
       membership_(membership),
       propagation_(propagation),
-      budget_(budget),
+      memory_(memory),
       keeps_operator_(settings.keep_operator),
       saves_(context, state, membership, propagation, settings),
+      reporter_(context, state, membership, program, propagation, memory),
       publisher_(context, state),
-      result_reservation_(budget) {}
+      result_reservation_(memory.get_budget()) {}
 
 AttemptPhase StepLoop::run_steps() {
   enter_epoch();
@@ -70,19 +76,25 @@ AttemptPhase StepLoop::run_steps() {
 }
 
 MemberStatus StepLoop::make_status(const AttemptOrder& order) {
-  const uint64_t limit_bytes = context_.memory.get_limit_bytes();
   MemberStatus status;
   status.ordered_epoch = order.plan.epoch;
-  status.required_memory_bytes = estimate_required_memory();
-  status.available_memory_bytes =
-      limit_bytes - std::min(limit_bytes, context_.memory.get_used_bytes()) + budget_.get_used_bytes();
+  status.required_memory_bytes = reporter_.estimate_memory(order).next_step_bytes;
+  status.available_memory_bytes = memory_.get_available_bytes();
+  status.lacks_memory = !memory_.extend_reservation(status.required_memory_bytes) && !order.ignore_memory_estimate;
   status.transit = transit_;
   status.is_suspend_ordered = saves_.is_suspension_due(order);
-  status.is_save_due = saves_.is_save_due(order);
+  status.is_save_due = saves_.is_save_due(order) || needs_protective_save(status);
   status.can_save = saves_.can_save(order);
-  status.lacks_memory = status.required_memory_bytes > order.memory_bytes && !order.ignore_memory_estimate;
   publish_progress(status.lacks_memory ? AttemptPhase::kWaitingForMemory : AttemptPhase::kRunning);
   return status;
+}
+
+// A member that lacks memory waits for a resize, which needs no save.
+bool StepLoop::needs_protective_save(const MemberStatus& status) const {
+  return status.lacks_memory == 0 &&
+         static_cast<double>(status.required_memory_bytes) >
+             kSafeMemoryFraction * static_cast<double>(status.available_memory_bytes) &&
+         unsaved_seconds_ > std::max(kMinProtectedSeconds, kMinProtectedSaveRatio * save_seconds_);
 }
 
 StepDecision StepLoop::make_decision(const std::vector<MemberStatus>& statuses) {
@@ -124,7 +136,8 @@ std::optional<AttemptPhase> StepLoop::apply_decision(const StepDecision& decisio
       if (membership_.get_rank() == 0) state_.wait_for_order(&order, kWaitInterval);
       break;
     case StepAction::kSave:
-      saves_.start_save();
+      save_seconds_ = measure_seconds([&] { saves_.start_save(); });
+      unsaved_seconds_ = 0;
       break;
     case StepAction::kRebalance:
       membership_.move_terms(propagation_, decision.shares);
@@ -164,14 +177,11 @@ void StepLoop::advance_step() {
   const auto previous_term_count = static_cast<double>(std::max<uint64_t>(propagation_.get_progress().term_count, 1));
   const bool overlaps_save = saves_.is_save_pending(*state_.get_order());
   saves_.prepare_step();
-  const auto start_time = Clock::now();
-  propagation_.advance_step();
-  step_seconds_ = std::chrono::duration<double>(Clock::now() - start_time).count();
+  reporter_.begin_step();
+  step_seconds_ = measure_seconds([&] { propagation_.advance_step(); });
+  reporter_.end_step(step_seconds_);
+  unsaved_seconds_ += step_seconds_;
   result_reservation_.set_bytes(kResultCopyCount * propagation_.count_state_result_bytes());
-  // Before a backward pass, the remaining work shows that the growth does not continue.
-  const double work_ratio = propagation_.get_progress().remaining_work / propagation_.get_progress().step_work;
-  term_growth_ = std::clamp(static_cast<double>(propagation_.get_progress().term_count) / previous_term_count, 1.0,
-                            std::clamp(work_ratio, 1.0, kMaxTermGrowth));
   transit_ = communicator == nullptr ? TransitSummary() : communicator->take_transit_summary();
   const double move_seconds = propagation_.get_progress().move_seconds;
   if (move_seconds > 0) last_move_ = {move_seconds, previous_term_count};
@@ -222,47 +232,10 @@ void StepLoop::publish_final_result(const std::string& operator_digest) {
   });
 }
 
-uint64_t StepLoop::estimate_required_memory() const {
-  const Progress& progress = propagation_.get_progress();
-  const auto term_count =
-      static_cast<double>(membership_.get_communicator() == nullptr
-                              ? progress.stored_term_count
-                              : get_element_or_zero(progress.worker_term_counts, membership_.get_rank()));
-  const uint64_t used_bytes = budget_.get_used_bytes() - std::min(progress.cache_bytes, budget_.get_used_bytes());
-  const double operator_bytes = static_cast<double>(used_bytes) * term_count / (term_count + kFixedMemoryTermCount);
-  return used_bytes + static_cast<uint64_t>(operator_bytes * (term_growth_ * (1 + kTransientFraction) - 1));
-}
-
 void StepLoop::publish_progress(AttemptPhase phase) {
-  const Progress& progress = propagation_.get_progress();
-  const uint32_t rank = membership_.get_rank();
-  bool is_urgent = rank == 0 && progress.term_count >= std::max(2 * announced_term_count_, kMinAnnouncedTermCount);
-  state_.update_report([&](AttemptReport& report) {
-    is_urgent = is_urgent || report.phase != phase || report.epoch != membership_.get_plan().epoch;
-    report.epoch = membership_.get_plan().epoch;
-    report.phase = phase;
-    report.step_index = progress.step_index;
-    report.step_count = progress.step_count;
-    report.layer = progress.layer;
-    report.layer_count = progress.layer_count;
-    report.term_count = progress.term_count;
-    report.stored_term_count = progress.stored_term_count;
-    report.memory_bytes = budget_.get_used_bytes();
-    report.required_memory_bytes = estimate_required_memory();
-    report.step_seconds = step_seconds_;
-    report.step_work = progress.step_work;
-    report.remaining_work = progress.remaining_work;
-    report.busy_seconds = get_element_or_zero(progress.worker_busy_seconds, rank);
-    report.statistics = propagation_.get_statistics();
-    if (rank == 0) return;
-    report.result.reset();
-    report.result_file.reset();
-  });
-  if (rank == 0 && !propagation_.is_finished()) publisher_.publish_partial_result(propagation_.get_result());
-  // A short run ends before the leader could act on its progress.
-  if (!is_urgent || (state_.get_order()->is_short && phase == AttemptPhase::kRunning)) return;
-  announced_term_count_ = std::max<uint64_t>(progress.term_count, 1);
-  context_.leader.request_heartbeat();
+  if (membership_.get_rank() == 0 && !propagation_.is_finished())
+    publisher_.publish_partial_result(propagation_.get_result());
+  reporter_.publish_progress(phase);
 }
 
 }  // namespace paulimesh

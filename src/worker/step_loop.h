@@ -5,6 +5,7 @@
 #include "engine/propagation.h"
 #include "worker/attempt_state.h"
 #include "worker/membership.h"
+#include "worker/progress_reporter.h"
 #include "worker/result_publisher.h"
 #include "worker/save_controller.h"
 #include "worker/share_balancer.h"
@@ -16,8 +17,8 @@ namespace paulimesh {
 class StepLoop {
  public:
   // The member has already entered its first epoch.
-  StepLoop(WorkerContext& context, AttemptState& state, Membership& membership, Propagation& propagation,
-           MemoryBudget& budget, const CheckpointSettings& settings);
+  StepLoop(WorkerContext& context, AttemptState& state, Membership& membership, const Program& program,
+           Propagation& propagation, AttemptMemory& memory, const CheckpointSettings& settings);
 
   // Returns kFinished, kStopped or kLeft. Throws what Propagation throws.
   AttemptPhase run_steps();
@@ -39,25 +40,27 @@ class StepLoop {
   void repeat_final_write(const std::function<bool()>& try_write);
   void save_final_operator();
   void publish_final_result(const std::string& operator_digest);
-  [[nodiscard]] uint64_t estimate_required_memory() const;
+  // Whether the next step may exceed the memory, and a restart would then repeat more than a save costs.
+  [[nodiscard]] bool needs_protective_save(const MemberStatus& status) const;
   void publish_progress(AttemptPhase phase);
 
   WorkerContext& context_;
   AttemptState& state_;
   Membership& membership_;
   Propagation& propagation_;
-  const MemoryBudget& budget_;
+  AttemptMemory& memory_;
   bool keeps_operator_;
   SaveController saves_;
+  ProgressReporter reporter_;
   ResultPublisher publisher_;
   Reservation result_reservation_;
   std::optional<ShareBalancer> balancer_;
   Move last_move_;
   bool has_unbalanced_step_ = false;  // The balancer has not seen the last step yet.
-  double term_growth_ = 1;
   double step_seconds_ = 0;
+  double unsaved_seconds_ = 0;  // Of the steps since the last save.
+  double save_seconds_ = 0;     // For which that save blocked the run.
   TransitSummary transit_;
-  uint64_t announced_term_count_ = 0;
 };
 
 }  // namespace paulimesh

@@ -50,7 +50,7 @@ WorkerReport Worker::get_report() {
     const std::scoped_lock lock(mutex_);
     for (const auto& [attempt_id, attempt] : attempts_) {
       report.attempts.push_back(attempt->get_state().get_report());
-      report.attempts.back().memory_bytes = attempt->get_budget()->get_used_bytes();
+      report.attempts.back().memory_bytes = attempt->get_budget().get_used_bytes();
     }
   }
   report.pilots = pilots_.list_reports();
@@ -76,11 +76,9 @@ void Worker::apply_desired_state(const DesiredState& state) {
     cancelled_attempts_.push_back(std::move(attempt));
     changed_.notify_all();
   }
-  std::vector<std::shared_ptr<const MemoryBudget>> cancelled_budgets;
-  for (const auto& attempt : cancelled_attempts_) cancelled_budgets.push_back(attempt->get_budget());
   for (const AttemptOrder& order : state.attempts) {
     if (attempts_.contains(order.plan.attempt_id)) continue;
-    attempts_.emplace(order.plan.attempt_id, std::make_unique<Attempt>(context_, jobs_, order, cancelled_budgets));
+    attempts_.emplace(order.plan.attempt_id, std::make_unique<Attempt>(context_, jobs_, order));
   }
 }
 

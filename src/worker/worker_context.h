@@ -7,6 +7,7 @@
 #include "engine/memory_budget.h"
 #include "net/stream_router.h"
 #include "storage/file_store.h"
+#include "worker/attempt_memory.h"
 #include "worker/health_tracker.h"
 
 namespace paulimesh {
@@ -19,6 +20,7 @@ struct WorkerSettings {
   uint64_t index_ceiling = UINT32_MAX;
   bool use_random_hash = false;
   uint32_t thread_count = 1;
+  double machine_speed = 1;
 };
 
 // The parts of WorkerSession that attempts use.
@@ -34,6 +36,7 @@ struct WorkerContext {
   const TlsContext* tls;
   FileStore& store;
   MemoryBudget memory{settings.memory_bytes};
+  MemoryArbiter arbiter{memory};
   StreamRouter router{};
   HealthTracker health{};
 };

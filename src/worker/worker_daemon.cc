@@ -8,6 +8,7 @@
 #include <optional>
 
 #include "engine/resident_memory.h"
+#include "forecast/machine_speed.h"
 #include "logging/log.h"
 #include "protocol/daemon_process.h"
 #include "worker/disk_watchdog.h"
@@ -43,7 +44,8 @@ WorkerSettings make_settings(const WorkerOptions& options) {
           .link_timeout = std::chrono::milliseconds(static_cast<int64_t>(options.link_timeout_seconds * 1000)),
           .index_ceiling = options.index_ceiling,
           .use_random_hash = options.use_random_hash,
-          .thread_count = options.thread_count};
+          .thread_count = options.thread_count,
+          .machine_speed = measure_machine_speed()};
 }
 
 // Lets the session exist before and after the worker, whose threads call it.
@@ -94,7 +96,8 @@ void run_worker_daemon(const WorkerOptions& options) {
                                 .thread_count = options.thread_count,
                                 .memory_bytes = settings.memory_bytes,
                                 .source_digest = PAULIMESH_SOURCE_DIGEST,
-                                .max_arithmetic_version = kArithmeticVersion};
+                                .max_arithmetic_version = kArithmeticVersion,
+                                .machine_speed = settings.machine_speed};
   DelegateProxy delegate(watchdog);
   WorkerSession session(config, identity, store.list_file_names(), delegate);
   store.set_inventory_observer([&](const std::string& name, bool is_present) {

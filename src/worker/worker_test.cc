@@ -1,7 +1,6 @@
 #include <gmock/gmock.h>
 
 #include "circuit/job_file/job_reader.h"
-#include "engine/work_forecaster.h"
 #include "job/job_result.h"
 #include "worker/operator_export.h"
 #include "worker/test_cluster.h"
@@ -78,7 +77,7 @@ ForecastReport run_pilot(const std::string& job_text) {
   TestCluster cluster(1, job_text);
   Worker& worker = *cluster.nodes[0].worker;
   DesiredState state;
-  state.pilots = {{"job", 1}};
+  state.pilots = {{"job", 1, kArithmeticVersion}};
   worker.apply_desired_state(state);
   TestCluster::wait_until([&] { return !worker.get_report().pilots.empty(); });
   ForecastReport report = worker.get_report().pilots.at(0);
@@ -88,18 +87,17 @@ ForecastReport run_pilot(const std::string& job_text) {
 }
 
 TEST(WorkerTest, PilotForecastsTheRunWithTheFinestCutoff) {
-  const ReferenceRun reference;
-  const double work =
-      compute_work(reference.propagation.get_statistics(), reference.propagation.get_progress().step_count);
+  const auto term_count = static_cast<double>(ReferenceRun().propagation.get_statistics().peak_stored_term_count);
   const ForecastReport report = run_pilot(make_job_text({{"truncation", {{"cutoff", {3e-2, 3e-4}}}}}));
   EXPECT_EQ(report.order.job_id, "job");
-  ASSERT_THAT(report.cumulative_works, testing::Not(testing::IsEmpty()));
-  EXPECT_THAT(report.cumulative_works.back(), testing::AllOf(testing::Gt(work / 2), testing::Lt(work * 2)));
-  EXPECT_THAT(report.cutoff_scales, testing::ElementsAre(testing::Lt(0.5), 1));
+  ASSERT_EQ(report.forecast.truncations.size(), 2);
+  EXPECT_LT(report.forecast.get_truncation(0).largest_run.peak_stored_term_count, term_count / 2);
+  EXPECT_THAT(report.forecast.get_truncation(1).largest_run.peak_stored_term_count,
+              testing::AllOf(testing::Gt(term_count / 2), testing::Lt(term_count * 2)));
 }
 
 TEST(WorkerTest, PilotOfAnInvalidJobReportsNoWork) {
-  EXPECT_THAT(run_pilot("{}").cumulative_works, testing::IsEmpty());
+  EXPECT_THAT(run_pilot("{}").forecast.truncations, testing::IsEmpty());
 }
 
 TEST(WorkerTest, AnyMemberCountGivesTheSameResultAndReleasesItsMemory) {
@@ -109,6 +107,14 @@ TEST(WorkerTest, AnyMemberCountGivesTheSameResultAndReleasesItsMemory) {
     expect_reference_result(cluster.wait_for_end(0));
     EXPECT_EQ(cluster.wait_for_end(indices.back()).memory_bytes, 0);
   }
+}
+
+TEST(WorkerTest, ARunExtendsItsReservationInPlace) {
+  TestCluster cluster(1, make_job_text());
+  AttemptOrder order = cluster.make_order({0});
+  order.memory_bytes = 1;
+  cluster.send_order(order);
+  expect_reference_result(cluster.wait_for_end(0));
 }
 
 TEST(WorkerTest, AReplayStopsWithTheDigestOfItsStep) {

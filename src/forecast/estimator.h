@@ -4,16 +4,10 @@
 #include <optional>
 #include <vector>
 
-#include "circuit/model/job.h"
-#include "job/extrapolation.h"
+#include "forecast/pilot_series.h"
 #include "job/local_runner.h"
 
 namespace paulimesh {
-
-struct PilotLimits {
-  uint64_t term_count = UINT64_MAX;  // Of one pilot, approximately.
-  double seconds = 60;               // Of all pilots.
-};
 
 enum class EstimateMethod : uint8_t {
   kMeasured,      // The last pilot reached the job's own cutoff.
@@ -22,16 +16,26 @@ enum class EstimateMethod : uint8_t {
   kLowerBound,    // The last pilot's cost: the job's cutoff is 0, or too few pilots fit the limits.
 };
 
+// Terms and memory are those of the largest run.
+struct JobCost {
+  double cutoff = 0;
+  double stored_term_count = 0;
+  double term_count = 0;
+  double required_bytes = 0;
+  double memory_bytes = 0;  // With the caches that the memory limit has room for.
+  double seconds = 0;
+};
+
 struct Estimate {
   EstimateMethod method = EstimateMethod::kLowerBound;
   JobCost cost;
-  std::vector<JobCost> pilots;  // Of a sample of the job's observables and parameter points.
+  std::vector<JobCost> pilots;  // Of the largest run.
   // For a job with a tolerance, whose `cost` is that of meeting it at all repetitions: those that its term limit
   // allows.
   std::optional<uint64_t> trusted_repetition_count;
 };
 
 // Predicts the cost of `job` under `options` from pilots at descending cutoffs. Throws InvalidInput.
-Estimate estimate_job(Job job, const LocalOptions& options, const PilotLimits& limits);
+Estimate estimate_job(const Job& job, const LocalOptions& options, const PilotLimits& limits);
 
 }  // namespace paulimesh

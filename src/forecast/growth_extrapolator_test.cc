@@ -1,4 +1,4 @@
-#include "engine/work_forecaster.h"
+#include "forecast/growth_extrapolator.h"
 
 #include <array>
 
@@ -16,7 +16,7 @@ Program make_program(size_t step_count, double cutoff) {
   return program;
 }
 
-TEST(WorkForecasterTest, ForecastsAGrowingRunWithinAFactorOfThree) {
+TEST(GrowthExtrapolatorTest, ForecastsAGrowingRunWithinAFactorOfThree) {
   // The term count and the work of each step of the workload `disorder`.
   constexpr std::array<std::pair<uint64_t, double>, 12> kSteps{{{889, 0.000116},
                                                                 {8306, 0.0017},
@@ -32,7 +32,7 @@ TEST(WorkForecasterTest, ForecastsAGrowingRunWithinAFactorOfThree) {
                                                                 {10654813, 4.13}}};
   double remaining_work = 0;
   for (const auto& [term_count, work] : kSteps) remaining_work += work;
-  WorkForecaster forecaster(make_program(kSteps.size(), 2e-5));
+  GrowthExtrapolator forecaster(make_program(kSteps.size(), 2e-5));
   EXPECT_EQ(forecaster.forecast_remaining_work(), 0);
   for (size_t index = 0; index < kSteps.size(); ++index) {
     forecaster.record_step(index, index == 0 ? 1 : kSteps[index - 1].first, kSteps[index].first, kSteps[index].second);
@@ -45,19 +45,19 @@ TEST(WorkForecasterTest, ForecastsAGrowingRunWithinAFactorOfThree) {
   EXPECT_EQ(forecaster.forecast_remaining_work(), 0);
 }
 
-TEST(WorkForecasterTest, ExpectsEqualStepsOfARestoredRunThatHasStoppedGrowing) {
+TEST(GrowthExtrapolatorTest, ExpectsEqualStepsOfARestoredRunThatHasStoppedGrowing) {
   for (const double cutoff : {0.0, 1e-2}) {
-    WorkForecaster forecaster(make_program(1000, cutoff));
+    GrowthExtrapolator forecaster(make_program(1000, cutoff));
     forecaster.record_step(499, 5000, 5000, 2);
     EXPECT_NEAR(forecaster.forecast_remaining_work(), 1000, 1e-6) << cutoff;
   }
 }
 
-TEST(WorkForecasterTest, CountsTheLaterPassesOfAGradient) {
+TEST(GrowthExtrapolatorTest, CountsTheLaterPassesOfAGradient) {
   Program program = make_program(2, 1e-6);
   program.gradient = true;
   program.initial_states = {"0", "1"};
-  WorkForecaster forecaster(program);
+  GrowthExtrapolator forecaster(program);
   forecaster.record_step(0, 1, 100, 1);
   forecaster.record_step(1, 100, 900, 9);
   EXPECT_DOUBLE_EQ(forecaster.forecast_remaining_work(), 30);

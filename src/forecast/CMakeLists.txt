@@ -1,0 +1,1 @@
+add_component(forecast LIBRARIES paulimesh_job)

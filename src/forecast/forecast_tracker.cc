@@ -1,0 +1,95 @@
+#include "forecast/forecast_tracker.h"
+
+#include <algorithm>
+#include <cmath>
+#include <utility>
+
+#include "engine/schedule.h"
+#include "forecast/work.h"
+
+namespace paulimesh {
+namespace {
+
+constexpr double kMaxObservedGrowth = 8;
+// A deviation from the forecast counts in full once the run has reached this fraction of its time or of its terms.
+constexpr double kConclusiveFraction = 0.5;
+// A level of a tolerance takes about this many times the work of all previous ones.
+constexpr double kNextLevelWorkRatio = 2;
+
+// `fractions` are evenly spaced over the positions from 0 to 1.
+double interpolate_fraction(const std::vector<double>& fractions, double position) {
+  const double scaled_position = std::min(position, 1.0) * static_cast<double>(fractions.size() - 1);
+  const size_t index = std::min(static_cast<size_t>(scaled_position), fractions.size() - 2);
+  return std::lerp(fractions[index], fractions[index + 1], scaled_position - static_cast<double>(index));
+}
+
+// Returns the factor for the rest of a quantity, of whose forecast total `actual` was reached in place of `expected`.
+// The early steps are small and converge first, so their deviation says little about the large ones.
+double compute_correction(double actual, double expected) {
+  if (actual <= 0 || expected <= 0) return 1;
+  return std::pow(actual / expected, std::min(std::max(actual, expected) / kConclusiveFraction, 1.0));
+}
+
+}  // namespace
+
+ForecastTracker::ForecastTracker(const Program& program, const Progress& progress, const RunStatistics& statistics)
+    : program_(program), extrapolator_(program), previous_(read_counts(progress, statistics)), present_(previous_) {}
+
+ForecastTracker::Counts ForecastTracker::read_counts(const Progress& progress, const RunStatistics& statistics) {
+  return {progress.step_index, std::max(static_cast<double>(progress.stored_term_count), 1.0),
+          std::max(static_cast<double>(statistics.peak_stored_term_count), 1.0),
+          compute_work(statistics, progress.step_index)};
+}
+
+void ForecastTracker::record_step(const Progress& progress, const RunStatistics& statistics) {
+  previous_ = std::exchange(present_, read_counts(progress, statistics));
+  // The step counts of a tolerance include its earlier levels.
+  const uint64_t level_step_count = count_passes(program_) * program_.steps.size();
+  const uint64_t remaining_step_count = (progress.step_count - progress.step_index) % level_step_count;
+  extrapolator_.record_step(level_step_count - remaining_step_count - 1, static_cast<uint64_t>(previous_.term_count),
+                            progress.stored_term_count, present_.work - previous_.work);
+}
+
+RemainingCost ForecastTracker::predict_remaining_cost(const std::optional<RunForecast>& forecast) const {
+  const double seconds_per_work = forecast ? forecast->seconds_per_work : 1;
+  const bool is_backward = !program_.accuracy && get_scheduled_step(program_, present_.step_index).is_backward;
+  RemainingCost cost{
+      .last_step_thread_seconds = seconds_per_work * (present_.work - previous_.work),
+      .thread_seconds = seconds_per_work * extrapolator_.forecast_remaining_work(),
+      .next_growth = is_backward ? 1 : std::clamp(present_.term_count / previous_.term_count, 1.0, kMaxObservedGrowth),
+      .peak_stored_term_count = {}};
+  if (program_.accuracy) {
+    const double elapsed_seconds = seconds_per_work * present_.work;
+    cost.thread_seconds += kNextLevelWorkRatio * elapsed_seconds;
+    if (!forecast) return cost;
+    cost.thread_seconds = std::max(cost.thread_seconds, forecast->thread_seconds - elapsed_seconds);
+    cost.peak_stored_term_count = std::max(forecast->peak_stored_term_count, present_.peak_term_count);
+  } else if (forecast && forecast->time_fractions.size() > 1 && forecast->term_fractions.size() > 1) {
+    apply_profile(*forecast, cost);
+  }
+  return cost;
+}
+
+void ForecastTracker::apply_profile(const RunForecast& forecast, RemainingCost& cost) const {
+  const double step_fraction = 1 / static_cast<double>(count_passes(program_) * program_.steps.size());
+  const double position = static_cast<double>(present_.step_index) * step_fraction;
+  // The profile does not resolve the growth within its first segment.
+  const bool is_resolved = position * static_cast<double>(forecast.time_fractions.size() - 1) > 0.999;
+
+  const double time_fraction = interpolate_fraction(forecast.time_fractions, position);
+  const double elapsed_fraction = forecast.seconds_per_work * present_.work / forecast.thread_seconds;
+  cost.thread_seconds = forecast.thread_seconds * (1 - time_fraction);
+  cost.peak_stored_term_count = std::max(forecast.peak_stored_term_count, present_.peak_term_count);
+  if (!is_resolved || !std::isfinite(elapsed_fraction)) return;
+  cost.thread_seconds *= compute_correction(elapsed_fraction, time_fraction);
+
+  const double term_fraction = interpolate_fraction(forecast.term_fractions, position);
+  const double correction =
+      compute_correction(present_.peak_term_count / forecast.peak_stored_term_count, term_fraction);
+  cost.peak_stored_term_count = std::max(correction * forecast.peak_stored_term_count, present_.peak_term_count);
+  // After the forecast peak, the observed growth shows whether the peak comes later.
+  if (term_fraction > 0 && term_fraction < 1)
+    cost.next_growth = interpolate_fraction(forecast.term_fractions, position + step_fraction) / term_fraction;
+}
+
+}  // namespace paulimesh

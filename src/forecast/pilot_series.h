@@ -1,0 +1,103 @@
+#pragma once
+
+#include <atomic>
+#include <cmath>
+#include <cstdint>
+#include <functional>
+#include <memory>
+#include <optional>
+#include <span>
+#include <vector>
+
+#include "forecast/pilot.h"
+#include "forecast/tolerance_forecaster.h"
+#include "job/job_result.h"
+
+namespace paulimesh {
+
+struct PilotLimits {
+  uint64_t term_count = UINT64_MAX;  // Of one pilot's full operator, approximately.
+  double seconds = 60;               // Of all pilots.
+};
+
+struct PilotSettings {
+  PilotLimits limits;
+  double (*read_seconds)() = read_wall_seconds;  // The clock of the limit.
+  uint32_t thread_count = 1;
+  size_t max_sample_count = 1;
+  const std::atomic<bool>* cancelled = nullptr;
+  std::function<void(const Progress&)> report_progress{};
+};
+
+// Runs a sample of a job's observables and parameter points at descending cutoffs. Once their sizes can be told apart,
+// each cutoff keeps the larger half of the sample, so that most of the time goes to the largest run.
+class PilotSeries {
+ public:
+  // `job` must outlive this object.
+  PilotSeries(const Job& job, PilotSettings settings, MemoryBudget& budget);
+
+  // Goes on until the target cutoff, a limit, or the time that `get_planned_seconds` returns after each cutoff.
+  // Throws InvalidInput.
+  void run_pilots(const std::function<double()>& get_planned_seconds);
+
+  // Those of the largest run, coarsest first. If there are none, no other result exists.
+  [[nodiscard]] std::span<const CutoffCost> get_pilots() const;
+  [[nodiscard]] const Program& get_program() const { return *samples_.front().program; }
+  // The job's finest cutoff, or the one that its tolerance is predicted to need.
+  [[nodiscard]] double get_target_cutoff() const { return target_cutoff_; }
+  [[nodiscard]] bool is_target_reached() const { return get_pilots().back().cutoff == target_cutoff_; }
+  [[nodiscard]] bool can_extrapolate() const;
+  // Whether the last pilot is large enough to show the power law of larger operators.
+  [[nodiscard]] bool shows_power_law() const;
+  [[nodiscard]] uint32_t select_thread_count(double term_count) const;
+
+  // Returns the cost of the largest run at a positive `cutoff`, or at the last pilot's. Its growth stops at
+  // `max_term_count` stored terms and at the 4^n strings of the register.
+  [[nodiscard]] CutoffCost predict_cost(double cutoff, double max_term_count = HUGE_VAL) const;
+  // The part of a cost's `required_bytes` that does not depend on the terms.
+  [[nodiscard]] double get_table_bytes() const {
+    return get_pilots().front().required_bytes + corrections_.table_bytes;
+  }
+  [[nodiscard]] double get_program_bytes() const { return samples_.front().program_bytes; }
+  // The mean work of the sampled runs over that of the largest.
+  [[nodiscard]] double get_mean_work_ratio() const;
+  // Requires a job with a tolerance; see ToleranceForecaster.
+  [[nodiscard]] uint64_t predict_trusted_count() const;
+
+ private:
+  struct SampledRun {
+    std::shared_ptr<const Program> program;
+    double program_bytes = 0;
+    double cutoff_scale = 1;
+    std::optional<ToleranceForecaster> tolerance{};
+    std::vector<CutoffCost> pilots{};
+    double weight = 1;  // The work of this run and of the dropped ones that it stands for, over its own.
+  };
+
+  // What the corrections of a cutoff list add to a run. Their tables are too slow to build for every pilot.
+  struct CorrectionCost {
+    double table_bytes = 0;
+    double fixed_seconds = 0;
+    double time_factor = 1;
+  };
+
+  void compile_samples();
+  [[nodiscard]] double get_elapsed_seconds() const { return settings_.read_seconds() - start_seconds_; }
+  [[nodiscard]] double select_first_cutoff() const;
+  [[nodiscard]] std::optional<double> select_next_cutoff(double planned_seconds) const;
+  Pilot run_pilot(const SampledRun& run, double cutoff, bool computes_corrections);
+  void run_level(double cutoff);
+  void drop_smaller_runs();
+  void measure_corrections();
+
+  const Job& job_;
+  const PilotSettings settings_;
+  MemoryBudget& budget_;
+  const double start_seconds_;
+  double target_cutoff_ = 0;
+  std::vector<SampledRun> samples_;  // Largest first.
+  double sample_count_ = 0;          // With the dropped ones.
+  CorrectionCost corrections_;
+};
+
+}  // namespace paulimesh

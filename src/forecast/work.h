@@ -1,0 +1,3 @@
+#pragma once
+
+#include "engine/work_forecaster.h"  // IWYU pragma: export

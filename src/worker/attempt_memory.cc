@@ -1,0 +1,108 @@
+#include "worker/attempt_memory.h"
+
+#include <algorithm>
+#include <thread>
+
+namespace paulimesh {
+namespace {
+
+constexpr std::chrono::milliseconds kReleasePollInterval{2};
+constexpr std::chrono::seconds kReleaseTimeout{10};
+
+uint64_t get_excess(uint64_t byte_count, uint64_t limit_bytes) {
+  return std::max(byte_count, limit_bytes) - limit_bytes;
+}
+
+}  // namespace
+
+AttemptMemory::AttemptMemory(MemoryArbiter& arbiter, AttemptState& state)
+    : arbiter_(arbiter), state_(state), budget_(UINT64_MAX, &arbiter.budget) {
+  budget_.set_granted_bytes(get_ordered_bytes());
+  budget_.set_shortage_handler([this](uint64_t byte_count) {
+    if (count_cancelled_bytes() == 0) {
+      const std::scoped_lock lock(arbiter_.mutex);
+      stop_overrunning_attempt(budget_.get_required_bytes() + byte_count);
+    }
+    return wait_for_release(UINT64_MAX);
+  });
+  const std::scoped_lock lock(arbiter_.mutex);
+  arbiter_.attempts.push_back(this);
+}
+
+void AttemptMemory::release_reservation() {
+  const std::scoped_lock lock(arbiter_.mutex);
+  std::erase(arbiter_.attempts, this);
+}
+
+uint64_t AttemptMemory::get_ordered_bytes() const {
+  return std::min(state_.get_order()->memory_bytes, arbiter_.budget.get_limit_bytes());
+}
+
+uint64_t AttemptMemory::get_reserved_bytes() const { return std::max<uint64_t>(get_ordered_bytes(), extended_bytes_); }
+
+uint64_t AttemptMemory::compute_available_bytes() const {
+  uint64_t attempt_bytes = 0;
+  uint64_t taken_bytes = 0;
+  for (const AttemptMemory* other : arbiter_.attempts) {
+    const uint64_t required_bytes = other->budget_.get_required_bytes();
+    attempt_bytes += required_bytes;
+    if (other != this && !other->state_.get_cancellation_flag())
+      taken_bytes += std::max(required_bytes, other->get_reserved_bytes());
+  }
+  // Parsed jobs and pilots belong to no attempt.
+  taken_bytes += get_excess(arbiter_.budget.get_required_bytes(), attempt_bytes);
+  return get_excess(arbiter_.budget.get_limit_bytes(), taken_bytes);
+}
+
+uint64_t AttemptMemory::get_available_bytes() const {
+  const std::scoped_lock lock(arbiter_.mutex);
+  return compute_available_bytes();
+}
+
+bool AttemptMemory::extend_reservation(uint64_t required_bytes) {
+  const std::scoped_lock lock(arbiter_.mutex);
+  const uint64_t available_bytes = compute_available_bytes();
+  if (get_ordered_bytes() > 0 && required_bytes <= available_bytes) extended_bytes_ = required_bytes;
+  const uint64_t reserved_bytes = get_reserved_bytes();
+  // The grant for caches is an equal part of the unreserved memory.
+  budget_.set_granted_bytes(reserved_bytes + get_excess(available_bytes, reserved_bytes) / arbiter_.attempts.size());
+  return required_bytes <= reserved_bytes;
+}
+
+// The leader's reservations precede extensions, of which it may not have known.
+void AttemptMemory::stop_overrunning_attempt(uint64_t required_bytes) const {
+  for (const auto get_limit : {&AttemptMemory::get_reserved_bytes, &AttemptMemory::get_ordered_bytes}) {
+    if (required_bytes > (this->*get_limit)()) return;
+    const auto get_overrun_bytes = [&](const AttemptMemory* other) {
+      return other == this ? 0 : get_excess(other->budget_.get_required_bytes(), (other->*get_limit)());
+    };
+    AttemptMemory* victim = std::ranges::max(arbiter_.attempts, {}, get_overrun_bytes);
+    if (get_overrun_bytes(victim) == 0) continue;
+    victim->is_stopped_for_overrun_ = true;
+    return victim->state_.cancel_attempt();
+  }
+}
+
+uint64_t AttemptMemory::count_cancelled_bytes() const {
+  const std::scoped_lock lock(arbiter_.mutex);
+  uint64_t byte_count = 0;
+  for (const AttemptMemory* other : arbiter_.attempts) {
+    if (other->state_.get_cancellation_flag()) byte_count += other->budget_.get_used_bytes();
+  }
+  return byte_count;
+}
+
+void AttemptMemory::wait_for_predecessors() const { wait_for_release(get_ordered_bytes()); }
+
+bool AttemptMemory::wait_for_release(uint64_t byte_count) const {
+  const auto deadline = std::chrono::steady_clock::now() + kReleaseTimeout;
+  bool has_waited = false;
+  while (count_cancelled_bytes() > 0 && budget_.get_free_bytes() < byte_count && !state_.get_cancellation_flag() &&
+         std::chrono::steady_clock::now() < deadline) {
+    std::this_thread::sleep_for(kReleasePollInterval);
+    has_waited = true;
+  }
+  return has_waited;
+}
+
+}  // namespace paulimesh
