@@ -12,10 +12,10 @@ using Pilots = std::span<const CutoffCost>;
 // Counts oscillate around their trend, which drifts, so fits use the pilots within this factor of the last one's terms.
 constexpr double kFitRange = 12;
 constexpr size_t kMaxFitPilotCount = 4;
-// An operator that loses most of its norm keeps an exponent near 2. A lower one shows that the operator converges, and
-// decays at this rate, for each unit of its deficit and of the logarithm of the cutoff.
-constexpr double kSteadyExponent = 1.9;
-constexpr double kExponentDecay = 0.2;
+// An exponent that stays this far below the norm's bound shows that a weight limit or the register confines the
+// operator. It decays at this rate, for each unit of the further deficit and of the logarithm of the cutoff.
+constexpr double kMaxSteadyDeficit = 0.2;
+constexpr double kExponentDecay = 0.25;
 // Buffers and spare slots add this share to the memory of a small operator, and half of it at this term count.
 constexpr double kBufferShare = 0.3;
 constexpr double kBufferTermCount = 2e6;
@@ -49,10 +49,17 @@ double fit_exponent(Pilots pilots, const Quantity& quantity) {
   return std::max(covariance / variance, 0.0);
 }
 
+// The terms near the cutoff have about the squared norm that truncation removes, so their number cannot keep growing
+// faster than truncated_norm_squared / cutoff^2. That bound is much smoother than the counts of small pilots.
+double fit_max_exponent(Pilots pilots) {
+  const auto get_inverse_norm = [](const CutoffCost& pilot) { return 1 / (pilot.truncated_norm_squared + 1e-150); };
+  return std::max(2 - fit_exponent(pilots, get_inverse_norm), 0.0);
+}
+
 // Returns the distance to `cutoff` in the logarithm of the cutoff, shortened by the decay of the fitted exponents.
 double compute_effective_distance(Pilots pilots, double cutoff) {
   const double distance = std::log(pilots.back().cutoff / cutoff);
-  const double rate = kExponentDecay * (kSteadyExponent - fit_term_exponent(pilots));
+  const double rate = kExponentDecay * (fit_max_exponent(pilots) - fit_term_exponent(pilots) - kMaxSteadyDeficit);
   if (rate <= 0) return distance;
   const double fit_distance = std::log(select_fitted_pilots(pilots).front().cutoff / pilots.back().cutoff) / 2;
   return -std::exp(-rate * fit_distance) * std::expm1(-rate * distance) / rate;
@@ -111,10 +118,9 @@ CutoffCost extrapolate_cost(Pilots pilots, double cutoff, double max_term_count)
   while (pilots.size() > 1 && pilots.back().cutoff < cutoff) pilots = pilots.first(pilots.size() - 1);
   CutoffCost cost = pilots.back();
   if (cost.cutoff <= cutoff) return cost;
-  // The norm limits the terms to (norm / cutoff)^2, so no larger exponent lasts.
-  constexpr double kMaxExponent = 2;
-  const double term_exponent = std::min(fit_term_exponent(pilots), kMaxExponent);
-  const double work_exponent = std::min(fit_exponent(pilots, &CutoffCost::work), kMaxExponent);
+  const double max_exponent = fit_max_exponent(pilots);
+  const double term_exponent = std::min(fit_term_exponent(pilots), max_exponent);
+  const double work_exponent = std::min(fit_exponent(pilots, &CutoffCost::work), max_exponent);
   double distance = compute_effective_distance(pilots, cutoff);
   if (term_exponent > 0)
     distance = std::clamp(std::log(max_term_count / cost.term_count) / term_exponent, 0.0, distance);

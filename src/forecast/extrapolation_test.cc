@@ -49,7 +49,13 @@ TEST(ExtrapolationTest, ACoarserCutoffUsesThePilotsBeforeIt) {
   EXPECT_NEAR(extrapolate_cost(make_pilots(), 3e-3).term_count, compute_model_cost(3e-3).term_count, 1e-3);
 }
 
-TEST(ExtrapolationTest, TheExponentOfAConvergingOperatorDecays) {
+TEST(ExtrapolationTest, TheTruncatedNormBoundsTheExponent) {
+  std::vector<CutoffCost> pilots = make_pilots(1.8);
+  for (CutoffCost& pilot : pilots) pilot.truncated_norm_squared = std::sqrt(pilot.cutoff);
+  EXPECT_NEAR(extrapolate_cost(pilots, 1e-5).term_count / pilots.back().term_count, 1000, 1e-6);
+}
+
+TEST(ExtrapolationTest, TheExponentOfAConfinedOperatorDecays) {
   const double term_count = extrapolate_cost(make_pilots(1.5), 1e-5).term_count;
   EXPECT_THAT(term_count / compute_model_cost(1e-5, 1.5).term_count, AllOf(Gt(0.1), Lt(0.7)));
 }

@@ -56,6 +56,7 @@ Pilot measure_pilot(Program program, const EngineOptions& options, MemoryBudget&
   }
   const double wall_seconds = read_wall_seconds() - start_wall_seconds;
   cost.orbit_size = std::max(static_cast<double>(statistics.peak_term_count) / cost.term_count, 1.0);
+  cost.truncated_norm_squared = propagation->get_result().steps.back().truncated_norm_squared;
   cost.required_bytes = static_cast<double>(budget.take_peak_required_bytes());
   cost.cache_bytes = std::max(static_cast<double>(budget.get_peak_bytes()) - cost.required_bytes, 0.0);
   // The processor time of one thread does not depend on what else runs on the machine.

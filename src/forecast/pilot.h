@@ -17,6 +17,7 @@ struct CutoffCost {
   double work = 0;            // As in work.h.
   double thread_seconds = 0;
   double orbit_size = 1;  // Terms of the full operator for each stored term.
+  double truncated_norm_squared = 0;
   // For equal segments of the steps: the work, and the peak of the stored terms up to its end.
   std::vector<double> segment_works{};
   std::vector<double> segment_term_counts{};
