@@ -19,9 +19,10 @@ constexpr double kExponentDecay = 0.25;
 // Buffers and spare slots add this share to the memory of a small operator, and half of it at this term count.
 constexpr double kBufferShare = 0.3;
 constexpr double kBufferTermCount = 2e6;
-// Work takes this much longer once the operator is far larger than the processor's cache.
-constexpr double kCacheMissShare = 0.5;
-constexpr double kProcessorCacheBytes = 2e8;
+// Misses of the caches and of address translation add this share to the time of a huge operator, and half of it at this
+// size.
+constexpr double kCacheMissShare = 1;
+constexpr double kCacheMissBytes = 1e9;
 
 Pilots select_fitted_pilots(Pilots pilots) {
   size_t count = std::min<size_t>(pilots.size(), 2);
@@ -92,7 +93,7 @@ double extrapolate_bytes(Pilots pilots, double CutoffCost::*bytes, double term_c
 }
 
 double compute_relative_time(const CutoffCost& cost) {
-  return cost.work * (1 + kCacheMissShare / (1 + kProcessorCacheBytes / (cost.required_bytes + cost.cache_bytes)));
+  return cost.work * (1 + kCacheMissShare / (1 + kCacheMissBytes / (cost.required_bytes + cost.cache_bytes)));
 }
 
 // Small pilots have costs that grow more slowly than their work, so the rate is that of the last pilots' difference.

@@ -13,6 +13,8 @@ namespace {
 constexpr double kMaxObservedGrowth = 8;
 // A deviation from the forecast counts in full once the run has reached this fraction of its time or of its terms.
 constexpr double kConclusiveFraction = 0.5;
+// A finer cutoff reaches its peak later than the pilots did, by up to about this fraction of the steps.
+constexpr double kMaxProfileDelay = 0.125;
 // A level of a tolerance takes about this many times the work of all previous ones.
 constexpr double kNextLevelWorkRatio = 2;
 
@@ -21,6 +23,13 @@ double interpolate_fraction(const std::vector<double>& fractions, double positio
   const double scaled_position = std::min(position, 1.0) * static_cast<double>(fractions.size() - 1);
   const size_t index = std::min(static_cast<size_t>(scaled_position), fractions.size() - 2);
   return std::lerp(fractions[index], fractions[index + 1], scaled_position - static_cast<double>(index));
+}
+
+// Returns the fraction nearest to `actual` that the profile has at `position` or, if it is delayed, before that.
+double match_fraction(const std::vector<double>& fractions, double position, double actual) {
+  const double delay = std::min({kMaxProfileDelay, position / 2, (1 - position) / 2});
+  return std::min(std::max(actual, interpolate_fraction(fractions, position - delay)),
+                  interpolate_fraction(fractions, position));
 }
 
 // Returns the factor for the rest of a quantity, of whose forecast total `actual` was reached in place of `expected`.
@@ -76,16 +85,17 @@ void ForecastTracker::apply_profile(const RunForecast& forecast, RemainingCost& 
   // The profile does not resolve the growth within its first segment.
   const bool is_resolved = position * static_cast<double>(forecast.time_fractions.size() - 1) > 0.999;
 
-  const double time_fraction = interpolate_fraction(forecast.time_fractions, position);
-  const double elapsed_fraction = forecast.seconds_per_work * present_.work / forecast.thread_seconds;
+  const double elapsed_fraction = forecast.seconds_per_work * present_.work / std::max(forecast.thread_seconds, 1e-9);
+  const double time_fraction = match_fraction(forecast.time_fractions, position, elapsed_fraction);
   cost.thread_seconds = forecast.thread_seconds * (1 - time_fraction);
   cost.peak_stored_term_count = std::max(forecast.peak_stored_term_count, present_.peak_term_count);
-  if (!is_resolved || !std::isfinite(elapsed_fraction)) return;
+  if (!is_resolved) return;
   cost.thread_seconds *= compute_correction(elapsed_fraction, time_fraction);
 
   const double term_fraction = interpolate_fraction(forecast.term_fractions, position);
+  const double reached_fraction = present_.peak_term_count / std::max(forecast.peak_stored_term_count, 1.0);
   const double correction =
-      compute_correction(present_.peak_term_count / forecast.peak_stored_term_count, term_fraction);
+      compute_correction(reached_fraction, match_fraction(forecast.term_fractions, position, reached_fraction));
   cost.peak_stored_term_count = std::max(correction * forecast.peak_stored_term_count, present_.peak_term_count);
   // After the forecast peak, the observed growth shows whether the peak comes later.
   if (term_fraction > 0 && term_fraction < 1)

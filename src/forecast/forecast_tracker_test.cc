@@ -59,6 +59,13 @@ TEST_F(ForecastTrackerTest, PredictsSuddenGrowthAndFollowsALateDeviation) {
   EXPECT_NEAR(cost.peak_stored_term_count.value(), 3e9, 1);
 }
 
+TEST_F(ForecastTrackerTest, ADelayedPeakIsNoLowerPeak) {
+  for (int step = 0; step < 3; ++step) record_step(300'000'000, 300);
+  const RemainingCost cost = tracker_.predict_remaining_cost(forecast_);
+  EXPECT_NEAR(cost.thread_seconds, 700, 0.01);
+  EXPECT_NEAR(cost.peak_stored_term_count.value(), 1e9, 1);
+}
+
 TEST_F(ForecastTrackerTest, WithoutAForecastTheGrowthContinues) {
   record_step(1000, 1);
   record_step(3000, 4);

@@ -1,5 +1,6 @@
 #include "forecast/machine_speed.h"
 
+#include <algorithm>
 #include <cstdint>
 #include <vector>
 
@@ -9,22 +10,26 @@
 namespace paulimesh {
 
 double measure_machine_speed() {
-  constexpr double kMeasuredSeconds = 0.04;
+  constexpr size_t kSampleCount = 200;
+  constexpr uint64_t kUpdatesPerSample = 100'000;
   constexpr double kNominalUpdatesPerSecond = 5e8;
-  constexpr size_t kTableSize = 1 << 18;
+  // The table fits a core's own cache, whose speed varies least from one moment to the next.
+  constexpr size_t kTableSize = 1 << 14;
   std::vector<uint64_t> table(kTableSize);
-  const double start_seconds = read_thread_seconds();
-  uint64_t update_count = 0;
-  double seconds = 0;
-  for (; seconds < kMeasuredSeconds; seconds = read_thread_seconds() - start_seconds) {
-    for (const uint64_t value : table) {
-      const uint64_t hash = mix_bits(value + ++update_count);
+  std::vector<double> sample_seconds(kSampleCount);
+  for (double& seconds : sample_seconds) {
+    const double start_seconds = read_wall_seconds();
+    for (uint64_t index = 0; index < kUpdatesPerSample; ++index) {
+      const uint64_t hash = mix_bits(table[index % kTableSize] + index);
       table[hash % kTableSize] ^= mix_bits(hash);
     }
+    seconds = read_wall_seconds() - start_seconds;
   }
   // The volatile store keeps the compiler from removing the updates.
   [[maybe_unused]] const volatile uint64_t checksum = table.front();
-  return static_cast<double>(update_count) / seconds / kNominalUpdatesPerSecond;
+  // The median omits the samples in which the thread was descheduled.
+  std::ranges::nth_element(sample_seconds, sample_seconds.begin() + kSampleCount / 2);
+  return kUpdatesPerSample / sample_seconds[kSampleCount / 2] / kNominalUpdatesPerSecond;
 }
 
 }  // namespace paulimesh

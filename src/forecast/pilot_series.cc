@@ -145,6 +145,7 @@ uint32_t PilotSeries::select_thread_count(double term_count) const {
 Pilot PilotSeries::run_pilot(const SampledRun& run, double cutoff, bool computes_corrections) {
   Program program = *run.program;
   program.accuracy.reset();
+  program.exact_variant.reset();
   program.computes_corrections = program.computes_corrections && computes_corrections;
   const double own_cutoff = get_effective_cutoff(program.truncation);
   if (job_.accuracy || cutoff != target_cutoff_) {
