@@ -95,6 +95,8 @@ struct GateClass {
   Attenuation attenuation = 0;
 };
 
+struct ProbeSettings;
+
 // Consecutive rounds whose cosines are applied lazily. Within a scaling span, a term's stored value is its coefficient
 // divided by the cosines of the gates so far that it anticommutes with. The scaling pass that ends the scaling span
 // multiplies them back.
@@ -108,8 +110,8 @@ struct ScalingSpan {
   ParitySet single_gates;
   std::vector<Attenuation> single_attenuations;
   uint32_t gate_count = 0;
-  uint32_t max_mode_degree = 0;       // The largest number of gates that one mode anticommutes with.
-  bool has_symmetric_probes = false;  // For assign_probes, if terms stand for their orbits.
+  uint32_t max_mode_degree = 0;                   // The largest number of gates that one mode anticommutes with.
+  const ProbeSettings* probe_settings = nullptr;  // Required by assign_probes.
 
   [[nodiscard]] size_t get_byte_count() const;
   // A bound on the number of gates that a term of `size_class` anticommutes with.

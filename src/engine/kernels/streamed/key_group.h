@@ -123,7 +123,7 @@ PAULIMESH_INLINE void find_gates(const StreamedPass& pass, const KeyGroup<kWordC
   for (; 2 * block < pass.get_gate_word_count(); ++block) gates[block] = {};
 }
 
-// Adds the attenuation of each of the first `count` sets of gates to `sums`.
+// Adds the attenuation of each of the first `count` sets of gates to `sums`, which has whole vectors.
 inline void add_attenuations(const GateBlock& block, const GateGroup& gates, size_t count,
                              Attenuation* __restrict sums) {
   if (block.byte_attenuations.empty()) {
@@ -132,16 +132,41 @@ inline void add_attenuations(const GateBlock& block, const GateGroup& gates, siz
       sums[key] += static_cast<uint64_t>(std::popcount(gates[key].low) + std::popcount(gates[key].high)) * attenuation;
     return;
   }
-  const std::array<Attenuation, 256>* tables = block.byte_attenuations.data();
-  const size_t table_count = block.byte_attenuations.size();
-  for (size_t key = 0; key < count; ++key) {
-    const auto* bytes = reinterpret_cast<const uint8_t*>(&gates[key]);
-    Attenuation sum = sums[key];
+#if PAULIMESH_VECTOR_BYTES == 64
+  // One permutation looks up four gates for eight keys.
+  constexpr size_t kVectorCount = kKeyGroupSize / kRealsPerVector;
+  Words totals[kVectorCount] = {};  // NOLINT(modernize-avoid-c-arrays): see ByteMatrix.
+  for (size_t first = 0; first < block.nibble_attenuations.size(); first += 16) {
+    Words words[kVectorCount];  // NOLINT(modernize-avoid-c-arrays): see ByteMatrix.
 #pragma GCC unroll 8
-    for (size_t byte = 0; byte < sizeof(GateBits) && byte < table_count; byte += 2)
-      sum += tables[byte][bytes[byte]] + tables[byte + 1][bytes[byte + 1]];
-    sums[key] = sum;
+    for (size_t index = 0; index < kVectorCount; ++index) {
+      const WordVectors pairs = load_pairs(&gates[index * kRealsPerVector]);
+      words[index] = first == 0 ? pairs.low : pairs.high;
+    }
+    for (size_t nibble = first; nibble < std::min(first + 16, block.nibble_attenuations.size()); ++nibble) {
+      const auto low = load_value<__m512i>(block.nibble_attenuations[nibble].data());
+      const auto high = load_value<__m512i>(block.nibble_attenuations[nibble].data() + kRealsPerVector);
+#pragma GCC unroll 8
+      for (size_t index = 0; index < kVectorCount; ++index) {
+        totals[index] += Words(_mm512_permutex2var_epi64(low, __m512i(words[index]), high));
+        words[index] >>= 4;
+      }
+    }
   }
+#pragma GCC unroll 8
+  for (size_t index = 0; index < kVectorCount; ++index) {
+    Attenuation* address = sums + index * kRealsPerVector;
+    if (index * kRealsPerVector < count) store_value(address, load_value<Words>(address) + totals[index]);
+  }
+#else
+  for (size_t byte = 0; byte < block.byte_attenuations.size(); byte += 4) {
+    const std::array<Attenuation, 256>* tables = &block.byte_attenuations[byte];
+    for (size_t key = 0; key < count; ++key) {
+      const uint8_t* bytes = reinterpret_cast<const uint8_t*>(&gates[key]) + byte;
+      sums[key] += tables[0][bytes[0]] + tables[1][bytes[1]] + tables[2][bytes[2]] + tables[3][bytes[3]];
+    }
+  }
+#endif
 }
 
 // Stores the attenuation of each of the first `count` keys under `blocks`.
