@@ -33,6 +33,9 @@ std::vector<SampleJob> list_sample_jobs() {
   return {{"dense", make_random_job(dense, 1)},
           {"long_keys", make_random_job(long_keys, 2)},
           {"hubbard", make_hubbard_job({.time_step = 0.1, .step_count = 5}, 5e-4)},
+          {"orbit_rounds", make_hubbard_job({.time_step = 0.1, .step_count = 5}, 3e-4), EnginePath::kOrbitRounds},
+          {"streamed_orbits", make_hubbard_job({.size = 4, .time_step = 0.2, .step_count = 4}, 2e-3),
+           EnginePath::kStreamedOrbits},
           {"gradient", make_random_job(gradient, 3)}};
 }
 

@@ -5,7 +5,7 @@
 #include <string>
 #include <vector>
 
-#include "compiler/program.h"
+#include "reference/engine_paths.h"
 
 namespace paulimesh {
 
@@ -13,9 +13,10 @@ namespace paulimesh {
 struct SampleJob {
   std::string name;
   Job job;
+  EnginePath path = EnginePath::kFullOperator;
 };
 
-// Covers dense and sparse keys, both algebras, Clifford gates and a gradient.
+// Covers dense and sparse keys, both algebras, Clifford gates, a gradient and every EnginePath.
 std::vector<SampleJob> list_sample_jobs();
 
 // GoogleTest uses this to name parameterized tests.

@@ -45,7 +45,9 @@ inline Job decompile_program(Job job, const Program& program, const ModePermutat
   job.circuit = {{{gates.rbegin(), gates.rend()}}, 1, true};
   job.parameter_points = {std::vector<double>(job.parameter_names.size())};
   job.observables = {{"", {{{}, program.identity_coefficient}}}};
-  for (const CompiledTerm& term : program.observable) {
+  std::vector<CompiledTerm> terms = program.observable;
+  terms.insert(terms.end(), program.conserved_terms.begin(), program.conserved_terms.end());
+  for (const CompiledTerm& term : terms) {
     job.observables[0].terms.push_back(map_to_string(basis, make_identity_permutation(basis.modes.size()), term.modes));
     job.observables[0].terms.back().coefficient *= term.coefficient;
   }

@@ -19,7 +19,7 @@ class CheckpointTest : public ::testing::TestWithParam<SampleJob> {
     return cluster.save_operator();
   }
 
-  std::shared_ptr<const Program> program_ = compile_job(GetParam().job);
+  std::shared_ptr<const Program> program_ = compile_for_path(GetParam().job, GetParam().path);
   RunResult expected_ = run_program(program_);
 };
 
@@ -91,9 +91,9 @@ TEST(ExtensionTest, FinishedJobContinuesWithMoreRepetitions) {
   for (SampleJob& sample : list_sample_jobs()) {
     if (sample.job.gradient) continue;
     SCOPED_TRACE(sample.name);
-    const auto program = compile_job(sample.job);
+    const auto program = compile_for_path(sample.job, sample.path);
     sample.job.circuit.repeat -= 2;
-    ThreadCluster shorter_cluster(compile_job(sample.job), make_cluster_options(2));
+    ThreadCluster shorter_cluster(compile_for_path(sample.job, sample.path), make_cluster_options(2));
     shorter_cluster.finish_run();
     const SavedOperator saved = shorter_cluster.save_operator();
     expect_identical_results(ThreadCluster(program, make_cluster_options(3), &saved).finish_run(),

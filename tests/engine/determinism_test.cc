@@ -24,7 +24,7 @@ class DeterminismTest : public ::testing::TestWithParam<SampleJob> {
     }
   }
 
-  std::shared_ptr<const Program> program_ = compile_job(GetParam().job);
+  std::shared_ptr<const Program> program_ = compile_for_path(GetParam().job, GetParam().path);
   RunResult expected_ = run_program(program_);
 };
 
@@ -82,7 +82,7 @@ TEST_P(DeterminismTest, ThreadCountThatChangesBetweenSteps) {
 TEST_P(DeterminismTest, DigestDependsOnTheCoefficients) {
   Job job = GetParam().job;
   job.observables.front().terms.front().coefficient *= 1 + 1e-14;
-  EXPECT_NE(run_program(compile_job(job)).operator_digest, expected_.operator_digest);
+  EXPECT_NE(run_program(compile_for_path(job, GetParam().path)).operator_digest, expected_.operator_digest);
 }
 
 INSTANTIATE_TEST_SUITE_P(SampleJobs, DeterminismTest, ::testing::ValuesIn(list_sample_jobs()),

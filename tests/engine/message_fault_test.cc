@@ -4,6 +4,8 @@
 
 #include <gtest/gtest.h>
 
+#include "reference/engine_paths.h"
+#include "reference/hubbard_quench.h"
 #include "reference/random_jobs.h"
 #include "reference/thread_cluster.h"
 
@@ -14,11 +16,13 @@ namespace {
 using Fault = std::function<std::vector<std::string>(std::string message, std::mt19937_64& random)>;
 
 // Each run applies one fault to one of the messages from rank 1 to rank 0.
-class MessageFaultTest : public ::testing::Test {
+class MessageFaultTest : public ::testing::TestWithParam<EnginePath> {
  protected:
   static constexpr uint64_t kRunCount = 16;
 
   static std::shared_ptr<const Program> make_program() {
+    if (GetParam() != EnginePath::kFullOperator)
+      return compile_for_path(make_hubbard_job({.size = 3, .time_step = 0.2, .step_count = 2}, 0.01), GetParam());
     RandomJobOptions options;
     options.layer_count = 3;
     options.cutoff = 0.01;
@@ -53,17 +57,17 @@ class MessageFaultTest : public ::testing::Test {
   std::shared_ptr<const Program> program_ = make_program();
 };
 
-TEST_F(MessageFaultTest, DroppedMessage) {
+TEST_P(MessageFaultTest, DroppedMessage) {
   expect_no_result(
       [](const std::string& /*message*/, std::mt19937_64& /*random*/) { return std::vector<std::string>{}; });
 }
 
-TEST_F(MessageFaultTest, DuplicatedMessage) {
+TEST_P(MessageFaultTest, DuplicatedMessage) {
   expect_no_result(
       [](const std::string& message, std::mt19937_64& /*random*/) { return std::vector<std::string>(2, message); }, 1);
 }
 
-TEST_F(MessageFaultTest, FlippedBit) {
+TEST_P(MessageFaultTest, FlippedBit) {
   expect_no_result([](std::string message, std::mt19937_64& random) {
     if (message.empty()) message.push_back(0);
     char& byte = message[random() % message.size()];
@@ -72,14 +76,14 @@ TEST_F(MessageFaultTest, FlippedBit) {
   });
 }
 
-TEST_F(MessageFaultTest, ChangedLength) {
+TEST_P(MessageFaultTest, ChangedLength) {
   expect_no_result([](std::string message, std::mt19937_64& random) {
     message.resize(message.empty() || random() % 4 == 0 ? message.size() + 8 : random() % message.size());
     return std::vector<std::string>{message};
   });
 }
 
-TEST_F(MessageFaultTest, CancelledRunIsInterrupted) {
+TEST_P(MessageFaultTest, CancelledRunIsInterrupted) {
   std::atomic<bool> cancelled = false;
   ThreadClusterOptions options = make_cluster_options(2);
   options.engine.cancelled = &cancelled;
@@ -88,6 +92,9 @@ TEST_F(MessageFaultTest, CancelledRunIsInterrupted) {
   cancelled = true;
   EXPECT_THROW(cluster.finish_run(), Interrupted);
 }
+
+INSTANTIATE_TEST_SUITE_P(EnginePaths, MessageFaultTest, ::testing::ValuesIn(kEnginePaths),
+                         ::testing::PrintToStringParamName());
 
 }  // namespace
 }  // namespace paulimesh

@@ -3,7 +3,9 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
+#include "engine/orbits/string_mapper.h"
 #include "partition/planner.h"
+#include "reference/engine_paths.h"
 #include "reference/expectations.h"
 #include "reference/hubbard_quench.h"
 #include "reference/random_jobs.h"
@@ -19,7 +21,7 @@ struct Refusal {
   size_t failed_worker_count = 0;
 };
 
-class RefusalTest : public ::testing::Test {
+class RefusalTest : public ::testing::TestWithParam<EnginePath> {
  protected:
   static constexpr uint32_t kPartitionCount = 8;
 
@@ -73,17 +75,19 @@ class RefusalTest : public ::testing::Test {
     cluster.advance_steps(step_count);
     const Basis& basis = *program_->initial_basis;
     const PartitionMap map = make_random_map(basis.modes.size(), kPartitionCount, std::vector<double>{1});
+    const OrbitMap orbits(program_->symmetry, basis.algebra, basis.modes.size());
+    StringMapper mapper(orbits);
     return std::ranges::count_if(cluster.collect_terms(), [&](const auto& term) {
       const ModeList modes = decompose_string(basis, PauliString(basis.get_qubit_count(), term.first));
-      return map.partition_of_label[map.get_label(modes)] == partition;
+      return map.partition_of_label[map.get_label(mapper.find_representative(modes).modes)] == partition;
     });
   }
 
   std::shared_ptr<const Program> program_ =
-      compile_job(make_hubbard_job({.size = 6, .time_step = 0.1, .step_count = 4}, 3e-4));
+      compile_for_path(make_hubbard_job({.size = 6, .time_step = 0.1, .step_count = 4}, 3e-4), GetParam());
 };
 
-TEST_F(RefusalTest, PartitionCapacityNamesTheCountsAndIsReproducible) {
+TEST_P(RefusalTest, PartitionCapacityNamesTheCountsAndIsReproducible) {
   const ThreadClusterOptions options = make_capacity_options(1, 150);
   const CapacityError error = run_until_refused(options).error;
   EXPECT_EQ(error.kind, CapacityKind::kPartitionCapacity);
@@ -100,32 +104,32 @@ TEST_F(RefusalTest, PartitionCapacityNamesTheCountsAndIsReproducible) {
   }
 }
 
-TEST_F(RefusalTest, RequiredCountIsTheSmallestSufficientCapacity) {
+TEST_P(RefusalTest, RequiredCountIsTheSmallestSufficientCapacity) {
   const CapacityError error = run_until_refused(make_capacity_options(2, 150)).error;
   EXPECT_EQ(run_until_refused(make_capacity_options(2, error.required_count - 1)).error.step_index, error.step_index);
   EXPECT_GT(run_until_refused(make_capacity_options(2, error.required_count)).error.step_index, error.step_index);
 }
 
-TEST_F(RefusalTest, CapacityBeyond32BitsIsNotTruncated) {
+TEST_P(RefusalTest, CapacityBeyond32BitsIsNotTruncated) {
   expect_identical_results(run_program(program_, make_capacity_options(2, (uint64_t{1} << 32) + 1)),
                            run_program(program_));
 }
 
-TEST_F(RefusalTest, IndexCeiling) {
+TEST_P(RefusalTest, IndexCeiling) {
   for (const uint32_t worker_count : {1, 3}) {
     SCOPED_TRACE(::testing::Message() << "worker_count " << worker_count);
     ThreadClusterOptions options = make_cluster_options(worker_count, 2);
-    options.engine.index_ceiling = 1000;
+    options.engine.index_ceiling = GetParam() == EnginePath::kFullOperator ? 1000 : 300;
     const CapacityError error = run_until_refused(options).error;
     EXPECT_EQ(error.kind, CapacityKind::kIndexCeiling);
-    EXPECT_EQ(error.capacity, 1000U);
-    EXPECT_LE(error.term_count, 1000U);
+    EXPECT_EQ(error.capacity, options.engine.index_ceiling);
+    EXPECT_LE(error.term_count, options.engine.index_ceiling);
     expect_recovery(options, error);
   }
 }
 
-TEST_F(RefusalTest, Memory) {
-  program_ = compile_job(make_hubbard_job({.size = 6, .time_step = 0.1, .step_count = 5}, 1e-4));
+TEST_P(RefusalTest, Memory) {
+  program_ = compile_for_path(make_hubbard_job({.size = 6, .time_step = 0.1, .step_count = 5}, 1e-4), GetParam());
   for (const uint32_t worker_count : {1, 2}) {
     SCOPED_TRACE(::testing::Message() << "worker_count " << worker_count);
     ThreadClusterOptions options = make_cluster_options(worker_count);
@@ -145,7 +149,7 @@ TEST_F(RefusalTest, Memory) {
   }
 }
 
-TEST_F(RefusalTest, RefusedPropagationReleasesItsMemory) {
+TEST_P(RefusalTest, RefusedPropagationReleasesItsMemory) {
   MemoryBudget budget;
   EngineOptions options;
   options.thread_count = 3;
@@ -158,6 +162,9 @@ TEST_F(RefusalTest, RefusedPropagationReleasesItsMemory) {
   EXPECT_GT(budget.get_peak_bytes(), 0U);
   EXPECT_EQ(budget.get_used_bytes(), 0U);
 }
+
+INSTANTIATE_TEST_SUITE_P(EnginePaths, RefusalTest, ::testing::ValuesIn(kEnginePaths),
+                         ::testing::PrintToStringParamName());
 
 }  // namespace
 }  // namespace paulimesh

@@ -65,7 +65,7 @@ TEST(SymmetryFinderTest, FindsTheGroupsOfHubbardObservables) {
   EXPECT_EQ(find_quantity_order(R"("double_occupancy", "site": 21)"), 16);
   EXPECT_EQ(find_quantity_order(R"("spin_correlation", "sites": [20, 21])"), 16);
   EXPECT_EQ(find_quantity_order(R"("spin_correlation", "sites": [19, 20])"), 8);
-  EXPECT_EQ(find_quantity_order(R"("energy")"), 64);
+  EXPECT_EQ(find_quantity_order(R"("energy")"), 192);
 }
 
 TEST(SymmetryFinderTest, HubbardElementsAgreeWithStateVectors) {
@@ -209,13 +209,15 @@ TEST(SymmetryFinderTest, GradientNeedsEqualDerivatives) {
   EXPECT_EQ(find_checked_order(job), 4);
 }
 
-TEST(SymmetryFinderTest, GroupDoesNotDependOnTheRepetitionCount) {
+TEST(SymmetryFinderTest, GroupIsTheSameFromTwoRepetitionsOn) {
   // The Clifford gate moves the second repetition's rotations, which then have only one of the ring's mirrors.
   for (const auto& [gate, expected_order] :
        {std::pair{make_named_gate("swap", {0, 1}), 4U}, std::pair{make_named_gate("cx", {0, 1}), 1U}}) {
     Layers layers = make_ising_ring(6);
     layers.insert(layers.begin(), {gate});
     Job job = measure_all_qubits(make_circuit_job(6, layers), Pauli::kZ);
+    EXPECT_EQ(find_checked_order(job), 12);
+    job.circuit.repeat = 2;
     const SymmetryGroup group = compile_with_symmetries(job).symmetry;
     EXPECT_LE(group.get_order(), expected_order);
     for (job.circuit.repeat = 2; job.circuit.repeat < 5; ++job.circuit.repeat) {

@@ -20,11 +20,12 @@ Job make_ring_job(uint32_t step_count, uint32_t large_layer_index) {
     }
   }
   Job job = make_circuit_job(5, layers, 2);
+  job.arithmetic_version = 2;
   job.truncations[0] = {1e-6, 1e-6, {}};
   return job;
 }
 
-TEST(PathSelectionTest, OnlyTheLastLayerOfADeepCircuitMayHaveLargeAngles) {
+TEST(Version2LayoutTest, OnlyTheLastLayerOfADeepCircuitMayHaveLargeAngles) {
   const Job job = make_ring_job(40, 40);
   const Program program = compile_program(job, {});
   EXPECT_EQ(program.round_path, RoundPath::kOrbitRounds);
