@@ -1,5 +1,6 @@
 #include "compiler/path_selection.h"
 
+#include <algorithm>
 #include <cmath>
 #include <utility>
 
@@ -13,31 +14,45 @@ namespace {
 
 // These constants belong to kArithmeticVersion. journal/path-selection.md has the measurements behind them.
 
-// From this order on, orbits gain at any angle and with any number of groups.
-constexpr uint32_t kMinProfitableOrder = 4;
-// Below that order only the cache gains, and only if few terms branch, the same ones in each step.
-constexpr double kMaxCachedAngle = 0.26;
-constexpr double kMaxCachedAngleSpread = 1.25;
-// The choice must not depend on `repeat`, so a repetition with few groups is taken to be repeated.
-constexpr size_t kMaxCachedGroupCount = 12;
+// The time of orbit rounds without a symmetry, relative to single rounds. It rises with the angles, since streamed
+// rounds are fastest if most terms branch.
+struct OrbitRoundCost {
+  double time_at_zero_angle;
+  double time_per_radian;
+};
+constexpr OrbitRoundCost kLongKeyCost{0.55, 3.3};
+constexpr OrbitRoundCost kShortKeyCost{1.2, 14};
+// Fermionic strings spread over all modes. Those of spins stay local, so that their streamed keys are short.
+constexpr size_t kMaxShortKeyModeCount = 128;
+// The choice must not depend on `repeat`, so a repetition with this few round groups is taken to be repeated.
+constexpr size_t kMaxRepeatedGroupCount = 24;
+constexpr size_t kMinCachedUseCount = 3;
+constexpr double kUncachedTimeFactor = 2;
 
-bool gains_from_cache(const Program& program, const RoundProfile& profile) {
-  return program.initial_basis->algebra == Algebra::kMajorana && profile.max_angle <= kMaxCachedAngle &&
-         profile.angle_spread <= kMaxCachedAngleSpread * program.symmetry.get_order() &&
-         profile.group_count <= kMaxCachedGroupCount * program.symmetry.get_order();
+double estimate_orbit_round_time(const Program& program, const RoundProfile& profile) {
+  const Basis& basis = *program.initial_basis;
+  const bool has_long_keys = basis.algebra == Algebra::kMajorana && basis.modes.size() > kMaxShortKeyModeCount;
+  const OrbitRoundCost cost = has_long_keys ? kLongKeyCost : kShortKeyCost;
+  const bool is_cached = profile.group_count <= kMaxRepeatedGroupCount ||
+                         profile.step_count >= kMinCachedUseCount * profile.distinct_step_count;
+  return (cost.time_at_zero_angle + cost.time_per_radian * profile.mean_angle) * (is_cached ? 1 : kUncachedTimeFactor) /
+         program.symmetry.get_order();
 }
 
-bool choose_orbit_rounds(Program& program, bool use_symmetry) {
+// Returns false, and leaves `program` unchanged, if single rounds on the full operator are expected to be fastest.
+bool choose_faster_path(Program& program, bool use_symmetry) {
   if (program.gradient || program.truncation.branch_cutoff < program.truncation.cutoff || !profile_rounds(program))
-    return false;
+    return use_symmetry && choose_streamed_orbits(program, 1);
   Program grouped = program;
   grouped.round_path = RoundPath::kOrbitRounds;
   if (use_symmetry) find_symmetries(grouped);
   const std::optional<RoundProfile> profile = profile_rounds(grouped);
-  if (!profile || (grouped.symmetry.get_order() < kMinProfitableOrder && !gains_from_cache(grouped, *profile)))
-    return false;
-  program = std::move(grouped);
-  return true;
+  const double relative_time = profile ? std::min(estimate_orbit_round_time(grouped, *profile), 1.0) : 1;
+  // The group of streamed orbits is a subgroup.
+  if (grouped.symmetry.get_order() >= kMinStreamedOrbitOrder && choose_streamed_orbits(program, relative_time))
+    return true;
+  if (relative_time < 1) program = std::move(grouped);
+  return relative_time < 1;
 }
 
 }  // namespace
@@ -49,8 +64,7 @@ void choose_round_path(Program& program, bool use_symmetry) {
   // The cutoff of a program with a tolerance is a placeholder.
   if (!program.accuracy && is_negligible_cutoff(program, program.truncation.cutoff)) return;
   auto exact_variant = program.accuracy ? std::make_shared<const Program>(program) : nullptr;
-  if (choose_orbit_rounds(program, use_symmetry) || (use_symmetry && choose_streamed_orbits(program)))
-    program.exact_variant = std::move(exact_variant);
+  if (choose_faster_path(program, use_symmetry)) program.exact_variant = std::move(exact_variant);
 }
 
 Program scale_cutoffs(const Program& program, int exponent) {

@@ -19,6 +19,7 @@ std::optional<RoundProfile> profile_rounds(const Program& program) {
   std::unordered_set<const void*> visited_lists;
   double max_angle_sum = 0;
   double angle_sum = 0;
+  size_t gate_count = 0;
   for (const GrowthStep& step : get_first_repetition(program)) {
     ++profile.step_count;
     if (!visited_lists.insert(step.operations.get()).second) continue;
@@ -32,6 +33,7 @@ std::optional<RoundProfile> profile_rounds(const Program& program) {
         group_max_angle = std::max(group_max_angle, std::abs(gate.angle));
         angle_sum += std::abs(gate.angle);
       }
+      gate_count += round->gates.size();
       group_gate_count += round->gates.size();
       if (round->continues_group) continue;
       profile.max_angle = std::max(profile.max_angle, group_max_angle);
@@ -42,6 +44,7 @@ std::optional<RoundProfile> profile_rounds(const Program& program) {
   }
   if (profile.group_count == 0) return std::nullopt;
   profile.distinct_step_count = visited_lists.size();
+  profile.mean_angle = angle_sum / static_cast<double>(gate_count);
   profile.angle_spread = max_angle_sum / angle_sum;
   return profile;
 }

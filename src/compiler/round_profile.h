@@ -13,6 +13,7 @@ struct RoundProfile {
   size_t distinct_step_count = 0;
   size_t group_count = 0;  // Of the distinct steps.
   double max_angle = 0;
+  double mean_angle = 0;
   // The sum over the gates of their round group's largest angle, over the sum of their own angles.
   double angle_spread = 1;
 };

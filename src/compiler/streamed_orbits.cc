@@ -10,9 +10,6 @@
 namespace paulimesh {
 namespace {
 
-// This constant and kMaxStreamedOrbitModeCount belong to kArithmeticVersion.
-constexpr uint32_t kMinOrder = 4;
-
 // Estimates the time with orbits under a group of `order`, relative to that without orbits. Rounds with orbits are
 // always streamed, so they pay for every term in every round, also if few terms branch.
 double estimate_relative_time(const Program& program, uint32_t order) {
@@ -45,14 +42,15 @@ bool has_symmetric_rounds(const Program& program) {
 
 }  // namespace
 
-bool choose_streamed_orbits(Program& program) {
+bool choose_streamed_orbits(Program& program, double max_relative_time) {
   if (program.initial_basis->modes.size() > kMaxStreamedOrbitModeCount ||
-      estimate_relative_time(program, kMaxSymmetryOrder) >= 1)
+      estimate_relative_time(program, kMaxSymmetryOrder) >= max_relative_time)
     return false;
   Program symmetric = program;
   find_symmetries(symmetric, LayerJoining::kForbidden);
   const uint32_t order = symmetric.symmetry.get_order();
-  if (order < kMinOrder || !has_symmetric_rounds(symmetric) || estimate_relative_time(symmetric, order) >= 1)
+  if (order < kMinStreamedOrbitOrder || !has_symmetric_rounds(symmetric) ||
+      estimate_relative_time(symmetric, order) >= max_relative_time)
     return false;
   program = std::move(symmetric);
   return true;

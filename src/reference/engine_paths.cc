@@ -11,6 +11,7 @@ std::shared_ptr<const Program> compile_for_path(const Job& job, EnginePath path)
   if (path == EnginePath::kFullOperator) return compile_job(job);
   auto program = std::make_shared<Program>(*compile_job(job));
   if (path == EnginePath::kOrbitRounds) program->round_path = RoundPath::kOrbitRounds;
+  if (!job.use_symmetry) return program;
   find_symmetries(*program, path == EnginePath::kOrbitRounds ? LayerJoining::kAllowed : LayerJoining::kForbidden);
   if (program->symmetry.get_order() == 1) throw std::logic_error("the job has no symmetry");
   return program;

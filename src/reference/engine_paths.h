@@ -14,7 +14,8 @@ enum class EnginePath : uint8_t { kFullOperator, kOrbitRounds, kStreamedOrbits }
 inline constexpr std::array kEnginePaths = {EnginePath::kFullOperator, EnginePath::kOrbitRounds,
                                             EnginePath::kStreamedOrbits};
 
-// Compiles `job` for `path`, whichever is faster. Throws std::logic_error if the path needs a symmetry that it lacks.
+// Compiles `job` for `path`, whichever is faster. Throws std::logic_error if a path with orbits finds no symmetry,
+// unless Job::use_symmetry is off.
 std::shared_ptr<const Program> compile_for_path(const Job& job, EnginePath path);
 
 // GoogleTest uses this to name parameterized tests.

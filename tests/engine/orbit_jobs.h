@@ -14,9 +14,7 @@ namespace paulimesh {
 inline constexpr uint64_t kPlannedTermCount = 20000;
 
 inline std::shared_ptr<const Program> compile_with_orbits(const Job& job) {
-  std::shared_ptr<const Program> program = compile_job_as_default(job);
-  EXPECT_EQ(program->round_path, RoundPath::kOrbitRounds);
-  return program;
+  return compile_for_path(job, EnginePath::kOrbitRounds);
 }
 
 // Rotations about each of `letters` on the bonds of a ring, and two fields. The observable is the sum of all Z.

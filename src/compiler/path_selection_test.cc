@@ -1,0 +1,42 @@
+#include <fmt/format.h>
+#include <gtest/gtest.h>
+
+#include "circuit/job_file/job_reader.h"
+#include "compiler/compiler.h"
+
+namespace paulimesh {
+namespace {
+
+// Returns the path and the group order of a model on the 11x11 lattice, with Z on the central site as the observable.
+std::pair<RoundPath, uint32_t> choose_path(std::string_view model_fields, bool use_symmetry = true) {
+  const std::string text = fmt::format(
+      R"({{"model": {{"size": [11, 11], "steps": 4, {}}}, "symmetry": {}, {}
+           "observable": [{{"pauli": "Z60", "coefficient": 1}}], "truncation": {{"cutoff": 1e-5}}}})",
+      model_fields, use_symmetry,
+      model_fields.find("ising") != std::string_view::npos ? R"("initial_states": ["neel"],)" : "");
+  const Program program = compile_program(parse_job(text, "job.json"), {});
+  return {program.round_path, program.symmetry.get_order()};
+}
+
+TEST(PathSelectionTest, FermionsUseOrbitRoundsAtSmallAndLargeAngles) {
+  for (const double time_step : {0.025, 0.3}) {
+    EXPECT_EQ(choose_path(fmt::format(R"("type": "hubbard", "interaction": 4, "time_step": {})", time_step)),
+              std::pair(RoundPath::kOrbitRounds, 8U));
+  }
+}
+
+TEST(PathSelectionTest, WithoutSymmetryOnlySmallFermionicAnglesUseTheCache) {
+  EXPECT_EQ(choose_path(R"("type": "hubbard", "interaction": 4, "time_step": 0.025)", false).first,
+            RoundPath::kOrbitRounds);
+  EXPECT_EQ(choose_path(R"("type": "hubbard", "interaction": 4, "time_step": 0.3)", false).first,
+            RoundPath::kSingleRounds);
+  EXPECT_EQ(choose_path(R"("type": "ising", "field": 1, "time_step": 0.01)", false).first, RoundPath::kSingleRounds);
+}
+
+TEST(PathSelectionTest, SpinsStreamTheirOrbitsAtLargeAngles) {
+  EXPECT_EQ(choose_path(R"("type": "ising", "field": 1, "time_step": 0.3)"), std::pair(RoundPath::kSingleRounds, 8U));
+  EXPECT_EQ(choose_path(R"("type": "ising", "field": 1, "time_step": 0.01)"), std::pair(RoundPath::kOrbitRounds, 8U));
+}
+
+}  // namespace
+}  // namespace paulimesh
