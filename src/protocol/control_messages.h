@@ -58,7 +58,6 @@ struct HeartbeatReply {
   double timeout_seconds = 0;  // After which the worker tries the next coordinator.
   // By job of `unsaved_job_ids`: the outcomes of all lower run indices are durable. An omitted job has ended durably.
   std::map<std::string, uint32_t> saved_run_counts{};
-  bool accepts_abbreviated_plans = false;
   bool awaits_plan = false;  // With `needs_registration`: no member has sent one of the abbreviated plans whole yet.
 };
 
@@ -66,7 +65,6 @@ struct PollRequest {
   SessionKey key;
   uint64_t version = 0;                // The leader answers when its version differs.
   std::vector<uint64_t> known_epochs;  // Their plans are abbreviated to `epoch`, since a plan lists every member.
-  bool accepts_packed_plans = false;
 };
 
 struct PollReply {
@@ -90,11 +88,10 @@ PAULIMESH_JSON_FIELDS(FileSlice, location, begin, end)
 PAULIMESH_JSON_FIELDS(CheckpointSource, step_index, state_file, term_files, own_slices)
 PAULIMESH_JSON_FIELDS(Member, worker, share, is_joining)
 PAULIMESH_JSON_FIELDS(AttemptPlan, attempt_id, epoch, job_id, job_revision, run_index, members, checkpoint, file_prefix,
-                      stop_step_index, refusal, resize_count, arithmetic_version, accepts_result_file, packed_members,
-                      is_abbreviated)
+                      stop_step_index, refusal, resize_count, packed_members, is_abbreviated)
 PAULIMESH_JSON_FIELDS(AttemptOrder, plan, directive, thread_count, memory_bytes, ignore_memory_estimate,
                       closed_step_index, is_short, saves_early, forecast)
-PAULIMESH_JSON_FIELDS(ForecastOrder, job_id, job_revision, arithmetic_version)
+PAULIMESH_JSON_FIELDS(ForecastOrder, job_id, job_revision)
 PAULIMESH_JSON_FIELDS(ForecastReport, order, forecast, cumulative_works, step_count, layer_count, seconds_per_work,
                       peak_stored_term_count, peak_bytes, cutoff_scales, point_count)
 PAULIMESH_JSON_FIELDS(DesiredState, attempts, files_to_copy, files_to_delete, pilots)
@@ -106,7 +103,7 @@ PAULIMESH_JSON_FIELDS(AttemptReport, attempt_id, epoch, phase, message, step_ind
                       busy_seconds, step_work, remaining_work, straggler, saved_part, capacity_error, result,
                       result_file, obstacle, statistics)
 PAULIMESH_JSON_FIELDS(WorkerIdentity, worker, machine, disk_id, arithmetic_version, thread_count, memory_bytes,
-                      source_digest, max_arithmetic_version, machine_speed)
+                      source_digest, machine_speed)
 PAULIMESH_JSON_FIELDS(WorkerReport, attempts, pilots, memory_used_bytes, disk_free_bytes, disk_error, unreachable_peers,
                       is_disk_hung)
 PAULIMESH_JSON_FIELDS(SessionKey, name, incarnation, leader_term)
@@ -114,8 +111,8 @@ PAULIMESH_JSON_FIELDS(EndedAttempt, order, report)
 PAULIMESH_JSON_FIELDS(Registration, protocol_version, identity, file_names, orders, ended_attempts, has_applied_state)
 PAULIMESH_JSON_FIELDS(Heartbeat, key, sequence_number, registration, file_changes, report, unsaved_job_ids)
 PAULIMESH_JSON_FIELDS(HeartbeatReply, leader_term, needs_registration, interval_seconds, timeout_seconds,
-                      saved_run_counts, accepts_abbreviated_plans, awaits_plan)
-PAULIMESH_JSON_FIELDS(PollRequest, key, version, known_epochs, accepts_packed_plans)
+                      saved_run_counts, awaits_plan)
+PAULIMESH_JSON_FIELDS(PollRequest, key, version, known_epochs)
 PAULIMESH_JSON_FIELDS(PollReply, version, state)
 PAULIMESH_JSON_FIELDS(JobTextRequest, job_id, job_revision)
 

@@ -3,12 +3,10 @@
 // The control protocol is declarative: a worker reports its state, and the leader answers with the desired state.
 // Both are complete, so a lost or repeated message changes nothing. See docs/scheduling.md.
 
-#include <algorithm>
 #include <compare>
 #include <cstdint>
 #include <optional>
 #include <string>
-#include <tuple>
 #include <vector>
 
 #include "engine/run_result.h"
@@ -69,8 +67,6 @@ struct AttemptPlan {
   std::optional<uint64_t> stop_step_index;
   std::optional<CapacityError> refusal;  // The reason for `stop_step_index`, for a new leader.
   uint32_t resize_count = 0;             // Of the attempt, up to this epoch.
-  uint32_t arithmetic_version = 1;       // The job's. A leader of 0.2.0 omits it.
-  bool accepts_result_file = false;      // The leader reads AttemptReport::result_file.
   // Only in messages; see compact_plans.h.
   std::string packed_members;
   bool is_abbreviated = false;
@@ -106,12 +102,7 @@ struct AttemptOrder {
 struct ForecastOrder {
   std::string job_id;
   uint64_t job_revision = 0;
-  uint32_t arithmetic_version = 1;  // Follows from the other fields, so comparisons ignore it.
-
-  auto operator<=>(const ForecastOrder& other) const {
-    return std::tie(job_id, job_revision) <=> std::tie(other.job_id, other.job_revision);
-  }
-  bool operator==(const ForecastOrder& other) const { return std::is_eq(*this <=> other); }
+  auto operator<=>(const ForecastOrder&) const = default;
 };
 
 // The forecast for a run with the job's finest cutoff. Work is in the unit of engine/work_forecaster.h.
@@ -226,19 +217,13 @@ struct WorkerIdentity {
   WorkerAddress worker;
   std::string machine;              // Copies on workers with equal values count as one.
   std::string disk_id;              // Random, and stored in the data directory.
-  uint32_t arithmetic_version = 0;  // The lowest that it runs, and the only one that a leader of 0.2.0 gives it.
+  uint32_t arithmetic_version = 0;  // A worker whose version is not the leader's only stores files.
   uint32_t thread_count = 1;
   uint64_t memory_bytes = 0;  // Available to attempts.
   // Of the sources that define the messages between members. All members of an attempt have the same.
   std::string source_digest{};
-  uint32_t max_arithmetic_version = 0;  // A worker of 0.2.0 omits it.
-  double machine_speed = 1;             // Of one thread, measured at the start; see forecast/machine_speed.h.
+  double machine_speed = 1;  // Of one thread, measured at the start; see forecast/machine_speed.h.
 };
-
-[[nodiscard]] inline bool supports_arithmetic_version(const WorkerIdentity& identity, uint32_t version) {
-  return version >= identity.arithmetic_version &&
-         version <= std::max(identity.arithmetic_version, identity.max_arithmetic_version);
-}
 
 struct WorkerReport {
   std::vector<AttemptReport> attempts;  // Ended attempts too, until the desired state omits them.

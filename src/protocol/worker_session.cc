@@ -161,7 +161,9 @@ class WorkerSession::Implementation {
     });
     apply_lock.unlock();
     ended_attempts_.fill_heartbeat(heartbeat);
-    if (heartbeat.registration && abbreviates_plans_) abbreviate_plans(*heartbeat.registration);
+    if (heartbeat.registration && deferred_registration_count_ < kMaxAbbreviatedRegistrationCount) {
+      abbreviate_plans(*heartbeat.registration);
+    }
     auto next_results = filter_results(heartbeat.report);
     const HeartbeatReply reply =
         nlohmann::json::parse(post_message(client_, kHeartbeatPath, encode_heartbeat(heartbeat), heartbeat_timeout_));
@@ -177,8 +179,6 @@ class WorkerSession::Implementation {
     heartbeat_timeout_ = std::chrono::ceil<std::chrono::milliseconds>(Seconds(reply.timeout_seconds));
     is_connected_ = is_registered_ = !reply.needs_registration;
     deferred_registration_count_ = reply.awaits_plan ? deferred_registration_count_ + 1 : 0;
-    abbreviates_plans_ =
-        reply.accepts_abbreviated_plans && deferred_registration_count_ < kMaxAbbreviatedRegistrationCount;
     if (!is_registered_) {
       return reply.awaits_plan ? kRetryDelay : Seconds(0);
     }
@@ -225,7 +225,6 @@ class WorkerSession::Implementation {
   // Returns whether a desired state was applied.
   bool poll_desired_state() {
     PollRequest request;
-    request.accepts_packed_plans = true;
     update_state([&] {
       request.key = key_;
       request.version = version_;
@@ -286,7 +285,6 @@ class WorkerSession::Implementation {
   std::map<uint64_t, SentResult> sent_results_;
   EndedAttempts ended_attempts_;
   std::string leader_url_;
-  bool abbreviates_plans_ = false;
   int deferred_registration_count_ = 0;
   std::chrono::milliseconds heartbeat_timeout_ = kInitialHeartbeatTimeout;
 

@@ -134,7 +134,7 @@ AttemptPhase Attempt::run_propagation() {
   const auto order = state_.get_order();
   const AttemptPlan& plan = order->plan;
   MemoryBudget& budget = memory_.get_budget();
-  const auto parsed = jobs_.load_job(plan.job_id, plan.job_revision, plan.arithmetic_version);
+  const auto parsed = jobs_.load_job(plan.job_id, plan.job_revision);
   job_bytes_ = parsed->heap_bytes;
   const auto program = compile_within_budget(parsed->job, parsed->runs.at(plan.run_index), budget);
   job_bytes_ += budget.get_used_bytes();

@@ -52,8 +52,7 @@ void ForecastRunner::run_pilot(const ForecastOrder& order) {
 }
 
 ForecastReport ForecastRunner::make_report(const ForecastOrder& order) {
-  const auto parsed =
-      jobs_.load_job(order.job_id, order.job_revision, order.arithmetic_version, budget_.get_limit_bytes());
+  const auto parsed = jobs_.load_job(order.job_id, order.job_revision, budget_.get_limit_bytes());
   MemoryBudget budget(kMaxPilotBytes, &budget_);
   ForecastReport report{order, forecast_job(parsed->job, context_.settings.machine_speed, budget, is_stopping_)};
   for (TruncationForecast& truncation : report.forecast.truncations)

@@ -12,11 +12,11 @@ constexpr std::chrono::seconds kUnusedLifetime{2};
 }  // namespace
 
 std::shared_ptr<const CachedJob> JobCache::load_job(const std::string& job_id, uint64_t job_revision,
-                                                    uint32_t arithmetic_version, uint64_t max_bytes) {
+                                                    uint64_t max_bytes) {
   std::shared_ptr<Entry> entry;
   {
     const std::scoped_lock lock(mutex_);
-    auto& slot = entries_[{job_id, job_revision, arithmetic_version}];
+    auto& slot = entries_[{job_id, job_revision}];
     if (!slot) slot = std::make_shared<Entry>();
     entry = slot;
   }
@@ -25,7 +25,7 @@ std::shared_ptr<const CachedJob> JobCache::load_job(const std::string& job_id, u
     entry->reservation.reset();
     entry->reservation.emplace(entry->budget.emplace(max_bytes, &context_.memory));
     run_with_heap_meter(*entry->reservation, [&] {
-      Job job = parse_job(fetch_text(job_id, job_revision), job_id, {.arithmetic_version = arithmetic_version});
+      Job job = parse_job(fetch_text(job_id, job_revision), job_id);
       std::vector<RunSelection> runs = list_runs(job);
       entry->cached = {std::move(job), std::move(runs)};
     });

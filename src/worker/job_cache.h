@@ -6,7 +6,7 @@
 #include <mutex>
 #include <optional>
 #include <string>
-#include <tuple>
+#include <utility>
 #include <vector>
 
 #include "circuit/model/job.h"
@@ -30,7 +30,7 @@ class JobCache {
   // Throws Interrupted if the leader is unavailable, InvalidInput, or HeapLimitExceeded if parsing needs more than
   // `max_bytes` or than the worker has free.
   std::shared_ptr<const CachedJob> load_job(const std::string& job_id, uint64_t job_revision,
-                                            uint32_t arithmetic_version, uint64_t max_bytes = UINT64_MAX);
+                                            uint64_t max_bytes = UINT64_MAX);
   // Removes the jobs that no attempt has used for a few seconds.
   void remove_unused_jobs();
 
@@ -47,7 +47,7 @@ class JobCache {
 
   WorkerContext& context_;
   std::mutex mutex_;
-  std::map<std::tuple<std::string, uint64_t, uint32_t>, std::shared_ptr<Entry>> entries_;
+  std::map<std::pair<std::string, uint64_t>, std::shared_ptr<Entry>> entries_;
 };
 
 }  // namespace paulimesh

@@ -41,7 +41,7 @@ void ResultPublisher::publish_final_result(const RunResult& result, const std::s
 
 void ResultPublisher::publish_result(RunResult result, bool is_final) {
   const auto order = state_.get_order();
-  if (!order->plan.accepts_result_file || count_result_bytes(result) <= kMaxReportedResultBytes) {
+  if (count_result_bytes(result) <= kMaxReportedResultBytes) {
     return state_.update_report([&](AttemptReport& report) {
       report.result = std::move(result);
       report.result_file.reset();

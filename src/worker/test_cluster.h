@@ -35,7 +35,6 @@ class TestCluster {
     AttemptOrder order;
     order.plan.attempt_id = order.plan.epoch = ++last_epoch;
     order.plan.job_id = "job";
-    order.plan.arithmetic_version = kArithmeticVersion;
     order.memory_bytes = UINT64_MAX;
     for (const size_t index : indices) order.plan.members.push_back({nodes[index].address});
     return order;

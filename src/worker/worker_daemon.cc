@@ -92,11 +92,10 @@ void run_worker_daemon(const WorkerOptions& options) {
   const WorkerIdentity identity{.worker = {settings.name, options.address},
                                 .machine = options.machine.empty() ? get_host_name() : options.machine,
                                 .disk_id = store.get_disk_id(),
-                                .arithmetic_version = kMinArithmeticVersion,
+                                .arithmetic_version = kArithmeticVersion,
                                 .thread_count = options.thread_count,
                                 .memory_bytes = settings.memory_bytes,
                                 .source_digest = PAULIMESH_SOURCE_DIGEST,
-                                .max_arithmetic_version = kArithmeticVersion,
                                 .machine_speed = settings.machine_speed};
   DelegateProxy delegate(watchdog);
   WorkerSession session(config, identity, store.list_file_names(), delegate);

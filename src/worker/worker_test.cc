@@ -77,7 +77,7 @@ ForecastReport run_pilot(const std::string& job_text) {
   TestCluster cluster(1, job_text);
   Worker& worker = *cluster.nodes[0].worker;
   DesiredState state;
-  state.pilots = {{"job", 1, kArithmeticVersion}};
+  state.pilots = {{"job", 1}};
   worker.apply_desired_state(state);
   TestCluster::wait_until([&] { return !worker.get_report().pilots.empty(); });
   ForecastReport report = worker.get_report().pilots.at(0);

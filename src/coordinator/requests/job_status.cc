@@ -211,7 +211,7 @@ nlohmann::json build_cluster_status(const ClusterState& state) {
     entry["address"] = identity.worker.address;
     entry["machine"] = identity.machine;
     entry["incarnation"] = worker.incarnation;
-    entry["arithmetic_version"] = std::max(identity.arithmetic_version, identity.max_arithmetic_version);
+    entry["arithmetic_version"] = identity.arithmetic_version;
     entry["state"] = get_worker_state_name(state, worker);
     const bool is_isolated = worker.is_up && worker.isolated_until > state.now;
     entry["message"] =

@@ -160,12 +160,12 @@ HeartbeatReply Leader::handle_heartbeat(Heartbeat heartbeat) {
 
 PollReply Leader::handle_poll(const PollRequest& request) {
   LargePlans large_plans;
-  PollReply reply = wait_for_desired_state(request, request.accepts_packed_plans ? &large_plans : nullptr);
+  PollReply reply = wait_for_desired_state(request, large_plans);
   if (reply.state) plan_packer_.complete_orders(*reply.state, large_plans, request.key.name);
   return reply;
 }
 
-PollReply Leader::wait_for_desired_state(const PollRequest& request, LargePlans* large_plans) {
+PollReply Leader::wait_for_desired_state(const PollRequest& request, LargePlans& large_plans) {
   auto state = shared_.lock_as_leader();
   const auto has_new_state = [&] {
     const WorkerState* worker = find_session(*state, request.key);
@@ -173,7 +173,7 @@ PollReply Leader::wait_for_desired_state(const PollRequest& request, LargePlans*
   };
   if (has_new_state() || state.wait_for_worker(request.key.name, kPollSeconds, has_new_state)) {
     if (const WorkerState* worker = find_session(*state, request.key); worker != nullptr && shared_.has_lease()) {
-      return {worker->version, build_desired_state(*state, *worker, request.known_epochs, large_plans)};
+      return {worker->version, build_desired_state(*state, *worker, request.known_epochs, &large_plans)};
     }
   }
   return {};

@@ -42,7 +42,7 @@ class Leader {
   void run_update_loop();
   void run_maintenance_loop();
   bool commit_writes();
-  PollReply wait_for_desired_state(const PollRequest& request, LargePlans* large_plans);
+  PollReply wait_for_desired_state(const PollRequest& request, LargePlans& large_plans);
 
   const std::unique_ptr<TlsContext> tls_;
   SharedState shared_;

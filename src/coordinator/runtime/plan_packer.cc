@@ -10,9 +10,7 @@ void PlanPacker::complete_orders(DesiredState& desired, const LargePlans& plans,
     const auto plan = plans.find(order.plan.epoch);
     if (plan == plans.end()) continue;
     const auto packed = get_packed_plan(plan->second);
-    const uint32_t arithmetic_version = order.plan.arithmetic_version;
     order.plan = packed->common_part;
-    order.plan.arithmetic_version = arithmetic_version;
     if (!order.plan.checkpoint) continue;
     // The first member returns the whole plan to a new leader.
     if (plan->second->members.front().worker.name == worker_name) order.plan.checkpoint = plan->second->checkpoint;
@@ -27,7 +25,6 @@ std::shared_ptr<const PlanPacker::PackedPlan> PlanPacker::get_packed_plan(
   if (const auto known = packed_plans_.find(plan->epoch); known != packed_plans_.end()) return known->second;
   PackedPlan packed{plan, *plan, {}};
   AttemptPlan& common_part = packed.common_part;
-  common_part.accepts_result_file = true;
   common_part.packed_members = pack_members(std::exchange(common_part.members, {}));
   if (common_part.checkpoint) {
     const std::vector<FileLocation> files = std::exchange(common_part.checkpoint->term_files, {});

@@ -81,7 +81,7 @@ void order_forecasts(Plan& plan) {
         job.job->runs.size() == job.runs.size() && state.now < record.submitted_at + kShortRunSeconds;
     if (!job.awaits_pilot() || may_end_soon || ordered_job_ids.contains(record.id)) continue;
     const auto entry = std::ranges::find_if(workers, [&](const auto& item) {
-      return supports_arithmetic_version(item.second->worker->get_identity(), record.arithmetic_version);
+      return item.second->worker->get_identity().arithmetic_version == kArithmeticVersion;
     });
     if (entry == workers.end()) continue;
     WorkerPlan& worker = *workers.extract(entry).mapped();

@@ -44,7 +44,7 @@ void add_identical_runs(SchedulerState& scheduler, ActiveJob& job, JobHistory& h
   scheduler.identical_run_count += digests.size();
   for (const std::string& digest : digests) {
     const auto run_index = static_cast<uint32_t>(history.run_keys.size());
-    history.run_keys.push_back(fmt::format("{} {} {}", digest, record.arithmetic_version, record.user));
+    history.run_keys.push_back(fmt::format("{} {}", digest, record.user));
     scheduler.identical_runs[history.run_keys.back()].runs.insert({record.id, run_index});
   }
 }

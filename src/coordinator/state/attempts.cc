@@ -178,10 +178,9 @@ void remove_member(ClusterState& state, ActiveAttempt& attempt, const WorkerStat
 void adopt_attempt(ClusterState& state, WorkerState& worker, const AttemptOrder& order) {
   const AttemptPlan& plan = order.plan;
   const auto job = state.active_jobs.find(plan.job_id);
-  // A replay that an older build ordered or reports lacks its refusal, and is repeated.
   if (job == state.active_jobs.end() || job->second.record->revision != plan.job_revision ||
-      (plan.stop_step_index && !plan.refusal) || plan.run_index >= job->second.end_run_index ||
-      job->second.outcomes.contains(plan.run_index) || plan.members.empty()) {
+      plan.run_index >= job->second.end_run_index || job->second.outcomes.contains(plan.run_index) ||
+      plan.members.empty()) {
     return;
   }
   ActiveRun& run = job->second.runs[plan.run_index];

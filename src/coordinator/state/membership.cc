@@ -165,8 +165,7 @@ HeartbeatReply apply_heartbeat(ClusterState& state, Heartbeat heartbeat, bool& n
   const double timeout_seconds = state.options.worker_timeout_seconds;
   HeartbeatReply reply{.leader_term = state.cluster.leader_term,
                        .interval_seconds = timeout_seconds / kHeartbeatsPerTimeout,
-                       .timeout_seconds = timeout_seconds / 2,
-                       .accepts_abbreviated_plans = true};
+                       .timeout_seconds = timeout_seconds / 2};
   WorkerState* worker = find_session(state, heartbeat.key);
   for (const std::string& job_id : heartbeat.unsaved_job_ids) {
     if (const auto count = count_saved_runs(state, job_id)) reply.saved_run_counts[job_id] = *count;
@@ -223,10 +222,8 @@ DesiredState build_desired_state(ClusterState& state, const WorkerState& worker,
       (*large_plans)[plan.epoch] = attempt.plan;
     } else if (!is_known) {
       order.plan = plan;
-      order.plan.accepts_result_file = true;
       if (plan.checkpoint) order.plan.checkpoint->own_slices.reset();
     }
-    order.plan.arithmetic_version = state.jobs.at(plan.job_id).record.arithmetic_version;
     order.directive = attempt.directive;
     order.thread_count = member.thread_count;
     order.memory_bytes = member.memory_bytes;
@@ -240,9 +237,7 @@ DesiredState build_desired_state(ClusterState& state, const WorkerState& worker,
     }
   }
   for (const ForecastOrder& pilot : worker.pilots) {
-    const auto job = state.jobs.find(pilot.job_id);
-    if (job == state.jobs.end()) continue;
-    desired.pilots.emplace_back(pilot).arithmetic_version = job->second.record.arithmetic_version;
+    if (state.jobs.contains(pilot.job_id)) desired.pilots.push_back(pilot);
   }
   for (const auto& [name, location] : worker.files_to_copy) desired.files_to_copy.push_back(location);
   std::ranges::copy_n(worker.files_to_delete.begin(), std::min(worker.files_to_delete.size(), kMaxDeletionCount),

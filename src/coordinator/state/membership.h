@@ -18,7 +18,7 @@ HeartbeatReply apply_heartbeat(ClusterState& state, Heartbeat heartbeat, bool& n
 
 // Returns null unless `key` is that of the worker's present session.
 WorkerState* find_session(ClusterState& state, const SessionKey& key);
-// If `large_plans` is set, those plans go there, and their orders get only the epoch and the arithmetic version.
+// If `large_plans` is set, those plans go there, and their orders get only the epoch.
 DesiredState build_desired_state(ClusterState& state, const WorkerState& worker,
                                  const std::vector<uint64_t>& known_epochs, LargePlans* large_plans = nullptr);
 

@@ -250,7 +250,7 @@ std::string describe_lack_of_workers(const ClusterState& state) {
   bool has_usable_worker = false;
   for (const auto& [name, worker] : state.workers) {
     if (!is_usable(state, worker)) continue;
-    if (supports_arithmetic_version(worker.get_identity(), kArithmeticVersion)) return {};
+    if (worker.get_identity().arithmetic_version == kArithmeticVersion) return {};
     has_usable_worker = true;
   }
   if (!has_usable_worker) return append_missing_workers(state, "no worker is available");
