@@ -1,4 +1,5 @@
 #include <algorithm>
+#include <map>
 #include <numeric>
 #include <queue>
 #include <random>
@@ -12,12 +13,6 @@
 
 namespace paulimesh {
 namespace {
-
-// A bijection that is not linear, so labels that a conserved parity confines to a subspace still spread evenly.
-uint32_t mix_label(uint32_t label) {
-  for (const uint32_t multiplier : {0x9e37U, 0x6b2dU, 0xc4a5U}) label = (label ^ label >> 7) * multiplier % kLabelCount;
-  return label ^ label >> 8;
-}
 
 // Gives each of `partitions`, in order, to the worker with the largest deficit, and updates `deficits`.
 void fill_deficits(PartitionMap& map, std::span<const uint32_t> partitions, std::span<const double> weights,
@@ -56,6 +51,17 @@ PartitionMap make_random_map(uint32_t mode_count, uint32_t partition_count, std:
   map.owner_of_partition.assign(partition_count, UINT16_MAX);
   assign_partitions(map, std::vector<uint64_t>(partition_count, 1), shares);
   return map;
+}
+
+void locate_owners(PartitionMap& map, const OperatorSample& sample) {
+  std::map<uint16_t, std::map<uint16_t, double>> weights;  // By owner and by the rank that stores the terms.
+  sample.visit_terms([&](const OperatorSample::Term& term, std::span<const Mode> modes) {
+    weights[map.get_owner(map.get_label(modes))][term.rank] += term.weight;
+  });
+  for (uint16_t& owner : map.owner_of_partition) {
+    if (const auto entry = weights.find(owner); entry != weights.end())
+      owner = std::ranges::max_element(entry->second, {}, [](const auto& weight) { return weight.second; })->first;
+  }
 }
 
 void assign_partitions(PartitionMap& map, std::span<const uint64_t> partition_term_counts,

@@ -14,7 +14,7 @@ GateIndex::GateIndex(const Basis& basis, std::span<const CompiledGate* const> ga
   }
 }
 
-void GateIndex::append_anticommuting_gates(const ModeList& modes, std::vector<uint32_t>& gate_indices) {
+void GateIndex::append_anticommuting_gates(std::span<const Mode> modes, std::vector<uint32_t>& gate_indices) {
   size_t end = gate_indices.size();
   const auto toggle_gates = [&](std::span<const uint32_t> gates) {
     for (const uint32_t gate : gates) {

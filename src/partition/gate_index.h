@@ -15,7 +15,7 @@ class GateIndex {
   GateIndex(const Basis& basis, std::span<const CompiledGate* const> gates);
 
   // Appends indices into `gates` to `gate_indices`, in no particular order.
-  void append_anticommuting_gates(const ModeList& modes, std::vector<uint32_t>& gate_indices);
+  void append_anticommuting_gates(std::span<const Mode> modes, std::vector<uint32_t>& gate_indices);
 
   // For each mode, the gates whose generators contain it.
   [[nodiscard]] const std::vector<std::vector<uint32_t>>& get_gates_of_mode() const { return gates_of_mode_; }

@@ -1,8 +1,10 @@
 #include "partition/parity_candidates.h"
 
 #include <algorithm>
+#include <cmath>
 #include <map>
 #include <optional>
+#include <queue>
 #include <random>
 #include <set>
 
@@ -12,6 +14,7 @@ namespace {
 constexpr size_t kMaxConservedParityCount = 4;
 constexpr size_t kRegionAttemptCount = 128;
 constexpr size_t kRandomCandidateCount = 16;
+constexpr double kMaxGateLength = 16;
 
 // Returns a basis of the parities that no gate changes, without those of modes that no gate acts on.
 std::vector<BitSet> find_conserved_parities(const TrafficModel& model) {
@@ -23,7 +26,7 @@ std::vector<BitSet> find_conserved_parities(const TrafficModel& model) {
   }
   for (const TrafficModel::Gate& gate : model.gates) {
     BitSet odd_vectors(mode_count);
-    for (const Mode mode : *gate.generator) odd_vectors ^= rows[mode];
+    for (const Mode mode : gate.generator) odd_vectors ^= rows[mode];
     std::optional<size_t> pivot;
     odd_vectors.visit_bits([&](size_t index) { pivot = index; });
     if (!pivot) continue;
@@ -63,24 +66,27 @@ std::set<BitSet> list_patterns(const TrafficModel& model, std::span<const double
   return patterns;
 }
 
-// In the gate graph, two modes are adjacent if they share a generator or are the two modes of a qubit.
-std::vector<uint32_t> measure_distances(const TrafficModel& model, Mode source) {
+// In the gate graph, two modes are adjacent if they share a generator or are the two modes of a qubit. With
+// `weighs_gates`, a gate's length is inversely proportional to its angle, so that weak couplings do not bend the
+// regions.
+std::vector<uint32_t> measure_distances(const TrafficModel& model, Mode source, bool weighs_gates) {
+  double max_angle = 0;
+  for (const TrafficModel::Gate& gate : model.gates) max_angle = std::max(max_angle, gate.max_angle);
   std::vector<uint32_t> distances(model.gates_of_mode.size(), UINT32_MAX);
   std::vector<bool> is_gate_visited(model.gates.size());
-  std::vector<Mode> queue;
+  std::priority_queue<std::pair<uint32_t, Mode>, std::vector<std::pair<uint32_t, Mode>>, std::greater<>> queue;
   const auto reach_mode = [&](Mode mode, uint32_t distance) {
-    if (distances[mode] != UINT32_MAX) return;
-    distances[mode] = distance;
-    queue.push_back(mode);
+    if (distance < distances[mode]) queue.emplace(distances[mode] = distance, mode);
   };
-  reach_mode(source, 0);
-  for (size_t index = 0; index < queue.size(); ++index) {  // NOLINT(modernize-loop-convert): the queue grows.
-    const Mode mode = queue[index];
-    if (model.algebra == Algebra::kPauli) reach_mode(mode ^ 1, distances[mode] + 1);
+  for (reach_mode(source, 0); !queue.empty();) {
+    const auto [distance, mode] = queue.top();
+    queue.pop();
+    if (model.algebra == Algebra::kPauli) reach_mode(model.first_images[mode ^ 1], distance + 1);
     for (const uint32_t gate : model.gates_of_mode[mode]) {
       if (is_gate_visited[gate]) continue;
       is_gate_visited[gate] = true;
-      for (const Mode neighbor : *model.gates[gate].generator) reach_mode(neighbor, distances[mode] + 1);
+      const double length = weighs_gates ? std::fmin(max_angle / model.gates[gate].max_angle, kMaxGateLength) : 1;
+      for (const Mode neighbor : model.gates[gate].generator) reach_mode(neighbor, distance + std::lround(length));
     }
   }
   return distances;
@@ -91,14 +97,16 @@ std::set<BitSet> list_regions(const TrafficModel& model, std::span<const double>
   std::discrete_distribution<size_t> occupied_modes(occupations.begin(), occupations.end());
   std::set<BitSet> regions;
   for (size_t attempt = 0; attempt < kRegionAttemptCount; ++attempt) {
-    const std::vector<uint32_t> inner_distances = measure_distances(model, static_cast<Mode>(occupied_modes(random)));
+    const std::vector<uint32_t> inner_distances =
+        measure_distances(model, static_cast<Mode>(occupied_modes(random)), attempt % 3 != 0);
     const uint32_t separation = attempt % 4 == 3 ? 2 + random() % 3 : 1;
     std::vector<Mode> outer_modes;
     for (size_t mode = 0; mode < occupations.size(); ++mode) {
       if (inner_distances[mode] == separation) outer_modes.push_back(static_cast<Mode>(mode));
     }
     if (outer_modes.empty()) continue;
-    const std::vector<uint32_t> outer_distances = measure_distances(model, outer_modes[random() % outer_modes.size()]);
+    const std::vector<uint32_t> outer_distances =
+        measure_distances(model, outer_modes[random() % outer_modes.size()], attempt % 3 != 0);
     BitSet region(occupations.size());
     for (size_t mode = 0; mode < occupations.size(); ++mode) {
       if (inner_distances[mode] < outer_distances[mode]) region.flip_bit(mode);
@@ -110,7 +118,12 @@ std::set<BitSet> list_regions(const TrafficModel& model, std::span<const double>
 
 }  // namespace
 
-std::vector<BitSet> list_parity_candidates(const TrafficModel& model, std::span<const double> occupations) {
+std::vector<BitSet> list_parity_candidates(const TrafficModel& model) {
+  std::vector<double> occupations(model.gates_of_mode.size());
+  for (const TrafficModel::Period& period : model.periods) {
+    for (const Mode mode : period.modes) occupations[mode] += period.time_fraction;
+  }
+  if (std::ranges::max(occupations) == 0) return {BitSet(occupations.size())};
   std::mt19937_64 random(occupations.size());
   const std::set<BitSet> patterns = list_patterns(model, occupations);
   std::set<BitSet> candidates = patterns;

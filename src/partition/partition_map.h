@@ -14,6 +14,12 @@ inline constexpr int kLabelBitCount = 16;
 inline constexpr uint32_t kLabelCount = 1 << kLabelBitCount;
 inline constexpr uint32_t kDefaultPartitionCount = 2048;
 
+// A bijection that is not linear, so labels that a conserved parity confines to a subspace still spread evenly.
+inline uint32_t mix_label(uint32_t label) {
+  for (const uint32_t multiplier : {0x9e37U, 0x6b2dU, 0xc4a5U}) label = (label ^ label >> 7) * multiplier % kLabelCount;
+  return label ^ label >> 8;
+}
+
 // Maps strings to labels, labels to partitions and partitions to workers.
 struct PartitionMap {
   std::vector<Label> mode_labels;

@@ -24,8 +24,7 @@ class PlannerTest : public ::testing::Test {
     }
     program_.initial_basis = std::make_shared<Basis>(Basis{Algebra::kMajorana, std::vector<PauliString>(kModeCount)});
     program_.steps.emplace_back().operations = std::make_shared<std::vector<Operation>>(1, round_);
-    sample_.terms = draw_terms(20000);
-    sample_.branching_terms = draw_terms(2000);
+    terms_ = draw_terms(20000);
   }
 
   void add_gate(uint32_t first_site, uint32_t second_site) {
@@ -35,7 +34,7 @@ class PlannerTest : public ::testing::Test {
 
   std::vector<CompiledTerm> draw_terms(size_t count) {
     const auto draw_coordinate = [&] { return random_() % 7 + random_() % 8; };
-    std::vector<CompiledTerm> terms(count, {{}, 1});
+    std::vector<CompiledTerm> terms(count, {{}, 1000});
     for (CompiledTerm& term : terms) {
       while (term.modes.size() < 8) {
         const uint64_t row = draw_coordinate();
@@ -52,7 +51,14 @@ class PlannerTest : public ::testing::Test {
   }
 
   [[nodiscard]] PartitionMap plan_map(const PartitionMap& current, const std::vector<double>& shares) const {
-    return plan_partition_map(program_, 0, sample_, current, shares);
+    OperatorSample sample{.step_count = 8, .weighted_step_count = 8, .term_count = 5e4};
+    for (const CompiledTerm& term : terms_)
+      sample.append_term({.magnitude = static_cast<float>(term.coefficient)}, term.modes);
+    PartitionMap map = current;
+    plan_partition_map(map, program_, {{&sample, 1}, shares, busy_seconds_}, [](size_t count, const auto& run_task) {
+      for (size_t index = 0; index < count; ++index) run_task(index);
+    });
+    return map;
   }
 
   // The measurements use terms that the planner has not seen.
@@ -95,7 +101,8 @@ class PlannerTest : public ::testing::Test {
   std::vector<Mode> mode_of_site_;
   Round round_;
   Program program_;
-  OperatorSample sample_;
+  std::vector<CompiledTerm> terms_;
+  std::vector<double> busy_seconds_;
 };
 
 TEST_F(PlannerTest, FewBranchesCrossForAnyWorkerCount) {
@@ -121,13 +128,36 @@ TEST_F(PlannerTest, UnequalSharesAndVanishedRanks) {
 TEST_F(PlannerTest, PlanningAgainMovesFewTerms) {
   std::vector<double> shares(8, 1);
   const PartitionMap first = plan_map(make_initial_map(8), shares);
-  sample_.terms = draw_terms(20000);
+  terms_ = draw_terms(20000);
   EXPECT_LT(measure_moved_fraction(first, plan_map(first, shares)), 0.1);
 
   shares[2] = 0.2;
   const PartitionMap slowed = plan_map(first, shares);
   expect_shares(slowed, shares);
   EXPECT_LT(measure_moved_fraction(first, slowed), 0.4);
+}
+
+TEST_F(PlannerTest, SlowWorkerGivesTermsToTheOthers) {
+  const std::vector<double> shares(4, 1);
+  const PartitionMap first = plan_map(make_initial_map(4), shares);
+  busy_seconds_ = {1, 1, 1.8, 1};
+  const PartitionMap adapted = plan_map(first, shares);
+  expect_shares(adapted, {1, 1, 1 / 1.8, 1});
+  expect_shares(adapted, shares);
+  EXPECT_LT(measure_moved_fraction(first, adapted), 0.4);
+}
+
+TEST_F(PlannerTest, ImagesOfAStringHaveOneLabel) {
+  ModePermutation reflection;
+  reflection.images.resize(kModeCount);
+  for (uint32_t site = 0; site < kModeCount; ++site)
+    reflection.images[mode_of_site_[site]] = mode_of_site_[site % kSize * kSize + site / kSize];
+  program_.symmetry.elements = {{}, reflection};
+  const std::vector<double> shares(6, 1);
+  const PartitionMap map = plan_map(make_initial_map(6), shares);
+  for (uint32_t mode = 0; mode < kModeCount; ++mode)
+    ASSERT_EQ(map.mode_labels[mode], map.mode_labels[reflection.images[mode]]);
+  expect_shares(map, shares);
 }
 
 TEST_F(PlannerTest, PartitionCountIsKept) {
@@ -142,7 +172,7 @@ TEST_F(PlannerTest, PartitionCountIsKept) {
 }
 
 TEST_F(PlannerTest, SmallSampleKeepsTheRandomMapAndMostOwners) {
-  sample_.terms.resize(100);
+  terms_.resize(100);
   const PartitionMap initial = make_initial_map(4);
   const std::vector<double> shares(5, 1);
   const PartitionMap map = plan_map(initial, shares);
@@ -152,20 +182,20 @@ TEST_F(PlannerTest, SmallSampleKeepsTheRandomMapAndMostOwners) {
 
 TEST_F(PlannerTest, MapIsBalancedWithoutBranchesOrGates) {
   const std::vector<double> shares(3, 1);
-  sample_.branching_terms.clear();
+  for (CompiledTerm& term : terms_) term.coefficient = 1;
   expect_shares(plan_map(make_initial_map(1), shares), shares);
   program_.steps.front().operations = std::make_shared<std::vector<Operation>>();
   expect_shares(plan_map(make_initial_map(1), shares), shares);
 }
 
 TEST_F(PlannerTest, ConservedParityThatSplitsTheTermsGivesNoTraffic) {
-  for (size_t index = 0; index < sample_.terms.size(); index += 2) sample_.terms[index].modes.pop_back();
+  for (size_t index = 0; index < terms_.size(); index += 2) terms_[index].modes.pop_back();
   const PartitionMap map = plan_map(make_initial_map(2), {1, 1});
   for (const CompiledGate& gate : round_.gates) {
-    const Label label = map.get_label(sample_.terms.front().modes);
+    const Label label = map.get_label(terms_.front().modes);
     ASSERT_EQ(map.get_owner(label), map.get_owner(label ^ map.get_label(gate.generator)));
   }
-  EXPECT_NE(map.get_owner(map.get_label(sample_.terms[0].modes)), map.get_owner(map.get_label(sample_.terms[1].modes)));
+  EXPECT_NE(map.get_owner(map.get_label(terms_[0].modes)), map.get_owner(map.get_label(terms_[1].modes)));
 }
 
 }  // namespace

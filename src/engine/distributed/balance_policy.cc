@@ -1,89 +1,60 @@
 #include "engine/distributed/balance_policy.h"
 
 #include <algorithm>
-#include <numeric>
+#include <utility>
 
 #include "partition/shares.h"
 
 namespace paulimesh {
 namespace {
 
-// No worker may exceed 1.25 times its share, whatever a move costs.
-constexpr double kMaxImbalance = 1.23;
-constexpr uint64_t kLookaheadStepCount = 2;
-constexpr double kRestoredImbalance = 1.07;
-// A trim does not last if the imbalance grows by more than this in a step. The planner allows for such drift.
-constexpr double kMaxTrimmedDrift = 0.06;
-// The fraction of the busy time that replacing an outdated map is assumed to save.
-constexpr double kOutdatedPlanLoss = 0.2;
-// Trimmed partitions lose their neighbors, so more of their branches cross. Each fraction of the terms that was trimmed
-// costs this multiple of that fraction of the busy time, which leaves a trim too little gain to be made for speed.
-constexpr double kTrimLossFactor = 8;
-constexpr double kMaxTrimmedFraction = 0.03;
-constexpr double kMinTrimmedLoad = 0.5;
-
-double sum_counts(std::span<const uint64_t> counts) {
-  return static_cast<double>(std::accumulate(counts.begin(), counts.end(), uint64_t{0}));
-}
+// An imbalance is the largest ratio of a worker's term count to its share. It must stay below 1.25.
+constexpr double kMaxImbalance = 1.18;
+// If a plan could not lower the imbalance, the next one waits until it has risen by this much.
+constexpr double kMinImbalanceRise = 0.04;
+// An operator of less than this fraction of the largest term count so far does not decide the peak memory.
+constexpr double kMinRelativeSize = 0.8;
+// Outdates a map that was planned without a pilot run.
+constexpr uint64_t kReplanGrowthFactor = 4;
+// Each plan for speed waits for this multiple of the planning time, and of the loss that caused the previous one.
+constexpr double kLostTimeFactor = 2;
 
 }  // namespace
 
-BalanceAction choose_balance_action(const BalanceEstimate& estimate) {
-  const double drift = std::max(0.0, estimate.imbalance - estimate.previous_imbalance.value_or(kRestoredImbalance));
-  const auto lookahead = static_cast<double>(std::min(estimate.remaining_step_count, kLookaheadStepCount));
-  const bool is_uneven = estimate.imbalance > kToleratedImbalance;
-  const bool is_required = is_uneven && estimate.imbalance + lookahead * drift > kMaxImbalance;
-  const double remaining_seconds = estimate.busy_seconds * static_cast<double>(estimate.remaining_step_count);
-  const double balance_gain = is_uneven ? remaining_seconds * (estimate.imbalance - kRestoredImbalance) : 0;
-  const double traffic_gain = remaining_seconds * ((estimate.is_plan_outdated ? kOutdatedPlanLoss : 0) +
-                                                   kTrimLossFactor * estimate.trimmed_fraction);
-  if (balance_gain + traffic_gain > estimate.plan_seconds || (is_required && drift > kMaxTrimmedDrift)) {
-    return BalanceAction::kPlan;
-  }
-  return is_required ? BalanceAction::kTrim : BalanceAction::kKeep;
-}
+BalancePolicy::BalancePolicy(const PlanSummary& plan, std::span<const double> shares, uint64_t large_worker_term_count,
+                             double earlier_lost_seconds)
+    : plan_(plan),
+      fractions_(normalize_shares(shares)),
+      large_term_count_(large_worker_term_count * shares.size()),
+      tolerated_lost_seconds_(std::max(plan.seconds, kLostTimeFactor * earlier_lost_seconds)),
+      peak_term_count_(plan.term_count) {}
 
-double compute_imbalance(std::span<const uint64_t> worker_term_counts, std::span<const double> shares) {
-  const std::vector<double> fractions = normalize_shares(shares);
-  const double total_count = sum_counts(worker_term_counts);
+bool BalancePolicy::record_step(const Progress& progress) {
+  const auto term_count = static_cast<double>(progress.stored_term_count);
   double imbalance = 1;
-  for (size_t rank = 0; rank < fractions.size() && total_count > 0; ++rank) {
-    if (fractions[rank] == 0) continue;
-    imbalance = std::max(imbalance, static_cast<double>(worker_term_counts[rank]) / total_count / fractions[rank]);
+  for (size_t rank = 0; rank < fractions_.size(); ++rank) {
+    if (fractions_[rank] == 0) continue;
+    imbalance =
+        std::max(imbalance, static_cast<double>(progress.worker_term_counts[rank]) / term_count / fractions_[rank]);
   }
-  return imbalance;
+  const double drift = std::max(0.0, imbalance - previous_imbalance_.value_or(imbalance));
+  // The step after a move builds the caches again, so its times are not typical.
+  if (std::exchange(previous_imbalance_, imbalance) && progress.stored_term_count >= large_term_count_) {
+    busy_seconds_.resize(fractions_.size());
+    std::ranges::transform(busy_seconds_, progress.worker_busy_seconds, busy_seconds_.begin(), std::plus());
+  }
+  peak_term_count_ = std::max(peak_term_count_, progress.stored_term_count);
+  const bool is_near_peak = progress.step_index >= plan_.first_large_step &&
+                            term_count >= kMinRelativeSize * static_cast<double>(peak_term_count_);
+  const bool is_uneven = imbalance + drift > std::max(kMaxImbalance, plan_.peak_imbalance + kMinImbalanceRise);
+  const bool is_outdated = plan_.lasts == 0 && progress.stored_term_count >= kReplanGrowthFactor * plan_.term_count;
+  return (is_near_peak && is_uneven) || is_outdated || get_lost_seconds() > tolerated_lost_seconds_;
 }
 
-std::optional<std::vector<double>> compute_trimmed_counts(std::span<const uint64_t> worker_term_counts,
-                                                          std::span<const double> shares) {
-  const std::vector<double> fractions = normalize_shares(shares);
-  const double total_count = sum_counts(worker_term_counts);
-  std::vector<double> counts(worker_term_counts.begin(), worker_term_counts.end());
-  std::vector<size_t> ranks;
-  double excess_count = 0;
-  for (size_t rank = 0; rank < counts.size(); ++rank) {
-    const double share_count = fractions[rank] * total_count;
-    if (counts[rank] < kMinTrimmedLoad * share_count) return std::nullopt;
-    const double kept_count = std::min(counts[rank], kRestoredImbalance * share_count);
-    excess_count += counts[rank] - kept_count;
-    counts[rank] = kept_count;
-    if (fractions[rank] > 0) ranks.push_back(rank);
-  }
-  if (excess_count > kMaxTrimmedFraction * total_count) return std::nullopt;
-
-  // The emptiest workers are filled to one common ratio of term count to share.
-  std::ranges::sort(ranks, {}, [&](size_t rank) { return counts[rank] / fractions[rank]; });
-  double filled_count = excess_count;
-  double filled_fraction = 0;
-  for (const size_t rank : ranks) {
-    if (counts[rank] * filled_fraction > filled_count * fractions[rank]) break;
-    filled_count += counts[rank];
-    filled_fraction += fractions[rank];
-  }
-  for (const size_t rank : ranks) {
-    counts[rank] = std::max(counts[rank], filled_count * fractions[rank] / filled_fraction);
-  }
-  return counts;
+double BalancePolicy::get_lost_seconds() const {
+  double lost_seconds = busy_seconds_.empty() ? 0 : std::ranges::max(busy_seconds_);
+  for (size_t rank = 0; rank < busy_seconds_.size(); ++rank) lost_seconds -= fractions_[rank] * busy_seconds_[rank];
+  return lost_seconds;
 }
 
 }  // namespace paulimesh

@@ -5,35 +5,43 @@
 #include <span>
 #include <vector>
 
-// When moving the terms of a large operator pays, and how few of them have to move. See journal/rebalancing.md.
+#include "engine/propagation.h"
+
 namespace paulimesh {
 
-// An imbalance is the largest ratio of a worker's term count to its share.
-inline constexpr double kToleratedImbalance = 1.15;
-
-enum class BalanceAction : uint8_t {
-  kKeep,
-  kTrim,  // Keep the labels, and move the excess partitions of the fullest workers.
-  kPlan,  // Plan a new map, which may replace all terms of a worker.
+// What rank 0 tells the others about a plan.
+struct PlanSummary {
+  uint64_t term_count = 0;
+  uint64_t lasts = 0;             // Nonzero if the map is meant for an operator of any later size.
+  uint64_t first_large_step = 0;  // Before this step, the operator is too small to decide the peak memory.
+  double peak_imbalance = 1;      // As in MapCost.
+  double seconds = 0;             // Without the pilot run.
 };
 
-struct BalanceEstimate {
-  double imbalance = 1;
-  std::optional<double> previous_imbalance{};  // One step earlier; absent if terms have moved since.
-  bool is_plan_outdated = false;               // The operator is much larger than the one that the map was planned for.
-  double trimmed_fraction = 0;                 // Of the terms, since the last plan.
-  uint64_t remaining_step_count = 0;
-  double busy_seconds = 0;  // Of the mean worker in the next step.
-  double plan_seconds = 0;
+// Decides when a map is planned again. All workers have equal inputs, so they agree without a message.
+// See journal/rebalancing.md.
+class BalancePolicy {
+ public:
+  // `earlier_lost_seconds` is get_lost_seconds of the previous plan's policy.
+  BalancePolicy(const PlanSummary& plan, std::span<const double> shares, uint64_t large_worker_term_count,
+                double earlier_lost_seconds);
+
+  // Returns whether a plan is due before the next step.
+  bool record_step(const Progress& progress);
+
+  // By rank, since the plan. Empty if the steps were too small to show the workers' speeds.
+  [[nodiscard]] const std::vector<double>& get_busy_seconds() const { return busy_seconds_; }
+  // The time that the mean worker has waited for the slowest one, since the plan.
+  [[nodiscard]] double get_lost_seconds() const;
+
+ private:
+  PlanSummary plan_;
+  std::vector<double> fractions_;
+  uint64_t large_term_count_;
+  double tolerated_lost_seconds_;
+  uint64_t peak_term_count_;
+  std::optional<double> previous_imbalance_;
+  std::vector<double> busy_seconds_;
 };
-
-BalanceAction choose_balance_action(const BalanceEstimate& estimate);
-
-double compute_imbalance(std::span<const uint64_t> worker_term_counts, std::span<const double> shares);
-
-// Returns each worker's term count after the excess of the fullest workers has gone to the emptiest. Returns nothing if
-// the counts are so far from `shares` that a new map is better.
-std::optional<std::vector<double>> compute_trimmed_counts(std::span<const uint64_t> worker_term_counts,
-                                                          std::span<const double> shares);
 
 }  // namespace paulimesh

@@ -5,68 +5,57 @@
 namespace paulimesh {
 namespace {
 
-constexpr BalanceEstimate kUneven{
-    .imbalance = 1.17, .previous_imbalance = 1.16, .remaining_step_count = 20, .busy_seconds = 2, .plan_seconds = 20};
+constexpr uint64_t kTermCount = 1'000'000;
 
-TEST(BalancePolicyTest, AMoveMustGainMoreInTheRemainingStepsThanItCosts) {
-  BalanceEstimate estimate = kUneven;
-  EXPECT_EQ(choose_balance_action(estimate), BalanceAction::kKeep);
-  estimate.remaining_step_count = 200;
-  EXPECT_EQ(choose_balance_action(estimate), BalanceAction::kPlan);
+BalancePolicy make_policy(const PlanSummary& plan, double earlier_lost_seconds = 0) {
+  return {plan, std::vector<double>{1, 1, 0}, kTermCount / 3, earlier_lost_seconds};
 }
 
-TEST(BalancePolicyTest, ALargeTrimIsFollowedByAPlan) {
-  BalanceEstimate estimate = kUneven;
-  estimate.imbalance = 1.05;
-  estimate.trimmed_fraction = 0.01;
-  EXPECT_EQ(choose_balance_action(estimate), BalanceAction::kKeep);
-  estimate.trimmed_fraction = 0.07;
-  EXPECT_EQ(choose_balance_action(estimate), BalanceAction::kPlan);
+Progress make_progress(double imbalance, uint64_t term_count = kTermCount, double excess_seconds = 0) {
+  Progress progress;
+  progress.step_index = 10;
+  progress.stored_term_count = term_count;
+  const auto largest_count = static_cast<uint64_t>(imbalance * static_cast<double>(term_count) / 2);
+  progress.worker_term_counts = {largest_count, term_count - largest_count, 0};
+  progress.worker_busy_seconds = {1 + excess_seconds, 1, 0};
+  return progress;
 }
 
-TEST(BalancePolicyTest, TheImbalanceLimitHoldsAtAnyCost) {
-  BalanceEstimate estimate = kUneven;
-  estimate.remaining_step_count = 1;
-  estimate.previous_imbalance = 1.20;
-  estimate.imbalance = 1.22;
-  EXPECT_EQ(choose_balance_action(estimate), BalanceAction::kTrim);
-  estimate.previous_imbalance = 1.10;
-  EXPECT_EQ(choose_balance_action(estimate), BalanceAction::kPlan);
+TEST(BalancePolicyTest, PlansBeforeAWorkerExceedsItsLimit) {
+  BalancePolicy policy = make_policy({.term_count = kTermCount});
+  for (const double imbalance : {1.17, 1.17, 1.05, 1.1}) EXPECT_FALSE(policy.record_step(make_progress(imbalance)));
+  EXPECT_TRUE(policy.record_step(make_progress(1.15)));
 }
 
-TEST(BalancePolicyTest, AnOutdatedMapIsReplacedUnlessTheRunEndsSoon) {
-  BalanceEstimate estimate = kUneven;
-  estimate.imbalance = 1.1;
-  estimate.remaining_step_count = 100;
-  EXPECT_EQ(choose_balance_action(estimate), BalanceAction::kKeep);
-  estimate.is_plan_outdated = true;
-  EXPECT_EQ(choose_balance_action(estimate), BalanceAction::kPlan);
-  estimate.remaining_step_count = 10;
-  EXPECT_EQ(choose_balance_action(estimate), BalanceAction::kKeep);
+TEST(BalancePolicyTest, ImbalanceFarFromThePeakIsIgnored) {
+  EXPECT_FALSE(make_policy({.term_count = kTermCount, .first_large_step = 11}).record_step(make_progress(1.5)));
+  EXPECT_TRUE(make_policy({.term_count = kTermCount, .first_large_step = 10}).record_step(make_progress(1.5)));
+  EXPECT_FALSE(make_policy({.term_count = 2 * kTermCount}).record_step(make_progress(1.5)));
 }
 
-TEST(BalancePolicyTest, ATrimMovesOnlyTheExcessToTheEmptiestWorkers) {
-  const std::vector<uint64_t> counts = {1200, 2060, 900, 840};
-  const std::vector<double> expected = {1070, 2060, 935, 935};
-  const auto trimmed = compute_trimmed_counts(counts, std::vector{1.0, 2.0, 1.0, 1.0}).value_or(std::vector<double>());
-  ASSERT_EQ(trimmed.size(), expected.size());
-  for (size_t rank = 0; rank < expected.size(); ++rank) EXPECT_NEAR(trimmed[rank], expected[rank], 1e-6);
+TEST(BalancePolicyTest, ImbalanceThatThePlanCouldNotRemoveCausesNoFurtherPlan) {
+  BalancePolicy policy = make_policy({.term_count = kTermCount, .peak_imbalance = 1.6});
+  EXPECT_FALSE(policy.record_step(make_progress(1.6)));
+  EXPECT_TRUE(policy.record_step(make_progress(1.7)));
 }
 
-TEST(BalancePolicyTest, ALeavingWorkerIsTrimmedOnlyFromALargeGroup) {
-  std::vector<double> shares(51, 1);
-  shares[0] = 0;
-  const auto trimmed = compute_trimmed_counts(std::vector<uint64_t>(51, 100), shares).value_or(std::vector<double>());
-  ASSERT_EQ(trimmed.size(), 51);
-  EXPECT_EQ(trimmed[0], 0);
-  EXPECT_NEAR(trimmed[50], 102, 1e-6);
-  EXPECT_FALSE(compute_trimmed_counts(std::vector<uint64_t>(4, 100), std::span(shares).first(4)));
+TEST(BalancePolicyTest, GrowthOutdatesOnlyAPlanWithoutAPilot) {
+  EXPECT_FALSE(make_policy({.term_count = kTermCount / 3}).record_step(make_progress(1)));
+  EXPECT_TRUE(make_policy({.term_count = kTermCount / 4}).record_step(make_progress(1)));
+  EXPECT_FALSE(make_policy({.term_count = kTermCount / 100, .lasts = 1}).record_step(make_progress(1)));
 }
 
-TEST(BalancePolicyTest, AJoiningWorkerRequiresAPlan) {
-  std::vector<uint64_t> counts(64, 100);
-  counts[63] = 0;
-  EXPECT_FALSE(compute_trimmed_counts(counts, std::vector(64, 1.0)));
+TEST(BalancePolicyTest, PlansOnceWaitingHasCostMoreThanPlanning) {
+  const auto count_steps = [](uint64_t term_count, double earlier_lost_seconds) {
+    BalancePolicy policy = make_policy({.term_count = term_count, .seconds = 0.9}, earlier_lost_seconds);
+    int step_count = 1;
+    while (step_count < 100 && !policy.record_step(make_progress(1, term_count, 0.5))) ++step_count;
+    return step_count;
+  };
+  // Each step but the first loses 0.25 s.
+  EXPECT_EQ(count_steps(kTermCount, 0), 5);
+  EXPECT_EQ(count_steps(kTermCount, 1.1), 10);
+  EXPECT_EQ(count_steps(kTermCount / 2, 0), 100);
 }
 
 }  // namespace

@@ -1,11 +1,14 @@
 #pragma once
 
+#include "engine/streaming/bucketed_terms.h"
 #include "engine/worker_operator.h"
-#include "partition/planner.h"
+#include "partition/operator_sample.h"
 
 namespace paulimesh {
 
-// Collective. Samples the terms, and those that can branch in `step`. The result is complete on rank 0 only.
-OperatorSample sample_operator(WorkerOperator& state, const GrowthStep& step);
+// Collective. Draws about `sample_size` of the `term_count` stored terms uniformly, and about as many again of those
+// that branch in the step `step_index`. The result is complete on rank 0 only.
+OperatorSample sample_operator(WorkerOperator& state, const BucketedTerms* buckets, const Program& program,
+                               size_t step_index, uint64_t term_count, size_t sample_size);
 
 }  // namespace paulimesh
