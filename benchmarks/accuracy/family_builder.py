@@ -61,5 +61,9 @@ def choose_observable(rng: Random, size: int) -> Terms:
     )
 
 
+def add_parameters(job: Job, gates: list[Job], point: dict[str, float]) -> Problem:
+    return job | {"circuit": {"gates": gates}, "parameters": [point], "gradient": True}, None
+
+
 def index_families(*functions: Family) -> dict[str, Family]:
     return {function.__name__.removeprefix("build_"): function for function in functions}

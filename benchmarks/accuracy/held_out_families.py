@@ -1,12 +1,12 @@
 """Seeded problem families that were written after the constants of the error bars had been chosen."""
 
-import itertools
 import math
 from random import Random
 
 from benchmarks.accuracy.family_builder import (
     WEAK_VALUES,
     Problem,
+    add_parameters,
     build_job,
     choose_observable,
     choose_state,
@@ -17,18 +17,6 @@ from benchmarks.accuracy.family_builder import (
     solve_job,
 )
 from benchmarks.accuracy.problems import Job
-
-
-def build_central_spin(rng: Random) -> Problem:
-    """A spin that precesses in the field of 20 to 200 partly polarized ones; the values are in closed form."""
-    size, repeat, polarization = rng.choice([20, 60, 200]), rng.choice([10, 50]), rng.choice([0.7, 1])
-    total_angle = rng.choice([0.01, 0.1, 0.5])
-    angles = [rng.uniform(0, 2) * total_angle / size / repeat for _ in range(size)]
-    signs = [1 if rng.random() < polarization else -1 for _ in range(size)]
-    state = "+" + "".join("0" if sign > 0 else "1" for sign in signs)
-    job = build_job([(f"Z0 Z{site + 1}", angle) for site, angle in enumerate(angles)], 1, repeat, state, [("Y0", 1)])
-    frequency = sum(sign * angle for sign, angle in zip(signs, angles, strict=True))
-    return job, [math.sin(frequency * step) for step in range(1, repeat + 1)]
 
 
 def build_constrained_chain(rng: Random) -> Problem:
@@ -121,19 +109,6 @@ def build_weight_limit(rng: Random) -> Problem:
     return solve_job(job | {"truncation": {"max_weight": rng.choice([3, 4, 6])}})
 
 
-def add_parameters(job: Job, gates: list[Job], point: dict[str, float]) -> Problem:
-    return job | {"circuit": {"gates": gates}, "parameters": [point], "gradient": True}, None
-
-
-def build_qaoa(rng: Random) -> Problem:
-    size, level_count, magnitude = rng.choice([6, 8]), rng.choice([2, 4]), rng.choice([0.005, 0.05, 0.5])
-    edges = rng.sample(list(itertools.combinations(range(size), 2)), 2 * size)
-    layers = [list_couplings(edges, {"Z": 1 / len(edges)}), list_fields(size, {"X": 1})] * level_count
-    gates = [{"pauli": pauli, "parameter": f"p{index}"} for index, layer in enumerate(layers) for pauli, _ in layer]
-    point = {f"p{index}": magnitude * rng.uniform(-1, 2) for index in range(len(layers))}
-    return add_parameters(build_job([], 1, 1, "+" * size, layers[0]), gates, point)
-
-
 def build_hardware_ansatz(rng: Random) -> Problem:
     """One parameter for each rotation, between layers of controlled gates."""
     size, deviation, name = 6, rng.choice([1e-3, 0.02, 0.2, 1]), rng.choice(["cz", "cx"])
@@ -160,15 +135,67 @@ def build_hubbard_gradient(rng: Random) -> Problem:
     return {"model": model, "observable": observable, "parameters": [point], "gradient": True}, None
 
 
+def build_spin_helix(rng: Random) -> Problem:
+    """Transverse spins of an XXZ chain in a tilted, winding product state."""
+    size, tilt, pitch = 7, rng.uniform(0.2, 1.5), rng.choice([0, 0.5, 2])
+    terms = list_couplings(list_chain_bonds(size), {"X": 1, "Y": 1, "Z": rng.choice(WEAK_VALUES)})
+    observable = [(f"{rng.choice('XY')}{rng.randrange(size)}", 1)]
+    job = build_job(terms, rng.choice([0.02, 0.1]), rng.choice([20, 80]), "0" * size, observable)
+    radius = math.sin(tilt)
+    vectors = [
+        [radius * math.cos(pitch * site), radius * math.sin(pitch * site), math.cos(tilt)] for site in range(size)
+    ]
+    return job | {"initial_states": [{"bloch": vectors}]}, None
+
+
+def build_crosstalk(rng: Random) -> Problem:
+    """An idle qubit with weak two- and three-qubit couplings to a register whose Clifford gates leave it in 0...0."""
+    size, repeat, total_angle = rng.choice([12, 40]), rng.choice([5, 30]), rng.choice([0.02, 0.3])
+    supports = [rng.sample(range(1, size), rng.randint(1, 2)) for _ in range(3 * size)]
+    terms = [(" ".join(f"Z{site}" for site in [0, *support]), rng.expovariate(len(supports))) for support in supports]
+    job = build_job(terms, total_angle / repeat, repeat, "+" + "0" * (size - 1), [("Y0", 1)])
+    name = rng.choice(["cx", "swap", "cz"])
+    job["circuit"]["gates"] += [{"gate": name, "qubits": [site, site + 1]} for site in range(1, size - 1, 2)]
+    return job, [
+        math.sin(sum(value for _, value in terms) * total_angle * step / repeat) for step in range(1, repeat + 1)
+    ]
+
+
+def build_plaquettes(rng: Random) -> Problem:
+    """Four-spin plaquette terms on a ladder, with weak fields."""
+    size = rng.choice([8, 12])
+    terms = [
+        (" ".join(f"{'XZ'[first // 2 % 2]}{first + offset}" for offset in range(4)), 1.0)
+        for first in range(0, size - 2, 2)
+    ]
+    terms += list_fields(size, {"X": rng.choice(WEAK_VALUES[2:]), "Z": rng.choice(WEAK_VALUES)})
+    return solve_job(
+        build_job(
+            terms, rng.choice([0.05, 0.4]), rng.choice([20, 100]), choose_state(rng, size), choose_observable(rng, size)
+        )
+    )
+
+
+def build_sensor_gradient(rng: Random) -> Problem:
+    """The derivatives of a driven spin by its drive and by its common coupling to 10 others."""
+    job = build_job([], 1, rng.choice([5, 50]), "+" + "0" * 10, [(f"{rng.choice('XYZ')}0", 1)])
+    job["circuit"]["gates"] = [{"pauli": f"Z0 Z{site}", "parameter": "coupling"} for site in range(1, 11)]
+    job["circuit"]["gates"].append({"pauli": "X0", "parameter": "drive"})
+    point = {"coupling": rng.choice([0, 1e-4, 3e-3, 0.02]), "drive": rng.choice([1e-3, 0.05, 0.5])}
+    return job | {"parameters": [point], "gradient": True}, None
+
+
 HELD_OUT_FAMILIES = index_families(
-    build_central_spin,
+    build_spin_helix,
+    build_crosstalk,
+    build_plaquettes,
+    build_sensor_gradient,
     build_constrained_chain,
     build_random_hamiltonian,
     build_near_clifford,
     build_free_fermions,
     build_driven_hubbard,
     build_weight_limit,
-    build_qaoa,
     build_hardware_ansatz,
     build_hubbard_gradient,
 )

@@ -5,12 +5,12 @@ import math
 from random import Random
 from typing import Any
 
-import numpy as np
-
+from benchmarks.accuracy.analytic_families import build_central_spin, build_collective, build_long_range
 from benchmarks.accuracy.family_builder import (
     WEAK_VALUES,
     Problem,
     Terms,
+    add_parameters,
     build_job,
     choose_observable,
     choose_state,
@@ -131,22 +131,6 @@ def build_small_hubbard(rng: Random) -> Problem:
     return {"model": model, "observable": observable}, None
 
 
-def build_long_range(rng: Random) -> Problem:
-    """One of 20 to 100 tilted spins with power-law Ising couplings; the values are in closed form."""
-    size, exponent = rng.choice([20, 40, 60, 100]), rng.choice([0, 0.5, 1, 1.5, 3])
-    time_step, repeat, tilt = rng.choice([0.01, 0.025, 0.05, 0.1]), rng.choice([10, 20, 40]), rng.uniform(0.4, 1.1)
-    angles = np.array([((site + 1) // 2) ** -float(exponent) for site in range(1, size)])
-    angles *= 2 * time_step / angles.sum()
-    job = build_job(
-        [(f"Z0 Z{site + 1}", angle) for site, angle in enumerate(angles)], 1, repeat, "0" * size, [("X0", 1)]
-    )
-    job["initial_states"] = [{"bloch": [[math.sin(tilt), 0, math.cos(tilt)]] * size}]
-    return job, [
-        math.sin(tilt) * np.prod(np.cos(step * angles) + 1j * math.cos(tilt) * np.sin(step * angles)).real
-        for step in range(1, repeat + 1)
-    ]
-
-
 def build_gradient(rng: Random) -> Problem:
     job, _ = build_small_chain(rng, is_prepared=rng.random() < 0.2)
     model = job["model"]
@@ -182,26 +166,6 @@ def build_hubbard(rng: Random) -> Problem:
         [[("Z1", -0.25), ("Z7", 0.25)], [("Z1", -0.25), ("Z7", -0.25), ("Z1 Z7", 0.25)], [("Z1 Z2", 1)]]
     )
     return solve_job(build_job(terms, rng.choice([0.0125, 0.025, 0.05]), rng.choice([10, 20, 40]), state, observable))
-
-
-def build_collective(rng: Random) -> Problem:
-    """All-to-all Ising spins in a transverse field, solved in the symmetric subspace."""
-    size, time_step, repeat = rng.choice([16, 24, 32]), rng.choice([0.02, 0.05, 0.1]), rng.choice([10, 20, 40])
-    coupling, field = rng.choice([0.2, 1, 2]) / size, rng.choice([0.01, 0.3, 1])
-    tilt, axis = rng.choice([0, math.pi / 2, 0.6, 1.0]), rng.choice("XYZ")
-    terms = list_couplings(itertools.combinations(range(size), 2), {"Z": coupling}) + list_fields(size, {"X": field})
-    job = build_job(terms, time_step, repeat, "+" * size if tilt else "0" * size, [(f"{axis}0", 1)])
-    if 0 < tilt <= 1:
-        job["initial_states"] = [{"bloch": [[math.sin(tilt), 0, math.cos(tilt)]] * size}]
-    counts = np.arange(size + 1)
-    raising = np.diag(np.sqrt(counts[1:] * (size - counts[:-1])), 1)
-    sums = {"X": raising + raising.T, "Y": 1j * (raising.T - raising), "Z": np.diag(size - 2.0 * counts)}
-    energies, vectors = np.linalg.eigh(sums["X"])
-    step = (vectors * np.exp(-0.5j * field * time_step * energies)) @ vectors.T
-    step = step * np.exp(-0.25j * coupling * time_step * (size - 2 * counts) ** 2)
-    state = np.sqrt([float(math.comb(size, count)) for count in counts])
-    state = state * math.cos(tilt / 2) ** (size - counts) * math.sin(tilt / 2) ** counts
-    return job, [np.vdot(state := step @ state, sums[axis] @ state).real / size for _ in range(repeat)]
 
 
 def build_dipolar(rng: Random) -> Problem:
@@ -321,7 +285,18 @@ def build_prepared_hubbard(rng: Random) -> Problem:
     return {"model": model, "observable": observable}, None
 
 
+def build_qaoa(rng: Random) -> Problem:
+    size, level_count, magnitude = rng.choice([6, 8]), rng.choice([2, 4]), rng.choice([0.005, 0.05, 0.5])
+    edges = rng.sample(list(itertools.combinations(range(size), 2)), 2 * size)
+    layers = [list_couplings(edges, {"Z": 1 / len(edges)}), list_fields(size, {"X": 1})] * level_count
+    gates = [{"pauli": pauli, "parameter": f"p{index}"} for index, layer in enumerate(layers) for pauli, _ in layer]
+    point = {f"p{index}": magnitude * rng.uniform(-1, 2) for index in range(len(layers))}
+    return add_parameters(build_job([], 1, 1, "+" * size, layers[0]), gates, point)
+
+
 TUNING_FAMILIES = index_families(
+    build_central_spin,
+    build_qaoa,
     build_mixed,
     build_weak_term,
     build_small_chain,

@@ -58,6 +58,7 @@ void LocalRunner::execute_run(size_t index, bool is_alone) {
   EngineOptions engine_options = make_engine_options(job_);
   engine_options.thread_count = is_alone ? options_.thread_count : 1;
   engine_options.cancelled = &has_failed_;
+  engine_options.table_cache = &table_cache_;
   std::unique_ptr<LocalRun> run;
   try {
     run = std::make_unique<LocalRun>(compile_within_budget(job_, get_run_selection(job_, index), budget_),

@@ -9,6 +9,7 @@
 #include <mutex>
 #include <vector>
 
+#include "engine/correction/table_cache.h"
 #include "job/job_result.h"
 #include "job/local_run.h"
 
@@ -62,6 +63,7 @@ class LocalRunner {
   const LocalOptions options_;
   const size_t run_count_;
   MemoryBudget budget_;
+  correction::TableCache table_cache_{budget_};
   std::unique_ptr<LocalRun> single_run_;
   std::atomic<bool> has_failed_ = false;
 

@@ -2,8 +2,8 @@
 
 #include <vector>
 
-#include "engine/correction/lag_grid.h"
 #include "engine/correction/reference_model.h"
+#include "engine/correction/table.h"
 #include "pauli/symmetry_group.h"
 
 namespace paulimesh::correction {
@@ -13,14 +13,6 @@ struct ImageMap {
   ModeList images;
   std::vector<uint8_t> is_negated;  // By mode of the program.
   double weight = 1;
-  ModeSignatures signatures{};  // Of the images, by mode of the program.
-
-  // Returns false if the image of a stored term's `modes` has the value 0 in the initial state.
-  [[nodiscard]] bool has_initial_value(std::span<const Mode> modes) const {
-    uint64_t signature = 0;
-    for (const Mode mode : modes) signature ^= signatures[mode];
-    return signature == 0;
-  }
 
   // Replaces a stored term's `modes` by their image, and returns the factor of the image for each string of the orbit.
   double map_term(Algebra algebra, std::span<Mode> modes) const;
@@ -36,9 +28,9 @@ std::vector<SignedEntry> permute_entries(const ModePermutation& permutation, con
 
 // Returns maps whose weighted sum gives the mean value of an orbit's terms in the states of `table`. Elements of
 // `symmetry` that differ by one that leaves those states invariant share a map. `frame` maps the mode lists of the
-// repetition that `model` was built from to those of the present one.
+// repetition that `model` was built from to those of the present one. `table` evolved from `initial_state`.
 std::vector<ImageMap> list_image_maps(const SymmetryGroup& symmetry, const ModePermutation& frame,
                                       const ModePermutation& inverse_frame, const ReferenceModel& model,
-                                      const Table& table, const ModeSignatures& signatures);
+                                      const Table& table, const ReferenceState& initial_state);
 
 }  // namespace paulimesh::correction

@@ -28,6 +28,12 @@ LagGrid::LagGrid(double rotation_rate, bool is_smooth) {
   }
 }
 
+size_t LagGrid::count_required_lanes(uint64_t lag_count) const {
+  if (lag_count == 1) return 1;
+  const ptrdiff_t next_lane = std::ranges::lower_bound(lags_, lag_count) - lags_.begin();
+  return std::min(std::max(next_lane + kStencilSize / 2, kStencilSize), std::ssize(lags_));
+}
+
 std::vector<double> LagGrid::interpolate_values(const LaneValues& values) const {
   const ptrdiff_t stencil_size = std::min(kStencilSize, std::ssize(lags_));
   std::vector<double> interpolated(lags_.back() + 1);

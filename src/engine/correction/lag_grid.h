@@ -10,14 +10,7 @@ namespace paulimesh::correction {
 // A lag is the number of repetitions between a truncation and a value that it affects. Each lane of a vector holds a
 // quantity for one lag.
 inline constexpr size_t kLaneCount = 16;
-using Lanes = float __attribute__((vector_size(kLaneCount * sizeof(float)), aligned(kLaneCount * sizeof(float))));
 using LaneValues = std::array<double, kLaneCount>;
-
-// A table is a reference state for each lag. The wrapper keeps the alignment of Lanes in containers.
-struct TableEntry {
-  Lanes values;
-};
-using Table = std::vector<TableEntry>;
 
 // The lags that have a lane, and the interpolation to the others.
 class LagGrid {
@@ -30,6 +23,8 @@ class LagGrid {
 
   // In ascending order, from 0.
   [[nodiscard]] const std::vector<uint32_t>& get_lags() const { return lags_; }
+  // Returns the number of leading lanes from which interpolate_values computes the lags below `lag_count`.
+  [[nodiscard]] size_t count_required_lanes(uint64_t lag_count) const;
   // Returns the value for each lag up to the last, times a weight that falls to 0 as the reference loses its validity.
   [[nodiscard]] std::vector<double> interpolate_values(const LaneValues& values) const;
 

@@ -4,7 +4,6 @@
 #include <bit>
 #include <cstdint>
 
-#include "engine/correction/lag_grid.h"
 #include "engine/correction/reference_model.h"
 
 namespace paulimesh::correction {
@@ -54,11 +53,11 @@ inline constexpr PfaffianExpansion<kSize> kPfaffianExpansion;
 
 // Multiplies `product` by the expectation value of `kSize` modes of one group in a Gaussian state. The last of them is
 // `last_mode`.
-template <uint32_t kSize>
-void multiply_by_pfaffian(const TableEntry* table, const ModeLayout* layouts, const Mode* modes, uint32_t last_mode,
-                          Lanes& product) {
+template <uint32_t kSize, typename Entry>
+void multiply_by_pfaffian(const Entry* table, const ModeLayout* layouts, const Mode* modes, uint32_t last_mode,
+                          Entry& product) {
   constexpr const auto& kExpansion = kPfaffianExpansion<kSize>;
-  std::array<TableEntry, kExpansion.slot_count> slots;
+  std::array<Entry, kExpansion.slot_count> slots;
   uint32_t slot = 0;
 #pragma GCC unroll 16
   for (uint32_t row = 0; row < kSize; ++row) {
@@ -69,8 +68,8 @@ void multiply_by_pfaffian(const TableEntry* table, const ModeLayout* layouts, co
   }
   const auto add_product = [&](uint32_t index) {
     const auto& [target_slot, entry_slot, minor_slot, column_rank] = kExpansion.products[index];
-    const Lanes addend = slots[entry_slot].values * slots[minor_slot].values;
-    Lanes& target = slots[target_slot].values;
+    const auto addend = slots[entry_slot].values * slots[minor_slot].values;
+    auto& target = slots[target_slot].values;
     if (column_rank == 0) {
       target = addend;
     } else if (column_rank % 2 == 0) {
@@ -86,7 +85,7 @@ void multiply_by_pfaffian(const TableEntry* table, const ModeLayout* layouts, co
   } else {
     for (uint32_t index = 0; index != kProductCount; ++index) add_product(index);
   }
-  product *= slots.back().values;
+  product.values *= slots.back().values;
 }
 
 }  // namespace paulimesh::correction

@@ -30,6 +30,7 @@ struct ModeLayout {
   // Pauli algebra: the entry of a string within the group is `offset` plus the sum of the `bit` of its modes.
   uint32_t offset = 0;
   uint32_t bit = 0;
+  bool operator==(const ModeLayout&) const = default;
 };
 
 // A family of states that is described by the expectation values of few strings, its entries. Mode lists are in the

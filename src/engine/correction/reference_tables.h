@@ -9,25 +9,11 @@
 #include "engine/correction/lag_grid.h"
 #include "engine/correction/reference_model.h"
 #include "engine/correction/step_circuit.h"
+#include "engine/correction/table_cache.h"
 #include "engine/support/buffer.h"
 #include "engine/support/thread_pool.h"
 
 namespace paulimesh::correction {
-
-struct StageTables {
-  Table branch_table;  // Halfway through a round, or where the operator leaves a noise layer with damping.
-  // By gate, what multiplies a string whose branch is evaluated in `branch_table`: the cosine, less the part of the
-  // decay that half a round of mean field already gives that branch.
-  Table gate_factors;
-};
-
-// The reference of one initial state at the positions of one growth step.
-struct StepTables {
-  std::vector<StageTables> stages;   // The expanded ones.
-  Table expanded_table;              // Where the operator leaves the expanded stages.
-  Table end_table;                   // Where the operator leaves the step.
-  std::vector<ImageMap> image_maps;  // For `end_table`.
-};
 
 // Evolves the reference states forward through a repetition, against the order of its growth steps. The tables of a
 // step do not depend on the steps that were selected before.
@@ -40,14 +26,20 @@ class ReferenceTables {
 
   // True if `steps` is the first repetition and the Clifford gates of a repetition only permute the model's entries.
   // The tables then serve all repetitions. Otherwise they serve one, and have only lag 0.
-  [[nodiscard]] bool is_periodic() const { return !frame_entries_.empty(); }
-  // Builds the circuit and the tables of steps[`step_index`], unless they are cached. Throws LimitExceeded.
-  void select_step(uint64_t repetition, size_t step_index, ThreadPool& pool);
+  [[nodiscard]] bool is_periodic() const { return is_periodic_; }
+  // Builds the circuit and the tables of steps[`step_index`], unless they are kept. `cache` may be null. Throws
+  // LimitExceeded.
+  void select_step(uint64_t repetition, size_t step_index, ThreadPool& pool, TableCache* cache);
 
   [[nodiscard]] const ReferenceModel& get_model() const { return *model_; }
   [[nodiscard]] const LagGrid& get_lag_grid() const { return lag_grid_; }
-  [[nodiscard]] const StepCircuit& get_circuit() const { return *selected_step_->circuit; }
-  [[nodiscard]] const StepTables& get_tables(size_t state_index) const { return selected_step_->tables[state_index]; }
+  [[nodiscard]] const StepCircuit& get_circuit() const { return *kept_steps_[selected_index_].circuit; }
+  [[nodiscard]] const StepTables& get_tables(size_t state_index) const {
+    return (*tables_)[selected_index_][state_index];
+  }
+  [[nodiscard]] std::span<const ImageMap> get_image_maps(size_t state_index) const {
+    return kept_steps_[selected_index_].image_maps[state_index];
+  }
 
  private:
   // The states of all lanes of all initial states, after `applied_count` steps of the repetition.
@@ -60,24 +52,25 @@ class ReferenceTables {
     ChargedCircuit(const ReferenceModel& model, std::span<const Operation> operations, MemoryBudget& budget);
     Reservation reservation;
   };
-  struct CachedStep {
-    std::optional<size_t> step_index;
-    std::optional<size_t> frame_index;  // Of the image maps.
+  struct KeptStep {
     std::shared_ptr<const StepCircuit> circuit;
-    std::vector<StepTables> tables;  // By initial state.
+    std::optional<size_t> frame_index{};              // Of the image maps.
+    std::vector<std::vector<ImageMap>> image_maps{};  // By initial state.
   };
 
   ReferenceTables(const SymmetryGroup& symmetry, std::span<const GrowthStep> steps, MemoryBudget& budget)
       : symmetry_(symmetry), steps_(steps), budget_(budget), reservation_(budget) {}
 
-  [[nodiscard]] uint64_t count_table_bytes() const;
+  [[nodiscard]] uint64_t count_table_bytes(const GrowthStep& step) const;
   [[nodiscard]] uint64_t count_snapshot_bytes() const;
   void find_frames(const Program& program);
-  void build_step(size_t step_index, ThreadPool& pool);
+  // Chooses the lanes and the kept steps. Returns false if their tables would be too large.
+  bool reserve_tables(const Program& program);
+  void load_repetition(ThreadPool& pool, TableCache* cache);
+  std::vector<StepTables> build_step(size_t step_index, ThreadPool& pool);
   void compile_circuit(size_t step_index);
   void apply_steps(Snapshot& snapshot, size_t applied_count, ThreadPool& pool);
   void build_first_snapshot(ThreadPool& pool);
-  void record_tables(std::vector<ReferenceState> states, ThreadPool& pool);
 
   const SymmetryGroup& symmetry_;
   std::span<const GrowthStep> steps_;
@@ -86,16 +79,20 @@ class ReferenceTables {
   std::unique_ptr<ReferenceModel> model_;
   // Element r maps the mode lists of `steps_` to those of r repetitions later, up to the period.
   std::vector<ModePermutation> frames_;
-  std::vector<SignedEntry> frame_entries_;  // The images of the entries after one repetition.
+  bool is_periodic_ = false;
+  std::vector<SignedEntry> frame_entries_;  // The images of the entries after one repetition; empty if they stay.
   LagGrid lag_grid_;
-  std::vector<ModeSignatures> signatures_;  // By initial state.
+  std::vector<uint32_t> lags_;  // Those of the grid that the program needs.
+  uint64_t table_bytes_ = 0;
   std::vector<ReferenceState> initial_states_;
   // By ascending applied_count. Each halves the distance to the selected step, which bounds both time and memory.
   std::vector<Snapshot> snapshots_;
   const std::vector<Operation>* compiled_operations_ = nullptr;
   std::shared_ptr<const StepCircuit> circuit_;  // Of compiled_operations_.
-  std::vector<CachedStep> cached_steps_;        // One for each step if they repeat and fit, and otherwise one for all.
-  CachedStep* selected_step_ = nullptr;
+  // One for each step if they repeat and fit, and otherwise one for the selected step. `tables_` is parallel to it.
+  std::vector<KeptStep> kept_steps_;
+  std::shared_ptr<const RepetitionTables> tables_;
+  size_t selected_index_ = 0;
 };
 
 }  // namespace paulimesh::correction

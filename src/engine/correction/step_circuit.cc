@@ -74,6 +74,33 @@ AnticommutationMasks::AnticommutationMasks(const ReferenceModel& model, std::spa
   }
 }
 
+bool has_basis_change(const GrowthStep& step) {
+  return std::ranges::any_of(*step.operations,
+                             [](const Operation& operation) { return std::holds_alternative<BasisChange>(operation); });
+}
+
+std::vector<const CompiledGate*> list_rotations(std::span<const GrowthStep> steps) {
+  std::vector<const CompiledGate*> gates;
+  for (const GrowthStep& step : steps) {
+    for (const Operation& operation : *step.operations) {
+      const auto* round = std::get_if<Round>(&operation);
+      if (round == nullptr) continue;
+      for (const CompiledGate& gate : round->gates) {
+        if (gate.angle != 0) gates.push_back(&gate);
+      }
+    }
+  }
+  return gates;
+}
+
+double compute_rotation_rate(std::span<const CompiledGate* const> gates, size_t mode_count) {
+  std::vector<double> rates(mode_count);
+  for (const CompiledGate* gate : gates) {
+    for (const Mode mode : gate->generator) rates[mode] += std::abs(gate->angle);
+  }
+  return std::ranges::max(rates);
+}
+
 size_t count_expanded_stages(const ReferenceModel& model, std::span<const Operation> operations) {
   ModeList generator;
   const auto is_exact = [&](const CompiledGate& gate) {

@@ -115,6 +115,12 @@ struct StepCircuit {
   size_t expanded_stage_count = 0;
 };
 
+bool has_basis_change(const GrowthStep& step);
+// Returns the gates of `steps` whose angle is not 0.
+std::vector<const CompiledGate*> list_rotations(std::span<const GrowthStep> steps);
+// Returns the largest sum of the angles of the gates on one mode.
+double compute_rotation_rate(std::span<const CompiledGate* const> gates, size_t mode_count);
+
 // Returns the number of rounds and noise layers up to the last one that does not act exactly on a reference state.
 // Terms are expanded through those, and the state is evolved through the others.
 size_t count_expanded_stages(const ReferenceModel& model, std::span<const Operation> operations);

@@ -9,8 +9,9 @@ namespace paulimesh::correction {
 namespace {
 
 // A string with more than 10 modes in one group counts as 0. Quadratic gates keep that number, so they stay exact.
-void multiply_by_gaussian_value(const TableEntry* table, const ModeLayout* layouts, std::span<const Mode> modes,
-                                Lanes& product) {
+template <typename Entry>
+void multiply_by_gaussian_value(const Entry* table, const ModeLayout* layouts, std::span<const Mode> modes,
+                                Entry& product) {
   for (size_t begin = 0, end = 0; begin < modes.size(); begin = end) {
     const uint32_t group = layouts[modes[begin]].group;
     while (end < modes.size() && layouts[modes[end]].group == group) ++end;
@@ -29,19 +30,20 @@ void multiply_by_gaussian_value(const TableEntry* table, const ModeLayout* layou
     } else if (size == 10) {
       multiply_by_pfaffian<10>(table, layouts, group_modes, last_mode, product);
     } else {
-      product = Lanes{};
+      product = Entry{};
       return;
     }
   }
 }
 
-void multiply_by_block_value(const TableEntry* table, const ModeLayout* layouts, std::span<const Mode> modes,
-                             Lanes& product) {
+template <typename Entry>
+void multiply_by_block_value(const Entry* table, const ModeLayout* layouts, std::span<const Mode> modes,
+                             Entry& product) {
   for (size_t index = 0; index < modes.size();) {
     const uint32_t group = layouts[modes[index]].group;
     uint32_t entry = layouts[modes[index]].offset;
     for (; index < modes.size() && layouts[modes[index]].group == group; ++index) entry += layouts[modes[index]].bit;
-    product *= table[entry].values;
+    product.values *= table[entry].values;
   }
 }
 
@@ -50,25 +52,25 @@ void multiply_by_block_value(const TableEntry* table, const ModeLayout* layouts,
 // Each entry point inlines all that it calls, which compiles that for its instruction set. No function passes Lanes by
 // value, since that calling convention depends on the instruction set. Each lane has the same arithmetic in all.
 struct TermExpander::Kernel {
-  template <Algebra kAlgebra>
-  static void add_value(TermExpander& self, const Table& table, std::span<const Mode> modes, const Lanes& weights,
-                        float amplitude, Lanes& sum) {
-    Lanes product = weights * amplitude;
+  template <Algebra kAlgebra, typename Entry>
+  static void add_value(TermExpander& self, const Table& table, std::span<const Mode> modes, const Entry& weights,
+                        float amplitude, Entry& sum) {
+    Entry product{weights.values * amplitude};
     if constexpr (kAlgebra == Algebra::kMajorana) {
-      multiply_by_gaussian_value(table.data(), self.model_.layouts.data(), modes, product);
+      multiply_by_gaussian_value(table.get_entries<Entry>(), self.model_.layouts.data(), modes, product);
     } else {
-      multiply_by_block_value(table.data(), self.model_.layouts.data(), modes, product);
+      multiply_by_block_value(table.get_entries<Entry>(), self.model_.layouts.data(), modes, product);
     }
-    sum += product;
+    sum.values += product.values;
     ++self.evaluation_count_;
   }
 
-  template <Algebra kAlgebra>
+  template <Algebra kAlgebra, typename Entry>
   static void expand_branch(TermExpander& self, std::span<const Mode> modes, const Branch& branch,
                             const Table& end_table) {
     // The string's factor so far is `weights` times the branch's coefficient. `coefficient` has exact cosines instead.
-    Lanes weights = Lanes{} + 1;
-    Lanes sum{};
+    Entry weights{Entry{}.values + 1};
+    Entry sum{};
     double coefficient = branch.coefficient;
     for (uint32_t stage_index = branch.stage_index; stage_index < self.tables_.stages.size(); ++stage_index) {
       const Stage& stage = self.circuit_.stages[stage_index];
@@ -87,8 +89,8 @@ struct TermExpander::Kernel {
         }
         // Only the difference between expanding a branch and evaluating it here is sampled.
         if (weight != 1) {
-          add_value<kAlgebra>(self, tables.branch_table, product_modes, weights,
-                              static_cast<float>(amplitude * (1 - weight)), sum);
+          add_value<kAlgebra, Entry>(self, tables.branch_table, product_modes, weights,
+                                     static_cast<float>(amplitude * (1 - weight)), sum);
         }
         return is_large;
       };
@@ -97,25 +99,24 @@ struct TermExpander::Kernel {
           add_branch(channel.z_modes, gamma, 0, channel.end_index);
         });
         coefficient *= factor;
-        weights *= static_cast<float>(factor);
+        weights.values *= static_cast<float>(factor);
         continue;
       }
-      Lanes evaluated_factors = Lanes{} + 1;
+      auto evaluated_factors = Entry{}.values + 1;
       stage.masks.visit_strings(modes, first_index, [&](uint32_t index) {
         const StageGate& gate = stage.gates[index];
         if (add_branch(gate.generator, gate.constants.sine, 1, index + 1)) {
           coefficient *= gate.constants.cosine;
-          weights *= static_cast<float>(gate.constants.cosine);
+          weights.values *= static_cast<float>(gate.constants.cosine);
         } else {
-          evaluated_factors *= tables.gate_factors[index].values;
+          evaluated_factors *= tables.gate_factors.get_entries<Entry>()[index].values;
         }
       });
-      weights *= evaluated_factors;
+      weights.values *= evaluated_factors;
     }
-    add_value<kAlgebra>(self, end_table, modes, weights, 1, sum);
-    const TableEntry total{sum};
-    const auto values = std::bit_cast<std::array<float, kLaneCount>>(total);
-    for (size_t lane = 0; lane < kLaneCount; ++lane) {
+    add_value<kAlgebra, Entry>(self, end_table, modes, weights, 1, sum);
+    const auto values = std::bit_cast<std::array<float, sizeof(Entry) / sizeof(float)>>(sum);
+    for (size_t lane = 0; lane < values.size(); ++lane) {
       self.sums_[lane] += convert_to_fixed_point(branch.coefficient * values[lane]);
     }
   }
@@ -126,28 +127,33 @@ struct TermExpander::Kernel {
                                self.product_modes_.begin() + branch.length);
   }
 
-  template <Algebra kAlgebra>
+  template <Algebra kAlgebra, typename Entry>
   __attribute__((flatten)) static void expand_baseline(TermExpander& self, std::span<const Mode> modes,
                                                        const Branch& branch, const Table& end_table) {
-    expand_branch<kAlgebra>(self, modes, branch, end_table);
+    expand_branch<kAlgebra, Entry>(self, modes, branch, end_table);
   }
-  template <Algebra kAlgebra>
+  template <Algebra kAlgebra, typename Entry>
   __attribute__((flatten, target("avx2,bmi"))) static void expand_avx2(TermExpander& self, std::span<const Mode> modes,
                                                                        const Branch& branch, const Table& end_table) {
-    expand_branch<kAlgebra>(self, modes, branch, end_table);
+    expand_branch<kAlgebra, Entry>(self, modes, branch, end_table);
   }
-  template <Algebra kAlgebra>
+  template <Algebra kAlgebra, typename Entry>
   __attribute__((flatten, target("avx512f,bmi"))) static void expand_avx512(TermExpander& self,
                                                                             std::span<const Mode> modes,
                                                                             const Branch& branch,
                                                                             const Table& end_table) {
-    expand_branch<kAlgebra>(self, modes, branch, end_table);
+    expand_branch<kAlgebra, Entry>(self, modes, branch, end_table);
   }
 
-  template <Algebra kAlgebra>
+  template <Algebra kAlgebra, typename Entry>
   static auto select_function(InstructionSet instruction_set) {
-    if (instruction_set == InstructionSet::kAvx512) return &expand_avx512<kAlgebra>;
-    return instruction_set == InstructionSet::kAvx2 ? &expand_avx2<kAlgebra> : &expand_baseline<kAlgebra>;
+    if (instruction_set == InstructionSet::kAvx512) return &expand_avx512<kAlgebra, Entry>;
+    return instruction_set == InstructionSet::kAvx2 ? &expand_avx2<kAlgebra, Entry> : &expand_baseline<kAlgebra, Entry>;
+  }
+  template <typename Entry>
+  static auto select_function(Algebra algebra, InstructionSet instruction_set) {
+    return algebra == Algebra::kMajorana ? select_function<Algebra::kMajorana, Entry>(instruction_set)
+                                         : select_function<Algebra::kPauli, Entry>(instruction_set);
   }
 };
 
@@ -156,8 +162,9 @@ TermExpander::TermExpander(const ReferenceTables& reference, size_t state_index,
     : model_(reference.get_model()),
       circuit_(reference.get_circuit()),
       tables_(reference.get_tables(state_index)),
-      expand_branch_(model_.algebra == Algebra::kMajorana ? Kernel::select_function<Algebra::kMajorana>(instruction_set)
-                                                          : Kernel::select_function<Algebra::kPauli>(instruction_set)),
+      expand_branch_(tables_.end_table.is_narrow()
+                         ? Kernel::select_function<NarrowEntry>(model_.algebra, instruction_set)
+                         : Kernel::select_function<WideEntry>(model_.algebra, instruction_set)),
       max_evaluation_count_(max_evaluation_count),
       product_modes_(model_.layouts.size()) {}
 
@@ -168,13 +175,14 @@ void TermExpander::evaluate_string(double coefficient) {
 
 void TermExpander::expand_string(double coefficient, double threshold, const Sample& sample) {
   sample_ = sample;
-  expand_branch_(*this, branch_modes_, {coefficient, threshold}, tables_.expanded_table);
+  const Table& expanded_table = tables_.expanded_table ? *tables_.expanded_table : tables_.end_table;
+  expand_branch_(*this, branch_modes_, {coefficient, threshold}, expanded_table);
   while (!pending_branches_.empty() && evaluation_count_ <= max_evaluation_count_) {
     const Branch branch = pending_branches_.back();
     pending_branches_.pop_back();
     branch_modes_.assign(pending_modes_.end() - branch.length, pending_modes_.end());
     pending_modes_.resize(pending_modes_.size() - branch.length);
-    expand_branch_(*this, branch_modes_, branch, tables_.expanded_table);
+    expand_branch_(*this, branch_modes_, branch, expanded_table);
   }
 }
 

@@ -1,0 +1,18 @@
+#pragma once
+
+#include <span>
+
+#include "engine/correction/step_circuit.h"
+#include "engine/correction/table.h"
+#include "engine/support/thread_pool.h"
+
+namespace paulimesh::correction {
+
+// Evolves `state` forward through a growth step, so through its last stage first.
+void apply_circuit(const ReferenceModel& model, const StepCircuit& circuit, ReferenceState& state);
+
+// Returns the tables of a growth step whose lanes enter it in `lane_states`. Those are overwritten.
+StepTables record_tables(const ReferenceModel& model, const StepCircuit& circuit, std::span<ReferenceState> lane_states,
+                         ThreadPool& pool);
+
+}  // namespace paulimesh::correction
