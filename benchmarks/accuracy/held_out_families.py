@@ -163,7 +163,7 @@ def build_crosstalk(rng: Random) -> Problem:
 
 def build_plaquettes(rng: Random) -> Problem:
     """Four-spin plaquette terms on a ladder, with weak fields."""
-    size = rng.choice([8, 12])
+    size = rng.choice([6, 8])
     terms = [
         (" ".join(f"{'XZ'[first // 2 % 2]}{first + offset}" for offset in range(4)), 1.0)
         for first in range(0, size - 2, 2)

@@ -90,3 +90,17 @@ def test_rounding_of_the_correction_does_not_limit_the_tolerance(run_job):
     job = {"model": model, "initial_states": ["++++"], "observable": {"quantity": "spin", "axis": "x", "site": 1}}
     expected_values = run_job(job | {"truncation": {"cutoff": 0}})["points"][0]["values"][0]
     assert_tolerance_is_met(run_job, job, 1e-7, expected_values)
+
+
+@pytest.mark.parametrize("name", ["cx", "swap"])
+def test_weak_couplings_add_up_between_clifford_gates(run_job, name):
+    angles = np.random.default_rng(0).exponential(1e-4, 60)
+    gates = [{"pauli": f"Z0 Z{index + 1}", "angle": angle} for index, angle in enumerate(angles)]
+    gates += [{"gate": name, "qubits": [qubit, qubit + 1]} for qubit in range(1, 60, 2)]
+    job = {
+        "qubits": 61,
+        "circuit": {"gates": gates, "repeat": 30},
+        "initial_states": ["+" + "0" * 60],
+        "observable": [{"pauli": "Y0", "coefficient": 1}],
+    }
+    assert_tolerance_is_met(run_job, job, 0.03, np.sin(angles.sum() * np.arange(1, 31)))

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 #include <cmath>
+#include <numeric>
+#include <span>
 
 namespace paulimesh::correction {
 namespace {
@@ -18,14 +20,17 @@ constexpr ptrdiff_t kStencilSize = 6;
 
 }  // namespace
 
-LagGrid::LagGrid(double rotation_rate, bool is_smooth) {
+LagGrid::LagGrid(double rotation_rate, FrameAction action) {
   const double unit = kAngleUnit / std::max(rotation_rate, kAngleUnit / kMaxRepetitionsPerUnit);
-  horizon_ = std::max(kHorizonPosition * unit, 1.0);
-  if (!is_smooth) horizon_ = std::min<double>(horizon_, kLaneCount);
+  constexpr double kHorizonAngle = kHorizonPosition * kAngleUnit;
+  horizon_ = std::max(kHorizonAngle / std::max(rotation_rate, kHorizonAngle / kMaxLagCount), 1.0);
+  if (action == FrameAction::kOther) return;
+  const bool is_smooth = action == FrameAction::kIdentity;
   for (size_t lane = 1; lane < kLaneCount && lags_.back() + 1 < horizon_; ++lane) {
     const uint32_t lag = is_smooth ? static_cast<uint32_t>(std::round(kLanePositions[lane] * unit)) : 0;
     lags_.push_back(std::max(lag, lags_.back() + 1));
   }
+  if (!is_smooth) averaged_lane_count_ = (lags_.size() + 1) / 2;
 }
 
 size_t LagGrid::count_required_lanes(uint64_t lag_count) const {
@@ -34,9 +39,9 @@ size_t LagGrid::count_required_lanes(uint64_t lag_count) const {
   return std::min(std::max(next_lane + kStencilSize / 2, kStencilSize), std::ssize(lags_));
 }
 
-std::vector<double> LagGrid::interpolate_values(const LaneValues& values) const {
+std::vector<double> LagGrid::interpolate_values(const LaneValues& values, size_t lag_count) const {
   const ptrdiff_t stencil_size = std::min(kStencilSize, std::ssize(lags_));
-  std::vector<double> interpolated(lags_.back() + 1);
+  std::vector<double> interpolated(std::min<size_t>(lags_.back() + 1, lag_count));
   for (uint32_t lag = 0; lag < interpolated.size(); ++lag) {
     const ptrdiff_t next_lane = std::ranges::upper_bound(lags_, lag) - lags_.begin();
     const ptrdiff_t first = std::clamp<ptrdiff_t>(next_lane - stencil_size / 2, 0, std::ssize(lags_) - stencil_size);
@@ -48,8 +53,13 @@ std::vector<double> LagGrid::interpolate_values(const LaneValues& values) const 
       }
       interpolated[lag] += lagrange_term;
     }
-    interpolated[lag] *= std::clamp((horizon_ - lag) / (kTaperFraction * horizon_), 0.0, 1.0);
   }
+  const auto last_values = std::span(values).first(lags_.size()).last(averaged_lane_count_);
+  interpolated.resize(
+      std::min(static_cast<size_t>(std::ceil(horizon_)), lag_count),
+      std::accumulate(last_values.begin(), last_values.end(), 0.0) / static_cast<double>(last_values.size()));
+  for (uint32_t lag = 0; lag < interpolated.size(); ++lag)
+    interpolated[lag] *= std::min((horizon_ - lag) / (kTaperFraction * horizon_), 1.0);
   return interpolated;
 }
 

@@ -33,6 +33,8 @@ class ReferenceTables {
 
   [[nodiscard]] const ReferenceModel& get_model() const { return *model_; }
   [[nodiscard]] const LagGrid& get_lag_grid() const { return lag_grid_; }
+  // The number of lags that can affect a value of the program.
+  [[nodiscard]] size_t get_lag_count() const { return lag_count_; }
   [[nodiscard]] const StepCircuit& get_circuit() const { return *kept_steps_[selected_index_].circuit; }
   [[nodiscard]] const StepTables& get_tables(size_t state_index) const {
     return (*tables_)[selected_index_][state_index];
@@ -82,6 +84,7 @@ class ReferenceTables {
   bool is_periodic_ = false;
   std::vector<SignedEntry> frame_entries_;  // The images of the entries after one repetition; empty if they stay.
   LagGrid lag_grid_;
+  size_t lag_count_ = 1;
   std::vector<uint32_t> lags_;  // Those of the grid that the program needs.
   uint64_t table_bytes_ = 0;
   std::vector<ReferenceState> initial_states_;
