@@ -8,7 +8,6 @@
 #include "compiler/path_selection.h"
 #include "engine/result_codec.h"
 #include "engine/run_statistics.h"
-#include "engine/work_forecaster.h"
 
 namespace paulimesh {
 
@@ -206,12 +205,9 @@ void CutoffRefiner::update_totals(const Progress& progress, const RunStatistics&
   progress_.layer_count += state_.has_level_ended ? progress_.layer : state_.layer_offset;
   statistics_ = state_.previous_statistics;
   add_statistics(statistics_, statistics);
-  // Each level takes about as much work as twice all previous ones, and one of them is assumed to follow.
-  if (progress.step_work > 0) progress_.remaining_work += 2 * compute_work(statistics_, progress_.step_index);
   if (!is_finished()) return;
   progress_.step_count = progress_.step_index;
   progress_.layer_count = progress_.layer;
-  progress_.remaining_work = 0;
 }
 
 uint64_t CutoffRefiner::count_kept_result_bytes() const {
