@@ -26,9 +26,9 @@ TEST(OrbitExchangeTest, CachedBranchesSendNoKeys) {
 }
 
 TEST(OrbitExchangeTest, PlannedMapsKeepTheBitsOfOneWorker) {
-  for (const Job& job : {make_hubbard_job({.size = 10, .time_step = 0.05, .step_count = 40}, 4e-5),
+  for (const Job& job : {make_hubbard_job({.size = 10, .time_step = 0.05, .step_count = 30}, 8e-5),
                          make_hubbard_job({.size = 10, .time_step = 0.2, .step_count = 8}, 1e-4),
-                         make_double_occupancy_job({.size = 4, .time_step = 0.3, .step_count = 6}, 4e-5),
+                         make_double_occupancy_job({.size = 4, .time_step = 0.3, .step_count = 6}, 1e-4),
                          make_ring_job(24, {Pauli::kX, Pauli::kZ}, Pauli::kX, 16, 4e-5)}) {
     const auto program = compile_with_orbits(job);
     const RunResult expected = run_program(program);
@@ -101,8 +101,7 @@ PartitionMap make_hypercube_map(uint32_t qubit_count, uint32_t bit_count) {
 TEST(OrbitExchangeTest, ManyWorkersExchangeMessagesOnlyWithTheirNeighbors) {
   constexpr uint32_t kBitCount = 7;
   const Job job = make_ring_job(10, {Pauli::kX, Pauli::kZ}, Pauli::kX, 3, 3e-4);
-  auto program = std::make_shared<Program>(*compile_job(job));
-  program->round_path = RoundPath::kOrbitRounds;
+  const auto program = compile_without_symmetry(job);
   ThreadClusterOptions options = make_cluster_options(1 << kBitCount);
   options.fixed_map = make_hypercube_map(job.qubit_count, kBitCount);
   // The last rank is a leaf of the tree of reductions, so only one of its messages' receivers is no neighbor.

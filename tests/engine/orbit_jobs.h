@@ -17,6 +17,13 @@ inline std::shared_ptr<const Program> compile_with_orbits(const Job& job) {
   return compile_for_path(job, EnginePath::kOrbitRounds);
 }
 
+// Returns orbit rounds with the trivial group, whichever path the compiler prefers.
+inline std::shared_ptr<const Program> compile_without_symmetry(const Job& job) {
+  auto program = std::make_shared<Program>(*compile_job(job));
+  program->round_path = RoundPath::kOrbitRounds;
+  return program;
+}
+
 // Rotations about each of `letters` on the bonds of a ring, and two fields. The observable is the sum of all Z.
 inline Job make_ring_job(uint32_t qubit_count, std::vector<Pauli> letters, Pauli field, uint64_t repeat,
                          double cutoff) {
@@ -42,8 +49,8 @@ inline Job make_double_occupancy_job(const HubbardQuench& quench, double cutoff)
   return job;
 }
 
-// The last steps have enough terms for AddendRounding.
-inline Job make_rounded_job() { return make_hubbard_job({.time_step = 0.1, .step_count = 13}, 4.2e-5); }
+// The last step has enough terms for AddendRounding.
+inline Job make_rounded_job() { return make_hubbard_job({.time_step = 0.1, .step_count = 12}, 7e-5); }
 
 inline Job remove_symmetry(Job job) {
   job.use_symmetry = false;

@@ -23,23 +23,21 @@ class FactorKernel {
   // multiple of 8, and with the factors of those slots.
   template <typename Visitor>
   void visit_blocks(std::span<const TermId> blocks, const Visitor& visit_block) {
+    const FactorDictionaries* dictionaries = context_.dictionaries;
     for (SizeClass size_class = 0; size_class < kSizeClassCount; ++size_class) {
-      FactorDictionary* dictionary = context_.dictionaries != nullptr ? &(*context_.dictionaries)[size_class] : nullptr;
+      const auto uses_codes = [&] {
+        return dictionaries != nullptr &&
+               (dictionaries->slot_factors || !dictionaries->by_size_class[size_class].has_overflowed());
+      };
       for (size_t begin = 0, end = 0; begin < blocks.size(); begin = end) {
-        end = dictionary != nullptr && !dictionary->has_overflowed()
-                  ? begin + encode_new_terms(blocks.subspan(begin), size_class, *dictionary)
-                  : blocks.size();
-        const bool has_codes = dictionary != nullptr && !dictionary->has_overflowed();
+        end = uses_codes() ? begin + encode_new_terms(blocks.subspan(begin), size_class) : blocks.size();
+        const bool has_codes = uses_codes();
         for (const TermId block : blocks.subspan(begin, end - begin)) {
           const uint32_t slot_count = store_.get_size_class(block) == size_class ? count_used_slots(block) : 0;
           if (slot_count == 0) continue;
-          if (has_codes) {
-            const FactorCode* codes = store_.get_factor_code(block);
-            for (uint32_t slot = 0; slot < slot_count; ++slot) factors_[slot] = dictionary->get_factor(codes[slot]);
-          } else {
+          if (!has_codes)
             compute_key_factors(store_.get_key_words(block), store_.get_stride(block), size_class, slot_count);
-          }
-          visit_block(block, slot_count, factors_.data());
+          visit_block(block, slot_count, has_codes ? decode_factors(block, slot_count) : factors_.data());
         }
       }
     }
@@ -56,6 +54,15 @@ class FactorKernel {
       if (occupied[word] != 0) slot_count = word * 64 + (std::bit_width(occupied[word]) + 7) / 8 * 8;
     }
     return slot_count;
+  }
+
+  const double* decode_factors(TermId block, uint32_t slot_count) {
+    const auto& [dictionaries, slot_factors] = *context_.dictionaries;
+    if (slot_factors) return slot_factors->get_factors(block);
+    const FactorDictionary& dictionary = dictionaries[store_.get_size_class(block)];
+    const FactorCode* codes = store_.get_factor_code(block);
+    for (uint32_t slot = 0; slot < slot_count; ++slot) factors_[slot] = dictionary.get_factor(codes[slot]);
+    return factors_.data();
   }
 
   // Sets `factors_`. The arguments are those of TransposedBlock.
@@ -78,10 +85,12 @@ class FactorKernel {
   }
 
   // Gives codes to the new terms of `size_class` in a nonempty prefix of `blocks`, and returns its length.
-  size_t encode_new_terms(std::span<const TermId> blocks, SizeClass size_class, FactorDictionary& dictionary) {
+  size_t encode_new_terms(std::span<const TermId> blocks, SizeClass size_class) {
+    auto& [dictionaries, slot_factors] = *context_.dictionaries;
     const size_t word_count = keys_.get_format().get_word_count(size_class);
     uint64_t* const keys = workspace_.gathered_keys.reset_size(kBlockSize * word_count);
     std::array<FactorCode*, kBlockSize> codes;
+    std::array<double*, kBlockSize> targets;  // Of the factors. Without `slot_factors`, they are not used.
     uint32_t key_count = 0;
     size_t index = 0;
     for (size_t gathered_count = 0; index < blocks.size() && gathered_count < kMaxGatheredBlockCount; ++index) {
@@ -97,8 +106,10 @@ class FactorKernel {
       if (key_count + (slots_end - slots.data()) > kBlockSize) break;
       const uint64_t* block_keys = store_.get_key_words(block);
       const size_t stride = store_.get_stride(block);
+      double* block_factors = slot_factors ? slot_factors->get_factors(block) : factors_.data();
       for (const uint16_t slot : std::span(slots.data(), slots_end)) {
         copy_key(block_keys + slot * stride, word_count, keys + key_count * word_count);
+        targets[key_count] = block_factors + slot;
         codes[key_count++] = block_codes + slot;
       }
       ++gathered_count;
@@ -106,7 +117,10 @@ class FactorKernel {
     if (key_count == 0) return index;
     std::fill_n(keys + key_count * word_count, (kBlockSize - key_count) % 64 * word_count, 0);
     compute_key_factors(keys, word_count, size_class, key_count);
-    for (uint32_t key = 0; key < key_count; ++key) *codes[key] = dictionary.encode_factor(factors_[key]);
+    for (uint32_t key = 0; key < key_count; ++key) {
+      if (slot_factors) *targets[key] = factors_[key];
+      *codes[key] = slot_factors ? kNoFactorCode + 1 : dictionaries[size_class].encode_factor(factors_[key]);
+    }
     return index;
   }
 

@@ -10,7 +10,7 @@ namespace paulimesh {
 namespace {
 
 // The values that a shard touches fit a core's own cache.
-constexpr size_t kMaxBranchesPerShard = 1 << 12;
+constexpr size_t kMaxBranchesPerShard = 1 << 14;
 constexpr size_t kExpectedSlotsPerBranch = 4;  // Before a group's first use.
 constexpr size_t kMinSlotsPerShard = 1 << 8;
 constexpr size_t kMinShardsPerThread = 16;
@@ -124,7 +124,7 @@ void GroupRotator::rotate_local_shards(const OrbitRoundContext& context, std::sp
       rotator.release_entries();
     });
     if (!is_index_full) return;
-    terms_.table->grow_index();
+    terms_.table->grow_index(true);
   }
 }
 

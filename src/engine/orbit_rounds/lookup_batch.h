@@ -37,6 +37,9 @@ class LookupBatch {
       std::memcpy(&target.key.words[word], &key.words[word], 2 * sizeof(uint64_t));
     target.hash = terms_.format.hash_key(key);
     target.position = position;
+    // The caller's arithmetic hides these two cache misses.
+    __builtin_prefetch(terms_.table->get_index().get_home_bucket(target.hash), 1);
+    if (size_ > kPrefetchDelay) prefetch_term(targets_[size_ - 1 - kPrefetchDelay].hash);
   }
 
   // Sets the targets' ids. Absent strings become terms with the value 0. Throws IndexFull or LimitExceeded.
@@ -44,13 +47,8 @@ class LookupBatch {
     if (size_ == 0) return;
     TermTable& table = *terms_.table;
     const TermIndex& index = table.get_index();
-    for (const Target& target : std::span(targets_).first(size_))
-      __builtin_prefetch(index.get_home_bucket(target.hash), 1);
-    for (const Target& target : std::span(targets_).first(size_)) {
-      const TermIndex::Bucket& bucket = *index.get_home_bucket(target.hash);
-      __builtin_prefetch(
-          table.get_store().get_key_words(bucket.get_first_id(bucket.match_tags(TermIndex::get_tag(target.hash)))));
-    }
+    for (const Target& target : std::span(targets_).first(size_).last(std::min(size_, kPrefetchDelay)))
+      prefetch_term(target.hash);
     if (free_entry_count_ < size_) {
       if (!table.reserve_entries(kReservedEntryCount)) throw IndexFull();
       free_entry_count_ += kReservedEntryCount;
@@ -73,6 +71,18 @@ class LookupBatch {
 
  private:
   static constexpr size_t kReservedEntryCount = 2 * kCapacity;
+  static constexpr size_t kPrefetchDelay = 32;
+
+  __attribute__((always_inline)) void prefetch_term(uint64_t hash) const {
+    const TermIndex& index = terms_.table->get_index();
+    TermIndex::Bucket& bucket = *index.get_home_bucket(hash);
+    const TermId id = bucket.get_first_id(bucket.match_tags(TermIndex::get_tag(hash)));
+    const TermStore& store = terms_.table->get_store();
+    __builtin_prefetch(store.get_columns(id));
+    __builtin_prefetch(store.get_columns(id) + store.get_stride(id) - 1);
+    const bool reads_next_bucket = (id == kNoTerm) & (bucket.may_have_overflowed(hash) | (bucket.match_tags(0) == 0));
+    __builtin_prefetch(&bucket + reads_next_bucket, 1);
+  }
 
   WorkerOperator& terms_;
   uint32_t thread_index_;

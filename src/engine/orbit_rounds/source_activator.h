@@ -22,16 +22,12 @@ class SourceActivator {
     list.reserve_room(new_ids_.size(),
                       new_ids_.size() * (list.branches.size() + kExpectedBranchCount) / (list.records.size() + 1),
                       shard_.is_unfolded);
-    const auto prefetch_source = [&](size_t index) {
-      if (index >= new_ids_.size()) return;
-      prefetch_term(*shard_.store, new_ids_[index]);
-      if (orbits_.get_order() > 1) prefetch_address(shard_.store->get_orbit_code(new_ids_[index]));
-    };
-    for (size_t index = 0; index < kPrefetchDistance; ++index) prefetch_source(index);
+    for (size_t index = 0; index < std::min(kPrefetchDistance, new_ids_.size()); ++index)
+      prefetch_source(new_ids_[index]);
     shard_.is_unfolded ? load_records<true>() : load_records<false>();
     if (context.neighborhood != nullptr) defer_crossing_sources();
     for (size_t index = 0; index < new_ids_.size(); ++index) {
-      prefetch_source(index + kPrefetchDistance);
+      prefetch_source(new_ids_[std::min(index + kPrefetchDistance, new_ids_.size() - 1)]);
       add_records({.id = new_ids_[index]});
     }
   }
@@ -55,7 +51,7 @@ class SourceActivator {
     for (const GrownPartner& partner : shard_.grown_partners) {
       state.record_indices.prefetch_entry({partner.value});
       prefetch_address(marks.find_word(partner.id));
-      prefetch_term(*shard_.store, partner.id);
+      prefetch_source(partner.id);
     }
     for (const GrownPartner& partner : shard_.grown_partners) {
       if (const std::optional<uint32_t> record_index = state.record_indices.find_value({partner.value})) {
@@ -96,6 +92,10 @@ class SourceActivator {
   // The records that a use of their list has not needed leave it once they are this fraction of it.
   static constexpr size_t kIdleRecordDivisor = 6;
 
+  PAULIMESH_INLINE void prefetch_source(TermId id) const {
+    prefetch_term(*shard_.store, id);
+    if (orbits_.get_order() > 1) prefetch_address(shard_.store->get_orbit_code(id));
+  }
   template <bool kIsUnfolded>
   [[nodiscard]] PAULIMESH_INLINE double* find_value(const SourceRecord& record) const {
     double* stored = shard_.store->get_columns(record.id);

@@ -5,8 +5,9 @@
 #include <bit>
 #include <cstdint>
 #include <mutex>
+#include <optional>
 
-#include "engine/terms/term_store.h"
+#include "engine/terms/slot_factors.h"
 
 namespace paulimesh {
 
@@ -39,6 +40,11 @@ class FactorDictionary {
   FactorCode last_code_ = kNoFactorCode;
 };
 
-using FactorDictionaries = std::array<FactorDictionary, kSizeClassCount>;
+// What the factor codes of one scaling pass stand for.
+struct FactorDictionaries {
+  std::array<FactorDictionary, kSizeClassCount> by_size_class;
+  // If present, it replaces the dictionaries, and a code tells only that the slot's factor is valid.
+  std::optional<SlotFactors> slot_factors;
+};
 
 }  // namespace paulimesh

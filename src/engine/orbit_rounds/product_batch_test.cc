@@ -1,14 +1,16 @@
-#include "engine/orbits/product_batch.h"
-
 #include <gtest/gtest.h>
 
 #include <numeric>
 #include <random>
 #include <set>
 
+#include "engine/kernels/baseline_target.h"
+#include "engine/orbit_rounds/sorting_network.h"
 #include "engine/orbits/string_mapper.h"
+// The headers of a target follow the shared ones.
+#include "engine/orbit_rounds/product_batch.h"
 
-namespace paulimesh {
+namespace paulimesh::baseline {
 namespace {
 
 // Moves whole qubits and exchanges their modes, which preserves both algebras.
@@ -78,4 +80,4 @@ TEST(ProductBatchTest, AgreesWithTheMapperOfSingleStrings) {
 }
 
 }  // namespace
-}  // namespace paulimesh
+}  // namespace paulimesh::baseline
