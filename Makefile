@@ -21,7 +21,9 @@ PREFIX_tsan = $(PREFIX_asan)
 CXX_DIRECTORIES := src tests/engine benchmarks/engine
 CXX_FILES = $(shell find $(CXX_DIRECTORIES) -name '*.cc' -o -name '*.h')
 PYTEST = .venv/bin/pytest -q -p no:cacheprovider --durations=5 $(PYTEST_ARGUMENTS)
-TEST_STAGES := $(foreach kind,system unit,$(addprefix test-$(kind)-,$(VARIANTS))) test-python test-packaging
+# The longest stages start first.
+TEST_STAGES := test-system-tsan test-unit-tsan test-system-asan test-system-release test-packaging test-unit-asan \
+  test-python test-unit-release
 
 export CCACHE_BASEDIR := $(CURDIR)
 export PAULIMESH_BINARY := $(CURDIR)/build/bin/paulimesh
@@ -29,7 +31,7 @@ export TSAN_OPTIONS := halt_on_error=1:atexit_sleep_ms=0:suppressions="$(CURDIR)
 export UBSAN_OPTIONS := print_stacktrace=1
 MAKEFLAGS += --no-print-directory
 
-.PHONY: build run test bench lint lint-format lint-python lint-cxx format wheel deb constraints clean \
+.PHONY: build run test test-release bench lint lint-format lint-python lint-cxx format wheel deb constraints clean \
   $(TEST_STAGES) packages-build packages-test $(addprefix compile-,$(VARIANTS))
 
 build: build/build.ninja
@@ -40,9 +42,11 @@ run: build
 
 test:
 	$(MAKE) lint-format lint-python
-	$(MAKE) $(addprefix compile-,$(VARIANTS))
-	$(MAKE) lint-cxx
-	$(MAKE) --jobs=$(STAGE_JOBS) --keep-going --output-sync=target $(TEST_STAGES)
+	$(MAKE) --jobs --output-sync=target $(addprefix compile-,$(VARIANTS)) JOBS=$$(( ($(JOBS) + 1) / 2 ))
+	$(MAKE) --jobs=$$(( $(STAGE_JOBS) + 1 )) --keep-going --output-sync=target lint-cxx $(TEST_STAGES)
+
+test-release:
+	$(MAKE) --jobs=$(STAGE_JOBS) --keep-going --output-sync=target test-system-release test-unit-release test-python
 
 bench: build $(MONOPROP_PYTHON)
 	$(MONOPROP_PYTHON) -m benchmarks.compare $(BENCH_ARGUMENTS)
@@ -100,9 +104,10 @@ lint-python: .venv/installed
 	.venv/bin/ruff format --check .
 	.venv/bin/mypy
 
+# It runs beside the tests, whose timeouts it must not affect.
 lint-cxx: packages-test compile-release
 	@find $(CXX_DIRECTORIES) -name '*.cc' | xargs ls -S | xargs -P $(JOBS) -n 1 \
-	  clang-tidy-16 -p build --quiet --extra-arg=-Wno-unknown-warning-option --extra-arg=-fno-caret-diagnostics \
+	  chrt --idle 0 clang-tidy-16 -p build --quiet --extra-arg=-Wno-unknown-warning-option --extra-arg=-fno-caret-diagnostics \
 	  --extra-arg=-Wthread-safety
 
 format: .venv/installed
@@ -110,14 +115,14 @@ format: .venv/installed
 	.venv/bin/ruff format .
 
 $(addprefix test-unit-,$(VARIANTS)): test-unit-%: compile-%
-	$(PREFIX_$*) ctest --test-dir $(DIRECTORY_$*) --output-on-failure --no-tests=error --parallel $(TEST_JOBS)
+	$(PREFIX_$*) ctest --test-dir $(DIRECTORY_$*) --output-on-failure --no-tests=error --parallel $$(( 2 * $(TEST_JOBS) ))
 
 $(addprefix test-system-,$(VARIANTS)): test-system-%: compile-% .venv/installed
 	PAULIMESH_BINARY=$(CURDIR)/$(DIRECTORY_$*)/bin/paulimesh $(PREFIX_$*) $(PYTEST) \
 	  --numprocesses=$(TEST_JOBS) --dist=worksteal $(if $(OPTIONS_$*),-m "not large") tests
 
 test-python: compile-release .venv/installed
-	$(PYTEST) python/tests
+	$(PYTEST) --numprocesses=$(TEST_JOBS) --dist=loadfile python/tests
 
 test-packaging: compile-release .venv/installed
 	$(PYTEST) packaging/tests
