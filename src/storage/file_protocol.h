@@ -9,6 +9,9 @@
 
 namespace paulimesh {
 
+// The start of the error with which a server rejects a request that may succeed later.
+inline constexpr std::string_view kBusyErrorPrefix = "the worker is serving its limit";
+
 // The payload of a kReadFile request, and of the reply to a kWriteFile request.
 struct FileSelection {
   FileReference file;

@@ -15,7 +15,7 @@ constexpr std::chrono::seconds kTransferTimeout{60};
 
 void FileServer::handle_request(Connection connection, const Frame& request) {
   if (transfers_.count_running_tasks() >= max_transfer_count_) {
-    send_error(connection, fmt::format("the worker is serving its limit of {} transfers", max_transfer_count_));
+    send_error(connection, fmt::format("{} of {} transfers", kBusyErrorPrefix, max_transfer_count_));
     return;
   }
   transfers_.start_task([this, connection = std::move(connection), request]() mutable {

@@ -7,21 +7,24 @@
 #include <thread>
 
 #include "storage/file_client.h"
+#include "storage/file_protocol.h"
 
 namespace paulimesh {
 namespace {
 
-// A holder rejects requests while it serves its limit of transfers.
-constexpr int kRoundCount = 10;
+// Of the rounds in which no holder is busy.
+constexpr int kMaxFailedRoundCount = 10;
 constexpr std::chrono::milliseconds kRetryDelay{200};
+// A busy holder is sending files, and ends each transfer that stalls, so waiting for it is no failure.
+constexpr std::chrono::minutes kBusyTimeout{10};
 
 }  // namespace
 
 void FileFetcher::read_records(const FileLocation& location, RecordRange range,
-                               const std::function<void(const std::string& record)>& sink) const {
-  const RecordSink tracking_sink = [&](const std::string& record, uint64_t next_offset) {
+                               const std::function<void(std::string record)>& sink) const {
+  const RecordSink tracking_sink = [&](std::string record, uint64_t next_offset) {
     if (wait.is_cancelled()) throw Interrupted("the transfer was cancelled");
-    sink(record);
+    sink(std::move(record));
     range.begin = next_offset;
   };
   std::string failures;
@@ -36,14 +39,18 @@ void FileFetcher::read_records(const FileLocation& location, RecordRange range,
     }
   }
   std::set<std::string> unreachable_names;
-  for (int round = 0; round < kRoundCount && unreachable_names.size() < location.holders.size(); ++round) {
+  const auto busy_deadline = std::chrono::steady_clock::now() + kBusyTimeout;
+  for (int round = 0, failed_round_count = 0;
+       failed_round_count < kMaxFailedRoundCount && unreachable_names.size() < location.holders.size(); ++round) {
     if (round > 0) std::this_thread::sleep_for(kRetryDelay);
+    bool has_busy_holder = false;
     for (const WorkerAddress& holder : location.holders) {
       if (unreachable_names.contains(holder.name)) continue;
       try {
         read_remote_records(tls, holder.address, location.file, range, tracking_sink, wait, priority);
         return;
       } catch (const RequestRejected& error) {
+        has_busy_holder = has_busy_holder || std::string_view(error.what()).starts_with(kBusyErrorPrefix);
         if (round == 0) failures += fmt::format("; {}: {}", holder.name, error.what());
       } catch (const NetworkError& error) {
         if (wait.is_cancelled()) throw Interrupted("the transfer was cancelled");
@@ -52,6 +59,7 @@ void FileFetcher::read_records(const FileLocation& location, RecordRange range,
         if (health != nullptr) health->record_unreachable_peer(holder.name);
       }
     }
+    if (!has_busy_holder || std::chrono::steady_clock::now() > busy_deadline) ++failed_round_count;
   }
   throw FileUnavailable(fmt::format("no valid copy of {} is reachable{}", location.file.name, failures));
 }

@@ -27,7 +27,7 @@ struct FileFetcher {
   TransferPriority priority = TransferPriority::kForeground;
 
   void read_records(const FileLocation& location, RecordRange range,
-                    const std::function<void(const std::string& record)>& sink) const;
+                    const std::function<void(std::string record)>& sink) const;
   [[nodiscard]] std::string read_content(const FileLocation& location) const;
 };
 
