@@ -59,5 +59,40 @@ TEST(RestorePlanTest, PrefersLocalCopies) {
   EXPECT_EQ(slices[1][0], (RestoreSlice{0, {0, 100}}));
 }
 
+// File i is on workers i and i + 1, except on `lost_index`.
+std::vector<FileLocation> make_ring_files(size_t count, size_t lost_index) {
+  std::vector<FileLocation> files;
+  for (size_t index = 0; index < count; ++index) {
+    std::vector holder_indices{index, (index + 1) % count};
+    std::erase(holder_indices, lost_index);
+    files.push_back(make_location(1'000'000, holder_indices));
+  }
+  return files;
+}
+
+TEST(RestorePlanTest, SurvivorsKeepTheirFilesAtAnyRankAndANewMemberTakesTheRest) {
+  const auto slices =
+      plan_restore(make_ring_files(4, 1), {{make_address(9)}, {make_address(3)}, {make_address(0)}, {make_address(2)}});
+  const std::array<size_t, 4> expected_indices{1, 3, 0, 2};
+  for (size_t rank = 0; rank < 4; ++rank)
+    EXPECT_EQ(slices[rank], (std::vector<RestoreSlice>{{expected_indices[rank], {0, 1'000'000}}}));
+}
+
+TEST(RestorePlanTest, MembersExchangeFilesSoThatAllAreReadLocally) {
+  const auto slices =
+      plan_restore({make_location(100, {1}), make_location(100, {1, 2})}, {{make_address(1)}, {make_address(2)}});
+  EXPECT_EQ(slices[0], (std::vector<RestoreSlice>{{0, {0, 100}}}));
+  EXPECT_EQ(slices[1], (std::vector<RestoreSlice>{{1, {0, 100}}}));
+}
+
+TEST(RestorePlanTest, FewMembersReadTheFileOfALostOne) {
+  std::vector<Member> members;
+  for (size_t index = 1; index < 500; ++index) members.push_back({make_address(index)});
+  size_t reader_count = 0;
+  for (const auto& slices : plan_restore(make_ring_files(500, 0), members))
+    reader_count += std::ranges::count(slices, 0, &RestoreSlice::file_index);
+  EXPECT_EQ(reader_count, 10);
+}
+
 }  // namespace
 }  // namespace paulimesh
