@@ -17,8 +17,14 @@ void AttemptState::set_order(const AttemptOrder& order) {
   const std::scoped_lock lock(mutex_);
   if (order.plan.epoch < order_->plan.epoch) return;
   if (thread_count_observer_ && order.thread_count != order_->thread_count) thread_count_observer_(order.thread_count);
+  if (order.closed_step_index != order_->closed_step_index) close_time_ = std::chrono::steady_clock::now();
   order_ = std::make_shared<AttemptOrder>(order);
   changed_.notify_all();
+}
+
+std::chrono::steady_clock::time_point AttemptState::get_close_time() const {
+  const std::scoped_lock lock(mutex_);
+  return close_time_;
 }
 
 void AttemptState::wait_for_order(const AttemptOrder* known_order, std::chrono::milliseconds timeout) {

@@ -19,6 +19,8 @@ class AttemptState {
 
   [[nodiscard]] std::shared_ptr<const AttemptOrder> get_order() const;
   void set_order(const AttemptOrder& order);
+  // Returns the time at which AttemptOrder::closed_step_index last changed.
+  [[nodiscard]] std::chrono::steady_clock::time_point get_close_time() const;
   // Returns early once the order is no longer `known_order`, or the attempt is cancelled.
   void wait_for_order(const AttemptOrder* known_order, std::chrono::milliseconds timeout);
   // `observer` receives the thread count of the present order and of each later one. It may be empty.
@@ -36,6 +38,7 @@ class AttemptState {
   mutable std::mutex mutex_;
   std::condition_variable changed_;
   std::shared_ptr<const AttemptOrder> order_;
+  std::chrono::steady_clock::time_point close_time_;
   std::function<void(uint32_t)> thread_count_observer_;
   AttemptReport report_;
   std::atomic<bool> cancelled_ = false;

@@ -37,7 +37,11 @@ bool SaveController::can_save(const AttemptOrder& order) const {
 bool SaveController::is_save_due(const AttemptOrder& order) {
   const Progress& progress = propagation_.get_progress();
   schedule_.set_saves_early(order.saves_early);
-  return schedule_.is_save_due(progress.layer, progress.step_count - progress.step_index, Clock::now());
+  if (last_save_step_ && !is_save_pending(order)) schedule_.record_commit(state_.get_close_time());
+  // An underestimate would skip a save, so the later steps count as no shorter than the last.
+  const double remaining_work = std::max(
+      progress.remaining_work, progress.step_work * static_cast<double>(progress.step_count - progress.step_index));
+  return schedule_.is_save_due(progress.layer, remaining_work, Clock::now());
 }
 
 bool SaveController::is_suspension_due(const AttemptOrder& order) const {
@@ -51,8 +55,8 @@ void SaveController::start_save() {
   log_event("checkpoint_exported", {{"job", membership_.get_plan().job_id},
                                     {"layer", progress.layer},
                                     {"seconds", std::chrono::duration<double>(Clock::now() - start_time).count()},
-                                    {"earlier_cost_seconds", schedule_.get_cost_seconds()}});
-  schedule_.record_save(progress.layer, progress.term_count, start_time);
+                                    {"previous_cost_seconds", schedule_.get_cost_seconds()}});
+  schedule_.record_save(progress.layer, start_time);
   save_start_time_ = start_time;
   last_save_step_ = progress.step_index;
   last_save_epoch_ = membership_.get_plan().epoch;
@@ -100,13 +104,16 @@ void SaveController::finish_saves() {
 
 void SaveController::record_agreement() {
   if (const auto start_time = std::exchange(save_start_time_, std::nullopt)) {
-    schedule_.record_standstill(std::chrono::duration<double>(Clock::now() - *start_time).count());
+    schedule_.record_blocking_time(std::chrono::duration<double>(Clock::now() - *start_time).count());
   }
 }
 
 void SaveController::record_step(double seconds, bool overlaps_save) {
   failed_suspension_count_ = 0;
-  schedule_.record_step(seconds, propagation_.get_progress().term_count, overlaps_save);
+  const Progress& progress = propagation_.get_progress();
+  const auto member_count = static_cast<double>(membership_.get_plan().members.size());
+  schedule_.record_step({seconds, progress.step_work, static_cast<double>(progress.stored_term_count) / member_count},
+                        overlaps_save);
 }
 
 }  // namespace paulimesh

@@ -1,66 +1,85 @@
 #include "worker/save_schedule.h"
 
 #include <algorithm>
+#include <cmath>
 
 namespace paulimesh {
 namespace {
 
-constexpr double kDefaultIntervalSeconds = 60;
-constexpr double kEarlyIntervalSeconds = 20;
-// Checkpoints may cost 10%, and their cost is only an estimate.
-constexpr double kMaxCostFraction = 0.08;
-// The cost of a small save is mostly fixed cost and noise. Scaled to a much larger operator, it would prevent all
-// saves.
+constexpr double kMaxUnsavedSeconds = 60;
+constexpr double kEarlyMaxUnsavedSeconds = 20;
+constexpr double kMaxCostFraction = 0.05;
+// Young's interval, sqrt(2 * cost * this), minimizes the cost of saves plus the expected repeated work. With this time
+// between failures, it is kMaxUnsavedSeconds for a save that costs kMaxCostFraction of that.
+constexpr double kSecondsBetweenFailures = kMaxUnsavedSeconds / (2 * kMaxCostFraction);
+// The durations of a small save are mostly fixed cost and noise, so they are scaled up by at most this factor.
 constexpr double kMaxSizeRatio = 4;
+// For the terms beyond that factor, and for a first save: 12 bytes each at 100 MB/s, and the time to pack them.
+constexpr double kDefaultCommitSecondsPerTerm = 12 / 100e6;
+constexpr double kDefaultCostSecondsPerTerm = 15e-9;
+constexpr double kMaxWorkGrowth = 10;
+
+double divide_or_zero(double dividend, double divisor) { return divisor > 0 ? dividend / divisor : 0; }
 
 }  // namespace
 
-void SaveSchedule::record_save(uint64_t layer, uint64_t term_count, Clock::time_point start_time) {
+void SaveSchedule::record_save(uint64_t layer, Clock::time_point start_time) {
   last_layer_ = layer;
   last_time_ = start_time;
-  saved_term_count_ += static_cast<double>(term_count);
-  pending_seconds_ = 0;
-  min_commit_seconds_ = 0;
+  step_before_save_ = last_step_;
+  steps_during_copy_ = {};
+  blocking_seconds_ = slowdown_seconds_ = commit_seconds_ = 0;
 }
 
-void SaveSchedule::record_step(double seconds, uint64_t term_count, bool is_save_pending) {
-  last_step_ = {seconds, static_cast<double>(std::max<uint64_t>(term_count, 1))};
+void SaveSchedule::record_commit(Clock::time_point time) {
+  commit_seconds_ = std::max(0.0, std::chrono::duration<double>(time - last_time_).count());
+  slowdown_seconds_ = std::min(slowdown_seconds_, commit_seconds_);
+}
+
+void SaveSchedule::record_step(const Step& step, bool is_save_pending) {
+  work_growth_ = std::clamp(divide_or_zero(step.work, last_step_.work), 1.0, kMaxWorkGrowth);
+  last_step_ = step;
   if (is_save_pending) {
-    disturbed_ = {disturbed_.seconds + seconds, disturbed_.term_count + last_step_.term_count};
-    min_commit_seconds_ = pending_seconds_;
-    pending_seconds_ += seconds;
-  } else {
-    settled_cost_seconds_ += estimate_slowdown(last_step_);
-    undisturbed_ = last_step_;
-    disturbed_ = {};
+    steps_during_copy_.seconds += step.seconds;
+    steps_during_copy_.work += step.work;
+    slowdown_seconds_ = estimate_slowdown(step_before_save_);
+  } else if (steps_during_copy_.seconds > 0) {
+    // A slowdown that outlasts the copy has another cause.
+    slowdown_seconds_ = std::min(slowdown_seconds_, estimate_slowdown(step));
+    steps_during_copy_ = {};
   }
 }
 
-double SaveSchedule::estimate_slowdown(const Steps& next) const {
-  const Steps previous = undisturbed_.value_or(next);
-  const double seconds_per_term = (previous.seconds + next.seconds) / (previous.term_count + next.term_count);
-  return std::max(0.0, disturbed_.seconds - seconds_per_term * disturbed_.term_count);
+double SaveSchedule::estimate_slowdown(const Step& reference) const {
+  const double expected_seconds = steps_during_copy_.work * divide_or_zero(reference.seconds, reference.work);
+  return std::max(0.0, steps_during_copy_.seconds - expected_seconds);
 }
 
-double SaveSchedule::get_cost_seconds() const {
-  return settled_cost_seconds_ + (undisturbed_ ? estimate_slowdown(*undisturbed_) : 0);
-}
-
-bool SaveSchedule::is_save_due(uint64_t layer, uint64_t remaining_step_count, Clock::time_point now) const {
+bool SaveSchedule::is_save_due(uint64_t layer, double remaining_work, Clock::time_point now) const {
   if (layer == last_layer_) return false;
   const double seconds = std::chrono::duration<double>(now - last_time_).count();
   if (settings_.interval_layers && layer - last_layer_ >= *settings_.interval_layers) return true;
   if (settings_.interval_seconds) return seconds >= *settings_.interval_seconds;
-  // A save comes early if the next step, as long as the last one, would end after the interval.
-  const double interval_seconds = saves_early_ ? kEarlyIntervalSeconds : kDefaultIntervalSeconds;
-  if (settings_.interval_layers || seconds + last_step_.seconds < interval_seconds) return false;
-  // The cost of the last save is known only after a step without it.
-  if (disturbed_.term_count > 0) return false;
-  const double remaining_seconds = static_cast<double>(remaining_step_count) * last_step_.seconds;
-  const double size_ratio = std::min(last_step_.term_count / (saved_term_count_ + 1), kMaxSizeRatio);
-  const double cost_with_next_save = get_cost_seconds() * (1 + size_ratio);
-  return remaining_seconds >= min_commit_seconds_ &&
-         cost_with_next_save <= kMaxCostFraction * std::chrono::duration<double>(now - start_time_).count();
+  return !settings_.interval_layers && is_default_save_due(seconds, remaining_work);
+}
+
+bool SaveSchedule::is_default_save_due(double unsaved_seconds, double remaining_work) const {
+  const double saved_term_count = step_before_save_.term_count;
+  const double size_ratio = std::min(divide_or_zero(last_step_.term_count, saved_term_count), kMaxSizeRatio);
+  const auto predict_seconds = [&](double last_seconds, double default_seconds_per_term) {
+    return size_ratio * last_seconds +
+           default_seconds_per_term * (last_step_.term_count - size_ratio * saved_term_count);
+  };
+  const double commit_seconds = predict_seconds(commit_seconds_, kDefaultCommitSecondsPerTerm);
+  const double remaining_seconds = remaining_work * divide_or_zero(last_step_.seconds, last_step_.work);
+  if (remaining_seconds <= commit_seconds) return false;
+  // Without a save now, the work is safe when the run ends, or when the save after the next step is committed.
+  const double seconds_until_safe = std::min(remaining_seconds, work_growth_ * (last_step_.seconds + commit_seconds));
+  if (unsaved_seconds + seconds_until_safe <= (saves_early_ ? kEarlyMaxUnsavedSeconds : kMaxUnsavedSeconds))
+    return false;
+  const double cost_seconds = std::max(0.0, predict_seconds(get_cost_seconds(), kDefaultCostSecondsPerTerm));
+  return unsaved_seconds >=
+         std::min(cost_seconds / kMaxCostFraction, std::sqrt(2 * cost_seconds * kSecondsBetweenFailures));
 }
 
 }  // namespace paulimesh

@@ -2,6 +2,9 @@
 
 #include <gtest/gtest.h>
 
+#include <cmath>
+#include <functional>
+
 namespace paulimesh {
 namespace {
 
@@ -9,70 +12,118 @@ using namespace std::chrono_literals;
 
 constexpr SaveSchedule::Clock::time_point kStart;
 
-TEST(SaveScheduleTest, DefaultIsEveryMinuteUnlessSavingIsSlow) {
-  SaveSchedule schedule({}, 0, kStart);
-  schedule.record_step(5, 1000, false);
-  EXPECT_FALSE(schedule.is_save_due(5, 100, kStart + 50s));
-  EXPECT_TRUE(schedule.is_save_due(5, 100, kStart + 56s));
-  schedule.record_save(5, 1000, kStart + 56s);
-  schedule.record_standstill(10);
-  EXPECT_FALSE(schedule.is_save_due(10, 100, kStart + 240s));
-  EXPECT_TRUE(schedule.is_save_due(10, 100, kStart + 260s));
-  EXPECT_FALSE(schedule.is_save_due(5, 100, kStart + 260s));
-}
+// The durations are for an operator of size 1, and are proportional to the size.
+struct RunModel {
+  int step_count = 1000;
+  double step_seconds = 1;
+  double blocking_seconds = 0.5;
+  double copy_seconds = 5;
+  double copy_slowdown = 0.1;  // The fraction of the time during a copy that the run loses.
+  bool saves_early = false;
+  std::function<double(int step)> get_size = [](int) { return 1; };
+};
 
-TEST(SaveScheduleTest, AnEarlySmallSaveDoesNotPreventThoseOfAMuchLargerOperator) {
-  SaveSchedule schedule({}, 0, kStart);
-  schedule.record_step(1, 1000, false);
-  schedule.record_save(5, 1000, kStart + 20s);
-  schedule.record_standstill(0.8);
-  schedule.record_step(5, 50000, false);
-  EXPECT_TRUE(schedule.is_save_due(50, 100, kStart + 80s));
-}
-
-TEST(SaveScheduleTest, SlowerStepsDuringTheCopyCountAsCost) {
-  SaveSchedule schedule({}, 0, kStart);
-  schedule.record_step(10, 1000, false);
-  schedule.record_save(5, 1000, kStart);
-  schedule.record_standstill(3);
-  schedule.record_step(21, 1100, true);
-  EXPECT_DOUBLE_EQ(schedule.get_cost_seconds(), 3 + 10);
-  schedule.record_step(6, 1000, false);
-  EXPECT_DOUBLE_EQ(schedule.get_cost_seconds(), 3 + 12.2);
-}
-
-TEST(SaveScheduleTest, SavesOfAGrowingOperatorStayUnderATenthAtEveryStep) {
-  SaveSchedule schedule({}, 0, kStart);
-  std::chrono::milliseconds elapsed{0};
-  std::chrono::milliseconds cost{0};
+struct RunSummary {
   int save_count = 0;
-  for (int step = 1, pending_step_count = 0; step <= 200; ++step) {
-    const std::chrono::milliseconds slowdown = pending_step_count > 0 ? step * 30ms : 0ms;
-    const std::chrono::milliseconds duration = step * 100ms + slowdown;
-    schedule.record_step(std::chrono::duration<double>(duration).count(), 1000ULL * step, pending_step_count-- > 0);
-    elapsed += duration;
-    cost += slowdown;
-    ASSERT_LE(10 * cost, elapsed) << "step " << step;
-    if (pending_step_count > 0 || !schedule.is_save_due(step, 200 - step, kStart + elapsed)) continue;
-    schedule.record_save(step, 1000ULL * step, kStart + elapsed);
-    schedule.record_standstill(step * 0.05);
-    elapsed += step * 50ms;
-    cost += step * 50ms;
-    pending_step_count = 3;
-    ++save_count;
-  }
-  EXPECT_GE(save_count, 9);
+  double cost_fraction = 0;
+  double max_unsaved_seconds = 0;  // The most that a failure would have repeated.
+  double max_interval_seconds = 0;
+};
+
+SaveSchedule::Clock::time_point make_time(double seconds) {
+  return kStart + std::chrono::duration_cast<SaveSchedule::Clock::duration>(std::chrono::duration<double>(seconds));
 }
 
-TEST(SaveScheduleTest, ASaveWaitsForAnUndisturbedStepAndIsSkippedIfTheRunEndsBeforeItsCommit) {
+RunSummary simulate_run(const RunModel& model) {
   SaveSchedule schedule({}, 0, kStart);
-  schedule.record_step(10, 1000, false);
-  schedule.record_save(5, 1000, kStart);
-  for (int step = 0; step < 4; ++step) schedule.record_step(10, 1000, true);
-  EXPECT_FALSE(schedule.is_save_due(25, 100, kStart + 60s));
-  schedule.record_step(10, 1000, false);
-  EXPECT_TRUE(schedule.is_save_due(25, 3, kStart + 60s));
-  EXPECT_FALSE(schedule.is_save_due(25, 2, kStart + 60s));
+  schedule.set_saves_early(model.saves_early);
+  RunSummary summary;
+  double now = 0;
+  double computing_seconds = 0;
+  double save_time = 0;
+  double committed_save_time = 0;
+  double commit_time = 0;
+  for (int step = 1; step <= model.step_count; ++step) {
+    const double size = model.get_size(step);
+    const double undisturbed_seconds = size * model.step_seconds;
+    const bool is_pending = now < commit_time;
+    const double seconds =
+        undisturbed_seconds +
+        model.copy_slowdown * std::clamp(commit_time - now, 0.0, undisturbed_seconds / (1 - model.copy_slowdown));
+    // The copy has the default rate of the schedule.
+    schedule.record_step({seconds, size, size * (model.blocking_seconds + model.copy_seconds) * 100e6 / 12},
+                         is_pending);
+    now += seconds;
+    computing_seconds += undisturbed_seconds;
+    if (is_pending && now >= commit_time) {
+      schedule.record_commit(make_time(commit_time));
+      summary.max_unsaved_seconds = std::max(summary.max_unsaved_seconds, commit_time - committed_save_time);
+      committed_save_time = save_time;
+    }
+    summary.max_unsaved_seconds = std::max(summary.max_unsaved_seconds, now - committed_save_time);
+    summary.max_interval_seconds = std::max(summary.max_interval_seconds, now - save_time);
+    if (now < commit_time || !schedule.is_save_due(step, size * (model.step_count - step), make_time(now))) continue;
+    schedule.record_save(step, make_time(now));
+    schedule.record_blocking_time(size * model.blocking_seconds);
+    save_time = now;
+    now += size * model.blocking_seconds;
+    commit_time = now + size * model.copy_seconds;
+    ++summary.save_count;
+  }
+  summary.cost_fraction = 1 - computing_seconds / now;
+  return summary;
+}
+
+TEST(SaveScheduleTest, AFailureRepeatsAtMostAMinuteWithTheCopyIncluded) {
+  for (const double copy_seconds : {0.1, 5.0, 12.0}) {
+    for (const double step_seconds : {0.3, 1.0, 9.0}) {
+      const RunSummary summary = simulate_run({.step_seconds = step_seconds, .copy_seconds = copy_seconds});
+      EXPECT_LE(summary.max_unsaved_seconds, 60.001) << copy_seconds << " " << step_seconds;
+      EXPECT_GT(summary.max_unsaved_seconds, 59 - step_seconds) << copy_seconds << " " << step_seconds;
+      EXPECT_LT(summary.cost_fraction, 0.05) << copy_seconds << " " << step_seconds;
+    }
+  }
+}
+
+TEST(SaveScheduleTest, AGrowingOperatorKeepsBothLimits) {
+  const RunSummary summary =
+      simulate_run({.step_count = 400, .get_size = [](int step) { return std::pow(step / 300.0, 2); }});
+  EXPECT_LE(summary.max_unsaved_seconds, 60);
+  EXPECT_LT(summary.cost_fraction, 0.05);
+}
+
+TEST(SaveScheduleTest, EachLongStepIsSaved) {
+  EXPECT_EQ(simulate_run({.step_count = 10, .step_seconds = 70}).save_count, 9);
+}
+
+TEST(SaveScheduleTest, ASaveIsSkippedIfTheRunEndsWithinTheLimitOrBeforeTheCommit) {
+  EXPECT_EQ(simulate_run({.step_count = 59}).save_count, 0);
+  EXPECT_EQ(simulate_run({.step_count = 70}).save_count, 1);
+  EXPECT_EQ(simulate_run({.step_count = 200, .copy_seconds = 100}).save_count, 0);
+}
+
+TEST(SaveScheduleTest, ACostlySaveIsPostponedOnlyToYoungsInterval) {
+  // Both cost 10 s, for which 5% would take an interval of 200 s.
+  EXPECT_NEAR(simulate_run({.blocking_seconds = 10, .copy_slowdown = 0}).max_interval_seconds, 110, 2);
+  EXPECT_NEAR(simulate_run({.blocking_seconds = 0, .copy_seconds = 20, .copy_slowdown = 0.5}).max_interval_seconds, 110,
+              2);
+}
+
+TEST(SaveScheduleTest, EarlySavesStayWithinTheCostLimit) {
+  EXPECT_LE(simulate_run({.blocking_seconds = 0.2, .copy_seconds = 2, .saves_early = true}).max_unsaved_seconds, 20);
+  const RunSummary costly = simulate_run({.blocking_seconds = 1, .saves_early = true});
+  EXPECT_LT(costly.cost_fraction, 0.05);
+  EXPECT_LT(costly.max_unsaved_seconds, 40);
+}
+
+TEST(SaveScheduleTest, TheFixedCostOfASmallSaveDoesNotPreventThoseOfAMuchLargerOperator) {
+  SaveSchedule schedule({}, 0, kStart);
+  schedule.record_step({1, 1, 1000}, false);
+  schedule.record_save(5, kStart + 20s);
+  schedule.record_blocking_time(0.7);
+  schedule.record_step({5, 5, 50000}, false);
+  EXPECT_TRUE(schedule.is_save_due(50, 500, kStart + 80s));
+  EXPECT_FALSE(schedule.is_save_due(5, 500, kStart + 80s));
 }
 
 TEST(SaveScheduleTest, ExplicitIntervalsReplaceTheDefault) {
