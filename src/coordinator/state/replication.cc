@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <functional>
 
+#include "coordinator/state/copy_targets.h"
 #include "coordinator/state/file_catalog.h"
 #include "coordinator/state/job_lifecycle.h"
 #include "coordinator/state/previous_result.h"
@@ -66,18 +67,6 @@ bool can_store(const ClusterState& state, const WorkerState& worker, uint64_t si
          worker.report.disk_free_bytes > size_bytes;
 }
 
-// Returns the first suitable worker after `start_name` in the cyclic order of names. A worker's copies therefore go to
-// one fixed partner, and few pairs of machines hold the only copies of anything.
-WorkerState* find_partner(ClusterState& state, const std::string& start_name,
-                          const std::function<bool(WorkerState&)>& is_suitable) {
-  auto worker = state.workers.upper_bound(start_name);
-  for (size_t count = 0; count < state.workers.size(); ++count, ++worker) {
-    if (worker == state.workers.end()) worker = state.workers.begin();
-    if (is_suitable(worker->second)) return &worker->second;
-  }
-  return nullptr;
-}
-
 void cancel_copy(ClusterState& state, const std::string& name, WorkerState& target) {
   target.files_to_copy.erase(name);
   mark_worker_changed(state, target);
@@ -122,8 +111,9 @@ void order_copies(ClusterState& state, const FileReference& reference, FileState
   }
   while (!file.holders.empty() && lasting_machines.size() < record.settings.copy_count) {
     const std::string& source_name = file.holders.front()->get_name();
-    WorkerState* target = find_partner(
-        state, source_name, [&](WorkerState& worker) { return !worker.record.is_draining && is_suitable(worker); });
+    WorkerState* target = choose_copy_target(state, record, reference.size, source_name, [&](WorkerState& worker) {
+      return !worker.record.is_draining && is_suitable(worker);
+    });
     if (target == nullptr) target = find_partner(state, source_name, is_suitable);
     if (target == nullptr && !file.failed_targets.empty()) {
       file.failed_targets.clear();
