@@ -16,8 +16,7 @@ std::string compress_record(std::string_view content, Compression compression) {
     throw std::length_error(fmt::format("a record of {} bytes exceeds {} bytes", content.size(), kMaxContentSize));
   }
   std::string record(ZSTD_compressBound(content.size()), '\0');
-  int level = compression == Compression::kCompact ? 1 : -1;
-  if (compression == Compression::kFastest) level = ZSTD_minCLevel();
+  const int level = compression == Compression::kCompact ? 1 : ZSTD_minCLevel();
   const size_t size = ZSTD_compress(record.data(), record.size(), content.data(), content.size(), level);
   if (ZSTD_isError(size) != 0) throw std::runtime_error(fmt::format("zstd: {}", ZSTD_getErrorName(size)));
   record.resize(size);

@@ -22,9 +22,8 @@ class UnreadableFile : public InvalidFile {
 
 inline constexpr size_t kMaxRecordSize = 64 << 20;
 
-// For terms, kFast saves 15-35% of the bytes at about 65 ns per term, and kCompact little more
-// (journal/checkpoint-files.md).
-enum class Compression : uint8_t { kFastest, kFast, kCompact };
+// kFastest is for content that is compressed already.
+enum class Compression : uint8_t { kFastest, kCompact };
 
 // A record is one zstd frame. It is stored and transferred in that form.
 std::string compress_record(std::string_view content, Compression compression = Compression::kCompact);

@@ -6,29 +6,6 @@
 #include "protocol/random_id.h"
 
 namespace paulimesh {
-namespace {
-
-// A disk holds two generations of a worker's own files and of its partner's, and operators grow.
-constexpr uint64_t kAmpleDiskBytesPerMemoryByte = 16;
-
-// Throws the first failure after export_terms has returned, and not through the engine's threads.
-void write_terms(Propagation& propagation, RecordFileWriter& writer, Compression compression,
-                 const std::atomic<bool>& cancelled) {
-  std::atomic<bool> has_failed = false;
-  std::exception_ptr failure;
-  propagation.export_terms([&](std::string_view chunk) {
-    if (has_failed) return;
-    try {
-      if (cancelled) throw Interrupted("the attempt was cancelled");
-      writer.append_record(compress_record(chunk, compression));
-    } catch (const std::exception&) {
-      if (!has_failed.exchange(true)) failure = std::current_exception();
-    }
-  });
-  if (failure) std::rethrow_exception(failure);
-}
-
-}  // namespace
 
 void CheckpointWriter::start_save(Propagation& propagation, const AttemptPlan& plan, uint32_t rank) {
   wait_for_save();
@@ -53,13 +30,16 @@ void CheckpointWriter::start_save(Propagation& propagation, const AttemptPlan& p
                          [&](const std::string& record) { state_writer->append_record(record); });
     }
     term_writer = context_.store.create_file(stem + ".terms");
-    const bool has_ample_space =
-        context_.store.get_free_bytes() / kAmpleDiskBytesPerMemoryByte > context_.memory.get_used_bytes();
-    write_terms(propagation, *term_writer, has_ample_space ? Compression::kFastest : Compression::kFast,
-                state_.get_cancellation_flag());
+    propagation.export_terms([&](std::string_view chunk) {
+      state_.check_cancellation();
+      term_writer->append_record(compress_record(chunk, Compression::kFastest));
+    });
   } catch (const std::system_error& error) {
-    publish_failure(part, error.what());
-    return;
+    return publish_disk_failure(part, error.what());
+  } catch (const std::bad_alloc&) {
+    // The memory of a run that has ended would never shrink.
+    if (propagation.is_finished() || plan.stop_step_index == part.step_index) throw;
+    return publish_failure(part, fmt::format("the memory limit of {}", context_.settings.name));
   }
   auto sync_files = [this, part, term_writer, state_writer]() mutable {
     try {
@@ -67,7 +47,7 @@ void CheckpointWriter::start_save(Propagation& propagation, const AttemptPlan& p
       part.term_file = context_.store.commit_file(*term_writer);
       publish_part(part);
     } catch (const std::system_error& error) {
-      publish_failure(part, error.what());
+      publish_disk_failure(part, error.what());
     }
     // An open descriptor would keep the disk space after the file is deleted.
     term_writer.reset();
@@ -101,11 +81,14 @@ void CheckpointWriter::publish_part(const SavedPart& part) {
   context_.leader.request_heartbeat();
 }
 
-void CheckpointWriter::publish_failure(SavedPart part, const std::string& reason) {
-  const std::string message =
-      fmt::format("the save of layer {} is delayed by the disk of {}: {}", part.layer, context_.settings.name, reason);
-  log_warning("checkpoint_write_failed", {{"message", message}});
+void CheckpointWriter::publish_disk_failure(const SavedPart& part, const std::string& reason) {
   context_.health.record_disk_error(reason);
+  publish_failure(part, fmt::format("the disk of {}: {}", context_.settings.name, reason));
+}
+
+void CheckpointWriter::publish_failure(SavedPart part, const std::string& cause) {
+  const std::string message = fmt::format("the save of layer {} is delayed by {}", part.layer, cause);
+  log_warning("checkpoint_write_failed", {{"message", message}});
   part.state_file = {};
   failed_part_ = std::move(part);
   is_abandoned_ = false;

@@ -27,7 +27,8 @@ class CheckpointWriter {
 
  private:
   void publish_part(const SavedPart& part);
-  void publish_failure(SavedPart part, const std::string& reason);
+  void publish_disk_failure(const SavedPart& part, const std::string& reason);
+  void publish_failure(SavedPart part, const std::string& cause);
 
   WorkerContext& context_;
   AttemptState& state_;

@@ -8,7 +8,7 @@
 #include "logging/log.h"
 #include "net/checksum.h"
 #include "storage/restore_plan.h"
-#include "worker/file_fetcher.h"
+#include "worker/slice_import.h"
 
 namespace paulimesh {
 namespace {
@@ -70,6 +70,7 @@ void Membership::start_attempt(Propagation& propagation, const AttemptPlan& plan
     propagation.load_observable(rank_);
   }
   if (plan.checkpoint || communicator_) move_terms(propagation, list_shares());
+  if (plan.checkpoint) log_event("restore_finished", {{"job", plan.job_id}, {"epoch", plan.epoch}});
 }
 
 void Membership::import_checkpoint(Propagation& propagation, const CheckpointSource& checkpoint) {
@@ -83,12 +84,10 @@ void Membership::import_checkpoint(Propagation& propagation, const CheckpointSou
                                       step_index, checkpoint.step_index));
   }
   const std::vector<FileLocation>& files = checkpoint.term_files;
-  for (const FileSlice& slice : checkpoint.own_slices
-                                    ? *checkpoint.own_slices
-                                    : locate_slices(files, plan_restore(files, plan_.members)[rank_])) {
-    fetcher.read_records(slice.location, {slice.begin, slice.end},
-                         [&](const std::string& record) { propagation.import_terms(decompress_record(record)); });
-  }
+  import_slices(
+      propagation, fetcher,
+      checkpoint.own_slices ? *checkpoint.own_slices : locate_slices(files, plan_restore(files, plan_.members)[rank_]));
+  log_event("restore_imported", {{"job", plan_.job_id}, {"epoch", plan_.epoch}});
 }
 
 bool Membership::resize_attempt(Propagation& propagation, const AttemptPlan& plan) {

@@ -1,7 +1,7 @@
 #include "worker/operator_export.h"
 
 #include "engine/propagation.h"
-#include "worker/file_fetcher.h"
+#include "worker/slice_import.h"
 
 namespace paulimesh {
 namespace {
@@ -22,8 +22,7 @@ void visit_saved_terms(const TlsContext* tls, const std::shared_ptr<const Progra
       MemoryBudget budget;
       Propagation propagation(program, {}, budget);
       propagation.restore_state(state);
-      fetcher.read_records(location, {offset, offset + kSliceSize},
-                           [&](const std::string& record) { propagation.import_terms(decompress_record(record)); });
+      import_slices(propagation, fetcher, {{location, offset, offset + kSliceSize}});
       propagation.visit_terms([&](const SparsePauli& pauli, double coefficient) {
         // The identity term is part of the state, which every slice restores.
         if (is_first_slice || !pauli.empty()) visit_term(pauli, coefficient);

@@ -1,0 +1,90 @@
+#include "worker/slice_import.h"
+
+#include <condition_variable>
+#include <deque>
+#include <mutex>
+#include <thread>
+
+namespace paulimesh {
+namespace {
+
+// Enough to use the local disk and the network at the same time.
+constexpr size_t kMaxReaderCount = 3;
+constexpr size_t kMaxQueuedRecordCount = 2;
+
+// Passes records from the reading threads to the importing ones. After fail_queue, pushes and pops throw.
+class RecordQueue {
+ public:
+  explicit RecordQueue(size_t slice_count) : unread_slice_count_(slice_count) {}
+
+  void push_record(std::string record) {
+    std::unique_lock lock(mutex_);
+    has_room_.wait(lock, [&] { return error_ || records_.size() < kMaxQueuedRecordCount; });
+    if (error_) throw Interrupted("the import has failed");
+    records_.push_back(std::move(record));
+    has_record_.notify_one();
+  }
+
+  // Returns nothing once all slices are read.
+  std::optional<std::string> pop_record() {
+    std::unique_lock lock(mutex_);
+    has_record_.wait(lock, [&] { return error_ || !records_.empty() || unread_slice_count_ == 0; });
+    if (error_) std::rethrow_exception(error_);
+    if (records_.empty()) return std::nullopt;
+    std::string record = std::move(records_.front());
+    records_.pop_front();
+    has_room_.notify_one();
+    return record;
+  }
+
+  void finish_slice() {
+    const std::scoped_lock lock(mutex_);
+    if (--unread_slice_count_ == 0) has_record_.notify_all();
+  }
+
+  void fail_queue(const std::exception_ptr& error) {
+    const std::scoped_lock lock(mutex_);
+    if (!error_) error_ = error;
+    has_room_.notify_all();
+    has_record_.notify_all();
+  }
+
+ private:
+  std::mutex mutex_;
+  std::condition_variable has_room_;
+  std::condition_variable has_record_;
+  std::deque<std::string> records_;
+  size_t unread_slice_count_;
+  std::exception_ptr error_;
+};
+
+}  // namespace
+
+void import_slices(Propagation& propagation, const FileFetcher& fetcher, const std::vector<FileSlice>& slices) {
+  RecordQueue queue(slices.size());
+  std::atomic<size_t> next_index = 0;
+  const auto read_slices = [&] {
+    try {
+      for (size_t index = next_index++; index < slices.size(); index = next_index++) {
+        fetcher.read_records(slices[index].location, {slices[index].begin, slices[index].end},
+                             [&](std::string record) { queue.push_record(std::move(record)); });
+        queue.finish_slice();
+      }
+    } catch (const std::exception&) {
+      queue.fail_queue(std::current_exception());
+    }
+  };
+  std::vector<std::jthread> readers;
+  try {
+    while (readers.size() < std::min(slices.size(), kMaxReaderCount)) readers.emplace_back(read_slices);
+    propagation.import_terms([&] {
+      const std::optional<std::string> record = queue.pop_record();
+      return record ? std::optional(decompress_record(*record)) : std::nullopt;
+    });
+  } catch (const std::exception&) {
+    queue.fail_queue(std::current_exception());
+    throw;
+  }
+}
+
+}  // namespace paulimesh
