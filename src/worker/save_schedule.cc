@@ -14,9 +14,9 @@ constexpr double kMaxCostFraction = 0.05;
 constexpr double kSecondsBetweenFailures = kMaxUnsavedSeconds / (2 * kMaxCostFraction);
 // The durations of a small save are mostly fixed cost and noise, so they are scaled up by at most this factor.
 constexpr double kMaxSizeRatio = 4;
-// For the terms beyond that factor, and for a first save: 12 bytes each at 100 MB/s, and the time to pack them.
-constexpr double kDefaultCommitSecondsPerTerm = 12 / 100e6;
-constexpr double kDefaultCostSecondsPerTerm = 15e-9;
+// For the terms beyond that factor, and for a first save: 12 bytes each at 50 MB/s; see journal/checkpoint-cost.md.
+constexpr double kDefaultCommitSecondsPerTerm = 12 / 50e6;
+constexpr double kDefaultCostSecondsPerTerm = 30e-9;
 constexpr double kMaxWorkGrowth = 10;
 
 double divide_or_zero(double dividend, double divisor) { return divisor > 0 ? dividend / divisor : 0; }

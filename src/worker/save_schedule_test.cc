@@ -51,7 +51,7 @@ RunSummary simulate_run(const RunModel& model) {
         undisturbed_seconds +
         model.copy_slowdown * std::clamp(commit_time - now, 0.0, undisturbed_seconds / (1 - model.copy_slowdown));
     // The copy has the default rate of the schedule.
-    schedule.record_step({seconds, size, size * (model.blocking_seconds + model.copy_seconds) * 100e6 / 12},
+    schedule.record_step({seconds, size, size * (model.blocking_seconds + model.copy_seconds) * 50e6 / 12},
                          is_pending);
     now += seconds;
     computing_seconds += undisturbed_seconds;
