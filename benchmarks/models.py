@@ -1,4 +1,4 @@
-"""Times each model and each kind of initial state on 12x12 sites, and prints the table of docs/models.md."""
+"""Times each model and each kind of initial state on 12x12 sites, and prints a Markdown table."""
 
 import statistics
 import time

@@ -9,7 +9,7 @@ paths:
   /v1/jobs:
     post:
       operationId: submitJob
-      summary: Submit a job
+      summary: Submit a job, and return once it is durable
       parameters:
         - $ref: "#/components/parameters/request_id"
         - $ref: "#/components/parameters/user"
@@ -68,7 +68,7 @@ paths:
     parameters: [{$ref: "#/components/parameters/id"}]
     get:
       operationId: getProgress
-      summary: Get the repetitions completed so far
+      summary: Get the repetitions completed so far; for a tolerance, those of the latest cutoff
       responses:
         "200": {$ref: "#/components/responses/Result"}
         default: {$ref: "#/components/responses/Error"}
@@ -105,6 +105,9 @@ paths:
     post:
       operationId: resumeJob
       summary: Resume a refused, paused, failed or cancelled job
+      description: >-
+        Keeps the finished runs and the saved layers, apart from those that from_start discards. A cancelled job has only
+        its previous result. from_start does nothing to a job that is queued or running.
       requestBody:
         content: {application/json: {schema: {$ref: "#/components/schemas/Resumption"}}}
       responses:
@@ -231,7 +234,7 @@ components:
       in: query
       description: A job state, or active for the first three
       schema: {enum: [queued, running, paused, refused, succeeded, failed, cancelled, active]}
-    tags: {name: tags, in: query, description: "Up to 32 tags, separated by commas", schema: {type: string}}
+    tags: {name: tags, in: query, description: "Up to 32 tags, separated by commas; a listed job has all", schema: {type: string}}
     name: {name: name, in: query, description: A part of the job's name, schema: {type: string}}
     since: {name: since, in: query, description: Earliest Unix time of submission, schema: {type: number, minimum: 0}}
     until: {name: until, in: query, description: Submitted before this Unix time, schema: {type: number, minimum: 0}}
@@ -352,9 +355,10 @@ components:
       type: object
       properties:
         jobs: {type: array, items: {$ref: "#/components/schemas/Status"}}
-        next_before: {type: [integer, "null"]}
+        next_before: {type: [integer, "null"], description: Null on the last page}
     Result:
       type: object
+      description: results.md and accuracy.md describe all fields.
       required: [state, points, statistics]
       properties:
         format_version: {type: integer}
@@ -362,6 +366,7 @@ components:
         state: {$ref: "#/components/schemas/State"}
         error: {$ref: "#/components/schemas/JobError"}
         points: {type: array, items: {$ref: "#/components/schemas/Point"}}
+        warning: {type: string, description: Present if the tolerance was missed}
         convergence: {type: array, items: {type: object}}
         statistics: {type: object}
     Point:
@@ -371,7 +376,7 @@ components:
         cutoff: {type: number}
         parameters: {type: object, additionalProperties: {type: number}}
         finished: {type: boolean}
-        values: {type: array, items: {type: array, items: {type: number}}}
+        values: {type: array, items: {type: array, items: {type: [number, "null"]}}}
         gradients: {type: array, items: {type: object, additionalProperties: {type: number}}}
         steps: {type: array, items: {$ref: "#/components/schemas/Step"}}
         operator_digest: {type: [string, "null"]}
@@ -411,7 +416,9 @@ components:
         leader: {type: string}
         policy: {enum: [fair, fifo]}
         job_counts: {type: object, additionalProperties: {type: integer}}
-        under_replicated_job_count: {type: [integer, "null"]}
+        under_replicated_job_count:
+          type: [integer, "null"]
+          description: Null, and its metric absent, until the leader has checked the copies of every job
         workers: {type: array, items: {$ref: "#/components/schemas/Worker"}}
     Worker:
       type: object
@@ -419,10 +426,10 @@ components:
         name: {type: string}
         address: {type: string}
         machine: {type: string}
-        incarnation: {type: string}
+        incarnation: {type: string, description: Changes when the process restarts}
         arithmetic_version: {type: integer}
         state: {enum: [up, draining, drained, isolated, down]}
-        message: {type: string}
+        message: {type: string, description: Why it is isolated or its disk takes no writes}
         thread_count: {type: integer}
         used_thread_count: {type: integer}
         memory_bytes: {type: integer}
@@ -442,7 +449,7 @@ components:
         id: {type: string}
         user: {type: string}
         created_at: {type: number}
-        token: {type: string}
+        token: {type: string, description: Only in the response that issues it}
     TokenList:
       type: object
       properties:

@@ -61,7 +61,7 @@ the thread and the messages for each run, but needs a second kind of attempt on 
 
 ## A year of jobs on an idle machine
 
-docs/operations.md has the outcome. "Idle" is a 32-core Zen 3 virtual machine, and "shared" the development machine at a
+past-measurements.md has the outcome. "Idle" is a 32-core Zen 3 virtual machine, and "shared" the development machine at a
 load average of 10 to 40. Old and new ran alternately.
 
 | Change | Measure | Before | After |

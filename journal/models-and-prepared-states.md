@@ -1,6 +1,6 @@
 # General models and prepared states
 
-0.2.0 evolved one model from product states. docs/models.md has the timings of what follows. Only the chosen designs were
+0.2.0 evolved one model from product states. past-measurements.md has the timings of what follows. Only the chosen designs were
 built; the alternatives were rejected by argument.
 
 ## Layers for any Hamiltonian

@@ -1,6 +1,6 @@
 # The night batch
 
-The figures and the method are in docs/night-benchmark.md. This file has what was tried on the way.
+The figures and the method are in past-measurements.md. This file has what was tried on the way.
 
 ## Design of the benchmark
 

@@ -58,7 +58,7 @@ The simulated night of `PlanTest`, as time over work per thread, with spreading 
 | Moves are as cheap as the measured overhead suggests | below 1.3 |
 
 At real size on 64 x 8 cores, with the third row's scheduler, 299 of 300 jobs were done after 900 s, against 289 with 0.2.0
-(docs/night-benchmark.md). That is far from the aim of 8x, and the cores were 28% busy. The trace shows:
+(past-measurements.md). That is far from the aim of 8x, and the cores were 28% busy. The trace shows:
 
 - The last job, a periodic quench, ran out of memory on one machine and then stayed on two, where it was slower than on one.
   Its operator was by then too large for a move to pay.

@@ -18,7 +18,7 @@ standard error, because `Popen.wait(timeout)` polls.
 
 ## Conversion costs
 
-Single runs on a shared machine unless marked idle. Current figures are in docs/python.md.
+Single runs on a shared machine unless marked idle. Later figures are in past-measurements.md.
 
 | Change | Before | After |
 |---|---|---|

@@ -1,6 +1,6 @@
 # The roofline of round groups, and the targets
 
-Commit a234832 against release 0.2.0 on 32 idle Zen 3 processors. [performance.md](../docs/performance.md) has the times,
+Commit a234832 against release 0.2.0 on 32 idle Zen 3 processors. [past-measurements.md](past-measurements.md) has the times,
 ranges and commands.
 
 ## Targets
@@ -34,7 +34,7 @@ Met:
 - `points` of `hubbard` are the same under `run`, on one and four workers, and without symmetry under the memory limit.
 
 Not measured here: Qiskit's levels 2 and 3 ([circuit-rewriting.md](circuit-rewriting.md)), the RMS errors
-([truncation.md](../docs/truncation.md#small-angles)) and paulistrings-rs ([streamed-rounds.md](streamed-rounds.md)).
+([past-measurements.md](past-measurements.md)) and paulistrings-rs ([streamed-rounds.md](streamed-rounds.md)).
 
 ## An earlier measurement
 

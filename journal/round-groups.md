@@ -7,7 +7,7 @@ had gone flat. A round needed one exchange for each crossing sub-round. A Hubbar
 give 4-8x and a cache 3.4x, with a round matrix that loses the norm identity.
 
 Figures are processor seconds with 8 threads on a Zen 4 virtual machine whose other cores were busy, one run each, unless
-stated. They show directions; docs/performance.md has the alternating runs on an idle machine.
+stated. They show directions; past-measurements.md has the alternating runs on an idle machine.
 
 ## The rule: round matrix or selected pairs
 

@@ -1,6 +1,6 @@
 # Round groups and orbits on 64 machines
 
-Hardware, method and current figures: docs/scaling.md. scaling.md and wave-pipeline.md cover the engine of 0.2.0, whose
+Hardware, method and later figures: past-measurements.md. scaling.md and wave-pipeline.md cover the engine of 0.2.0, whose
 measurements stay in benchmarks/cluster/data/runs.jsonl. Those come from other virtual machines of the same kind (14 ms
 for an empty all-to-all exchange, against 8.5 ms here; 1.1 against 1.2 Gbit/s), so the versions were not timed
 alternately. The clusters of 3, 4 and 64 machines ran at the same time.

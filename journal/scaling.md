@@ -1,6 +1,6 @@
 # Scaling across machines
 
-Hardware and current figures: docs/scaling.md. wave-pipeline.md continues this file. All runs are single ones on noisy virtual machines, and two clusters of 64
+Hardware and later figures: past-measurements.md. wave-pipeline.md continues this file. All runs are single ones on noisy virtual machines, and two clusters of 64
 ran at once, so differences under about 30% mean little.
 
 ## The problem

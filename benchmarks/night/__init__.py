@@ -1,1 +1,1 @@
-"""The night benchmark: 300 jobs of 40 users on one cluster. docs/night-benchmark.md describes it."""
+"""The night benchmark: 300 jobs of 40 users on one cluster. benchmarks/README.md describes it."""

@@ -1,4 +1,4 @@
-"""Times each Python interface beside the binary alone on the same job, and prints the table of docs/python.md."""
+"""Times each Python interface beside the binary alone on the same job, and prints a Markdown table."""
 
 import argparse
 import io

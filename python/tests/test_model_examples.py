@@ -11,8 +11,13 @@ import paulimesh
 REPOSITORY_DIRECTORY = Path(__file__).resolve().parents[2]
 
 
-def list_blocks(page, language):
-    return re.findall(rf"```{language}\n(.*?)```", (REPOSITORY_DIRECTORY / "docs" / page).read_text(), re.DOTALL)
+def list_blocks(page, heading, language):
+    """Return the code blocks in `language` of the second-level section `heading`; there must be at least one."""
+    text = (REPOSITORY_DIRECTORY / "docs" / page).read_text()
+    section = text.partition(f"\n## {heading}\n")[2].partition("\n## ")[0]
+    blocks = re.findall(rf"```{language}\n(.*?)```", section, re.DOTALL)
+    assert blocks
+    return blocks
 
 
 def test_peierls_pulse():
@@ -29,20 +34,22 @@ def test_prepared_states():
     np.testing.assert_allclose(series["infinite temperature"], 0, atol=1e-12)
 
 
-@pytest.mark.parametrize("text", list_blocks("models.md", "json") + list_blocks("states.md", "json"))
+@pytest.mark.parametrize(
+    "text", list_blocks("job-format.md", "Models", "json") + list_blocks("job-format.md", "Initial states", "json")
+)
 def test_job_in_the_manual(text):
     assert np.abs(paulimesh.run(json.loads(text), threads=1).values).min() > 1e-3
 
 
 def test_python_in_the_manual():
-    variables = {}
-    exec("\n".join(list_blocks("models.md", "python")), variables)
+    variables = {"paulimesh": paulimesh}
+    exec("\n".join(list_blocks("python.md", "Models", "python")), variables)
     np.testing.assert_allclose(variables["energies"], 0, atol=0.02)
-    assert np.all(np.diff(variables["result"].values.ravel()) > 0)
+    assert np.all(np.diff(variables["occupancies"].ravel()) > 0)
 
 
 def test_openqasm_in_the_manual():
-    (program,) = list_blocks("openqasm.md", "text")
+    (program,) = list_blocks("job-format.md", "OpenQASM", "text")
     job = paulimesh.build_job(program, "X1", cutoff=0, initial_states="0+000000", parameters=[0.1])
     assert paulimesh.run(job).values.item() == pytest.approx(np.cos(0.4))
 

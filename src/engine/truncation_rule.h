@@ -5,7 +5,7 @@
 
 #include "circuit/model/job.h"
 
-// The rule of docs/truncation.md. Every pass over the operator decides through these functions, since the bits of a
+// The rule of docs/accuracy.md. Every pass over the operator decides through these functions, since the bits of a
 // result would depend on the placement of the terms if two passes disagreed.
 //
 // A magnitude is that of ColumnLayout::get_magnitude. A strength is the factor between a term and its branch: the

@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """Submit the night benchmark's batch again and again, and record the history for history_checker.py.
 
-The directory must have its references (docs/night-benchmark.md). Every other large job is spread over several workers
+The directory must have its references (benchmarks/README.md). Every other large job is spread over several workers
 and saves often, so that faults hit exchanges and checkpoints.
 """
 

@@ -36,8 +36,8 @@ def test_each_type_has_one_definition():
     assert {name: paths for name, paths in paths_by_type.items() if len(paths) > 1} == {}
 
 
-def test_includes_follow_the_order_of_the_architecture_page():
-    rows = re.findall(r"^\| `src/[^|]*", (REPOSITORY_DIRECTORY / "docs/architecture.md").read_text(), re.MULTILINE)
+def test_includes_follow_the_order_of_the_design_page():
+    rows = re.findall(r"^\| `src/[^|]*", (REPOSITORY_DIRECTORY / "docs/design.md").read_text(), re.MULTILINE)
     components = ["reference", *re.findall(r"`src/(\w+)`", "".join(rows))]
     assert sorted(components) == sorted(path.name for path in SOURCE_DIRECTORY.iterdir())
     upward_includes = [

@@ -24,7 +24,7 @@ using Matching = std::vector<Bond>;
 
 enum class LatticeKind : uint8_t { kSquare, kTriangular, kHoneycomb, kCubic, kGraph };
 
-// The lattices of docs/models.md. The site index is (layer x row_count + row) x column_count + column.
+// The lattices of docs/job-format.md. The site index is (layer x row_count + row) x column_count + column.
 struct Lattice {
   uint32_t row_count = 1;
   uint32_t column_count = 1;

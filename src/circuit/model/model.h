@@ -19,7 +19,7 @@ enum class SiteKind : uint8_t {
   kTwoModes,  // Fermions with spin. All modes of spin up precede those of spin down.
 };
 
-// The sites and the Hamiltonian of a job's model (docs/models.md), from which its observables are formed.
+// The sites and the Hamiltonian of a job's model (docs/job-format.md), from which its observables are formed.
 struct Model {
   Lattice lattice;
   SiteKind site_kind = SiteKind::kTwoModes;
