@@ -55,3 +55,16 @@ def build_central_spin(rng: Random) -> Problem:
     job = build_job([(f"Z0 Z{site + 1}", angle) for site, angle in enumerate(angles)], 1, repeat, state, [("Y0", 1)])
     frequency = sum(sign * angle for sign, angle in zip(signs, angles, strict=True))
     return job, [math.sin(frequency * step) for step in range(1, repeat + 1)]
+
+
+def build_crosstalk(rng: Random) -> Problem:
+    """An idle qubit with weak two- and three-qubit couplings to a register whose Clifford gates leave it in 0...0."""
+    size, repeat, total_angle = rng.choice([12, 40]), rng.choice([5, 30]), rng.choice([0.02, 0.3])
+    supports = [rng.sample(range(1, size), rng.randint(1, 2)) for _ in range(3 * size)]
+    terms = [(" ".join(f"Z{site}" for site in [0, *support]), rng.expovariate(len(supports))) for support in supports]
+    job = build_job(terms, total_angle / repeat, repeat, "+" + "0" * (size - 1), [("Y0", 1)])
+    name = rng.choice(["cx", "swap", "cz"])
+    job["circuit"]["gates"] += [{"gate": name, "qubits": [site, site + 1]} for site in range(1, size - 1, 2)]
+    return job, [
+        math.sin(sum(value for _, value in terms) * total_angle * step / repeat) for step in range(1, repeat + 1)
+    ]

@@ -109,9 +109,9 @@ def main() -> None:
         "--seeds",
         nargs=2,
         type=int,
-        default=[100, 125],
+        default=[300, 320],
         metavar=("FIRST", "END"),
-        help="of each family; tuning used 0 to 39 and 200 to 274",
+        help="of each family; tuning used seeds below 300",
     )
     parser.add_argument("--max-terms", type=int, default=300_000, help="of the problems that are not in a family")
     parser.add_argument("--processes", type=int, default=4, help="jobs at a time")

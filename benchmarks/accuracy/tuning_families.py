@@ -5,7 +5,12 @@ import math
 from random import Random
 from typing import Any
 
-from benchmarks.accuracy.analytic_families import build_central_spin, build_collective, build_long_range
+from benchmarks.accuracy.analytic_families import (
+    build_central_spin,
+    build_collective,
+    build_crosstalk,
+    build_long_range,
+)
 from benchmarks.accuracy.family_builder import (
     WEAK_VALUES,
     Problem,
@@ -297,6 +302,7 @@ def build_qaoa(rng: Random) -> Problem:
 TUNING_FAMILIES = index_families(
     build_central_spin,
     build_qaoa,
+    build_crosstalk,
     build_mixed,
     build_weak_term,
     build_small_chain,
