@@ -6,7 +6,7 @@
 #include <boost/algorithm/string/predicate.hpp>
 
 #include "api/static_files.h"
-#include "coordinator/requests/request_error.h"
+#include "coordinator/state/request_error.h"
 #include "logging/log.h"
 
 namespace paulimesh {

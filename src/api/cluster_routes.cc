@@ -1,7 +1,7 @@
 #include "api/response_stream.h"
 #include "api/routes.h"
 #include "coordinator/requests/job_documents.h"
-#include "coordinator/requests/job_status.h"
+#include "coordinator/state/job_status.h"
 #include "coordinator/state/membership.h"
 #include "protocol/random_id.h"
 

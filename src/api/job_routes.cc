@@ -7,7 +7,7 @@
 #include "coordinator/requests/job_commands.h"
 #include "coordinator/requests/job_documents.h"
 #include "coordinator/requests/job_queries.h"
-#include "coordinator/requests/request_error.h"
+#include "coordinator/state/request_error.h"
 #include "engine/communicator.h"
 #include "engine/heap_meter.h"
 #include "job/operator_writer.h"

@@ -3,7 +3,7 @@
 #include <prometheus/gauge.h>
 #include <prometheus/text_serializer.h>
 
-#include "coordinator/requests/job_status.h"
+#include "coordinator/state/job_status.h"
 
 namespace paulimesh {
 namespace {

@@ -9,8 +9,8 @@
 
 #include "api/http_server.h"
 #include "api/request_arguments.h"
-#include "coordinator/requests/accounts.h"
 #include "coordinator/runtime/leader.h"
+#include "coordinator/state/accounts.h"
 
 namespace paulimesh {
 

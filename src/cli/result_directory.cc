@@ -8,7 +8,7 @@
 #include "circuit/model/job.h"
 #include "cli/output.h"
 #include "cli/output_file.h"
-#include "coordinator/requests/accounts.h"
+#include "coordinator/state/accounts.h"
 #include "launcher/files.h"
 #include "storage/file_system.h"
 

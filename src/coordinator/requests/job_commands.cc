@@ -6,11 +6,11 @@
 
 #include "circuit/model/text.h"
 #include "coordinator/requests/job_queries.h"
-#include "coordinator/requests/request_error.h"
 #include "coordinator/runtime/job_parser.h"
 #include "coordinator/runtime/job_tasks.h"
 #include "coordinator/scheduler/identical_runs.h"
 #include "coordinator/state/file_catalog.h"
+#include "coordinator/state/request_error.h"
 #include "logging/control_characters.h"
 #include "protocol/random_id.h"
 

@@ -7,9 +7,9 @@
 #include <set>
 #include <string>
 
-#include "coordinator/requests/accounts.h"
-#include "coordinator/requests/job_status.h"
 #include "coordinator/runtime/leader.h"
+#include "coordinator/state/accounts.h"
+#include "coordinator/state/job_status.h"
 
 namespace paulimesh {
 

@@ -3,11 +3,11 @@
 #include <fmt/format.h>
 
 #include "circuit/job_file/job_reader.h"
-#include "coordinator/requests/job_status.h"
-#include "coordinator/requests/request_error.h"
 #include "coordinator/runtime/job_parser.h"
 #include "coordinator/runtime/job_tasks.h"
 #include "coordinator/state/checkpoints.h"
+#include "coordinator/state/job_status.h"
+#include "coordinator/state/request_error.h"
 #include "protocol/random_id.h"
 
 namespace paulimesh {

@@ -6,9 +6,9 @@
 #include <memory>
 #include <string>
 
-#include "coordinator/requests/accounts.h"
 #include "coordinator/runtime/leader.h"
 #include "coordinator/runtime/memory_gate.h"
+#include "coordinator/state/accounts.h"
 
 namespace paulimesh {
 

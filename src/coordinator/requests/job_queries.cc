@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <span>
 
-#include "coordinator/requests/request_error.h"
+#include "coordinator/state/request_error.h"
 
 namespace paulimesh {
 namespace {

@@ -7,10 +7,10 @@
 #include <string>
 #include <vector>
 
-#include "coordinator/requests/accounts.h"
 #include "coordinator/requests/job_search.h"
-#include "coordinator/requests/job_status.h"
 #include "coordinator/runtime/leader.h"
+#include "coordinator/state/accounts.h"
+#include "coordinator/state/job_status.h"
 
 namespace paulimesh {
 

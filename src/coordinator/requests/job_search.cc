@@ -7,7 +7,7 @@
 #include <boost/algorithm/string.hpp>
 
 #include "circuit/model/job.h"
-#include "coordinator/requests/accounts.h"
+#include "coordinator/state/accounts.h"
 
 namespace paulimesh {
 

@@ -6,8 +6,8 @@
 #include <fmt/ranges.h>
 #include <zstd.h>
 
-#include "coordinator/requests/request_error.h"
 #include "coordinator/state/file_catalog.h"
+#include "coordinator/state/request_error.h"
 #include "protocol/random_id.h"
 
 namespace paulimesh {

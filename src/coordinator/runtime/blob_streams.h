@@ -4,7 +4,7 @@
 #include <memory>
 #include <string_view>
 
-#include "coordinator/metadata/blob_store.h"
+#include "coordinator/runtime/blob_store.h"
 #include "job/json_writer.h"
 
 namespace paulimesh {

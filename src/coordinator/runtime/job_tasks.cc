@@ -1,8 +1,8 @@
 #include "coordinator/runtime/job_tasks.h"
 
 #include "circuit/model/input_limits.h"
-#include "coordinator/requests/request_error.h"
 #include "coordinator/runtime/job_parser.h"
+#include "coordinator/state/request_error.h"
 
 namespace paulimesh {
 namespace {

@@ -4,10 +4,10 @@
 #include <boost/asio/post.hpp>
 #include <boost/asio/thread_pool.hpp>
 
-#include "coordinator/requests/request_error.h"
 #include "coordinator/runtime/job_tasks.h"
-#include "coordinator/state/control_loop.h"
+#include "coordinator/scheduler/control_loop.h"
 #include "coordinator/state/membership.h"
+#include "coordinator/state/request_error.h"
 #include "logging/log.h"
 
 namespace paulimesh {

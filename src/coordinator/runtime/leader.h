@@ -5,9 +5,9 @@
 #include <thread>
 #include <vector>
 
-#include "coordinator/metadata/blob_store.h"
-#include "coordinator/metadata/metadata_store.h"
+#include "coordinator/runtime/blob_store.h"
 #include "coordinator/runtime/blob_streams.h"
+#include "coordinator/runtime/metadata_store.h"
 #include "coordinator/runtime/plan_packer.h"
 #include "coordinator/runtime/shared_state.h"
 #include "protocol/control_messages.h"

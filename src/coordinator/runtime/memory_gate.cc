@@ -5,7 +5,7 @@
 #include <fmt/format.h>
 
 #include "circuit/model/job.h"
-#include "coordinator/requests/request_error.h"
+#include "coordinator/state/request_error.h"
 #include "engine/heap_meter.h"
 
 namespace paulimesh {

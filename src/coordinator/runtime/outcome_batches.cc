@@ -2,7 +2,7 @@
 
 #include <fmt/format.h>
 
-#include "coordinator/requests/request_error.h"
+#include "coordinator/state/request_error.h"
 #include "engine/result_codec.h"
 #include "logging/json_text.h"
 

@@ -6,7 +6,8 @@
 #include <string>
 #include <vector>
 
-#include "coordinator/state/membership.h"
+#include "coordinator/state/desired_state.h"
+#include "protocol/control_messages.h"
 
 namespace paulimesh {
 

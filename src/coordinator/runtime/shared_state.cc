@@ -1,6 +1,6 @@
 #include "coordinator/runtime/shared_state.h"
 
-#include "coordinator/requests/request_error.h"
+#include "coordinator/state/request_error.h"
 
 namespace paulimesh {
 namespace {

@@ -2,7 +2,7 @@
 
 #include <fmt/format.h>
 
-#include "coordinator/requests/accounts.h"
+#include "coordinator/state/accounts.h"
 #include "coordinator/state/run_outcomes.h"
 
 namespace paulimesh {

@@ -14,9 +14,9 @@
 #include <vector>
 
 #include "coordinator/metadata/records.h"
-#include "coordinator/scheduler/scheduler_state.h"
 #include "coordinator/state/health.h"
 #include "coordinator/state/job_results.h"
+#include "coordinator/state/scheduler_state.h"
 #include "job/job_result.h"
 #include "protocol/messages.h"
 

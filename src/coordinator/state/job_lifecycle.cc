@@ -2,10 +2,10 @@
 
 #include <algorithm>
 
-#include "coordinator/requests/job_status.h"
 #include "coordinator/state/attempts.h"
 #include "coordinator/state/checkpoints.h"
 #include "coordinator/state/file_catalog.h"
+#include "coordinator/state/job_status.h"
 #include "coordinator/state/previous_result.h"
 
 namespace paulimesh {

@@ -5,24 +5,19 @@
 
 #include <fmt/format.h>
 
-#include "coordinator/requests/request_error.h"
 #include "coordinator/state/adoption.h"
 #include "coordinator/state/attempts.h"
 #include "coordinator/state/checkpoints.h"
 #include "coordinator/state/file_catalog.h"
+#include "coordinator/state/isolation.h"
+#include "coordinator/state/request_error.h"
 #include "coordinator/state/run_outcomes.h"
-#include "coordinator/state/stalls.h"
-#include "protocol/compact_plans.h"
 
 namespace paulimesh {
 namespace {
 
 constexpr double kHeartbeatsPerTimeout = 6;
 constexpr double kAdoptionTimeoutFactor = 1.5;
-constexpr double kMinIsolationSeconds = 10;
-constexpr uint32_t kMaxIsolationDoublingCount = 4;
-constexpr double kIsolationHistorySeconds = 600;
-constexpr size_t kMaxDeletionCount = 1000;
 
 void end_session(ClusterState& state, WorkerState& worker) {
   for (const uint64_t attempt_id : worker.attempt_ids) state.attempts.at(attempt_id).lost_worker = worker.get_name();
@@ -203,48 +198,6 @@ WorkerState* find_session(ClusterState& state, const SessionKey& key) {
   return is_current ? &worker->second : nullptr;
 }
 
-DesiredState build_desired_state(ClusterState& state, const WorkerState& worker,
-                                 const std::vector<uint64_t>& known_epochs, LargePlans* large_plans) {
-  DesiredState desired;
-  for (const uint64_t attempt_id : worker.attempt_ids) {
-    ActiveAttempt& attempt = state.attempts.at(attempt_id);
-    if (!attempt.lost_worker.empty()) continue;
-    const MemberState& member = *find_member(attempt, worker);
-    // The worker would start an adopted EndedAttempt again.
-    if (member.report && has_ended(member.report->phase) && !worker.reported_attempt_ids.contains(attempt_id)) continue;
-    const AttemptPlan& plan = *attempt.plan;
-    const bool is_known = std::ranges::count(known_epochs, plan.epoch) > 0;
-    // A plan that was adopted from another than the first member lacks the files, so the attempt has to restart.
-    if (!is_known && plan.checkpoint && plan.checkpoint->own_slices && plan.checkpoint->term_files.empty()) continue;
-    AttemptOrder& order = desired.attempts.emplace_back();
-    order.plan.epoch = plan.epoch;
-    if (!is_known && large_plans != nullptr && plan.members.size() > kMaxPlainMemberCount) {
-      (*large_plans)[plan.epoch] = attempt.plan;
-    } else if (!is_known) {
-      order.plan = plan;
-      if (plan.checkpoint) order.plan.checkpoint->own_slices.reset();
-    }
-    order.directive = attempt.directive;
-    order.thread_count = member.thread_count;
-    order.memory_bytes = member.memory_bytes;
-    order.ignore_memory_estimate = attempt.ignore_memory_estimate;
-    order.closed_step_index = attempt.closed_step_index;
-    order.is_short = attempt.is_short;
-    order.saves_early = attempt.saves_early;
-    if (const auto history = state.scheduler.jobs.find(plan.job_id);
-        history != state.scheduler.jobs.end() && !attempt.is_short) {
-      if (const RunForecast* forecast = history->second.find_forecast(plan.run_index)) order.forecast = *forecast;
-    }
-  }
-  for (const ForecastOrder& pilot : worker.pilots) {
-    if (state.jobs.contains(pilot.job_id)) desired.pilots.push_back(pilot);
-  }
-  for (const auto& [name, location] : worker.files_to_copy) desired.files_to_copy.push_back(location);
-  std::ranges::copy_n(worker.files_to_delete.begin(), std::min(worker.files_to_delete.size(), kMaxDeletionCount),
-                      std::back_inserter(desired.files_to_delete));
-  return desired;
-}
-
 void begin_adoption(ClusterState& state) {
   state.updated_at = state.now;
   state.adoption_deadline = state.now + kAdoptionTimeoutFactor * state.options.worker_timeout_seconds;
@@ -267,33 +220,6 @@ void update_membership(ClusterState& state) {
   if (awaits_worker && state.now <= *state.adoption_deadline) return;
   state.has_lost_worker |= awaits_worker;
   end_adoption(state);
-}
-
-void isolate_unreachable_worker(ClusterState& state, const ActiveAttempt& attempt) {
-  // The unreachable worker scores slightly higher than the one that reports it.
-  std::map<std::string, double> scores;
-  for (const MemberState& member : attempt.members) {
-    for (const std::string& name : member.worker->report.unreachable_peers) {
-      const auto peer = state.workers.find(name);
-      // The report may be about a process that has since been restarted or evicted.
-      if (peer == state.workers.end() || !peer->second.is_up || peer->second.isolated_until > state.now ||
-          peer->second.heartbeat_at < state.now - state.options.worker_timeout_seconds / 2 ||
-          peer->second.registered_at > state.now - kMinIsolationSeconds) {
-        continue;
-      }
-      scores[name] += 1.01;
-      scores[member.worker->get_name()] += 1;
-    }
-  }
-  if (scores.empty()) return;
-  WorkerState& worker =
-      state.workers.at(std::ranges::max_element(scores, {}, [](const auto& score) { return score.second; })->first);
-  if (state.now > worker.isolated_until + kIsolationHistorySeconds) worker.isolation_count = 0;
-  const double seconds =
-      std::ldexp(kMinIsolationSeconds, std::min(worker.isolation_count++, kMaxIsolationDoublingCount));
-  worker.isolated_until = state.now + seconds;
-  worker.health = {"unreachable for its peers", std::nullopt};
-  add_event(state, "worker_isolated", {{"worker", worker.get_name()}, {"seconds", seconds}});
 }
 
 void set_worker_draining(ClusterState& state, const std::string& name, bool is_draining) {

@@ -9,7 +9,8 @@
 #include "coordinator/state/capacity.h"
 #include "coordinator/state/checkpoints.h"
 #include "coordinator/state/file_catalog.h"
-#include "coordinator/state/membership.h"
+#include "coordinator/state/isolation.h"
+#include "coordinator/state/pausing.h"
 #include "coordinator/state/run_outcomes.h"
 #include "coordinator/state/stalls.h"
 #include "coordinator/state/worker_eligibility.h"
@@ -24,7 +25,6 @@ constexpr double kMaxRetrySeconds = 10;
 constexpr double kCauseDelaySeconds = 0.25;
 constexpr double kOrderTimeoutFactor = 10;  // Of the worker timeout.
 constexpr double kMinSuspensionSeconds = 1;
-constexpr double kSaveDelaySeconds = 5;
 
 const MemberState* find_phase(const ActiveAttempt& attempt, AttemptPhase phase) {
   const auto member = std::ranges::find_if(
@@ -234,80 +234,6 @@ nlohmann::json update_attempt(ClusterState& state, ActiveJob& job, uint32_t run_
   return nullptr;
 }
 
-bool has_eligible_worker(const ClusterState& state, const ActiveJob& job) {
-  return std::ranges::any_of(state.workers, [&](const auto& entry) {
-    return is_usable(state, entry.second) && can_run_job(entry.second, job);
-  });
-}
-
-std::string append_missing_workers(const ClusterState& state, const std::string& text) {
-  const std::string workers = describe_missing_workers(state);
-  return workers.empty() ? text : fmt::format("{} ({})", text, workers);
-}
-
-// Returns an empty string if some worker can compute.
-std::string describe_lack_of_workers(const ClusterState& state) {
-  bool has_usable_worker = false;
-  for (const auto& [name, worker] : state.workers) {
-    if (!is_usable(state, worker)) continue;
-    if (worker.get_identity().arithmetic_version == kArithmeticVersion) return {};
-    has_usable_worker = true;
-  }
-  if (!has_usable_worker) return append_missing_workers(state, "no worker is available");
-  return fmt::format("no worker has arithmetic version {}; the job resumes when a worker of the leader's release is up",
-                     kArithmeticVersion);
-}
-
-// Handles a checkpoint whose holders are up, but which the last attempt could not read.
-void discard_unreadable_checkpoint(ClusterState& state, const JobRecord& record, uint32_t run_index, ActiveRun& run) {
-  std::optional<double>& unreadable_since = run.recovery.unreadable_since;
-  const std::optional<double>& timeout_seconds = record.settings.restart_timeout_seconds;
-  if (!unreadable_since) return;
-  if (run.pending_checkpoint) {
-    // The saved layer before it has more copies.
-    add_event(state, "checkpoint_abandoned",
-              {{"job", record.id}, {"run", run_index}, {"layer", run.pending_checkpoint->layer}});
-    run.pending_checkpoint.reset();
-    state.jobs_with_changed_files.insert(record.id);
-    unreadable_since.reset();
-  } else if (timeout_seconds && state.now >= *unreadable_since + *timeout_seconds) {
-    add_event(state, "checkpoint_discarded", {{"job", record.id}, {"run", run_index}, {"reason", run.message}});
-    delete_checkpoint(state, record.id, run_index);
-    unreadable_since.reset();
-  }
-}
-
-std::string find_run_pause_reason(ClusterState& state, const ActiveJob& job, uint32_t run_index, ActiveRun& run) {
-  const JobRecord& record = *job.record;
-  if (run.pending_outcome) {
-    const bool is_delayed = state.now > run.waiting_since + kSaveDelaySeconds &&
-                            get_job_capacity(state, record).worker_count < record.settings.copy_count;
-    return is_delayed ? append_missing_workers(state, "saving the final operator needs a second machine") : "";
-  }
-  discard_unreadable_checkpoint(state, record, run_index, run);
-  const CheckpointRecord* checkpoint = find_latest_checkpoint(state, job, run_index);
-  if (const std::string missing = checkpoint != nullptr ? describe_missing_files(state, *checkpoint) : "";
-      !missing.empty()) {
-    if (!run.data_missing_since) run.data_missing_since = state.now;
-    const std::optional<double>& timeout_seconds = record.settings.restart_timeout_seconds;
-    if (!timeout_seconds || state.now < *run.data_missing_since + *timeout_seconds) {
-      return append_missing_workers(state, missing) +
-             "; the job resumes when a copy returns, or `resume --from-start` recomputes it";
-    }
-    add_event(state, "checkpoint_discarded", {{"job", record.id}, {"run", run_index}, {"reason", missing}});
-    delete_checkpoint(state, record.id, run_index);
-  }
-  run.data_missing_since.reset();
-  if (run.insufficient_memory_bytes == 0) return {};
-  const JobCapacity capacity = get_job_capacity(state, record);
-  if (capacity.memory_bytes > run.insufficient_memory_bytes || capacity.memory_bytes >= capacity.full_memory_bytes) {
-    return {};
-  }
-  return append_missing_workers(
-      state, fmt::format("the {} live workers lack the memory for the operator; the job resumes when more are up",
-                         capacity.worker_count));
-}
-
 // Returns the job's error if it has failed.
 nlohmann::json update_job(ClusterState& state, ActiveJob& job) {
   // Ending a run may erase the later ones.
@@ -337,17 +263,10 @@ void update_runs(ClusterState& state) {
   const std::string no_workers = describe_lack_of_workers(state);
   for (auto entry = state.active_jobs.begin(); entry != state.active_jobs.end();) {
     ActiveJob& job = (entry++)->second;
-    const JobRecord& record = *job.record;
     if (nlohmann::json error = update_job(state, job); !error.is_null()) {
       finish_job(state, job, JobState::kFailed, std::move(error));
-    } else if (!no_workers.empty()) {
-      job.pause_reason = no_workers;
-    } else if (job.results.insufficient_worker_bytes > 0 && !has_eligible_worker(state, job)) {
-      job.pause_reason = append_missing_workers(state, "no live worker has the memory to compile the job");
-    } else if (!is_inline(record.input) && count_copies(state, record.input.name) == 0) {
-      job.pause_reason = append_missing_workers(state, "the job file " + record.input.name + " is on no live worker");
     } else {
-      job.pause_reason.clear();
+      job.pause_reason = no_workers.empty() ? find_job_pause_reason(state, job) : no_workers;
     }
   }
 }

@@ -10,8 +10,8 @@
 #include <string>
 #include <vector>
 
-#include "coordinator/requests/job_status.h"
 #include "coordinator/state/cluster_state.h"
+#include "coordinator/state/job_status.h"
 #include "protocol/ended_attempts.h"
 
 namespace paulimesh {

@@ -5,7 +5,8 @@
 
 #include <fmt/format.h>
 
-#include "coordinator/state/control_loop.h"
+#include "coordinator/scheduler/control_loop.h"
+#include "coordinator/state/desired_state.h"
 #include "coordinator/state/file_catalog.h"
 #include "coordinator/state/job_lifecycle.h"
 #include "coordinator/state/membership.h"

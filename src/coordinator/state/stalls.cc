@@ -7,6 +7,7 @@
 
 #include "coordinator/state/attempts.h"
 #include "coordinator/state/file_catalog.h"
+#include "coordinator/state/isolation.h"
 
 namespace paulimesh {
 namespace {
@@ -14,16 +15,9 @@ namespace {
 // It exceeds the link timeout, so an attempt that stays steady for this long is computing.
 constexpr double kStallSeconds = 10;
 // After this many interruptions a run is stalled even if it repeats steps between them.
-constexpr uint32_t kEndlessInterruptionCount = 5;
+constexpr uint32_t kMaxInterruptionCount = 5;
 constexpr double kRestartMarginSeconds = 2;
-constexpr double kHungDiskIsolationSeconds = 2;
-constexpr double kFullDiskIsolationSeconds = 300;
-constexpr uint64_t kMinAmpleDiskBytes = 1 << 20;
 constexpr size_t kMaxNamedWorkerCount = 8;
-
-bool is_ample_space(uint64_t free_bytes, uint64_t insufficient_bytes) {
-  return free_bytes > 2 * insufficient_bytes + kMinAmpleDiskBytes;
-}
 
 const MemberState* find_obstacle(const ActiveAttempt& attempt, Obstacle obstacle) {
   const auto member = std::ranges::find_if(
@@ -31,37 +25,7 @@ const MemberState* find_obstacle(const ActiveAttempt& attempt, Obstacle obstacle
   return member == attempt.members.end() ? nullptr : &*member;
 }
 
-// An operator that is too large for most disks must not isolate their workers.
-bool has_unusually_full_disk(const ClusterState& state, const WorkerState& worker) {
-  size_t other_count = 0;
-  size_t ample_count = 0;
-  for (const auto& [name, other] : state.workers) {
-    if (&other == &worker || !is_usable(state, other)) continue;
-    ++other_count;
-    ample_count +=
-        other.report.disk_error.empty() && is_ample_space(other.report.disk_free_bytes, worker.report.disk_free_bytes);
-  }
-  return ample_count > 0 && 2 * ample_count >= other_count;
-}
-
-void isolate_full_worker(ClusterState& state, WorkerState& worker) {
-  worker.isolated_until = state.now + kFullDiskIsolationSeconds;
-  worker.health = {"out of disk space", worker.report.disk_free_bytes};
-  add_event(state, "worker_isolated", {{"worker", worker.get_name()}, {"seconds", kFullDiskIsolationSeconds}});
-}
-
 }  // namespace
-
-void update_disk_isolation(const ClusterState& state, WorkerState& worker) {
-  const std::optional<uint64_t> insufficient_bytes = worker.health.insufficient_disk_bytes;
-  if (worker.report.is_disk_hung) {
-    worker.isolated_until = state.now + kHungDiskIsolationSeconds;
-    worker.health = {"blocked by a hung disk", std::nullopt};
-  } else if (insufficient_bytes && is_ample_space(worker.report.disk_free_bytes, *insufficient_bytes)) {
-    worker.isolated_until = std::min(worker.isolated_until, state.now);
-    worker.health.insufficient_disk_bytes.reset();
-  }
-}
 
 void track_attempt_progress(const ClusterState& state, ActiveRun& run, const ActiveAttempt& attempt) {
   RunRecovery& recovery = run.recovery;
@@ -77,7 +41,7 @@ void track_attempt_progress(const ClusterState& state, ActiveRun& run, const Act
     return;
   }
   recovery.progressed_at = state.now;
-  if (run.interruption_count < kEndlessInterruptionCount || steady_seconds > 2 * kStallSeconds) {
+  if (run.interruption_count < kMaxInterruptionCount || steady_seconds > 2 * kStallSeconds) {
     recovery.stall_reason.clear();
   }
 }
@@ -116,9 +80,9 @@ void track_interruption(const ClusterState& state, ActiveRun& run, const ActiveA
   if (reader != nullptr && !recovery.unreadable_since) recovery.unreadable_since = state.now;
   const bool is_stuck =
       run.interruption_count > 1 && attempt.lost_worker.empty() && state.now > recovery.progressed_at + kStallSeconds;
-  const bool is_endless =
-      run.interruption_count >= kEndlessInterruptionCount && state.now > recovery.first_interrupted_at + kStallSeconds;
-  if (!is_stuck && !is_endless) return;
+  const bool exceeds_retry_limit =
+      run.interruption_count >= kMaxInterruptionCount && state.now > recovery.first_interrupted_at + kStallSeconds;
+  if (!is_stuck && !exceeds_retry_limit) return;
   recovery.stall_reason =
       reader != nullptr
           ? fmt::format(

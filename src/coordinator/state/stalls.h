@@ -10,9 +10,6 @@
 
 namespace paulimesh {
 
-// Isolates a worker while its disk hangs, and ends an isolation for a full disk once that has room.
-void update_disk_isolation(const ClusterState& state, WorkerState& worker);
-
 // Call it in each update, after the run's progress is updated.
 void track_attempt_progress(const ClusterState& state, ActiveRun& run, const ActiveAttempt& attempt);
 // Returns why the attempt has to restart without one of its workers, which is then isolated.

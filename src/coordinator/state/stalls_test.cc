@@ -1,13 +1,14 @@
 #include "coordinator/state/stalls.h"
+#include "coordinator/state/desired_state.h"
 
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
-#include "coordinator/requests/job_status.h"
+#include "coordinator/scheduler/control_loop.h"
 #include "coordinator/state/checkpoints.h"
-#include "coordinator/state/control_loop.h"
 #include "coordinator/state/file_catalog.h"
 #include "coordinator/state/job_lifecycle.h"
+#include "coordinator/state/job_status.h"
 #include "coordinator/state/membership.h"
 
 namespace paulimesh {

@@ -1,4 +1,4 @@
-#include "coordinator/metadata/metadata_store.h"
+#include "coordinator/runtime/metadata_store.h"
 
 #include <algorithm>
 #include <cstring>
@@ -7,7 +7,7 @@
 #include <fmt/format.h>
 
 #include "coordinator/metadata/record_checksum.h"
-#include "coordinator/requests/accounts.h"
+#include "coordinator/state/accounts.h"
 #include "coordinator/state/job_lifecycle.h"
 #include "logging/log.h"
 #include "protocol/random_id.h"

@@ -1,4 +1,4 @@
-#include "coordinator/requests/accounts.h"
+#include "coordinator/state/accounts.h"
 
 #include <algorithm>
 #include <array>
@@ -7,7 +7,7 @@
 #include <openssl/sha.h>
 
 #include "circuit/model/text.h"
-#include "coordinator/requests/request_error.h"
+#include "coordinator/state/request_error.h"
 #include "logging/control_characters.h"
 #include "logging/json_text.h"
 

@@ -1,4 +1,4 @@
-#include "coordinator/state/control_loop.h"
+#include "coordinator/scheduler/control_loop.h"
 
 #include "coordinator/scheduler/scheduler.h"
 #include "coordinator/state/membership.h"

@@ -1,8 +1,8 @@
-#include "coordinator/requests/accounts.h"
+#include "coordinator/state/accounts.h"
 
 #include <gtest/gtest.h>
 
-#include "coordinator/requests/request_error.h"
+#include "coordinator/state/request_error.h"
 
 namespace paulimesh {
 namespace {

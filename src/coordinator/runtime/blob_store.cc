@@ -1,4 +1,4 @@
-#include "coordinator/metadata/blob_store.h"
+#include "coordinator/runtime/blob_store.h"
 
 #include <algorithm>
 #include <future>
@@ -6,9 +6,9 @@
 #include <fmt/format.h>
 #include <zstd.h>
 
-#include "coordinator/requests/request_error.h"
 #include "coordinator/state/file_catalog.h"
 #include "coordinator/state/replication.h"
+#include "coordinator/state/request_error.h"
 #include "protocol/random_id.h"
 
 namespace paulimesh {

@@ -6,7 +6,7 @@
 #include <string_view>
 #include <vector>
 
-#include "coordinator/metadata/metadata_store.h"
+#include "coordinator/runtime/metadata_store.h"
 #include "coordinator/runtime/shared_state.h"
 #include "coordinator/state/job_lifecycle.h"
 #include "net/tls_context.h"

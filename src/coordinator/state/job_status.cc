@@ -1,4 +1,4 @@
-#include "coordinator/requests/job_status.h"
+#include "coordinator/state/job_status.h"
 
 #include <algorithm>
 

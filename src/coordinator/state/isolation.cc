@@ -1,0 +1,78 @@
+#include "coordinator/state/isolation.h"
+
+#include <algorithm>
+#include <cmath>
+
+namespace paulimesh {
+namespace {
+
+constexpr double kMinIsolationSeconds = 10;
+constexpr uint32_t kMaxIsolationDoublingCount = 4;
+constexpr double kIsolationHistorySeconds = 600;
+constexpr double kHungDiskIsolationSeconds = 2;
+constexpr double kFullDiskIsolationSeconds = 300;
+constexpr uint64_t kMinSufficientDiskBytes = 1 << 20;
+
+bool has_sufficient_disk_space(uint64_t free_bytes, uint64_t insufficient_bytes) {
+  return free_bytes > 2 * insufficient_bytes + kMinSufficientDiskBytes;
+}
+
+}  // namespace
+
+void isolate_unreachable_worker(ClusterState& state, const ActiveAttempt& attempt) {
+  // The unreachable worker scores slightly higher than the one that reports it.
+  std::map<std::string, double> scores;
+  for (const MemberState& member : attempt.members) {
+    for (const std::string& name : member.worker->report.unreachable_peers) {
+      const auto peer = state.workers.find(name);
+      // The report may be about a process that has since been restarted or evicted.
+      if (peer == state.workers.end() || !peer->second.is_up || peer->second.isolated_until > state.now ||
+          peer->second.heartbeat_at < state.now - state.options.worker_timeout_seconds / 2 ||
+          peer->second.registered_at > state.now - kMinIsolationSeconds) {
+        continue;
+      }
+      scores[name] += 1.01;
+      scores[member.worker->get_name()] += 1;
+    }
+  }
+  if (scores.empty()) return;
+  WorkerState& worker =
+      state.workers.at(std::ranges::max_element(scores, {}, [](const auto& score) { return score.second; })->first);
+  if (state.now > worker.isolated_until + kIsolationHistorySeconds) worker.isolation_count = 0;
+  const double seconds =
+      std::ldexp(kMinIsolationSeconds, std::min(worker.isolation_count++, kMaxIsolationDoublingCount));
+  worker.isolated_until = state.now + seconds;
+  worker.health = {"unreachable for its peers", std::nullopt};
+  add_event(state, "worker_isolated", {{"worker", worker.get_name()}, {"seconds", seconds}});
+}
+
+bool has_unusually_full_disk(const ClusterState& state, const WorkerState& worker) {
+  size_t other_count = 0;
+  size_t sufficient_count = 0;
+  for (const auto& [name, other] : state.workers) {
+    if (&other == &worker || !is_usable(state, other)) continue;
+    ++other_count;
+    sufficient_count += other.report.disk_error.empty() &&
+                        has_sufficient_disk_space(other.report.disk_free_bytes, worker.report.disk_free_bytes);
+  }
+  return sufficient_count > 0 && 2 * sufficient_count >= other_count;
+}
+
+void isolate_full_worker(ClusterState& state, WorkerState& worker) {
+  worker.isolated_until = state.now + kFullDiskIsolationSeconds;
+  worker.health = {"out of disk space", worker.report.disk_free_bytes};
+  add_event(state, "worker_isolated", {{"worker", worker.get_name()}, {"seconds", kFullDiskIsolationSeconds}});
+}
+
+void update_disk_isolation(const ClusterState& state, WorkerState& worker) {
+  const std::optional<uint64_t> insufficient_bytes = worker.health.insufficient_disk_bytes;
+  if (worker.report.is_disk_hung) {
+    worker.isolated_until = state.now + kHungDiskIsolationSeconds;
+    worker.health = {"blocked by a hung disk", std::nullopt};
+  } else if (insufficient_bytes && has_sufficient_disk_space(worker.report.disk_free_bytes, *insufficient_bytes)) {
+    worker.isolated_until = std::min(worker.isolated_until, state.now);
+    worker.health.insufficient_disk_bytes.reset();
+  }
+}
+
+}  // namespace paulimesh

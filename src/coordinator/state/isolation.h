@@ -1,0 +1,17 @@
+#pragma once
+
+// Live workers that get no attempts or files for a time, because their links or disks fail.
+
+#include "coordinator/state/cluster_state.h"
+
+namespace paulimesh {
+
+// Isolates the worker that most of the failed links reported by the attempt's members lead to or from.
+void isolate_unreachable_worker(ClusterState& state, const ActiveAttempt& attempt);
+// An operator that is too large for most disks must not isolate their workers.
+bool has_unusually_full_disk(const ClusterState& state, const WorkerState& worker);
+void isolate_full_worker(ClusterState& state, WorkerState& worker);
+// Isolates a worker while its disk hangs, and ends an isolation for a full disk once that has room.
+void update_disk_isolation(const ClusterState& state, WorkerState& worker);
+
+}  // namespace paulimesh
