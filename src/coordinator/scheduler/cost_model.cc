@@ -23,6 +23,7 @@ constexpr double kStoredTermsPerThread = 100'000;
 // The weight of a prior: in seconds of measured steps for a kind of run, and as a fraction of a run for its own steps.
 constexpr Terms kKindPriorSeconds{30, 1, 1};
 constexpr double kRunPriorFraction = 0.01;
+constexpr double kRunStepDecay = 0.85;
 constexpr double kSmallStepFraction = 0.2;  // Of the mean work of the remaining steps.
 constexpr double kKindTimeConstantSeconds = 3600;
 
@@ -33,6 +34,10 @@ Terms predict_terms(const RunCost& cost, const RunSize& size) {
   const double doubling_count = size.worker_count > 1 ? std::log2(size.worker_count) : 0;
   return {seconds, doubling_count * cost.coefficients[1] * seconds,
           doubling_count * cost.coefficients[2] * cost.layer_count};
+}
+
+void apply_decay(Calibration& sums, double decay) {
+  sums = {decay * sums.measured_seconds, decay * sums.predicted_seconds};
 }
 
 size_t get_kind_index(const RunForecast* forecast) {
@@ -80,6 +85,8 @@ void calibrate_with_step(ClusterState& state, const RunForecast* forecast, const
   if (index == 0 && size.thread_count > 1 + cost.get_max_thread_count() / 2) return;
   const double seconds = terms[index];
   const double measured_seconds = std::max(seconds + progress.step_seconds - predict_seconds(cost, size), 0.0);
+  // The cost of a run's steps drifts as its operator grows, so the recent ones count more.
+  apply_decay(history.calibrations[index], kRunStepDecay);
   for (Calibrations* sums : {&history.calibrations, &state.scheduler.kind_calibrations[get_kind_index(forecast)]}) {
     (*sums)[index].measured_seconds += measured_seconds;
     (*sums)[index].predicted_seconds += seconds / cost.coefficients[index];
@@ -111,7 +118,10 @@ void record_progress(ClusterState& state, const ActiveRun& run, const RunForecas
     history.step_thread_seconds += size.thread_count * (state.now - state.updated_at);
     if (progress.step_index == history.step_index || state.now <= history.step_started_at) return;
     size.thread_count = history.step_thread_seconds / (state.now - history.step_started_at);
-    if (progress.step_thread_seconds > 0) calibrate_with_step(state, forecast, progress, size, history);
+    // Pilots take processor time without holding threads.
+    const bool is_disturbed = attempt.members.front().worker->pilots.size() > 1;
+    if (progress.step_thread_seconds > 0 && !is_disturbed)
+      calibrate_with_step(state, forecast, progress, size, history);
   }
   history.epoch = is_reported ? attempt.plan->epoch : 0;
   history.step_index = progress.step_index;
@@ -239,7 +249,7 @@ double estimate_mean_thread_seconds(const JobHistory& history) {
 void decay_calibrations(ClusterState& state) {
   const double decay = std::exp((state.updated_at - state.now) / kKindTimeConstantSeconds);
   for (Calibrations& calibrations : state.scheduler.kind_calibrations) {
-    for (Calibration& sums : calibrations) sums = {decay * sums.measured_seconds, decay * sums.predicted_seconds};
+    for (Calibration& sums : calibrations) apply_decay(sums, decay);
   }
 }
 
