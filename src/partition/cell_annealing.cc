@@ -55,7 +55,7 @@ class Annealer {
         random_(seed) {
     for (size_t period = 0; period < model.periods.size(); ++period) {
       weights_[period] = static_cast<float>(model.periods[period].time_fraction);
-      weights_[kMaxPeriodCount + period] = workers.keeps_owned_terms ? kMemoryCost : kMemoryCost / 3;
+      weights_[kMaxPeriodCount + period] = workers.keeps_owned_terms ? 3 * kMemoryCost : kMemoryCost;
       if (model.periods[period].relative_size >= 1)
         min_loads_[kMaxPeriodCount + period] = static_cast<float>(kMinLoad + kImbalanceMargin);
       limits_[kMaxPeriodCount + period] = static_cast<float>(workers.free_imbalance - kImbalanceMargin + tolerance);

@@ -9,12 +9,12 @@ namespace paulimesh {
 namespace {
 
 // Any move rebuilds the index and the caches, which takes as long as this many steps.
-constexpr double kMoveStepCount = 1.5;
-// Moving a term is charged this many branches. That is twice its time, since the forecast gain is uncertain.
-constexpr double kMovedTermWork = 16;
+constexpr double kMoveStepCount = 4;
+// Moving a term takes as long as this many branches.
+constexpr double kMovedTermWork = 32;
 // A message phase without neighbors takes as long as this many branches on one thread, and each neighbor adds this
 // fraction of that.
-constexpr double kPhaseWork = 18000;
+constexpr double kPhaseWork = 40000;
 constexpr double kNeighborFactor = 0.22;
 constexpr double kTypicalNeighborCount = 4;
 // The phases of a round with one crossing gate, their growth with the fraction of crossing gates, and their limit.
@@ -22,7 +22,7 @@ constexpr double kMinPhaseCount = 13;
 constexpr double kPhaseCountSlope = 12;
 constexpr double kMaxPhaseCount = 19;
 // Limits the cost of one phase in all rounds, so that a small operator is still balanced.
-constexpr double kMaxPhaseCost = 0.05;
+constexpr double kMaxPhaseCost = 0.1;
 constexpr size_t kProbedWorkerCount = 3;
 constexpr size_t kProbedLabelCount = 256;
 
@@ -76,7 +76,7 @@ double compute_phase_cost(const LabeledModel& labels, const WorkerModel& workers
 
 // The limit lets the memory take precedence, even in the last step.
 double compute_movement_cost(const TrafficModel& model) {
-  return std::min(kMovedTermWork * model.relative_term_count, kMemoryCost / 5);
+  return std::min(kMovedTermWork * model.relative_term_count, 0.6 * kMemoryCost);
 }
 
 std::vector<double> compute_phase_costs(const TrafficModel& model, const WorkerModel& workers) {
@@ -159,7 +159,8 @@ MapCost compute_map_cost(const LabeledModel& labels, const WorkerModel& workers,
   if (cost.moved_fraction > 0) {
     cost.total += kMoveStepCount * model.relative_step_work + compute_movement_cost(model) * cost.moved_fraction;
   }
-  cost.total += kMemoryCost * (std::max(0.0, cost.peak_imbalance - workers.free_imbalance) + kMinLoad - cost.min_load);
+  cost.total *=
+      1 + kMemoryCost * (std::max(0.0, cost.peak_imbalance - workers.free_imbalance) + kMinLoad - cost.min_load);
   return cost;
 }
 

@@ -14,8 +14,9 @@ namespace paulimesh {
 
 // If all branches crossed, they would add this much to their two workers' work, and as much again in waiting.
 inline constexpr double kCrossingBranchWork = 2;
-// For each share of the largest operator that the fullest worker holds beyond WorkerModel::free_imbalance.
-inline constexpr double kMemoryCost = 12;
+// The fraction by which the cost grows for each share of the largest operator that the fullest worker holds beyond
+// WorkerModel::free_imbalance.
+inline constexpr double kMemoryCost = 4;
 // The same cost applies to what the emptiest worker lacks of this, since workers join a run for their memory too.
 inline constexpr double kMinLoad = 0.55;
 

@@ -13,9 +13,13 @@ namespace {
 // journal/partition-planner.md compares these forecasts with real operators.
 // A term takes this many random branches for each halving of the cutoff, and for each doubling of the term count and
 // of the step index.
-constexpr double kBranchesPerCutoffHalving = 2;
+constexpr double kBranchesPerCutoffHalving = 3;
 constexpr double kBranchesPerSizeDoubling = 0.5;
 constexpr double kBranchesPerAgeDoubling = 1.5;
+// Large terms change less, so the branch count is divided by this power of the magnitude.
+constexpr double kMagnitudeExponent = 0.4;
+// More of a job's terms branch than of its pilot's, so magnitudes are multiplied by this power of the cutoff ratio.
+constexpr double kMagnitudeGain = 0.08;
 constexpr double kMaxBranchCount = 14;
 constexpr int kAttemptsPerBranch = 16;
 // The present terms describe the largest operator better than a pilot's do if it has at most this multiple of them.
@@ -60,7 +64,8 @@ OperatorSample branch_terms(const Program& program, const OperatorSample& sample
   };
   sample.visit_terms([&](const OperatorSample::Term& term, std::span<const Mode> term_modes) {
     modes.assign(term_modes.begin(), term_modes.end());
-    due_branch_count += std::clamp(branch_count, 0.0, kMaxBranchCount);
+    due_branch_count += std::clamp(branch_count, 0.0, kMaxBranchCount) *
+                        std::pow(std::clamp(term.magnitude, 1.0F, 100.0F), -kMagnitudeExponent);
     auto remaining_count = static_cast<int>(due_branch_count);
     due_branch_count -= remaining_count;
     for (int attempt = kAttemptsPerBranch * remaining_count; attempt > 0 && remaining_count > 0; --attempt)
@@ -106,6 +111,8 @@ OperatorForecast::OperatorForecast(const Program& program, PilotResult pilot, co
     const double branch_count =
         kBranchesPerCutoffHalving * std::log2(pilot.cutoff_ratio) * (index % 2 == 0 ? 1.3 : 0.7);
     pilot_samples_[index] = branch_terms(program, pilot_samples_[index], branch_count);
+    const auto gain = static_cast<float>(std::pow(pilot.cutoff_ratio, kMagnitudeGain));
+    for (OperatorSample::Term& term : pilot_samples_[index].terms) term.magnitude *= gain;
   });
 }
 

@@ -51,11 +51,11 @@ class PlannerTest : public ::testing::Test {
   }
 
   [[nodiscard]] PartitionMap plan_map(const PartitionMap& current, const std::vector<double>& shares) const {
-    OperatorSample sample{.step_count = 8, .weighted_step_count = 8, .term_count = 5e4};
+    OperatorSample sample{.step_count = 8, .weighted_step_count = 30, .term_count = 5e4};
     for (const CompiledTerm& term : terms_)
       sample.append_term({.magnitude = static_cast<float>(term.coefficient)}, term.modes);
     PartitionMap map = current;
-    plan_partition_map(map, program_, {{&sample, 1}, shares, busy_seconds_}, [](size_t count, const auto& run_task) {
+    plan_partition_map(map, program_, {{&sample, 1}, shares, busy_times_}, [](size_t count, const auto& run_task) {
       for (size_t index = 0; index < count; ++index) run_task(index);
     });
     return map;
@@ -102,7 +102,7 @@ class PlannerTest : public ::testing::Test {
   Round round_;
   Program program_;
   std::vector<CompiledTerm> terms_;
-  std::vector<double> busy_seconds_;
+  std::vector<double> busy_times_;
 };
 
 TEST_F(PlannerTest, FewBranchesCrossForAnyWorkerCount) {
@@ -140,7 +140,7 @@ TEST_F(PlannerTest, PlanningAgainMovesFewTerms) {
 TEST_F(PlannerTest, SlowWorkerGivesTermsToTheOthers) {
   const std::vector<double> shares(4, 1);
   const PartitionMap first = plan_map(make_initial_map(4), shares);
-  busy_seconds_ = {1, 1, 1.8, 1};
+  busy_times_ = {1, 1, 1.8, 1};
   const PartitionMap adapted = plan_map(first, shares);
   expect_shares(adapted, {1, 1, 1 / 1.8, 1});
   expect_shares(adapted, shares);

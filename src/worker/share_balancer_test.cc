@@ -48,6 +48,12 @@ TEST(ShareBalancerTest, NoiseCausesNoMoves) {
   EXPECT_EQ(simulation.balancer.find_straggler(), std::nullopt);
 }
 
+TEST(ShareBalancerTest, AMemberWithMoreThanItsShareOfTheTermsIsNotSlow) {
+  Simulation simulation;
+  simulation.shares[3] *= 4;
+  EXPECT_EQ(simulation.run_steps(100), 0);
+}
+
 TEST(ShareBalancerTest, LoadLeavesASlowMemberAndReturnsWhenItRecovers) {
   Simulation simulation;
   simulation.speeds[3] = 0.2;

@@ -1,6 +1,7 @@
 #include "engine/distributed/balance_policy.h"
 
 #include <algorithm>
+#include <numeric>
 #include <utility>
 
 #include "partition/shares.h"
@@ -18,6 +19,9 @@ constexpr double kMinRelativeSize = 0.8;
 constexpr uint64_t kReplanGrowthFactor = 4;
 // Each plan for speed waits for this multiple of the planning time, and of the loss that caused the previous one.
 constexpr double kLostTimeFactor = 2;
+// A worker's time is the median of this many steps, so that a transient load, such as a checkpoint, moves no terms.
+constexpr size_t kRecentStepCount = 11;
+constexpr double kUnavoidableRelativeTime = 1.1;
 
 }  // namespace
 
@@ -38,23 +42,30 @@ bool BalancePolicy::record_step(const Progress& progress) {
         std::max(imbalance, static_cast<double>(progress.worker_term_counts[rank]) / term_count / fractions_[rank]);
   }
   const double drift = std::max(0.0, imbalance - previous_imbalance_.value_or(imbalance));
+  if (progress.stored_term_count >= large_term_count_) relative_times_.resize(fractions_.size(), 1);
   // The step after a move builds the caches again, so its times are not typical.
-  if (std::exchange(previous_imbalance_, imbalance) && progress.stored_term_count >= large_term_count_) {
-    busy_seconds_.resize(fractions_.size());
-    std::ranges::transform(busy_seconds_, progress.worker_busy_seconds, busy_seconds_.begin(), std::plus());
-  }
+  if (std::exchange(previous_imbalance_, imbalance) && progress.stored_term_count >= large_term_count_)
+    record_times(progress.worker_busy_seconds);
   peak_term_count_ = std::max(peak_term_count_, progress.stored_term_count);
   const bool is_near_peak = progress.step_index >= plan_.first_large_step &&
                             term_count >= kMinRelativeSize * static_cast<double>(peak_term_count_);
   const bool is_uneven = imbalance + drift > std::max(kMaxImbalance, plan_.peak_imbalance + kMinImbalanceRise);
   const bool is_outdated = plan_.lasts == 0 && progress.stored_term_count >= kReplanGrowthFactor * plan_.term_count;
-  return (is_near_peak && is_uneven) || is_outdated || get_lost_seconds() > tolerated_lost_seconds_;
+  return (is_near_peak && is_uneven) || is_outdated || lost_seconds_ > tolerated_lost_seconds_;
 }
 
-double BalancePolicy::get_lost_seconds() const {
-  double lost_seconds = busy_seconds_.empty() ? 0 : std::ranges::max(busy_seconds_);
-  for (size_t rank = 0; rank < busy_seconds_.size(); ++rank) lost_seconds -= fractions_[rank] * busy_seconds_[rank];
-  return lost_seconds;
+void BalancePolicy::record_times(std::span<const double> busy_seconds) {
+  const double mean_seconds = std::inner_product(fractions_.begin(), fractions_.end(), busy_seconds.begin(), 1e-9);
+  recent_times_.resize(fractions_.size());
+  for (size_t rank = 0; rank < fractions_.size(); ++rank) {
+    std::vector<double>& times = recent_times_[rank];
+    if (times.size() == kRecentStepCount) times.erase(times.begin());
+    times.push_back(busy_seconds[rank] / mean_seconds);
+    std::vector<double> lower_half((times.size() + 1) / 2);
+    std::ranges::partial_sort_copy(times, lower_half);
+    relative_times_[rank] = lower_half.back();
+  }
+  lost_seconds_ += mean_seconds * std::max(0.0, std::ranges::max(relative_times_) - kUnavoidableRelativeTime);
 }
 
 }  // namespace paulimesh

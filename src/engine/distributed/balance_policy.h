@@ -29,19 +29,23 @@ class BalancePolicy {
   // Returns whether a plan is due before the next step.
   bool record_step(const Progress& progress);
 
-  // By rank, since the plan. Empty if the steps were too small to show the workers' speeds.
-  [[nodiscard]] const std::vector<double>& get_busy_seconds() const { return busy_seconds_; }
-  // The time that the mean worker has waited for the slowest one, since the plan.
-  [[nodiscard]] double get_lost_seconds() const;
+  // Each worker's typical busy time over the mean. Empty if the steps were too small to show the workers' speeds.
+  [[nodiscard]] const std::vector<double>& get_relative_times() const { return relative_times_; }
+  // The avoidable time that the mean worker has waited for the slowest one, since the plan.
+  [[nodiscard]] double get_lost_seconds() const { return lost_seconds_; }
 
  private:
+  void record_times(std::span<const double> busy_seconds);
+
   PlanSummary plan_;
   std::vector<double> fractions_;
   uint64_t large_term_count_;
   double tolerated_lost_seconds_;
   uint64_t peak_term_count_;
   std::optional<double> previous_imbalance_;
-  std::vector<double> busy_seconds_;
+  std::vector<std::vector<double>> recent_times_;  // By rank and step, over the step's mean.
+  std::vector<double> relative_times_;
+  double lost_seconds_ = 0;
 };
 
 }  // namespace paulimesh

@@ -52,10 +52,16 @@ TEST(BalancePolicyTest, PlansOnceWaitingHasCostMoreThanPlanning) {
     while (step_count < 100 && !policy.record_step(make_progress(1, term_count, 0.5))) ++step_count;
     return step_count;
   };
-  // Each step but the first loses 0.25 s.
-  EXPECT_EQ(count_steps(kTermCount, 0), 5);
-  EXPECT_EQ(count_steps(kTermCount, 1.1), 10);
+  // Each step but the first loses 0.125 s beyond the unavoidable tenth.
+  EXPECT_EQ(count_steps(kTermCount, 0), 9);
+  EXPECT_EQ(count_steps(kTermCount, 1.1), 19);
   EXPECT_EQ(count_steps(kTermCount / 2, 0), 100);
+}
+
+TEST(BalancePolicyTest, TransientSlowdownCausesNoPlan) {
+  BalancePolicy policy = make_policy({.term_count = kTermCount, .seconds = 0.1});
+  for (int step = 0; step < 60; ++step)
+    EXPECT_FALSE(policy.record_step(make_progress(1, kTermCount, step % 15 < 11 ? 0 : 3)));
 }
 
 }  // namespace
