@@ -28,7 +28,7 @@ thread_local bool checks_resident_memory = false;
 thread_local uint64_t unchecked_bytes = 0;
 // NOLINTEND(cppcoreguidelines-avoid-non-const-global-variables)
 
-bool has_resident_room(size_t byte_count) {
+bool fits_resident_limit(size_t byte_count) {
   unchecked_bytes += byte_count;
   if (unchecked_bytes < kReservationStepBytes || byte_count < kMinFailingBytes || std::uncaught_exceptions() > 0) {
     return true;
@@ -67,7 +67,7 @@ int64_t get_chunk_bytes(void* pointer) { return static_cast<int64_t>(malloc_usab
 void* allocate_bytes(size_t byte_count) noexcept {
   HeapMeter* meter = active_meter;
   if (meter != nullptr && !reserve_allocation(*meter, byte_count)) return nullptr;
-  if (checks_resident_memory && !has_resident_room(byte_count)) return nullptr;
+  if (checks_resident_memory && !fits_resident_limit(byte_count)) return nullptr;
   void* pointer = std::malloc(std::max<size_t>(byte_count, 1));
   if (meter != nullptr && pointer != nullptr) meter->used_bytes += get_chunk_bytes(pointer);
   return pointer;

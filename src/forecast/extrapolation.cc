@@ -21,7 +21,7 @@ constexpr double kBufferShare = 0.3;
 constexpr double kBufferTermCount = 2e6;
 // Misses of the caches and of address translation add this share to the time of a huge operator, and half of it at this
 // size.
-constexpr double kCacheMissShare = 1;
+constexpr double kCacheMissShare = 1.3;
 constexpr double kCacheMissBytes = 1e9;
 
 Pilots select_fitted_pilots(Pilots pilots) {

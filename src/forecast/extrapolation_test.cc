@@ -41,7 +41,7 @@ TEST(ExtrapolationTest, RecoversAPowerLawWithFixedCosts) {
   // Buffers take a smaller share of a larger operator's memory, and cache misses a larger share of its time.
   EXPECT_THAT(cost.required_bytes / expected.required_bytes, AllOf(Gt(0.75), Lt(0.9)));
   EXPECT_NEAR(cost.cache_bytes / cost.required_bytes, 2.0 / 3, 0.01);
-  EXPECT_THAT(cost.thread_seconds / expected.thread_seconds, AllOf(Gt(1.2), Lt(2)));
+  EXPECT_THAT(cost.thread_seconds / expected.thread_seconds, AllOf(Gt(1.5), Lt(2.3)));
   EXPECT_NEAR(cost.segment_works.at(0), 1e-6, 1e-9);
 }
 

@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include "forecast/test_program.h"
 #include "forecast/work.h"
 
 namespace paulimesh {
@@ -10,14 +11,6 @@ namespace {
 // A run of four steps whose third is forecast to grow the operator tenfold.
 class ForecastTrackerTest : public testing::Test {
  protected:
-  static Program make_program() {
-    Program program;
-    program.observable = {{{}, 1}};
-    program.steps.resize(4);
-    program.truncation.cutoff = 1e-6;
-    return program;
-  }
-
   void record_step(uint64_t term_count, double elapsed_seconds) {
     ++progress_.step_index;
     statistics_.peak_stored_term_count = progress_.stored_term_count = term_count;
@@ -31,7 +24,7 @@ class ForecastTrackerTest : public testing::Test {
                         .time_fractions = {0, 0.001, 0.02, 0.5, 1},
                         .term_fractions = {0, 0.005, 0.05, 0.5, 1},
                         .seconds_per_work = 2};
-  Program program_ = make_program();
+  Program program_ = make_empty_program(4, 1e-6);
   Progress progress_ = [] {
     Progress progress;
     progress.step_count = 4;

@@ -29,6 +29,7 @@ double compute_saturation_term_count(const Program& program) {
 GrowthExtrapolator::GrowthExtrapolator(const Program& program)
     : pass_step_count_(program.steps.size()),
       pass_count_(count_passes(program)),
+      string_count_(std::ldexp(1.0, static_cast<int>(2 * program.initial_basis->get_qubit_count()))),
       saturation_term_count_(compute_saturation_term_count(program)) {}
 
 void GrowthExtrapolator::record_step(uint64_t step_index, uint64_t previous_term_count, uint64_t term_count,
@@ -56,8 +57,8 @@ double GrowthExtrapolator::forecast_forward_work() const {
   const Sample& last = samples_.back();
   const Sample& first =
       *std::ranges::lower_bound(samples_, std::floor(kFitStartFraction * last.position), {}, &Sample::position);
-  const double saturation_count =
-      std::max(saturation_term_count_, kMinSaturationRatio * std::max(last.term_count, first.term_count));
+  const double saturation_count = std::max(std::min(saturation_term_count_, string_count_),
+                                           kMinSaturationRatio * std::max(last.term_count, first.term_count));
   const auto compute_logit = [&](double term_count) { return std::log(term_count / (saturation_count - term_count)); };
   const double last_logit = compute_logit(last.term_count);
   const double rate = std::max(

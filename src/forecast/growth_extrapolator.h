@@ -27,6 +27,7 @@ class GrowthExtrapolator {
 
   uint64_t pass_step_count_;
   uint64_t pass_count_;
+  double string_count_;  // 4^n
   double saturation_term_count_;
   uint64_t next_step_index_ = 0;
   std::vector<Sample> samples_;  // Of the present forward pass.

@@ -4,17 +4,10 @@
 
 #include <gmock/gmock.h>
 
+#include "forecast/test_program.h"
+
 namespace paulimesh {
 namespace {
-
-Program make_program(size_t step_count, double cutoff) {
-  Program program;
-  program.observable = {{{}, 1}};
-  program.steps.resize(step_count);
-  program.initial_states = {"0"};
-  program.truncation.cutoff = cutoff;
-  return program;
-}
 
 TEST(GrowthExtrapolatorTest, ForecastsAGrowingRunWithinAFactorOfThree) {
   // The term count and the work of each step of the workload `disorder`.
@@ -32,7 +25,7 @@ TEST(GrowthExtrapolatorTest, ForecastsAGrowingRunWithinAFactorOfThree) {
                                                                 {10654813, 4.13}}};
   double remaining_work = 0;
   for (const auto& [term_count, work] : kSteps) remaining_work += work;
-  GrowthExtrapolator forecaster(make_program(kSteps.size(), 2e-5));
+  GrowthExtrapolator forecaster(make_empty_program(kSteps.size(), 2e-5));
   EXPECT_EQ(forecaster.forecast_remaining_work(), 0);
   for (size_t index = 0; index < kSteps.size(); ++index) {
     forecaster.record_step(index, index == 0 ? 1 : kSteps[index - 1].first, kSteps[index].first, kSteps[index].second);
@@ -47,14 +40,21 @@ TEST(GrowthExtrapolatorTest, ForecastsAGrowingRunWithinAFactorOfThree) {
 
 TEST(GrowthExtrapolatorTest, ExpectsEqualStepsOfARestoredRunThatHasStoppedGrowing) {
   for (const double cutoff : {0.0, 1e-2}) {
-    GrowthExtrapolator forecaster(make_program(1000, cutoff));
+    GrowthExtrapolator forecaster(make_empty_program(1000, cutoff));
     forecaster.record_step(499, 5000, 5000, 2);
     EXPECT_NEAR(forecaster.forecast_remaining_work(), 1000, 1e-6) << cutoff;
   }
 }
 
+TEST(GrowthExtrapolatorTest, TheRegisterLimitsTheGrowth) {
+  const Program program = make_empty_program(100, 1e-9, 5);
+  GrowthExtrapolator forecaster(program);
+  forecaster.record_step(0, 1, 100, 100);
+  EXPECT_LT(forecaster.forecast_remaining_work(), 99 * 1024);
+}
+
 TEST(GrowthExtrapolatorTest, CountsTheLaterPassesOfAGradient) {
-  Program program = make_program(2, 1e-6);
+  Program program = make_empty_program(2, 1e-6);
   program.gradient = true;
   program.initial_states = {"0", "1"};
   GrowthExtrapolator forecaster(program);

@@ -12,7 +12,7 @@ namespace paulimesh {
 double measure_machine_speed() {
   constexpr size_t kSampleCount = 200;
   constexpr uint64_t kUpdatesPerSample = 100'000;
-  constexpr double kNominalUpdatesPerSecond = 5e8;
+  constexpr double kNominalUpdatesPerSecond = 4e8;
   // The table fits a core's own cache, whose speed varies least from one moment to the next.
   constexpr size_t kTableSize = 1 << 14;
   std::vector<uint64_t> table(kTableSize);

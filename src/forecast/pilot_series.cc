@@ -22,6 +22,7 @@ constexpr size_t kMinFitPilotCount = 3;
 // The power law sets in once the operator has this many terms, and this many times those of the observable.
 constexpr double kMinPowerLawTermCount = 30'000;
 constexpr double kMinObservableGrowth = 10;
+constexpr double kMinCorrectedPilotSeconds = 0.08;
 // The sample is halved at each cutoff at which it takes this much work.
 constexpr double kMaxSampleWork = 0.02;
 // Compiling the sample may take these fractions of the limits.
@@ -196,6 +197,13 @@ void PilotSeries::measure_corrections() {
   const CutoffCost corrected = run_pilot(run, first.cutoff, true).cost;
   corrections_.table_bytes = std::max(corrected.required_bytes - first.required_bytes, 0.0);
   corrections_.fixed_seconds = std::max(corrected.thread_seconds - first.thread_seconds, 0.0);
+  // The part that grows with the terms shows in a pilot whose own time is mostly that of its terms.
+  const auto plain = std::ranges::find_if(run.pilots, [&](const CutoffCost& pilot) {
+    return pilot.thread_seconds > std::max(2 * first.thread_seconds, kMinCorrectedPilotSeconds);
+  });
+  if (plain == run.pilots.end()) return;
+  const double seconds = run_pilot(run, plain->cutoff, true).cost.thread_seconds - corrected.thread_seconds;
+  corrections_.time_factor = std::max(seconds / (plain->thread_seconds - first.thread_seconds), 1.0);
 }
 
 std::span<const CutoffCost> PilotSeries::get_pilots() const {

@@ -92,16 +92,14 @@ PAULIMESH_JSON_FIELDS(AttemptPlan, attempt_id, epoch, job_id, job_revision, run_
 PAULIMESH_JSON_FIELDS(AttemptOrder, plan, directive, thread_count, memory_bytes, ignore_memory_estimate,
                       closed_step_index, is_short, saves_early, forecast)
 PAULIMESH_JSON_FIELDS(ForecastOrder, job_id, job_revision)
-PAULIMESH_JSON_FIELDS(ForecastReport, order, forecast, cumulative_works, step_count, layer_count, seconds_per_work,
-                      peak_stored_term_count, peak_bytes, cutoff_scales, point_count)
+PAULIMESH_JSON_FIELDS(ForecastReport, order, forecast)
 PAULIMESH_JSON_FIELDS(DesiredState, attempts, files_to_copy, files_to_delete, pilots)
 PAULIMESH_JSON_FIELDS(SavedPart, epoch, step_index, layer, term_count, part_index, part_count, term_file, state_file)
 PAULIMESH_JSON_FIELDS(ResultFile, file, content_bytes, term_count, is_final)
 PAULIMESH_JSON_FIELDS(AttemptReport, attempt_id, epoch, phase, message, step_index, step_count, layer, layer_count,
                       term_count, stored_term_count, memory_bytes, required_memory_bytes, reserved_memory_bytes,
                       forecast_memory_bytes, uses_forecast, step_thread_seconds, remaining_thread_seconds, step_seconds,
-                      busy_seconds, step_work, remaining_work, straggler, saved_part, capacity_error, result,
-                      result_file, obstacle, statistics)
+                      busy_seconds, straggler, saved_part, capacity_error, result, result_file, obstacle, statistics)
 PAULIMESH_JSON_FIELDS(WorkerIdentity, worker, machine, disk_id, arithmetic_version, thread_count, memory_bytes,
                       source_digest, machine_speed)
 PAULIMESH_JSON_FIELDS(WorkerReport, attempts, pilots, memory_used_bytes, disk_free_bytes, disk_error, unreachable_peers,

@@ -105,20 +105,9 @@ struct ForecastOrder {
   auto operator<=>(const ForecastOrder&) const = default;
 };
 
-// The forecast for a run with the job's finest cutoff. Work is in the unit of engine/work_forecaster.h.
 struct ForecastReport {
   ForecastOrder order;
   JobForecast forecast{};
-  // After 0 steps, `step_count` steps, and evenly spaced counts between them. Empty if the pilot failed.
-  std::vector<double> cumulative_works{};
-  uint64_t step_count = 0;
-  uint64_t layer_count = 0;
-  double seconds_per_work = 1;  // Of one thread.
-  double peak_stored_term_count = 0;
-  double peak_bytes = 0;  // Without the engine's cache.
-  // Run i is smaller by the factor cutoff_scales[i / point_count % cutoff_scales.size()].
-  std::vector<double> cutoff_scales{};
-  uint32_t point_count = 1;
 };
 
 struct DesiredState {
@@ -197,10 +186,8 @@ struct AttemptReport {
   // Of the last step and of the later ones, in the unit of RunForecast::thread_seconds.
   double step_thread_seconds = 0;
   double remaining_thread_seconds = 0;
-  double step_seconds = 0;  // Wall time of the last step.
-  double busy_seconds = 0;  // This member's part of it outside Communicator::receive_message.
-  double step_work = 0;     // As in Progress.
-  double remaining_work = 0;
+  double step_seconds = 0;              // Wall time of the last step.
+  double busy_seconds = 0;              // This member's part of it outside Communicator::receive_message.
   std::string straggler;                // A member that stays several times slower than the others.
   std::optional<SavedPart> saved_part;  // The latest.
   std::optional<CapacityError> capacity_error;

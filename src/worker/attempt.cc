@@ -145,6 +145,7 @@ AttemptPhase Attempt::run_propagation() {
   options.index_ceiling = context_.settings.index_ceiling;
   options.use_random_hash = options.use_random_hash || context_.settings.use_random_hash;
   options.cancelled = &state_.get_cancellation_flag();
+  options.table_cache = &context_.table_cache;
   Reservation table_reservation(budget);
   std::optional<Propagation> engine;
   run_with_heap_meter(table_reservation, [&] { engine.emplace(program, options, budget); });

@@ -66,8 +66,8 @@ void ProgressReporter::publish_progress(AttemptPhase phase) {
     report.reserved_memory_bytes = reserved_bytes;
     report.forecast_memory_bytes = memory.peak_bytes;
     report.uses_forecast = cost.peak_stored_term_count.has_value();
-    report.step_thread_seconds = report.step_work = cost.last_step_thread_seconds;
-    report.remaining_thread_seconds = report.remaining_work = propagation_.is_finished() ? 0 : cost.thread_seconds;
+    report.step_thread_seconds = cost.last_step_thread_seconds;
+    report.remaining_thread_seconds = propagation_.is_finished() ? 0 : cost.thread_seconds;
     report.step_seconds = step_seconds_;
     report.busy_seconds = rank < progress.worker_busy_seconds.size() ? progress.worker_busy_seconds[rank] : 0;
     report.statistics = propagation_.get_statistics();

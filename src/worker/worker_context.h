@@ -4,6 +4,7 @@
 #include <functional>
 #include <string>
 
+#include "engine/correction/table_cache.h"
 #include "engine/memory_budget.h"
 #include "net/stream_router.h"
 #include "storage/file_store.h"
@@ -37,6 +38,7 @@ struct WorkerContext {
   FileStore& store;
   MemoryBudget memory{settings.memory_bytes};
   MemoryArbiter arbiter{memory};
+  correction::TableCache table_cache{memory};
   StreamRouter router{};
   HealthTracker health{};
 };
