@@ -18,6 +18,11 @@ constexpr double kMaxProfileDelay = 0.125;
 // A level of a tolerance takes about this many times the work of all previous ones.
 constexpr double kNextLevelWorkRatio = 2;
 
+double get_total_work(const RunForecast& forecast) {
+  constexpr double kMinSeconds = 1e-9;  // A report with a number that is not finite fails its attempt.
+  return std::max(forecast.thread_seconds, kMinSeconds) / std::max(forecast.seconds_per_work, kMinSeconds);
+}
+
 // `fractions` are evenly spaced over the positions from 0 to 1.
 double interpolate_fraction(const std::vector<double>& fractions, double position) {
   const double scaled_position = std::min(position, 1.0) * static_cast<double>(fractions.size() - 1);
@@ -60,18 +65,17 @@ void ForecastTracker::record_step(const Progress& progress, const RunStatistics&
 }
 
 RemainingCost ForecastTracker::predict_remaining_cost(const std::optional<RunForecast>& forecast) const {
-  const double seconds_per_work = forecast ? forecast->seconds_per_work : 1;
   const bool is_backward = !program_.accuracy && get_scheduled_step(program_, present_.step_index).is_backward;
   RemainingCost cost{
-      .last_step_thread_seconds = seconds_per_work * (present_.work - previous_.work),
-      .thread_seconds = seconds_per_work * extrapolator_.forecast_remaining_work(),
+      .last_step_work = present_.work - previous_.work,
+      .work = extrapolator_.forecast_remaining_work(),
+      .seconds_per_work = forecast ? forecast->seconds_per_work : 1,
       .next_growth = is_backward ? 1 : std::clamp(present_.term_count / previous_.term_count, 1.0, kMaxObservedGrowth),
       .peak_stored_term_count = {}};
   if (program_.accuracy) {
-    const double elapsed_seconds = seconds_per_work * present_.work;
-    cost.thread_seconds += kNextLevelWorkRatio * elapsed_seconds;
+    cost.work += kNextLevelWorkRatio * present_.work;
     if (!forecast) return cost;
-    cost.thread_seconds = std::max(cost.thread_seconds, forecast->thread_seconds - elapsed_seconds);
+    cost.work = std::max(cost.work, get_total_work(*forecast) - present_.work);
     cost.peak_stored_term_count = std::max(forecast->peak_stored_term_count, present_.peak_term_count);
   } else if (forecast && forecast->time_fractions.size() > 1 && forecast->term_fractions.size() > 1) {
     apply_profile(*forecast, cost);
@@ -85,12 +89,12 @@ void ForecastTracker::apply_profile(const RunForecast& forecast, RemainingCost& 
   // The profile does not resolve the growth within its first segment.
   const bool is_resolved = position * static_cast<double>(forecast.time_fractions.size() - 1) > 0.999;
 
-  const double elapsed_fraction = forecast.seconds_per_work * present_.work / std::max(forecast.thread_seconds, 1e-9);
+  const double elapsed_fraction = present_.work / get_total_work(forecast);
   const double time_fraction = match_fraction(forecast.time_fractions, position, elapsed_fraction);
-  cost.thread_seconds = forecast.thread_seconds * (1 - time_fraction);
+  cost.work = get_total_work(forecast) * (1 - time_fraction);
   cost.peak_stored_term_count = std::max(forecast.peak_stored_term_count, present_.peak_term_count);
   if (!is_resolved) return;
-  cost.thread_seconds *= compute_correction(elapsed_fraction, time_fraction);
+  cost.work *= compute_correction(elapsed_fraction, time_fraction);
 
   const double term_fraction = interpolate_fraction(forecast.term_fractions, position);
   const double reached_fraction = present_.peak_term_count / std::max(forecast.peak_stored_term_count, 1.0);

@@ -8,11 +8,12 @@
 
 namespace paulimesh {
 
-// What remains of a run. Times are in the unit of RunForecast::thread_seconds.
+// What remains of a run.
 struct RemainingCost {
-  double last_step_thread_seconds = 0;
-  double thread_seconds = 0;
-  double next_growth = 1;  // Of the operator's memory in the next step.
+  double last_step_work = 0;
+  double work = 0;
+  double seconds_per_work = 1;  // As in RunForecast.
+  double next_growth = 1;       // Of the operator's memory in the next step.
   // With a forecast: the corrected peak of the stored terms.
   std::optional<double> peak_stored_term_count;
 };

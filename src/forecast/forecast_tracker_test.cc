@@ -37,7 +37,7 @@ class ForecastTrackerTest : public testing::Test {
 TEST_F(ForecastTrackerTest, AnEarlyDeviationBarelyChangesTheForecast) {
   record_step(500'000, 0.1);
   const RemainingCost cost = tracker_.predict_remaining_cost(forecast_);
-  EXPECT_NEAR(cost.thread_seconds, 1000, 10);
+  EXPECT_NEAR(cost.seconds_per_work * cost.work, 1000, 10);
   EXPECT_NEAR(cost.peak_stored_term_count.value(), 1e9, 5e7);
 }
 
@@ -47,15 +47,15 @@ TEST_F(ForecastTrackerTest, PredictsSuddenGrowthAndFollowsALateDeviation) {
   EXPECT_NEAR(tracker_.predict_remaining_cost(forecast_).next_growth, 10, 1e-6);
   record_step(1'500'000'000, 1000);
   const RemainingCost cost = tracker_.predict_remaining_cost(forecast_);
-  EXPECT_NEAR(cost.last_step_thread_seconds, 980, 0.01);
-  EXPECT_NEAR(cost.thread_seconds, 1000, 0.01);
+  EXPECT_NEAR(cost.seconds_per_work * cost.last_step_work, 980, 0.01);
+  EXPECT_NEAR(cost.seconds_per_work * cost.work, 1000, 0.01);
   EXPECT_NEAR(cost.peak_stored_term_count.value(), 3e9, 1);
 }
 
 TEST_F(ForecastTrackerTest, ADelayedPeakIsNoLowerPeak) {
   for (int step = 0; step < 3; ++step) record_step(300'000'000, 300);
   const RemainingCost cost = tracker_.predict_remaining_cost(forecast_);
-  EXPECT_NEAR(cost.thread_seconds, 700, 0.01);
+  EXPECT_NEAR(cost.seconds_per_work * cost.work, 700, 0.01);
   EXPECT_NEAR(cost.peak_stored_term_count.value(), 1e9, 1);
 }
 
@@ -64,7 +64,7 @@ TEST_F(ForecastTrackerTest, WithoutAForecastTheGrowthContinues) {
   record_step(3000, 4);
   const RemainingCost cost = tracker_.predict_remaining_cost(std::nullopt);
   EXPECT_EQ(cost.next_growth, 3);
-  EXPECT_GT(cost.thread_seconds, 4 * cost.last_step_thread_seconds);
+  EXPECT_GT(cost.work, 4 * cost.last_step_work);
   EXPECT_FALSE(cost.peak_stored_term_count);
 }
 

@@ -156,7 +156,12 @@ AttemptPhase Attempt::run_propagation() {
   } else if (!membership_.resize_attempt(propagation, plan)) {
     return AttemptPhase::kLeft;
   }
-  return StepLoop(context_, state_, membership_, *program, propagation, memory_, parsed->job.checkpoint).run_steps();
+  try {
+    return StepLoop(context_, state_, membership_, *program, propagation, memory_, parsed->job.checkpoint).run_steps();
+  } catch (const CapacityExceeded& error) {
+    std::rethrow_if_nested(error);  // Tables that each member holds whole count as a part of the job.
+    throw;
+  }
 }
 
 CapacityError Attempt::make_memory_error(const LimitExceeded& error) const {

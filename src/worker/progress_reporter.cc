@@ -41,13 +41,13 @@ MemoryEstimate ProgressReporter::estimate_memory(const AttemptOrder& order) cons
                                  .term_count = rank < term_counts.size() ? term_counts[rank] : 0,
                                  .share = shares[rank] / std::reduce(shares.begin(), shares.end()),
                                  .peak_term_count = propagation_.get_statistics().peak_stored_term_count},
-                                tracker_.predict_remaining_cost(order.forecast), order.forecast);
+                                predict_remaining_cost(order), order.forecast);
 }
 
 void ProgressReporter::publish_progress(AttemptPhase phase) {
   const auto order = state_.get_order();
   const Progress& progress = propagation_.get_progress();
-  const RemainingCost cost = tracker_.predict_remaining_cost(order->forecast);
+  const RemainingCost cost = predict_remaining_cost(*order);
   const uint64_t reserved_bytes = memory_.get_reserved_bytes();
   const MemoryEstimate memory = estimate_memory(*order);
   const uint32_t rank = membership_.get_rank();
@@ -66,8 +66,8 @@ void ProgressReporter::publish_progress(AttemptPhase phase) {
     report.reserved_memory_bytes = reserved_bytes;
     report.forecast_memory_bytes = memory.peak_bytes;
     report.uses_forecast = cost.peak_stored_term_count.has_value();
-    report.step_thread_seconds = cost.last_step_thread_seconds;
-    report.remaining_thread_seconds = propagation_.is_finished() ? 0 : cost.thread_seconds;
+    report.step_thread_seconds = cost.seconds_per_work * cost.last_step_work;
+    report.remaining_thread_seconds = propagation_.is_finished() ? 0 : cost.seconds_per_work * cost.work;
     report.step_seconds = step_seconds_;
     report.busy_seconds = rank < progress.worker_busy_seconds.size() ? progress.worker_busy_seconds[rank] : 0;
     report.statistics = propagation_.get_statistics();

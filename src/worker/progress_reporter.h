@@ -21,6 +21,9 @@ class ProgressReporter {
 
   // Updates the report, and requests a heartbeat if the leader may have to act on it.
   void publish_progress(AttemptPhase phase);
+  [[nodiscard]] RemainingCost predict_remaining_cost(const AttemptOrder& order) const {
+    return tracker_.predict_remaining_cost(order.forecast);
+  }
   [[nodiscard]] MemoryEstimate estimate_memory(const AttemptOrder& order) const;
 
  private:

@@ -34,13 +34,13 @@ bool SaveController::can_save(const AttemptOrder& order) const {
   return !is_save_pending(order) && last_save_step_ != propagation_.get_progress().step_index;
 }
 
-bool SaveController::is_save_due(const AttemptOrder& order) {
+bool SaveController::is_save_due(const AttemptOrder& order, const RemainingCost& cost) {
   const Progress& progress = propagation_.get_progress();
   schedule_.set_saves_early(order.saves_early);
   if (last_save_step_ && !is_save_pending(order)) schedule_.record_commit(state_.get_close_time());
   // An underestimate would skip a save, so the later steps count as no shorter than the last.
-  const double remaining_work = std::max(
-      progress.remaining_work, progress.step_work * static_cast<double>(progress.step_count - progress.step_index));
+  const double remaining_work =
+      std::max(cost.work, cost.last_step_work * static_cast<double>(progress.step_count - progress.step_index));
   return schedule_.is_save_due(progress.layer, remaining_work, Clock::now());
 }
 
@@ -108,12 +108,11 @@ void SaveController::record_agreement() {
   }
 }
 
-void SaveController::record_step(double seconds, bool overlaps_save) {
+void SaveController::record_step(double seconds, double work, bool overlaps_save) {
   failed_suspension_count_ = 0;
   const Progress& progress = propagation_.get_progress();
   const auto member_count = static_cast<double>(membership_.get_plan().members.size());
-  schedule_.record_step({seconds, progress.step_work, static_cast<double>(progress.stored_term_count) / member_count},
-                        overlaps_save);
+  schedule_.record_step({seconds, work, static_cast<double>(progress.stored_term_count) / member_count}, overlaps_save);
 }
 
 }  // namespace paulimesh

@@ -3,6 +3,7 @@
 #include <optional>
 
 #include "engine/propagation.h"
+#include "forecast/forecast_tracker.h"
 #include "worker/attempt_state.h"
 #include "worker/checkpoint_writer.h"
 #include "worker/membership.h"
@@ -19,7 +20,7 @@ class SaveController {
   // Whether the last save is still being synced or copied.
   [[nodiscard]] bool is_save_pending(const AttemptOrder& order) const;
   [[nodiscard]] bool can_save(const AttemptOrder& order) const;
-  bool is_save_due(const AttemptOrder& order);
+  bool is_save_due(const AttemptOrder& order, const RemainingCost& cost);
   // False during the backoff after a failed save_for_suspension.
   [[nodiscard]] bool is_suspension_due(const AttemptOrder& order) const;
 
@@ -39,7 +40,7 @@ class SaveController {
   void record_move() { has_moved_terms_ = true; }
   // Gives up a failed save, which the next step makes unrepeatable.
   void prepare_step() { writer_.abandon_failed_save(); }
-  void record_step(double seconds, bool overlaps_save);
+  void record_step(double seconds, double work, bool overlaps_save);
 
  private:
   using Clock = SaveSchedule::Clock;

@@ -83,7 +83,8 @@ MemberStatus StepLoop::make_status(const AttemptOrder& order) {
   status.lacks_memory = !memory_.extend_reservation(status.required_memory_bytes) && !order.ignore_memory_estimate;
   status.transit = transit_;
   status.is_suspend_ordered = saves_.is_suspension_due(order);
-  status.is_save_due = saves_.is_save_due(order) || needs_protective_save(status);
+  status.is_save_due =
+      saves_.is_save_due(order, reporter_.predict_remaining_cost(order)) || needs_protective_save(status);
   status.can_save = saves_.can_save(order);
   publish_progress(status.lacks_memory ? AttemptPhase::kWaitingForMemory : AttemptPhase::kRunning);
   return status;
@@ -185,7 +186,8 @@ void StepLoop::advance_step() {
   transit_ = communicator == nullptr ? TransitSummary() : communicator->take_transit_summary();
   const double move_seconds = propagation_.get_progress().move_seconds;
   if (move_seconds > 0) last_move_ = {move_seconds, previous_term_count};
-  saves_.record_step(step_seconds_ - move_seconds, overlaps_save);
+  saves_.record_step(step_seconds_ - move_seconds, reporter_.predict_remaining_cost(*state_.get_order()).last_step_work,
+                     overlaps_save);
   has_unbalanced_step_ = true;
   if (communicator != nullptr && membership_.get_rank() == 0 && step_seconds_ >= kMinLoggedStepSeconds) {
     const Progress& progress = propagation_.get_progress();
