@@ -79,8 +79,19 @@ RemainingCost ForecastTracker::predict_remaining_cost(const std::optional<RunFor
     cost.peak_stored_term_count = std::max(forecast->peak_stored_term_count, present_.peak_term_count);
   } else if (forecast && forecast->time_fractions.size() > 1 && forecast->term_fractions.size() > 1) {
     apply_profile(*forecast, cost);
+    apply_register_limit(cost);
   }
   return cost;
+}
+
+void ForecastTracker::apply_register_limit(RemainingCost& cost) const {
+  const double max_term_count = std::max(extrapolator_.get_string_count(), present_.peak_term_count);
+  if (cost.peak_stored_term_count < max_term_count) return;
+  cost.peak_stored_term_count = max_term_count;
+  cost.next_growth = std::min(cost.next_growth, max_term_count / present_.peak_term_count);
+  if (cost.last_step_work == 0) return;
+  const auto step_count = static_cast<double>(count_passes(program_) * program_.steps.size() - present_.step_index);
+  cost.work = std::min(cost.work, step_count * cost.last_step_work * max_term_count / present_.term_count);
 }
 
 void ForecastTracker::apply_profile(const RunForecast& forecast, RemainingCost& cost) const {

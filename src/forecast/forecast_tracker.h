@@ -37,6 +37,7 @@ class ForecastTracker {
 
   static Counts read_counts(const Progress& progress, const RunStatistics& statistics);
   void apply_profile(const RunForecast& forecast, RemainingCost& cost) const;
+  void apply_register_limit(RemainingCost& cost) const;
 
   const Program& program_;
   GrowthExtrapolator extrapolator_;

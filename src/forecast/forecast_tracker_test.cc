@@ -24,7 +24,7 @@ class ForecastTrackerTest : public testing::Test {
                         .time_fractions = {0, 0.001, 0.02, 0.5, 1},
                         .term_fractions = {0, 0.005, 0.05, 0.5, 1},
                         .seconds_per_work = 2};
-  Program program_ = make_empty_program(4, 1e-6);
+  Program program_ = make_empty_program(4, 1e-6, 16);
   Progress progress_ = [] {
     Progress progress;
     progress.step_count = 4;
@@ -57,6 +57,14 @@ TEST_F(ForecastTrackerTest, ADelayedPeakIsNoLowerPeak) {
   const RemainingCost cost = tracker_.predict_remaining_cost(forecast_);
   EXPECT_NEAR(cost.seconds_per_work * cost.work, 700, 0.01);
   EXPECT_NEAR(cost.peak_stored_term_count.value(), 1e9, 1);
+}
+
+TEST_F(ForecastTrackerTest, TheRegisterLimitsTheCorrection) {
+  record_step(uint64_t{1} << 31, 500);
+  const RemainingCost cost = tracker_.predict_remaining_cost(forecast_);
+  EXPECT_EQ(cost.peak_stored_term_count, 0x1p32);
+  EXPECT_EQ(cost.next_growth, 2);
+  EXPECT_NEAR(cost.seconds_per_work * cost.work, 3000, 0.01);
 }
 
 TEST_F(ForecastTrackerTest, WithoutAForecastTheGrowthContinues) {

@@ -16,6 +16,8 @@ class GrowthExtrapolator {
   void record_step(uint64_t step_index, uint64_t previous_term_count, uint64_t term_count, double work);
   // Returns 0 before the first recorded step.
   [[nodiscard]] double forecast_remaining_work() const;
+  // The most terms that the register has room for: 4^n over the order of the symmetry group.
+  [[nodiscard]] double get_string_count() const { return string_count_; }
 
  private:
   struct Sample {
@@ -27,7 +29,7 @@ class GrowthExtrapolator {
 
   uint64_t pass_step_count_;
   uint64_t pass_count_;
-  double string_count_;  // 4^n
+  double string_count_;
   double saturation_term_count_;
   uint64_t next_step_index_ = 0;
   std::vector<Sample> samples_;  // Of the present forward pass.

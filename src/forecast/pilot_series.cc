@@ -2,6 +2,8 @@
 
 #include <algorithm>
 #include <numbers>
+#include <numeric>
+#include <utility>
 
 #include "engine/heap_meter.h"
 #include "forecast/extrapolation.h"
@@ -49,6 +51,14 @@ std::vector<size_t> select_sample(const Job& job, size_t count) {
     position = std::fmod(position + std::numbers::phi, 1);
   }
   return indices;
+}
+
+// An operator that fills its register loses no norm, so unlike those of the pilots it does not shrink after its peak.
+void keep_peak_work(CutoffCost& cost) {
+  std::vector<double>& works = cost.segment_works;
+  std::inclusive_scan(works.begin(), works.end(), works.begin(), std::ranges::max);
+  const double work = std::reduce(works.begin(), works.end());
+  cost.thread_seconds *= work / std::exchange(cost.work, work);
 }
 
 // Returns false if `action` has exceeded the time or the memory limit.
@@ -222,6 +232,7 @@ bool PilotSeries::shows_power_law() const {
 CutoffCost PilotSeries::predict_cost(double cutoff, double max_term_count) const {
   const double string_count = std::pow(4.0, job_.qubit_count) / get_pilots().back().orbit_size;
   CutoffCost cost = extrapolate_cost(get_pilots(), cutoff, std::min(max_term_count, string_count));
+  if (cost.term_count > get_pilots().back().term_count && cost.term_count + 1 > string_count) keep_peak_work(cost);
   cost.required_bytes += corrections_.table_bytes;
   cost.thread_seconds = corrections_.fixed_seconds + corrections_.time_factor * cost.thread_seconds;
   if (job_.accuracy && cutoff > 0) {

@@ -5,8 +5,8 @@
 
 #include "coordinator/state/attempts.h"
 #include "coordinator/state/checkpoints.h"
-#include "forecast/thread_speedup.h"
 #include "forecast/work.h"
+#include "forecast/thread_speedup.h"
 
 namespace paulimesh {
 namespace {
