@@ -87,3 +87,16 @@ def test_local_run_refuses_a_large_job_within_its_memory(make_job, tmp_path):
             time.sleep(0.001)
     assert process.returncode == 3
     assert 0 < peak_bytes <= MEMORY_LIMIT_BYTES + 16 * MEBIBYTE
+
+
+def test_correction_tables_that_fit_no_worker_are_not_retried(start_cluster):
+    cluster = start_cluster(3, "--memory", 48 * MEBIBYTE, "--threads", 1)
+    model = {"type": "hubbard", "size": [12, 12], "interaction": 4, "time_step": 0.06, "steps": 24}
+    job = {
+        "model": model | {"boundary": "periodic", "next_hopping": -0.25, "order": 2},
+        "observable": [{"pauli": "Z78", "coefficient": 1}],
+        "truncation": {"cutoff": [1e-2, 3e-3]},
+    }
+    refusal = cluster.wait_for_result(cluster.submit_job(job), exit_code=3)
+    assert "each of its workers holds whole" in refusal["error"]["message"]
+    assert [event["worker_count"] for event in cluster.read_events("attempt_started", "coordinator")] in ([1], [1, 1])
