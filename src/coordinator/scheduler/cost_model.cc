@@ -5,7 +5,7 @@
 
 #include "coordinator/state/attempts.h"
 #include "coordinator/state/checkpoints.h"
-#include "forecast/work.h"
+#include "engine/work_forecaster.h"
 #include "forecast/thread_speedup.h"
 
 namespace paulimesh {
