@@ -1,6 +1,6 @@
 #pragma once
 
-// What the leader stores in etcd. Each value but a blob is a JSON object with "version"; see docs/scheduling.md.
+// What the leader stores in etcd. Each value but a blob is a JSON object with "version"; see docs/formats.md.
 
 #include <cstdint>
 #include <map>

@@ -5,8 +5,8 @@
 
 #include "coordinator/state/attempts.h"
 #include "coordinator/state/checkpoints.h"
-#include "engine/work_forecaster.h"
 #include "forecast/thread_speedup.h"
+#include "forecast/work.h"
 
 namespace paulimesh {
 namespace {
@@ -217,7 +217,9 @@ RunCost estimate_run_cost(const ClusterState& state, const ActiveJob& job, const
       cost.unsaved_thread_seconds = compute_work(progress.statistics, progress.step_index);
     }
   } else {
-    const bool is_extrapolated = progress.remaining_thread_seconds > 0 &&
+    // An extrapolation from the first steps can be wrong by orders of magnitude, so it does not precede a pilot.
+    const bool is_extrapolated = (progress.uses_forecast || !awaits_pilot(state, job, history)) &&
+                                 progress.remaining_thread_seconds > 0 &&
                                  compute_work(progress.statistics, progress.step_index) >= kMinForecastWork;
     cost.is_known = is_extrapolated || history.finished_run_count > 0;
     cost.thread_seconds = is_extrapolated ? progress.remaining_thread_seconds : estimate_mean_thread_seconds(history);
@@ -234,6 +236,11 @@ RunCost estimate_run_cost(const ClusterState& state, const ActiveJob& job, const
   set_coefficients(state, forecast, run_history, size, cost);
   if (run.attempt_id != 0) subtract_step_progress(state, run_history, size, cost);
   return cost;
+}
+
+bool awaits_pilot(const ClusterState& state, const ActiveJob& job, const JobHistory& history) {
+  // A job file that is too large for etcd takes longer to parse and compile than a pilot may, and gets none.
+  return !history.forecast && is_inline(job.record->input) && state.options.policy == SchedulingPolicy::kFairShare;
 }
 
 double estimate_mean_thread_seconds(const JobHistory& history) {

@@ -41,6 +41,7 @@ double predict_seconds_with_margin(const RunCost& cost, const RunSize& size);
 // Returns the time in which a resize moves the attempt's terms.
 double predict_move_seconds(const RunCost& cost, const ActiveAttempt& attempt);
 
+bool awaits_pilot(const ClusterState& state, const ActiveJob& job, const JobHistory& history);
 RunCost estimate_run_cost(const ClusterState& state, const ActiveJob& job, const JobHistory& history,
                           uint32_t run_index);
 // Returns the mean `thread_seconds` of the job's runs before they start.

@@ -79,7 +79,7 @@ void order_forecasts(Plan& plan) {
     const JobRecord& record = job.get_record();
     const bool may_end_soon =
         job.job->runs.size() == job.runs.size() && state.now < record.submitted_at + kShortRunSeconds;
-    if (!job.awaits_pilot() || may_end_soon || ordered_job_ids.contains(record.id)) continue;
+    if (!job.awaits_pilot || may_end_soon || ordered_job_ids.contains(record.id)) continue;
     const auto entry = std::ranges::find_if(workers, [&](const auto& item) {
       return item.second->worker->get_identity().arithmetic_version == kArithmeticVersion;
     });

@@ -183,6 +183,7 @@ TEST_P(NightTest, LargeRunsOutgrowTheirForecasts) {
   }
   const NightFigures figures = run_night();
   EXPECT_LT(figures.seconds, 9 * figures.bound_seconds);
+  EXPECT_LT(figures.max_probe_seconds, 1);
   EXPECT_LE(cluster.count_events("capacity_exceeded"), 2);
 }
 
@@ -199,7 +200,7 @@ TEST_P(NightTest, TwoBusyMachinesAreLostAtThePeak) {
   EXPECT_LT(figures.seconds, 1.25 * 3 * figures.bound_seconds);
 }
 
-INSTANTIATE_TEST_SUITE_P(Seeds, NightTest, testing::Range(uint64_t{0}, get_simulation_seed_count(1)));
+INSTANTIATE_TEST_SUITE_P(Seeds, NightTest, testing::Range(uint64_t{0}, read_seed_count("PAULIMESH_NIGHT_SEEDS", 1)));
 
 }  // namespace
 }  // namespace paulimesh

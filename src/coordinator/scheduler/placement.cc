@@ -271,7 +271,8 @@ bool clear_worker(Plan& plan, const RunPlan& run, const Assignment& assignment, 
     if (other == &run || !(lacks_memory || is_obstructing) || !may_evict(plan, run, needs_whole_workers, *other))
       continue;
     const double bytes = get_reserved_bytes(other->attempt->members[index]);
-    if (other->is_running() && is_young(plan, *other)) {
+    // A trial may be about to end.
+    if (other->is_running() && is_young(plan, *other) && (other->cost.is_known || !is_tolerated(plan, run, *other))) {
       young_runs.push_back(other);
       missing_bytes -= bytes;
       continue;

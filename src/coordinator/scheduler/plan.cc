@@ -67,9 +67,9 @@ Plan::Plan(ClusterState& cluster_state)
 
 void Plan::add_job(ActiveJob& job, JobHistory& history) {
   UserPlan& user = users[job.record->user];
-  JobPlan& plan = jobs.emplace_back(JobPlan{&job, &history, &user});
+  JobPlan& plan = jobs.emplace_back(JobPlan{&job, &history, &user, awaits_pilot(state, job, history)});
   user.jobs.push_back(&plan);
-  pending_pilot_count += is_fair && plan.awaits_pilot() && job.pause_reason.empty();
+  pending_pilot_count += plan.awaits_pilot && job.pause_reason.empty();
   job.wait_reason = WaitReason::kThreads;
   for (auto& [run_index, run] : job.runs) {
     ActiveAttempt* attempt = run.attempt_id != 0 ? &state.attempts.at(run.attempt_id) : nullptr;
@@ -165,7 +165,7 @@ void Plan::start_run(RunPlan& run, const Placement& placement) {
   JobPlan& job = *run.job;
   run.attempt = &start_attempt(state, *job.job, run.index, placement, describe_decision(run, placement));
   run.attempt->is_short = placement.size() == 1 && is_short(run);
-  run.attempt->is_trial = job.awaits_pilot();
+  run.attempt->is_trial = job.awaits_pilot;
   job.history->runs.try_emplace(run.index);
   if (job.history->blocked_run_index == run.index) job.history->blocked_since.reset();
   record_source_run(state, *job.job, *job.history, run.index);
@@ -211,7 +211,7 @@ bool is_ready(const Plan& plan, const RunPlan& run) {
   // One run of a job starts without a forecast, in case the job is short. In a batch, only one of each user does.
   // A pilot that takes long shows that it is not, unless the pilot itself is delayed.
   const double age_seconds = plan.state.now - job.get_record().submitted_at;
-  const bool may_start = job.awaits_pilot() && !run.cost.is_known
+  const bool may_start = job.awaits_pilot && !run.cost.is_known
                              ? job.job->runs.empty() &&
                                    (age_seconds < kMaxTrialDelaySeconds || age_seconds > kMaxPilotWaitSeconds) &&
                                    (plan.pending_pilot_count == 1 || job.user->thread_count == 0)

@@ -61,14 +61,13 @@ struct JobPlan {
   ActiveJob* job = nullptr;
   JobHistory* history = nullptr;
   UserPlan* user = nullptr;
+  bool awaits_pilot = false;
   std::vector<RunPlan*> runs{};  // Those that have started, and the next few.
   uint32_t unlisted_run_index = 0;
   size_t unlisted_run_count = 0;
   double thread_seconds = 0;  // What remains of all its runs.
 
   [[nodiscard]] const JobRecord& get_record() const { return *job->record; }
-  // A job file that is too large for etcd takes longer to parse and compile than a pilot may, and gets none.
-  [[nodiscard]] bool awaits_pilot() const { return !history->forecast && is_inline(get_record().input); }
 };
 
 struct WorkerPlan {

@@ -92,7 +92,8 @@ TEST_P(RandomScheduleTest, KeepsThePromisesAndEndsEveryJob) {
   EXPECT_TRUE(cluster.run_until([&] { return cluster.count_files() == 0; }, 20));
 }
 
-INSTANTIATE_TEST_SUITE_P(Seeds, RandomScheduleTest, testing::Range(uint64_t{0}, get_simulation_seed_count(12)));
+INSTANTIATE_TEST_SUITE_P(Seeds, RandomScheduleTest,
+                         testing::Range(uint64_t{0}, read_seed_count("PAULIMESH_SIMULATION_SEEDS", 12)));
 
 }  // namespace
 }  // namespace paulimesh

@@ -260,7 +260,7 @@ void resize_attempts(Plan& plan) {
     const double dwell_seconds =
         (resize_count + run->job->history->runs[run->index].discard_count) * kDwellFraction * plan.makespan_seconds;
     // The last resize is kept for a lack of memory.
-    if (resize_count + 1 >= kMaxResizeCount || !can_resize(*run) || run->job->awaits_pilot() ||
+    if (resize_count + 1 >= kMaxResizeCount || !can_resize(*run) || run->job->awaits_pilot ||
         awaits_other_pilots(plan, *run) || plan.state.now < run->attempt->epoch_started_at + dwell_seconds ||
         run->job->get_record().settings.worker_count > 1U) {
       continue;

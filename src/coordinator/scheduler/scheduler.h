@@ -5,7 +5,7 @@
 namespace paulimesh {
 
 // One scheduling pass: starts, resizes and suspends attempts, and sets their threads and memory. See
-// docs/scheduling.md.
+// docs/operations.md.
 void schedule_jobs(ClusterState& state);
 
 }  // namespace paulimesh

@@ -90,8 +90,8 @@ struct SimulatedWorker {
   std::vector<std::string> unreachable_peers;
 };
 
-// Returns PAULIMESH_SIMULATION_SEEDS, if it is set.
-uint64_t get_simulation_seed_count(uint64_t default_count);
+// Returns the value of the environment variable, if it is set.
+uint64_t read_seed_count(const char* variable_name, uint64_t default_count);
 // Returns the digest of a run's operator after `step_index` steps, if it holds `term_fraction` of its terms.
 std::string format_simulated_digest(const std::string& job_id, uint32_t run_index, uint64_t step_index,
                                     double term_fraction = 1);

@@ -18,8 +18,8 @@ constexpr double kReplyTimeoutSeconds = 0.8;
 
 }  // namespace
 
-uint64_t get_simulation_seed_count(uint64_t default_count) {
-  const char* text = std::getenv("PAULIMESH_SIMULATION_SEEDS");  // NOLINT(concurrency-mt-unsafe)
+uint64_t read_seed_count(const char* variable_name, uint64_t default_count) {
+  const char* text = std::getenv(variable_name);  // NOLINT(concurrency-mt-unsafe)
   return text != nullptr ? std::stoull(text) : default_count;
 }
 

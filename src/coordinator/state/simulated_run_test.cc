@@ -5,7 +5,7 @@
 #include <fmt/format.h>
 
 #include "coordinator/state/simulated_cluster.h"
-#include "engine/work_forecaster.h"
+#include "forecast/work.h"
 
 namespace paulimesh {
 namespace {

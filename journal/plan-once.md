@@ -1,0 +1,71 @@
+# Planning each run once
+
+Problem: the night at scale 1 on 64 x 8 cores had 297 of 300 jobs done after 825 s, though its work is 82 s of that cluster.
+Runs started on one worker before their pilots, forecast memory was not reserved, and six rules then moved or suspended
+them. The simulator showed none of this: its moves and its spreading were free, and its memory estimates exact.
+
+## The simulator
+
+| Cost | Model | Source |
+|---|---|---|
+| Spreading | Each doubling of the workers adds 0.25 (orbits), 0.7 (Floquet) or 1.5 (gradients) of the work, and 0.02-0.19 s to each step | A periodic quench took 90 s on 1 machine and 30 s on 8, 13 s of it in 2,700 phases. Floquet: 25, 21, 16 s on 1, 2, 4. Gradient: 13, 16, 16 s |
+| Moves | After the end of the step, half of the fullest member's terms at 150 MB/s | Pairs of machines carry 45-150 MB/s; a resize of a Floquet run took effect after 41-53 s |
+| Saves, restores | 2 GB/s for each member | A guess |
+| Forecasts | Wrong by up to 1.4x either way; pilots take 0.1-2 s; the next step's growth is underestimated by 20% | one-plan.md |
+| Growth | 1.08x to 10x in a step | The night's families |
+| Machines | Speeds differ by up to 2x, and are measured within 5%; 3% of the work is serial | 66-148 ns for a branch |
+
+`NightTest` runs 300 such jobs (37,000 core-seconds) on 64 x 8 threads, and checks the five promises after every tick. The
+earlier scheduler, with the first prototypes' 0.45 for orbits, on four seeds with a bound of 71-80 s:
+
+| Scenario | Seconds | Resizes | Suspensions | Restarts for memory | Estimated over true time |
+|---|---|---|---|---|---|
+| The night | 215-327 | 96-146 | 193-333 | 0 | 0.6-6.9 |
+| Large jobs with 3x the memory and spreading cost, forecast at 0.3x | 715-831 | 164-244 | 262-378 | 2-7 | 0.21-1.95 |
+| Measured on real machines (one-plan.md) | over 900 | 302 | 144 | 17 | 0.32-18.7 |
+
+Two failures were not reproduced. The simulated runs save every 60 s, so a restart lost at most 91 core-seconds and not
+minutes. And a small job with a forecast of 1e5 times its size ended within 5 s when it was submitted amid the night; the real
+one had been spread before it was suspended.
+
+## Design
+
+A pass builds a snapshot (`Plan`), sizes the runs, maintains the attempts, starts overdue and critical runs, and gives the
+remaining threads to the users in turn. The sizes come from one bisection for the makespan, as before. What is new:
+
+- A long run waits for the pilots of its batch, and starts with its peak memory reserved.
+- A blocked run claims its workers, with a backfill deadline that is set once. A deadline that followed the forecasts would let
+  a stream of underestimated runs starve it.
+- Young attempts are discarded instead of suspended, and restarted instead of moved when that is faster.
+- The cost model has separate coefficients for computation, exchange and latency, for each kind of run.
+
+## Trials in the simulator
+
+Means over 12 seeds, or ranges over 4. Each row adds to the last, with 0.45 for orbits. Differences below about 10 s are noise.
+
+| Change | Seconds | Resizes | Suspensions | Discarded |
+|---|---|---|---|---|
+| First version | 210-247 | 4-8 | 18-99 | 1-5 |
+| Small steps calibrate only the latency; a makespan for each user at their limit; no preemption for equal shares if the queue ends within 5 minutes | 195-251 | 1-4 | 0 | 1-19 |
+| The fastest machines to runs of 1-2 workers instead of the widest | no gain (196-247 without), removed | | | |
+| A margin of 0.2 or 0.4 on the time of each run | 209, 227 against 213 | 2-3 | 0-1 | 6-18 |
+| Trials of large runs are discarded, but restart at once | 226 | 3 | 4 | 85 |
+| They wait for the other pilots too; margin 0, 0.25, or 0.5 / n^0.3 | 204, 210, 201 | 1-2 | 0 | 18-34 |
+| Runs that need most of a worker's memory are placed first, and evict young runs; margin 0.5 / n^0.5 | 206 | 1 | 0 | 295 |
+| Young runs are discarded only if that makes the placement ready | 205 | 3 | 0 | 56 |
+
+- **Dividing a step's excess time between exchange and latency in proportion failed.** The first steps are all latency, and
+  doubled the exchange coefficient within 10 s. The makespan went from 137 to 227 s, and runs shrank.
+- **A discarded trial that restarts at once takes the cluster.** It saw a makespan of 21 s, and got 25 workers instead of 2.
+- **One pool of critical threads does not fit the night**, whose large runs need about 70% of the machines. The limit is now for
+  each user. Without any limit the night was no faster (224 against 226 s).
+- **With two members of the widest runs lost after 90 s**, the night took 245 s with 40 suspensions while the runs were sized anew.
+  With their former member counts, and the last row's change, it took 225 s with 6.
+- **What remains** is spreading, which about doubles the work, and runs on 2 or 3 workers whose forecast was 25% too low. Their
+  members hold 15 GB or more each, so a move takes longer than it saves.
+
+## Size
+
+The aim was half of the 2,300 lines. The scheduler has about 2,400. Five files of rules (1,040 lines) are gone, but the
+documented preemption, the memory order, drains, stragglers, fixed worker counts and mixed builds all stay, and reservations,
+claims, discarding, machine speeds and the log of decisions are new.
