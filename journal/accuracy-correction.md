@@ -140,3 +140,33 @@ comparison of cutoffs shows, so it is no default.
 Projecting dropped strings onto shorter ones, the interaction picture and learned importance weights all change the
 operator, which the correction must not. A reference with first-order correlations needs a four-index table, about 2e9
 entries for each lag at 12x12.
+
+## Cheap corrections
+
+Lists of three cutoffs took a third of the night's processor time. The aim was 1.8 times the finest cutoff alone, of which the
+three propagations take 1.25 to 1.55. The table has that ratio for the night's families, from single runs on one thread at a load
+of 30 to 60. The first column is the engine with round groups, at 8e6 terms like the second. The third has 1e7.
+
+| Family | Before | Sparser sample, shared and narrow tables | And one scan, a sparser sample still, an end at 20% |
+|---|---|---|---|
+| quench | 6.7 | 3.0 | 1.4 |
+| periodic | 5.4 | 1.8 | 1.5 |
+| disordered | 1.7 | 2.1 | 1.5 |
+| qasm | 2.7 | 1.9 | 1.5 |
+
+| Change | Its own effect |
+|---|---|
+| The threshold grows with sqrt(terms) and with the truncated norm; diagonal strings are sampled, with a control variate | 60 quench steps: 8.8 s to 3.7 s. Corrections move by at most 8% of the bar. A sample twice as sparse moved them by 14%, and 31% late; rejected |
+| A copy of the sample serves both passes between two steps | one scan for two. The scans were 16% of the quench list, and are 3% together with the next row |
+| Corrections end once 20% of the squared norm is truncated | the last 25 of 80 quench steps. From 12% on, the bar already was the observable's range |
+| Steps with over 1.5 rad on a mode get 1/32 of the evaluations | 2x2 Hubbard at time step 1: 4.7 s to 0.2 s. Floquet corrections end after three steps |
+| Runs of a process share their tables | the example at tolerance 3e-2, where tables dominate: 1.4 s to 0.2 s, with two more cutoffs |
+| Tables have one lane if a job needs only lag 0 | seven time-dependent 12x12 steps: 146 MiB and 3.6 s to 23 MiB and 0.3 s for the whole process |
+
+- The prototype's filter of packed keys was not taken: a hash of the key rejects as many terms, for every key format.
+- Keeping slot numbers instead of a copy would break when terms move between steps. The copy stays valid then, since only
+  the union over the workers matters.
+- Floquet lists took 2.4 to 4 times the finest cutoff with no time in corrections: the flag alone turned streaming off.
+- Gradient lists miss the aim, at 1.8 to 2.3 for 1e8 terms. Their three propagations alone take 1.55. Of the list's time, 12% is
+  corrections and 13% is moving streamed orbits into the table after each step, where the sample needs their representatives.
+  A sample that is sparser by the number of a state's distinct images left the 12% unchanged, and was removed.

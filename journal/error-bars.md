@@ -65,3 +65,64 @@ The aims were misses under 1%, none by 3x, and a median bar within 15 times the 
 gave no miss in 676 values, a worst ratio of 0.87 and a median of 19. After later changes to the engine and its corrections,
 with the same constants, they gave 7 misses in 694 (1.0%), a worst ratio of 1.18 and medians of 17 and 18. Over all 24 problems
 the misses are 0.4%. Smaller constants would meet the aim for the median and miss the one for coverage, so they stay.
+
+## Truncation that adds coherently
+
+Jobs reported a met tolerance with 0.598 ± 0.003 for 0.554 (all-to-all Ising), 0.0010 ± 0.0003 for 0.0250 (a weak field) and
+0.001 ± 0.003 for a derivative of 0.312. Truncated parts add with one sign over steps and over terms, and all compared cutoffs
+can lie on one plateau. A prototype added T, K and B of docs/accuracy.md and lowered the misses from 3.7% to 0.1%.
+
+Its constants were chosen again on 730 ladders of cutoffs 2^-k: 15 seeded families and the 24 fixed problems, each level
+with five sets of coarser cutoffs. That gives 580,000 values and 37,000 gradient components.
+
+| Values | Error above the bar | Worst error / bar |
+|---|---|---|
+| the prototype (first 522 ladders) | 0.59% | 5.9 |
+| + rounding that grows with the lags, and an unconfirmed correction counts as error | 0.04% | 3.8 |
+| + 30 T / K for corrected values | 0.02% | 1.9 |
+| all constants from a random search | 0.01% | 1.6, but the fixed problems' bars were 1.6x wider; rejected |
+| search with the constants of large operators fixed | 0.05% | 1.8 |
+| rounded, with up to 16 T on a plateau and B^2 | 0.01% | 1.9 |
+| the same with B^3 | 0.02% | 2.0 |
+
+- Most of the prototype's misses on these ladders were rounding: single-precision errors add over the lags, to 1.6e-5.
+- The search wanted no term in 1 / sqrt(K) for plain values, since corrections covered every plateau in the data. A job may
+  have no correction, so the term stays.
+- B^2 cost the example at tolerance 1e-2 one more cutoff (4.6e5 terms for 1.7e5). B^2.5 does not.
+
+| Gradient components | Error above the bar | Worst error / bar | Median bar / error, fixed problems |
+|---|---|---|---|
+| the prototype | 0.75% | 38 | 15 |
+| + the relative derivative 1 / angle | 0.36% | 33 | 115 |
+| + truncated tangents grow with sqrt(terms) | 0.03% | 3.8 | 115 |
+| without the relative derivative, weights lowered | 0.20% | 4.8 | 20 |
+| with half of it (chosen, then 0.5 of the value's bar for 0.25) | 0.03% | 1.6 | |
+
+The worst gradients had a saturated operator whose values were exact, while each of its 1,000 terms lost tangents.
+
+### Fresh families found two blind spots
+
+Ten families were written after that. Nine passed, QAOA with 1.2% misses. `central_spin` missed 12%, by up to 8.3x: the
+Gaussian reference gave 0 for every odd Majorana string. No comparison of plain values shows such errors, since the orders that
+a finer cutoff adds can have the value 0. An auxiliary mode makes every product state Gaussian, and the family then had no miss.
+
+Of four more families, `crosstalk` missed by 20x. Its Clifford gates left the correction one lag, or 16, of 30. Continuing the
+last lanes up to the horizon brought that to 1.4x.
+
+The fixed held-out problems still missed 1.1-1.5%. On a domain wall and under damping, the correction had a bias that was
+equal at all cutoffs, and 10 to 80 times the true error. A real correction is about 0.15 of the plain values' difference, so
+what exceeds a third of it now counts as error. The three families that changed anything moved to the tuning families, and the
+final figures are from seeds that nothing was tuned on.
+
+Still unseen: many weak terms of one sign in a job that has no correction at any cutoff, while other terms make K large.
+
+## An optimizer with a tolerance
+
+L-BFGS-B stopped at -37.332 with a gradient norm of 0.8, for a minimum of -37.522 and a tolerance of 0.03. Neighbouring calls
+chose different cutoffs, the value jumped by 0.008, and the line search shrank its step until nothing changed.
+
+| Option | Result |
+|---|---|
+| Integrate the gradients to a smooth value | not built: a call's value would depend on earlier calls |
+| Lower the tolerance until the gradient's bar is 2% of its norm, down to 1/128 | no stall; 5.5e5 terms at -37.505 |
+| 5%, down to 1/32 (chosen) | 2e5 to 3e5 terms there; reaches -37.522 in 220 processor seconds |
