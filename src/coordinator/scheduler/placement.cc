@@ -72,7 +72,11 @@ double get_free_bytes(const Plan& plan, const WorkerPlan& worker, const RunPlan&
   bool may_overcommit = run.job->user->thread_count == 0 && run.cost.operator_bytes < get_min_reservation(worker);
   for (const auto& [other, index] : worker.members) {
     if (other == &run) bytes += get_reserved_bytes(run.attempt->members[index]);
-    may_overcommit &= !other->attempt->ignore_memory_estimate && other->run->min_memory_bytes == 0;
+    // An attempt that decides about a refusal has to have its workers to itself.
+    const uint32_t max_count =
+        std::min(other->job->get_record().settings.worker_count.value_or(UINT32_MAX), plan.cluster_size.worker_count);
+    may_overcommit &= !other->attempt->ignore_memory_estimate &&
+                      (other->run->min_memory_bytes == 0 || other->attempt->members.size() < max_count);
   }
   if (may_overcommit && !needs_whole_workers) return bytes + kOvercommitFraction * worker.plannable_bytes;
   const bool is_backfill = worker.claimed_bytes > 0 && run.cost.is_known &&
