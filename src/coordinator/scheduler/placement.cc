@@ -121,8 +121,8 @@ std::optional<Candidate> make_candidate(const Plan& plan, WorkerPlan& worker, co
   const RunPlan& run = *request.run;
   const bool needs_whole_workers = is_exclusive(run, request.worker_count);
   double bytes = get_free_bytes(plan, worker, run, needs_whole_workers);
-  double free_bytes = bytes;  // Without further evictions.
-  double young_bytes = 0;
+  const double free_bytes = bytes;
+  double releasable_bytes = 0;   // Without another suspension.
   double colocated_seconds = 0;  // The work of the other runs that stay for longer than an exclusive run tolerates.
   for (const auto& [other, index] : worker.members) {
     if (other == &run) continue;
@@ -130,8 +130,7 @@ std::optional<Candidate> make_candidate(const Plan& plan, WorkerPlan& worker, co
         access == Access::kWait || (access == Access::kEvict && may_evict(plan, run, needs_whole_workers, *other));
     const double other_bytes = is_leaving ? get_reserved_bytes(other->attempt->members[index]) : 0;
     bytes += other_bytes;
-    free_bytes += other->is_running() ? 0 : other_bytes;
-    young_bytes += other->is_running() && is_young(plan, *other) ? other_bytes : 0;
+    releasable_bytes += !other->is_running() || is_young(plan, *other) ? other_bytes : 0;
     if (!needs_whole_workers) continue;
     if (other == worker.owner && !is_leaving) return std::nullopt;
     if (other == worker.owner || !is_tolerated(plan, run, *other)) colocated_seconds += other->cost.thread_seconds;
@@ -166,7 +165,7 @@ std::optional<Candidate> make_candidate(const Plan& plan, WorkerPlan& worker, co
   return Candidate{
       &worker,
       bytes,
-      {std::max(share_bytes - bytes, 0.0), std::max(reserved_bytes - free_bytes - young_bytes, 0.0),
+      {std::max(share_bytes - bytes, 0.0), std::max(reserved_bytes - free_bytes - releasable_bytes, 0.0),
        std::max(reserved_bytes - free_bytes, 0.0), worker.is_slow, contention, !is_preferred, end_seconds}};
 }
 

@@ -194,6 +194,23 @@ TEST(PlanTest, SmallerRunsBackfillTheWorkersThatABlockedRunClaims) {
   EXPECT_EQ(cluster.count_events("attempt_suspended"), 0);
 }
 
+TEST(PlanTest, ALightUserPrefersFreeMemoryToThatOfASuspendedRun) {
+  SimulatedCluster cluster(2, 2, kMemoryBytes);
+  cluster.costs.completes_steps = true;
+  SimulatedJob job{.term_count = kMemoryBytes / kSimulatedBytesPerTerm * 97 / 100,
+                   .thread_seconds = 100,
+                   .step_count = 1,
+                   .forecast_factor = 0};
+  job.settings.worker_count = 1;
+  cluster.submit_job(job);
+  cluster.advance_time(1);
+  cluster.submit_job({.user = "bob", .thread_seconds = 1000});
+  cluster.advance_time(1);
+  suspend_attempt(cluster.state, cluster.state.attempts.begin()->second, "by the test", nlohmann::json::object());
+  const std::string job_id = cluster.submit_job({.user = "light", .thread_seconds = 0.05, .step_count = 1});
+  EXPECT_TRUE(cluster.run_until_state(job_id, JobState::kSucceeded, 1));
+}
+
 TEST(PlanTest, TheLongestRunGetsTheFastestWorker) {
   SimulatedCluster cluster(0, 1, kMemoryBytes);
   for (const auto& [name, speed] : {std::pair("w0", 0.7), std::pair("w1", 1.4), std::pair("w2", 1.0)}) {
