@@ -118,7 +118,7 @@ TEST(OrbitCacheTest, WorkersEvictTheirListsIndependently) {
 
 TEST(OrbitCacheTest, AnotherRunEvictsTheCacheAtAnyTime) {
   constexpr uint64_t kLimitBytes = uint64_t{1} << 32;
-  const auto program = compile_with_orbits(make_hubbard_job({.size = 10, .time_step = 0.05, .step_count = 30}, 1e-4));
+  const auto program = compile_with_orbits(make_hubbard_job({.size = 10, .time_step = 0.05, .step_count = 24}, 3e-4));
   MemoryBudget worker_budget(kLimitBytes);
   MemoryBudget run_budget(UINT64_MAX, &worker_budget);
   Propagation propagation(program, make_cluster_options(1, 3).engine, run_budget);

@@ -89,6 +89,22 @@ TEST(OrbitExchangeTest, RoundedAddendsKeepTheBitsOfOneWorkerAndTakeFewBytes) {
             10 * (statistics.remote_branch_count - earlier.remote_branch_count));
 }
 
+TEST(OrbitExchangeTest, AnnouncementsCoverEverySelectedBranchAtAnyAngle) {
+  for (uint64_t seed = 0; seed < 12; ++seed) {
+    SCOPED_TRACE(::testing::Message() << "seed " << seed);
+    const double cutoff = 0.001 * static_cast<double>(1 + seed % 4);
+    Job job =
+        make_hubbard_job({.size = 4, .time_step = 0.06 + 0.03 * static_cast<double>(seed), .step_count = 4}, cutoff);
+    set_cutoffs(job, cutoff, seed % 3 == 0 ? 2 * cutoff : cutoff);
+    const auto program = seed % 2 == 0 ? compile_with_orbits(job) : compile_without_symmetry(job);
+    ThreadClusterOptions options = make_cluster_options(3);
+    options.engine.use_random_hash = true;
+    ThreadCluster cluster(program, options);
+    expect_identical_results(cluster.finish_run(), run_program(program));
+    EXPECT_GT(cluster.get_worker().get_statistics().remote_branch_count, 100U);
+  }
+}
+
 // Each of `bit_count` label bits belongs to one mode, and the label is the owner.
 PartitionMap make_hypercube_map(uint32_t qubit_count, uint32_t bit_count) {
   PartitionMap map{std::vector<Label>(size_t{2} * qubit_count), std::vector<uint16_t>(kLabelCount), {}};

@@ -8,7 +8,7 @@ namespace paulimesh::PAULIMESH_TARGET {
 class AnnouncementWriter {
  public:
   AnnouncementWriter(OpenShard& shard, SectionWriter& sections)
-      : shard_(shard), sections_(sections), candidates_(shard.terms.budget), keyed_sources_(shard.terms.budget) {}
+      : shard_(shard), sections_(sections), candidates_(shard.terms.budget), keyed_candidates_(shard.terms.budget) {}
 
   // Sets ShardState::announcements.
   template <bool kIsUnfolded>
@@ -96,16 +96,16 @@ class AnnouncementWriter {
   // Returns the keys of the candidates that have no link, in their order, and sets their Branch::partner to kNoTerm.
   __attribute__((noinline)) const BranchBuilder::RemoteKey* compute_keys(const LinkNumbers& numbers) {
     const BranchList& list = *shard_.list;
-    const ActiveSource** keyed_end = keyed_sources_.reset_size(candidates_.size());
+    Candidate* keyed_end = keyed_candidates_.reset_size(candidates_.size());
     for (const Candidate& candidate : candidates_) {
-      *keyed_end = candidate.source;
+      *keyed_end = candidate;
       keyed_end += list.branches[candidate.source->branch].partner < numbers.previous_begin;
     }
-    keyed_sources_.set_end(keyed_end);
-    for (const ActiveSource* source : keyed_sources_) prefetch_address(&list.records[source->record]);
-    for (const ActiveSource* source : keyed_sources_) prefetch_term(*shard_.store, list.records[source->record].id);
+    keyed_candidates_.set_end(keyed_end);
+    for (const auto& [source, value] : keyed_candidates_) prefetch_address(&list.records[source->record]);
+    for (const auto& [source, value] : keyed_candidates_) prefetch_term(*shard_.store, list.records[source->record].id);
     shard_.builder.begin_remote_requests();
-    for (const ActiveSource* source : keyed_sources_) {
+    for (const auto& [source, value] : keyed_candidates_) {
       shard_.builder.load_record(list.records[source->record]);
       shard_.builder.request_partner(source->branch);
     }
@@ -132,7 +132,7 @@ class AnnouncementWriter {
   OpenShard& shard_;
   SectionWriter& sections_;
   Buffer<Candidate> candidates_;
-  Buffer<const ActiveSource*> keyed_sources_;
+  Buffer<Candidate> keyed_candidates_;
 };
 
 }  // namespace paulimesh::PAULIMESH_TARGET

@@ -80,7 +80,8 @@ class LookupBatch {
     const TermStore& store = terms_.table->get_store();
     __builtin_prefetch(store.get_columns(id));
     __builtin_prefetch(store.get_columns(id) + store.get_stride(id) - 1);
-    const bool reads_next_bucket = (id == kNoTerm) & (bucket.may_have_overflowed(hash) | (bucket.match_tags(0) == 0));
+    const bool is_full = bucket.match_tags(0) == 0;
+    const bool reads_next_bucket = (id == kNoTerm) & (bucket.may_have_overflowed(hash) | is_full);
     __builtin_prefetch(&bucket + reads_next_bucket, 1);
   }
 
