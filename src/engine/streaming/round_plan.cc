@@ -15,6 +15,8 @@ constexpr uint64_t kMinBucketsPerThread = 6;
 constexpr uint64_t kCachedBucketCount = 384;
 constexpr uint64_t kLargeBucketSize = 1 << 19;
 constexpr uint64_t kMaxBucketCount = 4096;
+// An exchange batch needs several buckets to keep the threads busy.
+constexpr uint64_t kCrossingBucketCount = 1024;
 constexpr uint64_t kMinFreeBytesPerOpenChunk = 16 << 10;
 constexpr double kMaxExpectedGrowth = 4;
 // A batch and the terms that it creates fit a small part of the L2 cache. With crossing gates, a larger
@@ -49,7 +51,8 @@ uint64_t choose_bucket_count(const WorkerOperator& state, uint64_t term_count) {
   const uint64_t cached_count = term_count / std::max(kPreferredBucketSize, kMinBucketSizePerThread * thread_count);
   const uint64_t parallel_count = std::min(term_count / kMinBucketSize, kMinBucketsPerThread * thread_count);
   const uint64_t affordable_count = state.budget.get_free_bytes() / (kMinFreeBytesPerOpenChunk * thread_count);
-  const uint64_t count = std::min({std::max(cached_count, parallel_count), affordable_count, kCachedBucketCount});
+  const uint64_t count = std::min({std::max(cached_count, parallel_count), affordable_count,
+                                   state.workers.get_size() > 1 ? kCrossingBucketCount : kCachedBucketCount});
   return std::clamp<uint64_t>(std::max(count, term_count / kLargeBucketSize), 1, kMaxBucketCount);
 }
 

@@ -21,7 +21,7 @@ class SingleRoundExecutor final : public RoundExecutor {
   void finish_span(const StepTotals& /*totals*/, bool /*precedes_rounds*/) override {}
 
   void clear_terms() override;
-  void restore_table() override { streams_.get_terms().restore_table(); }
+  void restore_table() override { streams_.restore_table(); }
   void release_cache() override { restore_table(); }
   [[nodiscard]] uint64_t get_cache_bytes() const override { return 0; }
   [[nodiscard]] const BucketedTerms* get_bucketed_terms() const override;

@@ -24,7 +24,7 @@ bool is_round(const Operation& operation) { return std::holds_alternative<Round>
 bool StreamingPolicy::prefers_identity_order() const {
   const uint32_t mode_count = state_.format.get_mode_count();
   if (mode_count <= 64 || mode_count > 128) return mode_count <= 64;
-  return state_.orbits || program_.observable.size() > kMaxLocalObservableTermCount || program_.computes_corrections ||
+  return state_.orbits || program_.observable.size() > kMaxLocalObservableTermCount ||
          !std::ranges::all_of(*program_.steps.front().operations, is_round);
 }
 
@@ -40,6 +40,7 @@ void StreamingPolicy::start_step(const StepDescription& step) {
                       static_cast<double>((step_.term_count + step.term_count + 1) * step_.operations.size());
   }
   step_ = step;
+  is_table_read_ = std::exchange(has_table_request_, false) && program_.computes_corrections;
 }
 
 bool StreamingPolicy::supports_streaming() const {
@@ -59,7 +60,7 @@ bool StreamingPolicy::prefers_streaming(const ScalingSpan& first_span, bool has_
     return false;
   if (step_.term_count >= rejected_term_count_ / 2) return false;
   const auto round_count = static_cast<size_t>(std::ranges::count_if(step_.operations, is_round));
-  const size_t table_read_count = step_.operations.size() - round_count + (program_.computes_corrections ? 1 : 0);
+  const size_t table_read_count = step_.operations.size() - round_count + (is_table_read_ ? 1 : 0);
   if (round_count < kMinRoundsPerTableRead * table_read_count) return false;
   const bool has_large_angles = first_span.rounds.size() == 1;
   if (prefers_identity_order())

@@ -22,6 +22,8 @@ class StreamingPolicy {
   [[nodiscard]] bool prefers_streaming(const ScalingSpan& first_span, bool has_buckets) const;
   // Tells that the operator has too many modes, so that a larger one is not tried.
   void reject_operator() { rejected_term_count_ = step_.term_count; }
+  // Tells that the table is needed between two steps.
+  void record_table_request() { has_table_request_ = true; }
 
  private:
   const WorkerOperator& state_;
@@ -29,6 +31,8 @@ class StreamingPolicy {
   const EngineOptions& options_;
   StepDescription step_;
   double branch_density_ = 1;  // Branches for each term and operation in the previous step.
+  bool has_table_request_ = false;
+  bool is_table_read_ = false;  // Whether corrections needed the table after the previous step.
   uint64_t rejected_term_count_ = UINT64_MAX;
 };
 

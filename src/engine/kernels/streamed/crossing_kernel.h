@@ -99,13 +99,18 @@ class StreamedCrossingKernel {
     active.count += count;
   }
 
-  // A phase touches most cache lines of the batch, and reading them in order is faster.
+  // If a phase touches most cache lines of the batch, reading them in order is faster.
   __attribute__((noinline)) void prefetch_batch(const SuspendedBatch& suspended) const {
+    constexpr size_t kRequestBytes = 12;
+    constexpr size_t kTermsPerPrefetchedAccess = 16;
     const auto prefetch_bytes = [](const void* address, size_t byte_count) {
       for (size_t byte = 0; byte < byte_count; byte += kCacheLineBytes)
         prefetch_to_second_level(static_cast<const char*>(address) + byte);
     };
     for (const SuspendedBatch::Input& input : suspended.inputs) prefetch_bytes(input.bytes.data(), input.bytes.size());
+    size_t touched_count = suspended.waiting_count + suspended.active_count + suspended.activated_count;
+    for (const SuspendedBatch::Input& input : suspended.inputs) touched_count += input.bytes.size() / kRequestBytes;
+    if (touched_count * kTermsPerPrefetchedAccess < batch_.term_count) return;
     prefetch_bytes(batch_.index.data(), batch_.index.size() * sizeof(uint32_t));
     prefetch_bytes(batch_.keys.data(), batch_.term_count * sizeof(Key));
     for (const double* column : table_.get_columns()) prefetch_bytes(column, batch_.term_count * sizeof(double));
