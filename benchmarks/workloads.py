@@ -27,6 +27,8 @@ class Workload:
     build_peer_circuit: Callable[[], Json] | None = None
     # Largest accepted difference from monoprop's final value; None if the check values suffice.
     peer_tolerance: float | None = None
+    # Expected digest of the first point. It changes with the arithmetic version.
+    operator_digest: str | None = None
 
 
 STANDARD_WORKLOADS = {
@@ -85,9 +87,22 @@ HUBBARD_WORKLOADS = {
     "hubbard_flux": Workload(
         hubbard_jobs.build_hubbard_flux, 1e-5, {20: (-0.34180, 1e-3), 40: (-0.21834, 5e-3)}, 26_908_269, None
     ),
-    "hubbard_sweep": Workload(hubbard_jobs.build_hubbard_sweep, 1e-4, {1: (-6.596438, 1e-4)}, 14_137_421, None),
+    # These two values are converged. Their tolerances are 1.15 times the errors of release 0.2.0 at the same cutoffs.
+    "hubbard_sweep": Workload(
+        hubbard_jobs.build_hubbard_sweep,
+        1e-4,
+        {1: (-6.6413, 0.0516)},
+        14_137_421,
+        None,
+        operator_digest="8466b7a806ec73aeae55d985cd544158",
+    ),
     "hubbard_sweep_6x6": Workload(
-        partial(hubbard_jobs.build_hubbard_sweep, 6), 3e-4, {1: (-14.092376, 1e-3)}, 14_940_522, None
+        partial(hubbard_jobs.build_hubbard_sweep, 6),
+        3e-4,
+        {1: (-14.3211, 0.263)},
+        14_940_522,
+        None,
+        operator_digest="8c2708f5d710f38e8a10c7c9638ca1fb",
     ),
 }
 
@@ -112,6 +127,8 @@ def list_check_failures(name: str, result: Json) -> list[str]:
     ]
     if (term_count := result["statistics"]["peak_term_count"]) < workload.min_term_count:
         failures.append(f"{name}: peak_term_count {term_count} is below {workload.min_term_count}")
+    if workload.operator_digest and (digest := result["points"][0]["operator_digest"]) != workload.operator_digest:
+        failures.append(f"{name}: operator_digest {digest} is not {workload.operator_digest}")
     return failures
 
 

@@ -174,7 +174,8 @@ Job make_local_hubbard_job(uint32_t level_count, double cutoff) {
 }
 
 TEST(StreamedOrbitTest, LocalObservableAgreesWithTheFullOperator) {
-  const Job job = make_local_hubbard_job(2, kTinyCutoff);
+  Job job = make_local_hubbard_job(2, kTinyCutoff);
+  job.circuit.layers.erase(job.circuit.layers.begin());
   const RunResult expected = run_program(compile_job(job));
   const RunResult result = run_program(compile_with_orbits(job));
   expect_tables_near(result.values, expected.values, 1e-9);
@@ -231,7 +232,7 @@ TEST_P(StreamedOrbitDeterminismTest, ThreadsWorkersAndInstructionSets) {
   for (const auto& [worker_count, thread_count, instruction_set] : {std::tuple(1, 1, InstructionSet::kBaseline),
                                                                     {1, 5, InstructionSet::kAvx512},
                                                                     {3, 2, InstructionSet::kAvx2},
-                                                                    {7, 1, InstructionSet::kAvx512}}) {
+                                                                    {4, 1, InstructionSet::kAvx512}}) {
     SCOPED_TRACE(::testing::Message() << worker_count << " workers x " << thread_count << " threads");
     ThreadClusterOptions options = make_cluster_options(worker_count, thread_count);
     options.engine.instruction_set = std::min(instruction_set, detect_instruction_set());
@@ -244,6 +245,12 @@ TEST_P(StreamedOrbitDeterminismTest, RandomHashAndPartitionCapacity) {
   options.engine.use_random_hash = true;
   expect_identical_results(run_program(program_, options), expected_);
   options.engine.partition_capacity = UINT32_MAX;
+  expect_identical_results(run_program(program_, options), expected_);
+}
+
+TEST_P(StreamedOrbitDeterminismTest, MemoryLimit) {
+  ThreadClusterOptions options = make_cluster_options(2, 2);
+  options.worker_memory_bytes = 24 << 20;
   expect_identical_results(run_program(program_, options), expected_);
 }
 

@@ -18,6 +18,15 @@ def test_check_values_hold(run_job, name):
     assert list_check_failures(name, run_job(build_job(name))) == []
 
 
+@pytest.mark.large
+@pytest.mark.parametrize("name", ["hubbard_sweep", "hubbard_sweep_6x6"])
+def test_sweep_checks_hold_and_detect_another_digest(run_job, name):
+    result = run_job(build_job(name))
+    assert list_check_failures(name, result) == []
+    result["points"][0]["operator_digest"] = "0" * 32
+    assert len(list_check_failures(name, result)) == 1
+
+
 def test_checks_detect_a_wrong_value_and_excess_truncation():
     result = {"points": [{"values": [[-0.25] * 80]}], "statistics": {"peak_term_count": 500_000}}
     assert len(list_check_failures("hubbard_coarse", result)) == 2
