@@ -26,8 +26,6 @@ class SingleRoundExecutor final : public RoundExecutor {
   [[nodiscard]] uint64_t get_cache_bytes() const override { return 0; }
   [[nodiscard]] const BucketedTerms* get_bucketed_terms() const override;
 
-  void set_round_observer(RoundObserver observer) { streams_.set_round_observer(std::move(observer)); }
-
  private:
   // See StreamRunner::defers_sweep.
   void sweep_scaled_terms(const ScalingContext& context);
