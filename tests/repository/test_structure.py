@@ -50,6 +50,18 @@ def test_includes_follow_the_order_of_the_design_page():
     assert upward_includes == []
 
 
+def test_coordinator_directories_include_only_lower_ones():
+    layers = ["metadata", "state", "scheduler", "runtime", "requests"]
+    includes = {
+        (path.parent.name, included)
+        for path in SOURCE_PATHS
+        if path.parent.parent.name == "coordinator" and not path.name.endswith("_test.cc")
+        for included in re.findall(r'^#include "coordinator/(\w+)/', path.read_text(), re.MULTILINE)
+    }
+    assert ("scheduler", "state") in includes
+    assert [pair for pair in includes if layers.index(pair[0]) < layers.index(pair[1])] == []
+
+
 def test_links_in_the_manual_have_targets():
     patterns = ("*.md", "docs/*.md", "benchmarks/**/*.md", "journal/*.md")
     broken_links = []
