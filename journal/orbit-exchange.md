@@ -59,6 +59,19 @@ both ends then send at once. The announcements are a superset, so the bits are t
 **Batches.** With one batch instead of two to four in flight, the periodic job took 52 s instead of 44, and `hubbard` 15.5 instead of 14.6.
 Crossing shards of 32,768, 131,072 and 524,288 terms gave 35.7, 30.7 and 35.8 s.
 
+## What failed
+
+**Delaying the shards of short strings** (commit 36e9f11). In a trace of a late layer, the second half of the phases took 110 of 340 ms
+and had almost no work. So I hashed strings into shards by length and started the short ones in later phases. One pair of runs
+showed 12% less time in crossing groups. A paired test, which rotated four variants through the repetitions of four runs, showed none:
+
+| Seconds in crossing groups | With delays | Without |
+|---|---|---|
+| Up to 4 batches | 27.5 | 27.0 |
+| Up to 2 batches | 27.6 | 26.9 |
+
+A probable cause is that the late phases then carry data in several batches, while an empty phase is the cheapest.
+
 ## Considered and not built
 
 - **Deferring a reply to the end of the layer** also halves the phases, but adds norm of the order of the truncated norm.

@@ -67,8 +67,8 @@ potentials, three and two for the swap network). Bytes are the budget's peak for
 | swap network, U dt = 0.7 | 2.6e8 | 8.1-11.8 | 41-46 | 5.3x | 3x | 121 |
 
 The order of the group is 8 for `hubbard` and the swap network, and otherwise 4, so a stored term costs about what a term of 0.2.0
-does. The cache saves key arithmetic, but not the random accesses. I did not profile the job with potentials; its large fields share a
-group with the interaction, so every term above twice the cutoff is a source there.
+does. The cache saves key arithmetic, but not the random accesses. With potentials, the profile is as flat, but a pair takes twice as
+long: the large fields share a group with the interaction, so every term above twice the cutoff is a source, and selects few pairs.
 
 | Job | Limit, bytes for each stored term | Time over that without a limit (target 1.7x) |
 |---|---|---|
