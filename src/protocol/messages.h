@@ -157,7 +157,7 @@ struct ResultFile {
 };
 
 // What keeps an attempt from going on, where the leader has to tell the causes apart.
-enum class Obstacle : uint8_t {
+enum class StallCause : uint8_t {
   kNone,
   kFinalWrite,       // While running: the disk rejects the final operator or result, and the member tries again.
   kUnreadableFile,   // With kInterrupted: no copy of a checkpoint's file could be read.
@@ -194,8 +194,8 @@ struct AttemptReport {
   // Only from the first member with a positive share: the repetitions so far. WorkerSession limits how often it is
   // sent.
   std::optional<RunResult> result;
-  std::optional<ResultFile> result_file;  // Supersedes `result`, which then has only the first repetitions.
-  Obstacle obstacle = Obstacle::kNone;
+  std::optional<ResultFile> result_file;    // Supersedes `result`, which then has only the first repetitions.
+  StallCause obstacle = StallCause::kNone;  // The name is that of the field in messages.
   RunStatistics statistics;
 };
 

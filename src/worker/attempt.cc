@@ -7,6 +7,7 @@
 #include <algorithm>
 #include <tuple>
 
+#include "forecast/pilot.h"
 #include "job/job_result.h"
 #include "job/metered_compiler.h"
 #include "logging/log.h"
@@ -16,6 +17,7 @@
 namespace paulimesh {
 namespace {
 
+constexpr double kMinLoggedStartSeconds = 0.1;
 constexpr uint64_t kTrimDivisor = 16;
 // A job that takes more of the worker's memory before it has any terms is too large whatever else runs there.
 constexpr double kMaxJobFraction = 0.85;
@@ -61,7 +63,7 @@ void Attempt::run_thread() {
   AttemptPhase phase = AttemptPhase::kFailed;
   std::string message;
   std::optional<CapacityError> capacity_error;
-  Obstacle obstacle = Obstacle::kNone;
+  StallCause stall_cause = StallCause::kNone;
   try {
     memory_.wait_for_predecessors();
     phase = run_propagation();
@@ -73,7 +75,7 @@ void Attempt::run_thread() {
     capacity_error = make_memory_error(error);
     const uint64_t limit_bytes = context_.memory.get_limit_bytes();
     if (static_cast<double>(job_bytes_) > kMaxJobFraction * static_cast<double>(limit_bytes)) {
-      obstacle = Obstacle::kJobExceedsWorker;
+      stall_cause = StallCause::kJobExceedsWorker;
       capacity_error->message = fmt::format(
           "the parsed and compiled job, which each of its workers holds whole, needs at least {} bytes of memory, and "
           "worker {} has {} bytes for all of its runs",
@@ -86,7 +88,7 @@ void Attempt::run_thread() {
   } catch (const Interrupted& error) {
     const auto* peer_error = dynamic_cast<const PeerError*>(&error);
     if (peer_error != nullptr && !peer_error->is_closed) context_.health.record_unreachable_peer(peer_error->peer_name);
-    if (dynamic_cast<const FileUnavailable*>(&error) != nullptr) obstacle = Obstacle::kUnreadableFile;
+    if (dynamic_cast<const FileUnavailable*>(&error) != nullptr) stall_cause = StallCause::kUnreadableFile;
     phase = AttemptPhase::kInterrupted;
     message = error.what();
   } catch (const InvalidInput& error) {
@@ -120,7 +122,7 @@ void Attempt::run_thread() {
     }
     if (!message.empty()) report.message = message;
     report.capacity_error = capacity_error;
-    report.obstacle = obstacle;
+    report.obstacle = stall_cause;
     report.reserved_memory_bytes = 0;
     report.required_memory_bytes = std::max(report.required_memory_bytes, job_bytes_);
   });
@@ -134,10 +136,12 @@ AttemptPhase Attempt::run_propagation() {
   const auto order = state_.get_order();
   const AttemptPlan& plan = order->plan;
   MemoryBudget& budget = memory_.get_budget();
+  const double start_seconds = read_wall_seconds();
   const auto parsed = jobs_.load_job(plan.job_id, plan.job_revision);
   job_bytes_ = parsed->heap_bytes;
   const auto program = compile_within_budget(parsed->job, parsed->runs.at(plan.run_index), budget);
   job_bytes_ += budget.get_used_bytes();
+  const double compiled_seconds = read_wall_seconds();
   state_.check_cancellation();
 
   EngineOptions options = make_engine_options(parsed->job);
@@ -155,6 +159,11 @@ AttemptPhase Attempt::run_propagation() {
     membership_.start_attempt(propagation, plan);
   } else if (!membership_.resize_attempt(propagation, plan)) {
     return AttemptPhase::kLeft;
+  }
+  if (const double ready_seconds = read_wall_seconds(); ready_seconds - start_seconds >= kMinLoggedStartSeconds) {
+    log_event("attempt_ready", {{"job", plan.job_id},
+                                {"compile_seconds", compiled_seconds - start_seconds},
+                                {"join_seconds", ready_seconds - compiled_seconds}});
   }
   try {
     return StepLoop(context_, state_, membership_, *program, propagation, memory_, parsed->job.checkpoint).run_steps();

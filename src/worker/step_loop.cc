@@ -204,13 +204,13 @@ void StepLoop::advance_step() {
 
 void StepLoop::repeat_final_write(const std::function<bool()>& try_write) {
   while (!try_write()) {
-    state_.update_report([](AttemptReport& report) { report.obstacle = Obstacle::kFinalWrite; });
+    state_.update_report([](AttemptReport& report) { report.obstacle = StallCause::kFinalWrite; });
     for (const auto retry_time = Clock::now() + kSaveRetryInterval; Clock::now() < retry_time;) {
       state_.wait_for_order(state_.get_order().get(), kSaveRetryInterval);
       state_.check_cancellation();
     }
   }
-  state_.update_report([](AttemptReport& report) { report.obstacle = Obstacle::kNone; });
+  state_.update_report([](AttemptReport& report) { report.obstacle = StallCause::kNone; });
 }
 
 void StepLoop::save_final_operator() {

@@ -167,7 +167,7 @@ void handle_capacity_report(ClusterState& state, ActiveJob& job, uint32_t run_in
   ActiveRun& run = job.runs.at(run_index);
   const ActiveAttempt& attempt = state.attempts.at(run.attempt_id);
   const CapacityError error = report.capacity_error.value_or(CapacityError());
-  if (report.obstacle == Obstacle::kJobExceedsWorker) {
+  if (report.obstacle == StallCause::kJobExceedsWorker) {
     const bool is_refused = !has_larger_worker(state, *member.worker, job);
     add_event(state, "capacity_exceeded",
               {{"job", job.record->id}, {"message", error.message}, {"is_refused", is_refused}});

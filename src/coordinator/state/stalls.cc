@@ -19,9 +19,9 @@ constexpr uint32_t kMaxInterruptionCount = 5;
 constexpr double kRestartMarginSeconds = 2;
 constexpr size_t kMaxNamedWorkerCount = 8;
 
-const MemberState* find_obstacle(const ActiveAttempt& attempt, Obstacle obstacle) {
+const MemberState* find_stalled_member(const ActiveAttempt& attempt, StallCause cause) {
   const auto member = std::ranges::find_if(
-      attempt.members, [&](const MemberState& item) { return item.report && item.report->obstacle == obstacle; });
+      attempt.members, [&](const MemberState& item) { return item.report && item.report->obstacle == cause; });
   return member == attempt.members.end() ? nullptr : &*member;
 }
 
@@ -52,7 +52,7 @@ std::optional<std::string> find_disk_fault(ClusterState& state, ActiveRun& run, 
     if (worker.report.is_disk_hung) return fmt::format("{}: {}", worker.get_name(), worker.report.disk_error);
   }
   RunRecovery& recovery = run.recovery;
-  const MemberState* blocked = find_obstacle(attempt, Obstacle::kFinalWrite);
+  const MemberState* blocked = find_stalled_member(attempt, StallCause::kFinalWrite);
   if (blocked == nullptr) {
     if (std::exchange(recovery.blocked_since, std::nullopt)) recovery.stall_reason.clear();
     return std::nullopt;
@@ -76,7 +76,7 @@ void track_interruption(const ClusterState& state, ActiveRun& run, const ActiveA
     recovery.first_interrupted_at = state.now;
     recovery.progressed_at = std::max(recovery.progressed_at, attempt.started_at);
   }
-  const MemberState* reader = find_obstacle(attempt, Obstacle::kUnreadableFile);
+  const MemberState* reader = find_stalled_member(attempt, StallCause::kUnreadableFile);
   if (reader != nullptr && !recovery.unreadable_since) recovery.unreadable_since = state.now;
   const bool is_stuck =
       run.interruption_count > 1 && attempt.lost_worker.empty() && state.now > recovery.progressed_at + kStallSeconds;

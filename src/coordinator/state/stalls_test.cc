@@ -100,7 +100,7 @@ class StallTest : public testing::Test {
       const bool is_first = order.plan.attempt_id == first_attempt_id;
       if (!is_first && !order.plan.checkpoint) return;
       report.phase = age_seconds > 2 * kLinkTimeoutSeconds ? AttemptPhase::kInterrupted : AttemptPhase::kStarting;
-      report.obstacle = is_first ? Obstacle::kNone : Obstacle::kUnreadableFile;
+      report.obstacle = is_first ? StallCause::kNone : StallCause::kUnreadableFile;
       report.message = "no valid copy is reachable";
     };
   }
@@ -109,7 +109,7 @@ class StallTest : public testing::Test {
     workers.at(blocked_name).report.disk_free_bytes = 1000;
     apply_fault = [=](const std::string& name, const AttemptOrder&, double, AttemptReport& report) {
       if (name != blocked_name) return;
-      report.obstacle = Obstacle::kFinalWrite;
+      report.obstacle = StallCause::kFinalWrite;
       report.message = "the disk is full";
     };
   }
@@ -209,7 +209,7 @@ TEST_F(StallTest, JobThatSmallWorkersCannotCompileMovesToALargerOne) {
   apply_fault = [](const std::string& name, const AttemptOrder&, double, AttemptReport& report) {
     if (name == "large") return;
     report.phase = AttemptPhase::kCapacityExceeded;
-    report.obstacle = Obstacle::kJobExceedsWorker;
+    report.obstacle = StallCause::kJobExceedsWorker;
   };
   advance_time(5);
   EXPECT_THAT(get_status().workers, ElementsAre("large"));
