@@ -212,8 +212,12 @@ void PilotSeries::measure_corrections() {
     return pilot.thread_seconds > std::max(2 * first.thread_seconds, kMinCorrectedPilotSeconds);
   });
   if (plain == run.pilots.end()) return;
-  const double seconds = run_pilot(run, plain->cutoff, true).cost.thread_seconds - corrected.thread_seconds;
-  corrections_.time_factor = std::max(seconds / (plain->thread_seconds - first.thread_seconds), 1.0);
+  const CutoffCost larger = run_pilot(run, plain->cutoff, true).cost;
+  corrections_.time_factor = std::max(
+      (larger.thread_seconds - corrected.thread_seconds) / (plain->thread_seconds - first.thread_seconds), 1.0);
+  if (plain->term_count < kMinPowerLawTermCount) return;
+  corrections_.bytes_per_term =
+      std::max(larger.required_bytes - plain->required_bytes - corrections_.table_bytes, 0.0) / plain->term_count;
 }
 
 std::span<const CutoffCost> PilotSeries::get_pilots() const {
@@ -233,7 +237,7 @@ CutoffCost PilotSeries::predict_cost(double cutoff, double max_term_count) const
   const double string_count = std::pow(4.0, job_.qubit_count) / get_pilots().back().orbit_size;
   CutoffCost cost = extrapolate_cost(get_pilots(), cutoff, std::min(max_term_count, string_count));
   if (cost.term_count > get_pilots().back().term_count && cost.term_count + 1 > string_count) keep_peak_work(cost);
-  cost.required_bytes += corrections_.table_bytes;
+  cost.required_bytes += corrections_.table_bytes + corrections_.bytes_per_term * cost.term_count;
   cost.thread_seconds = corrections_.fixed_seconds + corrections_.time_factor * cost.thread_seconds;
   if (job_.accuracy && cutoff > 0) {
     // The run halves its cutoff level by level, and each level repeats the fixed part of the time.

@@ -77,6 +77,7 @@ class PilotSeries {
   // What the corrections of a cutoff list add to a run. Their tables are too slow to build for every pilot.
   struct CorrectionCost {
     double table_bytes = 0;
+    double bytes_per_term = 0;  // They may need a less compact layout of the terms.
     double fixed_seconds = 0;
     double time_factor = 1;
   };
