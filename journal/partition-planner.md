@@ -2,12 +2,92 @@
 
 ## Problem
 
+Three planners existed: a decision tree on the live operator (the last section), a variant with aligned cuts for orbit
+rounds, and an annealer on a pilot's samples for streamed rounds. None counted sequential message phases or neighbors,
+which bind on separate machines, and maps drifted, so a large run moved its terms up to 22 times.
+
+## Design
+
+One model of the remaining time (`map_cost`), and one search for all paths. The greedy choice of parities stayed, now with
+a charge for each round that newly crosses; that replaces the aligned classes. A decision tree makes cells of about equal
+weight, halved at each of six levels, and annealing assigns them. Coarse levels have few neighbors and fine ones balance
+better, so the cheapest level wins. For a periodic quench on 16 workers, in the model:
+
+| Cells | Phases' cost | Crossing | Slowest worker | Fullest worker |
+|---|---|---|---|---|
+| 19 | 0.60 | 11.2% | 1.34 | 1.31 |
+| 35 (chosen) | 0.94 | 11.8% | 1.16 | 1.20 |
+| 157 | 1.85 | 13.8% | 1.08 | 1.14 |
+| 640 | 2.00 | 13.4% | 1.06 | 1.10 |
+
+The constants come from 8-core machines with 50-150 MB/s links. The unit is a branch, about 145 ns of one thread.
+
+| Cost | Branches | Source |
+|---|---|---|
+| A stored term in a step | 0.2 | 16 ns, from two parts of one quench |
+| A crossing branch | 4, half of it on its workers | an estimate: 80 ns and 7-13 bytes |
+| A phase | 40,000 for each thread, and 22% more for each neighbor | about 10 ms on 16 machines; 2-5 ms for 1-7 neighbors on 8 |
+| A moved term | 32 | 10 s for 3e8 terms on 16 machines |
+| Any move | 4 steps | the next three steps send keys and build their caches |
+
+## Method
+
+A replay plans on samples of real runs of the night's families at about 1e8 terms, with counts scaled to the full size,
+and evaluates each map on the later samples. Its pilots have a 7 times coarser cutoff (15 for Floquet). It uses the model,
+so it tests forecasts and the search, not the constants. Differences below 0.1 in cost or imbalance are noise.
+
+## Forecasts
+
+1. **Live terms only, branched at random.** Labels chosen early were poor later, so plans replaced them and moved 75-97% of
+   the terms up to three times. The moves cost 0.16-0.66 of a balanced run. No branch count or gate weight changed that.
+2. **The pilot for the first plan: kept.** On 8 workers the moves of the three quenches then cost 0.00-0.04. On 24 they
+   stayed at 0.3-1.0 while moves were charged a quarter of their later measured cost.
+3. **Branching the pilot's terms: kept.** Without it the fullest of 8 workers had 1.46 (quench) and 1.33 (periodic); with two
+   branches for each halving of the cutoff, 1.11. Floquet wants three (1.39, 1.29, 1.22 for one to three).
+4. **Fewer branches for large terms, and larger magnitudes: kept.** A pilot has few sources late in a quench, so it forecast
+   10% crossing where 19% crossed. Means over 6 to 16 workers with one plan; the kept values (3, 0.4, 0.08) lie between the rows:
+
+   | Branches, magnitude exponent, gain | Quench: cost, slowest | Periodic | Floquet |
+   |---|---|---|---|
+   | 2, 0, 0 | 1.78, 1.23 | 1.86, 1.23 | 1.69, 1.18 |
+   | 2, 0.3, 0 | 1.75, 1.18 | 1.79, 1.19 | 1.78, 1.28 |
+   | 3, 0.5, 0.15 | 1.71, 1.19 | 1.77, 1.18 | 1.76, 1.25 |
+   | 1, 0, 0.15 | 1.74, 1.23 | 1.75, 1.19 | 2.05, 1.49 |
+
+## On separate machines
+
+Single runs of the engine without checkpoints. Busy times are those of the mean and of each step's slowest worker. "First"
+constants charged moves a quarter and phases half as much as the "measured" ones (rebalancing.md).
+
+| Job, terms | Machines | Constants | Seconds | Busy | Moves, seconds | Crossing | Phases | Fullest at the peak |
+|---|---|---|---|---|---|---|---|---|
+| Periodic, 3.1e9 | 16 | first | 122 | 38, 53 | 5, 20 | 19% | 3,857 | 1.19 |
+| | 16 | measured | 88 | 30, 42 | 2, 5.5 | 19% | 3,150 | 1.21 |
+| Quench, 3.7e9 | 16 | measured | 82 | 33, 46 | 1, 3.6 | 17% | 3,277 | 1.22 |
+| Disordered, 1.0e10 pairs | 8 | first | 159 | 87, 104 | 5, 22 | 15% | 2,086 | 1.21 |
+| Floquet, 1.1e10 branches | 8 | first | 90 | 31, 38 | 0 | 9% | 14,488 | 1.10 |
+
+## Limits
+
+- **Label 0** holds 0.03% of a quench's terms at 2e7 stored terms, and 0.15% with a group of order 8; 0.2-0.4% of the work.
+  No linear label divides it, so it binds the work from about 300 workers on.
+- **1,000 workers** were planned only on samples, of 370,000-660,000 terms, and judged on the same samples. The fullest worker had
+  1.12 (quench), 1.14 (Floquet) and 1.48 (order 8); the slowest 3.3, 1.04 and 4.8. A label set takes 1.3-2 s of one thread.
+- The model balances a whole step, but groups run in lock-step. In the hopping steps of a periodic quench, busy times differed by 3x.
+  Balancing the rounds that can cross apart from the others gained nothing in the replay (slowest worker 1.21-1.23 against
+  1.20-1.25 on four quenches), and was removed.
+- Only rank 0 plans. The pilot takes 0.7-0.9 s and a plan 0.3-1.2 s on 8 threads, for 8 and 16 workers.
+
+## The first planner
+
+### Problem
+
 With a random hash, (W - 1) / W of all branches cross between W workers, and the network is the limit. The targets on
 `hubbard` were at most 12% crossing with 4 workers and 25% with 64, with the fullest worker at most 1.25 times its share.
 A Hubbard-only prototype, which picked from lines through the lattice, had reached 7% and 19%. The planner may not know
 about lattices.
 
-## Method of the experiments
+### Method of the experiments
 
 The engine did not exist yet, so a throwaway single-threaded propagation recorded, after every step, up to 500,000
 terms and 30,000 of the step's branches: `hubbard` at cutoff 4e-5 (3.5e6 terms), `ising` at 1e-6 (5.6e6), `heisenberg` at
@@ -15,7 +95,7 @@ terms and 30,000 of the step's branches: `hubbard` at cutoff 4e-5 (3.5e6 terms),
 map on the *next* step. Each figure is one deterministic run. The planner is greedy, so a small change of a constant
 sends it down another path: differences under about one point of crossing, or 0.1 of moved terms, are noise.
 
-## The design that was kept
+### Its design
 
 Two stages: choose 16 parities for the whole operator, then build a decision tree on those 16 bits. Choosing a parity for
 each tree node, as the prototype did, would need more than 16 bits for 64 workers.
@@ -36,7 +116,7 @@ Each change by itself, as the mean over 4, 5, 16 and 64 workers. "Moved" is rela
 | bit cost 0.02 or 0.08, not 0.04 | 11.8%, 12.2% | 1.14, 1.15 | 0.45, 0.39 | 39%, 43% | 0.04 kept |
 | 30,000 sampled terms, not 2,000 a worker | 11.5% | 1.15 | 0.52 | 29% | 1,000 a worker |
 
-## Sub-rounds against moved terms
+### Sub-rounds against moved terms
 
 A charge for each gate that newly crosses, with 7% slack, lets 4 workers do with two parities: 12 sub-rounds per Trotter
 step instead of 27. But the charge then outweighed that for moving terms. Draining one of 4 workers moved 70% of the
@@ -48,7 +128,7 @@ operator (the minimum is 25%), and adding a fifth moved 48% (20%).
   moving grows with the operator and latency does not. Small operators on slow links would prefer the other side; the
   planner would need the term count to tell.
 
-## Operators that change a lot within one step
+### Operators that change a lot within one step
 
 `heisenberg` and `ansatz` grow 7 to 25 times in a step. A map that was balanced to 1.05 before the step ended at 1.29,
 2.11 and 3.97 (`heisenberg`; 4, 16 and 64 workers) and at 1.22, 1.59 and 1.85 (`ansatz`).
@@ -66,12 +146,12 @@ operator (the minimum is 25%), and adding a fifth moved 48% (20%).
 
 Rebalancing between the rounds of a step is untried, and would probably keep both the balance and the saving.
 
-## Random map
+### Random map
 
 Labels go to partitions through a non-linear bijection, so a conserved parity leaves no partition empty. A Fisher-Yates
 table did the same, but took 8% of the time of the engine's tests.
 
-## In the engine
+### In the engine
 
 The engine doubled its wait between plans whenever a plan lasted only until the next attempt. `ising` with 64 workers
 drifts past 1.15 in nearly every step, so it reached an imbalance of 1.95. Not waiting once the operator has grown by a

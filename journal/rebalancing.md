@@ -35,3 +35,19 @@ it was 5.4 s, 3.3 s and 0.3 s.
 
    The survivors of a drain mostly receive, so this case has few free slots in either build. The remaining 3% is 36 MB
    for each worker, and was not traced.
+
+## With one model of the remaining time
+
+The planner now compares keeping the map, new owners for the same labels and new labels by one cost (partition-planner.md), so
+trims and the gain formulas above are gone. The policy only decides when to ask it: near the peak before a worker exceeds its limit,
+and once waiting for the slowest worker has cost as much as a plan, then twice as much.
+
+The first version followed the speeds eagerly, and that was wrong. A periodic quench of 3.1e9 terms on 16 machines moved five times:
+
+- The moves took 20 s of 122 s, and the steps after each were about twice as long as others.
+- Speeds did not last. One machine measured 0.50, 0.57, 0.90 and 0.65 of the mean in four successive plans.
+- Finer cells for a better balance raised a step's phases from 92 to 117.
+
+Charging moves four times and phases twice as much, a required gain of 12%, medians over 11 steps and a limit of 1.12 for a fast
+worker were changed together: two moves of 5.5 s, and 88 s. Keeping the caches through a move was not built, since a run now has
+at most one move after its spread.
