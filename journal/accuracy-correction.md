@@ -170,3 +170,12 @@ of 30 to 60. The first column is the engine with round groups, at 8e6 terms like
 - Gradient lists miss the aim, at 1.8 to 2.3 for 1e8 terms. Their three propagations alone take 1.55. Of the list's time, 12% is
   corrections and 13% is moving streamed orbits into the table after each step, where the sample needs their representatives.
   A sample that is sparser by the number of a state's distinct images left the 12% unchanged, and was removed.
+
+With streaming restored, the median and range of three alternating pairs were:
+
+| Terms | quench | periodic | disordered | qasm | floquet | gradient |
+|---|---|---|---|---|---|---|
+| 1e7 | 1.6 (1.4-1.8) | 1.5 (1.3-1.8) | 1.5 (1.3-1.6) | 1.3 (1.2-2.0) | 1.6 (1.5-1.7) | 2.1 (1.9-2.4) |
+| 1e8 | 1.2, one pair | 1.3, one pair | 1.2, one pair | 1.2, one pair | 1.1 (1.0-1.3) | 1.8 (1.7-2.2) |
+
+Ratios below the 1.25 of the propagations alone are noise from the changing load.

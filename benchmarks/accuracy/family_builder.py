@@ -61,6 +61,11 @@ def choose_observable(rng: Random, size: int) -> Terms:
     )
 
 
+def solve_random_quench(rng: Random, terms: Terms, size: int, time_steps: list[float], repeats: list[int]) -> Problem:
+    time_step, repeat = rng.choice(time_steps), rng.choice(repeats)
+    return solve_job(build_job(terms, time_step, repeat, choose_state(rng, size), choose_observable(rng, size)))
+
+
 def add_parameters(job: Job, gates: list[Job], point: dict[str, float]) -> Problem:
     return job | {"circuit": {"gates": gates}, "parameters": [point], "gradient": True}, None
 

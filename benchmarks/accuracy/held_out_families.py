@@ -15,6 +15,7 @@ from benchmarks.accuracy.family_builder import (
     list_couplings,
     list_fields,
     solve_job,
+    solve_random_quench,
 )
 from benchmarks.accuracy.problems import Job
 
@@ -25,15 +26,7 @@ def build_constrained_chain(rng: Random) -> Problem:
     patterns = rng.choice([["X{1}", "Z{0} X{1}", "X{1} Z{2}", "Z{0} X{1} Z{2}"], ["Z{0} X{1} Z{2}", "Y{0} Y{1}"]])
     terms = [(pattern.format(site, site + 1, site + 2), 0.5) for site in range(size - 2) for pattern in patterns]
     terms += list_fields(size, {"Z": rng.choice(WEAK_VALUES)})
-    return solve_job(
-        build_job(
-            terms,
-            rng.choice([0.03, 0.1, 0.3]),
-            rng.choice([10, 40]),
-            choose_state(rng, size),
-            choose_observable(rng, size),
-        )
-    )
+    return solve_random_quench(rng, terms, size, [0.03, 0.1, 0.3], [10, 40])
 
 
 def build_random_hamiltonian(rng: Random) -> Problem:
@@ -45,11 +38,7 @@ def build_random_hamiltonian(rng: Random) -> Problem:
         return " ".join(f"{rng.choice('XYZZ')}{site}" for site in sites), rng.choice([-1, 1]) * 10 ** rng.uniform(-4, 0)
 
     terms = [draw_term() for _ in range(rng.choice([20, 80]))]
-    return solve_job(
-        build_job(
-            terms, rng.choice([0.05, 0.3]), rng.choice([5, 30]), choose_state(rng, size), choose_observable(rng, size)
-        )
-    )
+    return solve_random_quench(rng, terms, size, [0.05, 0.3], [5, 30])
 
 
 def build_near_clifford(rng: Random) -> Problem:
@@ -156,11 +145,7 @@ def build_plaquettes(rng: Random) -> Problem:
         for first in range(0, size - 2, 2)
     ]
     terms += list_fields(size, {"X": rng.choice(WEAK_VALUES[2:]), "Z": rng.choice(WEAK_VALUES)})
-    return solve_job(
-        build_job(
-            terms, rng.choice([0.05, 0.4]), rng.choice([20, 100]), choose_state(rng, size), choose_observable(rng, size)
-        )
-    )
+    return solve_random_quench(rng, terms, size, [0.05, 0.4], [20, 100])
 
 
 def build_sensor_gradient(rng: Random) -> Problem:

@@ -24,6 +24,7 @@ from benchmarks.accuracy.family_builder import (
     list_couplings,
     list_fields,
     solve_job,
+    solve_random_quench,
 )
 
 
@@ -63,15 +64,7 @@ def build_weak_term(rng: Random) -> Problem:
         ]
     )
     terms = list_couplings(list_chain_bonds(size), couplings) + list_fields(size, fields)
-    return solve_job(
-        build_job(
-            terms,
-            rng.choice([0.01, 0.025, 0.1]),
-            rng.choice([50, 100, 300]),
-            choose_state(rng, size),
-            choose_observable(rng, size),
-        )
-    )
+    return solve_random_quench(rng, terms, size, [0.01, 0.025, 0.1], [50, 100, 300])
 
 
 def build_small_chain(rng: Random, is_prepared: bool = False) -> Problem:
@@ -182,15 +175,7 @@ def build_dipolar(rng: Random) -> Problem:
         for axis, value in couplings.items()
     ]
     terms += list_fields(size, {"Z": rng.choice(WEAK_VALUES)})
-    return solve_job(
-        build_job(
-            terms,
-            rng.choice([0.01, 0.03, 0.1]),
-            rng.choice([10, 30]),
-            choose_state(rng, size),
-            choose_observable(rng, size),
-        )
-    )
+    return solve_random_quench(rng, terms, size, [0.01, 0.03, 0.1], [10, 30])
 
 
 def build_many_terms(rng: Random) -> Problem:
