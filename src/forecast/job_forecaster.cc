@@ -79,9 +79,7 @@ JobForecast forecast_job(const Job& job, double machine_speed, MemoryBudget& bud
     if (!series.can_extrapolate() || !series.shows_power_law()) return kMaxSeconds;
     if (compute_extrapolation_factor() < kMinExtrapolationFactor) return 0.0;
     const double job_seconds = sum_thread_seconds(job, make_job_forecast(job, series, max_term_count));
-    // The pilots that measure the corrections of a cutoff list follow.
-    const bool measures_corrections = job.computes_corrections && !job.accuracy;
-    return std::min(kPilotTimeFraction * job_seconds, measures_corrections ? kPlannedSeconds / 2 : kPlannedSeconds);
+    return std::min(kPilotTimeFraction * job_seconds, kPlannedSeconds);
   });
   if (series.get_pilots().empty()) return {};
   if (!series.is_target_reached() &&

@@ -55,6 +55,14 @@ TEST(JobForecasterTest, ForecastsEachCutoff) {
   }
 }
 
+TEST(JobForecasterTest, TheMemoryIncludesThatOfCorrections) {
+  const Job job = make_ring_job(20, {{"truncation", {{"cutoff", {3e-3, 2.5e-4}}}}});
+  const auto peak_bytes =
+      static_cast<double>(LocalRunner(job, {}).run_job().runs[1].value().statistics.peak_memory_bytes);
+  const JobForecast forecast = forecast_from_pilots(job, 100'000);
+  EXPECT_THAT(forecast.get_truncation(1).largest_run.get_worker_bytes(1) / peak_bytes, AllOf(Gt(0.7), Lt(1.7)));
+}
+
 TEST(JobForecasterTest, TheRegisterLimitsTheTerms) {
   const JobForecast forecast = forecast_from_pilots(make_ring_job(8, {{"truncation", {{"cutoff", 1e-9}}}}), 3000);
   EXPECT_NEAR(forecast.get_truncation(0).largest_run.peak_stored_term_count, 1 << 16, 1);

@@ -45,20 +45,21 @@ Pilot measure_pilot(Program program, const EngineOptions& options, MemoryBudget&
     propagation->advance_step();
     cost.work = compute_work(statistics, progress.step_index);
     cost.term_count = std::max(static_cast<double>(statistics.peak_stored_term_count), 1.0);
+    cost.cache_bytes = std::max(cost.cache_bytes, static_cast<double>(budget.get_cache_bytes()));
     // A segment ends after this fraction of the step.
     const double fraction = static_cast<double>((cost.segment_works.size() + 1) * progress.step_count -
                                                 (progress.step_index - 1) * segment_count) /
                             static_cast<double>(segment_count);
     if (fraction > 1) continue;
     cost.segment_works.push_back(std::lerp(previous_work, cost.work, fraction) - segmented_work);
+    cost.segment_bytes.push_back(static_cast<double>(budget.take_peak_required_bytes()));
     segmented_work += cost.segment_works.back();
     cost.segment_term_counts.push_back(std::lerp(previous_term_count, cost.term_count, fraction));
   }
   const double wall_seconds = read_wall_seconds() - start_wall_seconds;
   cost.orbit_size = std::max(static_cast<double>(statistics.peak_term_count) / cost.term_count, 1.0);
   cost.truncated_norm_squared = propagation->get_result().steps.back().truncated_norm_squared;
-  cost.required_bytes = static_cast<double>(budget.take_peak_required_bytes());
-  cost.cache_bytes = std::max(static_cast<double>(budget.get_peak_bytes()) - cost.required_bytes, 0.0);
+  cost.required_bytes = std::ranges::max(cost.segment_bytes);
   // The processor time of one thread does not depend on what else runs on the machine.
   cost.thread_seconds = options.thread_count == 1
                             ? read_thread_seconds() - start_thread_seconds

@@ -13,14 +13,15 @@ struct CutoffCost {
   double cutoff = 0;          // In the job's units.
   double term_count = 0;      // Stored terms at the peak.
   double required_bytes = 0;  // At the peak, without the program.
-  double cache_bytes = 0;     // What caches add to that.
+  double cache_bytes = 0;     // At their peak.
   double work = 0;            // As in work.h.
   double thread_seconds = 0;
   double orbit_size = 1;  // Terms of the full operator for each stored term.
   double truncated_norm_squared = 0;
-  // For equal segments of the steps: the work, and the peak of the stored terms up to its end.
+  // For equal segments of the steps: the work, the peak of the stored terms so far, and the most required memory.
   std::vector<double> segment_works{};
   std::vector<double> segment_term_counts{};
+  std::vector<double> segment_bytes{};
 };
 
 struct Pilot {

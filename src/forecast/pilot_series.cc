@@ -24,7 +24,6 @@ constexpr size_t kMinFitPilotCount = 3;
 // The power law sets in once the operator has this many terms, and this many times those of the observable.
 constexpr double kMinPowerLawTermCount = 30'000;
 constexpr double kMinObservableGrowth = 10;
-constexpr double kMinCorrectedPilotSeconds = 0.08;
 // The sample is halved at each cutoff at which it takes this much work.
 constexpr double kMaxSampleWork = 0.02;
 // Compiling the sample may take these fractions of the limits.
@@ -51,6 +50,19 @@ std::vector<size_t> select_sample(const Job& job, size_t count) {
     position = std::fmod(position + std::numbers::phi, 1);
   }
   return indices;
+}
+
+// The memory for building tables can hide a small operator at the peak, so the operator's part is taken from the
+// segment in which it adds most to the `first` pilot.
+void separate_table_peak(const CutoffCost& first, CutoffCost& cost) {
+  // No segment shows it if the corrections of a larger pilot end early and release their tables.
+  constexpr double kMinBytesPerTerm = 16;
+  cost.required_bytes =
+      std::max(cost.required_bytes, first.required_bytes + kMinBytesPerTerm * (cost.term_count - first.term_count));
+  for (size_t index = 0; index < cost.segment_bytes.size(); ++index) {
+    const double operator_bytes = cost.segment_bytes[index] - first.segment_bytes[index];
+    cost.required_bytes = std::max(cost.required_bytes, first.required_bytes + operator_bytes);
+  }
 }
 
 // An operator that fills its register loses no norm, so unlike those of the pilots it does not shrink after its peak.
@@ -86,8 +98,6 @@ void PilotSeries::run_pilots(const std::function<double()>& get_planned_seconds)
   std::optional<double> cutoff = std::max(select_first_cutoff(), target_cutoff_);
   while (cutoff && run_within_limits([&] { run_level(*cutoff); }) && !is_target_reached())
     cutoff = select_next_cutoff(std::min(get_planned_seconds(), settings_.limits.seconds));
-  if (!get_pilots().empty() && get_program().computes_corrections && !job_.accuracy)
-    run_within_limits([&] { measure_corrections(); });
 }
 
 void PilotSeries::compile_samples() {
@@ -153,11 +163,10 @@ uint32_t PilotSeries::select_thread_count(double term_count) const {
   return static_cast<uint32_t>(std::clamp<double>(term_count / kTermsPerThread, 1, settings_.thread_count));
 }
 
-Pilot PilotSeries::run_pilot(const SampledRun& run, double cutoff, bool computes_corrections) {
+Pilot PilotSeries::run_pilot(const SampledRun& run, double cutoff) {
   Program program = *run.program;
   program.accuracy.reset();
   program.exact_variant.reset();
-  program.computes_corrections = program.computes_corrections && computes_corrections;
   const double own_cutoff = get_effective_cutoff(program.truncation);
   if (job_.accuracy || cutoff != target_cutoff_) {
     for (double* value : {&program.truncation.cutoff, &program.truncation.branch_cutoff})
@@ -165,12 +174,14 @@ Pilot PilotSeries::run_pilot(const SampledRun& run, double cutoff, bool computes
   }
   EngineOptions options;
   options.cancelled = settings_.cancelled;
+  options.table_cache = &table_cache_;
   if (!run.pilots.empty()) options.thread_count = select_thread_count(extrapolate_cost(run.pilots, cutoff).term_count);
   Pilot pilot = measure_pilot(std::move(program), options, budget_, [&](const Progress& progress) {
     if (get_elapsed_seconds() > settings_.limits.seconds) throw Interrupted("the time limit of the pilots has expired");
     if (settings_.report_progress) settings_.report_progress(progress);
   });
   pilot.cost.cutoff = cutoff;
+  if (!run.pilots.empty()) separate_table_peak(run.pilots.front(), pilot.cost);
   return pilot;
 }
 
@@ -178,7 +189,13 @@ Pilot PilotSeries::run_pilot(const SampledRun& run, double cutoff, bool computes
 void PilotSeries::run_level(double cutoff) {
   std::vector<Pilot> pilots;
   pilots.reserve(samples_.size());
-  for (const SampledRun& run : samples_) pilots.push_back(run_pilot(run, cutoff, job_.accuracy.has_value()));
+  for (SampledRun& run : samples_) {
+    pilots.push_back(run_pilot(run, cutoff));
+    if (!run.pilots.empty() || !run.program->computes_corrections) continue;
+    // The first pilot has filled the table cache, and is repeated to be comparable with the later ones.
+    const double uncached_seconds = std::exchange(pilots.back(), run_pilot(run, cutoff)).cost.thread_seconds;
+    run.table_seconds = std::max(uncached_seconds - pilots.back().cost.thread_seconds, 0.0);
+  }
   if (job_.accuracy) target_cutoff_ = cutoff;
   for (size_t index = 0; index < samples_.size(); ++index) {
     SampledRun& run = samples_[index];
@@ -201,25 +218,6 @@ void PilotSeries::drop_smaller_runs() {
     kept.weight += samples_.back().weight * samples_.back().pilots.back().work / kept.pilots.back().work;
 }
 
-void PilotSeries::measure_corrections() {
-  const SampledRun& run = samples_.front();
-  const CutoffCost& first = run.pilots.front();
-  const CutoffCost corrected = run_pilot(run, first.cutoff, true).cost;
-  corrections_.table_bytes = std::max(corrected.required_bytes - first.required_bytes, 0.0);
-  corrections_.fixed_seconds = std::max(corrected.thread_seconds - first.thread_seconds, 0.0);
-  // The part that grows with the terms shows in a pilot whose own time is mostly that of its terms.
-  const auto plain = std::ranges::find_if(run.pilots, [&](const CutoffCost& pilot) {
-    return pilot.thread_seconds > std::max(2 * first.thread_seconds, kMinCorrectedPilotSeconds);
-  });
-  if (plain == run.pilots.end()) return;
-  const CutoffCost larger = run_pilot(run, plain->cutoff, true).cost;
-  corrections_.time_factor = std::max(
-      (larger.thread_seconds - corrected.thread_seconds) / (plain->thread_seconds - first.thread_seconds), 1.0);
-  if (plain->term_count < kMinPowerLawTermCount) return;
-  corrections_.bytes_per_term =
-      std::max(larger.required_bytes - plain->required_bytes - corrections_.table_bytes, 0.0) / plain->term_count;
-}
-
 std::span<const CutoffCost> PilotSeries::get_pilots() const {
   return samples_.empty() ? std::span<const CutoffCost>() : samples_.front().pilots;
 }
@@ -237,8 +235,6 @@ CutoffCost PilotSeries::predict_cost(double cutoff, double max_term_count) const
   const double string_count = std::pow(4.0, job_.qubit_count) / get_pilots().back().orbit_size;
   CutoffCost cost = extrapolate_cost(get_pilots(), cutoff, std::min(max_term_count, string_count));
   if (cost.term_count > get_pilots().back().term_count && cost.term_count + 1 > string_count) keep_peak_work(cost);
-  cost.required_bytes += corrections_.table_bytes + corrections_.bytes_per_term * cost.term_count;
-  cost.thread_seconds = corrections_.fixed_seconds + corrections_.time_factor * cost.thread_seconds;
   if (job_.accuracy && cutoff > 0) {
     // The run halves its cutoff level by level, and each level repeats the fixed part of the time.
     constexpr double kLevelWorkFactor = 1.5;
@@ -246,6 +242,7 @@ CutoffCost PilotSeries::predict_cost(double cutoff, double max_term_count) const
     cost.work *= kLevelWorkFactor;
     cost.thread_seconds = kLevelWorkFactor * cost.thread_seconds + level_count * get_fixed_seconds(get_pilots());
   }
+  cost.thread_seconds += samples_.front().table_seconds;
   return cost;
 }
 

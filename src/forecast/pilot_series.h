@@ -9,6 +9,7 @@
 #include <span>
 #include <vector>
 
+#include "engine/correction/table_cache.h"
 #include "forecast/pilot.h"
 #include "forecast/tolerance_forecaster.h"
 #include "job/job_result.h"
@@ -55,9 +56,7 @@ class PilotSeries {
   // `max_term_count` stored terms and at the 4^n strings of the register.
   [[nodiscard]] CutoffCost predict_cost(double cutoff, double max_term_count = HUGE_VAL) const;
   // The part of a cost's `required_bytes` that does not depend on the terms.
-  [[nodiscard]] double get_table_bytes() const {
-    return get_pilots().front().required_bytes + corrections_.table_bytes;
-  }
+  [[nodiscard]] double get_table_bytes() const { return get_pilots().front().required_bytes; }
   [[nodiscard]] double get_program_bytes() const { return samples_.front().program_bytes; }
   // The mean work of the sampled runs over that of the largest.
   [[nodiscard]] double get_mean_work_ratio() const;
@@ -69,27 +68,19 @@ class PilotSeries {
     std::shared_ptr<const Program> program;
     double program_bytes = 0;
     double cutoff_scale = 1;
+    double table_seconds = 0;  // For the correction tables that the pilots find in the cache.
     std::optional<ToleranceForecaster> tolerance{};
     std::vector<CutoffCost> pilots{};
     double weight = 1;  // The work of this run and of the dropped ones that it stands for, over its own.
-  };
-
-  // What the corrections of a cutoff list add to a run. Their tables are too slow to build for every pilot.
-  struct CorrectionCost {
-    double table_bytes = 0;
-    double bytes_per_term = 0;  // They may need a less compact layout of the terms.
-    double fixed_seconds = 0;
-    double time_factor = 1;
   };
 
   void compile_samples();
   [[nodiscard]] double get_elapsed_seconds() const { return settings_.read_seconds() - start_seconds_; }
   [[nodiscard]] double select_first_cutoff() const;
   [[nodiscard]] std::optional<double> select_next_cutoff(double planned_seconds) const;
-  Pilot run_pilot(const SampledRun& run, double cutoff, bool computes_corrections);
+  Pilot run_pilot(const SampledRun& run, double cutoff);
   void run_level(double cutoff);
   void drop_smaller_runs();
-  void measure_corrections();
 
   const Job& job_;
   const PilotSettings settings_;
@@ -98,7 +89,7 @@ class PilotSeries {
   double target_cutoff_ = 0;
   std::vector<SampledRun> samples_;  // Largest first.
   double sample_count_ = 0;          // With the dropped ones.
-  CorrectionCost corrections_;
+  correction::TableCache table_cache_{budget_};
 };
 
 }  // namespace paulimesh
