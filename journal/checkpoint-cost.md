@@ -35,8 +35,8 @@ the commit only by the blocking time, 0.6 of 8.3 s, and was not built.
 | Paced at 25 MB/s | 0.73, 0.69 s | 7.2 s |
 | 256 KiB, copy threads at the lowest priority | 0.89, 0.82 s | 5.0 s |
 
-A slower copy disturbs each step less and more steps in all; the sums do not differ beyond the noise. Only fewer bytes
-and an idle receiver help. In five of these eight runs with saves, the uneven slowdown also made the balancer of that day
+A slower copy disturbs each step less and more steps in all; one run each cannot rank the sums, and a later
+commit adds to the work at risk. In five of these eight runs with saves, the uneven slowdown also made the balancer of that day
 move terms for 1 to 4 s, which cost more than the save.
 
 ## Fewer bytes
@@ -73,8 +73,33 @@ The work at risk is the time since the last *committed* save began, so the inter
 budget allowed it only after 250 to 625 s. A save costs about 65 ns for each stored term of a member on this network, so both
 limits hold up to about 5e7 stored terms for each member.
 
+The first version of this rule failed in a full-size night: the three largest runs went 98 to 150 s without a commit. Its
+worker logs were not kept; the causes below are from its timeline, and from a run on four machines.
+
+- A growing operator's save gets costlier as fast as time passes, so the interval was never reached. Now a save that the
+  60 s need is also made while all saves together stay within 5% of the elapsed time plus the next minute.
+- A Floquet run missed its interval by 6 s, before a step of 54 s. Now the nearer step boundary is chosen.
+- The cache rebuild after a move during a copy counted as cost, and was scaled up fourfold. Such steps are now left out, and
+  the factor is at most 2.
+
+In the tests' model of that night's quench (1.2e8 stored terms for each member, a copy of 28 s), at most 85 s are now at
+risk, at a cost of 4%. The copy's duration is the cause of the remaining miss.
+
+Before these three changes, a quench with 5e7 stored terms on each of four machines and one idle machine took 48.7, 68.8
+and 66.8 s with default saves, and 51.5, 60.5 and 58.8 s without, alternately. The hosts were shared with a full-size
+night, and the noise exceeds the cost that is to be measured. Saves blocked for 0.6 to 1.8% of the time, and 34 to 53 s were at risk.
+
 ## Restoring
 
 Rank i used to read file i, also over the network, on one thread. Now files are matched to members that hold them, and
 all threads import. The balancer then gives each partition to the member that has it. Copies go to idle workers first, so
 the replacement of a lost member often has its file already.
+
+| Power loss, four members and one idle machine | Largest file | Import | Planning and moving after it | Result |
+|---|---|---|---|---|
+| Of one member, during a copy | 430 MiB | 0.8-1.5 s, all local | 3.5 s | identical |
+| Of all five; one member never returned | 845 MiB | 2.0-3.4 s, all local | 4.6 s | identical |
+
+Chunks are not indexed by partition. A whole file has whole partitions already. Only the file of a lost member that is not
+replaced is split, among at most about ten readers, and its terms then cross the network twice. An index would need a buffer
+for each partition and thread in every save.

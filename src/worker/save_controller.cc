@@ -112,7 +112,9 @@ void SaveController::record_step(double seconds, double work, bool overlaps_save
   failed_suspension_count_ = 0;
   const Progress& progress = propagation_.get_progress();
   const auto member_count = static_cast<double>(membership_.get_plan().members.size());
-  schedule_.record_step({seconds, work, static_cast<double>(progress.stored_term_count) / member_count}, overlaps_save);
+  schedule_.record_step(
+      {seconds, work, static_cast<double>(progress.stored_term_count) / member_count, progress.move_seconds > 0},
+      overlaps_save);
 }
 
 }  // namespace paulimesh

@@ -13,7 +13,7 @@ constexpr double kMaxCostFraction = 0.05;
 // between failures, it is kMaxUnsavedSeconds for a save that costs kMaxCostFraction of that.
 constexpr double kSecondsBetweenFailures = kMaxUnsavedSeconds / (2 * kMaxCostFraction);
 // The durations of a small save are mostly fixed cost and noise, so they are scaled up by at most this factor.
-constexpr double kMaxSizeRatio = 4;
+constexpr double kMaxSizeRatio = 2;
 // For the terms beyond that factor, and for a first save: 12 bytes each at 50 MB/s; see journal/checkpoint-cost.md.
 constexpr double kDefaultCommitSecondsPerTerm = 12 / 50e6;
 constexpr double kDefaultCostSecondsPerTerm = 30e-9;
@@ -24,6 +24,7 @@ double divide_or_zero(double dividend, double divisor) { return divisor > 0 ? di
 }  // namespace
 
 void SaveSchedule::record_save(uint64_t layer, Clock::time_point start_time) {
+  earlier_cost_seconds_ += get_cost_seconds();
   last_layer_ = layer;
   last_time_ = start_time;
   step_before_save_ = last_step_;
@@ -39,6 +40,7 @@ void SaveSchedule::record_commit(Clock::time_point time) {
 void SaveSchedule::record_step(const Step& step, bool is_save_pending) {
   work_growth_ = std::clamp(divide_or_zero(step.work, last_step_.work), 1.0, kMaxWorkGrowth);
   last_step_ = step;
+  if (step.follows_move) return;
   if (is_save_pending) {
     steps_during_copy_.seconds += step.seconds;
     steps_during_copy_.work += step.work;
@@ -78,7 +80,14 @@ bool SaveSchedule::is_default_save_due(double unsaved_seconds, double remaining_
   if (unsaved_seconds + seconds_until_safe <= (saves_early_ ? kEarlyMaxUnsavedSeconds : kMaxUnsavedSeconds))
     return false;
   const double cost_seconds = std::max(0.0, predict_seconds(get_cost_seconds(), kDefaultCostSecondsPerTerm));
-  return unsaved_seconds >=
+  // The cost of a growing operator's save rises as fast as the interval, but its earlier saves were cheap.
+  const double run_seconds = std::chrono::duration<double>(last_time_ - start_time_).count() + unsaved_seconds +
+                             std::min(remaining_seconds, kMaxUnsavedSeconds);
+  if (unsaved_seconds + seconds_until_safe > kMaxUnsavedSeconds &&
+      earlier_cost_seconds_ + get_cost_seconds() + cost_seconds <= kMaxCostFraction * run_seconds)
+    return true;
+  // Of two step boundaries, the one nearer to the interval is chosen.
+  return unsaved_seconds + last_step_.seconds / 2 >=
          std::min(cost_seconds / kMaxCostFraction, std::sqrt(2 * cost_seconds * kSecondsBetweenFailures));
 }
 

@@ -7,20 +7,21 @@
 namespace paulimesh {
 
 // Says when a periodic checkpoint is due. By default a save starts so early that it is committed before a failure
-// would repeat 60 s of work. Saves that cost over 5% at that rate are spaced further apart, but only until their cost
-// equals the expected repeated work.
+// would repeat 60 s of work. Saves that together would cost over 5% of the run are spaced further apart, but only until
+// their cost equals the expected repeated work.
 class SaveSchedule {
  public:
   using Clock = std::chrono::steady_clock;
 
   struct Step {
-    double seconds = 0;     // Without moves of terms.
-    double work = 0;        // In any unit that is proportional to the time of an undisturbed step.
-    double term_count = 0;  // Stored after the step, for each member.
+    double seconds = 0;         // Without moves of terms.
+    double work = 0;            // In any unit that is proportional to the time of an undisturbed step.
+    double term_count = 0;      // Stored after the step, for each member.
+    bool follows_move = false;  // It had to rebuild the engine's cache.
   };
 
   SaveSchedule(const CheckpointSettings& settings, uint64_t layer, Clock::time_point now)
-      : settings_(settings), last_layer_(layer), last_time_(now) {}
+      : settings_(settings), start_time_(now), last_layer_(layer), last_time_(now) {}
 
   // Lowers the 60 s to 20 s. The limit on the cost stays.
   void set_saves_early(bool saves_early) { saves_early_ = saves_early; }
@@ -44,6 +45,8 @@ class SaveSchedule {
 
   CheckpointSettings settings_;
   bool saves_early_ = false;
+  Clock::time_point start_time_;
+  double earlier_cost_seconds_ = 0;  // Of all saves before the last.
   Step last_step_;
   double work_growth_ = 1;  // Of the last step over its predecessor.
   // These describe the last save.

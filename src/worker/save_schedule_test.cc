@@ -51,8 +51,7 @@ RunSummary simulate_run(const RunModel& model) {
         undisturbed_seconds +
         model.copy_slowdown * std::clamp(commit_time - now, 0.0, undisturbed_seconds / (1 - model.copy_slowdown));
     // The copy has the default rate of the schedule.
-    schedule.record_step({seconds, size, size * (model.blocking_seconds + model.copy_seconds) * 50e6 / 12},
-                         is_pending);
+    schedule.record_step({seconds, size, size * (model.blocking_seconds + model.copy_seconds) * 50e6 / 12}, is_pending);
     now += seconds;
     computing_seconds += undisturbed_seconds;
     if (is_pending && now >= commit_time) {
@@ -92,6 +91,24 @@ TEST(SaveScheduleTest, AGrowingOperatorKeepsBothLimits) {
   EXPECT_LT(summary.cost_fraction, 0.05);
 }
 
+TEST(SaveScheduleTest, CheapEarlySavesLeaveRoomForACostlyOne) {
+  const RunSummary summary = simulate_run({.step_count = 80,
+                                           .step_seconds = 3.5,
+                                           .blocking_seconds = 4.5,
+                                           .copy_seconds = 10,
+                                           .copy_slowdown = 0,
+                                           .saves_early = true,
+                                           .get_size = [](int step) { return std::pow(step / 80.0, 2); }});
+  EXPECT_LE(summary.max_unsaved_seconds, 60);
+  EXPECT_LT(summary.cost_fraction, 0.05);
+}
+
+TEST(SaveScheduleTest, ALargeOperatorIsSavedBetweenTwoLongSteps) {
+  SaveSchedule schedule({}, 0, kStart);
+  schedule.record_step({46, 1, 1.5e8}, false);
+  EXPECT_TRUE(schedule.is_save_due(12, 2, kStart + 50s));
+}
+
 TEST(SaveScheduleTest, EachLongStepIsSaved) {
   EXPECT_EQ(simulate_run({.step_count = 10, .step_seconds = 70}).save_count, 9);
 }
@@ -124,6 +141,18 @@ TEST(SaveScheduleTest, TheFixedCostOfASmallSaveDoesNotPreventThoseOfAMuchLargerO
   schedule.record_step({5, 5, 50000}, false);
   EXPECT_TRUE(schedule.is_save_due(50, 500, kStart + 80s));
   EXPECT_FALSE(schedule.is_save_due(5, 500, kStart + 80s));
+}
+
+TEST(SaveScheduleTest, OnlyTheSlowdownByTheCopyCountsAsCost) {
+  SaveSchedule schedule({}, 0, kStart);
+  schedule.record_step({.seconds = 10, .work = 10}, false);
+  schedule.record_save(5, kStart);
+  schedule.record_blocking_time(3);
+  schedule.record_step({.seconds = 21, .work = 11}, true);
+  schedule.record_step({.seconds = 50, .work = 11, .follows_move = true}, true);
+  EXPECT_DOUBLE_EQ(schedule.get_cost_seconds(), 3 + 10);
+  schedule.record_step({.seconds = 15, .work = 10}, false);
+  EXPECT_DOUBLE_EQ(schedule.get_cost_seconds(), 3 + 4.5);
 }
 
 TEST(SaveScheduleTest, ExplicitIntervalsReplaceTheDefault) {
