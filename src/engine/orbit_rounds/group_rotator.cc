@@ -19,6 +19,7 @@ constexpr size_t kShardGrowthFactor = 4;
 // Each stage of a crossing shard has a fixed cost for each peer, so these shards are larger.
 constexpr size_t kMaxTermsPerCrossingShard = 1 << 17;
 constexpr size_t kMaxBatchCount = 4;
+constexpr size_t kPeersPerLatency = 8;  // Messages to so many peers take as long as the transit of one.
 constexpr size_t kMaxNeighborhoodCount = 64;
 
 // One component can have as many branches as a thread's share of the whole group, so it must not start last.
@@ -137,7 +138,9 @@ void GroupRotator::rotate_crossing_shards(const OrbitRoundContext& context, std:
   const uint64_t relative_size = mean_term_count_ / options_.batch_term_count;
   const uint32_t pass_count = choose_count(relative_size, pass_count_);
   // Batches hide the transit of messages but multiply their number, so that number grows more slowly than their size.
-  const uint32_t batch_count = choose_count(std::llround(std::cbrt(relative_size / pass_count)), kMaxBatchCount);
+  const size_t message_cost = std::max<size_t>(context.neighborhood->max_peer_count / kPeersPerLatency, 1);
+  const uint32_t batch_count =
+      choose_count(std::llround(std::cbrt(relative_size / pass_count / message_cost)), kMaxBatchCount);
   while (shard_states_.size() < shards.size() / pass_count) shard_states_.emplace_back(state_budget_);
   for (uint32_t pass = 0; pass < pass_count; ++pass) {
     std::vector<uint32_t> pass_shards;
