@@ -19,6 +19,7 @@ constexpr double kExponentDecay = 0.25;
 // Buffers and spare slots add this share to the memory of a small operator, and half of it at this term count.
 constexpr double kBufferShare = 0.3;
 constexpr double kBufferTermCount = 2e6;
+constexpr double kMinAveragedTermCount = 30'000;
 // Misses of the caches and of address translation add this share to the time of a huge operator, and half of it at this
 // size.
 constexpr double kCacheMissShare = 1.3;
@@ -86,10 +87,18 @@ double compute_relative_memory(double term_count) {
 }
 
 // The first pilot has the memory that does not depend on the terms.
-double extrapolate_bytes(Pilots pilots, double CutoffCost::*bytes, double term_count) {
+double scale_last_bytes(Pilots pilots, double CutoffCost::*bytes, double term_count) {
   const double fixed_bytes = std::min(pilots.front().*bytes, pilots.back().*bytes);
   return fixed_bytes + (pilots.back().*bytes - fixed_bytes) * compute_relative_memory(term_count) /
                            compute_relative_memory(pilots.back().term_count);
+}
+
+// An index grows in steps, so the bytes per term of a single pilot are off by up to a third.
+double extrapolate_bytes(Pilots pilots, double CutoffCost::*bytes, double term_count) {
+  const double byte_count = scale_last_bytes(pilots, bytes, term_count);
+  const Pilots earlier = pilots.first(pilots.size() - 1);
+  if (earlier.size() < 2 || earlier.back().term_count < kMinAveragedTermCount) return byte_count;
+  return std::max(std::midpoint(byte_count, scale_last_bytes(earlier, bytes, term_count)), pilots.back().*bytes);
 }
 
 double compute_relative_time(const CutoffCost& cost) {

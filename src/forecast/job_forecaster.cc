@@ -79,7 +79,8 @@ JobForecast forecast_job(const Job& job, double machine_speed, MemoryBudget& bud
     if (!series.can_extrapolate() || !series.shows_power_law()) return kMaxSeconds;
     if (compute_extrapolation_factor() < kMinExtrapolationFactor) return 0.0;
     const double job_seconds = sum_thread_seconds(job, make_job_forecast(job, series, max_term_count));
-    return std::min(kPilotTimeFraction * job_seconds, kPlannedSeconds);
+    // With corrections, pilots of the same size take about twice as long.
+    return std::min(kPilotTimeFraction * job_seconds, (job.computes_corrections ? 2 : 1) * kPlannedSeconds);
   });
   if (series.get_pilots().empty()) return {};
   if (!series.is_target_reached() &&
@@ -87,8 +88,10 @@ JobForecast forecast_job(const Job& job, double machine_speed, MemoryBudget& bud
     return {};
   }
   JobForecast forecast = make_job_forecast(job, series, max_term_count);
+  // The measured speed is noisy, so like the scheduler this takes its square root.
   for (auto& [run, mean_seconds] : forecast.truncations) {
-    for (double* seconds : {&run.thread_seconds, &run.seconds_per_work, &mean_seconds}) *seconds *= machine_speed;
+    for (double* seconds : {&run.thread_seconds, &run.seconds_per_work, &mean_seconds})
+      *seconds *= std::sqrt(machine_speed);
   }
   return forecast;
 }
