@@ -14,10 +14,14 @@ namespace {
 using Terms = std::array<double, 3>;
 
 // RunCost::coefficients before any measurement, by get_kind_index. See journal/plan-once.md.
-constexpr std::array<Terms, 4> kPriorCoefficients{{{1, 0.5, 0.01}, {1, 0.25, 0.01}, {1, 1.5, 0.01}, {1, 1.5, 0.01}}};
+constexpr std::array<Terms, 4> kPriorCoefficients{{{1, 1.2, 0.01}, {1, 0.55, 0.01}, {1, 3, 0.01}, {1, 3, 0.01}}};
 constexpr double kMovedBytesPerSecond = 1e8;  // Of each member.
-// For one worker. A wider run needs less, since it has fewer terms on each member to move.
-constexpr double kTimeMargin = 0.5;
+constexpr double kTimeMargin = 1.25;
+// Long runs of one kind take about the same time for a unit of work, while a pilot's timing varies with its machine's
+// load. Their times therefore move toward the kind's mean, by this power of the ratio and at most by the factor.
+constexpr double kMinPooledThreadSeconds = 30;
+constexpr double kPoolingExponent = 0.8;
+constexpr double kMaxPoolingFactor = 1.6;
 constexpr double kSpreadStartSeconds = 1;  // For connections and the first partition map.
 constexpr double kStoredTermsPerThread = 100'000;
 // The weight of a prior: in seconds of measured steps for a kind of run, and as a fraction of a run for its own steps.
@@ -54,6 +58,14 @@ double get_remaining_fraction(const RunForecast& forecast, uint64_t step_index) 
   return 1 - std::lerp(fractions[index], fractions[index + 1], position - static_cast<double>(index));
 }
 
+double get_pooling_factor(const ClusterState& state, const RunForecast* forecast) {
+  const Calibration& sums = state.scheduler.kind_forecast_sums[get_kind_index(forecast)];
+  if (forecast == nullptr || forecast->thread_seconds < kMinPooledThreadSeconds || sums.predicted_seconds <= 0)
+    return 1;
+  const double ratio = sums.measured_seconds / sums.predicted_seconds / forecast->seconds_per_work;
+  return std::clamp(std::pow(ratio, kPoolingExponent), 1 / kMaxPoolingFactor, kMaxPoolingFactor);
+}
+
 // The measurements of the run's kind refine the priors, and the run's own refine the result. `size` weighs the latter.
 void set_coefficients(const ClusterState& state, const RunForecast* forecast, const RunHistory& history,
                       const RunSize& size, RunCost& cost) {
@@ -66,6 +78,7 @@ void set_coefficients(const ClusterState& state, const RunForecast* forecast, co
   for (size_t index = 0; index < seconds.size(); ++index) {
     double& coefficient = cost.coefficients[index];
     coefficient = refine(coefficient, kKindPriorSeconds[index], kind_calibrations[index]);
+    if (index == 0) coefficient *= get_pooling_factor(state, forecast);
     coefficient = refine(coefficient, 1 + kRunPriorFraction * seconds[index], history.calibrations[index]);
   }
 }
@@ -87,10 +100,10 @@ void calibrate_with_step(ClusterState& state, const RunForecast* forecast, const
   const double measured_seconds = std::max(seconds + progress.step_seconds - predict_seconds(cost, size), 0.0);
   // The cost of a run's steps drifts as its operator grows, so the recent ones count more.
   apply_decay(history.calibrations[index], kRunStepDecay);
-  for (Calibrations* sums : {&history.calibrations, &state.scheduler.kind_calibrations[get_kind_index(forecast)]}) {
-    (*sums)[index].measured_seconds += measured_seconds;
-    (*sums)[index].predicted_seconds += seconds / cost.coefficients[index];
-  }
+  const double predicted_seconds = seconds / cost.coefficients[index];
+  history.calibrations[index].add_sample(measured_seconds, predicted_seconds);
+  state.scheduler.kind_calibrations[get_kind_index(forecast)][index].add_sample(
+      measured_seconds, predicted_seconds * (index == 0 ? get_pooling_factor(state, forecast) : 1));
 }
 
 void record_corrections(const ActiveAttempt& attempt, const AttemptReport& progress, const RunForecast* forecast,
@@ -166,10 +179,12 @@ void RunSize::add_worker(double added_thread_count, double added_speed) {
   speed += (added_speed - speed) * added_thread_count / thread_count;
 }
 
+double get_worker_speed(const WorkerState& worker) { return std::sqrt(worker.get_identity().machine_speed); }
+
 RunSize get_attempt_size(const ActiveAttempt& attempt) {
   RunSize size{0, 0, 0};
   for (const MemberState& member : attempt.members) {
-    if (member.share > 0) size.add_worker(member.thread_count, member.worker->get_identity().machine_speed);
+    if (member.share > 0) size.add_worker(member.thread_count, get_worker_speed(*member.worker));
   }
   return size.worker_count > 0 ? size : RunSize();
 }
@@ -180,8 +195,7 @@ double predict_seconds(const RunCost& cost, const RunSize& size) {
 }
 
 double predict_seconds_with_margin(const RunCost& cost, const RunSize& size) {
-  return (1 + kTimeMargin / std::sqrt(size.worker_count)) * predict_seconds(cost, size) +
-         (size.worker_count > 1 ? kSpreadStartSeconds : 0);
+  return kTimeMargin * predict_seconds(cost, size) + (size.worker_count > 1 ? kSpreadStartSeconds : 0);
 }
 
 double predict_move_seconds(const RunCost& cost, const ActiveAttempt& attempt) {
@@ -253,8 +267,16 @@ double estimate_mean_thread_seconds(const JobHistory& history) {
   return thread_seconds / static_cast<double>(history.forecast->truncations.size());
 }
 
+void record_forecast(ClusterState& state, const JobForecast& forecast) {
+  for (const auto& [run, mean_seconds] : forecast.truncations) {
+    if (run.thread_seconds < kMinPooledThreadSeconds) continue;
+    state.scheduler.kind_forecast_sums[get_kind_index(&run)].add_sample(run.seconds_per_work, 1);
+  }
+}
+
 void decay_calibrations(ClusterState& state) {
   const double decay = std::exp((state.updated_at - state.now) / kKindTimeConstantSeconds);
+  for (Calibration& sums : state.scheduler.kind_forecast_sums) apply_decay(sums, decay);
   for (Calibrations& calibrations : state.scheduler.kind_calibrations) {
     for (Calibration& sums : calibrations) apply_decay(sums, decay);
   }

@@ -29,6 +29,7 @@ void set_forecast(ClusterState& state, const ActiveJob& job, JobForecast forecas
     return truncation.largest_run.operator_bytes > max_bytes;
   };
   if (std::ranges::any_of(forecast.truncations, is_too_large)) forecast.truncations.clear();
+  record_forecast(state, forecast);
   history.forecast = std::move(forecast);
   history.forecast_at = state.now;
   add_event(state, "forecast_received",

@@ -49,7 +49,7 @@ Plan::Plan(ClusterState& cluster_state)
     plan.worker = &worker;
     plan.is_usable = is_usable(state, worker);
     plan.is_slow = state.scheduler.slow_until.contains(name);
-    plan.speed = worker.get_identity().machine_speed;
+    plan.speed = get_worker_speed(worker);
     plan.free_thread_count = plan.thread_count = worker.get_identity().thread_count;
     plan.free_bytes = plan.plannable_bytes = static_cast<double>(get_plannable_bytes(worker));
     if (plan.is_usable) cluster_size.add_worker(plan.thread_count, plan.speed);
@@ -240,7 +240,7 @@ double get_reserved_bytes(const MemberState& member) {
 RunSize get_placement_size(const Placement& placement, double max_thread_count) {
   RunSize size{0, 0, 0};
   for (const Assignment& assignment : placement) {
-    size.add_worker(assignment.worker->get_identity().thread_count, assignment.worker->get_identity().machine_speed);
+    size.add_worker(assignment.worker->get_identity().thread_count, get_worker_speed(*assignment.worker));
   }
   size.thread_count = std::min(size.thread_count, max_thread_count);
   return size;

@@ -211,6 +211,17 @@ TEST(PlanTest, ALightUserPrefersFreeMemoryToThatOfASuspendedRun) {
   EXPECT_TRUE(cluster.run_until_state(job_id, JobState::kSucceeded, 1));
 }
 
+TEST(PlanTest, EqualRunsGetSimilarSizesDespiteTheirPilotsTimings) {
+  SimulatedCluster cluster(16, 4, 10 * kMemoryBytes);
+  SimulatedJob job = make_job("ada", 5000);
+  job.timing_factor = 0.7;
+  const std::string job_id = cluster.submit_job(job);
+  job.timing_factor = 1.5;
+  cluster.submit_job(job);
+  cluster.advance_time(2);
+  EXPECT_THAT(cluster.get_status(job_id).workers, SizeIs(AllOf(Ge(7), Le(8))));
+}
+
 TEST(PlanTest, TheLongestRunGetsTheFastestWorker) {
   SimulatedCluster cluster(0, 1, kMemoryBytes);
   for (const auto& [name, speed] : {std::pair("w0", 0.7), std::pair("w1", 1.4), std::pair("w2", 1.0)}) {

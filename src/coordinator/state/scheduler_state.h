@@ -19,6 +19,11 @@ namespace paulimesh {
 struct Calibration {
   double measured_seconds = 0;
   double predicted_seconds = 0;
+
+  void add_sample(double measured, double predicted) {
+    measured_seconds += measured;
+    predicted_seconds += predicted;
+  }
 };
 
 // One for each term of the cost model: computation, exchange and latency.
@@ -76,6 +81,7 @@ struct SchedulerState {
   std::unordered_map<std::string, IdenticalRuns> identical_runs;
   size_t identical_run_count = 0;                   // In all of them.
   std::array<Calibrations, 4> kind_calibrations{};  // By RunForecast::has_gradient and has_orbits.
+  std::array<Calibration, 4> kind_forecast_sums{};  // Of the pilots' seconds for one nominal second of work.
   std::map<std::string, double> slow_until;         // By worker: until then it is avoided as a straggler.
   double run_started_at = 0;                        // The last time that a run started on a free thread.
   double usage_stored_at = 0;

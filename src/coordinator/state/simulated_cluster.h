@@ -34,7 +34,8 @@ struct SimulatedJob {
   double growth_estimate_factor = 1;  // Of a member's estimate of the next step's new terms over the true count.
   double pilot_seconds = 0;
   uint64_t layers_per_step = 1;
-  bool has_orbits = false;
+  double timing_factor = 1;  // Of the pilot's time for a unit of work over the true one.
+  bool has_orbits = true;
   bool has_gradient = false;
   // What each doubling of a run's workers adds to its work, and to the time of each step.
   double spread_work_fraction = 0;

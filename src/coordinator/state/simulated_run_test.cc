@@ -39,13 +39,14 @@ double SimulatedJob::get_completed_work(uint64_t step_index) const {
 ForecastReport SimulatedJob::make_forecast(const ForecastOrder& order) const {
   if (forecast_factor == 0) return {.order = order};
   const double peak_term_count = forecast_factor * static_cast<double>(term_count);
-  RunForecast run{.thread_seconds = forecast_factor * thread_seconds,
+  RunForecast run{.thread_seconds = timing_factor * forecast_factor * thread_seconds,
                   .peak_stored_term_count = peak_term_count,
                   .operator_bytes = kSimulatedBytesPerTerm * peak_term_count,
                   .step_count = step_count,
                   .layer_count = layers_per_step * step_count,
                   .has_orbits = has_orbits,
                   .has_gradient = has_gradient};
+  run.seconds_per_work = timing_factor;
   for (uint64_t step_index = 0; step_index <= step_count; ++step_index) {
     run.time_fractions.push_back(get_completed_work(step_index) / thread_seconds);
   }
@@ -132,7 +133,8 @@ void SimulatedCluster::report_run(Run& run, AttemptPhase phase) {
     report.required_memory_bytes = member.share * kSimulatedBytesPerTerm * (report.term_count + new_term_count);
     report.step_seconds = report.busy_seconds = run.step_seconds;
     const double completed_work = job.get_completed_work(run.step_index);
-    report.step_thread_seconds = run.step_seconds > 0 ? completed_work - job.get_completed_work(run.step_index - 1) : 0;
+    report.step_thread_seconds =
+        run.step_seconds > 0 ? job.timing_factor * (completed_work - job.get_completed_work(run.step_index - 1)) : 0;
     // The members' correction removes the forecast's error gradually.
     report.uses_forecast = order->forecast.has_value();
     const double error_factor =
@@ -140,7 +142,7 @@ void SimulatedCluster::report_run(Run& run, AttemptPhase phase) {
             ? std::pow(job.forecast_factor, std::min(1 - static_cast<double>(run.step_index) / job.step_count,
                                                      1 / (1 + 10 * completed_work / job.thread_seconds)))
             : 1;
-    report.remaining_thread_seconds = error_factor * (job.thread_seconds - completed_work);
+    report.remaining_thread_seconds = job.timing_factor * error_factor * (job.thread_seconds - completed_work);
     report.forecast_memory_bytes = std::max<uint64_t>(
         report.required_memory_bytes,
         report.uses_forecast ? error_factor * member.share * kSimulatedBytesPerTerm * job.term_count : 0);
