@@ -63,9 +63,21 @@ constants charged moves a quarter and phases half as much as the "measured" ones
 |---|---|---|---|---|---|---|---|---|
 | Periodic, 3.1e9 | 16 | first | 122 | 38, 53 | 5, 20 | 19% | 3,857 | 1.19 |
 | | 16 | measured | 88 | 30, 42 | 2, 5.5 | 19% | 3,150 | 1.21 |
+| | 16 | measured, and forecast 4 (kept) | 76 | 28, 38 | 2, 3.6 | 19% | 3,974 | 1.20 |
+| | 16 | kept, with phases at 10,000 | 87 | 28, 43 | 2, 3.3 | 19% | 4,034 | 1.28 |
+| | 16 | kept, with phases at 150,000 and an earlier spread | 73 | 25, 36 | 3, 5.3 | 17% | 3,763 | 1.28 |
+| Swap network, 1.9e9 | 8 | kept | 31 | 13, 20 | 1, 0.7 | 17% | 510 | 1.10 |
 | Quench, 3.7e9 | 16 | measured | 82 | 33, 46 | 1, 3.6 | 17% | 3,277 | 1.22 |
 | Disordered, 1.0e10 pairs | 8 | first | 159 | 87, 104 | 5, 22 | 15% | 2,086 | 1.21 |
 | Floquet, 1.1e10 branches | 8 | first | 90 | 31, 38 | 0 | 9% | 14,488 | 1.10 |
+
+The moves include the first spread from one worker. The "kept" rows have a later engine, and the machines' speeds varied
+between runs, so differences of 10% are not established.
+
+In a full night on 64 machines, the spread jobs moved at most 5% of their peak terms, and 5-14% of their branches crossed. The
+fullest worker had 1.06-1.21 times the mean in eight of nine, and 1.35 in one; shares were unequal. `hubbard` at 5.9e9 terms
+on all 64 took 92 s, with 30% crossing. Four of its late steps took about 17 s more than others, and it moved 1.07 times its
+peak terms. A smaller run on 64 workers shows the cause: the pilot's map reaches an imbalance of 1.7, and its corrections drift again.
 
 ## Limits
 
@@ -76,7 +88,7 @@ constants charged moves a quarter and phases half as much as the "measured" ones
 - The model balances a whole step, but groups run in lock-step. In the hopping steps of a periodic quench, busy times differed by 3x.
   Balancing the rounds that can cross apart from the others gained nothing in the replay (slowest worker 1.21-1.23 against
   1.20-1.25 on four quenches), and was removed.
-- Only rank 0 plans. The pilot takes 0.7-0.9 s and a plan 0.3-1.2 s on 8 threads, for 8 and 16 workers.
+- Only rank 0 plans. The pilot takes 0.2-0.9 s and a plan 0.2-1.2 s on 8 threads, for 8 and 16 workers.
 
 ## The first planner
 

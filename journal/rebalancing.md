@@ -49,5 +49,5 @@ The first version followed the speeds eagerly, and that was wrong. A periodic qu
 - Finer cells for a better balance raised a step's phases from 92 to 117.
 
 Charging moves four times and phases twice as much, a required gain of 12%, medians over 11 steps and a limit of 1.12 for a fast
-worker were changed together: two moves of 5.5 s, and 88 s. Keeping the caches through a move was not built, since a run now has
-at most one move after its spread.
+worker were changed together: two moves of 5.5 s, and 88 s. Keeping the caches through a move was not built, since runs on up to 16 machines
+now had at most one move after their spread. On 64 it would still pay.
