@@ -64,6 +64,41 @@ Means over 12 seeds, or ranges over 4. Each row adds to the last, with 0.45 for 
 - **What remains** is spreading, which about doubles the work, and runs on 2 or 3 workers whose forecast was 25% too low. Their
   members hold 15 GB or more each, so a move takes longer than it saves.
 
+A light user's job once waited 15 s: the ranking of workers counted the memory of a run that was being suspended as free.
+With the large jobs forecast at 0.3x, eight seeds have 0-3 restarts for memory and 52-216 suspensions.
+
+## Real machines
+
+Seed 0 on virtual machines of 8 cores and 32 GB, one run each. The engines changed since 313fcf2 too.
+
+| Scale, machines | Seconds | Resizes | Suspensions | Discarded | Restarts for memory | Light user, p99 | Estimated over true time |
+|---|---|---|---|---|---|---|---|
+| 0.06, 8 | 53; 299 jobs by 39 | 1 | 0 | 6 | 0 | 0.32 s | 0.43-1.45 |
+| 1, 64 | 158; 290 jobs by 85 | 1 | 0 | 16 | 0 | 0.37 s | 0.48-1.22 |
+
+The tail at scale 1 was five spread runs that took 93-152 s, against predictions of 50-58 s. Their estimates were about right
+after 25 s, but no worker was idle before 49 s, and by then a move cost more than it saved. The causes:
+
+- Each doubling added about 0.55 of the work with orbits, and 0.9-2.4 for Floquet. The priors were 0.25 and 0.5.
+- The forecast time of a branch was 111-290 ns among orbit jobs whose true times are alike. A pilot's time is multiplied by its
+  machine's speed, which was measured at the start and drifts by 2x. The leader now pools these times for each kind of run, and
+  takes the square root of a measured speed.
+
+`NightTest` with these costs (22,500 core-seconds, a bound of 44 s; work wrong by up to 1.25x and timing by up to 1.6x), as means
+over 8 or 12 seeds:
+
+| Variant | Seconds |
+|---|---|
+| The former priors, without pooling | 179 |
+| The measured priors, without pooling | 180 |
+| The measured priors, with pooling (kept) | 159-161 |
+| The last run may also evict small runs in order to grow | no gain |
+| More workers as long as the speed rises with n^0.1 instead of n^0.25 | 156 |
+| A margin of 1.1 or 1.45 instead of 1.25 | 160, 165 |
+| The spread runs' overhead counted at 0.8 or 1.15 in the makespan | 199, 163 |
+
+At these costs the bisection's own makespan is about 127 s, so 120 s needs a cheaper exchange.
+
 ## Size
 
 The aim was half of the 2,300 lines. The scheduler has about 2,400. Five files of rules (1,040 lines) are gone, but the
