@@ -94,7 +94,7 @@ HUBBARD_WORKLOADS = {
         {1: (-6.6413, 0.0516)},
         14_137_421,
         None,
-        operator_digest="8466b7a806ec73aeae55d985cd544158",
+        operator_digest="190e04e36603a8dfbb66a3b7647cab6f",
     ),
     "hubbard_sweep_6x6": Workload(
         partial(hubbard_jobs.build_hubbard_sweep, 6),
@@ -102,7 +102,7 @@ HUBBARD_WORKLOADS = {
         {1: (-14.3211, 0.263)},
         14_940_522,
         None,
-        operator_digest="8c2708f5d710f38e8a10c7c9638ca1fb",
+        operator_digest="3a5a2c674b0bfe91b8ae65e82aacf99a",
     ),
 }
 

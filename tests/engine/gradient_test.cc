@@ -123,6 +123,16 @@ TEST(GradientTest, ConvergesWithSomeOrAllParametersAtOrNearCliffordAngles) {
   }
 }
 
+// A probe depends on the bits of its angle, so each offset draws other probes.
+TEST(GradientTest, NoDerivativeIsLostWhenItsTangentCancelsByChance) {
+  for (int draw = 1; draw <= 300 && !HasFailure(); ++draw) {
+    SCOPED_TRACE(::testing::Message() << "draw " << draw);
+    Job job = make_chain_ansatz(4, 9, std::vector(33, draw % 3 * std::numbers::pi / 2 + draw * 1e-12));
+    set_cutoffs(job, 1e-3, 1e-3);
+    expect_tables_near(run_program(compile_job(job)).gradients, compute_exact_gradients(job), 1e-6);
+  }
+}
+
 TEST(GradientTest, ConvergesAtSmallAngles) {
   for (const double amplitude : {1e-2, 1e-3, 1e-4, 1e-6}) {
     SCOPED_TRACE(::testing::Message() << "amplitude " << amplitude);

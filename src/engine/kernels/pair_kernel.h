@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <array>
 #include <bit>
 #include <cstddef>
@@ -107,8 +108,8 @@ class alignas(kCacheLineBytes) PairBatch {
       Words derivative{};
 
       if constexpr (kSides != PairSides::kTarget) {
-        const Update update =
-            update_terms(sources, targets.coefficients, {-gates.sines, gates.cosines, -gates.probes}, clears_residues);
+        const Update update = update_terms(sources, targets.coefficients, {-gates.sines, gates.cosines, -gates.probes},
+                                           clears_residues, context);
         store_columns(source, first, update.stored);
         skipped_norms += sum_over_strings(update.skipped_norms, first);
         outcomes.raised_sources |=
@@ -119,7 +120,7 @@ class alignas(kCacheLineBytes) PairBatch {
       }
 
       if constexpr (kSides != PairSides::kSource) {
-        const Update update = update_terms(targets, sources.coefficients, gates, clears_residues);
+        const Update update = update_terms(targets, sources.coefficients, gates, clears_residues, context);
         store_columns(target, first, update.stored);
         store_value(&target_coefficients[first], update.coefficients.columns[kCoefficientColumn]);
         const Reals old_magnitudes = targets.coefficients.get_magnitudes();
@@ -228,9 +229,32 @@ class alignas(kCacheLineBytes) PairBatch {
       store_value(&side.stored[column][first], values.columns[column]);
   }
 
+  // Returns the tangents of `rotated`. A tangent is a sum of derivatives with pseudorandom weights, so it can be small
+  // by chance although they are large, and its string would be lost. A term's magnitude therefore keeps a fraction of
+  // the tangent's partial sums. A tangent that cancels up to rounding is left unchanged, because all its derivatives
+  // then cancel. See journal/gradients.md.
+  static PAULIMESH_INLINE Reals limit_cancellation(const Columns& initial, const Columns& probed,
+                                                   const Columns& rotated, Reals factors, const RoundContext& context) {
+    constexpr double kMinKeptFraction = 0x1p-2;
+    // The backward pass cannot undo a raise, so a larger one would spread over many strings there.
+    constexpr double kMaxCutoffMultiple = 64;
+    constexpr double kMaxExactFraction = 0x1p-36;
+    const Reals partial_sums =
+        get_maximum(get_absolute(initial.columns[kTangentColumn]), get_absolute(probed.columns[kTangentColumn]));
+    const Reals tangents = rotated.columns[kTangentColumn];
+    const Reals fractions = partial_sums * kMinKeptFraction;
+    const Reals limits =
+        kMaxCutoffMultiple * std::max(context.truncation.cutoff, context.truncation.branch_cutoff) / factors;
+    const Reals minima = fractions < limits ? fractions : limits;
+    Mask is_raised = (rotated.get_magnitudes() < minima) & (get_absolute(tangents) > partial_sums * kMaxExactFraction);
+    // A backward pass cancels most terms, and needs a small one only if it has an adjoint.
+    if (context.is_backward) is_raised &= rotated.columns[kAdjointColumn] != 0;
+    return is_raised ? (tangents < 0 ? -minima : minima) : tangents;
+  }
+
   // Each coefficient becomes cosine x itself + sine x its partner. The cosine is lazy, so it goes into the factor.
   static PAULIMESH_INLINE Update update_terms(const Terms& terms, Columns partners, const Gates& gates,
-                                              bool clears_residues) {
+                                              bool clears_residues, const RoundContext& context) {
     const Reals new_factors = terms.factors * gates.cosines;
     Update update{terms.stored, {}, {}};
     if constexpr (kLayout.has_gradient) {
@@ -238,9 +262,13 @@ class alignas(kCacheLineBytes) PairBatch {
       update.stored.columns[kTangentColumn] += gates.probes * partners.columns[kCoefficientColumn] / terms.factors;
       partners.columns[kTangentColumn] -= gates.probes * terms.coefficients.columns[kCoefficientColumn];
     }
+    [[maybe_unused]] const Columns probed = update.stored;
     for (uint32_t column = 0; column < kLayout.get_column_count(); ++column) {
       update.stored.columns[column] += gates.sines * partners.columns[column] / new_factors;
     }
+    if constexpr (kLayout.has_gradient)
+      update.stored.columns[kTangentColumn] =
+          limit_cancellation(terms.stored, probed, update.stored, new_factors, context);
     if (clears_residues) [[unlikely]] {
       for (uint32_t column = 0; column < kLayout.get_column_count(); ++column) {
         Reals& stored = update.stored.columns[column];
