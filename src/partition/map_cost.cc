@@ -52,13 +52,14 @@ double compute_phase_cost(const LabeledModel& labels, const WorkerModel& workers
                           std::span<const uint16_t> owner_of_label, const BitSet& crossing_gates) {
   const TrafficModel& model = labels.model;
   std::vector<double> crossing_fractions(model.rounds.size());
+  double cost = 0;
   crossing_gates.visit_bits([&](size_t gate) {
+    cost += model.gates[gate].suspension_cost;
     for (const uint32_t round : model.gates[gate].rounds)
       crossing_fractions[round] += 1 / model.rounds[round].gate_count;
   });
   const std::vector<double> phase_costs = compute_phase_costs(model, workers);
   const std::vector<Label>& term_labels = labels.term_labels.back();
-  double cost = 0;
   for (size_t probe = 0; probe < kProbedWorkerCount; ++probe) {
     const std::vector<int> neighbor_counts =
         count_neighbors(labels, owner_of_label, term_labels[probe * term_labels.size() / kProbedWorkerCount]);
@@ -90,9 +91,11 @@ std::vector<double> compute_phase_costs(const TrafficModel& model, const WorkerM
 
 double CrossingGates::add_gates(const BitSet& gates) {
   double cost = 0;
+  double suspension_cost = 0;
   gates.visit_bits([&](size_t gate) {
     if (gates_.test_bit(gate)) return;
     gates_.flip_bit(gate);
+    suspension_cost += model_.gates[gate].suspension_cost;
     for (const uint32_t round : model_.gates[gate].rounds) {
       cost += phase_costs_[round] * kPhaseCountSlope / model_.rounds[round].gate_count;
       if (rounds_.test_bit(round)) continue;
@@ -100,7 +103,7 @@ double CrossingGates::add_gates(const BitSet& gates) {
       cost += phase_costs_[round] * kMinPhaseCount;
     }
   });
-  return cost * (1 + kNeighborFactor * kTypicalNeighborCount) / (2 * kCrossingBranchWork);
+  return (suspension_cost + cost * (1 + kNeighborFactor * kTypicalNeighborCount)) / (2 * kCrossingBranchWork);
 }
 
 LabeledModel::LabeledModel(const TrafficModel& traffic_model, const PartitionMap& map) : model(traffic_model) {
