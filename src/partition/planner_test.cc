@@ -138,6 +138,7 @@ TEST_F(PlannerTest, PlanningAgainMovesFewTerms) {
 }
 
 TEST_F(PlannerTest, SlowWorkerGivesTermsToTheOthers) {
+  program_.round_path = RoundPath::kOrbitRounds;  // Streamed rounds would lose more by the added crossing gates.
   const std::vector<double> shares(4, 1);
   const PartitionMap first = plan_map(make_initial_map(4), shares);
   busy_times_ = {1, 1, 1.8, 1};

@@ -50,7 +50,8 @@ bool BalancePolicy::record_step(const Progress& progress) {
   const bool is_near_peak = progress.step_index >= plan_.first_large_step &&
                             term_count >= kMinRelativeSize * static_cast<double>(peak_term_count_);
   const bool is_uneven = imbalance + drift > std::max(kMaxImbalance, plan_.peak_imbalance + kMinImbalanceRise);
-  const bool is_outdated = plan_.lasts == 0 && progress.stored_term_count >= kReplanGrowthFactor * plan_.term_count;
+  const bool is_outdated =
+      plan_.covers_later_sizes == 0 && progress.stored_term_count >= kReplanGrowthFactor * plan_.term_count;
   return (is_near_peak && is_uneven) || is_outdated || lost_seconds_ > tolerated_lost_seconds_;
 }
 

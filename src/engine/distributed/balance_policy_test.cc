@@ -42,7 +42,7 @@ TEST(BalancePolicyTest, ImbalanceThatThePlanCouldNotRemoveCausesNoFurtherPlan) {
 TEST(BalancePolicyTest, GrowthOutdatesOnlyAPlanWithoutAPilot) {
   EXPECT_FALSE(make_policy({.term_count = kTermCount / 3}).record_step(make_progress(1)));
   EXPECT_TRUE(make_policy({.term_count = kTermCount / 4}).record_step(make_progress(1)));
-  EXPECT_FALSE(make_policy({.term_count = kTermCount / 100, .lasts = 1}).record_step(make_progress(1)));
+  EXPECT_FALSE(make_policy({.term_count = kTermCount / 100, .covers_later_sizes = 1}).record_step(make_progress(1)));
 }
 
 TEST(BalancePolicyTest, PlansOnceWaitingHasCostMoreThanPlanning) {
