@@ -18,19 +18,19 @@ LocalRunner::LocalRunner(const Job& job, LocalOptions options)
 JobOutcome LocalRunner::run_job() {
   const auto start_time = std::chrono::steady_clock::now();
   concurrency_limit_ = std::min<size_t>(options_.thread_count, run_count_);
-  if (concurrency_limit_ > 1) execute_side_by_side();
+  if (concurrency_limit_ > 1) execute_concurrently();
   std::ranges::sort(deferred_runs_);
   for (const size_t index : deferred_runs_) {
-    if (!is_program_too_large_) execute_run(index, /*is_alone=*/true);
+    if (!is_program_too_large_) execute_run(index, /*is_exclusive=*/true);
   }
-  while (next_run_ < run_count_ && !is_program_too_large_) execute_run(next_run_++, /*is_alone=*/true);
+  while (next_run_ < run_count_ && !is_program_too_large_) execute_run(next_run_++, /*is_exclusive=*/true);
 
   outcome_.state = is_refused_ ? "refused" : "succeeded";
   outcome_.seconds = std::chrono::duration<double>(std::chrono::steady_clock::now() - start_time).count();
   return std::move(outcome_);
 }
 
-void LocalRunner::execute_side_by_side() {
+void LocalRunner::execute_concurrently() {
   std::vector<std::jthread> threads(concurrency_limit_);
   for (std::jthread& thread : threads) thread = std::jthread(&LocalRunner::execute_queued_runs, this);
   threads.clear();
@@ -44,7 +44,7 @@ void LocalRunner::execute_queued_runs() {
     active_runs_[index] = {};
     lock.unlock();
     try {
-      execute_run(index, /*is_alone=*/false);
+      execute_run(index, /*is_exclusive=*/false);
       lock.lock();
     } catch (...) {
       lock.lock();
@@ -54,9 +54,9 @@ void LocalRunner::execute_queued_runs() {
   }
 }
 
-void LocalRunner::execute_run(size_t index, bool is_alone) {
+void LocalRunner::execute_run(size_t index, bool is_exclusive) {
   EngineOptions engine_options = make_engine_options(job_);
-  engine_options.thread_count = is_alone ? options_.thread_count : 1;
+  engine_options.thread_count = is_exclusive ? options_.thread_count : 1;
   engine_options.cancelled = &has_failed_;
   engine_options.table_cache = &table_cache_;
   std::unique_ptr<LocalRun> run;
@@ -64,7 +64,7 @@ void LocalRunner::execute_run(size_t index, bool is_alone) {
     run = std::make_unique<LocalRun>(compile_within_budget(job_, get_run_selection(job_, index), budget_),
                                      engine_options, budget_);
   } catch (const HeapLimitExceeded& error) {
-    if (!is_alone) return finish_run(index, std::nullopt);
+    if (!is_exclusive) return finish_run(index, std::nullopt);
     // As on a cluster, the later runs are not tried, since they are the same circuit.
     is_program_too_large_ = true;
     const CapacityError refusal{.kind = CapacityKind::kMemory,
@@ -76,7 +76,7 @@ void LocalRunner::execute_run(size_t index, bool is_alone) {
   const auto before_step = [&](const Progress& progress) { return record_progress(index, progress); };
   const auto must_retry_alone = [&] {
     const std::optional<CapacityError>& error = run->get_outcome().error;
-    return !is_alone && error && error->kind == CapacityKind::kMemory;
+    return !is_exclusive && error && error->kind == CapacityKind::kMemory;
   };
   if (run->propagate_operator(before_step) && !must_retry_alone()) run->replay_to_refusal(before_step);
   finish_run(index, must_retry_alone() ? std::nullopt : std::optional(run->get_outcome()));

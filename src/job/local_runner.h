@@ -52,9 +52,9 @@ class LocalRunner {
     uint64_t stored_term_count = 0;
   };
 
-  void execute_side_by_side();
+  void execute_concurrently();
   void execute_queued_runs();
-  void execute_run(size_t index, bool is_alone);
+  void execute_run(size_t index, bool is_exclusive);
   uint32_t record_progress(size_t index, const Progress& progress);
   void finish_run(size_t index, std::optional<RunOutcome> outcome);
   void report_progress();

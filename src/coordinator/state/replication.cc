@@ -81,16 +81,16 @@ bool can_reach_holder(const WorkerState& target, const FileState& file) {
 void order_copies(ClusterState& state, const FileReference& reference, FileState& file, const JobRecord& record) {
   const FileLocation location = locate_file(state, reference);
   std::set<std::string_view> machines;  // Those that have a copy, or are getting one.
-  std::set<std::string_view> lasting_machines;
+  std::set<std::string_view> non_draining_machines;
   const auto add_machine = [&](const WorkerState* worker) {
     machines.insert(worker->get_identity().machine);
-    if (!worker->record.is_draining) lasting_machines.insert(worker->get_identity().machine);
+    if (!worker->record.is_draining) non_draining_machines.insert(worker->get_identity().machine);
   };
   std::ranges::for_each(file.holders, add_machine);
   const auto is_suitable = [&](WorkerState& worker) {
     const std::string& machine = worker.get_identity().machine;
     const bool is_new_machine = worker.record.is_draining ? machines.size() < 2 && !machines.contains(machine)
-                                                          : !lasting_machines.contains(machine);
+                                                          : !non_draining_machines.contains(machine);
     return is_new_machine && can_store(state, worker, reference.size) && !file.failed_targets.contains(&worker) &&
            !worker.files_to_delete.contains(reference.name) && can_reach_holder(worker, file);
   };
@@ -109,7 +109,7 @@ void order_copies(ClusterState& state, const FileReference& reference, FileState
     add_machine(&target);
     ++order;
   }
-  while (!file.holders.empty() && lasting_machines.size() < record.settings.copy_count) {
+  while (!file.holders.empty() && non_draining_machines.size() < record.settings.copy_count) {
     const std::string& source_name = file.holders.front()->get_name();
     WorkerState* target = choose_copy_target(state, record, reference.size, source_name, [&](WorkerState& worker) {
       return !worker.record.is_draining && is_suitable(worker);

@@ -4,7 +4,7 @@
 #include <span>
 #include <vector>
 
-#include "pauli/basis.h"
+#include "pauli/mode_products.h"
 
 // In this directory a mode list stands for i^p times the product of its modes, where p is count_phase. Unlike the
 // convention of Basis, this one is multiplicative: the expectation value of a string in a product of states is the
@@ -28,24 +28,7 @@ struct ModeProduct {
 // `output` has room for the product and overlaps neither factor.
 inline ModeProduct multiply_modes(Algebra algebra, std::span<const Mode> left, std::span<const Mode> right,
                                   Mode* output) {
-  uint32_t length = 0;
-  uint32_t exchange_count = 0;
-  size_t position = 0;
-  for (const Mode mode : left) {
-    while (position < right.size() && right[position] < mode) output[length++] = right[position++];
-    if (algebra == Algebra::kMajorana) {
-      exchange_count += position;
-    } else if (position > 0 && (right[position - 1] ^ mode) == 1) {
-      ++exchange_count;
-    }
-    if (position < right.size() && right[position] == mode) {
-      // A later mode of `left` meets this one before it cancels, so it stays counted in `position`.
-      ++position;
-    } else {
-      output[length++] = mode;
-    }
-  }
-  while (position < right.size()) output[length++] = right[position++];
+  const auto [length, exchange_count] = merge_modes(algebra, left, right, output);
   return {length, count_phase(algebra, left) + count_phase(algebra, right) - count_phase(algebra, {output, length}) +
                       2 * exchange_count};
 }
@@ -56,16 +39,7 @@ inline double convert_phase_to_sign(uint32_t phase) { return 1 - static_cast<dou
 // Replaces the modes of a string in the convention of Basis by their `images`, in ascending order. Returns the sign
 // that relates the result, in the convention of this directory, to the image of the string.
 inline double map_modes(Algebra algebra, std::span<const Mode> images, std::span<Mode> modes) {
-  uint32_t exchange_count = 0;
-  for (size_t index = 0; index < modes.size(); ++index) {
-    const Mode image = images[modes[index]];
-    size_t position = index;
-    for (; position > 0 && modes[position - 1] > image; --position) {
-      modes[position] = modes[position - 1];
-      exchange_count += algebra == Algebra::kMajorana || (modes[position] ^ image) == 1 ? 1 : 0;
-    }
-    modes[position] = image;
-  }
+  const uint32_t exchange_count = replace_by_images(algebra, images, modes);
   return convert_phase_to_sign(count_phase(algebra, modes) + 2 * exchange_count);
 }
 

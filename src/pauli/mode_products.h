@@ -1,0 +1,55 @@
+#pragma once
+
+#include <cstdint>
+#include <span>
+
+#include "pauli/basis.h"
+
+// Plain products of modes in ascending order, without the phase that makes a string Hermitian. Reordering such a
+// product multiplies it by -1 for each exchange of two anticommuting modes.
+namespace paulimesh {
+
+struct MergedModes {
+  uint32_t length = 0;
+  uint32_t exchange_count = 0;
+};
+
+// Writes the product of `left` and `right` to `output`, which has room for both and overlaps neither.
+inline MergedModes merge_modes(Algebra algebra, std::span<const Mode> left, std::span<const Mode> right, Mode* output) {
+  uint32_t length = 0;
+  uint32_t exchange_count = 0;
+  size_t position = 0;
+  for (const Mode mode : left) {
+    while (position < right.size() && right[position] < mode) output[length++] = right[position++];
+    if (algebra == Algebra::kMajorana) {
+      exchange_count += position;
+    } else if (position > 0 && (right[position - 1] ^ mode) == 1) {
+      ++exchange_count;
+    }
+    if (position < right.size() && right[position] == mode) {
+      // A later mode of `left` meets this one before it cancels, so it stays counted in `position`.
+      ++position;
+    } else {
+      output[length++] = mode;
+    }
+  }
+  while (position < right.size()) output[length++] = right[position++];
+  return {length, exchange_count};
+}
+
+// Replaces `modes` by their `images` in ascending order, and returns the exchange count.
+inline uint32_t replace_by_images(Algebra algebra, std::span<const Mode> images, std::span<Mode> modes) {
+  uint32_t exchange_count = 0;
+  for (size_t index = 0; index < modes.size(); ++index) {
+    const Mode image = images[modes[index]];
+    size_t position = index;
+    for (; position > 0 && modes[position - 1] > image; --position) {
+      modes[position] = modes[position - 1];
+      exchange_count += algebra == Algebra::kMajorana || (modes[position] ^ image) == 1 ? 1 : 0;
+    }
+    modes[position] = image;
+  }
+  return exchange_count;
+}
+
+}  // namespace paulimesh
