@@ -5,6 +5,7 @@
 #include <unistd.h>
 
 #include <algorithm>
+#include <fstream>
 #include <numeric>
 #include <random>
 
@@ -30,6 +31,21 @@ bool is_port_free(uint16_t port) {
   return is_free;
 }
 
+// Returns the first port of each block, in random order. An outgoing connection may take an ephemeral port before
+// the daemon binds it, so those blocks come last.
+std::vector<uint16_t> list_blocks() {
+  uint32_t first_ephemeral_port = kEndPort;
+  uint32_t last_ephemeral_port = UINT16_MAX;
+  std::ifstream("/proc/sys/net/ipv4/ip_local_port_range") >> first_ephemeral_port >> last_ephemeral_port;
+  std::vector<uint16_t> first_ports;
+  for (uint16_t port = kFirstPort; port < kEndPort; port += kBlockSize) first_ports.push_back(port);
+  std::ranges::shuffle(first_ports, std::mt19937(std::random_device()()));
+  std::ranges::partition(first_ports, [&](uint32_t port) {
+    return port + kBlockSize <= first_ephemeral_port || port > last_ephemeral_port;
+  });
+  return first_ports;
+}
+
 }  // namespace
 
 std::vector<uint16_t> allocate_ports(size_t port_count, const std::filesystem::path& cluster_directory,
@@ -41,12 +57,11 @@ std::vector<uint16_t> allocate_ports(size_t port_count, const std::filesystem::p
   const FileLock lock(registry / "lock");
   lock.acquire_lock();
 
-  constexpr size_t kBlockCount = (kEndPort - kFirstPort) / kBlockSize;
-  const size_t first_block_index = std::random_device()();
   std::vector<uint16_t> ports;
-  for (size_t offset = 0; offset < kBlockCount && ports.size() < port_count; ++offset) {
+  for (const uint16_t first_port : list_blocks()) {
+    if (ports.size() >= port_count) break;
     std::vector<uint16_t> block(kBlockSize);
-    std::iota(block.begin(), block.end(), kFirstPort + (first_block_index + offset) % kBlockCount * kBlockSize);
+    std::iota(block.begin(), block.end(), first_port);
     const std::filesystem::path reservation = registry / std::to_string(block.front());
     if (std::filesystem::exists(reservation) || !std::ranges::all_of(block, is_port_free)) continue;
     std::filesystem::remove(reservation);

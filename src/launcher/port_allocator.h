@@ -7,8 +7,8 @@
 
 namespace paulimesh {
 
-// Returns free loopback ports below the kernel's ephemeral range. They stay reserved against other clusters of this
-// user while `cluster_directory` exists, so that a stopped process finds its port free when it restarts.
+// Returns free loopback ports, if possible outside the ephemeral range. They stay reserved against other clusters of
+// this user while `cluster_directory` exists, so that a stopped process finds its port free when it restarts.
 std::vector<uint16_t> allocate_ports(size_t port_count, const std::filesystem::path& cluster_directory,
                                      const std::vector<uint16_t>& excluded_ports);
 
