@@ -21,7 +21,7 @@ constexpr double kOvercommitFraction = 0.05;
 constexpr double kColocationFraction = 0.1;
 constexpr size_t kMaxStartCountPerPass = 512;
 
-// Whose resources count as available: those of no other run, of the runs that have to give way, or of all.
+// Whose resources count as available: those of no other run, of the runs that may be evicted, or of all.
 enum class Access : uint8_t { kFree, kEvict, kWait };
 
 struct Candidate {
@@ -53,8 +53,8 @@ bool may_evict(const Plan& plan, const RunPlan& run, bool needs_whole_workers, c
   if (!run.is_critical) return false;
   // It was sized before the other jobs were known.
   if (other.is_spread())
-    return is_young(plan, other) && other.attempt->members.size() > size_t{2} * other.size.worker_count;
-  return other.attempt->members.size() == 1 && (needs_whole_workers || is_young(plan, other)) &&
+    return is_cheap_to_restart(plan, other) && other.attempt->members.size() > size_t{2} * other.size.worker_count;
+  return other.attempt->members.size() == 1 && (needs_whole_workers || is_cheap_to_restart(plan, other)) &&
          (needs_whole_workers ? 1 : 4) * other.cost.thread_seconds < run.cost.thread_seconds / run.size.worker_count;
 }
 
@@ -130,7 +130,7 @@ std::optional<Candidate> make_candidate(const Plan& plan, WorkerPlan& worker, co
         access == Access::kWait || (access == Access::kEvict && may_evict(plan, run, needs_whole_workers, *other));
     const double other_bytes = is_leaving ? get_reserved_bytes(other->attempt->members[index]) : 0;
     bytes += other_bytes;
-    releasable_bytes += !other->is_running() || is_young(plan, *other) ? other_bytes : 0;
+    releasable_bytes += !other->is_running() || is_cheap_to_restart(plan, *other) ? other_bytes : 0;
     if (!needs_whole_workers) continue;
     if (other == worker.owner && !is_leaving) return std::nullopt;
     if (other == worker.owner || !is_tolerated(plan, run, *other)) colocated_seconds += other->cost.thread_seconds;
@@ -255,10 +255,11 @@ Placement find_placement(Plan& plan, const PlacementRequest& request, Access acc
   return best_placement;
 }
 
-// Clears the assigned worker as far as necessary, of the latest runs first. It suspends runs that neither are young nor
-// end soon, and adds the young ones to `young_runs`. Returns whether the run can have the worker once those are gone.
+// Clears the assigned worker as far as necessary, of the latest runs first. It suspends runs that neither are cheap to
+// restart nor end soon, and adds those that are cheap to restart to `restartable_runs`. Returns whether the run can
+// have the worker once those are gone.
 bool clear_worker(Plan& plan, const RunPlan& run, const Assignment& assignment, bool needs_whole_workers,
-                  std::vector<RunPlan*>& young_runs) {
+                  std::vector<RunPlan*>& restartable_runs) {
   const WorkerPlan& worker = plan.get_worker(assignment.worker);
   double missing_bytes =
       static_cast<double>(assignment.memory_bytes) - get_free_bytes(plan, worker, run, needs_whole_workers);
@@ -266,24 +267,26 @@ bool clear_worker(Plan& plan, const RunPlan& run, const Assignment& assignment, 
   bool awaits_owner = false;
   auto members = worker.members;
   std::ranges::sort(members, std::greater(), [&](const auto& entry) {
-    return std::tuple(!entry.first->is_running(), is_young(plan, *entry.first), get_start_order(entry.first));
+    return std::tuple(!entry.first->is_running(), is_cheap_to_restart(plan, *entry.first),
+                      get_start_order(entry.first));
   });
   for (const auto& [other, index] : members) {
     const bool lacks_memory = missing_bytes > pending_bytes;
-    const bool is_obstructing = needs_whole_workers && (other == worker.owner || !is_tolerated(plan, run, *other));
-    if (other == &run || !(lacks_memory || is_obstructing) || !may_evict(plan, run, needs_whole_workers, *other))
+    const bool has_conflict = needs_whole_workers && (other == worker.owner || !is_tolerated(plan, run, *other));
+    if (other == &run || !(lacks_memory || has_conflict) || !may_evict(plan, run, needs_whole_workers, *other))
       continue;
     const double bytes = get_reserved_bytes(other->attempt->members[index]);
     // A trial may be about to end.
-    if (other->is_running() && is_young(plan, *other) && (other->cost.is_known || !is_tolerated(plan, run, *other))) {
-      young_runs.push_back(other);
+    if (other->is_running() && is_cheap_to_restart(plan, *other) &&
+        (other->cost.is_known || !is_tolerated(plan, run, *other))) {
+      restartable_runs.push_back(other);
       missing_bytes -= bytes;
       continue;
     }
     if (other->is_running() && !is_tolerated(plan, run, *other))
       plan.suspend_run(*other, lacks_memory ? "for lack of memory" : "to leave a worker to a larger job");
     pending_bytes += bytes;
-    awaits_owner |= is_obstructing && other == worker.owner;
+    awaits_owner |= has_conflict && other == worker.owner;
   }
   return missing_bytes <= 0 && !awaits_owner;
 }
@@ -334,13 +337,13 @@ Placement find_free_placement(Plan& plan, const PlacementRequest& request) {
 Acquisition acquire_placement(Plan& plan, const PlacementRequest& request) {
   Acquisition acquisition{find_placement(plan, request, Access::kEvict)};
   acquisition.is_ready = !acquisition.placement.empty();
-  std::vector<RunPlan*> young_runs;
+  std::vector<RunPlan*> restartable_runs;
   for (const Assignment& assignment : acquisition.placement) {
-    acquisition.is_ready &=
-        clear_worker(plan, *request.run, assignment, is_exclusive(*request.run, request.worker_count), young_runs);
+    acquisition.is_ready &= clear_worker(plan, *request.run, assignment,
+                                         is_exclusive(*request.run, request.worker_count), restartable_runs);
   }
   if (!acquisition.is_ready) claim_placement(plan, *request.run, acquisition.placement);
-  for (RunPlan* run : young_runs) {
+  for (RunPlan* run : restartable_runs) {
     if (acquisition.is_ready && run->attempt != nullptr) plan.discard_run(*run, "to leave a worker to another job");
   }
   return acquisition;

@@ -24,7 +24,7 @@ struct Acquisition {
   bool is_ready = false;  // Otherwise the run has claimed the placement, from which other runs have yet to leave.
 };
 
-// Evicts the runs that have to give way, if no free placement exists.
+// Evicts the runs that may be evicted, if no free placement exists.
 Acquisition acquire_placement(Plan& plan, const PlacementRequest& request);
 // Starts the run at its size. If it lacks memory or workers, it claims those that are free first, and from then on goes
 // before the other waiting runs. `extra_run_limit` allows that many runs beyond a worker's threads, for every four.

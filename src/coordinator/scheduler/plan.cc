@@ -220,7 +220,7 @@ bool is_ready(const Plan& plan, const RunPlan& run) {
   return may_start;
 }
 
-bool is_young(const Plan& plan, const RunPlan& run) {
+bool is_cheap_to_restart(const Plan& plan, const RunPlan& run) {
   const double max_seconds = kMinTimeSliceSeconds + kMaxPilotWaitSeconds;
   // An adopted attempt is older than its `started_at`.
   return plan.state.now < run.job->get_record().started_at.value_or(0) + max_seconds ||

@@ -129,7 +129,7 @@ bool is_ready(const Plan& plan, const RunPlan& run);
 // Whether the run is long enough to wait for the pilots of the jobs that were submitted with it.
 bool awaits_other_pilots(const Plan& plan, const RunPlan& run);
 // Whether so little of the attempt's work is unsaved that repeating it is better than waiting for a save.
-bool is_young(const Plan& plan, const RunPlan& run);
+bool is_cheap_to_restart(const Plan& plan, const RunPlan& run);
 // The order of precedence for memory.
 std::tuple<double, uint64_t, uint32_t> get_start_order(const RunPlan* run);
 // Returns the member's reservation, with what the worker has added to it.

@@ -68,9 +68,9 @@ void update_reservation(Plan& plan, const RunPlan& run, MemberState& member) {
 }
 
 struct MemoryStatus {
-  bool lacks_memory = false;    // The reservations do not suffice.
-  bool has_outgrown = false;    // Nor would all of the members' plannable memory.
-  bool exceeds_worker = false;  // Already in the next step.
+  bool lacks_memory = false;              // The reservations do not suffice.
+  bool exceeds_plannable_memory = false;  // Nor would all of the members' plannable memory.
+  bool exceeds_worker = false;            // Already in the next step.
   bool is_exclusive = true;
   double plannable_bytes = 0;
 };
@@ -90,7 +90,7 @@ MemoryStatus get_memory_status(Plan& plan, const RunPlan& run) {
     status.is_exclusive &= worker.members.size() == 1;
   }
   status.lacks_memory |= missing_bytes > 0;
-  status.has_outgrown =
+  status.exceeds_plannable_memory =
       run.cost.operator_bytes + run.cost.table_bytes * run.attempt->members.size() > status.plannable_bytes ||
       status.exceeds_worker;
   return status;
@@ -106,11 +106,11 @@ uint32_t get_min_growth(const RunPlan& run, uint32_t max_count) {
 
 // Finds other workers for an attempt that cannot stay as it is, or else stops it. Returns whether its present
 // placement is the best that it can have.
-bool relocate_or_stop_attempt(Plan& plan, RunPlan& run, bool must_leave, bool has_outgrown) {
+bool relocate_or_stop_attempt(Plan& plan, RunPlan& run, bool must_leave, bool exceeds_plannable_memory) {
   ActiveAttempt& attempt = *run.attempt;
   const uint32_t max_count = get_job_capacity(plan.state, run.job->get_record()).worker_count;
-  const uint32_t min_count =
-      std::max(run.min_worker_count, has_outgrown ? std::min(get_min_growth(run, max_count), max_count) : 1);
+  const uint32_t min_count = std::max(
+      run.min_worker_count, exceeds_plannable_memory ? std::min(get_min_growth(run, max_count), max_count) : 1);
   const uint32_t count =
       std::max({min_count, run.size.worker_count, std::min<uint32_t>(attempt.members.size(), max_count)});
   const auto [placement, is_ready] = acquire_placement(plan, {&run, min_count, count});
@@ -121,7 +121,7 @@ bool relocate_or_stop_attempt(Plan& plan, RunPlan& run, bool must_leave, bool ha
         !must_leave &&
         predict_relocation(run, get_placement_size(placement, count > 1 ? HUGE_VAL : run.size.thread_count)).restarts;
     relocate_run(plan, run, placement, restarts, must_leave ? "drain" : "memory");
-  } else if (placement.empty() && !must_leave && is_young(plan, run)) {
+  } else if (placement.empty() && !must_leave && is_cheap_to_restart(plan, run)) {
     plan.discard_run(run, "for lack of memory");
   } else if (placement.empty() && (must_leave || is_waiting_for_memory(attempt))) {
     plan.suspend_run(run, must_leave ? "to leave a worker" : "for lack of memory");
@@ -178,8 +178,8 @@ void maintain_attempt(Plan& plan, RunPlan& run) {
   if (must_leave || has_all_memory ||
       (status.lacks_memory && (is_waiting_for_memory(attempt) || !awaits_other_pilots(plan, run)))) {
     // An attempt that cannot get more memory tries its step, whatever the estimate.
-    ignores_estimate = relocate_or_stop_attempt(plan, run, must_leave, status.has_outgrown) && status.exceeds_worker &&
-                       status.is_exclusive;
+    ignores_estimate = relocate_or_stop_attempt(plan, run, must_leave, status.exceeds_plannable_memory) &&
+                       status.exceeds_worker && status.is_exclusive;
   } else if (plan.is_fair) {
     evict_straggler(plan, run);
   }
@@ -237,7 +237,8 @@ void maintain_attempts(Plan& plan) {
   std::ranges::sort(runs, {}, get_start_order);
   for (RunPlan* run : runs) {
     if (!run->is_running()) continue;
-    const bool is_trial = run->attempt->is_trial && is_young(plan, *run) && run->cost.thread_seconds > kMinSavedSeconds;
+    const bool is_trial =
+        run->attempt->is_trial && is_cheap_to_restart(plan, *run) && run->cost.thread_seconds > kMinSavedSeconds;
     if (is_trial && run->size.thread_count > run->attempt->members.size() && awaits_other_pilots(plan, *run)) {
       plan.discard_run(*run, "to start at its size");
     } else {
