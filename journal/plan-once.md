@@ -65,6 +65,8 @@ Means over 12 seeds, or ranges over 4. Each row adds to the last, with 0.45 for 
   members hold 15 GB or more each, so a move takes longer than it saves.
 
 A light user's job once waited 15 s: the ranking of workers counted the memory of a run that was being suspended as free.
+Seed 294 of `RandomScheduleTest` found a livelock: a large run evicted a smaller one of higher priority, which evicted it again
+once its user had more usage. Size now evicts no higher priority, and a run is discarded for others at most five times.
 With the large jobs forecast at 0.3x, eight seeds have 0-3 restarts for memory and 52-216 suspensions.
 
 ## Real machines

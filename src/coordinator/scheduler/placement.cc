@@ -50,7 +50,8 @@ bool may_evict(const Plan& plan, const RunPlan& run, bool needs_whole_workers, c
   if (has_priority_over(*other.job, *run.job)) return false;
   if (run.attempt != nullptr && is_waiting_for_memory(*run.attempt) && get_start_order(&run) < get_start_order(&other))
     return true;
-  if (!run.is_critical) return false;
+  // A job with a higher priority would evict this run again as soon as the usages change.
+  if (!run.is_critical || other.job->get_record().priority > run.job->get_record().priority) return false;
   // It was sized before the other jobs were known.
   if (other.is_spread())
     return is_cheap_to_restart(plan, other) && other.attempt->members.size() > size_t{2} * other.size.worker_count;

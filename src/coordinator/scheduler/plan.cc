@@ -16,6 +16,7 @@ constexpr double kShortRunsPerThread = 4;
 constexpr double kPilotWaitFraction = 0.2;
 constexpr double kMaxPilotWaitSeconds = 5;
 constexpr double kMaxTrialDelaySeconds = 1;
+constexpr uint32_t kMaxDiscardCount = 5;
 
 double round_for_log(double value) { return std::round(1000 * value) / 1000; }
 
@@ -221,6 +222,8 @@ bool is_ready(const Plan& plan, const RunPlan& run) {
 }
 
 bool is_cheap_to_restart(const Plan& plan, const RunPlan& run) {
+  // From then on it keeps its work, so that every run advances.
+  if (run.job->history->runs.at(run.index).discard_count >= kMaxDiscardCount) return false;
   const double max_seconds = kMinTimeSliceSeconds + kMaxPilotWaitSeconds;
   // An adopted attempt is older than its `started_at`.
   return plan.state.now < run.job->get_record().started_at.value_or(0) + max_seconds ||

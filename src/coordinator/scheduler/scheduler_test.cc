@@ -222,6 +222,18 @@ TEST(PlanTest, EqualRunsGetSimilarSizesDespiteTheirPilotsTimings) {
   EXPECT_THAT(cluster.get_status(job_id).workers, SizeIs(AllOf(Ge(7), Le(8))));
 }
 
+TEST(PlanTest, ALargeRunDoesNotEvictAJobOfHigherPriority) {
+  SimulatedCluster cluster(4, 4, kMemoryBytes);
+  constexpr uint64_t kWorkerTermCount = kMemoryBytes / kSimulatedBytesPerTerm;
+  SimulatedJob job{.term_count = kWorkerTermCount * 7 / 10, .thread_seconds = 400, .step_count = 2};
+  job.settings.worker_count = 1;
+  cluster.submit_job(job);
+  cluster.advance_time(10);
+  cluster.submit_job({.user = "bob", .term_count = 3 * kWorkerTermCount, .thread_seconds = 3000, .priority = -1});
+  ASSERT_TRUE(cluster.run_until_idle());
+  EXPECT_EQ(cluster.count_events("attempt_suspended"), 0);
+}
+
 TEST(PlanTest, TheLongestRunGetsTheFastestWorker) {
   SimulatedCluster cluster(0, 1, kMemoryBytes);
   for (const auto& [name, speed] : {std::pair("w0", 0.7), std::pair("w1", 1.4), std::pair("w2", 1.0)}) {
