@@ -79,6 +79,25 @@ fullest worker had 1.06-1.21 times the mean in eight of nine, and 1.35 in one; s
 on all 64 took 92 s, with 30% crossing. Four of its late steps took about 17 s more than others, and it moved 1.07 times its
 peak terms. A smaller run on 64 workers shows the cause: the pilot's map reaches an imbalance of 1.7, and its corrections drift again.
 
+### Streamed rounds
+
+The first model made Floquet jobs up to twice as slow as the earlier pilot planner. Fine cells make many gates cross for some
+label, and a streamed term is suspended at each of those, whatever its magnitude. Charging that, at 4e8 terms; each figure is one run
+on another group of machines:
+
+| Branches for a suspension | Seconds on 2 | Seconds on 4 | Phases on 4 | Fullest of 4 |
+|---|---|---|---|---|
+| 0 | 13.6, 22.9 | 13.6, 14.6, 16.6 | 2,300-2,624 | 1.22-1.30 |
+| 1.5 (kept) | 13.9, 14.4 | 11.1, 11.5, 11.6 | 654-1,128 | 1.22-1.32 |
+| 5 | 14.4, 13.8 | 10.4, 12.3, 10.2 | 654-840 | 1.32-1.33 |
+| 1.5, half as many random branches | 14.4, 16.5 | 12.3, 9.9, 12.6 | 790-990 | 1.11-1.33 |
+
+Charging phases 100 times as much instead had changed nothing (70-76 s at 2e9 terms on 4 machines). The fullest worker is counted at
+the peak within a step, which the samples between steps do not show.
+
+Without a pilot, a random circuit with large angles went from a planned 1.07 to 1.35 in one step, and to 1.40 after the next plan.
+More random branches in the forecast did not help, so such a run now gets the random map after its first failed plan.
+
 ## Limits
 
 - **Label 0** holds 0.03% of a quench's terms at 2e7 stored terms, and 0.15% with a group of order 8; 0.2-0.4% of the work.

@@ -41,6 +41,8 @@ bool BalancePolicy::record_step(const Progress& progress) {
     imbalance =
         std::max(imbalance, static_cast<double>(progress.worker_term_counts[rank]) / term_count / fractions_[rank]);
   }
+  is_unpredictable_ = plan_.covers_later_sizes == 0 && !previous_imbalance_ &&
+                      imbalance > std::max(kMaxImbalance, plan_.peak_imbalance + kMinImbalanceRise);
   const double drift = std::max(0.0, imbalance - previous_imbalance_.value_or(imbalance));
   if (progress.stored_term_count >= large_term_count_) relative_times_.resize(fractions_.size(), 1);
   // The step after a move builds the caches again, so its times are not typical.

@@ -29,6 +29,8 @@ class BalancePolicy {
   // Returns whether a plan is due before the next step.
   bool record_step(const Progress& progress);
 
+  // Whether a map that was planned without a pilot became uneven in its first step, as the next one would too.
+  [[nodiscard]] bool is_unpredictable() const { return is_unpredictable_; }
   // Each worker's typical busy time over the mean. Empty if the steps were too small to show the workers' speeds.
   [[nodiscard]] const std::vector<double>& get_relative_times() const { return relative_times_; }
   // The avoidable time that the mean worker has waited for the slowest one, since the plan.
@@ -46,6 +48,7 @@ class BalancePolicy {
   std::vector<std::vector<double>> recent_times_;  // By rank and step, over the step's mean.
   std::vector<double> relative_times_;
   double lost_seconds_ = 0;
+  bool is_unpredictable_ = false;
 };
 
 }  // namespace paulimesh

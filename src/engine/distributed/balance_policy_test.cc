@@ -45,6 +45,17 @@ TEST(BalancePolicyTest, GrowthOutdatesOnlyAPlanWithoutAPilot) {
   EXPECT_FALSE(make_policy({.term_count = kTermCount / 100, .covers_later_sizes = 1}).record_step(make_progress(1)));
 }
 
+TEST(BalancePolicyTest, OnlyAnUnevenFirstStepWithoutAPilotIsUnpredictable) {
+  const auto is_unpredictable = [](uint64_t has_pilot, const std::vector<double>& imbalances) {
+    BalancePolicy policy = make_policy({.term_count = kTermCount, .covers_later_sizes = has_pilot});
+    for (const double imbalance : imbalances) policy.record_step(make_progress(imbalance));
+    return policy.is_unpredictable();
+  };
+  EXPECT_TRUE(is_unpredictable(0, {1.3}));
+  EXPECT_FALSE(is_unpredictable(1, {1.3}));
+  EXPECT_FALSE(is_unpredictable(0, {1.1, 1.3}));
+}
+
 TEST(BalancePolicyTest, PlansOnceWaitingHasCostMoreThanPlanning) {
   const auto count_steps = [](uint64_t term_count, double earlier_lost_seconds) {
     BalancePolicy policy = make_policy({.term_count = term_count, .seconds = 0.9}, earlier_lost_seconds);
