@@ -54,3 +54,27 @@ pass removes small terms. I first removed all below a fraction of the cutoff. At
 A quarter seemed safe, until a change in the compiler gave the mirrored circuit other probes: then 1/4 and 1/8 both failed.
 The loss comes from a term whose tangent cancels by chance while it carries an adjoint, so such terms now stay until the
 sweep. That is both more accurate and faster than a fraction.
+
+## Tangents that cancel by chance
+
+Removing the parameter's index from the hash of the probes made two convergence tests fail: a derivative of -0.5 came out
+as 0. The tests had passed by a favorable draw. Two contributions to a string's tangent can cancel to below the cutoff,
+and at Clifford angles nothing else keeps that string. The hash now has the parameter's rank of first use, and the cause
+is fixed as follows.
+
+The table counts the failures of the convergence tests over 40 seeds of the hash. The error is the worst one over the
+tests' tolerance, and the work is the branch count of `ansatz` at cutoff 3e-6.
+
+| Rule | Failures at Clifford angles | Others | Error | Work |
+|---|---|---|---|---|
+| None | 24 | 31 | 10.6 | 1 |
+| Evenly spaced probes (24 seeds) | 4 | 15 | | |
+| The tangent keeps 1/4 of its partial sums | 0 | 5 | 1.5 | 1.37 |
+| 1/2, in the forward pass only | 15 | 1 | 21.8 | 1.53 |
+| 1/4, backward only for terms with an adjoint | 0 | 5 | 1.3 | 1.20 |
+| Also only if the coefficient is smaller | 0 | 7 | 1.3 | 1.07 |
+| **Also at most 64 times the cutoff** | 0 | 8 | 1.3 | 1.04 |
+
+The backward pass cannot undo a raised tangent. Without the last limit, that made a test at cutoff 1e-12 about ten times
+slower. With the chosen rule, none of 12,000 draws at Clifford angles lost a derivative; without it, each series of 300
+did. The remaining failures are at generic angles, where the error reaches 134 times the cutoff.

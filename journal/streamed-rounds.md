@@ -85,5 +85,53 @@ A streamed round reads and writes each term once. At the 54 GB/s of a streaming 
 moving terms and 11% gate masks and hashes; and the threads are busy for only two thirds of its 0.3 s. The sweeps use
 about 60% of the processors, and their points differ much in size.
 
-Streaming needs whole components on one worker. Sending them there would bound the message phases of a round, but would
-move terms whose partner is local, so several workers keep the indexed rounds.
+## Compact keys and a faster kernel
+
+The night's Floquet jobs never streamed, because they have 288 modes. Keys now have a bit only for each mode in use, and
+the terms stay in buckets between steps, also on several workers. Figures are from 8-core Zen 5 virtual machines, whose
+speed varies by 30% within minutes; each row compares runs of the same minutes.
+
+| Change | Measured on | Before | After |
+|---|---|---|---|
+| Compact keys; no table between steps | Floquet, 4.5e8 terms | 69 s, 44 bytes per term | 22 s, 15.6 |
+| Signs, hashes and lookups on vectors, from 16-byte loads | `ansatz` | 2.28 s | 1.89 s |
+| Keys stored to the byte; gate offsets in the sources | Floquet, 1e8 | 4.2 s, 16.9 bytes | 3.9 s, 14.6 |
+| Batches of 1,280 terms instead of 640 | Floquet, 1e8 | 3.9 s | 3.8 s |
+| 12 index entries for each term instead of 6 (10 are used) | Floquet, 1e8 | 3.9 s | 3.4 s |
+| Prefetching the next batch, with the last two changes | `ansatz` | 1.74 s | 1.46 s |
+| 512 buckets instead of up to 4,096 (384 are used) | Floquet, 4.5e8, user time | 1 | 0.91 |
+| Chunks of up to 12 KB instead of 1.5 KB | the same, with 256 buckets | 1 | 0.92 |
+
+Against 313fcf2, in three to five alternating runs:
+
+| Job | 313fcf2, s | Now, s | Speed-up | Bytes per term |
+|---|---|---|---|---|
+| Floquet, 4.5e8 | 63-65 | 12.2-14.8 | 5.2 | 43.7 to 13.5 |
+| `kicked_ising` | 0.42-0.45 | 0.14-0.15 | 2.8 | 54.6 to 17.7 |
+| `heisenberg` | 0.65-0.80 | 0.45-0.54 | 1.3 | 29.4 to 19.5 |
+| `disorder` | 1.53-1.80 | 1.15-1.29 | 1.4 | 31.6 to 20.4 |
+| `ansatz` | 2.32-2.58 | 1.75-2.36 | 1.3 | 34.6 to 30.5 |
+
+Floquet at 1.9e9 terms fits one machine, in 82 s and 24.3 GB. `ansatz` misses its goal of 1.5x. Its profile is flat:
+moving terms 29%, rotations 22%, branch tests and signs 15%, first touches of pages up to 13%. With eight threads, updating
+a cache line in memory takes 18 ns, which is about 6 ns for each term and round; Floquet takes about 45.
+
+### One coset at a time
+
+I tried a standalone kernel on its most favorable case, the X round of a Floquet operator of 1.3e6 terms. A term's key is
+its subset of the component's gates, which indexes an array directly, and a component has one factor for each gate. It
+took 19.5 ns for each branch, without grouping the terms or converting their keys, against about 22 ns for all of that work
+in the vector kernel. A component has only 6.3 terms on average, so its loops are too short to predict. It was not adopted.
+
+## Streamed rounds on several workers
+
+Floquet at 4.5e8 terms, on separate machines whose exchanges take 5-10 ms.
+
+| Attempt, on four machines | Before | After |
+|---|---|---|
+| 1,024 buckets instead of 384, so that an exchange has several tasks | 15.3 s | 11.4 s |
+| 1e7 terms in progress instead of 2e6 (later, on a slower network) | 16.6 s, 19 bytes per term | 12.7 s, 22 |
+| 16 exchange batches instead of 8 | 16.0 s | 17.7 s; not kept |
+| Reusing the memory of suspended batches | 16.3 s | 16.0 s and a byte more; not kept |
+| Batches of 2,048 instead of 4,096 terms | 16.0 s | 18.4 s; not kept |
+
