@@ -34,6 +34,7 @@ struct WindowRule {
   uint64_t min_free_bytes_per_column;
 };
 constexpr std::array<WindowRule, 2> kWindowRules = {{{24, 1 << 19, 256}, {6, 1 << 22, 1024}}};
+constexpr double kWindowGrowth = 3;  // The growth of the term count in a round that the rules allow for.
 constexpr uint64_t kMaxWindowTermCount = 1 << 24;
 // A bucket is too large if it would keep the other threads waiting, or if its batch would not fit the memory.
 constexpr uint64_t kMinOversizedBucketSize = 16384;
@@ -87,7 +88,9 @@ RoundPlan plan_round(WorkerOperator& state, BucketedTerms& terms, double expecte
       choose_bucket_count(state, static_cast<uint64_t>(static_cast<double>(terms.get_term_count()) *
                                                        std::min(expected_growth, kMaxExpectedGrowth)));
   words[kPeakTermCount] = peak_term_count;
-  words[kInvertedFreeBytes] = ~state.budget.get_free_bytes();
+  words[kInvertedFreeBytes] =
+      ~static_cast<uint64_t>(static_cast<double>(std::min<uint64_t>(state.budget.get_free_bytes(), INT64_MAX)) /
+                             std::max(1.0, expected_growth / kWindowGrowth));
   for (size_t position = 0; position < position_count; ++position)
     words.push_back(test_bit(terms.get_support(), position) ? 1 : 0);
   words.insert(words.end(), own_sizes.begin() + terms.get_hash_count(), own_sizes.end());

@@ -13,6 +13,8 @@ constexpr double kMinDensityWithLongKeys = 0.5;
 constexpr size_t kMinRoundsPerTableRead = 2;
 // Each thread has a StreamWorkspace and partly filled chunks, which must not bring a refusal forward.
 constexpr uint64_t kMinFreeBytesPerThread = 4 << 20;
+// On several workers, at least a few buckets wait for messages, and a round may multiply their terms.
+constexpr uint64_t kMinFreeBytesForMessages = 256 << 20;
 constexpr size_t kMaxLocalObservableTermCount = 16;
 
 bool is_round(const Operation& operation) { return std::holds_alternative<Round>(operation); }
@@ -57,6 +59,8 @@ bool StreamingPolicy::prefers_streaming(const ScalingSpan& first_span, bool has_
   // Without byte shuffles, a NibbleMatrix is slow.
   if (std::min(options_.instruction_set, detect_instruction_set()) == InstructionSet::kBaseline) return false;
   if (!has_buckets && state_.budget.get_free_bytes() / kMinFreeBytesPerThread < state_.pool.get_thread_count())
+    return false;
+  if (!has_buckets && state_.workers.get_size() > 1 && state_.budget.get_free_bytes() < kMinFreeBytesForMessages)
     return false;
   if (step_.term_count >= rejected_term_count_ / 2) return false;
   const auto round_count = static_cast<size_t>(std::ranges::count_if(step_.operations, is_round));
