@@ -102,7 +102,8 @@ speed varies by 30% within minutes; each row compares runs of the same minutes.
 | 512 buckets instead of up to 4,096 (384 are used) | Floquet, 4.5e8, user time | 1 | 0.91 |
 | Chunks of up to 12 KB instead of 1.5 KB | the same, with 256 buckets | 1 | 0.92 |
 
-Against 313fcf2, in three to five alternating runs:
+Against 313fcf2, in three to five alternating runs, before the
+[limit on cancellation](gradients.md#tangents-that-cancel-by-chance) added 4% to the branches of `ansatz`:
 
 | Job | 313fcf2, s | Now, s | Speed-up | Bytes per term |
 |---|---|---|---|---|
@@ -135,3 +136,16 @@ Floquet at 4.5e8 terms, on separate machines whose exchanges take 5-10 ms.
 | Reusing the memory of suspended batches | 16.3 s | 16.0 s and a byte more; not kept |
 | Batches of 2,048 instead of 4,096 terms | 16.0 s | 18.4 s; not kept |
 
+**The scaling goals of 1.4x, 2.2x and 3.5x on 2, 4 and 8 machines are missed.** One machine takes 13-18 s, depending on the
+machine; two take 14 s and four 11-12 s. Spread these jobs only for memory. The measured causes:
+
+- Four machines need 1.6-1.7 times the processor time of one. Every term pays about half a branch and two phases for each
+  crossing gate that it anticommutes with, whether or not its own partner is remote. Maps that made many gates crossing
+  for a few labels took 16-33 s on two machines, 15-23 s on four and 15-23 s on eight, so the planner now charges for them.
+  Eight machines were not measured after that.
+- The slowest machine sets the pace, and was busy 1.1-1.4 times as long as the mean.
+- The speed is at most the window divided by the latency. With ample free memory the window now has a sixth of the terms,
+  which took 26-33 bytes per term on four machines with those maps, and 18 at 1.9e9 terms. The small window takes 19.
+
+The window at first ignored the growth within a round, so a dense job was refused with 58 MiB and succeeded with 54.
+Rounding the values on the wire was not built: the exchanges are bound by latency, at about 30 MB/s for each worker.
