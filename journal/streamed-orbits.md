@@ -57,7 +57,9 @@ are state vectors, and the last two are runs at 30 to 50 times finer cutoffs, fo
 | `hubbard_sweep_6x6` | 0.99 | 0.98 | 1.01 | 0.99, 1.02, 0.98 |
 
 Symmetric gates share a probe, so their tangents partly cancel, and small angles missed the limits. Shared probes are
-therefore 3 times larger near zero and 1.5 times elsewhere. The worst single cutoff has 1.75 times the error.
+therefore 3 times larger near zero and 1.5 times elsewhere. The table predates the
+[limit on cancellation](gradients.md#tangents-that-cancel-by-chance). With it, small angles have 0.21 and 0.20, the other
+state-vector rows change by at most 0.02, and their worst single cutoff has 1.19.
 
 ## Several workers
 
