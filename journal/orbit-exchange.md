@@ -10,6 +10,9 @@ quench of 5.6e9 terms took 199 s.
 All times below are from eight 8-core machines without checkpoints. Their speeds differ by up to 1.5x, the planner's maps differ
 between runs, and single runs vary by 20%. Every run gave the digest of the others and, where that ran, of one machine.
 
+**A fault inflates nearly all these times.** While they were measured, every nonempty message was sent as a size frame and a stripe, after
+a wrong change of the stripe count. The unit test of the transport would have shown it, but I ran it late. Only the 57 and 83 s runs, and the column of empty messages are free of it. The comparison of stripe sizes is void.
+
 ## Roofline
 
 One exchange in which each machine sends to and receives from its peers, as the median in ms:
@@ -20,7 +23,7 @@ One exchange in which each machine sends to and receives from its peers, as the 
 | 3 | 1.3-1.8 | 1.9-3.0 | 2.4-3.9 | 4.6-8.7 | |
 | 7 | 1.9-3.4 | 3.1-6.1 | 4.9-7.1 | 7.8-15.5 | 14-21 |
 
-Spinning instead of sleeping gains nothing, and neither do stripes from 256 KiB on instead of 32 KiB.
+Spinning instead of sleeping gains nothing.
 
 | Step | Computing | Bytes at 120 MB/s | Phases at 3.5 ms | Measured |
 |---|---|---|---|---|
@@ -35,7 +38,7 @@ first six such gates of their string, but about 30 sources in 8e6 have 15 to 18,
 
 ## What each change gains
 
-| Change | `hubbard`, 4.4e8 terms | periodic, 1e9 terms |
+| Change | `hubbard`, 4.4e8 terms | periodic, 2.1e8 stored terms |
 |---|---|---|
 | Links instead of term ids, messages only to neighbors, no message thread | | 83 s; 23 bytes for each pair |
 | Rounded addends | 25 s; 5.9 bytes, 3,800 phases | 57 s; 8.2 bytes |
@@ -46,8 +49,10 @@ first six such gates of their string, but about 30 sources in 8e6 have 15 to 18,
 190 MB from each at 1e8 terms on 16 workers. Now both sides number a shard's announcements, and the next step refers to that number,
 mostly in four bits. No worker knows another's ids. The receiver keeps the slots of its links.
 
-**Rounding.** An addend is rounded to a power of two between cutoff/64 and cutoff/32, so a value fits one byte. It gained 1.45x, above
-the 1.3x that a change of the arithmetic has to gain. It applies to local pairs too. The test of one step allows 1% in the term count
+**Rounding.** An addend is rounded to a power of two between cutoff/64 and cutoff/32, so a value fits one byte. It gained 1.45x at
+first. With one phase for each gate, alternating runs of the periodic job at 7.8e8 stored terms took 88, 103 and 109 s with it, and 148, 129 and
+151 s without: 1.42x, above the 1.3x that a change of the arithmetic has to gain. At 2.1e8 stored terms it then gained nothing (36-46 s against
+35-38). It applies to local pairs too. The test of one step allows 1% in the term count
 and 0.1% in the truncated norm; whole runs differ by 0.3% in their pairs. The last value of the periodic job moved by 1.2e-3, and that
 of `hubbard` by 4.6e-3 between two starts of the rounding, as it does when the cutoff changes by 0.1%. Rounding starts only when the
 skipped norm is large, since its noise in the norm has either sign. Exact addends remain for smaller operators, in the same code.
@@ -82,3 +87,9 @@ A probable cause is that the late phases then carry data in several batches, whi
   repeat its key arithmetic. Keys are still about half of the bytes.
 - **Keeping caches through a move.** A move costs one step with keys, and the planner now moves early and rarely.
 
+## Against the targets
+
+With that fault, single runs of about 1e9 terms took 107 s on one machine and 58 s on eight for the quench (1.8x), and 125 s and 30-46 s for the
+periodic job (2.7-4.2x; the single machine was disturbed). The target is 4x. `hubbard` took 13.5-19 s, and the halo 11 s. Phases bind: 2,100
+to 3,900 of them, against 4 to 15 s of computing. Two and four machines were not measured. Fewer batches from 16 peers on follow from the cost of a
+message, and were not measured either.

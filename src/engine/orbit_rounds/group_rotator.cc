@@ -14,7 +14,10 @@ constexpr size_t kMaxBranchesPerShard = 1 << 14;
 constexpr size_t kExpectedSlotsPerBranch = 4;  // Before a group's first use.
 constexpr size_t kMinSlotsPerShard = 1 << 8;
 constexpr size_t kMinShardsPerThread = 16;
-constexpr size_t kMaxShardCount = 2 << 16;  // See Frames::shard_hash.
+constexpr size_t kMinTermsPerThread = 1 << 11;  // A group takes less time on fewer terms than waking a thread.
+constexpr size_t kListBytesPerBranch = 20;      // With its share of a record.
+constexpr uint64_t kMaxStateRatio = 4;          // Of the open shards to all other memory, until a group has crossed.
+constexpr size_t kMaxShardCount = 2 << 16;      // See Frames::shard_hash.
 constexpr size_t kShardGrowthFactor = 4;
 // Each stage of a crossing shard has a fixed cost for each peer, so these shards are larger.
 constexpr size_t kMaxTermsPerCrossingShard = 1 << 17;
@@ -53,9 +56,10 @@ void GroupRotator::report_resources(StepTotals& totals, double growth) const {
   const double available_bytes =
       static_cast<double>(budget.get_free_bytes()) + static_cast<double>(budget.get_used_bytes());
   const uint64_t other_bytes = budget.get_required_bytes() - state_budget_.get_used_bytes();
+  const uint64_t state_bytes = max_state_bytes_ != 0 ? max_state_bytes_ : kMaxStateRatio * other_bytes;
   for (size_t index = 0; index < totals.pass_shortage_counts.size(); ++index)
     totals.pass_shortage_counts[index] =
-        growth * static_cast<double>(other_bytes + (max_state_bytes_ >> index)) > available_bytes ? 1 : 0;
+        growth * static_cast<double>(other_bytes + (state_bytes >> index)) > available_bytes ? 1 : 0;
 }
 
 void GroupRotator::record_totals(const StepTotals& totals) {
@@ -65,15 +69,21 @@ void GroupRotator::record_totals(const StepTotals& totals) {
   if (pass_count_ > 1) shard_states_.clear();
 }
 
+size_t GroupRotator::count_useful_threads() const {
+  const size_t slot_count = terms_.table->get_store().get_blocks().size() * kBlockSize;
+  // Before the first scaling pass, the term count is unknown. One worker may hold all terms.
+  const size_t term_count = mean_term_count_ == 0 ? slot_count : mean_term_count_ * terms_.workers.get_size();
+  return std::min<size_t>(terms_.pool.get_thread_count(), 1 + term_count / kMinTermsPerThread);
+}
+
 size_t GroupRotator::choose_shard_count(const CachedGroup& group) const {
   size_t min_count = std::max(mean_term_count_ / kMaxTermsPerCrossingShard,
                               std::min(kMinShardsPerThread * mean_thread_count_, mean_term_count_ / kMinSlotsPerShard));
   if (!group.table.has_crossing_gate()) {
     const size_t slot_count = terms_.table->get_store().get_blocks().size() * kBlockSize;
     const size_t branch_count = group.shards.empty() ? slot_count / kExpectedSlotsPerBranch : group.branch_count.load();
-    min_count =
-        std::max(branch_count / kMaxBranchesPerShard,
-                 std::min(kMinShardsPerThread * terms_.pool.get_thread_count(), slot_count / kMinSlotsPerShard));
+    min_count = std::max(branch_count / kMaxBranchesPerShard,
+                         std::min(kMinShardsPerThread * count_useful_threads(), slot_count / kMinSlotsPerShard));
   }
   size_t shard_count = 2;
   while (shard_count < std::min(min_count, kMaxShardCount)) shard_count *= kShardGrowthFactor;
@@ -95,7 +105,7 @@ const Neighborhood* GroupRotator::get_neighborhood(const FrameTable& table) {
 
 std::span<const std::unique_ptr<ShardRotator>> GroupRotator::prepare_rotators(size_t shard_count) {
   rotators_.resize(terms_.pool.get_thread_count());
-  const std::span rotators = std::span(rotators_).first(std::min(rotators_.size(), shard_count / 2));
+  const std::span rotators = std::span(rotators_).first(std::min(shard_count / 2, count_useful_threads()));
   for (uint32_t task = 0; task < rotators.size(); ++task) {
     if (!rotators[task]) rotators[task] = make_rotator(options_.instruction_set, terms_, task);
   }
@@ -136,7 +146,7 @@ void GroupRotator::rotate_crossing_shards(const OrbitRoundContext& context, std:
   };
   // All shards of a pass are open at once, and each pass takes all phases.
   const uint64_t relative_size = mean_term_count_ / options_.batch_term_count;
-  const uint32_t pass_count = choose_count(relative_size, pass_count_);
+  const uint32_t pass_count = choose_count(pass_count_, pass_count_);
   // Batches hide the transit of messages but multiply their number, so that number grows more slowly than their size.
   const size_t message_cost = std::max<size_t>(context.neighborhood->max_peer_count / kPeersPerLatency, 1);
   const uint32_t batch_count =
@@ -150,7 +160,9 @@ void GroupRotator::rotate_crossing_shards(const OrbitRoundContext& context, std:
                    {pass_count, batch_count})
         .run_phases();
   }
-  max_state_bytes_ = std::max(max_state_bytes_, pass_count * state_budget_.get_used_bytes());
+  // The lists of open shards cannot be evicted.
+  max_state_bytes_ = std::max(
+      max_state_bytes_, pass_count * state_budget_.get_used_bytes() + kListBytesPerBranch * context.group.branch_count);
   if (pass_count_ > 1) shard_states_.clear();
 }
 

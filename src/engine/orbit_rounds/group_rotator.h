@@ -29,6 +29,7 @@ class GroupRotator {
   void release_memory();
 
  private:
+  [[nodiscard]] size_t count_useful_threads() const;
   // Returns one rotator for each useful thread. A rotator keeps its shard while the index grows, so it belongs to a
   // task of the pool and not to a thread.
   std::span<const std::unique_ptr<ShardRotator>> prepare_rotators(size_t shard_count);
