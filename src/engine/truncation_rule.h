@@ -43,9 +43,7 @@ inline bool find_greater(double left, double right) { return left > right; }
 PAULIMESH_DEFINE_TRUNCATION_RULE(double)
 
 // A larger cutoff removes the residues by itself.
-inline bool clears_residues(const Truncation& truncation, uint32_t arithmetic_version) {
-  return arithmetic_version >= 2 && truncation.cutoff < kMaxResidue;
-}
+inline bool clears_residues(const Truncation& truncation) { return truncation.cutoff < kMaxResidue; }
 
 // No magnitude up to the result passes the branch test with `strength`.
 inline double get_selection_threshold(const Truncation& truncation, double strength) {

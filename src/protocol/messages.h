@@ -1,7 +1,7 @@
 #pragma once
 
 // The control protocol is declarative: a worker reports its state, and the leader answers with the desired state.
-// Both are complete, so a lost or repeated message changes nothing. See docs/scheduling.md.
+// Both are complete, so a lost or repeated message changes nothing. See docs/formats.md.
 
 #include <compare>
 #include <cstdint>

@@ -121,9 +121,8 @@ struct CheckpointSettings {
 };
 
 // Changes whenever the bits of a result can change: gate order, sweep positions or the engine's arithmetic.
-inline constexpr uint32_t kArithmeticVersion = 3;
 // Stored jobs of earlier versions are recomputed if they continue.
-inline constexpr uint32_t kMinArithmeticVersion = kArithmeticVersion;
+inline constexpr uint32_t kArithmeticVersion = 3;
 
 class PreparedState;
 
