@@ -23,6 +23,7 @@ void isolate_unreachable_worker(ClusterState& state, const ActiveAttempt& attemp
   // The unreachable worker scores slightly higher than the one that reports it.
   std::map<std::string, double> scores;
   for (const MemberState& member : attempt.members) {
+    if (member.worker->isolated_until > state.now) continue;
     for (const std::string& name : member.worker->report.unreachable_peers) {
       const auto peer = state.workers.find(name);
       // The report may be about a process that has since been restarted or evicted.

@@ -165,6 +165,21 @@ TEST_F(RecoveryTest, IsolatesTheWorkerThatItsPeersCannotReach) {
   EXPECT_TRUE(cluster.run_until_state(job_id, JobState::kSucceeded));
 }
 
+TEST(IsolationTest, TheReportsOfAnIsolatedWorkerIsolateNoOther) {
+  SimulatedCluster cluster(4, 4, kMemoryBytes);
+  for (const char* user : {"ada", "bob", "eve"}) {
+    SimulatedJob job{.user = user, .thread_seconds = 2000};
+    job.settings.worker_count = 4;
+    cluster.submit_job(job);
+  }
+  cluster.advance_time(2);
+  ASSERT_EQ(cluster.state.attempts.size(), 3);
+  cluster.workers.at("w3").unreachable_peers = {"w0", "w1"};
+  for (const char* name : {"w0", "w1"}) cluster.workers.at(name).unreachable_peers = {"w3"};
+  cluster.advance_time(2);
+  EXPECT_EQ(cluster.count_events("worker_isolated"), 1);
+}
+
 TEST_F(RecoveryTest, DrainMovesTheAttemptAndTheFilesWithoutRestart) {
   start_job(2);
   set_worker_draining(cluster.state, "w0", true);
