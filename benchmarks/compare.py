@@ -11,46 +11,41 @@ import statistics
 import subprocess
 import sys
 import tempfile
-import time
 from collections import defaultdict
-from dataclasses import dataclass
 from pathlib import Path
 
 from benchmarks.circuits import Json
+from benchmarks.feature_jobs import SMALL_CUTOFFS
+from benchmarks.measurement import (
+    DEFAULT_BINARY,
+    REPOSITORY,
+    Measurement,
+    format_seconds,
+    get_median_seconds,
+    print_row,
+    run_paulimesh,
+)
 from benchmarks.workloads import (
+    FAMILY_WORKLOADS,
     HUBBARD_WORKLOADS,
     STANDARD_WORKLOADS,
     WIDE_WORKLOADS,
     WORKLOADS,
     build_job,
+    compute_max_difference,
+    list_baseline_failures,
     list_check_failures,
 )
 
-REPOSITORY = Path(__file__).resolve().parents[1]
-DEFAULT_BINARY = REPOSITORY / "build/bin/paulimesh"
+SMALL_CUTOFF_FACTOR = 100
+ROUNDING_TOLERANCE = 1e-11
 WORKLOAD_GROUPS = {
     "standard": list(STANDARD_WORKLOADS),
     "wide": list(WIDE_WORKLOADS),
     "fermions": list(HUBBARD_WORKLOADS),
-    "all": list(WORKLOADS),
+    "all": [*STANDARD_WORKLOADS, *WIDE_WORKLOADS, *HUBBARD_WORKLOADS],
+    "families": list(FAMILY_WORKLOADS),
 }
-
-
-@dataclass(frozen=True)
-class Measurement:
-    seconds: float
-    term_count: int
-    peak_memory_bytes: int
-    values: list[float]
-
-
-def run_paulimesh(binary: Path, job_path: Path, thread_count: int) -> tuple[Measurement, Json]:
-    start = time.perf_counter()
-    output = subprocess.check_output([binary, "run", job_path, "--json", "--quiet", f"--threads={thread_count}"])
-    seconds = time.perf_counter() - start
-    result = json.loads(output)
-    term_count, byte_count = (result["statistics"][key] for key in ("peak_term_count", "peak_memory_bytes"))
-    return Measurement(seconds, term_count, byte_count, result["points"][0]["values"][0]), result
 
 
 def run_monoprop(job_path: Path, thread_count: int, peer_arguments: tuple[str, ...]) -> Measurement:
@@ -62,31 +57,32 @@ def run_monoprop(job_path: Path, thread_count: int, peer_arguments: tuple[str, .
     return Measurement(**json.loads(process.stdout))
 
 
-def get_median_seconds(measurements: list[Measurement]) -> float:
-    return statistics.median(measurement.seconds for measurement in measurements)
-
-
-def format_seconds(measurements: list[Measurement]) -> str:
-    seconds = [measurement.seconds for measurement in measurements]
-    return f"{get_median_seconds(measurements):.3g} ({min(seconds):.3g}-{max(seconds):.3g})"
-
-
 def format_size(measurements: list[Measurement]) -> list[str]:
     """Return the term count and the median bytes per term."""
     bytes_per_term = statistics.median(run.peak_memory_bytes / max(run.term_count, 1) for run in measurements)
-    return [f"{measurements[0].term_count:,}", f"{bytes_per_term:.0f}"]
+    return [f"{measurements[0].term_count:,}", f"{bytes_per_term:.1f}"]
+
+
+def format_storage(results: list[Json]) -> list[str]:
+    """Return the order of the symmetry group and the median bytes per stored term."""
+    counts = [result["statistics"] for result in results]
+    byte_count = statistics.median(run["peak_memory_bytes"] / max(run["peak_stored_term_count"], 1) for run in counts)
+    return [str(counts[0]["symmetry_group_order"]), f"{byte_count:.0f}"]
 
 
 def format_speedup(own_runs: list[Measurement], other_runs: list[Measurement]) -> str:
-    return f"{get_median_seconds(other_runs) / get_median_seconds(own_runs):.1f}x"
+    return f"{get_median_seconds(other_runs) / get_median_seconds(own_runs):.3g}x"
 
 
 def measure_workload(name: str, arguments: argparse.Namespace, directory: Path) -> tuple[list[str], list[str]]:
     """Return the cells of the workload's table row, and its failed checks."""
     workload = WORKLOADS[name]
-    job_path, peer_job_path = directory / "job.json", directory / "peer_job.json"
-    job_path.write_text(json.dumps(build_job(name)))
-    peer_job_path.write_text(json.dumps(build_job(name, is_for_peer=True)))
+    cutoff = SMALL_CUTOFFS.get(name, SMALL_CUTOFF_FACTOR * workload.cutoff) if arguments.small else None
+    job = build_job(name, cutoff)
+    job_path, baseline_job_path, peer_job_path = (directory / f"{stem}.json" for stem in ("job", "baseline", "peer"))
+    job_path.write_text(json.dumps(job | arguments.override))
+    baseline_job_path.write_text(json.dumps(job))
+    peer_job_path.write_text(json.dumps(build_job(name, cutoff, is_for_peer=True)))
 
     own_runs, baseline_runs, results = [], [], []
     peer_runs: dict[int, list[Measurement]] = defaultdict(list)
@@ -95,21 +91,22 @@ def measure_workload(name: str, arguments: argparse.Namespace, directory: Path) 
         own_runs.append(measurement)
         results.append(result)
         if arguments.baseline:
-            baseline_runs.append(run_paulimesh(arguments.baseline, job_path, arguments.threads)[0])
+            measurement, baseline_result = run_paulimesh(arguments.baseline, baseline_job_path, arguments.threads)
+            baseline_runs.append(measurement)
         if workload.peer_arguments is not None and not arguments.no_peer:
             for thread_count in arguments.peer_threads or [arguments.threads]:
                 peer_runs[thread_count].append(run_monoprop(peer_job_path, thread_count, workload.peer_arguments))
 
-    failures = list_check_failures(name, results[0])
+    failures = [] if arguments.small else list_check_failures(name, results[0])
     if any(result["points"] != results[0]["points"] for result in results):
         failures.append(f"{name}: points differ between runs")
-    is_checked = bool(workload.check_values)
-    cells = [f"`{name}`", *format_size(own_runs), format_seconds(own_runs)]
+    is_checked = bool(workload.check_values) and not arguments.small
+    cells = [f"`{name}`", *format_size(own_runs), *format_storage(results), format_seconds(own_runs)]
     if peer_runs:
         thread_count, best_runs = min(peer_runs.items(), key=lambda item: get_median_seconds(item[1]))
         cells += [*format_size(best_runs), format_seconds(best_runs), str(thread_count)]
         cells.append(format_speedup(own_runs, best_runs))
-        if (tolerance := workload.peer_tolerance) is not None:
+        if (tolerance := workload.peer_tolerance) is not None and not arguments.small:
             is_checked = True
             value, peer_value = own_runs[0].values[-1], best_runs[0].values[-1]
             if not abs(value - peer_value) <= tolerance:
@@ -117,7 +114,14 @@ def measure_workload(name: str, arguments: argparse.Namespace, directory: Path) 
     elif not arguments.no_peer:
         cells += [""] * 5
     if baseline_runs:
-        cells += [format_seconds(baseline_runs), format_speedup(own_runs, baseline_runs)]
+        cells += [*format_size(baseline_runs), format_seconds(baseline_runs), format_speedup(own_runs, baseline_runs)]
+        # Two binaries may differ by their truncation noise, which doubling the baseline's cutoff measures.
+        baseline_job_path.write_text(json.dumps(build_job(name, 2 * job["truncation"]["cutoff"])))
+        _, coarse_result = run_paulimesh(arguments.baseline, baseline_job_path, arguments.threads)
+        noise = max(compute_max_difference(coarse_result, baseline_result), ROUNDING_TOLERANCE)
+        cells.append(f"{compute_max_difference(results[0], baseline_result) / noise:.2f}")
+        failures += list_baseline_failures(name, results[0], baseline_result, noise)
+        is_checked = True
     return [*cells, "FAILED" if failures else "passed" if is_checked else "none"], failures
 
 
@@ -131,6 +135,10 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--no-peer", action="store_true", help="do not run monoprop")
     parser.add_argument("--binary", type=Path, default=DEFAULT_BINARY)
     parser.add_argument("--baseline", type=Path, help="an earlier paulimesh binary to compare with")
+    parser.add_argument("--override", type=json.loads, default={}, help="JSON object of job fields, for --binary only")
+    parser.add_argument(
+        "--small", action="store_true", help="use cutoffs for about 1e4 terms, without the check values"
+    )
     arguments = parser.parse_args()
     if arguments.repeats < 1:
         parser.error(f"--repeats must be at least 1, got {arguments.repeats}")
@@ -139,17 +147,14 @@ def parse_arguments() -> argparse.Namespace:
     return arguments
 
 
-def print_row(cells: list[str]) -> None:
-    print("| " + " | ".join(cells) + " |", flush=True)
-
-
 def main() -> None:
     arguments = parse_arguments()
-    header = ["workload", "terms", "bytes per term", "seconds"]
+    header = ["workload", "terms", "bytes per term", "group order", "bytes per stored term", "seconds"]
+    columns = ("terms", "bytes per term", "seconds")
     if not arguments.no_peer:
-        header += [f"monoprop {column}" for column in (*header[1:], "threads")] + ["speed-up"]
+        header += [f"monoprop {column}" for column in (*columns, "threads")] + ["speed-up"]
     if arguments.baseline:
-        header += ["baseline seconds", "gain"]
+        header += [f"baseline {column}" for column in columns] + ["gain", "difference / noise"]
     header.append("checks")
     print(f"Median and range of {arguments.repeats} runs, {arguments.threads} threads.\n")
     print_row(header)

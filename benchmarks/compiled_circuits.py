@@ -12,7 +12,7 @@ from collections.abc import Iterator, Sequence
 from pathlib import Path
 
 from benchmarks.circuits import Json, compile_rotation, format_pauli, make_hopping_gates, make_job, make_rotation
-from benchmarks.compare import REPOSITORY, Measurement, format_seconds, get_median_seconds, print_row, run_paulimesh
+from benchmarks.measurement import REPOSITORY, Measurement, format_seconds, get_median_seconds, print_row, run_paulimesh
 from benchmarks.standard_jobs import build_hubbard
 
 SIZE = 12

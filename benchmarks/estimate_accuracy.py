@@ -7,7 +7,7 @@ import subprocess
 import tempfile
 from pathlib import Path
 
-from benchmarks.compare import DEFAULT_BINARY, print_row, run_paulimesh
+from benchmarks.measurement import DEFAULT_BINARY, print_row, run_paulimesh
 from benchmarks.workloads import WORKLOADS, build_job
 
 

@@ -13,9 +13,9 @@ from contextlib import AbstractContextManager
 from pathlib import Path
 
 from benchmarks.circuits import Json
-from benchmarks.compare import DEFAULT_BINARY
 from benchmarks.feature_jobs import build_feature_jobs
 from benchmarks.local_cluster import LocalCluster, run_local_cluster
+from benchmarks.measurement import DEFAULT_BINARY
 from benchmarks.standard_jobs import build_hubbard
 from benchmarks.workloads import build_job
 
@@ -23,6 +23,8 @@ from benchmarks.workloads import build_job
 Variant = Callable[[], tuple[float, Json]]
 Runs = list[tuple[float, Json]]
 PROCESSOR_COUNT = len(os.sched_getaffinity(0))
+QUENCH_NAMES = ("hubbard", "quench", "periodic", "disordered")
+LIMITED_BYTES_PER_STORED_TERM = 45
 
 
 def make_variant(directory: Path, job: Json, *command: str, instruction_set: str = "") -> Variant:
@@ -157,7 +159,46 @@ def compare_sizes(directory: Path, repeat_count: int) -> None:
     print_comparison(variants, repeat_count)
 
 
+def compare_memory_limit(directory: Path, repeat_count: int) -> None:
+    for name in QUENCH_NAMES:
+        job = build_job(name)
+        run_unlimited = make_variant(directory, job)
+        limit = LIMITED_BYTES_PER_STORED_TERM * run_unlimited()[1]["statistics"]["peak_stored_term_count"]
+        run_limited = make_variant(directory, job, "run", "--quiet", f"--memory={limit}")
+        try:
+            print_comparison({name: run_unlimited, f"{name} in {limit / 1e6:.0f} MB": run_limited}, repeat_count)
+        except subprocess.CalledProcessError as error:
+            print(f"{name} in {limit / 1e6:.0f} MB: exit code {error.returncode}", flush=True)
+
+
+def compare_cutoff_list(directory: Path, repeat_count: int) -> None:
+    for name in (*QUENCH_NAMES, "floquet"):
+        job = build_job(name)
+        cutoffs = [factor * job["truncation"]["cutoff"] for factor in (4, 2, 1)]
+        variants = {
+            name: make_variant(directory, job),
+            f"{name}, three cutoffs": make_variant(directory, job | {"truncation": {"cutoff": cutoffs}}),
+        }
+        print_comparison(variants, repeat_count)
+
+
+def compare_workers(directory: Path, repeat_count: int) -> None:
+    for name in QUENCH_NAMES:
+        job = build_job(name)
+
+        def run_on_new_cluster(job: Json = job) -> tuple[float, Json]:
+            """A cluster would reuse its result of an identical job."""
+            with start_cluster(4) as cluster:
+                return make_cluster_variant(directory, job, cluster, 4)()
+
+        variants = {name: make_variant(directory, job), f"{name}, four workers": run_on_new_cluster}
+        print_comparison(variants, repeat_count)
+
+
 COMPARISONS = {
+    "memory_limit": compare_memory_limit,
+    "cutoff_list": compare_cutoff_list,
+    "workers": compare_workers,
     "instruction_sets": compare_instruction_sets,
     "features": compare_features,
     "long_job": compare_long_job,

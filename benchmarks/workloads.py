@@ -6,11 +6,12 @@ from collections.abc import Callable
 from dataclasses import dataclass, field
 from functools import partial
 
-from benchmarks import hubbard_jobs, standard_jobs, wide_jobs
+from benchmarks import family_jobs, hubbard_jobs, standard_jobs, wide_jobs
 from benchmarks.circuits import Json
 from benchmarks.standard_jobs import build_hubbard
 
 MAJORANA_ARGUMENTS = ("--majorana", "--inline-width", "12")
+MIN_TERM_FRACTION = 0.9
 
 
 @dataclass(frozen=True)
@@ -106,7 +107,22 @@ HUBBARD_WORKLOADS = {
     ),
 }
 
-WORKLOADS = STANDARD_WORKLOADS | WIDE_WORKLOADS | HUBBARD_WORKLOADS
+
+# Each operator peaks at 1e8 to 2e8 terms.
+FAMILY_WORKLOADS = {
+    "quench": Workload(partial(family_jobs.build_family_job, "quench"), 7e-6, peer_arguments=None),
+    "quench_diagonal": Workload(family_jobs.build_diagonal_quench, 7e-6, peer_arguments=None),
+    "quench_large_step": Workload(family_jobs.build_large_step_quench, 2e-5, peer_arguments=None),
+    "periodic": Workload(partial(family_jobs.build_family_job, "periodic"), 8e-6, peer_arguments=None),
+    "disordered": Workload(partial(family_jobs.build_family_job, "disordered"), 9e-6, peer_arguments=None),
+    "strong_disorder": Workload(family_jobs.build_strong_disorder, 1.3e-5, peer_arguments=None),
+    "swap_network": Workload(family_jobs.build_prepared_swap_network, 2e-5, peer_arguments=None),
+    "floquet": Workload(partial(family_jobs.build_family_job, "floquet"), 3.6e-5, peer_arguments=None),
+    "gradient": Workload(partial(family_jobs.build_gradient_point, 8), 1.1e-4, peer_arguments=None),
+    "gradient_12x12": Workload(partial(family_jobs.build_gradient_point, 12), 2.2e-4, peer_arguments=None),
+}
+
+WORKLOADS = STANDARD_WORKLOADS | WIDE_WORKLOADS | HUBBARD_WORKLOADS | FAMILY_WORKLOADS
 
 
 def build_job(name: str, cutoff: float | None = None, *, is_for_peer: bool = False) -> Json:
@@ -114,6 +130,23 @@ def build_job(name: str, cutoff: float | None = None, *, is_for_peer: bool = Fal
     job = (workload.build_peer_circuit if is_for_peer and workload.build_peer_circuit else workload.build_circuit)()
     truncation = {"cutoff": workload.cutoff if cutoff is None else cutoff} | job.get("truncation", {})
     return {"name": name} | job | {"truncation": truncation}
+
+
+def list_baseline_failures(name: str, result: Json, baseline_result: Json, tolerance: float) -> list[str]:
+    """Return a message for each way in which `result` differs too much from that of an earlier binary."""
+    failures = []
+    term_count, baseline_count = (run["statistics"]["peak_term_count"] for run in (result, baseline_result))
+    if term_count < MIN_TERM_FRACTION * baseline_count:
+        failures.append(f"{name}: peak_term_count {term_count} is below {MIN_TERM_FRACTION} of {baseline_count}")
+    if not (difference := compute_max_difference(result, baseline_result)) <= tolerance:
+        failures.append(f"{name}: a value differs from the baseline's by {difference}, above {tolerance}")
+    return failures
+
+
+def compute_max_difference(result: Json, other_result: Json) -> float:
+    """Return the largest difference between the values of the first point and initial state."""
+    values, other_values = (run["points"][0]["values"][0] for run in (result, other_result))
+    return float(max(abs(value - other) for value, other in zip(values, other_values, strict=True)))
 
 
 def list_check_failures(name: str, result: Json) -> list[str]:

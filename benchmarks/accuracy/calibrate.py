@@ -15,7 +15,7 @@ from benchmarks.accuracy.held_out_families import HELD_OUT_FAMILIES
 from benchmarks.accuracy.problems import HELD_OUT_PROBLEMS, PROBLEMS, TUNING_PROBLEMS, Job
 from benchmarks.accuracy.solve_problems import EXACT_DIRECTORY
 from benchmarks.accuracy.tuning_families import TUNING_FAMILIES
-from benchmarks.compare import DEFAULT_BINARY, print_row
+from benchmarks.measurement import DEFAULT_BINARY, print_row
 
 FAMILIES = TUNING_FAMILIES | HELD_OUT_FAMILIES
 GROUPS = {

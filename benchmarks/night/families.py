@@ -52,9 +52,11 @@ def make_peierls_gates(first: int, second: int, angle: float, phase: float) -> l
     return make_hopping_gates((first, second), angle * math.cos(phase)) + (current if phase else [])
 
 
-def build_disordered_quench(generator: random.Random) -> Json:
-    """Return 40 steps with random potentials and a magnetic flux, which leave no lattice symmetry."""
-    site_count, time_step = SIZE**2, 0.04
+def build_disordered_quench(
+    generator: random.Random, time_step: float = 0.04, step_count: int = 40, max_potential: float = 1
+) -> Json:
+    """Return a quench with random potentials and a magnetic flux, which leave no lattice symmetry."""
+    site_count = SIZE**2
     flux = 2 * math.pi * generator.uniform(0.05, 0.2)
     layers = [
         [
@@ -67,14 +69,16 @@ def build_disordered_quench(generator: random.Random) -> Json:
         ]
         for matching in list_matchings(SIZE)
     ]
-    potentials = [generator.uniform(-1, 1) for _ in range(site_count)]
+    potentials = [generator.uniform(-max_potential, max_potential) for _ in range(site_count)]
     fields = [
         make_rotation("Z", [qubit], -time_step * potentials[qubit % site_count]) for qubit in range(2 * site_count)
     ]
     layers.append(
         [make_rotation("ZZ", (site, site + site_count), 2 * time_step) for site in range(site_count)] + fields
     )
-    return make_job(layers, 40, choose_observable(generator), format_neel_state(SIZE) + format_neel_state(SIZE, 0))
+    return make_job(
+        layers, step_count, choose_observable(generator), format_neel_state(SIZE) + format_neel_state(SIZE, 0)
+    )
 
 
 def build_swap_network(generator: random.Random) -> Json:
@@ -89,9 +93,9 @@ def build_floquet(generator: random.Random) -> Json:
     return make_job([kicks, couplings], 8, choose_observable(generator), "0" * SIZE**2)
 
 
-def build_gradient_sweep(generator: random.Random) -> Json:
-    """Return four points of a three-level Hamiltonian variational ansatz for the 640-term energy of 8x8 Hubbard."""
-    size, site_count = 8, 64
+def build_gradient_sweep(generator: random.Random, size: int = 8) -> Json:
+    """Return four points of a three-level Hamiltonian variational ansatz for the energy of a Hubbard model."""
+    site_count = size**2
     groups = [
         [
             gate
