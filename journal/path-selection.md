@@ -29,7 +29,8 @@ one 8-core Zen 5 machine, at 1e6 to 8e6 terms, commit c4d7535. Equal runs differ
 ## Decision
 
 Orbit rounds gain nearly the full group order. Their cost without a symmetry is linear in the mean angle: 0.55 + 3.3 x for
-fermions on many modes, and 1.2 + 14 x where streamed keys are short. The compiler takes the least of the three estimates.
+fermions on many modes, 1 + 11 x for spins on many modes, and 1.2 + 14 x on at most 128 modes. (One line for all spin
+models sent `ising`, of order 2, to single rounds, at 0.57-0.8x the speed of 313fcf2.) The compiler takes the least of the three estimates.
 The prototype's rule, orbit rounds for every group of order 4 or more, would have made kicked Ising at 0.6 slower than
 with no symmetry at all, and 3.8x slower than streamed orbits.
 

@@ -20,9 +20,10 @@ struct OrbitRoundCost {
   double time_at_zero_angle;
   double time_per_radian;
 };
-constexpr OrbitRoundCost kLongKeyCost{0.55, 3.3};
+constexpr OrbitRoundCost kFermionCost{0.55, 3.3};
+constexpr OrbitRoundCost kSpinCost{1, 11};
+// On few modes, streamed keys are shortest.
 constexpr OrbitRoundCost kShortKeyCost{1.2, 14};
-// Fermionic strings spread over all modes. Those of spins stay local, so that their streamed keys are short.
 constexpr size_t kMaxShortKeyModeCount = 128;
 // The choice must not depend on `repeat`, so a repetition with this few round groups is taken to be repeated.
 constexpr size_t kMaxRepeatedGroupCount = 24;
@@ -31,8 +32,8 @@ constexpr double kUncachedTimeFactor = 2;
 
 double estimate_orbit_round_time(const Program& program, const RoundProfile& profile) {
   const Basis& basis = *program.initial_basis;
-  const bool has_long_keys = basis.algebra == Algebra::kMajorana && basis.modes.size() > kMaxShortKeyModeCount;
-  const OrbitRoundCost cost = has_long_keys ? kLongKeyCost : kShortKeyCost;
+  OrbitRoundCost cost = basis.algebra == Algebra::kMajorana ? kFermionCost : kSpinCost;
+  if (basis.modes.size() <= kMaxShortKeyModeCount) cost = kShortKeyCost;
   const bool is_cached = profile.group_count <= kMaxRepeatedGroupCount ||
                          profile.step_count >= kMinCachedUseCount * profile.distinct_step_count;
   return (cost.time_at_zero_angle + cost.time_per_radian * profile.mean_angle) * (is_cached ? 1 : kUncachedTimeFactor) /
