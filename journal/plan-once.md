@@ -101,6 +101,17 @@ over 8 or 12 seeds:
 
 At these costs the bisection's own makespan is about 127 s, so 120 s needs a cheaper exchange.
 
+Two nights with the measured priors and pooling, at scale 1 on 64 machines:
+
+| Seed | Seconds | Resizes | Suspensions | Discarded | Restarts for memory | Light user, p99 | Estimated over true time |
+|---|---|---|---|---|---|---|---|
+| 0 | 153; 297 jobs by 115 | 0 | 0 | 14 | 0 | 0.32 s | 0.67-1.39 |
+| 1, with a machine lost after 135 s | 224 | 4 | 35 | 68 | 0 | 0.67 s | 0.53-6.3 |
+
+Seed 0's tail was two periodic and one disordered quench on 4-8 workers, at 1.6-1.9x their predicted time. With seed 1, one quench
+took 37 workers. The corrected memory of Floquet runs with cutoff lists rose threefold for a few seconds, which discarded
+several. And a small run that waited for memory suspended the run on 37 workers; a spread run is now evicted last.
+
 ## Size
 
 The aim was half of the 2,300 lines. The scheduler has about 2,400. Five files of rules (1,040 lines) are gone, but the

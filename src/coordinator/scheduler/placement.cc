@@ -163,11 +163,15 @@ std::optional<Candidate> make_candidate(const Plan& plan, WorkerPlan& worker, co
     end_seconds = worker.speed;
   const double share_bytes =
       std::max(reserved_bytes, run.cost.table_bytes + run.cost.operator_bytes / request.worker_count);
+  // Evicting a spread run would stop all of its members.
+  const bool evicts_owner = is_single && access == Access::kEvict && worker.owner != nullptr && worker.owner != &run &&
+                            free_bytes < reserved_bytes;
   return Candidate{
       &worker,
       bytes,
-      {std::max(share_bytes - bytes, 0.0), std::max(reserved_bytes - free_bytes - releasable_bytes, 0.0),
-       std::max(reserved_bytes - free_bytes, 0.0), worker.is_slow, contention, !is_preferred, end_seconds}};
+      {evicts_owner ? HUGE_VAL : std::max(share_bytes - bytes, 0.0),
+       std::max(reserved_bytes - free_bytes - releasable_bytes, 0.0), std::max(reserved_bytes - free_bytes, 0.0),
+       worker.is_slow, contention, !is_preferred, end_seconds}};
 }
 
 // Shares follow the workers' capacities if memory allows, and else their memory.
