@@ -110,7 +110,9 @@ Two nights with the measured priors and pooling, at scale 1 on 64 machines:
 
 Seed 0's tail was two periodic and one disordered quench on 4-8 workers, at 1.6-1.9x their predicted time. With seed 1, one quench
 took 37 workers. The corrected memory of Floquet runs with cutoff lists rose threefold for a few seconds, which discarded
-several. And a small run that waited for memory suspended the run on 37 workers; a spread run is now evicted last.
+several. A member's own bytes per term are now extrapolated at most 25-fold. (Ignoring early rises in the leader instead gave
+4 restarts for memory in `NightTest`, against its limit of 2.) And a small run that waited for memory suspended the run on 37 workers; a spread run is now evicted last.
+Neither change has run in a real night.
 
 ## Size
 

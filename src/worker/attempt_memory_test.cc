@@ -75,6 +75,9 @@ TEST(MemoryEstimatorTest, TablesDoNotGrowAndAreNotDivided) {
   const MemoryEstimate estimate = estimate_member_memory(late, cost, forecast);
   EXPECT_NEAR(estimate.next_step_bytes, 12e9, 10);
   EXPECT_NEAR(estimate.peak_bytes, 28.5e9, 10);
+  MemberMemory small = late;
+  small.peak_term_count = 10'000'000;
+  EXPECT_EQ(estimate_member_memory(small, cost, forecast).peak_bytes, estimate.next_step_bytes);
 }
 
 }  // namespace

@@ -12,6 +12,8 @@ constexpr double kMinTransientFraction = 0.1;
 constexpr double kMaxTransientFraction = 1;
 // From this many terms on, a member's own bytes per term are more accurate than the pilots'.
 constexpr uint64_t kMinMeasuredTermCount = 2'000'000;
+// They include buffers that grow more slowly than the operator, so they are extrapolated by at most this factor.
+constexpr double kMaxMeasuredGrowth = 25;
 
 uint64_t round_bytes(double byte_count) { return static_cast<uint64_t>(std::min(byte_count, 0x1p60)); }
 
@@ -33,7 +35,7 @@ MemoryEstimate estimate_member_memory(const MemberMemory& member, const Remainin
   if (forecast && cost.peak_stored_term_count) {
     const double peak_count = *cost.peak_stored_term_count;
     const double growth = peak_count / std::max(static_cast<double>(member.peak_term_count), 1.0);
-    peak_bytes = member.term_count >= kMinMeasuredTermCount || growth <= 1
+    peak_bytes = (member.term_count >= kMinMeasuredTermCount && growth <= kMaxMeasuredGrowth) || growth <= 1
                      ? fixed_bytes + growth * step_bytes
                      : forecast->table_bytes + member.share * forecast->operator_bytes * peak_count /
                                                    std::max(forecast->peak_stored_term_count, 1.0);
