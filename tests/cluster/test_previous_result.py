@@ -37,7 +37,8 @@ def test_cancelled_extension_keeps_the_result_and_the_operator(start_cluster, ar
     wait_for_files(cluster, 1)
     wait_until(lambda: cluster.list_files("worker-0", "*.terms"), "the operator has two copies again")
     assert_previous_result_is_readable()
-    assert cluster.run_json_command("result", job_id, "--partial")["points"] == points
+    progress = cluster.run_json_command("result", job_id, "--partial")
+    assert (progress["state"], progress["points"]) == ("cancelled", points)
 
     cluster.run_command("extend", job_id, "--repeat", 4)
     assert cluster.wait_for_result(job_id)["points"] == compute_reference(make_chain_job(repeat=4))["points"]

@@ -112,6 +112,20 @@ CheckpointSource locate_kept_operator(const ClusterState& state, const JobRecord
   return locate_checkpoint(state, *checkpoint);
 }
 
+// Returns a sink that forwards a result document with `state` in its first field of that name, which is the job's.
+TextSink replace_job_state(JobState state, const TextSink& sink) {
+  return [state, &sink, header = std::optional<std::string>(std::in_place)](std::string_view text) mutable {
+    if (!header) return sink(text);
+    constexpr std::string_view kKey = R"("state":)";
+    const size_t key_offset = header->append(text).find(kKey);
+    const size_t value_end = header->find(',', key_offset);
+    if (value_end == std::string::npos) return;
+    const size_t value_offset = key_offset + kKey.size();
+    sink(header->replace(value_offset, value_end - value_offset, nlohmann::json(format_job_state(state)).dump()));
+    header.reset();
+  };
+}
+
 }  // namespace
 
 void write_job_input(Leader& leader, const Principal& principal, const std::string& job_id, const TextSink& sink) {
@@ -139,7 +153,7 @@ void write_job_progress(Leader& leader, const Principal& principal, const std::s
   const JobRecord record = read_durable_record(leader, principal, job_id);
   if (record.result) return write_blob(leader, *record.result, sink);
   if (!is_active(record.state) && record.outcome_batches.empty() && !record.previous.empty()) {
-    return write_previous_result(leader, principal, job_id, sink);
+    return write_previous_result(leader, principal, job_id, replace_job_state(record.state, sink));
   }
   bool has_written = false;
   try {
