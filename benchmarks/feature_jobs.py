@@ -13,7 +13,7 @@ SMALL_CUTOFFS = {
     "kicked_ising": 2e-3,
     "disorder": 1e-3,
     "long_range": 1e-3,
-    "large_observable": 5e-3,
+    "large_observable": 4e-3,
     "weight_limit": 2e-3,
     "sweep": 2e-2,
     "noisy_ising": 1e-3,
