@@ -82,9 +82,10 @@ class GaussianModel final : public ReferenceModel {
     for (uint32_t other = first + 1; other < second; ++other) {
       rotate_pair(cosine, -sine, state[get_entry(first, other)], state[get_entry(other, second)]);
     }
+    const size_t row_length = group_starts_[group + 1] - (second + 1);
+    if (row_length == 0) return;  // `second` may be the auxiliary mode, which has no layout.
     double* first_row = state.data() + get_entry(first, second + 1);
     double* second_row = state.data() + get_entry(second, second + 1);
-    const size_t row_length = group_starts_[group + 1] - (second + 1);
     for (size_t index = 0; index < row_length; ++index) rotate_pair(cosine, sine, first_row[index], second_row[index]);
   }
 

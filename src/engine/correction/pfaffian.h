@@ -60,7 +60,7 @@ void multiply_by_pfaffian(const Entry* table, const ModeLayout* layouts, const M
   std::array<Entry, kExpansion.slot_count> slots;
   uint32_t slot = 0;
 #pragma GCC unroll 16
-  for (uint32_t row = 0; row < kSize; ++row) {
+  for (uint32_t row = 0; row + 1 < kSize; ++row) {
     const uint32_t offset = layouts[modes[row]].offset;
 #pragma GCC unroll 16
     for (uint32_t column = row + 1; column < kSize; ++column)
