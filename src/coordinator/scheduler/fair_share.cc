@@ -208,7 +208,10 @@ void apply_thread_counts(Plan& plan) {
     add_idle_threads(worker);
     for (const auto& [run, index] : worker.members) {
       ActiveAttempt& attempt = *run->attempt;
-      if (worker.members.size() > 1) attempt.shared_step_index = run->run->progress.step_index;
+      if (worker.members.size() > 1) {
+        attempt.shared_step_index = run->run->progress.step_index;
+        attempt.shared_at = plan.state.now;
+      }
       // The loss of a critical run's work would delay the end of the whole queue.
       if (run->is_critical && run->size.thread_count > worker.thread_count / 2 &&
           !std::exchange(attempt.saves_early, true))

@@ -59,8 +59,11 @@ void handle_capacity_error(ClusterState& state, const JobRecord& record, ActiveR
     granted_bytes += std::max(member.memory_bytes, member.report ? member.report->required_memory_bytes : 0);
   }
   const JobCapacity capacity = get_job_capacity(state, record);
-  const bool had_exclusive_workers = !attempt.shared_step_index || *attempt.shared_step_index + 1 < error.step_index ||
-                                     run.min_memory_bytes >= capacity.memory_bytes;
+  // `shared_step_index` is a reported step, which lags by several if steps are shorter than a heartbeat.
+  constexpr double kMaxReportDelaySeconds = 3;
+  const bool shared_workers = attempt.shared_step_index && (error.step_index <= *attempt.shared_step_index + 1 ||
+                                                            state.now <= attempt.shared_at + kMaxReportDelaySeconds);
+  const bool had_exclusive_workers = !shared_workers || run.min_memory_bytes >= capacity.memory_bytes;
   const bool had_all_resources = error.kind == CapacityKind::kIndexCeiling
                                      ? worker_count >= capacity.worker_count
                                      : had_exclusive_workers && worker_memory_bytes >= capacity.memory_bytes;

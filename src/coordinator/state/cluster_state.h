@@ -82,6 +82,7 @@ struct ActiveAttempt {
   std::optional<double> interrupted_at;
   std::string lost_worker;                    // A member that was evicted or has restarted.
   std::optional<uint64_t> shared_step_index;  // The last step during which another attempt used one of its workers.
+  double shared_at = 0;                       // The time at which `shared_step_index` was last set.
 
   // Saves.
   std::map<uint64_t, std::map<uint32_t, SavedPart>> parts;  // By step and part index, until all have arrived.
