@@ -5,6 +5,7 @@ import datetime
 import json
 import resource
 import subprocess
+import time
 
 import pytest
 from api_session import ApiSession
@@ -76,8 +77,10 @@ def test_extension_keeps_a_priority_that_is_set_meanwhile(start_cluster):
     with concurrent.futures.ThreadPoolExecutor() as executor, cluster.pause_processes("worker-0", "worker-1"):
         # The extension has read the record, and waits for the job file.
         extension = executor.submit(cluster.api.send_once, 0, "POST", f"/v1/jobs/{job_id}/extend", {"repeat": 4}, 90)
+        # Ten client processes under a sanitizer would outlast that wait.
         for priority in range(1, 11):
-            cluster.run_command("priority", job_id, priority)
+            time.sleep(0.02)
+            assert cluster.api.send_once(0, "POST", f"/v1/jobs/{job_id}/priority", {"priority": priority}).status == 200
     assert extension.result().status == 200
     assert cluster.get_status(job_id)["priority"] == 10
 
