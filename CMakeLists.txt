@@ -1,5 +1,5 @@
 cmake_minimum_required(VERSION 3.25)
-project(paulimesh VERSION 0.2.0 LANGUAGES CXX)
+project(paulimesh VERSION 0.3.0 LANGUAGES CXX)
 
 set(CMAKE_CXX_STANDARD 20)
 set(CMAKE_CXX_STANDARD_REQUIRED ON)
@@ -12,6 +12,7 @@ endif()
 
 option(PAULIMESH_BUILD_TESTS "Build the unit tests" ON)
 set(PAULIMESH_SANITIZERS "" CACHE STRING "Value of -fsanitize=, such as address,undefined or thread")
+set(PAULIMESH_SANITIZER_RUNTIME "" CACHE FILEPATH "Shared library that replaces the compiler's sanitizer runtime")
 
 # Contraction into fused multiply-adds would make results depend on the instruction set.
 add_compile_options(-Wall -Wextra -ffp-contract=off -fno-math-errno -fno-trapping-math)
@@ -19,7 +20,18 @@ add_compile_options(-Wall -Wextra -ffp-contract=off -fno-math-errno -fno-trappin
 add_compile_options($<$<CXX_COMPILER_ID:GNU>:-Wno-restrict>)
 if(PAULIMESH_SANITIZERS)
   add_compile_options(-fsanitize=${PAULIMESH_SANITIZERS} -fno-sanitize-recover=all -fno-omit-frame-pointer)
-  add_link_options(-fsanitize=${PAULIMESH_SANITIZERS})
+  if(PAULIMESH_SANITIZERS MATCHES address)
+    # Less inlining, also by the attribute `flatten`, saves minutes in the compilation of each instrumented kernel.
+    add_compile_options($<$<CXX_COMPILER_ID:GNU>:-fno-inline-functions-called-once>)
+    add_compile_definitions("$<$<STREQUAL:$<TARGET_PROPERTY:NAME>,paulimesh_engine>:flatten=hot>")
+  endif()
+  if(PAULIMESH_SANITIZER_RUNTIME)
+    # As an option, it precedes the libraries whose functions it intercepts.
+    cmake_path(GET PAULIMESH_SANITIZER_RUNTIME PARENT_PATH runtime_directory)
+    add_link_options(LINKER:--no-as-needed,${PAULIMESH_SANITIZER_RUNTIME} LINKER:-rpath,${runtime_directory})
+  else()
+    add_link_options(-fsanitize=${PAULIMESH_SANITIZERS})
+  endif()
 endif()
 
 find_package(Threads REQUIRED)
@@ -31,8 +43,20 @@ endif()
 find_package(nlohmann_json REQUIRED)
 if(PAULIMESH_BUILD_TESTS)
   find_package(GTest REQUIRED)
+  include(GoogleTest)
   enable_testing()
 endif()
+
+include(scripts/unity_build.cmake)
+
+# Registers each case of `target` as a test with the label "compute": it takes long and has no real-time limit.
+function(add_compute_tests target)
+  # These suites have the cases that take minutes under ThreadSanitizer, so they start first.
+  set(long_filter "*OrbitCache*:*OrbitExchange*:*PlannedMaps*:*StreamedRound*:*KeyForm*:*OrbitRound*:*NightTest*")
+  set(options DISCOVERY_MODE PRE_TEST DISCOVERY_TIMEOUT 300 NO_PRETTY_VALUES PROPERTIES LABELS compute)
+  gtest_discover_tests(${target} TEST_FILTER ${long_filter} ${options} COST 100)
+  gtest_discover_tests(${target} TEST_FILTER -${long_filter} ${options})
+endfunction()
 
 # Defines the library paulimesh_NAME from the sources in the current directory, and NAME_test from its *_test.cc files.
 function(add_component name)
@@ -42,16 +66,29 @@ function(add_component name)
   list(FILTER tests INCLUDE REGEX "_test\\.cc$")
   list(FILTER sources EXCLUDE REGEX "(_test|_fuzz|/main)\\.cc$")
   add_library(paulimesh_${name} STATIC ${sources})
+  assign_unity_groups(paulimesh_${name})
   target_include_directories(paulimesh_${name} PUBLIC ${PROJECT_SOURCE_DIR}/src)
   target_link_libraries(paulimesh_${name} PUBLIC fmt::fmt Threads::Threads ${ARG_LIBRARIES})
+  # Sanitized tests spend their time in these components. The others may use -Og, which halves their compile time.
+  if(PAULIMESH_SANITIZERS AND CMAKE_CXX_FLAGS MATCHES -Og AND name MATCHES "^(compiler|engine|partition|pauli|reference)$")
+    target_compile_options(paulimesh_${name} PRIVATE -O1)
+  endif()
   if(PAULIMESH_BUILD_TESTS AND tests)
     add_executable(${name}_test ${tests})
+    assign_unity_groups(${name}_test)
     target_link_libraries(${name}_test PRIVATE paulimesh_${name} GTest::gmock GTest::gtest_main ${ARG_TEST_LIBRARIES})
-    add_test(NAME ${name} COMMAND ${name}_test)
+    if(name MATCHES "^(compiler|coordinator|forecast|partition)$")
+      add_compute_tests(${name}_test)
+    else()
+      add_test(NAME ${name} COMMAND ${name}_test)
+    endif()
   endif()
 endfunction()
 
 file(GLOB component_files CONFIGURE_DEPENDS src/*/CMakeLists.txt)
+# The engine has the longest compilations, and Ninja starts them in this order.
+list(PREPEND component_files ${PROJECT_SOURCE_DIR}/src/engine/CMakeLists.txt)
+list(REMOVE_DUPLICATES component_files)
 foreach(component_file ${component_files})
   get_filename_component(component_directory ${component_file} DIRECTORY)
   add_subdirectory(${component_directory})

@@ -1,8 +1,9 @@
 # docs/development.md describes the targets and variables.
 JOBS ?= $(shell nproc)
+STAGE_JOBS ?= $(shell expr \( $(JOBS) + 2 \) / 3)
 # A test may start a dozen processes, but cluster tests mostly wait for timeouts.
-STAGE_JOBS ?= $(shell expr \( $(JOBS) + 7 \) / 8)
-TEST_JOBS ?= $(shell expr $(STAGE_JOBS) + 1)
+TEST_JOBS ?= $(shell expr $(JOBS) / 5 + 2)
+LINT_JOBS ?= $(JOBS)
 PYTHON ?= python3
 MONOPROP_PYTHON ?= build-monoprop/bin/python
 BENCH_ARGUMENTS ?=
@@ -12,17 +13,24 @@ VARIANTS := release asan tsan
 DIRECTORY_release := build
 DIRECTORY_asan := build-asan
 DIRECTORY_tsan := build-tsan
-OPTIONS_asan := -DPAULIMESH_SANITIZERS=address,undefined
-OPTIONS_tsan := -DPAULIMESH_SANITIZERS=thread
+SANITIZER_FLAGS := -g1 --param=ggc-min-heapsize=600000
+OPTIONS_asan := -DPAULIMESH_SANITIZERS=address,undefined -DCMAKE_CXX_FLAGS="-Og -D_GLIBCXX_ASSERTIONS $(SANITIZER_FLAGS)"
+# LLVM's runtime takes GCC's instrumentation, and is twice as fast as that of GCC 12.
+OPTIONS_tsan := -DPAULIMESH_SANITIZERS=thread -DCMAKE_CXX_FLAGS="-O1 $(SANITIZER_FLAGS)" \
+  -DPAULIMESH_SANITIZER_RUNTIME=/usr/lib/llvm-22/lib/clang/22/lib/linux/libclang_rt.tsan-x86_64.so
 # The sanitizer runtimes of GCC 12 fail under the address randomization of some kernels.
 PREFIX_asan = $(shell setarch -R true 2>/dev/null && echo setarch -R)
 PREFIX_tsan = $(PREFIX_asan)
+# The critical paths of `make test` are the executable of asan and the unit tests of tsan.
+NICE_EXECUTABLE = nice -n $(if $(filter asan,$*),1,4)
+NICE_UNIT_TESTS = nice -n $(if $(filter tsan,$*),7,11)
 
 CXX_DIRECTORIES := src tests/engine benchmarks/engine
 CXX_FILES = $(shell find $(CXX_DIRECTORIES) -name '*.cc' -o -name '*.h')
 PYTEST = .venv/bin/pytest -q -p no:cacheprovider --durations=5 $(PYTEST_ARGUMENTS)
-# The longest stages start first.
-TEST_STAGES := test-system-tsan test-unit-tsan test-system-asan test-system-release test-packaging test-unit-asan \
+CTEST = $(PREFIX_$*) ctest --test-dir $(DIRECTORY_$*) --output-on-failure --no-tests=error
+# The longest stages start first. Those without timeouts run under `nice`, in the time that the others spend waiting.
+TEST_STAGES := test-system-tsan test-system-release test-system-asan test-unit-tsan test-unit-asan test-packaging \
   test-python test-unit-release
 
 export CCACHE_BASEDIR := $(CURDIR)
@@ -32,7 +40,7 @@ export UBSAN_OPTIONS := print_stacktrace=1
 MAKEFLAGS += --no-print-directory
 
 .PHONY: build run test test-release bench lint lint-format lint-python lint-cxx format wheel deb constraints clean \
-  $(TEST_STAGES) packages-build packages-test $(addprefix compile-,$(VARIANTS))
+  $(TEST_STAGES) packages-build packages-test $(addprefix executable-,$(VARIANTS)) $(addprefix compile-,$(VARIANTS))
 
 build: build/build.ninja
 	cmake --build build --parallel $(JOBS) --target paulimesh
@@ -40,10 +48,9 @@ build: build/build.ninja
 run: build
 	build/bin/paulimesh run examples/hubbard.json
 
-test:
-	$(MAKE) lint-format lint-python
-	$(MAKE) --jobs --output-sync=target $(addprefix compile-,$(VARIANTS)) JOBS=$$(( ($(JOBS) + 1) / 2 ))
-	$(MAKE) --jobs=$$(( $(STAGE_JOBS) + 1 )) --keep-going --output-sync=target lint-cxx $(TEST_STAGES)
+test: packages-test
+	$(MAKE) --jobs=$(STAGE_JOBS) --keep-going --output-sync=target JOBS=$$(( $(JOBS) / 2 + 1 )) TEST_JOBS=$(TEST_JOBS) \
+	  LINT_JOBS=$(LINT_JOBS) lint-format lint-python $(TEST_STAGES) lint-cxx
 
 test-release:
 	$(MAKE) --jobs=$(STAGE_JOBS) --keep-going --output-sync=target test-system-release test-unit-release test-python
@@ -80,11 +87,14 @@ build/build.ninja: | packages-build
 	$(CONFIGURE)
 
 build-%/build.ninja: | packages-test
-	$(CONFIGURE) $(OPTIONS_$*) -DCMAKE_BUILD_TYPE=None -DCMAKE_CXX_FLAGS="-O1 -g1 -D_GLIBCXX_ASSERTIONS"
+	$(CONFIGURE) $(OPTIONS_$*) -DCMAKE_BUILD_TYPE=None -DCMAKE_UNITY_BUILD=ON
 
 .SECONDEXPANSION:
-$(addprefix compile-,$(VARIANTS)): compile-%: $$(DIRECTORY_$$*)/build.ninja
-	cmake --build $(<D) --parallel $(JOBS)
+$(addprefix executable-,$(VARIANTS)): executable-%: $$(DIRECTORY_$$*)/build.ninja
+	$(NICE_EXECUTABLE) cmake --build $(<D) --parallel $(JOBS) --target paulimesh
+
+$(addprefix compile-,$(VARIANTS)): compile-%: executable-%
+	$(NICE_UNIT_TESTS) cmake --build $(DIRECTORY_$*) --parallel $(JOBS)
 
 wheel: | packages-build
 	CMAKE_BUILD_PARALLEL_LEVEL=$(JOBS) packaging/build-portable-wheel.sh dist
@@ -104,10 +114,10 @@ lint-python: .venv/installed
 	.venv/bin/ruff format --check .
 	.venv/bin/mypy
 
-# It runs beside the tests, whose timeouts it must not affect.
-lint-cxx: packages-test compile-release
-	@find $(CXX_DIRECTORIES) -name '*.cc' | xargs ls -S | xargs -P $(JOBS) -n 1 \
-	  chrt --idle 0 clang-tidy-16 -p build --quiet --extra-arg=-Wno-unknown-warning-option --extra-arg=-fno-caret-diagnostics \
+# Version 22 does not match the checks against system headers, which halves its time.
+lint-cxx: packages-test executable-release
+	@find $(CXX_DIRECTORIES) -name '*.cc' | xargs ls -S | xargs -P $(LINT_JOBS) -n 1 \
+	  nice -n 19 clang-tidy-22 -p build --quiet --extra-arg=-Wno-unknown-warning-option --extra-arg=-fno-caret-diagnostics \
 	  --extra-arg=-Wthread-safety
 
 format: .venv/installed
@@ -115,13 +125,14 @@ format: .venv/installed
 	.venv/bin/ruff format .
 
 $(addprefix test-unit-,$(VARIANTS)): test-unit-%: compile-%
-	$(PREFIX_$*) ctest --test-dir $(DIRECTORY_$*) --output-on-failure --no-tests=error --parallel $$(( 2 * $(TEST_JOBS) ))
+	$(CTEST) --label-exclude compute --parallel $(TEST_JOBS)
+	$(NICE_UNIT_TESTS) $(CTEST) --label-regex compute --parallel $(JOBS)
 
-$(addprefix test-system-,$(VARIANTS)): test-system-%: compile-% .venv/installed
+$(addprefix test-system-,$(VARIANTS)): test-system-%: executable-% .venv/installed
 	PAULIMESH_BINARY=$(CURDIR)/$(DIRECTORY_$*)/bin/paulimesh $(PREFIX_$*) $(PYTEST) \
 	  --numprocesses=$(TEST_JOBS) --dist=worksteal $(if $(OPTIONS_$*),-m "not large") tests
 
-test-python: compile-release .venv/installed
+test-python: executable-release .venv/installed
 	$(PYTEST) --numprocesses=$(TEST_JOBS) --dist=loadfile python/tests
 
 test-packaging: compile-release .venv/installed

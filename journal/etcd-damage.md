@@ -71,8 +71,19 @@ erased its intact disk and received the leader's snapshot. The check of a stoppe
 | If no peer is intact, rewrite the leader's damaged records from a peer or from the stopped member's file | Kept. A lagging follower receives a snapshot without any launcher, so one flip can reach two members |
 | The leading coordinator scrubs when a member has joined, and rewrites what it cannot cure by a removal | Kept |
 
-Not covered: a flip in a record's *key* that reaches a second member, through a lagging follower's snapshot or between
-the scan and the snapshot. The key's absence then has the majority.
+A flip in a record's *key* can reach a second member through a lagging follower's snapshot. The key's absence then had the
+majority, the intact member was removed, and the job's result was deleted as an orphan.
+
+| Option | Outcome |
+|---|---|
+| One intact copy beats two absences | Rejected: a damaged deletion would then revive a record, and it does not help once all three have the flip |
+| Search all members for the record's value under another key | Rejected for the second reason |
+| Try each of the key's bits against the value's checksum, and move the record back through Raft | Kept. It takes about 300 hashes for a damaged record, and needs no intact copy |
+
+The ranges in which a new leader reads the finished jobs now cover all keys, so the repair precedes the deletion of orphans.
+The leader then resigns, and the next one loads the record. The transaction always has a put, since a deletion alone would
+advance the revision only on the members that have the damaged key. Several flipped bits in one key on two members remain
+uncovered.
 
 The leader key had no checksum and was read from one member, so one flip stopped all requests. Voting on it five times a
 second would triple the election's requests. It now has a checksum, and a damaged response counts as a failed try.

@@ -60,7 +60,7 @@ With the final rules and `kCacheMissShare` at 1.3, four forecasts of each job, o
 
 Seed 1 is not wholly held out: its cutoff lists showed the faults above. Time misses the target of 1.3x. The forecast work
 was within 0.85-1.08 in an earlier series, but the same pilots' time varied twofold between two machines and within
-minutes on one. The scheduler therefore pools the rate over the runs of a kind.
+minutes on one. Pooling the rate over the runs of a kind did not help ([plan-once.md](plan-once.md)).
 
 ## Correction during a run
 
@@ -75,6 +75,10 @@ minutes on one. The scheduler therefore pools the rate over the runs of a kind.
 A hard limit at the reservation would restart a run while its neighbors' margins lie unused. So the reservation binds at
 step boundaries, where waiting loses nothing. Within a step a run may borrow free memory, and is stopped only if the owner
 needs it. A run that waits for workers does not save, since a resize needs no checkpoint; it saves when it must try a step that may not fit.
+
+The owner's reservation therefore also holds within a step. What did not was the leader's view: it learned of a step's growth
+only at the next boundary, and could give that memory to a new run. Each heartbeat now reports it. In the simulator, a hard limit
+and borrowing gave the same 1.7 restarts for memory with forecasts at 0.3x, so the hard limit was not built.
 
 The partition planner keeps a pilot of its own. It needs samples of terms inside the attempt, while these pilots run
 earlier and on another worker.

@@ -84,3 +84,95 @@ The job that was refused with 220 MiB now runs within an engine budget of 110 MB
   atomics, which would lose a source. Evictions now skip a group during those updates.
 - Factor codes could not be evicted within a step.
 - The test of foreign evictions showed that a failing reservation briefly counted against the limit, and failed others.
+
+## Second tuning
+
+Every change keeps the digests of 34befef. Unless stated, a gain is the processor time of `quench` (1.1e8 terms) in one pair of
+profiles, and single runs drift by 10%. So small gains are those of the affected functions within a profile.
+
+### Roofline, corrected
+
+The first roofline took the cost of a random access as fixed. But the three hottest instructions were prefetches, with 23% of the
+time. A prefetch that misses the TLB apparently stays in the reorder buffer until its page walk ends, so walks overlap only in short
+loops. Nanoseconds for each prefetched random update, on one idle Zen 5 core:
+
+| Array | No other work | 60 instructions after each | The same, in bursts of 64 | 240 after each | In bursts | 16 in each 4 KiB page |
+|---|---|---|---|---|---|---|
+| 256 MiB | 6.6 | 18 | 16 | 62 | 47 | 6.9 |
+| 1 GiB | 9.0 | 54 | 24 | 165 | 63 | 8.7 |
+| 4 GiB | 28 | 84 | 42 | 220 | 78 | 9.3 |
+
+The instructions alone take 9 and 36 ns. Counts for each rotated pair, at three times the cutoff:
+
+| Job | Branch tests | Records loaded | Terms given records | Index lookups | Slots scaled |
+|---|---|---|---|---|---|
+| `quench` | 1.2 | 0.34 | 0.026 | 0.11 | 2.0 |
+| `periodic` | 1.2 | 0.30 | 0.059 | 0.27 | 2.5 |
+| `disordered` | 2.4 | 0.41 | 0.049 | 0.17 | 2.4 |
+| `hubbard_periodic` | 1.2 | 0.26 | 0.065 | 0.31 | 1.8 |
+| `strong_disorder` | 2.9 | 0.42 | 0.13 | 0.41 | 1.3 |
+| `quench_large_step` | 1.3 | 0.23 | 0.10 | 0.66 | 2.9 |
+
+A pair of `quench` so needs about 1.7 random accesses, or 12-15 ns in bursts. It takes 80 ns. About 6 of those are page faults, and the
+rest is a flat profile in which no function exceeds 11%: the kernel is now bound by instructions and second-level cache misses.
+
+### What each change gains
+
+| Change | Gain |
+|---|---|
+| All random accesses in bursts | 1.21x on a loaded machine, 1.04-1.14x on an idle one |
+| Values apart from keys | 5%, mostly in the scaling pass, which halves |
+| Prefetching in the scan for sources | 2% |
+| Selecting and rotating 64 sources at a time, without a list of pairs | 3% |
+| No row copies in the sorting network, whose loads stalled with AVX2 | 3% of `hubbard` on Zen 3 |
+| Separate lookup loops for present and absent partners | 1% of `periodic`, near the noise |
+| An index sized from the remaining steps | 1.5% of `periodic`, and 2-4 bytes for each term |
+| Prefetching codes in the scaling pass; shorter address arithmetic; unrolled prefetch loops | about 1%, 1% and 2% |
+| Only the nonzero bytes of mixed mask words | at most the 1.5% of `disordered` that they took |
+| All shards by descending size, newest blocks first, and polling during a loop's tail (together) | 28 of 32 threads busy instead of 25 |
+| A lock for each shard, and arenas that grow without `mprotect` (together) | system time of `periodic` on 32 threads: 3 s instead of 5 |
+
+Under a limit of 45 bytes for each term, 32 threads spent a third of their time in `malloc_trim` and its TLB shootdowns. Without the trim in each eviction,
+`hubbard` still made 830,000 `madvise` calls; with reused lists 460,000; with buffers aligned inside plain allocations 290,000. Letting one thread
+trim, and evicting when that frees little, cut the system time from 16-21 s to 3. At that limit the threads' buffers are a sixth of the memory, and runs were
+refused now and then, with 34befef too. The buffers are now tighter, and released when less than a sixteenth is free.
+
+These failed:
+
+- Keeping records down to 0.7, 0.4 or 0 times the threshold: no gain, for 12-26 more bytes. Dropped sources rarely return.
+- Compacting the selected pairs within a batch: no gain, since each store address waited for the previous test.
+- Shards of 1,024, 4,096 or 65,536 branches took 39%, 9% and 15% longer.
+- Huge pages for the heap doubled the system time. `-mtune=znver3` changed nothing.
+
+These were estimated from the profile and not built: renumbering slots by shard (at most the 10-20% of stalls on values, and the partners that a shard
+creates are adjacent already), and keeping faulted pages between the runs of a worker (3%).
+
+Two faults were introduced and fixed. A thread that closed a crossing shard before it had opened any had no spare list. Closing a group looked it up without
+the lock, after evictions had begun to erase groups.
+
+### Against the targets
+
+32 Zen 3 cores, three alternating runs of 34befef and 311db91. The gain over 09dfcf8 is derived, not measured: it is the product with that of
+[measurements-0.3.md](measurements-0.3.md). Bytes are the budget's peak for each stored term.
+
+| Job | Seconds | 34befef | Gain | Over 09dfcf8 | Target | Bytes |
+|---|---|---|---|---|---|---|
+| `hubbard` | 0.68 (0.67-0.71) | 0.88 (0.83-1.07) | 1.29 | 10.3 | 12, missed | 78 |
+| `hubbard_periodic` | 0.56 (0.53-0.58) | 0.69 (0.67-0.73) | 1.24 | 5.1 | 8, missed | unchanged |
+| `quench_large_step` | 1.63 (1.51-1.66) | 1.80 (1.70-1.84) | 1.10 | 5.6 | 8, missed | up to 7% more |
+| `periodic` | 2.51 (2.45-2.51) | 3.16 (3.10-3.36) | 1.26 | 4.6 | 5, missed | 98 |
+| `strong_disorder` | 4.77 (4.49-4.82) | 5.31 (5.18-5.34) | 1.11 | 3.1 | 3 | unchanged |
+| `disordered` | 2.57 (2.55-2.63) | 3.21 (3.12-3.38) | 1.25 | 5.3 | 5 | 102 |
+| `quench` | 2.25 (2.23-2.28) | 2.96 (2.95-3.75) | 1.31 | 6.3 | 5 | 68 |
+| `hubbard` in 45 bytes | 1.82 (1.79-1.97) | 3.84 (3.53-4.17) | 2.12 | 2.7x the time | 1.7x, missed | |
+| `periodic` in 45 bytes | 5.07 (4.74-5.09) | 8.17 (7.85-8.21) | 1.61 | 2.0x the time | 1.7x, missed | |
+
+On 8 Zen 5 cores, over four alternating runs, `quench` gains 1.24x, `periodic` 1.16x, `disordered` 1.20x and `hubbard` 1.16x. One pair of quenches
+with 9e8 terms took 54 and 67 s. Single runs in 45 bytes take 1.6x, 1.8x, 1.9x and 1.8x the time there.
+
+| Missed target | Attempts | Measured cause |
+|---|---|---|
+| `hubbard` | bursts, separate values, batches, order of shards | 0.1 s of start and small steps leave most threads idle, and 32 threads need 1.7x the processor time of four |
+| Other quenches of order 8, and `periodic` | bursts in lookups, separate lookup loops, the sorting network, keeping records | few or large steps reuse a cached pair only 1.5-4 times, against 9, so key arithmetic and lookups are half of the time |
+| 100 bytes | index from the growth, plain allocations, thresholds for keeping records | the cache takes 137 bytes with potentials, where 60% of its branches are not selected; a limit trades that for time |
+| 1.7x in 45 bytes | fewer trims, reused lists, keeping factor codes | terms, index and buffers take 41 bytes, so almost every pair is recomputed, at 1.8-2.2x the processor time |

@@ -190,3 +190,63 @@ tenth gave 1.25.
 
 On `hubbard` with 64 workers a crossing branch costs 28.2 bytes, just over the target of 28, and 34.9 bytes at cutoff
 3e-5. With 4 workers it is 26.9 and 25.5. The rest is presumably headers and reductions; no attempt was made to cut it.
+
+## Local rounds, and planning in the background
+
+A round with one crossing gate takes 10-19 stages. Labels can now be confined to the null space of some rounds'
+generators (`label_space`), which the greedy choice of single modes never found. The pilot and the first plan overlap the
+steps that one worker computes alone, and a large operator keeps its labels when new owners suffice.
+
+Single runs on 16 machines of 2 cores, without checkpoints; the digests agree. The changes were measured together, not
+alone. "Later" counts every gate that a tested bit makes cross, and forecasts with a wider range of branch counts.
+
+| Job, stored terms, machines | Before: seconds, phases, moved / peak | First version | Later |
+|---|---|---|---|
+| Quench, 1.1e8, 16 | 45.5, 47.5; 3,500-4,100; 0.42 | 34.2, 39.3; 2,200; 0.01, 0.24 | 35.1; 2,060; 0.08 |
+| `hubbard`, 1.1e8, 16 | 57.1; 4,400; 0.51 | 37.7; 2,200; 0.06 | 48.4; 3,800; 0.14 |
+| The same without symmetry, cutoff 7e-6, 16 | 27.9 | | 27.0 |
+| Periodic, 5e7, 8 | 24.1, 24.2 | 27.6, 32.8 | 20.7, 22.6 |
+| Floquet, 6e7, 8: seconds; fullest | 17.9; 1.27 | 17.7; 1.34 | 15.8, 17.0; 1.25, 1.28 |
+
+- The first version slowed the periodic quench: no sampled branch of its weak gates crossed, so a correction raised a step's
+  phases from 36 to 122 unseen.
+- The later one lost the two-round map of `hubbard`. A phase took 4.9 ms with two rounds and 4.5 ms with four, so a neighbor
+  now adds 7% to a phase of 28,000 branches, and the range of branch counts is narrower for orbit rounds.
+- The final constants were run only once, together with the asynchronous exchange: `hubbard` 58.8 s, periodic 26.3 and 26.5 s,
+  Floquet 19.0 and 20.8 s. **That is slower, and the cause is not established**, since no control ran. A step had 250-300 message
+  cycles on two cores.
+- Without corrections for speed, four runs took 0.93-1.06 times as long. The slowest worker stayed at 1.3-1.5 times the mean after
+  each correction, since speeds drift.
+
+### Missed: `hubbard` at 6.4e9 terms in 45 s on 64 workers
+
+It has 3,800 busy core-seconds, or 15 s of 256 cores. On 64 machines, steps with 20-90 ms of work took 0.6-1.5 s: about 80
+stages of 12 ms. A replay on samples of the full-size run gave:
+
+1. **Two crossing rounds.** With a group of order 8, the largest class then has 2.2% of the load, above a share of 1.6%. The planner
+   rejected that map even with phases ten times as costly. It works on 16 workers.
+2. **Other forecasts.** Eight pairs of branch count and magnitude exponent left the slowest worker at 1.41-1.54 and the fullest at
+   1.23-1.38, with 23-26% crossing. At cutoff 3e-6 even the real samples gave 1.35 and 1.16.
+3. **A correction from the live terms** at a fifth of the peak (cutoff 3e-6) ended with a fullest worker of 1.53, against 1.34
+   without it. So the pilot's samples are used until half of the peak.
+
+Moves still discard the caches. One that moved 20% of 3.5e8 terms cost 2.4 steps.
+
+### Missed: Floquet's fullest worker within 1.25
+
+In the replay, with two circuits on 3 to 12 workers, a wide range of branch counts gave a mean of 1.19, 2.5 times the samples 1.14, and
+more margin with cheaper phases 1.12 (at most 1.20). Real runs had 1.09-1.24 on 4 machines, and 1.15 and 1.28 on 8: their peak lies
+within a step, where nothing is sampled. A move took longer than a step, so a large streamed operator moves only beyond 1.25.
+Its pilot and plan still precede the first step, and take 0.9-1.1 s on two cores.
+
+### Memory
+
+Of 19 jobs given 1.1 times the memory that they need alone, four were refused on two workers. Three left the streamed path for lack of
+free memory, and one underestimated the state of its open shards. The worst-case exchange fits 60 MiB again with several slices
+in a small candidate list. The pilot's samples were outside the budget, which refused jobs on workers of 64-96 MiB; they
+now follow the free memory, and a plan that does not fit leaves the random map.
+
+### 500 workers
+
+A pilot and a plan take 3 s and 5 s of one thread, and a round has 35-52 neighbors on average. Of two local rehearsals, one with 1.8e6
+terms recovered from a killed worker with equal points. A larger one lost a link to a timeout on the overloaded machine, and was stopped.

@@ -47,8 +47,34 @@ order 1 after `x` gates. Options:
 - Ignore later repetitions unless the job keeps its operator. `points` would then depend on a checkpoint setting.
 - Chosen: ignore them if `repeat` is 1, and recompute such a job when it is extended. That costs one repetition.
 
-Rotations with unequal angles in the circuit still remove the group; the field `prepare` keeps it. An angle beyond pi/4
-(U dt / 2 = 1) has a Clifford part that is no permutation of modes, so a repeated circuit with one has order 1.
+Rotations with unequal angles in the circuit still remove the group; the field `prepare` keeps it.
+
+The Estimator no longer folds initial gates. An unrolled `hubbard` circuit of 2.4e7 terms has the same group, term count and
+value with its `x` gates and without.
+
+## Angles beyond pi/4
+
+The Clifford part of such an angle (U dt / 2 = 1) is no permutation of modes, so a repeated circuit with one had order 1.
+
+- Not built: splitting the rotation into smaller ones. That truncates more often, and turns a Clifford gate into two that branch.
+- Not built: larger angles in the engine. Deferred cosines are logarithms, which diverge at pi/2.
+- Chosen: commuting quarter turns cancel after four repetitions. The compiler compiles a whole period, also for a shorter job,
+  and a symmetry has to preserve each of its rounds. The engine is unchanged.
+
+Processor seconds of single runs on one thread, on a loaded machine. The term counts differ by at most 2.2%.
+
+| Job | Terms | Before | After (order) |
+|---|---|---|---|
+| Hubbard 10x10, U = 8, dt = 0.25 | 9.5e6 | 8.2 | 2.2 (8) |
+| U = 20, dt = 0.1 | 3.5e6 | 3.4 | 0.49 (8) |
+| U = 40, dt = 0.06 | 1.8e6 | 1.4 | 0.41 (8) |
+| chain of 31 sites, U = 12, dt = 0.2 | 1.1e7 | 3.2 | 2.5 (4) |
+| kicked Ising 9x9, ZZ angle -pi/2 | 1.4e8 | 29.3 | 8.6 (8) |
+| ZZ angle 1 | 1.4e7 | 2.8 | 0.75 (8) |
+| X angle 1.2 | 7.7e7 | 21.2 | 5.2 (8) |
+
+A checkpoint does not record its group, so this needed arithmetic version 4. Large rotations that do not commute usually have
+no short period, and still give order 1.
 
 ## Conserved terms
 

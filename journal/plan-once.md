@@ -114,8 +114,77 @@ several. A member's own bytes per term are now extrapolated at most 25-fold. (Ig
 4 restarts for memory in `NightTest`, against its limit of 2.) And a small run that waited for memory suspended the run on 37 workers; a spread run is now evicted last.
 Neither change has run in a real night.
 
-## Size
+## Second round
 
-The aim was half of the 2,300 lines. The scheduler has about 2,400. Five files of rules (1,040 lines) are gone, but the
-documented preemption, the memory order, drains, stragglers, fixed worker counts and mixed builds all stay, and reservations,
-claims, discarding, machine speeds and the log of decisions are new.
+### What the traces show
+
+In the seed 0 night of 153 s, the workers used about 300 of the 512 cores. Spread runs held 44 machines, on which they computed for
+46-71% of the time. They were all predicted to take 71-81 s, and took 63-148 s.
+
+For 62 orbit runs of two nights on one worker, the standard deviation of ln(measured / forecast time) is 0.32 with the pilots' own
+timings, and 0.36 with the leader's pooled and calibrated ones. **Pooling is wrong for such runs**: a branch takes 130 ns in the open
+quench and 260 ns in the OpenQASM family, and the pilots measure that. A run's processor time also rose with its
+thread count to the power 0.11, which the cost model now has as 3% for each thread. Moves of terms counted as exchange or latency,
+and raised an estimate from 130 to 171 s for a run that ended at 138 s. They are now left out.
+
+A second night on one leader starts with the measured exchange costs (0.82 and 0.025 instead of 0.55 and 0.01). Its makespan was
+160 s instead of 100 s, so runs on one worker were sized for up to 149 s, and ended last, after 212 s. Such runs now have the largest margin.
+
+### The simulator
+
+`NightTest` had still had the first costs, with a bound of 75 s. It now has the recorded work (a bound of 40 s), memory, growth
+profiles and lists of cutoffs. A job's exchange cost varies by 1.8x either way, and timings and measured machine speeds by 1.3x.
+With twice its default exchange cost for orbits, which is the recorded one, the scheduler took 154 s (122-189), as the real nights did.
+
+### Attempts at the makespan
+
+Means over 12 to 30 seeds with the recorded exchange cost. The standard error is 3-5 s.
+
+| Attempt | Seconds | Against |
+|---|---|---|
+| The run that ends last evicts small runs in order to grow | 151, with 6 suspensions | 153 |
+| Spread runs that will end early give up workers after 3% of their work | 154 | 155 |
+| Twice the threads for runs on one worker; threads in proportion to their memory | 162; 163 | 158 |
+| A margin of 1.6 / n^0.17 instead of 1.25 (kept) | 154 | 162 |
+| A resize for a gain of 10% instead of 20% | 154 | 155 |
+| Exchange priors at 0.6 and 1.6 times their value | 153, 156 | 154 |
+| The spread runs' overhead counted at 1.35 and 1.55 instead of 1.15 | 154, 153 | 150 |
+| The same with half the exchange cost | 117, 117 | 127 |
+
+The cause is the spread runs. They already have about 53 of the 64 machines, and the night ends with whichever of them was
+underestimated most. Its estimate is right after 20-30 s, when a move costs about what it saves. Halving the exchange cost of
+orbits gains 34 s, and no scheduling rule more than 10.
+
+Once the exchange overlapped with computing, three quenches of 1.5e9 terms on 8 machines gave 0.3-0.6 of the work for each doubling,
+against times on one machine that were extrapolated. The prior for orbits is now 0.4, with which `NightTest` takes 115 s instead of 119 s.
+
+With two members of the widest runs lost after 60 s, the night takes 1.15x as long (140 against 121 s; 1.0-1.32x by seed). Saves
+every 10 s instead of 20 s gave 143 s.
+
+With forecasts at 0.3x, a run moved "for memory" 5 s before its end, for 175 s. A run may now end in the 15% of the memory that is not
+planned with (319 against 362 s).
+
+### Two real nights
+
+With bd0a20d, which had no pooling at all, seed 0 took 118 s, with 8 resizes, no suspension or restart for memory, and estimates of
+0.83-1.81x. Seed 1 followed on the same leader, and was stopped after 170 s; 298 jobs had ended by 129 s and 299 by 131 s. No machine's
+available memory fell below 7.1 GB. [full-night.md](full-night.md#release-030) has the nights after the following changes.
+
+- **Removing pooling altogether was a wrong guess too.** Spread runs took 46-92 machine-seconds for 1e9 branches, unrelated to their
+  pilots' 117-264 ns, and those with the lowest timings ended last. Runs of 400 core-seconds or more are pooled again. The simulator shows no gain.
+- Seed 1's last job was a Floquet run that the engine slowed after a move. When it waited for memory it suspended a quench on 24
+  workers, since those had the most free memory. A spread run is now evicted last for requests of several workers too.
+- A trial's steps were calibrated in the unit of work, and that factor (1.26, 1.37) was then applied to the pilots' seconds. It is now reset.
+- Runs on one worker ended 20 s before the spread runs, so the overhead is counted at 1.3. The prior without orbits is 0.65, from a
+  speed-up of 1.9 on four machines.
+
+### Size
+
+Each rule was switched off by itself. These changed the night by less than the noise and no test's outcome, and are removed:
+discarding a trial when its forecast arrives, counting workers by their capacity, taking fewer fast workers, evicting
+a young spread run, a makespan for each user, deferring discards until the placement is ready, tolerating other runs for a tenth of a
+spread run's time, a start-up cost for spreading, ranking workers differently for runs with several threads, and the wait between resizes.
+
+They were a few lines each: the scheduler went from 2,416 to 2,340 lines, where the aim was 1,150. The rest is documented behavior
+with a test: fair share and preemption, the memory order, claims and backfill, drains, stragglers, fixed worker counts, mixed
+builds, identical runs, pilots and estimates.

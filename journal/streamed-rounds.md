@@ -149,3 +149,112 @@ machine; two take 14 s and four 11-12 s. Spread these jobs only for memory. The 
 
 The window at first ignored the growth within a round, so a dense job was refused with 58 MiB and succeeded with 54.
 Rounding the values on the wire was not built: the exchanges are bound by latency, at about 30 MB/s for each worker.
+
+## Independent buckets and compact suspension
+
+Floquet at 4.3e8 terms on four separate 8-core Zen 5 machines, through the engine and its TLS transport, without
+checkpoints. One machine took 11-18 s. The figures of this table are single runs, which vary by 15%, also because the
+planned map varies.
+
+| Attempt | Seconds | Processor seconds | Bytes per term |
+|---|---|---|---|
+| Lock-step exchange batches, from above | 11-12 | | 27 |
+| Each bucket advances when its neighbors' sections have arrived | 13.0 | 208 | 19.4 |
+| The same with 2.7 times the window | 11.7 | 215 | 24.7 |
+| The same with 384 instead of 1,024 buckets (kept) | 11.9 | 204 | 19.5 |
+| Suspended batches copied to free chunks, without an index; byte-wise key codes and counting sorts (kept) | 10.6-12.0 | 182-207 | 16.6 |
+| The same with windows of 1.6e7 and 3.2e7 terms | 10.8-11.4 | | 18-22 |
+| The same with one message every 8 or 20 ms, even from an idle worker | 11.4, 13.0-13.7 | | |
+
+So the memory target of 22 bytes is met, and the time hardly changed. I had blamed latency and lock-step. The measured
+causes are these:
+
+- **Bandwidth.** Only the X rounds cross, and 5.4-6% of all branches do. Each worker sends 400-450 MB, and reached 45-60
+  MB/s in those rounds with any window. Plain TCP in both directions, with busy processors, carried 34-124 MB/s on one
+  connection and 66-184 on four, depending on the pair of machines. At 66 MB/s the bytes alone take 6 s, the local ZZ rounds
+  add 2.2 s, and the target is 6.5 s. A branch takes 14.3 bytes, of which about 9 are exact values.
+- **Processor time** is 1.7 times that of one machine. A term of an X round anticommutes with two crossing gates on average,
+  so its batch is resumed four times. Copying takes 10% of the time and rebuilding the index 7%, and coding and serving
+  requests 5%.
+- **The fullest worker** was busy 1.1-1.4 times as long as the mean.
+
+The byte-wise key code takes 14.3 bytes for each crossing branch where the Golomb code of gaps took 12.8, at less than half
+the processor time for sorting and coding. It was kept because runs of 2e9 terms are bound by the processors. A worker that
+is behind runs two phases of a batch in one visit; 3-20% of the visits were such.
+
+Moving whole components was not built. The X rounds read 8.5e8 terms, of which I estimate that a third would move at 10
+bytes each. That is about twice the bytes of the crossing branches.
+
+The final build, in three alternating runs of each size on four machines, and four runs on eight others:
+
+| Machines | Seconds | Over one machine | Target | Bytes per term | Fullest worker |
+|---|---|---|---|---|---|
+| 1 | 14.2 (11.8-16.1); 16.1 (10.6-17.9) on the eight | | | 13.9 | |
+| 2 | 14.2 (13.7-21.0) | 1.0 | **1.4, missed** | 15.9 | 1.04-1.19 |
+| 4 | 11.6 (11.5-11.7) | 1.2 | **2.2, missed** | 17.0 | 1.05-**1.28** |
+| 8 | 16.5 (9.6-17.5) | 1.0 | **3.5, missed** | 18.3 | 1.11-1.24 |
+
+On eight machines the busiest worker computed for 5-6 s in every run. The fastest run sent the most bytes, so the others
+probably had a slow link between two workers; the links of those machines were not measured. An idle worker then waited
+for one neighbor. It now waits for any, which was not measured on separate machines.
+
+## A list of cutoffs
+
+The night with seed 1 ended with a Floquet job of 2e9 terms and three cutoffs. I first suspected the corrections, but they
+end in the fourth step: the finest run took 87 s and 13.1 bytes per term on one machine, and 46 s and 14.9 on four, both
+with and without the list.
+
+The cause was in the trace of the night. A move, a join or a restore also restores the table, and the policy took that for
+the correction's request, which it expects again after the next step. That step then ran through the index, at 41 bytes
+per term, and exhausted a worker. With two workers added to two before the sixth step, at 3e7 terms, the fix lowers that
+step from 13.8 to 5.8 processor seconds and the peak from 51 to 34 bytes per term.
+
+Two other rules chose the table where it needs more memory. Spread runs did not stream below 256 MiB of free memory, so
+two workers refused jobs that one could run; the window now follows the free memory. And a large table did not stream with
+less than 4 MiB free for each thread.
+
+Moves still restore the table. One rebalancing before the seventh step raised 11 s to 17, and 46 s to 92 (the latter under
+a profiler).
+
+## 32 cores
+
+Idle Zen 3 virtual machines (AVX2); milliseconds of the whole process, as medians of 5 to 7 runs alternating with 313fcf2.
+
+| Workload | 313fcf2 | Now | Gain; in an earlier series | Before | Target | Bytes per term |
+|---|---|---|---|---|---|---|
+| `heisenberg` | 328 (305-465) | 226 (207-253) | 1.45; 1.44 | 1.14 | 1.3 | 23.2; **18 missed** |
+| `kicked_ising` | 253 (239-380) | 90 (77-133) | 2.8; 2.9 | 2.75 | 2 | 24.1; **18 missed** |
+| `ansatz` | 833 (815-920) | 742 (727-848) | 1.12; 1.14 | 1.04 | **1.5, missed** | 34.4 |
+| `floquet` | 5,865 (5,688-6,943) | 1,657 (1,606-1,692) | 3.54; 3.66 | 3.48 | **4, missed** | 16.9 |
+| `hubbard_sweep` | 4,442 (4,361-4,587) | 271 (258-289) | 16.4; 14.7 | 13.7 | 15 | 9.6 |
+| `large_observable` | 219 (202-236) | 195 (188-247) | 1.12; 1.12 | 0.85 | 0.95 | 38.1 |
+
+`large_observable` gained mostly in its [compilation](compile-time.md).
+
+| Change | Gain by itself |
+|---|---|
+| Bucket counts from the recent growth, and batches joined by their growth. The round of `heisenberg` from 3e3 to 3e5 terms had one bucket, and the next had six | `heisenberg` from 1.14x to 1.42x |
+| The compiler had vectorized the AVX2 sum of attenuations into 1,200 instructions; it is scalar now | Its function from 8-11% to 6-8% of the time |
+| Created terms inherit their factor, and factors have their own loop | Scaling from 6.9% to 6.0% of `floquet` |
+| Keys are decoded through byte tables | The digest from 15% to 13% of `kicked_ising` |
+| Image hashes take 32 lanes at a time with AVX2 | Writing images from 20% to 17% of `hubbard_sweep` |
+| A sweep's points get free threads at once instead of at their next step | `hubbard_sweep` from 51% to 61-65% of the processors |
+
+These attempts at the missed targets were not kept:
+
+| Attempt | `ansatz`, ms | `floquet`, ms | Bytes per term of `heisenberg`, `kicked_ising` |
+|---|---|---|---|
+| Reference for the next five rows | 721 | 1,697 | 23.7, 23.6 |
+| `prefetchw` for the output, in three variants | 712-723 | 1,705-1,759 | |
+| Prefetching a whole bucket while it is sorted | 734 | 1,665 | |
+| Batches that grow to 1,500 instead of 3,000 terms | 734 | 1,718 | 23.4, 22.1 |
+| At most 128; 1,024 buckets | 796; 733 | 1,799; 1,667 | 27.2, 24.4; 23.5, 23.6 |
+| Populating a 64th of the store in advance instead of an eighth | 750 | 1,653 | 22.0, 22.4, and 4-6% slower |
+| No prefetch of the next batch | equal | 3-4% faster, but 6% slower at 4.3e8 terms on Zen 5 | |
+
+Both missed speeds are bound by instructions: the threads compute for 95% of the time or more, and the profile is flat.
+`ansatz` has 29% in rotations, 22% in branch tests and signs, and 18% in moving terms; `floquet` has 25%, 20% and 19%.
+
+The chunks of `heisenberg` alone take 16.0 bytes per term on 32 threads, and those populated in advance 1.8. The rest
+belongs to the process and the threads, and would vanish in a larger run: on 4 threads `heisenberg` takes 18.2 bytes and
+`kicked_ising` 14.7.

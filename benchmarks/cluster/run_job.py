@@ -61,8 +61,9 @@ def main() -> None:
     parser.add_argument("--workload", choices=WORKLOADS, default="hubbard")
     parser.add_argument("--cutoff", type=float, help="replaces the workload's cutoff")
     parser.add_argument("--workers", type=int, help="sets resources.workers; by default the scheduler chooses")
+    parser.add_argument("--override", type=json.loads, default={}, help="job fields as JSON")
     arguments = parser.parse_args()
-    job = build_job(arguments.workload, arguments.cutoff)
+    job = build_job(arguments.workload, arguments.cutoff) | arguments.override
     if arguments.workers:
         job["resources"] = {"workers": arguments.workers}
     record = record_job(arguments.binary, job)

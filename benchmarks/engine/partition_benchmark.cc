@@ -23,7 +23,7 @@ double divide_counts(uint64_t numerator, uint64_t denominator) {
 std::string print_measurement(const Job& job, uint32_t worker_count, bool use_random_hash) {
   ThreadClusterOptions options = make_cluster_options(worker_count);
   options.engine.use_random_hash = use_random_hash;
-  ThreadCluster cluster(compile_job(job), options);
+  ThreadCluster cluster(compile_without_orbits(job), options);
   const RunResult result = cluster.finish_run();
   const RunStatistics& statistics = cluster.get_worker().get_statistics();
   fmt::print("| {} | {} | {} | {:.1f}% | {:.1f} | {:.1f} | {:.2f} | {:.2f} | {:.0f} |\n", job.name, worker_count,

@@ -45,7 +45,7 @@ RunResult measure_run(const std::shared_ptr<const Program>& program, const Saved
 }
 
 void run_benchmark(const std::string& job_path) {
-  const auto program = compile_job(read_job_file(job_path));
+  const auto program = compile_without_orbits(read_job_file(job_path));
   ThreadCluster first_half(program, make_cluster_options(kWorkerCount));
   first_half.advance_steps(program->steps.size() / 2);
   const SavedOperator saved = first_half.save_operator();

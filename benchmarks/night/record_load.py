@@ -1,4 +1,4 @@
-"""Print once a second, as JSON, the processor seconds that this machine and its paulimesh workers have used."""
+"""Print once a second, as JSON, the processor seconds and the memory of this machine and its paulimesh workers."""
 
 import contextlib
 import json
@@ -14,9 +14,17 @@ def read_machine_seconds() -> float:
     return (user + nice + system + interrupt + soft_interrupt) / TICKS_PER_SECOND
 
 
-def read_worker_seconds() -> dict[str, float]:
-    """Return the processor seconds of each worker process, by process id."""
+def read_machine_memory() -> dict[str, int]:
+    lines = (Path("/proc/meminfo").read_text() + Path("/proc/vmstat").read_text()).splitlines()
+    values = {line.split()[0]: int(line.split()[1]) for line in lines}
+    labels = {"available_bytes": "MemAvailable:", "free_bytes": "MemFree:", "dirty_bytes": "Dirty:"}
+    return {field: 1024 * values[label] for field, label in labels.items()} | {"oom_kill_count": values["oom_kill"]}
+
+
+def read_worker_usage() -> tuple[dict[str, float], int]:
+    """Return the processor seconds of each worker process by process id, and the resident bytes of all."""
     seconds = {}
+    resident_bytes = 0
     for directory in Path("/proc").glob("[0-9]*"):
         # The process may end between the listing and the reads.
         with contextlib.suppress(FileNotFoundError, ProcessLookupError):
@@ -24,15 +32,17 @@ def read_worker_seconds() -> dict[str, float]:
             if program.endswith(b"paulimesh") and arguments[:1] == [b"worker"]:
                 fields = (directory / "stat").read_text().rpartition(")")[2].split()
                 seconds[directory.name] = (int(fields[11]) + int(fields[12])) / TICKS_PER_SECOND
-    return seconds
+                resident_bytes += int(fields[21]) * os.sysconf("SC_PAGESIZE")
+    return seconds, resident_bytes
 
 
 def main() -> None:
     worker_seconds: dict[str, float] = {}
     while True:
-        worker_seconds |= read_worker_seconds()
+        seconds, resident_bytes = read_worker_usage()
+        worker_seconds |= seconds
         sample = {"time": time.time(), "machine": read_machine_seconds(), "workers": sum(worker_seconds.values())}
-        print(json.dumps(sample), flush=True)
+        print(json.dumps(sample | {"worker_resident_bytes": resident_bytes} | read_machine_memory()), flush=True)
         time.sleep(1)
 
 

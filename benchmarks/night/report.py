@@ -64,13 +64,26 @@ def summarize_load(record: Json, paths: list[Path]) -> Json:
     return {f"{field}_busy_fraction": round(seconds / core_seconds, 2) for field, seconds in used_seconds.items()}
 
 
+def summarize_memory(paths: list[Path]) -> Json:
+    """Return the extremes over all machines and samples."""
+    samples = [sample for path in paths for sample in read_json_lines(path)]
+    extremes = {"available_bytes": min, "free_bytes": min, "worker_resident_bytes": max, "oom_kill_count": max}
+    return {f"{select.__name__}_{field}": select(item[field] for item in samples) for field, select in extremes.items()}
+
+
 def parse_time(text: str) -> float:
     return datetime.fromisoformat(text).timestamp()
 
 
-def read_job_events(record: Json, paths: list[Path]) -> list[Json]:
+def read_night_events(record: Json, paths: list[Path]) -> list[Json]:
     job_ids = {job["id"] for job in record["jobs"]}
-    return [event for path in paths for event in read_json_lines(path) if event.get("job") in job_ids]
+    events = (event for path in paths for event in read_json_lines(path))
+    return [
+        event
+        for event in events
+        if (event.get("job") in job_ids or event.get("event") == "worker_evicted")
+        and record["start_time"] <= parse_time(event["time"]) <= record["end_time"] + 1
+    ]
 
 
 def summarize_events(events: list[Json]) -> Json:
@@ -82,6 +95,7 @@ def summarize_events(events: list[Json]) -> Json:
         "suspension_count": event_counts["attempt_suspended"],
         "discarded_attempt_count": event_counts["attempt_discarded"],
         "out_of_memory_count": event_counts["capacity_exceeded"],
+        "evicted_workers": [event for event in events if event["event"] == "worker_evicted"],
     }
 
 
@@ -102,7 +116,7 @@ def format_tail(record: Json, events: list[Json], job_count: int) -> str:
     for job in sorted(record["jobs"], key=lambda job: -(job["finished_at"] or math.inf))[:job_count]:
         seconds = (job["finished_at"] or record["end_time"]) - record["start_time"]
         lines.append(f"{job['name']}: {job['state']} after {seconds:.1f} s, layer {job['layer']}/{job['layer_count']}")
-        lines += [format_decision(record, event) for event in events if event["job"] == job["id"]]
+        lines += [format_decision(record, event) for event in events if event.get("job") == job["id"]]
     return "\n".join(lines)
 
 
@@ -155,8 +169,8 @@ def main() -> None:
         hashes = {job["name"]: job["points_hash"] for job in other_jobs if "points_hash" in job}
         figures["identical_to_other_count"] = count_identical_results(record["jobs"], hashes)
     if arguments.load:
-        figures |= summarize_load(record, arguments.load)
-    events = read_job_events(record, arguments.logs or [])
+        figures |= summarize_load(record, arguments.load) | summarize_memory(arguments.load)
+    events = read_night_events(record, arguments.logs or [])
     if arguments.logs:
         figures |= summarize_events(events)
     print(json.dumps(figures))

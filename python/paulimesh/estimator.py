@@ -17,7 +17,6 @@ from qiskit.providers import JobStatus
 from paulimesh.accuracy import AccuracyWarning, add_compared_cutoffs, get_last_value
 from paulimesh.errors import JobCancelledError, NonlinearParameterError
 from paulimesh.execution import ClusterSource, submit
-from paulimesh.initial_gates import fold_initial_gates
 from paulimesh.job_builder import (
     EVOLUTION_PRECISION_FRACTION,
     MIN_EVOLUTION_TOLERANCE,
@@ -27,6 +26,7 @@ from paulimesh.job_builder import (
 from paulimesh.job_handle import JobHandle
 from paulimesh.observables import IDENTITY, convert_observable
 from paulimesh.qiskit_circuits import convert_circuit
+from paulimesh.resets import split_initial_resets
 from paulimesh.result import Point
 
 # The power of the observable's scale to which each field is proportional.
@@ -89,8 +89,8 @@ class Estimator(BaseEstimatorV2):  # type: ignore[misc]
     def _build_job(self, circuit: Any, precision: float) -> dict[str, Any]:
         tolerance = max(self._cutoff or EVOLUTION_PRECISION_FRACTION * precision, MIN_EVOLUTION_TOLERANCE)
         entries = convert_circuit(circuit, allows_measurements=True, evolution_tolerance=tolerance)
-        state, gates = fold_initial_gates(entries, circuit.num_qubits)
-        return {"qubits": len(state), "circuit": {"gates": gates}, "initial_states": [state]}
+        _, gates = split_initial_resets(entries)
+        return {"qubits": circuit.num_qubits, "circuit": {"gates": gates}, "initial_states": ["0" * circuit.num_qubits]}
 
     def _build_truncation(self, observables: list[dict[str, Any]], precision: float) -> dict[str, Any]:
         if precision and self._cutoff == 0 and "branch_cutoff" not in self._truncation:

@@ -8,8 +8,8 @@
 #include "coordinator/requests/job_documents.h"
 #include "coordinator/requests/job_queries.h"
 #include "coordinator/state/request_error.h"
-#include "engine/communicator.h"
-#include "engine/heap_meter.h"
+#include "engine/peers/communicator.h"
+#include "engine/support/heap_meter.h"
 #include "job/operator_writer.h"
 #include "worker/operator_export.h"
 

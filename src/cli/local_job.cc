@@ -5,8 +5,8 @@
 #include <algorithm>
 
 #include "circuit/job_file/job_reader.h"
-#include "engine/heap_meter.h"
-#include "engine/resident_memory.h"
+#include "engine/support/heap_meter.h"
+#include "engine/support/resident_memory.h"
 #include "job/system_resources.h"
 
 namespace paulimesh {

@@ -5,8 +5,8 @@
 #include "circuit/model/job.h"
 #include "cli/commands.h"
 #include "cli/output.h"
-#include "engine/memory_budget.h"
 #include "engine/support/address_space.h"
+#include "engine/support/memory_budget.h"
 
 namespace paulimesh {
 namespace {

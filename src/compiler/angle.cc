@@ -38,6 +38,9 @@ ReducedAngle make_reduced_angle(double turn_count, double residual) {
 ReducedAngle reduce_angle(const Rotation& rotation, std::span<const double> parameter_values) {
   double angle = rotation.constant;
   for (const ParameterTerm& term : rotation.parameter_terms) angle += term.scale * parameter_values[term.parameter];
+  // These two cases cover most gates, and need no division.
+  if (std::abs(angle) == kQuarterTurn) return {angle > 0 ? 1U : 3U, 0};
+  if (std::abs(angle) > kCliffordTolerance && std::abs(angle) <= kMaxResidual) return {0, angle};
   if (!(std::abs(angle) <= kMaxAngleMagnitude)) {
     throw InvalidInput(fmt::format("circuit: the rotation about \"{}\" has angle {}; its magnitude must be at most {}",
                                    format_pauli(rotation.generator), angle, kMaxAngleMagnitude));

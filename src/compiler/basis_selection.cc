@@ -5,8 +5,8 @@
 #include <cmath>
 #include <vector>
 
-#include "compiler/hashing.h"
 #include "compiler/jordan_wigner_order.h"
+#include "pauli/hashing.h"
 
 namespace paulimesh {
 namespace {

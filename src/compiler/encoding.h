@@ -3,8 +3,8 @@
 #include <cstddef>
 
 #include "circuit/model/job.h"
-#include "compiler/tableau.h"
 #include "pauli/basis.h"
+#include "pauli/tableau.h"
 
 namespace paulimesh {
 

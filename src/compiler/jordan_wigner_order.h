@@ -3,7 +3,7 @@
 #include <optional>
 #include <span>
 
-#include "compiler/tableau.h"
+#include "pauli/tableau.h"
 
 namespace paulimesh {
 

@@ -19,8 +19,4 @@ inline bool has_streamed_orbits(const Program& program) {
 // This constant and kMaxStreamedOrbitModeCount belong to kArithmeticVersion.
 inline constexpr uint32_t kMinStreamedOrbitOrder = 4;
 
-// Sets Program::symmetry and returns true if streamed rounds with orbits are expected to take less than
-// `max_relative_time` of the time without orbits.
-bool choose_streamed_orbits(Program& program, double max_relative_time);
-
 }  // namespace paulimesh

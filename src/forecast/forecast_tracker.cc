@@ -4,7 +4,7 @@
 #include <cmath>
 #include <utility>
 
-#include "engine/schedule.h"
+#include "engine/state/schedule.h"
 #include "forecast/work.h"
 
 namespace paulimesh {
@@ -21,13 +21,6 @@ constexpr double kNextLevelWorkRatio = 2;
 double get_total_work(const RunForecast& forecast) {
   constexpr double kMinSeconds = 1e-9;  // A report with a number that is not finite fails its attempt.
   return std::max(forecast.thread_seconds, kMinSeconds) / std::max(forecast.seconds_per_work, kMinSeconds);
-}
-
-// `fractions` are evenly spaced over the positions from 0 to 1.
-double interpolate_fraction(const std::vector<double>& fractions, double position) {
-  const double scaled_position = std::min(position, 1.0) * static_cast<double>(fractions.size() - 1);
-  const size_t index = std::min(static_cast<size_t>(scaled_position), fractions.size() - 2);
-  return std::lerp(fractions[index], fractions[index + 1], scaled_position - static_cast<double>(index));
 }
 
 // Returns the fraction nearest to `actual` that the profile has at `position` or, if it is delayed, before that.

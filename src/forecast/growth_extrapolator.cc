@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <cmath>
 
-#include "engine/schedule.h"
+#include "engine/state/schedule.h"
 
 namespace paulimesh {
 namespace {

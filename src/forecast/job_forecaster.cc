@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "engine/schedule.h"
+#include "engine/state/schedule.h"
 
 namespace paulimesh {
 namespace {
@@ -25,7 +25,6 @@ RunForecast make_run_forecast(const PilotSeries& series, const CutoffCost& cost)
                   .peak_stored_term_count = cost.term_count,
                   .operator_bytes = std::max(cost.required_bytes - series.get_table_bytes(), 0.0),
                   .table_bytes = series.get_table_bytes() + series.get_program_bytes(),
-                  .cache_bytes = cost.cache_bytes,
                   .step_count = step_count,
                   .layer_count = get_scheduled_step(program, step_count).first_layer,
                   .has_orbits = program.symmetry.get_order() > 1,
@@ -88,10 +87,8 @@ JobForecast forecast_job(const Job& job, double machine_speed, MemoryBudget& bud
     return {};
   }
   JobForecast forecast = make_job_forecast(job, series, max_term_count);
-  // The measured speed is noisy, so like the scheduler this takes its square root.
   for (auto& [run, mean_seconds] : forecast.truncations) {
-    for (double* seconds : {&run.thread_seconds, &run.seconds_per_work, &mean_seconds})
-      *seconds *= std::sqrt(machine_speed);
+    for (double* seconds : {&run.thread_seconds, &run.seconds_per_work, &mean_seconds}) *seconds *= machine_speed;
   }
   return forecast;
 }

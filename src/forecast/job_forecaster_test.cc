@@ -60,7 +60,8 @@ TEST(JobForecasterTest, TheMemoryIncludesThatOfCorrections) {
   const auto peak_bytes =
       static_cast<double>(LocalRunner(job, {}).run_job().runs[1].value().statistics.peak_memory_bytes);
   const JobForecast forecast = forecast_from_pilots(job, 100'000);
-  EXPECT_THAT(forecast.get_truncation(1).largest_run.get_worker_bytes(1) / peak_bytes, AllOf(Gt(0.7), Lt(1.7)));
+  const RunForecast& largest_run = forecast.get_truncation(1).largest_run;
+  EXPECT_THAT((largest_run.table_bytes + largest_run.operator_bytes) / peak_bytes, AllOf(Gt(0.7), Lt(1.7)));
 }
 
 TEST(JobForecasterTest, TheRegisterLimitsTheTerms) {

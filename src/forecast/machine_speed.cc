@@ -1,6 +1,7 @@
 #include "forecast/machine_speed.h"
 
 #include <algorithm>
+#include <cmath>
 #include <cstdint>
 #include <vector>
 
@@ -29,7 +30,8 @@ double measure_machine_speed() {
   [[maybe_unused]] const volatile uint64_t checksum = table.front();
   // The median omits the samples in which the thread was descheduled.
   std::ranges::nth_element(sample_seconds, sample_seconds.begin() + kSampleCount / 2);
-  return kUpdatesPerSample / sample_seconds[kSampleCount / 2] / kNominalUpdatesPerSecond;
+  // Loaded machines differ less than these measurements.
+  return std::sqrt(kUpdatesPerSample / sample_seconds[kSampleCount / 2] / kNominalUpdatesPerSecond);
 }
 
 }  // namespace paulimesh

@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <ctime>
 
-#include "engine/heap_meter.h"
+#include "engine/support/heap_meter.h"
 #include "forecast/thread_speedup.h"
 #include "forecast/work.h"
 

@@ -5,7 +5,8 @@
 #include <numeric>
 #include <utility>
 
-#include "engine/heap_meter.h"
+#include "engine/distributed/pilot_program.h"
+#include "engine/support/heap_meter.h"
 #include "forecast/extrapolation.h"
 #include "forecast/thread_speedup.h"
 #include "job/convergence.h"
@@ -19,10 +20,8 @@ constexpr double kMinRelativeCutoff = 1e-16;
 // The intended and the least useful ratio of the term counts of successive pilots.
 constexpr double kPilotGrowth = 3;
 constexpr double kMinPilotGrowth = 1.25;
-constexpr double kMaxCutoffRatio = 4;
 constexpr size_t kMinFitPilotCount = 3;
-// The power law sets in once the operator has this many terms, and this many times those of the observable.
-constexpr double kMinPowerLawTermCount = 30'000;
+// The power law sets in once the operator has kMinPilotTermCount terms, and this many times those of the observable.
 constexpr double kMinObservableGrowth = 10;
 // The sample is halved at each cutoff at which it takes this much work.
 constexpr double kMaxSampleWork = 0.02;
@@ -126,9 +125,7 @@ void PilotSeries::compile_samples() {
 double PilotSeries::select_first_cutoff() const {
   double cutoff = HUGE_VAL;
   for (const SampledRun& run : samples_) {
-    double max_magnitude = 0;
-    for (const CompiledTerm& term : run.program->observable)
-      max_magnitude = std::max(max_magnitude, std::abs(term.coefficient));
+    const double max_magnitude = find_max_magnitude(*run.program);
     if (max_magnitude > 0) cutoff = std::min(cutoff, max_magnitude / run.cutoff_scale / kFirstCutoffDivisor);
   }
   return std::isfinite(cutoff) ? cutoff : 0;
@@ -152,7 +149,7 @@ std::optional<double> PilotSeries::select_next_cutoff(double planned_seconds) co
   const double exponent = get_pilots().size() < kMinFitPilotCount ? 2 : fit_term_exponent(get_pilots());
   // The cutoff of a tolerance is only a prediction, and error bars need cutoffs that are well apart.
   const double cutoff = std::max(job_.accuracy ? std::min(target_cutoff_, last.cutoff / 2) : target_cutoff_,
-                                 last.cutoff / std::min(std::pow(growth, 1 / exponent), kMaxCutoffRatio));
+                                 last.cutoff / std::min(std::pow(growth, 1 / exponent), kMaxPilotCutoffRatio));
   if (cutoff >= kMinRelativeCutoff * get_pilots().front().cutoff) return cutoff;
   return job_.accuracy ? std::nullopt : std::optional(target_cutoff_);
 }
@@ -164,14 +161,7 @@ uint32_t PilotSeries::select_thread_count(double term_count) const {
 }
 
 Pilot PilotSeries::run_pilot(const SampledRun& run, double cutoff) {
-  Program program = *run.program;
-  program.accuracy.reset();
-  program.exact_variant.reset();
-  const double own_cutoff = get_effective_cutoff(program.truncation);
-  if (job_.accuracy || cutoff != target_cutoff_) {
-    for (double* value : {&program.truncation.cutoff, &program.truncation.branch_cutoff})
-      *value = cutoff * run.cutoff_scale * (own_cutoff > 0 ? *value / own_cutoff : 1);
-  }
+  Program program = make_pilot_program(*run.program, cutoff * run.cutoff_scale);
   EngineOptions options;
   options.cancelled = settings_.cancelled;
   options.table_cache = &table_cache_;
@@ -226,7 +216,7 @@ bool PilotSeries::can_extrapolate() const { return target_cutoff_ > 0 && get_pil
 
 bool PilotSeries::shows_power_law() const {
   const CutoffCost& last = get_pilots().back();
-  return last.term_count >= kMinPowerLawTermCount &&
+  return last.term_count >= kMinPilotTermCount &&
          last.term_count * last.orbit_size >=
              kMinObservableGrowth * static_cast<double>(get_program().observable.size());
 }

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <algorithm>
+#include <cmath>
 #include <cstdint>
 #include <vector>
 
@@ -13,7 +15,6 @@ struct RunForecast {
   double peak_stored_term_count = 0;
   double operator_bytes = 0;  // The required memory at the peak that workers divide among them.
   double table_bytes = 0;     // The required memory that each worker holds whole: the program and its tables.
-  double cache_bytes = 0;     // Further memory, divided among the workers, that only saves time.
   uint64_t step_count = 0;
   uint64_t layer_count = 0;
   // For the cost of spreading the run.
@@ -25,11 +26,15 @@ struct RunForecast {
   std::vector<double> term_fractions{};
   double seconds_per_work = 1;  // Converts the work of work.h to the unit of `thread_seconds`.
 
-  [[nodiscard]] double get_worker_bytes(uint32_t worker_count) const {
-    return table_bytes + operator_bytes / worker_count;
-  }
   bool operator==(const RunForecast&) const = default;
 };
+
+// `fractions` are evenly spaced over the positions from 0 to 1.
+inline double interpolate_fraction(const std::vector<double>& fractions, double position) {
+  const double scaled_position = std::min(position, 1.0) * static_cast<double>(fractions.size() - 1);
+  const size_t index = std::min(static_cast<size_t>(scaled_position), fractions.size() - 2);
+  return std::lerp(fractions[index], fractions[index + 1], scaled_position - static_cast<double>(index));
+}
 
 // The runs of a job with one of its truncations.
 struct TruncationForecast {
@@ -50,8 +55,8 @@ struct JobForecast {
 };
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(RunForecast, thread_seconds, peak_stored_term_count, operator_bytes,
-                                                table_bytes, cache_bytes, step_count, layer_count, has_orbits,
-                                                has_gradient, time_fractions, term_fractions, seconds_per_work)
+                                                table_bytes, step_count, layer_count, has_orbits, has_gradient,
+                                                time_fractions, term_fractions, seconds_per_work)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(TruncationForecast, largest_run, mean_thread_seconds)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(JobForecast, truncations, point_count, has_tolerance)
 

@@ -5,7 +5,7 @@
 
 #include <cstdint>
 
-#include "engine/run_result.h"
+#include "engine/state/run_result.h"
 
 namespace paulimesh {
 

@@ -10,7 +10,7 @@
 #include "circuit/model/job.h"
 #include "compiler/compiler.h"
 #include "engine/propagation.h"
-#include "engine/run_result.h"
+#include "engine/state/run_result.h"
 
 namespace paulimesh {
 

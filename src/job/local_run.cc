@@ -41,10 +41,20 @@ void LocalRun::replay_to_refusal(const StepCallback& before_step) {
   }
 }
 
+void LocalRun::set_thread_count(uint32_t thread_count) {
+  const std::scoped_lock lock(mutex_);
+  if (propagation_) propagation_->set_thread_count(thread_count);
+}
+
+void LocalRun::replace_propagation(std::unique_ptr<Propagation> propagation) {
+  const std::scoped_lock lock(mutex_);
+  propagation_.swap(propagation);
+}
+
 bool LocalRun::advance_to_step(uint64_t step_index, const StepCallback& before_step) {
   is_observable_loaded_ = false;
   try {
-    propagation_ = std::make_unique<Propagation>(program_, options_, budget_);
+    replace_propagation(std::make_unique<Propagation>(program_, options_, budget_));
     propagation_->load_observable();
     is_observable_loaded_ = true;
     Reservation result_reservation(budget_);
@@ -65,7 +75,7 @@ bool LocalRun::advance_to_step(uint64_t step_index, const StepCallback& before_s
                                              program_->observable.size(), refusal.what()),
                       .required_count = program_->observable.size()};
   }
-  propagation_.reset();
+  replace_propagation(nullptr);
   return false;
 }
 

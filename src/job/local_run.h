@@ -2,9 +2,10 @@
 
 #include <functional>
 #include <memory>
+#include <mutex>
 
-#include "engine/memory_budget.h"
 #include "engine/propagation.h"
+#include "engine/support/memory_budget.h"
 #include "job/job_result.h"
 
 namespace paulimesh {
@@ -24,6 +25,9 @@ class LocalRun {
   // replay may be refused earlier; it then starts again with that refusal.
   void replay_to_refusal(const StepCallback& before_step);
 
+  // Applies from the next round on. Any thread may call it.
+  void set_thread_count(uint32_t thread_count);
+
   [[nodiscard]] const RunOutcome& get_outcome() const { return outcome_; }
   // Null if there is no operator, as when the observable itself exceeds a limit.
   [[nodiscard]] Propagation* get_propagation() { return propagation_.get(); }
@@ -31,10 +35,12 @@ class LocalRun {
  private:
   // Returns false after a refusal, which it records.
   bool advance_to_step(uint64_t step_index, const StepCallback& before_step);
+  void replace_propagation(std::unique_ptr<Propagation> propagation);
 
   std::shared_ptr<const Program> program_;
   EngineOptions options_;
   MemoryBudget& budget_;
+  std::mutex mutex_;  // Guards the replacement of `propagation_`.
   std::unique_ptr<Propagation> propagation_;
   bool is_observable_loaded_ = false;
   RunOutcome outcome_;

@@ -59,9 +59,9 @@ void LocalRunner::execute_run(size_t index, bool is_exclusive) {
   engine_options.thread_count = is_exclusive ? options_.thread_count : 1;
   engine_options.cancelled = &has_failed_;
   engine_options.table_cache = &table_cache_;
-  std::unique_ptr<LocalRun> run;
+  std::shared_ptr<LocalRun> run;
   try {
-    run = std::make_unique<LocalRun>(compile_within_budget(job_, get_run_selection(job_, index), budget_),
+    run = std::make_shared<LocalRun>(compile_within_budget(job_, get_run_selection(job_, index), budget_),
                                      engine_options, budget_);
   } catch (const HeapLimitExceeded& error) {
     if (!is_exclusive) return finish_run(index, std::nullopt);
@@ -73,7 +73,7 @@ void LocalRunner::execute_run(size_t index, bool is_exclusive) {
                                 .capacity = error.limit};
     return finish_run(index, RunOutcome{{}, {}, refusal});
   }
-  const auto before_step = [&](const Progress& progress) { return record_progress(index, progress); };
+  const auto before_step = [&](const Progress& progress) { return record_progress(index, run, progress); };
   const auto must_retry_alone = [&] {
     const std::optional<CapacityError>& error = run->get_outcome().error;
     return !is_exclusive && error && error->kind == CapacityKind::kMemory;
@@ -83,18 +83,28 @@ void LocalRunner::execute_run(size_t index, bool is_exclusive) {
   if (run_count_ == 1) single_run_ = std::move(run);
 }
 
-uint32_t LocalRunner::record_progress(size_t index, const Progress& progress) {
+uint32_t LocalRunner::record_progress(size_t index, const std::shared_ptr<LocalRun>& run, const Progress& progress) {
   const std::scoped_lock lock(mutex_);
   run_layer_count_ = std::max(run_layer_count_, progress.layer_count);
-  active_runs_[index] = {progress.layer, progress.term_count, progress.stored_term_count};
+  active_runs_[index] = {progress.layer, progress.term_count, progress.stored_term_count, run};
   report_progress();
+  return divide_threads(index);
+}
 
-  // Each run has one thread. The other threads are divided in proportion to the term counts.
+// Each run has one thread. The other threads are divided in proportion to the term counts.
+uint32_t LocalRunner::divide_threads(size_t index) {
   const size_t queued_run_count = run_count_ - next_run_;
   const size_t run_count = std::clamp(concurrency_limit_, active_runs_.size(), active_runs_.size() + queued_run_count);
   uint64_t total_term_count = 0;
   for (const auto& [run_index, run] : active_runs_) total_term_count += run.stored_term_count + 1;
-  return 1 + (options_.thread_count - run_count) * (progress.stored_term_count + 1) / total_term_count;
+  uint32_t own_count = 1;
+  for (const auto& [run_index, active_run] : active_runs_) {
+    const uint32_t count =
+        1 + (options_.thread_count - run_count) * (active_run.stored_term_count + 1) / total_term_count;
+    if (run_index == index) own_count = count;
+    if (const std::shared_ptr<LocalRun> run = active_run.run.lock()) run->set_thread_count(count);
+  }
+  return own_count;
 }
 
 void LocalRunner::finish_run(size_t index, std::optional<RunOutcome> outcome) {
@@ -112,6 +122,7 @@ void LocalRunner::finish_run(size_t index, std::optional<RunOutcome> outcome) {
     concurrency_limit_ = std::min(concurrency_limit_, (active_runs_.size() + 1) / 2);
   }
   active_runs_.erase(index);
+  divide_threads(index);
   report_progress();
 }
 

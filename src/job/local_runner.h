@@ -50,12 +50,15 @@ class LocalRunner {
     uint64_t layer = 0;
     uint64_t term_count = 0;
     uint64_t stored_term_count = 0;
+    std::weak_ptr<LocalRun> run{};
   };
 
   void execute_concurrently();
   void execute_queued_runs();
   void execute_run(size_t index, bool is_exclusive);
-  uint32_t record_progress(size_t index, const Progress& progress);
+  uint32_t record_progress(size_t index, const std::shared_ptr<LocalRun>& run, const Progress& progress);
+  // Sets the thread count of each active run, and returns that of run `index`.
+  uint32_t divide_threads(size_t index);
   void finish_run(size_t index, std::optional<RunOutcome> outcome);
   void report_progress();
 
@@ -64,7 +67,7 @@ class LocalRunner {
   const size_t run_count_;
   MemoryBudget budget_;
   correction::TableCache table_cache_{budget_};
-  std::unique_ptr<LocalRun> single_run_;
+  std::shared_ptr<LocalRun> single_run_;
   std::atomic<bool> has_failed_ = false;
 
   std::mutex mutex_;  // Guards the members below.

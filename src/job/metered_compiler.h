@@ -3,7 +3,7 @@
 #include <memory>
 
 #include "compiler/compiler.h"
-#include "engine/heap_meter.h"
+#include "engine/support/heap_meter.h"
 
 namespace paulimesh {
 

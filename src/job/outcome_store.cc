@@ -8,7 +8,7 @@
 #include <string>
 #include <system_error>
 
-#include "engine/result_codec.h"
+#include "engine/state/result_codec.h"
 
 namespace paulimesh {
 namespace {

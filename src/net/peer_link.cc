@@ -10,18 +10,11 @@ void PeerLink::attach_connection(Connection connection) {
   const std::scoped_lock lock(mutex_);
   if (connection_) return;
   descriptor_ = connection_.emplace(std::move(connection)).get_descriptor();
-  connected_.notify_all();
 }
 
 void PeerLink::record_connect_error(std::exception_ptr error) {
   const std::scoped_lock lock(mutex_);
   send_error_ = std::move(error);
-  connected_.notify_all();
-}
-
-void PeerLink::wait_for_connection(std::chrono::milliseconds timeout) {
-  std::unique_lock lock(mutex_);
-  connected_.wait_for(lock, timeout, [&] { return connection_ || send_error_; });
 }
 
 void PeerLink::queue_frame(FrameType type, std::string payload) {

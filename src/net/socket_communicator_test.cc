@@ -203,6 +203,37 @@ TEST_P(SocketCommunicatorTest, NamesAPeerWhoseStripesDoNotArrive) {
                                                         testing::Field(&PeerError::is_closed, false))));
 }
 
+TEST_P(SocketCommunicatorTest, WaitForSenderEndsWithTheMessageOfAnyPeer) {
+  start_nodes(3);
+  const std::array communicators = {make_communicator(0), make_communicator(1), make_communicator(2)};
+  const std::array<uint32_t, 2> senders = {0, 2};
+  for (const size_t size : {5, 300'000}) {
+    for (const uint32_t sender : senders) {
+      auto found =
+          std::async(std::launch::async, [&] { return communicators[1]->wait_for_sender(senders, 2 - sender); });
+      EXPECT_EQ(found.wait_for(20ms), std::future_status::timeout);
+      communicators[sender]->send_message(1, make_message(sender, 1, size));
+      ASSERT_EQ(found.get(), sender);
+      EXPECT_TRUE(communicators[1]->receive_message(sender) == make_message(sender, 1, size));
+    }
+  }
+}
+
+TEST_P(SocketCommunicatorTest, WaitForSenderNamesAnAwaitedPeerWhoseFramesOrStripesDoNotArrive) {
+  start_nodes(3);
+  const auto receiver = make_communicator(2, 400ms);
+  const std::array communicators = {make_communicator(0), make_communicator(1)};
+  communicators[1]->send_message(2, "small");
+  EXPECT_EQ(receiver->receive_message(1), "small");
+  nodes_[2].drops_streams = true;
+  const std::array<uint32_t, 2> senders = {0, 1};
+  for (const uint32_t sender : senders) {
+    communicators[sender]->send_message(2, make_message(sender, 2, 300'000));
+    EXPECT_THAT([&] { receiver->receive_message(receiver->wait_for_sender(senders, sender)); },
+                testing::Throws<PeerError>(testing::Field(&PeerError::peer_name, fmt::format("worker-{}", sender))));
+  }
+}
+
 TEST_P(SocketCommunicatorTest, DeliversMoreStripesThanAChannelHoldsAfterTheSenderClosed) {
   constexpr size_t kMessageCount = 12;
   start_nodes(2);

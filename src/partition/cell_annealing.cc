@@ -11,7 +11,6 @@ namespace {
 
 constexpr size_t kMovesPerCell = 100;
 constexpr size_t kMinMoveCount = 4000;
-constexpr double kImbalanceMargin = 0.04;  // Left for the drift of the term counts.
 constexpr size_t kMaxMoveCount = 400000;
 constexpr double kInitialTemperature = 0.3;  // Over the number of cells.
 
@@ -57,8 +56,9 @@ class Annealer {
       weights_[period] = static_cast<float>(model.periods[period].time_fraction);
       weights_[kMaxPeriodCount + period] = workers.keeps_owned_terms ? 3 * kMemoryCost : kMemoryCost;
       if (model.periods[period].relative_size >= 1)
-        min_loads_[kMaxPeriodCount + period] = static_cast<float>(kMinLoad + kImbalanceMargin);
-      limits_[kMaxPeriodCount + period] = static_cast<float>(workers.free_imbalance - kImbalanceMargin + tolerance);
+        min_loads_[kMaxPeriodCount + period] = static_cast<float>(kMinLoad + workers.imbalance_margin);
+      limits_[kMaxPeriodCount + period] =
+          static_cast<float>(workers.free_imbalance - workers.imbalance_margin + tolerance);
     }
     for (size_t rank = 0; rank < workers_.size(); ++rank) {
       if (workers.shares[rank] == 0) continue;

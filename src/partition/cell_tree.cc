@@ -40,8 +40,8 @@ CellTree::CellTree(const LabeledModel& labels, const WorkerModel& workers,
     for (size_t gate = 0; gate < labels.gate_labels.size(); ++gate) {
       if ((labels.gate_labels[gate] >> bit & 1) != 0) gates_of_bit_[bit].flip_bit(gate);
     }
-    first_use_costs_[bit] = crossing_gates_.compute_added_cost(gates_of_bit_[bit]);
   }
+  add_tested_bits(find_tested_bits(current_owner_of_label));
 
   const auto get_owner = [&](Label label) {
     return current_owner_of_label.empty() ? Cell::kNoOwner : current_owner_of_label[label];
@@ -92,12 +92,15 @@ Label CellTree::choose_bit(const Cell& cell) {
   }
   const size_t best_bit = std::ranges::max_element(scores) - scores.begin();
   if (scores[best_bit] <= 0) return 0;
-  if (first_use_costs_[best_bit] > 0) {
-    crossing_gates_.add_gates(gates_of_bit_[best_bit]);
-    std::ranges::transform(gates_of_bit_, first_use_costs_.begin(),
-                           [&](const BitSet& gates) { return crossing_gates_.compute_added_cost(gates); });
-  }
-  return static_cast<Label>(1U << best_bit);
+  const auto mask = static_cast<Label>(1U << best_bit);
+  if (first_use_costs_[best_bit] > 0) add_tested_bits(mask);
+  return mask;
+}
+
+void CellTree::add_tested_bits(Label bits) {
+  for (; bits != 0; bits &= bits - 1) crossing_gates_.add_gates(gates_of_bit_[std::countr_zero(bits)]);
+  std::ranges::transform(gates_of_bit_, first_use_costs_.begin(),
+                         [&](const BitSet& gates) { return crossing_gates_.compute_added_cost(gates); });
 }
 
 void CellTree::split_cells(double max_weight) {

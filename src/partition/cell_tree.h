@@ -59,6 +59,7 @@ class CellTree {
   LabelTotals& get_totals(Label label);
   // Returns the mask of the best bit to test, or 0 if no bit separates sampled terms.
   Label choose_bit(const Cell& cell);
+  void add_tested_bits(Label bits);
   [[nodiscard]] Cell make_cell(std::span<Label> labels, uint16_t owner, uint16_t current_owner) const;
   void connect_cells();
 

@@ -1,7 +1,8 @@
 #include "partition/map_cost.h"
 
 #include <algorithm>
-#include <bit>
+#include <bitset>
+#include <cmath>
 #include <map>
 #include <numeric>
 
@@ -12,17 +13,18 @@ namespace {
 constexpr double kMoveStepCount = 4;
 // Moving a term takes as long as this many branches.
 constexpr double kMovedTermWork = 32;
+constexpr double kMinMovementCost = 0.3;
 // A message phase without neighbors takes as long as this many branches on one thread, and each neighbor adds this
 // fraction of that.
-constexpr double kPhaseWork = 40000;
-constexpr double kNeighborFactor = 0.22;
+constexpr double kPhaseWork = 28000;
+constexpr double kNeighborFactor = 0.07;
 constexpr double kTypicalNeighborCount = 4;
 // The phases of a round with one crossing gate, their growth with the fraction of crossing gates, and their limit.
 constexpr double kMinPhaseCount = 13;
 constexpr double kPhaseCountSlope = 12;
 constexpr double kMaxPhaseCount = 19;
 // Limits the cost of one phase in all rounds, so that a small operator is still balanced.
-constexpr double kMaxPhaseCost = 0.1;
+constexpr double kMaxPhaseCost = 0.13;
 constexpr size_t kProbedWorkerCount = 3;
 constexpr size_t kProbedLabelCount = 256;
 
@@ -35,29 +37,33 @@ std::vector<int> count_neighbors(const LabeledModel& labels, std::span<const uin
     const auto label = static_cast<Label>(first_label ^ mix_label(index));
     if (owner_of_label[label] == rank) probed_labels.push_back(label);
   }
-  std::map<Label, uint64_t> neighbors_of_gate_label;  // One bit for each rank modulo 64.
-  std::vector<uint64_t> neighbors(labels.model.rounds.size());
+  using RankSet = std::bitset<1024>;  // Larger ranks wrap around.
+  std::map<Label, RankSet> neighbors_of_gate_label;
+  std::vector<RankSet> neighbors(labels.model.rounds.size());
   for (size_t gate = 0; gate < labels.gate_labels.size(); ++gate) {
     const auto [entry, is_new] = neighbors_of_gate_label.try_emplace(labels.gate_labels[gate]);
     for (size_t index = 0; is_new && index < probed_labels.size(); ++index)
-      entry->second |= uint64_t{1} << (owner_of_label[probed_labels[index] ^ entry->first] ^ rank) % 64;
+      entry->second.set((owner_of_label[probed_labels[index] ^ entry->first] ^ rank) % RankSet().size());
     for (const uint32_t round : labels.model.gates[gate].rounds) neighbors[round] |= entry->second;
   }
   std::vector<int> counts(neighbors.size());
-  std::ranges::transform(neighbors, counts.begin(), [](uint64_t bits) { return std::popcount(bits >> 1); });
+  std::ranges::transform(neighbors, counts.begin(),
+                         [](RankSet ranks) { return static_cast<int>(ranks.reset(0).count()); });
   return counts;
 }
 
 double compute_phase_cost(const LabeledModel& labels, const WorkerModel& workers,
-                          std::span<const uint16_t> owner_of_label, const BitSet& crossing_gates) {
+                          std::span<const uint16_t> owner_of_label) {
   const TrafficModel& model = labels.model;
   std::vector<double> crossing_fractions(model.rounds.size());
   double cost = 0;
-  crossing_gates.visit_bits([&](size_t gate) {
+  const Label tested_bits = find_tested_bits(owner_of_label);
+  for (size_t gate = 0; gate < model.gates.size(); ++gate) {
+    if ((labels.gate_labels[gate] & tested_bits) == 0) continue;
     cost += model.gates[gate].suspension_cost;
     for (const uint32_t round : model.gates[gate].rounds)
       crossing_fractions[round] += 1 / model.rounds[round].gate_count;
-  });
+  }
   const std::vector<double> phase_costs = compute_phase_costs(model, workers);
   const std::vector<Label>& term_labels = labels.term_labels.back();
   for (size_t probe = 0; probe < kProbedWorkerCount; ++probe) {
@@ -75,9 +81,19 @@ double compute_phase_cost(const LabeledModel& labels, const WorkerModel& workers
 
 }  // namespace
 
-// The limit lets the memory take precedence, even in the last step.
+Label find_tested_bits(std::span<const uint16_t> owner_of_label) {
+  Label bits = 0;
+  for (size_t mask = 1; mask < owner_of_label.size(); mask *= 2) {
+    for (size_t label = 0; label < owner_of_label.size() && (bits & mask) == 0; ++label)
+      bits |= owner_of_label[label] != owner_of_label[label ^ mask] ? mask : 0;
+  }
+  return bits;
+}
+
+// The lower limit keeps sampling errors from moving terms. The upper one lets the memory take precedence, even in the
+// last step.
 double compute_movement_cost(const TrafficModel& model) {
-  return std::min(kMovedTermWork * model.relative_term_count, 0.6 * kMemoryCost);
+  return std::clamp(kMovedTermWork * model.relative_term_count, kMinMovementCost, 0.6 * kMemoryCost);
 }
 
 std::vector<double> compute_phase_costs(const TrafficModel& model, const WorkerModel& workers) {
@@ -124,7 +140,6 @@ MapCost compute_map_cost(const LabeledModel& labels, const WorkerModel& workers,
   const TrafficModel& model = labels.model;
   MapCost cost;
   double slowest_time = 0;
-  BitSet crossing_gates(model.gates.size());
   std::vector<uint16_t> owners;
   for (size_t index = 0; index < model.periods.size(); ++index) {
     const TrafficModel::Period& period = model.periods[index];
@@ -143,7 +158,6 @@ MapCost compute_map_cost(const LabeledModel& labels, const WorkerModel& workers,
       if (partner_owner == owners[term]) continue;
       for (const uint16_t owner : {owners[term], partner_owner}) works[owner] += kCrossingBranchWork / 2 * fraction;
       cost.crossing_fraction += period.time_fraction * fraction;
-      if (!crossing_gates.test_bit(gate)) crossing_gates.flip_bit(gate);
     }
     double time = 0;
     for (size_t rank = 0; rank < sizes.size(); ++rank) {
@@ -157,8 +171,9 @@ MapCost compute_map_cost(const LabeledModel& labels, const WorkerModel& workers,
   }
   const double crossing_work = kCrossingBranchWork * cost.crossing_fraction;
   cost.work_imbalance = slowest_time / (1 + crossing_work);
-  cost.phase_cost = compute_phase_cost(labels, workers, owner_of_label, crossing_gates);
-  cost.total = slowest_time + crossing_work + cost.phase_cost;
+  cost.phase_cost = compute_phase_cost(labels, workers, owner_of_label);
+  cost.total = (1 + std::hypot(cost.work_imbalance - 1, workers.speed_variation)) * (1 + crossing_work) +
+               crossing_work + cost.phase_cost;
   if (cost.moved_fraction > 0) {
     cost.total += kMoveStepCount * model.relative_step_work + compute_movement_cost(model) * cost.moved_fraction;
   }

@@ -20,6 +20,10 @@ inline constexpr double kMemoryCost = 4;
 // The same cost applies to what the emptiest worker lacks of this, since workers join a run for their memory too.
 inline constexpr double kMinLoad = 0.55;
 
+// Returns the label bits on which an owner depends. A gate that changes one of them takes messages, even if none of its
+// branches crosses.
+Label find_tested_bits(std::span<const uint16_t> owner_of_label);
+
 // Returns the cost of moving all terms.
 double compute_movement_cost(const TrafficModel& model);
 
@@ -29,6 +33,8 @@ struct WorkerModel {
   std::vector<double> speeds;
   std::vector<uint16_t> current_owners;  // Of the terms of the first period.
   double free_imbalance = 1.15;
+  double imbalance_margin = 0.04;  // A plan leaves this much of it for the drift of the term counts.
+  double speed_variation = 0;      // The fraction by which the slowest worker of a step is slower than `speeds` says.
   bool keeps_owned_terms = false;  // Only the terms of workers without a share may move.
   double thread_count = 1;         // Of all workers.
 };

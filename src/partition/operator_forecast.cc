@@ -1,37 +1,36 @@
 #include "partition/operator_forecast.h"
 
 #include <algorithm>
+#include <array>
 #include <cmath>
-#include <iterator>
 #include <random>
 
 #include "partition/gate_index.h"
+#include "pauli/mode_products.h"
 
 namespace paulimesh {
 namespace {
 
 // journal/partition-planner.md compares these forecasts with real operators.
 // A term takes this many random branches for each halving of the cutoff, and for each doubling of the term count and
-// of the step index.
-constexpr double kBranchesPerCutoffHalving = 3;
+// of the step index. The first is uncertain, so a map has to be balanced for a larger and a smaller one. Streamed
+// rounds have larger angles, so more of their branches pass the cutoff.
+constexpr std::array kOrbitBranchesPerCutoffHalving = {3.25, 1.25};
+constexpr std::array kStreamedBranchesPerCutoffHalving = {9.0, 1.5};
 constexpr double kBranchesPerSizeDoubling = 0.5;
 constexpr double kBranchesPerAgeDoubling = 1.5;
 // Large terms change less, so the branch count is divided by this power of the magnitude.
-constexpr double kMagnitudeExponent = 0.4;
+constexpr double kMagnitudeExponent = 0.3;
 // More of a job's terms branch than of its pilot's, so magnitudes are multiplied by this power of the cutoff ratio.
-constexpr double kMagnitudeGain = 0.08;
-constexpr double kMaxBranchCount = 14;
+constexpr double kMagnitudeGain = 0.06;
+constexpr double kMaxBranchCount = 40;
 constexpr int kAttemptsPerBranch = 16;
+// The term count at the peak grows with this power of the inverse cutoff.
+constexpr double kTermExponent = 1.9;
 // The present terms describe the largest operator better than a pilot's do if it has at most this multiple of them.
-constexpr double kMaxExtrapolatedGrowth = 4;
-constexpr double kLargeRelativeSize = 0.5;
-
-bool are_anticommuting(Algebra algebra, const ModeList& modes, const ModeList& generator) {
-  size_t pair_count = algebra == Algebra::kMajorana ? modes.size() * generator.size() : 0;
-  for (const Mode mode : generator)
-    pair_count += std::ranges::count(modes, algebra == Algebra::kPauli ? mode ^ 1 : mode);
-  return pair_count % 2 == 1;
-}
+constexpr double kMaxGrowthOfPresentTerms = 2;
+constexpr double kMaxExtrapolatedGrowth = 4;  // Without a pilot.
+constexpr double kLargeRelativeSize = 0.75;
 
 // Returns `sample` after each term has taken `branch_count` random branches on average. An operator that has grown, or
 // has a smaller cutoff, consists mostly of such descendants.
@@ -55,10 +54,8 @@ OperatorSample branch_terms(const Program& program, const OperatorSample& sample
     if (candidates.empty()) return false;
     const CompiledGate& gate = *gates[candidates[random() % candidates.size()]];
     if (static_cast<double>(random()) > std::abs(gate.angle) / max_angle * std::minstd_rand::max() ||
-        !are_anticommuting(algebra, modes, gate.generator))
+        multiply_mode_lists(algebra, modes, gate.generator, product) % 2 == 0)
       return false;
-    product.clear();
-    std::ranges::set_symmetric_difference(modes, gate.generator, std::back_inserter(product));
     modes.swap(product);
     return true;
   };
@@ -95,21 +92,23 @@ OperatorForecast::OperatorForecast(const Program& program, PilotResult pilot, co
     : program_(program) {
   if (pilot.samples.empty()) return;
   relative_sizes_ = scale_term_counts(pilot);
-  peak_term_count_ = std::min(std::ranges::max(pilot.term_counts) * std::pow(pilot.cutoff_ratio, 1.5), 0x1p60);
-  // Keeps the last sample, and others that divide the work evenly.
+  peak_term_count_ =
+      std::min(std::ranges::max(pilot.term_counts) * std::pow(pilot.cutoff_ratio, kTermExponent), 0x1p60);
+  // Keeps the last sample, and others that divide the time evenly. A term of a smaller operator takes more time.
   double total_size = 0;
-  for (const OperatorSample& sample : pilot.samples) total_size += relative_sizes_[sample.step_index];
+  for (const OperatorSample& sample : pilot.samples) total_size += std::sqrt(relative_sizes_[sample.step_index]);
   double later_size = 0;
   for (auto sample = pilot.samples.rbegin(); sample != pilot.samples.rend(); ++sample) {
     const bool is_kept =
         later_size * (kMaxPeriodCount - 1.25) >= total_size * static_cast<double>(pilot_samples_.size());
-    later_size += relative_sizes_[sample->step_index];
+    later_size += std::sqrt(relative_sizes_[sample->step_index]);
     if (is_kept) pilot_samples_.push_back(std::move(*sample));
   }
   run_tasks(pilot_samples_.size(), [&](size_t index) {
-    // The right branch count is uncertain, so the map has to be balanced for a smaller and a larger one.
-    const double branch_count =
-        kBranchesPerCutoffHalving * std::log2(pilot.cutoff_ratio) * (index % 2 == 0 ? 1.3 : 0.7);
+    const auto& branches_per_halving = program.round_path == RoundPath::kOrbitRounds
+                                           ? kOrbitBranchesPerCutoffHalving
+                                           : kStreamedBranchesPerCutoffHalving;
+    const double branch_count = branches_per_halving[index % 2] * std::log2(pilot.cutoff_ratio);
     pilot_samples_[index] = branch_terms(program, pilot_samples_[index], branch_count);
     const auto gain = static_cast<float>(std::pow(pilot.cutoff_ratio, kMagnitudeGain));
     for (OperatorSample::Term& term : pilot_samples_[index].terms) term.magnitude *= gain;
@@ -149,7 +148,9 @@ std::vector<OperatorSample> OperatorForecast::list_samples(OperatorSample presen
 
   std::vector<OperatorSample> samples;
   samples.push_back(std::move(present));
-  if (peak_ratio > kMaxExtrapolatedGrowth) {
+  if (has_pilot() && peak_ratio > kMaxGrowthOfPresentTerms) {
+    // The size of the observable says nothing about that of the peak.
+    if (present_index == 0) samples.front().term_count = peak_term_count_ * relative_sizes_[0];
     samples.insert(samples.end(), pilot_samples_.begin(), pilot_samples_.end());
   } else {
     samples.resize(1 + std::min<size_t>(2, last_index - present_index));

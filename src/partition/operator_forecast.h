@@ -20,7 +20,7 @@ class OperatorForecast {
   OperatorForecast(const Program& program, PilotResult pilot, const TaskRunner& run_tasks);
 
   [[nodiscard]] bool has_pilot() const { return !pilot_samples_.empty(); }
-  // A low estimate, or 0 without a pilot.
+  // Returns 0 without a pilot.
   [[nodiscard]] double get_peak_term_count() const { return peak_term_count_; }
   // Returns the first step that may bring the operator near its largest size.
   [[nodiscard]] size_t find_first_large_step() const;

@@ -11,11 +11,6 @@ constexpr size_t kSufficientGateCount = 4096;
 
 }  // namespace
 
-bool has_basis_change(const GrowthStep& step) {
-  return std::ranges::any_of(*step.operations,
-                             [](const Operation& operation) { return std::holds_alternative<BasisChange>(operation); });
-}
-
 NextGates list_next_gates(const Program& program, size_t step_index) {
   // Near the end, the preceding steps replace the missing ones.
   while (step_index > 0 && step_index + kMaxStepCount > program.steps.size() &&

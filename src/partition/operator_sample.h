@@ -44,8 +44,6 @@ struct OperatorSample {
   }
 };
 
-bool has_basis_change(const GrowthStep& step);
-
 // The gates that act on a sample: those of the next few steps, as far as they are in the sample's basis.
 struct NextGates {
   std::vector<const CompiledGate*> gates;

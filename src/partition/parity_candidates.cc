@@ -3,10 +3,11 @@
 #include <algorithm>
 #include <cmath>
 #include <map>
-#include <optional>
 #include <queue>
 #include <random>
 #include <set>
+
+#include "partition/label_space.h"
 
 namespace paulimesh {
 namespace {
@@ -18,29 +19,14 @@ constexpr double kMaxGateLength = 16;
 
 // Returns a basis of the parities that no gate changes, without those of modes that no gate acts on.
 std::vector<BitSet> find_conserved_parities(const TrafficModel& model) {
-  // Bit j of rows[mode] says whether basis vector j contains the mode. Each independent gate eliminates one vector.
-  const size_t mode_count = model.gates_of_mode.size();
-  std::vector<BitSet> rows(mode_count, BitSet(mode_count));
-  for (size_t mode = 0; mode < mode_count; ++mode) {
-    if (!model.gates_of_mode[mode].empty()) rows[mode].flip_bit(mode);
-  }
-  for (const TrafficModel::Gate& gate : model.gates) {
-    BitSet odd_vectors(mode_count);
-    for (const Mode mode : gate.generator) odd_vectors ^= rows[mode];
-    std::optional<size_t> pivot;
-    odd_vectors.visit_bits([&](size_t index) { pivot = index; });
-    if (!pivot) continue;
-    for (BitSet& row : rows) {
-      if (row.test_bit(*pivot)) row ^= odd_vectors;
-    }
-  }
-  std::map<size_t, BitSet> vectors;
-  for (size_t mode = 0; mode < mode_count; ++mode) {
-    rows[mode].visit_bits([&](size_t index) { vectors.try_emplace(index, mode_count).first->second.flip_bit(mode); });
-  }
-  std::vector<BitSet> parities;
-  parities.reserve(vectors.size());
-  for (auto& [index, parity] : vectors) parities.push_back(std::move(parity));
+  ParitySolver solver(model.gates_of_mode.size());
+  for (const TrafficModel::Gate& gate : model.gates) solver.add_equation(gate.generator);
+  std::vector<BitSet> parities = LabelSpace(model, solver).get_basis();
+  std::erase_if(parities, [&](const BitSet& parity) {
+    size_t gate_count = 0;
+    parity.visit_bits([&](size_t mode) { gate_count += model.gates_of_mode[mode].size(); });
+    return gate_count == 0;
+  });
   return parities;
 }
 
@@ -129,12 +115,6 @@ std::vector<BitSet> list_parity_candidates(const TrafficModel& model) {
   std::set<BitSet> candidates = patterns;
   for (const BitSet& region : list_regions(model, occupations, random)) {
     for (BitSet pattern : patterns) candidates.insert(pattern &= region);
-  }
-  for (size_t mode = 0; mode < occupations.size(); ++mode) {
-    if (occupations[mode] == 0) continue;
-    BitSet single_mode(occupations.size());
-    single_mode.flip_bit(mode);
-    candidates.insert(std::move(single_mode));
   }
   for (size_t index = 0; index < kRandomCandidateCount; ++index) {
     BitSet random_modes(occupations.size());

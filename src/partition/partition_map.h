@@ -1,10 +1,12 @@
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 #include <span>
 #include <vector>
 
 #include "pauli/basis.h"
+#include "pauli/symmetry_group.h"
 
 namespace paulimesh {
 
@@ -32,6 +34,12 @@ struct PartitionMap {
     return label;
   }
   [[nodiscard]] uint32_t get_owner(Label label) const { return owner_of_partition[partition_of_label[label]]; }
+  // Whether all strings of an orbit have the same label.
+  [[nodiscard]] bool has_symmetric_labels(const SymmetryGroup& group) const {
+    return std::ranges::all_of(group.elements, [&](const ModePermutation& element) {
+      return std::ranges::equal(element.images, mode_labels, {}, [&](Mode image) { return mode_labels[image]; });
+    });
+  }
   bool operator==(const PartitionMap&) const = default;
 };
 

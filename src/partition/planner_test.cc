@@ -138,14 +138,18 @@ TEST_F(PlannerTest, PlanningAgainMovesFewTerms) {
 }
 
 TEST_F(PlannerTest, SlowWorkerGivesTermsToTheOthers) {
-  program_.round_path = RoundPath::kOrbitRounds;  // Streamed rounds would lose more by the added crossing gates.
-  const std::vector<double> shares(4, 1);
-  const PartitionMap first = plan_map(make_initial_map(4), shares);
-  busy_times_ = {1, 1, 1.8, 1};
-  const PartitionMap adapted = plan_map(first, shares);
-  expect_shares(adapted, {1, 1, 1 / 1.8, 1});
-  expect_shares(adapted, shares);
-  EXPECT_LT(measure_moved_fraction(first, adapted), 0.4);
+  for (const RoundPath round_path : {RoundPath::kOrbitRounds, RoundPath::kSingleRounds}) {
+    SCOPED_TRACE(::testing::Message() << "round_path " << static_cast<int>(round_path));
+    program_.round_path = round_path;
+    busy_times_.clear();
+    const std::vector<double> shares(4, 1);
+    const PartitionMap first = plan_map(make_initial_map(4), shares);
+    busy_times_ = {1, 1, 1.8, 1};
+    const PartitionMap adapted = plan_map(first, shares);
+    expect_shares(adapted, {1, 1, 1 / 1.8, 1});
+    expect_shares(adapted, shares);
+    EXPECT_LT(measure_moved_fraction(first, adapted), 0.4);
+  }
 }
 
 TEST_F(PlannerTest, ImagesOfAStringHaveOneLabel) {

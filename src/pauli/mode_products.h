@@ -37,6 +37,18 @@ inline MergedModes merge_modes(Algebra algebra, std::span<const Mode> left, std:
   return {length, exchange_count};
 }
 
+// Returns e in [0, 3] such that `left` times `right` is i^e times `product`, all as Hermitian strings. It is odd if the
+// factors anticommute.
+template <typename List>
+uint32_t multiply_mode_lists(Algebra algebra, const List& left, const List& right, List& product) {
+  const auto view_list = [](const List& modes) { return std::span(modes.data(), modes.size()); };
+  const auto get_exponent = [&](const List& modes) { return has_imaginary_phase(algebra, view_list(modes)) ? 1U : 0U; };
+  product.resize(left.size() + right.size());
+  const auto [length, exchange_count] = merge_modes(algebra, view_list(left), view_list(right), product.data());
+  product.resize(length);
+  return (get_exponent(left) + get_exponent(right) - get_exponent(product) + 2 * exchange_count) & 3;
+}
+
 // Replaces `modes` by their `images` in ascending order, and returns the exchange count.
 inline uint32_t replace_by_images(Algebra algebra, std::span<const Mode> images, std::span<Mode> modes) {
   uint32_t exchange_count = 0;

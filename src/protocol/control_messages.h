@@ -99,11 +99,12 @@ PAULIMESH_JSON_FIELDS(ResultFile, file, content_bytes, term_count, is_final)
 PAULIMESH_JSON_FIELDS(AttemptReport, attempt_id, epoch, phase, message, step_index, step_count, layer, layer_count,
                       term_count, stored_term_count, memory_bytes, required_memory_bytes, reserved_memory_bytes,
                       forecast_memory_bytes, uses_forecast, step_thread_seconds, remaining_thread_seconds, step_seconds,
-                      busy_seconds, straggler, saved_part, capacity_error, result, result_file, obstacle, statistics)
+                      straggler, saved_part, capacity_error, has_exclusive_worker, result, result_file, obstacle,
+                      statistics)
 PAULIMESH_JSON_FIELDS(WorkerIdentity, worker, machine, disk_id, arithmetic_version, thread_count, memory_bytes,
                       source_digest, machine_speed)
-PAULIMESH_JSON_FIELDS(WorkerReport, attempts, pilots, memory_used_bytes, disk_free_bytes, disk_error, unreachable_peers,
-                      is_disk_hung)
+PAULIMESH_JSON_FIELDS(WorkerReport, attempts, pilots, memory_used_bytes, machine_available_bytes, disk_free_bytes,
+                      disk_error, unreachable_peers, is_disk_hung)
 PAULIMESH_JSON_FIELDS(SessionKey, name, incarnation, leader_term)
 PAULIMESH_JSON_FIELDS(EndedAttempt, order, report)
 PAULIMESH_JSON_FIELDS(Registration, protocol_version, identity, file_names, orders, ended_attempts, has_applied_state)

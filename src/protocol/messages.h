@@ -9,13 +9,15 @@
 #include <string>
 #include <vector>
 
-#include "engine/run_result.h"
+#include "engine/state/run_result.h"
 #include "forecast/run_forecast.h"
 #include "protocol/file_reference.h"
 
 namespace paulimesh {
 
 inline constexpr uint32_t kControlProtocolVersion = 1;
+// The fraction of WorkerIdentity::memory_bytes that the leader reserves for attempts.
+inline constexpr double kPlannableFraction = 0.85;
 
 struct WorkerAddress {
   std::string name;
@@ -186,11 +188,11 @@ struct AttemptReport {
   // Of the last step and of the later ones, in the unit of RunForecast::thread_seconds.
   double step_thread_seconds = 0;
   double remaining_thread_seconds = 0;
-  double step_seconds = 0;              // Wall time of the last step.
-  double busy_seconds = 0;              // This member's part of it outside Communicator::receive_message.
+  double step_seconds = 0;              // Wall time of the last step, without moving terms.
   std::string straggler;                // A member that stays several times slower than the others.
   std::optional<SavedPart> saved_part;  // The latest.
   std::optional<CapacityError> capacity_error;
+  bool has_exclusive_worker = false;  // No other attempt has been on the worker since the latest step began.
   // Only from the first member with a positive share: the repetitions so far. WorkerSession limits how often it is
   // sent.
   std::optional<RunResult> result;
@@ -216,6 +218,7 @@ struct WorkerReport {
   std::vector<AttemptReport> attempts;  // Ended attempts too, until the desired state omits them.
   std::vector<ForecastReport> pilots;   // The finished ones, until the desired state omits them.
   uint64_t memory_used_bytes = 0;
+  uint64_t machine_available_bytes = 0;  // The kernel's MemAvailable. The leader logs it when it evicts the worker.
   uint64_t disk_free_bytes = 0;
   std::string disk_error;                      // Not empty while writes fail; copies then go elsewhere.
   std::vector<std::string> unreachable_peers;  // Workers whose link timed out or failed in the last few seconds.

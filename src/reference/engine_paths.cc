@@ -8,8 +8,8 @@
 namespace paulimesh {
 
 std::shared_ptr<const Program> compile_for_path(const Job& job, EnginePath path) {
-  if (path == EnginePath::kFullOperator) return compile_job(job);
-  auto program = std::make_shared<Program>(*compile_job(job));
+  if (path == EnginePath::kFullOperator) return compile_without_orbits(job);
+  auto program = std::make_shared<Program>(*compile_without_orbits(job));
   if (path == EnginePath::kOrbitRounds) program->round_path = RoundPath::kOrbitRounds;
   if (!job.use_symmetry) return program;
   find_symmetries(*program, path == EnginePath::kOrbitRounds ? LayerJoining::kAllowed : LayerJoining::kForbidden);

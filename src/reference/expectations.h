@@ -2,7 +2,7 @@
 
 #include <vector>
 
-#include "engine/run_result.h"
+#include "engine/state/run_result.h"
 #include "reference/sequential_propagation.h"
 
 namespace paulimesh {

@@ -8,11 +8,11 @@
 #include <functional>
 #include <memory>
 #include <mutex>
-#include <optional>
+#include <span>
 #include <string>
 #include <vector>
 
-#include "engine/communicator.h"
+#include "engine/peers/communicator.h"
 
 namespace paulimesh {
 
@@ -37,13 +37,15 @@ class MemoryNetwork {
 
   struct Mailbox {
     std::vector<std::deque<std::string>> messages;  // By sender.
-    std::optional<uint32_t> awaited_sender;
+    std::span<const uint32_t> awaited_senders;
     std::condition_variable changed;
   };
 
   void deliver_message(uint32_t sender, uint32_t receiver, std::string message);
   std::string take_message(uint32_t sender, uint32_t receiver);
-  // Requires `mutex_`.
+  // These two require `mutex_`.
+  uint32_t wait_for_sender(std::span<const uint32_t> senders, uint32_t awaited_sender, uint32_t receiver,
+                           std::unique_lock<std::mutex>& lock);
   void decrement_running_count();
 
   MessageFilter filter_;

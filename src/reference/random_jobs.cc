@@ -135,7 +135,7 @@ void set_cutoffs(Job& job, double cutoff, double branch_cutoff) {
   job.truncations.front().branch_cutoff = branch_cutoff;
 }
 
-std::shared_ptr<const Program> compile_job(const Job& job) {
+std::shared_ptr<const Program> compile_without_orbits(const Job& job) {
   Job plain_job = job;
   plain_job.use_symmetry = false;
   Program program = compile_program(plain_job, {});

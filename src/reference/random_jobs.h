@@ -39,7 +39,7 @@ void set_cutoffs(Job& job, double cutoff, double branch_cutoff);
 
 // Both compile the first observable, truncation and parameter point. The first gives RoundPath::kSingleRounds whatever
 // the angles are, and the second gives the program that a user gets.
-std::shared_ptr<const Program> compile_job(const Job& job);
+std::shared_ptr<const Program> compile_without_orbits(const Job& job);
 std::shared_ptr<const Program> compile_job_as_default(const Job& job);
 
 }  // namespace paulimesh

@@ -5,7 +5,7 @@
 #include <vector>
 
 #include "compiler/program.h"
-#include "engine/run_result.h"
+#include "engine/state/run_result.h"
 #include "partition/partition_map.h"
 
 namespace paulimesh {

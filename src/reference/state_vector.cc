@@ -25,7 +25,7 @@ struct MaskedPauli {
   uint32_t z = 0;
   Amplitude phase = 1;
 
-  [[nodiscard]] Amplitude compute_product_entry(const StateVector& state, uint32_t index) const {
+  [[nodiscard]] Amplitude compute_product_entry(std::span<const Amplitude> state, uint32_t index) const {
     const uint32_t source = index ^ x;
     return (std::popcount(source & z) % 2 == 0 ? phase : -phase) * state[source];
   }
@@ -37,14 +37,16 @@ struct MaskedRotation {
   std::vector<ParameterTerm> parameter_terms;
 };
 
-void apply_rotation(const MaskedPauli& generator, double angle, StateVector& state) {
+void apply_rotation(MaskedPauli generator, double angle, std::span<Amplitude> state) {
   const double cosine = std::cos(angle / 2);
   const Amplitude sine_factor = -kImaginaryUnit * std::sin(angle / 2);
-  StateVector rotated(state.size());
   for (uint32_t index = 0; index < state.size(); ++index) {
-    rotated[index] = cosine * state[index] + sine_factor * generator.compute_product_entry(state, index);
+    const uint32_t partner = index ^ generator.x;
+    if (partner < index) continue;
+    const Amplitude rotated = cosine * state[index] + sine_factor * generator.compute_product_entry(state, index);
+    state[partner] = cosine * state[partner] + sine_factor * generator.compute_product_entry(state, partner);
+    state[index] = rotated;
   }
-  state = std::move(rotated);
 }
 
 void apply_rotations(std::span<const MaskedRotation> rotations, StateVector& state) {

@@ -19,8 +19,6 @@ namespace {
 
 constexpr double kMinLoggedStartSeconds = 0.1;
 constexpr uint64_t kTrimDivisor = 16;
-// A job that takes more of the worker's memory before it has any terms is too large whatever else runs there.
-constexpr double kMaxJobFraction = 0.85;
 // Heartbeats, probes, and an etcd member or coordinator on this machine must not wait behind the computation.
 constexpr int kComputeNiceIncrement = 5;
 // Four short runs share one thread, and at this value they together have the weight of about one other thread.
@@ -47,8 +45,18 @@ Attempt::Attempt(WorkerContext& context, JobCache& jobs, const AttemptOrder& ord
       jobs_(jobs),
       state_(order),
       memory_(context.arbiter, state_),
-      membership_(context, state_.get_cancellation_flag()),
+      membership_(context, state_),
       thread_([this] { run_thread(); }) {}
+
+AttemptReport Attempt::make_report() {
+  AttemptReport report = state_.get_report();
+  report.memory_bytes = memory_.get_budget().get_used_bytes();
+  // The leader must not give another run the memory into which a step has grown.
+  if (!has_ended(report.phase))
+    report.reserved_memory_bytes = std::max(report.reserved_memory_bytes, memory_.get_budget().get_required_bytes());
+  report.has_exclusive_worker = memory_.is_exclusive();
+  return report;
+}
 
 void Attempt::run_thread() {
   const auto order = state_.get_order();
@@ -74,7 +82,8 @@ void Attempt::run_thread() {
     job_bytes_ += error.heap_bytes;
     capacity_error = make_memory_error(error);
     const uint64_t limit_bytes = context_.memory.get_limit_bytes();
-    if (static_cast<double>(job_bytes_) > kMaxJobFraction * static_cast<double>(limit_bytes)) {
+    // Such a job is too large whatever else runs on the worker.
+    if (static_cast<double>(job_bytes_) > kPlannableFraction * static_cast<double>(limit_bytes)) {
       stall_cause = StallCause::kJobExceedsWorker;
       capacity_error->message = fmt::format(
           "the parsed and compiled job, which each of its workers holds whole, needs at least {} bytes of memory, and "
@@ -128,7 +137,7 @@ void Attempt::run_thread() {
   });
   context_.leader.request_heartbeat();
   // The allocator's free lists are outside the budget. Trimming locks every arena, so small attempts skip it.
-  if (get_budget().get_peak_bytes() > context_.memory.get_limit_bytes() / kTrimDivisor) malloc_trim(0);
+  if (memory_.get_budget().get_peak_bytes() > context_.memory.get_limit_bytes() / kTrimDivisor) malloc_trim(0);
   has_thread_ended_ = true;
 }
 

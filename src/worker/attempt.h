@@ -19,7 +19,7 @@ class Attempt {
   Attempt& operator=(const Attempt&) = delete;
 
   [[nodiscard]] AttemptState& get_state() { return state_; }
-  [[nodiscard]] const MemoryBudget& get_budget() { return memory_.get_budget(); }
+  [[nodiscard]] AttemptReport make_report();
   // If true, the destructor does not block.
   [[nodiscard]] bool has_thread_ended() const { return has_thread_ended_; }
 

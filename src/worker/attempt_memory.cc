@@ -27,6 +27,12 @@ AttemptMemory::AttemptMemory(MemoryArbiter& arbiter, AttemptState& state)
   });
   const std::scoped_lock lock(arbiter_.mutex);
   arbiter_.attempts.push_back(this);
+  for (AttemptMemory* attempt : arbiter_.attempts) attempt->is_exclusive_ = arbiter_.attempts.size() == 1;
+}
+
+void AttemptMemory::reset_exclusivity() {
+  const std::scoped_lock lock(arbiter_.mutex);
+  is_exclusive_ = arbiter_.attempts.size() == 1;
 }
 
 void AttemptMemory::release_reservation() {

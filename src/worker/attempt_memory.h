@@ -5,7 +5,7 @@
 #include <mutex>
 #include <vector>
 
-#include "engine/memory_budget.h"
+#include "engine/support/memory_budget.h"
 #include "worker/attempt_state.h"
 
 namespace paulimesh {
@@ -42,6 +42,9 @@ class AttemptMemory {
   void release_reservation();
   // Whether another attempt has cancelled this one to get its reserved memory back.
   [[nodiscard]] bool is_stopped_for_overrun() const { return is_stopped_for_overrun_; }
+  // Whether no other attempt has been on the worker since the last reset_exclusivity.
+  [[nodiscard]] bool is_exclusive() const { return is_exclusive_; }
+  void reset_exclusivity();
 
  private:
   [[nodiscard]] uint64_t get_ordered_bytes() const;
@@ -57,6 +60,7 @@ class AttemptMemory {
   MemoryBudget budget_;
   std::atomic<uint64_t> extended_bytes_ = 0;
   std::atomic<bool> is_stopped_for_overrun_ = false;
+  std::atomic<bool> is_exclusive_ = false;
 };
 
 }  // namespace paulimesh

@@ -64,6 +64,16 @@ TEST_F(AttemptMemoryTest, AnOrderedReservationPrecedesAnExtension) {
   EXPECT_TRUE(small_.is_stopped_for_overrun());
 }
 
+TEST_F(AttemptMemoryTest, AStepIsExclusiveOnlyIfNoOtherAttemptOverlapsIt) {
+  large_.reset_exclusivity();
+  small_.release_reservation();
+  EXPECT_FALSE(large_.is_exclusive());
+  large_.reset_exclusivity();
+  EXPECT_TRUE(large_.is_exclusive());
+  AttemptMemory(arbiter_, small_state_).release_reservation();
+  EXPECT_FALSE(large_.is_exclusive());
+}
+
 TEST(MemoryEstimatorTest, TablesDoNotGrowAndAreNotDivided) {
   const RunForecast forecast{.peak_stored_term_count = 1e9, .operator_bytes = 40e9, .table_bytes = 1e9};
   const RemainingCost cost{.next_growth = 10, .peak_stored_term_count = 1e9};

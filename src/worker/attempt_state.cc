@@ -1,6 +1,6 @@
 #include "worker/attempt_state.h"
 
-#include "engine/communicator.h"
+#include "engine/peers/communicator.h"
 
 namespace paulimesh {
 

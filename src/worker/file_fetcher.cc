@@ -22,8 +22,13 @@ constexpr std::chrono::minutes kBusyTimeout{10};
 
 void FileFetcher::read_records(const FileLocation& location, RecordRange range,
                                const std::function<void(std::string record)>& sink) const {
+  bool is_waiting = false;
+  const auto set_wait_message = [&](const std::string& message) {
+    if (report_wait && (std::exchange(is_waiting, !message.empty()) || is_waiting)) report_wait(message);
+  };
   const RecordSink tracking_sink = [&](std::string record, uint64_t next_offset) {
     if (wait.is_cancelled()) throw Interrupted("the transfer was cancelled");
+    set_wait_message("");
     sink(std::move(record));
     range.begin = next_offset;
   };
@@ -48,9 +53,13 @@ void FileFetcher::read_records(const FileLocation& location, RecordRange range,
       if (unreachable_names.contains(holder.name)) continue;
       try {
         read_remote_records(tls, holder.address, location.file, range, tracking_sink, wait, priority);
-        return;
+        return set_wait_message("");
       } catch (const RequestRejected& error) {
-        has_busy_holder = has_busy_holder || std::string_view(error.what()).starts_with(kBusyErrorPrefix);
+        if (std::string_view(error.what()).starts_with(kBusyErrorPrefix)) {
+          has_busy_holder = true;
+          set_wait_message(
+              fmt::format("waiting for {}, which has a checkpoint file and is busy sending others", holder.name));
+        }
         if (round == 0) failures += fmt::format("; {}: {}", holder.name, error.what());
       } catch (const NetworkError& error) {
         if (wait.is_cancelled()) throw Interrupted("the transfer was cancelled");

@@ -3,7 +3,7 @@
 #include <functional>
 #include <string>
 
-#include "engine/communicator.h"
+#include "engine/peers/communicator.h"
 #include "net/connection.h"
 #include "protocol/messages.h"
 #include "storage/file_client.h"
@@ -25,6 +25,8 @@ struct FileFetcher {
   FileStore* local_store = nullptr;  // Optional; tried first.
   HealthTracker* health = nullptr;   // Optional; learns of unreachable holders.
   TransferPriority priority = TransferPriority::kForeground;
+  // Optional. It receives a message while the transfer waits for a busy holder, and an empty one when it proceeds.
+  std::function<void(const std::string& message)> report_wait{};
 
   void read_records(const FileLocation& location, RecordRange range,
                     const std::function<void(std::string record)>& sink) const;

@@ -22,9 +22,14 @@ TEST(FileFetcherTest, WaitsForABusyHolderButNotForAnAbsentFile) {
     (++request_count <= 12 ? busy_server : server).handle_request(std::move(connection), request);
   });
   const WorkerAddress holder{"holder", fmt::format("127.0.0.1:{}", listener.get_port())};
-  const FileFetcher fetcher{.wait = {std::chrono::seconds(60)}};
+  std::vector<std::string> messages;
+  const FileFetcher fetcher{.wait = {std::chrono::seconds(60)},
+                            .report_wait = [&](const std::string& message) { messages.push_back(message); }};
   FileLocation location{store.commit_file(*writer), {holder}};
   EXPECT_EQ(fetcher.read_content(location), "content");
+  ASSERT_EQ(messages.size(), 13);
+  EXPECT_TRUE(messages.front().starts_with("waiting for holder"));
+  EXPECT_EQ(messages.back(), "");
   location.file.name = "absent";
   EXPECT_THROW(std::ignore = fetcher.read_content(location), FileUnavailable);
 }

@@ -1,13 +1,14 @@
 #include "worker/job_cache.h"
 
 #include "circuit/job_file/job_reader.h"
-#include "engine/heap_meter.h"
+#include "engine/support/heap_meter.h"
 #include "job/job_result.h"
 
 namespace paulimesh {
 namespace {
 
 constexpr std::chrono::seconds kUnusedLifetime{2};
+constexpr uint64_t kRetainedMemoryDivisor = 100;
 
 }  // namespace
 
@@ -16,6 +17,10 @@ std::shared_ptr<const CachedJob> JobCache::load_job(const std::string& job_id, u
   std::shared_ptr<Entry> entry;
   {
     const std::scoped_lock lock(mutex_);
+    // The jobs of ended attempts must not take the memory that this one needs.
+    if (context_.memory.get_used_bytes() > context_.memory.get_limit_bytes() / kRetainedMemoryDivisor)
+      std::erase_if(entries_,
+                    [&](const auto& item) { return item.first.first != job_id && item.second.use_count() == 1; });
     auto& slot = entries_[{job_id, job_revision}];
     if (!slot) slot = std::make_shared<Entry>();
     entry = slot;

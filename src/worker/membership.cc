@@ -4,7 +4,7 @@
 
 #include <algorithm>
 
-#include "engine/distributed/worker_group.h"
+#include "engine/peers/worker_group.h"
 #include "logging/log.h"
 #include "net/checksum.h"
 #include "storage/restore_plan.h"
@@ -54,7 +54,7 @@ std::unique_ptr<SocketCommunicator> Membership::connect_members(AttemptPlan plan
     const std::chrono::milliseconds timeout =
         context_.settings.link_timeout * (1 + peers.size() / kMembersPerLinkTimeout);
     communicator = std::make_unique<SocketCommunicator>(context_.router, stream, std::move(peers), rank_, context_.tls,
-                                                        WaitOptions{timeout, &cancelled_});
+                                                        WaitOptions{timeout, &state_.get_cancellation_flag()});
   }
   return std::exchange(communicator_, std::move(communicator));
 }
@@ -75,8 +75,13 @@ void Membership::start_attempt(Propagation& propagation, const AttemptPlan& plan
 
 void Membership::import_checkpoint(Propagation& propagation, const CheckpointSource& checkpoint) {
   log_event("restore_started", {{"job", plan_.job_id}, {"epoch", plan_.epoch}, {"step", checkpoint.step_index}});
-  const FileFetcher fetcher{
-      context_.tls, {context_.settings.link_timeout, &cancelled_}, &context_.store, &context_.health};
+  const FileFetcher fetcher{.tls = context_.tls,
+                            .wait = {context_.settings.link_timeout, &state_.get_cancellation_flag()},
+                            .local_store = &context_.store,
+                            .health = &context_.health,
+                            .report_wait = [&](const std::string& message) {
+                              state_.update_report([&](AttemptReport& report) { report.message = message; });
+                            }};
   std::string state = rank_ == 0 ? fetcher.read_content(checkpoint.state_file) : "";
   propagation.restore_state(WorkerGroup(communicator_.get()).broadcast_value(std::move(state)));
   if (const uint64_t step_index = propagation.get_progress().step_index; step_index != checkpoint.step_index) {

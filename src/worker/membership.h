@@ -6,6 +6,7 @@
 #include "engine/propagation.h"
 #include "net/socket_communicator.h"
 #include "protocol/messages.h"
+#include "worker/attempt_state.h"
 #include "worker/worker_context.h"
 
 namespace paulimesh {
@@ -14,7 +15,7 @@ namespace paulimesh {
 // Propagation are collective.
 class Membership {
  public:
-  Membership(WorkerContext& context, const std::atomic<bool>& cancelled) : context_(context), cancelled_(cancelled) {}
+  Membership(WorkerContext& context, AttemptState& state) : context_(context), state_(state) {}
 
   // Starts from the checkpoint of `plan`, or from layer 0.
   void start_attempt(Propagation& propagation, const AttemptPlan& plan);
@@ -38,7 +39,7 @@ class Membership {
   void import_checkpoint(Propagation& propagation, const CheckpointSource& checkpoint);
 
   WorkerContext& context_;
-  const std::atomic<bool>& cancelled_;
+  AttemptState& state_;
   AttemptPlan plan_;
   uint32_t rank_ = 0;
   double move_seconds_ = 0;

@@ -20,6 +20,7 @@ ProgressReporter::ProgressReporter(WorkerContext& context, AttemptState& state, 
       tracker_(program, propagation.get_progress(), propagation.get_statistics()) {}
 
 void ProgressReporter::begin_step() {
+  memory_.reset_exclusivity();
   memory_.get_budget().take_peak_required_bytes();
   initial_bytes_ = memory_.get_budget().get_required_bytes();
 }
@@ -28,7 +29,7 @@ void ProgressReporter::end_step(double seconds) {
   MemoryBudget& budget = memory_.get_budget();
   const uint64_t boundary_bytes = std::max(initial_bytes_, budget.get_required_bytes());
   transient_bytes_ = std::max(budget.take_peak_required_bytes(), boundary_bytes) - boundary_bytes;
-  step_seconds_ = seconds;
+  step_seconds_ = seconds - propagation_.get_progress().move_seconds;
   tracker_.record_step(propagation_.get_progress(), propagation_.get_statistics());
 }
 
@@ -69,7 +70,6 @@ void ProgressReporter::publish_progress(AttemptPhase phase) {
     report.step_thread_seconds = cost.seconds_per_work * cost.last_step_work;
     report.remaining_thread_seconds = propagation_.is_finished() ? 0 : cost.seconds_per_work * cost.work;
     report.step_seconds = step_seconds_;
-    report.busy_seconds = rank < progress.worker_busy_seconds.size() ? progress.worker_busy_seconds[rank] : 0;
     report.statistics = propagation_.get_statistics();
     if (rank == 0) return;
     report.result.reset();

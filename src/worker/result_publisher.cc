@@ -2,7 +2,7 @@
 
 #include <fmt/format.h>
 
-#include "engine/result_codec.h"
+#include "engine/state/result_codec.h"
 #include "logging/log.h"
 #include "protocol/random_id.h"
 

@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <utility>
 
-#include "engine/distributed/worker_group.h"
+#include "engine/peers/worker_group.h"
 #include "logging/log.h"
 
 namespace paulimesh {

@@ -12,6 +12,8 @@ constexpr double kMaxCostFraction = 0.05;
 // Young's interval, sqrt(2 * cost * this), minimizes the cost of saves plus the expected repeated work. With this time
 // between failures, it is kMaxUnsavedSeconds for a save that costs kMaxCostFraction of that.
 constexpr double kSecondsBetweenFailures = kMaxUnsavedSeconds / (2 * kMaxCostFraction);
+// Young's interval spends an unbounded fraction of the time on saves as their cost grows. This fraction caps it.
+constexpr double kMaxCostlySaveFraction = 0.1;
 // The durations of a small save are mostly fixed cost and noise, so they are scaled up by at most this factor.
 constexpr double kMaxSizeRatio = 2;
 // For the terms beyond that factor, and for a first save: 12 bytes each at 50 MB/s; see journal/checkpoint-cost.md.
@@ -86,6 +88,7 @@ bool SaveSchedule::is_default_save_due(double unsaved_seconds, double remaining_
   if (unsaved_seconds + seconds_until_safe > kMaxUnsavedSeconds &&
       earlier_cost_seconds_ + get_cost_seconds() + cost_seconds <= kMaxCostFraction * run_seconds)
     return true;
+  if (cost_seconds > kMaxCostlySaveFraction * unsaved_seconds) return false;
   // Of two step boundaries, the one nearer to the interval is chosen.
   return unsaved_seconds + last_step_.seconds / 2 >=
          std::min(cost_seconds / kMaxCostFraction, std::sqrt(2 * cost_seconds * kSecondsBetweenFailures));

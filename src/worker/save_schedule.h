@@ -8,7 +8,7 @@ namespace paulimesh {
 
 // Says when a periodic checkpoint is due. By default a save starts so early that it is committed before a failure
 // would repeat 60 s of work. Saves that together would cost over 5% of the run are spaced further apart, but only until
-// their cost equals the expected repeated work.
+// their cost equals the expected repeated work and is at most 10%.
 class SaveSchedule {
  public:
   using Clock = std::chrono::steady_clock;

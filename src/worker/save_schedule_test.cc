@@ -26,6 +26,7 @@ struct RunModel {
 struct RunSummary {
   int save_count = 0;
   double cost_fraction = 0;
+  double max_cost_fraction = 0;    // Of the elapsed time, at the end of any step.
   double max_unsaved_seconds = 0;  // The most that a failure would have repeated.
   double max_interval_seconds = 0;
 };
@@ -54,6 +55,7 @@ RunSummary simulate_run(const RunModel& model) {
     schedule.record_step({seconds, size, size * (model.blocking_seconds + model.copy_seconds) * 50e6 / 12}, is_pending);
     now += seconds;
     computing_seconds += undisturbed_seconds;
+    summary.max_cost_fraction = std::max(summary.max_cost_fraction, 1 - computing_seconds / now);
     if (is_pending && now >= commit_time) {
       schedule.record_commit(make_time(commit_time));
       summary.max_unsaved_seconds = std::max(summary.max_unsaved_seconds, commit_time - committed_save_time);
@@ -79,7 +81,7 @@ TEST(SaveScheduleTest, AFailureRepeatsAtMostAMinuteWithTheCopyIncluded) {
       const RunSummary summary = simulate_run({.step_seconds = step_seconds, .copy_seconds = copy_seconds});
       EXPECT_LE(summary.max_unsaved_seconds, 60.001) << copy_seconds << " " << step_seconds;
       EXPECT_GT(summary.max_unsaved_seconds, 59 - step_seconds) << copy_seconds << " " << step_seconds;
-      EXPECT_LT(summary.cost_fraction, 0.05) << copy_seconds << " " << step_seconds;
+      EXPECT_LT(summary.max_cost_fraction, 0.05) << copy_seconds << " " << step_seconds;
     }
   }
 }
@@ -88,7 +90,19 @@ TEST(SaveScheduleTest, AGrowingOperatorKeepsBothLimits) {
   const RunSummary summary =
       simulate_run({.step_count = 400, .get_size = [](int step) { return std::pow(step / 300.0, 2); }});
   EXPECT_LE(summary.max_unsaved_seconds, 60);
-  EXPECT_LT(summary.cost_fraction, 0.05);
+  EXPECT_LT(summary.max_cost_fraction, 0.05);
+}
+
+TEST(SaveScheduleTest, SavesOfAGrowingOperatorStayUnderATenthAtEveryStep) {
+  // A save blocks for half a step, and the three steps during its copy take 1.3 times as long.
+  const RunSummary summary = simulate_run({.step_count = 200,
+                                           .step_seconds = 0.1,
+                                           .blocking_seconds = 0.05,
+                                           .copy_seconds = 3 * 0.13,
+                                           .copy_slowdown = 0.3 / 1.3,
+                                           .get_size = [](int step) { return step; }});
+  EXPECT_LE(summary.max_cost_fraction, 0.1);
+  EXPECT_GE(summary.save_count, 9);
 }
 
 TEST(SaveScheduleTest, CheapEarlySavesLeaveRoomForACostlyOne) {
@@ -101,6 +115,7 @@ TEST(SaveScheduleTest, CheapEarlySavesLeaveRoomForACostlyOne) {
                                            .get_size = [](int step) { return std::pow(step / 80.0, 2); }});
   EXPECT_LE(summary.max_unsaved_seconds, 60);
   EXPECT_LT(summary.cost_fraction, 0.05);
+  EXPECT_LE(summary.max_cost_fraction, 0.1);
 }
 
 TEST(SaveScheduleTest, ALargeOperatorIsSavedBetweenTwoLongSteps) {
@@ -130,6 +145,7 @@ TEST(SaveScheduleTest, EarlySavesStayWithinTheCostLimit) {
   EXPECT_LE(simulate_run({.blocking_seconds = 0.2, .copy_seconds = 2, .saves_early = true}).max_unsaved_seconds, 20);
   const RunSummary costly = simulate_run({.blocking_seconds = 1, .saves_early = true});
   EXPECT_LT(costly.cost_fraction, 0.05);
+  EXPECT_LE(costly.max_cost_fraction, 0.1);
   EXPECT_LT(costly.max_unsaved_seconds, 40);
 }
 

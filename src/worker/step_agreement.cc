@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "engine/distributed/worker_group.h"
+#include "engine/peers/worker_group.h"
 #include "engine/support/bytes.h"
 
 namespace paulimesh {

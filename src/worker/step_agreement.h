@@ -4,7 +4,7 @@
 #include <functional>
 #include <vector>
 
-#include "engine/communicator.h"
+#include "engine/peers/communicator.h"
 #include "net/transit_meter.h"
 
 namespace paulimesh {

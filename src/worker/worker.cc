@@ -48,10 +48,7 @@ WorkerReport Worker::get_report() {
   WorkerReport report;
   {
     const std::scoped_lock lock(mutex_);
-    for (const auto& [attempt_id, attempt] : attempts_) {
-      report.attempts.push_back(attempt->get_state().get_report());
-      report.attempts.back().memory_bytes = attempt->get_budget().get_used_bytes();
-    }
+    for (const auto& [attempt_id, attempt] : attempts_) report.attempts.push_back(attempt->make_report());
   }
   report.pilots = pilots_.list_reports();
   report.memory_used_bytes = context_.memory.get_used_bytes();

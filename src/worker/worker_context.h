@@ -5,7 +5,7 @@
 #include <string>
 
 #include "engine/correction/table_cache.h"
-#include "engine/memory_budget.h"
+#include "engine/support/memory_budget.h"
 #include "net/stream_router.h"
 #include "storage/file_store.h"
 #include "worker/attempt_memory.h"

@@ -5,9 +5,10 @@
 
 #include <array>
 #include <climits>
+#include <fstream>
 #include <optional>
 
-#include "engine/resident_memory.h"
+#include "engine/support/resident_memory.h"
 #include "forecast/machine_speed.h"
 #include "logging/log.h"
 #include "protocol/daemon_process.h"
@@ -30,6 +31,15 @@ std::string get_host_name() {
   std::array<char, HOST_NAME_MAX + 1> name{};
   gethostname(name.data(), name.size() - 1);
   return name.data();
+}
+
+uint64_t read_machine_available_bytes() {
+  constexpr std::string_view kLabel = "MemAvailable:";
+  std::ifstream file("/proc/meminfo");
+  for (std::string line; std::getline(file, line);) {
+    if (line.starts_with(kLabel)) return std::stoull(line.substr(kLabel.size())) << 10;
+  }
+  return 0;
 }
 
 WorkerSettings make_settings(const WorkerOptions& options) {
@@ -55,6 +65,7 @@ class DelegateProxy final : public WorkerDelegate {
 
   WorkerReport get_report() override {
     WorkerReport report = worker->get_report();
+    report.machine_available_bytes = read_machine_available_bytes();
     watchdog_.add_stall_to_report(report);
     return report;
   }

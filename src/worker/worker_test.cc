@@ -31,7 +31,7 @@ std::string make_job_text(const nlohmann::json& extra_fields = nlohmann::json::o
   return job.dump();
 }
 
-std::shared_ptr<const Program> compile_job() {
+std::shared_ptr<const Program> compile_without_orbits() {
   return std::make_shared<Program>(compile_program(parse_job(make_job_text(), "test"), {}));
 }
 
@@ -43,7 +43,7 @@ struct ReferenceRun {
   }
 
   MemoryBudget budget;
-  Propagation propagation{compile_job(), {}, budget};
+  Propagation propagation{compile_without_orbits(), {}, budget};
 };
 
 void expect_reference_result(const AttemptReport& report) {
@@ -266,7 +266,7 @@ TEST(WorkerTest, AKeptOperatorIsSavedOnceTheDiskHasSpaceAndCanBeExported) {
   ReferenceRun().propagation.visit_terms(
       [&](const auto& pauli, double value) { expected_terms.emplace(pauli, value); });
   Terms terms;
-  visit_saved_terms(nullptr, compile_job(), checkpoint,
+  visit_saved_terms(nullptr, compile_without_orbits(), checkpoint,
                     [&](const SparsePauli& pauli, double value) { terms.emplace(pauli, value); });
   EXPECT_GT(terms.size(), 1000);
   EXPECT_TRUE(terms == expected_terms);

@@ -9,11 +9,23 @@ import subprocess
 import time
 
 from api_session import ACTIVE_STATES
-from cluster_jobs import compute_reference, distribute_job, get_binary, make_chain_job
+from cluster_jobs import compute_reference, distribute_job, get_binary, make_chain_job, make_quench_job
 from history_recorder import History, HistoryRecorder, RecordingSession, make_argument_parser, record_for_duration
 
-VARIANT_COUNT = 3
 EXTENDED_SUFFIX = "-extended"
+
+
+def make_kept_jobs(repeat, qubit_count):
+    """Return a job of orbit rounds and three of streamed rounds, by name."""
+    chain_jobs = {f"kept-chain-{seed}": make_chain_job(seed, qubit_count, repeat) for seed in range(3)}
+    return {"kept-quench": make_quench_job(max(repeat // 3, 2), qubit_count), **chain_jobs}
+
+
+def double_repetitions(job):
+    """Return the extension of `job`, and its repetition count."""
+    section, field = ("model", "steps") if "model" in job else ("circuit", "repeat")
+    repeat = 2 * job[section][field]
+    return {**job, section: {**job[section], field: repeat}}, repeat
 
 
 def compute_operator_digest(document):
@@ -45,9 +57,10 @@ class LifecycleRecorder(HistoryRecorder):
         super().__init__(cluster_path, history, {}, worker_count, request_timeout)
         self.first_reuse_time = time.monotonic() + reuse_delay
         self.kept_jobs = {}  # The labels of the finished jobs that were not deleted, by id.
-        for seed, (suffix, factor) in itertools.product(range(VARIANT_COUNT), [("", 1), (EXTENDED_SUFFIX, 2)]):
-            variant = f"kept-{seed}{suffix}"
-            job = self.workload[variant] = make_chain_job(seed, qubit_count, factor * repeat)
+        jobs = make_kept_jobs(repeat, qubit_count)
+        self.variants = list(jobs)
+        self.workload = jobs | {name + EXTENDED_SUFFIX: double_repetitions(job)[0] for name, job in jobs.items()}
+        for variant, job in self.workload.items():
             digest = compute_operator_digest(export_reference(job))
             history.add_event("reference", variant=variant, job=job, result=compute_reference(job), export=digest)
 
@@ -60,14 +73,14 @@ class LifecycleRecorder(HistoryRecorder):
             name = f"{self.user}-{client_index}-{job_index}"
             request_id = request_id or name
             session = LifecycleSession(self, f"{seed}-{client_index}-{job_index}")
-            is_deleted = self.run_lifecycle(session, generator, name, request_id)
+            variant = self.variants[(client_index + job_index) % len(self.variants)]
+            is_deleted = self.run_lifecycle(session, generator, name, variant, request_id)
             # The next job gets the id of the deleted one, unless a delayed request could mistake one for the other.
             if not is_deleted or session.has_pending_write or time.monotonic() < self.first_reuse_time:
                 request_id = None
 
-    def run_lifecycle(self, session, generator, name, request_id):
+    def run_lifecycle(self, session, generator, name, variant, request_id):
         """Return whether the job was deleted."""
-        variant = f"kept-{generator.randrange(VARIANT_COUNT)}"
         job = {**self.workload[variant], "name": name, "checkpoint": {"keep_operator": True}}
         job = distribute_job(job, generator.randint(1, self.worker_count), generator.choice([3, 15, 60]))
         labels = {"name": name, "variant": variant}
@@ -79,7 +92,7 @@ class LifecycleRecorder(HistoryRecorder):
         self.read_outcome(session, path, labels)
         if generator.random() < 0.5:
             labels = {"name": name, "variant": variant + EXTENDED_SUFFIX, "is_extended": True}
-            body = {"repeat": self.workload[labels["variant"]]["circuit"]["repeat"]}
+            body = {"repeat": double_repetitions(job)[1]}
             session.send_until_definite("extend", "POST", f"{path}/extend", body, **labels)
             self.read_outcome(session, path, labels)
         if generator.random() < 0.3:

@@ -1,5 +1,6 @@
 """Damage to the databases of running etcd members."""
 
+import base64
 import concurrent.futures
 import contextlib
 import json
@@ -25,12 +26,21 @@ def flip_bits(cluster, member_index, pattern):
             os.pwrite(file.fileno(), bytes([match[0][-1] ^ 1]), match.end() - 1)
 
 
+def flip_key_bits(cluster, request, byte_index):
+    """Rename the keys in the range of `request` on all members."""
+    for entry in cluster.call_etcd("kv/range", request)["kvs"]:
+        damaged_key = bytearray(base64.b64decode(entry["key"]))
+        damaged_key[byte_index] ^= 1
+        cluster.call_etcd("kv/put", {"key": encode_base64(damaged_key), "value": entry["value"]})
+        cluster.call_etcd("kv/deleterange", {"key": entry["key"]})
+
+
 def find_raft_leader(cluster):
     statuses = [cluster.call_etcd("maintenance/status", {}, index) for index in range(3)]
     return [status["header"]["member_id"] for status in statuses].index(statuses[0]["leader"])
 
 
-def compact_raft_log(cluster):
+def compact_raft_log(cluster, entry_count=5440):
     """Append more than the 5,000 entries that etcd keeps, so that a new member receives the leader's database."""
     address = cluster.config["etcd_endpoints"][0].removeprefix("https://")
 
@@ -41,7 +51,7 @@ def compact_raft_log(cluster):
                 connection.getresponse().read()
 
     with concurrent.futures.ThreadPoolExecutor(16) as executor:
-        list(executor.map(append_entries, [340] * 16))
+        list(executor.map(append_entries, [entry_count // 16] * 16))
 
 
 def restart_member(cluster, member_index):
@@ -87,6 +97,50 @@ def test_leader_repairs_a_record_that_two_members_have_damaged(start_cluster):
     cluster.start_processes()
     assert cluster.wait_for_result(job_id) == result
     assert_members_agree(cluster)
+
+
+@pytest.mark.large
+def test_damaged_key_that_reaches_a_lagging_member_is_restored(start_cluster, tmp_path):
+    cluster = start_cluster(1, write_etcd_wrapper(tmp_path, 'exec etcd "$@" --snapshot-count=200'))
+    job_id, result = store_result(cluster)
+    cluster.kill_processes(*cluster.list_names("coordinator"))
+    leader_index = find_raft_leader(cluster)
+    lagging_index = 2 if leader_index == 1 else 1
+    with cluster.pause_processes(f"etcd-{lagging_index}"):
+        compact_raft_log(cluster, entry_count=12_000)  # The paused member's socket buffers some of them.
+        flip_bits(cluster, leader_index, JOB_KEY)
+    request = {"key": encode_base64(f"paulimesh/finished/{job_id}".encode()), "serializable": True}
+    wait_until(lambda: "kvs" not in cluster.call_etcd("kv/range", request, lagging_index), "the snapshot arrives")
+    cluster.start_processes()
+    assert cluster.wait_for_result(job_id) == result
+
+
+@pytest.mark.parametrize(("prefix", "byte_index"), [("finished", 0), ("finished", -1), ("blobs", -9)])
+def test_key_that_all_members_have_damaged_is_restored(start_cluster, prefix, byte_index):
+    cluster = start_cluster(1)
+    job_id, result = store_result(cluster)
+    cluster.kill_processes(*cluster.list_names("coordinator"))
+    key, range_end = (encode_base64(f"paulimesh/{prefix}{suffix}".encode()) for suffix in "/0")
+    flip_key_bits(cluster, {"key": key, "range_end": range_end}, byte_index)
+    cluster.start_processes()
+    assert cluster.wait_for_result(job_id) == result
+    assert [job["id"] for job in cluster.run_json_command("jobs", "--all")["jobs"]] == [job_id]
+
+
+def test_damaged_cluster_key_keeps_the_store_id(start_cluster):
+    def read_store_id():
+        (entry,) = cluster.call_etcd("kv/range", request)["kvs"]
+        return json.loads(base64.b64decode(entry["value"]))["store_id"]
+
+    request = {"key": encode_base64(b"paulimesh/cluster")}
+    cluster = start_cluster(1)
+    job_id, result = store_result(cluster)
+    cluster.kill_processes(*cluster.list_names("coordinator"))
+    expected_id = read_store_id()
+    flip_key_bits(cluster, request, -3)
+    cluster.start_processes()
+    assert cluster.wait_for_result(job_id) == result
+    assert read_store_id() == expected_id
 
 
 FENCING_DAMAGES = {

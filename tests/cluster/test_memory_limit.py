@@ -11,9 +11,9 @@ from cluster_jobs import compute_reference, distribute_job, make_chain_job
 from local_cluster import read_peak_resident_bytes
 
 MEBIBYTE = 2**20
-MEMORY_LIMIT_BYTES = 64 * MEBIBYTE
+MEMORY_LIMIT_BYTES = 50 * MEBIBYTE
 # Buffers grow with the limit, so only a refusal slightly below it shows that the operator nearly fills the memory.
-INSUFFICIENT_MEMORY_BYTES = 56 * MEBIBYTE
+INSUFFICIENT_MEMORY_BYTES = 42 * MEBIBYTE
 
 
 def make_dense_job(qubit_count, repeat):

@@ -18,6 +18,10 @@ def read_documents(directory):
     return documents
 
 
+def list_restored_job_ids(cluster):
+    return {event["job"] for event in cluster.read_events("restore_started", "worker")}
+
+
 def assert_operators_are_unchanged(cluster, directory):
     results = read_documents(directory / "results")
     expected = read_documents(directory / "operators")
@@ -39,7 +43,7 @@ def test_stored_results_operators_and_tokens_are_readable(start_cluster, directo
     assert_operators_are_unchanged(cluster, directory)
 
 
-def test_continued_jobs_are_recomputed_and_keep_their_results_meanwhile(start_cluster, directory):
+def test_continued_jobs_finish_and_keep_their_results_meanwhile(start_cluster, directory):
     def drain_workers(records):
         for key in records:
             if key.startswith("paulimesh/workers/"):
@@ -69,5 +73,10 @@ def test_continued_jobs_are_recomputed_and_keep_their_results_meanwhile(start_cl
         result = cluster.wait_for_result(job_ids[name])
         expected = compute_reference(cluster.fetch_document(f"/v1/jobs/{job_ids[name]}/input"))
         assert (result["points"], result["arithmetic_version"]) == (expected["points"], expected["arithmetic_version"])
-        assert result["recomputed_from_arithmetic_version"] == stored_version
-        assert f"started with arithmetic version {stored_version}" in cluster.get_status(job_ids[name])["message"]
+        if stored_version == expected["arithmetic_version"]:
+            assert "recomputed_from_arithmetic_version" not in result
+            # An extension recomputes a job of a single repetition.
+            assert (job_ids[name] in list_restored_job_ids(cluster)) == (name != "qasm"), name
+        else:
+            assert result["recomputed_from_arithmetic_version"] == stored_version
+            assert f"started with arithmetic version {stored_version}" in cluster.get_status(job_ids[name])["message"]

@@ -21,7 +21,7 @@ class BalanceTest : public ::testing::Test {
   }
 
   std::shared_ptr<const Program> program_ =
-      compile_job(make_hubbard_job({.size = 6, .time_step = 0.1, .step_count = 10}, 7e-4));
+      compile_without_orbits(make_hubbard_job({.size = 6, .time_step = 0.1, .step_count = 10}, 7e-4));
   RunResult expected_ = run_program(program_);
 };
 
@@ -104,7 +104,7 @@ TEST(PlannedGradientTest, LargeAnglesCliffordGatesAndBackwardPassGiveTheSameBits
   options.cutoff = 1.5e-3;
   Job job = make_random_job(options, 3);
   job.arithmetic_version = 1;  // Keeps rotations with equal generators apart.
-  const auto program = compile_job(job);
+  const auto program = compile_without_orbits(job);
   ThreadCluster cluster(program, make_cluster_options(3));
   expect_identical_results(cluster.finish_run(), run_program(program));
   const RunStatistics& statistics = cluster.get_worker().get_statistics();

@@ -15,7 +15,7 @@ namespace {
 constexpr double kTolerance = 1e-12;
 
 void expect_exact_values(const Job& job, uint32_t worker_count = 1) {
-  const auto program = compile_job(job);
+  const auto program = compile_without_orbits(job);
   const auto expected = compute_exact_values(job);
   {
     SCOPED_TRACE("sequential propagation");
@@ -109,19 +109,19 @@ TEST(ExactValuesTest, ThousandsOfCommutingGatesDoNotUnderflowTheCosineProduct) {
   for (uint32_t index = 0; index < 3000; ++index) {
     layer.push_back(make_rotation({{0, Pauli::kZ}, {1 + index % 2, Pauli::kZ}}, std::numbers::pi / 4 - 1e-5 * index));
   }
-  expect_tables_near(run_program(compile_job(job)).values, compute_exact_values(job), 1e-11);
+  expect_tables_near(run_program(compile_without_orbits(job)).values, compute_exact_values(job), 1e-11);
 }
 
 TEST(ExactValuesTest, InteractingHubbardPlaquette) {
   const Job job = make_hubbard_job({.size = 2, .time_step = 0.1, .step_count = 5}, 0);
   const auto expected = compute_exact_values(job);
   EXPECT_NEAR(expected[0][4], -0.4620243175995, 1e-11);
-  expect_tables_near(run_program(compile_job(job), make_cluster_options(2)).values, expected, kTolerance);
+  expect_tables_near(run_program(compile_without_orbits(job), make_cluster_options(2)).values, expected, kTolerance);
 }
 
 TEST(ExactValuesTest, FreeFermionsOnTwelveByTwelveSites) {
   const HubbardQuench quench = {.size = 12, .interaction = 0, .time_step = 0.3, .step_count = 4};
-  const RunResult result = run_program(compile_job(make_hubbard_job(quench, 0)), make_cluster_options(2));
+  const RunResult result = run_program(compile_without_orbits(make_hubbard_job(quench, 0)), make_cluster_options(2));
   expect_tables_near(result.values, {compute_free_fermion_values(quench)}, kTolerance);
   EXPECT_GT(result.steps.back().term_count, 10000U);
 }

@@ -59,7 +59,7 @@ TEST(GateOrderTest, CompilerMovesOnlyCommutingGatesAndNeverAcrossASweep) {
     options.use_majorana_factors = seed % 2 == 1;
     Job job = make_random_job(options, seed);
     job.arithmetic_version = 1;  // Later versions merge rotations, which then match no gate of the file.
-    const auto program = compile_job(job);
+    const auto program = compile_without_orbits(job);
     const Basis* basis = program->initial_basis.get();
     uint64_t layer = 0;
     for (const GrowthStep& step : program->steps) {

@@ -64,7 +64,7 @@ void append_inverse_circuit(Job& job, bool shares_parameters) {
 }
 
 void expect_exact_gradients(const Job& job) {
-  expect_tables_near(run_program(compile_job(job)).gradients, compute_exact_gradients(job), kTolerance);
+  expect_tables_near(run_program(compile_without_orbits(job)).gradients, compute_exact_gradients(job), kTolerance);
 }
 
 template <typename JobFactory>
@@ -90,7 +90,7 @@ TEST(GradientDifferentialTest, RepeatedStepWithCliffordGatesAndAZeroAngle) {
   job.parameter_points = {{0.0}};
   job.gradient = true;
   set_cutoffs(job, kCutoff, kCutoff);
-  expect_tables_near(run_program(compile_job(job)).gradients, {{0.3894183423086506}}, kTolerance);
+  expect_tables_near(run_program(compile_without_orbits(job)).gradients, {{0.3894183423086506}}, kTolerance);
 }
 
 TEST(GradientDifferentialTest, RepeatedCircuits) {

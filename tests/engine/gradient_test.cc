@@ -23,7 +23,7 @@ RandomJobOptions make_gradient_options() {
 }
 
 void expect_exact_gradients(const Job& job, const ThreadClusterOptions& options = {}) {
-  const RunResult result = run_program(compile_job(job), options);
+  const RunResult result = run_program(compile_without_orbits(job), options);
   expect_tables_near(result.values, compute_exact_values(job), 1e-12);
   expect_tables_near(result.gradients, compute_exact_gradients(job), kExactTolerance);
 }
@@ -40,7 +40,7 @@ void expect_convergence(Job job, double error_factor) {
     const double tolerance = error_factor * cutoff + kExactTolerance;
     ASSERT_GT(largest_derivative, 5 * tolerance);
     set_cutoffs(job, cutoff, cutoff);
-    expect_tables_near(run_program(compile_job(job)).gradients, expected, tolerance);
+    expect_tables_near(run_program(compile_without_orbits(job)).gradients, expected, tolerance);
   }
 }
 
@@ -129,7 +129,7 @@ TEST(GradientTest, NoDerivativeIsLostWhenItsTangentCancelsByChance) {
     SCOPED_TRACE(::testing::Message() << "draw " << draw);
     Job job = make_chain_ansatz(4, 9, std::vector(33, draw % 3 * std::numbers::pi / 2 + draw * 1e-12));
     set_cutoffs(job, 1e-3, 1e-3);
-    expect_tables_near(run_program(compile_job(job)).gradients, compute_exact_gradients(job), 1e-6);
+    expect_tables_near(run_program(compile_without_orbits(job)).gradients, compute_exact_gradients(job), 1e-6);
   }
 }
 
@@ -169,7 +169,7 @@ TEST(GradientTest, ConvergesOnFourHundredLayers) {
 TEST(GradientTest, StaysBoundedWhenMostOfTheOperatorIsTruncated) {
   Job job = make_chain_ansatz(8, 400, make_generic_values(3100, 0.3));
   set_cutoffs(job, 0.01, 0.01);
-  const RunResult result = run_program(compile_job(job));
+  const RunResult result = run_program(compile_without_orbits(job));
   EXPECT_GT(result.steps.back().truncated_norm_squared, result.steps.back().retained_norm_squared);
   // Each parameter occurs in one gate, so the observable's l1 norm bounds its exact derivative.
   for (const double derivative : result.gradients.front()) ASSERT_LE(std::abs(derivative), 8 * 0.5 + 7 * 0.75);
@@ -179,9 +179,9 @@ TEST(GradientTest, TermsKeptForTheGradientChangeTheValueByAboutTheCutoff) {
   Job job = make_chain_ansatz(7, 12, make_generic_values(80, 1));
   constexpr double kCutoff = 2e-3;
   set_cutoffs(job, kCutoff, kCutoff);
-  const RunResult with_gradient = run_program(compile_job(job));
+  const RunResult with_gradient = run_program(compile_without_orbits(job));
   job.gradient = false;
-  const RunResult without_gradient = run_program(compile_job(job));
+  const RunResult without_gradient = run_program(compile_without_orbits(job));
   EXPECT_GT(with_gradient.steps.back().term_count, without_gradient.steps.back().term_count);
   // The truncation error of either value is about 5 times the cutoff.
   expect_tables_near(with_gradient.values, without_gradient.values, kCutoff);

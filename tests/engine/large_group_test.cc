@@ -29,7 +29,7 @@ Job make_single_component_job() {
 }
 
 TEST(LargeComponentTest, SplitRoundsGiveTheSameBitsInLessMemory) {
-  const auto program = compile_job(make_single_component_job());
+  const auto program = compile_without_orbits(make_single_component_job());
   ThreadCluster unsplit(program, make_cluster_options(1));
   unsplit.advance_steps(1);
   const SavedOperator saved = unsplit.save_operator();
@@ -47,7 +47,7 @@ TEST(LargeComponentTest, SplitRoundsGiveTheSameBitsInLessMemory) {
 }
 
 TEST(LargeGroupTest, RelayedMessagesGiveTheSameBits) {
-  const auto program = compile_job(make_random_job(
+  const auto program = compile_without_orbits(make_random_job(
       {.qubit_count = 8, .active_qubits = {}, .layer_count = 3, .layer_gate_count = 6, .cutoff = 1e-4}, 1));
   const RunResult expected = run_program(program);
   EXPECT_GT(expected.steps.back().term_count, 100U);

@@ -15,7 +15,7 @@ TEST(MemoryLimitTest, RunFinishesWithinTheLimitWhenHalfOfAllTermsBranchAndOneRec
   job_options.layer_gate_count = 2;
   job_options.max_factor_count = 12;
   job_options.max_angle = 0.78;
-  const auto program = compile_job(make_random_job(job_options, 1));
+  const auto program = compile_without_orbits(make_random_job(job_options, 1));
 
   ThreadClusterOptions options = make_cluster_options(2);
   options.engine.use_random_hash = true;

@@ -1,5 +1,6 @@
 #include <atomic>
 #include <functional>
+#include <optional>
 #include <random>
 
 #include <gtest/gtest.h>
@@ -26,31 +27,44 @@ class MessageFaultTest : public ::testing::TestWithParam<EnginePath> {
     RandomJobOptions options;
     options.layer_count = 3;
     options.cutoff = 0.01;
-    return compile_job(make_random_job(options, 5));
+    return compile_without_orbits(make_random_job(options, 5));
   }
 
-  // Returns the number of messages from rank 1 to rank 0.
-  uint64_t run_with_fault(const Fault& fault, uint64_t fault_index) {
+  // Applies `fault` to the message with `fault_index`, and to any with `fault_payload`. Returns the payloads of the
+  // messages from rank 1 to rank 0, which lack the checksums.
+  std::vector<std::string> run_with_fault(const Fault& fault, uint64_t fault_index,
+                                          const std::optional<std::string>& fault_payload = std::nullopt) {
     std::mt19937_64 random(fault_index);
-    uint64_t message_count = 0;
+    std::vector<std::string> payloads;
     ThreadClusterOptions options = make_cluster_options(3);
     options.engine.use_random_hash = true;
     options.message_filter = [&](uint32_t sender, uint32_t receiver, std::string message) {
-      if (sender == 1 && receiver == 0 && message_count++ == fault_index) return fault(std::move(message), random);
-      return std::vector<std::string>{std::move(message)};
+      if (sender != 1 || receiver != 0) return std::vector<std::string>{std::move(message)};
+      payloads.push_back(message.substr(0, message.size() - sizeof(uint64_t)));
+      const bool has_fault = payloads.size() - 1 == fault_index || payloads.back() == fault_payload;
+      return has_fault ? fault(std::move(message), random) : std::vector<std::string>{std::move(message)};
     };
     run_program(program_, options);
-    return message_count;
+    return payloads;
   }
 
   // A duplicate of the last message is never received, so `unread_count` messages at the end are exempt.
   void expect_no_result(const Fault& fault, uint64_t unread_count = 0) {
-    const uint64_t message_count = run_with_fault(fault, UINT64_MAX);
-    ASSERT_GT(message_count, kRunCount);
+    const std::vector<std::string> payloads = run_with_fault(fault, UINT64_MAX);
+    ASSERT_GT(payloads.size(), kRunCount);
+    if (unread_count == 0) {
+      EXPECT_THROW(run_with_fault(fault, UINT64_MAX, payloads.back()), std::runtime_error);
+    }
     for (uint64_t run = 0; run < kRunCount; ++run) {
-      const uint64_t fault_index = run * (message_count - unread_count - 1) / (kRunCount - 1);
-      EXPECT_THROW(run_with_fault(fault, fault_index), std::runtime_error)
-          << "message " << fault_index << " of " << message_count;
+      // The number of messages depends on timing. A run may return a result only if it had too few for the fault.
+      const auto run_until_fault = [&] {
+        for (uint64_t message_count = payloads.size();;) {
+          const uint64_t fault_index = run * (message_count - unread_count - 1) / (kRunCount - 1);
+          message_count = run_with_fault(fault, fault_index).size();
+          ASSERT_LE(message_count, fault_index + unread_count) << "the fault had no effect";
+        }
+      };
+      EXPECT_THROW(run_until_fault(), std::runtime_error) << "run " << run;
     }
   }
 

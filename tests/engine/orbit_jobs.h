@@ -19,7 +19,7 @@ inline std::shared_ptr<const Program> compile_with_orbits(const Job& job) {
 
 // Returns orbit rounds with the trivial group, whichever path the compiler prefers.
 inline std::shared_ptr<const Program> compile_without_symmetry(const Job& job) {
-  auto program = std::make_shared<Program>(*compile_job(job));
+  auto program = std::make_shared<Program>(*compile_without_orbits(job));
   program->round_path = RoundPath::kOrbitRounds;
   return program;
 }

@@ -19,12 +19,12 @@ Job make_job(double tolerance, uint32_t parameter_count = 0) {
 RunResult run_at_cutoff(Job job, double cutoff) {
   job.accuracy.reset();
   set_cutoffs(job, cutoff, cutoff);
-  return run_program(compile_job(job));
+  return run_program(compile_without_orbits(job));
 }
 
 TEST(RefinementTest, ReportsTheResultOfOneCutoffWithinTheTolerance) {
   const Job job = make_job(1e-2);
-  RunResult result = run_program(compile_job(job));
+  RunResult result = run_program(compile_without_orbits(job));
   const Refinement refinement = std::exchange(result.refinement, {});
   EXPECT_EQ(refinement.stop_reason, "tolerance");
   EXPECT_EQ(result, run_at_cutoff(job, refinement.cutoff));
@@ -41,10 +41,10 @@ TEST(RefinementTest, ReportsTheResultOfOneCutoffWithinTheTolerance) {
 
 TEST(RefinementTest, ScalingTheObservableAndTheToleranceScalesTheResult) {
   Job job = make_job(1e-2);
-  const RunResult result = run_program(compile_job(job));
+  const RunResult result = run_program(compile_without_orbits(job));
   for (ObservableTerm& term : job.observables[0].terms) term.coefficient /= 1024;
   job.accuracy->tolerance /= 1024;
-  const RunResult scaled = run_program(compile_job(job));
+  const RunResult scaled = run_program(compile_without_orbits(job));
   EXPECT_EQ(scaled.refinement.cutoff * 1024, result.refinement.cutoff);
   EXPECT_EQ(scaled.values[0].back() * 1024, result.values[0].back());
 }
@@ -52,18 +52,18 @@ TEST(RefinementTest, ScalingTheObservableAndTheToleranceScalesTheResult) {
 TEST(RefinementTest, LimitsEndTheRunAndAreNamed) {
   Job job = make_job(1e-9);
   job.accuracy->max_term_count = 40;
-  const RunResult limited = run_program(compile_job(job));
+  const RunResult limited = run_program(compile_without_orbits(job));
   EXPECT_EQ(limited.refinement.stop_reason, "max_terms");
   EXPECT_FALSE(limited.operator_digest.empty());
   job.accuracy = {.tolerance = 1e-9, .max_work = 200};
-  EXPECT_EQ(run_program(compile_job(job)).refinement.stop_reason, "max_work");
+  EXPECT_EQ(run_program(compile_without_orbits(job)).refinement.stop_reason, "max_work");
   job.accuracy = {.tolerance = 1e-30, .max_work = {}};
-  EXPECT_EQ(run_program(compile_job(job)).refinement.stop_reason, "no_improvement");
+  EXPECT_EQ(run_program(compile_without_orbits(job)).refinement.stop_reason, "no_improvement");
 }
 
 class RefinementCheckpointTest : public ::testing::TestWithParam<uint32_t> {
  protected:
-  std::shared_ptr<const Program> program_ = compile_job(make_job(3e-2, /*parameter_count=*/GetParam()));
+  std::shared_ptr<const Program> program_ = compile_without_orbits(make_job(3e-2, /*parameter_count=*/GetParam()));
   RunResult expected_ = run_program(program_);
 };
 

@@ -141,8 +141,8 @@ TEST_P(RefusalTest, Memory) {
     const uint64_t peak_bytes = unlimited_cluster.get_budget(0).get_peak_bytes();
     ASSERT_GT(peak_bytes, early_bytes);
 
-    // Much of the peak is term batches, which shrink under a limit.
-    options.worker_memory_bytes = early_bytes + (peak_bytes - early_bytes) / 8;
+    // Much of the peak is term batches, which shrink under a limit. The terms alone outgrow the first steps' memory.
+    options.worker_memory_bytes = early_bytes;
     const CapacityError error = run_until_refused(options).error;
     EXPECT_EQ(error.kind, CapacityKind::kMemory);
     expect_recovery(options, error);

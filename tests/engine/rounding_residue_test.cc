@@ -28,6 +28,7 @@ Gate make_toffoli_gate(uint32_t first_qubit) {
 Job make_toffoli_ladder(double cutoff) {
   constexpr uint32_t kQubitCount = 13;
   std::vector<ObservableTerm> magnetization;
+  magnetization.reserve(kQubitCount);
   for (uint32_t qubit = 0; qubit < kQubitCount; ++qubit) magnetization.push_back({{{qubit, Pauli::kZ}}, 1});
   Job job = make_empty_job(kQubitCount, magnetization);
   for (const uint32_t qubit : {0, 2, 4, 6, 8, 10, 8, 6, 4, 2, 0})
@@ -37,8 +38,8 @@ Job make_toffoli_ladder(double cutoff) {
 }
 
 TEST(RoundingResidueTest, CutoffZeroStoresNoTermThatCancels) {
-  const RunResult expected = run_program(compile_job(make_toffoli_ladder(1e-12)));
-  const auto program = compile_job(make_toffoli_ladder(0));
+  const RunResult expected = run_program(compile_without_orbits(make_toffoli_ladder(1e-12)));
+  const auto program = compile_without_orbits(make_toffoli_ladder(0));
   const RunResult result = run_program(program);
   EXPECT_EQ(result.steps.back().term_count, expected.steps.back().term_count);
   expect_tables_near(result.values, {{13}}, 1e-12);
@@ -49,7 +50,7 @@ TEST(RoundingResidueTest, CutoffZeroKeepsTinyTermsThatDoNotCancel) {
   Job job = make_empty_job(2, {{{{0, Pauli::kZ}}, 1}});
   job.circuit.layers = {{make_rotation({{0, Pauli::kZ}, {1, Pauli::kX}}, 1e-10)},
                         {make_rotation({{0, Pauli::kX}}, 1e-10)}};
-  ThreadCluster cluster(compile_job(job), {});
+  ThreadCluster cluster(compile_without_orbits(job), {});
   cluster.finish_run();
   const PauliSum terms = cluster.collect_terms();
   EXPECT_NEAR(std::abs(terms.at({{0, Pauli::kX}, {1, Pauli::kX}})), 1e-20, 1e-32);

@@ -130,7 +130,7 @@ TEST(StreamedOrbitTest, HubbardAnsatzAgreesWithStateVectorsAndWithTheFullOperato
     ThreadCluster cluster(program, make_cluster_options(1));
     cluster.advance_steps(program->steps.size());
     const PauliSum terms = cluster.collect_terms();
-    expect_terms_near(terms, propagate_sequentially(*compile_job(job)).terms, 1e-9);
+    expect_terms_near(terms, propagate_sequentially(*compile_without_orbits(job)).terms, 1e-9);
     const RunResult result = cluster.finish_run();
     EXPECT_EQ(result.steps.back().term_count, terms.size());
     expect_exact_result(job, result);
@@ -157,7 +157,7 @@ TEST(StreamedOrbitTest, WideRegistersAndLongRoundsAgreeWithTheFullOperator) {
        {make_ising_ring_job(72, 1, 3, kTinyCutoff), make_ising_ring_job(150, 1, 3, kTinyCutoff),
         make_ising_ring_job(240, 40, 4, kTinyCutoff), make_hubbard_ansatz_job(144, 1, 0.3, kTinyCutoff)}) {
     SCOPED_TRACE(::testing::Message() << job.qubit_count << " qubits");
-    const RunResult expected = run_program(compile_job(job));
+    const RunResult expected = run_program(compile_without_orbits(job));
     const RunResult result = run_program(compile_with_orbits(job));
     expect_tables_near(result.values, expected.values, 1e-9);
     expect_tables_near(result.gradients, expected.gradients, 1e-7);
@@ -176,7 +176,7 @@ Job make_local_hubbard_job(uint32_t level_count, double cutoff) {
 TEST(StreamedOrbitTest, LocalObservableAgreesWithTheFullOperator) {
   Job job = make_local_hubbard_job(2, kTinyCutoff);
   job.circuit.layers.erase(job.circuit.layers.begin());
-  const RunResult expected = run_program(compile_job(job));
+  const RunResult expected = run_program(compile_without_orbits(job));
   const RunResult result = run_program(compile_with_orbits(job));
   expect_tables_near(result.values, expected.values, 1e-9);
   expect_tables_near(result.gradients, expected.gradients, 1e-7);
@@ -184,7 +184,7 @@ TEST(StreamedOrbitTest, LocalObservableAgreesWithTheFullOperator) {
 
 TEST(StreamedOrbitTest, TruncationMatchesThatOfTheFullOperator) {
   const Job job = make_hubbard_ansatz_job(12, 4, 0.3, 1e-3);
-  const StepRecord expected = run_program(compile_job(job)).steps.back();
+  const StepRecord expected = run_program(compile_without_orbits(job)).steps.back();
   const StepRecord actual = run_program(compile_with_orbits(job)).steps.back();
   EXPECT_NEAR(static_cast<double>(actual.term_count) / static_cast<double>(expected.term_count), 1, 0.05);
   EXPECT_NEAR(actual.truncated_norm_squared / expected.truncated_norm_squared, 1, 0.05);

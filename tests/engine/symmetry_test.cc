@@ -70,5 +70,43 @@ TEST(PreparationTest, CliffordGatesAtTheStartOfASingleRepetitionKeepTheGroup) {
   expect_tables_near(run_program(compile_job_as_default(job)).values, compute_exact_values(job), 1e-9);
 }
 
+TEST(LargeAngleTest, RepeatedCircuitKeepsItsGroupAndItsExactValues) {
+  for (const std::string fields :
+       {R"("model": {"type": "hubbard", "size": [2, 2], "interaction": 12, "time_step": 0.2, "steps": 1})",
+        R"("model": {"type": "ising", "size": [5, 1], "boundary": "periodic", "field": 0.4, "time_step": 0.5,
+                        "steps": 1}, "initial_states": ["01+r0"])"}) {
+    SCOPED_TRACE(fields);
+    Job job = parse_job("{" + fields + R"(, "observable": {"quantity": "energy"}, "truncation": {"cutoff": 1e-11}})",
+                        "job.json");
+    job.circuit.repeat = 2;
+    const SymmetryGroup expected_group = compile_job_as_default(job)->symmetry;
+    ASSERT_GE(expected_group.get_order(), 8);
+    for (const uint64_t repeat : {2, 3, 4, 7}) {
+      job.circuit.repeat = repeat;
+      const auto program = compile_job_as_default(job);
+      EXPECT_EQ(program->symmetry.elements, expected_group.elements);
+      const RunResult result = ThreadCluster(program, make_cluster_options(3)).finish_run();
+      expect_tables_near(result.values, compute_exact_values(job), 1e-8);
+      expect_identical_results(result, run_program(program));
+    }
+    job.arithmetic_version = 3;  // Its kept operators have every string.
+    EXPECT_EQ(compile_job_as_default(job)->symmetry.get_order(), 1);
+  }
+}
+
+TEST(LargeAngleTest, CliffordPartThatBreaksASymmetryRemovesIt) {
+  Job job = make_energy_job();
+  const uint32_t full_order = compile_job_as_default(job)->symmetry.get_order();
+  job.circuit.layers.insert(job.circuit.layers.begin(),
+                            {make_rotation({{0, Pauli::kZ}, {4, Pauli::kZ}}, std::numbers::pi / 2)});
+  for (const uint64_t repeat : {2, 5}) {
+    job.circuit.repeat = repeat;
+    const auto program = compile_job_as_default(job);
+    EXPECT_GT(program->symmetry.get_order(), 1);
+    EXPECT_LT(program->symmetry.get_order(), full_order);
+    expect_tables_near(run_program(program).values, compute_exact_values(job), 1e-9);
+  }
+}
+
 }  // namespace
 }  // namespace paulimesh

@@ -71,7 +71,7 @@ double sum_weights(const StepRecord& step) {
 }
 
 void expect_same_bits_everywhere(const Job& job) {
-  const auto program = compile_job(job);
+  const auto program = compile_without_orbits(job);
   const RunResult expected = run_program(program);
   EXPECT_GT(expected.steps.back().term_count, 1000);
   expect_identical_results(run_program(program, make_cluster_options(1, 3)), expected);
@@ -88,7 +88,7 @@ TEST(NoiseTest, ExactValuesMatchADensityMatrix) {
   for (uint64_t seed = 0; seed < 12; ++seed) {
     SCOPED_TRACE(::testing::Message() << "seed " << seed);
     const Job job = make_noisy_job(seed);
-    const RunResult result = run_program(compile_job(job), make_cluster_options(1 + seed % 4 / 2));
+    const RunResult result = run_program(compile_without_orbits(job), make_cluster_options(1 + seed % 4 / 2));
     expect_tables_near(result.values, compute_noisy_values(job), 1e-12);
     EXPECT_EQ(result.steps.back().truncated_l1, 0);
     EXPECT_NE(result.steps.back().damped_norm_squared, 0);
@@ -102,7 +102,7 @@ TEST(NoiseTest, TruncatedWeightBoundsTheError) {
     const auto expected = compute_noisy_values(job);
     for (const double cutoff : {1e-9, 1e-3}) {
       set_cutoffs(job, cutoff, seed % 4 == 0 ? 0 : cutoff);
-      const RunResult result = run_program(compile_job(job));
+      const RunResult result = run_program(compile_without_orbits(job));
       expect_tables_near(result.values, expected, result.steps.back().truncated_l1 + 1e-12);
     }
   }
@@ -112,7 +112,7 @@ TEST(NoiseTest, DampingFeedsTheIdentityTermBelowTheCutoff) {
   Job job = make_circuit_job(1, {{AmplitudeDamping{0, 0.001}}});
   job.initial_states = {"1"};
   set_cutoffs(job, 0.1, 0.1);
-  const RunResult result = run_program(compile_job(job));
+  const RunResult result = run_program(compile_without_orbits(job));
   EXPECT_NEAR(result.values[0][0], -0.998, 1e-15);
   EXPECT_EQ(result.steps[0].truncated_norm_squared, 0);
   EXPECT_NEAR(result.steps[0].damped_norm_squared, 1 - 0.999 * 0.999, 1e-15);
@@ -129,7 +129,7 @@ TEST(NoiseTest, DampingOfAWideRegisterMatchesTheProductFormula) {
   job.initial_states = {std::string(kQubitCount, '1')};
   set_cutoffs(job, 1e-15, 1e-10);
   const double expected = std::pow(1 - 2 * (1 - kGamma) * (1 - kGamma), measured.size());
-  EXPECT_NEAR(run_program(compile_job(job), make_cluster_options(3)).values[0][1], expected, 1e-13);
+  EXPECT_NEAR(run_program(compile_without_orbits(job), make_cluster_options(3)).values[0][1], expected, 1e-13);
 }
 
 TEST(NoiseTest, BitsDoNotDependOnThreadsWorkersOrPartitions) {
@@ -140,7 +140,7 @@ TEST(NoiseTest, BitsDoNotDependOnThreadsWorkersOrPartitions) {
     noise.emplace_back(PauliChannel{{{{{qubit, Pauli::kX}}, 0.01}}});
   }
   expect_same_bits_everywhere(job);
-  EXPECT_NEAR(sum_weights(run_program(compile_job(job)).steps.back()), 1, 1e-12);
+  EXPECT_NEAR(sum_weights(run_program(compile_without_orbits(job)).steps.back()), 1, 1e-12);
 }
 
 // Ends each step with changes to two random bases and, except in the last step, back to its own.
@@ -177,14 +177,14 @@ TEST(BasisChangeTest, ValuesAndGradientsMatchAStateVector) {
     options.parameter_count = 4;
     const Job job = make_random_job(options, seed);
     const RunResult result =
-        run_program(insert_basis_changes(*compile_job(job), seed), make_cluster_options(1 + seed % 3));
+        run_program(insert_basis_changes(*compile_without_orbits(job), seed), make_cluster_options(1 + seed % 3));
     expect_tables_near(result.values, compute_exact_values(job), 1e-12);
     expect_tables_near(result.gradients, compute_exact_gradients(job), 1e-10);
   }
 }
 
 TEST(BasisChangeTest, MajoranaKeysKeepTheirStrings) {
-  const auto program = compile_job(make_hubbard_job({.time_step = 0.1, .step_count = 2}, 1e-4));
+  const auto program = compile_without_orbits(make_hubbard_job({.time_step = 0.1, .step_count = 2}, 1e-4));
   ASSERT_EQ(program->initial_basis->algebra, Algebra::kMajorana);
   ThreadCluster cluster(insert_basis_changes(*program, 1), make_cluster_options(2));
   cluster.finish_run();
@@ -194,7 +194,7 @@ TEST(BasisChangeTest, MajoranaKeysKeepTheirStrings) {
 TEST(BasisChangeTest, ScramblingCircuitKeepsItsTermsAndBits) {
   Job job = make_scrambling_job(140, 34, 0.02);
   set_cutoffs(job, 3.85e-4, 3.85e-4);
-  const auto program = compile_job(job);
+  const auto program = compile_without_orbits(job);
   ASSERT_TRUE(has_basis_change(*program));
   ThreadCluster cluster(program, make_cluster_options(1));
   cluster.finish_run();
@@ -243,7 +243,7 @@ TEST(WeightLimitTest, MatchesRemovalAfterEveryRotation) {
     Job job = make_random_job(options, seed);
     job.observables.front().terms = {{{{1, Pauli::kZ}}, 1}};
     job.truncations.front().limits = std::array<WeightLimits, 3>{{{3, {}, {}}, {{}, 2, {}}, {5, {}, 6}}}[seed % 3];
-    const auto program = compile_job(job);
+    const auto program = compile_without_orbits(job);
     ThreadCluster cluster(program, make_cluster_options(1 + seed % 2));
     const StepRecord last_step = cluster.finish_run().steps.back();
     expect_terms_near(cluster.collect_terms(), propagate_with_limits(*program), 1e-13);
@@ -255,9 +255,9 @@ TEST(WeightLimitTest, MatchesRemovalAfterEveryRotation) {
 TEST(WeightLimitTest, IsMeasuredAfterCliffordGates) {
   Job job = make_circuit_job(2, {{make_named_gate("cx", {1, 0})}});
   job.truncations.front().limits.max_weight = 1;
-  EXPECT_EQ(run_program(compile_job(job)).steps[0].truncated_norm_squared, 1);
+  EXPECT_EQ(run_program(compile_without_orbits(job)).steps[0].truncated_norm_squared, 1);
   job.circuit.layers[0].push_back(make_named_gate("cx", {1, 0}));
-  EXPECT_EQ(run_program(compile_job(job)).values[0][0], 1);
+  EXPECT_EQ(run_program(compile_without_orbits(job)).values[0][0], 1);
 }
 
 TEST(WeightLimitTest, IsNotMeasuredInsideAGate) {
@@ -267,7 +267,7 @@ TEST(WeightLimitTest, IsNotMeasuredInsideAGate) {
   Job job = make_circuit_job(2, {{exchange}});
   job.initial_states = {"01"};
   job.truncations.front().limits.max_weight = 1;
-  EXPECT_NEAR(run_program(compile_job(job)).values[0][0], std::cos(0.6), 1e-15);
+  EXPECT_NEAR(run_program(compile_without_orbits(job)).values[0][0], std::cos(0.6), 1e-15);
 }
 
 TEST(WeightLimitTest, BoundsGrowthAtCutoffZero) {
@@ -280,7 +280,7 @@ TEST(WeightLimitTest, BoundsGrowthAtCutoffZero) {
     Job job = make_circuit_job(kQubitCount, layers);
     job.observables.front().terms = {{{{0, Pauli::kX}}, 1}};
     job.truncations.front().limits.max_weight = 3;
-    ThreadCluster cluster(compile_job(job), {});
+    ThreadCluster cluster(compile_without_orbits(job), {});
     cluster.finish_run();
     EXPECT_LT(cluster.get_worker().get_statistics().peak_term_count, 4000) << name;
   }

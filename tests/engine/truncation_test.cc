@@ -23,7 +23,7 @@ void expect_same_weights(const StepRecord& actual, const StepRecord& expected) {
 
 // Returns the reference result, so that a test can check that its jobs reach the case that it is about.
 SequentialResult expect_sequential_rule(const Job& job, const ThreadClusterOptions& options = {}) {
-  const auto program = compile_job(job);
+  const auto program = compile_without_orbits(job);
   SequentialResult expected = propagate_sequentially(*program);
   ThreadCluster cluster(program, options);
   const RunResult result = cluster.finish_run();
@@ -152,7 +152,7 @@ TEST(TruncationTest, RepeatedFoldsWithMoreFactorsThanCodes) {
   options.max_angle = 0.06;
   options.cutoff = 1e-6;
   const Job job = make_random_job(options, 1);
-  EXPECT_EQ(compile_job(job)->steps.size(), options.repeat);
+  EXPECT_EQ(compile_without_orbits(job)->steps.size(), options.repeat);
   EXPECT_GT(expect_sequential_rule(job).terms.size(), 2 * kBlockSize);
 }
 
@@ -168,7 +168,7 @@ TEST(TruncationTest, RepeatedFoldsAfterBasisChanges) {
   options.layer_gate_count = 600;
   options.clifford_fraction = 1;
   job.circuit.layers.insert(job.circuit.layers.begin(), make_random_job(options, 2).circuit.layers.front());
-  const auto program = compile_job(job);
+  const auto program = compile_without_orbits(job);
   EXPECT_EQ(program->steps.at(2).operations, program->steps.at(4).operations);
   EXPECT_TRUE(std::holds_alternative<BasisChange>(program->steps.at(4).operations->front()));
   EXPECT_GT(expect_sequential_rule(job).terms.size(), 100U);

@@ -24,7 +24,7 @@ TEST(WireRuleTest, RemoteBranchesAreThoseWhoseOwnerDiffers) {
   for (uint64_t seed = 0; seed < 8; ++seed) {
     SCOPED_TRACE(::testing::Message() << "seed " << seed);
     job_options.use_majorana_factors = seed % 2 == 1;
-    const auto program = compile_job(make_random_job(job_options, seed));
+    const auto program = compile_without_orbits(make_random_job(job_options, seed));
     ThreadClusterOptions options = make_fixed_options(*program, 2 + seed % 4);
     options.engine.thread_count = 1 + seed % 3;
     // With few nonzero labels, a round mixes gates that cross with gates that do not.
@@ -59,7 +59,7 @@ TEST(WireRuleTest, GatesThatCrossNoWorkerSendNoRecord) {
   std::vector<uint64_t> sent_byte_counts;
   for (const double cutoff : {0.2, 0.001}) {
     set_cutoffs(job, cutoff, cutoff);
-    const auto program = compile_job(job);
+    const auto program = compile_without_orbits(job);
     ThreadClusterOptions options = make_cluster_options(2);
     PartitionMap& map = options.fixed_map.emplace(make_random_map(18, 2, std::vector<double>{1, 1}));
     map.owner_of_partition = {0, 1};

@@ -1,4 +1,4 @@
-#include "engine/distributed/worker_group.h"
+#include "engine/peers/worker_group.h"
 
 #include <gmock/gmock.h>
 
@@ -22,6 +22,7 @@ TEST_P(WorkerGroupTest, DeliversEveryMessageAndReduction) {
   const auto errors = network.run_workers([&](uint32_t rank) {
     WorkerGroup group(&network.get_communicator(rank));
     std::vector<std::string> messages;
+    messages.reserve(size);
     for (uint32_t peer = 0; peer < size; ++peer) messages.push_back(make_message(rank, peer));
     uint32_t maximum = rank;
     group.exchange_messages(messages, maximum);
@@ -55,6 +56,7 @@ TEST_P(WorkerGroupTest, KeepsPendingExchangesApart) {
       return group.start_exchange(messages, is_receiver, is_sender);
     };
     std::vector<PendingExchange> exchanges;
+    exchanges.reserve(kExchangeCount);
     for (uint32_t index = 0; index < kExchangeCount; ++index) exchanges.push_back(start_exchange(index));
     for (uint32_t index = 0; index < 2 * kExchangeCount; ++index) {
       const std::vector<std::string> messages = group.finish_exchange(exchanges[index]);

@@ -2,6 +2,7 @@
 
 import re
 from collections import defaultdict
+from graphlib import TopologicalSorter
 from pathlib import Path
 
 REPOSITORY_DIRECTORY = Path(__file__).resolve().parents[2]
@@ -50,16 +51,17 @@ def test_includes_follow_the_order_of_the_design_page():
     assert upward_includes == []
 
 
-def test_coordinator_directories_include_only_lower_ones():
-    layers = ["metadata", "state", "scheduler", "runtime", "requests"]
-    includes = {
-        (path.parent.name, included)
-        for path in SOURCE_PATHS
-        if path.parent.parent.name == "coordinator" and not path.name.endswith("_test.cc")
-        for included in re.findall(r'^#include "coordinator/(\w+)/', path.read_text(), re.MULTILINE)
-    }
-    assert ("scheduler", "state") in includes
-    assert [pair for pair in includes if layers.index(pair[0]) < layers.index(pair[1])] == []
+def test_directories_have_no_include_cycle():
+    # A directory below a component's subdirectory counts as part of that subdirectory.
+    dependencies = defaultdict(set)
+    for path in SOURCE_PATHS:
+        if "_test." not in path.name:
+            directory = path.relative_to(SOURCE_DIRECTORY).parent.parts[:2]
+            includes = re.findall(r'^#include "(.*)"', path.read_text(), re.MULTILINE)
+            dependencies[directory] |= {Path(included).parent.parts[:2] for included in includes} - {directory}
+    order = list(TopologicalSorter(dependencies).static_order())  # Raises CycleError with the directories of a cycle.
+    assert order.index(("engine", "terms")) < order.index(("engine", "steps")) < order.index(("engine",))
+    assert order.index(("coordinator", "state")) < order.index(("coordinator", "scheduler"))
 
 
 def test_links_in_the_manual_have_targets():

@@ -17,9 +17,9 @@ struct ParseOptions {
   // See HubbardHamiltonian. The reader sets it for a job whose operator would otherwise lack a phase.
   bool evolves_particle_number = false;
 
-  // A job of an older arithmetic is never computed, and is parsed only to read what it has stored. Input that its
+  // A job of arithmetic 1 or 2 is never computed, and is parsed only to read what it has stored. Input that its
   // release accepted, and that is now refused as ambiguous, must not prevent that.
-  [[nodiscard]] bool is_older_job() const { return arithmetic_version < kArithmeticVersion; }
+  [[nodiscard]] bool is_older_job() const { return arithmetic_version <= 2; }
 };
 
 }  // namespace paulimesh

@@ -19,6 +19,17 @@ void check_array_depth(const Value& value, uint32_t depth, ValueContext& context
   for (const Value& element : *value.elements) check_array_depth(element, depth + 1, context);
 }
 
+// Returns the qubit if the first three instructions of `code` are an operand such as q[3], and otherwise null.
+const Value* find_register_element(std::span<const Instruction> code, std::span<const Value> globals) {
+  if (code.size() < 3 || code[0].opcode != Opcode::kGlobal || code[1].opcode != Opcode::kInteger ||
+      code[1].type != Type::kInt || code[2].opcode != Opcode::kIndex || code[2].integer != 0)
+    return nullptr;
+  const Value& array = globals[code[0].integer];
+  const auto index = static_cast<size_t>(code[1].integer);
+  if (!array.is_array() || index >= array.elements->size()) return nullptr;
+  return (*array.elements)[index].type == Type::kQubit ? &(*array.elements)[index] : nullptr;
+}
+
 }  // namespace
 
 std::span<Value> Interpreter::evaluate_code(const Code& code) {
@@ -26,6 +37,13 @@ std::span<Value> Interpreter::evaluate_code(const Code& code) {
   const size_t stack_size = stack_.size();
   for (size_t index = 0; index < code.size(); ++index) {
     const Instruction& instruction = code[index];
+    if (const Value* qubit = find_register_element(std::span(code).subspan(index), globals_)) {
+      Value& operand = stack_.emplace_back();
+      operand.type = Type::kQubit;
+      operand.integer = qubit->integer;
+      index += 2;
+      continue;
+    }
     if (instruction.opcode != Opcode::kShortCircuit) {
       execute_instruction(instruction);
       continue;

@@ -101,18 +101,12 @@ constexpr auto kScalarTypes = std::to_array<Entry<Type>>({
 
 template <typename Number, typename... Base>
 Number parse_number(std::string_view text, Base... base) {
-  std::string digits;
-  if (text.find('_') != std::string_view::npos) {
-    digits = text;
-    std::erase(digits, '_');
-    text = digits;
-  }
   Number value = 0;
   const auto [end, error] = std::from_chars(text.data(), text.data() + text.size(), value, base...);
-  if (error != std::errc() || end != text.data() + text.size()) {
-    throw QasmError(fmt::format("the number {} is out of range", quote_text(text)));
-  }
-  return value;
+  if (error == std::errc() && end == text.data() + text.size()) return value;
+  std::string digits(text);
+  if (std::erase(digits, '_') == 0) throw QasmError(fmt::format("the number {} is out of range", quote_text(text)));
+  return parse_number<Number>(digits, base...);
 }
 
 uint64_t parse_integer(std::string_view text) {

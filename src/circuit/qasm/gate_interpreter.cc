@@ -1,6 +1,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <boost/container/small_vector.hpp>
 #include <cmath>
 
 #include "circuit/model/input_limits.h"
@@ -82,12 +83,13 @@ void Interpreter::execute_gate_call(const Statement& statement, size_t argument_
   const size_t first_argument = stack_.size() - argument_count;
   const size_t first_angle = first_argument + statement.modifiers.size();
   const size_t first_operand = first_angle + gate.argument_count;
-  std::vector<LinearExpression> angles;
-  angles.reserve(gate.argument_count);
+  boost::container::small_vector<LinearExpression, 4> angle_storage;
   for (size_t index = first_angle; index < first_operand; ++index) {
-    angles.push_back(get_gate_argument(stack_[index], "an angle"));
+    angle_storage.push_back(get_gate_argument(stack_[index], "an angle"));
   }
-  std::vector<uint32_t> qubits(stack_.size() - first_operand);
+  const std::span angles(angle_storage.data(), angle_storage.size());
+  boost::container::small_vector<uint32_t, 4> qubit_storage(stack_.size() - first_operand);
+  const std::span qubits(qubit_storage.data(), qubit_storage.size());
   const size_t application_count = count_applications(gate, get_last_values(qubits.size()));
   gates_->check_rotations(statement.modifiers.empty() ? application_count * gate.min_rotation_count : 0);
   values_.check_steps(application_count * gate.min_step_count);

@@ -33,6 +33,7 @@ using Decimal = Digits<pegtl::digit>;
 struct PrefixedInteger
     : seq<one<'0'>, sor<seq<one<'x', 'X'>, Digits<pegtl::xdigit>>, seq<one<'o'>, Digits<pegtl::range<'0', '7'>>>,
                         seq<one<'b', 'B'>, Digits<one<'0', '1'>>>>> {};
+struct Index : seq<plus<pegtl::digit>, pegtl::at<one<']'>>> {};  // The most frequent number.
 struct Exponent : seq<one<'e', 'E'>, opt<one<'+', '-'>>, Decimal> {};
 struct Float : sor<seq<Decimal, one<'.'>, opt<Decimal>, opt<Exponent>>, seq<one<'.'>, Decimal, opt<Exponent>>,
                    seq<Decimal, Exponent>> {};
@@ -60,6 +61,7 @@ size_t match_prefix(std::string_view text) {
 
 std::pair<TokenKind, size_t> match_token(std::string_view text, bool is_version_3) {
   if (text.empty()) return {TokenKind::kEnd, 0};
+  if (const size_t size = match_prefix<Index>(text)) return {TokenKind::kInteger, size};
   if (const size_t size = match_prefix<Identifier>(text)) return {TokenKind::kIdentifier, size};
   if (match_prefix<sor<pegtl::digit, one<'.'>>>(text) != 0) {
     if (const size_t size = is_version_3 ? match_prefix<Duration>(text) : 0) return {TokenKind::kDuration, size};
@@ -77,8 +79,18 @@ std::pair<TokenKind, size_t> match_token(std::string_view text, bool is_version_
 Lexer::Lexer(std::string_view text, Version version) : remainder_(text), version_(version) { read_token(); }
 
 void Lexer::read_token() {
+  // Most tokens are one delimiter that directly follows the previous token.
+  if (match_prefix<one<'[', ']', '(', ')', ',', ';'>>(remainder_) == 0) return read_general_token();
+  token_.kind = TokenKind::kSymbol;
+  token_.text = remainder_.substr(0, 1);
+  remainder_.remove_prefix(1);
+}
+
+void Lexer::read_general_token() {
   const size_t spacing_size = match_prefix<Spacing>(remainder_);
-  token_.line += static_cast<size_t>(std::ranges::count(remainder_.substr(0, spacing_size), '\n'));
+  for (const char character : remainder_.substr(0, spacing_size)) {
+    if (character == '\n') ++token_.line;
+  }
   remainder_.remove_prefix(spacing_size);
   if (remainder_.starts_with("/*")) throw QasmError("the comment that starts with \"/*\" has no end", token_.line);
   const auto [kind, size] = match_token(remainder_, is_version_3());
@@ -93,21 +105,7 @@ Token Lexer::peek_next_token() const {
   return copy.token_;
 }
 
-Token Lexer::take_token() {
-  const Token token = token_;
-  read_token();
-  return token;
-}
-
-bool Lexer::accept_token(std::string_view text) {
-  if (!is_at(text)) return false;
-  read_token();
-  return true;
-}
-
-void Lexer::expect_token(std::string_view text) {
-  if (!accept_token(text)) throw_unexpected(fmt::format("'{}'", text));
-}
+void Lexer::throw_missing_token(std::string_view text) const { throw_unexpected(fmt::format("'{}'", text)); }
 
 std::string_view Lexer::take_identifier() {
   if (token_.kind != TokenKind::kIdentifier) throw_unexpected("a name");

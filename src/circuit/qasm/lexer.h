@@ -38,10 +38,20 @@ class Lexer {
   }
 
   // Returns the current token and advances.
-  Token take_token();
+  Token take_token() {
+    const Token token = token_;
+    read_token();
+    return token;
+  }
   // Advances if the current token is `text`.
-  bool accept_token(std::string_view text);
-  void expect_token(std::string_view text);
+  bool accept_token(std::string_view text) {
+    if (!is_at(text)) return false;
+    read_token();
+    return true;
+  }
+  void expect_token(std::string_view text) {
+    if (!accept_token(text)) throw_missing_token(text);
+  }
   std::string_view take_identifier();
   // Returns the current token and the rest of its line, and advances past them.
   std::string_view take_line();
@@ -54,6 +64,8 @@ class Lexer {
 
  private:
   void read_token();
+  void read_general_token();
+  [[noreturn]] void throw_missing_token(std::string_view text) const;
   [[nodiscard]] std::string_view peek_line() const;
 
   std::string_view remainder_;  // The text after the current token.

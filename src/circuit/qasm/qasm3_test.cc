@@ -185,7 +185,7 @@ TEST(Qasm3Test, InexactIntegerDivisionMustBeExplicitInAGateArgument) {
 }
 
 TEST(Qasm3Test, OlderJobOpensDespiteAmbiguousInput) {
-  QasmContext context{.options = {.arithmetic_version = kArithmeticVersion - 1}};
+  QasmContext context{.options = {.arithmetic_version = 2}};
   const auto* text = "qubit q; rx(3 / 2) q;\n#pragma braket noise bit_flip(0.2) q";
   EXPECT_EQ(parse_qasm(text, "a.qasm", context).gates.at(0).rotations.at(0).constant, 1);
 }

@@ -38,6 +38,7 @@ std::string QubitTable::format_qubit(uint32_t qubit) const {
 }
 
 void QubitTable::check_operands(std::string_view gate_name, std::span<const uint32_t> qubits) {
+  if (qubits.size() < 2 || (qubits.size() == 2 && qubits[0] != qubits[1])) return;
   sorted_operands_.assign(qubits.begin(), qubits.end());
   std::ranges::sort(sorted_operands_);
   if (const auto repeated = std::ranges::adjacent_find(sorted_operands_); repeated != sorted_operands_.end()) {

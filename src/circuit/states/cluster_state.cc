@@ -9,6 +9,7 @@
 #include "circuit/model/input_limits.h"
 #include "circuit/model/portable_math.h"
 #include "circuit/states/parity_hash.h"
+#include "circuit/states/state_rotations.h"
 
 namespace paulimesh {
 namespace {
@@ -18,29 +19,6 @@ constexpr double kMinMagnitude = 1e-15;
 
 // A string on a cluster, with the value of its Pauli on member k in bits 2k and 2k + 1.
 using LocalString = uint32_t;
-
-constexpr LocalString kXBits = 0x55555555;
-
-int count_y_factors(LocalString string) { return std::popcount(string & (string >> 1) & kXBits); }
-
-int count_z_x_pairs(LocalString left, LocalString right) { return std::popcount((left >> 1) & right & kXBits); }
-
-// Replaces the expectation value of each string P that anticommutes with G by that of cos P + sin i G P.
-void rotate_table(LocalString generator, double angle, std::vector<double>& table) {
-  const double cosine = portable_math::compute_cos(angle);
-  const double sine = portable_math::compute_sin(angle);
-  for (LocalString string = 0; string < table.size(); ++string) {
-    const LocalString partner = string ^ generator;
-    const int pair_count = count_z_x_pairs(generator, string);
-    if (partner < string || (pair_count + count_z_x_pairs(string, generator)) % 2 == 0) continue;
-    const int phase =
-        1 + count_y_factors(generator) + count_y_factors(string) - count_y_factors(partner) + 2 * pair_count;
-    const double signed_sine = (phase & 2) == 0 ? sine : -sine;
-    const double value = table[string];
-    table[string] = cosine * value + signed_sine * table[partner];
-    table[partner] = cosine * table[partner] - signed_sine * value;
-  }
-}
 
 struct Cluster {
   std::vector<uint32_t> qubits;
@@ -77,7 +55,9 @@ class ClusterState : public PreparedState {
       LocalString generator = 0;
       for (const auto& [qubit, pauli] : rotation.generator)
         generator |= static_cast<LocalString>(pauli) << members_[qubit].shift;
-      rotate_table(generator, rotation.constant, clusters_[members_[rotation.generator[0].qubit].cluster].table);
+      rotate_pauli_table(generator, portable_math::compute_cos(rotation.constant),
+                         portable_math::compute_sin(rotation.constant),
+                         clusters_[members_[rotation.generator[0].qubit].cluster].table);
     }
     for (Cluster& cluster : clusters_) {
       for (LocalString string = 0; string < cluster.table.size(); ++string) {

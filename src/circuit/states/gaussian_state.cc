@@ -8,6 +8,7 @@
 #include "circuit/model/input_limits.h"
 #include "circuit/model/portable_math.h"
 #include "circuit/states/parity_hash.h"
+#include "circuit/states/state_rotations.h"
 
 namespace paulimesh {
 namespace {
@@ -96,24 +97,24 @@ class GaussianState : public PreparedState {
     }
   }
 
-  // Applies exp(-i angle G / 2) for G = -i first second.
-  void rotate_operators(size_t first, size_t second, double angle) {
-    const double cosine = portable_math::compute_cos(angle);
-    const double sine = portable_math::compute_sin(angle);
-    for (size_t other = 0; other < size_; ++other) {
-      if (other == first || other == second) continue;
-      const double first_value = covariances_[first * size_ + other];
-      const double second_value = covariances_[second * size_ + other];
-      set_covariance(first, other, cosine * first_value - sine * second_value);
-      set_covariance(second, other, cosine * second_value + sine * first_value);
+  // Applies exp(-i angle G / 2) for G = -i first second, to the covariances above the diagonal.
+  void rotate_operators(uint32_t first, uint32_t second, double angle) {
+    rotate_covariances(0, size_, first, second, portable_math::compute_cos(angle), -portable_math::compute_sin(angle),
+                       [&](size_t row, size_t column) -> double& { return covariances_[row * size_ + column]; });
+  }
+
+  // Completes the covariances after the last rotation.
+  void finish_rotations() {
+    for (size_t row = 0; row < size_; ++row) {
+      for (size_t column = row + 1; column < size_; ++column) {
+        const double covariance = covariances_[row * size_ + column];
+        set_covariance(row, column, std::abs(covariance) < kMinMagnitude ? 0 : covariance);
+      }
     }
   }
 
   // A string with a nonzero value has an even number of operators in each connected component of the covariances.
   void find_components() {
-    for (double& covariance : covariances_) {
-      if (std::abs(covariance) < kMinMagnitude) covariance = 0;
-    }
     parity_masks_.assign(size_, 0);
     uint64_t component_count = 0;
     for (size_t start = 0; start < size_; ++start) {
@@ -184,6 +185,7 @@ std::shared_ptr<const PreparedState> make_gaussian_state(const StateRecipe& reci
     if (indices.size() != 2) return nullptr;
     state->rotate_operators(indices[0], indices[1], phase == 1 ? rotation.constant : -rotation.constant);
   }
+  state->finish_rotations();
   state->find_components();
   return state;
 }

@@ -111,6 +111,7 @@ ComplexMatrix compute_fermi_sea_correlations(ComplexMatrix hamiltonian, size_t p
   }
   const ComplexMatrix orbitals = diagonalize_matrix(hamiltonian);
   std::vector<double> energies;
+  energies.reserve(size);
   for (size_t index = 0; index < size; ++index) energies.push_back(hamiltonian[index][index].real());
   std::vector<double> levels = energies;
   std::ranges::sort(levels);

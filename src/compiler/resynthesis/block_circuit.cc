@@ -4,7 +4,7 @@
 #include <boost/unordered/unordered_flat_map.hpp>
 #include <utility>
 
-#include "compiler/hashing.h"
+#include "pauli/hashing.h"
 
 namespace paulimesh {
 namespace {

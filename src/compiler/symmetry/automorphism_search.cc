@@ -22,10 +22,10 @@ class AutomorphismSearch {
   AutomorphismSearch(const ColoredGraph& graph, const AutomorphismQuery& query, WorkBudget& budget)
       : graph_(graph), query_(query), budget_(budget), refiner_(graph, budget) {}
 
-  std::vector<VertexPermutation> find_generators() {
+  Automorphisms find_generators() {
     if (!descend_first_path()) return {};
     for (size_t level = levels_.size(); level-- > 0;) search_level(level);
-    return std::move(generators_);
+    return {std::move(generators_), !has_rejected_generator_ && !has_reached_limit()};
   }
 
  private:
@@ -36,6 +36,8 @@ class AutomorphismSearch {
 
     [[nodiscard]] uint32_t get_base_vertex() const { return partition.vertices[target_cell]; }
   };
+
+  [[nodiscard]] bool has_reached_limit() const { return 2 * order_ > query_.max_order || budget_.is_exhausted(); }
 
   // Returns the first of the smallest cells that have several base vertices.
   [[nodiscard]] std::optional<uint32_t> select_target_cell(const VertexPartition& partition) const {
@@ -65,7 +67,7 @@ class AutomorphismSearch {
     std::vector<bool> is_visited(graph_.get_vertex_count());
     is_visited[visited_vertices.front()] = true;
     for (const uint32_t vertex : partition.get_cell(levels_[level].target_cell)) {
-      if (2 * order_ > query_.max_order || budget_.is_exhausted()) return;
+      if (has_reached_limit()) return;
       if (is_visited[vertex]) continue;
       if (std::optional<VertexPermutation> automorphism = search_subtree(level, partition, vertex)) {
         try_add_generator(std::move(*automorphism));
@@ -157,6 +159,7 @@ class AutomorphismSearch {
       }
     }
     generators_.pop_back();
+    has_rejected_generator_ = true;
   }
 
   const ColoredGraph& graph_;
@@ -168,12 +171,12 @@ class AutomorphismSearch {
   std::vector<VertexPermutation> generators_;
   size_t order_ = 1;
   double min_cost_ = 1;
+  bool has_rejected_generator_ = false;
 };
 
 }  // namespace
 
-std::vector<VertexPermutation> find_automorphisms(const ColoredGraph& graph, const AutomorphismQuery& query,
-                                                  WorkBudget& budget) {
+Automorphisms find_automorphisms(const ColoredGraph& graph, const AutomorphismQuery& query, WorkBudget& budget) {
   return AutomorphismSearch(graph, query, budget).find_generators();
 }
 

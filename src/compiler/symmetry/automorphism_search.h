@@ -6,7 +6,7 @@
 #include <vector>
 
 #include "compiler/symmetry/colored_graph.h"
-#include "compiler/symmetry/work_budget.h"
+#include "pauli/work_budget.h"
 
 namespace paulimesh {
 
@@ -26,9 +26,13 @@ struct AutomorphismQuery {
   uint32_t costed_vertex_count = 0;
 };
 
+struct Automorphisms {
+  std::vector<VertexPermutation> generators;
+  bool is_complete = false;  // No limit and no cost has excluded an admissible automorphism.
+};
+
 // Returns generators of the group of admissible automorphisms, each verified edge by edge. They generate only a
 // subgroup if the order would exceed `query.max_order`, if the cost would rise, or if `budget` is exhausted.
-std::vector<VertexPermutation> find_automorphisms(const ColoredGraph& graph, const AutomorphismQuery& query,
-                                                  WorkBudget& budget);
+Automorphisms find_automorphisms(const ColoredGraph& graph, const AutomorphismQuery& query, WorkBudget& budget);
 
 }  // namespace paulimesh

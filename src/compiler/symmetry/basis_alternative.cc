@@ -5,8 +5,8 @@
 #include <unordered_map>
 
 #include "compiler/basis_selection.h"
-#include "compiler/hashing.h"
 #include "compiler/symmetry/symbolic_sum.h"
+#include "pauli/hashing.h"
 
 namespace paulimesh {
 namespace {
@@ -30,7 +30,8 @@ class LetterProfile {
       if (gate_count_ >= kMaxSampledGateCount || step.ends_repetition) break;
     }
     has_short_generators_ = static_cast<double>(counts_[1] + counts_[2] + counts_[3]) <= kMaxMeanWeight * gate_count_;
-    if (!has_short_generators_) return;
+    // The observable cannot make two letters equivalent that the gates distinguish.
+    if (!select_composite_letter()) return;
     for (const CompiledTerm& term : program.observable) add_string(term.modes, ~hash_symbol(term.coefficient, {}));
   }
 

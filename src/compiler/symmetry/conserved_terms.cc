@@ -5,8 +5,9 @@
 #include <vector>
 
 #include "compiler/symmetry/layer_commutation.h"
-#include "compiler/symmetry/parity_solver.h"
 #include "compiler/symmetry/round_grouping.h"
+#include "pauli/hashing.h"
+#include "pauli/parity_solver.h"
 
 namespace paulimesh {
 namespace {
@@ -22,29 +23,58 @@ bool commutes_with_layer(const Basis& basis, const SymbolicSum& terms, Commuting
   return analyze_commutation(basis.algebra, basis.modes.size(), sum).do_layers_commute;
 }
 
+// Returns true if `term` anticommutes with a gate, and no other term has the magnitude that would cancel its branch.
+bool has_uncancelled_branch(const Program& program, const CompiledTerm& term, std::span<const ModeList* const> gates) {
+  const auto get_magnitude = [](const CompiledTerm& other) { return std::abs(other.coefficient); };
+  ModeList product;
+  return std::ranges::count(program.observable, get_magnitude(term), get_magnitude) == 1 &&
+         std::ranges::any_of(gates, [&](const ModeList* generator) {
+           return multiply_mode_lists(program.initial_basis->algebra, *generator, term.modes, product) % 2 == 1;
+         });
+}
+
+// A necessary condition from hashes, which take one operation for each mode. A remainder can take one for each qubit.
+bool may_separate_cosets(const Program& program, const ParitySolver& solver, std::span<const ModeList* const> gates) {
+  const std::vector<uint64_t> hashes =
+      solver.solve_homogeneous_system([](uint64_t mode) { return mix_hash(mix_hash(1, mode), mode); });
+  std::map<uint64_t, const CompiledTerm*> first_terms;
+  for (const CompiledTerm& term : program.observable) {
+    uint64_t hash = 0;
+    for (const Mode mode : term.modes) hash ^= hashes[mode];
+    first_terms.try_emplace(hash, &term);
+    if (first_terms.size() > kMaxCosetCount) return false;
+  }
+  return first_terms.size() > 1 && std::ranges::any_of(first_terms, [&](const auto& entry) {
+           return !has_uncancelled_branch(program, *entry.second, gates);
+         });
+}
+
 }  // namespace
 
 std::optional<Program> separate_conserved_terms(const Program& program, std::span<const OperationList> lists) {
   if (program.observable.size() < 2) return std::nullopt;
   const Basis& basis = *program.initial_basis;
   WorkBudget budget(kMaxOperationCount);
-  ParitySolver generators(basis.modes.size());
+  ParitySolver generators(basis.modes.size(), &budget);
   std::vector<LayerGroup> layers;
+  std::vector<const ModeList*> gates;
   for (const OperationList& list : lists) {
     std::ranges::copy(list_single_layers(*list), std::back_inserter(layers));
     for (const Operation& operation : *list) {
-      for (const CompiledGate& gate : std::get<Round>(operation).gates)
-        generators.add_equation({gate.generator.begin(), gate.generator.end()}, budget);
+      for (const CompiledGate& gate : std::get<Round>(operation).gates) {
+        generators.add_equation(gate.generator);
+        gates.push_back(&gate.generator);
+      }
       if (budget.is_exhausted()) return std::nullopt;
     }
   }
+  if (!may_separate_cosets(program, generators, gates)) return std::nullopt;
 
-  std::map<std::vector<uint32_t>, std::vector<CompiledTerm>> terms_by_coset;
+  std::map<ModeList, std::vector<CompiledTerm>> terms_by_coset;
   for (const CompiledTerm& term : program.observable) {
-    terms_by_coset[generators.compute_remainder({term.modes.begin(), term.modes.end()}, budget)].push_back(term);
-    if (budget.is_exhausted() || terms_by_coset.size() > kMaxCosetCount) return std::nullopt;
+    terms_by_coset[generators.compute_remainder(term.modes)].push_back(term);
+    if (budget.is_exhausted()) return std::nullopt;
   }
-  if (terms_by_coset.size() == 1) return std::nullopt;
 
   Program reduced = program;
   reduced.observable.clear();

@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "compiler/hashing.h"
+#include "pauli/hashing.h"
 
 namespace paulimesh {
 namespace {
@@ -39,10 +39,7 @@ GroupCostModel::GroupCostModel(Algebra algebra, uint32_t mode_count, const Color
       const std::span neighbors = graph.get_neighbors(algebra == Algebra::kPauli ? mode ^ 1 : mode);
       const uint32_t vertex = neighbors[draw_index(neighbors.size())];
       if (vertex < mode_count + observable_term_count) continue;
-      if (multiply_mode_lists(algebra, view_modes(terms[vertex - mode_count]->modes), view_modes(string), product) %
-              2 ==
-          0)
-        continue;
+      if (multiply_mode_lists(algebra, terms[vertex - mode_count]->modes, string, product) % 2 == 0) continue;
       string.swap(product);
       --branch_count;
     }

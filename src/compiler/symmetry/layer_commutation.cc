@@ -4,9 +4,9 @@
 #include <boost/pending/disjoint_sets.hpp>
 #include <boost/unordered/unordered_flat_map.hpp>
 
-#include "compiler/hashing.h"
 #include "compiler/symmetry/colored_graph.h"
-#include "compiler/symmetry/work_budget.h"
+#include "pauli/hashing.h"
+#include "pauli/work_budget.h"
 
 namespace paulimesh {
 namespace {
@@ -63,8 +63,7 @@ LayerCommutation analyze_commutation(Algebra algebra, size_t mode_count, const S
         if (std::exchange(last_partner_of_term[right_index], left_index) == left_index) continue;
         const SymbolicSum::Term& right = sum.terms[right_index];
         budget.charge_operations(left.modes.size() + right.modes.size());
-        const uint32_t exponent =
-            multiply_mode_lists(algebra, view_modes(left.modes), view_modes(right.modes), product.modes);
+        const uint32_t exponent = multiply_mode_lists(algebra, left.modes, right.modes, product.modes);
         if (exponent % 2 == 0) continue;
         blocks.union_set(left_index, right_index);
         product.symbols = std::minmax(left.symbol, right.symbol);

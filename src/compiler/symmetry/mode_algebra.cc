@@ -1,19 +1,10 @@
 #include "compiler/symmetry/mode_algebra.h"
 
+#include <algorithm>
+#include <boost/unordered/unordered_flat_set.hpp>
 #include <numeric>
 
-#include "pauli/mode_products.h"
-
 namespace paulimesh {
-
-uint32_t multiply_mode_lists(Algebra algebra, std::span<const Mode> left, std::span<const Mode> right,
-                             ShortModeList& product) {
-  product.resize(left.size() + right.size(), boost::container::default_init);
-  const auto [length, exchange_count] = merge_modes(algebra, left, right, product.data());
-  product.resize(length);
-  const auto get_exponent = [&](std::span<const Mode> modes) { return has_imaginary_phase(algebra, modes) ? 1U : 0U; };
-  return (get_exponent(left) + get_exponent(right) - get_exponent(view_modes(product)) + 2 * exchange_count) & 3;
-}
 
 bool permute_mode_list(Algebra algebra, const ModePermutation& permutation, std::span<const Mode> modes,
                        ShortModeList& image) {
@@ -37,6 +28,19 @@ ModePermutation compose_permutations(const ModePermutation& first, const ModePer
     product.is_negated[mode] ^= second.is_negated[first.images[mode]];
   }
   return product;
+}
+
+std::vector<ModePermutation> list_group_elements(std::span<const ModePermutation> generators) {
+  std::vector<ModePermutation> elements{make_identity_permutation(generators.front().images.size())};
+  boost::unordered_flat_set<std::vector<Mode>> known_images{elements.front().images};
+  for (size_t index = 0; index < elements.size(); ++index) {
+    for (const ModePermutation& generator : generators) {
+      ModePermutation product = compose_permutations(elements[index], generator);
+      if (known_images.insert(product.images).second) elements.push_back(std::move(product));
+    }
+  }
+  std::ranges::sort(elements, {}, &ModePermutation::images);
+  return elements;
 }
 
 }  // namespace paulimesh

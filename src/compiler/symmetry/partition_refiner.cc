@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <numeric>
 
-#include "compiler/hashing.h"
+#include "pauli/hashing.h"
 
 namespace paulimesh {
 

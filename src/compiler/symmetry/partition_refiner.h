@@ -5,7 +5,7 @@
 #include <vector>
 
 #include "compiler/symmetry/colored_graph.h"
-#include "compiler/symmetry/work_budget.h"
+#include "pauli/work_budget.h"
 
 namespace paulimesh {
 

@@ -4,10 +4,10 @@
 #include <boost/unordered/unordered_flat_map.hpp>
 #include <optional>
 
-#include "compiler/hashing.h"
 #include "compiler/symmetry/automorphism_search.h"
 #include "compiler/symmetry/group_cost_model.h"
-#include "compiler/symmetry/parity_solver.h"
+#include "pauli/hashing.h"
+#include "pauli/parity_solver.h"
 
 namespace paulimesh {
 namespace {
@@ -45,9 +45,10 @@ class SumSymmetrySearch {
       if (!cost_model) cost_model.emplace(algebra_, mode_count_, graph, terms_, sums_.front().terms.size());
       return cost_model->estimate_time(elements);
     };
-    SumSymmetries result{{}, std::vector<bool>(sums_.size())};
-    for (const VertexPermutation& generator : find_automorphisms(
-             graph, {part_count_ + mode_count_, max_order, is_admissible, estimate_cost, mode_count_}, budget_)) {
+    const auto [generators, is_complete] = find_automorphisms(
+        graph, {part_count_ + mode_count_, max_order, is_admissible, estimate_cost, mode_count_}, budget_);
+    SumSymmetries result{{}, std::vector<bool>(sums_.size()), is_complete};
+    for (const VertexPermutation& generator : generators) {
       result.generators.push_back(
           std::ranges::find(
               solutions, generator, [](const auto& solution) -> auto& { return solution.first; })
@@ -125,11 +126,11 @@ class SumSymmetrySearch {
 
   // Variable m is the sign of mode m, and variable mode_count_ that of the observable. Each term gives an equation.
   ParitySolver build_sign_equations() {
-    ParitySolver solver(mode_count_ + 1);
+    ParitySolver solver(mode_count_ + 1, &budget_);
     for (size_t index = 0; index < terms_.size(); ++index) {
-      std::vector<uint32_t> variables(terms_[index]->modes.begin(), terms_[index]->modes.end());
-      if (is_observable_term(index)) variables.push_back(mode_count_);
-      solver.add_equation(std::move(variables), budget_);
+      ShortModeList variables = terms_[index]->modes;
+      if (is_observable_term(index)) variables.push_back(static_cast<Mode>(mode_count_));
+      solver.add_equation(view_modes(variables));
     }
     return solver;
   }
@@ -149,7 +150,7 @@ class SumSymmetrySearch {
           permute_mode_list(algebra_, permutation, view_modes(term.modes), image) != term.is_negative;
       sign_errors[index] = is_negative != terms_[automorphism[mode_count_ + index] - mode_count_]->is_negative ? 1 : 0;
     }
-    permutation.is_negated = solver_->solve_system(sign_errors, budget_);
+    permutation.is_negated = solver_->solve_system(sign_errors);
     permutation.negates_observable = permutation.is_negated.back() != 0;
     permutation.is_negated.pop_back();
     for (size_t index = 0; index < terms_.size(); ++index) {

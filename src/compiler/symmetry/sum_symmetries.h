@@ -11,6 +11,7 @@ namespace paulimesh {
 struct SumSymmetries {
   std::vector<ModePermutation> generators;
   std::vector<bool> are_parts_exchanged;  // For each sum, whether a generator exchanges its two parts.
+  bool is_complete = false;               // See Automorphisms.
 };
 
 // Returns generators of the maps that send sums[0], the observable, to +- itself, and each part of each other sum to a

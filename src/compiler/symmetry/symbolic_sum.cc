@@ -1,41 +1,44 @@
 #include "compiler/symmetry/symbolic_sum.h"
 
+#include <algorithm>
 #include <bit>
 #include <boost/unordered/unordered_flat_map.hpp>
 
-#include "compiler/hashing.h"
+#include "pauli/hashing.h"
 
 namespace paulimesh {
 namespace {
 
-// The bits of a value and its derivatives, divided by the sign of the first of them that is not 0.
+// A value and a view of its derivatives, divided by the sign of the first of them that is not 0.
 struct NormalizedValue {
-  boost::container::small_vector<uint64_t, 3> words;
+  double value;
+  std::span<const ParameterTerm> derivatives;
   bool is_negated = false;
 
-  NormalizedValue(double value, std::span<const ParameterTerm> derivatives) {
-    double leading_value = value;
+  NormalizedValue(double number, std::span<const ParameterTerm> terms) : value(number), derivatives(terms) {
     for (const ParameterTerm& derivative : derivatives) {
-      if (leading_value == 0) leading_value = derivative.scale;
+      if (number == 0) number = derivative.scale;
     }
-    is_negated = leading_value < 0;
-    append_number(value);
-    for (const ParameterTerm& derivative : derivatives) {
-      words.push_back(derivative.parameter);
-      append_number(derivative.scale);
-    }
+    is_negated = number < 0;
   }
 
-  void append_number(double number) {
-    words.push_back(number == 0 ? 0 : std::bit_cast<uint64_t>(is_negated ? -number : number));
+  [[nodiscard]] uint64_t get_bits(double number) const {
+    return number == 0 ? 0 : std::bit_cast<uint64_t>(is_negated ? -number : number);
   }
-  bool operator==(const NormalizedValue& other) const { return words == other.words; }
+  bool operator==(const NormalizedValue& other) const {
+    return get_bits(value) == other.get_bits(other.value) &&
+           std::ranges::equal(
+               derivatives, other.derivatives, [&](const ParameterTerm& left, const ParameterTerm& right) {
+                 return left.parameter == right.parameter && get_bits(left.scale) == other.get_bits(right.scale);
+               });
+  }
 };
 
 struct NormalizedValueHash {
   size_t operator()(const NormalizedValue& value) const {
-    uint64_t hash = 0;
-    for (const uint64_t word : value.words) hash = mix_hash(hash, word);
+    uint64_t hash = mix_hash(0, value.get_bits(value.value));
+    for (const auto& [parameter, scale] : value.derivatives)
+      hash = mix_hash(mix_hash(hash, parameter), value.get_bits(scale));
     return hash;
   }
 };

@@ -40,6 +40,14 @@ std::optional<EtcdEntry> parse_first_entry(const nlohmann::json& range_response)
   return entries.empty() ? std::nullopt : std::optional(std::move(entries.front()));
 }
 
+nlohmann::json make_put_operation(const std::string& key, std::string_view value) {
+  return {{"request_put", {{"key", convert_to_base64(key)}, {"value", convert_to_base64(value)}}}};
+}
+
+nlohmann::json make_range_operation(const char* operation, const std::string& key) {
+  return {{operation, {{"key", convert_to_base64(key)}}}};
+}
+
 void add_conditional_put(nlohmann::json& transaction, const EtcdEntry& entry) {
   const std::string key = convert_to_base64(entry.key);
   transaction["compare"].push_back(

@@ -93,6 +93,8 @@ int64_t get_etcd_integer(const nlohmann::json& object, const char* field);
 std::string get_member_id(const nlohmann::json& response);
 std::vector<EtcdEntry> parse_entries(const nlohmann::json& range_response);
 std::optional<EtcdEntry> parse_first_entry(const nlohmann::json& range_response);
+nlohmann::json make_put_operation(const std::string& key, std::string_view value);
+nlohmann::json make_range_operation(const char* operation, const std::string& key);
 // Adds a put of `entry`, and the condition that its key's last change is `entry.mod_revision`, or 0 if it is absent.
 void add_conditional_put(nlohmann::json& transaction, const EtcdEntry& entry);
 

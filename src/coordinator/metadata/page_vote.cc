@@ -6,6 +6,7 @@
 #include <fmt/format.h>
 
 #include "coordinator/metadata/record_checksum.h"
+#include "coordinator/metadata/records.h"
 
 namespace paulimesh {
 namespace {
@@ -52,6 +53,18 @@ void vote_on_key(std::string_view key, const Copies& copies, const std::set<std:
   }
 }
 
+void add_renamed_entry(const Copies& copies, PageVote& vote) {
+  const auto is_damaged = [](const EtcdEntry* copy) {
+    return copy != nullptr && !is_intact_value(copy->key, copy->value);
+  };
+  const size_t damaged_count = std::ranges::count_if(copies, is_damaged);
+  if (2 * damaged_count < copies.size()) return;
+  EtcdEntry entry = **std::ranges::find_if(copies, is_damaged);
+  entry.is_damaged = damaged_count == copies.size();
+  if (const auto key = find_original_key(entry.key, entry.value); key && !is_fencing_key(*key))
+    vote.renamed_entries[*key] = std::move(entry);
+}
+
 }  // namespace
 
 PageVote vote_on_pages(const std::vector<EtcdPage>& pages) {
@@ -70,6 +83,7 @@ PageVote vote_on_pages(const std::vector<EtcdPage>& pages) {
   }
   PageVote vote;
   for (const auto& [key, copies] : copies_by_key) {
+    if (!damaged_values.empty()) add_renamed_entry(copies, vote);
     if (!last_key || key <= *last_key) vote_on_key(key, copies, damaged_values, vote);
   }
   if (last_key) vote.next_key = std::string(*last_key) + '\0';

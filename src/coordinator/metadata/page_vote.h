@@ -1,5 +1,6 @@
 #pragma once
 
+#include <map>
 #include <optional>
 #include <set>
 #include <string>
@@ -18,7 +19,9 @@ struct EtcdPage {
 
 struct PageVote {
   std::vector<EtcdEntry> entries;
-  std::vector<EtcdEntry> repairs;       // Those of `entries` of which some page has a copy that is not intact.
+  std::vector<EtcdEntry> repairs;  // Those of `entries` of which some page has a copy that is not intact.
+  // By the original key: the entries whose key has the same flipped bit in at least half of the pages.
+  std::map<std::string, EtcdEntry> renamed_entries;
   std::optional<std::string> next_key;  // Where the range continues.
   std::set<size_t> damaged_indices;     // The pages with a damaged, missing or surplus entry.
   std::set<size_t> outvoted_indices;    // Of those, the ones that two other pages contradict.

@@ -35,6 +35,16 @@ TEST(RecordChecksumTest, NoFlippedBitChangesAnIntactRecord) {
   EXPECT_FALSE(is_intact_value(kKey + "b", stored));
 }
 
+TEST(RecordChecksumTest, IdentifiesTheKeyAfterAnyFlippedBit) {
+  const EtcdEntry entry = make_entry(kKey);
+  for (size_t bit = 0; bit < 8 * kKey.size(); ++bit) {
+    std::string damaged_key = kKey;
+    damaged_key[bit / 8] = static_cast<char>(damaged_key[bit / 8] ^ (1 << bit % 8));
+    EXPECT_EQ(find_original_key(damaged_key, entry.value), kKey) << bit;
+  }
+  EXPECT_EQ(find_original_key(kKey, change_user(entry).value), std::nullopt);
+}
+
 TEST(RecordChecksumTest, ReadersWithoutChecksumsAcceptTheTrailer) {
   EXPECT_EQ(encode_record(decode_record<TokenRecord>(append_checksum(kKey, kValue))), kValue);
   std::string frame(100, '\0');

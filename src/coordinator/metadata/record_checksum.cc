@@ -3,6 +3,8 @@
 #include <fmt/format.h>
 #include <xxhash.h>
 
+#include <climits>
+
 #include "coordinator/metadata/records.h"
 
 namespace paulimesh {
@@ -51,6 +53,18 @@ bool is_intact_value(std::string_view key, std::string_view stored_value) {
   }
   // Before version 0.3.0 the transaction id was plain text.
   return key.starts_with(kBlobPrefix) || key == kTransactionKey || nlohmann::json::accept(stored_value);
+}
+
+std::optional<std::string> find_original_key(std::string damaged_key, std::string_view stored_value) {
+  for (char& character : damaged_key) {
+    const char damaged_character = character;
+    for (int bit = 0; bit < CHAR_BIT; ++bit) {
+      character = static_cast<char>(damaged_character ^ (1 << bit));
+      if (has_checksum(damaged_key, stored_value) && is_intact_value(damaged_key, stored_value)) return damaged_key;
+    }
+    character = damaged_character;
+  }
+  return std::nullopt;
 }
 
 }  // namespace paulimesh

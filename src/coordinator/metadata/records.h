@@ -18,11 +18,12 @@ namespace paulimesh {
 
 // A leader's first write stores kClusterKey with this version, and no coordinator with a lower one leads afterwards.
 // Raise it in each release whose jobs or results an earlier coordinator would mishandle.
-inline constexpr uint32_t kRecordVersion = 2;
+inline constexpr uint32_t kRecordVersion = 3;
 
 inline constexpr const char* kKeyPrefix = "paulimesh/";
 inline constexpr const char* kLeaderKey = "paulimesh/leader";
 inline constexpr const char* kTransactionKey = "paulimesh/transaction";
+inline constexpr const char* kRepairKey = "paulimesh/repair";
 inline constexpr const char* kClusterKey = "paulimesh/cluster";
 inline constexpr const char* kActiveJobPrefix = "paulimesh/active/";
 inline constexpr const char* kFinishedJobPrefix = "paulimesh/finished/";

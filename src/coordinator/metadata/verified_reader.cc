@@ -5,6 +5,7 @@
 
 #include <fmt/format.h>
 
+#include "coordinator/metadata/record_checksum.h"
 #include "coordinator/metadata/records.h"
 #include "logging/log.h"
 
@@ -51,6 +52,10 @@ PageVote VerifiedReader::read_page(nlohmann::json request) {
     pages = parse_pages(responses);
   }
   PageVote vote = vote_on_pages(pages);
+  if (pages.size() > 1 && !vote.renamed_entries.empty()) {
+    for (const auto& [key, entry] : vote.renamed_entries) restore_key(key, entry);
+    throw EtcdError("a damaged key has been repaired since the read");
+  }
   repair_damage(vote, responses);
   return vote;
 }
@@ -62,6 +67,33 @@ void VerifiedReader::replace_diverged_member(int64_t committed_revision) {
     log_warning("etcd_member_damaged", {{"member_id", get_member_id(response)}});
     remove_member(get_member_id(response));
   }
+}
+
+void VerifiedReader::restore_key(const std::string& key, const EtcdEntry& renamed_entry) {
+  const auto exists_on_any_member = [&](const std::string& other_key) {
+    return std::ranges::any_of(etcd_.call_all_members("kv/range", {{"key", convert_to_base64(other_key)}}),
+                               [](const nlohmann::json& response) { return response.contains("kvs"); });
+  };
+  // A deletion misses the renamed entry. If all members have that, none can tell whether the record was deleted since,
+  // and it is restored unless that would revive a revoked token or a finished job.
+  const bool may_be_obsolete =
+      key.starts_with(kTokenPrefix) ||
+      (key.starts_with(kActiveJobPrefix) && exists_on_any_member(kFinishedJobPrefix + key.substr(key.rfind('/') + 1)));
+  const bool is_restored = exists_on_any_member(key) || (renamed_entry.is_damaged && !may_be_obsolete);
+  nlohmann::json transaction;
+  // The put advances the revision also on a member that has nothing to delete.
+  transaction["success"] = transaction["failure"] = {
+      make_put_operation(kRepairKey, append_checksum(kRepairKey, nlohmann::json{{"key", key}}.dump())),
+      make_range_operation("request_delete_range", renamed_entry.key)};
+  if (is_restored) transaction["success"].push_back(make_put_operation(key, renamed_entry.value));
+  // This holds on every member, with or without the key, unless the record has been written again.
+  transaction["compare"].push_back({{"key", convert_to_base64(key)},
+                                    {"target", "MOD"},
+                                    {"result", "LESS"},
+                                    {"mod_revision", std::to_string(renamed_entry.mod_revision + 1)}});
+  if (is_restored) has_restored_key_ = true;
+  etcd_.call_method("kv/txn", transaction);
+  log_event("record_repaired", {{"key", key}});
 }
 
 void VerifiedReader::repair_damage(const PageVote& vote, const std::vector<nlohmann::json>& responses) {
@@ -107,17 +139,23 @@ void VerifiedReader::read_prefix(std::string_view prefix, const std::function<vo
                                  const std::function<bool()>& is_cancelled) {
   std::string end_key(prefix);
   ++end_key.back();
+  read_range(std::string(prefix), end_key, visit_page, is_cancelled);
+}
+
+void VerifiedReader::read_range(const std::string& begin_key, const std::string& end_key,
+                                const std::function<void(std::vector<EtcdEntry>)>& visit_page,
+                                const std::function<bool()>& is_cancelled) {
   size_t limit = kInitialPageEntryCount;
   std::string last_message;
-  for (std::optional<std::string> start_key(prefix); start_key;) {
-    if (is_cancelled()) throw EtcdError(fmt::format("reading {} was cancelled", prefix));
+  for (std::optional<std::string> start_key(begin_key); start_key;) {
+    if (is_cancelled()) throw EtcdError(fmt::format("reading {} was cancelled", begin_key));
     PageVote vote;
     try {
       vote = read_page(
           {{"key", convert_to_base64(*start_key)}, {"range_end", convert_to_base64(end_key)}, {"limit", limit}});
     } catch (const EtcdError& error) {
       if (std::exchange(last_message, error.what()) != error.what() && !is_cancelled()) {
-        log_warning("etcd_read_failed", {{"prefix", prefix}, {"message", error.what()}});
+        log_warning("etcd_read_failed", {{"prefix", begin_key}, {"message", error.what()}});
       }
       // The page may have exceeded the gateway's message size.
       limit = std::max<size_t>(1, limit / 4);

@@ -14,7 +14,8 @@ namespace paulimesh {
 
 // Reads from all etcd members and compares, since each member answers from its own database, which has no checksums. A
 // member that two others contradict is removed from etcd, whereupon its supervisor erases it and lets it rejoin. Where
-// no member can be removed, a damaged record is written again from an intact copy.
+// no member can be removed, a damaged record is written again from an intact copy. A record whose key has a
+// flipped bit on most members is moved back to the key that its checksum identifies.
 // Thread-safe. Methods throw EtcdError.
 class VerifiedReader {
  public:
@@ -22,20 +23,27 @@ class VerifiedReader {
 
   std::optional<EtcdEntry> read_entry(std::string_view key);
   // Reads in pages, in the order of the keys, and repeats a page that fails until `is_cancelled` returns true.
+  void read_range(const std::string& begin_key, const std::string& end_key,
+                  const std::function<void(std::vector<EtcdEntry> page)>& visit_page,
+                  const std::function<bool()>& is_cancelled);
   void read_prefix(std::string_view prefix, const std::function<void(std::vector<EtcdEntry> page)>& visit_page,
                    const std::function<bool()>& is_cancelled);
   // Whether every page so far has come from at least two members.
   [[nodiscard]] bool has_compared_all_pages() const { return has_compared_all_pages_; }
+  // If true, earlier reads may have missed a record.
+  [[nodiscard]] bool has_restored_key() const { return has_restored_key_; }
 
  private:
   PageVote read_page(nlohmann::json request);
   void replace_diverged_member(int64_t committed_revision);
+  void restore_key(const std::string& key, const EtcdEntry& renamed_entry);
   void repair_damage(const PageVote& vote, const std::vector<nlohmann::json>& responses);
   // Returns whether the member was removed.
   bool remove_member(const std::string& member_id);
 
   EtcdClient& etcd_;
   std::atomic<bool> has_compared_all_pages_ = true;
+  std::atomic<bool> has_restored_key_ = false;
   std::atomic<EtcdClient::Clock::time_point> next_removal_time_;
 };
 

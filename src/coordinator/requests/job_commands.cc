@@ -104,7 +104,7 @@ JobStatus submit_job(Leader& leader, const Submission& submission) {
   record.layer_count = parsed.layer_count;
   record.priority = submission.priority.value_or(parsed.priority);
   std::vector<std::string> run_digests = compute_run_digests(submission.text, *parsed.description);
-  leader.preload_job(record.id);
+  leader.preload_job(record.id, true);
   const auto input =
       leader.get_blob_store().stage_blob(record.id, "input", submission.text, record.settings.copy_count);
 

@@ -141,6 +141,8 @@ void Leader::run_maintenance_loop() {
       }
       metadata_.scrub_records([&] { return shared_.has_ended(); });
       blobs_.archive_blobs();
+    } catch (const LeadershipLost&) {
+      throw;
     } catch (const std::runtime_error& error) {
       if (std::exchange(last_message, error.what()) != error.what()) {
         log_warning("maintenance_failed", {{"message", error.what()}});
@@ -179,7 +181,7 @@ PollReply Leader::wait_for_desired_state(const PollRequest& request, LargePlans&
   return {};
 }
 
-void Leader::preload_job(const std::string& job_id) {
+void Leader::preload_job(const std::string& job_id, bool is_submission) {
   if (const auto state = shared_.lock_as_leader(); state->has_loaded_finished_jobs || state->jobs.contains(job_id))
     return;
   try {
@@ -187,6 +189,9 @@ void Leader::preload_job(const std::string& job_id) {
       if (const auto state = shared_.lock_as_leader(); !state->has_loaded_finished_jobs) {
         load_job(*state, std::move(*record));
       }
+    } else if (!is_submission) {
+      // The record may be under a damaged key, which only the scan of all records finds.
+      throw RequestError(RequestErrorKind::kUnavailable, "the leader is loading the finished jobs");
     }
   } catch (const EtcdError& error) {
     throw RequestError(RequestErrorKind::kUnavailable, fmt::format("etcd is unavailable: {}", error.what()));

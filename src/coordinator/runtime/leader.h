@@ -34,7 +34,7 @@ class Leader {
   HeartbeatReply handle_heartbeat(Heartbeat heartbeat);
   PollReply handle_poll(const PollRequest& request);
   // Makes sure that the job, if it exists, is in the state although the finished jobs may still be loading.
-  void preload_job(const std::string& job_id);
+  void preload_job(const std::string& job_id, bool is_submission = false);
 
  private:
   void run_thread(void (Leader::*function)());

@@ -6,7 +6,7 @@
 
 #include "circuit/model/job.h"
 #include "coordinator/state/request_error.h"
-#include "engine/heap_meter.h"
+#include "engine/support/heap_meter.h"
 
 namespace paulimesh {
 namespace {

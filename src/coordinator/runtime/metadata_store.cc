@@ -20,16 +20,12 @@ constexpr std::chrono::hours kScrubInterval{1};
 // etcd's defaults are 128 operations and 1.5 MiB.
 constexpr size_t kMaxBatchWriteCount = 120;
 constexpr size_t kMaxBatchBytes = size_t{1} << 20;
+constexpr size_t kReaderThreadCount = 4;
+
+// As the start of a range it precedes all keys, and as the end it follows them.
+std::string make_unbounded_key() { return {'\0'}; }
 
 size_t get_size(const MetadataWrite& write) { return write.key.size() + (write.value ? write.value->size() : 0); }
-
-nlohmann::json make_put(const std::string& key, std::string_view value) {
-  return {{"request_put", {{"key", convert_to_base64(key)}, {"value", convert_to_base64(value)}}}};
-}
-
-nlohmann::json make_range(const char* operation, const std::string& key) {
-  return {{operation, {{"key", convert_to_base64(key)}}}};
-}
 
 }  // namespace
 
@@ -81,11 +77,17 @@ void MetadataStore::load_state(ClusterState& state, const std::function<bool()>&
     if (entry.create_revision != leader_revision_) throw LeadershipLost("the leader key has another revision");
   });
   read_entries(kTransactionKey, [&](EtcdEntry& entry) { transaction_id_ = entry.value; });
-  state.cluster.store_id = generate_random_id(4);
   read_entries(kClusterKey, [&](EtcdEntry& entry) {
     if (entry.is_damaged) throw std::runtime_error(fmt::format("no etcd member has an intact copy of {}", entry.key));
     state.cluster = decode_record<ClusterRecord>(entry.value);
   });
+  if (state.cluster.store_id.empty()) {
+    // The record may be under a damaged key, and a new id would orphan all files.
+    reader_.read_range(
+        make_unbounded_key(), make_unbounded_key(), [](const std::vector<EtcdEntry>&) {}, is_cancelled);
+    check_loaded_state();
+    state.cluster.store_id = generate_random_id(4);
+  }
   // The clock keeps terms increasing when etcd is restored from a backup.
   state.cluster.leader_term = std::max(state.cluster.leader_term + 1, static_cast<uint64_t>(state.now));
   queue_put(state, kClusterKey, encode_record(state.cluster));
@@ -110,18 +112,31 @@ void MetadataStore::read_finished_jobs(const std::function<void(std::vector<JobR
   const auto decode_page = [&](const std::vector<EtcdEntry>& page) {
     std::vector<JobRecord> records;
     records.reserve(page.size());
-    for (const EtcdEntry& entry : page) records.push_back(decode_job(entry));
+    for (const EtcdEntry& entry : page) {
+      if (entry.key.starts_with(kFinishedJobPrefix)) records.push_back(decode_job(entry));
+    }
     visit_page(std::move(records));
   };
   // For each page, etcd counts all remaining keys of the range. So the ranges are short: one for each first digit.
-  std::vector<std::future<void>> results;
-  for (const std::string_view digits : {"0123", "4567", "89ab", "cdef"}) {
-    results.push_back(std::async(std::launch::async, [&, digits] {
-      for (const char digit : digits)
-        reader_.read_prefix(std::string(kFinishedJobPrefix) + digit, decode_page, is_cancelled);
-    }));
+  // The outer two extend over all other keys, so that a record with a damaged key is found before its files are
+  // deleted as orphans.
+  std::vector<std::string> bounds{make_unbounded_key()};
+  for (const char digit : std::string_view("123456789abcdef"))
+    bounds.push_back(std::string(kFinishedJobPrefix) + digit);
+  bounds.push_back(make_unbounded_key());
+  std::vector<std::future<void>> results(kReaderThreadCount);
+  for (size_t thread_index = 0; thread_index < kReaderThreadCount; ++thread_index) {
+    results[thread_index] = std::async(std::launch::async, [&, thread_index] {
+      for (size_t index = thread_index; index + 1 < bounds.size(); index += kReaderThreadCount)
+        reader_.read_range(bounds[index], bounds[index + 1], decode_page, is_cancelled);
+    });
   }
   for (std::future<void>& result : results) result.get();
+  check_loaded_state();
+}
+
+void MetadataStore::check_loaded_state() const {
+  if (reader_.has_restored_key()) throw LeadershipLost("a record's key was repaired, so the records are loaded again");
 }
 
 std::optional<JobRecord> MetadataStore::read_finished_job(const std::string& job_id) {
@@ -162,15 +177,15 @@ void MetadataStore::write_batch(const std::vector<MetadataWrite>& batch) {
           ? nlohmann::json{{"key", transaction_key}, {"target", "CREATE"}, {"create_revision", 0}}
           : nlohmann::json{
                 {"key", transaction_key}, {"target", "VALUE"}, {"value", convert_to_base64(transaction_id_)}});
-  transaction["failure"].push_back(make_range("request_range", kTransactionKey));
+  transaction["failure"].push_back(make_range_operation("request_range", kTransactionKey));
   nlohmann::json& operations = transaction["success"];
-  operations.push_back(make_put(kTransactionKey, next_id));
+  operations.push_back(make_put_operation(kTransactionKey, next_id));
   // etcd rejects a transaction that names a key twice.
   std::map<std::string_view, const MetadataWrite*> last_writes;
   for (const MetadataWrite& write : batch) last_writes[write.key] = &write;
   for (const auto& [key, write] : last_writes) {
-    operations.push_back(write->value ? make_put(write->key, append_checksum(write->key, *write->value))
-                                      : make_range("request_delete_range", write->key));
+    operations.push_back(write->value ? make_put_operation(write->key, append_checksum(write->key, *write->value))
+                                      : make_range_operation("request_delete_range", write->key));
   }
   const nlohmann::json response = writer_.call_method("kv/txn", transaction);
   if (!response.value("succeeded", false)) {
@@ -189,7 +204,9 @@ void MetadataStore::add_checksums(const std::vector<EtcdEntry>& entries) {
     if (std::exchange(byte_count, 0) > 0) etcd_.call_method("kv/txn", std::exchange(transaction, {}));
   };
   for (const EtcdEntry& entry : entries) {
-    if (is_fencing_key(entry.key) || entry.is_damaged || has_checksum(entry.key, entry.value)) continue;
+    if (!entry.key.starts_with(kKeyPrefix) || is_fencing_key(entry.key) || entry.is_damaged ||
+        has_checksum(entry.key, entry.value))
+      continue;
     if (byte_count + entry.value.size() > kMaxBatchBytes || transaction["success"].size() == kMaxBatchWriteCount)
       send_transaction();
     byte_count += entry.value.size();
@@ -201,6 +218,7 @@ void MetadataStore::add_checksums(const std::vector<EtcdEntry>& entries) {
 }
 
 void MetadataStore::scrub_records(const std::function<bool()>& is_cancelled) {
+  check_loaded_state();
   for (const char* key : {kLeaderKey, kTransactionKey}) reader_.read_entry(key);
   const nlohmann::json listing = etcd_.call_method("cluster/member/list", nlohmann::json::object());
   std::set<std::string> voter_ids;
@@ -211,7 +229,7 @@ void MetadataStore::scrub_records(const std::function<bool()>& is_cancelled) {
   const auto visit_page = [&](const std::vector<EtcdEntry>& page) {
     if (reader_.has_compared_all_pages()) add_checksums(page);
   };
-  reader_.read_prefix(kKeyPrefix, visit_page, is_cancelled);
+  reader_.read_range(make_unbounded_key(), make_unbounded_key(), visit_page, is_cancelled);
   next_scrub_time_ = EtcdClient::Clock::now() + kScrubInterval;
   scrubbed_member_ids_.merge(voter_ids);
   log_event("records_scrubbed");

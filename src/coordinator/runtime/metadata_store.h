@@ -50,6 +50,8 @@ class MetadataStore {
   void shut_down() { etcd_.shut_down(); }
 
  private:
+  // Throws LeadershipLost if the loaded state may lack a record.
+  void check_loaded_state() const;
   JobRecord decode_job(const EtcdEntry& entry);
   void add_checksums(const std::vector<EtcdEntry>& entries);
 

@@ -3,7 +3,7 @@
 #include <fmt/format.h>
 
 #include "coordinator/state/request_error.h"
-#include "engine/result_codec.h"
+#include "engine/state/result_codec.h"
 #include "logging/json_text.h"
 
 namespace paulimesh {

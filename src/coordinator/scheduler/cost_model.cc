@@ -14,15 +14,17 @@ namespace {
 using Terms = std::array<double, 3>;
 
 // RunCost::coefficients before any measurement, by get_kind_index. See journal/plan-once.md.
-constexpr std::array<Terms, 4> kPriorCoefficients{{{1, 1.2, 0.01}, {1, 0.55, 0.01}, {1, 3, 0.01}, {1, 3, 0.01}}};
-constexpr double kMovedBytesPerSecond = 1e8;  // Of each member.
-constexpr double kTimeMargin = 1.25;
-// Long runs of one kind take about the same time for a unit of work, while a pilot's timing varies with its machine's
-// load. Their times therefore move toward the kind's mean, by this power of the ratio and at most by the factor.
-constexpr double kMinPooledThreadSeconds = 30;
+constexpr std::array<Terms, 4> kPriorCoefficients{{{1, 0.65, 0.01}, {1, 0.4, 0.01}, {1, 3, 0.01}, {1, 3, 0.01}}};
+constexpr double kMovedBytesPerSecond = 1e8;   // Of each member.
+constexpr double kContentionPerThread = 0.03;  // The work that each further thread of a worker adds, as a fraction.
+// The margin falls with the worker count, since the same margin costs a wider run more workers.
+constexpr double kTimeMargin = 1.6;
+constexpr double kMarginExponent = 0.17;
+// Spread runs of one kind take about the same time for a unit of work, while a pilot's timing varies with its machine's
+// load. The times of large runs therefore move toward their mean, by this power of the ratio and at most by the factor.
+constexpr double kMinPooledThreadSeconds = 400;
 constexpr double kPoolingExponent = 0.8;
 constexpr double kMaxPoolingFactor = 1.6;
-constexpr double kSpreadStartSeconds = 1;  // For connections and the first partition map.
 constexpr double kStoredTermsPerThread = 100'000;
 // The weight of a prior: in seconds of measured steps for a kind of run, and as a fraction of a run for its own steps.
 constexpr Terms kKindPriorSeconds{30, 1, 1};
@@ -34,7 +36,8 @@ constexpr double kKindTimeConstantSeconds = 3600;
 // Returns the seconds of computation, exchange and latency.
 Terms predict_terms(const RunCost& cost, const RunSize& size) {
   const double speed = size.speed * predict_thread_speedup(std::max(size.thread_count, 1.0), cost.stored_term_count);
-  const double seconds = cost.coefficients[0] * cost.thread_seconds / speed;
+  const double contention_factor = 1 + kContentionPerThread * (size.thread_count / size.worker_count - 1);
+  const double seconds = contention_factor * cost.coefficients[0] * cost.thread_seconds / speed;
   const double doubling_count = size.worker_count > 1 ? std::log2(size.worker_count) : 0;
   return {seconds, doubling_count * cost.coefficients[1] * seconds,
           doubling_count * cost.coefficients[2] * cost.layer_count};
@@ -50,12 +53,9 @@ size_t get_kind_index(const RunForecast* forecast) {
 
 // Returns the fraction of the forecast's `thread_seconds` that remains after `step_index` steps.
 double get_remaining_fraction(const RunForecast& forecast, uint64_t step_index) {
-  const std::vector<double>& fractions = forecast.time_fractions;
-  if (fractions.size() < 2 || step_index >= forecast.step_count) return step_index == 0 ? 1 : 0;
-  const double position =
-      static_cast<double>(step_index * (fractions.size() - 1)) / static_cast<double>(forecast.step_count);
-  const auto index = static_cast<size_t>(position);
-  return 1 - std::lerp(fractions[index], fractions[index + 1], position - static_cast<double>(index));
+  if (forecast.time_fractions.size() < 2 || step_index >= forecast.step_count) return step_index == 0 ? 1 : 0;
+  return 1 - interpolate_fraction(forecast.time_fractions,
+                                  static_cast<double>(step_index) / static_cast<double>(forecast.step_count));
 }
 
 double get_pooling_factor(const ClusterState& state, const RunForecast* forecast) {
@@ -83,8 +83,8 @@ void set_coefficients(const ClusterState& state, const RunForecast* forecast, co
   }
 }
 
-// The last step calibrates one term of the model: on one worker the computation, and on several the latency if the step
-// was small, or else the exchange.
+// On one worker the last step calibrates the computation. On several it bounds that, and calibrates the latency if the
+// step was small, or else the exchange.
 void calibrate_with_step(ClusterState& state, const RunForecast* forecast, const AttemptReport& progress,
                          const RunSize& size, RunHistory& history) {
   RunCost cost{.thread_seconds = progress.step_thread_seconds,
@@ -94,16 +94,19 @@ void calibrate_with_step(ClusterState& state, const RunForecast* forecast, const
   const bool is_small = cost.thread_seconds * static_cast<double>(progress.step_count - progress.step_index) <
                         kSmallStepFraction * progress.remaining_thread_seconds;
   const Terms terms = predict_terms(cost, size);
-  const size_t index = size.worker_count == 1 ? 0 : is_small && progress.step_seconds > terms[0] + terms[1] ? 2 : 1;
-  if (index == 0 && size.thread_count > 1 + cost.get_max_thread_count() / 2) return;
-  const double seconds = terms[index];
-  const double measured_seconds = std::max(seconds + progress.step_seconds - predict_seconds(cost, size), 0.0);
-  // The cost of a run's steps drifts as its operator grows, so the recent ones count more.
-  apply_decay(history.calibrations[index], kRunStepDecay);
-  const double predicted_seconds = seconds / cost.coefficients[index];
-  history.calibrations[index].add_sample(measured_seconds, predicted_seconds);
-  state.scheduler.kind_calibrations[get_kind_index(forecast)][index].add_sample(
-      measured_seconds, predicted_seconds * (index == 0 ? get_pooling_factor(state, forecast) : 1));
+  const auto add_sample = [&](size_t index, double measured_seconds) {
+    const double predicted_seconds = terms[index] / cost.coefficients[index];
+    // The cost of a run's steps drifts as its operator grows, so the recent ones count more.
+    apply_decay(history.calibrations[index], kRunStepDecay);
+    history.calibrations[index].add_sample(measured_seconds, predicted_seconds);
+    state.scheduler.kind_calibrations[get_kind_index(forecast)][index].add_sample(
+        measured_seconds, predicted_seconds * (index == 0 ? get_pooling_factor(state, forecast) : 1));
+  };
+  const double seconds = progress.step_seconds;
+  if ((size.worker_count == 1 || seconds < terms[0]) && size.thread_count <= 1 + cost.get_max_thread_count() / 2)
+    add_sample(0, seconds);
+  const size_t index = is_small && seconds > terms[0] + terms[1] ? 2 : 1;
+  if (size.worker_count > 1) add_sample(index, std::max(terms[index] + seconds - predict_seconds(cost, size), 0.0));
 }
 
 void record_corrections(const ActiveAttempt& attempt, const AttemptReport& progress, const RunForecast* forecast,
@@ -179,12 +182,10 @@ void RunSize::add_worker(double added_thread_count, double added_speed) {
   speed += (added_speed - speed) * added_thread_count / thread_count;
 }
 
-double get_worker_speed(const WorkerState& worker) { return std::sqrt(worker.get_identity().machine_speed); }
-
 RunSize get_attempt_size(const ActiveAttempt& attempt) {
   RunSize size{0, 0, 0};
   for (const MemberState& member : attempt.members) {
-    if (member.share > 0) size.add_worker(member.thread_count, get_worker_speed(*member.worker));
+    if (member.share > 0) size.add_worker(member.thread_count, member.worker->get_identity().machine_speed);
   }
   return size.worker_count > 0 ? size : RunSize();
 }
@@ -195,7 +196,7 @@ double predict_seconds(const RunCost& cost, const RunSize& size) {
 }
 
 double predict_seconds_with_margin(const RunCost& cost, const RunSize& size) {
-  return kTimeMargin * predict_seconds(cost, size) + (size.worker_count > 1 ? kSpreadStartSeconds : 0);
+  return kTimeMargin / std::pow(size.worker_count, kMarginExponent) * predict_seconds(cost, size);
 }
 
 double predict_move_seconds(const RunCost& cost, const ActiveAttempt& attempt) {

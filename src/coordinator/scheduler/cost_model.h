@@ -29,13 +29,11 @@ struct RunCost {
 struct RunSize {
   uint32_t worker_count = 1;
   double thread_count = 1;  // On all of the workers.
-  double speed = 1;         // The mean get_worker_speed of the threads.
+  double speed = 1;         // The mean WorkerIdentity::machine_speed of the threads.
 
   void add_worker(double added_thread_count, double added_speed);
 };
 
-// Returns the expected speed of a thread. Loaded machines differ less than their measurements at the start.
-double get_worker_speed(const WorkerState& worker);
 RunSize get_attempt_size(const ActiveAttempt& attempt);
 double predict_seconds(const RunCost& cost, const RunSize& size);
 // The time by which runs are sized. It allows for a forecast that is too low, since moves are expensive.

@@ -71,7 +71,7 @@ auto get_turn_order(const UserPlan* user) {
 
 bool is_outranked(const RunPlan& run, const JobPlan& job) {
   const UserPlan& user = *job.user;
-  if (run.job->user == &user) return run.job->get_record().priority < job.get_record().priority;
+  if (run.job->user == &user) return run.get_priority() < job.get_record().priority;
   return user.get_usage() + (user.thread_count == 0 ? 1 : 1 + 2 * kUsageResolution) < run.job->user->get_usage();
 }
 
@@ -85,18 +85,15 @@ bool may_preempt(const Plan& plan, const JobPlan& job, const RunPlan& run) {
   if (job.user->get_usage() < kUsageResolution) return true;
   // Without a higher priority, the margin in runs keeps two users from suspending each other's runs in turn.
   return run.predict_remaining_seconds() > kMinRemainingSeconds &&
-         (run.job->get_record().priority < job.get_record().priority ||
-          (plan.makespan_seconds > kMinPreemptionMakespanSeconds &&
-           run.job->user->run_count > job.user->thread_count + 1));
+         (run.get_priority() < job.get_record().priority || (plan.makespan_seconds > kMinPreemptionMakespanSeconds &&
+                                                             run.job->user->run_count > job.user->thread_count + 1));
 }
 
 // Returns the run with the lowest priority, and then with the smallest checkpoint; on `worker`, unless that is null.
 RunPlan* find_victim(Plan& plan, const JobPlan& job, const WorkerPlan* worker) {
   RunPlan* victim = nullptr;
   const auto consider_run = [&](RunPlan& run) {
-    const auto get_rank = [](const RunPlan& item) {
-      return std::pair(item.job->get_record().priority, item.run->memory_bytes);
-    };
+    const auto get_rank = [](const RunPlan& item) { return std::pair(item.get_priority(), item.run->memory_bytes); };
     if (may_preempt(plan, job, run) && (victim == nullptr || get_rank(run) < get_rank(*victim))) victim = &run;
   };
   if (worker == nullptr) std::ranges::for_each(plan.runs, consider_run);
@@ -208,10 +205,6 @@ void apply_thread_counts(Plan& plan) {
     add_idle_threads(worker);
     for (const auto& [run, index] : worker.members) {
       ActiveAttempt& attempt = *run->attempt;
-      if (worker.members.size() > 1) {
-        attempt.shared_step_index = run->run->progress.step_index;
-        attempt.shared_at = plan.state.now;
-      }
       // The loss of a critical run's work would delay the end of the whole queue.
       if (run->is_critical && run->size.thread_count > worker.thread_count / 2 &&
           !std::exchange(attempt.saves_early, true))

@@ -103,6 +103,19 @@ TEST(FairShareTest, AHigherPriorityTakesMemoryOnlyFromAUserWithMoreUsage) {
   }
 }
 
+TEST(FairShareTest, AHigherPrioritySuspendsAYoungRunInsteadOfDiscardingIt) {
+  SimulatedCluster cluster(1, 4, kMemoryBytes);
+  SimulatedJob job = make_wide_job("ada", 400);
+  job.term_count = 180'000'000;
+  ASSERT_TRUE(cluster.run_until_state(cluster.submit_job(job), JobState::kRunning, 10));
+  cluster.advance_time(1);
+  job.priority = 1;
+  cluster.submit_job(job);
+  ASSERT_TRUE(cluster.run_until_idle());
+  EXPECT_EQ(cluster.count_events("attempt_discarded"), 0);
+  EXPECT_EQ(cluster.count_events("attempt_suspended"), 1);
+}
+
 TEST(FairShareTest, StartsATinyJobAtOnceWhileOtherNewUsersQueue) {
   SimulatedCluster cluster(1, 4, kMemoryBytes);
   cluster.submit_job(make_serial_job("heavy", 100));

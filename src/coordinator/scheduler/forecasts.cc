@@ -38,6 +38,7 @@ void set_forecast(ClusterState& state, const ActiveJob& job, JobForecast forecas
   for (auto& [run_index, run] : history.runs) {
     if (const RunForecast* run_forecast = history.find_forecast(run_index)) {
       run.operator_bytes = std::max(run.operator_bytes.value_or(0), run_forecast->operator_bytes);
+      run.calibrations = {};  // Their unit was not that of the forecast.
     }
   }
   for (const auto& [run_index, run] : job.runs) {

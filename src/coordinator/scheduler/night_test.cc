@@ -1,7 +1,6 @@
 // The night of benchmarks/night on 64 simulated machines, with the costs recorded in journal/plan-once.md.
 #include <array>
 #include <cmath>
-#include <numbers>
 #include <random>
 
 #include <fmt/format.h>
@@ -14,8 +13,9 @@ namespace {
 
 constexpr uint32_t kWorkerCount = 64;
 constexpr uint32_t kThreadCount = 8;
-constexpr uint64_t kMemoryBytes = 30'000'000'000;
+constexpr uint64_t kMemoryBytes = 25'200'000'000;
 constexpr double kSubmissionSeconds = 3;
+constexpr double kCutoffListFraction = 0.15;
 
 struct Family {
   const char* name;
@@ -25,18 +25,16 @@ struct Family {
   double bytes_per_term;
   uint64_t step_count;
   uint64_t layers_per_step;
-  double step_growth;
   double spread_work_fraction;
-  double spread_step_seconds;
   uint32_t run_count;
 };
 
-constexpr std::array kFamilies{Family{"quench", 100, {6e9, 3e9}, 0.25e-6, 6, 80, 5, 1.08, 0.25, 0.045, 1},
-                               Family{"periodic", 50, {4e9, 2e9}, 1.6e-6, 14, 24, 17, 1.3, 0.25, 0.19, 1},
-                               Family{"disordered", 46, {3e9, 1.5e9}, 0.5e-6, 10, 40, 5, 1.2, 0.25, 0.045, 1},
-                               Family{"qasm", 14, {2e9, 1e9}, 0.25e-6, 6, 20, 10, 1.4, 0.25, 0.05, 1},
-                               Family{"floquet", 36, {2e9, 1e9}, 0.45e-6, 16, 8, 2, 10, 0.7, 0.02, 1},
-                               Family{"gradient", 54, {1.6e9, 8e8}, 0.4e-6, 15, 30, 1, 1.2, 1.5, 0.02, 4}};
+constexpr std::array kFamilies{Family{"quench", 100, {6e9, 3e9}, 0.4e-6, 7, 80, 5, 0.2, 1},
+                               Family{"periodic", 50, {4e9, 2e9}, 0.55e-6, 12, 72, 6, 0.3, 1},
+                               Family{"disordered", 46, {3e9, 1.5e9}, 0.55e-6, 10, 40, 5, 0.3, 1},
+                               Family{"qasm", 14, {2e9, 1e9}, 0.3e-6, 5.5, 20, 5, 0.25, 1},
+                               Family{"floquet", 36, {2e9, 1e9}, 0.3e-6, 17, 8, 2, 0.7, 1},
+                               Family{"gradient", 54, {1.6e9, 8e8}, 0.02e-6, 1, 30, 1, 1.5, 4}};
 
 struct NightFigures {
   double seconds = 0;
@@ -50,15 +48,15 @@ class NightTest : public testing::TestWithParam<uint64_t> {
  protected:
   NightTest() {
     cluster.costs = {.completes_steps = true,
-                     .moved_bytes_per_second = 1.5e8,
+                     .moved_bytes_per_second = 0.7e8,
                      .saved_bytes_per_second = 2e9,
                      .serial_fraction = 0.03};
     for (uint32_t index = 0; index < kWorkerCount; ++index) {
       const std::string name = fmt::format("w{}", index);
       cluster.add_worker(name, kThreadCount, kMemoryBytes);
       SimulatedWorker& worker = cluster.workers.at(name);
-      worker.speed = draw_factor(std::numbers::sqrt2);
-      worker.identity.machine_speed = worker.speed * draw_factor(1.05);
+      worker.speed = draw_factor(1.3);
+      worker.identity.machine_speed = std::sqrt(worker.speed * draw_factor(1.3));
     }
     cluster.advance_time(1);
     for (const Family& family : kFamilies) {
@@ -82,17 +80,24 @@ class NightTest : public testing::TestWithParam<uint64_t> {
                      .thread_seconds = term_count * family.seconds_per_term,
                      .step_count = family.step_count,
                      .save_interval_seconds = 60,
-                     .forecast_factor = draw_factor(1.4),
-                     .step_growth = family.step_growth,
+                     .forecast_factor = draw_factor(1.2),
+                     .growth_exponent = 3,
                      .growth_estimate_factor = 0.8,
                      .layers_per_step = family.layers_per_step,
+                     .timing_factor = draw_factor(1.3),
                      .has_orbits = family.layers_per_step > 2,
                      .has_gradient = family.run_count > 1,
-                     .spread_work_fraction = family.spread_work_fraction,
-                     .spread_step_seconds = family.spread_step_seconds};
+                     .spread_work_fraction = family.spread_work_fraction * draw_factor(1.8),
+                     .spread_step_seconds = 0.005 * static_cast<double>(family.layers_per_step)};
     job.pilot_seconds = std::clamp(0.02 * job.thread_seconds, 0.1, 2.0);
     job.settings.name = fmt::format("{}-{}", family.name, is_large ? "large" : "small");
     job.settings.run_count = family.run_count;
+    if (draw_fraction() < kCutoffListFraction && family.run_count == 1) {
+      job.settings.run_count = 3;
+      job.run_growth = 4;
+    }
+    // A simulated step takes at least a tick.
+    job.step_count = std::min(job.step_count, static_cast<uint64_t>(2 + job.thread_seconds));
     submissions.emplace(kSubmissionSeconds * draw_fraction(), job);
   }
 
@@ -101,8 +106,10 @@ class NightTest : public testing::TestWithParam<uint64_t> {
     NightFigures figures;
     double speed = 0;
     for (const auto& [name, worker] : cluster.workers) speed += kThreadCount * worker.speed;
-    for (const auto& [time, job] : submissions)
-      figures.bound_seconds += job.settings.run_count * job.thread_seconds / speed;
+    for (const auto& [time, job] : submissions) {
+      for (uint32_t index = 0; index < job.settings.run_count; ++index)
+        figures.bound_seconds += job.select_run(index).thread_seconds / speed;
+    }
     for (int index = 0; index < 60; ++index) {
       submissions.emplace(2 * index, SimulatedJob{.user = "light", .thread_seconds = 0.025, .step_count = 1});
     }
@@ -163,6 +170,13 @@ TEST_P(NightTest, EndsWithFewInterventions) {
   EXPECT_THAT(figures.estimate_ratios, testing::Each(testing::AllOf(testing::Gt(0.5), testing::Lt(2))));
 }
 
+TEST_P(NightTest, TheExchangeOfOrbitsCostsTwiceAsMuch) {
+  for (auto& [time, job] : submissions) job.spread_work_fraction *= job.has_orbits ? 2 : 1;
+  const NightFigures figures = run_night();
+  EXPECT_LT(figures.seconds, 4 * figures.bound_seconds);
+  EXPECT_LE(cluster.count_events("attempt_resized") + cluster.count_events("attempt_suspended"), 40);
+}
+
 TEST_P(NightTest, ASmallJobWithAHugeForecastEndsEarly) {
   SimulatedJob job{.term_count = 5'000'000, .thread_seconds = 2, .step_count = 50, .forecast_factor = 1e5};
   std::string job_id;
@@ -176,6 +190,10 @@ TEST_P(NightTest, ASmallJobWithAHugeForecastEndsEarly) {
 TEST_P(NightTest, LargeRunsOutgrowTheirForecasts) {
   for (auto& [time, job] : submissions) {
     if (!job.settings.name.ends_with("large")) continue;
+    if (!job.has_orbits && !job.has_gradient) {
+      job.growth_exponent = 0;
+      job.step_growth = 10;
+    }
     job.forecast_factor = 0.3;
     job.term_count *= 3;
     job.spread_work_fraction *= 3;
@@ -188,15 +206,20 @@ TEST_P(NightTest, LargeRunsOutgrowTheirForecasts) {
 }
 
 TEST_P(NightTest, TwoBusyMachinesAreLostAtThePeak) {
-  size_t lost_count = 0;
+  size_t lost_count = 0;  // Attempts.
   const NightFigures figures = run_night([&](double seconds) {
-    if (seconds < 90 || lost_count > 0) return;
+    if (seconds < 60 || lost_count > 0) return;
     std::multimap<size_t, std::string, std::greater<>> names;  // One member of each attempt, the widest first.
     for (const auto& [attempt_id, attempt] : cluster.state.attempts)
       names.emplace(attempt.members.size(), attempt.members.front().worker->get_name());
-    for (; lost_count < 2; ++lost_count) cluster.kill_worker(names.extract(names.begin()).mapped());
+    for (int index = 0; index < 2; ++index) {
+      const std::string name = names.extract(names.begin()).mapped();
+      lost_count += cluster.state.workers.at(name).attempt_ids.size();
+      cluster.kill_worker(name);
+    }
   });
-  EXPECT_EQ(cluster.count_events("recovery_started"), 2);
+  EXPECT_GE(lost_count, 2);
+  EXPECT_EQ(cluster.count_events("recovery_started"), lost_count);
   EXPECT_LT(figures.seconds, 1.25 * 3 * figures.bound_seconds);
 }
 

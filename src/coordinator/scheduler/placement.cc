@@ -17,26 +17,19 @@ constexpr double kReservationFactor = 1.3;
 constexpr double kMinReservationBytes = 32 << 20;
 // Of a worker's plannable memory: what users without a thread may reserve beyond it, for runs of the least size.
 constexpr double kOvercommitFraction = 0.05;
-// A spread run tolerates other runs on its workers for this fraction of its time.
-constexpr double kColocationFraction = 0.1;
 constexpr size_t kMaxStartCountPerPass = 512;
-
-// Whose resources count as available: those of no other run, of the runs that may be evicted, or of all.
-enum class Access : uint8_t { kFree, kEvict, kWait };
 
 struct Candidate {
   WorkerPlan* worker = nullptr;
   double available_bytes = 0;
-  std::tuple<double, double, double, bool, double, bool, double> rank{};  // Lower is better.
+  std::tuple<double, double, bool, double, bool, double> rank{};  // Lower is better.
 };
 
 double get_min_reservation(const WorkerPlan& worker) {
   return std::min(kMinReservationBytes, worker.plannable_bytes / worker.thread_count / 8);
 }
 
-bool is_exclusive(const RunPlan& run, size_t worker_count) {
-  return worker_count > 1 && !run.job->get_record().settings.worker_count;
-}
+bool is_exclusive(const RunPlan& run, size_t worker_count) { return worker_count > 1 && !run.get_fixed_count(); }
 
 // A priority counts against the same user's jobs, and against those of a user with more usage.
 bool has_priority_over(const JobPlan& job, const JobPlan& other) {
@@ -51,20 +44,15 @@ bool may_evict(const Plan& plan, const RunPlan& run, bool needs_whole_workers, c
   if (run.attempt != nullptr && is_waiting_for_memory(*run.attempt) && get_start_order(&run) < get_start_order(&other))
     return true;
   // A job with a higher priority would evict this run again as soon as the usages change.
-  if (!run.is_critical || other.job->get_record().priority > run.job->get_record().priority) return false;
-  // It was sized before the other jobs were known.
-  if (other.is_spread())
-    return is_cheap_to_restart(plan, other) && other.attempt->members.size() > size_t{2} * other.size.worker_count;
+  if (!run.is_critical || other.get_priority() > run.get_priority()) return false;
   return other.attempt->members.size() == 1 && (needs_whole_workers || is_cheap_to_restart(plan, other)) &&
          (needs_whole_workers ? 1 : 4) * other.cost.thread_seconds < run.cost.thread_seconds / run.size.worker_count;
 }
 
-// Whether `other` ends so soon that `run` waits for its memory and shares its worker until then.
-bool is_tolerated(const Plan& plan, const RunPlan& run, const RunPlan& other) {
-  if (!other.cost.is_known) return plan.state.now < other.attempt->started_at + kMinTimeSliceSeconds;
-  return other.predict_remaining_seconds() <
-         std::max(kMinRemainingSeconds,
-                  run.is_critical ? kColocationFraction * predict_seconds(run.cost, run.size) : 0);
+// Whether another run waits for the memory of `run`, and shares its worker until then, instead of suspending it.
+bool ends_soon(const Plan& plan, const RunPlan& run) {
+  return run.cost.is_known ? run.predict_remaining_seconds() < kMinRemainingSeconds
+                           : plan.state.now < run.attempt->started_at + kMinTimeSliceSeconds;
 }
 
 // Returns the memory that the run can have on the worker at once; negative if an exclusive run cannot have the worker.
@@ -74,8 +62,7 @@ double get_free_bytes(const Plan& plan, const WorkerPlan& worker, const RunPlan&
   for (const auto& [other, index] : worker.members) {
     if (other == &run) bytes += get_reserved_bytes(run.attempt->members[index]);
     // An attempt that decides about a refusal has to have its workers to itself.
-    const uint32_t max_count =
-        std::min(other->job->get_record().settings.worker_count.value_or(UINT32_MAX), plan.cluster_size.worker_count);
+    const uint32_t max_count = std::min(other->get_fixed_count().value_or(UINT32_MAX), plan.cluster_size.worker_count);
     may_overcommit &= !other->attempt->ignore_memory_estimate &&
                       (other->run->min_memory_bytes == 0 || other->attempt->members.size() < max_count);
   }
@@ -118,60 +105,54 @@ std::set<const WorkerState*> list_preferred_workers(const ClusterState& state, c
 }
 
 std::optional<Candidate> make_candidate(const Plan& plan, WorkerPlan& worker, const PlacementRequest& request,
-                                        Access access, bool is_preferred) {
+                                        bool is_preferred) {
   const RunPlan& run = *request.run;
   const bool needs_whole_workers = is_exclusive(run, request.worker_count);
-  double bytes = get_free_bytes(plan, worker, run, needs_whole_workers);
-  const double free_bytes = bytes;
-  double releasable_bytes = 0;   // Without another suspension.
+  const double free_bytes = get_free_bytes(plan, worker, run, needs_whole_workers);
+  double bytes = free_bytes;
   double colocated_seconds = 0;  // The work of the other runs that stay for longer than an exclusive run tolerates.
+  bool has_owner = false;        // A spread run that stays.
   for (const auto& [other, index] : worker.members) {
     if (other == &run) continue;
-    const bool is_leaving =
-        access == Access::kWait || (access == Access::kEvict && may_evict(plan, run, needs_whole_workers, *other));
-    const double other_bytes = is_leaving ? get_reserved_bytes(other->attempt->members[index]) : 0;
-    bytes += other_bytes;
-    releasable_bytes += !other->is_running() || is_cheap_to_restart(plan, *other) ? other_bytes : 0;
-    if (!needs_whole_workers) continue;
-    if (other == worker.owner && !is_leaving) return std::nullopt;
-    if (other == worker.owner || !is_tolerated(plan, run, *other)) colocated_seconds += other->cost.thread_seconds;
+    const bool may_leave = request.eviction == Eviction::kAll || (request.eviction == Eviction::kPermitted &&
+                                                                  may_evict(plan, run, needs_whole_workers, *other));
+    if (may_leave) bytes += get_reserved_bytes(other->attempt->members[index]);
+    has_owner |= other == worker.owner && !may_leave;
+    if (!needs_whole_workers || (other != worker.owner && ends_soon(plan, *other))) continue;
+    if (!may_leave && (has_owner || request.is_optional)) return std::nullopt;
+    colocated_seconds += other->cost.thread_seconds;
   }
-  const double reserved_bytes =
-      compute_reservation(worker, run, run.cost.table_bytes + run.cost.operator_bytes / request.worker_count);
-  const bool is_single = request.worker_count == 1;
-  // A long run would delay all members of a spread run, so only a user who has waited without a thread gets its worker.
-  const bool has_waited = run.job->user->thread_count == 0 &&
-                          run.job->history->blocked_since.value_or(HUGE_VAL) < plan.state.now - kMinTimeSliceSeconds;
-  if (is_single && access != Access::kWait && worker.owner != nullptr && worker.owner != &run && run.is_critical &&
-      !has_waited && !(access == Access::kEvict && may_evict(plan, run, false, *worker.owner)))
-    return std::nullopt;
-  if (bytes < (is_single ? reserved_bytes : run.cost.table_bytes + 1) ||
-      (access == Access::kFree && colocated_seconds > 0) ||
-      (is_single && access != Access::kWait && !has_free_thread(worker, request.min_free_thread_count))) {
-    return std::nullopt;
+  const double share_bytes = run.cost.table_bytes + run.cost.operator_bytes / request.worker_count;
+  const double reserved_bytes = compute_reservation(worker, run, share_bytes);
+  double missing_bytes = std::max({share_bytes - bytes, reserved_bytes - bytes, 0.0});
+  if (request.worker_count > 1) {
+    if (bytes <= run.cost.table_bytes) return std::nullopt;
+  } else {
+    // A long run would delay all members of a spread run, so only a user who has waited without a thread gets its
+    // worker.
+    const bool has_waited = run.job->user->thread_count == 0 &&
+                            run.job->history->blocked_since.value_or(HUGE_VAL) < plan.state.now - kMinTimeSliceSeconds;
+    if (bytes < reserved_bytes || (has_owner && run.is_critical && !has_waited) ||
+        !has_free_thread(worker, request.min_free_thread_count)) {
+      return std::nullopt;
+    }
   }
+  // Evicting a spread run would stop all of its members.
+  if (worker.owner != nullptr && worker.owner != &run && worker.owner->is_running() &&
+      (needs_whole_workers || (request.worker_count == 1 && free_bytes < reserved_bytes)))
+    missing_bytes = HUGE_VAL;
   double contention = colocated_seconds;
+  if (!needs_whole_workers && !(is_preferred && run.attempt != nullptr)) {
+    contention = worker.owner != nullptr ? HUGE_VAL : std::max(0.0, 1 - std::ceil(worker.free_thread_count));
+  }
   double end_seconds =
       (needs_whole_workers ? 0 : worker.backlog_seconds) + run.cost.thread_seconds / worker.get_capacity();
-  if (!needs_whole_workers && !(is_preferred && run.attempt != nullptr)) {
-    contention = worker.owner != nullptr                  ? HUGE_VAL
-                 : run.size.thread_count > 1 && is_single ? 0
-                                                          : std::max(0.0, 1 - std::ceil(worker.free_thread_count));
-  }
   // Until the pilots of a batch have ended, the fastest workers stay empty for its large runs.
-  if (is_single && plan.pending_pilot_count > 1 && run.size.thread_count < 1 + worker.thread_count / 2)
-    end_seconds = worker.speed;
-  const double share_bytes =
-      std::max(reserved_bytes, run.cost.table_bytes + run.cost.operator_bytes / request.worker_count);
-  // Evicting a spread run would stop all of its members.
-  const bool evicts_owner = is_single && access == Access::kEvict && worker.owner != nullptr && worker.owner != &run &&
-                            free_bytes < reserved_bytes;
-  return Candidate{
-      &worker,
-      bytes,
-      {evicts_owner ? HUGE_VAL : std::max(share_bytes - bytes, 0.0),
-       std::max(reserved_bytes - free_bytes - releasable_bytes, 0.0), std::max(reserved_bytes - free_bytes, 0.0),
-       worker.is_slow, contention, !is_preferred, end_seconds}};
+  if (plan.pending_pilot_count > 1 && !run.cost.is_known) end_seconds = worker.speed;
+  return Candidate{&worker,
+                   bytes,
+                   {missing_bytes, std::max(reserved_bytes - free_bytes, 0.0), worker.is_slow, contention,
+                    !is_preferred, end_seconds}};
 }
 
 // Shares follow the workers' capacities if memory allows, and else their memory.
@@ -197,33 +178,20 @@ Placement assign_shares(std::span<const Candidate> candidates, const RunPlan& ru
   return placement;
 }
 
-// Takes the best candidates until they have the requested capacity and hold the operator.
+// Takes the best candidates until they have the requested count and hold the operator.
 Placement select_workers(const Plan& plan, const PlacementRequest& request, std::vector<Candidate>& candidates) {
   const RunPlan& run = *request.run;
   const bool is_elastic = is_exclusive(run, request.worker_count);
   const size_t max_count = std::min<size_t>(is_elastic ? SIZE_MAX : request.worker_count, candidates.size());
   std::ranges::partial_sort(candidates, candidates.begin() + static_cast<ptrdiff_t>(max_count), {},
                             [](const Candidate& candidate) { return std::tie(candidate.rank, candidate.worker); });
-  const RunSize& cluster = plan.cluster_size;
-  double missing_capacity =
-      is_elastic ? (request.worker_count - 0.25) * cluster.thread_count * cluster.speed / cluster.worker_count : 0;
   double bytes = 0;
   size_t count = 0;
-  RunSize size{0, 0, 0};
   const auto holds_operator = [&] {
     return bytes >= run.cost.operator_bytes + static_cast<double>(count) * run.cost.table_bytes;
   };
-  for (; count < max_count &&
-         (count < request.min_worker_count ||
-          (request.ignores_speed ? count < request.worker_count : missing_capacity > 0) || !holds_operator());
-       ++count) {
-    const WorkerPlan& worker = *candidates[count].worker;
-    size.add_worker(worker.thread_count, worker.speed);
-    missing_capacity = predict_seconds_with_margin(run.cost, size) < request.max_seconds
-                           ? 0
-                           : missing_capacity - worker.get_capacity();
-    bytes += candidates[count].available_bytes;
-  }
+  while (count < max_count && (count < request.worker_count || !holds_operator()))
+    bytes += candidates[count++].available_bytes;
   // A forecast refuses nothing: a run that seems too large gets all the memory that its job can have.
   const bool fits =
       count > 0 && (holds_operator() ||
@@ -231,40 +199,9 @@ Placement select_workers(const Plan& plan, const PlacementRequest& request, std:
   return fits ? assign_shares(std::span(candidates).first(count), run) : Placement();
 }
 
-Placement find_placement(Plan& plan, const PlacementRequest& request, Access access) {
-  // All members are of one build. There are several during an upgrade.
-  struct Build {
-    size_t worker_count = 0;
-    double free_thread_count = 0;
-    std::vector<Candidate> candidates;
-  };
-  std::map<std::string_view, Build> builds;
-  const std::set<const WorkerState*> preferred_workers = list_preferred_workers(plan.state, *request.run);
-  for (WorkerPlan& worker : plan.workers) {
-    if (!can_join(worker, *request.run)) continue;
-    Build& build = builds[worker.worker->get_identity().source_digest];
-    ++build.worker_count;
-    build.free_thread_count += std::max(worker.free_thread_count, 0.0);
-    if (auto candidate = make_candidate(plan, worker, request, access, preferred_workers.contains(worker.worker)))
-      build.candidates.push_back(*candidate);
-  }
-  Placement best_placement;
-  double max_free_thread_count = -1;
-  for (auto& [source_digest, build] : builds) {
-    if (build.free_thread_count <= max_free_thread_count) continue;
-    Placement placement = select_workers(plan, request, build.candidates);
-    if (placement.size() < std::min<size_t>(request.min_worker_count, build.worker_count)) continue;
-    best_placement = std::move(placement);
-    max_free_thread_count = build.free_thread_count;
-  }
-  return best_placement;
-}
-
-// Clears the assigned worker as far as necessary, of the latest runs first. It suspends runs that neither are cheap to
-// restart nor end soon, and adds those that are cheap to restart to `restartable_runs`. Returns whether the run can
-// have the worker once those are gone.
-bool clear_worker(Plan& plan, const RunPlan& run, const Assignment& assignment, bool needs_whole_workers,
-                  std::vector<RunPlan*>& restartable_runs) {
+// Evicts runs from the assigned worker as far as necessary, the latest first. Returns whether `run` can have it at
+// once.
+bool clear_worker(Plan& plan, const RunPlan& run, const Assignment& assignment, bool needs_whole_workers) {
   const WorkerPlan& worker = plan.get_worker(assignment.worker);
   double missing_bytes =
       static_cast<double>(assignment.memory_bytes) - get_free_bytes(plan, worker, run, needs_whole_workers);
@@ -277,18 +214,18 @@ bool clear_worker(Plan& plan, const RunPlan& run, const Assignment& assignment, 
   });
   for (const auto& [other, index] : members) {
     const bool lacks_memory = missing_bytes > pending_bytes;
-    const bool has_conflict = needs_whole_workers && (other == worker.owner || !is_tolerated(plan, run, *other));
+    const bool has_conflict = needs_whole_workers && (other == worker.owner || !ends_soon(plan, *other));
     if (other == &run || !(lacks_memory || has_conflict) || !may_evict(plan, run, needs_whole_workers, *other))
       continue;
     const double bytes = get_reserved_bytes(other->attempt->members[index]);
-    // A trial may be about to end.
-    if (other->is_running() && is_cheap_to_restart(plan, *other) &&
-        (other->cost.is_known || !is_tolerated(plan, run, *other))) {
-      restartable_runs.push_back(other);
+    // A trial may be about to end. A higher priority suspends a run, which keeps its progress.
+    if (other->is_running() && other->get_priority() >= run.get_priority() && is_cheap_to_restart(plan, *other) &&
+        (other->cost.is_known || !ends_soon(plan, *other))) {
+      plan.discard_run(*other, "to leave a worker to another job");
       missing_bytes -= bytes;
       continue;
     }
-    if (other->is_running() && !is_tolerated(plan, run, *other))
+    if (other->is_running() && !ends_soon(plan, *other))
       plan.suspend_run(*other, lacks_memory ? "for lack of memory" : "to leave a worker to a larger job");
     pending_bytes += bytes;
     awaits_owner |= has_conflict && other == worker.owner;
@@ -335,23 +272,41 @@ double compute_reservation(const WorkerPlan& worker, const RunPlan& run, double 
   return std::floor(std::clamp(bytes, get_min_reservation(worker), worker.plannable_bytes));
 }
 
-Placement find_free_placement(Plan& plan, const PlacementRequest& request) {
-  return find_placement(plan, request, Access::kFree);
+Placement find_placement(Plan& plan, const PlacementRequest& request) {
+  // All members are of one build. There are several during an upgrade.
+  struct Build {
+    size_t worker_count = 0;
+    double free_thread_count = 0;
+    std::vector<Candidate> candidates;
+  };
+  std::map<std::string_view, Build> builds;
+  const std::set<const WorkerState*> preferred_workers = list_preferred_workers(plan.state, *request.run);
+  for (WorkerPlan& worker : plan.workers) {
+    if (!can_join(worker, *request.run)) continue;
+    Build& build = builds[worker.worker->get_identity().source_digest];
+    ++build.worker_count;
+    build.free_thread_count += std::max(worker.free_thread_count, 0.0);
+    if (auto candidate = make_candidate(plan, worker, request, preferred_workers.contains(worker.worker)))
+      build.candidates.push_back(*candidate);
+  }
+  Placement best_placement;
+  double max_free_thread_count = -1;
+  for (auto& [source_digest, build] : builds) {
+    if (build.free_thread_count <= max_free_thread_count) continue;
+    Placement placement = select_workers(plan, request, build.candidates);
+    if (placement.size() < std::min<size_t>(request.min_worker_count, build.worker_count)) continue;
+    best_placement = std::move(placement);
+    max_free_thread_count = build.free_thread_count;
+  }
+  return best_placement;
 }
 
-Acquisition acquire_placement(Plan& plan, const PlacementRequest& request) {
-  Acquisition acquisition{find_placement(plan, request, Access::kEvict)};
-  acquisition.is_ready = !acquisition.placement.empty();
-  std::vector<RunPlan*> restartable_runs;
-  for (const Assignment& assignment : acquisition.placement) {
-    acquisition.is_ready &= clear_worker(plan, *request.run, assignment,
-                                         is_exclusive(*request.run, request.worker_count), restartable_runs);
-  }
-  if (!acquisition.is_ready) claim_placement(plan, *request.run, acquisition.placement);
-  for (RunPlan* run : restartable_runs) {
-    if (acquisition.is_ready && run->attempt != nullptr) plan.discard_run(*run, "to leave a worker to another job");
-  }
-  return acquisition;
+bool acquire_placement(Plan& plan, const RunPlan& run, const Placement& placement) {
+  bool is_ready = !placement.empty();
+  for (const Assignment& assignment : placement)
+    is_ready &= clear_worker(plan, run, assignment, is_exclusive(run, placement.size()));
+  if (!is_ready) claim_placement(plan, run, placement);
+  return is_ready;
 }
 
 bool try_start_run(Plan& plan, RunPlan& run, double extra_run_limit) {
@@ -364,23 +319,22 @@ bool try_start_run(Plan& plan, RunPlan& run, double extra_run_limit) {
       !(is_blocked || std::ranges::any_of(plan.workers, can_start))) {
     return false;
   }
-  PlacementRequest request{&run, run.min_worker_count, run.size.worker_count, run.max_seconds, -extra_run_limit};
+  PlacementRequest request{&run,  run.min_worker_count, run.size.worker_count, Eviction::kPermitted,
+                           false, -extra_run_limit};
   const CheckpointRecord* checkpoint = run.run != nullptr && run.run->is_recovering
                                            ? find_latest_checkpoint(plan.state, *run.job->job, run.index)
                                            : nullptr;
   if (checkpoint != nullptr && checkpoint->files.size() > 2 && is_exclusive(run, run.size.worker_count)) {
     // With a member for each term file, the restore needs no network.
     request.worker_count = std::max<uint32_t>(run.min_worker_count, checkpoint->files.size() - 1);
-    request.ignores_speed = true;
   }
-  const Acquisition acquisition = acquire_placement(plan, request);
-  if (acquisition.is_ready) {
-    plan.start_run(run, acquisition.placement);
+  Placement placement = find_placement(plan, request);
+  if (acquire_placement(plan, run, placement)) {
+    plan.start_run(run, placement);
     return true;
   }
-  request.worker_count = run.min_worker_count;
-  const Placement placement =
-      acquisition.placement.empty() ? find_placement(plan, request, Access::kWait) : Placement();
+  request = {&run, run.min_worker_count, run.min_worker_count, Eviction::kAll};
+  placement = placement.empty() ? find_placement(plan, request) : Placement();
   run.has_claim = true;
   block_run(plan, run, placement);
   claim_placement(plan, run, placement);

@@ -30,10 +30,20 @@ bool is_short(const RunPlan& run) {
 
 uint32_t RunPlan::count_threads() const { return std::reduce(thread_counts.begin(), thread_counts.end()); }
 
+int32_t RunPlan::get_priority() const { return job->get_record().priority; }
+
+std::optional<uint32_t> RunPlan::get_fixed_count() const { return job->get_record().settings.worker_count; }
+
 bool RunPlan::is_spread() const {
-  return attempt != nullptr && !job->get_record().settings.worker_count &&
+  return attempt != nullptr && !get_fixed_count() &&
          std::ranges::count_if(attempt->members, [](const MemberState& member) { return member.share > 0; }) > 1;
 }
+
+bool RunPlan::is_paused() const {
+  return !job->job->pause_reason.empty() || (run != nullptr && !run->pause_reason.empty());
+}
+
+bool RunPlan::may_discard() const { return job->history->runs.at(index).discard_count < kMaxDiscardCount; }
 
 double RunPlan::predict_remaining_seconds() const {
   return cost.is_known && !is_waiting_for_memory(*attempt) ? predict_seconds(cost, get_attempt_size(*attempt))
@@ -50,7 +60,7 @@ Plan::Plan(ClusterState& cluster_state)
     plan.worker = &worker;
     plan.is_usable = is_usable(state, worker);
     plan.is_slow = state.scheduler.slow_until.contains(name);
-    plan.speed = get_worker_speed(worker);
+    plan.speed = worker.get_identity().machine_speed;
     plan.free_thread_count = plan.thread_count = worker.get_identity().thread_count;
     plan.free_bytes = plan.plannable_bytes = static_cast<double>(get_plannable_bytes(worker));
     if (plan.is_usable) cluster_size.add_worker(plan.thread_count, plan.speed);
@@ -86,6 +96,7 @@ void Plan::add_job(ActiveJob& job, JobHistory& history) {
   plan.thread_seconds = static_cast<double>(plan.unlisted_run_count) * estimate_mean_thread_seconds(history);
   if (!plan.runs.empty()) plan.thread_seconds *= plan.runs.back()->cost.coefficients[0];
   for (const RunPlan* run : plan.runs) plan.thread_seconds += predict_seconds(run->cost, {});
+  user.thread_seconds += plan.thread_seconds;
 }
 
 bool Plan::list_next_run(JobPlan& job) {
@@ -166,7 +177,6 @@ void Plan::start_run(RunPlan& run, const Placement& placement) {
   JobPlan& job = *run.job;
   run.attempt = &start_attempt(state, *job.job, run.index, placement, describe_decision(run, placement));
   run.attempt->is_short = placement.size() == 1 && is_short(run);
-  run.attempt->is_trial = job.awaits_pilot;
   job.history->runs.try_emplace(run.index);
   if (job.history->blocked_run_index == run.index) job.history->blocked_since.reset();
   record_source_run(state, *job.job, *job.history, run.index);
@@ -202,9 +212,9 @@ bool awaits_other_pilots(const Plan& plan, const RunPlan& run) {
 
 bool is_ready(const Plan& plan, const RunPlan& run) {
   const JobPlan& job = *run.job;
-  if (run.attempt != nullptr || !job.job->pause_reason.empty() || !job.job->has_loaded_outcomes) return false;
+  if (run.attempt != nullptr || run.is_paused() || !job.job->has_loaded_outcomes) return false;
   if (run.run != nullptr) {
-    return run.run->pause_reason.empty() && !run.run->pending_outcome && run.run->retry_at <= plan.state.now &&
+    return !run.run->pending_outcome && run.run->retry_at <= plan.state.now &&
            !(run.run->is_requeued && awaits_other_pilots(plan, run));
   }
   if (is_computed_elsewhere(plan.state, *job.history, run.index)) return false;
@@ -222,8 +232,7 @@ bool is_ready(const Plan& plan, const RunPlan& run) {
 }
 
 bool is_cheap_to_restart(const Plan& plan, const RunPlan& run) {
-  // From then on it keeps its work, so that every run advances.
-  if (run.job->history->runs.at(run.index).discard_count >= kMaxDiscardCount) return false;
+  if (!run.may_discard()) return false;
   const double max_seconds = kMinTimeSliceSeconds + kMaxPilotWaitSeconds;
   // An adopted attempt is older than its `started_at`.
   return plan.state.now < run.job->get_record().started_at.value_or(0) + max_seconds ||
@@ -243,7 +252,8 @@ double get_reserved_bytes(const MemberState& member) {
 RunSize get_placement_size(const Placement& placement, double max_thread_count) {
   RunSize size{0, 0, 0};
   for (const Assignment& assignment : placement) {
-    size.add_worker(assignment.worker->get_identity().thread_count, get_worker_speed(*assignment.worker));
+    const WorkerIdentity& identity = assignment.worker->get_identity();
+    size.add_worker(identity.thread_count, identity.machine_speed);
   }
   size.thread_count = std::min(size.thread_count, max_thread_count);
   return size;

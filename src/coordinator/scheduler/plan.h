@@ -30,7 +30,8 @@ struct UserPlan {
   std::vector<JobPlan*> jobs;  // By priority, then by submission.
   double recent_thread_count = 0;
   double thread_count = 0;
-  int32_t run_count = 0;  // Those that hold a thread.
+  double thread_seconds = 0;  // What remains of all jobs.
+  int32_t run_count = 0;      // Those that hold a thread.
 
   [[nodiscard]] double get_usage() const { return thread_count + recent_thread_count; }
 };
@@ -44,15 +45,20 @@ struct RunPlan {
   // From size_runs.
   uint32_t min_worker_count = 1;
   RunSize size{};
-  double max_seconds = 0;                 // The time for which `size` was chosen.
   bool is_critical = false;               // It gets `size` before the users take turns.
   bool has_claim = false;                 // It has failed to start in this pass.
   std::vector<uint32_t> thread_counts{};  // By member.
 
   [[nodiscard]] uint32_t count_threads() const;
+  [[nodiscard]] int32_t get_priority() const;
+  // The job's `resources.workers`.
+  [[nodiscard]] std::optional<uint32_t> get_fixed_count() const;
   // Whether the scheduler has given it several workers, which no other such run may use.
   [[nodiscard]] bool is_spread() const;
+  [[nodiscard]] bool is_paused() const;
   [[nodiscard]] bool is_running() const { return attempt != nullptr && attempt->directive == Directive::kRun; }
+  // After a few discarded attempts a run keeps its work, so that every run advances.
+  [[nodiscard]] bool may_discard() const;
   // With the threads that the attempt had at the start of the pass. Infinite if it is unknown.
   [[nodiscard]] double predict_remaining_seconds() const;
 };
@@ -68,6 +74,9 @@ struct JobPlan {
   double thread_seconds = 0;  // What remains of all its runs.
 
   [[nodiscard]] const JobRecord& get_record() const { return *job->record; }
+  [[nodiscard]] bool has_top_priority() const {
+    return get_record().priority == user->jobs.front()->get_record().priority;
+  }
 };
 
 struct WorkerPlan {
@@ -95,6 +104,10 @@ class Plan {
   Plan& operator=(const Plan&) = delete;
 
   WorkerPlan& get_worker(const WorkerState* worker) { return workers[worker_indices_.at(worker)]; }
+  // Returns the size of `worker_count` average workers.
+  [[nodiscard]] RunSize get_whole_size(uint32_t worker_count) const {
+    return {worker_count, worker_count * cluster_size.thread_count / cluster_size.worker_count, cluster_size.speed};
+  }
   // Charges the run's attempt to its workers and its user, with the threads of the run's size.
   void add_attempt(RunPlan& run);
   void start_run(RunPlan& run, const Placement& placement);

@@ -21,6 +21,7 @@ class PromiseChecker {
   void check_pause(const SimulatedCluster& cluster, const JobRecord& record);
   void check_spread_attempts(const SimulatedCluster& cluster);
 
+  std::map<std::string, std::pair<std::string, CheckpointRecord>> checkpoints_;  // By key, encoded and decoded.
   std::vector<std::string> violations_;
   std::set<std::pair<std::string, std::optional<double>>> checked_ends_;  // Job ids, with `finished_at`.
   std::map<std::string, double> blocked_since_;  // By job: since when it cannot run, and does not say so.

@@ -35,7 +35,8 @@ std::vector<std::string> PromiseChecker::list_violations(const SimulatedCluster&
 void PromiseChecker::check_saved_layers(const SimulatedCluster& cluster) {
   for (auto entry = cluster.etcd.lower_bound(kCheckpointPrefix);
        entry != cluster.etcd.end() && entry->first.starts_with(kCheckpointPrefix); ++entry) {
-    const auto checkpoint = decode_record<CheckpointRecord>(entry->second);
+    auto& [text, checkpoint] = checkpoints_[entry->first];
+    if (text != entry->second) checkpoint = decode_record<CheckpointRecord>(text = entry->second);
     double term_fraction = 0;
     for (const FileReference& file : checkpoint.files) {
       const SimulatedFile& contents = cluster.file_contents.at(file.name);
@@ -108,7 +109,7 @@ void PromiseChecker::check_pause(const SimulatedCluster& cluster, const JobRecor
 void PromiseChecker::check_spread_attempts(const SimulatedCluster& cluster) {
   // A new leader adopts the attempts that its predecessor had already replaced, too.
   if (cluster.state.adoption_deadline) return;
-  std::set<std::string> worker_names;
+  std::set<const WorkerState*> workers;
   for (const auto& [attempt_id, attempt] : cluster.state.attempts) {
     const auto has_share = [](const MemberState& member) { return member.share > 0; };
     const bool is_running = attempt.directive == Directive::kRun && attempt.lost_worker.empty();
@@ -117,7 +118,7 @@ void PromiseChecker::check_spread_attempts(const SimulatedCluster& cluster) {
       continue;
     }
     for (const MemberState& member : attempt.members) {
-      if (has_share(member) && !worker_names.insert(member.worker->get_name()).second) {
+      if (has_share(member) && !workers.insert(member.worker).second) {
         violations_.push_back(fmt::format("two spread runs share worker {}", member.worker->get_name()));
       }
     }

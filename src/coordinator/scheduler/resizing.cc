@@ -8,15 +8,13 @@
 namespace paulimesh {
 namespace {
 
-// Reservations and shares that would change by less than this fraction stay as they are. It is also the fraction of
-// their memory by which workers can exceed the reservations.
+// Reservations and shares that would change by less than this fraction stay as they are.
 constexpr double kTolerance = 0.1;
 constexpr double kSlowWorkerSeconds = 180;
 // The factor by which a resize must shorten a run; smaller gains are within the errors of the cost model.
 constexpr double kMinResizeGain = 1.2;
 // A run that does not end last is resized only to save this much.
 constexpr double kMinSavedSeconds = 60;
-constexpr double kDwellFraction = 0.05;  // Of the makespan: the wait after a resize, for each resize so far.
 
 struct Relocation {
   double seconds = 0;  // Until the run ends.
@@ -33,7 +31,8 @@ Relocation predict_relocation(const RunPlan& run, const RunSize& size) {
   cost.thread_seconds += cost.unsaved_thread_seconds;
   cost.layer_count = static_cast<double>(run.run->progress.layer_count);
   const double restart_seconds = predict_seconds(cost, size) + kMinTimeSliceSeconds;
-  return restart_seconds < resize_seconds ? Relocation{restart_seconds, true} : Relocation{resize_seconds, false};
+  return restart_seconds < resize_seconds && run.may_discard() ? Relocation{restart_seconds, true}
+                                                               : Relocation{resize_seconds, false};
 }
 
 void relocate_run(Plan& plan, RunPlan& run, const Placement& placement, bool restarts, const std::string& reason) {
@@ -81,8 +80,9 @@ MemoryStatus get_memory_status(Plan& plan, const RunPlan& run) {
 
   for (const MemberState& member : run.attempt->members) {
     const WorkerPlan& worker = plan.get_worker(member.worker);
-    missing_bytes +=
-        run.cost.table_bytes - static_cast<double>(member.memory_bytes) - kTolerance * worker.plannable_bytes;
+    // A move is expensive, so a run may end in the memory that is not planned with.
+    const double spare_bytes = static_cast<double>(member.worker->get_identity().memory_bytes) - worker.plannable_bytes;
+    missing_bytes += run.cost.table_bytes - static_cast<double>(member.memory_bytes) - spare_bytes;
     status.plannable_bytes += worker.plannable_bytes;
     status.lacks_memory |= member.report->phase == AttemptPhase::kWaitingForMemory &&
                            member.report->required_memory_bytes > member.memory_bytes;
@@ -113,7 +113,8 @@ bool relocate_or_stop_attempt(Plan& plan, RunPlan& run, bool must_leave, bool ex
       run.min_worker_count, exceeds_plannable_memory ? std::min(get_min_growth(run, max_count), max_count) : 1);
   const uint32_t count =
       std::max({min_count, run.size.worker_count, std::min<uint32_t>(attempt.members.size(), max_count)});
-  const auto [placement, is_ready] = acquire_placement(plan, {&run, min_count, count});
+  const Placement placement = find_placement(plan, {&run, min_count, count});
+  const bool is_ready = acquire_placement(plan, run, placement);
   // If new shares did not suffice at this step, only other workers help.
   if (is_same_placement(attempt, placement, attempt.resized_step_index == run.run->progress.step_index)) return true;
   if (is_ready) {
@@ -146,12 +147,11 @@ void evict_straggler(Plan& plan, RunPlan& run) {
   worker.is_slow = true;
   const auto count = static_cast<uint32_t>(run.attempt->members.size() - 1);
   // An owner's worker count is cut by at most a quarter.
-  if (count == 0 || (run.job->get_record().settings.worker_count && count < 3)) return;
+  if (count == 0 || (run.get_fixed_count() && count < 3)) return;
   const bool was_usable = std::exchange(worker.is_usable, false);
-  const Placement placement =
-      find_free_placement(plan, {.run = &run, .min_worker_count = count, .worker_count = count, .ignores_speed = true});
+  const Placement placement = find_placement(plan, {&run, count, count, Eviction::kNone, true});
   worker.is_usable = was_usable;
-  if (!placement.empty()) plan.resize_run(run, placement, "straggler " + name);
+  if (acquire_placement(plan, run, placement)) plan.resize_run(run, placement, "straggler " + name);
 }
 
 void maintain_attempt(Plan& plan, RunPlan& run) {
@@ -192,7 +192,9 @@ void maintain_attempt(Plan& plan, RunPlan& run) {
 // `max_seconds` is the remaining time of the run that ends last.
 void accelerate_run(Plan& plan, RunPlan& run, double max_seconds) {
   const double seconds = run.predict_remaining_seconds();
-  const Placement placement = find_free_placement(plan, {&run, run.min_worker_count, run.size.worker_count});
+  // A run that started before its forecast is placed like a new one.
+  const Eviction eviction = is_cheap_to_restart(plan, run) ? Eviction::kPermitted : Eviction::kNone;
+  const Placement placement = find_placement(plan, {&run, run.min_worker_count, run.size.worker_count, eviction, true});
   const auto is_slow = [&](const Assignment& assignment) { return plan.get_worker(assignment.worker).is_slow; };
   if (placement.empty() || is_same_placement(*run.attempt, placement, true) || std::ranges::any_of(placement, is_slow))
     return;
@@ -201,69 +203,50 @@ void accelerate_run(Plan& plan, RunPlan& run, double max_seconds) {
   const Relocation relocation =
       predict_relocation(run, get_placement_size(placement, has_whole_workers ? HUGE_VAL : worker.free_thread_count));
   const double min_saved_seconds = kMinResizeGain * seconds > max_seconds ? kMinTimeSliceSeconds : kMinSavedSeconds;
-  if (std::max(kMinResizeGain * relocation.seconds, relocation.seconds + min_saved_seconds) < seconds) {
+  if (std::max(kMinResizeGain * relocation.seconds, relocation.seconds + min_saved_seconds) < seconds &&
+      acquire_placement(plan, run, placement)) {
     relocate_run(plan, run, placement, relocation.restarts, "time forecast");
   }
 }
 
-// A run gives up workers only if it frees a third of them and a tenth of the cluster, for ten times as long as the
-// move takes.
 void shrink_run(Plan& plan, RunPlan& run) {
   const size_t member_count = run.attempt->members.size();
-  const RunSize size = get_attempt_size(*run.attempt);
-  const RunSize& cluster = plan.cluster_size;
   const uint32_t count = run.size.worker_count;
-  if (3 * count * cluster.thread_count * cluster.speed / cluster.worker_count > 2 * size.thread_count * size.speed ||
-      member_count < count + cluster.worker_count / 10 ||
+  // It has to free a third of its workers and a tenth of the cluster, for ten times as long as the move takes.
+  if (size_t{3} * count > 2 * member_count || member_count < count + plan.cluster_size.worker_count / 10 ||
       run.predict_remaining_seconds() < 10 * predict_move_seconds(run.cost, *run.attempt)) {
     return;
   }
-  const Placement placement = find_free_placement(plan, {&run, run.min_worker_count, count});
-  if (!placement.empty() && placement.size() < member_count) plan.resize_run(run, placement, "other jobs");
-}
-
-std::vector<RunPlan*> list_running_runs(Plan& plan) {
-  std::vector<RunPlan*> runs;
-  for (RunPlan& run : plan.runs) {
-    if (run.is_running()) runs.push_back(&run);
-  }
-  return runs;
+  const Placement placement = find_placement(plan, {&run, run.min_worker_count, count, Eviction::kNone, true});
+  if (placement.size() < member_count && acquire_placement(plan, run, placement))
+    plan.resize_run(run, placement, "other jobs");
 }
 
 }  // namespace
 
 void maintain_attempts(Plan& plan) {
-  std::vector<RunPlan*> runs = list_running_runs(plan);
+  std::vector<RunPlan*> runs;
+  for (RunPlan& run : plan.runs) {
+    if (run.is_running()) runs.push_back(&run);
+  }
   std::ranges::sort(runs, {}, get_start_order);
   for (RunPlan* run : runs) {
-    if (!run->is_running()) continue;
-    const bool is_trial =
-        run->attempt->is_trial && is_cheap_to_restart(plan, *run) && run->cost.thread_seconds > kMinSavedSeconds;
-    if (is_trial && run->size.thread_count > run->attempt->members.size() && awaits_other_pilots(plan, *run)) {
-      plan.discard_run(*run, "to start at its size");
-    } else {
-      maintain_attempt(plan, *run);
-    }
+    if (run->is_running()) maintain_attempt(plan, *run);
   }
 }
 
 void resize_attempts(Plan& plan) {
   std::multimap<double, RunPlan*, std::greater<>> runs;
-  for (RunPlan* run : list_running_runs(plan)) {
-    const double seconds = run->predict_remaining_seconds();
-    if (std::isfinite(seconds) && seconds > kMinRemainingSeconds && is_steady(*run->attempt))
-      runs.emplace(seconds, run);
+  for (RunPlan& run : plan.runs) {
+    const double seconds = run.is_running() && is_steady(*run.attempt) ? run.predict_remaining_seconds() : 0;
+    if (std::isfinite(seconds) && seconds > kMinRemainingSeconds) runs.emplace(seconds, &run);
   }
   const bool is_contended = std::ranges::none_of(
       plan.workers, [](const WorkerPlan& worker) { return worker.is_usable && worker.members.empty(); });
   for (const auto& [seconds, run] : runs) {
-    const uint32_t resize_count = run->attempt->plan->resize_count;
-    const double dwell_seconds =
-        (resize_count + run->job->history->runs[run->index].discard_count) * kDwellFraction * plan.makespan_seconds;
     // The last resize is kept for a lack of memory.
-    if (resize_count + 1 >= kMaxResizeCount || !can_resize(*run) || run->job->awaits_pilot ||
-        awaits_other_pilots(plan, *run) || plan.state.now < run->attempt->epoch_started_at + dwell_seconds ||
-        run->job->get_record().settings.worker_count > 1U) {
+    if (!run->is_running() || run->attempt->plan->resize_count + 1 >= kMaxResizeCount || !can_resize(*run) ||
+        run->job->awaits_pilot || awaits_other_pilots(plan, *run) || run->get_fixed_count() > 1U) {
       continue;
     }
     if (run->is_critical && (seconds > plan.makespan_seconds || run->size.worker_count > run->attempt->members.size()))

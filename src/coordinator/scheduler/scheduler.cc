@@ -40,23 +40,23 @@ void update_histories(ClusterState& state) {
 // Starts the runs whose turn has already come: those that lost their attempt, and those that were blocked, in that
 // order.
 void start_overdue_runs(Plan& plan) {
+  const auto has_lost_attempt = [](const RunPlan& run) { return run.run != nullptr && !run.run->is_requeued; };
   std::multimap<double, RunPlan*> runs;
   for (const JobPlan& job : plan.jobs) {
     JobHistory& history = *job.history;
     bool is_blocked = false;
     for (RunPlan* run : job.runs) {
       if (history.blocked_since && history.blocked_run_index == run->index && is_ready(plan, *run)) {
-        is_blocked = job.get_record().priority == job.user->jobs.front()->get_record().priority;
-        if (is_blocked) runs.emplace(*history.blocked_since, run);
-      } else if (run->run != nullptr && !run->run->is_requeued && is_ready(plan, *run)) {
+        is_blocked = true;
+        if (job.has_top_priority()) runs.emplace(*history.blocked_since, run);
+      } else if (has_lost_attempt(*run) && is_ready(plan, *run)) {
         runs.emplace(-run->cost.thread_seconds, run);
       }
     }
-    if (!is_blocked && job.get_record().priority == job.user->jobs.front()->get_record().priority)
-      history.blocked_since.reset();
+    if (!is_blocked && job.has_top_priority()) history.blocked_since.reset();
   }
   for (const auto& [order, run] : runs) {
-    try_start_run(plan, *run, run->run != nullptr && !run->run->is_requeued ? HUGE_VAL : run->size.thread_count);
+    try_start_run(plan, *run, has_lost_attempt(*run) ? HUGE_VAL : run->size.thread_count);
   }
 }
 
@@ -74,36 +74,29 @@ void start_first_run(Plan& plan) {
   if (first_run != nullptr && !is_busy) try_start_run(plan, *first_run, 0);
 }
 
-// Assumes that the job keeps its threads, unless it would then end after the makespan, and that a run which waits for
-// other pilots gets its size.
-std::optional<double> estimate_running_seconds(const Plan& plan, const JobPlan& job) {
-  if (!has_attempt(*job.job)) return std::nullopt;
-  double capacity = 0;
-  double seconds = 0;
-  double min_seconds = 0;
+// `queue_seconds` is the time by which the job's waiting runs have had their turns and ended.
+double estimate_job_seconds(const Plan& plan, const JobPlan& job, double queue_seconds) {
+  double seconds = job.unlisted_run_count > 0 ? queue_seconds : 0;
   for (const RunPlan* run : job.runs) {
     const bool has_size = run->attempt != nullptr && !(run->is_critical && awaits_other_pilots(plan, *run));
-    RunSize size = has_size ? get_attempt_size(*run->attempt) : run->size;
-    seconds = std::max(seconds, predict_seconds(run->cost, size));
-    capacity += run->attempt != nullptr ? size.thread_count * size.speed : 0;
-    size.thread_count = std::max(size.thread_count,
-                                 size.worker_count * plan.cluster_size.thread_count / plan.cluster_size.worker_count);
-    min_seconds = std::max(min_seconds, predict_seconds(run->cost, size));
+    const RunSize size = has_size ? get_attempt_size(*run->attempt) : run->size;
+    // A run that would end after the makespan gains the threads of its workers as the others end.
+    RunSize whole_size = size;
+    whole_size.thread_count = std::max(size.thread_count, plan.get_whole_size(size.worker_count).thread_count);
+    seconds = std::max({seconds, run->attempt == nullptr ? queue_seconds : 0, predict_seconds(run->cost, whole_size),
+                        std::min(predict_seconds(run->cost, size), plan.makespan_seconds)});
   }
-  return std::max(min_seconds, std::min(std::max(seconds, job.thread_seconds / capacity), plan.makespan_seconds));
+  return seconds;
 }
 
-// For queued jobs: the users with work left share the cluster equally, and nobody submits more.
+// Assumes that the users with work left share the cluster equally, and that nobody submits more.
 void estimate_ends(Plan& plan) {
   std::vector<double> user_seconds;
-  for (const auto& [name, user] : plan.users) {
-    double& seconds = user_seconds.emplace_back();
-    for (const JobPlan* job : user.jobs) seconds += job->thread_seconds;
-  }
+  user_seconds.reserve(plan.users.size());
+  for (const auto& [name, user] : plan.users) user_seconds.push_back(user.thread_seconds);
   std::ranges::sort(user_seconds);
   std::vector<double> prefix_seconds(user_seconds.size() + 1);
   std::partial_sum(user_seconds.begin(), user_seconds.end(), prefix_seconds.begin() + 1);
-  const RunSize& cluster = plan.cluster_size;
 
   for (const auto& [name, user] : plan.users) {
     double thread_seconds = 0;
@@ -111,17 +104,18 @@ void estimate_ends(Plan& plan) {
       thread_seconds += job->thread_seconds;
       job->job->estimated_end_at.reset();
       const auto is_known = [](const RunPlan* run) { return run->cost.is_known; };
-      if (cluster.worker_count == 0 || std::ranges::none_of(job->runs, is_known)) continue;
-      std::optional<double> seconds = estimate_running_seconds(plan, *job);
-      if (!seconds && plan.is_fair) {
-        // While this user does `thread_seconds`, each other user does as much, or all of theirs.
-        const size_t finished_count = std::ranges::lower_bound(user_seconds, thread_seconds) - user_seconds.begin();
-        const double total_seconds =
-            prefix_seconds[finished_count] + thread_seconds * static_cast<double>(user_seconds.size() - finished_count);
-        seconds = total_seconds / (cluster.thread_count * cluster.speed);
-        for (const RunPlan* run : job->runs) seconds = std::max(*seconds, predict_seconds(run->cost, run->size));
-      }
-      if (seconds) job->job->estimated_end_at = plan.state.now + *seconds;
+      if (plan.cluster_size.worker_count == 0 || std::ranges::none_of(job->runs, is_known) ||
+          !(plan.is_fair || has_attempt(*job->job)))
+        continue;
+      // While this user does `thread_seconds`, each other user does as much, or all of theirs.
+      const size_t finished_count = std::ranges::lower_bound(user_seconds, thread_seconds) - user_seconds.begin();
+      const double total_seconds = plan.is_fair
+                                       ? prefix_seconds[finished_count] +
+                                             thread_seconds * static_cast<double>(user_seconds.size() - finished_count)
+                                       : job->thread_seconds;
+      const double queue_seconds =
+          plan.makespan_seconds * total_seconds / std::max(prefix_seconds.back(), kShortRunSeconds);
+      job->job->estimated_end_at = plan.state.now + estimate_job_seconds(plan, *job, queue_seconds);
     }
   }
 }

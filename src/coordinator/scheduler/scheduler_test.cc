@@ -222,6 +222,30 @@ TEST(PlanTest, EqualRunsGetSimilarSizesDespiteTheirPilotsTimings) {
   EXPECT_THAT(cluster.get_status(job_id).workers, SizeIs(AllOf(Ge(7), Le(8))));
 }
 
+TEST(PlanTest, ARunThatWaitsForMemoryEvictsASpreadRunLast) {
+  SimulatedCluster cluster(4, 1, kMemoryBytes);
+  constexpr uint64_t kWorkerTermCount = kMemoryBytes / kSimulatedBytesPerTerm;
+  cluster.state.options.critical_thread_fraction = 1;
+  SimulatedJob job{.term_count = kWorkerTermCount * 6 / 10, .thread_seconds = 2000};
+  job.settings.worker_count = 1;
+  const std::string growing_id = cluster.submit_job(job);
+  cluster.advance_time(1);
+  const std::string single_id = cluster.submit_job(job);
+  cluster.advance_time(1);
+  const std::string spread_id = cluster.submit_job(make_job("ada", 2000));
+  cluster.advance_time(20);
+  ASSERT_THAT(cluster.get_status(spread_id).workers, SizeIs(2));
+  ActiveJob& growing_job = cluster.state.active_jobs.at(growing_id);
+  growing_job.record->settings.worker_count.reset();
+  AttemptReport& report = *cluster.state.attempts.at(growing_job.runs.at(0).attempt_id).members.front().report;
+  report.phase = AttemptPhase::kWaitingForMemory;
+  report.required_memory_bytes = kMemoryBytes * 11 / 10;
+  cluster.advance_time(kSimulatedTickSeconds / 2);
+  EXPECT_THAT(cluster.get_status(single_id).message, HasSubstr("suspended"));
+  EXPECT_EQ(cluster.get_status(spread_id).message, "");
+  EXPECT_THAT(cluster.get_status(spread_id).workers, SizeIs(2));
+}
+
 TEST(PlanTest, ALargeRunDoesNotEvictAJobOfHigherPriority) {
   SimulatedCluster cluster(4, 4, kMemoryBytes);
   constexpr uint64_t kWorkerTermCount = kMemoryBytes / kSimulatedBytesPerTerm;

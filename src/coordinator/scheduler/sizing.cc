@@ -8,10 +8,10 @@ namespace {
 
 // A run is long if one thread would need this fraction of the makespan for it.
 constexpr double kLongRunFraction = 0.25;
-// The margin of a run's threads over those that end it at the makespan, since its forecast may be too low.
-constexpr double kThreadMargin = 1.25;
-// The same for the workers that hold its operator. The unplanned part of their memory adds to it.
+// The margin of the workers that hold a run's operator. The unplanned part of their memory adds to it.
 constexpr double kMemoryMargin = 1.1;
+// The margin of the threads' time that spreading costs. Without it, spread runs leave too few workers to the others.
+constexpr double kOverheadMargin = 1.3;
 // More workers are considered only if the speed rises at least with this power of their number.
 constexpr double kMinScalingExponent = 0.25;
 
@@ -32,11 +32,6 @@ struct SizedRun {
   }
 };
 
-RunSize get_whole_size(const Plan& plan, uint32_t worker_count) {
-  const RunSize& cluster = plan.cluster_size;
-  return {worker_count, worker_count * cluster.thread_count / cluster.worker_count, cluster.speed};
-}
-
 // `worker_bytes` has the plannable memory of the usable workers, in descending order.
 uint32_t count_required_workers(const Plan& plan, const std::vector<double>& worker_bytes, RunPlan& run) {
   // More workers are no remedy for the tables, and the attempt will show whether they fit.
@@ -44,7 +39,7 @@ uint32_t count_required_workers(const Plan& plan, const std::vector<double>& wor
     run.cost.operator_bytes = std::max(run.cost.operator_bytes, worker_bytes.front() / kMemoryMargin - 1);
     run.cost.table_bytes = 0;
   }
-  if (const auto count = run.job->get_record().settings.worker_count) return *count;
+  if (const auto count = run.get_fixed_count()) return *count;
   if (!plan.is_fair) return UINT32_MAX;
   uint32_t count = 0;
   for (double bytes = 0; count < worker_bytes.size() && bytes < kMemoryMargin * run.cost.operator_bytes; ++count) {
@@ -55,10 +50,10 @@ uint32_t count_required_workers(const Plan& plan, const std::vector<double>& wor
 
 std::vector<Option> list_options(const Plan& plan, const RunPlan& run) {
   const auto make_option = [&](uint32_t count) {
-    return Option{count, predict_seconds_with_margin(run.cost, get_whole_size(plan, count))};
+    return Option{count, predict_seconds_with_margin(run.cost, plan.get_whole_size(count))};
   };
   std::vector<Option> options{make_option(run.min_worker_count)};
-  if (run.job->get_record().settings.worker_count || options.back().seconds < kMinRemainingSeconds) return options;
+  if (run.get_fixed_count() || options.back().seconds < kMinRemainingSeconds) return options;
   for (uint32_t count = run.min_worker_count; count < plan.cluster_size.worker_count;) {
     count = std::min(count + 1 + count / 16, plan.cluster_size.worker_count);
     const Option option = make_option(count);
@@ -78,31 +73,27 @@ std::vector<SizedRun> list_sized_runs(Plan& plan) {
   for (RunPlan& run : plan.runs) {
     run.min_worker_count = std::min(count_required_workers(plan, worker_bytes, run), plan.cluster_size.worker_count);
     run.size = {run.min_worker_count, static_cast<double>(run.min_worker_count), plan.cluster_size.speed};
-    const bool is_paused =
-        !run.job->job->pause_reason.empty() || (run.run != nullptr && !run.run->pause_reason.empty());
-    if (run.cost.is_known && !is_paused) runs.push_back({&run, list_options(plan, run)});
+    if (run.cost.is_known && !run.is_paused()) runs.push_back({&run, list_options(plan, run)});
   }
   return runs;
 }
 
-// Bisects for the least time in which `thread_count` threads do the work of the jobs of `user`, or of all if that is
-// null, with the overhead of spreading the runs to end by then.
-double compute_makespan(const Plan& plan, const std::vector<SizedRun>& runs, const UserPlan* user,
-                        double thread_count) {
+// Bisects for the least time in which the cluster does the work of all jobs, with the overhead of spreading the runs to
+// end by then.
+double compute_makespan(const Plan& plan, const std::vector<SizedRun>& runs) {
   const double speed = plan.cluster_size.speed;
+  const double thread_count = plan.cluster_size.thread_count;
   double work_seconds = 0;
-  for (const JobPlan& job : plan.jobs) {
-    if (user == nullptr || job.user == user) work_seconds += job.thread_seconds / (thread_count * speed);
-  }
+  for (const JobPlan& job : plan.jobs) work_seconds += job.thread_seconds / (thread_count * speed);
   const auto compute_busy_seconds = [&](double max_seconds) {
     double overhead = 0;
     for (const SizedRun& sized : runs) {
       const RunPlan& run = *sized.run;
-      if ((user != nullptr && run.job->user != user) || run.job->get_record().settings.worker_count) continue;
       const Option& option = sized.choose_option(max_seconds);
-      if (option.worker_count == 1) continue;
-      overhead += option.seconds * get_whole_size(plan, option.worker_count).thread_count -
-                  predict_seconds(run.cost, {.speed = speed});
+      if (option.worker_count == 1 || run.get_fixed_count()) continue;
+      const RunSize size = plan.get_whole_size(option.worker_count);
+      overhead += kOverheadMargin *
+                  (predict_seconds(run.cost, size) * size.thread_count - predict_seconds(run.cost, {.speed = speed}));
     }
     return work_seconds + overhead / thread_count;
   };
@@ -116,21 +107,18 @@ double compute_makespan(const Plan& plan, const std::vector<SizedRun>& runs, con
 }
 
 bool is_long(const Plan& plan, const RunPlan& run) {
-  return run.job->get_record().priority == run.job->user->jobs.front()->get_record().priority &&
-         predict_seconds(run.cost, {.speed = plan.cluster_size.speed}) >
-             std::max(kLongRunFraction * plan.makespan_seconds, kShortRunSeconds);
+  return run.job->has_top_priority() && predict_seconds(run.cost, {.speed = plan.cluster_size.speed}) >
+                                            std::max(kLongRunFraction * plan.makespan_seconds, kShortRunSeconds);
 }
 
 // Returns the part of an equal share of the threads that the user's runs can use, and need to end early.
 double count_entitled_threads(const Plan& plan, const UserPlan& user) {
   double thread_count = 0;
-  double thread_seconds = 0;
   for (const JobPlan* job : user.jobs) {
     thread_count += static_cast<double>(job->unlisted_run_count);
     for (const RunPlan* run : job->runs) thread_count += run->cost.get_max_thread_count();
-    thread_seconds += job->thread_seconds;
   }
-  return std::min({thread_count, thread_seconds / (kLongRunFraction * plan.makespan_seconds),
+  return std::min({thread_count, user.thread_seconds / (kLongRunFraction * plan.makespan_seconds),
                    plan.cluster_size.thread_count / static_cast<double>(plan.users.size())});
 }
 
@@ -143,18 +131,11 @@ std::vector<RunPlan*> grant_sizes(Plan& plan, const std::vector<SizedRun>& runs)
   double unentitled_count = thread_count;
   for (const auto& [name, user] : plan.users)
     unentitled_count -= entitled_counts[&user] = count_entitled_threads(plan, user);
-  struct Grant {
-    double thread_count = 0;  // Still available.
-    double makespan_seconds = 0;
-  };
-  std::map<const UserPlan*, Grant> grants;
+  std::map<const UserPlan*, double> grants;  // The threads that are still available.
   for (const SizedRun& sized : runs) {
     const UserPlan* user = sized.run->job->user;
-    if (!grants.contains(user)) {
-      const double count = std::max(fraction * thread_count, unentitled_count + entitled_counts[user]);
-      grants[user] = {count, std::max(plan.makespan_seconds, compute_makespan(plan, runs, user, count))};
-    }
-    grants[user].thread_count -= sized.run->is_running();
+    grants.try_emplace(user, std::max(fraction * thread_count, unentitled_count + entitled_counts[user]));
+    grants[user] -= sized.run->is_running();
   }
   double total_count = thread_count;
   for (const auto& [user, count] : entitled_counts) total_count -= grants.contains(user) ? 0 : (1 - fraction) * count;
@@ -162,23 +143,22 @@ std::vector<RunPlan*> grant_sizes(Plan& plan, const std::vector<SizedRun>& runs)
   std::vector<RunPlan*> critical_runs;
   for (const SizedRun& sized : runs) {
     RunPlan& run = *sized.run;
-    Grant& grant = grants[run.job->user];
-    const double limit = std::floor(std::min(grant.thread_count + run.is_running(), total_count) + kUsageResolution);
+    double& grant = grants[run.job->user];
+    const double limit = std::floor(std::min(grant + run.is_running(), total_count) + kUsageResolution);
     if (limit < run.min_worker_count) continue;
-    const double max_worker_count = std::round(limit / get_whole_size(plan, 1).thread_count);
-    run.max_seconds = grant.makespan_seconds;
-    run.size = get_whole_size(plan, sized.choose_option(run.max_seconds, max_worker_count).worker_count);
-    if (run.size.worker_count == 1 || run.job->get_record().settings.worker_count) {
+    const double max_worker_count = std::round(limit / plan.get_whole_size(1).thread_count);
+    run.size = plan.get_whole_size(sized.choose_option(plan.makespan_seconds, max_worker_count).worker_count);
+    if (run.size.worker_count == 1 || run.get_fixed_count()) {
       run.size.thread_count = std::min(run.size.thread_count, run.cost.get_max_thread_count());
       const double count =
-          kThreadMargin * run.size.thread_count * predict_seconds(run.cost, run.size) / run.max_seconds;
+          run.size.thread_count * predict_seconds_with_margin(run.cost, run.size) / plan.makespan_seconds;
       run.size.thread_count = std::min({std::ceil(count), run.size.thread_count, limit});
     }
     // Workers that an attempt does not have are not charged, since it may never get them.
     const double charged_count = std::min(
         run.size.thread_count,
-        get_whole_size(plan, run.is_running() ? run.attempt->members.size() : run.size.worker_count).thread_count);
-    grant.thread_count -= charged_count - run.is_running();
+        plan.get_whole_size(run.is_running() ? run.attempt->members.size() : run.size.worker_count).thread_count);
+    grant -= charged_count - run.is_running();
     total_count -= charged_count;
     run.is_critical = true;
     critical_runs.push_back(&run);
@@ -191,7 +171,7 @@ std::vector<RunPlan*> grant_sizes(Plan& plan, const std::vector<SizedRun>& runs)
 std::vector<RunPlan*> size_runs(Plan& plan) {
   if (plan.cluster_size.worker_count == 0) return {};
   std::vector<SizedRun> runs = list_sized_runs(plan);
-  plan.makespan_seconds = compute_makespan(plan, runs, nullptr, plan.cluster_size.thread_count);
+  plan.makespan_seconds = compute_makespan(plan, runs);
   std::erase_if(runs, [&](const SizedRun& sized) { return !plan.is_fair || !is_long(plan, *sized.run); });
   if (runs.empty()) return {};
   // Spread runs keep their grants, and the others follow longest first.
@@ -202,8 +182,8 @@ std::vector<RunPlan*> size_runs(Plan& plan) {
   // Those that need the largest fraction of a worker's threads or memory are placed first.
   const double worker_bytes = std::ranges::max_element(plan.workers, {}, &WorkerPlan::plannable_bytes)->plannable_bytes;
   std::ranges::stable_sort(critical_runs, std::greater(), [&](const RunPlan* run) {
-    return std::max(run->size.thread_count / get_whole_size(plan, 1).thread_count,
-                    kThreadMargin * run->cost.operator_bytes / worker_bytes);
+    return std::max(run->size.thread_count / plan.get_whole_size(1).thread_count,
+                    kMemoryMargin * run->cost.operator_bytes / worker_bytes);
   });
   return critical_runs;
 }

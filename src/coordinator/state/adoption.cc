@@ -17,12 +17,9 @@ bool awaits_order(const ActiveAttempt& attempt, const MemberState& member) {
 
 void resolve_attempt(ClusterState& state, ActiveAttempt& attempt) {
   std::vector<const WorkerState*> departed_workers;
-  // The last leader may have put other runs on its workers, so a lack of memory at this step is no reason to refuse.
-  attempt.shared_step_index = 0;
   for (const MemberState& member : attempt.members) {
-    if (member.report) {
-      attempt.shared_step_index = std::max(*attempt.shared_step_index, member.report->step_index);
-    } else if (member.share == 0 && has_completed_resize(attempt)) {
+    if (member.report) continue;
+    if (member.share == 0 && has_completed_resize(attempt)) {
       // Until the resize is complete, a leaving member holds terms.
       departed_workers.push_back(member.worker);
     } else if (!awaits_order(attempt, member)) {

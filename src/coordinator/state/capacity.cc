@@ -12,7 +12,6 @@ namespace paulimesh {
 namespace {
 
 constexpr double kMemoryGrowthFactor = 1.5;
-constexpr double kPlannableFraction = 0.85;
 
 // Keeps the `count` largest values, and returns their sum.
 uint64_t sum_largest(std::vector<uint64_t>& values, size_t count) {
@@ -52,17 +51,15 @@ void handle_capacity_error(ClusterState& state, const JobRecord& record, ActiveR
   uint32_t worker_count = 0;
   uint64_t worker_memory_bytes = 0;
   uint64_t granted_bytes = 0;
+  bool shared_workers = false;
   for (const MemberState& member : attempt.members) {
     if (member.is_joining && !(member.report && member.report->epoch == attempt.plan->epoch)) continue;
     ++worker_count;
+    shared_workers |= member.report && !member.report->has_exclusive_worker;
     worker_memory_bytes += get_plannable_bytes(*member.worker);
     granted_bytes += std::max(member.memory_bytes, member.report ? member.report->required_memory_bytes : 0);
   }
   const JobCapacity capacity = get_job_capacity(state, record);
-  // `shared_step_index` is a reported step, which lags by several if steps are shorter than a heartbeat.
-  constexpr double kMaxReportDelaySeconds = 3;
-  const bool shared_workers = attempt.shared_step_index && (error.step_index <= *attempt.shared_step_index + 1 ||
-                                                            state.now <= attempt.shared_at + kMaxReportDelaySeconds);
   const bool had_exclusive_workers = !shared_workers || run.min_memory_bytes >= capacity.memory_bytes;
   const bool had_all_resources = error.kind == CapacityKind::kIndexCeiling
                                      ? worker_count >= capacity.worker_count

@@ -74,15 +74,12 @@ struct ActiveAttempt {
   Directive directive = Directive::kRun;
   bool ignore_memory_estimate = false;
   bool is_short = false;     // It was started to share a thread with other runs of its job.
-  bool is_trial = false;     // This leader started it before its forecast.
   bool saves_early = false;  // It has been critical; see scheduler/sizing.h.
   double started_at = 0;
   double epoch_started_at = 0;
   std::optional<uint64_t> resized_step_index;
   std::optional<double> interrupted_at;
-  std::string lost_worker;                    // A member that was evicted or has restarted.
-  std::optional<uint64_t> shared_step_index;  // The last step during which another attempt used one of its workers.
-  double shared_at = 0;                       // The time at which `shared_step_index` was last set.
+  std::string lost_worker;  // A member that was evicted or has restarted.
 
   // Saves.
   std::map<uint64_t, std::map<uint32_t, SavedPart>> parts;  // By step and part index, until all have arrived.
@@ -116,6 +113,7 @@ struct ActiveRun {
   uint32_t interruption_count = 0;  // Since the run last advanced.
   uint64_t max_step_index = 0;
   uint32_t failure_count = 0;
+  uint32_t failed_replay_count = 0;
   RunRecovery recovery;
   std::optional<double> data_missing_since;
   std::string pause_reason;  // Why it cannot run on the present workers; the job is then paused.

@@ -147,9 +147,7 @@ void finish_loading(ClusterState& state) {
     if (job == state.jobs.end() || !is_retained(job->second.record, record_id)) obsolete_job_ids.push_back(record_id);
   }
   for (const std::string& job_id : obsolete_job_ids) delete_checkpoints(state, job_id);
-  for (const auto& [job_id, files] : state.files) {
-    if (!state.jobs.contains(job_id)) state.jobs_with_changed_files.insert(job_id);
-  }
+  for (const auto& [job_id, files] : state.files) state.jobs_with_changed_files.insert(job_id);
 }
 
 void delete_orphan_blob(ClusterState& state, const std::string& name) {

@@ -55,7 +55,7 @@ std::string describe_wait(const ActiveJob& job) {
 std::string describe_save_delay(const ClusterState& state, const JobRecord& record,
                                 const CheckpointRecord& checkpoint) {
   return fmt::format("layer {} is not saved until another machine has a copy ({})", checkpoint.layer,
-                     describe_copy_obstacle(state, record, checkpoint).value_or("copying is in progress"));
+                     describe_copy_failure(state, record, checkpoint).value_or("copying is in progress"));
 }
 
 // Returns a suffix for the message of a run that goes on because the save of its suspension has failed.

@@ -30,10 +30,13 @@ void end_session(ClusterState& state, WorkerState& worker) {
 }
 
 void evict_worker(ClusterState& state, WorkerState& worker) {
+  add_event(state, "worker_evicted",
+            {{"worker", worker.get_name()},
+             {"memory_used_bytes", worker.report.memory_used_bytes},
+             {"machine_available_bytes", worker.report.machine_available_bytes}});
   end_session(state, worker);
   worker.record.was_up = false;
   store_worker(state, worker);
-  add_event(state, "worker_evicted", {{"worker", worker.get_name()}});
 }
 
 void check_registration(const ClusterState& state, const SessionKey& key, const Registration& registration) {

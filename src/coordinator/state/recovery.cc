@@ -99,6 +99,15 @@ std::string describe_report(const MemberState& member) {
   return fmt::format("{}: {}", member.worker->get_name(), member.report->message);
 }
 
+// Whether every member has ended, or has reported since the first call for the attempt.
+bool has_reports_after_failure(const ClusterState& state, ActiveAttempt& attempt) {
+  if (!attempt.interrupted_at) attempt.interrupted_at = state.now;
+  return std::ranges::all_of(attempt.members, [&](const MemberState& member) {
+    return (member.report && has_ended(member.report->phase)) ||
+           member.worker->heartbeat_at > *attempt.interrupted_at + kCauseDelaySeconds;
+  });
+}
+
 // Returns why the attempt cannot go on, once it is clear which of its workers are alive.
 std::optional<std::string> find_interruption(ClusterState& state, ActiveAttempt& attempt) {
   if (!attempt.lost_worker.empty()) return fmt::format("worker {} was lost", attempt.lost_worker);
@@ -109,12 +118,7 @@ std::optional<std::string> find_interruption(ClusterState& state, ActiveAttempt&
     if (silent == attempt.members.end() || state.now < deadline) return std::nullopt;
     return fmt::format("worker {} did not take up its order", silent->worker->get_name());
   }
-  if (!attempt.interrupted_at) attempt.interrupted_at = state.now;
-  const bool has_all_reports = std::ranges::all_of(attempt.members, [&](const MemberState& member) {
-    return (member.report && has_ended(member.report->phase)) ||
-           member.worker->heartbeat_at > *attempt.interrupted_at + kCauseDelaySeconds;
-  });
-  if (!has_all_reports) return std::nullopt;
+  if (!has_reports_after_failure(state, attempt)) return std::nullopt;
   isolate_unreachable_worker(state, attempt);
   return describe_report(*interrupted);
 }
@@ -181,7 +185,7 @@ void handle_capacity_report(ClusterState& state, ActiveJob& job, uint32_t run_in
   const bool is_replay_at_limit =
       run.refusal && error.step_index >= run.refusal->step_index &&
       (error.kind == CapacityKind::kPartitionCapacity || capacity.memory_bytes >= capacity.full_memory_bytes);
-  if (is_replay_at_limit && (error.kind == CapacityKind::kPartitionCapacity || ++run.failure_count > 1)) {
+  if (is_replay_at_limit && (error.kind == CapacityKind::kPartitionCapacity || ++run.failed_replay_count > 1)) {
     // Not even the operator before the step can be held.
     RunOutcome outcome{run.result ? *run.result : RunResult(), report.statistics, run.refusal};
     job.results.final_files.erase(run_index);
@@ -210,7 +214,9 @@ nlohmann::json update_attempt(ClusterState& state, ActiveJob& job, uint32_t run_
       return {{"code", "internal_error"}, {"message", describe_report(*member)}};
     recover_run(state, job, run_index, describe_report(*member));
   } else if (const MemberState* limited = find_phase(attempt, AttemptPhase::kCapacityExceeded)) {
-    handle_capacity_report(state, job, run_index, *limited);
+    // The member that ran out of memory may be another one, and only it knows whether it shared its worker.
+    if (!attempt.lost_worker.empty() || has_reports_after_failure(state, attempt))
+      handle_capacity_report(state, job, run_index, *limited);
   } else if (has_ended_in(attempt, AttemptPhase::kFinished)) {
     complete_run(state, job, run_index, *find_phase(attempt, AttemptPhase::kFinished));
   } else if (has_ended_in(attempt, AttemptPhase::kStopped)) {

@@ -5,6 +5,7 @@
 #include "coordinator/state/file_catalog.h"
 #include "coordinator/state/job_lifecycle.h"
 #include "coordinator/state/membership.h"
+#include "coordinator/state/recovery.h"
 #include "coordinator/state/replication.h"
 #include "coordinator/state/simulated_cluster.h"
 
@@ -218,6 +219,25 @@ TEST_F(RecoveryTest, NewLeaderReportsNoCompleteReplicationWhileCopiesAreMissing)
   expect_two_copies();
 }
 
+TEST_F(RecoveryTest, KeepsFilesWithoutAManifestUntilAllRecordsAreRead) {
+  SimulatedJob job;
+  job.settings.keep_operator = true;
+  start_job(2, job);
+  ASSERT_TRUE(cluster.run_until_state(job_id, JobState::kSucceeded));
+  const std::string name = make_file_name(cluster.state, job_id, "terms");
+  cluster.kill_worker("w0");
+  cluster.workers.at("w0").files.insert(name);
+  cluster.restart_worker("w0");
+  cluster.replace_leader();
+  cluster.state.has_loaded_finished_jobs = false;
+  cluster.advance_time(10);
+  EXPECT_EQ(count_live_copies(name), 1);
+  finish_loading(cluster.state);
+  cluster.advance_time(1);
+  EXPECT_EQ(count_live_copies(name), 0);
+  expect_two_copies();
+}
+
 TEST_F(RecoveryTest, DeletesOrphansOfItsOwnStoreOnly) {
   const std::string foreign_name = "ffffffff-0000000000000009-result";
   cluster.workers.at("w0").files = {foreign_name, make_file_name(cluster.state, "0000000000000009", "result")};
@@ -244,6 +264,26 @@ TEST(CapacityTest, RefusesOnlyWhatTheWholeClusterCannotHold) {
   EXPECT_EQ(cluster.get_status(larger_id).state, JobState::kRefused);
   EXPECT_EQ(cluster.get_status(larger_id).layer, 13);  // 13 of 20 steps give 97.5% of the memory.
   EXPECT_EQ(find_checkpoint(cluster.state, larger_id, 0)->layer, 13);
+}
+
+TEST(CapacityTest, RefusesOnlyIfEveryMemberReportsAnExclusiveWorker) {
+  for (const bool is_exclusive : {false, true}) {
+    SimulatedCluster cluster(2, 1, kMemoryBytes);
+    SimulatedJob job{.thread_seconds = 100};
+    job.settings.worker_count = 2;
+    cluster.submit_job(job);
+    cluster.advance_time(10);
+    std::vector<MemberState>& members = cluster.state.attempts.begin()->second.members;
+    members[0].report->phase = AttemptPhase::kCapacityExceeded;
+    members[0].report->capacity_error.emplace().kind = CapacityKind::kMemory;
+    update_runs(cluster.state);
+    ASSERT_EQ(cluster.state.attempts.size(), 1) << "the second member's report is outdated";
+    members[1].report = members[0].report;
+    members[1].report->has_exclusive_worker = is_exclusive;
+    update_runs(cluster.state);
+    EXPECT_TRUE(cluster.state.attempts.empty());
+    EXPECT_EQ(cluster.state.active_jobs.begin()->second.runs.at(0).refusal.has_value(), is_exclusive);
+  }
 }
 
 TEST(CapacityTest, PausesInsteadOfRefusingWhileWorkersAreDown) {

@@ -149,7 +149,8 @@ bool reconcile_job_files(ClusterState& state, const std::string& job_id) {
         state.jobs_with_missing_copies.insert(job_id);
         continue;
       }
-    } else if (is_durable && is_garbage(state, files, name)) {
+    } else if (is_durable && state.has_loaded_finished_jobs && is_garbage(state, files, name)) {
+      // Until all records are read, the file's manifest may be stored under a damaged key.
       for (WorkerState* holder : file.holders) {
         if (holder->files_to_delete.insert(name).second) mark_worker_changed(state, *holder);
       }

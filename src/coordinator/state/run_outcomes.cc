@@ -5,7 +5,7 @@
 #include "coordinator/state/attempts.h"
 #include "coordinator/state/checkpoints.h"
 #include "coordinator/state/file_catalog.h"
-#include "engine/result_codec.h"
+#include "engine/state/result_codec.h"
 
 namespace paulimesh {
 namespace {

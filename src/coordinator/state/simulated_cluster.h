@@ -30,7 +30,10 @@ struct SimulatedJob {
   double save_interval_seconds = 5;
   double forecast_factor = 1;  // Of the pilot's figures over the true ones; 0 if the pilot fails.
   std::vector<std::string> run_digests{};
-  double step_growth = 0;             // The ratio of successive steps' term counts; 0 for linear growth.
+  double step_growth = 0;      // The ratio of successive steps' term counts; 0 for linear growth.
+  double growth_exponent = 0;  // If positive, the term count is this power of the step index instead.
+  double run_growth =
+      1;  // The ratio of successive runs' sizes, as in a list of cutoffs. The other fields are the last run's.
   double growth_estimate_factor = 1;  // Of a member's estimate of the next step's new terms over the true count.
   double pilot_seconds = 0;
   uint64_t layers_per_step = 1;
@@ -44,6 +47,8 @@ struct SimulatedJob {
   // Both are after `step_index` steps.
   [[nodiscard]] uint64_t get_term_count(uint64_t step_index) const;
   [[nodiscard]] double get_completed_work(uint64_t step_index) const;
+  [[nodiscard]] SimulatedJob select_run(uint32_t run_index) const;
+  [[nodiscard]] RunForecast make_run_forecast() const;
   [[nodiscard]] ForecastReport make_forecast(const ForecastOrder& order) const;
 };
 
@@ -135,6 +140,7 @@ class SimulatedCluster {
  private:
   struct Run {
     AttemptPlan plan;
+    SimulatedJob job;
     uint64_t step_index = 0;
     double term_fraction = 1;  // Differs from 1 after terms were lost, repeated or taken from another layer.
     double work = 0;
@@ -160,8 +166,7 @@ class SimulatedCluster {
   void save_run(Run& run);
   void report_run(Run& run, AttemptPhase phase);
   [[nodiscard]] const AttemptOrder* find_order(const std::string& worker_name, uint64_t attempt_id) const;
-  [[nodiscard]] uint64_t get_term_count(const Run& run, uint64_t step_index) const;
-  [[nodiscard]] bool exceeds_partition_capacity(const Run& run) const;
+  static bool exceeds_partition_capacity(const Run& run);
 
   std::map<uint64_t, Run> runs_;
   std::multimap<double, std::function<void()>> messages_;  // By the time of arrival.

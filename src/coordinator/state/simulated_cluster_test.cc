@@ -206,16 +206,17 @@ void SimulatedCluster::send_heartbeat(SimulatedWorker& worker) {
   worker.ended_attempts.fill_heartbeat(heartbeat);
   worker.pending_sequence_number = heartbeat.sequence_number;
   worker.heartbeat_deadline = state.now + kReplyTimeoutSeconds;
-  send_message([this, &worker, heartbeat] {
+  const auto message = std::make_shared<const Heartbeat>(std::move(heartbeat));
+  send_message([this, &worker, message] {
     // A connection does not outlive the process that opened it.
-    if (!worker.is_alive || heartbeat.key.incarnation != std::to_string(worker.incarnation)) return;
+    if (!worker.is_alive || message->key.incarnation != std::to_string(worker.incarnation)) return;
     bool needs_update = false;
-    send_message([&worker, heartbeat, reply = apply_heartbeat(state, heartbeat, needs_update)] {
-      if (worker.pending_sequence_number != heartbeat.sequence_number) return;
+    send_message([&worker, message, reply = apply_heartbeat(state, *message, needs_update)] {
+      if (worker.pending_sequence_number != message->sequence_number) return;
       worker.pending_sequence_number = 0;
       worker.has_registered = !reply.needs_registration;
       if (!worker.has_registered) return;
-      worker.ended_attempts.remove_saved(heartbeat, reply);
+      worker.ended_attempts.remove_saved(*message, reply);
       worker.file_changes.clear();
     });
   });
@@ -225,6 +226,7 @@ void SimulatedCluster::send_desired_state(SimulatedWorker& worker) {
   const SessionKey key{worker.identity.worker.name, std::to_string(worker.incarnation), state.cluster.leader_term};
   const WorkerState* session = find_session(state, key);
   if (session == nullptr || !worker.has_registered || state.adoption_deadline || !worker.receives_orders) return;
+  if (worker.applied_version == std::pair(key.leader_term, session->version)) return;
   send_message([this, &worker, key, version = std::pair(key.leader_term, session->version),
                 desired = build_desired_state(state, *session, {})] {
     if (!worker.is_alive || key.incarnation != std::to_string(worker.incarnation) || version < worker.applied_version) {
@@ -246,7 +248,9 @@ void SimulatedCluster::apply_desired_state(SimulatedWorker& worker, const Desire
                 [&](const auto& entry) { return !find_order(worker.identity.worker.name, entry.first); });
   for (const AttemptOrder& order : worker.orders) {
     worker.reports[order.plan.attempt_id].attempt_id = order.plan.attempt_id;
-    runs_.try_emplace(order.plan.attempt_id, Run{.plan = order.plan, .saved_at = -1});
+    if (runs_.contains(order.plan.attempt_id)) continue;
+    runs_[order.plan.attempt_id] = {
+        .plan = order.plan, .job = jobs.at(order.plan.job_id).select_run(order.plan.run_index), .saved_at = -1};
   }
   for (const std::string& name : desired.files_to_delete) worker.files.erase(name);
   for (const FileLocation& location : desired.files_to_copy) {

@@ -27,17 +27,27 @@ uint64_t get_available_bytes(const SimulatedWorker& worker, const AttemptOrder& 
 
 uint64_t SimulatedJob::get_term_count(uint64_t step_index) const {
   step_index = std::min(step_index, step_count);
+  if (growth_exponent > 0) return term_count * std::pow(static_cast<double>(step_index) / step_count, growth_exponent);
   if (step_growth == 0) return term_count * step_index / step_count;
   return static_cast<uint64_t>(static_cast<double>(term_count) / std::pow(step_growth, step_count - step_index));
 }
 
 double SimulatedJob::get_completed_work(uint64_t step_index) const {
+  if (growth_exponent > 0)
+    return thread_seconds * std::pow(static_cast<double>(step_index) / step_count, growth_exponent + 1);
   if (step_growth == 0) return thread_seconds * step_index * (step_index + 1) / (step_count * (step_count + 1));
   return thread_seconds * (std::pow(step_growth, step_index) - 1) / (std::pow(step_growth, step_count) - 1);
 }
 
-ForecastReport SimulatedJob::make_forecast(const ForecastOrder& order) const {
-  if (forecast_factor == 0) return {.order = order};
+SimulatedJob SimulatedJob::select_run(uint32_t run_index) const {
+  const double divisor = std::pow(run_growth, settings.run_count - 1 - run_index);
+  SimulatedJob job = *this;
+  job.term_count = static_cast<uint64_t>(static_cast<double>(term_count) / divisor);
+  job.thread_seconds /= divisor;
+  return job;
+}
+
+RunForecast SimulatedJob::make_run_forecast() const {
   const double peak_term_count = forecast_factor * static_cast<double>(term_count);
   RunForecast run{.thread_seconds = timing_factor * forecast_factor * thread_seconds,
                   .peak_stored_term_count = peak_term_count,
@@ -50,21 +60,25 @@ ForecastReport SimulatedJob::make_forecast(const ForecastOrder& order) const {
   for (uint64_t step_index = 0; step_index <= step_count; ++step_index) {
     run.time_fractions.push_back(get_completed_work(step_index) / thread_seconds);
   }
-  return {.order = order, .forecast = {.truncations = {{run, run.thread_seconds}}}};
+  return run;
 }
 
-uint64_t SimulatedCluster::get_term_count(const Run& run, uint64_t step_index) const {
-  return jobs.at(run.plan.job_id).get_term_count(step_index);
+ForecastReport SimulatedJob::make_forecast(const ForecastOrder& order) const {
+  ForecastReport report{.order = order};
+  for (uint32_t index = 0; forecast_factor > 0 && index < (run_growth == 1 ? 1 : settings.run_count); ++index) {
+    const RunForecast run = select_run(index).make_run_forecast();
+    report.forecast.truncations.push_back({run, run.thread_seconds});
+  }
+  return report;
 }
 
 void SimulatedCluster::add_transfer_time(Run& run, double term_fraction, double bytes_per_second) {
-  const double bytes = term_fraction * kSimulatedBytesPerTerm * get_term_count(run, run.step_index);
+  const double bytes = term_fraction * kSimulatedBytesPerTerm * run.job.get_term_count(run.step_index);
   run.busy_until = std::max(run.busy_until, state.now) + bytes / bytes_per_second;
 }
 
-bool SimulatedCluster::exceeds_partition_capacity(const Run& run) const {
-  return get_term_count(run, run.step_index + 1) >
-         jobs.at(run.plan.job_id).settings.partition_capacity.value_or(UINT64_MAX);
+bool SimulatedCluster::exceeds_partition_capacity(const Run& run) {
+  return run.job.get_term_count(run.step_index + 1) > run.job.settings.partition_capacity.value_or(UINT64_MAX);
 }
 
 // Returns false if a file is on no live worker.
@@ -122,16 +136,17 @@ void SimulatedCluster::report_run(Run& run, AttemptPhase phase) {
     if (order == nullptr) continue;
     AttemptReport& report = workers.at(member.worker.name).reports.at(run.plan.attempt_id);
     report.phase = phase;
+    report.has_exclusive_worker = workers.at(member.worker.name).orders.size() == 1;
     report.step_index = report.layer = run.step_index;
-    report.step_count = jobs.at(run.plan.job_id).step_count;
-    report.layer_count = jobs.at(run.plan.job_id).layers_per_step * report.step_count;
-    report.term_count = report.stored_term_count = get_term_count(run, run.step_index);
+    report.step_count = run.job.step_count;
+    report.layer_count = run.job.layers_per_step * report.step_count;
+    report.term_count = report.stored_term_count = run.job.get_term_count(run.step_index);
     report.memory_bytes = run.has_ended ? 0 : member.share * kSimulatedBytesPerTerm * report.term_count;
-    const SimulatedJob& job = jobs.at(run.plan.job_id);
+    const SimulatedJob& job = run.job;
     const double new_term_count =
         job.growth_estimate_factor * (job.get_term_count(run.step_index + 1) - report.term_count);
     report.required_memory_bytes = member.share * kSimulatedBytesPerTerm * (report.term_count + new_term_count);
-    report.step_seconds = report.busy_seconds = run.step_seconds;
+    report.step_seconds = run.step_seconds;
     const double completed_work = job.get_completed_work(run.step_index);
     report.step_thread_seconds =
         run.step_seconds > 0 ? job.timing_factor * (completed_work - job.get_completed_work(run.step_index - 1)) : 0;
@@ -162,7 +177,7 @@ void SimulatedCluster::report_run(Run& run, AttemptPhase phase) {
           .step_index = run.step_index,
           .layer = run.step_index,
           .term_count = report.term_count,
-          .required_count = get_term_count(run, run.step_index + 1)};
+          .required_count = run.job.get_term_count(run.step_index + 1)};
     }
   }
 }
@@ -175,8 +190,14 @@ void SimulatedCluster::save_run(Run& run) {
   for (uint32_t rank = 0; rank < part_count; ++rank) {
     SimulatedWorker& worker = workers.at(run.plan.members[rank].worker.name);
     const std::string name = fmt::format("{}{}-{}-{}", run.plan.file_prefix, run.plan.epoch, run.step_index, rank);
-    SavedPart part{
-        run.plan.epoch, run.step_index, run.step_index, get_term_count(run, run.step_index), rank, part_count, {}, {}};
+    SavedPart part{run.plan.epoch,
+                   run.step_index,
+                   run.step_index,
+                   run.job.get_term_count(run.step_index),
+                   rank,
+                   part_count,
+                   {},
+                   {}};
     if (!worker.has_disk_error) {
       part.term_file.name = *worker.files.insert(name).first;
       part.term_file.size =
@@ -190,7 +211,7 @@ void SimulatedCluster::save_run(Run& run) {
 }
 
 void SimulatedCluster::advance_run(Run& run) {
-  const SimulatedJob& job = jobs.at(run.plan.job_id);
+  const SimulatedJob& job = run.job;
   const AttemptOrder* first_order = find_order(run.plan.members.front().worker.name, run.plan.attempt_id);
   const bool is_new_epoch = first_order != nullptr && (run.saved_at < 0 || first_order->plan.epoch > run.plan.epoch);
   // Until all members have the order for a resize, they go on in the present epoch.
@@ -240,7 +261,7 @@ void SimulatedCluster::advance_run(Run& run) {
 }
 
 void SimulatedCluster::compute_step(Run& run, double speed) {
-  const SimulatedJob& job = jobs.at(run.plan.job_id);
+  const SimulatedJob& job = run.job;
   const double step_work = job.get_completed_work(run.step_index + 1) - job.get_completed_work(run.step_index);
   const double doubling_count = std::log2(run.plan.members.size());
   speed /= 1 + doubling_count * (job.spread_work_fraction + job.spread_step_seconds * speed / step_work);

@@ -99,14 +99,13 @@ void track_waiting_run(const ClusterState& state, const JobRecord& record, Activ
     // It waits for its turn or is paused, so that no retry is due.
     if (state.now > std::max(run.retry_at, run.waiting_since) + kRestartMarginSeconds) stall_reason.clear();
   } else if (run.pending_checkpoint && state.now > run.waiting_since + kStallSeconds) {
-    if (const auto obstacle = describe_copy_obstacle(state, record, *run.pending_checkpoint)) {
-      stall_reason = fmt::format("saving the final operator needs a copy on another machine ({})", *obstacle);
-    }
+    const auto cause = describe_copy_failure(state, record, *run.pending_checkpoint);
+    stall_reason = cause ? fmt::format("saving the final operator needs a copy on another machine ({})", *cause) : "";
   }
 }
 
-std::optional<std::string> describe_copy_obstacle(const ClusterState& state, const JobRecord& record,
-                                                  const CheckpointRecord& checkpoint) {
+std::optional<std::string> describe_copy_failure(const ClusterState& state, const JobRecord& record,
+                                                 const CheckpointRecord& checkpoint) {
   const uint32_t copy_count = get_required_copy_count(state, record.settings.copy_count);
   const auto blocked_file = std::ranges::find_if(checkpoint.files, [&](const FileReference& file) {
     return count_copies(state, file.name) < copy_count && !is_being_copied(state, file.name);

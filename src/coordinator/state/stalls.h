@@ -21,7 +21,7 @@ void track_interruption(const ClusterState& state, ActiveRun& run, const ActiveA
 void track_waiting_run(const ClusterState& state, const JobRecord& record, ActiveRun& run);
 
 // Returns why a file of `checkpoint` lacks copies that no worker is making, or nothing if all are under way.
-std::optional<std::string> describe_copy_obstacle(const ClusterState& state, const JobRecord& record,
-                                                  const CheckpointRecord& checkpoint);
+std::optional<std::string> describe_copy_failure(const ClusterState& state, const JobRecord& record,
+                                                 const CheckpointRecord& checkpoint);
 
 }  // namespace paulimesh

@@ -1,9 +1,9 @@
 #include <algorithm>
-#include <array>
 #include <bit>
 #include <cmath>
 #include <map>
 
+#include "circuit/states/state_rotations.h"
 #include "engine/correction/reference_model.h"
 
 namespace paulimesh::correction {
@@ -13,21 +13,11 @@ namespace {
 constexpr size_t kLargeBlockSize = 6;
 constexpr size_t kLargeBlockCount = 4;
 constexpr size_t kSmallBlockSize = 4;
-constexpr uint32_t kHalfIndexCount = 1 << kLargeBlockSize;
 
 // Here a qubit is a pair of anticommuting modes, whatever strings they stand for.
 using Qubits = std::vector<uint32_t>;
 // For each qubit, the total angle of the gates that it shares with each other qubit.
 using Couplings = std::vector<std::map<uint32_t, double>>;
-
-// Returns p with generator x string = i^p x product. Bit m of an argument stands for mode m of a block.
-uint32_t compute_product_phase(uint32_t generator, uint32_t string) {
-  const auto count_pairs = [](uint32_t odd_modes, uint32_t even_modes) {
-    return static_cast<uint32_t>(std::popcount(odd_modes >> 1 & even_modes & 0x55555555));
-  };
-  return count_pairs(generator, generator) + count_pairs(string, string) -
-         count_pairs(generator ^ string, generator ^ string) + 2 * count_pairs(generator, string);
-}
 
 class BlockModel final : public ReferenceModel {
  public:
@@ -75,26 +65,8 @@ class BlockModel final : public ReferenceModel {
 
   void rotate_state(uint32_t entry, double cosine, double sine, ReferenceState& state) const override {
     const size_t block = find_block(entry);
-    const uint32_t generator = entry - get_offset(block);
-    const uint32_t index_count = first_entries_[block + 1] - get_offset(block);
-    double* values = &state[get_offset(block)];
-    // The phase is a sum over qubits, so the two halves of an index contribute separately.
-    std::array<uint32_t, kHalfIndexCount> low_phases{};
-    for (uint32_t low = 0; low < kHalfIndexCount; ++low) {
-      low_phases[low] = compute_product_phase(generator % kHalfIndexCount, low);
-    }
-    for (uint32_t first = 0; first < index_count; first += kHalfIndexCount) {
-      const uint32_t high_phase = compute_product_phase(generator / kHalfIndexCount, first / kHalfIndexCount);
-      for (uint32_t index = first; index < std::min(index_count, first + kHalfIndexCount); ++index) {
-        const uint32_t phase = 1 + high_phase + low_phases[index - first];
-        const uint32_t partner = index ^ generator;
-        if (phase % 2 != 0 || partner < index) continue;
-        const double signed_sine = (phase & 2) != 0 ? -sine : sine;
-        const double value = values[index];
-        values[index] = cosine * value + signed_sine * values[partner];
-        values[partner] = cosine * values[partner] - signed_sine * value;
-      }
-    }
+    const uint32_t offset = get_offset(block);
+    rotate_pauli_table(entry - offset, cosine, sine, std::span(state).first(first_entries_[block + 1]).subspan(offset));
   }
 
  private:

@@ -6,16 +6,11 @@
 
 #include <boost/pending/disjoint_sets.hpp>
 
+#include "circuit/states/state_rotations.h"
 #include "engine/correction/reference_model.h"
 
 namespace paulimesh::correction {
 namespace {
-
-void rotate_pair(double cosine, double sine, double& first, double& second) {
-  const double rotated_first = cosine * first + sine * second;
-  second = cosine * second - sine * first;
-  first = rotated_first;
-}
 
 // A string of odd length stands for its product with the auxiliary mode, which follows all others and belongs to the
 // last group.
@@ -75,18 +70,8 @@ class GaussianModel final : public ReferenceModel {
   void rotate_state(uint32_t entry, double cosine, double sine, ReferenceState& state) const override {
     const auto [first, second] = get_mode_pair(entry);
     const uint32_t group = layouts[first].group;
-    for (uint32_t other = group_starts_[group]; other < first; ++other) {
-      rotate_pair(cosine, sine, state[get_entry(other, first)], state[get_entry(other, second)]);
-    }
-    // The covariance matrix is antisymmetric, and only the entries above its diagonal are stored.
-    for (uint32_t other = first + 1; other < second; ++other) {
-      rotate_pair(cosine, -sine, state[get_entry(first, other)], state[get_entry(other, second)]);
-    }
-    const size_t row_length = group_starts_[group + 1] - (second + 1);
-    if (row_length == 0) return;  // `second` may be the auxiliary mode, which has no layout.
-    double* first_row = state.data() + get_entry(first, second + 1);
-    double* second_row = state.data() + get_entry(second, second + 1);
-    for (size_t index = 0; index < row_length; ++index) rotate_pair(cosine, sine, first_row[index], second_row[index]);
+    rotate_covariances(group_starts_[group], group_starts_[group + 1], first, second, cosine, sine,
+                       [&](uint32_t row, uint32_t column) -> double& { return state[get_entry(row, column)]; });
   }
 
  private:

@@ -74,11 +74,6 @@ AnticommutationMasks::AnticommutationMasks(const ReferenceModel& model, std::spa
   }
 }
 
-bool has_basis_change(const GrowthStep& step) {
-  return std::ranges::any_of(*step.operations,
-                             [](const Operation& operation) { return std::holds_alternative<BasisChange>(operation); });
-}
-
 std::vector<const CompiledGate*> list_rotations(std::span<const GrowthStep> steps) {
   std::vector<const CompiledGate*> gates;
   for (const GrowthStep& step : steps) {

@@ -115,7 +115,6 @@ struct StepCircuit {
   size_t expanded_stage_count = 0;
 };
 
-bool has_basis_change(const GrowthStep& step);
 // Returns the gates of `steps` whose angle is not 0.
 std::vector<const CompiledGate*> list_rotations(std::span<const GrowthStep> steps);
 // Returns the largest sum of the angles of the gates on one mode.

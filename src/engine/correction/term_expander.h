@@ -5,9 +5,10 @@
 #include <span>
 #include <vector>
 
+#include "compiler/program.h"
 #include "engine/correction/reference_tables.h"
 #include "engine/correction/term_sampler.h"
-#include "engine/propagation.h"
+#include "engine/state/engine_options.h"
 
 namespace paulimesh::correction {
 

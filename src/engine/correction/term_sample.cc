@@ -50,7 +50,12 @@ void TermSample::store_copy(uint64_t step_count) {
   copy_origin_ = {step_count, terms_.workers.get_size()};
 }
 
+void TermSample::allow_eviction() {
+  if (copy_origin_) budget_.set_evictor([this](uint64_t) { return release_copy(); });
+}
+
 void TermSample::validate_copy(uint64_t step_count) {
+  budget_.set_evictor(nullptr);
   const bool is_valid = copy_origin_ == std::pair<uint64_t, size_t>(step_count, terms_.workers.get_size());
   std::vector<uint64_t> invalid_count = {is_valid ? 0U : 1U};
   terms_.workers.sum_words(invalid_count);
@@ -58,9 +63,14 @@ void TermSample::validate_copy(uint64_t step_count) {
 }
 
 void TermSample::discard_copy() {
+  budget_.set_evictor(nullptr);
+  release_copy();
+}
+
+bool TermSample::release_copy() {
   chunks_.clear();
-  copy_origin_.reset();
   reservation_.set_bytes(0);
+  return std::exchange(copy_origin_, std::nullopt).has_value();
 }
 
 void TermSample::visit_chunks(const ChunkVisitor& visit_chunk) const {
@@ -85,6 +95,7 @@ void TermSample::visit_chunks(const ChunkVisitor& visit_chunk) const {
 void TermSample::add_block(TermId block, SampleChunk& chunk, ModeList& modes) const {
   const TermStore& store = terms_.table->get_store();
   const size_t stride = store.get_stride(block);
+  const size_t key_stride = store.get_key_stride(block);
   const double* coefficients = store.get_columns(block) + kCoefficientColumn;
   const uint64_t* keys = store.get_key_words(block);
   const TermSampler sampler = sampler_;
@@ -93,7 +104,8 @@ void TermSample::add_block(TermId block, SampleChunk& chunk, ModeList& modes) co
   const auto select_terms = [&](auto size_class) {
     store.visit_block(block, [&](TermId id) {
       const size_t offset = (id - block) * stride;
-      const uint64_t key_hash = terms_.format.hash_key(KeyFormat::load_key(keys + offset, size_class));
+      const uint64_t key_hash =
+          terms_.format.hash_key(KeyFormat::load_key(keys + (id - block) * key_stride, size_class));
       ids[count] = id;
       count +=
           sampler.draw_uniform(key_hash) * sampler.get_diagonal_threshold() < std::abs(coefficients[offset]) ? 1 : 0;

@@ -5,8 +5,8 @@
 #include <vector>
 
 #include "engine/correction/term_sampler.h"
-#include "engine/evaluator.h"
-#include "engine/worker_operator.h"
+#include "engine/kernels/evaluator.h"
+#include "engine/operator/worker_operator.h"
 
 namespace paulimesh::correction {
 
@@ -32,11 +32,14 @@ class TermSample {
 
   explicit TermSample(WorkerOperator& terms)
       : terms_(terms), budget_(UINT64_MAX, &terms.budget, MemoryUse::kCache), reservation_(budget_) {}
+  ~TermSample() { budget_.set_evictor(nullptr); }
 
   // `evaluator` belongs to the operator's basis, and may be null if `sampler` includes every term.
   void set_sampler(const TermSampler& sampler, const Evaluator* evaluator);
   // Scans the terms and copies the sample, unless it is large or memory is short.
   void store_copy(uint64_t step_count);
+  // Lets any thread that lacks memory discard the copy, until validate_copy or discard_copy is called.
+  void allow_eviction();
   // Collective. Discards the copies unless those of all workers are from one call of store_copy with `step_count`.
   // Terms may have moved since then.
   void validate_copy(uint64_t step_count);
@@ -46,6 +49,8 @@ class TermSample {
   void visit_chunks(const ChunkVisitor& visit_chunk) const;
 
  private:
+  // Returns whether there was a copy.
+  bool release_copy();
   void add_block(TermId block, SampleChunk& chunk, ModeList& modes) const;
   void add_term(TermId id, SampleChunk& chunk, ModeList& modes) const;
 

@@ -11,6 +11,8 @@ namespace {
 
 // An imbalance is the largest ratio of a worker's term count to its share. It must stay below 1.25.
 constexpr double kMaxImbalance = 1.18;
+// Moving a large streamed operator takes longer than a step, so it waits until this is exceeded.
+constexpr double kMaxStreamedImbalance = 1.25;
 // If a plan could not lower the imbalance, the next one waits until it has risen by this much.
 constexpr double kMinImbalanceRise = 0.04;
 // An operator of less than this fraction of the largest term count so far does not decide the peak memory.
@@ -21,6 +23,7 @@ constexpr uint64_t kReplanGrowthFactor = 4;
 constexpr double kLostTimeFactor = 2;
 // A worker's time is the median of this many steps, so that a transient load, such as a checkpoint, moves no terms.
 constexpr size_t kRecentStepCount = 11;
+constexpr size_t kMinRecentStepCount = 6;
 constexpr double kUnavoidableRelativeTime = 1.1;
 
 }  // namespace
@@ -51,10 +54,14 @@ bool BalancePolicy::record_step(const Progress& progress) {
   peak_term_count_ = std::max(peak_term_count_, progress.stored_term_count);
   const bool is_near_peak = progress.step_index >= plan_.first_large_step &&
                             term_count >= kMinRelativeSize * static_cast<double>(peak_term_count_);
-  const bool is_uneven = imbalance + drift > std::max(kMaxImbalance, plan_.peak_imbalance + kMinImbalanceRise);
+  const bool is_move_deferred = plan_.has_streamed_rounds != 0 && plan_.covers_later_sizes != 0 &&
+                                progress.stored_term_count >= large_term_count_ && imbalance <= kMaxStreamedImbalance;
+  const bool is_uneven =
+      !is_move_deferred && imbalance + drift > std::max(kMaxImbalance, plan_.peak_imbalance + kMinImbalanceRise);
   const bool is_outdated =
       plan_.covers_later_sizes == 0 && progress.stored_term_count >= kReplanGrowthFactor * plan_.term_count;
-  return (is_near_peak && is_uneven) || is_outdated || lost_seconds_ > tolerated_lost_seconds_;
+  const bool is_slow = lost_seconds_ > tolerated_lost_seconds_ && recent_times_.front().size() >= kMinRecentStepCount;
+  return (is_near_peak && is_uneven) || is_outdated || is_slow;
 }
 
 void BalancePolicy::record_times(std::span<const double> busy_seconds) {

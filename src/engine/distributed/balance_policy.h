@@ -5,17 +5,20 @@
 #include <span>
 #include <vector>
 
-#include "engine/propagation.h"
+#include "compiler/program.h"
+#include "engine/state/engine_options.h"
+#include "engine/state/progress.h"
 
 namespace paulimesh {
 
 // What rank 0 tells the others about a plan.
 struct PlanSummary {
   uint64_t term_count = 0;
-  uint64_t covers_later_sizes = 0;  // Nonzero if the map is meant for an operator of any later size.
-  uint64_t first_large_step = 0;    // Before this step, the operator is too small to decide the peak memory.
-  double peak_imbalance = 1;        // As in MapCost.
-  double seconds = 0;               // Without the pilot run.
+  uint64_t covers_later_sizes = 0;   // Nonzero if the map is meant for an operator of any later size.
+  uint64_t first_large_step = 0;     // Before this step, the operator is too small to decide the peak memory.
+  uint64_t has_streamed_rounds = 0;  // If nonzero, a move converts all terms of all workers.
+  double peak_imbalance = 1;         // As in MapCost, with its sampling error.
+  double seconds = 0;                // Without the pilot run.
 };
 
 // Decides when a map is planned again. All workers have equal inputs, so they agree without a message.

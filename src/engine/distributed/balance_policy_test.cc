@@ -27,6 +27,12 @@ TEST(BalancePolicyTest, PlansBeforeAWorkerExceedsItsLimit) {
   EXPECT_TRUE(policy.record_step(make_progress(1.15)));
 }
 
+TEST(BalancePolicyTest, LargeStreamedOperatorMovesOnlyBeyondTheLimit) {
+  BalancePolicy policy = make_policy({.term_count = kTermCount, .covers_later_sizes = 1, .has_streamed_rounds = 1});
+  for (const double imbalance : {1.1, 1.24}) EXPECT_FALSE(policy.record_step(make_progress(imbalance)));
+  EXPECT_TRUE(policy.record_step(make_progress(1.26)));
+}
+
 TEST(BalancePolicyTest, ImbalanceFarFromThePeakIsIgnored) {
   EXPECT_FALSE(make_policy({.term_count = kTermCount, .first_large_step = 11}).record_step(make_progress(1.5)));
   EXPECT_TRUE(make_policy({.term_count = kTermCount, .first_large_step = 10}).record_step(make_progress(1.5)));

@@ -1,7 +1,7 @@
 #pragma once
 
+#include "engine/operator/worker_operator.h"
 #include "engine/streaming/bucketed_terms.h"
-#include "engine/worker_operator.h"
 #include "partition/operator_sample.h"
 
 namespace paulimesh {

@@ -36,7 +36,7 @@ class FactorKernel {
           const uint32_t slot_count = store_.get_size_class(block) == size_class ? count_used_slots(block) : 0;
           if (slot_count == 0) continue;
           if (!has_codes)
-            compute_key_factors(store_.get_key_words(block), store_.get_stride(block), size_class, slot_count);
+            compute_key_factors(store_.get_key_words(block), store_.get_key_stride(block), size_class, slot_count);
           visit_block(block, slot_count, has_codes ? decode_factors(block, slot_count) : factors_.data());
         }
       }
@@ -89,6 +89,7 @@ class FactorKernel {
     auto& [dictionaries, slot_factors] = *context_.dictionaries;
     const size_t word_count = keys_.get_format().get_word_count(size_class);
     uint64_t* const keys = workspace_.gathered_keys.reset_size(kBlockSize * word_count);
+    std::array<const uint64_t*, kBlockSize> stored_keys;
     std::array<FactorCode*, kBlockSize> codes;
     std::array<double*, kBlockSize> targets;  // Of the factors. Without `slot_factors`, they are not used.
     uint32_t key_count = 0;
@@ -100,21 +101,23 @@ class FactorKernel {
       std::array<uint16_t, kBlockSize + 64> slots;
       uint16_t* slots_end = slots.data();
       for (uint32_t first = 0; first < kBlockSize; first += 64) {
+        prefetch_address(block_codes + 4 * size_t{kBlockSize} + first);
         const uint64_t new_slots = store_.get_bitmap(block)[first / 64] & ~find_bytes_at_least(block_codes + first, 1);
         slots_end = append_bit_positions(new_slots, first, slots_end);
       }
       if (key_count + (slots_end - slots.data()) > kBlockSize) break;
       const uint64_t* block_keys = store_.get_key_words(block);
-      const size_t stride = store_.get_stride(block);
+      const size_t stride = store_.get_key_stride(block);
       double* block_factors = slot_factors ? slot_factors->get_factors(block) : factors_.data();
       for (const uint16_t slot : std::span(slots.data(), slots_end)) {
-        copy_key(block_keys + slot * stride, word_count, keys + key_count * word_count);
+        prefetch_address(stored_keys[key_count] = block_keys + slot * stride);
         targets[key_count] = block_factors + slot;
         codes[key_count++] = block_codes + slot;
       }
       ++gathered_count;
     }
     if (key_count == 0) return index;
+    for (size_t key = 0; key < key_count; ++key) copy_key(stored_keys[key], word_count, keys + key * word_count);
     std::fill_n(keys + key_count * word_count, (kBlockSize - key_count) % 64 * word_count, 0);
     compute_key_factors(keys, word_count, size_class, key_count);
     for (uint32_t key = 0; key < key_count; ++key) {

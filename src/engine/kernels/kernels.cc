@@ -5,8 +5,6 @@
 
 #include <fmt/format.h>
 
-#include "engine/kernels/streamed/stream_kernels.h"
-
 namespace paulimesh {
 namespace {
 
@@ -40,18 +38,6 @@ std::unique_ptr<Kernels> make_kernels(InstructionSet instruction_set, const KeyF
       return avx2::make_kernels(format, layout);
     default:
       return baseline::make_kernels(format, layout);
-  }
-}
-
-std::unique_ptr<StreamKernels> make_stream_kernels(InstructionSet instruction_set, ColumnLayout layout,
-                                                   uint32_t word_count) {
-  switch (std::min(instruction_set, detect_supported_set())) {
-    case InstructionSet::kAvx512:
-      return avx512::make_stream_kernels(layout, word_count);
-    case InstructionSet::kAvx2:
-      return avx2::make_stream_kernels(layout, word_count);
-    default:
-      return baseline::make_stream_kernels(layout, word_count);
   }
 }
 

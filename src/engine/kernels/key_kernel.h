@@ -27,9 +27,8 @@ struct GateMask {
 };
 
 PAULIMESH_INLINE void prefetch_term(const TermStore& store, TermId id) {
-  const double* columns = store.get_columns(id);
-  prefetch_address(columns);
-  prefetch_address(columns + store.get_stride(id) - 1);
+  prefetch_address(store.get_columns(id));
+  prefetch_address(store.get_key_words(id) + store.get_size_class(id) + 1);
 }
 
 template <typename T>
@@ -62,10 +61,20 @@ PAULIMESH_INLINE Attenuation sum_attenuations(const ScalingSpan& scaling_span, c
     for (uint32_t word = 0; word < weights.word_count; ++word)
       sum += std::popcount(mask.words[word]) * weights.uniform[word];
   }
-  for (const MixedWord& mixed : std::span(scaling_span.mixed_words.data(), weights.mixed_word_count)) {
-    const uint64_t bits = mask.words[mixed.word];
-#pragma GCC unroll 16
-    for (size_t group = 0; group < 16; ++group) sum += mixed.sums[group][bits >> (4 * group) & 15];
+  // A string anticommutes with few gates, so only the nonzero bytes of the mixed words are visited.
+  for (size_t first = 0; first < weights.mixed_word_count; first += 8) {
+    const MixedWord* mixed_words = &scaling_span.mixed_words[first];
+    uint64_t nonzero_bytes = 0;
+    for (size_t index = std::min<size_t>(weights.mixed_word_count - first, 8); index-- > 0;) {
+      const __m128i bytes = _mm_cvtsi64_si128(static_cast<int64_t>(mask.words[mixed_words[index].word]));
+      nonzero_bytes = nonzero_bytes << 8 | static_cast<uint8_t>(~_mm_movemask_epi8(_mm_cmpeq_epi8(bytes, __m128i{})));
+    }
+    visit_bits(nonzero_bytes, [&](size_t position) {
+      const MixedWord& mixed = mixed_words[position / 8];
+      const size_t group = position % 8 * 2;
+      const uint64_t bits = mask.words[mixed.word] >> (4 * group);
+      sum += mixed.sums[group][bits & 15] + mixed.sums[group + 1][bits >> 4 & 15];
+    });
   }
   return sum;
 }

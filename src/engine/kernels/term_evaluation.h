@@ -3,7 +3,7 @@
 #include <cstdint>
 #include <optional>
 
-#include "engine/evaluator.h"
+#include "engine/kernels/evaluator.h"
 
 namespace paulimesh {
 

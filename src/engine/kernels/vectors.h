@@ -131,9 +131,6 @@ PAULIMESH_INLINE Words compress_words(uint64_t bits, Words words) {
 #endif
 }
 
-// The compiler deletes calls of a function that only has __builtin_prefetch, but not of one with volatile assembly.
-PAULIMESH_INLINE void prefetch_address(const void* address) { asm volatile("prefetcht0 (%0)" : : "r"(address)); }
-
 PAULIMESH_INLINE void prefetch_to_second_level(const void* address) {
   asm volatile("prefetcht1 (%0)" : : "r"(address));
 }

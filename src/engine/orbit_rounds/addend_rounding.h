@@ -1,9 +1,10 @@
 #pragma once
 
+#include <algorithm>
 #include <cmath>
 #include <cstdint>
 
-#include "engine/truncation_rule.h"
+#include "engine/state/truncation_rule.h"
 
 namespace paulimesh {
 
@@ -61,11 +62,14 @@ struct AddendEstimation {
     max_value_error =
         (truncation.branch_cutoff * (1 + AddendRounding::kMaxRelativeError) + 2 * rounding_error) / (1 - max_sine);
     max_addend_error = max_sine * max_value_error + 2 * rounding_error;
+    min_unit_count = static_cast<uint8_t>(
+        std::clamp((truncation.branch_cutoff - max_sine * max_addend_error) * grid.inverse_unit, 0.0, 255.0));
   }
 
   RoundingGrid grid;
   double max_value_error;
   double max_addend_error;
+  uint8_t min_unit_count;  // Few announced addends are smaller.
 };
 
 }  // namespace paulimesh

@@ -11,16 +11,15 @@ class AnnouncementReader {
       : shard_(shard),
         estimates_(shard.terms.budget),
         lookups_(shard.terms, thread_index),
-        long_keys_(shard.terms.budget) {}
+        key_codec_(shard.terms.format) {}
 
   // Reads the rest of the ShardState::sections, for which `inputs` has a reader by peer. Returns false, and can be
   // repeated, if the index is too full.
   template <bool kIsUnfolded>
-  __attribute__((noinline)) bool read_announcements(std::span<const ByteReader> inputs) {
+  __attribute__((noinline)) bool read_announcements(std::span<const BitReader> inputs) {
     ShardState& state = *shard_.state;
     if (!shard_.context->keeps_links) state.links.clear();
     const size_t first_link = state.links.size();
-    long_keys_.reset_size(LookupBatch::kCapacity * shard_.terms.format.get_word_count(kLongClass));
     lookups_.clear();
     estimates_.clear();
     cursors_.clear();
@@ -45,42 +44,38 @@ class AnnouncementReader {
 
  private:
   template <bool kIsUnfolded>
-  PAULIMESH_INLINE void read_section(ByteReader reader, uint16_t peer) {
+  PAULIMESH_INLINE void read_section(BitReader reader, uint16_t peer) {
     namespace message = branch_message;
     ShardState& state = *shard_.state;
-    const double unit = shard_.context->estimation.grid.unit;
+    const AddendEstimation estimation = shard_.context->estimation;
     const std::span<const Link> previous_links = shard_.get_cached_shard().links.get_links(peer);
     uint64_t cursor = state.peers[peer].received_cursor;
-    while (!reader.is_at_end()) {
-      const auto head = reader.read_value<int16_t>();
-      if (const uint32_t target = head & message::kTargetMask; target == message::kKeyTarget) {
+    for (uint32_t target = 0; (target = message::read_integer<0>(reader)) != message::kEndTarget;) {
+      if (target == message::kKeyTarget) {
         read_partner<kIsUnfolded>(reader, peer);
       } else {
-        cursor = target == message::kLinkTarget ? reader.read_varint() : cursor + target;
+        cursor += message::decode_link_distance(target);
         if (cursor >= previous_links.size()) throw Interrupted("an announcement names a link that does not exist");
         state.links.push_back(previous_links[cursor++]);
       }
-      const int unit_count = head >> message::kTargetBitCount;
-      estimates_.push_back(unit_count == message::kExactUnitCount ? reader.read_value<double>() : unit_count * unit);
+      estimates_.push_back(message::read_estimate(reader, estimation));
     }
+    if (!reader.is_in_last_byte()) throw Interrupted("the size of a section does not match its fields");
     cursors_.push_back(cursor);
   }
 
   // Reads the fields of branch_message::kKeyTarget, and appends a link whose id resolve_keys sets.
   template <bool kIsUnfolded>
-  PAULIMESH_INLINE void read_partner(ByteReader& reader, uint16_t peer) {
+  PAULIMESH_INLINE void read_partner(BitReader& reader, uint16_t peer) {
     namespace message = branch_message;
-    const KeyFormat& format = shard_.terms.format;
-    const auto flags = reader.read_value<uint8_t>();
-    const PackedKey key = message::read_key(flags & message::kKeyCodeMask, reader, format,
-                                            &long_keys_[lookups_.get_size() * format.get_word_count(kLongClass)]);
+    const PackedKey key = key_codec_.read_key(reader, long_keys_);
     Link link{kNoTerm, {}, 0, peer};
-    if ((flags & message::kOrbitCodeFlag) != 0) link.position.orbit_code = reader.read_value<OrbitCode>();
+    link.position.orbit_code = static_cast<OrbitCode>(message::read_integer<0>(reader));
     if constexpr (kIsUnfolded) {
-      const uint64_t position = reader.read_varint();
+      const uint32_t position = message::read_integer<3>(reader);
       link.position.element = static_cast<ElementIndex>(position / 2);
       link.position.vanishes = position % 2 != 0;
-      link.frame_count = static_cast<uint16_t>(reader.read_varint());
+      link.frame_count = static_cast<uint16_t>(message::read_integer<2>(reader));
     }
     keyed_links_[lookups_.get_size()] = static_cast<uint32_t>(shard_.state->links.size());
     shard_.state->links.push_back(link);
@@ -93,6 +88,7 @@ class AnnouncementReader {
     for (size_t index = 0; index < lookups_.get_size(); ++index)
       shard_.state->links[keyed_links_[index]].id = lookups_.get_target(index).id;
     lookups_.clear();
+    long_keys_.release();
   }
 
   OpenShard& shard_;
@@ -100,7 +96,8 @@ class AnnouncementReader {
   std::vector<uint32_t> cursors_;  // By section. They replace PeerState::received_cursor once all keys are resolved.
   LookupBatch lookups_;
   std::array<uint32_t, LookupBatch::kCapacity> keyed_links_{};  // The index in ShardState::links of each lookup.
-  Buffer<uint64_t> long_keys_;
+  KeyCodec key_codec_;
+  std::pmr::monotonic_buffer_resource long_keys_;  // Those of `lookups_`.
 };
 
 }  // namespace paulimesh::PAULIMESH_TARGET

@@ -17,9 +17,10 @@ class AnnouncementWriter {
     select_candidates();
     if (candidates_.empty()) return;
     const OrbitRoundContext& context = *shard_.context;
-    const RoundingGrid grid = context.estimation.grid;
+    const AddendEstimation estimation = context.estimation;
     const LinkNumbers numbers = shard_.get_cached_shard().link_numbers;
-    const BranchBuilder::RemoteKey* next_key = compute_keys(numbers);
+    compute_keys(numbers);
+    size_t key_index = 0;
     const bool has_symmetric_labels = shard_.get_table().has_symmetric_labels();
     const uint32_t max_link_count = context.keeps_links ? LinkNumbers::kEnd - numbers.begin : 0;
     const Ownership& ownership = *shard_.terms.ownership;
@@ -27,27 +28,22 @@ class AnnouncementWriter {
     for (const auto& [source, value] : candidates_) {
       Branch& branch = shard_.list->branches[source->branch];
       const FrameTable::Angle& angle = shard_.angles[branch.get_gate()];
-      const BranchBuilder::RemoteKey* key = branch.partner == kNoTerm ? next_key++ : nullptr;
-      const uint32_t owner = has_symmetric_labels ? ownership.get_owner(source->label ^ angle.label) : key->owner;
-      const uint16_t peer = context.neighborhood->peer_of_rank[owner];
+      const Label label = has_symmetric_labels ? source->label ^ angle.label : compute_label(key_index);
+      const uint16_t peer = context.neighborhood->peer_of_rank[ownership.get_owner(label)];
       PeerState& peer_state = shard_.state->peers[peer];
-      const double estimate = grid.round_value(PairWeights(branch.bits, angle.tangent).source_weight * value);
+      const double estimate =
+          estimation.grid.round_value(PairWeights(branch.bits, angle.tangent).source_weight * value);
       *announcement++ = {source->value, source->factor, estimate, branch.bits, source->record, source->weight, peer};
 
-      Buffer<char>& section = sections_.get_section(peer);
-      char* const head = section.reserve_tail(message::kMaxBytesWithoutKey + (key != nullptr ? key->byte_count : 0));
-      char* output = head + sizeof(uint16_t);
-      uint32_t target = message::kKeyTarget;
-      if (key == nullptr) {
+      Buffer<message::Field>& section = sections_.get_section(peer);
+      if (branch.partner != kNoTerm) {
         const uint32_t link = branch.partner - numbers.previous_begin;
-        target = std::min(link - std::exchange(peer_state.sent_cursor, link + 1), message::kLinkTarget);
-        if (target == message::kLinkTarget) output = write_varint(output, link);
+        const auto distance = static_cast<int32_t>(link - std::exchange(peer_state.sent_cursor, link + 1));
+        section.push_back(message::encode_integer<0>(message::encode_link_distance(distance)));
       } else {
-        output = write_partner<kIsUnfolded>(output, *source, *key);
+        write_partner<kIsUnfolded>(section, *source, key_index++);
       }
-      const int unit_count = message::count_units(grid, estimate);
-      write_value(head, static_cast<uint16_t>(unit_count << message::kTargetBitCount | target));
-      section.set_end(unit_count == message::kExactUnitCount ? write_value(output, estimate) : output);
+      message::write_estimate(section, estimation, estimate);
       branch.partner = peer_state.sent_count < max_link_count ? numbers.begin + peer_state.sent_count++ : kNoTerm;
     }
     shard_.state->announcements.set_end(announcement);
@@ -93,8 +89,8 @@ class AnnouncementWriter {
     candidates_.set_end(end);
   }
 
-  // Returns the keys of the candidates that have no link, in their order, and sets their Branch::partner to kNoTerm.
-  __attribute__((noinline)) const BranchBuilder::RemoteKey* compute_keys(const LinkNumbers& numbers) {
+  // Adds the keys of the candidates that have no link to `sections_`, and sets their Branch::partner to kNoTerm.
+  __attribute__((noinline)) void compute_keys(const LinkNumbers& numbers) {
     const BranchList& list = *shard_.list;
     Candidate* keyed_end = keyed_candidates_.reset_size(candidates_.size());
     for (const Candidate& candidate : candidates_) {
@@ -104,35 +100,39 @@ class AnnouncementWriter {
     keyed_candidates_.set_end(keyed_end);
     for (const auto& [source, value] : keyed_candidates_) prefetch_address(&list.records[source->record]);
     for (const auto& [source, value] : keyed_candidates_) prefetch_term(*shard_.store, list.records[source->record].id);
-    shard_.builder.begin_remote_requests();
+    shard_.builder.begin_remote_requests(sections_);
     for (const auto& [source, value] : keyed_candidates_) {
       shard_.builder.load_record(list.records[source->record]);
       shard_.builder.request_partner(source->branch);
     }
-    return shard_.builder.end_remote_requests();
+    shard_.builder.end_remote_requests();
   }
 
-  // Writes the fields of branch_message::kKeyTarget, and returns their end.
+  Label compute_label(size_t key_index) {
+    shard_.terms.format.unpack_modes(sections_.get_key(key_index), partner_modes_);
+    return shard_.terms.ownership->get_map().get_label(partner_modes_);
+  }
+
+  // Writes branch_message::kKeyTarget and its fields.
   template <bool kIsUnfolded>
-  PAULIMESH_INLINE char* write_partner(char* output, const ActiveSource& source,
-                                       const BranchBuilder::RemoteKey& key) const {
+  PAULIMESH_INLINE void write_partner(Buffer<branch_message::Field>& section, const ActiveSource& source,
+                                      size_t key_index) const {
+    namespace message = branch_message;
     const BranchList& list = *shard_.list;
     const OrbitPosition position = kIsUnfolded ? list.positions[source.branch] : list.records[source.record].position;
-    *output++ = static_cast<char>(key.key_code | (position.orbit_code != 0 ? branch_message::kOrbitCodeFlag : 0));
-    // A copy of fixed size avoids a branch on the length.
-    const char* key_bytes = shard_.builder.get_remote_key_bytes() + key.begin;
-    std::memcpy(output, key_bytes, sizeof(PackedKey));
-    if (key.byte_count > sizeof(PackedKey)) std::memcpy(output, key_bytes, key.byte_count);
-    output += key.byte_count;
-    if (position.orbit_code != 0) output = write_value(output, position.orbit_code);
-    if constexpr (!kIsUnfolded) return output;
-    return write_varint(write_varint(output, 2 * position.element + (position.vanishes ? 1 : 0)), source.weight);
+    section.push_back(message::encode_integer<0>(message::kKeyTarget));
+    section.push_back(message::make_field(key_index, message::kKeyWidth));
+    section.push_back(message::encode_integer<0>(position.orbit_code));
+    if constexpr (!kIsUnfolded) return;
+    section.push_back(message::encode_integer<3>(2 * position.element + (position.vanishes ? 1 : 0)));
+    section.push_back(message::encode_integer<2>(source.weight));
   }
 
   OpenShard& shard_;
   SectionWriter& sections_;
   Buffer<Candidate> candidates_;
   Buffer<Candidate> keyed_candidates_;
+  ModeList partner_modes_;
 };
 
 }  // namespace paulimesh::PAULIMESH_TARGET

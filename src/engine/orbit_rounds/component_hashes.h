@@ -4,7 +4,7 @@
 #include <span>
 #include <vector>
 
-#include "engine/rounds/scaling_span.h"
+#include "engine/kernels/scaling_span.h"
 
 // Hashes of modes from which all strings that the gates of `rounds` connect get one hash. They determine the frames of
 // a FrameTable, so they belong to kArithmeticVersion.

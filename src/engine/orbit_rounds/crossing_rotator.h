@@ -13,8 +13,8 @@ class CrossingRotator {
   // Consumes ShardState::pending_values, with the values at the start of the ShardState::sections.
   __attribute__((noinline)) void apply_values() {
     ShardState& state = *shard_.state;
-    inputs_.resize(state.peers.size(), ByteReader({}));
-    for (const ShardSection& section : state.sections) inputs_[section.peer] = ByteReader(section.bytes);
+    inputs_.resize(state.peers.size(), BitReader({}));
+    for (const ShardSection& section : state.sections) inputs_[section.peer] = BitReader(section.bytes);
     for (const PendingValue& pending : state.pending_values) prefetch_address(pending.value);
     apply_addends();
     apply_replies();
@@ -31,7 +31,7 @@ class CrossingRotator {
     ShardState& state = *shard_.state;
     if (state.sections.empty() && state.announcements.empty()) return true;
     if (!reader_.read_announcements<kIsUnfolded>(inputs_)) return false;
-    for (const ShardSection& section : state.sections) inputs_[section.peer] = ByteReader({});
+    for (const ShardSection& section : state.sections) inputs_[section.peer] = BitReader({});
     state.sections.clear();
     state.pending_values.reserve_tight_tail(state.announcements.size() + reader_.get_links().size());
     send_addends();
@@ -61,10 +61,8 @@ class CrossingRotator {
       const double value = tag_value(address, index);
       const bool is_selected = passes_branch_test(std::abs(value) * factor, angle.sine, truncation);
       pending[index] = {address, value, 0, weights.partner_weight, record, weight, peer, is_selected, false};
-      Buffer<char>& section = sections_.get_section(peer);
-      section.set_end(
-          branch_message::write_addend(section.reserve_tail(branch_message::kMaxValueBytes), rounding.addends, estimate,
-                                       {rounding.compute_addend(weights.source_weight, value), is_selected}));
+      branch_message::write_addend(sections_.get_section(peer), rounding.addends, estimate,
+                                   {rounding.compute_addend(weights.source_weight, value), is_selected});
     }
     state.announced_count = announcements.size();
     state.pending_values.set_end(pending + announcements.size());
@@ -100,9 +98,7 @@ class CrossingRotator {
       const auto orbit_size = static_cast<uint16_t>(shard_.terms.orbits->get_orbit_size(link.position.orbit_code));
       pending[pending_count] = {address, value, estimates[index], 0, link.id, orbit_size, link.peer, false, true};
       estimated_values[index] = pending_count++;
-      Buffer<char>& section = sections_.get_section(link.peer);
-      section.set_end(branch_message::write_reply(section.reserve_tail(branch_message::kMaxValueBytes), grid,
-                                                  grid.round_value(value)));
+      branch_message::write_reply(sections_.get_section(link.peer), grid, grid.round_value(value));
       if (std::abs(value + estimates[index]) > threshold)
         shard_.grown_partners.push_back({address, link.id, GrownPartner::kGatesOfLaterStages});
     }
@@ -155,7 +151,7 @@ class CrossingRotator {
   OpenShard& shard_;
   SectionWriter& sections_;
   AnnouncementReader reader_;
-  std::vector<ByteReader> inputs_;  // By peer. All are at their end between stages.
+  std::vector<BitReader> inputs_;  // By peer. All are at their end between stages.
 };
 
 }  // namespace paulimesh::PAULIMESH_TARGET

@@ -15,25 +15,20 @@ constexpr size_t kExpectedSlotsPerBranch = 4;  // Before a group's first use.
 constexpr size_t kMinSlotsPerShard = 1 << 8;
 constexpr size_t kMinShardsPerThread = 16;
 constexpr size_t kMinTermsPerThread = 1 << 11;  // A group takes less time on fewer terms than waking a thread.
-constexpr size_t kListBytesPerBranch = 20;      // With its share of a record.
-constexpr uint64_t kMaxStateRatio = 4;          // Of the open shards to all other memory, until a group has crossed.
 constexpr size_t kMaxShardCount = 2 << 16;      // See Frames::shard_hash.
 constexpr size_t kShardGrowthFactor = 4;
-// Each stage of a crossing shard has a fixed cost for each peer, so these shards are larger.
-constexpr size_t kMaxTermsPerCrossingShard = 1 << 17;
-constexpr size_t kMaxBatchCount = 4;
-constexpr size_t kPeersPerLatency = 8;  // Messages to so many peers take as long as the transit of one.
+// Each stage of a crossing shard has a fixed cost for each peer, so these shards are larger. Splitting them discards
+// their links, so they may grow from the first size to the second.
+constexpr size_t kInitialTermsPerCrossingShard = 1 << 16;
+constexpr size_t kMaxTermsPerCrossingShard = 1 << 19;
+constexpr size_t kMaxBatchCount = size_t{4} * kDepthClassCount;
 constexpr size_t kMaxNeighborhoodCount = 64;
 
 // One component can have as many branches as a thread's share of the whole group, so it must not start last.
 std::vector<uint32_t> order_shards(std::span<const size_t> branch_counts) {
   std::vector<uint32_t> shards(branch_counts.size());
   std::iota(shards.begin(), shards.end(), 0);
-  const auto get_size = [&](uint32_t shard) { return branch_counts[shard]; };
-  const size_t branch_count = std::reduce(branch_counts.begin(), branch_counts.end());
-  const auto small_shards = std::ranges::partition(
-      shards, [&](uint32_t shard) { return get_size(shard) > 4 * branch_count / shards.size(); });
-  std::ranges::sort(shards.begin(), small_shards.begin(), std::greater(), get_size);
+  std::ranges::sort(shards, std::greater(), [&](uint32_t shard) { return branch_counts[shard]; });
   return shards;
 }
 
@@ -51,22 +46,9 @@ std::unique_ptr<ShardRotator> make_rotator(InstructionSet instruction_set, Worke
 
 }  // namespace
 
-void GroupRotator::report_resources(StepTotals& totals, double growth) const {
-  const MemoryBudget& budget = terms_.budget;
-  const double available_bytes =
-      static_cast<double>(budget.get_free_bytes()) + static_cast<double>(budget.get_used_bytes());
-  const uint64_t other_bytes = budget.get_required_bytes() - state_budget_.get_used_bytes();
-  const uint64_t state_bytes = max_state_bytes_ != 0 ? max_state_bytes_ : kMaxStateRatio * other_bytes;
-  for (size_t index = 0; index < totals.pass_shortage_counts.size(); ++index)
-    totals.pass_shortage_counts[index] =
-        growth * static_cast<double>(other_bytes + (state_bytes >> index)) > available_bytes ? 1 : 0;
-}
-
 void GroupRotator::record_totals(const StepTotals& totals) {
   mean_term_count_ = totals.stored_count / terms_.workers.get_size();
   mean_thread_count_ = totals.thread_count / terms_.workers.get_size();
-  pass_count_ = 1 << std::ranges::count_if(totals.pass_shortage_counts, std::identity());
-  if (pass_count_ > 1) shard_states_.clear();
 }
 
 size_t GroupRotator::count_useful_threads() const {
@@ -77,8 +59,10 @@ size_t GroupRotator::count_useful_threads() const {
 }
 
 size_t GroupRotator::choose_shard_count(const CachedGroup& group) const {
-  size_t min_count = std::max(mean_term_count_ / kMaxTermsPerCrossingShard,
-                              std::min(kMinShardsPerThread * mean_thread_count_, mean_term_count_ / kMinSlotsPerShard));
+  const bool keeps_shards = mean_term_count_ <= group.shards.size() * kMaxTermsPerCrossingShard;
+  size_t min_count = std::max(keeps_shards ? 0 : mean_term_count_ / kInitialTermsPerCrossingShard,
+                              std::min(std::max(kMinShardsPerThread * mean_thread_count_, 2 * kMaxBatchCount),
+                                       mean_term_count_ / kMinSlotsPerShard));
   if (!group.table.has_crossing_gate()) {
     const size_t slot_count = terms_.table->get_store().get_blocks().size() * kBlockSize;
     const size_t branch_count = group.shards.empty() ? slot_count / kExpectedSlotsPerBranch : group.branch_count.load();
@@ -135,35 +119,19 @@ void GroupRotator::rotate_local_shards(const OrbitRoundContext& context, std::sp
       rotator.release_entries();
     });
     if (!is_index_full) return;
-    terms_.table->grow_index(true);
+    terms_.table->grow_index();
   }
 }
 
 void GroupRotator::rotate_crossing_shards(const OrbitRoundContext& context, std::span<const uint32_t> shards) {
-  const auto choose_count = [&](uint64_t count, size_t max_count) {
-    return static_cast<uint32_t>(
-        std::bit_floor(std::clamp<uint64_t>(count, 1, std::min(max_count, shards.size() / 2))));
-  };
-  // All shards of a pass are open at once, and each pass takes all phases.
-  const uint64_t relative_size = mean_term_count_ / options_.batch_term_count;
-  const uint32_t pass_count = choose_count(pass_count_, pass_count_);
-  // Batches hide the transit of messages but multiply their number, so that number grows more slowly than their size.
-  const size_t message_cost = std::max<size_t>(context.neighborhood->max_peer_count / kPeersPerLatency, 1);
-  const uint32_t batch_count =
-      choose_count(std::llround(std::cbrt(relative_size / pass_count / message_cost)), kMaxBatchCount);
-  while (shard_states_.size() < shards.size() / pass_count) shard_states_.emplace_back(state_budget_);
-  for (uint32_t pass = 0; pass < pass_count; ++pass) {
-    std::vector<uint32_t> pass_shards;
-    std::ranges::copy_if(shards, std::back_inserter(pass_shards),
-                         [&](uint32_t shard) { return shard / 2 % pass_count == pass; });
-    StageScheduler(terms_, context, pass_shards, shard_states_, prepare_rotators(shards.size()),
-                   {pass_count, batch_count})
-        .run_phases();
-  }
-  // The lists of open shards cannot be evicted.
-  max_state_bytes_ = std::max(
-      max_state_bytes_, pass_count * state_budget_.get_used_bytes() + kListBytesPerBranch * context.group.branch_count);
-  if (pass_count_ > 1) shard_states_.clear();
+  const size_t batch_count = std::bit_floor(
+      std::clamp<size_t>(mean_term_count_ / options_.batch_term_count, 1, std::min(kMaxBatchCount, shards.size() / 2)));
+  while (shard_states_.size() < shards.size()) shard_states_.emplace_back(state_budget_);
+  StageScheduler(terms_, context, {shard_states_, state_budget_}, prepare_rotators(shards.size()))
+      .run_stages(shards, batch_count);
+  // The states keep their buffers for the next group only while the operator could double beside them.
+  const MemoryBudget& budget = terms_.budget;
+  if (budget.get_free_bytes() + budget.get_cache_bytes() < budget.get_required_bytes()) shard_states_.clear();
 }
 
 void GroupRotator::release_memory() {

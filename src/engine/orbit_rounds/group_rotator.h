@@ -15,8 +15,6 @@ class GroupRotator {
   GroupRotator(const EngineOptions& options, WorkerOperator& terms)
       : options_(options), terms_(terms), state_budget_(UINT64_MAX, &terms.budget) {}
 
-  // Sets StepTotals::pass_shortage_counts for a step in which the operator grows by the factor `growth`.
-  void report_resources(StepTotals& totals, double growth) const;
   // `totals` are those of a scaling pass, summed over all workers.
   void record_totals(const StepTotals& totals);
   // Equal on all workers for a group with a crossing gate.
@@ -38,15 +36,13 @@ class GroupRotator {
 
   const EngineOptions& options_;
   WorkerOperator& terms_;
-  MemoryBudget state_budget_;     // Of `shard_states_`.
-  uint64_t max_state_bytes_ = 0;  // That any group would have taken in one pass.
+  MemoryBudget state_budget_;  // Of `shard_states_`.
   std::vector<std::unique_ptr<ShardRotator>> rotators_;
   std::vector<ShardState> shard_states_;
   std::map<std::vector<Label>, Neighborhood> neighborhoods_;  // By FrameTable::get_crossing_labels.
-  // These three are equal on all workers.
+  // These two are equal on all workers.
   uint64_t mean_term_count_ = 0;
   uint64_t mean_thread_count_ = 1;
-  uint32_t pass_count_ = 1;
 };
 
 }  // namespace paulimesh

@@ -5,7 +5,7 @@
 #include <span>
 #include <vector>
 
-#include "engine/distributed/ownership.h"
+#include "engine/peers/ownership.h"
 
 namespace paulimesh {
 

@@ -25,7 +25,8 @@ struct OpenShard {
         totals(terms.workspaces[thread_index].totals),
         builder(terms, thread_index),
         active_sources(terms.budget),
-        grown_partners(terms.budget) {}
+        grown_partners(terms.budget),
+        bucket_updates(terms.budget) {}
 
   [[nodiscard]] const FrameTable& get_table() const { return context->group.table; }
   [[nodiscard]] CachedShard& get_cached_shard() const { return context->group.shards[index]; }
@@ -33,18 +34,34 @@ struct OpenShard {
   // Follows a change of the stored terms in `batch` whose bit is set in `changed`.
   template <typename IdGetter>
   PAULIMESH_INLINE void account_changes(const ValueBatch& batch, uint64_t changed, const uint64_t* orbit_sizes,
-                                        const IdGetter& get_id) const {
-    visit_bits(batch.account_changes(changed, orbit_sizes, context->later_threshold, totals), [&](size_t position) {
-      *store->get_magnitude_bucket(get_id(position)) =
-          terms.table->compute_magnitude_bucket(std::abs(batch.new_values[position]));
+                                        const IdGetter& get_id) {
+    const uint64_t raised = batch.account_changes(changed, orbit_sizes, context->later_threshold, totals);
+    BucketUpdate* update = bucket_updates.reserve_tail(ValueBatch::kSize);
+    visit_bits(raised, [&](size_t position) {
+      *update++ = {store->get_magnitude_bucket(get_id(position)),
+                   terms.table->compute_magnitude_bucket(std::abs(batch.new_values[position]))};
     });
+    bucket_updates.set_end(update);
+    if (bucket_updates.size() >= 2 * ValueBatch::kSize) write_magnitude_buckets();
   }
+  // Must follow account_changes before the stage ends.
+  void write_magnitude_buckets() {
+    prefetch_each(bucket_updates, [](const BucketUpdate& update) { return update.address; });
+    for (const BucketUpdate& update : bucket_updates) *update.address = update.bucket;
+    bucket_updates.clear();
+  }
+
+  struct BucketUpdate {
+    uint8_t* address;
+    uint8_t bucket;
+  };
 
   WorkerOperator& terms;
   StepTotals& totals;
   BranchBuilder builder;
   Buffer<ActiveSource> active_sources;
   Buffer<GrownPartner> grown_partners;
+  Buffer<BucketUpdate> bucket_updates;
 
   const OrbitRoundContext* context = nullptr;
   const ShardStage* stage = nullptr;  // Null while no stage is open.
@@ -60,7 +77,7 @@ struct OpenShard {
 // Collects single changes of stored terms, to account for them in batches.
 class ChangeQueue {
  public:
-  explicit ChangeQueue(const OpenShard& shard) : shard_(shard) {}
+  explicit ChangeQueue(OpenShard& shard) : shard_(shard) {}
 
   // `id` must stay at its address until flush_changes.
   PAULIMESH_INLINE void add_change(const TermId* id, double old_value, double new_value, uint64_t orbit_size) {
@@ -81,7 +98,7 @@ class ChangeQueue {
   std::array<const TermId*, ValueBatch::kSize> ids_{};  // Few are read.
   std::array<uint64_t, ValueBatch::kSize> orbit_sizes_{};
   size_t count_ = 0;
-  const OpenShard& shard_;
+  OpenShard& shard_;
 };
 
 }  // namespace paulimesh::PAULIMESH_TARGET

@@ -130,13 +130,15 @@ class ProductBatch {
 
   void sort_fields() {
     Row swaps{};
-    for (const auto& [first, second] : get_sorting_network(row_count_)) {
-      const Row upper = rows_[first];
-      const Row lower = rows_[second];
+    for (const auto& comparator : get_sorting_network(row_count_)) {
+      const auto [first, second] = comparator;
+      // A copy of a whole row would be made of narrower stores than the loads that follow it, which stalls them.
       for (size_t part = 0; part < kPartCount; ++part) {
-        swaps.parts[part] ^= lower.parts[part] > upper.parts[part];
-        rows_[first].parts[part] = upper.parts[part] > lower.parts[part] ? upper.parts[part] : lower.parts[part];
-        rows_[second].parts[part] = upper.parts[part] < lower.parts[part] ? upper.parts[part] : lower.parts[part];
+        const Part upper = rows_[first].parts[part];
+        const Part lower = rows_[second].parts[part];
+        swaps.parts[part] ^= lower > upper;
+        rows_[first].parts[part] = upper > lower ? upper : lower;
+        rows_[second].parts[part] = upper < lower ? upper : lower;
       }
     }
     for (size_t part = 0; is_majorana_ && part < kPartCount; ++part) signs_.parts[part] ^= swaps.parts[part];

@@ -11,24 +11,25 @@ class SourceActivator {
       : shard_(shard),
         orbits_(*shard.terms.orbits),
         new_ids_(shard.terms.budget),
+        idle_ids_(shard.terms.budget),
         inactive_records_(shard.terms.budget) {}
 
   // Opens the list, and activates the sources of the first layer.
   void load_sources() {
     const OrbitRoundContext& context = *shard_.context;
     context.sources.copy_sources(shard_.index, new_ids_);
-    BranchList& list = context.cache.open_list(context.group, shard_.index, new_ids_);
+    BranchList& list = context.cache.open_list(context.group, shard_.index, new_ids_, get_spare_list());
     shard_.state->has_unmarked_records = false;
     list.reserve_room(new_ids_.size(),
                       new_ids_.size() * (list.branches.size() + kExpectedBranchCount) / (list.records.size() + 1),
                       shard_.is_unfolded);
-    for (size_t index = 0; index < std::min(kPrefetchDistance, new_ids_.size()); ++index)
-      prefetch_source(new_ids_[index]);
     shard_.is_unfolded ? load_records<true>() : load_records<false>();
     if (context.neighborhood != nullptr) defer_crossing_sources();
-    for (size_t index = 0; index < new_ids_.size(); ++index) {
-      prefetch_source(new_ids_[std::min(index + kPrefetchDistance, new_ids_.size() - 1)]);
-      add_records({.id = new_ids_[index]});
+    for (size_t first = 0; first < new_ids_.size(); first += ValueBatch::kSize) {
+      const std::span ids = get_batch<TermId>(new_ids_, first);
+      shard_.store->prefetch_columns(ids);
+      prefetch_strings(ids);
+      for (const TermId id : ids) add_records({.id = id});
     }
   }
 
@@ -48,11 +49,13 @@ class SourceActivator {
   __attribute__((noinline)) void activate_partners() {
     ShardState& state = *shard_.state;
     const SourceMarks& marks = shard_.context->group.marks;
+    for (const GrownPartner& partner : shard_.grown_partners) state.record_indices.prefetch_entry({partner.value});
+    new_ids_.clear();
     for (const GrownPartner& partner : shard_.grown_partners) {
-      state.record_indices.prefetch_entry({partner.value});
-      prefetch_address(marks.find_word(partner.id));
-      prefetch_source(partner.id);
+      if (!state.record_indices.find_value({partner.value})) new_ids_.push_back(partner.id);
     }
+    prefetch_each(new_ids_, [&](TermId id) { return marks.find_word(id); });
+    prefetch_strings(new_ids_);
     for (const GrownPartner& partner : shard_.grown_partners) {
       if (const std::optional<uint32_t> record_index = state.record_indices.find_value({partner.value})) {
         activate_source(*record_index, partner);
@@ -69,21 +72,27 @@ class SourceActivator {
   }
 
   // Returns the list to the cache, without the records that are no longer worth their memory.
-  __attribute__((noinline)) void close_list() const {
+  __attribute__((noinline)) void close_list() {
     const OrbitRoundContext& context = *shard_.context;
     const ShardState& state = *shard_.state;
     context.group.branch_count += shard_.list->branches.size();
-    if (!context.keeps_lists) return shard_.list->release_memory();
     const size_t idle_count = state.sources.size() - state.needed_count;
-    if (state.has_unmarked_records || idle_count * kIdleRecordDivisor > state.sources.size()) {
+    if (context.keeps_lists && (state.has_unmarked_records || idle_count * kIdleRecordDivisor > state.sources.size())) {
       const SourceMarks& marks = context.group.marks;
+      const std::span<const SourceRecord> records = shard_.list->records;
+      TermId* idle_end = idle_ids_.reset_size(records.size());
+      for (size_t index = 0; index < records.size(); ++index) {
+        *idle_end = records[index].id;
+        idle_end += !state.sources[index].is_needed;
+      }
+      idle_ids_.set_end(idle_end);
+      prefetch_each(idle_ids_, [&](TermId id) { return marks.find_word(id); });
+      for (const TermId id : idle_ids_) marks.clear_mark(id);
       shard_.list->filter_records([&](size_t index, const SourceRecord& record) {
-        const bool is_needed = state.sources[index].is_needed;
-        if (!is_needed) marks.clear_mark(record.id);
-        return is_needed && (!state.has_unmarked_records || marks.find_word(record.id) != nullptr);
+        return state.sources[index].is_needed && (!state.has_unmarked_records || marks.find_word(record.id) != nullptr);
       });
     }
-    context.cache.close_list(context.group, shard_.index);
+    context.cache.close_list(context.group, shard_.index, context.keeps_lists, get_spare_list());
   }
 
  private:
@@ -92,13 +101,21 @@ class SourceActivator {
   // The records that a use of their list has not needed leave it once they are this fraction of it.
   static constexpr size_t kIdleRecordDivisor = 6;
 
-  PAULIMESH_INLINE void prefetch_source(TermId id) const {
-    prefetch_term(*shard_.store, id);
-    if (orbits_.get_order() > 1) prefetch_address(shard_.store->get_orbit_code(id));
+  // With a crossing gate, a thread may close a shard before it has opened any.
+  BranchList& get_spare_list() {
+    if (!spare_list_) spare_list_ = std::make_unique<BranchList>(shard_.context->cache.make_list());
+    return *spare_list_;
+  }
+
+  // Prefetches what add_records reads of the terms `ids`, except their values.
+  void prefetch_strings(std::span<const TermId> ids) const {
+    const TermStore& store = *shard_.store;
+    store.prefetch_keys(ids);
+    if (orbits_.get_order() > 1) prefetch_each(ids, [&](TermId id) { return store.get_orbit_code(id); });
   }
   template <bool kIsUnfolded>
   [[nodiscard]] PAULIMESH_INLINE double* find_value(const SourceRecord& record) const {
-    double* stored = shard_.store->get_columns(record.id);
+    double* stored = shard_.store->get_value(record.id);
     if constexpr (!kIsUnfolded) return stored;
     return shard_.state->unfolded_values.find_value(record.id, stored, record.position, record.frame_count);
   }
@@ -116,12 +133,14 @@ class SourceActivator {
     SourceState* states = shard_.state->sources.reset_size(records.size());
     ActiveSource* active_end = shard_.active_sources.reset_size(records.size());
     uint32_t* inactive_end = inactive_records_.reset_size(records.size());
-    constexpr size_t kLoadDistance = 4 * kPrefetchDistance;
-    for (const SourceRecord& record : records.first(std::min(kLoadDistance, records.size())))
-      prefetch_address(store.get_columns(record.id));
+    const auto prefetch_values = [&](size_t first) {
+      prefetch_each(get_batch(records, first), [&](const SourceRecord& record) { return store.get_value(record.id); });
+    };
+    prefetch_values(0);
     size_t needed_count = 0;
     for (uint32_t index = 0, branch = 0; index < records.size(); ++index) {
-      prefetch_address(store.get_columns(records[std::min(index + kLoadDistance, records.size() - 1)].id));
+      if (index % ValueBatch::kSize == 0) prefetch_values(index + ValueBatch::kSize);
+      prefetch_address(records.data() + index + 3 * ValueBatch::kSize);
       const SourceRecord& record = records[index];
       double* value = find_value<kIsUnfolded>(record);
       const double magnitude = std::abs(*value);
@@ -169,7 +188,7 @@ class SourceActivator {
     BranchList& list = *shard_.list;
     Buffer<SourceState>& states = shard_.state->sources;
     // The sources of an evicted list include vanishing strings, whose stored value is 0.
-    const bool may_vanish = grown.value != nullptr || *shard_.store->get_columns(grown.id) == 0;
+    const bool may_vanish = grown.value != nullptr || *shard_.store->get_value(grown.id) == 0;
     const std::span<const Mode> modes = builder.load_term(grown.id);
     const Label label =
         shard_.context->neighborhood != nullptr ? shard_.terms.ownership->get_map().get_label(modes) : 0;
@@ -256,7 +275,9 @@ class SourceActivator {
   OpenShard& shard_;
   const OrbitMap& orbits_;
   Frames frames_{};
+  std::unique_ptr<BranchList> spare_list_;  // See BranchCache::open_list.
   Buffer<TermId> new_ids_;
+  Buffer<TermId> idle_ids_;
   Buffer<uint32_t> inactive_records_;
 };
 

@@ -5,9 +5,9 @@
 #include <algorithm>
 #include <cmath>
 
-#include "compiler/path_selection.h"
-#include "engine/result_codec.h"
-#include "engine/run_statistics.h"
+#include "compiler/passes/path_selection.h"
+#include "engine/state/result_codec.h"
+#include "engine/state/run_statistics.h"
 
 namespace paulimesh {
 

@@ -7,8 +7,9 @@
 #include <vector>
 
 #include "compiler/program.h"
-#include "engine/propagation.h"
 #include "engine/refinement/error_estimate.h"
+#include "engine/state/progress.h"
+#include "engine/state/run_result.h"
 
 namespace paulimesh {
 

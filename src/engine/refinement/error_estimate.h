@@ -8,7 +8,7 @@
 #include <vector>
 
 #include "circuit/model/job.h"
-#include "engine/run_result.h"
+#include "engine/state/run_result.h"
 
 namespace paulimesh {
 

@@ -5,7 +5,7 @@
 #include <deque>
 #include <vector>
 
-#include "engine/worker_operator.h"
+#include "engine/operator/worker_operator.h"
 
 namespace paulimesh {
 

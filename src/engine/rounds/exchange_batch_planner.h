@@ -5,7 +5,7 @@
 #include <span>
 #include <vector>
 
-#include "engine/distributed/worker_group.h"
+#include "engine/peers/worker_group.h"
 #include "engine/rounds/exchange_batch_runner.h"
 
 namespace paulimesh {

@@ -6,9 +6,9 @@
 #include <span>
 #include <vector>
 
+#include "engine/operator/worker_operator.h"
 #include "engine/rounds/candidate_list.h"
 #include "engine/rounds/term_batch_budget.h"
-#include "engine/worker_operator.h"
 
 namespace paulimesh {
 

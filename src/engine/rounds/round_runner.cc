@@ -5,7 +5,7 @@
 #include <numeric>
 
 #include "engine/rounds/exchange_batch_planner.h"
-#include "engine/truncation_rule.h"
+#include "engine/state/truncation_rule.h"
 
 namespace paulimesh {
 namespace {

@@ -6,10 +6,10 @@
 #include <span>
 #include <vector>
 
+#include "engine/operator/worker_operator.h"
 #include "engine/rounds/candidate_list.h"
 #include "engine/rounds/exchange_batch_runner.h"
 #include "engine/rounds/term_batch_budget.h"
-#include "engine/worker_operator.h"
 
 namespace paulimesh {
 

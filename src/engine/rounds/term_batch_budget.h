@@ -2,7 +2,7 @@
 
 #include <cstdint>
 
-#include "engine/memory_budget.h"
+#include "engine/support/memory_budget.h"
 
 namespace paulimesh {
 

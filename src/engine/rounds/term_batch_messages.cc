@@ -1,7 +1,7 @@
 #include "engine/rounds/term_batch_messages.h"
 
-#include "engine/distributed/worker_group.h"
-#include "engine/propagation.h"
+#include "engine/peers/worker_group.h"
+#include "engine/state/run_errors.h"
 #include "engine/support/bit_stream.h"
 #include "engine/support/bytes.h"
 

@@ -4,7 +4,7 @@
 #include <string>
 #include <vector>
 
-#include "engine/rounds/term_batch.h"
+#include "engine/kernels/term_batch.h"
 #include "engine/support/thread_pool.h"
 
 // A message of an exchange batch is a sequence of sections: the term batch's index in the exchange batch less that of

@@ -2,7 +2,7 @@
 
 #include <utility>
 
-#include "engine/round_executor.h"
+#include "engine/operator/round_executor.h"
 #include "engine/rounds/round_runner.h"
 #include "engine/streaming/stream_runner.h"
 
@@ -22,7 +22,7 @@ class SingleRoundExecutor final : public RoundExecutor {
 
   void clear_terms() override;
   void restore_table() override { streams_.restore_table(); }
-  void release_cache() override { restore_table(); }
+  void release_cache() override { streams_.get_terms().restore_table(); }
   [[nodiscard]] uint64_t get_cache_bytes() const override { return 0; }
   [[nodiscard]] const BucketedTerms* get_bucketed_terms() const override;
 

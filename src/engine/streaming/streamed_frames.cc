@@ -2,22 +2,22 @@
 
 #include <algorithm>
 
-#include "compiler/symmetry/symmetry_finder.h"
-
 namespace paulimesh {
 
-static_assert(StreamedFrames::kMaxOrder >= kMaxSymmetryOrder &&
-              StreamedFrames::kMaxOrder % StreamedFrames::kLaneCount == 0);
+static_assert(StreamedFrames::kMaxOrder % StreamedFrames::kLaneCount == 0);
 
 StreamedFrames::StreamedFrames(const OrbitMap& orbit_map, const ModeOrder& mode_order,
-                               std::span<const uint64_t> mode_hashes)
+                               std::span<const uint64_t> mode_hashes, MemoryBudget& budget)
     : orbits(orbit_map),
       order(orbit_map.get_order()),
       position_count(mode_order.get_position_count()),
       coset_hashes(position_count + 1),
       short_hashes(size_t{(order + kLaneCount - 1) / kLaneCount} * (position_count + 1)),
       signed_images(size_t{order} * (position_count + 1), static_cast<uint16_t>(2 * position_count)),
-      masks(size_t{2} * mode_order.get_word_count() * (position_count + 1)) {
+      masks(size_t{2} * mode_order.get_word_count() * (position_count + 1)),
+      reservation(budget) {
+  reservation.set_bytes(std::span(short_hashes).size_bytes() + std::span(signed_images).size_bytes() +
+                        std::span(masks).size_bytes());
   const size_t row_count = position_count + 1;
   for (size_t element = 0; element < order; ++element) {
     const uint16_t* images = orbits.get_signed_images(static_cast<ElementIndex>(element));

@@ -5,8 +5,10 @@
 #include <span>
 #include <vector>
 
+#include "compiler/symmetry/symmetry_finder.h"
 #include "engine/orbits/orbit_map.h"
 #include "engine/streaming/mode_order.h"
+#include "engine/support/buffer.h"
 
 namespace paulimesh {
 
@@ -18,14 +20,15 @@ namespace paulimesh {
 // The arrays have an additional position `position_count`, which changes no result. It pads lists of positions.
 struct StreamedFrames {
   static constexpr uint32_t kLaneCount = 32;
-  static constexpr uint32_t kMaxOrder = 1152;
+  static constexpr uint32_t kMaxOrder = kMaxSymmetryOrder;
 
   struct alignas(kCacheLineBytes) ShortHashes {
     std::array<int16_t, kLaneCount> lanes{};
   };
 
   // `mode_hashes` is the result of compute_coset_hashes. It determines the frames, so it belongs to kArithmeticVersion.
-  StreamedFrames(const OrbitMap& orbit_map, const ModeOrder& mode_order, std::span<const uint64_t> mode_hashes);
+  StreamedFrames(const OrbitMap& orbit_map, const ModeOrder& mode_order, std::span<const uint64_t> mode_hashes,
+                 MemoryBudget& budget);
 
   const OrbitMap& orbits;
   uint32_t order;
@@ -38,6 +41,7 @@ struct StreamedFrames {
   // For each position two keys of ModeOrder::get_word_count words: its mode, and the higher modes that anticommute with
   // it.
   std::vector<uint64_t> masks;
+  Reservation reservation;
 };
 
 // Adds the positions of all images of the modes of `support`, which `order` must have.

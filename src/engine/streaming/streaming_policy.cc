@@ -10,11 +10,12 @@ namespace {
 constexpr double kMinDensityWithLargeAngles = 0.1;
 constexpr double kMinDensityWithSmallAngles = 0.4;
 constexpr double kMinDensityWithLongKeys = 0.5;
+constexpr double kMinDensityWithConvertedKeys = 2;  // If a correction reads the table after each step.
 constexpr size_t kMinRoundsPerTableRead = 2;
 // Each thread has a StreamWorkspace and partly filled chunks, which must not bring a refusal forward.
 constexpr uint64_t kMinFreeBytesPerThread = 4 << 20;
-// On several workers, at least a few buckets wait for messages, and a round may multiply their terms.
-constexpr uint64_t kMinFreeBytesForMessages = 256 << 20;
+// Buckets save at least this fraction of the memory of the table.
+constexpr uint64_t kSavedBytesDivisor = 32;
 constexpr size_t kMaxLocalObservableTermCount = 16;
 
 bool is_round(const Operation& operation) { return std::holds_alternative<Round>(operation); }
@@ -58,10 +59,8 @@ bool StreamingPolicy::prefers_streaming(const ScalingSpan& first_span, bool has_
   if (options_.streams_rounds) return *options_.streams_rounds;
   // Without byte shuffles, a NibbleMatrix is slow.
   if (std::min(options_.instruction_set, detect_instruction_set()) == InstructionSet::kBaseline) return false;
-  if (!has_buckets && state_.budget.get_free_bytes() / kMinFreeBytesPerThread < state_.pool.get_thread_count())
-    return false;
-  if (!has_buckets && state_.workers.get_size() > 1 && state_.budget.get_free_bytes() < kMinFreeBytesForMessages)
-    return false;
+  const uint64_t spare_bytes = state_.budget.get_free_bytes() + state_.budget.get_used_bytes() / kSavedBytesDivisor;
+  if (!has_buckets && spare_bytes / kMinFreeBytesPerThread < state_.pool.get_thread_count()) return false;
   if (step_.term_count >= rejected_term_count_ / 2) return false;
   const auto round_count = static_cast<size_t>(std::ranges::count_if(step_.operations, is_round));
   const size_t table_read_count = step_.operations.size() - round_count + (is_table_read_ ? 1 : 0);
@@ -70,8 +69,9 @@ bool StreamingPolicy::prefers_streaming(const ScalingSpan& first_span, bool has_
   if (prefers_identity_order())
     return branch_density_ >= (has_large_angles ? kMinDensityWithLargeAngles : kMinDensityWithSmallAngles);
   // Other keys are converted mode by mode, from the table and back.
-  return (program_.gradient || (has_large_angles && table_read_count == 0)) &&
-         branch_density_ >= kMinDensityWithLongKeys;
+  if (program_.gradient) return branch_density_ >= kMinDensityWithLongKeys;
+  return has_large_angles && round_count == step_.operations.size() &&
+         branch_density_ >= (is_table_read_ ? kMinDensityWithConvertedKeys : kMinDensityWithLongKeys);
 }
 
 }  // namespace paulimesh

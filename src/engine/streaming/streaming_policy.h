@@ -2,7 +2,7 @@
 
 #include <cstdint>
 
-#include "engine/round_executor.h"
+#include "engine/operator/round_executor.h"
 #include "engine/streaming/mode_order.h"
 
 namespace paulimesh {

@@ -26,12 +26,4 @@ GateConstants compute_gate_constants(double angle) {
           static_cast<Attenuation>(std::llround(attenuation))};
 }
 
-long double compute_cosine_product(int64_t attenuation) {
-  constexpr auto kUnit = static_cast<int64_t>(kAttenuationUnit);
-  const long double exponent = -std::numbers::ln2_v<long double> * (attenuation % kUnit) / kUnit;
-  long double series = 1;
-  for (int order = 24; order >= 1; --order) series = 1 + series * exponent / order;
-  return std::ldexp(series, -static_cast<int>(attenuation / kUnit));
-}
-
 }  // namespace paulimesh

@@ -41,9 +41,6 @@ struct GateConstants {
 // `angle` is in [-pi/4, pi/4].
 GateConstants compute_gate_constants(double angle);
 
-// Returns the product of cosines with `attenuation`, or its reciprocal for a negative one.
-long double compute_cosine_product(int64_t attenuation);
-
 // The finalizer of SplitMix64.
 inline uint64_t mix_bits(uint64_t value) {
   value = (value ^ value >> 30) * 0xbf58476d1ce4e5b9;

@@ -2,20 +2,24 @@
 
 #include <algorithm>
 #include <chrono>
+#include <cmath>
 #include <utility>
 
-#include "engine/heap_meter.h"
+#include "engine/support/heap_meter.h"
 
 namespace paulimesh {
 namespace {
 
 constexpr auto kSpinTimeout = std::chrono::microseconds(300);
+// While other threads finish their tasks. The next tasks usually follow at once, and waking a thread would delay them.
+constexpr auto kBusySpinTimeout = std::chrono::milliseconds(2);
+constexpr auto kThreadStartTime = std::chrono::microseconds(100);
 constexpr size_t kRangesPerThread = 8;
 
-// Polls `condition` for at most kSpinTimeout, and yields the core between bursts in case another thread needs it.
+// Polls `condition` for at most `timeout`, and yields the core between bursts in case another thread needs it.
 template <typename Condition>
-bool spin_until(const Condition& condition) {
-  const auto deadline = std::chrono::steady_clock::now() + kSpinTimeout;
+bool spin_until(const Condition& condition, std::chrono::microseconds timeout) {
+  const auto deadline = std::chrono::steady_clock::now() + timeout;
   do {
     for (int attempt = 0; attempt < 64; ++attempt) {
       if (condition()) return true;
@@ -47,9 +51,23 @@ void ThreadPool::stop_threads() {
 }
 
 void ThreadPool::run_tasks(size_t task_count, const Task& task) {
-  const size_t useful_thread_count = std::min<size_t>(task_count, thread_count_);
+  size_t useful_thread_count = std::min<size_t>(task_count, thread_count_);
+  size_t finished_count = 0;
+  if (expects_short_tasks_ && useful_thread_count > 1) {
+    task(finished_count++, 0);  // Not timed, since it may allocate memory or take the work of all others.
+    const auto start_time = std::chrono::steady_clock::now();
+    std::chrono::duration<double> elapsed{};
+    for (; finished_count < task_count && elapsed < kThreadStartTime; ++finished_count) {
+      task(finished_count, 0);
+      elapsed = std::chrono::steady_clock::now() - start_time;
+    }
+    // The caller starts threads one after another, so n threads take n start times and 1/n of the remaining time.
+    const size_t remaining_count = task_count - finished_count;
+    const double best_count = std::sqrt(elapsed / (finished_count - 1) * remaining_count / kThreadStartTime);
+    useful_thread_count = std::min({useful_thread_count, remaining_count, static_cast<size_t>(best_count)});
+  }
   if (useful_thread_count <= 1) {
-    for (size_t index = 0; index < task_count; ++index) task(index, 0);
+    for (size_t index = finished_count; index < task_count; ++index) task(index, 0);
     return;
   }
   while (threads_.size() + 1 < useful_thread_count) {
@@ -57,8 +75,8 @@ void ThreadPool::run_tasks(size_t task_count, const Task& task) {
   }
   task_ = &task;
   task_count_ = static_cast<int64_t>(task_count);
-  unfinished_count_ = task_count_;
-  unclaimed_count_ = task_count_;
+  unfinished_count_ = static_cast<int64_t>(task_count - finished_count);
+  unclaimed_count_ = static_cast<int64_t>(task_count - finished_count);
   if (const size_t awake_count = threads_.size() + 1 - sleeping_count_; awake_count < useful_thread_count) {
     { const std::lock_guard lock(mutex_); }
     if (useful_thread_count > threads_.size()) {
@@ -69,7 +87,7 @@ void ThreadPool::run_tasks(size_t task_count, const Task& task) {
   }
   claim_tasks(0);
   const auto is_finished = [&] { return unfinished_count_ == 0; };
-  if (!spin_until(is_finished)) {
+  if (!spin_until(is_finished, kBusySpinTimeout)) {
     std::unique_lock lock(mutex_);
     work_finished_.wait(lock, is_finished);
   }
@@ -109,7 +127,8 @@ void ThreadPool::run_thread(uint32_t thread_index) {
   const auto has_work = [&] { return unclaimed_count_ > 0 || is_stopping_; };
   while (!is_stopping_) {
     claim_tasks(thread_index);
-    if (spin_until(has_work)) continue;
+    spin_until([&] { return unfinished_count_ == 0 || has_work(); }, kBusySpinTimeout);
+    if (spin_until(has_work, kSpinTimeout)) continue;
     std::unique_lock lock(mutex_);
     ++sleeping_count_;
     work_available_.wait(lock, has_work);

@@ -25,6 +25,9 @@ class ThreadPool {
 
   void set_thread_count(uint32_t thread_count);
   [[nodiscard]] uint32_t get_thread_count() const { return thread_count_; }
+  // While set, the caller runs tasks alone, and other threads join only if the time of the first ones justifies waking
+  // them. No task may then wait for another. See journal/small-inputs.md.
+  void set_expects_short_tasks(bool expects_short_tasks) { expects_short_tasks_ = expects_short_tasks; }
 
   // Returns when all tasks have ended. After an exception the remaining tasks are skipped and it is rethrown.
   void run_tasks(size_t task_count, const Task& task);
@@ -37,6 +40,7 @@ class ThreadPool {
   void stop_threads();
 
   uint32_t thread_count_ = 1;
+  bool expects_short_tasks_ = false;
   std::vector<std::thread> threads_;
   const Task* task_ = nullptr;
   int64_t task_count_ = 0;

@@ -28,7 +28,8 @@ class TermIndex {
     [[nodiscard]] uint32_t match_tags(uint8_t tag) const {
 #ifdef __SANITIZE_THREAD__
       uint32_t matches = 0;
-      for (uint32_t entry = 0; entry < kBucketSize; ++entry) matches |= uint32_t{tags[entry] == tag} << entry;
+      for (uint32_t entry = 0; entry < kBucketSize; ++entry)
+        matches |= uint32_t{tags[entry].load(std::memory_order_relaxed) == tag} << entry;
       return matches;
 #else
       const __m128i header = _mm_load_si128(reinterpret_cast<const __m128i*>(this));
@@ -87,7 +88,8 @@ class TermIndex {
       for (uint32_t free = bucket->match_tags(0); free != 0; free &= free - 1) {
         const int entry = std::countr_zero(free);
         if (TermId expected = kNoTerm; bucket->ids[entry].compare_exchange_strong(expected, id)) {
-          bucket->tags[entry].store(get_tag(hash), std::memory_order_release);
+          // The compare-exchange is a full barrier, so a reader that sees the tag also sees the id.
+          bucket->tags[entry].store(get_tag(hash), std::memory_order_relaxed);
           return;
         }
       }

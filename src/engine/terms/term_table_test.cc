@@ -5,11 +5,13 @@
 namespace paulimesh {
 namespace {
 
-class TermTableTest : public testing::Test {
+// The parameter tells whether the store has separate columns.
+class TermTableTest : public ::testing::TestWithParam<bool> {
  protected:
   static constexpr uint64_t kTermCount = 300000;
 
   void SetUp() override {
+    if (GetParam()) table_.get_store().separate_columns();
     pool_.set_thread_count(3);
     table_.add_cursors();
     pool_.run_ranges(kTermCount, 1000, [&](size_t begin, size_t end, uint32_t thread_index) {
@@ -34,7 +36,7 @@ class TermTableTest : public testing::Test {
   TermTable table_{KeyFormat(256, Algebra::kPauli), kValueLayout, 0, UINT32_MAX, budget_, pool_};
 };
 
-TEST_F(TermTableTest, FindsExactlyTheStoredTerms) {
+TEST_P(TermTableTest, FindsExactlyTheStoredTerms) {
   EXPECT_EQ(table_.count_terms(), kTermCount);
   for (uint64_t number = 0; number < kTermCount; ++number) {
     ASSERT_EQ(find_coefficient(number), static_cast<double>(number));
@@ -42,7 +44,7 @@ TEST_F(TermTableTest, FindsExactlyTheStoredTerms) {
   }
 }
 
-TEST_F(TermTableTest, CompactionKeepsTheRemainingTermsAndReleasesMemory) {
+TEST_P(TermTableTest, CompactionKeepsTheRemainingTermsAndReleasesMemory) {
   const uint64_t full_bytes = budget_.get_used_bytes();
   table_.visit_blocks([&](TermId block, uint32_t) {
     std::vector<TermId> ids;
@@ -59,7 +61,7 @@ TEST_F(TermTableTest, CompactionKeepsTheRemainingTermsAndReleasesMemory) {
   }
 }
 
-TEST_F(TermTableTest, FactorCodesGiveWayWhenMemoryIsShort) {
+TEST_P(TermTableTest, FactorCodesGiveWayWhenMemoryIsShort) {
   const uint64_t used_bytes = budget_.get_used_bytes();
   ASSERT_NE(table_.prepare_factor_codes(true), nullptr);
   EXPECT_GE(budget_.get_used_bytes(), used_bytes + kTermCount);
@@ -72,6 +74,8 @@ TEST_F(TermTableTest, FactorCodesGiveWayWhenMemoryIsShort) {
   EXPECT_EQ(budget_.get_used_bytes(), used_bytes);
   EXPECT_EQ(*code, kNoFactorCode);
 }
+
+INSTANTIATE_TEST_SUITE_P(Layouts, TermTableTest, ::testing::Bool());
 
 TEST(TermStoreTest, ExhaustedTermIdsAreAnIndexCeilingAndNoMemoryLimit) {
   MemoryBudget budget;

@@ -1,7 +1,7 @@
 #include "engine/transforms/branch_merger.h"
 
+#include "engine/state/truncation_rule.h"
 #include "engine/terms/term_record.h"
-#include "engine/truncation_rule.h"
 
 namespace paulimesh {
 namespace {

@@ -7,7 +7,7 @@
 #include <string_view>
 #include <vector>
 
-#include "engine/worker_operator.h"
+#include "engine/operator/worker_operator.h"
 
 namespace paulimesh {
 

@@ -4,32 +4,14 @@
 
 #include <algorithm>
 #include <bit>
-#include <iterator>
 
+#include "engine/state/truncation_rule.h"
 #include "engine/terms/term_record.h"
 #include "engine/transforms/term_masks.h"
-#include "engine/truncation_rule.h"
+#include "pauli/mode_products.h"
 
 namespace paulimesh {
 namespace {
-
-// Stores the modes of the product of two commuting strings in `product`, and returns its sign.
-double multiply_commuting_strings(Algebra algebra, const ModeList& left, const ModeList& right, ModeList& product) {
-  product.clear();
-  std::ranges::set_symmetric_difference(left, right, std::back_inserter(product));
-  size_t exponent = (has_imaginary_phase(algebra, left) ? 1 : 0) + (has_imaginary_phase(algebra, right) ? 1 : 0) +
-                    (has_imaginary_phase(algebra, product) ? 3 : 0);
-  // Each mode of `right` moves left past the higher modes of `left`.
-  for (const Mode mode : right) {
-    const auto higher = std::ranges::upper_bound(left, mode);
-    if (algebra == Algebra::kMajorana) {
-      exponent += 2 * (left.end() - higher);
-    } else if (higher != left.end() && *higher == (mode ^ 1)) {
-      exponent += 2;
-    }
-  }
-  return (exponent & 2) != 0 ? -1 : 1;
-}
 
 // Returns one bit for each of up to 64 bytes. The bytes from `byte_count` to the next multiple of 16 are zero.
 uint64_t find_nonzero_bytes(const uint8_t* bytes, size_t byte_count) {
@@ -144,8 +126,8 @@ void NoiseWalker::push_branch(const ModeList& modes, const uint64_t* mask, const
   if (pending_count_ == pending_.size()) pending_.emplace_back();
   Branch& branch = pending_[pending_count_];
   const CompiledDamping& damping = *field.damping;
-  branch.value =
-      value * damping.z_sign * multiply_commuting_strings(state_.algebra, modes, damping.z_modes, branch.modes);
+  const uint32_t exponent = multiply_mode_lists(state_.algebra, modes, damping.z_modes, branch.modes);
+  branch.value = value * damping.z_sign * ((exponent & 2) != 0 ? -1 : 1);
   if (branch.modes.empty()) return identity_sum_.add_value(branch.value);
   branch.mask.resize(noise_.field_of_bit.size());
   for (size_t word = 0; word < branch.mask.size(); ++word) {

@@ -4,9 +4,9 @@
 #include <span>
 #include <vector>
 
+#include "engine/operator/worker_operator.h"
 #include "engine/transforms/branch_merger.h"
 #include "engine/transforms/noise_table.h"
-#include "engine/worker_operator.h"
 
 namespace paulimesh {
 

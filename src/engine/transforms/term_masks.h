@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <array>
 
-#include "engine/worker_operator.h"
+#include "engine/operator/worker_operator.h"
 
 namespace paulimesh {
 

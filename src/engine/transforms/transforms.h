@@ -1,7 +1,7 @@
 #pragma once
 
 #include "compiler/program.h"
-#include "engine/worker_operator.h"
+#include "engine/operator/worker_operator.h"
 
 // Collective passes that run between scaling spans, when stored values are coefficients. Each adds the terms that it
 // creates or erases, and the norm that it drops or damps, to the totals of the workspaces; the next scaling pass

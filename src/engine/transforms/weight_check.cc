@@ -1,8 +1,8 @@
 #include <array>
 
+#include "engine/kernels/weight_table.h"
 #include "engine/transforms/term_masks.h"
 #include "engine/transforms/transforms.h"
-#include "engine/transforms/weight_table.h"
 
 namespace paulimesh {
 

@@ -1,0 +1,24 @@
+#pragma once
+
+#include <cstdint>
+#include <span>
+#include <utility>
+#include <vector>
+
+#include "compiler/passes/segment.h"
+
+namespace paulimesh {
+
+struct MergedGates {
+  // For each gate that changes, its index in Segment::gates and its replacement.
+  std::vector<std::pair<uint32_t, UnitaryGate>> replacements;
+  // Some rotations add up to a Clifford gate, after whose removal further generators may be equal.
+  bool has_new_clifford_gate = false;
+};
+
+// Merges each rotation into the previous one with the same generator, if only commuting instructions lie between them.
+// Rotations that cancel no longer separate others, so a circuit followed by its inverse leaves only Clifford gates.
+// The replacements have the same derivatives as the gates, and are valid at `parameter_values` only.
+MergedGates merge_rotations(const Segment& segment, std::span<const double> parameter_values);
+
+}  // namespace paulimesh

@@ -1,0 +1,53 @@
+#include "engine/correction/error_scale_recorder.h"
+
+#include <algorithm>
+#include <cmath>
+#include <map>
+
+namespace paulimesh {
+namespace {
+
+constexpr double kMinSensitiveAngle = 1.0 / 16;
+
+// A term's phase changes with the sum of the angles of all rounds, and a term that one gate created is proportional to
+// that gate's angle. Below kMinSensitiveAngle, its tangent keeps such a term from being truncated.
+std::vector<double> compute_parameter_sensitivities(const Program& program) {
+  std::vector<double> sums(program.parameter_count);
+  std::vector<double> relative_derivatives(program.parameter_count);
+  for (const GrowthStep& step : program.steps) {
+    for (const Operation& operation : *step.operations) {
+      const auto* round = std::get_if<Round>(&operation);
+      if (round == nullptr) continue;
+      std::map<size_t, double> maxima;
+      for (const CompiledGate& gate : round->gates) {
+        const double angle = std::max(std::abs(gate.angle), kMinSensitiveAngle);
+        for (const ParameterTerm& term : gate.derivatives) {
+          maxima[term.parameter] = std::max(maxima[term.parameter], std::abs(term.scale));
+          double& derivative = relative_derivatives[term.parameter];
+          derivative = std::max(derivative, std::abs(term.scale) / angle);
+        }
+      }
+      for (const auto& [parameter, maximum] : maxima) sums[parameter] += maximum;
+    }
+  }
+  for (size_t parameter = 0; parameter < sums.size(); ++parameter)
+    sums[parameter] += relative_derivatives[parameter] / 2;
+  return sums;
+}
+
+}  // namespace
+
+void ErrorScaleRecorder::end_step(const ScheduledStep& step) {
+  if (!program_.computes_corrections || step.is_backward || step.state_index != 0) return;
+  NormBalance& balance = run_.balance;
+  ErrorScales& scales = run_.result.error_scales;
+  balance.truncated_l2 += std::sqrt(std::max(balance.get_truncated_norm() - initial_truncated_norm_, 0.0));
+  scales.truncated_l2.resize(run_.result.steps.size(), balance.truncated_l2 / operator_scale_);
+  if (!program_.gradient) return;
+  const uint64_t term_count = std::max<uint64_t>(balance.term_count, program_.observable.size());
+  scales.tangent_l2 += std::max(program_.truncation.cutoff, program_.truncation.branch_cutoff) *
+                       std::sqrt(static_cast<double>(term_count));
+  if (step.ends_pass) scales.parameter_sensitivities = compute_parameter_sensitivities(program_);
+}
+
+}  // namespace paulimesh

@@ -1,4 +1,0 @@
-#include "engine/kernels/avx512_target.h"
-
-// The target's macros must precede its kernels.
-#include "engine/kernels/streamed/target_stream_kernels.h"

@@ -1,0 +1,61 @@
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <span>
+#include <tuple>
+
+#include "engine/operator/worker_operator.h"
+
+namespace paulimesh {
+
+class BucketedTerms;
+
+// A growth step, as a RoundExecutor needs it before the first round.
+struct StepDescription {
+  size_t program_step = 0;
+  std::span<const Operation> operations;
+  bool is_backward = false;
+  const Round* next_round = nullptr;  // The first operation of the next step, if that is a round on the same terms.
+  // These three are as in the ScalingContext of the step's sweep.
+  const Evaluator* evaluator = nullptr;
+  double value_scale = 1;
+  std::optional<size_t> adjoint_state = std::nullopt;
+  // These two are totals over all workers before the step.
+  uint64_t branch_count = 0;
+  uint64_t term_count = 0;
+};
+
+// A step's list of operations, the position in it after a scaling span, and the basis in which the scaling pass
+// evaluates the terms, or null. Passes with equal keys multiply a term by the same factor.
+using ScalingKey = std::tuple<const void*, size_t, const void*>;
+
+// Applies the rounds and scaling passes of one RoundPath to a worker's terms. For each scaling span, StepRunner calls
+// run_group for each round group, then scale_terms, and finish_span once the workers have summed their totals.
+class RoundExecutor {
+ public:
+  virtual ~RoundExecutor() = default;
+
+  virtual void start_step(const StepDescription& step) = 0;
+  // Collective. Applies the rounds [first_round, end_round) of `scaling_span`, which starts `position` operations into
+  // the step.
+  virtual void run_group(const ScalingSpan& scaling_span, size_t first_round, size_t end_round, size_t position) = 0;
+  // Runs the scaling pass, with its own ScalingContext::dictionaries. A pass without `key` only verifies the terms.
+  virtual void scale_terms(ScalingContext context, const std::optional<ScalingKey>& key) = 0;
+  // Adds this worker's part of the totals that only finish_span reads.
+  virtual void report_resources(StepTotals& totals) const = 0;
+  // Collective. `precedes_rounds` is set if the pass was a sweep, and further rounds follow on the same terms.
+  virtual void finish_span(const StepTotals& totals, bool precedes_rounds) = 0;
+
+  // Replaces the table with an empty one.
+  virtual void clear_terms() = 0;
+  // Moves all terms into WorkerOperator::table.
+  virtual void restore_table() = 0;
+  // Collective. Restores the table, and discards everything that refers to its slots.
+  virtual void release_cache() = 0;
+  [[nodiscard]] virtual uint64_t get_cache_bytes() const = 0;
+  // Returns the terms if they are not in the table, and otherwise null.
+  [[nodiscard]] virtual const BucketedTerms* get_bucketed_terms() const = 0;
+};
+
+}  // namespace paulimesh

@@ -1,0 +1,55 @@
+#pragma once
+
+#include <cstdint>
+#include <string>
+#include <string_view>
+
+#include "compiler/program.h"
+#include "engine/state/run_result.h"
+#include "engine/state/step_totals.h"
+
+namespace paulimesh {
+
+// The squared norms of the scaled operator in one forward or backward pass, and their check.
+struct NormBalance {
+  uint64_t term_count = 0;
+  uint64_t stored_term_count = 0;
+  double growth = 1;  // The factor by which the last step changed `term_count`.
+  FixedPoint retained_norm = 0;
+  FixedPoint skipped_norm = 0;
+  FixedPoint dropped_norm = 0;
+  FixedPoint damped_norm = 0;
+  double truncated_l1 = 0;
+  double truncated_l2 = 0;  // As in ErrorScales.
+
+  // Adds the totals of all workers for a scaling span of `gate_count` gates. Throws AccountingError if terms, records
+  // or norm are missing or in excess. `truncation` is scaled.
+  void add_totals(const StepTotals& totals, uint32_t gate_count, const Truncation& truncation, const Program& program);
+  [[nodiscard]] double get_truncated_norm() const;
+  [[nodiscard]] StepRecord make_record(uint64_t layer, double scale) const;
+};
+
+// Everything about a propagation between two steps, apart from its terms. It is equal on all workers.
+struct RunState {
+  uint64_t step_index = 0;
+  double identity_coefficient = 0;
+  NormBalance balance;
+  std::vector<double> partial_gradient;  // Of the present backward pass.
+  // [state][lag], for the repetitions that are not complete. Empty if no further correction is computed.
+  std::vector<std::vector<double>> pending_corrections;
+  RunResult result;
+  RunStatistics statistics;
+};
+
+std::string encode_run_state(const RunState& state, uint32_t arithmetic_version);
+// Throws std::runtime_error for another format or arithmetic version.
+RunState decode_run_state(std::string_view text, uint32_t arithmetic_version);
+
+// The powers of two that keep a program's fixed-point sums in range.
+struct ProgramScales {
+  double operator_scale = 1;  // Makes the squared norm at most 1 throughout the run.
+  double value_scale = 1;     // Makes expectation values of the scaled operator at most 1.
+};
+ProgramScales choose_scales(const Program& program);
+
+}  // namespace paulimesh

@@ -1,0 +1,26 @@
+#pragma once
+
+#include <functional>
+#include <optional>
+#include <string>
+#include <string_view>
+
+#include "engine/operator/worker_operator.h"
+#include "engine/streaming/bucketed_terms.h"
+
+// Reading and writing a worker's terms between steps. A chunk is one byte for its kind, followed by terms or by
+// the partition map. The terms are in `buckets` unless that is null, and otherwise in the table.
+namespace paulimesh {
+
+void export_chunks(WorkerOperator& state, const BucketedTerms* buckets,
+                   const std::function<void(std::string_view chunk)>& write_chunk);
+void import_chunks(WorkerOperator& state, const std::function<std::optional<std::string>()>& read_chunk);
+
+// Collective. Returns 128 bits in hexadecimal that do not depend on the order or the location of the terms.
+std::string compute_operator_digest(WorkerOperator& state, const BucketedTerms* buckets);
+
+// Visits the terms as Pauli strings under `basis`, with their coefficients divided by `scale`.
+void visit_pauli_terms(const WorkerOperator& state, const BucketedTerms* buckets, const Basis& basis, double scale,
+                       const std::function<void(const SparsePauli& pauli, double coefficient)>& visit_term);
+
+}  // namespace paulimesh

@@ -1,0 +1,332 @@
+#include "engine/steps/step_runner.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "engine/orbit_rounds/orbit_round_runner.h"
+#include "engine/orbits/string_mapper.h"
+#include "engine/rounds/probes.h"
+#include "engine/steps/operator_io.h"
+#include "engine/streaming/single_round_executor.h"
+#include "engine/transforms/transforms.h"
+
+namespace paulimesh {
+namespace {
+
+std::unique_ptr<RoundExecutor> make_executor(const Program& program, const EngineOptions& options,
+                                             WorkerOperator& terms, NormBalance& balance) {
+  if (program.round_path == RoundPath::kOrbitRounds)
+    return std::make_unique<OrbitRoundRunner>(program, options, terms, balance);
+  return std::make_unique<SingleRoundExecutor>(program, options, terms);
+}
+
+// Adds `terms` to the last repetition of `result`.
+void add_conserved_terms(std::span<const CompiledTerm> terms, const Evaluator& evaluator, RunResult& result) {
+  PauliString string;
+  for (const CompiledTerm& term : terms) {
+    evaluator.get_basis().multiply_modes(term.modes, string);
+    for (size_t state = 0; state < result.values.size(); ++state)
+      result.values[state].back() += term.coefficient * evaluator.get_expectation(string, state);
+    result.steps.back().retained_norm_squared += term.coefficient * term.coefficient;
+  }
+  result.steps.back().term_count += terms.size();
+}
+
+// Up to this many stored terms, most passes over the operator take less time than starting all threads.
+constexpr size_t kMaxShortTaskTermCount = 1 << 14;
+
+// On several workers, tasks wait for each other's messages. The time of a correction does not follow the term count.
+// The first task of an indexed round would take all of its work, however much the operator grows.
+bool has_short_tasks(const Program& program, const WorkerOperator& terms, const BucketedTerms* buckets) {
+  if (terms.workers.get_size() > 1 || program.computes_corrections) return false;
+  if (buckets != nullptr) return buckets->get_term_count() <= kMaxShortTaskTermCount;
+  return program.round_path == RoundPath::kOrbitRounds &&
+         terms.table->get_store().get_blocks().size() * kBlockSize <= kMaxShortTaskTermCount;
+}
+
+}  // namespace
+
+StepRunner::StepRunner(const Program& program, const EngineOptions& options, const ProgramScales& scales,
+                       WorkerOperator& terms, RunState& run, Progress& progress)
+    : program_(program),
+      options_(options),
+      scales_(scales),
+      terms_(terms),
+      run_(run),
+      progress_(progress),
+      corrector_(program, options, scales, terms, run),
+      executor_(make_executor(program, options, terms, run.balance)),
+      scaling_spans_(program, terms.format, terms.budget),
+      requested_thread_count_(options.thread_count) {}
+
+void StepRunner::load_observable(uint32_t rank) {
+  executor_->clear_terms();
+  terms_.identity_coefficient = program_.identity_coefficient * scales_.operator_scale;
+  run_.balance = {.term_count = program_.observable.size()};
+  std::optional<StringMapper> mapper;
+  if (terms_.orbits) mapper.emplace(*terms_.orbits);
+  LongKeyWords long_words;
+  for (const CompiledTerm& term : program_.observable) {
+    const std::array<double, kMaxColumnCount> columns = {term.coefficient * scales_.operator_scale};
+    run_.balance.retained_norm += convert_to_fixed_point(columns[kCoefficientColumn] * columns[kCoefficientColumn]);
+    const Representative representative =
+        mapper ? mapper->find_representative(term.modes) : Representative{{term.modes}};
+    if (!std::ranges::equal(representative.modes, term.modes)) continue;
+    ++run_.balance.stored_term_count;
+    if (rank != 0) continue;
+    const TermId id =
+        terms_.table->store_term(terms_.format.pack_modes(term.modes, long_words.data()), columns.data(), 0);
+    if (representative.orbit_code != 0) *terms_.table->get_store().get_orbit_code(id) = representative.orbit_code;
+  }
+}
+
+void StepRunner::run_step() {
+  const ScheduledStep step = get_scheduled_step(program_, run_.step_index);
+  step_start_time_ = std::chrono::steady_clock::now();
+  terms_.workers.take_waiting_seconds();
+  step_waiting_seconds_ = 0;
+  const auto initial_term_count = static_cast<double>(run_.balance.term_count);
+  if (options_.partition_capacity) partition_counts_ = count_partition_terms();
+  corrector_.begin_step(step);
+  // A refused step goes on as far as memory allows, so that the error names the capacity that all of it needs.
+  try {
+    apply_operations(step);
+  } catch (const LimitExceeded&) {
+    if (!refusal_) throw;
+  }
+  if (refusal_) throw CapacityExceeded(*refusal_);
+  if (!run_.pending_corrections.empty()) executor_->restore_table();
+  corrector_.end_step(step);
+  if (step.ends_pass && !step.is_backward && step.state_index == 0)
+    run_.result.operator_digest = compute_operator_digest(terms_, get_bucketed_terms());
+  run_.balance.growth = static_cast<double>(run_.balance.term_count) / std::max(1.0, initial_term_count);
+  terms_.pool.set_expects_short_tasks(false);
+  ++run_.step_index;
+}
+
+const Evaluator* StepRunner::prepare_evaluator(const ScheduledStep& step) {
+  const GrowthStep& growth_step = program_.steps[step.program_step];
+  if (step.is_backward || !growth_step.ends_repetition) return nullptr;
+  if (evaluator_ && &evaluator_->get_basis() == growth_step.basis.get()) return &*evaluator_;
+  return &evaluator_.emplace(*growth_step.basis, program_, terms_.orbits.get());
+}
+
+StepDescription StepRunner::describe_step(const ScheduledStep& step) {
+  StepDescription description{.program_step = step.program_step,
+                              .operations = *program_.steps[step.program_step].operations,
+                              .is_backward = step.is_backward,
+                              .evaluator = prepare_evaluator(step),
+                              .value_scale = scales_.value_scale,
+                              .branch_count = run_.statistics.branch_count,
+                              .term_count = run_.balance.term_count};
+  if (step.ends_pass) {
+    if (program_.gradient) description.adjoint_state = step.state_index;
+    // The backward pass starts by inverting the last round.
+    if (program_.gradient && !step.is_backward && !description.operations.empty())
+      description.next_round = std::get_if<Round>(&description.operations.back());
+  } else if (const auto& next = *program_.steps[step.program_step + (step.is_backward ? -1 : 1)].operations;
+             !next.empty()) {
+    description.next_round = std::get_if<Round>(step.is_backward ? &next.back() : &next.front());
+  }
+  return description;
+}
+
+void StepRunner::apply_operations(const ScheduledStep& step) {
+  const std::vector<Operation>& operations = *program_.steps[step.program_step].operations;
+  executor_->start_step(describe_step(step));
+  for (size_t position = 0;;) {
+    if (options_.cancelled != nullptr && *options_.cancelled) throw Interrupted("the run was cancelled");
+    if (position < operations.size()) {
+      const Operation& operation = operations[step.is_backward ? operations.size() - 1 - position : position];
+      if (!std::holds_alternative<Round>(operation)) {
+        apply_transform(operation, step.is_backward);
+        ++position;
+        continue;
+      }
+    }
+    // A step that does not end in a round ends in a scaling span without rounds, whose scaling pass is the sweep.
+    ScalingSpan& scaling_span = scaling_spans_.get_scaling_span(operations, position, step.is_backward);
+    if (program_.gradient) assign_probes(scaling_span, step.program_step, step.is_backward);
+    run_rounds(scaling_span, step, position);
+    position += scaling_span.rounds.size();
+    apply_deferred_scaling(scaling_span, step, position);
+    if (position == operations.size()) return;
+  }
+}
+
+void StepRunner::apply_transform(const Operation& operation, bool is_inverse) {
+  discard_cache();
+  if (const auto* change = std::get_if<BasisChange>(&operation)) {
+    change_basis(terms_, is_inverse ? *change->to : *change->from, is_inverse ? *change->from : *change->to);
+  } else if (const auto* check = std::get_if<WeightCheck>(&operation)) {
+    remove_heavy_terms(terms_, *check->basis);
+  } else {
+    apply_noise(terms_, std::get<NoiseLayer>(operation));
+  }
+}
+
+void StepRunner::run_rounds(const ScalingSpan& scaling_span, const ScheduledStep& step, size_t position) {
+  const size_t sum_count =
+      step.is_backward ? size_t{scaling_span.all_rounds.word_count} * 64 : program_.initial_states.size();
+  for (Workspace& workspace : terms_.workspaces) workspace.sums.assign(sum_count, 0);
+  for (size_t begin = 0, end = 1; end <= scaling_span.rounds.size(); ++end) {
+    const RoundTable& round = scaling_span.rounds[end - 1];
+    if (round.continues_group) continue;
+    if (options_.cancelled != nullptr && *options_.cancelled) throw Interrupted("the run was cancelled");
+    if (const uint32_t thread_count = requested_thread_count_; thread_count != terms_.pool.get_thread_count()) {
+      terms_.set_thread_count(thread_count);
+      for (Workspace& workspace : terms_.workspaces) workspace.sums.resize(sum_count);
+    }
+    terms_.pool.set_expects_short_tasks(has_short_tasks(program_, terms_, get_bucketed_terms()));
+    executor_->run_group(scaling_span, std::exchange(begin, end), end, position);
+    terms_.pool.set_expects_short_tasks(has_short_tasks(program_, terms_, get_bucketed_terms()));
+  }
+}
+
+void StepRunner::apply_deferred_scaling(const ScalingSpan& scaling_span, const ScheduledStep& step,
+                                        size_t end_position) {
+  if (options_.partition_capacity) check_partition_capacity();
+  const GrowthStep& growth_step = program_.steps[step.program_step];
+  const bool ends_step = end_position == growth_step.operations->size();
+  const bool evaluates = ends_step && prepare_evaluator(step) != nullptr;
+  const bool sets_adjoint = evaluates && step.ends_pass && program_.gradient;
+  const ScalingContext context{.table = *terms_.table,
+                               .scaling_span = scaling_span,
+                               .cutoff = terms_.get_scaling_cutoff(ends_step, step.is_backward),
+                               .evaluator = evaluates ? &*evaluator_ : nullptr,
+                               .value_scale = scales_.value_scale,
+                               .adjoint_state = sets_adjoint ? std::optional(step.state_index) : std::nullopt,
+                               .orbits = terms_.orbits.get(),
+                               .keeps_adjoints = !ends_step};
+  const ScalingKey key{growth_step.operations.get(), end_position, evaluates ? growth_step.basis.get() : nullptr};
+  const std::vector<FixedPoint> sums = scale_terms(context, key, !(ends_step && step.ends_pass));
+
+  const auto unscale_sum = [&](size_t index) { return convert_to_double(sums[index]) / scales_.value_scale; };
+  RunResult& result = run_.result;
+  if (evaluates && step.state_index == 0) {
+    for (size_t state = 0; state < result.values.size(); ++state) {
+      result.values[state].push_back((unscale_sum(state) + terms_.identity_coefficient) / scales_.operator_scale);
+    }
+    result.steps.push_back(run_.balance.make_record(growth_step.end_layer, scales_.operator_scale));
+    add_conserved_terms(program_.conserved_terms, *context.evaluator, result);
+  }
+  if (!step.is_backward) return;
+  std::vector<double>& gradient = run_.partial_gradient;
+  gradient.resize(program_.parameter_count);
+  // Each rotated pair stands for all its images.
+  const double image_count = program_.symmetry.get_order();
+  for (const RoundTable& round : scaling_span.rounds) {
+    for (size_t index = 0; index < round.gates.size(); ++index) {
+      for (const ParameterTerm& term : round.gates[index].source->derivatives) {
+        gradient[term.parameter] +=
+            term.scale * image_count * unscale_sum(size_t{round.first_word} * 64 + index) / scales_.operator_scale;
+      }
+    }
+  }
+  if (ends_step && step.ends_pass) result.gradients.push_back(std::exchange(gradient, {}));
+}
+
+void StepRunner::verify_terms() {
+  step_start_time_ = std::chrono::steady_clock::now();
+  const ScalingSpan scaling_span = build_scaling_span({}, false, terms_.format, terms_.algebra);
+  for (Workspace& workspace : terms_.workspaces) workspace.sums.clear();
+  // The traffic of moving terms is no propagation traffic.
+  terms_.workers.take_sent_bytes();
+  terms_.workers.take_exchange_count();
+  scale_terms({*terms_.table, scaling_span, kNoCutoff, nullptr, 1, std::nullopt, nullptr, terms_.orbits.get()},
+              std::nullopt, false);
+  // This scaling pass is no step, and a worker that has just joined does not know the times of the last one.
+  progress_.worker_busy_seconds.assign(terms_.workers.get_size(), 0);
+}
+
+std::vector<FixedPoint> StepRunner::scale_terms(const ScalingContext& context, const std::optional<ScalingKey>& key,
+                                                bool precedes_rounds) {
+  executor_->scale_terms(context, key);
+
+  // One reduction carries the sums, each worker's term count and busy time, and the totals.
+  WorkerGroup& workers = terms_.workers;
+  const size_t sum_count = terms_.workspaces.front().sums.size();
+  const size_t worker_count = workers.get_size();
+  std::vector<uint64_t> words(sum_count + 2 * worker_count);
+  StepTotals totals{.wire_bytes = workers.take_sent_bytes(), .memory_bytes = terms_.budget.get_peak_bytes()};
+  for (Workspace& workspace : terms_.workspaces) {
+    totals += std::exchange(workspace.totals, {});
+    for (size_t index = 0; index < sum_count; ++index) words[index] += workspace.sums[index];
+  }
+  executor_->report_resources(totals);
+  step_waiting_seconds_ += workers.take_waiting_seconds();
+  const std::chrono::duration<double> elapsed = std::chrono::steady_clock::now() - step_start_time_;
+  words[sum_count + workers.get_rank()] = totals.stored_count;
+  words[sum_count + worker_count + workers.get_rank()] =
+      std::bit_cast<uint64_t>(elapsed.count() - step_waiting_seconds_);
+  const uint64_t created_count = totals.created_count / program_.symmetry.get_order();
+  totals.due_index_count = worker_count > 1 && precedes_rounds && terms_.table->is_index_due(created_count) ? 1 : 0;
+  const auto fields = std::bit_cast<StepTotals::Fields>(totals);
+  words.insert(words.end(), fields.begin(), fields.end());
+  workers.sum_words(words);
+
+  StepTotals::Fields total_fields;
+  std::copy_n(&words[sum_count + 2 * worker_count], total_fields.size(), total_fields.begin());
+  const auto total = std::bit_cast<StepTotals>(total_fields);
+  run_.balance.add_totals(total, context.scaling_span.gate_count, terms_.truncation, program_);
+  executor_->finish_span(total, precedes_rounds && context.cutoff != kNoCutoff);
+  progress_.cache_bytes = executor_->get_cache_bytes();
+  progress_.has_spare_memory = total.spare_memory_count == worker_count;
+  // All workers wait for one that rebuilds its index within a round, so they rebuild together and in advance.
+  if (total.due_index_count != 0) terms_.table->renew_index(created_count);
+  progress_.worker_term_counts.assign(&words[sum_count], &words[sum_count + worker_count]);
+  progress_.worker_busy_seconds.resize(worker_count);
+  for (size_t rank = 0; rank < worker_count; ++rank) {
+    progress_.worker_busy_seconds[rank] = std::bit_cast<double>(words[sum_count + worker_count + rank]);
+  }
+  record_statistics(total);
+  words.resize(sum_count);
+  return words;
+}
+
+void StepRunner::record_statistics(const StepTotals& totals) {
+  RunStatistics& statistics = run_.statistics;
+  statistics.peak_memory_bytes = std::max(statistics.peak_memory_bytes, totals.memory_bytes);
+  statistics.branch_count += totals.branch_count;
+  statistics.remote_branch_count += totals.sent_count;
+  statistics.wire_bytes += totals.wire_bytes;
+  statistics.exchange_count += terms_.workers.take_exchange_count();
+  statistics.swept_term_count += totals.swept_stored_count;
+  statistics.peak_stored_term_count = std::max(statistics.peak_stored_term_count, totals.swept_stored_count);
+  statistics.symmetry_group_order = program_.symmetry.get_order();
+  const uint64_t term_count = totals.swept_count + program_.conserved_terms.size();
+  if (term_count < statistics.peak_term_count || totals.retained_count == 0) return;
+  statistics.peak_term_count = term_count;
+  statistics.derivative_term_count = totals.derivative_count;
+  const std::vector<uint64_t>& counts = progress_.worker_term_counts;
+  statistics.max_worker_imbalance =
+      static_cast<double>(*std::max_element(counts.begin(), counts.end()) * counts.size()) /
+      static_cast<double>(totals.stored_count);
+}
+
+std::vector<uint64_t> StepRunner::count_partition_terms() {
+  std::vector<uint64_t> counts = terms_.count_partition_terms(true);
+  terms_.workers.sum_words(counts);
+  return counts;
+}
+
+// No term is removed inside a scaling span, so the counts before its scaling pass are the largest.
+void StepRunner::check_partition_capacity() {
+  const std::vector<uint64_t> counts = count_partition_terms();
+  const auto partition = static_cast<uint32_t>(std::max_element(counts.begin(), counts.end()) - counts.begin());
+  const uint64_t capacity = *options_.partition_capacity;
+  if (counts[partition] <= (refusal_ ? refusal_->required_count : capacity)) return;
+  refusal_ = {
+      CapacityKind::kPartitionCapacity,
+      fmt::format("the step after layer {} would grow partition {} from {} to {} terms, and partition_capacity is {}",
+                  progress_.layer, partition, partition_counts_[partition], counts[partition], capacity),
+      run_.step_index,
+      progress_.layer,
+      partition,
+      partition_counts_[partition],
+      counts[partition],
+      capacity};
+}
+
+}  // namespace paulimesh

@@ -1,0 +1,20 @@
+#pragma once
+
+#include <cstdint>
+
+namespace paulimesh {
+
+uint64_t read_resident_bytes();
+
+// Keeps the process's resident memory below `limit_bytes`, also where no budget counts it: the allocator retains at
+// most a sixteenth of the limit, and check_resident_memory enforces the limit. Call it before starting threads.
+void limit_resident_memory(uint64_t limit_bytes, uint32_t thread_count);
+// Returns 0 if there is no limit.
+uint64_t get_resident_limit_bytes();
+
+// Throws LimitExceeded if the process cannot touch `byte_count` more bytes, even after the allocator has returned its
+// free pages. It reads the resident size once per MiB that is passed to it. Thread-safe.
+// Returns false if so little is free after trimming the heap that another trim, which interrupts all threads, is near.
+bool check_resident_memory(uint64_t byte_count);
+
+}  // namespace paulimesh
