@@ -1,0 +1,315 @@
+"""A cluster of `machine start` supervisors on loopback addresses, with clients of its command line and HTTP API."""
+
+import base64
+import concurrent.futures
+import contextlib
+import http.client
+import json
+import os
+import random
+import re
+import shutil
+import signal
+import ssl
+import subprocess
+import sys
+import tempfile
+import time
+from pathlib import Path
+
+BINARY = os.path.abspath(os.environ["PAULIMESH_BINARY"])
+IS_CONTROL = "--control" in sys.argv
+CONTROL_ROLES = ["etcd", "coordinator", "worker"]
+
+
+def wait_until(predicate, timeout_seconds, interval_seconds=0.2):
+    deadline = time.monotonic() + timeout_seconds
+    while time.monotonic() < deadline:
+        if value := predicate():
+            return value
+        time.sleep(interval_seconds)
+    return None
+
+
+def build_job(seed=0, steps=4, cutoff=1e-3, keeps_operator=True, **fields):
+    return {
+        "model": {"type": "hubbard", "size": [4, 4], "interaction": 4 + seed / 64, "time_step": 0.05, "steps": steps},
+        "observable": {"quantity": "spin", "site": [2, 2]},
+        "truncation": {"cutoff": cutoff},
+        "checkpoint": {"keep_operator": keeps_operator},
+        **fields,
+    }
+
+
+def run_binary(*arguments, binary=BINARY, input_text=None, timeout_seconds=120):
+    command = [binary, *map(str, arguments)]
+    try:
+        return subprocess.run(command, input=input_text, capture_output=True, text=True, timeout=timeout_seconds)
+    except subprocess.TimeoutExpired:
+        return subprocess.CompletedProcess(command, 124, "", f"no exit within {timeout_seconds} s")
+
+
+class Client:
+    def __init__(self, config_path, binary=BINARY):
+        self.config_path, self.binary = config_path, binary
+
+    def run_command(self, *arguments, retry_seconds=20, **options):
+        return run_binary(
+            *arguments, "--cluster", self.config_path, "--timeout", retry_seconds, binary=self.binary, **options
+        )
+
+    def fetch_document(self, *arguments, **options):
+        """Return the JSON output of a command, or None if its exit code is not 0."""
+        process = self.run_command(*arguments, **options)
+        return json.loads(process.stdout) if process.returncode == 0 else None
+
+    def submit_job(self, job, *arguments, **options):
+        process = self.run_command("submit", "-", "--json", *arguments, input_text=json.dumps(job), **options)
+        assert process.returncode == 0, process.stderr
+        return json.loads(process.stdout)["id"]
+
+    def compute_results(self, jobs):
+        """Return {job id: points} of the delivered results."""
+        job_ids = [self.submit_job(job) for job in jobs]
+        return {job_id: self.fetch_document("result", job_id, "--wait", "--quiet")["points"] for job_id in job_ids}
+
+    def list_unreadable_results(self, expected_points, retry_seconds=5):
+        """Return {job id: error text} for each result that is unavailable or differs from `expected_points`."""
+        errors = {}
+        for job_id, points in expected_points.items():
+            process = self.run_command("result", job_id, retry_seconds=1 if errors else retry_seconds)
+            if process.returncode != 0 or json.loads(process.stdout)["points"] != points:
+                errors[job_id] = process.stderr.strip()[-200:] or "the points differ"
+        return errors
+
+    def get_worker_states(self):
+        document = self.fetch_document("workers", retry_seconds=1)
+        return document and {worker["name"]: worker["state"] for worker in document["workers"]}
+
+    def is_serving(self):
+        return self.fetch_document("jobs", retry_seconds=1) is not None
+
+
+class Deployment(contextlib.AbstractContextManager):
+    """Machine `nI` has the address NETWORK.I. The first `etcd_count` machines have all three roles."""
+
+    def __init__(self, machine_count=3, etcd_count=3, binary=BINARY, **defaults):
+        self.directory = Path(tempfile.mkdtemp(prefix="paulimesh-operations-"))
+        self.network = f"127.{random.randrange(1, 255)}.{random.randrange(256)}"
+        self.path, self.binary = self.directory / "deployment.json", binary
+        self.defaults = {"data_directory": "data", "threads": 1, "memory": "400MiB", **defaults}
+        self.machines, self.log_offsets = {}, {}
+        for index in range(1, machine_count + 1):
+            self.set_machine(f"n{index}", index, CONTROL_ROLES if index <= etcd_count else ["worker"])
+        self.write_file()
+        self.client = Client(self.directory / "credentials/cluster.json", binary)
+
+    def set_machine(self, name, address_index, roles):
+        host = f"{self.network}.{address_index}"
+        self.machines[name] = {"name": name, "host": host, "listen": host, "roles": roles}
+
+    def write_file(self):
+        """Steps 1 and 2 of "Start a cluster"."""
+        self.path.write_text(json.dumps({"defaults": self.defaults, "machines": list(self.machines.values())}))
+        assert run_binary("credentials", self.path, binary=self.binary).returncode == 0
+
+    def get_machine_directory(self, name):
+        return (
+            self.directory / self.machines.get(name, {}).get("data_directory", self.defaults["data_directory"]) / name
+        )
+
+    def read_log(self, name, log_name="supervisor", offset=0):
+        path = self.get_machine_directory(name) / f"logs/{log_name}.log"
+        return path.read_text(errors="replace")[offset:] if path.exists() else ""
+
+    def start_machine(self, name, *options, binary=None, path=None):
+        self.log_offsets[name] = len(self.read_log(name))
+        return run_binary(
+            "machine",
+            "start",
+            path or self.path,
+            "--name",
+            name,
+            "--background",
+            *options,
+            binary=binary or self.binary,
+        )
+
+    def stop_machine(self, name, path=None):
+        return run_binary("machine", "stop", path or self.path, "--name", name, binary=self.binary)
+
+    def wait_for_vote(self, name, timeout_seconds=30):
+        return wait_until(
+            lambda: "etcd_member_voting" in self.read_log(name, offset=self.log_offsets[name]), timeout_seconds
+        )
+
+    def has_logged_vote(self, name):
+        """Return at once whether the supervisor of `name` has logged `etcd_member_voting` since its last start."""
+        return "etcd_member_voting" in self.read_log(name, offset=self.log_offsets[name])
+
+    def start_cluster(self, timeout_seconds=40):
+        """Start all machines, and return whether their members vote and their workers are up within the timeout."""
+        for name in self.machines:
+            self.start_machine(name)
+
+        def is_ready():
+            states = self.client.get_worker_states() or {}
+            return all(
+                ("worker" not in machine["roles"] or states.get(name) in ("up", "draining", "drained"))
+                and ("etcd" not in machine["roles"] or self.wait_for_vote(name, 0.01))
+                for name, machine in self.machines.items()
+            )
+
+        return bool(wait_until(is_ready, timeout_seconds))
+
+    def stop_cluster(self):
+        for name in self.machines:
+            self.stop_machine(name)
+
+    def list_pids(self, name):
+        """Return {role: pid}, with the role "supervisor" first."""
+        state = json.loads((self.get_machine_directory(name) / "processes.json").read_text())
+        return {
+            "supervisor": state["pid"],
+            **{entry["role"]: entry["pid"] for entry in state["processes"] if entry["pid"]},
+        }
+
+    def kill_machines(self, *names):
+        for pid in [pid for name in names for pid in self.list_pids(name).values()]:
+            self.kill_process(pid)
+
+    def kill_process(self, pid):
+        """Send SIGKILL if the command line of `pid` names this deployment's directory."""
+        with contextlib.suppress(OSError):
+            if str(self.directory) in Path(f"/proc/{pid}/cmdline").read_text():
+                os.kill(pid, signal.SIGKILL)
+
+    def send_request(self, name, method, path, body=None, timeout_seconds=20):
+        """Return (status, document) from the coordinator on `name`; status 0 means that the outcome is unknown."""
+        tls = ssl.create_default_context(cafile=self.directory / "credentials/ca.pem")
+        token = (self.directory / "credentials/administrator.token").read_text()
+        try:
+            with contextlib.closing(
+                http.client.HTTPSConnection(self.machines[name]["host"], 7700, context=tls, timeout=timeout_seconds)
+            ) as connection:
+                connection.request(method, path, body and json.dumps(body), {"Authorization": f"Bearer {token}"})
+                response = connection.getresponse()
+                return response.status, json.loads(response.read() or "{}")
+        except (OSError, http.client.HTTPException) as error:
+            return 0, {"exception": repr(error)}
+
+    def call_etcd(self, name, method, body, repeat_count=1):
+        tls = ssl.create_default_context(cafile=self.directory / "credentials/ca.pem")
+        tls.load_cert_chain(
+            *(self.directory / f"credentials/machines/{name}/machine.{suffix}" for suffix in ("pem", "key"))
+        )
+        with contextlib.closing(
+            http.client.HTTPSConnection(self.machines[name]["host"], 7702, context=tls, timeout=20)
+        ) as connection:
+            for _ in range(repeat_count):
+                connection.request("POST", f"/v3/{method}", json.dumps(body).encode())
+                response = json.loads(connection.getresponse().read())
+        return response
+
+    def try_call_etcd(self, name, method, body):
+        """Return the response of `call_etcd`, or {} if the member of `name` is unreachable."""
+        try:
+            return self.call_etcd(name, method, body)
+        except (OSError, http.client.HTTPException, ValueError):
+            return {}
+
+    def list_etcd_members(self, observer_name):
+        """Return the member list of the etcd member on `observer_name`, or [] if that is unreachable."""
+        return self.try_call_etcd(observer_name, "cluster/member/list", {}).get("members", [])
+
+    def list_voter_names(self, observer_name):
+        return sorted(
+            member.get("name", "").removesuffix("-etcd")
+            for member in self.list_etcd_members(observer_name)
+            if not member.get("isLearner")
+        )
+
+    def list_machine_members(self, name, observer_name):
+        """Return the members on the host of `name`. A learner that has not started has a peer URL, but no name."""
+        return [
+            member
+            for member in self.list_etcd_members(observer_name)
+            if f"//{self.machines[name]['host']}:" in member["peerURLs"][0]
+        ]
+
+    def is_learner(self, name, observer_name):
+        return any(member.get("isLearner") for member in self.list_machine_members(name, observer_name))
+
+    def read_etcd_keys(self, name):
+        """Return the keys under `paulimesh/` from a linearizable read through the member of `name`, or None if it
+        fails.
+
+        Only a voter that reaches a quorum serves such a read.
+        """
+        bounds = {
+            field: base64.b64encode(key).decode()
+            for field, key in (("key", b"paulimesh/"), ("range_end", b"paulimesh0"))
+        }
+        response = self.try_call_etcd(name, "kv/range", {**bounds, "keys_only": True})
+        return (
+            [base64.b64decode(entry["key"]).decode() for entry in response.get("kvs", [])]
+            if "header" in response
+            else None
+        )
+
+    def can_read_job_record(self, name, job_id):
+        """Return whether a linearizable read through the member of `name` has the record of the finished job
+        `job_id`."""
+        return f"paulimesh/finished/{job_id}" in (self.read_etcd_keys(name) or [])
+
+    def has_job_record_on_disk(self, name, job_id):
+        """Return whether an etcd database or write-ahead log of `name` has the key of the finished job `job_id`."""
+        paths = [path for pattern in ("db", "*.wal") for path in self.get_machine_directory(name).rglob(pattern)]
+        return any(f"paulimesh/finished/{job_id}".encode() in path.read_bytes() for path in paths)
+
+    def erase_etcd_data(self, name):
+        """Delete the etcd data directory of the stopped machine `name`."""
+        shutil.rmtree(self.get_machine_directory(name) / f"{name}-etcd")
+
+    def list_etcd_machines(self):
+        """Return the names of the etcd machines, with the Raft leader first."""
+        statuses = {
+            name: self.call_etcd(name, "maintenance/status", {})
+            for name, machine in self.machines.items()
+            if "etcd" in machine["roles"]
+        }
+        return sorted(statuses, key=lambda name: statuses[name].get("leader") != statuses[name]["header"]["member_id"])
+
+    def append_log_entries(self, name, entry_count=10_400):
+        """Append entries without effect, as months of use do, so that etcd takes a snapshot and truncates its log."""
+        with concurrent.futures.ThreadPoolExecutor(16) as executor:
+            list(
+                executor.map(
+                    lambda _: self.call_etcd(name, "kv/deleterange", {"key": "cQ=="}, entry_count // 16), range(16)
+                )
+            )
+
+    def flip_bits(self, name, pattern):
+        """Flip the lowest bit of the last byte of each match of `pattern` in the etcd database of `name`."""
+        with (self.get_machine_directory(name) / f"{name}-etcd/member/snap/db").open("r+b") as file:
+            matches = list(re.finditer(pattern, file.read()))
+            assert matches, pattern
+            for match in matches:
+                os.pwrite(file.fileno(), bytes([match[0][-1] ^ 1]), match.end() - 1)
+
+    def restart_machine(self, name, **options):
+        self.stop_machine(name)
+        self.start_machine(name, **options)
+        return bool(self.wait_for_vote(name))
+
+    def __exit__(self, *exception):
+        for _ in range(2):
+            for path in self.directory.glob("*/*/processes.json"):
+                state = json.loads(path.read_text())
+                for entry in [state, *state["processes"]]:
+                    self.kill_process(entry["pid"])
+            time.sleep(0.3)
+        if os.environ.get("KEEP_DIRECTORY"):
+            print("kept", self.directory, file=sys.stderr)
+        else:
+            shutil.rmtree(self.directory, ignore_errors=True)

@@ -1,0 +1,32 @@
+# Bug 16: open
+"""One machine whose etcd cannot be started keeps the two healthy etcd machines waiting after a cold start.
+
+n1's `etcd_program` has disappeared while the cluster was stopped. Its supervisor reports the most advanced log, but
+never starts the member. The others wait for it without a timeout, although they would start after 10 s if n1 were off.
+
+With --control, n1's supervisor is not started.
+"""
+
+import shutil
+import sys
+
+from deployment_helpers import IS_CONTROL, Deployment, build_job, wait_until
+
+with Deployment() as deployment:
+    program = deployment.directory / "etcd"
+    program.symlink_to(shutil.which("etcd"))
+    deployment.machines["n1"]["etcd_program"] = str(program)
+    deployment.write_file()
+    assert deployment.start_cluster()
+    expected_points = deployment.client.compute_results([build_job(keeps_operator=False)])
+    for name in ("n3", "n2", "n1"):
+        deployment.stop_machine(name)
+    program.unlink()
+    for name in ("n2", "n3") if IS_CONTROL else ("n1", "n2", "n3"):
+        print(name, "machine start: exit code", deployment.start_machine(name).returncode)
+    is_serving = bool(wait_until(deployment.client.is_serving, 50))
+    print(
+        f"serves within 50 s: {is_serving}; unreadable results: "
+        f"{deployment.client.list_unreadable_results(expected_points)}"
+    )
+sys.exit(0 if is_serving else 1)
