@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <nlohmann/json.hpp>
 
+#include "circuit/job_file/json_edit.h"
 #include "circuit/job_file/layer_reader.h"
 #include "circuit/job_file/model_reader.h"
 #include "circuit/job_file/preparation_reader.h"
@@ -124,14 +125,12 @@ Circuit read_preparation(const JsonField& root, ParseOptions options, ParameterT
 }  // namespace
 
 std::string QasmFiles::embed_texts(std::string job_text) const {
-  if (texts.empty()) return job_text;
-  nlohmann::json document = nlohmann::json::parse(job_text);
   for (const auto& [key, text] : texts) {
-    document[key].erase("qasm");
-    document[key]["qasm_source"] = text;
+    // Valid OpenQASM has invalid UTF-8 only in comments, so replacing it does not change the circuit.
+    const std::string source = nlohmann::json(text).dump(-1, ' ', false, nlohmann::json::error_handler_t::replace);
+    job_text = set_json_member(job_text, key, "qasm", source, "qasm_source");
   }
-  // Valid OpenQASM has invalid UTF-8 only in comments, so replacing it does not change the circuit.
-  return document.dump(-1, ' ', false, nlohmann::json::error_handler_t::replace);
+  return job_text;
 }
 
 std::optional<Model> read_circuit_and_states(const JsonField& root, const ParseOptions& options,

@@ -41,15 +41,6 @@ void check_result_size(const JsonField& root, const Job& job) {
   }
 }
 
-// `text` is a job with a valid model. The other members are skipped without being stored.
-nlohmann::ordered_json extract_model(std::string_view text) {
-  using Json = nlohmann::ordered_json;
-  const auto is_kept = [](int depth, Json::parse_event_t event, const Json& parsed) {
-    return depth != 1 || event != Json::parse_event_t::key || parsed == "model";
-  };
-  return Json::parse(text, is_kept).at("model");
-}
-
 // The particle-number term of a Hubbard model changes no value, but rotates an exported or kept operator that does not
 // commute with it.
 bool lacks_particle_number_phase(const JsonField& root, const ParseOptions& options, const Job& job) {
@@ -76,9 +67,10 @@ Job read_job(std::string_view text, std::string_view source_name, const ParseOpt
   ParameterTable parameters(root, job);
   const std::optional<Model> model = read_circuit_and_states(root, options, parameters, qasm_files, job);
   if (model) {
-    const nlohmann::ordered_json model_object = extract_model(text);
-    job.model_text = model_object.dump();
-    job.trotter_order = model_object.value("order", 1U);
+    const JsonField model_field = root.get_member("model");
+    job.model_text = model_field.format_json();
+    const auto order = model_field.find_member("order");
+    job.trotter_order = order ? order->get_integer<uint32_t>(1, 2) : 1;
   }
   parameters.check_all_used(root);
   job.observables = read_observables(root, job.qubit_count, model);

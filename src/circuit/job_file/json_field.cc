@@ -61,7 +61,7 @@ std::string JsonField::format_value() const {
   if (is_string()) return quote_text(get_string());
   if (element_.type() == simdjson::dom::element_type::DOUBLE) return fmt::to_string(element_.get_double().value());
   constexpr size_t kMaxFormattedBytes = 80;
-  std::string text = simdjson::minify(element_);
+  std::string text = format_json();
   const bool is_ascii = std::ranges::all_of(text, [](char character) { return character >= ' ' && character <= '~'; });
   if (text.size() <= kMaxFormattedBytes && is_ascii) return text;
   return is_array() ? fmt::format("an array of {} elements", count_elements(get_array())) : "an object";

@@ -27,6 +27,7 @@ class JsonField {
   // Returns "file: path".
   [[nodiscard]] std::string format_location() const;
   [[nodiscard]] std::string format_value() const;
+  [[nodiscard]] std::string format_json() const { return simdjson::minify(element_); }
 
   [[nodiscard]] bool is_array() const { return element_.is_array(); }
   [[nodiscard]] bool is_object() const { return element_.is_object(); }

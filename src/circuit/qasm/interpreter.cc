@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include <exception>
 #include <utility>
 
 #include "circuit/model/input_limits.h"
@@ -13,6 +14,7 @@ namespace {
 
 // Blocks and calls together. It bounds the use of the thread's stack.
 constexpr uint32_t kMaxStatementDepth = 4 * kMaxQasmDepth;
+constexpr size_t kNameBytesPerStep = 32;
 
 }  // namespace
 
@@ -144,6 +146,7 @@ Interpreter::Flow Interpreter::execute_for(const Statement& statement, std::span
   for (uint64_t index = 0; index < iteration_count; ++index) {
     const Value element =
         is_range ? Value{.type = Type::kInt, .integer = range.get_element(index)} : (*elements)[index];
+    values_.add_copy_steps(element.real);
     get_variable(statement.target) =
         prototype.type == Type::kNone ? element : values_.convert_value(prototype, element);
     const Flow flow = execute_statement(statement.body[0]);
@@ -177,9 +180,17 @@ void Interpreter::declare_alias(const Statement& statement, Value value) {
 Value Interpreter::read_input(const std::string& name, const Value& prototype) {
   if (prototype.is_array()) {
     Value array = values_.make_array(std::ssize(*prototype.elements));
+    values_.add_steps(array.elements->size() * (name.size() / kNameBytesPerStep));
+    // A description of the program lists every element, although the first may already require a value.
+    std::exception_ptr missing_value;
     for (size_t index = 0; index < array.elements->size(); ++index) {
-      (*array.elements)[index] = read_input(fmt::format("{}[{}]", name, index), (*prototype.elements)[index]);
+      try {
+        (*array.elements)[index] = read_input(fmt::format("{}[{}]", name, index), (*prototype.elements)[index]);
+      } catch (const InputValueRequired&) {
+        missing_value = std::current_exception();
+      }
     }
+    if (missing_value) std::rethrow_exception(missing_value);
     return array;
   }
   if (prototype.type == Type::kDuration) return prototype;

@@ -1,0 +1,41 @@
+#include "circuit/job_file/json_edit.h"
+
+#include <fmt/format.h>
+#include <simdjson.h>
+
+#include "circuit/model/text.h"
+
+namespace paulimesh {
+namespace {
+
+std::string insert_first_member(std::string_view text, size_t object_offset, std::string_view member) {
+  const std::string_view rest = text.substr(object_offset + 1);
+  const bool is_empty = rest[rest.find_first_not_of(" \t\r\n")] == '}';
+  return fmt::format("{}{}{}{}", text.substr(0, object_offset + 1), member, is_empty ? "" : ",", rest);
+}
+
+}  // namespace
+
+std::string set_json_member(std::string_view text, std::string_view object_key, std::string_view key,
+                            std::string_view value_json, std::string_view new_key) {
+  text = remove_byte_order_mark(text);
+  const std::string member = fmt::format("\"{}\":{}", new_key.empty() ? key : new_key, value_json);
+  const simdjson::padded_string padded_text(text);
+  simdjson::ondemand::parser parser;
+  simdjson::ondemand::document document = parser.iterate(padded_text);
+  for (simdjson::ondemand::field outer : document.get_object()) {
+    if (outer.unescaped_key().value() != object_key) continue;
+    const size_t object_offset = outer.value().raw_json_token().data() - padded_text.data();
+    for (simdjson::ondemand::field inner : outer.value().get_object()) {
+      const size_t start = inner.key().raw() - 1 - padded_text.data();
+      if (inner.unescaped_key().value() != key) continue;
+      const std::string_view token = inner.value().raw_json_token();
+      const size_t end = token.data() + token.size() - padded_text.data();
+      return fmt::format("{}{}{}", text.substr(0, start), member, text.substr(end));
+    }
+    return insert_first_member(text, object_offset, member);
+  }
+  return insert_first_member(text, text.find('{'), fmt::format("\"{}\":{{{}}}", object_key, member));
+}
+
+}  // namespace paulimesh
