@@ -6,6 +6,7 @@
 #include <boost/algorithm/string/predicate.hpp>
 
 #include "api/static_files.h"
+#include "coordinator/runtime/request_scope.h"
 #include "coordinator/state/request_error.h"
 #include "logging/log.h"
 
@@ -187,6 +188,7 @@ HttpResponse ApiService::dispatch_request(HttpExchange& exchange, std::string& r
                        *authenticate_request(exchange, route->access, &leader),
                        decode_percent_escapes(*match_path(route->pattern, path)),
                        {}};
+  const RequestScope scope(context.principal.user, [&exchange] { return exchange.is_client_gone(); });
   const std::string& body = read_route_body(exchange, *route);
   context.arguments.add_query(target.substr(std::min(path.size() + 1, target.size())), route->argument_names);
   if (route->max_document_bytes == 0) context.arguments.add_json_body(body, route->argument_names);

@@ -19,6 +19,7 @@ class HttpExchange {
   [[nodiscard]] std::string get_header(const std::string& name) const;
   // Whether the client has shown a certificate that the cluster's authority signed.
   [[nodiscard]] bool has_verified_peer() const { return connection_.has_verified_peer(); }
+  [[nodiscard]] bool is_client_gone() const { return connection_.is_peer_closed(); }
   // Throws HttpMessageError for a larger body.
   const std::string& read_body(uint64_t max_byte_count);
 

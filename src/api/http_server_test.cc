@@ -6,6 +6,9 @@
 #include <fmt/format.h>
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
+#include <boost/asio/ip/tcp.hpp>
+#include <boost/asio/read.hpp>
+#include <boost/asio/write.hpp>
 
 #include "api/api_service.h"
 #include "api/static_files.h"
@@ -60,6 +63,35 @@ TEST(HttpClientTest, FailsOverPastUnavailableAndSilentServers) {
   EXPECT_EQ(client.send_request({"GET", "/"}, std::chrono::milliseconds(200), kTimeout).body, "Bearer secret");
   EXPECT_EQ(client.get_preferred_url(), get_url(*server));
   release.count_down();
+}
+
+TEST(HttpClientTest, WaitsForASlowResponseWhileTheServerAnswersProbes) {
+  std::atomic<int> probe_count = 0;
+  const auto server = start_server([&](HttpExchange& exchange) {
+    if (exchange.get_request().target == "/probe") return HttpResponse{++probe_count <= 2 ? 200 : 503};
+    while (!exchange.is_client_gone()) std::this_thread::sleep_for(std::chrono::milliseconds(10));
+    return HttpResponse();
+  });
+  HttpClient client({get_url(*server)}, {}, "");
+  EXPECT_THROW(client.send_request({.target = "/", .probe_target = "/probe"}, std::chrono::seconds(1)),
+               HttpUnavailable);
+  EXPECT_EQ(probe_count, 3);
+}
+
+TEST(HttpServerTest, RefusesAnEndlessChunkHeaderOrTrailer) {
+  namespace asio = boost::asio;
+  const auto server = start_server(echo_body);
+  for (const std::string start : {"1;extension=", "0\r\ntrailer: "}) {
+    asio::io_context context;
+    asio::ip::tcp::socket socket(context);
+    socket.connect({asio::ip::address_v4::loopback(), server->get_port()});
+    const std::string header = "POST / HTTP/1.1\r\nTransfer-Encoding: chunked\r\n\r\n";
+    asio::write(socket, asio::buffer(header + start + std::string(200'000, 'x')));
+    socket.shutdown(asio::socket_base::shutdown_send);
+    std::string status_line(12, ' ');
+    asio::read(socket, asio::buffer(status_line));
+    EXPECT_EQ(status_line, "HTTP/1.1 413");
+  }
 }
 
 TEST(HttpClientTest, ReconnectsToARestartedServer) {

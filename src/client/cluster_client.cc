@@ -14,6 +14,8 @@ using Json = ClusterClient::Json;
 constexpr std::chrono::seconds kResponseTimeout(4);
 // The same for requests that make the coordinator transfer files from workers.
 constexpr std::chrono::seconds kTransferTimeout(15);
+// The leader answers it at once, also while it parses a large job or reads a large operator.
+constexpr const char* kProbeTarget = "/v1/whoami";
 
 [[noreturn]] void throw_response_error(const HttpResponse& response) {
   const Json document = Json::parse(response.body, nullptr, false);
@@ -74,21 +76,28 @@ HttpResponse ClusterClient::send_request(const HttpRequest& request, std::chrono
 }
 
 Json ClusterClient::call_route(const std::string& method, const std::string& target, std::string body) {
-  return parse_response(send_request({.method = method, .target = target, .body = std::move(body)}, kResponseTimeout));
+  // These routes may parse the job.
+  const std::string_view path = std::string_view(target).substr(0, target.find('?'));
+  const bool may_take_long = path.ends_with("/extend") || path.ends_with("/resume") || path.ends_with("/progress") ||
+                             path.ends_with("/result");
+  const HttpRequest request{
+      .method = method, .target = target, .body = std::move(body), .probe_target = may_take_long ? kProbeTarget : ""};
+  return parse_response(send_request(request, kResponseTimeout));
 }
 
 Json ClusterClient::submit_job(std::string job_text, const QueryParameters& parameters) {
-  constexpr size_t kParsedBytesPerSecond = size_t{4} << 20;
-  call_route("GET", "/v1/whoami");  // Skips a silent coordinator with the shorter timeout.
-  // A short text can be a large circuit, and large jobs are parsed one at a time.
-  const auto timeout = kTransferTimeout + std::chrono::seconds(job_text.size() / kParsedBytesPerSecond);
-  return parse_response(send_request(
-      {.method = "POST", .target = "/v1/jobs" + format_query(parameters), .body = std::move(job_text)}, timeout));
+  call_route("GET", kProbeTarget);  // Skips a silent coordinator with the shorter timeout.
+  const HttpRequest request{.method = "POST",
+                            .target = "/v1/jobs" + format_query(parameters),
+                            .body = std::move(job_text),
+                            .probe_target = kProbeTarget};
+  return parse_response(send_request(request, kTransferTimeout));
 }
 
 Json ClusterClient::get_result(const std::string& job_id) {
   call_route("GET", format_job_path(job_id));  // Skips a silent coordinator with the shorter timeout.
-  return parse_response(send_request({.target = format_job_path(job_id) + "/result"}, kTransferTimeout));
+  return parse_response(
+      send_request({.target = format_job_path(job_id) + "/result", .probe_target = kProbeTarget}, kTransferTimeout));
 }
 
 void ClusterClient::wait_for_job(const std::string& job_id, const std::function<void(const Json&)>& report_status) {
@@ -129,10 +138,8 @@ Json ClusterClient::list_jobs(QueryParameters filter, uint64_t limit) {
 }
 
 void ClusterClient::stream_body(const std::string& target, const BodySink& sink) {
-  // A coordinator reads the whole operator before it can send its largest terms.
-  constexpr std::chrono::hours kStreamTimeout(1);
-  call_route("GET", "/v1/whoami");  // Skips a silent coordinator with the shorter timeout.
-  const HttpResponse response = send_request({.target = target}, kStreamTimeout, sink);
+  call_route("GET", kProbeTarget);  // Skips a silent coordinator with the shorter timeout.
+  const HttpResponse response = send_request({.target = target, .probe_target = kProbeTarget}, kTransferTimeout, sink);
   if (response.status != 200) throw_response_error(response);
 }
 

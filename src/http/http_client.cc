@@ -16,6 +16,7 @@ namespace {
 
 constexpr std::chrono::milliseconds kRetryDelay{100};
 constexpr size_t kMaxIdleConnectionCount = 64;
+constexpr std::chrono::hours kMaxProbedSilence{1};
 
 struct Server {
   std::string url;
@@ -38,8 +39,8 @@ class HttpClient::Implementation {
         if (!is_reused) {
           connection->connect_to_server(server.endpoint);
         }
-        connection->write_request(request, server.endpoint);
-        HttpResponse response = connection->read_response(sink);
+        connection->write_request(request, server.endpoint, token);
+        HttpResponse response = connection->read_response(sink, make_probe(server, request, timeout, generation));
         release_connection(server, connection, connection->is_reusable());
         return response;
       } catch (const HttpConnectionError& error) {
@@ -52,6 +53,21 @@ class HttpClient::Implementation {
         throw;
       }
     }
+  }
+
+  // The result refers to `server` and `request`, and is null if the request has no probe.
+  std::function<bool()> make_probe(Server& server, const HttpRequest& request, std::chrono::milliseconds timeout,
+                                   uint64_t generation) {
+    if (request.probe_target.empty()) return nullptr;
+    return [=, this, &server, &request, silence = std::chrono::milliseconds()]() mutable {
+      const HttpRequest probe{.target = request.probe_target, .headers = request.headers};
+      try {
+        return (silence += timeout) < kMaxProbedSilence &&
+               exchange_messages(server, probe, nullptr, timeout, generation, false).status == 200;
+      } catch (const HttpConnectionError&) {
+        return false;
+      }
+    };
   }
 
   std::shared_ptr<HttpConnection> acquire_connection(Server& server, uint64_t generation) {
@@ -113,10 +129,6 @@ HttpResponse HttpClient::send_request(const HttpRequest& request, std::chrono::m
 HttpResponse HttpClient::stream_response(const HttpRequest& request, const BodySink& sink,
                                          std::chrono::milliseconds timeout, std::chrono::milliseconds retry_duration) {
   Implementation& client = *implementation_;
-  HttpRequest authorized_request = request;
-  if (!client.token.empty()) {
-    authorized_request.headers["authorization"] = "Bearer " + client.token;
-  }
   bool has_output = false;
   const BodySink tracking_sink = !sink ? sink : [&](std::string_view data) {
     has_output = true;
@@ -134,7 +146,7 @@ HttpResponse HttpClient::stream_response(const HttpRequest& request, const BodyS
       Server& server = client.servers[(first_index + offset) % client.servers.size()];
       try {
         HttpResponse response =
-            client.exchange_messages(server, authorized_request, tracking_sink, timeout, generation, has_output);
+            client.exchange_messages(server, request, tracking_sink, timeout, generation, has_output);
         set_preferred_url(server.url);
         if (response.status != 503) {
           return response;

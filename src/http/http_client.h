@@ -20,6 +20,9 @@ struct HttpRequest {
   std::string target;  // Path and query.
   std::string body{};
   HttpHeaders headers{};
+  // For a response that may take long: a silent server is not given up while it answers a GET of this target with
+  // status 200, for up to an hour of silence.
+  std::string probe_target{};
 };
 
 using BodySink = std::function<void(std::string_view data)>;

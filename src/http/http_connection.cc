@@ -23,6 +23,8 @@ using ErrorCode = boost::system::error_code;
 
 constexpr int kHttpVersion = 11;
 constexpr size_t kBlockBytes = size_t{64} << 10;
+// A chunk's header or a trailer is buffered until it ends, and counts towards no limit of the body.
+constexpr size_t kMaxReadBufferBytes = 2 * kBlockBytes;
 
 // Counts a request's body against the limit for all large bodies that the process holds.
 class BodyCharge {
@@ -53,6 +55,10 @@ class BodyCharge {
 void check_error(const ErrorCode& error) {
   if (!error) {
     return;
+  }
+  if (error == http::error::buffer_overflow) {
+    throw HttpMessageError(
+        fmt::format("a chunk's header or a trailer exceeds the limit of {} bytes", kMaxReadBufferBytes), 413);
   }
   const bool is_closed = error == http::error::end_of_stream || error == http::error::partial_message;
   if (!is_closed && error.category() == make_error_code(http::error::bad_method).category()) {
@@ -180,7 +186,7 @@ class HttpConnection::Implementation {
   }
 
   HttpStream stream;
-  boost::beast::flat_buffer buffer;
+  boost::beast::flat_buffer buffer{kMaxReadBufferBytes};
   std::optional<http::request_parser<http::buffer_body>> request_parser;
   BodyCharge body_charge;
   bool is_reusable = false;
@@ -197,6 +203,8 @@ void HttpConnection::set_timeout(std::chrono::milliseconds timeout) {
 void HttpConnection::abort_connection() { implementation_->stream.socket.abort_socket(); }
 
 bool HttpConnection::is_reusable() const { return implementation_->is_reusable; }
+
+bool HttpConnection::is_peer_closed() const { return implementation_->stream.socket.is_peer_closed(); }
 
 void HttpConnection::connect_to_server(const Endpoint& endpoint) {
   HttpStream& stream = implementation_->stream;
@@ -221,18 +229,20 @@ void HttpConnection::connect_to_server(const Endpoint& endpoint) {
   }
 }
 
-void HttpConnection::write_request(const HttpRequest& request, const Endpoint& endpoint) {
+void HttpConnection::write_request(const HttpRequest& request, const Endpoint& endpoint, const std::string& token) {
   http::request<http::empty_body> message;
   message.method_string(request.method);
   message.target(request.target);
   const bool is_ipv6 = endpoint.host.find(':') != std::string::npos;
   message.set(http::field::host,
               fmt::format("{}:{}", is_ipv6 ? "[" + endpoint.host + "]" : endpoint.host, endpoint.port));
+  if (!token.empty()) message.set(http::field::authorization, "Bearer " + token);
   message.content_length(request.body.size());
   implementation_->write_message(message, request.headers, request.body);
 }
 
-HttpResponse HttpConnection::read_response(const BodySink& sink) {
+HttpResponse HttpConnection::read_response(const BodySink& sink, std::function<bool()> should_keep_waiting) {
+  implementation_->stream.socket.should_keep_waiting = std::move(should_keep_waiting);
   http::response_parser<http::buffer_body> parser;
   implementation_->read_header(parser);
   HttpResponse response{.status = static_cast<int>(parser.get().result_int()),

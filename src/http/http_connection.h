@@ -50,11 +50,15 @@ class HttpConnection {
   // Makes the present and all later calls fail. May be called from any thread.
   void abort_connection();
   [[nodiscard]] bool is_reusable() const;
+  // Whether the peer has closed its side of the connection. Does not block.
+  [[nodiscard]] bool is_peer_closed() const;
 
   void connect_to_server(const Endpoint& endpoint);
-  void write_request(const HttpRequest& request, const Endpoint& endpoint);
-  // If `sink` is set, it receives the body of a response with status 200.
-  HttpResponse read_response(const BodySink& sink);
+  // Sends `token`, unless it is empty, as a bearer token.
+  void write_request(const HttpRequest& request, const Endpoint& endpoint, const std::string& token);
+  // If `sink` is set, it receives the body of a response with status 200. If `should_keep_waiting` is set, it is
+  // called at each timeout, and the read continues if it returns true.
+  HttpResponse read_response(const BodySink& sink, std::function<bool()> should_keep_waiting = nullptr);
 
   // Takes ownership of the accepted socket `descriptor`.
   void adopt_socket(int descriptor);

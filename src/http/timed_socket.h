@@ -4,6 +4,7 @@
 #include <sys/socket.h>
 
 #include <chrono>
+#include <functional>
 #include <mutex>
 #include <utility>
 
@@ -23,6 +24,8 @@ class TimedSocket {
 
   std::chrono::milliseconds timeout{0};
   Clock::time_point deadline = Clock::time_point::max();
+  // If it is set, a read that has timed out continues while it returns true.
+  std::function<bool()> should_keep_waiting;
 
   // Sockets need an io_context, but it is never run.
   static boost::asio::io_context& get_context() {
@@ -68,9 +71,17 @@ class TimedSocket {
     }
   }
 
+  bool is_peer_closed() {
+    pollfd entry{.fd = socket_.native_handle(), .events = POLLRDHUP, .revents = 0};
+    return ::poll(&entry, 1, 0) > 0;
+  }
+
   template <typename Buffers>
   size_t read_some(const Buffers& buffers, ErrorCode& error) {
-    return repeat_until_ready(POLLIN, error, [&] { return socket_.read_some(buffers, error); });
+    while (true) {
+      const size_t byte_count = repeat_until_ready(POLLIN, error, [&] { return socket_.read_some(buffers, error); });
+      if (error != boost::asio::error::timed_out || !should_keep_waiting || !should_keep_waiting()) return byte_count;
+    }
   }
 
   template <typename Buffers>

@@ -98,13 +98,24 @@ JobStatus submit_job(Leader& leader, const Submission& submission) {
   record.input_digest = compute_sha256(submission.text).substr(0, kJobIdLength);
   record.user = submission.user;
   record.tags = submission.tags;
+  const auto confirm_job = [&](SharedState::Lock& state) {
+    const JobEntry& job = state->jobs.at(record.id);
+    if (job.record.input_digest != record.input_digest || job.record.user != record.user) {
+      throw RequestError(RequestErrorKind::kConflict,
+                         fmt::format("request_id '{}' was used for another job", request_id));
+    }
+    return commit_job(state, job);
+  };
+  leader.preload_job(record.id, true);
+  if (auto state = leader.get_shared_state().lock_as_leader(); state->jobs.contains(record.id)) {
+    return confirm_job(state);
+  }
   const ParsedJob parsed = parse_job_text(submission.text);
   check_names(*parsed.description);
   record.settings = parsed.settings;
   record.layer_count = parsed.layer_count;
   record.priority = submission.priority.value_or(parsed.priority);
   std::vector<std::string> run_digests = compute_run_digests(submission.text, *parsed.description);
-  leader.preload_job(record.id, true);
   const auto input =
       leader.get_blob_store().stage_blob(record.id, "input", submission.text, record.settings.copy_count);
 
@@ -117,12 +128,7 @@ JobStatus submit_job(Leader& leader, const Submission& submission) {
     active_job.description = parsed.cacheable_description;
     active_job.run_digests = std::move(run_digests);
   }
-  const JobEntry& job = state->jobs.at(record.id);
-  if (job.record.input_digest != record.input_digest || job.record.user != record.user) {
-    throw RequestError(RequestErrorKind::kConflict,
-                       fmt::format("request_id '{}' was used for another job", request_id));
-  }
-  return commit_job(state, job);
+  return confirm_job(state);
 }
 
 JobStatus cancel_job(Leader& leader, const Principal& principal, const std::string& job_id) {

@@ -3,6 +3,7 @@
 #include <condition_variable>
 #include <cstdint>
 #include <functional>
+#include <map>
 #include <memory>
 #include <mutex>
 #include <string>
@@ -10,7 +11,8 @@
 namespace paulimesh {
 
 // Bounds the memory of one kind of concurrent work: it admits tasks while their sizes add up to its capacity, and one
-// more of any size. A large task therefore never waits for small ones, nor they for it. Thread-safe.
+// more of any size. A large task therefore never waits for small ones, nor they for it. The requests of one user
+// leave a quarter of the capacity to others, and users take turns with the oversize task. Thread-safe.
 class MemoryGate {
  public:
   // The task stays admitted until its ticket is destroyed.
@@ -19,23 +21,31 @@ class MemoryGate {
 
   // `activity` follows "the coordinator is" in a message.
   MemoryGate(std::string activity, uint64_t capacity_bytes)
-      : activity_(std::move(activity)), free_bytes_(capacity_bytes) {}
+      : activity_(std::move(activity)), max_user_bytes_(capacity_bytes / 4 * 3), free_bytes_(capacity_bytes) {}
 
-  // Waits for room. Throws RequestError after a timeout.
+  // Waits for room. Throws RequestError after a timeout, or when the client of this thread's request has gone.
   Ticket acquire_ticket(uint64_t byte_count);
 
   // Runs `action`, whose memory is not known beforehand, under a heap limit of `usual_bytes`. If that is too little, it
   // repeats it as the oversize task under `max_bytes`. Sets `retained_bytes` to what the action has left allocated.
-  // Throws InvalidInput if the action needs more.
+  // Throws InvalidInput if the action needs more, or over five minutes for a request. It stops when its client has
+  // gone.
   Ticket run_limited(uint64_t usual_bytes, uint64_t max_bytes, const std::function<void()>& action,
                      uint64_t& retained_bytes);
 
  private:
+  [[nodiscard]] bool can_admit_task(const std::string& user, uint64_t byte_count) const;
+  [[nodiscard]] uint64_t run_with_limits(uint64_t limit_bytes, const std::function<void()>& action) const;
+
   const std::string activity_;
+  const uint64_t max_user_bytes_;
   std::mutex mutex_;
   std::condition_variable released_;
   uint64_t free_bytes_;
   bool has_oversize_task_ = false;
+  std::string last_oversize_user_;
+  std::map<std::string, uint64_t> bytes_by_user_;       // Without the oversize task.
+  std::multimap<std::string, uint64_t> waiting_tasks_;  // The user and size of each.
 };
 
 }  // namespace paulimesh

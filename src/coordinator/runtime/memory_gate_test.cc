@@ -7,6 +7,8 @@
 #include <vector>
 
 #include "circuit/model/job.h"
+#include "coordinator/runtime/request_scope.h"
+#include "coordinator/state/request_error.h"
 
 namespace paulimesh {
 namespace {
@@ -43,6 +45,47 @@ TEST(MemoryGateTest, RepeatsALargeActionAndRefusesALargerOne) {
   EXPECT_EQ(call_count, 2);
   EXPECT_GE(retained_bytes, 4 * kMebibyte);
   EXPECT_THROW(allocate_bytes(9 * kMebibyte), InvalidInput);
+}
+
+// The client has gone, so the request throws instead of waiting.
+MemoryGate::Ticket acquire_without_waiting(MemoryGate& gate, const std::string& user, uint64_t byte_count) {
+  const RequestScope scope(user, [] { return true; });
+  return gate.acquire_ticket(byte_count);
+}
+
+TEST(MemoryGateTest, OneUserLeavesRoomForOthers) {
+  MemoryGate gate("testing", 40);
+  const auto ticket = acquire_without_waiting(gate, "first", 30);
+  EXPECT_THROW(acquire_without_waiting(gate, "first", 10), RequestError);
+  EXPECT_NO_THROW(acquire_without_waiting(gate, "second", 10));
+}
+
+TEST(MemoryGateTest, UsersTakeTurnsWithTheOversizeTask) {
+  MemoryGate gate("testing", 40);
+  MemoryGate::Ticket first_ticket = acquire_without_waiting(gate, "first", 1000);
+  MemoryGate::Ticket second_ticket;
+  std::atomic<bool> is_waiting = false;
+  const std::jthread waiter([&] {
+    const RequestScope scope("second", [&] {
+      is_waiting = true;
+      return false;
+    });
+    second_ticket = gate.acquire_ticket(1000);
+  });
+  while (!is_waiting) std::this_thread::yield();
+  first_ticket.reset();
+  EXPECT_THROW(acquire_without_waiting(gate, "first", 1000), RequestError);
+}
+
+TEST(MemoryGateTest, StopsAnActionWhoseClientHasGone) {
+  MemoryGate gate("testing", 2 * kMebibyte);
+  const RequestScope scope("user", [] { return true; });
+  std::string text;
+  const auto allocate_endlessly = [&] {
+    while (text.size() < 1000) text = std::string(100, 'x');
+  };
+  uint64_t retained_bytes = 0;
+  EXPECT_THROW(gate.run_limited(kMebibyte, kMebibyte, allocate_endlessly, retained_bytes), RequestError);
 }
 
 }  // namespace

@@ -14,10 +14,14 @@ namespace {
 constexpr int64_t kReservationStepBytes = 256 << 10;
 constexpr int64_t kChunkHeaderBytes = 8;
 constexpr size_t kMinFailingBytes = 1 << 10;
+constexpr uint32_t kAllocationsPerInterruptionCheck = 4096;
 
 struct HeapMeter {
   Reservation& reservation;
   int64_t used_bytes;
+  const std::function<void()>& check_interruption;
+  uint32_t allocation_count = 0;
+  std::exception_ptr interruption{};
   int exception_count = std::uncaught_exceptions();
   std::optional<HeapLimitExceeded> failure{};
 };
@@ -61,12 +65,27 @@ bool reserve_allocation(HeapMeter& meter, size_t byte_count) {
   return is_reserved;
 }
 
+bool is_interrupted(HeapMeter& meter) {
+  if (!meter.check_interruption || ++meter.allocation_count % kAllocationsPerInterruptionCheck != 0 ||
+      std::uncaught_exceptions() > meter.exception_count) {
+    return false;
+  }
+  active_meter = nullptr;
+  try {
+    meter.check_interruption();
+  } catch (...) {
+    meter.interruption = std::current_exception();
+  }
+  active_meter = &meter;
+  return meter.interruption != nullptr;
+}
+
 int64_t get_chunk_bytes(void* pointer) { return static_cast<int64_t>(malloc_usable_size(pointer)) + kChunkHeaderBytes; }
 
 // NOLINTBEGIN(cppcoreguidelines-no-malloc)
 void* allocate_bytes(size_t byte_count) noexcept {
   HeapMeter* meter = active_meter;
-  if (meter != nullptr && !reserve_allocation(*meter, byte_count)) return nullptr;
+  if (meter != nullptr && (is_interrupted(*meter) || !reserve_allocation(*meter, byte_count))) return nullptr;
   if (checks_resident_memory && !fits_resident_limit(byte_count)) return nullptr;
   void* pointer = std::malloc(std::max<size_t>(byte_count, 1));
   if (meter != nullptr && pointer != nullptr) meter->used_bytes += get_chunk_bytes(pointer);
@@ -91,9 +110,10 @@ ResidentCheckScope::ResidentCheckScope() : was_checking_(std::exchange(checks_re
 
 ResidentCheckScope::~ResidentCheckScope() { checks_resident_memory = was_checking_; }
 
-void run_with_heap_meter(Reservation& reservation, const std::function<void()>& action) {
+void run_with_heap_meter(Reservation& reservation, const std::function<void()>& action,
+                         const std::function<void()>& check_interruption) {
   const uint64_t initial_bytes = reservation.get_bytes();
-  HeapMeter meter{reservation, static_cast<int64_t>(initial_bytes)};
+  HeapMeter meter{reservation, static_cast<int64_t>(initial_bytes), check_interruption};
   HeapMeter* outer_meter = std::exchange(active_meter, &meter);
   try {
     action();
@@ -101,6 +121,7 @@ void run_with_heap_meter(Reservation& reservation, const std::function<void()>& 
     active_meter = outer_meter;
     reservation.set_bytes(std::min(initial_bytes, reservation.get_bytes()));
     // A library may have turned the failed allocation into an error of its own.
+    if (meter.interruption) std::rethrow_exception(meter.interruption);
     if (meter.failure) throw HeapLimitExceeded(*meter.failure);
     throw;
   }

@@ -60,5 +60,15 @@ TEST_F(HeapMeterTest, IgnoresOtherThreads) {
   EXPECT_LT(budget_.get_used_bytes(), 8192);
 }
 
+TEST_F(HeapMeterTest, RethrowsAnInterruption) {
+  std::string text;
+  const auto allocate_repeatedly = [&] {
+    for (int index = 0; index < 1'000'000; ++index) text = std::string(100, 'x');
+  };
+  EXPECT_THROW(run_with_heap_meter(reservation_, allocate_repeatedly, [] { throw std::domain_error("interrupted"); }),
+               std::domain_error);
+  EXPECT_EQ(budget_.get_used_bytes(), 0);
+}
+
 }  // namespace
 }  // namespace paulimesh
