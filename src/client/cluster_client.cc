@@ -139,7 +139,8 @@ Json ClusterClient::list_jobs(QueryParameters filter, uint64_t limit) {
 
 void ClusterClient::stream_body(const std::string& target, const BodySink& sink) {
   call_route("GET", kProbeTarget);  // Skips a silent coordinator with the shorter timeout.
-  const HttpResponse response = send_request({.target = target, .probe_target = kProbeTarget}, kTransferTimeout, sink);
+  constexpr std::chrono::seconds kStreamTimeout(10);  // A paused coordinator takes it twice: once more for the probe.
+  const HttpResponse response = send_request({.target = target, .probe_target = kProbeTarget}, kStreamTimeout, sink);
   if (response.status != 200) throw_response_error(response);
 }
 
