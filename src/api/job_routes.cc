@@ -32,6 +32,11 @@ std::optional<std::string> select_user(const RouteContext& context) {
   return context.principal.user;
 }
 
+std::optional<PreviousSelection> select_previous_result(const RouteContext& context) {
+  const std::optional<uint32_t> index = context.arguments.find_integer("previous_index", 0, UINT32_MAX);
+  return context.arguments.get_flag("previous") || index ? std::optional(PreviousSelection{index}) : std::nullopt;
+}
+
 JobStatus wait_for_status(RouteContext& context) {
   const double wait_seconds = std::min(context.arguments.get_number("wait"), kMaxWaitSeconds);
   return read_job_status(context.leader, context.principal, context.id, wait_seconds);
@@ -76,7 +81,11 @@ HttpResponse send_document(RouteContext& context) {
 }
 
 HttpResponse handle_result(RouteContext& context) {
-  if (context.arguments.get_flag("previous")) return send_document<write_previous_result>(context);
+  if (const auto previous = select_previous_result(context)) {
+    ResponseStream stream(context.exchange);
+    write_previous_result(context.leader, context.principal, context.id, *previous, stream.make_sink());
+    return stream.finish_response();
+  }
   const JobStatus status = wait_for_status(context);
   if (status.state != JobState::kSucceeded && status.state != JobState::kRefused) {
     return make_json_response(status, is_active(status.state) ? 202 : 409);
@@ -113,8 +122,8 @@ HttpResponse handle_export(RouteContext& context) {
   const uint32_t run_index = context.arguments.find_integer("point", 0, UINT32_MAX).value_or(0);
   const std::optional<uint64_t> largest_count = context.arguments.find_integer("largest", 1, kMaxLargestCount);
   const KeptOperator kept =
-      load_kept_operator(context.leader, context.principal, context.id, run_index,
-                         context.arguments.get_flag("previous"), largest_count > kMaxConcurrentLargestCount);
+      load_kept_operator(context.leader, context.principal, context.id, run_index, select_previous_result(context),
+                         largest_count > kMaxConcurrentLargestCount);
   OperatorWriter writer([&](std::string_view text) { context.exchange.write_chunk(text); }, kept.qubit_count,
                         largest_count);
   MemoryBudget budget(kMaxLargestBytes);
@@ -147,10 +156,14 @@ std::vector<Route> list_job_routes() {
        {"user", "state", "limit", "before", "tags", "name", "since", "until"}},
       {"GET", "/v1/jobs/{id}", Access::kUser, handle_status, {"wait"}},
       {"DELETE", "/v1/jobs/{id}", Access::kUser, handle_delete},
-      {"GET", "/v1/jobs/{id}/result", Access::kUser, handle_result, {"wait", "previous"}},
+      {"GET", "/v1/jobs/{id}/result", Access::kUser, handle_result, {"wait", "previous", "previous_index"}},
       {"GET", "/v1/jobs/{id}/progress", Access::kUser, send_document<write_job_progress>},
       {"GET", "/v1/jobs/{id}/input", Access::kUser, send_document<write_job_input>},
-      {"GET", "/v1/jobs/{id}/operator", Access::kUser, handle_export, {"point", "largest", "previous"}},
+      {"GET",
+       "/v1/jobs/{id}/operator",
+       Access::kUser,
+       handle_export,
+       {"point", "largest", "previous", "previous_index"}},
       {"POST", "/v1/jobs/{id}/cancel", Access::kUser, handle_cancel},
       {"POST", "/v1/jobs/{id}/resume", Access::kUser, handle_resume, {"partition_capacity", "from_start"}},
       {"POST", "/v1/jobs/{id}/extend", Access::kUser, handle_extend, {"repeat"}},

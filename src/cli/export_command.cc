@@ -8,6 +8,7 @@
 #include "cli/local_job.h"
 #include "cli/output.h"
 #include "cli/output_file.h"
+#include "cli/previous_arguments.h"
 #include "job/operator_writer.h"
 
 namespace paulimesh {
@@ -16,6 +17,7 @@ namespace {
 struct ExportArguments {
   LocalArguments local;
   ClientArguments client;
+  PreviousArguments previous;
   std::optional<uint64_t> largest_count;
   uint32_t point_index = 0;
   std::string output_path;
@@ -42,7 +44,8 @@ Job select_point(Job job, size_t point_index) {
 
 ExitCode export_cluster_operator(ClusterClient& client, const ExportArguments& arguments,
                                  const OperatorWriter::TextSink& sink) {
-  QueryParameters parameters = {{"point", std::to_string(arguments.point_index)}};
+  QueryParameters parameters = arguments.previous.make_query();
+  parameters["point"] = std::to_string(arguments.point_index);
   if (arguments.largest_count) parameters["largest"] = std::to_string(*arguments.largest_count);
   client.stream_body(format_job_path(arguments.local.job_path) + "/operator" + format_query(parameters), sink);
   return ExitCode::kSuccess;
@@ -57,6 +60,10 @@ ExitCode write_operator(const ExportArguments& arguments, const OperatorWriter::
     return run_client_action(arguments.client, [&](ClusterClient& client, const ClientArguments&) {
       return export_cluster_operator(client, arguments, sink);
     });
+  }
+  if (arguments.previous.is_selected()) {
+    throw InvalidInput(
+        fmt::format("--previous: expected the id of a cluster job, got the job file '{}'", arguments.local.job_path));
   }
   Job job = select_point(arguments.local.read_job({.exports_operator = true}), arguments.point_index);
   OperatorWriter writer(sink, job.qubit_count, arguments.largest_count);
@@ -94,6 +101,7 @@ void register_export_command(CLI::App& app) {
   command.add_option("--largest", arguments->largest_count, "Write only this many terms, by descending magnitude")
       ->check(CLI::Range(int64_t{1}, INT64_MAX).description(""));
   command.add_option("--point", arguments->point_index, "Index in the result's points; default: 0");
+  add_previous_options(command, arguments->previous);
   command.add_option("--output", arguments->output_path, "Output file; default: standard output");
   command.footer(
       "A job file is run in this process first. A cluster job must be refused or have checkpoint.keep_operator.\n"

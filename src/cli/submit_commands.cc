@@ -8,6 +8,7 @@
 #include "cli/commands.h"
 #include "cli/job_search_options.h"
 #include "cli/output.h"
+#include "cli/previous_arguments.h"
 #include "cli/progress.h"
 #include "cli/result_directory.h"
 #include "protocol/random_id.h"
@@ -21,7 +22,7 @@ struct ResultArguments {
   std::string job_id;
   bool waits = false;
   bool is_partial = false;
-  bool selects_previous = false;
+  PreviousArguments previous;
   bool is_quiet = false;
 };
 
@@ -49,8 +50,9 @@ void wait_with_progress(ClusterClient& client, const ResultArguments& arguments)
 }
 
 ExitCode print_job_result(ClusterClient& client, const ResultArguments& arguments, bool has_json_flag) {
-  if (arguments.is_partial || arguments.selects_previous) {
-    const char* route = arguments.is_partial ? "/progress" : "/result?previous=true";
+  if (arguments.is_partial || arguments.previous.is_selected()) {
+    const std::string route =
+        arguments.is_partial ? "/progress" : "/result" + format_query(arguments.previous.make_query());
     print_result(client.call_route("GET", format_job_path(arguments.job_id) + route), has_json_flag);
     return ExitCode::kSuccess;
   }
@@ -168,10 +170,9 @@ void register_submit_commands(CLI::App& app) {
   CLI::Option* wait_option = add_wait_options(result_command, *result);
   result_command.add_flag("--partial", result->is_partial, "Print the repetitions that are complete so far")
       ->excludes(wait_option);
-  result_command
-      .add_flag("--previous", result->selects_previous, "Print the result from before `extend`, `resume` or an upgrade")
-      ->excludes(wait_option)
-      ->excludes("--partial");
+  for (CLI::Option* option : add_previous_options(result_command, result->previous)) {
+    option->excludes(wait_option)->excludes("--partial");
+  }
 }
 
 }  // namespace paulimesh

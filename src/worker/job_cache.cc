@@ -17,11 +17,11 @@ std::shared_ptr<const CachedJob> JobCache::load_job(const std::string& job_id, u
   std::shared_ptr<Entry> entry;
   {
     const std::scoped_lock lock(mutex_);
-    // The jobs of ended attempts must not take the memory that this one needs.
+    const std::pair key(job_id, job_revision);
+    // The jobs of ended attempts, also this job's earlier revisions, must not take the memory that this one needs.
     if (context_.memory.get_used_bytes() > context_.memory.get_limit_bytes() / kRetainedMemoryDivisor)
-      std::erase_if(entries_,
-                    [&](const auto& item) { return item.first.first != job_id && item.second.use_count() == 1; });
-    auto& slot = entries_[{job_id, job_revision}];
+      std::erase_if(entries_, [&](const auto& item) { return item.first != key && item.second.use_count() == 1; });
+    auto& slot = entries_[key];
     if (!slot) slot = std::make_shared<Entry>();
     entry = slot;
   }

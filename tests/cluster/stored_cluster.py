@@ -89,9 +89,11 @@ def export_terms(cluster, job_id, query=""):
     return sorted(cluster.fetch_document(f"/v1/jobs/{job_id}/operator?{query}")["terms"])
 
 
-def summarize_operators(cluster, result):
+def summarize_operators(cluster, result, query=""):
     """Return the term count and the SHA-256 of each point's exported operator."""
-    operators = [export_terms(cluster, result["id"], f"point={index}") for index in range(len(result["points"]))]
+    operators = [
+        export_terms(cluster, result["id"], f"point={index}&{query}") for index in range(len(result["points"]))
+    ]
     return [
         {"term_count": len(terms), "sha256": hashlib.sha256(json.dumps(terms).encode()).hexdigest()}
         for terms in operators

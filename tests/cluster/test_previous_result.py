@@ -25,7 +25,8 @@ def test_cancelled_extension_keeps_the_result_and_the_operator(start_cluster, ar
 
     def assert_previous_result_is_readable():
         assert cluster.run_json_command("result", job_id, "--previous")["points"] == points
-        assert export_terms(cluster, job_id) == terms
+        assert sorted(cluster.run_json_command("export", job_id, "--previous")["terms"]) == terms
+        assert "export --previous" in cluster.run_command("export", job_id, exit_code=1).stderr
 
     cluster.run_command("extend", job_id, "--repeat", 100_000)
     cluster.wait_for_save(job_id, after_layer=6)
@@ -60,6 +61,51 @@ def test_refused_extension_keeps_the_result_until_the_job_is_deleted(start_clust
     cluster.run_command("delete", job_id)
     wait_for_files(cluster, 0)
     assert [key for key in read_records(cluster) if job_id in key] == []
+
+
+def test_every_delivered_result_stays_until_the_job_succeeds(start_cluster):
+    cluster = start_cluster(2)
+    job_id = cluster.submit_job(limit_capacity(make_chain_job(qubit_count=5, repeat=1, checkpoint=KEEP_OPERATOR), 200))
+
+    def read_delivery(*options, exit_code=0):
+        points = cluster.run_json_command("result", job_id, *options, exit_code=exit_code)["points"]
+        return points, sorted(cluster.run_json_command("export", job_id, *options)["terms"])
+
+    cluster.wait_for_result(job_id)
+    deliveries = [read_delivery()]
+    for command in (("extend", "--repeat", 20), ("resume", "--partition-capacity", 201), ("resume",)):
+        cluster.run_command(*command, job_id)
+        cluster.wait_for_result(job_id, exit_code=3)
+        deliveries.append(read_delivery(exit_code=3))
+        assert read_delivery("--previous") == deliveries[0]
+    for name in cluster.list_names("worker"):
+        cluster.run_command("drain", name)
+    cluster.run_command("resume", job_id, "--partition-capacity", LARGE_CAPACITY)
+    assert cluster.run_json_command("cancel", job_id)["previous_result_count"] == len(deliveries)
+    cluster.stop_processes()
+    cluster.start_processes()
+    assert [read_delivery("--previous-index", index) for index in range(len(deliveries))] == deliveries
+    assert read_delivery("--previous") == deliveries[-1]
+    assert "expected 0 to 3" in cluster.run_command("result", job_id, "--previous-index", 4, exit_code=2).stderr
+
+    for name in cluster.list_names("worker"):
+        cluster.run_command("undrain", name)
+    cluster.run_command("extend", job_id, "--repeat", 2)
+    expected = compute_reference(cluster.fetch_document(f"/v1/jobs/{job_id}/input"))
+    assert cluster.wait_for_result(job_id)["points"] == expected["points"]
+    assert cluster.get_status(job_id)["previous_result_count"] == 0
+    wait_for_files(cluster, 2)  # One for each member.
+
+
+def test_lower_capacity_recomputes_the_finished_points(start_cluster):
+    cluster = start_cluster(2)
+    job_id = cluster.submit_job(limit_capacity(make_chain_job(qubit_count=5, repeat=5, cutoff=[0.1, 1e-4]), 120))
+    assert cluster.wait_for_result(job_id, exit_code=3)["error"]["point"] == 1
+    cluster.run_command("resume", job_id, "--partition-capacity", 2)
+    result = cluster.wait_for_result(job_id, exit_code=3)
+    expected = compute_reference(cluster.fetch_document(f"/v1/jobs/{job_id}/input"))
+    assert (result["error"], result["points"]) == (expected["error"], expected["points"])
+    assert result["error"]["point"] == 0
 
 
 @pytest.mark.parametrize("loses_files", [False, True])

@@ -22,10 +22,10 @@ def list_restored_job_ids(cluster):
     return {event["job"] for event in cluster.read_events("restore_started", "worker")}
 
 
-def assert_operators_are_unchanged(cluster, directory):
+def assert_operators_are_unchanged(cluster, directory, query=""):
     results = read_documents(directory / "results")
     expected = read_documents(directory / "operators")
-    assert {name: summarize_operators(cluster, results[name]) for name in expected} == expected
+    assert {name: summarize_operators(cluster, results[name], query) for name in expected} == expected
 
 
 def test_stored_results_operators_and_tokens_are_readable(start_cluster, directory):
@@ -62,7 +62,7 @@ def test_continued_jobs_finish_and_keep_their_results_meanwhile(start_cluster, d
 
     for name, result in results.items():
         assert cluster.run_json_command("result", job_ids[name], "--previous") | {"id": job_ids[name]} == result
-    assert_operators_are_unchanged(cluster, directory)
+    assert_operators_are_unchanged(cluster, directory, "previous=true")
     finished_point = cluster.run_json_command("result", job_ids["hubbard"], "--previous")["points"][0]
     expected_point = read_documents(directory / "points")["hubbard"][0]
     assert all(finished_point[field] == expected_point[field] for field in ("values", "steps", "operator_digest"))

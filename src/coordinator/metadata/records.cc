@@ -32,15 +32,16 @@ void from_json(const nlohmann::json& json, JobState& state) {
   state = parse_job_state(json.get<std::string>()).value();
 }
 
-PAULIMESH_JSON_FIELDS(ClusterRecord, store_id, leader_term, recent_thread_counts)
+PAULIMESH_JSON_FIELDS(ClusterRecord, store_id, leader_term, recent_thread_counts, reserved_term)
 PAULIMESH_JSON_FIELDS(JobSettings, name, run_count, repeat, has_gradient, worker_count, partition_capacity, copy_count,
                       restart_timeout_seconds, keep_operator)
 PAULIMESH_JSON_FIELDS(JobRecord, id, user, input_digest, sequence_number, revision, arithmetic_version, priority, tags,
                       settings, state, submitted_at, started_at, finished_at, is_computing, recovery_count, layer_count,
                       input, result, outcome_batches, layer, term_count, finished_run_count, saved_layer, error,
-                      accuracy_summary, recomputed_from_arithmetic_version, previous)
+                      accuracy_summary, recomputed_from_arithmetic_version, previous, first_revision)
 PAULIMESH_JSON_FIELDS(CheckpointRecord, job_id, run_index, step_index, layer, term_count, is_replicated, files,
-                      arithmetic_version, final_repeat)
+                      arithmetic_version, final_repeat, first_revision, partition_capacity, refused_revision,
+                      partial_result)
 PAULIMESH_JSON_FIELDS(WorkerRecord, identity, is_draining, was_up)
 PAULIMESH_JSON_FIELDS(TokenRecord, id, user, sha256, created_at)
 

@@ -51,6 +51,7 @@ struct ClusterRecord {
   std::string store_id;
   uint64_t leader_term = 0;
   std::map<std::string, double> recent_thread_counts{};  // By user: the moving average that fair share uses.
+  uint64_t reserved_term = 0;  // The last term whose numbers a leader may have used; see unique_numbers.h.
 };
 
 // What the control plane needs of a job's text.
@@ -71,9 +72,10 @@ struct JobRecord {
   std::string user;
   std::string input_digest;      // Of the submitted text.
   uint64_t sequence_number = 0;  // Orders submissions.
-  // Rises with each resumption and extension. It starts at `sequence_number` (at 1 in older records), so that workers
-  // cannot mistake the job for a deleted one with the same id.
+  // Identifies the job's text. Each submission, resumption and extension gets a new one, also if it is never durable.
   uint64_t revision = 1;
+  // Tells the job from a deleted one with the same id. 0 for a job that was submitted before version 4.
+  uint64_t first_revision = 0;
   uint32_t arithmetic_version = 0;
   std::optional<uint32_t> recomputed_from_arithmetic_version;  // The version with which the job had started before.
   int32_t priority = 0;
@@ -100,7 +102,7 @@ struct JobRecord {
   nlohmann::json error;
   std::string accuracy_summary{};  // Of a succeeded job; empty without error bars.
 
-  // At most one: the job as it was before a restart, until a new result supersedes it; see previous_result.h.
+  // The job as it was before each restart, oldest first, until it succeeds; see previous_result.h.
   std::vector<JobRecord> previous;
 
   // Not stored. Marks the failed job that stands for a record without an intact copy. Its files are all kept.
@@ -118,6 +120,11 @@ struct CheckpointRecord {
   std::vector<FileReference> files;  // The state file, then the term files.
   uint32_t arithmetic_version = 0;   // 0 in records of version 1.
   uint64_t final_repeat = 0;         // If it holds the run's final operator: the JobSettings::repeat of that run.
+  uint64_t first_revision = 0;       // Of the job that saved it.
+  std::optional<uint64_t> partition_capacity{};  // No step up to the saved layer has exceeded it.
+  uint64_t refused_revision = 0;  // If it holds a refused run's operator: the JobRecord::revision of the refusal.
+  // ActiveRun::result, from encode_run_result and in Base64. Empty if it is unknown, and for a final operator.
+  std::string partial_result{};
 };
 
 struct WorkerRecord {

@@ -7,6 +7,7 @@
 #include "coordinator/runtime/job_tasks.h"
 #include "coordinator/state/checkpoints.h"
 #include "coordinator/state/job_status.h"
+#include "coordinator/state/previous_result.h"
 #include "coordinator/state/request_error.h"
 #include "protocol/random_id.h"
 
@@ -31,12 +32,18 @@ JobRecord read_durable_record(Leader& leader, const Principal& principal, const 
   return record;
 }
 
-const JobRecord& get_previous_record(const JobRecord& record) {
-  if (!record.previous.empty()) return record.previous.front();
-  throw RequestError(RequestErrorKind::kConflict,
-                     fmt::format("job {} has no previous result: one is kept from the time when a job is extended, "
-                                 "resumed or recomputed until it has a new result",
-                                 record.id));
+const JobRecord& get_previous_record(const JobRecord& record, PreviousSelection selection) {
+  if (record.previous.empty()) {
+    throw RequestError(RequestErrorKind::kConflict,
+                       fmt::format("job {} has no previous result: one is kept from the time when a job is extended, "
+                                   "resumed or recomputed until it succeeds",
+                                   record.id));
+  }
+  if (selection.index >= record.previous.size()) {
+    throw InvalidInput(
+        fmt::format("previous_index: expected 0 to {}, got {}", record.previous.size() - 1, *selection.index));
+  }
+  return selection.index ? record.previous[*selection.index] : *find_default_previous_result(record);
 }
 
 // Returns the finished runs of a job that has ended without a result.
@@ -58,7 +65,7 @@ void write_blob(Leader& leader, const FileReference& blob, const TextSink& sink)
   leader.get_blob_streams().read_blob(blob, sink);
 }
 
-// Returns false if the job has ended since `record` was read.
+// Returns false if the job has ended or restarted since `record` was read.
 bool write_partial_document(Leader& leader, const JobRecord& record, const TextSink& sink) {
   SharedState& shared = leader.get_shared_state();
   uint64_t byte_count = MemoryGate::kOversizeBytes;  // Without a cached description, whose size is unknown.
@@ -82,6 +89,7 @@ bool write_partial_document(Leader& leader, const JobRecord& record, const TextS
     const auto state = shared.lock_as_leader();
     now = record.finished_at.value_or(state->now);
     if (const auto job = state->active_jobs.find(record.id); job != state->active_jobs.end()) {
+      if (job->second.record->revision != record.revision) return false;
       job_state = get_job_state(*state, *job->second.record);
       snapshot = take_outcome_snapshot(*state, job->second);
       set_snapshot_pins(*state, snapshot, reader_id, true);
@@ -110,6 +118,11 @@ CheckpointSource locate_kept_operator(const ClusterState& state, const JobRecord
     throw RequestError(RequestErrorKind::kUnavailable, missing);
   }
   return locate_checkpoint(state, *checkpoint);
+}
+
+void write_previous_record(Leader& leader, const JobRecord& previous, const TextSink& sink) {
+  if (previous.result) return write_blob(leader, *previous.result, sink);
+  write_partial_document(leader, previous, sink);
 }
 
 // Returns a sink that forwards a result document with `state` in its first field of that name, which is the job's.
@@ -153,7 +166,7 @@ void write_job_progress(Leader& leader, const Principal& principal, const std::s
   const JobRecord record = read_durable_record(leader, principal, job_id);
   if (record.result) return write_blob(leader, *record.result, sink);
   if (!is_active(record.state) && record.outcome_batches.empty() && !record.previous.empty()) {
-    return write_previous_result(leader, principal, job_id, replace_job_state(record.state, sink));
+    return write_previous_record(leader, get_previous_record(record, {}), replace_job_state(record.state, sink));
   }
   bool has_written = false;
   try {
@@ -176,20 +189,28 @@ void write_job_result(Leader& leader, const Principal& principal, const std::str
 }
 
 void write_previous_result(Leader& leader, const Principal& principal, const std::string& job_id,
-                           const TextSink& sink) {
-  const JobRecord previous = get_previous_record(read_durable_record(leader, principal, job_id));
-  if (previous.result) return write_blob(leader, *previous.result, sink);
-  write_partial_document(leader, previous, sink);
+                           PreviousSelection previous, const TextSink& sink) {
+  write_previous_record(leader, get_previous_record(read_durable_record(leader, principal, job_id), previous), sink);
 }
 
 KeptOperator load_kept_operator(Leader& leader, const Principal& principal, const std::string& job_id,
-                                uint32_t run_index, bool selects_previous, bool holds_many_terms) {
+                                uint32_t run_index, std::optional<PreviousSelection> previous, bool holds_many_terms) {
   static MemoryGate gate("exporting operators", kExportingBytes);
-  const JobRecord current = read_durable_record(leader, principal, job_id);
-  selects_previous |= !current.result && !current.previous.empty();
-  const JobRecord& record = selects_previous ? get_previous_record(current) : current;
+  JobRecord record;
   KeptOperator kept;
-  kept.checkpoint = locate_kept_operator(*leader.get_shared_state().lock_as_leader(), record, run_index);
+  {
+    auto state = leader.get_shared_state().lock_as_leader();
+    const JobEntry& job = get_accessible_job(*state, principal, job_id);
+    if (!previous && !job.record.result && !job.record.previous.empty()) {
+      throw RequestError(RequestErrorKind::kConflict,
+                         fmt::format("job {} is {} and has no new result since it was extended, resumed or recomputed; "
+                                     "`export --previous` gives the earlier operator",
+                                     job_id, format_job_state(get_job_state(*state, job.record))));
+    }
+    record = previous ? get_previous_record(job.record, *previous) : job.record;
+    kept.checkpoint = locate_kept_operator(*state, record, run_index);
+    state.wait_until_durable(job.write_count);
+  }
   const JobText input = read_job_text(leader.get_blob_streams(), record);
   const auto compile_job = [&] {
     const Job job = parse_job(input.text, job_id, {.arithmetic_version = record.arithmetic_version});

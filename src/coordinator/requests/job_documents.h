@@ -4,6 +4,7 @@
 // report only what is durable, and throw RequestError.
 
 #include <memory>
+#include <optional>
 #include <string>
 
 #include "coordinator/runtime/leader.h"
@@ -11,6 +12,11 @@
 #include "coordinator/state/accounts.h"
 
 namespace paulimesh {
+
+// One of a job's previous results. Without `index` it is the default one; see previous_result.h.
+struct PreviousSelection {
+  std::optional<uint32_t> index;
+};
 
 struct KeptOperator {
   MemoryGate::Ticket ticket;  // For the export.
@@ -26,10 +32,11 @@ void write_job_text(Leader& leader, const JobTextRequest& request, const TextSin
 // job that has ended without a finished run has those of its previous result.
 void write_job_progress(Leader& leader, const Principal& principal, const std::string& job_id, const TextSink& sink);
 void write_job_result(Leader& leader, const Principal& principal, const std::string& job_id, const TextSink& sink);
-void write_previous_result(Leader& leader, const Principal& principal, const std::string& job_id, const TextSink& sink);
-// Takes the operator from the previous result with `selects_previous`, and while the job has no newer result.
+void write_previous_result(Leader& leader, const Principal& principal, const std::string& job_id,
+                           PreviousSelection previous, const TextSink& sink);
+// Without `previous`, a job that has been restarted has no operator until it has a new result.
 // `holds_many_terms` is set for an export that is large whatever the program's size.
 KeptOperator load_kept_operator(Leader& leader, const Principal& principal, const std::string& job_id,
-                                uint32_t run_index, bool selects_previous, bool holds_many_terms);
+                                uint32_t run_index, std::optional<PreviousSelection> previous, bool holds_many_terms);
 
 }  // namespace paulimesh

@@ -9,6 +9,7 @@
 #include "coordinator/metadata/record_checksum.h"
 #include "coordinator/state/accounts.h"
 #include "coordinator/state/job_lifecycle.h"
+#include "coordinator/state/unique_numbers.h"
 #include "logging/log.h"
 #include "protocol/random_id.h"
 
@@ -88,9 +89,7 @@ void MetadataStore::load_state(ClusterState& state, const std::function<bool()>&
     check_loaded_state();
     state.cluster.store_id = generate_random_id(4);
   }
-  // The clock keeps terms increasing when etcd is restored from a backup.
-  state.cluster.leader_term = std::max(state.cluster.leader_term + 1, static_cast<uint64_t>(state.now));
-  queue_put(state, kClusterKey, encode_record(state.cluster));
+  begin_leader_term(state);
   read_intact_entries(kWorkerPrefix, [&](EtcdEntry& entry) {
     const auto record = decode_record<WorkerRecord>(entry.value);
     state.workers[record.identity.worker.name].record = record;

@@ -7,15 +7,10 @@
 
 #include "coordinator/state/checkpoints.h"
 #include "coordinator/state/file_catalog.h"
+#include "coordinator/state/unique_numbers.h"
 
 namespace paulimesh {
 namespace {
-
-// Leader terms are Unix seconds at least, so epochs are unique unless a leader makes 2^20 of them a second.
-uint64_t create_epoch(ClusterState& state) {
-  constexpr int kTermShift = 20;
-  return (state.cluster.leader_term << kTermShift) + ++state.epoch_count;
-}
 
 // Makes the attempt's members those of `plan`, and keeps what is known of the present ones.
 void apply_plan(ClusterState& state, ActiveAttempt& attempt, AttemptPlan plan) {
@@ -100,7 +95,7 @@ ActiveAttempt& start_attempt(ClusterState& state, ActiveJob& job, uint32_t run_i
   JobRecord& record = *job.record;
   ActiveRun& run = job.runs[run_index];
   AttemptPlan plan;
-  plan.attempt_id = plan.epoch = run.attempt_id = create_epoch(state);
+  plan.attempt_id = plan.epoch = run.attempt_id = create_unique_number(state);
   plan.job_id = record.id;
   plan.job_revision = record.revision;
   plan.run_index = run_index;
@@ -128,7 +123,7 @@ ActiveAttempt& start_attempt(ClusterState& state, ActiveJob& job, uint32_t run_i
 void resize_attempt(ClusterState& state, ActiveAttempt& attempt, const Placement& placement, const std::string& reason,
                     nlohmann::json fields) {
   AttemptPlan plan = *attempt.plan;
-  plan.epoch = create_epoch(state);
+  plan.epoch = create_unique_number(state);
   plan.checkpoint.reset();
   ++plan.resize_count;
   attempt.resized_step_index = get_run(state, attempt).progress.step_index;

@@ -6,6 +6,8 @@
 
 #include "coordinator/state/attempts.h"
 #include "coordinator/state/file_catalog.h"
+#include "engine/state/result_codec.h"
+#include "engine/support/base64.h"
 
 namespace paulimesh {
 namespace {
@@ -44,6 +46,11 @@ std::optional<CheckpointRecord> assemble_checkpoint(const AttemptPlan& plan,
       parts.size() == first_part.part_count &&
       std::ranges::none_of(checkpoint.files, [](const FileReference& file) { return file.name.empty(); });
   return has_all_files ? std::optional(std::move(checkpoint)) : std::nullopt;
+}
+
+// The leader holds only short results; see ResultFile.
+std::string encode_partial_result(const RunResult& result) {
+  return result.steps.empty() ? "" : convert_to_base64(encode_run_result(result));
 }
 
 }  // namespace
@@ -85,12 +92,49 @@ void resolve_pending_checkpoint(ClusterState& state, const JobRecord& record, Ac
             {{"job", record.id}, {"run", checkpoint.run_index}, {"layer", checkpoint.layer}, {"copies", copy_count}});
   if (copy_count > 0) {
     checkpoint.is_replicated = copy_count >= 2;
+    checkpoint.first_revision = record.first_revision;
+    checkpoint.partition_capacity = record.settings.partition_capacity;
+    run.saved_result = run.result;
+    if (run.result && !run.pending_outcome) checkpoint.partial_result = encode_partial_result(*run.result);
     store_checkpoint(state, checkpoint);
   } else {
     run.pending_outcome.reset();
   }
   mark_job_written(state, record.id);
   run.pending_checkpoint.reset();
+}
+
+void store_partial_result(ClusterState& state, const JobRecord& record, uint32_t run_index, ActiveRun& run) {
+  if (std::exchange(run.saved_result, run.result) == run.result || !run.result) return;
+  const CheckpointRecord* committed = find_checkpoint(state, record.id, run_index);
+  if (committed == nullptr || committed->refused_revision != 0) return;
+  CheckpointRecord checkpoint = *committed;
+  checkpoint.partial_result = encode_partial_result(*run.result);
+  if (checkpoint.partial_result != committed->partial_result) store_checkpoint(state, std::move(checkpoint));
+}
+
+void mark_kept_operator(ClusterState& state, const JobRecord& record, uint32_t run_index, RunOutcome& outcome) {
+  const CheckpointRecord* committed = find_checkpoint(state, record.id, run_index);
+  if (committed == nullptr) return;
+  if (outcome.error ? committed->step_index != outcome.error->step_index : !record.settings.keep_operator) return;
+  CheckpointRecord checkpoint = *committed;
+  if (!outcome.error) {
+    checkpoint.final_repeat = record.settings.repeat;
+    checkpoint.refused_revision = 0;
+    checkpoint.partial_result.clear();
+  } else {
+    if (checkpoint.refused_revision != 0 && outcome.result.operator_digest.empty()) {
+      outcome.result = decode_partial_result(checkpoint).value_or(outcome.result);
+    }
+    checkpoint.refused_revision = record.revision;
+    checkpoint.partial_result = encode_partial_result(outcome.result);
+  }
+  store_checkpoint(state, std::move(checkpoint));
+}
+
+std::optional<RunResult> decode_partial_result(const CheckpointRecord& checkpoint) {
+  if (checkpoint.partial_result.empty()) return std::nullopt;
+  return decode_run_result(convert_from_base64(checkpoint.partial_result));
 }
 
 void store_checkpoint(ClusterState& state, CheckpointRecord checkpoint) {
@@ -135,8 +179,10 @@ const CheckpointRecord* find_latest_checkpoint(const ClusterState& state, const 
 
 const CheckpointRecord* find_kept_operator(const ClusterState& state, const JobRecord& record, uint32_t run_index) {
   const CheckpointRecord* checkpoint = find_checkpoint(state, record.id, run_index);
-  if (checkpoint == nullptr) return nullptr;
+  if (checkpoint == nullptr || checkpoint->first_revision != record.first_revision) return nullptr;
   const bool is_refused = record.state == JobState::kRefused;
+  if (is_refused && checkpoint->refused_revision == record.revision) return checkpoint;
+  // Records before version 4 have no `refused_revision`, and keep only the first refused operator.
   if (is_refused && record.error.at("point") == run_index)
     return checkpoint->layer == record.layer ? checkpoint : nullptr;
   // Records of version 1 have no `final_repeat`.

@@ -94,6 +94,7 @@ struct ActiveRun {
   AttemptReport progress;                   // From the first member of the present or last attempt.
   std::shared_ptr<const RunResult> result;  // The repetitions so far.
   uint64_t result_attempt_id = 0;
+  std::shared_ptr<const RunResult> saved_result;       // The value of `result` that is in the run's manifest.
   std::optional<CheckpointRecord> pending_checkpoint;  // Complete, but still without enough copies.
   double pending_since = 0;
   std::optional<RunOutcome> pending_outcome;  // Waits for `pending_checkpoint`.
@@ -179,7 +180,7 @@ struct ClusterState {
   bool has_lost_worker = false;  // During the adoption: a worker has restarted or is missing.
   bool has_loaded_finished_jobs = true;
   std::set<std::string> deleted_job_ids;  // While finished jobs load.
-  uint64_t epoch_count = 0;
+  uint64_t number_count = 0;              // Of create_unique_number in this term.
 
   std::map<std::string, WorkerState> workers;
   std::map<uint64_t, ActiveAttempt> attempts;

@@ -7,6 +7,7 @@
 #include "coordinator/state/file_catalog.h"
 #include "coordinator/state/job_status.h"
 #include "coordinator/state/previous_result.h"
+#include "coordinator/state/unique_numbers.h"
 
 namespace paulimesh {
 namespace {
@@ -14,14 +15,22 @@ namespace {
 JobEntry& insert_job(ClusterState& state, JobRecord record) {
   JobEntry& entry = state.jobs[record.id];
   entry.record = std::move(record);
+  // Before 0.4.0, a leader with a wrong clock could repeat a number.
+  while (state.jobs_by_sequence.contains(entry.record.sequence_number)) ++entry.record.sequence_number;
   state.jobs_by_sequence[entry.record.sequence_number] = &entry;
   state.jobs_by_user[entry.record.user][entry.record.sequence_number] = &entry;
   return entry;
 }
 
+// Whether the steps that passed under `earlier` pass under `capacity` too. A job without one has other partitions.
+bool is_capacity_compatible(std::optional<uint64_t> earlier, std::optional<uint64_t> capacity) {
+  return earlier.has_value() == capacity.has_value() && earlier <= capacity;
+}
+
 // The operator of a single repetition may be stored with symmetries that further repetitions lack.
 bool can_continue_from(const CheckpointRecord& checkpoint, const JobRecord& record) {
-  return checkpoint.arithmetic_version == kArithmeticVersion &&
+  return checkpoint.arithmetic_version == kArithmeticVersion && checkpoint.first_revision == record.first_revision &&
+         is_capacity_compatible(checkpoint.partition_capacity, record.settings.partition_capacity) &&
          (checkpoint.final_repeat != 1 || record.settings.repeat == 1);
 }
 
@@ -43,6 +52,10 @@ ActiveJob& activate_job(ClusterState& state, JobRecord& record) {
     run.progress.step_index = checkpoint.step_index;
     run.progress.layer = checkpoint.layer;
     run.progress.term_count = checkpoint.term_count;
+    if (std::optional<RunResult> result = decode_partial_result(checkpoint)) {
+      result->operator_digest.clear();
+      run.result = run.saved_result = std::make_shared<const RunResult>(std::move(*result));
+    }
   }
   return job;
 }
@@ -69,8 +82,19 @@ void queue_for_archive(ClusterState& state, JobRecord& record) {
   }
 }
 
-bool retains_checkpoints(const JobRecord& record) {
+bool retains_checkpoints(const JobRecord& record, const std::string& record_id) {
+  if (record_id != record.id)
+    return record.is_damaged || std::ranges::count(record.previous, record_id, &JobRecord::id) > 0;
   return record.state == JobState::kSucceeded ? record.settings.keep_operator : record.state != JobState::kCancelled;
+}
+
+// Deletes the manifests that the job's record has no use for, and all of them if there is no such job.
+void delete_obsolete_checkpoints(ClusterState& state, const std::string& job_id) {
+  const auto job = state.jobs.find(job_id);
+  for (const std::string& record_id : list_manifest_ids(state, job_id)) {
+    if (job == state.jobs.end() || !retains_checkpoints(job->second.record, record_id))
+      delete_checkpoints(state, record_id);
+  }
 }
 
 // Returns the runs whose checkpoints `resume --from-start` deletes: all but the final operators that are available.
@@ -138,15 +162,9 @@ void load_job(ClusterState& state, JobRecord record) {
 void finish_loading(ClusterState& state) {
   state.has_loaded_finished_jobs = true;
   state.deleted_job_ids.clear();
-  std::vector<std::string> obsolete_job_ids;
-  const auto is_retained = [](const JobRecord& record, const std::string& record_id) {
-    return record_id == record.id ? retains_checkpoints(record) : record.is_damaged || !record.previous.empty();
-  };
-  for (const auto& [record_id, checkpoints] : state.checkpoints) {
-    const auto job = state.jobs.find(get_owning_job_id(record_id));
-    if (job == state.jobs.end() || !is_retained(job->second.record, record_id)) obsolete_job_ids.push_back(record_id);
-  }
-  for (const std::string& job_id : obsolete_job_ids) delete_checkpoints(state, job_id);
+  std::set<std::string> job_ids;
+  for (const auto& [record_id, checkpoints] : state.checkpoints) job_ids.insert(get_owning_job_id(record_id));
+  for (const std::string& job_id : job_ids) delete_obsolete_checkpoints(state, job_id);
   for (const auto& [job_id, files] : state.files) state.jobs_with_changed_files.insert(job_id);
 }
 
@@ -158,10 +176,10 @@ void delete_orphan_blob(ClusterState& state, const std::string& name) {
 }
 
 ActiveJob& add_job(ClusterState& state, JobRecord record) {
-  // Microseconds, since the finished jobs' numbers may not be loaded yet.
-  const uint64_t last_number = state.jobs_by_sequence.empty() ? 0 : state.jobs_by_sequence.rbegin()->first;
-  record.sequence_number = std::max(last_number + 1, static_cast<uint64_t>(state.now * 1e6));
-  record.revision = record.sequence_number;
+  // An earlier leader may have deleted a job with this id, and only a part of its manifests.
+  delete_obsolete_checkpoints(state, record.id);
+  record.sequence_number = create_unique_number(state);
+  record.revision = record.first_revision = create_revision(state, record.input);
   record.submitted_at = state.now;
   JobEntry& entry = insert_job(state, std::move(record));
   store_job(state, entry.record);
@@ -179,10 +197,13 @@ void restart_job(ClusterState& state, JobRecord updated, bool from_start) {
     updated.arithmetic_version = kArithmeticVersion;
     updated.outcome_batches.clear();
   }
-  if (record.state == JobState::kCancelled && !from_start) restore_previous_checkpoints(state, record.id);
+  if (!is_capacity_compatible(record.settings.partition_capacity, updated.settings.partition_capacity)) {
+    updated.outcome_batches.clear();
+  }
+  if (record.state == JobState::kCancelled && !from_start) restore_previous_checkpoints(state, updated);
   // The copies of the manifests precede the record and the deletions follow it, since only a prefix may become durable.
   retain_previous_result(state, record, updated);
-  ++updated.revision;
+  updated.revision = create_revision(state, updated.input);
   updated.state = JobState::kQueued;
   updated.is_computing = false;
   updated.finished_at.reset();
@@ -204,16 +225,16 @@ void finish_job(ClusterState& state, ActiveJob& job, JobState final_state, nlohm
   updated.finished_at = state.now;
   updated.layer = final_state == JobState::kRefused ? error.value("layer", status.layer) : status.layer;
   updated.term_count = status.term_count;
-  updated.saved_layer = status.saved_layer;
-  updated.finished_run_count = status.finished_run_count;
+  // A cancellation discards the saved layers and the finished runs.
+  updated.saved_layer = final_state == JobState::kCancelled ? std::nullopt : status.saved_layer;
+  updated.finished_run_count = final_state == JobState::kCancelled ? 0 : status.finished_run_count;
   updated.error = std::move(error);
   if (result) updated.result = add_blob(state, *result);
   if (final_state == JobState::kSucceeded || final_state == JobState::kCancelled) updated.outcome_batches.clear();
-  if (supersedes_previous_result(updated)) updated.previous.clear();
+  if (final_state == JobState::kSucceeded) updated.previous.clear();
   deactivate_job(state, record.id);
   replace_record(state, record, std::move(updated));
-  if (!retains_checkpoints(record)) delete_checkpoints(state, record.id);
-  if (record.previous.empty()) delete_checkpoints(state, make_previous_id(record.id));
+  delete_obsolete_checkpoints(state, record.id);
   add_event(state, "job_finished", {{"job", record.id}, {"state", format_job_state(final_state)}});
 }
 
@@ -226,8 +247,7 @@ void delete_job(ClusterState& state, const std::string& job_id) {
   if (!state.has_loaded_finished_jobs) state.deleted_job_ids.insert(record.id);
   queue_deletion(state, kFinishedJobPrefix + record.id);
   delete_inline_blobs(state, list_inline_blobs(record));
-  delete_checkpoints(state, record.id);
-  delete_checkpoints(state, make_previous_id(record.id));
+  delete_obsolete_checkpoints(state, record.id);
   state.deletion_write_count = state.write_count;
   state.jobs_with_changed_files.insert(record.id);
   add_event(state, "job_deleted", {{"job", record.id}});

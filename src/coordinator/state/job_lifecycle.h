@@ -34,10 +34,11 @@ void load_job(ClusterState& state, JobRecord record);
 void finish_loading(ClusterState& state);
 void delete_orphan_blob(ClusterState& state, const std::string& name);
 
-// Stores a new job, and sets its sequence number and submission time.
+// Stores a new job, and sets its sequence number, revision and submission time.
 ActiveJob& add_job(ClusterState& state, JobRecord record);
 // Makes the job active with a new revision. With `from_start` its unfinished runs start from layer 0. A job of another
-// arithmetic version is recomputed whole. The result that it had stays; see previous_result.h.
+// arithmetic version, or with a first or lower partition capacity, is recomputed. The result that it had stays; see
+// previous_result.h.
 void restart_job(ClusterState& state, JobRecord updated, bool from_start = false);
 // Sets the final state, which `error` explains. `result` is a new blob.
 void finish_job(ClusterState& state, ActiveJob& job, JobState final_state, nlohmann::json error,

@@ -185,7 +185,7 @@ JobStatus build_job_status(const ClusterState& state, const JobRecord& record) {
   if (is_active(record.state)) add_active_status(state, state.active_jobs.at(record.id), status);
   status.arithmetic_version = record.arithmetic_version;
   status.recomputed_from_arithmetic_version = record.recomputed_from_arithmetic_version;
-  status.has_previous_result = !record.previous.empty();
+  status.previous_result_count = record.previous.size();
   add_restart_notes(record, status.message);
   return status;
 }
@@ -258,7 +258,8 @@ void to_json(nlohmann::json& json, const JobStatus& status) {
   json["error"] = status.error;
   json["arithmetic_version"] = status.arithmetic_version;
   json["recomputed_from_arithmetic_version"] = status.recomputed_from_arithmetic_version;
-  json["has_previous_result"] = status.has_previous_result;
+  json["has_previous_result"] = status.previous_result_count > 0;
+  json["previous_result_count"] = status.previous_result_count;
 }
 
 }  // namespace paulimesh

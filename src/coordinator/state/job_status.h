@@ -36,7 +36,7 @@ struct JobStatus {
   nlohmann::json error;
   uint32_t arithmetic_version = 0;
   std::optional<uint32_t> recomputed_from_arithmetic_version;
-  bool has_previous_result = false;
+  size_t previous_result_count = 0;
 };
 
 JobState get_job_state(const ClusterState& state, const JobRecord& record);

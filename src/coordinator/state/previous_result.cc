@@ -1,11 +1,19 @@
 #include "coordinator/state/previous_result.h"
 
+#include <algorithm>
+
+#include <fmt/format.h>
+
 #include "coordinator/state/checkpoints.h"
 
 namespace paulimesh {
 namespace {
 
 constexpr const char* kPreviousSuffix = ".previous";
+
+std::string make_previous_id(const std::string& job_id, size_t index) {
+  return job_id + kPreviousSuffix + (index == 0 ? "" : fmt::format(".{}", index));
+}
 
 void copy_checkpoint(ClusterState& state, CheckpointRecord checkpoint, const std::string& target_id) {
   checkpoint.job_id = target_id;
@@ -14,17 +22,25 @@ void copy_checkpoint(ClusterState& state, CheckpointRecord checkpoint, const std
 
 }  // namespace
 
-std::string make_previous_id(const std::string& job_id) { return job_id + kPreviousSuffix; }
-
 std::string get_owning_job_id(const std::string& record_id) {
   return record_id.substr(0, record_id.rfind(kPreviousSuffix));
 }
 
+std::vector<std::string> list_manifest_ids(const ClusterState& state, const std::string& job_id) {
+  std::vector<std::string> record_ids;
+  for (auto entry = state.checkpoints.lower_bound(job_id);
+       entry != state.checkpoints.end() && get_owning_job_id(entry->first) == job_id; ++entry) {
+    record_ids.push_back(entry->first);
+  }
+  return record_ids;
+}
+
 void retain_previous_result(ClusterState& state, const JobRecord& record, JobRecord& updated) {
   const bool drops_outcomes = updated.outcome_batches != record.outcome_batches;
-  if (!record.previous.empty() || (!record.result && !drops_outcomes)) return;
+  if (!record.result && !(drops_outcomes && record.previous.empty())) return;
   JobRecord& previous = updated.previous.emplace_back(record);
-  previous.id = make_previous_id(record.id);
+  previous.id = make_previous_id(record.id, record.previous.size());
+  previous.previous.clear();
   if (previous.result) previous.outcome_batches.clear();
   if (is_active(previous.state)) {
     previous.state = JobState::kCancelled;
@@ -38,16 +54,26 @@ void retain_previous_result(ClusterState& state, const JobRecord& record, JobRec
   }
 }
 
-bool supersedes_previous_result(const JobRecord& record) {
-  return record.state == JobState::kSucceeded || (record.state == JobState::kRefused && !record.previous.empty() &&
-                                                  record.previous.front().state != JobState::kSucceeded);
+const JobRecord* find_previous_success(const JobRecord& record) {
+  const auto success = std::ranges::find(record.previous, JobState::kSucceeded, &JobRecord::state);
+  return success == record.previous.end() ? nullptr : &*success;
 }
 
-void restore_previous_checkpoints(ClusterState& state, const std::string& job_id) {
-  const std::string previous_id = make_previous_id(job_id);
-  delete_checkpoints(state, job_id);
-  for (const uint32_t run_index : list_checkpointed_runs(state, previous_id)) {
-    copy_checkpoint(state, *find_checkpoint(state, previous_id, run_index), job_id);
+const JobRecord* find_default_previous_result(const JobRecord& record) {
+  const JobRecord* success = find_previous_success(record);
+  if (record.state == JobState::kRefused && success != nullptr) return success;
+  return record.previous.empty() ? nullptr : &record.previous.back();
+}
+
+void restore_previous_checkpoints(ClusterState& state, const JobRecord& updated) {
+  delete_checkpoints(state, updated.id);
+  // The refusal of a longer extension may be beyond the end of this one.
+  const auto source = std::find_if(updated.previous.rbegin(), updated.previous.rend(), [&](const JobRecord& previous) {
+    return previous.state == JobState::kSucceeded || previous.settings.repeat == updated.settings.repeat;
+  });
+  if (source == updated.previous.rend()) return;
+  for (const uint32_t run_index : list_checkpointed_runs(state, source->id)) {
+    copy_checkpoint(state, *find_checkpoint(state, source->id, run_index), updated.id);
   }
 }
 

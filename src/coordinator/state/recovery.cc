@@ -256,6 +256,7 @@ nlohmann::json update_job(ClusterState& state, ActiveJob& job) {
     if (run.pending_outcome && !run.pending_checkpoint) {
       add_outcome(state, job, run_index, std::move(*run.pending_outcome));
     } else if (run.attempt_id == 0) {
+      store_partial_result(state, *job.record, run_index, run);
       run.pause_reason = find_run_pause_reason(state, job, run_index, run);
       track_waiting_run(state, *job.record, run);
     }

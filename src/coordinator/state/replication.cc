@@ -31,10 +31,9 @@ JobFiles list_job_files(ClusterState& state, const std::string& job_id) {
   for (const FileReference* blob : list_blobs(job->second.record)) {
     if (!is_inline(*blob)) add_file(*blob);
   }
-  for (const std::string& record_id : {job_id, make_previous_id(job_id)}) {
-    const auto checkpoints = state.checkpoints.find(record_id);
-    if (checkpoints == state.checkpoints.end()) continue;
-    for (const auto& [index, checkpoint] : checkpoints->second) std::ranges::for_each(checkpoint.files, add_file);
+  for (const std::string& record_id : list_manifest_ids(state, job_id)) {
+    for (const auto& [index, checkpoint] : state.checkpoints.at(record_id))
+      std::ranges::for_each(checkpoint.files, add_file);
   }
   const auto active_job = state.active_jobs.find(job_id);
   if (active_job == state.active_jobs.end()) return files;

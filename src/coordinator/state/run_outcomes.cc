@@ -111,12 +111,7 @@ bool has_all_outcomes(const ActiveJob& job) {
 void add_outcome(ClusterState& state, ActiveJob& job, uint32_t run_index, RunOutcome outcome) {
   job.waiting_since = state.now;
   erase_run(state, job, run_index);
-  const CheckpointRecord* checkpoint = find_checkpoint(state, job.record->id, run_index);
-  if (job.record->settings.keep_operator && !outcome.error && checkpoint != nullptr) {
-    CheckpointRecord final_checkpoint = *checkpoint;
-    final_checkpoint.final_repeat = job.record->settings.repeat;
-    store_checkpoint(state, std::move(final_checkpoint));
-  }
+  mark_kept_operator(state, *job.record, run_index, outcome);
   put_outcome(job, run_index, std::make_shared<const RunOutcome>(std::move(outcome)));
   job.unsaved_outcomes.push_back(run_index);
   const uint64_t byte_count = count_run_bytes(get_unsaved_run(job, run_index));
@@ -174,10 +169,7 @@ void add_outcome_batch(ClusterState& state, ActiveJob& job, const StagedBlob& ba
   for (const auto& [run_index, run] : runs) {
     if (run_index >= job.end_run_index) continue;
     put_summary(job, {run_index, batch_index, 0, get_term_count(run), run.error});
-    // Only the first refused operator can be exported.
-    if (!record.settings.keep_operator && job.results.first_refused_run != run_index) {
-      delete_checkpoint(state, record.id, run_index);
-    }
+    if (!record.settings.keep_operator && !run.error) delete_checkpoint(state, record.id, run_index);
   }
   update_saved_run_count(job);
 }

@@ -1,4 +1,4 @@
-# Bug 53: open
+# Bug 53: fixed
 """`export --previous`, which docs/commands.md and CHANGELOG.md describe, does not exist.
 
 After a refused extension, plain `export` writes the refused operator, so the command line cannot read the operator of

@@ -1,4 +1,4 @@
-# Bug 49: open
+# Bug 49: fixed
 """After `extend`, plain `export` writes the operator from before the extension, with exit code 0 and no message.
 
 `result` without --previous exits with 1 in that state. The exported document has no layer or repetition count, so

@@ -1,4 +1,4 @@
-# Bug 43: open
+# Bug 43: fixed
 """A second refusal deletes the previous result, although the job has neither succeeded nor been deleted.
 
 docs/commands.md says that after `resume`, `result --previous` and `export --previous` give the earlier result and

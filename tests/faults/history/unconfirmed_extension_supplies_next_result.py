@@ -1,4 +1,4 @@
-# Bug 35: open
+# Bug 35: fixed
 """A confirmed extension succeeds with the values of another extension that was never accepted.
 
 The leader is cut off from etcd, and gets `extend` to 20 repetitions. It never stores or confirms that, but its workers

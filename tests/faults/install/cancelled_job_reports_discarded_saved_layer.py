@@ -1,4 +1,4 @@
-# Bug 46: open
+# Bug 46: fixed
 """A cancelled job's status names a `saved_layer` that no longer exists: `resume` recomputes the job from layer 0.
 
 The script passes if the cancelled status has no saved layer, or if the resumed job continues from it.

@@ -1,4 +1,4 @@
-# Bug 37: open
+# Bug 37: fixed
 """With a leader whose wall clock is behind, a new job takes the sequence number of a finished one, and `jobs --all`
 omits one of them.
 

@@ -1,4 +1,4 @@
-# Bug 45: open
+# Bug 45: fixed
 """After a change of leader, `result --partial` of a paused job no longer shows the repetitions that were completed.
 
 The job is paused because the workers, and so all holders of its saved layer, are down. The first leader shows the

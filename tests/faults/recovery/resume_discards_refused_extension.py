@@ -1,4 +1,4 @@
-# Bug 39: open
+# Bug 39: fixed
 """`resume` of a refused extension discards its delivered result and operator, without `delete` and without a new
 result.
 

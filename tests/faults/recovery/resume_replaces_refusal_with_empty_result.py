@@ -1,4 +1,4 @@
-# Bug 38: open
+# Bug 38: fixed
 """`resume` of a job that was refused for memory replaces its delivered values with a result that has no values.
 
 The first refusal has the values of the completed steps and a digest. The resumed run cannot restore the saved layer on

@@ -1,4 +1,4 @@
-# Bug 47: open
+# Bug 47: fixed
 """After `resume` with a lower `partition_capacity`, the refusal and `points` differ from `paulimesh run` of the stored
 job file.
 

@@ -1,4 +1,4 @@
-# Bug 36: open
+# Bug 36: fixed
 """With a leader whose wall clock is behind, a job that reuses a deleted job's request id succeeds with the deleted
 job's values.
 

@@ -1,4 +1,4 @@
-# Bug 35: open
+# Bug 35: fixed
 """A confirmed `resume` is computed with the `partition_capacity` of another `resume` that was never accepted.
 
 The leader is cut off from etcd, and gets `resume` with a large capacity, which times out. The client gives that up and

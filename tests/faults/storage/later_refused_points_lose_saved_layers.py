@@ -1,4 +1,4 @@
-# Bug 44: open
+# Bug 44: fixed
 """In a job with several refused points, only the first can be exported, and the others lose their saved layers.
 
 Each refused point is reported with the digest of its unchanged operator, which the cluster has saved on two machines.

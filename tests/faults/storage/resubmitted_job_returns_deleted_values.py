@@ -1,4 +1,4 @@
-# Bug 34: open
+# Bug 34: fixed
 """A job that reuses the request id of a deleted job succeeds with the deleted job's values.
 
 `delete` removes the job's record in one etcd transaction, and its manifests beyond the first 120 in later ones. If the

@@ -1,4 +1,4 @@
-# Bug 47: open
+# Bug 47: fixed
 """`resume --partition-capacity` refuses a job that fits, if the job had no capacity before.
 
 A job without `partition_capacity` saves a planned partition map, which for a small operator puts all terms in partition
