@@ -109,7 +109,9 @@ std::string describe_trust(const Json& point, const Json& header) {
   }
   const Json reason = point.value("stop_reason", Json());
   if (reason == "max_terms" || reason == "max_work") {
-    text += fmt::format("Further steps need a higher accuracy.{}.\n", reason.get<std::string>());
+    const char* subject =
+        point.contains("gradients") ? "Smaller errors of the values and derivatives" : "Further steps";
+    text += fmt::format("{} need a higher accuracy.{}.\n", subject, reason.get<std::string>());
   } else if (reason == "no_improvement") {
     text += "A smaller cutoff does not reduce the error, which is due to rounding or to a weight limit.\n";
   }
