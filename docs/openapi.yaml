@@ -418,7 +418,7 @@ components:
         job_counts: {type: object, additionalProperties: {type: integer}}
         under_replicated_job_count:
           type: [integer, "null"]
-          description: Null, and its metric absent, until the leader has checked the copies of every job
+          description: Null, and its metric absent, while the leader counts, and in place of 0 while a worker verifies its files
         workers: {type: array, items: {$ref: "#/components/schemas/Worker"}}
     Worker:
       type: object
@@ -437,6 +437,7 @@ components:
         disk_free_bytes: {type: integer}
         attempt_count: {type: integer}
         file_count: {type: integer}
+        unverified_file_count: {type: integer, description: Those of its files that it has yet to verify}
     TokenRequest:
       type: object
       required: [user]

@@ -84,7 +84,10 @@ std::string format_cluster(const Json& response) {
   return format_table(table) +
          fmt::format("\nleader {}; jobs: {} running, {} queued, {} paused, {} with missing copies\n",
                      format_field(response, "leader"), format_field(counts, "running"), format_field(counts, "queued"),
-                     format_field(counts, "paused"), format_field(response, "under_replicated_job_count"));
+                     format_field(counts, "paused"),
+                     response.value("under_replicated_job_count", Json()).is_null()
+                         ? "an unknown number"
+                         : format_field(response, "under_replicated_job_count"));
 }
 
 std::string format_token_list(const Json& response) {

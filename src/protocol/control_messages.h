@@ -103,8 +103,10 @@ PAULIMESH_JSON_FIELDS(AttemptReport, attempt_id, epoch, phase, message, step_ind
                       statistics)
 PAULIMESH_JSON_FIELDS(WorkerIdentity, worker, machine, disk_id, arithmetic_version, thread_count, memory_bytes,
                       source_digest, machine_speed)
+PAULIMESH_JSON_FIELDS(CrashReport, cause, job_id_prefix, is_pilot)
 PAULIMESH_JSON_FIELDS(WorkerReport, attempts, pilots, memory_used_bytes, machine_available_bytes, disk_free_bytes,
-                      disk_error, unreachable_peers, is_disk_hung)
+                      disk_error, unreachable_peers, is_disk_hung, is_disk_failed, unverified_file_count,
+                      unreadable_file_count, copied_bytes, previous_crash)
 PAULIMESH_JSON_FIELDS(SessionKey, name, incarnation, leader_term)
 PAULIMESH_JSON_FIELDS(EndedAttempt, order, report)
 PAULIMESH_JSON_FIELDS(Registration, protocol_version, identity, file_names, orders, ended_attempts, has_applied_state)

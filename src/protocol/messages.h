@@ -5,6 +5,7 @@
 
 #include <compare>
 #include <cstdint>
+#include <map>
 #include <optional>
 #include <string>
 #include <vector>
@@ -214,6 +215,13 @@ struct WorkerIdentity {
   double machine_speed = 1;  // Of one thread, measured at the start; see forecast/machine_speed.h.
 };
 
+// How the worker's previous process ended, if a job may have caused that.
+struct CrashReport {
+  std::string cause;          // For a message.
+  std::string job_id_prefix;  // Of the job whose thread received the signal; may be empty.
+  bool is_pilot = false;      // That thread ran a pilot.
+};
+
 struct WorkerReport {
   std::vector<AttemptReport> attempts;  // Ended attempts too, until the desired state omits them.
   std::vector<ForecastReport> pilots;   // The finished ones, until the desired state omits them.
@@ -223,6 +231,12 @@ struct WorkerReport {
   std::string disk_error;                      // Not empty while writes fail; copies then go elsewhere.
   std::vector<std::string> unreachable_peers;  // Workers whose link timed out or failed in the last few seconds.
   bool is_disk_hung = false;                   // With `disk_error`: reads or writes do not return.
+  bool is_disk_failed = false;         // With `disk_error`: a probe or a listing fails, and not for lack of space.
+  uint64_t unverified_file_count = 0;  // Reported files that may be damaged.
+  uint64_t unreadable_file_count = 0;  // Files on the disk that are not reported.
+  // By name: the ordered copies that are queued or running. One that has failed is omitted until it receives a record.
+  std::map<std::string, uint64_t> copied_bytes{};
+  std::optional<CrashReport> previous_crash{};
 };
 
 }  // namespace paulimesh

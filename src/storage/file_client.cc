@@ -8,6 +8,7 @@
 
 #include "net/listener.h"
 #include "storage/file_protocol.h"
+#include "storage/file_system.h"
 
 namespace paulimesh {
 namespace {
@@ -46,14 +47,15 @@ std::vector<FileReference> upload_files(const TlsContext* tls, const std::string
   std::vector<FileReference> references;
   for (const FileUpload& file : files) {
     send_frame(connection, make_frame(FrameType::kWriteFile, file.name), options);
-    WaitOptions disk_options = options;
+    // A commit has two syncs.
+    WaitOptions disk_options{options.timeout + 2 * kDiskStallTimeout, options.cancelled};
     const auto write_piece = [&](std::string_view piece) {
       split_into_records(piece,
                          [&](std::string record) { send_record(connection, std::move(record), 0, disk_options); });
       disk_options.timeout += std::chrono::milliseconds(piece.size() / kMinDiskBytesPerMillisecond);
     };
     file.produce_content ? file.produce_content(write_piece) : write_piece(file.content);
-    send_record(connection, {}, 0, options);
+    send_record(connection, {}, 0, disk_options);
     const Frame reply = receive_frame(connection, FrameType::kReply, kMaxRequestSize, disk_options);
     references.push_back(decode_file_selection(reply.payload).file);
   }

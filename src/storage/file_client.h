@@ -22,6 +22,7 @@ struct FileUpload {
 };
 
 // Uses one connection. The files are durable on return. Equal names and contents give equal references on all workers.
+// Once connected, it adds to `options.timeout` the time that a slow disk may take.
 std::vector<FileReference> upload_files(const TlsContext* tls, const std::string& address,
                                         const std::vector<FileUpload>& files,
                                         const WaitOptions& options = kDefaultFileWait);

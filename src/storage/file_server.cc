@@ -1,6 +1,11 @@
 #include "storage/file_server.h"
 
 #include <fmt/format.h>
+#include <netinet/in.h>
+#include <netinet/tcp.h>
+#include <sys/socket.h>
+
+#include <algorithm>
 
 #include "net/listener.h"
 #include "storage/file_protocol.h"
@@ -11,22 +16,45 @@ namespace {
 // A reader may stall on its own disk or on its import.
 constexpr std::chrono::seconds kTransferTimeout{60};
 
+std::chrono::milliseconds get_idle_duration(const Connection& connection) {
+  tcp_info information{};
+  socklen_t size = sizeof(information);
+  getsockopt(connection.get_descriptor(), IPPROTO_TCP, TCP_INFO, &information, &size);
+  return std::chrono::milliseconds(std::min(information.tcpi_last_data_sent, information.tcpi_last_data_recv));
+}
+
 }  // namespace
 
+FileServer::~FileServer() {
+  const std::scoped_lock lock(mutex_);
+  for (Transfer& transfer : transfers_) transfer.cancelled = true;
+}
+
 void FileServer::handle_request(Connection connection, const Frame& request) {
-  if (transfers_.count_running_tasks() >= max_transfer_count_) {
+  const std::scoped_lock lock(mutex_);
+  if (transfers_.size() >= max_transfer_count_) {
+    for (Transfer& transfer : transfers_) {
+      if (get_idle_duration(transfer.connection) >= stall_timeout_) transfer.cancelled = true;
+    }
     send_error(connection, fmt::format("{} of {} transfers", kBusyErrorPrefix, max_transfer_count_));
     return;
   }
-  transfers_.start_task([this, connection = std::move(connection), request]() mutable {
-    // Closes the connection when the transfer ends, and not only when the task is collected.
-    Connection owned_connection = std::move(connection);
-    serve_request(owned_connection, request);
-  });
+  const auto transfer = transfers_.emplace(transfers_.end(), std::move(connection));
+  try {
+    threads_.start_task([this, transfer, request] {
+      serve_request(*transfer, request);
+      const std::scoped_lock task_lock(mutex_);
+      transfers_.erase(transfer);
+    });
+  } catch (...) {
+    transfers_.erase(transfer);
+    throw;
+  }
 }
 
-void FileServer::serve_request(Connection& connection, const Frame& request) {
-  const WaitOptions options{kTransferTimeout, &stopping_};
+void FileServer::serve_request(Transfer& transfer, const Frame& request) {
+  Connection& connection = transfer.connection;
+  const WaitOptions options{kTransferTimeout, &transfer.cancelled};
   try {
     if (request.header.type == FrameType::kReadFile) {
       const FileSelection selection = decode_file_selection(request.payload);
@@ -48,7 +76,8 @@ void FileServer::serve_request(Connection& connection, const Frame& request) {
   } catch (const ConnectionClosed&) {
     return;
   } catch (const std::exception& error) {
-    send_error(connection, error.what());
+    // After a failed send the stream may end inside a frame.
+    if (!transfer.cancelled) send_error(connection, error.what());
   }
 }
 

@@ -1,6 +1,9 @@
 #pragma once
 
 #include <atomic>
+#include <chrono>
+#include <list>
+#include <mutex>
 
 #include "net/frame.h"
 #include "net/thread_group.h"
@@ -11,8 +14,12 @@ namespace paulimesh {
 // Serves the files of a store to workers and coordinators.
 class FileServer {
  public:
-  FileServer(FileStore& store, size_t max_transfer_count) : store_(store), max_transfer_count_(max_transfer_count) {}
-  ~FileServer() { stopping_ = true; }
+  // A request beyond `max_transfer_count` is rejected, and ends the transfers that have moved no byte for
+  // `stall_timeout`, so that its retry finds room.
+  FileServer(FileStore& store, size_t max_transfer_count,
+             std::chrono::milliseconds stall_timeout = kDiskStallTimeout + std::chrono::seconds(3))
+      : store_(store), max_transfer_count_(max_transfer_count), stall_timeout_(stall_timeout) {}
+  ~FileServer();
   FileServer(const FileServer&) = delete;
   FileServer& operator=(const FileServer&) = delete;
 
@@ -20,12 +27,20 @@ class FileServer {
   void handle_request(Connection connection, const Frame& request);
 
  private:
-  void serve_request(Connection& connection, const Frame& request);
+  struct Transfer {
+    explicit Transfer(Connection accepted_connection) : connection(std::move(accepted_connection)) {}
+    Connection connection;
+    std::atomic<bool> cancelled = false;
+  };
+
+  void serve_request(Transfer& transfer, const Frame& request);
 
   FileStore& store_;
   size_t max_transfer_count_;
-  std::atomic<bool> stopping_ = false;
-  ThreadGroup transfers_;
+  std::chrono::milliseconds stall_timeout_;
+  std::mutex mutex_;
+  std::list<Transfer> transfers_;
+  ThreadGroup threads_;
 };
 
 }  // namespace paulimesh

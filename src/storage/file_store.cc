@@ -17,11 +17,14 @@ namespace {
 using Clock = std::chrono::steady_clock;
 
 constexpr const char* kDiskIdName = "_disk-id";
+constexpr const char* kProbeName = "_probe";
 constexpr std::string_view kTemporaryPrefix = "_partial-";
 constexpr size_t kDiskIdSize = 16;
 constexpr size_t kMaxNameSize = 200;
 constexpr std::chrono::hours kVerificationInterval{24};
 constexpr std::chrono::minutes kUnreadableRetryInterval{1};
+// A scrub verifies no further unsuspected files after this time, so that the next one notices changes.
+constexpr std::chrono::seconds kMaxRoutineVerificationDuration{10};
 
 struct ScrubCancelled {};
 
@@ -33,9 +36,27 @@ bool is_valid_name(const std::string& name) {
          std::ranges::all_of(name, is_allowed);
 }
 
-// EBADMSG and EUCLEAN are how Linux file systems report a failed checksum and damaged metadata.
-bool is_media_error(const std::error_code& code) {
-  return code.value() == EIO || code.value() == EBADMSG || code.value() == EUCLEAN;
+// Whether the process or the kernel lacks a resource, which says nothing about the disk.
+bool is_resource_error(const std::system_error& error) {
+  const int value = error.code().value();
+  return value == EMFILE || value == ENFILE || value == ENOMEM || value == EAGAIN;
+}
+
+bool is_disk_failure(const std::system_error& error) {
+  const int value = error.code().value();
+  return !is_resource_error(error) && value != ENOSPC && value != EDQUOT && value != EFBIG;
+}
+
+void write_and_read_probe(FileSystem& file_system) {
+  const std::string content = generate_random_id(8);
+  const auto file = file_system.create_file(kProbeName);
+  // Without a name the file cannot be left behind.
+  file_system.remove_file(kProbeName);
+  file->append_bytes(content);
+  file->sync_contents();
+  if (file->read_bytes(0, content.size()) != content) {
+    throw std::system_error(EIO, std::generic_category(), "a file differs from the bytes that were written to it");
+  }
 }
 
 std::string load_disk_id(FileSystem& file_system) {
@@ -61,9 +82,10 @@ std::string load_disk_id(FileSystem& file_system) {
 
 FileStore::FileStore(FileSystem& file_system) : file_system_(file_system) {
   for (const auto& [name, status] : file_system_.list_files()) {
-    if (name.starts_with(kTemporaryPrefix)) file_system_.remove_file(name);
+    if (name.starts_with(kTemporaryPrefix)) delete_from_disk(name);
     if (is_valid_name(name)) inventory_[name] = {};
   }
+  mark_all_files_unverified();
   // The earlier process may have ended between a rename and its sync.
   file_system_.sync_directory();
   disk_id_ = load_disk_id(file_system_);
@@ -74,50 +96,109 @@ std::vector<std::string> FileStore::list_file_names() const {
   std::vector<std::string> names;
   names.reserve(inventory_.size());
   for (const auto& [name, entry] : inventory_) {
-    if (entry.is_readable) names.push_back(name);
+    if (!unreadable_names_.contains(name)) names.push_back(name);
   }
   return names;
 }
 
+bool FileStore::is_readable(const std::string& name) const {
+  return inventory_.contains(name) && !unreadable_names_.contains(name);
+}
+
 bool FileStore::has_file(const std::string& name) const {
   const std::scoped_lock lock(mutex_);
-  const auto entry = inventory_.find(name);
-  return entry != inventory_.end() && entry->second.is_readable;
+  return is_readable(name);
+}
+
+void FileStore::report_file(const std::string& name) const {
+  const std::scoped_lock lock(mutex_);
+  if (observer_ && is_valid_name(name)) observer_(name, is_readable(name));
+}
+
+StoreHealth FileStore::get_health() const {
+  const std::scoped_lock lock(mutex_);
+  return {probe_failure_.empty() ? listing_failure_ : probe_failure_, unverified_names_.size(),
+          unreadable_names_.size()};
+}
+
+void FileStore::mark_all_files_unverified() {
+  for (auto& [name, entry] : inventory_) {
+    entry.verification_due = {};
+    if (!unreadable_names_.contains(name)) unverified_names_.insert(name);
+  }
+}
+
+void FileStore::set_disk_failure(std::string& failure, std::string message) {
+  std::unique_lock lock(mutex_);
+  const bool has_changed = failure.empty() != message.empty();
+  failure = message;
+  if (!has_changed) return;
+  mark_all_files_unverified();
+  lock.unlock();
+  message.empty() ? log_event("disk_recovered", {}) : log_warning("disk_failed", {{"message", message}});
+}
+
+void FileStore::probe_disk() {
+  try {
+    write_and_read_probe(file_system_);
+    set_disk_failure(probe_failure_, "");
+  } catch (const std::system_error& error) {
+    if (!is_resource_error(error)) set_disk_failure(probe_failure_, is_disk_failure(error) ? error.what() : "");
+  }
 }
 
 std::unique_ptr<RecordFileWriter> FileStore::create_file(const std::string& name) {
   if (!is_valid_name(name)) throw std::invalid_argument(fmt::format("invalid file name {:?}", name));
-  return std::make_unique<RecordFileWriter>(file_system_, name,
-                                            fmt::format("{}{}", kTemporaryPrefix, temporary_file_count_++));
+  const std::string temporary_name = fmt::format("{}{}", kTemporaryPrefix, temporary_file_count_++);
+  {
+    const std::scoped_lock lock(mutex_);
+    undeleted_names_.erase(name);
+    undeleted_names_.erase(temporary_name);
+  }
+  return std::make_unique<RecordFileWriter>(file_system_, name, temporary_name,
+                                            [this](const std::string& unused_name) { delete_from_disk(unused_name); });
 }
 
 FileReference FileStore::commit_file(RecordFileWriter& writer) {
-  writer.commit_file();
   FileReference reference = writer.get_reference();
+  FileStatus status;
+  try {
+    status = writer.commit_file();
+  } catch (const std::system_error& error) {
+    const std::scoped_lock lock(mutex_);
+    if (is_disk_failure(error)) mark_all_files_unverified();
+    // The error may have followed the rename.
+    if (!inventory_.contains(reference.name)) undeleted_names_.insert(reference.name);
+    throw;
+  }
   const std::scoped_lock lock(mutex_);
-  inventory_[reference.name] = {.verification_due = Clock::now() + kVerificationInterval};
+  inventory_[reference.name] = {Clock::now() + kVerificationInterval, status};
+  for (auto* names : {&unverified_names_, &unreadable_names_, &undeleted_names_}) names->erase(reference.name);
   if (observer_) observer_(reference.name, true);
   return reference;
 }
 
 void FileStore::set_readability(const std::string& name, std::string_view error_message) {
-  const bool is_readable = error_message.empty();
-  const std::scoped_lock lock(mutex_);
+  const bool is_intact = error_message.empty();
+  std::unique_lock lock(mutex_);
   const auto entry = inventory_.find(name);
   if (entry == inventory_.end()) return;
-  if (!is_readable) entry->second.verification_due = Clock::now() + kUnreadableRetryInterval;
-  if (std::exchange(entry->second.is_readable, is_readable) == is_readable) return;
-  if (!is_readable) log_warning("copy_unreadable", {{"file", name}, {"message", error_message}});
-  if (observer_) observer_(name, is_readable);
+  entry->second.verification_due = Clock::now() + (is_intact ? kVerificationInterval : kUnreadableRetryInterval);
+  unverified_names_.erase(name);
+  if (is_intact ? unreadable_names_.erase(name) == 0 : !unreadable_names_.insert(name).second) return;
+  if (observer_) observer_(name, is_intact);
+  lock.unlock();
+  if (!is_intact) log_warning("copy_unreadable", {{"file", name}, {"message", error_message}});
 }
 
 void FileStore::open_checked_file(const std::string& name, const std::function<void(File&)>& read_file) {
+  std::unique_ptr<File> file;
   try {
-    const std::unique_ptr<File> file = file_system_.open_file(name);
+    file = file_system_.open_file(name);
     if (!file) throw InvalidFile(fmt::format("file {} is missing", name));
     read_file(*file);
   } catch (const std::system_error& error) {
-    if (!is_media_error(error.code())) throw;
+    if (is_resource_error(error)) throw;
     set_readability(name, error.what());
     throw UnreadableFile(error.what());
   } catch (const UnreadableFile& error) {
@@ -125,43 +206,94 @@ void FileStore::open_checked_file(const std::string& name, const std::function<v
     throw;
   } catch (const InvalidFile& error) {
     if (has_file(name)) log_warning("copy_discarded", {{"file", name}, {"message", error.what()}});
-    remove_file(name);
+    // A missing file may be on a file system that is mounted again later.
+    file ? remove_file(name) : remove_entry(name);
     throw;
   }
 }
 
 void FileStore::read_records(const FileReference& reference, RecordRange range, const RecordSink& sink) {
-  if (!has_file(reference.name)) throw InvalidFile(fmt::format("file {:?} is not on this worker", reference.name));
-  open_checked_file(reference.name, [&](File& file) { read_record_file(file, reference, range, sink); });
+  if (!has_file(reference.name)) {
+    report_file(reference.name);
+    throw InvalidFile(fmt::format("file {:?} is not on this worker", reference.name));
+  }
+  try {
+    open_checked_file(reference.name, [&](File& file) { read_record_file(file, reference, range, sink); });
+  } catch (const UnreadableFile&) {
+    const std::scoped_lock lock(mutex_);
+    mark_all_files_unverified();
+    throw;
+  }
+}
+
+void FileStore::remove_entry(const std::string& name) {
+  const std::scoped_lock lock(mutex_);
+  inventory_.erase(name);
+  unverified_names_.erase(name);
+  unreadable_names_.erase(name);
+  if (observer_) observer_(name, false);
+}
+
+void FileStore::delete_from_disk(const std::string& name) {
+  try {
+    file_system_.remove_file(name);
+    const std::scoped_lock lock(mutex_);
+    undeleted_names_.erase(name);
+  } catch (const std::system_error& error) {
+    std::unique_lock lock(mutex_);
+    if (inventory_.contains(name) || !undeleted_names_.insert(name).second) return;
+    lock.unlock();
+    log_warning("delete_failed", {{"file", name}, {"message", error.what()}});
+  }
 }
 
 void FileStore::remove_file(const std::string& name) {
   if (!is_valid_name(name)) return;
-  {
-    const std::scoped_lock lock(mutex_);
-    inventory_.erase(name);
-    if (observer_) observer_(name, false);
+  remove_entry(name);
+  delete_from_disk(name);
+}
+
+std::vector<std::string> FileStore::list_suspect_files() {
+  std::map<std::string, FileStatus> listing;
+  const auto listed_at = Clock::now();
+  try {
+    listing = file_system_.list_files();
+    set_disk_failure(listing_failure_, "");
+  } catch (const std::system_error& error) {
+    if (!is_resource_error(error)) set_disk_failure(listing_failure_, error.what());
+    return {};
   }
-  file_system_.remove_file(name);
+  const std::scoped_lock lock(mutex_);
+  std::vector<std::string> names;
+  for (auto& [name, entry] : inventory_) {
+    // It was committed during the listing.
+    if (entry.verification_due > listed_at + kVerificationInterval) continue;
+    const auto listed = listing.find(name);
+    const bool has_changed = listed == listing.end() || entry.status.value_or(listed->second) != listed->second;
+    if (listed != listing.end()) entry.status = listed->second;
+    if (has_changed) entry.verification_due = {};
+    if (has_changed && !unreadable_names_.contains(name)) unverified_names_.insert(name);
+    if (entry.verification_due <= listed_at) names.push_back(name);
+  }
+  std::ranges::stable_partition(names, [&](const std::string& name) { return unverified_names_.contains(name); });
+  return names;
 }
 
 void FileStore::scrub_files(const std::atomic<bool>& cancelled) {
-  const auto listing = file_system_.list_files();
-  std::vector<std::string> suspect_names;
-  {
-    const std::scoped_lock lock(mutex_);
-    const auto now = Clock::now();
-    for (auto& [name, entry] : inventory_) {
-      const auto listed = listing.find(name);
-      if (listed == listing.end() || entry.status.value_or(listed->second) != listed->second ||
-          entry.verification_due <= now) {
-        suspect_names.push_back(name);
-        entry.verification_due = now + kVerificationInterval;
-      }
-      if (listed != listing.end()) entry.status = listed->second;
-    }
+  std::unique_lock lock(mutex_);
+  for (const std::string& name : std::set(undeleted_names_)) {
+    if (!undeleted_names_.contains(name)) continue;
+    lock.unlock();
+    delete_from_disk(name);
+    lock.lock();
   }
-  for (const std::string& name : suspect_names) {
+  lock.unlock();
+  auto deadline = Clock::time_point::max();
+  for (const std::string& name : list_suspect_files()) {
+    if (const std::scoped_lock name_lock(mutex_); !unverified_names_.contains(name)) {
+      deadline = std::min(deadline, Clock::now() + kMaxRoutineVerificationDuration);
+    }
+    if (Clock::now() > deadline) return;
     try {
       open_checked_file(name, [&](File& file) {
         read_record_file(file, read_file_reference(file, name), {}, [&](const std::string&, uint64_t) {
@@ -171,6 +303,8 @@ void FileStore::scrub_files(const std::atomic<bool>& cancelled) {
       set_readability(name, "");
     } catch (const InvalidFile&) {
       continue;
+    } catch (const std::system_error&) {
+      continue;  // The process lacks a resource, and the file stays due.
     } catch (const ScrubCancelled&) {
       return;
     }

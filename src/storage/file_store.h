@@ -7,12 +7,19 @@
 #include <memory>
 #include <mutex>
 #include <optional>
+#include <set>
 #include <string>
 #include <vector>
 
 #include "storage/record_file.h"
 
 namespace paulimesh {
+
+struct StoreHealth {
+  std::string disk_failure;            // The error of the last probe or listing, unless it succeeded.
+  uint64_t unverified_file_count = 0;  // In the inventory, but possibly damaged.
+  uint64_t unreadable_file_count = 0;
+};
 
 // A worker's immutable files. A file is in the inventory from when it is durable until it is removed or proves
 // invalid. Thread-safe.
@@ -28,6 +35,10 @@ class FileStore {
   [[nodiscard]] const std::string& get_disk_id() const { return disk_id_; }
   [[nodiscard]] std::vector<std::string> list_file_names() const;
   [[nodiscard]] bool has_file(const std::string& name) const;
+  // Passes the file's present state to the observer again.
+  void report_file(const std::string& name) const;
+  // The observer has received every change that it reflects. Never waits for the disk.
+  [[nodiscard]] StoreHealth get_health() const;
   [[nodiscard]] uint64_t get_free_bytes() const { return file_system_.get_free_bytes(); }
 
   // Throws std::invalid_argument unless `name` has at most 200 characters of [A-Za-z0-9._-] and starts with a letter
@@ -36,19 +47,29 @@ class FileStore {
   FileReference commit_file(RecordFileWriter& writer);
   // Throws InvalidFile, after dropping the file from the inventory so that it is copied again.
   void read_records(const FileReference& reference, RecordRange range, const RecordSink& sink);
+  // If the disk rejects the deletion, scrub_files repeats it.
   void remove_file(const std::string& name);
 
-  // Drops the files that have disappeared, and verifies those that an earlier process wrote, that were modified, or
-  // that were last verified a day ago. For one thread.
+  // Writes, syncs and reads a small file. A full disk passes. For one thread.
+  void probe_disk();
+
+  // Drops the files that have disappeared, and verifies those that an earlier process wrote, that were modified, that
+  // are on a disk which has had an error since, or that were last verified a day ago. For one thread.
   void scrub_files(const std::atomic<bool>& cancelled);
 
  private:
   struct Entry {
     std::chrono::steady_clock::time_point verification_due{};
-    std::optional<FileStatus> status{};  // As scrub_files last saw it.
-    bool is_readable = true;
+    std::optional<FileStatus> status{};  // At the commit, or as scrub_files last saw it.
   };
 
+  [[nodiscard]] bool is_readable(const std::string& name) const;  // Needs the lock, as does the next one.
+  void mark_all_files_unverified();
+  void set_disk_failure(std::string& failure, std::string message);
+  void remove_entry(const std::string& name);
+  void delete_from_disk(const std::string& name);
+  // Returns the files to verify, with the unverified ones first.
+  std::vector<std::string> list_suspect_files();
   // An unreadable file stays on the disk, since it may be the last copy, but counts as absent until a scrub succeeds.
   // `error_message` is empty for a readable file.
   void set_readability(const std::string& name, std::string_view error_message);
@@ -61,6 +82,11 @@ class FileStore {
   std::atomic<uint64_t> temporary_file_count_ = 0;
   mutable std::mutex mutex_;
   std::map<std::string, Entry> inventory_;
+  std::set<std::string> unverified_names_;  // These two are disjoint subsets of the keys of `inventory_`.
+  std::set<std::string> unreadable_names_;
+  std::set<std::string> undeleted_names_;
+  std::string probe_failure_;
+  std::string listing_failure_;
 };
 
 }  // namespace paulimesh

@@ -135,6 +135,87 @@ TEST(FileStoreTest, ReadErrorsHideACopyUntilItIsReadable) {
   EXPECT_THAT(presence_changes, ElementsAre(false, true));
 }
 
+TEST(FileStoreTest, FilesOfAnEarlierProcessAreUnverifiedUntilAScrubReadsThem) {
+  SimulatedFileSystem disk;
+  FileStore earlier_store(disk);
+  write_file(earlier_store, "a");
+  EXPECT_EQ(earlier_store.get_health().unverified_file_count, 0);
+  FileStore store(disk);
+  disk.open_error = EMFILE;
+  store.scrub_files(std::atomic<bool>(false));
+  EXPECT_EQ(store.get_health().unverified_file_count, 1);
+  EXPECT_TRUE(store.has_file("a"));
+  disk.open_error = 0;
+  store.scrub_files(std::atomic<bool>(false));
+  EXPECT_EQ(store.get_health().unverified_file_count, 0);
+}
+
+TEST(FileStoreTest, NoErrorEndsAScrubOrLeavesABadCopyInTheInventory) {
+  for (const int error : {0, EACCES, ESTALE}) {
+    SimulatedFileSystem disk;
+    for (const char* name : {"a", "b", "c"}) disk.set_contents(name, "damaged");
+    FileStore store(disk);
+    disk.open_error = error;
+    disk.remaining_write_count = 0;
+    store.scrub_files(std::atomic<bool>(false));
+    EXPECT_THAT(store.list_file_names(), IsEmpty()) << error;
+    EXPECT_EQ(store.get_health().unverified_file_count, 0);
+    EXPECT_EQ(store.get_health().unreadable_file_count, error == 0 ? 0 : 3);
+  }
+}
+
+TEST(FileStoreTest, NoticesDamageBeforeTheFirstScrub) {
+  SimulatedFileSystem disk;
+  FileStore store(disk);
+  write_file(store, "a");
+  disk.set_contents("a", std::string(disk.get_contents("a").size(), 'x'));
+  store.scrub_files(std::atomic<bool>(false));
+  EXPECT_FALSE(store.has_file("a"));
+}
+
+TEST(FileStoreTest, ReportsAFailedDiskAndVerifiesItsFilesAfterwards) {
+  SimulatedFileSystem disk;
+  FileStore store(disk);
+  write_file(store, "a");
+  const auto has_failed = [&] {
+    store.scrub_files(std::atomic<bool>(false));
+    store.probe_disk();
+    return !store.get_health().disk_failure.empty();
+  };
+  disk.is_full = true;
+  EXPECT_FALSE(has_failed());
+  disk.is_full = false;
+  for (std::atomic<bool>* fault : {&disk.has_read_errors, &disk.has_listing_errors}) {
+    *fault = true;
+    EXPECT_TRUE(has_failed());
+    *fault = false;
+    EXPECT_FALSE(has_failed());
+  }
+  disk.remaining_write_count = 0;
+  EXPECT_TRUE(has_failed());
+  disk.remaining_write_count = INT64_MAX;
+  EXPECT_FALSE(has_failed());
+  EXPECT_EQ(store.get_health().unverified_file_count, 1);
+}
+
+TEST(FileStoreTest, RepeatsFailedDeletionsAndRemovesTheFilesOfFailedCommits) {
+  for (int64_t write_count = 0; write_count < 16; ++write_count) {
+    SimulatedFileSystem disk;
+    FileStore store(disk);
+    write_file(store, "deleted");
+    disk.remaining_write_count = write_count;
+    try {
+      write_file(store, "new");
+    } catch (const std::system_error&) {
+      EXPECT_FALSE(store.has_file("new"));
+    }
+    store.remove_file("deleted");
+    disk.remaining_write_count = INT64_MAX;
+    store.scrub_files(std::atomic<bool>(false));
+    EXPECT_EQ(disk.list_files().size(), store.has_file("new") ? 2 : 1) << write_count;
+  }
+}
+
 TEST(FileStoreTest, ScrubbingKeepsAFileOfALaterVersion) {
   SimulatedFileSystem disk;
   const std::string contents("PMRF\2\0\0\0 and another layout", 27);
@@ -188,6 +269,34 @@ TEST(FileServerTest, TransfersFilesAndRejectsInvalidRequests) {
               ThrowsMessage<RequestRejected>(HasSubstr("is not on this worker")));
   EXPECT_THROW(upload_files(nullptr, address, {{"directory/name", ""}}, wait), NetworkError);
   EXPECT_THAT(store.list_file_names(), ElementsAre("input", "result"));
+}
+
+TEST(FileServerTest, AStalledTransferYieldsItsSlot) {
+  SimulatedFileSystem disk;
+  FileStore store(disk);
+  FileServer server(store, 1, std::chrono::milliseconds(200));
+  std::atomic<int> request_count = 0;
+  const Listener listener("127.0.0.1:0", nullptr, [&](Connection connection, const Frame& request) {
+    server.handle_request(std::move(connection), request);
+    ++request_count;
+  });
+  const std::string address = fmt::format("127.0.0.1:{}", listener.get_port());
+  const FileReference reference = write_file(store, "a", {compress_record("content")});
+  const WaitOptions wait{std::chrono::seconds(60)};
+  Connection stalled = Connection::connect_to(address, nullptr, wait);
+  send_frame(stalled, make_frame(FrameType::kWriteFile, "b"), wait);
+  while (request_count == 0) std::this_thread::yield();
+  // The stalled transfer's own timeout is 60 s.
+  const auto deadline = std::chrono::steady_clock::now() + std::chrono::seconds(45);
+  std::string content;
+  while (content.empty() && std::chrono::steady_clock::now() < deadline) {
+    try {
+      content = download_file(nullptr, address, reference, wait);
+    } catch (const RequestRejected&) {
+      std::this_thread::sleep_for(std::chrono::milliseconds(50));
+    }
+  }
+  EXPECT_EQ(content, "content");
 }
 
 }  // namespace

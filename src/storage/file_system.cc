@@ -40,6 +40,10 @@ uint64_t get_usable_bytes(int descriptor) {
   return available - std::min(available, reserved);
 }
 
+FileStatus make_file_status(const struct stat& status) {
+  return {static_cast<uint64_t>(status.st_size), status.st_mtim.tv_sec * 1'000'000'000 + status.st_mtim.tv_nsec};
+}
+
 FileDescriptor open_directory(const fs::path& path) {
   return FileDescriptor(check_result(open(path.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC), "open", path));
 }
@@ -80,10 +84,10 @@ class PosixFile final : public File {
     check_result(fdatasync(descriptor_.get_value()), "sync", path_);
   }
 
-  uint64_t get_size() override {
+  FileStatus get_status() override {
     struct stat status {};
     check_result(fstat(descriptor_.get_value(), &status), "stat", path_);
-    return status.st_size;
+    return make_file_status(status);
   }
 
  private:
@@ -128,8 +132,7 @@ class PosixFileSystem final : public FileSystem {
     for (const auto& entry : fs::directory_iterator(directory_)) {
       struct stat status {};
       if (stat(entry.path().c_str(), &status) != 0 || !S_ISREG(status.st_mode)) continue;
-      files[entry.path().filename()] = {static_cast<uint64_t>(status.st_size),
-                                        status.st_mtim.tv_sec * 1'000'000'000 + status.st_mtim.tv_nsec};
+      files[entry.path().filename()] = make_file_status(status);
     }
     return files;
   }

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <chrono>
 #include <cstdint>
 #include <filesystem>
 #include <map>
@@ -9,6 +10,15 @@
 
 namespace paulimesh {
 
+struct FileStatus {
+  uint64_t size = 0;
+  int64_t modification_time = 0;
+  bool operator==(const FileStatus&) const = default;
+};
+
+// A disk on which one operation takes this long counts as hung.
+inline constexpr std::chrono::seconds kDiskStallTimeout{12};
+
 class File {
  public:
   virtual ~File() = default;
@@ -17,13 +27,7 @@ class File {
   // Returns fewer than `size` bytes only at the end of the file.
   virtual std::string read_bytes(uint64_t offset, size_t size) = 0;
   virtual void sync_contents() = 0;
-  virtual uint64_t get_size() = 0;
-};
-
-struct FileStatus {
-  uint64_t size = 0;
-  int64_t modification_time = 0;
-  bool operator==(const FileStatus&) const = default;
+  virtual FileStatus get_status() = 0;
 };
 
 // One flat directory. Contents survive a power loss after sync_contents, and names after sync_directory.

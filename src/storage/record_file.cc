@@ -4,7 +4,6 @@
 
 #include <array>
 #include <cstring>
-#include <system_error>
 #include <vector>
 
 #include "net/checksum.h"
@@ -43,18 +42,17 @@ Value read_object(File& file, const std::string& name, uint64_t offset) {
 
 }  // namespace
 
-RecordFileWriter::RecordFileWriter(FileSystem& file_system, std::string name, std::string temporary_name)
+RecordFileWriter::RecordFileWriter(FileSystem& file_system, std::string name, std::string temporary_name,
+                                   std::function<void(const std::string& name)> remove_file)
     : file_system_(file_system),
       name_(std::move(name)),
       temporary_name_(std::move(temporary_name)),
+      remove_file_(std::move(remove_file)),
       file_(file_system.create_file(temporary_name_)),
       size_(kFileHeader.size()) {}
 
 RecordFileWriter::~RecordFileWriter() {
-  try {
-    file_system_.remove_file(temporary_name_);
-  } catch (const std::system_error&) {  // NOLINT(bugprone-empty-catch): FileStore removes it at the next start.
-  }
+  if (!temporary_name_.empty()) remove_file_(temporary_name_);
 }
 
 void RecordFileWriter::append_record(std::string_view record) {
@@ -70,16 +68,19 @@ void RecordFileWriter::append_record(std::string_view record) {
 
 FileReference RecordFileWriter::get_reference() const { return {name_, size_ + sizeof(checksum_), checksum_}; }
 
-void RecordFileWriter::commit_file() {
+FileStatus RecordFileWriter::commit_file() {
   if (size_ == kFileHeader.size()) file_->append_bytes(kFileHeader);
   file_->append_bytes(get_object_bytes(checksum_));
   file_->sync_contents();
+  const FileStatus status{get_reference().size, file_->get_status().modification_time};
   file_system_.rename_file(temporary_name_, name_);
+  temporary_name_.clear();
   file_system_.sync_directory();
+  return status;
 }
 
 FileReference read_file_reference(File& file, const std::string& name) {
-  const uint64_t size = file.get_size();
+  const uint64_t size = file.get_status().size;
   const std::string header = file.read_bytes(0, kFileHeader.size());
   if (size < kFileHeader.size() + sizeof(uint64_t) || !header.starts_with(kFileHeader.substr(0, kMagicSize))) {
     throw InvalidFile(fmt::format("file {} has no valid header", name));

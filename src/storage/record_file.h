@@ -10,11 +10,13 @@
 
 namespace paulimesh {
 
-// Writes the format of docs/formats.md to a temporary file, which the destructor removes unless it was committed.
+// Writes the format of docs/formats.md to a temporary file, which the destructor passes to `remove_file` unless it was
+// committed.
 // Methods throw std::system_error.
 class RecordFileWriter {
  public:
-  RecordFileWriter(FileSystem& file_system, std::string name, std::string temporary_name);
+  RecordFileWriter(FileSystem& file_system, std::string name, std::string temporary_name,
+                   std::function<void(const std::string& name)> remove_file);
   ~RecordFileWriter();
   RecordFileWriter(const RecordFileWriter&) = delete;
   RecordFileWriter& operator=(const RecordFileWriter&) = delete;
@@ -23,13 +25,14 @@ class RecordFileWriter {
   void append_record(std::string_view record);
   // Identifies the file that commit_file would make now.
   [[nodiscard]] FileReference get_reference() const;
-  // Makes the file durable under its name.
-  void commit_file();
+  // Makes the file durable under its name, and returns the status that it must keep.
+  FileStatus commit_file();
 
  private:
   FileSystem& file_system_;
   std::string name_;
   std::string temporary_name_;
+  std::function<void(const std::string& name)> remove_file_;
   std::unique_ptr<File> file_;
   std::mutex mutex_;
   uint64_t size_ = 0;

@@ -19,6 +19,7 @@ class SimulatedFileSystem final : public FileSystem {
 
   std::unique_ptr<File> open_file(const std::string& name) override {
     const std::scoped_lock lock(mutex_);
+    if (open_error != 0) throw std::system_error(open_error, std::generic_category());
     return files_.contains(name) ? std::make_unique<SimulatedFile>(*this, files_[name]) : nullptr;
   }
 
@@ -39,6 +40,7 @@ class SimulatedFileSystem final : public FileSystem {
 
   std::map<std::string, FileStatus> list_files() override {
     const std::scoped_lock lock(mutex_);
+    if (has_listing_errors) throw std::system_error(EIO, std::generic_category());
     std::map<std::string, FileStatus> listing;
     for (const auto& [name, inode] : files_) listing[name] = {inode->bytes.size(), inode->modification_count};
     return listing;
@@ -67,6 +69,8 @@ class SimulatedFileSystem final : public FileSystem {
 
   std::atomic<bool> is_full = false;
   std::atomic<bool> has_read_errors = false;
+  std::atomic<bool> has_listing_errors = false;
+  std::atomic<int> open_error = 0;                         // The errno of open_file.
   std::atomic<int64_t> remaining_write_count = INT64_MAX;  // Later modifications fail.
 
  private:
@@ -97,9 +101,9 @@ class SimulatedFileSystem final : public FileSystem {
       inode_->synced_size = inode_->bytes.size();
     }
 
-    uint64_t get_size() override {
+    FileStatus get_status() override {
       const std::scoped_lock lock(owner_.mutex_);
-      return inode_->bytes.size();
+      return {inode_->bytes.size(), inode_->modification_count};
     }
 
    private:

@@ -6,7 +6,7 @@
 namespace paulimesh {
 namespace {
 
-// A sync may have to write all unsynced bytes, so it is allowed the time that they take at this rate.
+// A sync may have to wait for the unsynced bytes of all files, so it is allowed the time that they take at this rate.
 constexpr uint64_t kMinSyncBytesPerMillisecond = 20'000;
 
 }  // namespace
@@ -32,22 +32,27 @@ class WatchedFileSystem::Operation {
 class WatchedFileSystem::WatchedFile final : public File {
  public:
   WatchedFile(WatchedFileSystem& owner, std::unique_ptr<File> file) : owner_(owner), file_(std::move(file)) {}
+  ~WatchedFile() override { owner_.unsynced_bytes_ -= unsynced_bytes_; }
+  WatchedFile(const WatchedFile&) = delete;
+  WatchedFile& operator=(const WatchedFile&) = delete;
 
   void append_bytes(std::string_view bytes) override {
     const Operation operation(owner_);
     file_->append_bytes(bytes);
     unsynced_bytes_ += bytes.size();
+    owner_.unsynced_bytes_ += bytes.size();
   }
   std::string read_bytes(uint64_t offset, size_t size) override {
     const Operation operation(owner_);
     return file_->read_bytes(offset, size);
   }
   void sync_contents() override {
-    const std::chrono::milliseconds allowance(std::exchange(unsynced_bytes_, 0) / kMinSyncBytesPerMillisecond);
+    const std::chrono::milliseconds allowance(owner_.unsynced_bytes_ / kMinSyncBytesPerMillisecond);
     const Operation operation(owner_, allowance);
     file_->sync_contents();
+    owner_.unsynced_bytes_ -= std::exchange(unsynced_bytes_, 0);
   }
-  uint64_t get_size() override { return file_->get_size(); }
+  FileStatus get_status() override { return file_->get_status(); }
 
  private:
   WatchedFileSystem& owner_;

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <chrono>
 #include <mutex>
 #include <set>
@@ -31,6 +32,7 @@ class WatchedFileSystem final : public FileSystem {
   class WatchedFile;
 
   FileSystem& file_system_;
+  std::atomic<uint64_t> unsynced_bytes_ = 0;
   mutable std::mutex mutex_;
   std::multiset<Clock::time_point> start_times_;
 };

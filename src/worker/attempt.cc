@@ -11,6 +11,7 @@
 #include "job/job_result.h"
 #include "job/metered_compiler.h"
 #include "logging/log.h"
+#include "worker/crash_record.h"
 #include "worker/file_fetcher.h"
 #include "worker/step_loop.h"
 
@@ -63,6 +64,7 @@ void Attempt::run_thread() {
   // On Linux this applies to the calling thread and to the threads that it starts.
   std::ignore = nice(order->is_short ? kShortRunNiceIncrement : kComputeNiceIncrement);
   const AttemptPlan& plan = order->plan;
+  const JobThreadScope thread_scope(plan.job_id, false);
   log_event("attempt_started", {{"job", plan.job_id},
                                 {"run", plan.run_index},
                                 {"epoch", plan.epoch},

@@ -3,14 +3,15 @@
 #include <thread>
 
 #include "protocol/messages.h"
+#include "storage/file_store.h"
 #include "storage/watched_file_system.h"
 
 namespace paulimesh {
 
-// Detects a hung disk. It writes to the disk periodically, since an attempt can also block on the log.
+// Detects a hung or failed disk. It writes to the disk periodically, since an attempt can also block on the log.
 class DiskWatchdog {
  public:
-  explicit DiskWatchdog(WatchedFileSystem& file_system);
+  DiskWatchdog(WatchedFileSystem& file_system, FileStore& store);
 
   void add_stall_to_report(WorkerReport& report) const;
 
@@ -18,6 +19,7 @@ class DiskWatchdog {
   void probe_periodically(const std::stop_token& stop_token);
 
   WatchedFileSystem& file_system_;
+  FileStore& store_;
   std::jthread prober_;
 };
 

@@ -51,6 +51,7 @@ void FileFetcher::read_records(const FileLocation& location, RecordRange range,
     bool has_busy_holder = false;
     for (const WorkerAddress& holder : location.holders) {
       if (unreachable_names.contains(holder.name)) continue;
+      const uint64_t first_offset = range.begin;
       try {
         read_remote_records(tls, holder.address, location.file, range, tracking_sink, wait, priority);
         return set_wait_message("");
@@ -63,6 +64,10 @@ void FileFetcher::read_records(const FileLocation& location, RecordRange range,
         if (round == 0) failures += fmt::format("; {}: {}", holder.name, error.what());
       } catch (const NetworkError& error) {
         if (wait.is_cancelled()) throw Interrupted("the transfer was cancelled");
+        if (range.begin > first_offset && dynamic_cast<const ConnectionClosed*>(&error) != nullptr) {
+          failed_round_count = 0;  // The transfer has advanced, so it continues on a new connection.
+          continue;
+        }
         failures += fmt::format("; {}: {}", holder.name, error.what());
         unreachable_names.insert(holder.name);
         if (health != nullptr) health->record_unreachable_peer(holder.name);

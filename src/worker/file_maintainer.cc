@@ -36,29 +36,45 @@ void FileMaintainer::set_orders(std::vector<FileLocation> files_to_copy, std::ve
   const std::scoped_lock lock(mutex_);
   files_to_copy_ = std::move(files_to_copy);
   files_to_delete_ = std::move(files_to_delete);
-  for (auto& entry : cancellation_flags_) {
-    const auto is_same_file = [&](const FileLocation& location) { return location.file.name == entry.first; };
-    if (std::ranges::none_of(files_to_copy_, is_same_file)) entry.second = true;
+  const auto is_obsolete = [&](const std::string& name) {
+    return std::ranges::none_of(files_to_copy_, [&](const FileLocation& item) { return item.file.name == name; });
+  };
+  for (auto& [name, cancelled] : cancellation_flags_) {
+    if (is_obsolete(name)) cancelled = true;
   }
+  std::erase_if(failed_names_, is_obsolete);
   changed_.notify_all();
+}
+
+void FileMaintainer::add_files_to_report(WorkerReport& report) {
+  StoreHealth health = context_.store.get_health();
+  report.is_disk_failed = !health.disk_failure.empty();
+  if (report.is_disk_failed) report.disk_error = std::move(health.disk_failure);
+  report.unverified_file_count = health.unverified_file_count;
+  report.unreadable_file_count = health.unreadable_file_count;
+  const std::scoped_lock lock(mutex_);
+  report.copied_bytes = copied_bytes_;
+  for (const FileLocation& location : files_to_copy_) {
+    if (!failed_names_.contains(location.file.name)) report.copied_bytes.try_emplace(location.file.name);
+  }
 }
 
 void FileMaintainer::dispatch_orders() {
   std::unique_lock lock(mutex_);
   while (!stopping_) {
     if (files_to_delete_.empty()) {
-      start_copies();
+      try {
+        start_copies();
+      } catch (const std::system_error& error) {
+        log_warning("copy_failed", {{"message", error.what()}});
+      }
       changed_.wait_for(lock, kRetryDelay);
       continue;
     }
     const std::string name = std::move(files_to_delete_.back());
     files_to_delete_.pop_back();
     lock.unlock();
-    try {
-      context_.store.remove_file(name);
-    } catch (const std::system_error& error) {
-      log_warning("delete_failed", {{"file", name}, {"message", error.what()}});
-    }
+    context_.store.remove_file(name);
     lock.lock();
   }
 }
@@ -67,13 +83,20 @@ void FileMaintainer::start_copies() {
   copies_.count_running_tasks();
   std::erase_if(retry_times_, [](const auto& entry) { return entry.second <= Clock::now(); });
   std::erase_if(files_to_copy_, [&](const FileLocation& location) {
-    return context_.store.has_file(location.file.name) && !cancellation_flags_.contains(location.file.name);
+    const std::string& name = location.file.name;
+    if (!context_.store.has_file(name) || cancellation_flags_.contains(name)) return false;
+    context_.store.report_file(name);
+    return true;
   });
   for (const FileLocation& location : files_to_copy_) {
     const std::string& name = location.file.name;
     if (cancellation_flags_.size() == kMaxConcurrentCopyCount) return;
     if (cancellation_flags_.contains(name) || retry_times_.contains(name)) continue;
-    copies_.start_task([this, location, &cancelled = cancellation_flags_[name]] {
+    // The task waits for the lock, so its flag exists only if its thread does.
+    copies_.start_task([this, location] {
+      std::unique_lock lock(mutex_);
+      const std::atomic<bool>& cancelled = cancellation_flags_.at(location.file.name);
+      lock.unlock();
       bool has_failed = false;
       try {
         copy_file(location, cancelled);
@@ -81,11 +104,16 @@ void FileMaintainer::start_copies() {
         has_failed = !cancelled;
         if (has_failed) log_warning("copy_failed", {{"file", location.file.name}, {"message", error.what()}});
       }
-      const std::scoped_lock lock(mutex_);
-      if (has_failed) retry_times_[location.file.name] = Clock::now() + kRetryDelay;
+      lock.lock();
+      if (has_failed) {
+        retry_times_[location.file.name] = Clock::now() + kRetryDelay;
+        failed_names_.insert(location.file.name);
+      }
+      copied_bytes_.erase(location.file.name);
       cancellation_flags_.erase(location.file.name);
       changed_.notify_all();
     });
+    cancellation_flags_[name] = false;
   }
 }
 
@@ -101,7 +129,11 @@ void FileMaintainer::copy_file(const FileLocation& location, const std::atomic<b
                               nullptr,
                               &context_.health,
                               TransferPriority::kBackground};
-    fetcher.read_records(location, {}, [&](const std::string& record) { writer->append_record(record); });
+    fetcher.read_records(location, {}, [&](const std::string& record) {
+      writer->append_record(record);
+      const std::scoped_lock lock(mutex_);
+      copied_bytes_[file.name] += record.size();
+    });
     if (writer->get_reference() != file) throw InvalidFile("the copy differs from its reference");
     context_.store.commit_file(*writer);
   } catch (const std::system_error& error) {
@@ -113,11 +145,7 @@ void FileMaintainer::copy_file(const FileLocation& location, const std::atomic<b
 
 void FileMaintainer::scrub_periodically() {
   while (true) {
-    try {
-      context_.store.scrub_files(stopping_);
-    } catch (const std::system_error& error) {
-      context_.health.record_disk_error(error.what());
-    }
+    context_.store.scrub_files(stopping_);
     const auto interval = kScrubInterval + kScrubIntervalPerFile * std::ssize(context_.store.list_file_names());
     std::unique_lock lock(mutex_);
     if (stopped_.wait_for(lock, interval, [&] { return stopping_.load(); })) return;

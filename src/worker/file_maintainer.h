@@ -4,6 +4,7 @@
 #include <condition_variable>
 #include <map>
 #include <mutex>
+#include <set>
 #include <thread>
 
 #include "net/thread_group.h"
@@ -22,6 +23,8 @@ class FileMaintainer {
 
   // Replaces the previous lists, and cancels the copies that are no longer listed. Does not block.
   void set_orders(std::vector<FileLocation> files_to_copy, std::vector<std::string> files_to_delete);
+  // Adds the health of the store and the progress of the copies.
+  void add_files_to_report(WorkerReport& report);
 
  private:
   void dispatch_orders();
@@ -38,6 +41,8 @@ class FileMaintainer {
   std::vector<std::string> files_to_delete_;
   std::map<std::string, std::atomic<bool>> cancellation_flags_;  // One for each running copy.
   std::map<std::string, std::chrono::steady_clock::time_point> retry_times_;
+  std::map<std::string, uint64_t> copied_bytes_;  // Of each running copy that has received a record.
+  std::set<std::string> failed_names_;            // Ordered files whose last copy has failed.
   ThreadGroup copies_;
   std::jthread dispatcher_;
   std::jthread scrubber_;

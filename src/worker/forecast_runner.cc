@@ -5,6 +5,7 @@
 #include <boost/asio/post.hpp>
 
 #include "forecast/job_forecaster.h"
+#include "worker/crash_record.h"
 
 namespace paulimesh {
 namespace {
@@ -41,6 +42,7 @@ std::vector<ForecastReport> ForecastRunner::list_reports() const {
 
 void ForecastRunner::run_pilot(const ForecastOrder& order) {
   if (const std::scoped_lock lock(mutex_); !reports_.contains(order)) return;
+  const JobThreadScope thread_scope(order.job_id, true);
   ForecastReport report;
   try {
     report = make_report(order);

@@ -54,6 +54,7 @@ WorkerReport Worker::get_report() {
   report.memory_used_bytes = context_.memory.get_used_bytes();
   report.disk_free_bytes = context_.store.get_free_bytes();
   context_.health.add_failures_to_report(report);
+  file_maintainer_.add_files_to_report(report);
   return report;
 }
 

@@ -12,6 +12,7 @@
 #include "forecast/machine_speed.h"
 #include "logging/log.h"
 #include "protocol/daemon_process.h"
+#include "worker/crash_record.h"
 #include "worker/disk_watchdog.h"
 #include "worker/worker.h"
 
@@ -61,12 +62,14 @@ WorkerSettings make_settings(const WorkerOptions& options) {
 // Lets the session exist before and after the worker, whose threads call it.
 class DelegateProxy final : public WorkerDelegate {
  public:
-  explicit DelegateProxy(const DiskWatchdog& watchdog) : watchdog_(watchdog) {}
+  DelegateProxy(const DiskWatchdog& watchdog, const CrashRecorder& recorder)
+      : watchdog_(watchdog), recorder_(recorder) {}
 
   WorkerReport get_report() override {
     WorkerReport report = worker->get_report();
     report.machine_available_bytes = read_machine_available_bytes();
     watchdog_.add_stall_to_report(report);
+    report.previous_crash = recorder_.get_previous_crash();
     return report;
   }
   void apply_desired_state(const DesiredState& state) override { worker->apply_desired_state(state); }
@@ -75,6 +78,7 @@ class DelegateProxy final : public WorkerDelegate {
 
  private:
   const DiskWatchdog& watchdog_;
+  const CrashRecorder& recorder_;
 };
 
 }  // namespace
@@ -96,9 +100,10 @@ void run_worker_daemon(const WorkerOptions& options) {
   std::optional<TlsContext> tls;
   if (config.tls.has_identity()) tls.emplace(config.tls.ca_file, config.tls.certificate_file, config.tls.key_file);
   const auto file_system = open_posix_file_system(options.data_directory / "files");
+  const CrashRecorder crash_recorder(options.data_directory / "crash-record");
   WatchedFileSystem watched_file_system(*file_system);
   FileStore store(watched_file_system);
-  const DiskWatchdog watchdog(watched_file_system);
+  const DiskWatchdog watchdog(watched_file_system, store);
 
   const WorkerIdentity identity{.worker = {settings.name, options.address},
                                 .machine = options.machine.empty() ? get_host_name() : options.machine,
@@ -108,7 +113,7 @@ void run_worker_daemon(const WorkerOptions& options) {
                                 .memory_bytes = settings.memory_bytes,
                                 .source_digest = PAULIMESH_SOURCE_DIGEST,
                                 .machine_speed = settings.machine_speed};
-  DelegateProxy delegate(watchdog);
+  DelegateProxy delegate(watchdog, crash_recorder);
   WorkerSession session(config, identity, store.list_file_names(), delegate);
   store.set_inventory_observer([&](const std::string& name, bool is_present) {
     if (is_present) {

@@ -1,7 +1,9 @@
 #include "coordinator/runtime/blob_store.h"
 
 #include <algorithm>
+#include <condition_variable>
 #include <future>
+#include <thread>
 
 #include <fmt/format.h>
 #include <zstd.h>
@@ -21,6 +23,8 @@ constexpr size_t kMaxArchiveJobCount = 4096;
 constexpr size_t kArchiveBatchJobCount = 32;
 constexpr size_t kNameByteCount = 6;
 constexpr size_t kArchiveThreadCount = 8;
+constexpr double kMinReportPollSeconds = 0.001;
+constexpr double kReportPollFactor = 1.3;
 
 std::string compress_text(std::string_view text) {
   const std::unique_ptr<ZSTD_CCtx, decltype(&ZSTD_freeCCtx)> context(ZSTD_createCCtx(), ZSTD_freeCCtx);
@@ -88,29 +92,59 @@ std::shared_ptr<const std::vector<StagedBlob>> BlobStore::upload_blobs(const std
     targets = choose_upload_targets(*state, files.front().name, byte_count, copy_count + kSpareTargetCount);
     reasons.push_back(describe_missing_workers(*state));
   }
-  std::vector<std::string> holder_names;
-  for (size_t index = 0; holder_names.size() < copy_count && holder_names.size() + targets.size() - index >= copy_count;
-       ++index) {
+  // Only the workers' heartbeats count, since a target may have lost its disk or begun to drain after its upload.
+  const auto count_stored_copies = [&] {
+    const auto state = shared_.lock_as_leader();
+    uint32_t count = copy_count;
+    for (const FileUpload& file : files) count = std::min(count, count_copies(*state, file.name, false));
+    return count;
+  };
+  for (size_t index = 0;; ++index) {
+    const uint32_t stored_count = count_stored_copies();
+    if (stored_count == copy_count && blobs->front().reference.size > 0) return blobs;
+    if (index == targets.size() || stored_count + targets.size() - index < copy_count) break;
     try {
-      const std::vector<FileReference> references = upload_files(tls_, targets[index].address, files);
+      const std::vector<FileReference> references = upload_to_worker(targets[index], files);
       for (size_t blob_index = 0; blob_index < files.size(); ++blob_index)
         (*blobs)[blob_index].reference = references[blob_index];
-      holder_names.push_back(targets[index].name);
     } catch (const std::runtime_error& error) {
       reasons.push_back(fmt::format("{}: {}", targets[index].name, error.what()));
     }
   }
-  if (holder_names.size() < copy_count) {
-    throw_unavailable(
-        fmt::format("a file of {} bytes needs workers on {} machines to store it", byte_count, copy_count), reasons);
+  throw_unavailable(fmt::format("a file of {} bytes needs workers on {} machines to store it", byte_count, copy_count),
+                    reasons);
+}
+
+std::vector<FileReference> BlobStore::upload_to_worker(const WorkerAddress& target,
+                                                       const std::vector<FileUpload>& files) {
+  const auto find_worker = [&](const ClusterState& state) {
+    const auto worker = state.workers.find(target.name);
+    return worker != state.workers.end() && is_usable(state, worker->second) ? &worker->second : nullptr;
+  };
+  // A slow disk may take long, so a paused or hung worker is recognized by its heartbeats.
+  std::atomic<bool> is_unusable = false;
+  const std::jthread watcher([&](const std::stop_token& stop_token) {
+    std::mutex mutex;
+    std::condition_variable_any stopped;
+    std::unique_lock lock(mutex);
+    while (
+        !stopped.wait_for(lock, stop_token, kCancellationPollInterval, [&] { return stop_token.stop_requested(); })) {
+      if (shared_.has_ended() || find_worker(*shared_.lock_state()) == nullptr) is_unusable = true;
+    }
+  });
+  std::vector<FileReference> references =
+      upload_files(tls_, target.address, files, {kDefaultFileWait.timeout, &is_unusable});
+  // The worker sends a heartbeat for each new file at once.
+  double waited_seconds = 0;
+  for (double seconds = kMinReportPollSeconds; shared_.sleep_for(seconds); seconds *= kReportPollFactor) {
+    const auto state = shared_.lock_state();
+    const WorkerState* worker = find_worker(*state);
+    if (worker == nullptr || (waited_seconds += seconds) > state->options.worker_timeout_seconds) break;
+    if (std::ranges::all_of(files, [&](const FileUpload& file) { return worker->file_names.contains(file.name); })) {
+      return references;
+    }
   }
-  const auto state = shared_.lock_state();
-  for (const std::string& name : holder_names) {
-    const auto worker = state->workers.find(name);
-    if (worker == state->workers.end()) continue;
-    for (const FileUpload& file : files) add_holder(*state, worker->second, file.name);
-  }
-  return blobs;
+  throw NetworkError("it has not reported the stored file");
 }
 
 std::string BlobStore::read_inline_blob(const std::string& name) {

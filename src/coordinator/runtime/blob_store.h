@@ -35,6 +35,8 @@ class BlobStore {
   std::string read_inline_blob(const std::string& name);
 
  private:
+  // Returns once the worker's heartbeats have reported the files. Throws NetworkError.
+  std::vector<FileReference> upload_to_worker(const WorkerAddress& target, const std::vector<FileUpload>& files);
   void archive_jobs(std::span<const std::string> job_ids);
 
   SharedState& shared_;

@@ -76,6 +76,11 @@ double get_free_bytes(const Plan& plan, const WorkerPlan& worker, const RunPlan&
 bool can_join(const WorkerPlan& plan, const RunPlan& run) {
   const WorkerState& worker = *plan.worker;
   if (!plan.is_usable || !can_run_job(worker, *run.job->job)) return false;
+  if (std::ranges::any_of(plan.members, [&](const auto& entry) {
+        return entry.first->job != run.job && entry.first->job->job->crashes.needs_exclusive_workers;
+      })) {
+    return false;
+  }
   if (run.attempt == nullptr || run.attempt->members.empty()) return true;
   // A worker that has left the attempt has to forget it first.
   const uint64_t attempt_id = run.attempt->plan->attempt_id;

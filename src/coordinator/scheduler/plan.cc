@@ -123,11 +123,16 @@ void Plan::account_members(RunPlan& run, int32_t sign) {
   const ActiveAttempt& attempt = *run.attempt;
   const bool is_spread = run.is_spread();
   const bool shares_thread = attempt.is_short && state.now < attempt.started_at + kMinTimeSliceSeconds;
-  if (run.is_running()) run.job->user->run_count += sign;
+  // While a disk rejects the final write, neither its member nor those that have ended compute.
+  const bool is_blocked = run.run->recovery.blocked_since.has_value();
+  if (run.is_running() && !is_blocked) run.job->user->run_count += sign;
   for (size_t index = 0; index < attempt.members.size(); ++index) {
     const MemberState& member = attempt.members[index];
     WorkerPlan& worker = get_worker(member.worker);
-    const double thread_count = run.thread_counts[index] - (shares_thread ? 1 - 1 / kShortRunsPerThread : 0);
+    const bool is_idle = is_blocked && member.report &&
+                         (has_ended(member.report->phase) || member.report->obstacle == StallCause::kFinalWrite);
+    const double thread_count =
+        is_idle ? 0 : run.thread_counts[index] - (shares_thread ? 1 - 1 / kShortRunsPerThread : 0);
     worker.free_thread_count -= sign * thread_count;
     if (run.is_running()) run.job->user->thread_count += sign * thread_count;
     worker.free_bytes -= sign * get_reserved_bytes(member);
@@ -135,7 +140,7 @@ void Plan::account_members(RunPlan& run, int32_t sign) {
     if (sign < 0) std::erase_if(worker.members, [&](const auto& entry) { return entry.first == &run; });
     if (sign > 0) worker.members.emplace_back(&run, index);
     if (sign < 0 && worker.owner == &run) worker.owner = nullptr;
-    if (sign > 0 && worker.owner == nullptr && is_spread && member.share > 0) worker.owner = &run;
+    if (sign > 0 && worker.owner == nullptr && is_spread && member.share > 0 && !is_idle) worker.owner = &run;
   }
 }
 

@@ -162,6 +162,7 @@ void maintain_attempt(Plan& plan, RunPlan& run) {
     if (member.share > 0) update_reservation(plan, run, member);
     // A new leader may have adopted two spread runs on one worker.
     must_leave |= member.worker->record.is_draining || (is_spread && plan.get_worker(member.worker).owner != &run);
+    must_leave |= member.worker->report.is_disk_failed && !plan.get_worker(member.worker).is_usable;
   }
   if (!is_steady(attempt)) return;
   for (const MemberState& member : attempt.members) {

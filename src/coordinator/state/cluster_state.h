@@ -39,6 +39,8 @@ struct WorkerState {
   bool is_up = false;
   std::string incarnation;
   uint64_t sequence_number = 0;
+  std::deque<std::pair<std::string, uint64_t>> ended_sessions;  // Their incarnations and last sequence numbers.
+  std::vector<LostTask> lost_tasks;                             // Of the last one, until the worker registers.
   double registered_at = 0;
   double heartbeat_at = 0;
   WorkerReport report;  // Without the attempts.
@@ -115,6 +117,8 @@ struct ActiveRun {
   uint64_t max_step_index = 0;
   uint32_t failure_count = 0;
   uint32_t failed_replay_count = 0;
+  uint32_t unsaved_refusal_count = 0;   // The replays that ended without a saved operator.
+  bool has_abandoned_operator = false;  // It was recomputed since it could not be copied; that happens once.
   RunRecovery recovery;
   std::optional<double> data_missing_since;
   std::string pause_reason;  // Why it cannot run on the present workers; the job is then paused.
@@ -136,6 +140,7 @@ struct ActiveJob {
   double waiting_since = 0;
   WaitReason wait_reason = WaitReason::kThreads;
   std::string pause_reason;
+  CrashHistory crashes;
 
   JobResults results;
   bool has_loaded_outcomes = true;
@@ -156,6 +161,7 @@ struct FileState {
   std::vector<WorkerState*> holders;           // Live workers only.
   std::map<WorkerState*, double> copy_orders;  // Target and deadline.
   std::set<WorkerState*> failed_targets;
+  std::map<std::string, std::string> copy_failures;  // By target: the cause, until any target receives bytes.
 };
 
 // A put, or without a value a deletion. Writes are applied in order.
@@ -199,7 +205,8 @@ struct ClusterState {
   std::set<std::string> pinned_files;                                       // Uploads that no record names yet.
   std::set<std::string> jobs_with_changed_files;
   std::set<std::string> jobs_with_missing_copies;
-  bool has_counted_copies = false;  // Whether jobs_with_missing_copies is complete.
+  std::set<std::string> under_replicated_jobs;  // Those of them that the loss of a disk endangers.
+  bool has_counted_copies = false;              // Whether both sets are complete.
   std::string repair_cursor;
   double repaired_at = 0;
 

@@ -22,6 +22,15 @@ const std::vector<WorkerState*>& list_holders(const ClusterState& state, const s
   return file == nullptr ? no_holders : file->holders;
 }
 
+template <typename Predicate>
+uint32_t count_holder_machines(const std::vector<WorkerState*>& holders, const Predicate& is_counted) {
+  std::set<std::string_view> machines;
+  for (const WorkerState* holder : holders) {
+    if (has_working_disk(*holder) && is_counted(*holder)) machines.insert(holder->get_identity().machine);
+  }
+  return machines.size();
+}
+
 // Returns the file's entry, and queues its job for reconcile_files.
 FileState& edit_file(ClusterState& state, const std::string& file_name) {
   const std::string job_id = get_file_job_id(state, file_name);
@@ -46,21 +55,35 @@ void add_holder(ClusterState& state, WorkerState& worker, const std::string& fil
   FileState& file = edit_file(state, file_name);
   file.holders.push_back(&worker);
   file.copy_orders.erase(&worker);
+  file.copy_failures.clear();
   if (worker.files_to_copy.erase(file_name) > 0) mark_worker_changed(state, worker);
 }
 
 void remove_holder(ClusterState& state, WorkerState& worker, const std::string& file_name) {
   // The desired state lists a limited number of deletions, so the next ones have to be sent.
-  if (worker.files_to_delete.erase(file_name) > 0) mark_worker_changed(state, worker);
-  if (worker.file_names.erase(file_name) > 0) std::erase(edit_file(state, file_name).holders, &worker);
+  const bool was_ordered = worker.files_to_delete.erase(file_name) > 0;
+  if (was_ordered) mark_worker_changed(state, worker);
+  if (worker.file_names.erase(file_name) == 0) return;
+  std::erase(edit_file(state, file_name).holders, &worker);
+  if (!was_ordered) state.has_counted_copies = false;
 }
 
 void clear_inventory(ClusterState& state, WorkerState& worker) {
   for (const std::string& name : worker.file_names) std::erase(edit_file(state, name).holders, &worker);
   for (const auto& [name, location] : worker.files_to_copy) edit_file(state, name).copy_orders.erase(&worker);
+  state.has_counted_copies = false;
   worker.file_names.clear();
   worker.files_to_copy.clear();
   worker.files_to_delete.clear();
+}
+
+bool has_working_disk(const WorkerState& worker) {
+  return !worker.report.is_disk_hung && !worker.report.is_disk_failed;
+}
+
+void recount_files(ClusterState& state, const WorkerState& worker) {
+  for (const std::string& name : worker.file_names) state.jobs_with_changed_files.insert(get_file_job_id(state, name));
+  state.has_counted_copies = false;
 }
 
 FileLocation locate_file(const ClusterState& state, const FileReference& file) {
@@ -73,16 +96,38 @@ FileLocation locate_file(const ClusterState& state, const FileReference& file) {
 }
 
 uint32_t count_copies(const ClusterState& state, const std::string& file_name, bool includes_draining_workers) {
-  std::set<std::string_view> machines;
-  for (const WorkerState* holder : list_holders(state, file_name)) {
-    if (includes_draining_workers || !holder->record.is_draining) machines.insert(holder->get_identity().machine);
-  }
-  return machines.size();
+  const std::vector<WorkerState*>& holders = list_holders(state, file_name);
+  const uint32_t count = count_holder_machines(
+      holders, [&](const WorkerState& holder) { return includes_draining_workers || !holder.record.is_draining; });
+  return count == 0 && includes_draining_workers && !holders.empty() ? 1 : count;
+}
+
+uint32_t count_verified_copies(const ClusterState& state, const std::string& file_name) {
+  return count_holder_machines(list_holders(state, file_name), [](const WorkerState& holder) {
+    return !holder.record.is_draining && holder.report.unverified_file_count == 0;
+  });
 }
 
 bool is_being_copied(const ClusterState& state, const std::string& file_name) {
   const FileState* file = find_file(state, file_name);
-  return file != nullptr && !file->copy_orders.empty();
+  return file != nullptr && !file->copy_orders.empty() && file->copy_failures.empty();
+}
+
+std::vector<std::string> list_copy_failures(const ClusterState& state, const std::string& file_name) {
+  std::vector<std::string> reasons;
+  if (const FileState* file = find_file(state, file_name)) {
+    for (const auto& [target_name, reason] : file->copy_failures) reasons.push_back(reason);
+  }
+  return reasons;
+}
+
+void apply_copy_progress(ClusterState& state, WorkerState& worker) {
+  for (const auto& [name, byte_count] : worker.report.copied_bytes) {
+    if (!worker.files_to_copy.contains(name)) continue;
+    FileState& file = state.files[get_file_job_id(state, name)][name];
+    file.copy_orders[&worker] = state.now + kCopyTimeoutSeconds;
+    if (byte_count > 0) file.copy_failures.clear();
+  }
 }
 
 void set_read_pin(ClusterState& state, const std::string& file_name, const std::string& reader_id, bool is_set) {
@@ -98,6 +143,14 @@ void set_read_pin(ClusterState& state, const std::string& file_name, const std::
 bool is_pinned(const ClusterState& state, const std::string& file_name) {
   const auto pin = state.pinned_files.lower_bound(file_name);
   return pin != state.pinned_files.end() && (*pin == file_name || pin->starts_with(file_name + kReaderSeparator));
+}
+
+uint32_t count_usable_machines(const ClusterState& state) {
+  std::set<std::string_view> machines;
+  for (const auto& [name, worker] : state.workers) {
+    if (is_usable(state, worker)) machines.insert(worker.get_identity().machine);
+  }
+  return machines.size();
 }
 
 uint32_t get_required_copy_count(const ClusterState& state, uint32_t copy_count) {

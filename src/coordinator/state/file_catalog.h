@@ -5,12 +5,14 @@
 #include <cstdint>
 #include <string>
 #include <string_view>
+#include <vector>
 
 #include "coordinator/state/cluster_state.h"
 
 namespace paulimesh {
 
 inline constexpr size_t kJobIdLength = 16;
+inline constexpr double kCopyTimeoutSeconds = 10;
 
 std::string make_file_name(const ClusterState& state, const std::string& job_id, std::string_view suffix);
 // Returns an empty string for a file that is not from this cluster's store.
@@ -23,12 +25,25 @@ void clear_inventory(ClusterState& state, WorkerState& worker);
 
 // Isolated holders come last.
 FileLocation locate_file(const ClusterState& state, const FileReference& file);
-// Returns the number of different machines on which live workers have the file.
+// Whether the worker's files count as copies. Those on a hung or failed disk are only tried as sources.
+bool has_working_disk(const WorkerState& worker);
+// Has the copies of the worker's files counted again.
+void recount_files(ClusterState& state, const WorkerState& worker);
+// Returns the number of different machines on which live workers have the file on working disks; with
+// `includes_draining_workers`, at least 1 if any live worker has it.
 uint32_t count_copies(const ClusterState& state, const std::string& file_name, bool includes_draining_workers = true);
+// Counts only the workers that are not draining and have verified their files.
+uint32_t count_verified_copies(const ClusterState& state, const std::string& file_name);
 // Returns the number of machines that must hold a file before it counts as durable: `copy_count` if that many are
 // up, and at least 2 unless the cluster has only one machine.
 uint32_t get_required_copy_count(const ClusterState& state, uint32_t copy_count);
+uint32_t count_usable_machines(const ClusterState& state);
+// Whether a copy is ordered, and none has failed since bytes last arrived.
 bool is_being_copied(const ClusterState& state, const std::string& file_name);
+// Returns why the last copies of the file have failed.
+std::vector<std::string> list_copy_failures(const ClusterState& state, const std::string& file_name);
+// Extends the deadlines of the copies that the worker's report lists.
+void apply_copy_progress(ClusterState& state, WorkerState& worker);
 
 // Keeps a file from deletion while `reader_id` reads it. Several readers may pin one file.
 void set_read_pin(ClusterState& state, const std::string& file_name, const std::string& reader_id, bool is_set);

@@ -1,7 +1,9 @@
 #pragma once
 
 #include <cstdint>
+#include <map>
 #include <optional>
+#include <set>
 #include <string>
 
 namespace paulimesh {
@@ -10,6 +12,25 @@ struct WorkerHealth {
   std::string isolation_reason;  // Follows "NAME is", while the worker is isolated.
   // The free space with which its disk rejected a final write. The isolation ends once there is much more.
   std::optional<uint64_t> insufficient_disk_bytes;
+};
+
+// An attempt or pilot that a worker had when its session ended.
+struct LostTask {
+  std::string job_id;
+  uint64_t job_revision = 0;
+  uint64_t attempt_id = 0;  // 0 for a pilot.
+  uint32_t run_index = 0;
+  uint64_t max_step_index = 0;
+};
+
+// What crashes.h knows of a job. It is reset once all of `step_indices` are passed.
+struct CrashHistory {
+  std::map<uint32_t, uint64_t> step_indices;  // By run: the highest step that it had reached at its last crash.
+  std::set<uint64_t> shared_attempt_ids;      // Another job may have caused their crashes.
+  std::set<uint64_t> attempt_ids;             // No other job can have.
+  std::set<std::string> machines;             // Of `attempt_ids`.
+  std::string last_crash;                     // For a message.
+  bool needs_exclusive_workers = false;
 };
 
 // What stalls.h knows of a run.

@@ -11,6 +11,8 @@ constexpr uint32_t kMaxIsolationDoublingCount = 4;
 constexpr double kIsolationHistorySeconds = 600;
 constexpr double kHungDiskIsolationSeconds = 2;
 constexpr double kFullDiskIsolationSeconds = 300;
+constexpr const char* kUnreachableReason = "unreachable for its peers";
+constexpr size_t kMaxFailedCopyCount = 3;
 constexpr uint64_t kMinSufficientDiskBytes = 1 << 20;
 
 bool has_sufficient_disk_space(uint64_t free_bytes, uint64_t insufficient_bytes) {
@@ -18,6 +20,28 @@ bool has_sufficient_disk_space(uint64_t free_bytes, uint64_t insufficient_bytes)
 }
 
 }  // namespace
+
+void isolate_worker(ClusterState& state, WorkerState& worker, std::string reason) {
+  if (state.now > worker.isolated_until + kIsolationHistorySeconds) worker.isolation_count = 0;
+  const double seconds =
+      std::ldexp(kMinIsolationSeconds, std::min(worker.isolation_count++, kMaxIsolationDoublingCount));
+  worker.isolated_until = state.now + seconds;
+  worker.health = {std::move(reason), std::nullopt};
+  add_event(state, "worker_isolated", {{"worker", worker.get_name()}, {"seconds", seconds}});
+}
+
+void isolate_unreachable_holder(ClusterState& state, const FileState& file) {
+  if (file.holders.size() != 1 || file.holders.front()->isolated_until > state.now) return;
+  WorkerState& holder = *file.holders.front();
+  // A holder that has died is about to be evicted.
+  if (holder.heartbeat_at < state.now - state.options.worker_timeout_seconds / 2) return;
+  const size_t target_count = std::ranges::count_if(state.workers, [&](const auto& entry) {
+    return is_usable(state, entry.second) && entry.second.get_identity().machine != holder.get_identity().machine;
+  });
+  if (file.copy_failures.size() >= std::clamp<size_t>(target_count, 2, kMaxFailedCopyCount)) {
+    isolate_worker(state, holder, kUnreachableReason);
+  }
+}
 
 void isolate_unreachable_worker(ClusterState& state, const ActiveAttempt& attempt) {
   // The unreachable worker scores slightly higher than the one that reports it.
@@ -37,14 +61,8 @@ void isolate_unreachable_worker(ClusterState& state, const ActiveAttempt& attemp
     }
   }
   if (scores.empty()) return;
-  WorkerState& worker =
-      state.workers.at(std::ranges::max_element(scores, {}, [](const auto& score) { return score.second; })->first);
-  if (state.now > worker.isolated_until + kIsolationHistorySeconds) worker.isolation_count = 0;
-  const double seconds =
-      std::ldexp(kMinIsolationSeconds, std::min(worker.isolation_count++, kMaxIsolationDoublingCount));
-  worker.isolated_until = state.now + seconds;
-  worker.health = {"unreachable for its peers", std::nullopt};
-  add_event(state, "worker_isolated", {{"worker", worker.get_name()}, {"seconds", seconds}});
+  const auto worst = std::ranges::max_element(scores, {}, [](const auto& score) { return score.second; });
+  isolate_worker(state, state.workers.at(worst->first), kUnreachableReason);
 }
 
 bool has_unusually_full_disk(const ClusterState& state, const WorkerState& worker) {
@@ -67,9 +85,15 @@ void isolate_full_worker(ClusterState& state, WorkerState& worker) {
 
 void update_disk_isolation(const ClusterState& state, WorkerState& worker) {
   const std::optional<uint64_t> insufficient_bytes = worker.health.insufficient_disk_bytes;
+  const auto has_intact_disk = [&](const auto& entry) {
+    return is_usable(state, entry.second) && !entry.second.report.is_disk_failed;
+  };
   if (worker.report.is_disk_hung) {
     worker.isolated_until = state.now + kHungDiskIsolationSeconds;
     worker.health = {"blocked by a hung disk", std::nullopt};
+  } else if (worker.report.is_disk_failed && std::ranges::any_of(state.workers, has_intact_disk)) {
+    worker.isolated_until = state.now + kHungDiskIsolationSeconds;
+    worker.health = {"blocked by a failed disk", std::nullopt};
   } else if (insufficient_bytes && has_sufficient_disk_space(worker.report.disk_free_bytes, *insufficient_bytes)) {
     worker.isolated_until = std::min(worker.isolated_until, state.now);
     worker.health.insufficient_disk_bytes.reset();

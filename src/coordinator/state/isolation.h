@@ -6,12 +6,16 @@
 
 namespace paulimesh {
 
+// The duration doubles with each repetition. `reason` follows "NAME is".
+void isolate_worker(ClusterState& state, WorkerState& worker, std::string reason);
+// Isolates the only holder of `file` if several workers have failed to copy it.
+void isolate_unreachable_holder(ClusterState& state, const FileState& file);
 // Isolates the worker that most of the failed links reported by the attempt's members lead to or from.
 void isolate_unreachable_worker(ClusterState& state, const ActiveAttempt& attempt);
 // An operator that is too large for most disks must not isolate their workers.
 bool has_unusually_full_disk(const ClusterState& state, const WorkerState& worker);
 void isolate_full_worker(ClusterState& state, WorkerState& worker);
-// Isolates a worker while its disk hangs, and ends an isolation for a full disk once that has room.
+// Isolates a worker while its disk hangs or fails, and ends an isolation for a full disk once that has room.
 void update_disk_isolation(const ClusterState& state, WorkerState& worker);
 
 }  // namespace paulimesh

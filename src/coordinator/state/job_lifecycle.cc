@@ -165,6 +165,7 @@ void finish_loading(ClusterState& state) {
   std::set<std::string> job_ids;
   for (const auto& [record_id, checkpoints] : state.checkpoints) job_ids.insert(get_owning_job_id(record_id));
   for (const std::string& job_id : job_ids) delete_obsolete_checkpoints(state, job_id);
+  state.jobs_with_changed_files.merge(job_ids);
   for (const auto& [job_id, files] : state.files) state.jobs_with_changed_files.insert(job_id);
 }
 

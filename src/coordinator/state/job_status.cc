@@ -223,11 +223,12 @@ nlohmann::json build_cluster_status(const ClusterState& state) {
     entry["disk_free_bytes"] = worker.report.disk_free_bytes;
     entry["attempt_count"] = attempt_and_thread_counts[&worker].first;
     entry["file_count"] = worker.file_names.size();
+    entry["unverified_file_count"] = worker.report.unverified_file_count;
   }
   nlohmann::json status = {{"policy", state.options.policy == SchedulingPolicy::kFairShare ? "fair" : "fifo"},
                            {"job_counts", job_counts},
                            {"under_replicated_job_count", nullptr}};
-  if (state.has_counted_copies) status["under_replicated_job_count"] = state.jobs_with_missing_copies.size();
+  if (const auto count = count_under_replicated_jobs(state)) status["under_replicated_job_count"] = *count;
   status["workers"] = std::move(workers);
   return status;
 }

@@ -8,6 +8,7 @@
 #include "coordinator/state/adoption.h"
 #include "coordinator/state/attempts.h"
 #include "coordinator/state/checkpoints.h"
+#include "coordinator/state/crashes.h"
 #include "coordinator/state/file_catalog.h"
 #include "coordinator/state/isolation.h"
 #include "coordinator/state/request_error.h"
@@ -18,8 +19,25 @@ namespace {
 
 constexpr double kHeartbeatsPerTimeout = 6;
 constexpr double kAdoptionTimeoutFactor = 1.5;
+constexpr size_t kMaxEndedSessionCount = 16;
+
+// Whether the leader has applied a later heartbeat of the same process, also in a session that has ended.
+bool is_outdated(const ClusterState& state, const Heartbeat& heartbeat) {
+  const auto worker = state.workers.find(heartbeat.key.name);
+  if (worker == state.workers.end()) return false;
+  if (worker->second.incarnation == heartbeat.key.incarnation) {
+    return heartbeat.sequence_number <= worker->second.sequence_number;
+  }
+  return std::ranges::any_of(worker->second.ended_sessions, [&](const auto& session) {
+    return session.first == heartbeat.key.incarnation && heartbeat.sequence_number <= session.second;
+  });
+}
 
 void end_session(ClusterState& state, WorkerState& worker) {
+  record_lost_tasks(state, worker);
+  worker.pilots.clear();
+  worker.ended_sessions.emplace_back(worker.incarnation, worker.sequence_number);
+  if (worker.ended_sessions.size() > kMaxEndedSessionCount) worker.ended_sessions.pop_front();
   for (const uint64_t attempt_id : worker.attempt_ids) state.attempts.at(attempt_id).lost_worker = worker.get_name();
   clear_inventory(state, worker);
   state.has_lost_worker = true;
@@ -58,7 +76,9 @@ void check_registration(const ClusterState& state, const SessionKey& key, const 
   }
 }
 
-WorkerState& register_worker(ClusterState& state, const SessionKey& key, const Registration& registration) {
+WorkerState& register_worker(ClusterState& state, const Heartbeat& heartbeat) {
+  const SessionKey& key = heartbeat.key;
+  const Registration& registration = *heartbeat.registration;
   check_registration(state, key, registration);
   WorkerState& worker = state.workers[key.name];
   // The reply to an earlier registration of this session may have been lost.
@@ -72,7 +92,8 @@ WorkerState& register_worker(ClusterState& state, const SessionKey& key, const R
         !worker.record.was_up || nlohmann::json(worker.record.identity) != nlohmann::json(registration.identity);
     worker.record.identity = registration.identity;
     worker.record.was_up = worker.is_up = true;
-    worker.incarnation = key.incarnation;
+    const bool is_new_process = std::exchange(worker.incarnation, key.incarnation) != key.incarnation;
+    attribute_crash(state, worker, is_new_process ? heartbeat.report.previous_crash : std::nullopt);
     worker.registered_at = state.now;
     if (has_changed) store_worker(state, worker);
     add_event(state, "worker_registered", {{"worker", key.name}, {"file_count", registration.file_names.size()}});
@@ -168,12 +189,13 @@ HeartbeatReply apply_heartbeat(ClusterState& state, Heartbeat heartbeat, bool& n
   for (const std::string& job_id : heartbeat.unsaved_job_ids) {
     if (const auto count = count_saved_runs(state, job_id)) reply.saved_run_counts[job_id] = *count;
   }
-  if (worker != nullptr && heartbeat.sequence_number <= worker->sequence_number) return reply;
+  reply.needs_registration = worker == nullptr;
+  if (is_outdated(state, heartbeat)) return reply;
   if (heartbeat.registration && heartbeat.key.leader_term == state.cluster.leader_term) {
     reply.needs_registration = reply.awaits_plan =
         state.adoption_deadline && lacks_plan(state, *heartbeat.registration);
     if (reply.awaits_plan) return reply;
-    worker = &register_worker(state, heartbeat.key, *heartbeat.registration);
+    worker = &register_worker(state, heartbeat);
     if (state.adoption_deadline) adopt_attempts(state, *worker, *heartbeat.registration);
   }
   reply.needs_registration = worker == nullptr;
@@ -190,7 +212,10 @@ HeartbeatReply apply_heartbeat(ClusterState& state, Heartbeat heartbeat, bool& n
     needs_update |= apply_attempt_report(state, *worker, report);
   }
   heartbeat.report.attempts.clear();
+  const bool had_working_disk = has_working_disk(*worker);
   worker->report = std::move(heartbeat.report);
+  if (has_working_disk(*worker) != had_working_disk) recount_files(state, *worker);
+  apply_copy_progress(state, *worker);
   return reply;
 }
 
@@ -229,9 +254,7 @@ void set_worker_draining(ClusterState& state, const std::string& name, bool is_d
   WorkerState& worker = get_worker(state, name);
   worker.record.is_draining = is_draining;
   store_worker(state, worker);
-  for (const std::string& file_name : worker.file_names) {
-    state.jobs_with_changed_files.insert(get_file_job_id(state, file_name));
-  }
+  recount_files(state, worker);
 }
 
 void forget_worker(ClusterState& state, const std::string& name) {

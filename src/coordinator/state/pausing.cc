@@ -7,6 +7,7 @@
 #include "coordinator/state/capacity.h"
 #include "coordinator/state/checkpoints.h"
 #include "coordinator/state/file_catalog.h"
+#include "coordinator/state/stalls.h"
 #include "coordinator/state/worker_eligibility.h"
 
 namespace paulimesh {
@@ -61,8 +62,9 @@ std::string describe_lack_of_workers(const ClusterState& state) {
 std::string find_run_pause_reason(ClusterState& state, const ActiveJob& job, uint32_t run_index, ActiveRun& run) {
   const JobRecord& record = *job.record;
   if (run.pending_outcome) {
-    const bool is_delayed = state.now > run.waiting_since + kSaveDelaySeconds &&
-                            get_job_capacity(state, record).worker_count < record.settings.copy_count;
+    const bool is_delayed = state.now > run.waiting_since + kSaveDelaySeconds && run.pending_checkpoint &&
+                            count_usable_machines(state) < 2 &&
+                            describe_copy_failure(state, record, *run.pending_checkpoint);
     return is_delayed ? append_missing_workers(state, "saving the final operator needs a second machine") : "";
   }
   discard_unreadable_checkpoint(state, record, run_index, run);

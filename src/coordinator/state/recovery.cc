@@ -8,6 +8,7 @@
 #include "coordinator/state/attempts.h"
 #include "coordinator/state/capacity.h"
 #include "coordinator/state/checkpoints.h"
+#include "coordinator/state/crashes.h"
 #include "coordinator/state/file_catalog.h"
 #include "coordinator/state/isolation.h"
 #include "coordinator/state/pausing.h"
@@ -79,6 +80,15 @@ void end_attempt(ClusterState& state, ActiveRun& run) {
   run.waiting_since = state.now;
 }
 
+void start_recovery(ClusterState& state, JobRecord& record, uint32_t run_index, ActiveRun& run,
+                    const std::string& reason) {
+  run.is_recovering = true;
+  run.message = "recovering: " + reason;
+  ++record.recovery_count;
+  store_job(state, record);
+  add_event(state, "recovery_started", {{"job", record.id}, {"run", run_index}, {"reason", reason}});
+}
+
 void recover_run(ClusterState& state, ActiveJob& job, uint32_t run_index, const std::string& reason) {
   ActiveRun& run = job.runs.at(run_index);
   if (run.interruption_count > 0) {
@@ -87,12 +97,8 @@ void recover_run(ClusterState& state, ActiveJob& job, uint32_t run_index, const 
   ++run.interruption_count;
   track_interruption(state, run, state.attempts.at(run.attempt_id), reason);
   end_attempt(state, run);
-  run.is_recovering = true;
-  run.message = "recovering: " + reason;
-  ++job.record->recovery_count;
   job.record->is_computing = has_attempt(job);
-  store_job(state, *job.record);
-  add_event(state, "recovery_started", {{"job", job.record->id}, {"run", run_index}, {"reason", reason}});
+  start_recovery(state, *job.record, run_index, run, reason);
 }
 
 std::string describe_report(const MemberState& member) {
@@ -143,7 +149,7 @@ void complete_run(ClusterState& state, ActiveJob& job, uint32_t run_index, const
   const CheckpointRecord* checkpoint = find_latest_checkpoint(state, job, run_index);
   const bool has_operator = checkpoint != nullptr && checkpoint->step_index == member.report->step_index;
   const bool keeps_operator = job.record->settings.keep_operator;
-  if (keeps_operator && !is_refused && !has_operator) {
+  if (!has_operator && (is_refused ? ++run.unsaved_refusal_count <= kMaxFailureCount : keeps_operator)) {
     return recover_run(state, job, run_index, "the final operator was not saved: " + describe_report(member));
   }
   RunOutcome outcome{result_file == nullptr ? *run.result : RunResult(), member.report->statistics,
@@ -240,8 +246,19 @@ nlohmann::json update_attempt(ClusterState& state, ActiveJob& job, uint32_t run_
   return nullptr;
 }
 
+void abandon_undeliverable_operator(ClusterState& state, JobRecord& record, uint32_t run_index, ActiveRun& run) {
+  const std::optional<std::string> reason = find_undeliverable_operator(state, run);
+  if (!reason || std::exchange(run.has_abandoned_operator, true)) return;
+  run.pending_checkpoint.reset();
+  run.pending_outcome.reset();
+  run.recovery = {};
+  run.waiting_since = state.now;
+  start_recovery(state, record, run_index, run, *reason);
+}
+
 // Returns the job's error if it has failed.
 nlohmann::json update_job(ClusterState& state, ActiveJob& job) {
+  if (const auto message = update_crash_history(state, job)) return {{"code", "internal_error"}, {"message", *message}};
   // Ending a run may erase the later ones.
   uint32_t next_index = 0;
   for (auto entry = job.runs.begin(); entry != job.runs.end(); entry = job.runs.lower_bound(next_index)) {
@@ -253,6 +270,7 @@ nlohmann::json update_job(ClusterState& state, ActiveJob& job) {
       if (!job.runs.contains(run_index)) continue;
     }
     ActiveRun& run = entry->second;
+    abandon_undeliverable_operator(state, *job.record, run_index, run);
     if (run.pending_outcome && !run.pending_checkpoint) {
       add_outcome(state, job, run_index, std::move(*run.pending_outcome));
     } else if (run.attempt_id == 0) {

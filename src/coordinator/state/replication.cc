@@ -3,8 +3,11 @@
 #include <algorithm>
 #include <functional>
 
+#include <fmt/format.h>
+
 #include "coordinator/state/copy_targets.h"
 #include "coordinator/state/file_catalog.h"
+#include "coordinator/state/isolation.h"
 #include "coordinator/state/job_lifecycle.h"
 #include "coordinator/state/previous_result.h"
 
@@ -14,18 +17,22 @@ namespace {
 constexpr size_t kMaxJobCountPerUpdate = 500;
 constexpr size_t kMaxBackgroundCopyCount = 128;  // For each target, of finished jobs' files.
 constexpr double kRepairIntervalSeconds = 0.5;
-constexpr double kCopyTimeoutSeconds = 10;
+// The deadline of a copy whose worker is of an earlier release, and reports no progress.
 constexpr double kMinCopyBytesPerSecond = 2e6;
 
 struct JobFiles {
   std::map<std::string, FileReference> replicated;
-  std::set<std::string> retained;  // Results that are about to be put in a batch.
+  std::set<std::string> unconfirmed;  // Those of `replicated` that no record names.
+  std::set<std::string> retained;     // Results that are about to be put in a batch.
   std::vector<const ActiveAttempt*> attempts;
 };
 
 JobFiles list_job_files(ClusterState& state, const std::string& job_id) {
   JobFiles files;
-  const auto add_file = [&](const FileReference& file) { files.replicated.try_emplace(file.name, file); };
+  bool is_confirmed = true;
+  const auto add_file = [&](const FileReference& file) {
+    if (files.replicated.try_emplace(file.name, file).second && !is_confirmed) files.unconfirmed.insert(file.name);
+  };
   const auto job = state.jobs.find(job_id);
   if (job == state.jobs.end()) return files;
   for (const FileReference* blob : list_blobs(job->second.record)) {
@@ -37,6 +44,7 @@ JobFiles list_job_files(ClusterState& state, const std::string& job_id) {
   }
   const auto active_job = state.active_jobs.find(job_id);
   if (active_job == state.active_jobs.end()) return files;
+  is_confirmed = false;
   const JobResults& results = active_job->second.results;
   for (const auto& [index, result] : results.partial_files) add_file(result.file);
   for (const auto& [index, result] : results.final_files) files.retained.insert(result.file.name);
@@ -62,8 +70,7 @@ bool is_garbage(const ClusterState& state, const JobFiles& files, const std::str
 }
 
 bool can_store(const ClusterState& state, const WorkerState& worker, uint64_t size_bytes) {
-  return worker.is_up && worker.isolated_until <= state.now && worker.report.disk_error.empty() &&
-         worker.report.disk_free_bytes > size_bytes;
+  return is_usable(state, worker) && worker.report.disk_error.empty() && worker.report.disk_free_bytes > size_bytes;
 }
 
 void cancel_copy(ClusterState& state, const std::string& name, WorkerState& target) {
@@ -80,23 +87,25 @@ bool can_reach_holder(const WorkerState& target, const FileState& file) {
 void order_copies(ClusterState& state, const FileReference& reference, FileState& file, const JobRecord& record) {
   const FileLocation location = locate_file(state, reference);
   std::set<std::string_view> machines;  // Those that have a copy, or are getting one.
-  std::set<std::string_view> non_draining_machines;
   const auto add_machine = [&](const WorkerState* worker) {
-    machines.insert(worker->get_identity().machine);
-    if (!worker->record.is_draining) non_draining_machines.insert(worker->get_identity().machine);
+    if (!worker->record.is_draining && has_working_disk(*worker)) machines.insert(worker->get_identity().machine);
   };
   std::ranges::for_each(file.holders, add_machine);
   const auto is_suitable = [&](WorkerState& worker) {
-    const std::string& machine = worker.get_identity().machine;
-    const bool is_new_machine = worker.record.is_draining ? machines.size() < 2 && !machines.contains(machine)
-                                                          : !non_draining_machines.contains(machine);
-    return is_new_machine && can_store(state, worker, reference.size) && !file.failed_targets.contains(&worker) &&
-           !worker.files_to_delete.contains(reference.name) && can_reach_holder(worker, file);
+    return !machines.contains(worker.get_identity().machine) && can_store(state, worker, reference.size) &&
+           !file.failed_targets.contains(&worker) && !worker.files_to_delete.contains(reference.name) &&
+           can_reach_holder(worker, file);
   };
   for (auto order = file.copy_orders.begin(); order != file.copy_orders.end();) {
     WorkerState& target = *order->first;
     if (order->second < state.now || !can_store(state, target, 0) || !can_reach_holder(target, file)) {
       file.failed_targets.insert(&target);
+      if (can_store(state, target, 0) && !file.holders.empty()) {
+        file.copy_failures[target.get_name()] =
+            fmt::format("{} cannot {} {}", target.get_name(), can_reach_holder(target, file) ? "read it from" : "reach",
+                        file.holders.front()->get_name());
+        isolate_unreachable_holder(state, file);
+      }
       cancel_copy(state, reference.name, target);
       order = file.copy_orders.erase(order);
       continue;
@@ -108,12 +117,9 @@ void order_copies(ClusterState& state, const FileReference& reference, FileState
     add_machine(&target);
     ++order;
   }
-  while (!file.holders.empty() && non_draining_machines.size() < record.settings.copy_count) {
+  while (!file.holders.empty() && machines.size() < record.settings.copy_count) {
     const std::string& source_name = file.holders.front()->get_name();
-    WorkerState* target = choose_copy_target(state, record, reference.size, source_name, [&](WorkerState& worker) {
-      return !worker.record.is_draining && is_suitable(worker);
-    });
-    if (target == nullptr) target = find_partner(state, source_name, is_suitable);
+    WorkerState* target = choose_copy_target(state, record, reference.size, source_name, is_suitable);
     if (target == nullptr && !file.failed_targets.empty()) {
       file.failed_targets.clear();
       continue;
@@ -128,9 +134,20 @@ void order_copies(ClusterState& state, const FileReference& reference, FileState
   }
 }
 
+// Returns the number of copies with which a confirmed file is fully repaired.
+uint32_t get_attainable_copy_count(const ClusterState& state, uint32_t copy_count) {
+  std::set<std::string_view> machines;
+  for (const auto& [name, worker] : state.workers) {
+    if (!worker.record.is_draining) machines.insert(worker.get_identity().machine);
+    if (machines.size() >= copy_count) break;
+  }
+  return std::max<uint32_t>(machines.size(), 2);
+}
+
 // Returns false if the job has to be looked at again, since a deletion depends on a write that is not durable yet.
 bool reconcile_job_files(ClusterState& state, const std::string& job_id) {
   state.jobs_with_missing_copies.erase(job_id);
+  state.under_replicated_jobs.erase(job_id);
 
   const auto job = state.jobs.find(job_id);
   if (job == state.jobs.end() && !state.has_loaded_finished_jobs) return true;
@@ -142,8 +159,11 @@ bool reconcile_job_files(ClusterState& state, const std::string& job_id) {
   for (const auto& [name, reference] : files.replicated) job_files->second.try_emplace(name);
   for (auto& [name, file] : job_files->second) {
     if (const auto reference = files.replicated.find(name); reference != files.replicated.end()) {
-      const bool lacks_copies = count_copies(state, name, false) < job->second.record.settings.copy_count;
-      if (lacks_copies) {
+      const uint32_t copy_count = count_copies(state, name, false);
+      if (const uint32_t expected_count = job->second.record.settings.copy_count; copy_count < expected_count) {
+        if (!files.unconfirmed.contains(name) && copy_count < get_attainable_copy_count(state, expected_count)) {
+          state.under_replicated_jobs.insert(job_id);
+        }
         order_copies(state, reference->second, file, job->second.record);
         state.jobs_with_missing_copies.insert(job_id);
         continue;
@@ -157,8 +177,10 @@ bool reconcile_job_files(ClusterState& state, const std::string& job_id) {
     for (const auto& [target, deadline] : file.copy_orders) cancel_copy(state, name, *target);
     file.copy_orders.clear();
     file.failed_targets.clear();
+    file.copy_failures.clear();
   }
-  std::erase_if(job_files->second, [](const auto& entry) { return entry.second.holders.empty(); });
+  std::erase_if(job_files->second,
+                [](const auto& entry) { return entry.second.holders.empty() && entry.second.copy_orders.empty(); });
   if (job_files->second.empty()) state.files.erase(job_files);
   return is_durable || !state.files.contains(job_id);
 }
@@ -200,23 +222,31 @@ std::vector<WorkerAddress> choose_upload_targets(ClusterState& state, const std:
   if (state.workers.empty()) return targets;
   const auto start = std::next(state.workers.begin(), std::hash<std::string>()(file_name) % state.workers.size());
   std::set<std::string> machines;
-  for (const bool is_draining : {false, true}) {
-    find_partner(state, start->first, [&](WorkerState& worker) {
-      if (targets.size() < count && worker.record.is_draining == is_draining && can_store(state, worker, size_bytes) &&
-          machines.insert(worker.get_identity().machine).second) {
-        targets.push_back(worker.get_identity().worker);
-      }
-      return targets.size() == count;
-    });
-  }
+  find_partner(state, start->first, [&](WorkerState& worker) {
+    if (can_store(state, worker, size_bytes) && machines.insert(worker.get_identity().machine).second) {
+      targets.push_back(worker.get_identity().worker);
+    }
+    return targets.size() >= count;
+  });
   return targets;
 }
 
+std::optional<size_t> count_under_replicated_jobs(const ClusterState& state) {
+  const auto is_verifying = [](const auto& entry) {
+    return entry.second.report.unverified_file_count > 0 && has_working_disk(entry.second);
+  };
+  const size_t count = state.under_replicated_jobs.size();
+  const bool is_known = state.has_counted_copies && (count > 0 || std::ranges::none_of(state.workers, is_verifying));
+  return is_known ? std::optional(count) : std::nullopt;
+}
+
 bool is_drained(const ClusterState& state, const WorkerState& worker) {
-  if (!worker.attempt_ids.empty() || state.adoption_deadline) return false;
+  if (!worker.attempt_ids.empty() || !worker.files_to_copy.empty() || state.adoption_deadline) return false;
+  // A file that it cannot read at present may be one of the last copies.
+  if (worker.report.unreadable_file_count > 0 && count_under_replicated_jobs(state) != 0) return false;
   const uint32_t copy_count = get_required_copy_count(state, 2);
   return std::ranges::all_of(worker.file_names,
-                             [&](const std::string& name) { return count_copies(state, name, false) >= copy_count; });
+                             [&](const std::string& name) { return count_verified_copies(state, name) >= copy_count; });
 }
 
 }  // namespace paulimesh

@@ -3,6 +3,7 @@
 // Orders the copies and deletions that bring the workers' files in line with the records.
 
 #include <cstdint>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -13,12 +14,16 @@ namespace paulimesh {
 // Handles a bounded number of the jobs whose files have changed or lack copies.
 void reconcile_files(ClusterState& state);
 
-// Returns a worker on each of up to `count` machines that can store `size_bytes` more, beginning at one that depends on
-// `file_name`.
+// Returns a usable worker on each of up to `count` machines that can store `size_bytes` more, beginning at one that
+// depends on `file_name`.
 std::vector<WorkerAddress> choose_upload_targets(ClusterState& state, const std::string& file_name, uint64_t size_bytes,
                                                  uint32_t count);
 
-// Whether a draining worker runs nothing, and all its files have enough copies on other workers.
+// Returns the number of jobs that have a confirmed file with too few copies. It returns nothing while that is unknown,
+// and never 0 before all live workers have verified their files.
+std::optional<size_t> count_under_replicated_jobs(const ClusterState& state);
+
+// Whether a draining worker runs nothing, and all its files have enough verified copies on other workers.
 bool is_drained(const ClusterState& state, const WorkerState& worker);
 
 }  // namespace paulimesh

@@ -81,6 +81,8 @@ struct SimulatedWorker {
   bool has_registered = false;
   bool has_disk_error = false;
   bool receives_orders = true;
+  bool sends_files = true;
+  WorkerReport base_report;  // Each heartbeat starts from it.
   bool has_applied_state = false;
   uint64_t incarnation = 0;
   std::set<std::string> files;

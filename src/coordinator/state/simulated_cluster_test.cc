@@ -182,6 +182,7 @@ void SimulatedCluster::send_heartbeat(SimulatedWorker& worker) {
   Heartbeat heartbeat;
   heartbeat.key = {worker.identity.worker.name, std::to_string(worker.incarnation), state.cluster.leader_term};
   heartbeat.sequence_number = ++sequence_number_;
+  heartbeat.report = worker.base_report;
   // From now on the worker rejects the orders of earlier leaders.
   worker.applied_version = std::max(worker.applied_version, {heartbeat.key.leader_term, 0});
   if (!worker.has_registered) {
@@ -256,7 +257,8 @@ void SimulatedCluster::apply_desired_state(SimulatedWorker& worker, const Desire
   for (const FileLocation& location : desired.files_to_copy) {
     for (const WorkerAddress& holder : location.holders) {
       const SimulatedWorker& source = workers.at(holder.name);
-      if (source.is_alive && source.files.contains(location.file.name)) worker.files.insert(location.file.name);
+      if (source.is_alive && source.sends_files && source.files.contains(location.file.name))
+        worker.files.insert(location.file.name);
     }
   }
 }

@@ -57,6 +57,9 @@ std::optional<std::string> find_disk_fault(ClusterState& state, ActiveRun& run, 
     if (std::exchange(recovery.blocked_since, std::nullopt)) recovery.stall_reason.clear();
     return std::nullopt;
   }
+  const bool has_usable_worker =
+      std::ranges::any_of(state.workers, [&](const auto& entry) { return is_usable(state, entry.second); });
+  if (!is_usable(state, *blocked->worker) && has_usable_worker) return blocked->report->message;
   if (!recovery.blocked_since) recovery.blocked_since = state.now;
   if (state.now < *recovery.blocked_since + kStallSeconds) return std::nullopt;
   if (has_unusually_full_disk(state, *blocked->worker)) {
@@ -104,6 +107,22 @@ void track_waiting_run(const ClusterState& state, const JobRecord& record, Activ
   }
 }
 
+std::optional<std::string> find_undeliverable_operator(const ClusterState& state, const ActiveRun& run) {
+  if (!run.pending_outcome || !run.pending_checkpoint || state.now < run.waiting_since + kStallSeconds ||
+      count_usable_machines(state) < 2) {
+    return std::nullopt;
+  }
+  for (const FileReference& file : run.pending_checkpoint->files) {
+    const std::vector<WorkerAddress> holders = locate_file(state, file).holders;
+    if (holders.empty() || is_being_copied(state, file.name)) continue;
+    if (const WorkerState& holder = state.workers.at(holders.front().name); holder.isolated_until > state.now) {
+      return fmt::format("the final operator cannot be copied, since {} is {}", holder.get_name(),
+                         holder.health.isolation_reason);
+    }
+  }
+  return std::nullopt;
+}
+
 std::optional<std::string> describe_copy_failure(const ClusterState& state, const JobRecord& record,
                                                  const CheckpointRecord& checkpoint) {
   const uint32_t copy_count = get_required_copy_count(state, record.settings.copy_count);
@@ -111,7 +130,9 @@ std::optional<std::string> describe_copy_failure(const ClusterState& state, cons
     return count_copies(state, file.name) < copy_count && !is_being_copied(state, file.name);
   });
   if (blocked_file == checkpoint.files.end()) return std::nullopt;
-  std::vector<std::string> reasons;
+  std::vector<std::string> reasons = list_copy_failures(state, blocked_file->name);
+  reasons.resize(std::min(reasons.size(), kMaxNamedWorkerCount));
+  const bool has_copy_failures = !reasons.empty();
   for (const auto& [name, worker] : state.workers) {
     const WorkerReport& report = worker.report;
     if (!worker.is_up || reasons.size() == kMaxNamedWorkerCount) continue;
@@ -119,7 +140,7 @@ std::optional<std::string> describe_copy_failure(const ClusterState& state, cons
       reasons.push_back(fmt::format("the disk of {} fails: {}", name, report.disk_error));
     } else if (report.disk_free_bytes <= blocked_file->size) {
       reasons.push_back(fmt::format("the disk of {} is full", name));
-    } else if (!report.unreachable_peers.empty()) {
+    } else if (!report.unreachable_peers.empty() && !has_copy_failures) {
       reasons.push_back(fmt::format("{} cannot reach {}", name, report.unreachable_peers.front()));
     }
   }

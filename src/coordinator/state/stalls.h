@@ -19,6 +19,9 @@ void track_interruption(const ClusterState& state, ActiveRun& run, const ActiveA
                         const std::string& reason);
 // Call it in each update in which the run has no attempt.
 void track_waiting_run(const ClusterState& state, const JobRecord& record, ActiveRun& run);
+// Returns why the run's final operator has to be recomputed: a file of it is only on isolated workers, and cannot be
+// copied.
+std::optional<std::string> find_undeliverable_operator(const ClusterState& state, const ActiveRun& run);
 
 // Returns why a file of `checkpoint` lacks copies that no worker is making, or nothing if all are under way.
 std::optional<std::string> describe_copy_failure(const ClusterState& state, const JobRecord& record,

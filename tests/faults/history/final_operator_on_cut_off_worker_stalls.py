@@ -1,4 +1,4 @@
-# Bug 113: open
+# Bug 113: fixed
 """A job stays `running` indefinitely if the data port of its only worker is cut off.
 
 The job keeps its operator. Packets between its worker's port 7701 and the other machines are dropped while it computes;

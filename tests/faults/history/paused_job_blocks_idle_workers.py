@@ -1,4 +1,4 @@
-# Bug 114: open
+# Bug 114: fixed
 """A job that is paused by one failed disk keeps all its workers' threads, so other jobs stay `queued`.
 
 The file system of n4 is shut down, so writes get EIO. A job on all five workers cannot save its final operator and is

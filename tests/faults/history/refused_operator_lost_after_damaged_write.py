@@ -1,4 +1,4 @@
-# Bug 56: open
+# Bug 56: fixed
 """One flipped bit in one new file leaves a refused job without its operator.
 
 A job on two workers is refused for `partition_capacity`. One bit of one worker's part of the refused operator is

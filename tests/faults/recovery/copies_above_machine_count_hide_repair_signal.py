@@ -1,4 +1,4 @@
-# Bug 31: open
+# Bug 31: fixed
 """One finished job with `checkpoint.copies` above the machine count keeps `with missing copies` above 0 for as long as
 it exists.
 

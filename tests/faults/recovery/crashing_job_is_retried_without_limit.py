@@ -1,4 +1,4 @@
-# Bug 104: open
+# Bug 104: fixed
 """A job that crashes its worker is retried without limit, so another user's job on those workers never advances.
 
 The crashing job is a layer of T gates on 2,048 qubits. Dead workers are restarted after 1 s, as a supervisor does.

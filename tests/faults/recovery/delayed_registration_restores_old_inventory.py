@@ -1,4 +1,4 @@
-# Bug 30: open
+# Bug 30: fixed
 """A registration that the network delays by some seconds gives the leader an outdated inventory, which is never
 corrected.
 

@@ -1,4 +1,4 @@
-# Bug 27: open
+# Bug 27: fixed
 """After a change of leader, a finished job whose kept operator is on no live worker is not counted as missing copies.
 
 Both holders of a kept operator are down with intact disks. The first leader reports 1 job with missing copies; the next

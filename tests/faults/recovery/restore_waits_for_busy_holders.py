@@ -1,4 +1,4 @@
-# Bug 118: open
+# Bug 118: fixed
 """A restore waits for about a minute, as `running`, for holders whose transfer slots a paused leader occupies.
 
 Users download a long result over slow links when the leader is paused. Its 32 transfers stall and keep all 16 slots of

@@ -1,4 +1,4 @@
-# Bug 26: open
+# Bug 26: fixed
 """Delivered results are moved from etcd onto two workers that are `drained`, and are lost when those are removed.
 
 worker-2 and worker-3 are drained, which the manual calls safe to remove. While worker-0 and worker-1 reboot, new

@@ -1,4 +1,4 @@
-# Bug 29: open
+# Bug 29: fixed
 """A file that is truncated soon after it was written keeps counting as a copy for a day.
 
 The manual says that a worker verifies a file when its size or modification time changes. But the worker first records

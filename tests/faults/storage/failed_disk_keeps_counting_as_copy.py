@@ -1,4 +1,4 @@
-# Bug 22: open
+# Bug 22: fixed
 """The files on a failed disk keep counting as copies while its worker runs, so they are never copied again.
 
 The file system of worker-0 is shut down, as the kernel does after a device error: every open, read and write gives EIO.

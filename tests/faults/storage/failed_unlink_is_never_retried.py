@@ -1,4 +1,4 @@
-# Bug 32: open
+# Bug 32: fixed
 """If an unlink fails once, a deleted job's file stays on the disk until its worker restarts.
 
 The worker reports the file as gone before it unlinks it, so the leader never repeats its order. strace makes the

@@ -1,4 +1,4 @@
-# Bug 23: open
+# Bug 23: fixed
 """One error in the verification after a start leaves all later files unverified, and damaged copies keep counting.
 
 worker-0 returns with a damaged file system that is mounted read-only, as ext4 does after errors. Each of its files has

@@ -1,4 +1,4 @@
-# Bug 111: open
+# Bug 111: fixed
 """Over a link of 8 Mbit/s, a large checkpoint file is never copied, and its job never ends.
 
 A copy order expires after 10 s plus the file's size over 2 MB/s, even while it makes steady progress. The leader then

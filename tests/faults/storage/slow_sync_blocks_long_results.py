@@ -1,4 +1,4 @@
-# Bug 112: open
+# Bug 112: fixed
 """If the workers' disks take 2 s for a sync, no result above 512 KiB is ever stored, and its job stays paused.
 
 The manual allows a disk 12 s, and checkpoints do succeed. But the leader waits only 3 s for an upload, which needs two

@@ -1,4 +1,4 @@
-# Bug 28: open
+# Bug 28: fixed
 """Right after a worker has returned with an empty disk, the cluster shows it as back with 0 missing copies.
 
 That is the manual's condition for tolerating the next loss. The registration clears the worker's files at once, but the

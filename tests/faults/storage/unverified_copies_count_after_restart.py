@@ -1,4 +1,4 @@
-# Bug 24: open
+# Bug 24: fixed
 """A worker that returns with a damaged disk is shown as back with 0 missing copies before it has verified its files.
 
 The manual says that the cluster tolerates the loss of another disk once `paulimesh workers` shows that. But a starting

@@ -1,4 +1,4 @@
-# Bug 25: open
+# Bug 25: fixed
 """The leader counts a copy of a result on a disk that was emptied while it stored the result.
 
 The leader writes a large result to two workers in turn, and afterwards adds both to its catalog by name. If the first

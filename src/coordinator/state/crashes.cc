@@ -1,0 +1,120 @@
+#include "coordinator/state/crashes.h"
+
+#include <algorithm>
+
+#include <fmt/format.h>
+
+#include "coordinator/state/attempts.h"
+#include "coordinator/state/isolation.h"
+#include "coordinator/state/worker_eligibility.h"
+
+namespace paulimesh {
+namespace {
+
+constexpr size_t kMaxCrashCount = 3;
+constexpr size_t kMaxSharedCrashCount = 2;
+
+bool has_other_machine(const ClusterState& state, const ActiveJob& job, const std::string& machine) {
+  return std::ranges::any_of(state.workers, [&](const auto& entry) {
+    const WorkerState& worker = entry.second;
+    return worker.is_up && !worker.record.is_draining && worker.get_identity().machine != machine &&
+           can_run_job(worker, job);
+  });
+}
+
+void skip_pilot(ClusterState& state, const LostTask& task) {
+  const auto history = state.scheduler.jobs.find(task.job_id);
+  if (history != state.scheduler.jobs.end() && !history->second.forecast) history->second.forecast.emplace();
+}
+
+bool has_passed_step(const ActiveJob& job, uint32_t run_index, uint64_t step_index) {
+  const auto run = job.runs.find(run_index);
+  return run == job.runs.end() || run->second.max_step_index > step_index;
+}
+
+void requeue_other_jobs(ClusterState& state, const ActiveJob& job) {
+  std::set<uint64_t> attempt_ids;
+  for (const auto& [run_index, run] : job.runs) {
+    if (run.attempt_id == 0) continue;
+    for (const MemberState& member : state.attempts.at(run.attempt_id).members) {
+      attempt_ids.insert(member.worker->attempt_ids.begin(), member.worker->attempt_ids.end());
+    }
+  }
+  for (const uint64_t attempt_id : attempt_ids) {
+    const ActiveAttempt& attempt = state.attempts.at(attempt_id);
+    if (attempt.plan->job_id == job.record->id) continue;
+    discard_attempt(state, attempt, "to leave a worker to a job that may have crashed workers",
+                    nlohmann::json::object());
+  }
+}
+
+}  // namespace
+
+void record_lost_tasks(const ClusterState& state, WorkerState& worker) {
+  worker.lost_tasks.clear();
+  for (const uint64_t attempt_id : worker.attempt_ids) {
+    const ActiveAttempt& attempt = state.attempts.at(attempt_id);
+    const AttemptPlan& plan = *attempt.plan;
+    const ActiveRun& run = state.active_jobs.at(plan.job_id).runs.at(plan.run_index);
+    // The next update still applies the members' last reports.
+    uint64_t step_index = run.max_step_index;
+    for (const MemberState& member : attempt.members) {
+      if (member.report) step_index = std::max(step_index, member.report->step_index);
+    }
+    worker.lost_tasks.push_back({plan.job_id, plan.job_revision, attempt_id, plan.run_index, step_index});
+  }
+  for (const ForecastOrder& pilot : worker.pilots) worker.lost_tasks.push_back({pilot.job_id, pilot.job_revision});
+}
+
+void attribute_crash(ClusterState& state, WorkerState& worker, const std::optional<CrashReport>& crash) {
+  std::vector<LostTask> tasks = std::exchange(worker.lost_tasks, {});
+  if (!crash) return;
+  const bool has_job_id = !crash->job_id_prefix.empty();
+  std::erase_if(tasks, [&](const LostTask& task) {
+    return has_job_id && (!task.job_id.starts_with(crash->job_id_prefix) || (task.attempt_id == 0) != crash->is_pilot);
+  });
+  std::set<std::string> job_ids;
+  for (const LostTask& task : tasks) job_ids.insert(task.job_id);
+  add_event(state, "worker_crashed", {{"worker", worker.get_name()}, {"cause", crash->cause}, {"jobs", job_ids}});
+  const bool has_pilot = std::ranges::count(tasks, 0, &LostTask::attempt_id) > 0;
+  std::set<std::string> counted_job_ids;
+  for (const LostTask& task : tasks) {
+    const auto job = state.active_jobs.find(task.job_id);
+    if (job == state.active_jobs.end() || job->second.record->revision != task.job_revision) continue;
+    skip_pilot(state, task);
+    if (task.attempt_id == 0 || has_passed_step(job->second, task.run_index, task.max_step_index)) continue;
+    CrashHistory& history = job->second.crashes;
+    history.step_indices[task.run_index] = task.max_step_index;
+    if (!counted_job_ids.insert(task.job_id).second) continue;
+    if (job_ids.size() > 1 || has_pilot) {
+      history.shared_attempt_ids.insert(task.attempt_id);
+      history.needs_exclusive_workers = history.shared_attempt_ids.size() >= kMaxSharedCrashCount;
+      continue;
+    }
+    history.attempt_ids.insert(task.attempt_id);
+    history.machines.insert(worker.get_identity().machine);
+    history.last_crash = fmt::format("{} ({})", worker.get_name(), crash->cause);
+    // The fault may be the machine's, so the job has to try another.
+    if (history.attempt_ids.size() > 1 && history.machines.size() == 1 &&
+        has_other_machine(state, job->second, worker.get_identity().machine)) {
+      isolate_worker(state, worker, "crashing repeatedly");
+    }
+  }
+}
+
+std::optional<std::string> update_crash_history(ClusterState& state, ActiveJob& job) {
+  CrashHistory& history = job.crashes;
+  if (history.step_indices.empty()) return std::nullopt;
+  std::erase_if(history.step_indices,
+                [&](const auto& entry) { return has_passed_step(job, entry.first, entry.second); });
+  if (history.step_indices.empty()) history = {};
+  if (history.attempt_ids.size() >= kMaxCrashCount &&
+      (history.machines.size() > 1 || !has_other_machine(state, job, *history.machines.begin()))) {
+    return fmt::format("the job has crashed a worker {} times without advancing, last {}; `resume` tries it again",
+                       history.attempt_ids.size(), history.last_crash);
+  }
+  if (history.needs_exclusive_workers) requeue_other_jobs(state, job);
+  return std::nullopt;
+}
+
+}  // namespace paulimesh

@@ -1,0 +1,98 @@
+#include "coordinator/state/crashes.h"
+
+#include <gmock/gmock.h>
+
+#include "coordinator/state/simulated_cluster.h"
+
+namespace paulimesh {
+namespace {
+
+class CrashTest : public testing::Test {
+ protected:
+  // Restarts each worker on which `is_fatal` holds, with `crash` as the end of its process, until `is_done`.
+  bool run_with_crashes(const std::function<bool(const SimulatedWorker&)>& is_fatal,
+                        const std::optional<CrashReport>& crash, const std::function<bool()>& is_done) {
+    return cluster.run_until(
+        [&] {
+          for (auto& [name, worker] : cluster.workers) {
+            if (!is_fatal(worker)) continue;
+            cluster.kill_worker(name);
+            worker.base_report.previous_crash = crash;
+            cluster.restart_worker(name);
+            ++crash_count;
+          }
+          return is_done();
+        },
+        300);
+  }
+
+  [[nodiscard]] bool has_suspect(const SimulatedWorker& worker) const {
+    return std::ranges::any_of(worker.orders,
+                               [&](const AttemptOrder& order) { return order.plan.job_id == suspect_id; });
+  }
+
+  bool crash_with_suspect(const std::optional<CrashReport>& crash) {
+    return run_with_crashes([&](const SimulatedWorker& worker) { return has_suspect(worker); }, crash,
+                            [&] { return cluster.get_status(suspect_id).state == JobState::kFailed; });
+  }
+
+  void submit_jobs() {
+    SimulatedJob job{.user = "bob", .thread_seconds = 600};
+    job.settings.worker_count = 3;
+    other_id = cluster.submit_job(job);
+    cluster.advance_time(5);
+    job = {.thread_seconds = 100, .pilot_seconds = 1};
+    job.settings.worker_count = 1;
+    suspect_id = cluster.submit_job(job);
+  }
+
+  SimulatedCluster cluster{3, 4, 1'000'000'000};
+  std::string suspect_id;
+  std::string other_id;
+  int crash_count = 0;
+};
+
+TEST_F(CrashTest, AJobWhoseThreadCrashesFailsAlone) {
+  submit_jobs();
+  ASSERT_TRUE(crash_with_suspect(CrashReport{"signal 11", suspect_id, false}));
+  EXPECT_EQ(crash_count, 3);
+  EXPECT_THAT(cluster.get_status(suspect_id).message, testing::HasSubstr("has crashed a worker 3 times"));
+  EXPECT_TRUE(cluster.run_until_state(other_id, JobState::kSucceeded));
+}
+
+TEST_F(CrashTest, AJobThatCausesOomKillsIsFoundOnExclusiveWorkers) {
+  submit_jobs();
+  ASSERT_TRUE(crash_with_suspect(CrashReport{"killed by the kernel for lack of memory", "", false}));
+  EXPECT_LE(crash_count, 6);
+  EXPECT_TRUE(cluster.run_until_state(other_id, JobState::kSucceeded));
+}
+
+TEST_F(CrashTest, KillsAndRebootsFailNoJob) {
+  submit_jobs();
+  EXPECT_FALSE(crash_with_suspect(std::nullopt));
+  EXPECT_GT(crash_count, 10);
+  EXPECT_TRUE(cluster.run_until_state(suspect_id, JobState::kSucceeded));
+}
+
+TEST_F(CrashTest, OneFaultyMachineFailsNoJob) {
+  submit_jobs();
+  const auto is_fatal = [](const SimulatedWorker& worker) {
+    return worker.identity.machine == "w0" && !worker.orders.empty();
+  };
+  run_with_crashes(is_fatal, CrashReport{"signal 7", other_id, false}, [] { return false; });
+  ASSERT_TRUE(cluster.run_until_idle());
+  for (const std::string& job_id : {other_id, suspect_id}) {
+    EXPECT_EQ(cluster.get_status(job_id).state, JobState::kSucceeded);
+  }
+}
+
+TEST_F(CrashTest, APilotThatCrashesIsNotRepeated) {
+  submit_jobs();
+  ASSERT_TRUE(run_with_crashes([](const SimulatedWorker& worker) { return !worker.pilots.empty(); },
+                               CrashReport{"signal 11", suspect_id, true},
+                               [&] { return cluster.get_status(suspect_id).state == JobState::kSucceeded; }));
+  EXPECT_EQ(crash_count, 1);
+}
+
+}  // namespace
+}  // namespace paulimesh

@@ -1,0 +1,164 @@
+#include "coordinator/state/replication.h"
+
+#include <gmock/gmock.h>
+
+#include "coordinator/state/file_catalog.h"
+#include "coordinator/state/membership.h"
+#include "coordinator/state/simulated_cluster.h"
+
+namespace paulimesh {
+namespace {
+
+using testing::ElementsAre;
+using testing::HasSubstr;
+
+class ReplicationTest : public testing::Test {
+ protected:
+  void submit_kept_job(uint32_t copy_count = 2) {
+    SimulatedJob job;
+    job.settings.worker_count = 1;
+    job.settings.copy_count = copy_count;
+    job.settings.keep_operator = true;
+    job_id = cluster.submit_job(job);
+  }
+
+  void store_operator(uint32_t copy_count = 2) {
+    submit_kept_job(copy_count);
+    ASSERT_TRUE(cluster.run_until_state(job_id, JobState::kSucceeded));
+    cluster.advance_time(2);
+  }
+
+  // Returns the name of the worker whose final operator waits for its copy.
+  std::string compute_without_sending_files() {
+    submit_kept_job();
+    EXPECT_TRUE(cluster.run_until([&] { return !cluster.get_status(job_id).workers.empty(); }));
+    std::string name = cluster.get_status(job_id).workers.at(0);
+    cluster.workers.at(name).sends_files = false;
+    EXPECT_TRUE(cluster.run_until([&] { return cluster.state.attempts.empty(); }));
+    return name;
+  }
+
+  [[nodiscard]] std::vector<std::string> list_holder_names() const {
+    std::vector<std::string> names;
+    for (const auto& [name, worker] : cluster.workers) {
+      if (!worker.files.empty()) names.push_back(name);
+    }
+    return names;
+  }
+
+  [[nodiscard]] std::optional<size_t> get_count() const { return count_under_replicated_jobs(cluster.state); }
+
+  SimulatedCluster cluster{4, 1, 1'000'000'000};
+  std::string job_id;
+};
+
+TEST_F(ReplicationTest, CopiesOnAFailedOrHungDiskAreMadeAgain) {
+  store_operator();
+  for (bool WorkerReport::*fault : {&WorkerReport::is_disk_failed, &WorkerReport::is_disk_hung}) {
+    const std::vector<std::string> names = list_holder_names();
+    const auto name = std::ranges::find_if(
+        names, [&](const std::string& item) { return has_working_disk(cluster.state.workers.at(item)); });
+    cluster.workers.at(*name).base_report.*fault = true;
+    cluster.advance_time(0.05);
+    EXPECT_NE(get_count(), 0);
+    ASSERT_TRUE(cluster.run_until([&] { return get_count() == 0; }, 10));
+    EXPECT_EQ(list_holder_names().size(), names.size() + 1);
+    EXPECT_FALSE(is_usable(cluster.state, cluster.state.workers.at(*name)));
+  }
+}
+
+TEST_F(ReplicationTest, NothingIsRepairedOrDrainedWhileAHolderHasUnverifiedFiles) {
+  store_operator();
+  const std::vector<std::string> names = list_holder_names();
+  set_worker_draining(cluster.state, names[0], true);
+  EXPECT_NE(get_count(), 0);
+  cluster.workers.at(names[1]).base_report.unverified_file_count = 1;
+  cluster.advance_time(10);
+  EXPECT_EQ(get_count(), std::nullopt);
+  EXPECT_FALSE(is_drained(cluster.state, cluster.state.workers.at(names[0])));
+  cluster.workers.at(names[1]).base_report.unverified_file_count = 0;
+  cluster.advance_time(1);
+  EXPECT_EQ(get_count(), 0);
+  EXPECT_TRUE(is_drained(cluster.state, cluster.state.workers.at(names[0])));
+}
+
+TEST_F(ReplicationTest, TheCountIsNeverZeroAfterALossUntilTheRepair) {
+  store_operator();
+  cluster.workers.at(list_holder_names()[0]).files.clear();
+  cluster.advance_time(0.05);
+  EXPECT_NE(get_count(), 0);
+  ASSERT_TRUE(cluster.run_until([&] { return get_count() == 0; }, 10));
+  for (const std::string& name : list_holder_names()) cluster.kill_worker(name);
+  cluster.advance_time(10);
+  cluster.replace_leader();
+  cluster.advance_time(10);
+  EXPECT_EQ(get_count(), 1);
+}
+
+TEST_F(ReplicationTest, CopiesAboveTheMachineCountAreNotMissing) {
+  store_operator(5);
+  EXPECT_EQ(get_count(), 0);
+  cluster.kill_worker("w0");
+  cluster.advance_time(10);
+  EXPECT_EQ(get_count(), 1);
+}
+
+TEST_F(ReplicationTest, ADrainingWorkerGetsNoFile) {
+  for (const char* name : {"w1", "w2", "w3"}) set_worker_draining(cluster.state, name, true);
+  EXPECT_EQ(choose_upload_targets(cluster.state, "file", 1, 2).size(), 1);
+  submit_kept_job();
+  cluster.advance_time(30);
+  EXPECT_THAT(list_holder_names(), ElementsAre("w0"));
+  EXPECT_THAT(cluster.get_status(job_id).message, HasSubstr("needs a second machine (w1 is draining"));
+}
+
+TEST_F(ReplicationTest, AnOutdatedRegistrationOpensNoSession) {
+  cluster.kill_worker("w0");
+  cluster.advance_time(10);
+  Heartbeat heartbeat;
+  heartbeat.key = {"w0", "0", cluster.state.cluster.leader_term};
+  heartbeat.sequence_number = 1;
+  heartbeat.registration.emplace().identity = cluster.workers.at("w0").identity;
+  bool needs_update = false;
+  apply_heartbeat(cluster.state, heartbeat, needs_update);
+  EXPECT_FALSE(cluster.state.workers.at("w0").is_up);
+  cluster.restart_worker("w0");
+  cluster.advance_time(1);
+  apply_heartbeat(cluster.state, heartbeat, needs_update);
+  EXPECT_EQ(cluster.state.workers.at("w0").incarnation, "1");
+}
+
+TEST_F(ReplicationTest, ACopyInProgressHasNoDeadline) {
+  compute_without_sending_files();
+  cluster.advance_time(1);
+  for (auto& [name, worker] : cluster.workers) {
+    for (const auto& [file_name, location] : cluster.state.workers.at(name).files_to_copy) {
+      worker.base_report.copied_bytes[file_name] = 1;
+    }
+  }
+  const auto has_changed = [&] {
+    return cluster.get_status(job_id).state != JobState::kRunning ||
+           std::ranges::any_of(cluster.workers, [&](const auto& entry) {
+             return entry.second.base_report.copied_bytes.size() !=
+                    cluster.state.workers.at(entry.first).files_to_copy.size();
+           });
+  };
+  EXPECT_FALSE(cluster.run_until(has_changed, 300));
+  EXPECT_EQ(get_count(), 0);
+}
+
+TEST_F(ReplicationTest, AFinalOperatorOnACutOffWorkerIsRecomputed) {
+  const std::string holder_name = compute_without_sending_files();
+  ASSERT_TRUE(cluster.run_until(
+      [&] {
+        for (auto& [name, worker] : cluster.workers) {
+          if (!cluster.state.workers.at(name).files_to_copy.empty()) worker.unreachable_peers = {holder_name};
+        }
+        return cluster.get_status(job_id).state == JobState::kSucceeded;
+      },
+      30));
+  EXPECT_EQ(cluster.count_events("worker_isolated"), 1);
+}
+
+}  // namespace
+}  // namespace paulimesh
