@@ -41,16 +41,16 @@ void check_result_size(const JsonField& root, const Job& job) {
   }
 }
 
-// The particle-number term of a Hubbard model changes no value, but rotates an exported or kept operator that does not
-// commute with it.
+// The particle-number term of a Hubbard model changes no value, but rotates an operator that does not commute with it.
+// Any job's operator can be exported after a refusal.
 bool lacks_particle_number_phase(const JsonField& root, const ParseOptions& options, const Job& job) {
   const auto model = root.find_member("model");
   if (!model || !model->find_member("interaction") || root.find_member("prepare") || options.evolves_particle_number) {
     return false;
   }
   const auto is_conserving = [](const Observable& observable) { return conserves_particle_number(observable.terms); };
-  return (options.exports_operator || job.checkpoint.keep_operator) && !options.is_older_job() &&
-         !std::ranges::all_of(job.observables, is_conserving);
+  return (options.arithmetic_version >= 5 || options.exports_operator || job.checkpoint.keep_operator) &&
+         !options.is_older_job() && !std::ranges::all_of(job.observables, is_conserving);
 }
 
 // With a null `qasm_files`, no file is opened.
@@ -64,6 +64,7 @@ Job read_job(std::string_view text, std::string_view source_name, const ParseOpt
   Job job;
   if (const auto name = root.find_member("name")) job.name = name->get_name();
   if (has_name != nullptr) *has_name = root.find_member("name").has_value();
+  job.arithmetic_version = options.arithmetic_version;
   ParameterTable parameters(root, job);
   const std::optional<Model> model = read_circuit_and_states(root, options, parameters, qasm_files, job);
   if (model) {

@@ -27,9 +27,12 @@ bool is_argument(const Instruction& instruction, int64_t slot) {
 }
 
 // stdgates.inc and Qiskit both define the CNOT gate as "ctrl @ U(pi, 0, pi)", although U has the global phase i there.
-bool is_standard_cnot_definition(const Definition& gate) {
+bool is_standard_cnot_definition(const Definition& gate, const ParseOptions& options) {
   if ((gate.name != "cx" && gate.name != "CX") || gate.qubit_count != 2 || gate.body.size() != 1) return false;
   const Statement& call = gate.body[0];
+  // The releases up to arithmetic 2 ignored the arguments.
+  if (options.is_older_job())
+    return call.gate != nullptr && call.gate->name == "U" && call.modifiers == std::vector{Modifier::kControl};
   if (gate.argument_count != 0 || call.gate == nullptr || call.gate->name != "U" || call.gate->named_gate == nullptr) {
     return false;
   }
@@ -141,7 +144,7 @@ void StatementParser::parse_gate_definition(Statement& /*statement*/) {
   }
   gate.slot_count = symbols_.leave_definition();
   compute_cost_bounds(gate);
-  if (is_standard_cnot_definition(gate)) {
+  if (is_standard_cnot_definition(gate, options_)) {
     gate.kind = Definition::Kind::kNamedGate;
     gate.named_gate = find_named_gate("cx");
   }

@@ -22,7 +22,7 @@ Interpreter::Interpreter(const QasmContext& context, uint64_t& step_count, Qubit
     : context_(&context),
       qubits_(&qubits),
       gates_(&gates),
-      values_(step_count, context.parameter_values),
+      values_(step_count, context.parameter_values, context.options.is_older_job()),
       operators_(values_) {}
 
 void Interpreter::execute_global_statement(const Statement& statement, uint32_t global_slot_count) {

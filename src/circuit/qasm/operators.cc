@@ -9,6 +9,7 @@
 
 #include "circuit/model/portable_math.h"
 #include "circuit/qasm/integer_operators.h"
+#include "circuit/qasm/version_2_values.h"
 
 namespace paulimesh::qasm {
 namespace {
@@ -77,7 +78,9 @@ Value OperatorEvaluator::apply_unary_operator(Operator operation, const Value& o
   if (result.knowledge == Knowledge::kKnown) result = evaluate_unary_operator(operation, result);
   const bool is_explicit_floor = operation == Operator::kFloor && operand.division == Division::kFloorQuotient;
   if (operand.division != Division::kExact && !is_explicit_floor) result.division = Division::kInexact;
-  return operand.is_array() && operation == Operator::kBitNot ? context_->unpack_bits(result) : result;
+  return operand.is_array() && operation == Operator::kBitNot && !context_->is_older_job()
+             ? context_->unpack_bits(result)
+             : result;
 }
 
 Value OperatorEvaluator::evaluate_unary_operator(Operator operation, const Value& operand) {
@@ -87,9 +90,12 @@ Value OperatorEvaluator::evaluate_unary_operator(Operator operation, const Value
     case Operator::kLogicalNot:
       return make_bool(!context_->get_condition(operand));
     case Operator::kBitNot:
+      if (context_->is_older_job() && operand.type != Type::kBool && operand.type != Type::kBit)
+        return context_->convert_value(operand, {.type = Type::kInt, .integer = ~operand.integer});
       return invert_bits(operand);
     case Operator::kPopcount:
-      return count_set_bits(operand);
+      return count_set_bits(context_->is_older_job() ? wrap_integer(operand.integer, Type::kUint, kIntegerWidth)
+                                                     : operand);
     default:
       if (operation == Operator::kAbs && operand.is_integer()) {
         return apply_integer_arithmetic(Operator::kMultiply, operand, make_int(operand.integer < 0 ? -1 : 1));
@@ -106,8 +112,9 @@ Value OperatorEvaluator::apply_binary_operator(Operator operation, const Value& 
     const Value packed_right = context_->pack_bits(right);
     if (packed_left.is_array() || packed_right.is_array()) throw QasmError("an operator needs numbers, got an array");
     const Value result = apply_binary_operator(operation, packed_left, packed_right);
-    return left.is_array() && is_bitwise(operation) && result.type == Type::kUint ? context_->unpack_bits(result)
-                                                                                  : result;
+    return left.is_array() && is_bitwise(operation) && result.type == Type::kUint && !context_->is_older_job()
+               ? context_->unpack_bits(result)
+               : result;
   }
   Value result = apply_scalar_operator(operation, left, right);
   if (std::max(left.division, right.division) != Division::kExact) result.division = Division::kInexact;
@@ -123,8 +130,20 @@ Value OperatorEvaluator::apply_scalar_operator(Operator operation, const Value& 
   if (operation == Operator::kLogicalAnd || operation == Operator::kLogicalOr) {
     return make_bool(context_->get_condition(right));  // The left operand has not decided the result.
   }
-  if (is_bitwise(operation)) return apply_bit_operator(operation, left, right);
   const bool has_negative_exponent = operation == Operator::kPower && right.integer < 0;
+  if (context_->is_older_job()) {
+    if (left.is_integer() && right.is_integer() && !has_negative_exponent) {
+      return is_comparison(operation) ? compare_numbers(operation, left.integer, right.integer)
+                                      : apply_version_2_integer_operator(*context_, operation, left, right);
+    }
+    const LinearExpression left_real = context_->get_real(left, "an operand");
+    const LinearExpression right_real = context_->get_real(right, "an operand");
+    if (is_comparison(operation))
+      return compare_numbers(operation, context_->get_number(left_real), context_->get_number(right_real));
+    return convert_version_2_result(*context_, operation, left, right,
+                                    make_float(apply_arithmetic(operation, left_real, right_real)));
+  }
+  if (is_bitwise(operation)) return apply_bit_operator(operation, left, right);
   if (left.is_integer() && right.is_integer() && !has_negative_exponent) {
     if (!is_comparison(operation)) return apply_integer_arithmetic(operation, left, right);
     return compare_numbers(operation, promote_integer(left, right), promote_integer(right, left));

@@ -8,6 +8,7 @@
 #include <numbers>
 
 #include "circuit/model/input_limits.h"
+#include "circuit/qasm/version_2_values.h"
 
 namespace paulimesh::qasm {
 namespace {
@@ -174,7 +175,7 @@ Value ValueContext::convert_value(const Value& prototype, const Value& value) {
     if (prototype.type == Type::kBit && value.is_array() && !is_single_element) {
       throw QasmError(fmt::format("cannot assign {} elements to 1 bit", value.elements->size()));
     }
-    if (prototype.type == Type::kAngle && (value.is_bit_register() || value.type == Type::kBit)) {
+    if (prototype.type == Type::kAngle && (value.is_bit_register() || value.type == Type::kBit) && !is_older_job_) {
       const Value bits = pack_bits(value);
       if (bits.knowledge != Knowledge::kKnown) return convert_scalar(prototype, bits);
       const uint32_t width = std::max(bits.width, 1U);
@@ -207,6 +208,8 @@ Value ValueContext::convert_scalar(const Value& prototype, const Value& value) {
     throw QasmError(fmt::format("cannot convert {} to {}", get_type_name(value.type), get_type_name(result.type)));
   }
   if (value.knowledge != Knowledge::kKnown) return result;
+  if (is_older_job_ && result.type != Type::kBool && result.type != Type::kBit)
+    return convert_version_2_number(*this, prototype, value);
   if (result.type == Type::kAngle) {
     result = convert_to_angle(result.width, value);
   } else if (result.type == Type::kFloat) {
@@ -326,7 +329,8 @@ Value ValueContext::apply_subscript(const Value& value, std::span<const Value> a
                            [&](const Value& row) { return apply_subscript(row, arguments, dimension - 1); });
     return rows;
   }
-  if (is_single_index(arguments)) {
+  // An older job takes a register of bits for a set of indices.
+  if (is_single_index(arguments) && !(is_older_job_ && arguments[0].is_array())) {
     const Value& element = elements[get_index(arguments[0], elements.size())];
     add_copy_steps(element.real);
     return element;

@@ -76,10 +76,13 @@ struct Range {
 class ValueContext {
  public:
   // With `parameter_values`, inputs may be used where a number is needed.
-  ValueContext(uint64_t& step_count, std::optional<std::span<const double>> parameter_values)
-      : step_count_(&step_count), parameter_values_(parameter_values) {}
+  ValueContext(uint64_t& step_count, std::optional<std::span<const double>> parameter_values, bool is_older_job)
+      : step_count_(&step_count), parameter_values_(parameter_values), is_older_job_(is_older_job) {}
   ValueContext(const ValueContext&) = delete;
   ValueContext& operator=(const ValueContext&) = delete;
+
+  // See ParseOptions::is_older_job and version_2_values.h.
+  [[nodiscard]] bool is_older_job() const { return is_older_job_; }
 
   void add_steps(uint64_t count);
   // Throws if `count` further steps would exceed the limit.
@@ -119,6 +122,7 @@ class ValueContext {
 
   uint64_t* step_count_;
   std::optional<std::span<const double>> parameter_values_;
+  bool is_older_job_;
   uint64_t element_count_ = 0;  // Of all arrays that exist.
 };
 

@@ -1,4 +1,4 @@
-# Bug 50: open
+# Bug 50: fixed
 """The export of a refused Hubbard job on a cluster is not U+OU if the observable changes the particle number.
 
 The job omits the term (U/2) N unless it has `keep_operator` or is exported from a file. A refused job can be exported

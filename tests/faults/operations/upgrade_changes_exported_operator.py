@@ -1,4 +1,4 @@
-# Bug 51: open
+# Bug 51: fixed
 """After an upgrade from 313fcf2, `export` silently writes other terms for some stored operators of OpenQASM 3 jobs.
 
 A stored term is relative to the Clifford frame that its job compiles to, and `export` compiles the stored text again
