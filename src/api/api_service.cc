@@ -5,6 +5,7 @@
 #include <fmt/format.h>
 #include <boost/algorithm/string/predicate.hpp>
 
+#include "api/abandoned_requests.h"
 #include "api/static_files.h"
 #include "coordinator/runtime/request_scope.h"
 #include "coordinator/state/request_error.h"
@@ -129,11 +130,12 @@ std::optional<Principal> ApiService::authenticate_request(const HttpExchange& ex
   return principal;
 }
 
-void ApiService::check_token_with_leader(const HttpExchange& exchange, const Leadership& leadership) {
+std::string ApiService::check_token_with_leader(const HttpExchange& exchange, const Leadership& leadership) {
   if (!leadership.message.empty()) throw RequestError(RequestErrorKind::kUnavailable, leadership.message);
-  const int status = forwarder_.check_token(leadership.leader->url, exchange).status;
-  if (status == 401) throw RequestError(RequestErrorKind::kUnauthorized, "the token is unknown or revoked");
-  if (status != 200) throw RequestError(RequestErrorKind::kUnavailable, "the leader is unavailable");
+  HttpResponse response = forwarder_.check_token(leadership.leader->url, exchange);
+  if (response.status == 401) throw RequestError(RequestErrorKind::kUnauthorized, "the token is unknown or revoked");
+  if (response.status != 200) throw RequestError(RequestErrorKind::kUnavailable, "the leader is unavailable");
+  return response.headers[kLeaderTimeHeader];
 }
 
 HttpResponse ApiService::forward_request(HttpExchange& exchange, const Route& route, const Leadership& leadership) {
@@ -148,7 +150,12 @@ HttpResponse ApiService::forward_request(HttpExchange& exchange, const Route& ro
   if (is_direct_only || !exchange.get_header(kForwardedHeader).empty()) {
     return make_error_response(503, "the leader is " + leadership.leader->name);
   }
-  return forwarder_.forward_request(leadership.leader->url, exchange);
+  std::string leader_time;
+  if (route.is_command()) {
+    leader_time = check_token_with_leader(exchange, leadership);
+    confirm_client(exchange);
+  }
+  return forwarder_.forward_request(leadership.leader->url, exchange, leader_time);
 }
 
 HttpResponse ApiService::serve_metrics(HttpExchange& exchange, const Leadership& leadership) {
@@ -188,20 +195,26 @@ HttpResponse ApiService::dispatch_request(HttpExchange& exchange, std::string& r
                        *authenticate_request(exchange, route->access, &leader),
                        decode_percent_escapes(*match_path(route->pattern, path)),
                        {}};
-  const RequestScope scope(context.principal.user, [&exchange] { return exchange.is_client_gone(); });
+  check_leader_time(exchange);
+  // A token may be revoked while its request waits, sends its body or receives a stream.
+  context.check_token = [&] {
+    if (route->access == Access::kUser) authenticate_request(exchange, route->access, &leader);
+  };
+  const auto confirm_change = [&] {
+    confirm_client(exchange);
+    context.check_token();
+  };
+  const RequestScope scope(
+      context.principal.user, [&exchange] { return exchange.is_client_gone(); }, confirm_change);
   const std::string& body = read_route_body(exchange, *route);
   context.arguments.add_query(target.substr(std::min(path.size() + 1, target.size())), route->argument_names);
   if (route->max_document_bytes == 0) context.arguments.add_json_body(body, route->argument_names);
   if (path.starts_with("/v1/jobs/")) leader.preload_job(context.id);
-  // A token may be revoked while its request waits, sends its body or receives a stream.
-  const auto check_token = [&] {
-    if (route->access == Access::kUser) authenticate_request(exchange, route->access, &leader);
-  };
-  if (!body.empty()) check_token();
-  exchange.set_chunk_check(check_token);
+  if (route->is_command()) confirm_change();
+  exchange.set_chunk_check(context.check_token);
   try {
     HttpResponse response = route->handle_request(context);
-    if (request.method == "GET") check_token();
+    if (request.method == "GET") context.check_token();
     return response;
   } catch (const RequestError& error) {
     // A client that repeats a deletion takes status 404 as its confirmation.

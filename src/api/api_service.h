@@ -27,7 +27,8 @@ class ApiService {
   HttpResponse serve_metrics(HttpExchange& exchange, const Leadership& leadership);
   // Returns nothing if only the leader can tell. Throws RequestError.
   std::optional<Principal> authenticate_request(const HttpExchange& exchange, Access access, Leader* leader) const;
-  void check_token_with_leader(const HttpExchange& exchange, const Leadership& leadership);
+  // Returns the value of kLeaderTimeHeader, which a leader before 0.4.0 leaves empty.
+  std::string check_token_with_leader(const HttpExchange& exchange, const Leadership& leadership);
 
   const std::string administrator_token_sha256_;
   const std::vector<Route> routes_;

@@ -1,3 +1,4 @@
+#include "api/abandoned_requests.h"
 #include "api/response_stream.h"
 #include "api/routes.h"
 #include "coordinator/requests/job_documents.h"
@@ -40,8 +41,10 @@ HttpResponse handle_cluster(RouteContext& context) {
 }
 
 HttpResponse handle_whoami(RouteContext& context) {
-  return make_json_response(
-      {{"user", context.principal.user}, {"is_administrator", context.principal.is_administrator}});
+  HttpResponse response =
+      make_json_response({{"user", context.principal.user}, {"is_administrator", context.principal.is_administrator}});
+  response.headers[kLeaderTimeHeader] = format_leader_time();
+  return response;
 }
 
 template <bool kIsDraining>

@@ -2,12 +2,13 @@
 
 #include <fmt/format.h>
 
+#include "api/abandoned_requests.h"
 #include "api/response_stream.h"
 
 namespace paulimesh {
 namespace {
 
-// The longest silence of an export, which exceeds the longest `wait`.
+// It exceeds the longest `wait` and the longest parse.
 constexpr std::chrono::minutes kResponseTimeout{10};
 
 }  // namespace
@@ -24,19 +25,23 @@ HttpResponse Forwarder::send_request(const std::string& leader_url, const HttpEx
     }
     client = client_;
   }
-  request.headers = {{"authorization", exchange.get_header("authorization")}, {kForwardedHeader, "1"}};
+  request.headers.insert({{"authorization", exchange.get_header("authorization")}, {kForwardedHeader, "1"}});
+  request.check_cancellation = [&exchange] { check_client(exchange); };
   try {
-    HttpResponse response = client->stream_response(request, sink, kResponseTimeout);
-    std::erase_if(response.headers, [](const auto& header) { return header.first != "www-authenticate"; });
-    return response;
+    return client->stream_response(request, sink, kResponseTimeout);
   } catch (const HttpUnavailable& error) {
     return make_error_response(503, fmt::format("the leader is unreachable: {}", error.what()));
   }
 }
 
-HttpResponse Forwarder::forward_request(const std::string& leader_url, HttpExchange& exchange) {
+HttpResponse Forwarder::forward_request(const std::string& leader_url, HttpExchange& exchange,
+                                        const std::string& leader_time) {
+  HttpRequest request{
+      .method = exchange.get_request().method, .target = exchange.get_request().target, .body = exchange.take_body()};
+  if (!leader_time.empty()) request.headers[kLeaderTimeHeader] = leader_time;
   ResponseStream stream(exchange);
-  const HttpResponse response = send_request(leader_url, exchange, exchange.get_request(), stream.make_sink());
+  HttpResponse response = send_request(leader_url, exchange, std::move(request), stream.make_sink());
+  std::erase_if(response.headers, [](const auto& header) { return header.first != "www-authenticate"; });
   return response.status == 200 ? stream.finish_response() : response;
 }
 

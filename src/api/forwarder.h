@@ -13,8 +13,9 @@ class Forwarder {
  public:
   explicit Forwarder(TlsFiles tls) : tls_(std::move(tls)) {}
 
-  // Sends the request, whose body has been read. Returns status 503 if the leader does not respond.
-  HttpResponse forward_request(const std::string& leader_url, HttpExchange& exchange);
+  // Sends the request, whose body has been read, with `leader_time` in kLeaderTimeHeader unless it is empty. Returns
+  // status 503 if the leader does not respond. Like check_token, it throws RequestError once the client has gone.
+  HttpResponse forward_request(const std::string& leader_url, HttpExchange& exchange, const std::string& leader_time);
   // Returns the leader's response to GET /v1/whoami with the request's token.
   HttpResponse check_token(const std::string& leader_url, const HttpExchange& exchange);
   // Ends the requests to the previous leader, which may never respond.

@@ -20,8 +20,11 @@ class HttpExchange {
   // Whether the client has shown a certificate that the cluster's authority signed.
   [[nodiscard]] bool has_verified_peer() const { return connection_.has_verified_peer(); }
   [[nodiscard]] bool is_client_gone() const { return connection_.is_peer_closed(); }
+  // Call it after read_body and before the response. It may block; see HttpConnection::confirm_client.
+  [[nodiscard]] bool confirm_client() { return connection_.confirm_client(); }
   // Throws HttpMessageError for a larger body.
   const std::string& read_body(uint64_t max_byte_count);
+  std::string take_body() { return std::move(request_.body); }
 
   // `check` is called before each chunk, and throws to end the stream.
   void set_chunk_check(std::function<void()> check) { check_chunk_ = std::move(check); }

@@ -1,5 +1,7 @@
 #include "api/http_server.h"
 
+#include <netinet/tcp.h>
+
 #include <future>
 #include <latch>
 
@@ -92,6 +94,50 @@ TEST(HttpServerTest, RefusesAnEndlessChunkHeaderOrTrailer) {
     asio::read(socket, asio::buffer(status_line));
     EXPECT_EQ(status_line, "HTTP/1.1 413");
   }
+}
+
+TEST(HttpServerTest, DetectsAClientWhoseClosingWasLost) {
+  namespace asio = boost::asio;
+  std::promise<void> has_arrived;
+  std::latch has_closed(1);
+  std::promise<std::pair<bool, bool>> verdicts;
+  const auto server = start_server([&](HttpExchange& exchange) {
+    exchange.read_body(0);
+    has_arrived.set_value();
+    has_closed.wait();
+    std::this_thread::sleep_for(std::chrono::milliseconds(1100));
+    const bool is_gone = exchange.is_client_gone();
+    verdicts.set_value({is_gone, exchange.confirm_client()});
+    return HttpResponse();
+  });
+  asio::io_context context;
+  asio::ip::tcp::socket socket(context);
+  socket.connect({asio::ip::address_v4::loopback(), server->get_port()});
+  asio::write(socket, asio::buffer(std::string_view("DELETE / HTTP/1.1\r\n\r\n")));
+  has_arrived.get_future().wait();
+  // A socket in repair mode closes without a packet.
+  const int is_on = 1;
+  const bool is_silent = setsockopt(socket.native_handle(), IPPROTO_TCP, TCP_REPAIR, &is_on, sizeof(is_on)) == 0;
+  socket.close();
+  has_closed.count_down();
+  EXPECT_EQ(verdicts.get_future().get(), std::pair(!is_silent, false));
+}
+
+TEST(HttpClientTest, ClosesTheConnectionOfACancelledRequest) {
+  std::atomic<bool> has_arrived = false;
+  std::promise<void> has_gone;
+  const auto server = start_server([&](HttpExchange& exchange) {
+    has_arrived = true;
+    while (!exchange.is_client_gone()) std::this_thread::sleep_for(std::chrono::milliseconds(10));
+    has_gone.set_value();
+    return HttpResponse();
+  });
+  HttpClient client({get_url(*server)}, {}, "");
+  const auto check_cancellation = [&] {
+    if (has_arrived) throw InvalidInput("cancelled");
+  };
+  EXPECT_THROW(client.send_request({.target = "/", .check_cancellation = check_cancellation}, kTimeout), InvalidInput);
+  EXPECT_EQ(has_gone.get_future().wait_for(kTimeout), std::future_status::ready);
 }
 
 TEST(HttpClientTest, ReconnectsToARestartedServer) {

@@ -7,6 +7,7 @@
 #include "coordinator/requests/job_commands.h"
 #include "coordinator/requests/job_documents.h"
 #include "coordinator/requests/job_queries.h"
+#include "coordinator/runtime/request_scope.h"
 #include "coordinator/state/request_error.h"
 #include "engine/peers/communicator.h"
 #include "engine/support/heap_meter.h"
@@ -18,6 +19,8 @@ namespace {
 
 constexpr int64_t kDefaultPageSize = 100;
 constexpr int64_t kMaxPageSize = 5000;
+constexpr uint64_t kStatusBytes = 8 << 10;  // With 32 tags and a long message.
+constexpr uint64_t kListingBytes = 256 << 20;
 constexpr int64_t kMaxLargestCount = 10'000'000;         // The coordinator holds that many terms in memory.
 constexpr uint64_t kMaxConcurrentLargestCount = 10'000;  // Larger exports take turns.
 constexpr uint64_t kMaxLargestBytes = uint64_t{2} << 30;
@@ -38,8 +41,15 @@ std::optional<PreviousSelection> select_previous_result(const RouteContext& cont
 }
 
 JobStatus wait_for_status(RouteContext& context) {
-  const double wait_seconds = std::min(context.arguments.get_number("wait"), kMaxWaitSeconds);
-  return read_job_status(context.leader, context.principal, context.id, wait_seconds);
+  constexpr double kCheckIntervalSeconds = 1;
+  for (double seconds = std::min(context.arguments.get_number("wait"), kMaxWaitSeconds);;
+       seconds -= kCheckIntervalSeconds) {
+    JobStatus status =
+        read_job_status(context.leader, context.principal, context.id, std::min(seconds, kCheckIntervalSeconds));
+    if (!is_active(status.state) || seconds <= kCheckIntervalSeconds) return status;
+    context.check_token();
+    RequestScope::check_client();
+  }
 }
 
 HttpResponse handle_submit(RouteContext& context) {
@@ -64,11 +74,15 @@ HttpResponse handle_list(RouteContext& context) {
       throw InvalidInput(fmt::format("state: expected a job state or 'active', got '{}'", *state));
     }
   }
+  static MemoryGate gate("listing jobs", kListingBytes);
+  const MemoryGate::Ticket ticket = gate.acquire_ticket(filter.limit * kStatusBytes);
   const JobPage page = list_jobs(context.leader, filter);
-  nlohmann::json body;
-  body["jobs"] = page.jobs;
-  body["next_before"] = page.next_before;
-  return make_json_response(body);
+  ResponseStream stream(context.exchange);
+  const BodySink write_text = stream.make_sink();
+  write_text(R"({"jobs":[)");
+  for (const JobStatus& status : page.jobs) write_text((&status == page.jobs.data() ? "" : ",") + dump_json(status));
+  write_text(fmt::format(R"(],"next_before":{}}})", dump_json(page.next_before)));
+  return stream.finish_response();
 }
 
 HttpResponse handle_status(RouteContext& context) { return make_json_response(wait_for_status(context)); }
@@ -118,6 +132,30 @@ HttpResponse handle_delete(RouteContext& context) {
   return {200, "{}"};
 }
 
+// Accompanies a scan that writes nothing until its end. It ends the scan when the client has gone, and sends white
+// space so that no timeout on the way to the client expires.
+class ScanMonitor {
+ public:
+  explicit ScanMonitor(HttpExchange& exchange) : exchange_(exchange) {}
+
+  void count_term() {
+    if (++term_count_ % kTermsPerCheck != 0) return;
+    RequestScope::check_client();
+    if (Clock::now() < write_time_) return;
+    exchange_.write_chunk(" ");
+    write_time_ = Clock::now() + kWriteInterval;
+  }
+
+ private:
+  using Clock = std::chrono::steady_clock;
+  static constexpr uint64_t kTermsPerCheck = 1 << 16;
+  static constexpr std::chrono::seconds kWriteInterval{30};
+
+  HttpExchange& exchange_;
+  uint64_t term_count_ = 0;
+  Clock::time_point write_time_ = Clock::now() + kWriteInterval;
+};
+
 HttpResponse handle_export(RouteContext& context) {
   const uint32_t run_index = context.arguments.find_integer("point", 0, UINT32_MAX).value_or(0);
   const std::optional<uint64_t> largest_count = context.arguments.find_integer("largest", 1, kMaxLargestCount);
@@ -126,11 +164,14 @@ HttpResponse handle_export(RouteContext& context) {
                          largest_count > kMaxConcurrentLargestCount);
   OperatorWriter writer([&](std::string_view text) { context.exchange.write_chunk(text); }, kept.qubit_count,
                         largest_count);
+  ScanMonitor monitor(context.exchange);
   MemoryBudget budget(kMaxLargestBytes);
   Reservation largest_terms(budget);
   const auto add_term = [&](const SparsePauli& pauli, double coefficient) {
     const auto add_to_writer = [&] { writer.add_term(pauli, coefficient); };
-    largest_count ? run_with_heap_meter(largest_terms, std::cref(add_to_writer)) : add_to_writer();
+    if (!largest_count) return add_to_writer();
+    monitor.count_term();
+    run_with_heap_meter(largest_terms, std::cref(add_to_writer));
   };
   try {
     visit_saved_terms(context.leader.get_tls_context(), kept.program, kept.checkpoint, add_term);

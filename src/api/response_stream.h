@@ -1,5 +1,7 @@
 #pragma once
 
+#include <chrono>
+#include <optional>
 #include <string>
 #include <string_view>
 
@@ -8,7 +10,8 @@
 namespace paulimesh {
 
 // The body of a response with status 200. A short one is buffered, so that a failure can still become an error that the
-// client retries. A long one is streamed, so that it is never in memory whole.
+// client retries. A long one is streamed, so that it is never in memory whole, and a slow one, so that its client sees
+// progress.
 class ResponseStream {
  public:
   explicit ResponseStream(HttpExchange& exchange) : exchange_(exchange) {}
@@ -16,7 +19,9 @@ class ResponseStream {
   [[nodiscard]] BodySink make_sink() {
     return [this](std::string_view text) {
       buffer_ += text;
-      if (buffer_.size() < kMaxBufferedBytes) return;
+      const auto now = std::chrono::steady_clock::now();
+      if (!flush_time_) flush_time_ = now + kMaxBufferingTime;
+      if (buffer_.size() < kMaxBufferedBytes && now < *flush_time_) return;
       is_streaming_ = true;
       flush_buffer();
     };
@@ -29,14 +34,17 @@ class ResponseStream {
 
  private:
   static constexpr size_t kMaxBufferedBytes = 1 << 20;
+  static constexpr std::chrono::seconds kMaxBufferingTime{10};
 
   void flush_buffer() {
     exchange_.write_chunk(buffer_);
     buffer_.clear();
+    flush_time_.reset();
   }
 
   HttpExchange& exchange_;
   std::string buffer_;
+  std::optional<std::chrono::steady_clock::time_point> flush_time_;
   bool is_streaming_ = false;
 };
 

@@ -3,6 +3,7 @@
 // The routes that only the leader can serve.
 
 #include <cstdint>
+#include <functional>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -25,6 +26,7 @@ struct RouteContext {
   Principal principal;
   std::string id;  // The path segment that matches "{id}".
   RequestArguments arguments;
+  std::function<void()> check_token{};  // Throws RequestError once the token is revoked.
 };
 
 struct Route {
@@ -35,6 +37,9 @@ struct Route {
   std::vector<std::string_view> argument_names{};
   // If set, the body is a document of up to this size. Otherwise it is empty, or a small JSON object of arguments.
   uint64_t max_document_bytes = 0;
+
+  // Whether a client's request changes the state, and so must not be applied after the client has abandoned it.
+  [[nodiscard]] bool is_command() const { return method != "GET" && access != Access::kDaemon; }
 };
 
 std::vector<Route> list_job_routes();

@@ -36,6 +36,7 @@ class HttpClient::Implementation {
       const bool is_reused = connection->is_reusable();
       try {
         connection->set_timeout(timeout);
+        connection->set_cancellation_check(request.check_cancellation);
         if (!is_reused) {
           connection->connect_to_server(server.endpoint);
         }
@@ -60,7 +61,8 @@ class HttpClient::Implementation {
                                    uint64_t generation) {
     if (request.probe_target.empty()) return nullptr;
     return [=, this, &server, &request, silence = std::chrono::milliseconds()]() mutable {
-      const HttpRequest probe{.target = request.probe_target, .headers = request.headers};
+      const HttpRequest probe{
+          .target = request.probe_target, .headers = request.headers, .check_cancellation = request.check_cancellation};
       try {
         return (silence += timeout) < kMaxProbedSilence &&
                exchange_messages(server, probe, nullptr, timeout, generation, false).status == 200;

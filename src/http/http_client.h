@@ -23,6 +23,9 @@ struct HttpRequest {
   // For a response that may take long: a silent server is not given up while it answers a GET of this target with
   // status 200, for up to an hour of silence.
   std::string probe_target{};
+  // If it is set, it is called before each read or write and several times a second while one waits. It throws to end
+  // the request and close its connection.
+  std::function<void()> check_cancellation{};
 };
 
 using BodySink = std::function<void(std::string_view data)>;

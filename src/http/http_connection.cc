@@ -25,6 +25,9 @@ constexpr int kHttpVersion = 11;
 constexpr size_t kBlockBytes = size_t{64} << 10;
 // A chunk's header or a trailer is buffered until it ends, and counts towards no limit of the body.
 constexpr size_t kMaxReadBufferBytes = 2 * kBlockBytes;
+constexpr std::string_view kStatusLinePrefix = "HTTP/1.1 ";
+constexpr std::chrono::seconds kMaxUnconfirmedAge{1};
+constexpr std::chrono::seconds kAcknowledgmentTimeout{2};
 
 // Counts a request's body against the limit for all large bodies that the process holds.
 class BodyCharge {
@@ -139,6 +142,7 @@ class HttpConnection::Implementation {
   template <typename Buffers>
   void write_buffers(const Buffers& buffers) {
     ErrorCode error;
+    last_write_time = TimedSocket::Clock::now();
     asio::write(stream, buffers, error);
     check_error(error);
   }
@@ -152,7 +156,7 @@ class HttpConnection::Implementation {
     }
     std::ostringstream text;
     text << message.base() << body.substr(0, kBlockBytes);
-    write_buffers(asio::buffer(text.view()));
+    write_buffers(asio::buffer(text.view().substr(std::exchange(sent_prefix_bytes, 0))));
     if (body.size() > kBlockBytes) {
       write_buffers(asio::buffer(body.substr(kBlockBytes)));
     }
@@ -189,6 +193,9 @@ class HttpConnection::Implementation {
   boost::beast::flat_buffer buffer{kMaxReadBufferBytes};
   std::optional<http::request_parser<http::buffer_body>> request_parser;
   BodyCharge body_charge;
+  // A client sends its request after the handshake or the previous response, and so after this time.
+  TimedSocket::Clock::time_point last_write_time = TimedSocket::Clock::now();
+  size_t sent_prefix_bytes = 0;  // Of the next response, from kStatusLinePrefix.
   bool is_reusable = false;
 };
 
@@ -198,6 +205,10 @@ HttpConnection::~HttpConnection() = default;
 
 void HttpConnection::set_timeout(std::chrono::milliseconds timeout) {
   implementation_->stream.socket.timeout = timeout;
+}
+
+void HttpConnection::set_cancellation_check(std::function<void()> check_cancellation) {
+  implementation_->stream.socket.check_cancellation = std::move(check_cancellation);
 }
 
 void HttpConnection::abort_connection() { implementation_->stream.socket.abort_socket(); }
@@ -302,6 +313,16 @@ std::string HttpConnection::read_request_body(uint64_t max_byte_count) {
     body += data;
   });
   return body;
+}
+
+bool HttpConnection::confirm_client() {
+  Implementation& connection = *implementation_;
+  const auto now = TimedSocket::Clock::now();
+  if (is_peer_closed()) return false;
+  if (now - connection.last_write_time < kMaxUnconfirmedAge) return true;
+  if (connection.sent_prefix_bytes == kStatusLinePrefix.size()) return false;
+  connection.write_buffers(asio::buffer(kStatusLinePrefix.substr(connection.sent_prefix_bytes++, 1)));
+  return connection.stream.socket.wait_for_acknowledgment(now + kAcknowledgmentTimeout);
 }
 
 void HttpConnection::write_response(const HttpResponse& response) {

@@ -47,6 +47,8 @@ class HttpConnection {
 
   // The longest silence that the following calls accept.
   void set_timeout(std::chrono::milliseconds timeout);
+  // See HttpRequest::check_cancellation.
+  void set_cancellation_check(std::function<void()> check_cancellation);
   // Makes the present and all later calls fail. May be called from any thread.
   void abort_connection();
   [[nodiscard]] bool is_reusable() const;
@@ -67,6 +69,10 @@ class HttpConnection {
   // The timeout applies to the whole header, so that a slow client cannot hold the connection.
   HttpRequest read_request_header();
   std::string read_request_body(uint64_t max_byte_count);
+  // Returns whether the client still waited for the response less than a second ago. A request can be delayed without
+  // limit, and the closing of its connection can be lost. So for one that may be older, this sends a byte of the status
+  // line ahead: a closed socket answers with a reset, and an open one with an acknowledgment.
+  [[nodiscard]] bool confirm_client();
   void write_response(const HttpResponse& response);
   // A chunked response. A client detects one that lacks its last, empty chunk.
   void write_chunked_header(const HttpResponse& response);

@@ -1,6 +1,8 @@
 #pragma once
 
+#include <linux/sockios.h>
 #include <poll.h>
+#include <sys/ioctl.h>
 #include <sys/socket.h>
 
 #include <chrono>
@@ -26,6 +28,8 @@ class TimedSocket {
   Clock::time_point deadline = Clock::time_point::max();
   // If it is set, a read that has timed out continues while it returns true.
   std::function<bool()> should_keep_waiting;
+  // If it is set, it is called before each read or write and several times a second while one waits. It may throw.
+  std::function<void()> check_cancellation;
 
   // Sockets need an io_context, but it is never run.
   static boost::asio::io_context& get_context() {
@@ -71,9 +75,19 @@ class TimedSocket {
     }
   }
 
-  bool is_peer_closed() {
+  bool is_peer_closed(int wait_milliseconds = 0) {
     pollfd entry{.fd = socket_.native_handle(), .events = POLLRDHUP, .revents = 0};
-    return ::poll(&entry, 1, 0) > 0;
+    return ::poll(&entry, 1, wait_milliseconds) > 0;
+  }
+
+  // Returns whether the peer acknowledges all written bytes by `end`, and has not closed its side.
+  bool wait_for_acknowledgment(Clock::time_point end) {
+    int byte_count = 0;
+    // NOLINTNEXTLINE(cppcoreguidelines-pro-type-vararg)
+    while (::ioctl(socket_.native_handle(), SIOCOUTQ, &byte_count) == 0 && byte_count > 0) {
+      if (is_peer_closed(1) || Clock::now() >= end) return false;
+    }
+    return !is_peer_closed();
   }
 
   template <typename Buffers>
@@ -90,20 +104,26 @@ class TimedSocket {
   }
 
  private:
+  static constexpr std::chrono::milliseconds kCheckInterval{100};
+
   template <typename Operation>
   size_t repeat_until_ready(int16_t events, ErrorCode& error, const Operation& operation) {
-    size_t byte_count = operation();
-    while (error == boost::asio::error::would_block && wait_until_ready(events, error)) {
-      byte_count = operation();
+    while (true) {
+      if (check_cancellation) check_cancellation();
+      const size_t byte_count = operation();
+      if (error != boost::asio::error::would_block || !wait_until_ready(events, error)) return byte_count;
     }
-    return byte_count;
   }
 
   bool wait_until_ready(int16_t events, ErrorCode& error) {
     const Clock::time_point end = std::min(deadline, Clock::now() + timeout);
     pollfd entry{.fd = socket_.native_handle(), .events = events, .revents = 0};
     do {
-      const auto remaining = std::chrono::ceil<std::chrono::milliseconds>(end - Clock::now()).count();
+      auto remaining = std::chrono::ceil<std::chrono::milliseconds>(end - Clock::now()).count();
+      if (check_cancellation) {
+        check_cancellation();
+        remaining = std::min(remaining, kCheckInterval.count());
+      }
       if (::poll(&entry, 1, static_cast<int>(std::max<int64_t>(remaining, 0))) > 0) {
         return true;
       }

@@ -16,6 +16,16 @@ std::string insert_first_member(std::string_view text, size_t object_offset, std
 
 }  // namespace
 
+bool has_json_member(std::string_view text, std::string_view key) {
+  const simdjson::padded_string padded_text(remove_byte_order_mark(text));
+  simdjson::ondemand::parser parser;
+  simdjson::ondemand::document document = parser.iterate(padded_text);
+  for (simdjson::ondemand::field member : document.get_object()) {
+    if (member.unescaped_key().value() == key) return true;
+  }
+  return false;
+}
+
 std::string set_json_member(std::string_view text, std::string_view object_key, std::string_view key,
                             std::string_view value_json, std::string_view new_key) {
   text = remove_byte_order_mark(text);

@@ -4,12 +4,16 @@
 
 #include <fmt/format.h>
 
+#include "circuit/job_file/json_edit.h"
 #include "circuit/model/text.h"
 #include "coordinator/requests/job_queries.h"
+#include "coordinator/requests/submission_lock.h"
 #include "coordinator/runtime/job_parser.h"
 #include "coordinator/runtime/job_tasks.h"
+#include "coordinator/runtime/request_scope.h"
 #include "coordinator/scheduler/identical_runs.h"
 #include "coordinator/state/file_catalog.h"
+#include "coordinator/state/previous_result.h"
 #include "coordinator/state/request_error.h"
 #include "logging/control_characters.h"
 #include "protocol/random_id.h"
@@ -18,6 +22,9 @@ namespace paulimesh {
 namespace {
 
 constexpr size_t kMaxActiveJobCountPerUser = 10'000;
+constexpr uint64_t kEditingBytes = 512 << 20;
+// A short text, its edited copy and the JSON parser's index, or the blob that they come from.
+constexpr uint64_t kBytesPerEdit = 12 * kMaxShortTextBytes;
 
 // The parser lets the C1 controls pass, since stored jobs may contain them.
 void check_names(const Job& job) {
@@ -42,6 +49,12 @@ JobEntry& get_changeable_job(ClusterState& state, const Principal& principal, co
   return job;
 }
 
+bool has_restarted(const JobRecord& record) {
+  if (record.first_revision != 0) return record.revision != record.first_revision;
+  // Before record version 4, the first revision was 1 or the sequence number.
+  return record.revision > 1 && record.revision != record.sequence_number;
+}
+
 void check_active_job_count(const ClusterState& state, const std::string& user) {
   if (state.active_jobs.size() < kMaxActiveJobCountPerUser) return;
   const size_t count =
@@ -51,34 +64,54 @@ void check_active_job_count(const ClusterState& state, const std::string& user) 
   }
 }
 
+// Releases `description`, which no memory limit counts.
+std::vector<std::string> compute_limited_run_digests(std::string_view text, std::shared_ptr<const Job> description) {
+  constexpr uint64_t kTreeBytesPerTextByte = 40;
+  static MemoryGate gate("comparing jobs", 256 << 20);
+  const std::shared_ptr<const Job> job = std::move(description);
+  if (!has_run_digests(text, *job)) return {};
+  const MemoryGate::Ticket ticket = gate.acquire_ticket(kTreeBytesPerTextByte * text.size());
+  return compute_run_digests(text, *job);
+}
+
 JobStatus commit_job(SharedState::Lock& state, const JobEntry& job) {
   state.request_update();
   return get_durable_status(state, job);
 }
 
-using TextEdit = std::function<void(nlohmann::ordered_json& document)>;
+using TextEdit = std::function<std::string(std::string_view text)>;
 
-// Restarts the job whose record was `observed`, with its text edited if `edit_text` is set.
-JobStatus restart_with_text(Leader& leader, const Principal& principal, const JobRecord& observed,
-                            const TextEdit& edit_text, bool from_start) {
-  std::shared_ptr<const StagedBlob> input;
-  JobSettings settings = observed.settings;
-  if (edit_text) {
-    const JobText stored = read_job_text(leader.get_blob_streams(), observed);
-    auto document = nlohmann::ordered_json::parse(stored.text);
-    edit_text(document);
-    const std::string text = document.dump();
-    settings = parse_job_text(text).settings;
-    input = leader.get_blob_store().stage_blob(observed.id, "input", text, settings.copy_count);
-  } else if (observed.arithmetic_version != kArithmeticVersion) {
-    settings = parse_job_text(read_job_text(leader.get_blob_streams(), observed).text).settings;
-  }
-  auto state = leader.get_shared_state().lock_as_leader();
-  const JobEntry& job = get_accessible_job(*state, principal, observed.id);
+const JobEntry& get_unchanged_job(ClusterState& state, const Principal& principal, const JobRecord& observed) {
+  const JobEntry& job = get_accessible_job(state, principal, observed.id);
   if (job.record.revision != observed.revision || job.record.state != observed.state ||
       job.record.input != observed.input) {
     throw RequestError(RequestErrorKind::kUnavailable, fmt::format("job {} has changed meanwhile", observed.id));
   }
+  return job;
+}
+
+// Restarts the job whose record was `observed`, with its text edited if `edit_text` is set.
+JobStatus restart_with_text(Leader& leader, const Principal& principal, const JobRecord& observed,
+                            const TextEdit& edit_text, bool from_start) {
+  if (observed.result && observed.previous.size() >= kMaxPreviousResultCount) {
+    throw_conflict(observed, fmt::format("it has the limit of {} previous results; submit its job file again",
+                                         kMaxPreviousResultCount));
+  }
+  std::shared_ptr<const StagedBlob> input;
+  JobSettings settings = observed.settings;
+  if (edit_text || observed.arithmetic_version != kArithmeticVersion) {
+    static MemoryGate gate("editing jobs", kEditingBytes);
+    const MemoryGate::Ticket ticket = gate.acquire_ticket(kBytesPerEdit);
+    get_unchanged_job(*leader.get_shared_state().lock_as_leader(), principal, observed);
+    JobText stored = read_job_text(leader.get_blob_streams(), observed);
+    if (edit_text) stored.text = edit_text(stored.text);
+    settings = parse_job_text(stored.text).settings;
+    if (edit_text) input = leader.get_blob_store().stage_blob(observed.id, "input", stored.text, settings.copy_count);
+    RequestScope::confirm_change();
+  }
+  auto state = leader.get_shared_state().lock_as_leader();
+  const JobEntry& job = get_unchanged_job(*state, principal, observed);
+  if (!is_active(job.record.state)) check_active_job_count(*state, job.record.user);
   // From the current record, whose other fields may have changed while the lock was released.
   JobRecord updated = job.record;
   updated.layer_count = updated.layer_count / updated.settings.repeat * settings.repeat;
@@ -107,18 +140,20 @@ JobStatus submit_job(Leader& leader, const Submission& submission) {
     return commit_job(state, job);
   };
   leader.preload_job(record.id, true);
+  const SubmissionLock submission_lock(record.id);
   if (auto state = leader.get_shared_state().lock_as_leader(); state->jobs.contains(record.id)) {
     return confirm_job(state);
   }
-  const ParsedJob parsed = parse_job_text(submission.text);
+  ParsedJob parsed = parse_job_text(submission.text);
   check_names(*parsed.description);
   record.settings = parsed.settings;
   record.layer_count = parsed.layer_count;
   record.priority = submission.priority.value_or(parsed.priority);
-  std::vector<std::string> run_digests = compute_run_digests(submission.text, *parsed.description);
+  std::vector<std::string> run_digests = compute_limited_run_digests(submission.text, std::move(parsed.description));
   const auto input =
       leader.get_blob_store().stage_blob(record.id, "input", submission.text, record.settings.copy_count);
 
+  RequestScope::confirm_change();
   auto state = leader.get_shared_state().lock_as_leader();
   if (!state->jobs.contains(record.id)) {
     check_active_job_count(*state, record.user);
@@ -154,8 +189,8 @@ JobStatus resume_job(Leader& leader, const Principal& principal, const std::stri
     if (is_active(record.state) && !from_start && !partition_capacity) return commit_job(state, job);
   }
   if (record.state == JobState::kSucceeded) throw_conflict(record, "there is nothing to resume");
-  const TextEdit set_capacity = [&](nlohmann::ordered_json& document) {
-    document["resources"]["partition_capacity"] = *partition_capacity;
+  const TextEdit set_capacity = [&](std::string_view text) {
+    return set_json_member(text, "resources", "partition_capacity", std::to_string(*partition_capacity));
   };
   return restart_with_text(leader, principal, record, partition_capacity ? set_capacity : nullptr, from_start);
 }
@@ -165,21 +200,22 @@ JobStatus extend_job(Leader& leader, const Principal& principal, const std::stri
   {
     auto state = leader.get_shared_state().lock_as_leader();
     const JobEntry& job = get_accessible_job(*state, principal, job_id);
-    const bool has_restarted = job.record.revision > 1 && job.record.revision != job.record.sequence_number;
-    if (has_restarted && job.record.settings.repeat == repeat) return commit_job(state, job);
+    if (has_restarted(job.record) && job.record.settings.repeat == repeat) return commit_job(state, job);
     record = job.record;
   }
   // After a cancelled extension, the next one starts from the previous result.
-  const JobRecord& base =
-      record.state == JobState::kCancelled && !record.previous.empty() ? record.previous.front() : record;
+  const JobRecord* success = record.state == JobState::kCancelled ? find_previous_success(record) : nullptr;
+  const JobRecord& base = success != nullptr ? *success : record;
   if (base.state != JobState::kSucceeded || !base.settings.keep_operator) {
     throw_conflict(record, "only a job that has succeeded with checkpoint.keep_operator can be extended");
   }
   if (repeat <= base.settings.repeat) {
     throw InvalidInput(fmt::format("repeat: expected more than the job's {}, got {}", base.settings.repeat, repeat));
   }
-  const TextEdit set_repeat = [&](nlohmann::ordered_json& document) {
-    (document.contains("model") ? document["model"]["steps"] : document["circuit"]["repeat"]) = repeat;
+  const TextEdit set_repeat = [&](std::string_view text) {
+    const bool has_model = has_json_member(text, "model");
+    return set_json_member(text, has_model ? "model" : "circuit", has_model ? "steps" : "repeat",
+                           std::to_string(repeat));
   };
   return restart_with_text(leader, principal, record, set_repeat, false);
 }

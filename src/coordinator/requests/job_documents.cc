@@ -18,6 +18,7 @@ constexpr uint64_t kReadingBytes = 512 << 20;
 constexpr uint64_t kStreamBytes = 16 << 20;  // A slice of a file, and the buffers behind it.
 constexpr uint64_t kUsualExportBytes = 128 << 20;
 constexpr uint64_t kExportingBytes = 6 * kUsualExportBytes;
+constexpr uint64_t kWaitingExportBytes = 256 << 20;
 
 MemoryGate& get_reading_gate() {
   static MemoryGate gate("sending documents", kReadingBytes);
@@ -73,7 +74,7 @@ bool write_partial_document(Leader& leader, const JobRecord& record, const TextS
     const auto state = shared.lock_as_leader();
     const auto job = state->active_jobs.find(record.id);
     if (job != state->active_jobs.end() && job->second.description) {
-      byte_count = kStreamBytes +
+      byte_count = kStreamBytes + estimate_writer_bytes(*job->second.description) +
                    OutcomeReader::estimate_peak_bytes(job->second.results, job->second.description->truncations.size());
     }
   }
@@ -211,6 +212,8 @@ KeptOperator load_kept_operator(Leader& leader, const Principal& principal, cons
     kept.checkpoint = locate_kept_operator(*state, record, run_index);
     state.wait_until_durable(job.write_count);
   }
+  static MemoryGate text_gate("reading jobs for exports", kWaitingExportBytes);
+  const auto text_ticket = text_gate.acquire_ticket(std::min(record.input.size, kStreamBytes) + 2 * kMaxShortTextBytes);
   const JobText input = read_job_text(leader.get_blob_streams(), record);
   const auto compile_job = [&] {
     const Job job = parse_job(input.text, job_id, {.arithmetic_version = record.arithmetic_version});

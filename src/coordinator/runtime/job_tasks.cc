@@ -69,6 +69,15 @@ TaskBody prepare_result(const ClusterState& cluster, const ActiveJob& job, Share
   };
 }
 
+bool has_large_result(const ActiveJob& job) {
+  constexpr uint64_t kLargeWriterBytes = 64 << 20;
+  // Up to this, the rows that are padded to `repeat` elements stay below that size for any number of initial states.
+  constexpr uint64_t kMaxSmallRepeat = kLargeWriterBytes / (sizeof(double) * kMaxInitialStateCount);
+  return job.results.total_bytes > kLargeResultBytes ||
+         (job.description ? estimate_writer_bytes(*job.description) > kLargeWriterBytes
+                          : job.record->settings.repeat > kMaxSmallRepeat);
+}
+
 void record_failure(ClusterState& state, ActiveJob& job, const std::string& message) {
   if (!job.results.failing_since) job.results.failing_since = state.now;
   const bool has_dropped =
@@ -116,7 +125,7 @@ std::vector<JobTask> take_job_tasks(ClusterState& state, SharedState& shared, co
       body = prepare_save(job, streams);
     } else if (is_complete) {
       body = prepare_result(state, job, shared, streams);
-      is_large = job.results.total_bytes > kLargeResultBytes;
+      is_large = has_large_result(job);
     } else {
       continue;
     }
@@ -128,7 +137,6 @@ std::vector<JobTask> take_job_tasks(ClusterState& state, SharedState& shared, co
 }
 
 JobText read_job_text(const BlobStreams& streams, const JobRecord& record) {
-  constexpr size_t kMaxShortTextBytes = 4 << 20;
   static MemoryGate gate("reading long jobs", kMaxInputBytes);
   JobText job;
   streams.read_blob(record.input, [&](std::string_view piece) {
@@ -151,6 +159,18 @@ std::shared_ptr<const Job> load_job_description(SharedState& shared, const BlobS
   const auto state = shared.lock_as_leader();
   if (ActiveJob* job = find_job(*state, record)) job->description = parsed.cacheable_description;
   return parsed.description;
+}
+
+uint64_t estimate_writer_bytes(const Job& description) {
+  constexpr uint64_t kElementBytes = 64;  // Of a JSON value in a growing array, and of its text.
+  const uint64_t state_count = description.initial_states.size();
+  const uint64_t repeat = description.circuit.repeat;
+  // The times and one row, the initial values, the empty rows, the model's tree, and one object of parameters.
+  uint64_t element_count =
+      2 * repeat + (description.observables.size() + 2) * state_count + description.model_text.size() / 2;
+  for (const std::string& name : description.parameter_names) element_count += 2 + name.size() / 8;
+  const uint64_t padding_bytes = description.accuracy ? state_count * repeat * sizeof(double) : 0;
+  return element_count * kElementBytes + padding_bytes;
 }
 
 ResultWriter make_result_writer(const Job& description, const JobRecord& record, JobState state, OutcomeReader& reader,

@@ -20,6 +20,9 @@ struct JobTask {
 
 std::vector<JobTask> take_job_tasks(ClusterState& state, SharedState& shared, const BlobStreams& streams);
 
+// A longer text takes a ticket of its own. Callers bound the number of shorter ones.
+inline constexpr uint64_t kMaxShortTextBytes = 4 << 20;
+
 struct JobText {
   MemoryGate::Ticket ticket;  // Only a few long texts exist at a time.
   std::string text;
@@ -29,6 +32,8 @@ JobText read_job_text(const BlobStreams& streams, const JobRecord& record);
 // Returns ParsedJob::description, which is cached for an active job.
 std::shared_ptr<const Job> load_job_description(SharedState& shared, const BlobStreams& streams,
                                                 const JobRecord& record);
+// Returns the memory that a ResultWriter may take besides the runs that it reads.
+uint64_t estimate_writer_bytes(const Job& description);
 // `description` and `reader` must outlive the result.
 ResultWriter make_result_writer(const Job& description, const JobRecord& record, JobState state, OutcomeReader& reader,
                                 double now);

@@ -10,8 +10,8 @@ thread_local const RequestScope* active_request =
 
 }  // namespace
 
-RequestScope::RequestScope(std::string user, std::function<bool()> is_client_gone)
-    : user_(std::move(user)), is_client_gone_(std::move(is_client_gone)) {
+RequestScope::RequestScope(std::string user, std::function<bool()> is_client_gone, std::function<void()> confirm_change)
+    : user_(std::move(user)), is_client_gone_(std::move(is_client_gone)), confirm_change_(std::move(confirm_change)) {
   active_request = this;
 }
 
@@ -23,6 +23,10 @@ void RequestScope::check_client() {
   if (active_request != nullptr && active_request->is_client_gone_()) {
     throw RequestError(RequestErrorKind::kUnavailable, "the client has closed its connection");
   }
+}
+
+void RequestScope::confirm_change() {
+  if (active_request != nullptr && active_request->confirm_change_) active_request->confirm_change_();
 }
 
 }  // namespace paulimesh

@@ -14,8 +14,12 @@ constexpr size_t kMaxTotalRunCount = 200'000;  // Each takes about 400 bytes of 
 
 }  // namespace
 
+bool has_run_digests(std::string_view text, const Job& job) {
+  return text.size() <= kMaxTextBytes && count_runs(job) <= kMaxRunCount && job.point_layer_counts.empty();
+}
+
 std::vector<std::string> compute_run_digests(std::string_view text, const Job& job) {
-  if (text.size() > kMaxTextBytes || count_runs(job) > kMaxRunCount || !job.point_layer_counts.empty()) return {};
+  if (!has_run_digests(text, job)) return {};
   const std::vector<RunSelection> runs = list_runs(job);
   nlohmann::json document = nlohmann::json::parse(text, nullptr, false);
   if (!document.is_object() || document.contains("resources") || document.contains("checkpoint")) return {};

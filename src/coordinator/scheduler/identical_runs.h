@@ -14,6 +14,8 @@ namespace paulimesh {
 // points differ in their circuits, and for one with `resources` or `checkpoint`, whose owner asks for an execution of
 // its own.
 std::vector<std::string> compute_run_digests(std::string_view text, const Job& job);
+// Returns false for a job that is too large to be compared.
+bool has_run_digests(std::string_view text, const Job& job);
 
 // Takes the job's `run_digests`.
 void add_identical_runs(SchedulerState& scheduler, ActiveJob& job, JobHistory& history);

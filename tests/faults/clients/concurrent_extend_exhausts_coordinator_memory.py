@@ -1,4 +1,4 @@
-# Bug 106: open
+# Bug 106: fixed
 """Concurrent `extend` or `resume --partition-capacity` requests exhaust the leader's memory, outside every limit.
 
 Each request builds a JSON tree of the stored job, of about 15 times its text, before it waits for the parser's memory

@@ -1,4 +1,4 @@
-# Bug 107: open
+# Bug 107: fixed
 """A follower holds each forwarded request body three times, but charges it once against the limit for bodies.
 
 Three concurrent bodies of 250 MiB fit the documented "512 MiB, plus one body" (768 MiB). A follower parses nothing, so

@@ -1,4 +1,4 @@
-# Bug 33: open
+# Bug 33: fixed
 """Requests that a follower could not forward during a network partition are applied when the partition heals.
 
 The link between one follower and the leader is cut for about 10 s. `delete` and `cancel` time out on that follower and

@@ -1,4 +1,4 @@
-# Bug 33: open
+# Bug 33: fixed
 """A follower that wakes from a pause forwards a `cancel` that the client has retried elsewhere, and undoes a later
 `resume`.
 

@@ -1,4 +1,4 @@
-# Bug 33: open
+# Bug 33: fixed
 """A follower that wakes from a pause forwards a `delete` that the client has long since retried elsewhere.
 
 Job ids repeat when a request id is reused, so the stale request deletes a job that was submitted afterwards, with its

@@ -1,4 +1,4 @@
-# Bug 105: open
+# Bug 105: fixed
 """A few `GET /progress` requests for a valid job of under 1 KiB exhaust the leader's memory.
 
 The documented limit for sending results and progress is "512 MiB, plus one request". A request for an active job is

@@ -1,4 +1,4 @@
-# Bug 108: open
+# Bug 108: fixed
 """The time of `extend` and `result` is quadratic in the parameter count, so `extend` fails with 115,200 parameters.
 
 That is one parameter for each qubit and layer of a circuit with 288 qubits and 400 layers. `extend` must exit with 0

@@ -1,4 +1,4 @@
-# Bug 110: open
+# Bug 110: fixed
 """Revoking a token does not end its waiting request: the 401 comes only when the wait has run out.
 
 No data reaches the client. The request keeps its connection and thread for up to 60 s.

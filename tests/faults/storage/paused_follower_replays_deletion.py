@@ -1,4 +1,4 @@
-# Bug 33: open
+# Bug 33: fixed
 """A follower that wakes from a pause forwards a deletion that was retried long ago, and deletes a newer job's result.
 
 A client sends DELETE on its kept-alive connection to a paused follower, gives up after 4 s, closes the connection, and
