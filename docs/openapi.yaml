@@ -59,6 +59,7 @@ paths:
       parameters:
         - $ref: "#/components/parameters/wait"
         - $ref: "#/components/parameters/previous"
+        - $ref: "#/components/parameters/previous_index"
       responses:
         "200": {$ref: "#/components/responses/Result"}
         "202": {$ref: "#/components/responses/Status"}
@@ -89,6 +90,7 @@ paths:
         - $ref: "#/components/parameters/point"
         - $ref: "#/components/parameters/largest"
         - $ref: "#/components/parameters/previous"
+        - $ref: "#/components/parameters/previous_index"
       responses:
         "200": {$ref: "#/components/responses/Operator"}
         default: {$ref: "#/components/responses/Error"}
@@ -96,7 +98,7 @@ paths:
     parameters: [{$ref: "#/components/parameters/id"}]
     post:
       operationId: cancelJob
-      summary: Cancel an active job
+      summary: Cancel an active job, and discard its saved layers and finished runs
       responses:
         "200": {$ref: "#/components/responses/Status"}
         default: {$ref: "#/components/responses/Error"}
@@ -106,8 +108,9 @@ paths:
       operationId: resumeJob
       summary: Resume a refused, paused, failed or cancelled job
       description: >-
-        Keeps the finished runs and the saved layers, apart from those that from_start discards. A cancelled job has only
-        its previous result. from_start does nothing to a job that is queued or running.
+        Keeps the finished runs and the saved layers, apart from those that from_start discards. A first or lower
+        partition_capacity discards them all. A cancelled job has only its previous results.
+        from_start does nothing to a job that is queued or running.
       requestBody:
         content: {application/json: {schema: {$ref: "#/components/schemas/Resumption"}}}
       responses:
@@ -258,6 +261,11 @@ components:
       in: query
       description: Selects the result that the job had before it was extended, resumed or recomputed
       schema: {type: boolean, default: false}
+    previous_index:
+      name: previous_index
+      in: query
+      description: Selects one of the job's previous results; 0 is the oldest
+      schema: {type: integer, minimum: 0}
     point:
       name: point
       in: query
@@ -338,6 +346,7 @@ components:
         arithmetic_version: {type: integer}
         recomputed_from_arithmetic_version: {type: [integer, "null"]}
         has_previous_result: {type: boolean}
+        previous_result_count: {type: integer}
     JobError:
       type: object
       required: [code, message]

@@ -41,8 +41,9 @@ void register_change_commands(CLI::App& app) {
   add_status_command(app, "cancel", "Cancel a cluster job", "");
 
   auto body = std::make_shared<Json>(Json::object());
-  CLI::App& resume = add_status_command(app, "resume", "Continue a refused, paused, failed or cancelled job",
-                                        " --partition-capacity 2000000", body);
+  CLI::App& resume =
+      add_status_command(app, "resume", "Continue a refused, paused or failed job, or restart a cancelled one",
+                         " --partition-capacity 2000000", body);
   add_body_option(resume, "--partition-capacity", body, "partition_capacity", "New capacity of a partition, in terms")
       ->check(kPositiveInteger);
   resume.add_flag_callback(

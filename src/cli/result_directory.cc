@@ -10,6 +10,7 @@
 #include "cli/output_file.h"
 #include "coordinator/state/accounts.h"
 #include "launcher/files.h"
+#include "logging/json_text.h"
 #include "storage/file_system.h"
 
 namespace paulimesh {
@@ -31,7 +32,7 @@ ResultDirectory::ResultDirectory(const std::filesystem::path& path, const std::v
       throw InvalidInput(fmt::format("--output-directory: two job files would write {}", result_path.string()));
     }
     if (!std::filesystem::exists(result_path)) continue;
-    const Json result = Json::parse(read_text_file(result_path), nullptr, false);
+    const Json result = parse_ordered_json(read_text_file(result_path));
     if (!result.contains("request_id")) {
       throw InvalidInput(fmt::format("--output-directory: {} exists, and is not a result that this option wrote",
                                      result_path.string()));

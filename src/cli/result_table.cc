@@ -6,6 +6,7 @@
 #include "cli/byte_size.h"
 #include "cli/output.h"
 #include "job/result_writer.h"
+#include "logging/json_text.h"
 
 namespace paulimesh {
 namespace {
@@ -184,7 +185,7 @@ Json parse_written_values(const std::function<void(JsonWriter&)>& write_values) 
   write_values(writer);
   writer.close_container(']');
   writer.flush_text();
-  return Json::parse(text);
+  return parse_ordered_json(text);
 }
 
 }  // namespace

@@ -5,6 +5,8 @@
 
 #include <fmt/format.h>
 
+#include "logging/json_text.h"
+
 namespace paulimesh {
 namespace {
 
@@ -25,7 +27,7 @@ constexpr const char* kProbeTarget = "/v1/whoami";
 
 // The status of a failed or cancelled job is a valid response, although its HTTP status is 409.
 Json parse_response(const HttpResponse& response) {
-  Json document = Json::parse(response.body, nullptr, false);
+  Json document = parse_ordered_json(response.body);
   if (!document.is_object() || (response.status / 100 != 2 && !document.contains("state")))
     throw_response_error(response);
   return document;
@@ -138,7 +140,7 @@ Json ClusterClient::list_jobs(QueryParameters filter, uint64_t limit) {
 }
 
 void ClusterClient::stream_body(const std::string& target, const BodySink& sink) {
-  call_route("GET", kProbeTarget);  // Skips a silent coordinator with the shorter timeout.
+  call_route("GET", kProbeTarget);                    // Skips a silent coordinator with the shorter timeout.
   constexpr std::chrono::seconds kStreamTimeout(10);  // A paused coordinator takes it twice: once more for the probe.
   const HttpResponse response = send_request({.target = target, .probe_target = kProbeTarget}, kStreamTimeout, sink);
   if (response.status != 200) throw_response_error(response);

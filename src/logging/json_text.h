@@ -2,6 +2,7 @@
 
 #include <optional>
 #include <string>
+#include <string_view>
 
 #include <nlohmann/json.hpp>
 
@@ -24,5 +25,9 @@ namespace paulimesh {
 inline std::string dump_json(const nlohmann::json& json) {
   return json.dump(-1, ' ', false, nlohmann::json::error_handler_t::replace);
 }
+
+// Takes linear time, whereas ordered_json::parse searches an object for each of its keys. So it keeps a repeated key.
+// Returns a discarded value for invalid text.
+nlohmann::ordered_json parse_ordered_json(std::string_view text);
 
 }  // namespace paulimesh
