@@ -6,6 +6,8 @@
 #include <unordered_set>
 #include <utility>
 
+#include "pauli/mode_products.h"
+
 namespace paulimesh {
 namespace {
 
@@ -47,6 +49,41 @@ std::optional<RoundProfile> profile_rounds(const Program& program) {
   profile.mean_angle = angle_sum / static_cast<double>(gate_count);
   profile.angle_spread = max_angle_sum / angle_sum;
   return profile;
+}
+
+bool has_bounded_attenuation(const Program& program) {
+  // At least -log2(cos(angle)) / angle^2 up to pi/4.
+  constexpr double kAttenuationPerSquaredAngle = 0.82;
+  const auto bound_attenuation = [](const CompiledGate& gate) {
+    return kAttenuationPerSquaredAngle * gate.angle * gate.angle;
+  };
+  const Basis& basis = *program.initial_basis;
+  const auto mode_count = static_cast<uint32_t>(basis.modes.size());
+  std::unordered_set<const void*> visited_lists;
+  for (const GrowthStep& step : get_first_repetition(program)) {
+    if (!visited_lists.insert(step.operations.get()).second) continue;
+    double group_attenuation = 0;
+    std::vector<double> mode_attenuations(mode_count);  // In the group's earlier rounds.
+    for (const Operation& operation : *step.operations) {
+      const auto& round = std::get<Round>(operation);
+      for (const CompiledGate& gate : round.gates) {
+        double neighbor_attenuation = 0;
+        for (const Mode mode : gate.generator) neighbor_attenuation += mode_attenuations[mode];
+        group_attenuation += bound_attenuation(gate);
+        if (neighbor_attenuation > kMaxNeighborAttenuation || group_attenuation > kMaxGroupAttenuation) return false;
+      }
+      if (!round.continues_group) {
+        group_attenuation = 0;
+        std::ranges::fill(mode_attenuations, 0);
+        continue;
+      }
+      for (const CompiledGate& gate : round.gates) {
+        visit_anticommuting_modes(gate.generator, basis.algebra, mode_count,
+                                  [&](uint32_t mode) { mode_attenuations[mode] += bound_attenuation(gate); });
+      }
+    }
+  }
+  return true;
 }
 
 bool is_negligible_cutoff(const Program& program, double cutoff) {

@@ -21,6 +21,16 @@ struct RoundProfile {
 // Returns nothing unless the first repetition consists of round groups of at most kMaxGroupRoundCount rounds.
 std::optional<RoundProfile> profile_rounds(const Program& program);
 
+// Limits on the attenuation, -log2 of a product of cosines, that orbit rounds can defer. They belong to
+// kArithmeticVersion. The first is for all gates of a round group, whose product must not underflow. The second is for
+// the difference between the two strings of a pair, whose ratio has an absolute precision. It applies once to the
+// group's earlier rounds and once to the earlier groups.
+inline constexpr uint32_t kMaxGroupAttenuation = 300;
+inline constexpr uint32_t kMaxNeighborAttenuation = 4;
+
+// Returns whether each round group is within those limits. profile_rounds must accept `program`.
+bool has_bounded_attenuation(const Program& program);
+
 // Returns whether `cutoff` is so small against the observable that it asks for exact results.
 bool is_negligible_cutoff(const Program& program, double cutoff);
 

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 #include <span>
 
@@ -8,6 +9,19 @@
 // Plain products of modes in ascending order, without the phase that makes a string Hermitian. Reordering such a
 // product multiplies it by -1 for each exchange of two anticommuting modes.
 namespace paulimesh {
+
+template <typename Visitor>
+void visit_anticommuting_modes(const ModeList& generator, Algebra algebra, uint32_t mode_count, const Visitor& visit) {
+  if (algebra == Algebra::kPauli) {
+    for (const Mode mode : generator) visit(mode ^ 1);
+  } else if (generator.size() % 2 == 0) {
+    for (const Mode mode : generator) visit(mode);
+  } else {
+    for (uint32_t mode = 0; mode < mode_count; ++mode) {
+      if (!std::binary_search(generator.begin(), generator.end(), mode)) visit(mode);
+    }
+  }
+}
 
 struct MergedModes {
   uint32_t length = 0;

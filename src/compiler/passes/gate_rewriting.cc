@@ -1,6 +1,5 @@
 #include "compiler/passes/gate_rewriting.h"
 
-#include "compiler/passes/rotation_merging.h"
 #include "compiler/resynthesis/circuit_resynthesis.h"
 
 namespace paulimesh {
@@ -16,7 +15,8 @@ struct MergeOutcome {
 };
 
 // Merges the rotations of `circuit.layers`, and sets `circuit.segment`.
-MergeOutcome merge_and_lower(LoweredCircuit& circuit, uint32_t qubit_count, std::span<const double> parameter_values) {
+MergeOutcome merge_and_lower(LoweredCircuit& circuit, uint32_t qubit_count, std::span<const double> parameter_values,
+                             const MergeOptions& options) {
   std::vector<const Gate*>& gates = circuit.layers.gates;
   bool may_merge = true;
   for (size_t pass = 0;; ++pass) {
@@ -27,7 +27,8 @@ MergeOutcome merge_and_lower(LoweredCircuit& circuit, uint32_t qubit_count, std:
       scrambled_segment = lower_gates(gates, qubit_count, parameter_values);
     }
     const Segment& segment = circuit.segment ? *circuit.segment : *scrambled_segment;
-    MergedGates merged = may_merge ? merge_rotations(segment, parameter_values) : MergedGates{};
+    MergedGates merged = may_merge ? merge_rotations(segment, parameter_values, options) : MergedGates{};
+    circuit.merged_ranges.insert(circuit.merged_ranges.end(), merged.ranges.begin(), merged.ranges.end());
     may_merge = merged.has_new_clifford_gate && pass + 1 < kMaxMergePassCount;
     if (merged.replacements.empty()) return {pass > 0, segment.instructions.size()};
     for (auto& [index, gate] : merged.replacements)
@@ -52,19 +53,20 @@ LoweredCircuit lower_circuit(const Circuit& circuit, uint32_t qubit_count, std::
   return lowered;
 }
 
-LoweredCircuit rewrite_circuit(const Circuit& circuit, uint32_t qubit_count, std::span<const double> parameter_values) {
+LoweredCircuit rewrite_circuit(const Circuit& circuit, uint32_t qubit_count, std::span<const double> parameter_values,
+                               const MergeOptions& options) {
   std::optional<LoweredCircuit> recovered;
   MergeOutcome recovered_outcome;
   if (!circuit.has_layers && !circuit.layers.empty()) {
     if (std::optional<std::vector<Rotation>> rotations = undo_synthesis(circuit.layers.front(), qubit_count)) {
       recovered = convert_to_gates(std::move(*rotations));
-      recovered_outcome = merge_and_lower(*recovered, qubit_count, parameter_values);
+      recovered_outcome = merge_and_lower(*recovered, qubit_count, parameter_values, options);
       if (!recovered_outcome.has_merged) return std::move(*recovered);
     }
   }
   // The two halves of a mirror circuit may be recovered as different rotations, so that only the original ones cancel.
   LoweredCircuit original{reverse_circuit(circuit), {}, {}};
-  const MergeOutcome outcome = merge_and_lower(original, qubit_count, parameter_values);
+  const MergeOutcome outcome = merge_and_lower(original, qubit_count, parameter_values, options);
   if (recovered && recovered_outcome.instruction_count <= outcome.instruction_count) return std::move(*recovered);
   return original;
 }

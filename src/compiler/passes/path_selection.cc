@@ -92,10 +92,13 @@ bool choose_faster_path(Program& program, bool use_symmetry) {
   SymmetrySearch search = use_symmetry ? search_symmetries(program, LayerJoining::kAllowed) : SymmetrySearch{};
   const Program& grouped = search.program ? *search.program : program;
   const std::optional<RoundProfile> profile = profile_rounds(grouped);
-  const double relative_time = profile ? std::min(estimate_orbit_round_time(grouped, *profile), 1.0) : 1;
-  // The group of streamed orbits is a subgroup.
+  const bool suits_orbit_rounds = profile && (program.arithmetic_version < 5 || has_bounded_attenuation(grouped));
+  const double relative_time = suits_orbit_rounds ? std::min(estimate_orbit_round_time(grouped, *profile), 1.0) : 1;
+  // The group of streamed orbits is a subgroup. Its order does not bound their time in another basis, so arithmetic 3,
+  // which lacked this bound, may have chosen them in spite of it.
+  const bool bounds_order = search.is_complete && program.arithmetic_version >= 4;
   if (search.get_order() >= kMinStreamedOrbitOrder &&
-      choose_streamed_orbits(program, relative_time, search.is_complete ? search.get_order() : kMaxSymmetryOrder))
+      choose_streamed_orbits(program, relative_time, bounds_order ? search.get_order() : kMaxSymmetryOrder))
     return true;
   if (relative_time >= 1) return false;
   if (search.program) program = std::move(*search.program);

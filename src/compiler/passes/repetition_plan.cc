@@ -174,8 +174,10 @@ bool is_local_frame(const Tableau& frame) {
 }
 
 // Returns one segment for each step. `repetition` holds all of `gates`, and is unset if they scramble.
+// `fixed_sweeps`, if set, replaces the choice of select_sweep_ranges.
 std::vector<PlannedSegment> split_by_layers(GateSequence gates, std::span<const size_t> boundaries,
-                                            std::optional<Segment> repetition, const PlanInput& input) {
+                                            std::optional<Segment> repetition, const PlanInput& input,
+                                            const std::optional<std::vector<SweepRange>>& fixed_sweeps = std::nullopt) {
   std::vector<ScheduledGroup> groups;
   std::vector<GateRound> gate_rounds;
   if (repetition) {
@@ -186,7 +188,7 @@ std::vector<PlannedSegment> split_by_layers(GateSequence gates, std::span<const 
   } else {
     gate_rounds = schedule_by_qubits(gates, input.qubit_count, input.parameter_values);
   }
-  const std::vector<SweepRange> ranges = select_sweep_ranges(gate_rounds, boundaries);
+  const std::vector<SweepRange> ranges = fixed_sweeps ? *fixed_sweeps : select_sweep_ranges(gate_rounds, boundaries);
   const size_t layer_count = boundaries.size() - 1;
   std::vector<PlannedSegment> segments;
   segments.reserve(ranges.size() + 1);
@@ -231,16 +233,56 @@ std::vector<BlockString> list_generators_of_two_repetitions(const Segment& repet
   return generators;
 }
 
-RepetitionPlan plan_circuit(const Circuit& circuit, const PlanInput& input) {
-  auto [layers, rewritten_gates, repetition] =
-      (input.may_rewrite_gates() ? rewrite_circuit : lower_circuit)(circuit, input.qubit_count, input.parameter_values);
+// The operator at a sweep must be that of the circuit's layers, so no rotation may be merged across a sweep. Returns
+// nothing if that holds for `segments`. Otherwise it returns their sweeps without those between rotations that cancel,
+// which would keep the gates of an echo.
+std::optional<std::vector<SweepRange>> find_merge_barriers(std::span<const PlannedSegment> segments,
+                                                           std::span<const size_t> boundaries,
+                                                           std::vector<MergedRange> merged_ranges) {
+  std::ranges::sort(merged_ranges, {}, &MergedRange::first_gate);
+  auto range = merged_ranges.begin();
+  // The last gates that have been merged into a gate before the sweep.
+  size_t last_merged_gate = 0;
+  size_t last_cancelled_gate = 0;
+  bool merges_across_sweep = false;
+  std::vector<SweepRange> sweeps;
+  for (const PlannedSegment& planned : segments.first(segments.size() - 1)) {
+    const size_t layer = planned.steps.back().end_layer;
+    for (; range != merged_ranges.end() && range->first_gate < boundaries[layer]; ++range) {
+      last_merged_gate = std::max<size_t>(last_merged_gate, range->last_gate);
+      if (range->cancels) last_cancelled_gate = std::max<size_t>(last_cancelled_gate, range->last_gate);
+    }
+    merges_across_sweep |= last_merged_gate >= boundaries[layer];
+    if (last_cancelled_gate < boundaries[layer]) sweeps.push_back({layer, layer});
+  }
+  return merges_across_sweep ? std::optional(std::move(sweeps)) : std::nullopt;
+}
+
+// If `fixed_sweeps` is set, `circuit` has layers, and `barriers` has the first gate after each of those sweeps.
+RepetitionPlan plan_circuit(const Circuit& circuit, const PlanInput& input,
+                            const std::optional<std::vector<SweepRange>>& fixed_sweeps = std::nullopt,
+                            std::span<const size_t> barriers = {}) {
+  auto [layers, rewritten_gates, repetition, merged_ranges] =
+      input.may_rewrite_gates()
+          ? rewrite_circuit(circuit, input.qubit_count, input.parameter_values, {barriers, input.arithmetic_version})
+          : lower_circuit(circuit, input.qubit_count, input.parameter_values);
   std::optional<Encoding> encoding;
   if (repetition) encoding = select_encoding(input.qubit_count, repetition->generators, input.observable);
   const bool suits_all_gates =
       repetition && estimate_mean_length(*encoding, repetition->generators) <= kShortGeneratorLength;
   std::vector<PlannedSegment> segments;
   if (circuit.has_layers) {
-    segments = split_by_layers(layers.gates, layers.boundaries, std::move(repetition), input);
+    segments = split_by_layers(layers.gates, layers.boundaries, std::move(repetition), input, fixed_sweeps);
+    const auto sweeps = input.arithmetic_version >= 5 && !fixed_sweeps
+                            ? find_merge_barriers(segments, layers.boundaries, std::move(merged_ranges))
+                            : std::nullopt;
+    if (sweeps) {
+      std::vector<size_t> sweep_gates;
+      for (const SweepRange& sweep : *sweeps) sweep_gates.push_back(layers.boundaries[sweep.first]);
+      segments.clear();
+      rewritten_gates.clear();
+      return plan_circuit(circuit, input, sweeps, sweep_gates);
+    }
   } else if (suits_all_gates || (repetition && is_local_frame(repetition->frame))) {
     segments.push_back(split_by_rounds(std::move(*repetition), input));
   } else {

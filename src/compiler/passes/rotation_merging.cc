@@ -14,6 +14,8 @@ namespace {
 constexpr size_t kMaxScannedInstructionCount = 2048;
 constexpr size_t kMaxIndexedComponentCount = 64;
 constexpr size_t kMaxDerivativeCount = 64;
+// A merged angle is a constant plus its parameter terms, so it is rounded like a number of their size.
+constexpr double kMaxParameterMagnitude = 32;
 
 // The instructions so far that have neither been merged into another nor cancelled.
 class LiveInstructions {
@@ -93,11 +95,24 @@ struct ResidualAngle {
 // The new angle of each instruction that changes.
 using AngleMap = boost::unordered_flat_map<uint32_t, ResidualAngle>;
 
-AngleMap merge_angles(const Segment& segment) {
+bool is_representable(const ResidualAngle& angle, std::span<const double> parameter_values,
+                      const MergeOptions& options) {
+  if (angle.derivatives.size() > kMaxDerivativeCount) return false;
+  double magnitude = 0;
+  for (const ParameterTerm& term : angle.derivatives)
+    magnitude += std::abs(term.scale * parameter_values[term.parameter]);
+  return options.arithmetic_version < 5 || magnitude <= kMaxParameterMagnitude;
+}
+
+AngleMap merge_angles(const Segment& segment, std::span<const double> parameter_values, const MergeOptions& options,
+                      std::vector<MergedRange>& ranges) {
   constexpr uint32_t kNone = UINT32_MAX;
   AngleMap angles;
   const auto get_original_angle = [&](uint32_t index) {
     return ResidualAngle{segment.instructions[index].angle, segment.instructions[index].rotation->parameter_terms};
+  };
+  const auto find_next_barrier = [&](uint32_t index) {
+    return std::ranges::upper_bound(options.barriers, segment.instructions[index].gate_index);
   };
   LiveInstructions live(segment);
   // A linked list of the live rotations of each generator, from the last to the first.
@@ -110,12 +125,13 @@ AngleMap merge_angles(const Segment& segment) {
       continue;
     }
     uint32_t& last = last_of_generator[instruction.generator];
-    if (last != kNone && live.commutes_with_later(last)) {
+    if (last != kNone && find_next_barrier(last) == find_next_barrier(index) && live.commutes_with_later(last)) {
       const auto entry = angles.find(last);
       ResidualAngle sum;
       sum.add_scaled(entry == angles.end() ? get_original_angle(last) : entry->second, 1);
       sum.add_scaled(get_original_angle(index), instruction.sign * segment.instructions[last].sign);
-      if (sum.derivatives.size() <= kMaxDerivativeCount) {
+      if (is_representable(sum, parameter_values, options)) {
+        ranges.push_back({segment.instructions[last].gate_index, instruction.gate_index, sum.is_zero()});
         angles[index] = {};
         angles[last] = std::move(sum);
         if (!angles[last].is_zero()) continue;
@@ -132,10 +148,11 @@ AngleMap merge_angles(const Segment& segment) {
 
 }  // namespace
 
-MergedGates merge_rotations(const Segment& segment, std::span<const double> parameter_values) {
+MergedGates merge_rotations(const Segment& segment, std::span<const double> parameter_values,
+                            const MergeOptions& options) {
   MergedGates merged;
   if (segment.generators.size() == segment.instructions.size()) return merged;
-  AngleMap angles = merge_angles(segment);
+  AngleMap angles = merge_angles(segment, parameter_values, options, merged.ranges);
   // The instructions of a gate are in reverse order, so an edit does not move the rotations that are edited next.
   for (uint32_t index = 0; index < segment.instructions.size(); ++index) {
     const auto entry = angles.find(index);

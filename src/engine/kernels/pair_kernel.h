@@ -105,7 +105,7 @@ class alignas(kCacheLineBytes) PairBatch {
                         kLayout.has_gradient ? Reals(load_value<Words>(&probes_[first]) ^ signs) : Reals{}};
       const Terms sources = load_terms<kSides != PairSides::kTarget>(source, first);
       const Terms targets = load_terms<kSides != PairSides::kSource>(target, first);
-      Words derivative{};
+      Derivatives derivative{};
 
       if constexpr (kSides != PairSides::kTarget) {
         const Update update = update_terms(sources, targets.coefficients, {-gates.sines, gates.cosines, -gates.probes},
@@ -114,7 +114,7 @@ class alignas(kCacheLineBytes) PairBatch {
         skipped_norms += sum_over_strings(update.skipped_norms, first);
         outcomes.raised_sources |=
             find_raised_magnitude_buckets(sources.stored, update.stored, magnitude_bucket_threshold) << first;
-        derivative -= get_derivatives(sources, targets, signs);
+        derivative.add_products(sources, targets, signs ^ uint64_t{1} << 63);
       } else {
         store_columns(source, first, targets.coefficients);
       }
@@ -150,9 +150,12 @@ class alignas(kCacheLineBytes) PairBatch {
         const uint64_t may_be_active =
             passes_branch_test(update.coefficients.get_magnitudes(), max_strength * (1 + 0x1p-40), truncation);
         outcomes.activated_targets |= (kept & may_be_active & ~was_active) << first;
-        derivative += get_derivatives(targets, sources, signs);
+        derivative.add_products(targets, sources, signs);
       }
-      if constexpr (kLayout.has_gradient) store_value(&derivatives_[first], derivative);
+      if constexpr (kLayout.has_gradient) {
+        store_value(&derivative_integers_[first], derivative.integers);
+        store_value(&derivative_fractions_[first], derivative.fractions);
+      }
     }
     outcomes.created_targets &= ~present_targets;
     outcomes.raised_targets &= present_targets;
@@ -165,8 +168,12 @@ class alignas(kCacheLineBytes) PairBatch {
   // Follows rotate_pairs. In a backward pass, it adds each pair's part to the derivative by its gate's angle.
   void add_derivatives(const RoundContext& context, size_t count, Workspace& workspace) const {
     if (!kLayout.has_gradient || !context.is_backward) return;
-    FixedPoint* sums = workspace.sums.data() + size_t{context.round.first_word} * 64;
-    for (size_t pair = 0; pair < count; ++pair) sums[items[pair] & kGateIndexMask] += derivatives_[pair];
+    constexpr auto kOne = static_cast<int64_t>(1 / kFixedPointUnit);
+    WideFixedPoint* sums = workspace.sums.data() + size_t{context.round.first_word} * 64;
+    for (size_t pair = 0; pair < count; ++pair) {
+      sums[items[pair] & kGateIndexMask] +=
+          WideFixedPoint{derivative_integers_[pair]} * kOne + widen_fixed_point(derivative_fractions_[pair]);
+    }
   }
 
   Side source;
@@ -194,6 +201,24 @@ class alignas(kCacheLineBytes) PairBatch {
     Columns stored;
     Columns coefficients;
     Words skipped_norms;
+  };
+  // An adjoint can exceed the range of FixedPoint, so the nearest integer of each product is summed separately.
+  struct Derivatives {
+    // Adds the terms' adjoints times their partners' coefficients, negated where `signs` has its sign bit.
+    PAULIMESH_INLINE void add_products(const Terms& terms, const Terms& partners, Words signs) {
+      if constexpr (kLayout.has_gradient) {
+        constexpr double kIntegerOffset = 0x1.8p52;  // Its last bit has weight 1.
+        const auto products = Reals(
+            Words(terms.coefficients.columns[kAdjointColumn] * partners.coefficients.columns[kCoefficientColumn]) ^
+            signs);
+        const Reals rounded = products + kIntegerOffset;
+        integers += Words(rounded) - std::bit_cast<uint64_t>(kIntegerOffset);
+        fractions += convert_to_fixed_point(products - (rounded - kIntegerOffset));
+      }
+    }
+
+    Words integers;
+    Words fractions;
   };
 
   [[nodiscard]] PAULIMESH_INLINE Words sum_over_strings(Words addends, size_t first) const {
@@ -230,25 +255,32 @@ class alignas(kCacheLineBytes) PairBatch {
   }
 
   // Returns the tangents of `rotated`. A tangent is a sum of derivatives with pseudorandom weights, so it can be small
-  // by chance although they are large, and its string would be lost. A term's magnitude therefore keeps a fraction of
-  // the tangent's partial sums. A tangent that cancels up to rounding is left unchanged, because all its derivatives
+  // by chance although they are large, and its string would be lost. A tangent therefore keeps a fraction of
+  // its partial sums. A tangent that cancels up to rounding is left unchanged, because all its derivatives
   // then cancel. See journal/gradients.md.
   static PAULIMESH_INLINE Reals limit_cancellation(const Columns& initial, const Columns& probed,
                                                    const Columns& rotated, Reals factors, const RoundContext& context) {
-    constexpr double kMinKeptFraction = 0x1p-2;
-    // The backward pass cannot undo a raise, so a larger one would spread over many strings there.
-    constexpr double kMaxCutoffMultiple = 64;
+    constexpr double kMinForwardFraction = 0x1p-3;
+    constexpr double kMinBackwardFraction = 0x1p-2;
+    constexpr double kMaxBackwardCutoffMultiple = 64;
     constexpr double kMaxExactFraction = 0x1p-36;
     const Reals partial_sums =
         get_maximum(get_absolute(initial.columns[kTangentColumn]), get_absolute(probed.columns[kTangentColumn]));
     const Reals tangents = rotated.columns[kTangentColumn];
-    const Reals fractions = partial_sums * kMinKeptFraction;
-    const Reals limits =
-        kMaxCutoffMultiple * std::max(context.truncation.cutoff, context.truncation.branch_cutoff) / factors;
-    const Reals minima = fractions < limits ? fractions : limits;
-    Mask is_raised = (rotated.get_magnitudes() < minima) & (get_absolute(tangents) > partial_sums * kMaxExactFraction);
-    // A backward pass cancels most terms, and needs a small one only if it has an adjoint.
-    if (context.is_backward) is_raised &= rotated.columns[kAdjointColumn] != 0;
+    Mask is_raised = get_absolute(tangents) > partial_sums * kMaxExactFraction;
+    Reals minima = partial_sums * kMinForwardFraction;
+    if (context.is_backward) {
+      // A backward pass cancels most terms down to their truncation errors, and needs a small one only for its adjoint.
+      const Reals fractions = partial_sums * kMinBackwardFraction;
+      const Reals limits =
+          kMaxBackwardCutoffMultiple * std::max(context.truncation.cutoff, context.truncation.branch_cutoff) / factors;
+      minima = fractions < limits ? fractions : limits;
+      is_raised &= (rotated.get_magnitudes() < minima) & (rotated.columns[kAdjointColumn] != 0);
+    } else {
+      // Neither the cutoff nor the coefficient bounds the raise: later gates may scale the tangent by any factor, and
+      // may cancel the coefficient. A cutoff at the rounding error loses nothing.
+      is_raised &= get_absolute(tangents) < (context.clears_residues ? Reals{} : minima);
+    }
     return is_raised ? (tangents < 0 ? -minima : minima) : tangents;
   }
 
@@ -266,9 +298,11 @@ class alignas(kCacheLineBytes) PairBatch {
     for (uint32_t column = 0; column < kLayout.get_column_count(); ++column) {
       update.stored.columns[column] += gates.sines * partners.columns[column] / new_factors;
     }
-    if constexpr (kLayout.has_gradient)
-      update.stored.columns[kTangentColumn] =
-          limit_cancellation(terms.stored, probed, update.stored, new_factors, context);
+    if constexpr (kLayout.has_gradient) {
+      if (!context.has_exact_tangents)
+        update.stored.columns[kTangentColumn] =
+            limit_cancellation(terms.stored, probed, update.stored, new_factors, context);
+    }
     if (clears_residues) [[unlikely]] {
       for (uint32_t column = 0; column < kLayout.get_column_count(); ++column) {
         Reals& stored = update.stored.columns[column];
@@ -281,18 +315,6 @@ class alignas(kCacheLineBytes) PairBatch {
     update.skipped_norms = (terms.stored.get_norms() - terms.coefficients.get_norms()) -
                            (update.stored.get_norms() - update.coefficients.get_norms());
     return update;
-  }
-
-  // Returns the terms' adjoints times their partners' coefficients, negated where `signs` has its sign bit.
-  // Rounding to fixed point is symmetric, so negating the result equals negating the product.
-  static PAULIMESH_INLINE Words get_derivatives(const Terms& terms, const Terms& partners, Words signs) {
-    if constexpr (!kLayout.has_gradient) {
-      return Words{};
-    } else {
-      const Reals products =
-          terms.coefficients.columns[kAdjointColumn] * partners.coefficients.columns[kCoefficientColumn];
-      return convert_to_fixed_point(Reals(Words(products) ^ signs));
-    }
   }
 
   static PAULIMESH_INLINE Words get_signatures(const Columns& values) {
@@ -318,7 +340,8 @@ class alignas(kCacheLineBytes) PairBatch {
   Array<double> cosines_;
   Array<double> probes_;
   Array<uint64_t> signs_;
-  Array<FixedPoint> derivatives_;
+  Array<int64_t> derivative_integers_;
+  Array<FixedPoint> derivative_fractions_;
 };
 
 }  // namespace paulimesh::PAULIMESH_TARGET

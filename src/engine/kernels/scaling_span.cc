@@ -4,11 +4,14 @@
 #include <cmath>
 #include <map>
 
+#include "compiler/round_profile.h"
+
 namespace paulimesh {
 namespace {
 
-// Bounds stored values, and their squares, far below overflow. One round has at most 256.
-constexpr Attenuation kMaxScalingSpanAttenuation = 400 * kAttenuationUnit;
+// A scaling span ends beyond this, since orbit rounds keep the deferred cosines before a group in single precision. A
+// group adds at most kMaxGroupAttenuation, which bounds stored values, and their squares, far below overflow.
+constexpr Attenuation kMaxScalingSpanAttenuation = 100 * kAttenuationUnit;
 // Stored values overstate coefficients by their lazy cosines, so that more terms look large enough to branch. A scaling
 // span ends once a single mode has this attenuation. With large angles every round is therefore scaled at once.
 constexpr Attenuation kMaxModeAttenuation = kAttenuationUnit / 24;
@@ -165,6 +168,21 @@ bool has_room_for_group(const ScalingSpan& scaling_span, std::span<const RoundRe
   return false;
 }
 
+// Whether a gate of the round group with which `rounds` starts changes a term's attenuation by more than
+// kMaxNeighborAttenuation. `mode_attenuations` has the attenuation of each mode in the scaling span so far.
+bool has_large_attenuation_change(std::span<const RoundReference> rounds,
+                                  std::span<const Attenuation> mode_attenuations) {
+  for (const RoundReference& reference : rounds) {
+    for (const CompiledGate& gate : reference.round->gates) {
+      Attenuation bound = 0;
+      for (const Mode mode : gate.generator) bound += mode_attenuations[mode];
+      if (bound > kMaxNeighborAttenuation * kAttenuationUnit) return true;
+    }
+    if (!reference.continues_group) break;
+  }
+  return false;
+}
+
 // Adds rounds to `scaling_span` until one of its limits is reached.
 void select_rounds(ScalingSpan& scaling_span, std::span<const RoundReference> rounds, bool is_inverse,
                    const KeyFormat& format, Algebra algebra) {
@@ -174,9 +192,12 @@ void select_rounds(ScalingSpan& scaling_span, std::span<const RoundReference> ro
   for (const RoundReference& reference : rounds) {
     // The cosines of a part of a round group are not symmetric, so a scaling span has whole groups.
     const bool starts_group = !std::exchange(continues_group, reference.continues_group);
-    if (starts_group && continues_group && !scaling_span.rounds.empty() &&
-        !has_room_for_group(scaling_span, {&reference, rounds.data() + rounds.size()}))
-      return;
+    if (starts_group && !scaling_span.rounds.empty()) {
+      const std::span later_rounds(&reference, rounds.data() + rounds.size());
+      if (!has_room_for_group(scaling_span, later_rounds) ||
+          has_large_attenuation_change(later_rounds, mode_attenuations))
+        return;
+    }
     RoundTable round = list_gates(reference, is_inverse, format);
     for (const GateTable& gate : round.gates) {
       total_attenuation += gate.constants.attenuation;
@@ -184,9 +205,6 @@ void select_rounds(ScalingSpan& scaling_span, std::span<const RoundReference> ro
                                 [&](uint32_t mode) { mode_attenuations[mode] += gate.constants.attenuation; });
     }
     round.first_word = scaling_span.all_rounds.word_count;
-    if (starts_group && (total_attenuation > kMaxScalingSpanAttenuation ||
-                         round.first_word + round.word_count > kMaxScalingSpanWordCount))
-      return;
     round.earlier_rounds = scaling_span.all_rounds;
     add_attenuation_words(scaling_span, round);
     scaling_span.gate_count += round.gates.size();
@@ -195,6 +213,7 @@ void select_rounds(ScalingSpan& scaling_span, std::span<const RoundReference> ro
     }
     scaling_span.rounds.push_back(std::move(round));
     if (continues_group) continue;
+    if (total_attenuation > kMaxScalingSpanAttenuation) return;
     if (*std::max_element(mode_attenuations.begin(), mode_attenuations.end()) > kMaxModeAttenuation) return;
   }
 }

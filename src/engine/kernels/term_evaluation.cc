@@ -21,7 +21,7 @@ double add_expectations(const TermEvaluation& evaluation, double coefficient, ui
   const auto stabilizer_order = static_cast<int>(order / orbit_size);
   for (size_t state = 0; state < values.size(); ++state)
     workspace.sums[state] +=
-        convert_to_fixed_point(values[state] / stabilizer_order * evaluation.value_scale * coefficient);
+        convert_to_wide_fixed_point(values[state] / stabilizer_order * evaluation.value_scale * coefficient);
   // The adjoint is the value in the mean of the state's images, so it is symmetric like the coefficient.
   return evaluation.adjoint_state ? values[*evaluation.adjoint_state] * evaluation.value_scale / order : 0;
 }

@@ -2,6 +2,7 @@
 
 #include "compiler/streamed_orbits.h"
 #include "engine/orbits/string_mapper.h"
+#include "engine/state/schedule.h"
 #include "engine/terms/term_record.h"
 
 namespace paulimesh {
@@ -19,7 +20,8 @@ WorkerOperator::WorkerOperator(const Program& program, const EngineOptions& opti
                  : nullptr),
       conserved_terms(program.conserved_terms),
       budget(budget),
-      round_path_(program.round_path) {
+      round_path_(program.round_path),
+      has_exact_tangents_(has_forward_mode_gradient(program)) {
   clear_terms();
   set_thread_count(options.thread_count);
 }
@@ -111,6 +113,7 @@ RoundContext WorkerOperator::make_round_context(const ScalingSpan& scaling_span,
           .clears_residues = clears_residues(truncation),
           .algebra = algebra,
           .is_backward = is_backward,
+          .has_exact_tangents = has_exact_tangents_,
           .routing = nullptr,
           .weights = round.weight_basis != nullptr ? &get_weight_table(*round.weight_basis) : nullptr};
 }

@@ -64,6 +64,7 @@ struct WorkerOperator {
 
  private:
   RoundPath round_path_;
+  bool has_exact_tangents_;
   const Basis* weight_basis_ = nullptr;
   std::optional<WeightTable> weight_table_;  // Of weight_basis_.
 };

@@ -3,17 +3,49 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <array>
 #include <cmath>
 #include <unordered_set>
 
 #include "compiler/streamed_orbits.h"
 #include "engine/state/result_codec.h"
 #include "engine/state/run_errors.h"
+#include "engine/state/truncation_rule.h"
 
 namespace paulimesh {
 
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(NormBalance, term_count, stored_term_count, growth, retained_norm,
-                                                skipped_norm, dropped_norm, damped_norm, truncated_l1, truncated_l2)
+// A norm is stored modulo 2^64, and the multiples of 2^64 that this lacks under another name, unless they are 0.
+constexpr auto kStoredNorms = std::to_array<std::pair<const char*, WideFixedPoint NormBalance::*>>(
+    {{"retained_norm", &NormBalance::retained_norm},
+     {"skipped_norm", &NormBalance::skipped_norm},
+     {"dropped_norm", &NormBalance::dropped_norm},
+     {"damped_norm", &NormBalance::damped_norm}});
+
+void to_json(nlohmann::json& document, const NormBalance& balance) {
+  document = {{"term_count", balance.term_count},
+              {"stored_term_count", balance.stored_term_count},
+              {"growth", balance.growth},
+              {"truncated_l1", balance.truncated_l1},
+              {"truncated_l2", balance.truncated_l2}};
+  for (const auto& [name, member] : kStoredNorms) {
+    const auto low_word = static_cast<FixedPoint>(balance.*member);
+    document[name] = low_word;
+    if (const auto carry = static_cast<int64_t>((balance.*member - widen_fixed_point(low_word)) >> 64); carry != 0)
+      document[fmt::format("{}_carry", name)] = carry;
+  }
+}
+
+void from_json(const nlohmann::json& document, NormBalance& balance) {
+  balance.term_count = document.value("term_count", uint64_t{0});
+  balance.stored_term_count = document.value("stored_term_count", balance.term_count);
+  balance.growth = document.value("growth", 1.0);
+  balance.truncated_l1 = document.value("truncated_l1", 0.0);
+  balance.truncated_l2 = document.value("truncated_l2", 0.0);
+  for (const auto& [name, member] : kStoredNorms) {
+    balance.*member = widen_fixed_point(document.value(name, FixedPoint{0})) +
+                      (WideFixedPoint{document.value(fmt::format("{}_carry", name), int64_t{0})} << 64);
+  }
+}
 
 // Calls `visit` with the stored name and the value of each field of a RunState but the result.
 template <typename State, typename Visitor>
@@ -28,12 +60,14 @@ void visit_stored_fields(State& state, const Visitor& visit) {
 void to_json(nlohmann::json& document, const RunState& state) {
   visit_stored_fields(state, [&](const char* name, const auto& value) { document[name] = value; });
   if (!state.pending_corrections.empty()) document["pending_corrections"] = state.pending_corrections;
+  if (state.frame_hash) document["frame_hash"] = *state.frame_hash;
   document["result"] = pack_run_result(state.result);
 }
 
 void from_json(const nlohmann::json& document, RunState& state) {
   visit_stored_fields(state, [&](const char* name, auto& value) { document.at(name).get_to(value); });
   if (document.contains("pending_corrections")) document.at("pending_corrections").get_to(state.pending_corrections);
+  if (document.contains("frame_hash")) state.frame_hash = document.at("frame_hash").get<uint64_t>();
   state.result = unpack_run_result(document.at("result"));
 }
 
@@ -64,10 +98,35 @@ bool has_noise(const Program& program) {
   });
 }
 
+// The squared norms that a scaling span truncates.
+struct TruncatedNorms {
+  WideFixedPoint skipped_norm;
+  WideFixedPoint dropped_norm;
+  uint64_t dropped_count;
+};
+
+// Orbit rounds define the skipped norm as what the rotations lose, so its sum with the other norms is right whatever
+// they compute. But no rotation may gain norm beyond rounding errors, and the rounding of addends gains less than
+// earlier rounds have skipped; see OrbitRoundRunner::is_rounding_due.
+void check_norm_gain(const NormBalance& balance, const StepTotals& totals, double gained_norm, double tolerance,
+                     bool has_rounded_addends) {
+  // The ratios of deferred cosines have up to 8 bits less than a double.
+  tolerance = 0x1p8 * tolerance + 4 * kFixedPointUnit * static_cast<double>(balance.term_count + totals.swept_count);
+  if (has_rounded_addends) tolerance += std::max(convert_to_double(balance.skipped_norm), 0.0);
+  if (!(gained_norm <= tolerance)) {
+    throw AccountingError(
+        fmt::format("the rotations raised the squared norm by {}; the tolerance is {}", gained_norm, tolerance));
+  }
+}
+
 }  // namespace
 
+bool NormBalance::exceeds_fixed_point(WideFixedPoint span_damped_norm) const {
+  return convert_to_double(std::max(retained_norm, retained_norm - span_damped_norm)) >= 2;
+}
+
 void NormBalance::add_totals(const StepTotals& totals, uint32_t gate_count, const Truncation& truncation,
-                             const Program& program) {
+                             const Program& program, const WideNorms& wide_norms) {
   if (totals.sent_count != totals.served_count) {
     throw AccountingError(
         fmt::format("{} branches were sent and {} were received", totals.sent_count, totals.served_count));
@@ -76,10 +135,26 @@ void NormBalance::add_totals(const StepTotals& totals, uint32_t gate_count, cons
       totals.retained_count != expected) {
     throw AccountingError(fmt::format("the operator has {} terms; expected {}", totals.retained_count, expected));
   }
+  const WideFixedPoint undamped_norm = retained_norm - wide_norms.damped_norm;
+  const double max_norm = convert_to_double(std::max(retained_norm, undamped_norm));
+  if (max_norm > kMaxScaledNorm) {
+    throw InvalidInput(
+        fmt::format("truncation: the cutoff is too large; under amplitude damping, the truncated operator's norm has "
+                    "grown to over {} times the observable's 1-norm",
+                    std::sqrt(kMaxScaledNorm)));
+  }
+  const WideFixedPoint new_norm = wide_norms.retained_norm.value_or(widen_fixed_point(totals.retained_norm));
   // Each gate changes the norm by a few roundings, and each branch adds a few conversions to fixed point.
-  const double rounding_error = 0x1p-49 * (gate_count + 4) * convert_to_double(retained_norm);
-  const double defect = convert_to_double(totals.retained_norm + totals.skipped_norm + totals.dropped_norm +
-                                          totals.damped_norm - retained_norm);
+  const double rounding_error = 0x1p-49 * (gate_count + 4) * max_norm;
+  // Beyond these bounds convert_to_fixed_point or a sum overflows, so the truncated norm is known only as a remainder.
+  const bool has_truncated_norms =
+      !wide_norms.retained_norm || (max_norm < 0x1p20 && convert_to_double(undamped_norm - new_norm) < 2);
+  const TruncatedNorms truncated = has_truncated_norms
+                                       ? TruncatedNorms{widen_fixed_point(totals.skipped_norm),
+                                                        widen_fixed_point(totals.dropped_norm), totals.dropped_count}
+                                       : TruncatedNorms{0, std::max<WideFixedPoint>(undamped_norm - new_norm, 0),
+                                                        totals.dropped_count + totals.max_skipped_count};
+  const double defect = convert_to_double(new_norm + truncated.skipped_norm + truncated.dropped_norm - undamped_norm);
   const double conversion_count = 4.0 * (has_streamed_orbits(program) ? program.symmetry.get_order() : 1) *
                                   static_cast<double>(totals.branch_count + 1);
   const double tolerance = rounding_error + conversion_count * kFixedPointUnit;
@@ -88,27 +163,29 @@ void NormBalance::add_totals(const StepTotals& totals, uint32_t gate_count, cons
         fmt::format("the retained and truncated squared norms differ from the previous norm by {}; the tolerance is {}",
                     defect, tolerance));
   }
+  check_norm_gain(*this, totals, -convert_to_double(truncated.skipped_norm), tolerance,
+                  program.round_path == RoundPath::kOrbitRounds && term_count >= kMinRoundedTermCount);
 
   // By the Cauchy-Schwarz inequality, n magnitudes with squared norm s sum to at most sqrt(n s).
   const auto bound_l1 = [](uint64_t count, double norm) {
     const auto addend_count = static_cast<double>(count);
     return std::sqrt(addend_count * (std::max(norm, 0.0) + addend_count * kFixedPointUnit)) * (1 + 0x1p-40);
   };
-  truncated_l1 += bound_l1(totals.dropped_count, convert_to_double(totals.dropped_norm));
+  truncated_l1 += bound_l1(truncated.dropped_count, convert_to_double(truncated.dropped_norm));
   // Without a branch cutoff no branch is skipped, and that sum is only rounding error.
   if (truncation.branch_cutoff > 0) {
-    const double bound = bound_l1(totals.max_skipped_count, convert_to_double(totals.skipped_norm) + tolerance);
+    const double bound = bound_l1(totals.max_skipped_count, convert_to_double(truncated.skipped_norm) + tolerance);
     // A coefficient can grow within a round group, so a branch that the group skips may exceed the branch cutoff.
     truncated_l1 += program.round_path == RoundPath::kSingleRounds
                         ? std::min(bound, static_cast<double>(totals.max_skipped_count) * truncation.branch_cutoff)
                         : bound;
-    skipped_norm += totals.skipped_norm;
+    skipped_norm += truncated.skipped_norm;
   }
   term_count = totals.retained_count;
   stored_term_count = totals.stored_count;
-  retained_norm = totals.retained_norm;
-  dropped_norm += totals.dropped_norm;
-  damped_norm += totals.damped_norm;
+  retained_norm = new_norm;
+  dropped_norm += truncated.dropped_norm;
+  damped_norm += wide_norms.damped_norm;
 }
 
 double NormBalance::get_truncated_norm() const {
@@ -138,10 +215,7 @@ RunState decode_run_state(std::string_view text, uint32_t arithmetic_version) {
             fmt::format("the checkpoint has {} {}; expected {}", field, document.at(field).dump(), expected));
       }
     }
-    auto state = document.get<RunState>();
-    if (!document.at("ledger").contains("stored_term_count"))
-      state.balance.stored_term_count = state.balance.term_count;
-    return state;
+    return document.get<RunState>();
   } catch (const nlohmann::json::exception& error) {
     throw std::runtime_error(fmt::format("the checkpoint's state is invalid: {}", error.what()));
   }

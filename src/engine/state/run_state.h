@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
 #include <string>
 #include <string_view>
 
@@ -10,21 +11,34 @@
 
 namespace paulimesh {
 
+// Amplitude damping can raise the squared norm of a truncated operator, which starts below 1. A run that exceeds this
+// has diverged.
+inline constexpr double kMaxScaledNorm = 0x1p48;
+
+// The squared norms of a scaling span that may exceed the range of those in StepTotals.
+struct WideNorms {
+  WideFixedPoint damped_norm = 0;
+  std::optional<WideFixedPoint> retained_norm;  // Required if NormBalance::exceeds_fixed_point holds.
+};
+
 // The squared norms of the scaled operator in one forward or backward pass, and their check.
 struct NormBalance {
   uint64_t term_count = 0;
   uint64_t stored_term_count = 0;
   double growth = 1;  // The factor by which the last step changed `term_count`.
-  FixedPoint retained_norm = 0;
-  FixedPoint skipped_norm = 0;
-  FixedPoint dropped_norm = 0;
-  FixedPoint damped_norm = 0;
+  WideFixedPoint retained_norm = 0;
+  WideFixedPoint skipped_norm = 0;
+  WideFixedPoint dropped_norm = 0;
+  WideFixedPoint damped_norm = 0;
   double truncated_l1 = 0;
   double truncated_l2 = 0;  // As in ErrorScales.
 
+  // Whether the norms of StepTotals may have wrapped around in a scaling span that damps `span_damped_norm`.
+  [[nodiscard]] bool exceeds_fixed_point(WideFixedPoint span_damped_norm) const;
   // Adds the totals of all workers for a scaling span of `gate_count` gates. Throws AccountingError if terms, records
-  // or norm are missing or in excess. `truncation` is scaled.
-  void add_totals(const StepTotals& totals, uint32_t gate_count, const Truncation& truncation, const Program& program);
+  // or norm are missing or in excess, and InvalidInput beyond kMaxScaledNorm. `truncation` is scaled.
+  void add_totals(const StepTotals& totals, uint32_t gate_count, const Truncation& truncation, const Program& program,
+                  const WideNorms& wide_norms = {});
   [[nodiscard]] double get_truncated_norm() const;
   [[nodiscard]] StepRecord make_record(uint64_t layer, double scale) const;
 };
@@ -33,8 +47,9 @@ struct NormBalance {
 struct RunState {
   uint64_t step_index = 0;
   double identity_coefficient = 0;
+  std::optional<uint64_t> frame_hash;  // Set in a checkpoint, from arithmetic 5 on; see compute_frame_hash.
   NormBalance balance;
-  std::vector<double> partial_gradient;  // Of the present backward pass.
+  std::vector<double> partial_gradient;  // Of the present backward pass, or [parameter][state] in forward mode.
   // [state][lag], for the repetitions that are not complete. Empty if no further correction is computed.
   std::vector<std::vector<double>> pending_corrections;
   RunResult result;
@@ -47,8 +62,8 @@ RunState decode_run_state(std::string_view text, uint32_t arithmetic_version);
 
 // The powers of two that keep a program's fixed-point sums in range.
 struct ProgramScales {
-  double operator_scale = 1;  // Makes the squared norm at most 1 throughout the run.
-  double value_scale = 1;     // Makes expectation values of the scaled operator at most 1.
+  double operator_scale = 1;  // Makes the exact operator's squared norm at most 1 throughout the run.
+  double value_scale = 1;     // Makes expectation values of the exact scaled operator at most 1.
 };
 ProgramScales choose_scales(const Program& program);
 

@@ -37,6 +37,12 @@ TEST_F(NormBalanceTest, RejectsMissingNorm) {
   EXPECT_THROW(add_totals(), AccountingError);
 }
 
+TEST_F(NormBalanceTest, RejectsAGainThatTheSkippedNormBalances) {
+  totals_.retained_norm += convert_to_fixed_point(0.125 + 0x1p-30);
+  totals_.skipped_norm = convert_to_fixed_point(-0x1p-30);
+  EXPECT_THROW(add_totals(), AccountingError);
+}
+
 TEST_F(NormBalanceTest, RejectsAMissingTerm) {
   --totals_.retained_count;
   EXPECT_THROW(add_totals(), AccountingError);

@@ -16,7 +16,6 @@ struct StepTotals {
   FixedPoint skipped_norm = 0;
   // Strings that were not created, and stored terms that were removed.
   FixedPoint dropped_norm = 0;
-  FixedPoint damped_norm = 0;
   uint64_t max_skipped_count = 0;  // An upper bound on the number of branches in skipped_norm.
   uint64_t dropped_count = 0;      // The number of nonzero addends of dropped_norm.
   uint64_t created_count = 0;
@@ -55,7 +54,7 @@ struct StepTotals {
     stored_count += kept_count;
   }
 
-  static constexpr size_t kFieldCount = 24;
+  static constexpr size_t kFieldCount = 23;
   using Fields = std::array<uint64_t, kFieldCount>;
 
   StepTotals& operator+=(const StepTotals& other) {

@@ -19,6 +19,9 @@ inline constexpr double kNoCutoff = -1;
 inline constexpr double kMaxResidueRatio = 0x1p-16;
 inline constexpr double kMaxResidue = 0x1p-46;
 
+// A smaller operator sends too few bytes to gain from AddendRounding. This belongs to kArithmeticVersion.
+inline constexpr uint64_t kMinRoundedTermCount = 1 << 21;
+
 // A macro, because the kernels define the rule for their vectors under their own instruction set. There, find_greater
 // and therefore each test returns one bit for each element.
 // NOLINTBEGIN(bugprone-macro-parentheses): the argument is a type.

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "engine/orbits/string_mapper.h"
+#include "engine/state/schedule.h"
 #include "engine/terms/chunk_codec.h"
 #include "engine/terms/term_record.h"
 
@@ -33,6 +34,9 @@ struct alignas(kCacheLineBytes) ThreadChunk {
   std::string packed;
 };
 struct alignas(kCacheLineBytes) ThreadDigest : std::array<uint64_t, 2> {};
+struct alignas(kCacheLineBytes) ThreadNorm {
+  WideFixedPoint value = 0;
+};
 
 // Each half of the digest is a sum of hashes, so it changes with any bit of any term.
 void add_to_digest(uint64_t key_hash, double coefficient, std::array<uint64_t, 2>& digest) {
@@ -40,6 +44,11 @@ void add_to_digest(uint64_t key_hash, double coefficient, std::array<uint64_t, 2
   const uint64_t first = mix_bits(key_hash + mix_bits(bits));
   digest[0] += first;
   digest[1] += mix_bits(first ^ key_hash);
+}
+
+template <typename Range>
+void add_words(uint64_t& hash, const Range& words) {
+  for (const uint64_t word : words) hash = mix_bits(hash + 1) ^ word;
 }
 
 // Returns the chunk size. Chunks of the smallest size fit the memory that a worker withholds from its budget for each
@@ -121,7 +130,48 @@ void import_chunks(WorkerOperator& state, const std::function<std::optional<std:
   });
 }
 
-std::string compute_operator_digest(WorkerOperator& state, const BucketedTerms* buckets) {
+const Basis& get_stored_basis(const Program& program, uint64_t step_index) {
+  if (step_index == 0) return *program.initial_basis;
+  const ScheduledStep last_step = get_scheduled_step(program, step_index - 1);
+  // The number of the program's steps that are applied and not inverted.
+  const size_t applied_count = last_step.program_step + (last_step.is_backward ? 0 : 1);
+  return applied_count == 0 ? *program.initial_basis : *program.steps[applied_count - 1].basis;
+}
+
+std::optional<uint64_t> compute_frame_hash(const Program& program, uint64_t step_index, double scale) {
+  if (program.arithmetic_version < 5) return std::nullopt;
+  const Basis& basis = get_stored_basis(program, step_index);
+  uint64_t hash = std::bit_cast<uint64_t>(scale) + static_cast<uint64_t>(basis.algebra);
+  for (const PauliString& mode : basis.modes) {
+    add_words(hash, mode.x);
+    add_words(hash, mode.z);
+    add_words(hash, std::array{mode.phase});
+  }
+  for (const ModePermutation& element : program.symmetry.elements) add_words(hash, element.images);
+  return mix_bits(hash);
+}
+
+WideFixedPoint compute_squared_norm(WorkerOperator& state, const BucketedTerms* buckets) {
+  const TermStore& store = state.table->get_store();
+  std::vector<ThreadNorm> thread_norms(state.pool.get_thread_count());
+  const auto add_term = [&](const PackedKey& /*key*/, const double* columns, uint32_t thread_index) {
+    thread_norms[thread_index].value +=
+        convert_to_wide_fixed_point(columns[kCoefficientColumn] * columns[kCoefficientColumn]);
+  };
+  const auto add_block = [&](TermId block, uint32_t thread_index) {
+    store.visit_block(block, [&](TermId id) { add_term({}, store.get_columns(id), thread_index); });
+  };
+  buckets != nullptr ? buckets->visit_terms(add_term) : state.table->visit_blocks(add_block);
+  WideFixedPoint norm = 0;
+  for (const ThreadNorm& thread_norm : thread_norms) norm += thread_norm.value;
+  std::vector<uint64_t> words(kWideWordCount);
+  split_into_words(norm, words.data());
+  state.workers.sum_words(words);
+  return join_words(words.data());
+}
+
+std::string compute_operator_digest(WorkerOperator& state, const BucketedTerms* buckets, const SymmetryGroup& symmetry,
+                                    std::optional<uint64_t> frame_hash) {
   const TermStore& store = state.table->get_store();
   std::vector<ThreadDigest> thread_digests(state.pool.get_thread_count());
   const auto add_term = [&](const PackedKey& key, const double* columns, uint32_t thread_index) {
@@ -142,6 +192,13 @@ std::string compute_operator_digest(WorkerOperator& state, const BucketedTerms* 
   buckets != nullptr ? buckets->visit_terms(add_term) : state.table->visit_blocks(add_block);
   if (state.workers.get_rank() == 0) {
     add_to_digest(0, state.identity_coefficient, thread_digests[0]);
+    if (frame_hash) {
+      for (const ModePermutation& element : symmetry.elements) {
+        add_words(*frame_hash, element.is_negated);
+        add_words(*frame_hash, std::array{element.negates_observable});
+      }
+      add_to_digest(mix_bits(*frame_hash), 1, thread_digests[0]);
+    }
     LongKeyWords long_words;
     for (const CompiledTerm& term : state.conserved_terms)
       add_term(state.format.pack_modes(term.modes, long_words.data()), &term.coefficient, 0);

@@ -16,8 +16,19 @@ void export_chunks(WorkerOperator& state, const BucketedTerms* buckets,
                    const std::function<void(std::string_view chunk)>& write_chunk);
 void import_chunks(WorkerOperator& state, const std::function<std::optional<std::string>()>& read_chunk);
 
+// Returns the basis of the stored terms before the run's step `step_index`.
+const Basis& get_stored_basis(const Program& program, uint64_t step_index);
+// Returns a hash of what gives the stored terms their meaning before the run's step `step_index`: the basis, the
+// scale and the symmetry. The symmetry's signs are omitted, since an extended job may have equivalent ones. Returns
+// nothing before arithmetic 5, whose digests and checkpoints lack it.
+std::optional<uint64_t> compute_frame_hash(const Program& program, uint64_t step_index, double scale);
+
 // Collective. Returns 128 bits in hexadecimal that do not depend on the order or the location of the terms.
-std::string compute_operator_digest(WorkerOperator& state, const BucketedTerms* buckets);
+std::string compute_operator_digest(WorkerOperator& state, const BucketedTerms* buckets, const SymmetryGroup& symmetry,
+                                    std::optional<uint64_t> frame_hash);
+
+// Collective. Returns the squared norm of an operator without orbits.
+WideFixedPoint compute_squared_norm(WorkerOperator& state, const BucketedTerms* buckets);
 
 // Visits the terms as Pauli strings under `basis`, with their coefficients divided by `scale`.
 void visit_pauli_terms(const WorkerOperator& state, const BucketedTerms* buckets, const Basis& basis, double scale,

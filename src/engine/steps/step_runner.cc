@@ -63,13 +63,17 @@ StepRunner::StepRunner(const Program& program, const EngineOptions& options, con
 void StepRunner::load_observable(uint32_t rank) {
   executor_->clear_terms();
   terms_.identity_coefficient = program_.identity_coefficient * scales_.operator_scale;
-  run_.balance = {.term_count = program_.observable.size()};
+  run_.balance = {};
   std::optional<StringMapper> mapper;
   if (terms_.orbits) mapper.emplace(*terms_.orbits);
   LongKeyWords long_words;
   for (const CompiledTerm& term : program_.observable) {
     const std::array<double, kMaxColumnCount> columns = {term.coefficient * scales_.operator_scale};
-    run_.balance.retained_norm += convert_to_fixed_point(columns[kCoefficientColumn] * columns[kCoefficientColumn]);
+    // The scale can make a subnormal coefficient 0, which stands for an absent term.
+    if (columns[kCoefficientColumn] == 0) continue;
+    ++run_.balance.term_count;
+    run_.balance.retained_norm +=
+        convert_to_wide_fixed_point(columns[kCoefficientColumn] * columns[kCoefficientColumn]);
     const Representative representative =
         mapper ? mapper->find_representative(term.modes) : Representative{{term.modes}};
     if (!std::ranges::equal(representative.modes, term.modes)) continue;
@@ -99,7 +103,9 @@ void StepRunner::run_step() {
   if (!run_.pending_corrections.empty()) executor_->restore_table();
   corrector_.end_step(step);
   if (step.ends_pass && !step.is_backward && step.state_index == 0)
-    run_.result.operator_digest = compute_operator_digest(terms_, get_bucketed_terms());
+    run_.result.operator_digest =
+        compute_operator_digest(terms_, get_bucketed_terms(), program_.symmetry,
+                                compute_frame_hash(program_, run_.step_index + 1, scales_.operator_scale));
   run_.balance.growth = static_cast<double>(run_.balance.term_count) / std::max(1.0, initial_term_count);
   terms_.pool.set_expects_short_tasks(false);
   ++run_.step_index;
@@ -108,6 +114,7 @@ void StepRunner::run_step() {
 const Evaluator* StepRunner::prepare_evaluator(const ScheduledStep& step) {
   const GrowthStep& growth_step = program_.steps[step.program_step];
   if (step.is_backward || !growth_step.ends_repetition) return nullptr;
+  if (step.state_index > 0 && !step.ends_pass) return nullptr;
   if (evaluator_ && &evaluator_->get_basis() == growth_step.basis.get()) return &*evaluator_;
   return &evaluator_.emplace(*growth_step.basis, program_, terms_.orbits.get());
 }
@@ -121,9 +128,9 @@ StepDescription StepRunner::describe_step(const ScheduledStep& step) {
                               .branch_count = run_.statistics.branch_count,
                               .term_count = run_.balance.term_count};
   if (step.ends_pass) {
-    if (program_.gradient) description.adjoint_state = step.state_index;
+    if (has_backward_passes(program_)) description.adjoint_state = step.state_index;
     // The backward pass starts by inverting the last round.
-    if (program_.gradient && !step.is_backward && !description.operations.empty())
+    if (has_backward_passes(program_) && !step.is_backward && !description.operations.empty())
       description.next_round = std::get_if<Round>(&description.operations.back());
   } else if (const auto& next = *program_.steps[step.program_step + (step.is_backward ? -1 : 1)].operations;
              !next.empty()) {
@@ -147,7 +154,7 @@ void StepRunner::apply_operations(const ScheduledStep& step) {
     }
     // A step that does not end in a round ends in a scaling span without rounds, whose scaling pass is the sweep.
     ScalingSpan& scaling_span = scaling_spans_.get_scaling_span(operations, position, step.is_backward);
-    if (program_.gradient) assign_probes(scaling_span, step.program_step, step.is_backward);
+    if (program_.gradient) assign_probes(scaling_span, step);
     run_rounds(scaling_span, step, position);
     position += scaling_span.rounds.size();
     apply_deferred_scaling(scaling_span, step, position);
@@ -190,17 +197,20 @@ void StepRunner::apply_deferred_scaling(const ScalingSpan& scaling_span, const S
   const GrowthStep& growth_step = program_.steps[step.program_step];
   const bool ends_step = end_position == growth_step.operations->size();
   const bool evaluates = ends_step && prepare_evaluator(step) != nullptr;
-  const bool sets_adjoint = evaluates && step.ends_pass && program_.gradient;
-  const ScalingContext context{.table = *terms_.table,
-                               .scaling_span = scaling_span,
-                               .cutoff = terms_.get_scaling_cutoff(ends_step, step.is_backward),
-                               .evaluator = evaluates ? &*evaluator_ : nullptr,
-                               .value_scale = scales_.value_scale,
-                               .adjoint_state = sets_adjoint ? std::optional(step.state_index) : std::nullopt,
-                               .orbits = terms_.orbits.get(),
-                               .keeps_adjoints = !ends_step};
+  const bool sets_adjoint = evaluates && step.ends_pass && has_backward_passes(program_);
+  const bool has_forward_mode = has_forward_mode_gradient(program_);
+  const ScalingContext context{
+      .table = *terms_.table,
+      .scaling_span = scaling_span,
+      .cutoff = terms_.get_scaling_cutoff(ends_step, step.is_backward),
+      .evaluator = evaluates ? &*evaluator_ : nullptr,
+      .value_scale = scales_.value_scale,
+      .adjoint_state = sets_adjoint ? std::optional(step.state_index) : std::nullopt,
+      .orbits = terms_.orbits.get(),
+      .keeps_adjoints = !ends_step,
+      .evaluated_column = has_forward_mode && step.state_index > 0 ? kTangentColumn : kCoefficientColumn};
   const ScalingKey key{growth_step.operations.get(), end_position, evaluates ? growth_step.basis.get() : nullptr};
-  const std::vector<FixedPoint> sums = scale_terms(context, key, !(ends_step && step.ends_pass));
+  const std::vector<WideFixedPoint> sums = scale_terms(context, key, !(ends_step && step.ends_pass));
 
   const auto unscale_sum = [&](size_t index) { return convert_to_double(sums[index]) / scales_.value_scale; };
   RunResult& result = run_.result;
@@ -211,6 +221,8 @@ void StepRunner::apply_deferred_scaling(const ScalingSpan& scaling_span, const S
     result.steps.push_back(run_.balance.make_record(growth_step.end_layer, scales_.operator_scale));
     add_conserved_terms(program_.conserved_terms, *context.evaluator, result);
   }
+  if (has_forward_mode && ends_step && step.ends_pass)
+    record_forward_derivatives(step, sums, *scaling_span.probe_settings);
   if (!step.is_backward) return;
   std::vector<double>& gradient = run_.partial_gradient;
   gradient.resize(program_.parameter_count);
@@ -227,6 +239,21 @@ void StepRunner::apply_deferred_scaling(const ScalingSpan& scaling_span, const S
   if (ends_step && step.ends_pass) result.gradients.push_back(std::exchange(gradient, {}));
 }
 
+void StepRunner::record_forward_derivatives(const ScheduledStep& step, std::span<const WideFixedPoint> sums,
+                                            const ProbeSettings& settings) {
+  std::vector<double>& derivatives = run_.partial_gradient;
+  const size_t state_count = program_.initial_states.size();
+  for (size_t state = 0; step.state_index > 0 && state < state_count; ++state) {
+    derivatives.push_back(convert_to_double(sums[state]) / scales_.value_scale /
+                          settings.tangent_scales[step.state_index - 1] / scales_.operator_scale);
+  }
+  if (step.state_index < program_.parameter_count) return;
+  run_.result.gradients.resize(state_count);
+  for (size_t index = 0; index < derivatives.size(); ++index)
+    run_.result.gradients[index % state_count].push_back(derivatives[index]);
+  derivatives.clear();
+}
+
 void StepRunner::verify_terms() {
   step_start_time_ = std::chrono::steady_clock::now();
   const ScalingSpan scaling_span = build_scaling_span({}, false, terms_.format, terms_.algebra);
@@ -240,20 +267,23 @@ void StepRunner::verify_terms() {
   progress_.worker_busy_seconds.assign(terms_.workers.get_size(), 0);
 }
 
-std::vector<FixedPoint> StepRunner::scale_terms(const ScalingContext& context, const std::optional<ScalingKey>& key,
-                                                bool precedes_rounds) {
+std::vector<WideFixedPoint> StepRunner::scale_terms(const ScalingContext& context, const std::optional<ScalingKey>& key,
+                                                    bool precedes_rounds) {
   executor_->scale_terms(context, key);
 
-  // One reduction carries the sums, each worker's term count and busy time, and the totals.
+  // One reduction carries the sums, the damped norm, each worker's term count and busy time, and the totals.
   WorkerGroup& workers = terms_.workers;
-  const size_t sum_count = terms_.workspaces.front().sums.size();
+  std::vector<WideFixedPoint> sums(terms_.workspaces.front().sums.size() + 1);
+  const size_t sum_count = kWideWordCount * sums.size();  // In words.
   const size_t worker_count = workers.get_size();
   std::vector<uint64_t> words(sum_count + 2 * worker_count);
   StepTotals totals{.wire_bytes = workers.take_sent_bytes(), .memory_bytes = terms_.budget.get_peak_bytes()};
   for (Workspace& workspace : terms_.workspaces) {
     totals += std::exchange(workspace.totals, {});
-    for (size_t index = 0; index < sum_count; ++index) words[index] += workspace.sums[index];
+    for (size_t index = 0; index + 1 < sums.size(); ++index) sums[index] += workspace.sums[index];
+    sums.back() += std::exchange(workspace.damped_norm, 0);
   }
+  for (size_t index = 0; index < sums.size(); ++index) split_into_words(sums[index], &words[kWideWordCount * index]);
   executor_->report_resources(totals);
   step_waiting_seconds_ += workers.take_waiting_seconds();
   const std::chrono::duration<double> elapsed = std::chrono::steady_clock::now() - step_start_time_;
@@ -269,7 +299,12 @@ std::vector<FixedPoint> StepRunner::scale_terms(const ScalingContext& context, c
   StepTotals::Fields total_fields;
   std::copy_n(&words[sum_count + 2 * worker_count], total_fields.size(), total_fields.begin());
   const auto total = std::bit_cast<StepTotals>(total_fields);
-  run_.balance.add_totals(total, context.scaling_span.gate_count, terms_.truncation, program_);
+  for (size_t index = 0; index < sums.size(); ++index) sums[index] = join_words(&words[kWideWordCount * index]);
+  WideNorms wide_norms{.damped_norm = sums.back(), .retained_norm = {}};
+  sums.pop_back();
+  if (run_.balance.exceeds_fixed_point(wide_norms.damped_norm))
+    wide_norms.retained_norm = compute_squared_norm(terms_, get_bucketed_terms());
+  run_.balance.add_totals(total, context.scaling_span.gate_count, terms_.truncation, program_, wide_norms);
   executor_->finish_span(total, precedes_rounds && context.cutoff != kNoCutoff);
   progress_.cache_bytes = executor_->get_cache_bytes();
   progress_.has_spare_memory = total.spare_memory_count == worker_count;
@@ -281,8 +316,7 @@ std::vector<FixedPoint> StepRunner::scale_terms(const ScalingContext& context, c
     progress_.worker_busy_seconds[rank] = std::bit_cast<double>(words[sum_count + worker_count + rank]);
   }
   record_statistics(total);
-  words.resize(sum_count);
-  return words;
+  return sums;
 }
 
 void StepRunner::record_statistics(const StepTotals& totals) {

@@ -43,10 +43,13 @@ class StepRunner {
   // `position` counts the operations of the step before the scaling span.
   void run_rounds(const ScalingSpan& scaling_span, const ScheduledStep& step, size_t position);
   // Returns the totals of Workspace::sums.
-  std::vector<FixedPoint> scale_terms(const ScalingContext& context, const std::optional<ScalingKey>& key,
-                                      bool precedes_rounds);
+  std::vector<WideFixedPoint> scale_terms(const ScalingContext& context, const std::optional<ScalingKey>& key,
+                                          bool precedes_rounds);
   // `end_position` counts the operations of the step that are applied.
   void apply_deferred_scaling(const ScalingSpan& scaling_span, const ScheduledStep& step, size_t end_position);
+  // `sums` are the values of the tangent at the end of a pass of a forward-mode gradient.
+  void record_forward_derivatives(const ScheduledStep& step, std::span<const WideFixedPoint> sums,
+                                  const ProbeSettings& settings);
   void record_statistics(const StepTotals& totals);
   void check_partition_capacity();
   std::vector<uint64_t> count_partition_terms();

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <bit>
 #include <cstdint>
 
@@ -31,6 +32,31 @@ inline double convert_to_double(FixedPoint value) {
            std::bit_cast<uint64_t>(kLowOffset);                                           \
   }
 PAULIMESH_DEFINE_CONVERT_TO_FIXED_POINT(double, FixedPoint)
+
+// For sums whose total may exceed the range of FixedPoint. It has the same unit, and a range of +-2^66.
+using WideFixedPoint = __int128_t;
+
+inline double convert_to_double(WideFixedPoint value) { return static_cast<double>(value) * kFixedPointUnit; }
+// `value` is within +-4.
+inline WideFixedPoint widen_fixed_point(FixedPoint value) { return static_cast<int64_t>(value); }
+
+// Rounds like convert_to_fixed_point, and saturates at +-2^56.
+inline WideFixedPoint convert_to_wide_fixed_point(double value) {
+  if (value > -2 && value < 2) [[likely]]
+    return widen_fixed_point(convert_to_fixed_point(value));
+  return static_cast<WideFixedPoint>(std::max(-0x1p56, std::min(0x1p56, value)) / kFixedPointUnit);
+}
+
+// A WideFixedPoint is summed over the workers as three words, of which the lower two leave room for the carries.
+inline constexpr int kWideWordCount = 3;
+inline void split_into_words(WideFixedPoint value, uint64_t* words) {
+  words[0] = static_cast<uint32_t>(value);
+  words[1] = static_cast<uint32_t>(value >> 32);
+  words[2] = static_cast<uint64_t>(value >> 64);
+}
+inline WideFixedPoint join_words(const uint64_t* words) {
+  return static_cast<WideFixedPoint>(words[0] + (__uint128_t{words[1]} << 32) + (__uint128_t{words[2]} << 64));
+}
 
 struct GateConstants {
   double sine = 0;

@@ -10,6 +10,7 @@
 
 #include "engine/support/buffer.h"
 #include "engine/terms/key_format.h"
+#include "pauli/mode_products.h"
 
 namespace paulimesh {
 
@@ -19,19 +20,6 @@ using AlignedVector = std::vector<T, boost::alignment::aligned_allocator<T, kCac
 // A stride that the kernels' vector widths divide.
 inline uint32_t choose_stride(uint32_t word_count) {
   return word_count <= 8 ? std::bit_ceil(std::max(word_count, 2U)) : (word_count + 7) / 8 * 8;
-}
-
-template <typename Visitor>
-void visit_anticommuting_modes(const ModeList& generator, Algebra algebra, uint32_t mode_count, const Visitor& visit) {
-  if (algebra == Algebra::kPauli) {
-    for (const Mode mode : generator) visit(mode ^ 1);
-  } else if (generator.size() % 2 == 0) {
-    for (const Mode mode : generator) visit(mode);
-  } else {
-    for (uint32_t mode = 0; mode < mode_count; ++mode) {
-      if (!std::binary_search(generator.begin(), generator.end(), mode)) visit(mode);
-    }
-  }
 }
 
 // A function of keys that is linear over GF(2): its value is the XOR of one row for each part of the key.

@@ -12,13 +12,10 @@ constexpr uint64_t kBytesPerTarget = 96;
 }  // namespace
 
 void WideSum::sum_over_workers(WorkerGroup& workers) {
-  // Limbs of 32 bits leave room for the carries.
-  std::vector<uint64_t> limbs(4);
-  for (size_t index = 0; index < limbs.size(); ++index) limbs[index] = static_cast<uint32_t>(units_ >> (32 * index));
-  workers.sum_words(limbs);
-  units_ = 0;
-  for (size_t index = 0; index < limbs.size(); ++index)
-    units_ += static_cast<__uint128_t>(limbs[index]) << (32 * index);
+  std::vector<uint64_t> words(kWideWordCount);
+  split_into_words(static_cast<__int128_t>(units_), words.data());
+  workers.sum_words(words);
+  units_ = join_words(words.data());
 }
 
 BranchMerger::BranchMerger(WorkerOperator& state)
@@ -76,7 +73,7 @@ void BranchMerger::collect_branch(const PackedKey& key, double value, uint32_t t
     if (can_create || !target.is_new) return target.sum.add_value(value);
   }
   totals.drop_coefficient(value);
-  totals.damped_norm -= convert_to_fixed_point(value * value);
+  state_.workspaces[thread_index].damped_norm -= convert_to_wide_fixed_point(value * value);
 }
 
 void BranchMerger::add_sums_to_coefficients() {
@@ -86,8 +83,8 @@ void BranchMerger::add_sums_to_coefficients() {
     for (const auto& [id, target] : std::exchange(shards_[index].targets, {})) {
       double& coefficient = table.get_store().get_columns(id)[kCoefficientColumn];
       const double previous = std::exchange(coefficient, coefficient + target.sum.get_value());
-      state_.workspaces[thread_index].totals.damped_norm +=
-          convert_to_fixed_point(previous * previous) - convert_to_fixed_point(coefficient * coefficient);
+      state_.workspaces[thread_index].damped_norm +=
+          convert_to_wide_fixed_point(previous * previous) - convert_to_wide_fixed_point(coefficient * coefficient);
       table.update_magnitude_bucket(id);
     }
   });

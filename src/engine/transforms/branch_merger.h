@@ -11,12 +11,13 @@
 
 namespace paulimesh {
 
-// A sum of values of magnitude below 128, in units of 2^-120. It does not depend on the order of the addends.
+// A sum in units of 2^-80, which does not depend on the order of the addends. Its range of 2^47 exceeds the 1-norm of
+// any operator within kMaxScaledNorm.
 class WideSum {
  public:
-  void add_value(double value) { units_ += static_cast<__uint128_t>(static_cast<__int128_t>(value * 0x1p120)); }
+  void add_value(double value) { units_ += static_cast<__uint128_t>(static_cast<__int128_t>(value * 0x1p80)); }
   void add_sum(const WideSum& other) { units_ += other.units_; }
-  [[nodiscard]] double get_value() const { return static_cast<double>(static_cast<__int128_t>(units_)) * 0x1p-120; }
+  [[nodiscard]] double get_value() const { return static_cast<double>(static_cast<__int128_t>(units_)) * 0x1p-80; }
   // Collective. Replaces the sum with the total over all workers.
   void sum_over_workers(WorkerGroup& workers);
 

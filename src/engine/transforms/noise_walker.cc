@@ -37,9 +37,9 @@ NoiseWalker::NoiseWalker(WorkerOperator& state, const NoiseTable& noise, std::sp
 
 void NoiseWalker::sum_truncated_branches(double norm, uint64_t count) {
   StepTotals& totals = workspace_.totals;
-  const FixedPoint dropped_norm = convert_to_fixed_point(norm);
-  totals.dropped_norm += dropped_norm;
-  totals.damped_norm -= dropped_norm;
+  const WideFixedPoint dropped_norm = convert_to_wide_fixed_point(norm);
+  totals.dropped_norm += static_cast<FixedPoint>(dropped_norm);
+  workspace_.damped_norm -= dropped_norm;
   totals.dropped_count += count;
 }
 
@@ -114,8 +114,8 @@ void NoiseWalker::apply_channels(TermId block) {
     } else {
       coefficient = apply_byte_effects(mask, previous);
     }
-    workspace_.totals.damped_norm +=
-        convert_to_fixed_point(previous * previous) - convert_to_fixed_point(coefficient * coefficient);
+    workspace_.damped_norm +=
+        convert_to_wide_fixed_point(previous * previous) - convert_to_wide_fixed_point(coefficient * coefficient);
     table.update_magnitude_bucket(id);
     if (pending_count_ != 0) walk_pending_branches();
   });

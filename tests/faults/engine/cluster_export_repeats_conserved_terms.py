@@ -1,4 +1,4 @@
-# Bug 48: open
+# Bug 48: fixed
 """`paulimesh export ID` writes the conserved terms of the observable once for each slice of the saved operator.
 
 The job is a Hubbard quench of the mean double occupancy on three workers. Its single-Z terms are conserved as a sum, so

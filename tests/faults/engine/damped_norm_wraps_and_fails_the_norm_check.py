@@ -1,4 +1,4 @@
-# Bug 62: open
+# Bug 62: fixed
 """With amplitude damping, the squared norm of a truncated operator wraps around and fails an internal check.
 
 A central spin dephases through 70 ZZ rotations of 0.06 at cutoff 1e-3, and the bath is reset before each of two

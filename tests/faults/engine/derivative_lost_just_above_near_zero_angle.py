@@ -1,4 +1,4 @@
-# Bug 58: open
+# Bug 58: fixed
 """A derivative as large as the observable is returned as 0 for angles slightly above 2^-7, on one qubit.
 
 The probe of a gate falls from 1/8 to 1/512 at the angle 2^-7 = 0.0078. A single rx(a) with the observable 0.1 Y at

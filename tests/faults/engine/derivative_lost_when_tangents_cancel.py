@@ -1,4 +1,4 @@
-# Bug 59: open
+# Bug 59: fixed
 """A derivative of over 10,000 times the cutoff is returned as exactly 0 at some points of a sweep.
 
 The circuit has six rotations on three qubits, of which rx(a) and rx(-b) cancel at a = b. The pseudorandom tangents of

@@ -1,4 +1,4 @@
-# Bug 54: open
+# Bug 54: fixed
 """`operator_digest` ignores the Clifford frame and the power-of-two scale, so different final operators share a digest.
 
 Each variant of a two-qubit job exports another operator: negated, moved to the other qubit, or doubled. All have the

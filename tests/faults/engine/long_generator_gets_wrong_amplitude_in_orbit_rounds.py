@@ -1,4 +1,4 @@
-# Bug 61: open
+# Bug 61: fixed
 """A rotation about a long Pauli string gets a wrong amplitude, or none, in orbit rounds.
 
 The circuit is weak hopping on the first 600 qubits, exp(-i 0.3 X...X / 2), and rz(0.238) on every qubit. The observable

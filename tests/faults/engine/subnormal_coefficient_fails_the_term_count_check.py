@@ -1,4 +1,4 @@
-# Bug 64: open
+# Bug 64: fixed
 """An observable term whose scaled coefficient underflows to 0 fails the job with an internal accounting error.
 
 The observable is the sum of exp(-q) Z_q on an XY chain of 800 sites, which includes the coefficient 5e-324. The engine

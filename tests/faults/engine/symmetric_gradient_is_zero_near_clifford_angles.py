@@ -1,4 +1,4 @@
-# Bug 57: open
+# Bug 57: fixed
 """With symmetry orbits, a derivative of -1 is returned as 0 at about 1% of the points near a Clifford angle.
 
 The job is one step of a 2x2 Hubbard model, differentiated by the hopping t, for 1,000 values of t from 1e-8 to 1e-5.

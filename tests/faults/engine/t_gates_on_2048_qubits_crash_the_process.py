@@ -1,4 +1,4 @@
-# Bug 63: open
+# Bug 63: fixed
 """A layer of T gates on 2,048 qubits crashes the process with SIGSEGV if a term anticommutes with all of them.
 
 The observable is X...X + Z5, and weak hopping precedes the T gates, so that the compiler selects orbit rounds. The

@@ -1,4 +1,4 @@
-# Bug 62: open
+# Bug 62: fixed
 """A truncated operator's value beyond 4 to 8 times the observable's 1-norm is reported modulo the fixed-point range.
 
 A central spin dephases through 104 ZZ rotations of 0.06, at cutoff 1e-3. The truncated operator, as exported, has the

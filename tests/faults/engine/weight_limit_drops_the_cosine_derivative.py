@@ -1,4 +1,4 @@
-# Bug 60: open
+# Bug 60: fixed
 """With a weight limit, a blocked branch contributes nothing to its gate's derivative, although its cosine is applied.
 
 For rzz(a) with the observable X0, the state |++>, cutoff 0 and `max_weight` 1, the reported value is cos(a), which is

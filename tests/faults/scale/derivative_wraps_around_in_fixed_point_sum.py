@@ -1,4 +1,4 @@
-# Bug 62: open
+# Bug 62: fixed
 """A derivative of a truncated operator beyond the fixed-point range is reported modulo 16, although its value is in
 range.
 

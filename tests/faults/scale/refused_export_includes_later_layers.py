@@ -1,4 +1,4 @@
-# Bug 52: open
+# Bug 52: fixed
 """The export of a refused job is not the operator at the refusal's layer: it includes rotations of layers not yet
 applied.
 

@@ -1,0 +1,109 @@
+#include <cmath>
+#include <numbers>
+
+#include <gtest/gtest.h>
+
+#include "circuit/job_file/job_reader.h"
+#include "reference/expectations.h"
+#include "reference/random_jobs.h"
+#include "reference/state_vector.h"
+#include "reference/thread_cluster.h"
+
+// A probe depends on the bits of its angle, so each point of a sweep draws other probes.
+namespace paulimesh {
+namespace {
+
+TEST(GradientSweepTest, DerivativeIsResolvedAtEveryAngle) {
+  Job job = make_empty_job(1, {{{{0, Pauli::kY}}, 0.1}});
+  job.circuit.layers = {{make_rotation({{0, Pauli::kX}}, 0, {{0, 1}})}};
+  job.gradient = true;
+  job.parameter_names = {"a"};
+  set_cutoffs(job, 1e-3, 1e-3);
+  for (double offset = 1e-4; offset < 0.7 && !HasFailure(); offset *= 1.05) {
+    for (const double angle : {offset, -offset, std::numbers::pi + offset}) {
+      job.parameter_points = {{angle}};
+      EXPECT_NEAR(run_program(compile_job_as_default(job)).gradients[0][0], -0.1 * std::cos(angle), 1e-3) << angle;
+    }
+  }
+}
+
+// The tangents of two rotations about X can cancel. Their coefficient cancels with the second or at a third rotation,
+// and five further rotations then scale the derivatives by 1e-3.
+TEST(GradientSweepTest, TangentsThatCancelLoseNoDerivative) {
+  const SparsePauli x_string = {{0, Pauli::kX}};
+  const Gate separator = make_rotation({{0, Pauli::kZ}}, 0, {{2, 1}});
+  for (const double third_angle : {0.0, 0.7}) {
+    Job job = make_empty_job(4, {{{{0, Pauli::kZ}}, 1}});
+    job.initial_states = {"+++0"};
+    for (uint32_t qubit = 3; qubit > 0; --qubit) {
+      if (qubit < 3) job.circuit.layers.push_back({make_rotation({{qubit, Pauli::kX}}, 0.24)});
+      job.circuit.layers.push_back({make_rotation({{qubit - 1, Pauli::kZ}, {qubit, Pauli::kZ}}, 0.24)});
+    }
+    job.circuit.layers.push_back({make_rotation(x_string, -third_angle), separator,
+                                  make_rotation(x_string, 0, {{0, 1}}), separator,
+                                  make_rotation(x_string, 0, {{1, 1}})});
+    job.gradient = true;
+    job.parameter_names = {"a", "b", "c"};
+    set_cutoffs(job, 1e-6, 1e-6);
+    for (int index = 0; index < 300 && !HasFailure(); ++index) {
+      const double angle = 0.3 + 1e-3 * index;
+      job.parameter_points = {{angle, third_angle - angle, 0}};
+      const auto expected = compute_exact_gradients(job);
+      ASSERT_GT(std::abs(expected[0][0]), 7e-4);
+      expect_tables_near(run_program(compile_job_as_default(job)).gradients, expected, 1e-5);
+    }
+  }
+}
+
+TEST(GradientSweepTest, SymmetricGatesWithOppositeAnglesLoseNoDerivative) {
+  Job job =
+      parse_job(R"({"model": {"type": "hubbard", "size": [2, 2], "hopping": {"parameter": "t"}, "interaction": 0.4,
+      "time_step": 1, "steps": 1, "occupations": {"orbitals": {"up": [[1, [0, 1], 0, 0]], "down": [[1, 0, 0, 0]]}}},
+      "observable": {"quantity": "density", "site": 0, "spin": "up"}, "truncation": {"cutoff": 1e-3},
+      "parameters": [{"t": 0}], "gradient": true})",
+                "job");
+  for (int index = 1; index <= 400 && !HasFailure(); ++index) {
+    job.parameter_points = {{index * 1e-8}};
+    const auto program = compile_job_as_default(job);
+    ASSERT_GT(program->symmetry.get_order(), 1);
+    EXPECT_NEAR(run_program(program).gradients[0][0], -1, 0.01) << index;
+  }
+}
+
+TEST(GradientSweepTest, GradientWithAWeightLimitIsThatOfTheValue) {
+  constexpr double kStep = 1e-5;
+  RandomJobOptions options;
+  options.qubit_count = 5;
+  options.max_factor_count = 2;
+  options.parameter_count = 4;
+  options.repeat = 3;
+  for (uint64_t seed = 0; seed < 20 && !HasFailure(); ++seed) {
+    SCOPED_TRACE(::testing::Message() << "seed " << seed);
+    options.clifford_fraction = seed % 2 == 0 ? 0 : 0.3;
+    Job job = make_random_job(options, seed);
+    job.truncations[0].limits.max_weight = 2 + seed % 3 / 2;
+    const auto program = compile_job_as_default(job);
+    const RunResult result = run_program(program);
+    ThreadCluster first_cluster(program, {});
+    first_cluster.advance_steps(2 * program->steps.size() + 1);
+    const SavedOperator saved = first_cluster.save_operator();
+    expect_identical_results(ThreadCluster(program, make_cluster_options(3, 2), &saved).finish_run(), result);
+    for (uint32_t parameter = 0; parameter < options.parameter_count; ++parameter) {
+      const auto compute_values = [&](double offset) {
+        Job shifted_job = job;
+        shifted_job.gradient = false;
+        shifted_job.parameter_points[0][parameter] += offset;
+        return run_program(compile_job_as_default(shifted_job)).values;
+      };
+      const auto upper_values = compute_values(kStep);
+      const auto lower_values = compute_values(-kStep);
+      for (size_t state = 0; state < options.state_count; ++state) {
+        EXPECT_NEAR(result.gradients[state][parameter],
+                    (upper_values[state].back() - lower_values[state].back()) / (2 * kStep), 1e-6);
+      }
+    }
+  }
+}
+
+}  // namespace
+}  // namespace paulimesh
