@@ -19,7 +19,7 @@ from paulimesh.errors import JobCancelledError, NonlinearParameterError
 from paulimesh.execution import ClusterSource, submit
 from paulimesh.job_builder import (
     EVOLUTION_PRECISION_FRACTION,
-    MIN_EVOLUTION_TOLERANCE,
+    bound_observable_norm,
     convert_parameter_points,
     pause_garbage_collection,
 )
@@ -31,6 +31,8 @@ from paulimesh.result import Point
 
 # The power of the observable's scale to which each field is proportional.
 METADATA_DEGREES = {"truncated_norm_squared": 2, "truncated_l1": 1, "retained_fraction": 0, "term_count": 0}
+MAX_JOB_POINT_COUNT = 100_000
+MAX_NAME_BYTES = 256
 
 
 @dataclass
@@ -41,6 +43,7 @@ class Batch:
     observable_indices: list[int]
     point_indices: list[int]
     observable_scales: list[float]  # The job has each observable divided by its scale.
+    evolution_errors: list[float]  # For each observable of the job, a bound on the error from exponentials.
 
     def select_points(self, points: list[Point]) -> list[Point]:
         """Return the points of the job's first cutoff. The other cutoffs only serve its error bars."""
@@ -86,11 +89,14 @@ class Estimator(BaseEstimatorV2):  # type: ignore[misc]
         )
 
     @pause_garbage_collection()
-    def _build_job(self, circuit: Any, precision: float) -> dict[str, Any]:
-        tolerance = max(self._cutoff or EVOLUTION_PRECISION_FRACTION * precision, MIN_EVOLUTION_TOLERANCE)
-        entries = convert_circuit(circuit, allows_measurements=True, evolution_tolerance=tolerance)
+    def _build_job(self, circuit: Any, precision: float, norm: float) -> tuple[dict[str, Any], float]:
+        """Return the job without observables, and the error of a value from exponentials, relative to `norm`."""
+        value_error = EVOLUTION_PRECISION_FRACTION * min(filter(None, (self._cutoff, precision)), default=0.0)
+        tolerance = value_error / (2 * (norm or 1))
+        entries, error = convert_circuit(circuit, allows_measurements=True, evolution_tolerance=tolerance)
         _, gates = split_initial_resets(entries)
-        return {"qubits": circuit.num_qubits, "circuit": {"gates": gates}, "initial_states": ["0" * circuit.num_qubits]}
+        job = {"qubits": circuit.num_qubits, "circuit": {"gates": gates}, "initial_states": ["0" * circuit.num_qubits]}
+        return job, 2 * error if value_error else 0.0
 
     def _build_truncation(self, observables: list[dict[str, Any]], precision: float) -> dict[str, Any]:
         if precision and self._cutoff == 0 and "branch_cutoff" not in self._truncation:
@@ -108,21 +114,25 @@ class Estimator(BaseEstimatorV2):  # type: ignore[misc]
         scales = [normalize_small_observable(observable["terms"], self._cutoff) for observable in observables]
         names = [parameter.name for parameter in pub.circuit.parameters]
         points = pub.parameter_values.as_array(pub.circuit.parameters).reshape(pub.parameter_values.size, len(names))
+        norms = [bound_observable_norm(observable["terms"]) for observable in observables]
+        build_job = partial(self._build_job, precision=pub.precision, norm=max(norms, default=0.0))
         try:
-            template = self._build_job(pub.circuit, pub.precision)
+            is_named = all(name.isprintable() and len(name.encode()) <= MAX_NAME_BYTES for name in names)
+            template = build_job(pub.circuit) if is_named else None
         except NonlinearParameterError:
             template = None
         for point_indices, observable_indices in group_observables(pub).items():
             selection = {"observables": [observables[index] for index in observable_indices]}
             selection |= self._build_truncation(selection["observables"], pub.precision)
             selected_scales = [scales[index] for index in observable_indices]
-            if template is None:
-                for index in point_indices:
-                    job = self._build_job(pub.circuit.assign_parameters(points[index]), pub.precision)
-                    yield Batch(job | selection, observable_indices, [index], selected_scales)
-            else:
-                parameters = {"parameters": convert_parameter_points(points[list(point_indices)], names)}
-                yield Batch(template | selection | parameters, observable_indices, list(point_indices), selected_scales)
+            batch_size = 1 if template is None else MAX_JOB_POINT_COUNT
+            for start in range(0, len(point_indices), batch_size):
+                indices = list(point_indices[start : start + batch_size])
+                job, error = template or build_job(pub.circuit.assign_parameters(points[indices[0]]))
+                if template is not None:
+                    job = job | {"parameters": convert_parameter_points(points[indices], names)}
+                errors = [error * norms[index] for index in observable_indices]
+                yield Batch(job | selection, observable_indices, indices, selected_scales, errors)
 
 
 def find_largest_magnitude(terms: list[dict[str, Any]]) -> float:
@@ -161,17 +171,21 @@ def group_observables(pub: EstimatorPub) -> dict[tuple[int, ...], list[int]]:
     return groups
 
 
-def build_pub_result(pub: EstimatorPub, points: Mapping[tuple[int, int], tuple[Point, float]]) -> PubResult:
+def build_pub_result(pub: EstimatorPub, points: Mapping[tuple[int, int], tuple[Point, float, float]]) -> PubResult:
+    """`points` has the point, the observable's scale and the error from exponentials for each pair of indices."""
     elements = [points[pair] for pair in list_index_pairs(pub)]
-    pairs = [[scale * (number or 0.0) for number in get_last_value(point)] for point, scale in elements]
+    pairs = []
+    for point, scale, evolution_error in elements:
+        value, error = get_last_value(point)
+        pairs.append([scale * value, scale * ((error or 0.0) + evolution_error)])
     values, stds = np.reshape(np.transpose(pairs), (2, *pub.shape))
     if pub.precision and np.any(stds > pub.precision):
         message = f"an error bar exceeds the precision {pub.precision:g}; see `stds`"
         warnings.warn(message, AccuracyWarning, stacklevel=2)
     metadata = {
-        name: np.array([point.steps[name][-1] * (scale**degree if degree else 1) for point, scale in elements]).reshape(
-            pub.shape
-        )
+        name: np.array(
+            [point.steps[name][-1] * (scale**degree if degree else 1) for point, scale, _ in elements]
+        ).reshape(pub.shape)
         for name, degree in METADATA_DEGREES.items()
     }
     return PubResult(
@@ -217,13 +231,14 @@ class EstimatorJob(PrimitiveJob):  # type: ignore[misc]
             if not self._is_local:
                 handles = iter(list(handles))
             for pub, batches in pubs:
-                points: dict[tuple[int, int], tuple[Point, float]] = {}
+                points: dict[tuple[int, int], tuple[Point, float, float]] = {}
                 for batch in batches:
                     handle = next(handles)
                     pairs = [(first, second) for first in batch.observable_indices for second in batch.point_indices]
                     scales = [scale for scale in batch.observable_scales for _ in batch.point_indices]
+                    errors = [error for error in batch.evolution_errors for _ in batch.point_indices]
                     selected_points = batch.select_points(handle.result().points)
-                    points.update(zip(pairs, zip(selected_points, scales, strict=True), strict=True))
+                    points.update(zip(pairs, zip(selected_points, scales, errors, strict=True), strict=True))
                     with self._lock:
                         self._active_handles.discard(handle)
                 results.append(build_pub_result(pub, points))

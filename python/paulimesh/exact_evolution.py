@@ -21,6 +21,8 @@ Rotation = tuple[str, Sequence[int], Any]
 # rounded up from the largest values for random Hamiltonians (journal/openqasm-and-estimator.md).
 ERROR_CONSTANTS = {2: 0.25, 4: 1e-2, 6: 1e-4, 8: 1e-7}
 MAX_ROTATION_COUNT = 2_000_000
+# The best accuracy of one exponential. Further steps would add as much rounding error as they remove.
+MIN_EVOLUTION_TOLERANCE = 1e-11
 
 
 def has_default_synthesis(gate: PauliEvolutionGate) -> bool:
@@ -28,23 +30,28 @@ def has_default_synthesis(gate: PauliEvolutionGate) -> bool:
     return type(gate.synthesis) is LieTrotter and vars(gate.synthesis) == vars(LieTrotter())
 
 
-def decompose_evolution(gate: PauliEvolutionGate, tolerance: float) -> Iterator[Rotation]:
-    """Yield rotations in circuit order whose product is exp(-i time operator), to about `tolerance` in norm."""
+def decompose_evolution(gate: PauliEvolutionGate, tolerance: float) -> tuple[list[Rotation], bool]:
+    """Return rotations in circuit order whose product is exp(-i time operator), and whether they approximate it.
+
+    The error in norm is then about `tolerance`.
+    """
     parts = gate.operator if isinstance(gate.operator, list) else [gate.operator]
     total = sum(map(SparseObservable, parts[1:]), SparseObservable(parts[0]))
     operator = SparsePauliOp.from_sparse_observable(expand_projectors(total)).simplify(atol=0, rtol=0)
     anticommutation = build_anticommutation_matrix(operator)
     rates = anticommutation @ np.abs(operator.coeffs)
-    for letters, qubits, coefficient in operator[rates == 0].to_sparse_list():
-        yield letters, qubits, gate.time * (2 * coefficient.real)
+    rotations = [
+        (letters, qubits, gate.time * (2 * coefficient.real))
+        for letters, qubits, coefficient in operator[rates == 0].to_sparse_list()
+    ]
     if not rates.any():
-        return
+        return rotations, False
     if getattr(gate.time, "parameters", None):
         raise NonlinearParameterError(
             "the exponential of a PauliEvolutionGate whose terms do not commute needs a bound time. Bind "
             f"{gate.time}, or pass circuit.decompose() for the gate's product formula"
         )
-    yield from apply_product_formula(operator[rates != 0], float(gate.time), rates.max(), tolerance)
+    return [*rotations, *apply_product_formula(operator[rates != 0], float(gate.time), rates.max(), tolerance)], True
 
 
 def build_anticommutation_matrix(operator: SparsePauliOp) -> Any:

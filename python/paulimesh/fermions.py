@@ -1,7 +1,10 @@
 """Lists the terms of OpenFermion's and ffsim's operators in the notation of the job format."""
 
+import copy
 from collections.abc import Iterable
 from typing import Any
+
+import numpy as np
 
 from paulimesh.errors import InvalidInputError
 
@@ -9,8 +12,9 @@ Terms = Iterable[tuple[str, complex]]
 
 MODE_ORDERS = ("interleaved", "blocked")
 SPIN_LETTERS = "ud"
-# OpenFermion's sums drop coefficients below 1e-8. This exact factor lowers that threshold to 1e-14.
-CONVERSION_SCALE = 2.0**20
+# OpenFermion's sums drop coefficients below 1e-8. This exact factor lowers that threshold to 1e-128, and keeps
+# the largest coefficient of the job format finite.
+CONVERSION_SCALE = 2.0**400
 
 
 def convert_to_fermion_operator(operator: Any) -> Any:
@@ -19,6 +23,14 @@ def convert_to_fermion_operator(operator: Any) -> Any:
 
     if isinstance(operator, FermionOperator):
         return operator
+    # OpenFermion multiplies tensors in place, which fails for integers and overflows for single precision.
+    operator = copy.copy(operator)
+    if hasattr(operator, "n_body_tensors"):
+        operator.n_body_tensors = {
+            key: np.asarray(tensor, np.complex128)[()] for key, tensor in operator.n_body_tensors.items()
+        }
+    elif hasattr(operator, "one_body"):
+        operator.one_body = operator.one_body.astype(np.complex128)
     try:
         return get_fermion_operator(operator * CONVERSION_SCALE) / CONVERSION_SCALE
     except TypeError as error:
@@ -73,15 +85,17 @@ def list_ffsim_terms(operator: Any, qubit_count: int, has_spin: bool) -> Terms:
     """ffsim's own Jordan-Wigner transformation has all modes of spin alpha (up) first, as a model does."""
     import ffsim  # type: ignore[import-not-found, unused-ignore]
 
+    # Qubits beyond the operator's own are ancillas. A `FermionOperator` does not state its orbital count.
+    orbital_count = qubit_count // 2 if has_spin else getattr(operator, "norb", qubit_count // 2)
     if not isinstance(operator, ffsim.FermionOperator):
         operator = ffsim.fermion_operator(operator)
 
     def format_mode(spin: bool, orbital: int) -> str:
-        if orbital >= qubit_count // 2:
+        if orbital >= orbital_count:
             raise InvalidInputError(
-                f"orbital {orbital} is out of range; the job has {qubit_count // 2} with two spins each"
+                f"orbital {orbital} is out of range; the job has {orbital_count} with two spins each"
             )
-        return f"{orbital}{SPIN_LETTERS[spin]}" if has_spin else str(orbital + spin * (qubit_count // 2))
+        return f"{orbital}{SPIN_LETTERS[spin]}" if has_spin else str(orbital + spin * orbital_count)
 
     return [
         (" ".join([format_mode(spin, orbital) + "^" * action for action, spin, orbital in factors]), value)

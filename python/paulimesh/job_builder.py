@@ -2,6 +2,7 @@
 
 import gc
 import json
+import math
 from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from contextlib import contextmanager
 from dataclasses import dataclass, field
@@ -13,15 +14,13 @@ from numpy.typing import ArrayLike
 
 from paulimesh.command import Command, encode_json
 from paulimesh.errors import InvalidInputError
-from paulimesh.observables import convert_observable, count_observable_qubits, get_library_names
+from paulimesh.observables import IDENTITY, convert_observable, count_observable_qubits, get_library_names
 from paulimesh.resets import ResetEntry, split_initial_resets
 
 ParameterValues = ArrayLike | Mapping[Any, float] | Sequence[Mapping[Any, float]]
 InitialStates = str | Mapping[str, Any] | Sequence[str | Mapping[str, Any]]
 
-# The accuracy of an exponential at cutoff 0. Further steps would add as much rounding error as they remove.
-MIN_EVOLUTION_TOLERANCE = 1e-11
-# The accuracy of an exponential relative to a requested tolerance, whose remainder is left for truncation.
+# The error that exponentials may add to a value, relative to the tolerance or cutoff of a job with error bars.
 EVOLUTION_PRECISION_FRACTION = 1e-3
 
 
@@ -92,15 +91,15 @@ def build_job(
         **format_observables(observable, observables, partial(convert_observable, qubit_count=qubit_count)),
     }
     settings = add_truncation_fields(fields, cutoff, tolerance, truncation)
-    evolution_tolerance = choose_evolution_tolerance(job | settings, repeat)
-    job["circuit"]["gates"] = convert_blocks(circuit, evolution_tolerance, allows_measurements=True)
+    evolution_tolerance = choose_evolution_tolerance(job | settings) / (1 if prepare is None else 2)
+    step_tolerance = evolution_tolerance / max(1, get_minimum(repeat))
+    job["circuit"]["gates"] = convert_blocks(circuit, step_tolerance, allows_measurements=get_minimum(repeat) <= 1)
     if output_steps is not None:
         job["circuit"]["output_steps"] = list(output_steps)
     if prepare is not None:
         job["prepare"] = {"gates": convert_blocks(prepare, evolution_tolerance, allows_measurements=False)}
     if parameters is not None:
-        names = list(dict.fromkeys(preparation.parameter_names + step.parameter_names))
-        job["parameters"] = convert_parameter_points(parameters, names)
+        job["parameters"] = convert_parameter_points(parameters, order_parameter_names(preparation, step))
     return job | settings
 
 
@@ -113,20 +112,29 @@ def convert_to_json(value: Any) -> Any:
     return json.loads(encode_json({"value": value}))["value"]
 
 
-def choose_evolution_tolerance(job: Mapping[str, Any], repeat: int) -> float:
-    """Return the accuracy of one exponential. Invalid settings are left for the engine to report."""
+def get_minimum(values: Any) -> float:
+    """Invalid settings give 0, and are left for the engine to report."""
+    return min((value for value in np.ravel(values).tolist() if isinstance(value, int | float)), default=0.0)
 
-    def get_minimum(values: Any) -> float:
-        return min((value for value in np.ravel(values).tolist() if isinstance(value, int | float)), default=0.0)
 
-    if "accuracy" not in job:
-        return max(MIN_EVOLUTION_TOLERANCE, get_minimum(job["truncation"]["cutoff"]))
+def bound_observable_norm(observable: Any) -> float:
+    """Return the 1-norm of a list of terms, which bounds its operator norm, or infinity for a model's quantity."""
+    if not isinstance(observable, list):
+        return math.inf
+    coefficients = [term["coefficient"] for term in observable if term.get("pauli") != IDENTITY]
+    return float(sum(abs(complex(*value) if isinstance(value, list) else value) for value in coefficients))
+
+
+def choose_evolution_tolerance(job: Mapping[str, Any]) -> float:
+    """Return the error in norm that all exponentials of a job may have together. A value changes by twice as much."""
+    if "accuracy" in job:
+        value_error = EVOLUTION_PRECISION_FRACTION * get_minimum(job["accuracy"].get("tolerance"))
+    else:
+        cutoffs = job["truncation"]["cutoff"]
+        value_error = get_minimum(cutoffs) * (EVOLUTION_PRECISION_FRACTION if np.size(cutoffs) > 1 else 1)
     observables = job.get("observables", [{"terms": job.get("observable")}])
-    terms = [term for entry in observables if isinstance(entry.get("terms"), list) for term in entry["terms"]]
-    coefficients = [term["coefficient"] for term in terms]
-    scale = max([1, *(abs(complex(*value) if isinstance(value, list) else value) for value in coefficients)])
-    tolerance = get_minimum(job["accuracy"].get("tolerance")) / (scale * max(1, get_minimum(repeat)))
-    return max(MIN_EVOLUTION_TOLERANCE, EVOLUTION_PRECISION_FRACTION * float(tolerance))
+    norm = max((bound_observable_norm(entry.get("terms")) for entry in observables), default=0.0)
+    return value_error / (2 * (norm or 1))
 
 
 def format_observables(
@@ -165,6 +173,7 @@ class CircuitDescription:
     qubit_count: int = 0
     parameter_names: list[str] = field(default_factory=list)
     has_physical_qubits: bool = False
+    qiskit_parameters: list[Any] = field(default_factory=list)
 
 
 def list_blocks(circuit: Any) -> Sequence[Any]:
@@ -175,9 +184,27 @@ def describe_circuit(circuit: Any) -> CircuitDescription:
     descriptions = [describe_block(block) for block in list_blocks(circuit) if not isinstance(block, Mapping)]
     return CircuitDescription(
         max((description.qubit_count for description in descriptions), default=0),
-        list(dict.fromkeys(name for description in descriptions for name in description.parameter_names)),
+        order_parameter_names(*descriptions),
         any(description.has_physical_qubits for description in descriptions),
+        [parameter for description in descriptions for parameter in description.qiskit_parameters],
     )
+
+
+def order_parameter_names(*descriptions: CircuitDescription) -> list[str]:
+    """Return the order of `parameters` of the composed circuit. With OpenQASM inputs, return that of first use."""
+    names = list(dict.fromkeys(name for description in descriptions for name in description.parameter_names))
+    parameters = {item.name: item for description in descriptions for item in description.qiskit_parameters}
+    if not names or len(parameters) < len(names):
+        # If one part has all inputs, its declarations are the documented order.
+        return next(
+            (item.parameter_names for item in descriptions[::-1] if len(item.parameter_names) == len(names)), names
+        )
+    from qiskit import QuantumCircuit
+
+    circuit = QuantumCircuit(1)
+    for parameter in parameters.values():
+        circuit.rx(parameter, 0)
+    return [parameter.name for parameter in circuit.parameters]
 
 
 def describe_block(block: Any) -> CircuitDescription:
@@ -190,12 +217,13 @@ def describe_block(block: Any) -> CircuitDescription:
 
     if not isinstance(block, QuantumCircuit):
         raise InvalidInputError(f"unsupported circuit type {type(block).__name__}; append it to a QuantumCircuit")
-    return CircuitDescription(block.num_qubits, [parameter.name for parameter in block.parameters])
+    return CircuitDescription(block.num_qubits, [item.name for item in block.parameters], False, list(block.parameters))
 
 
 def convert_blocks(circuit: Any, evolution_tolerance: float, *, allows_measurements: bool) -> list[Mapping[str, Any]]:
     """Return the gate entries of a circuit that `describe_circuit` has accepted."""
     blocks = list_blocks(circuit)
+    circuit_count = sum(not isinstance(block, Mapping | str) for block in blocks)
     entries: list[Mapping[str, Any]] = []
     for index, block in enumerate(blocks):
         if isinstance(block, Mapping | str):
@@ -206,9 +234,9 @@ def convert_blocks(circuit: Any, evolution_tolerance: float, *, allows_measureme
         entries += convert_circuit(
             block,
             allows_measurements=allows_measurements and index == len(blocks) - 1,
-            evolution_tolerance=evolution_tolerance,
+            evolution_tolerance=evolution_tolerance / circuit_count,
             follows_synthesis=True,
-        )
+        )[0]
     resets, gates = split_initial_resets(entries)
     for gate in gates:
         if isinstance(gate, ResetEntry):
@@ -217,6 +245,10 @@ def convert_blocks(circuit: Any, evolution_tolerance: float, *, allows_measureme
 
 
 def convert_parameter_points(points: Any, names: Sequence[str]) -> list[dict[str, float]]:
+    if "pandas" in get_library_names(points):
+        labels = points.columns if points.ndim == 2 else points.index
+        if labels.inferred_type != "integer":
+            points = points.to_dict("records") if points.ndim == 2 else points.to_dict()
     if isinstance(points, Mapping):
         points = [points]
     if isinstance(points, Sequence) and points and all(isinstance(point, Mapping) for point in points):

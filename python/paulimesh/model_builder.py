@@ -83,7 +83,7 @@ def build_model_job(
     settings = add_truncation_fields(fields, cutoff, tolerance, truncation)
     preparation = describe_circuit([] if prepare is None else prepare)
     if prepare is not None:
-        evolution_tolerance = choose_evolution_tolerance(job | settings, repeat=1)
+        evolution_tolerance = choose_evolution_tolerance(job | settings)
         job["prepare"] = {"gates": convert_blocks(prepare, evolution_tolerance, allows_measurements=False)}
     if parameters is not None:
         job["parameters"] = convert_parameter_points(parameters, preparation.parameter_names)

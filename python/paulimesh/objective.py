@@ -20,7 +20,7 @@ MIN_RELATIVE_TOLERANCE = 2.0**-5
 
 
 def count_initial_states(job: Mapping[str, Any]) -> int:
-    states = job["model"].get("occupations") if "model" in job else job.get("initial_states")
+    states = job.get("model", {}).get("occupations", job.get("initial_states"))
     return 1 if states is None or isinstance(states, str | Mapping) else len(states)
 
 
@@ -109,6 +109,8 @@ class Objective:
     def __call__(self, values: ArrayLike) -> tuple[float, FloatArray]:
         """Return the value after the last repetition, and its gradient."""
         result = self._run_job(values)
+        if len(result.points) != 1:  # A site map or "output_steps" expands to several.
+            raise InvalidInputError(f"the job has {len(result.points)} points; Objective requires exactly 1")
         tolerance = result.tolerance
         while tolerance and (lower_tolerance := choose_lower_tolerance(result.points[0], tolerance)):
             result = self._run_job(values, tolerance=lower_tolerance)

@@ -34,24 +34,26 @@ def plot_values(result: Result, axes: Axes | None = None, *, time_step: float | 
     Dotted lines add the Trotter error to the bands.
     `time_step` defaults to that of the job's model. Without either, the horizontal axis counts repetitions.
     """
+    from paulimesh.result_tables import list_step_labels
+
     axes = axes or create_axes()
-    time_step = time_step or result.document.get("time_step")
+    time_step = time_step or (result.model or result.document).get("time_step")
     # A band for each cutoff would hide the others.
     finest_cutoff = min(point.cutoff for point in result.points) if result.convergence else np.inf
     series = []
-    trusted_counts = []
-    for point, label in zip(result.points, format_labels(result), strict=True):
-        times = np.arange(1, point.values.shape[1] + 1) * (time_step or 1)
+    untrusted_repetitions: list[int] = []
+    all_repetitions = list_step_labels(result)["repetition"]
+    for point, label, repetitions in zip(result.points, format_labels(result), all_repetitions, strict=True):
+        times = repetitions[: point.values.shape[1]] * (time_step or 1)
         for state, values in enumerate(point.values if point.estimates is None else point.estimates):
             errors = point.errors[state] if point.errors is not None and point.cutoff <= finest_cutoff else None
             trotter_errors = None if point.trotter_errors is None else point.trotter_errors[state]
             state_label = f"{label}, state {state}" if len(point.values) > 1 else label
             series.append(Series(state_label, times, values, errors, trotter_errors))
             if errors is not None and point.trusted_repetitions is not None:
-                trusted_counts.append(point.trusted_repetitions[state])
-    repetition_count = result.values.shape[2]
-    if (trusted_count := min(trusted_counts, default=repetition_count)) < repetition_count:
-        start, end = (np.array([trusted_count, repetition_count]) + 0.5) * (time_step or 1)
+                untrusted_repetitions.extend(repetitions[point.trusted_repetitions[state] :])
+    if untrusted_repetitions:
+        start, end = np.array([min(untrusted_repetitions) - 0.5, max(untrusted_repetitions) + 0.5]) * (time_step or 1)
         axes.axvspan(start, end, color="0.9", linewidth=0, zorder=0, label=f"error above {result.tolerance:g}")
     draw_series(axes, series)
     axes.set(xlabel="Time" if time_step else "Repetition", ylabel=format_value_label(result))
@@ -118,10 +120,21 @@ def plot_map(result: Result, axes: Axes | None = None, *, repetition: int | None
     """
     from paulimesh.result_tables import SITE_PATTERN
 
+    # The parameter "time" of a model whose steps are separate points selects the repetition.
+    varying_names = [
+        name for name in list_varying_parameters(result.points) if name != "time" or result.times is not None
+    ]
+    selection = {name: result.points[0].parameters[name] for name in varying_names}
     frame = result.to_dataframe().dropna(subset="value")
-    if "row" not in frame:
+    for parameter, value in selection.items():
+        frame = frame[frame[f"parameter:{parameter}"] == value]
+    if result.convergence:
+        frame = frame[frame["cutoff"] == min(point.cutoff for point in result.points)]
+    if result.model is None or "row" not in frame:
         raise InvalidInputError('a map requires a two-dimensional model and a quantity with "site": "all"')
     frame = frame[frame["site"].notna() & (frame["initial_state"] == state)]
+    if frame.empty:
+        raise InvalidInputError(f"the first parameter point has no values at the finest cutoff for state {state}")
     names = frame["observable"].str.replace(SITE_PATTERN, r"\1all\3", regex=True)
     frame = frame[names == (name := names.value_counts(sort=False).idxmax())]
     if repetition is None:
@@ -129,19 +142,23 @@ def plot_map(result: Result, axes: Axes | None = None, *, repetition: int | None
     frame = frame[frame["repetition"] == repetition]
     if frame.empty:
         raise InvalidInputError(f"the result has no values for repetition {repetition} and state {state}")
-    frame = frame.sort_values(["cutoff", "point"] if result.convergence else ["point"]).drop_duplicates("site")
+    frame = frame.sort_values("point").drop_duplicates("site")
     grid = frame.pivot(index="row", columns="column", values="estimate" if result.has_errors else "value")
+    row_count, column_count = map(int, result.model["size"])
+    grid = grid.reindex(index=range(row_count), columns=range(column_count))
     axes = axes or create_axes()
     extreme = float(np.nanmax(np.abs(grid)))
     colors = {"cmap": "RdBu_r", "vmin": -extreme, "vmax": extreme} if np.nanmin(grid) < 0 < np.nanmax(grid) else {}
-    axes.figure.colorbar(axes.pcolormesh(grid.columns, grid.index, grid, **colors), label=escape_text(str(name)))  # type: ignore[arg-type]
+    mesh = axes.pcolormesh(np.arange(column_count + 1) - 0.5, np.arange(row_count + 1) - 0.5, grid, **colors)  # type: ignore[arg-type]
+    axes.figure.colorbar(mesh, label=escape_text(str(name)))
     accuracy = f"error up to {frame['error'].max():.1e}" if result.has_errors else "no error estimate"
     if "trotter_error" in frame and frame["trotter_error"].notna().all():
         accuracy += f", Trotter error up to {frame['trotter_error'].max():.1e}"
     if result.warning:
         accuracy += f"\n{result.warning.partition(':')[0]}"
     time = frame["time" if "time" in frame else "parameter:time"].iloc[0]
-    axes.set(xlabel="Column", ylabel="Row", title=f"Time {time:g}, {accuracy}", aspect="equal")
+    labels = [escape_text(f"{key} = {value:g}") for key, value in selection.items()][:MAX_LABEL_PARAMETER_COUNT]
+    axes.set(xlabel="Column", ylabel="Row", title=", ".join([f"Time {time:g}", *labels, accuracy]), aspect="equal")
     axes.invert_yaxis()
     axes.locator_params(integer=True)
     return axes

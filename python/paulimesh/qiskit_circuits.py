@@ -4,80 +4,81 @@ from collections.abc import Iterable, Sequence
 from functools import partial
 from typing import Any
 
-from qiskit import QuantumCircuit, transpile
-from qiskit.circuit import AnnotatedOperation, ControlFlowOp, Gate
-from qiskit.circuit.library import HamiltonianGate, PauliEvolutionGate, UnitaryGate
+from qiskit import QuantumCircuit
+from qiskit.circuit import AnnotatedOperation, Barrier, ControlFlowOp, Delay, Gate, Measure, Reset
+from qiskit.circuit.library import HamiltonianGate, PauliEvolutionGate, PermutationGate, UnitaryGate
 from qiskit.exceptions import QiskitError
 from qiskit.quantum_info import Operator, SparseObservable
-from qiskit.synthesis import ProductFormula
+from qiskit.synthesis import ProductFormula, QDrift, synth_permutation_basic
 
 from paulimesh.errors import InvalidInputError, NonlinearParameterError
-from paulimesh.exact_evolution import decompose_evolution, has_default_synthesis
+from paulimesh.exact_evolution import MIN_EVOLUTION_TOLERANCE, decompose_evolution, has_default_synthesis
 from paulimesh.observables import IDENTITY, expand_projectors
 from paulimesh.qiskit_angles import convert_angle
+from paulimesh.qiskit_synthesis import NAMED_GATES, has_matrix_part, split_integer_power, synthesize_operation
 from paulimesh.resets import ResetEntry
 from paulimesh.unitary_synthesis import GateEntry, decompose_unitary
 
-# Standard gates that the engine knows by Qiskit's name. Every other gate is replaced by its definition.
-NAMED_GATES = frozenset(
-    {"h", "s", "sdg", "t", "tdg", "x", "y", "z", "sx", "sxdg", "rx", "ry", "rz", "p", "u", "u1", "u2", "u3"}
-    | {"r", "cx", "cy", "cz", "ch", "cs", "csdg", "csx", "swap", "iswap", "dcx", "ecr", "crx", "cry", "crz", "cp"}
-    | {"cu1", "cu3", "cu", "rxx", "ryy", "rzz", "rzx", "ccx", "ccz", "cswap", "rccx"}
-)
 # A gate with at most this many parts stays one gate, inside which weight limits do not apply.
 MAX_SEQUENCE_LENGTH = 128
-# The largest gate with modifiers whose matrix is decomposed, because it contains an exact exponential.
+# The largest gate with modifiers whose matrix is decomposed, because it contains a matrix or an exact exponential.
 MAX_MATRIX_QUBIT_COUNT = 6
 IDENTITY_GATES = frozenset({"id", "global_phase"})
-IDENTITY_INSTRUCTIONS = frozenset({"barrier", "delay"})
 
 
 def convert_circuit(
     circuit: QuantumCircuit, *, allows_measurements: bool, evolution_tolerance: float, follows_synthesis: bool = False
-) -> list[GateEntry]:
-    """Return the gates in circuit order. Qiskit's qubit k is the job's qubit k. Final measurements are dropped.
+) -> tuple[list[GateEntry], float]:
+    """Return the gates in circuit order, and their error in norm. Final measurements are dropped.
 
-    A `PauliEvolutionGate` is its exponential to within `evolution_tolerance`. With `follows_synthesis`, a gate whose
-    `synthesis` is not the default is that synthesis instead.
+    Qiskit's qubit k is the job's qubit k. Each `PauliEvolutionGate` is its exponential, and together they are accurate
+    to `evolution_tolerance`, unless rounding prevents that. With `follows_synthesis`, a gate whose `synthesis` is not
+    the default is that synthesis instead.
     """
-    converter = CircuitConverter(allows_measurements, evolution_tolerance, follows_synthesis)
+    gate_tolerance = max(evolution_tolerance, MIN_EVOLUTION_TOLERANCE)
+    converter = CircuitConverter(allows_measurements, gate_tolerance, follows_synthesis)
     converter.append_circuit(circuit, range(circuit.num_qubits))
+    if converter.approximation_count > 1 and gate_tolerance > MIN_EVOLUTION_TOLERANCE:
+        gate_tolerance = max(evolution_tolerance / converter.approximation_count, MIN_EVOLUTION_TOLERANCE)
+        converter = CircuitConverter(allows_measurements, gate_tolerance, follows_synthesis)
+        converter.append_circuit(circuit, range(circuit.num_qubits))
     if circuit.num_parameters:
         # The engine rejects unused parameters. This identity rotation covers those that only affect the global phase.
         scales = {parameter.name: 0.0 for parameter in circuit.parameters}
         converter.entries.append({"pauli": IDENTITY, "angle": {"parameters": scales}})
-    return converter.entries
+    return converter.entries, converter.approximation_count * gate_tolerance
 
 
 class CircuitConverter:
     def __init__(self, allows_measurements: bool, evolution_tolerance: float, follows_synthesis: bool) -> None:
         self.entries: list[GateEntry] = []
+        self.approximation_count = 0  # Of the exponentials that have become product formulas.
         self._allows_measurements = allows_measurements
         self._evolution_tolerance = evolution_tolerance
         self._follows_synthesis = follows_synthesis
         self._convert_angle = partial(convert_angle, {})
         self._measured_qubits: set[int] = set()
         # A Trotter circuit appends one gate object many times. A value retains its object, so the id stays unique.
-        self._expansions: dict[tuple[int, ...], tuple[Any, list[GateEntry]]] = {}
+        self._expansions: dict[tuple[int, ...], tuple[Any, list[GateEntry], int]] = {}
 
     def append_circuit(self, circuit: QuantumCircuit, qubits: Sequence[int]) -> None:
         get_qubit_index = dict(zip(circuit.qubits, qubits, strict=True)).__getitem__
         for instruction in circuit.data:
             name = instruction.name
             targets = list(map(get_qubit_index, instruction.qubits))
-            # A user's gate may have a standard gate's name and another definition.
-            is_standard = instruction.is_standard_gate()
-            if not is_standard and name in IDENTITY_INSTRUCTIONS and not isinstance(instruction.operation, Gate):
+            # A user's gate or subcircuit may have the name of a standard gate or directive, and another definition.
+            operation = None if instruction.is_standard_gate() else instruction.operation
+            if isinstance(operation, Barrier | Delay):
                 continue
-            if name == "measure" and self._allows_measurements:
+            if isinstance(operation, Measure) and self._allows_measurements:
                 self._measured_qubits.update(targets)
                 continue
             if self._measured_qubits and not self._measured_qubits.isdisjoint(targets):
                 raise InvalidInputError(f'"{name}" on qubits {targets} follows a measurement, which must be final')
-            if name == "reset" and not isinstance(instruction.operation, Gate):
+            if isinstance(operation, Reset):
                 self.entries.append(ResetEntry(targets[0]))
-            elif not is_standard:
-                self._append_cached_operation(instruction.operation, targets)
+            elif operation is not None:
+                self._append_cached_operation(operation, targets)
             elif name in NAMED_GATES:
                 entry = {"gate": name, "qubits": targets}
                 if parameters := instruction.params:
@@ -95,10 +96,11 @@ class CircuitConverter:
         key = (id(operation), *qubits)
         if key in self._expansions:
             self.entries += self._expansions[key][1]
+            self.approximation_count += self._expansions[key][2]
             return
-        start = len(self.entries)
+        start, initial_count = len(self.entries), self.approximation_count
         self._append_operation(operation, qubits)
-        self._expansions[key] = (operation, self.entries[start:])
+        self._expansions[key] = (operation, self.entries[start:], self.approximation_count - initial_count)
 
     def _is_exponential(self, operation: Any) -> bool:
         return isinstance(operation, PauliEvolutionGate) and (
@@ -110,12 +112,15 @@ class CircuitConverter:
             return self._contains_exponential(operation.base_op)
         if isinstance(operation, PauliEvolutionGate):
             return self._is_exponential(operation)
-        definition = getattr(operation, "definition", None) or []
-        return any(not part.is_standard_gate() and self._contains_exponential(part.operation) for part in definition)
+        definition = None if isinstance(operation, UnitaryGate | HamiltonianGate) else get_definition(operation)
+        parts = [part.operation for part in definition or [] if not part.is_standard_gate()]
+        return any(map(self._contains_exponential, parts))
 
     def _append_operation(self, operation: Any, qubits: list[int]) -> None:
         if self._is_exponential(operation):
-            self._append_rotations(decompose_evolution(operation, self._evolution_tolerance), qubits)
+            rotations, is_approximate = decompose_evolution(operation, self._evolution_tolerance)
+            self._append_rotations(rotations, qubits)
+            self.approximation_count += is_approximate
         elif isinstance(operation, PauliEvolutionGate) and is_product_of_rotations(operation.synthesis):
             self._append_rotations(operation.synthesis.expand(operation), qubits)
         elif isinstance(operation, ControlFlowOp):
@@ -130,17 +135,28 @@ class CircuitConverter:
     def _append_decomposition(self, operation: Any, qubits: list[int]) -> None:
         if isinstance(operation, UnitaryGate | HamiltonianGate):
             self.entries += decompose_unitary(compute_matrix(operation), qubits)
-        elif isinstance(operation, AnnotatedOperation) and self._contains_exponential(operation):
-            if len(qubits) > MAX_MATRIX_QUBIT_COUNT:
-                raise InvalidInputError(
-                    f'"{operation.name}" modifies a gate that contains a PauliEvolutionGate, and has {len(qubits)} '
-                    f"qubits; the limit for its exact matrix is {MAX_MATRIX_QUBIT_COUNT}. Decompose that gate first"
-                )
-            self.entries += decompose_unitary(compute_matrix(operation), qubits)
-        elif (definition := getattr(operation, "definition", None)) is not None:
+        elif isinstance(operation, PermutationGate):
+            self.append_circuit(synth_permutation_basic(operation.pattern), qubits)
+        elif isinstance(operation, AnnotatedOperation):
+            self._append_annotated_operation(operation, qubits)
+        elif (definition := get_definition(operation)) is not None:
             self.append_circuit(definition, qubits)
         elif isinstance(operation, Gate) and hasattr(operation, "__array__"):
             self.entries += decompose_unitary(compute_matrix(operation), qubits)
+        else:
+            self.append_circuit(synthesize_operation(operation, qubits), qubits)
+
+    def _append_annotated_operation(self, operation: AnnotatedOperation, qubits: list[int]) -> None:
+        has_exponential = self._contains_exponential(operation)
+        if len(qubits) <= MAX_MATRIX_QUBIT_COUNT and (has_exponential or has_matrix_part(operation)):
+            self.entries += decompose_unitary(compute_matrix(operation), qubits)
+        elif (repetitions := split_integer_power(operation)) is not None:
+            self.append_circuit(repetitions, qubits)
+        elif has_exponential:
+            raise InvalidInputError(
+                f'"{operation.name}" modifies a gate that contains a PauliEvolutionGate, and has {len(qubits)} '
+                f"qubits; the limit for its exact matrix is {MAX_MATRIX_QUBIT_COUNT}. Decompose that gate first"
+            )
         else:
             self.append_circuit(synthesize_operation(operation, qubits), qubits)
 
@@ -167,27 +183,26 @@ class CircuitConverter:
             raise InvalidInputError(f'"{operation.name}" on qubits {qubits} depends on a classical condition')
 
 
+def has_unbound_parameters(operation: Any) -> bool:
+    return any(getattr(value, "parameters", None) for value in getattr(operation, "params", []))
+
+
+def get_definition(operation: Any) -> QuantumCircuit | None:
+    try:
+        return getattr(operation, "definition", None)
+    except (QiskitError, TypeError) as error:
+        if not has_unbound_parameters(operation):
+            raise
+        raise NonlinearParameterError(f'"{operation.name}" has no decomposition with unbound parameters') from error
+
+
 def compute_matrix(operation: Any) -> Any:
-    if any(getattr(value, "parameters", None) for value in operation.params):
+    if has_unbound_parameters(operation):
         raise NonlinearParameterError(f'the matrix of "{operation.name}" depends on parameters; bind them first')
     return Operator(operation).data
 
 
 def is_product_of_rotations(synthesis: Any) -> bool:
-    return isinstance(synthesis, ProductFormula) and synthesis.atomic_evolution is None
-
-
-def synthesize_operation(operation: Any, qubits: list[int]) -> QuantumCircuit:
-    """Return a circuit for an operation that has no definition, such as a Clifford or an annotated operation."""
-    message = f'"{operation.name}" on qubits {qubits} is not a unitary gate or a final measurement'
-    if operation.name == "measure" or operation.num_clbits:
-        raise InvalidInputError(message)
-    circuit = QuantumCircuit(len(qubits))
-    try:
-        circuit.append(operation, circuit.qubits)
-        circuit = transpile(circuit, basis_gates=sorted(NAMED_GATES), optimization_level=0, qubits_initially_zero=False)
-    except QiskitError as error:
-        raise InvalidInputError(f"{message}: {error}") from error
-    if not all(instruction.is_standard_gate() for instruction in circuit.data):
-        raise InvalidInputError(message)
-    return circuit
+    """`QDrift` draws another sample at each expansion, so its gate's `definition` holds the one that Qiskit uses."""
+    is_deterministic = isinstance(synthesis, ProductFormula) and not isinstance(synthesis, QDrift)
+    return is_deterministic and synthesis.atomic_evolution is None

@@ -61,6 +61,8 @@ class Point:
     trotter_errors: FloatArray | None = None  # [state, repetition], with "trotter_error": true; NaN where unknown
     stop_reason: str | None = None  # Why the refinement of a job with "accuracy" ended
     uncorrected_values: FloatArray | None = None  # With "accuracy": the values of the truncated operator
+    corrections: FloatArray | None = None  # [state, repetition]
+    finished: bool = True  # False if the propagation was refused or is incomplete
 
 
 @dataclass(frozen=True, eq=False)
@@ -88,6 +90,11 @@ class Result:
         self.error: dict[str, Any] | None = document.get("error")
         self.statistics: dict[str, float] = document["statistics"]
         self.engine_version: str | None = document.get("engine_version")
+        self.format_version: int = version
+        self.arithmetic_version: int | None = document.get("arithmetic_version")
+        self.recomputed_from_arithmetic_version: int | None = document.get("recomputed_from_arithmetic_version")
+        self.id: str | None = document.get("id")
+        self.time_step: float | None = document.get("time_step")
         self.model: dict[str, Any] | None = document.get("model")
         self.tolerance: float | None = document.get("tolerance")
         self.warning: str | None = document.get("warning")  # Set if a job with "accuracy" missed its tolerance.
@@ -221,7 +228,7 @@ def parse_point(point: Mapping[str, Any]) -> Point:
             return None
         series = np.full(values.shape, np.nan)
         for target, row in zip(series, point[key], strict=True):
-            target[: len(row)] = row
+            target[: len(row)] = row[: len(target)]
         return series
 
     def parse_gradients(key: str) -> FloatArray | None:
@@ -243,6 +250,8 @@ def parse_point(point: Mapping[str, Any]) -> Point:
         trotter_errors=parse_series("trotter_errors"),
         stop_reason=point.get("stop_reason"),
         uncorrected_values=parse_series("uncorrected_values"),
+        corrections=parse_series("corrections"),
+        finished=point.get("finished", True),
     )
 
 

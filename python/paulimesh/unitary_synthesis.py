@@ -5,13 +5,18 @@ from typing import Any
 
 import numpy as np
 from qiskit.synthesis import OneQubitEulerDecomposer, TwoQubitWeylDecomposition
-from scipy.linalg import cossin, hadamard, schur
+from scipy.linalg import cossin, hadamard, polar, schur
 
 GateEntry = dict[str, Any]
+
+# The decompositions need a matrix that is unitary to within this, and `UnitaryGate` accepts far less accurate ones.
+UNITARITY_TOLERANCE = 1e-14
 
 
 def decompose_unitary(matrix: Any, qubits: list[int]) -> Iterator[GateEntry]:
     """Yield gates in circuit order. Bit k of a matrix index belongs to `qubits[k]`."""
+    if np.abs(matrix @ matrix.conj().T - np.eye(len(matrix))).max() > UNITARITY_TOLERANCE:
+        matrix = polar(matrix)[0]
     if len(qubits) == 1:
         yield {"gate": "u", "qubits": qubits, "angles": OneQubitEulerDecomposer("U").angles(matrix)}
     elif len(qubits) == 2:
