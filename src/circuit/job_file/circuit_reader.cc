@@ -51,6 +51,7 @@ class CircuitReader {
       return circuit;
     }
     circuit.has_layers = false;
+    if (circuit.repeat > 1 && !qasm_context_.options.precedes_version_5()) qasm_context_.allows_measurements = false;
     if (key == "prepare") {
       qasm_context_.allows_measurements = false;
       qasm_context_.max_byte_count = kMaxPreparationQasmBytes;
@@ -61,6 +62,7 @@ class CircuitReader {
     }
     QasmCircuit qasm = kind == "qasm" ? read_qasm_file(key, source)
                                       : parse_qasm(source.get_string(), source.format_location(), qasm_context_);
+    check_qasm_has_qubits(qasm, source, qasm_context_.options);
     if (qasm.has_declared_qubits ? qasm.qubit_count != qubit_count : qasm.qubit_count > qubit_count) {
       source.throw_error(fmt::format("{} {} {} qubits, but the job's \"qubits\" is {}", source.format_value(),
                                      qasm.has_declared_qubits ? "declares" : "uses", qasm.qubit_count, qubit_count));
@@ -134,7 +136,8 @@ std::string QasmFiles::embed_texts(std::string job_text) const {
 }
 
 std::optional<Model> read_circuit_and_states(const JsonField& root, const ParseOptions& options,
-                                             ParameterTable& parameters, QasmFiles* qasm_files, Job& job) {
+                                             ParameterTable& parameters, QasmFiles* qasm_files, Job& job,
+                                             bool& has_product_states) {
   job.arithmetic_version = options.arithmetic_version;
   const auto prepare = root.find_member("prepare");
   const JsonField field = root.get_member(root.select_key({"circuit", "model"}));
@@ -142,7 +145,9 @@ std::optional<Model> read_circuit_and_states(const JsonField& root, const ParseO
   StepSequence steps{.make_step = [&](size_t /*step*/) { return job.circuit.layers; }};
   if (root.find_member("model")) {
     std::ignore = root.select_key({"model", "qubits"});
-    dynamics = read_model(field, parameters, prepare || options.evolves_particle_number);
+    ParseOptions model_options = options;
+    model_options.evolves_particle_number |= prepare.has_value();
+    dynamics = read_model(field, parameters, model_options);
     job.qubit_count = dynamics->model.get_qubit_count();
     job.circuit = {dynamics->make_step(0), dynamics->step_count};
     steps.time_step = dynamics->time_step;
@@ -193,7 +198,9 @@ std::optional<Model> read_circuit_and_states(const JsonField& root, const ParseO
   } else {
     job.time_step = steps.time_step;
   }
-  if (!options.stores_qasm_gates) job.prepared_states.clear();
+  has_product_states = !prepare && std::ranges::all_of(states, [](const InitialState& state) {
+    return !state.recipe || (state.recipe->correlations.empty() && state.recipe->rotations.empty());
+  });
   if (!dynamics) return std::nullopt;
   return std::move(dynamics->model);
 }

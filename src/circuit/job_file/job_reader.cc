@@ -66,7 +66,9 @@ Job read_job(std::string_view text, std::string_view source_name, const ParseOpt
   if (has_name != nullptr) *has_name = root.find_member("name").has_value();
   job.arithmetic_version = options.arithmetic_version;
   ParameterTable parameters(root, job);
-  const std::optional<Model> model = read_circuit_and_states(root, options, parameters, qasm_files, job);
+  bool has_product_states = false;
+  const std::optional<Model> model =
+      read_circuit_and_states(root, options, parameters, qasm_files, job, has_product_states);
   if (model) {
     const JsonField model_field = root.get_member("model");
     job.model_text = model_field.format_json();
@@ -75,7 +77,8 @@ Job read_job(std::string_view text, std::string_view source_name, const ParseOpt
   }
   parameters.check_all_used(root);
   job.observables = read_observables(root, job.qubit_count, model);
-  summarize_observables(job, job.time_step && job.prepared_states.empty() && !root.find_member("prepare"));
+  summarize_observables(job, job.time_step && has_product_states);
+  if (!options.stores_qasm_gates) job.prepared_states.clear();
   read_truncation(root, job);
   job.computes_corrections = job.accuracy || job.truncations.size() > 1;
   if (const auto gradient = root.find_member("gradient")) {

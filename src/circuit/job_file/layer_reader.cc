@@ -70,6 +70,7 @@ class LayerReader {
     context.rotation_count = operation_count_;
     context.allows_measurements &= is_last;
     QasmCircuit circuit = parse_qasm(source.get_string(), source.format_location(), context);
+    check_qasm_has_qubits(circuit, source, context.options);
     if (circuit.qubit_count > qubit_count_) {
       source.throw_error(
           fmt::format("the program has {} qubits, but the job's \"qubits\" is {}", circuit.qubit_count, qubit_count_));
@@ -219,6 +220,12 @@ std::vector<std::vector<Gate>> read_layers(const JsonField& field, uint32_t qubi
 std::vector<Gate> read_gates(const JsonField& field, uint32_t qubit_count, ParameterTable& parameters,
                              QasmContext& qasm_context) {
   return LayerReader(qubit_count, parameters, &qasm_context).read_layer(field);
+}
+
+void check_qasm_has_qubits(const QasmCircuit& circuit, const JsonField& source, const ParseOptions& options) {
+  if (circuit.qubit_count != 0 || options.precedes_version_5()) return;
+  source.throw_error(
+      fmt::format("{} neither declares nor uses a qubit; the program is empty or incomplete", source.format_value()));
 }
 
 void append_qasm_gates(QasmCircuit circuit, std::vector<Gate>& gates) {

@@ -17,6 +17,9 @@ std::vector<std::vector<Gate>> read_layers(const JsonField& field, uint32_t qubi
 std::vector<Gate> read_gates(const JsonField& field, uint32_t qubit_count, ParameterTable& parameters,
                              QasmContext& qasm_context);
 
+// Refuses a program without qubits, which is what a failed export leaves.
+void check_qasm_has_qubits(const QasmCircuit& circuit, const JsonField& source, const ParseOptions& options);
+
 // Appends the resets of `circuit`, as complete amplitude damping, and then its gates.
 void append_qasm_gates(QasmCircuit circuit, std::vector<Gate>& gates);
 

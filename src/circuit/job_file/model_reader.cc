@@ -64,16 +64,17 @@ void check_string_lengths(const JsonField& field, const Lattice& lattice) {
   }
 }
 
-void read_hubbard_model(const JsonField& field, CoefficientReader& coefficients, bool evolves_particle_number,
+void read_hubbard_model(const JsonField& field, CoefficientReader& coefficients, const ParseOptions& options,
                         ModelDynamics& dynamics) {
   field.check_object({"type", "lattice", "size", "boundary", "sites", "bonds", "hopping", "next_hopping", "interaction",
                       "potentials", "flux", "vector_potential", "time_step", "steps", "output_steps", "order",
                       "occupations"});
   Model& model = dynamics.model;
   model.lattice = read_lattice(field, kMaxQubitCount / 2);
+  model.lattice.has_version_4_bonds = options.precedes_version_5();
   check_string_lengths(field, model.lattice);
   HubbardHamiltonian hamiltonian;
-  hamiltonian.evolves_particle_number = evolves_particle_number;
+  hamiltonian.evolves_particle_number = options.evolves_particle_number;
   const auto append_hoppings = [&](std::vector<Matching> matchings, const Coefficient& amplitude) {
     if (amplitude.is_zero()) return;
     for (Matching& bonds : matchings) hamiltonian.hoppings.push_back({std::move(bonds), amplitude});
@@ -103,10 +104,12 @@ Components read_couplings(const JsonField& field, CoefficientReader& coefficient
   return is_ising ? Components{{{}, {}, coupling}} : Components{coupling, coupling, coupling};
 }
 
-void read_spin_model(const JsonField& field, CoefficientReader& coefficients, bool is_ising, ModelDynamics& dynamics) {
+void read_spin_model(const JsonField& field, CoefficientReader& coefficients, bool is_ising,
+                     const ParseOptions& options, ModelDynamics& dynamics) {
   field.check_object({"type", "lattice", "size", "boundary", "sites", "bonds", "coupling", "next_coupling", "field",
                       "time_step", "steps", "output_steps", "order"});
   const Lattice& lattice = dynamics.model.lattice = read_lattice(field, kMaxQubitCount);
+  dynamics.model.lattice.has_version_4_bonds = options.precedes_version_5();
   if (std::ranges::any_of(lattice.graph_bonds, [](const Bond& bond) { return bond.phase != 0; })) {
     field.get_member("bonds").throw_error("only the bonds of a Hubbard model have phases");
   }
@@ -169,18 +172,18 @@ void read_general_model(const JsonField& field, CoefficientReader& coefficients,
 
 }  // namespace
 
-ModelDynamics read_model(const JsonField& field, ParameterTable& parameters, bool evolves_particle_number) {
+ModelDynamics read_model(const JsonField& field, ParameterTable& parameters, const ParseOptions& options) {
   const std::string_view type = field.get_member("type").get_keyword({"hubbard", "heisenberg", "ising", "hamiltonian"});
   ModelDynamics dynamics;
   // A misspelt "steps" is first reported as an unknown field.
   const auto steps = field.find_member("steps");
   CoefficientReader coefficients(&parameters, steps ? steps->get_integer<uint64_t>(1, kMaxRepeat) : 1);
   if (type == "hubbard") {
-    read_hubbard_model(field, coefficients, evolves_particle_number, dynamics);
+    read_hubbard_model(field, coefficients, options, dynamics);
   } else if (type == "hamiltonian") {
     read_general_model(field, coefficients, dynamics);
   } else {
-    read_spin_model(field, coefficients, type == "ising", dynamics);
+    read_spin_model(field, coefficients, type == "ising", options, dynamics);
   }
   dynamics.step_count = field.get_member("steps").get_integer<uint64_t>(1, kMaxRepeat);
   dynamics.time_step = field.get_member("time_step").get_number();

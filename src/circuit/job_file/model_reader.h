@@ -9,6 +9,7 @@
 #include "circuit/job_file/parameter_table.h"
 #include "circuit/model/job.h"
 #include "circuit/model/model.h"
+#include "circuit/model/parse_options.h"
 #include "circuit/model/trotter_step.h"
 
 namespace paulimesh {
@@ -26,7 +27,7 @@ struct ModelDynamics {
   }
 };
 
-// Reads the field `model`, without its states and "output_steps". HubbardHamiltonian explains the flag.
-ModelDynamics read_model(const JsonField& field, ParameterTable& parameters, bool evolves_particle_number);
+// Reads the field `model`, without its states and "output_steps".
+ModelDynamics read_model(const JsonField& field, ParameterTable& parameters, const ParseOptions& options);
 
 }  // namespace paulimesh

@@ -12,6 +12,7 @@
 #include "circuit/model/input_limits.h"
 #include "circuit/model/pauli_sum.h"
 #include "circuit/model/text.h"
+#include "circuit/states/prepared_state.h"
 
 namespace paulimesh {
 namespace {
@@ -100,6 +101,14 @@ double compute_initial_value(const Observable& observable, const std::string& st
   return value;
 }
 
+double compute_initial_value(const Observable& observable, const PreparedState& state, uint32_t qubit_count) {
+  double value = 0;
+  for (const ObservableTerm& term : observable.terms) {
+    value += term.coefficient * state.get_expectation(PauliString(qubit_count, term.pauli));
+  }
+  return value;
+}
+
 }  // namespace
 
 void summarize_observables(Job& job, bool computes_initial_values) {
@@ -112,11 +121,12 @@ void summarize_observables(Job& job, bool computes_initial_values) {
     }
   }
   if (!computes_initial_values || operation_count > kMaxInitialValueOperationCount) return;
-  const auto is_pure = [](const std::string& state) { return state.find_first_not_of("01+-rl") == std::string::npos; };
-  if (!std::ranges::all_of(job.initial_states, is_pure)) return;
   for (Observable& observable : job.observables) {
-    for (const std::string& state : job.initial_states) {
-      observable.summary.initial_values.push_back(compute_initial_value(observable, state));
+    for (size_t index = 0; index < job.initial_states.size(); ++index) {
+      observable.summary.initial_values.push_back(
+          job.prepared_states.empty()
+              ? compute_initial_value(observable, job.initial_states[index])
+              : compute_initial_value(observable, *job.prepared_states[index], job.qubit_count));
     }
   }
 }

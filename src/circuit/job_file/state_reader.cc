@@ -6,6 +6,7 @@
 #include <numbers>
 
 #include "circuit/job_file/lattice_reader.h"
+#include "circuit/model/graph_sublattices.h"
 #include "circuit/model/jordan_wigner.h"
 #include "circuit/model/text.h"
 #include "circuit/states/slater_determinant.h"
@@ -29,10 +30,16 @@ class StateReader {
         model_(model),
         lattice_(model != nullptr ? model->lattice : Lattice{.column_count = qubit_count}) {}
 
-  [[nodiscard]] InitialState make_neel_state() const {
+  [[nodiscard]] InitialState make_neel_state(const JsonField& field) const {
+    const bool has_coordinates = lattice_.kind != LatticeKind::kGraph || options_.precedes_version_5();
+    const auto graph_sublattices = has_coordinates ? std::nullopt : find_graph_sublattices(*model_);
+    if (!has_coordinates && !graph_sublattices) {
+      field.throw_error(R"("neel", which is also the default of "occupations", is undefined, since the bonds form )"
+                        "neither a bipartite graph nor a chain in the order of the sites; list the state explicitly");
+    }
     std::string symbols(qubit_count_, '0');
     for (uint32_t site = 0; site < lattice_.get_site_count(); ++site) {
-      const uint32_t sublattice = lattice_.get_sublattice(site);
+      const uint32_t sublattice = has_coordinates ? lattice_.get_sublattice(site) : (*graph_sublattices)[site];
       if (has_spin()) symbols[model_->get_qubit(site, kSpins[sublattice])] = '1';
       if (!has_spin() && sublattice == 1) symbols[site] = '1';
     }
@@ -41,7 +48,7 @@ class StateReader {
 
   InitialState read_qubit_state(const JsonField& field) {
     if (!field.is_object()) {
-      if (model_ != nullptr && normalize_keyword(field.get_string()) == "neel") return make_neel_state();
+      if (model_ != nullptr && normalize_keyword(field.get_string()) == "neel") return make_neel_state(field);
       return make_initial_state(read_symbols(field));
     }
     const std::string_view kind = field.select_key({"bloch", "singlets", "orbitals"});
@@ -61,7 +68,7 @@ class StateReader {
   InitialState read_occupations(const JsonField& field) {
     if (!field.is_object()) {
       std::ignore = field.get_keyword({"neel"});
-      return make_neel_state();
+      return make_neel_state(field);
     }
     if (const auto singlets = field.find_member("singlets")) {
       field.check_object({"singlets", "up", "down"});
@@ -302,7 +309,7 @@ std::vector<InitialState> read_initial_states(const JsonField& root, uint32_t qu
           R"(requires "model.occupations", the state on which it acts: {"up": [], "down": []} for the vacuum, )"
           R"(which ffsim's preparation gates expect, or "neel")");
     }
-    if (!occupations) return {reader.make_neel_state()};
+    if (!occupations) return {reader.make_neel_state(*model_field)};
     occupations->visit_value_or_elements(
         kMaxInitialStateCount, [&](const JsonField& field) { append_state(field, reader.read_occupations(field)); });
     return states;

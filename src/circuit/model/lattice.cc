@@ -33,12 +33,14 @@ double get_plaquette_area(LatticeKind kind) {
   return kind == LatticeKind::kHoneycomb ? 3 * kTriangleHeight : 1;
 }
 
-// Around an extent of 1 or 2, a bond would join a site to itself or repeat another bond. The two rows of a honeycomb
-// lattice are the exception, since each site has a bond to only one other row.
+// Around an extent of 1 or 2, a bond would join a site to itself or repeat another bond. The exceptions are the
+// diagonals of a triangular lattice, and the two rows of a honeycomb lattice, where each site has a bond to only one
+// other row.
 bool is_periodic(const Lattice& lattice, size_t axis) {
-  if (axis == 0) return lattice.wraps_layer_index && lattice.layer_count > 2;
-  if (axis == 2) return lattice.wraps_column_index && lattice.column_count > 2;
-  return lattice.wraps_row_index && lattice.row_count > (lattice.kind == LatticeKind::kHoneycomb ? 1 : 2);
+  const uint32_t max_open_extent = lattice.kind == LatticeKind::kTriangular && !lattice.has_version_4_bonds ? 1 : 2;
+  if (axis == 0) return lattice.wraps_layer_index && lattice.layer_count > max_open_extent;
+  if (axis == 2) return lattice.wraps_column_index && lattice.column_count > max_open_extent;
+  return lattice.wraps_row_index && lattice.row_count > (lattice.kind == LatticeKind::kHoneycomb ? 1 : max_open_extent);
 }
 
 std::optional<Bond> make_bond(const Lattice& lattice, uint32_t site, const Coordinates& shift) {
@@ -54,6 +56,7 @@ std::optional<Bond> make_bond(const Lattice& lattice, uint32_t site, const Coord
     if (wrapped_end[axis] != end[axis] && !is_periodic(lattice, axis)) return std::nullopt;
     neighbor = neighbor * extents[axis] + static_cast<uint32_t>(wrapped_end[axis]);
   }
+  if (neighbor == site) return std::nullopt;
   const Position source = get_position(lattice.kind, start);
   const Position target = get_position(lattice.kind, end);
   const Position wrapped_target = get_position(lattice.kind, wrapped_end);
@@ -86,11 +89,19 @@ void append_matchings(const std::vector<Bond>& bonds, uint32_t site_count, std::
   }
 }
 
-std::vector<Matching> list_matchings(const Lattice& lattice, const std::vector<Coordinates>& shifts) {
+// `nearest_matchings` is null for the nearest neighbors themselves. Their pairs get no second bond.
+std::vector<Matching> list_matchings(const Lattice& lattice, const std::vector<Coordinates>& shifts,
+                                     const std::vector<Matching>* nearest_matchings = nullptr) {
   std::vector<Matching> matchings;
   std::set<std::pair<uint32_t, uint32_t>> joined_sites;
+  if (nearest_matchings != nullptr) {
+    for (const Matching& matching : *nearest_matchings) {
+      for (const Bond& bond : matching) joined_sites.emplace(bond.first_site, bond.second_site);
+    }
+  }
   for (const Coordinates& shift : shifts) {
-    const bool needs_even_site = lattice.kind == LatticeKind::kHoneycomb && shift == Coordinates{0, 1, 0};
+    const bool needs_even_site =
+        nearest_matchings == nullptr && lattice.kind == LatticeKind::kHoneycomb && shift == Coordinates{0, 1, 0};
     std::vector<Bond> bonds;
     for (uint32_t site = 0; site < lattice.get_site_count(); ++site) {
       if (needs_even_site && lattice.get_sublattice(site) != 0) continue;
@@ -102,6 +113,27 @@ std::vector<Matching> list_matchings(const Lattice& lattice, const std::vector<C
     matchings.resize(std::max(matchings.size(), min_count));
   }
   return matchings;
+}
+
+std::vector<Coordinates> list_next_nearest_shifts(const Lattice& lattice) {
+  const bool is_line =
+      std::max({lattice.layer_count, lattice.row_count, lattice.column_count}) == lattice.get_site_count();
+  if (is_line && (lattice.kind == LatticeKind::kSquare || !lattice.has_version_4_bonds)) {
+    if (lattice.layer_count > 1) return {{2, 0, 0}};
+    if (lattice.row_count == 1) return {{0, 0, 2}};
+    // A column of a honeycomb lattice consists of dimers, whose distance is twice their length.
+    return {{0, lattice.kind == LatticeKind::kHoneycomb ? 1 : 2, 0}};
+  }
+  switch (lattice.kind) {
+    case LatticeKind::kSquare:
+      return {{0, 1, 1}, {0, 1, -1}};
+    case LatticeKind::kTriangular:
+      return {{0, 1, 1}, {0, 1, -2}, {0, 2, -1}};
+    case LatticeKind::kHoneycomb:
+      return {{0, 0, 2}, {0, 1, 1}, {0, 1, -1}};
+    default:
+      return {{0, 1, 1}, {0, 1, -1}, {1, 0, 1}, {1, 0, -1}, {1, 1, 0}, {1, -1, 0}};
+  }
 }
 
 }  // namespace
@@ -133,20 +165,10 @@ std::vector<Matching> Lattice::list_nearest_matchings() const {
 }
 
 std::vector<Matching> Lattice::list_next_nearest_matchings() const {
-  switch (kind) {
-    case LatticeKind::kSquare:
-      if (row_count == 1) return list_matchings(*this, {{0, 0, 2}});
-      if (column_count == 1) return list_matchings(*this, {{0, 2, 0}});
-      return list_matchings(*this, {{0, 1, 1}, {0, 1, -1}});
-    case LatticeKind::kTriangular:
-      return list_matchings(*this, {{0, 1, 1}, {0, 1, -2}, {0, 2, -1}});
-    case LatticeKind::kHoneycomb:
-      return list_matchings(*this, {{0, 0, 2}, {0, 1, 1}, {0, 1, -1}});
-    case LatticeKind::kCubic:
-      return list_matchings(*this, {{0, 1, 1}, {0, 1, -1}, {1, 0, 1}, {1, 0, -1}, {1, 1, 0}, {1, -1, 0}});
-    default:
-      return {};
-  }
+  if (kind == LatticeKind::kGraph) return {};
+  const std::vector<Matching> nearest_matchings =
+      has_version_4_bonds ? std::vector<Matching>() : list_nearest_matchings();
+  return list_matchings(*this, list_next_nearest_shifts(*this), &nearest_matchings);
 }
 
 }  // namespace paulimesh

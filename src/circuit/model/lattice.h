@@ -34,6 +34,8 @@ struct Lattice {
   bool wraps_layer_index = false;
   LatticeKind kind = LatticeKind::kSquare;
   std::vector<Bond> graph_bonds{};  // For kGraph, whose sites form one row.
+  // Selects the bonds of arithmetic 4 and earlier, which differ on thin lattices, to read their stored operators.
+  bool has_version_4_bonds = false;
 
   [[nodiscard]] uint32_t get_site_count() const { return layer_count * row_count * column_count; }
   // Returns the parity of layer + row + column.

@@ -20,6 +20,8 @@ struct ParseOptions {
   // A job of arithmetic 1 or 2 is never computed, and is parsed only to read what it has stored. Input that its
   // release accepted, and that is now refused as ambiguous, must not prevent that.
   [[nodiscard]] bool is_older_job() const { return arithmetic_version <= 2; }
+  // The same for the input rules of arithmetic 5. A stored operator is read with the circuit that computed it.
+  [[nodiscard]] bool precedes_version_5() const { return arithmetic_version < 5; }
 };
 
 }  // namespace paulimesh

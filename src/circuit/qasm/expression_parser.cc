@@ -252,7 +252,8 @@ void ExpressionParser::parse_name(Code& code) {
   if (lexer_->is_at("(")) return parse_call(name, code);
   if (const auto variable = symbols_->find_variable(name, NameKind::kValue)) {
     code.push_back(make_load_instruction(*variable));
-  } else if (const auto constant = find_entry(kConstants, name)) {
+  } else if (const auto constant = find_entry(kConstants, name);
+             constant && (!knows_only_pi_ || *constant == std::numbers::pi)) {
     code.push_back(make_float_instruction(*constant));
   } else if (name == "true" || name == "false") {
     code.push_back(make_integer_instruction(name == "true" ? 1 : 0, Type::kBool));

@@ -28,7 +28,8 @@ void check_argument_count(const Definition& definition, std::string_view noun, s
 // Each parse method consumes one construct and appends its instructions to `code`. Methods throw QasmError.
 class ExpressionParser {
  public:
-  ExpressionParser(Lexer& lexer, const SymbolTable& symbols) : lexer_(&lexer), symbols_(&symbols) {}
+  ExpressionParser(Lexer& lexer, const SymbolTable& symbols, bool knows_only_pi)
+      : lexer_(&lexer), symbols_(&symbols), knows_only_pi_(knows_only_pi) {}
 
   void parse_expression(Code& code);
   // Parses expressions up to and including `terminator`, and returns their number.
@@ -65,6 +66,7 @@ class ExpressionParser {
 
   Lexer* lexer_;
   const SymbolTable* symbols_;
+  bool knows_only_pi_;  // OpenQASM 2 has no other constant.
   uint32_t depth_ = 0;
   uint32_t physical_qubit_count_ = 0;
 };

@@ -141,7 +141,7 @@ void Interpreter::apply_modified_gate(const Statement& statement, std::span<cons
     const bool is_inversion = exponent->terms.empty() && exponent->constant == -1;
     if (!is_inversion)
       values_.add_steps(kStepsPerPowerRotation * std::min(block.count_rotations(), kMaxLogarithmRotationCount));
-    raise_to_power(*exponent, block);
+    raise_to_power(*exponent, context_->options, block);
     check_block_angles(gate, block);
     values_.add_steps(count_block_steps(block));
   }
@@ -199,7 +199,8 @@ std::vector<uint32_t> Interpreter::list_qubits(const Value& operand) {
 Value Interpreter::measure_qubits(const Value& operand) {
   if (gates_->find_block_phase() != nullptr) throw QasmError("a gate with modifiers cannot contain a measurement");
   if (!context_->allows_measurements) {
-    throw QasmError("further gates follow this program; a mid-circuit measurement cannot be simulated");
+    throw QasmError(
+        "further gates follow this program, or it is repeated; a mid-circuit measurement cannot be simulated");
   }
   const std::vector<uint32_t> qubits = list_qubits(operand);
   for (const uint32_t qubit : qubits) qubits_->record_measurement(qubit, line_);

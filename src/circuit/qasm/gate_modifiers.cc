@@ -22,6 +22,8 @@ constexpr double kPi = std::numbers::pi;
 constexpr size_t kMaxIndependentGeneratorCount = 12;
 // Eigenphases this close to -pi count as pi, and smaller angles as 0.
 constexpr double kPhaseTolerance = 1e-13;
+// The same relative to the sum of the angles before their reduction, which is a few times their rounding error.
+constexpr double kRelativePhaseTolerance = 0x1p-50;
 
 LinearExpression get_angle(const Rotation& rotation) {
   LinearExpression angle = rotation.constant;
@@ -120,11 +122,11 @@ struct CommutingExponent {
     coefficients[mask] -= sign * rotation.constant / 2;
   }
 
-  void wrap_eigenphases() {
+  void wrap_eigenphases(double tolerance) {
     apply_hadamard_transform(coefficients);
     for (double& phase : coefficients) {
       phase = std::remainder(phase, 2 * kPi);
-      if (phase < -kPi + kPhaseTolerance) phase += 2 * kPi;
+      if (phase < -kPi + tolerance) phase += 2 * kPi;
     }
     apply_hadamard_transform(coefficients);
     for (double& coefficient : coefficients) coefficient /= static_cast<double>(coefficients.size());
@@ -132,12 +134,12 @@ struct CommutingExponent {
 };
 
 // Appends the power of exp(i phase) times the commuting `rotations` to `gate`, and returns the power's phase.
-LinearExpression append_commuting_power(const std::vector<Rotation>& rotations, double phase,
+LinearExpression append_commuting_power(const std::vector<Rotation>& rotations, double phase, double tolerance,
                                         const LinearExpression& exponent, UnitaryGate& gate) {
   CommutingExponent logarithm;
   logarithm.coefficients[0] = phase;
   for (const Rotation& rotation : rotations) logarithm.add_rotation(rotation);
-  logarithm.wrap_eigenphases();
+  logarithm.wrap_eigenphases(tolerance);
   for (size_t mask = 1; mask < logarithm.coefficients.size(); ++mask) {
     if (std::abs(logarithm.coefficients[mask]) < kPhaseTolerance) continue;
     PauliString product(kMaxQubitCount);
@@ -151,7 +153,7 @@ LinearExpression append_commuting_power(const std::vector<Rotation>& rotations, 
 }
 
 // The same for rotations of one qubit, whose product is a rotation about Z in a rotated frame.
-LinearExpression append_single_qubit_power(const std::vector<Rotation>& rotations, double phase,
+LinearExpression append_single_qubit_power(const std::vector<Rotation>& rotations, double phase, double tolerance,
                                            const LinearExpression& exponent, UnitaryGate& gate) {
   // The product is scalar - i (vector . (X, Y, Z)).
   double scalar = 1;
@@ -174,7 +176,8 @@ LinearExpression append_single_qubit_power(const std::vector<Rotation>& rotation
   const uint32_t qubit = rotations[0].generator[0].qubit;
   append_rotation({{qubit, Pauli::kZ}}, -azimuth, gate);
   append_rotation({{qubit, Pauli::kY}}, -polar_angle, gate);
-  LinearExpression power_phase = append_commuting_power({{{{qubit, Pauli::kZ}}, angle, {}}}, phase, exponent, gate);
+  LinearExpression power_phase =
+      append_commuting_power({{{{qubit, Pauli::kZ}}, angle, {}}}, phase, tolerance, exponent, gate);
   append_rotation({{qubit, Pauli::kY}}, polar_angle, gate);
   append_rotation({{qubit, Pauli::kZ}}, azimuth, gate);
   return power_phase;
@@ -212,7 +215,7 @@ void check_modified_rotation_count(double rotation_count) {
   }
 }
 
-void raise_to_power(const LinearExpression& exponent, GateBlock& block) {
+void raise_to_power(const LinearExpression& exponent, const ParseOptions& options, GateBlock& block) {
   if (!(std::abs(exponent.constant) <= kMaxMagnitude)) {
     throw QasmError(fmt::format("the exponent of pow evaluates to {}", exponent.constant));
   }
@@ -232,9 +235,13 @@ void raise_to_power(const LinearExpression& exponent, GateBlock& block) {
   const bool is_commuting = are_commuting(rotations);
   if (!is_commuting && !std::ranges::all_of(rotations, is_on_first_qubit)) throw_unsupported_power();
   const double phase = block.phase.constant * static_cast<double>(block.repeat_count);
+  double angle_sum = std::abs(phase);
+  for (const Rotation& rotation : rotations) angle_sum += std::abs(rotation.constant);
+  const double tolerance =
+      std::max(kPhaseTolerance, options.precedes_version_5() ? 0 : kRelativePhaseTolerance * angle_sum);
   block = {};
-  block.phase = (is_commuting ? append_commuting_power : append_single_qubit_power)(rotations, phase, exponent,
-                                                                                    block.gates.emplace_back());
+  block.phase = (is_commuting ? append_commuting_power : append_single_qubit_power)(
+      rotations, phase, tolerance, exponent, block.gates.emplace_back());
 }
 
 void add_controls(std::span<const Control> controls, GateBlock& block) {

@@ -6,6 +6,7 @@
 
 #include "circuit/model/job.h"
 #include "circuit/model/linear_expression.h"
+#include "circuit/model/parse_options.h"
 
 namespace paulimesh::qasm {
 
@@ -31,7 +32,7 @@ void check_modified_rotation_count(double rotation_count);
 
 // A power that is no constant integer is that of the principal logarithm, whose eigenphases are in (-pi, pi]. It
 // requires constant angles, and rotations that commute or act on one qubit. Throws QasmError.
-void raise_to_power(const LinearExpression& exponent, GateBlock& block);
+void raise_to_power(const LinearExpression& exponent, const ParseOptions& options, GateBlock& block);
 
 // The controls are distinct from each other and from the block's qubits. Each doubles the number of rotations.
 void add_controls(std::span<const Control> controls, GateBlock& block);

@@ -146,7 +146,7 @@ Interpreter::Flow Interpreter::execute_for(const Statement& statement, std::span
   for (uint64_t index = 0; index < iteration_count; ++index) {
     const Value element =
         is_range ? Value{.type = Type::kInt, .integer = range.get_element(index)} : (*elements)[index];
-    values_.add_copy_steps(element.real);
+    if (!context_->options.precedes_version_5()) values_.add_copy_steps(element.real);
     get_variable(statement.target) =
         prototype.type == Type::kNone ? element : values_.convert_value(prototype, element);
     const Flow flow = execute_statement(statement.body[0]);
@@ -197,6 +197,7 @@ Value Interpreter::read_input(const std::string& name, const Value& prototype) {
   const std::optional<uint32_t> parameter = context_->find_parameter ? context_->find_parameter(name) : std::nullopt;
   if (!parameter) throw QasmError(fmt::format("input {} has no value in the job's \"parameters\"", quote_text(name)));
   Value value{.type = Type::kFloat, .width = prototype.type == Type::kAngle ? prototype.width : 0};
+  value.has_angle_width = !context_->options.precedes_version_5();
   value.real.terms.push_back({*parameter, 1});
   if (prototype.is_real()) return value;
   Value integer = values_.convert_value(prototype, value);

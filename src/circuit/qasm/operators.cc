@@ -51,8 +51,10 @@ Value compare_numbers(Operator operation, Number left, Number right) {
 
 // Returns the width of a result of `type`: that of the wider operand of this type, or 0 if one states none.
 uint32_t get_common_width(Type type, const Value& left, const Value& right) {
-  if (left.type != type || right.type != type) return left.type == type ? left.width : right.width;
-  return left.width == 0 || right.width == 0 ? 0 : std::max(left.width, right.width);
+  const uint32_t left_width = left.has_angle_width ? 0 : left.width;
+  const uint32_t right_width = right.has_angle_width ? 0 : right.width;
+  if (left.type != type || right.type != type) return left.type == type ? left_width : right_width;
+  return left_width == 0 || right_width == 0 ? 0 : std::max(left_width, right_width);
 }
 
 // Sums of angles, and their multiples and fractions by integers, are angles.

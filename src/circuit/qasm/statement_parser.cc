@@ -41,7 +41,10 @@ bool changes_state(std::string_view directive) {
 }  // namespace
 
 StatementParser::StatementParser(std::string_view text, Version version, const ParseOptions& options)
-    : options_(options), lexer_(text, version), symbols_(version), expressions_(lexer_, symbols_) {}
+    : options_(options),
+      lexer_(text, version),
+      symbols_(version),
+      expressions_(lexer_, symbols_, !lexer_.is_version_3() && !options.precedes_version_5()) {}
 
 std::optional<Statement> StatementParser::parse_global_statement() {
   if (!std::exchange(has_parsed_header_, true)) parse_header();

@@ -36,8 +36,9 @@ struct Value {
   Type type = Type::kNone;
   Knowledge knowledge = Knowledge::kKnown;
   Division division = Division::kExact;
-  bool counts_samples = false;  // The unit of a duration is dt instead of ns.
-  uint32_t width = 0;           // In bits; 0 if the type states none.
+  bool counts_samples = false;   // The unit of a duration is dt instead of ns.
+  bool has_angle_width = false;  // For an input of type angle, which is a double: `width` is no float's.
+  uint32_t width = 0;            // In bits; 0 if the type states none.
   Integer integer = 0;      // For bool, bit, int and uint, the bits of a fixed-point angle, and the index of a qubit.
   LinearExpression real{};  // For float, angle and duration. Its parameters are the program's inputs.
   std::shared_ptr<std::vector<Value>> elements{};

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <utility>
 
 namespace paulimesh {
 namespace {
@@ -58,7 +59,7 @@ void eliminate_element(size_t first, size_t second, ComplexMatrix& matrix, Compl
   }
 }
 
-// Diagonalizes a Hermitian matrix whose rows have norms of at most 1, and returns its eigenvectors.
+// Diagonalizes a Hermitian matrix whose off-diagonal elements are at most 1, and returns its eigenvectors.
 ComplexMatrix diagonalize_matrix(ComplexMatrix& matrix) {
   constexpr int kMaxSweepCount = 50;
   const size_t size = matrix.size();
@@ -104,10 +105,18 @@ ComplexMatrix compute_fermi_sea_correlations(ComplexMatrix hamiltonian, size_t p
   const size_t size = hamiltonian.size();
   ComplexMatrix correlations(size, Vector(size));
   if (particle_count == 0) return correlations;
+  // The Fermi energy is within the hopping's norm of this potential. Energies relative to it, in units of the hopping,
+  // resolve the levels near it however large the other potentials are.
+  std::vector<double> potentials(size);
+  for (size_t index = 0; index < size; ++index) potentials[index] = std::exchange(hamiltonian[index][index], 0).real();
+  std::vector<double> sorted_potentials = potentials;
+  std::ranges::sort(sorted_potentials);
   double scale = 0;
   for (const Vector& row : hamiltonian) scale = std::max(scale, compute_norm(row));
-  for (Vector& row : hamiltonian) {
-    for (Complex& element : row) element /= scale == 0 ? 1 : scale;
+  const double tolerance = scale == 0 ? 0 : kDegeneracyTolerance;
+  for (size_t index = 0; index < size; ++index) {
+    hamiltonian[index][index] = potentials[index] - sorted_potentials[particle_count - 1];
+    for (Complex& element : hamiltonian[index]) element /= scale == 0 ? 1 : scale;
   }
   const ComplexMatrix orbitals = diagonalize_matrix(hamiltonian);
   std::vector<double> energies;
@@ -116,14 +125,13 @@ ComplexMatrix compute_fermi_sea_correlations(ComplexMatrix hamiltonian, size_t p
   std::vector<double> levels = energies;
   std::ranges::sort(levels);
   const double fermi_energy = levels[particle_count - 1];
-  const auto filled_count = std::ranges::lower_bound(levels, fermi_energy - kDegeneracyTolerance) - levels.begin();
-  const auto end_count = std::ranges::upper_bound(levels, fermi_energy + kDegeneracyTolerance) - levels.begin();
+  const auto filled_count = std::ranges::lower_bound(levels, fermi_energy - tolerance) - levels.begin();
+  const auto end_count = std::ranges::upper_bound(levels, fermi_energy + tolerance) - levels.begin();
   const double filling =
       (static_cast<double>(particle_count) - filled_count) / static_cast<double>(end_count - filled_count);
   for (size_t index = 0; index < size; ++index) {
-    if (energies[index] > fermi_energy + kDegeneracyTolerance) continue;
-    add_occupied_orbital(orbitals[index], energies[index] < fermi_energy - kDegeneracyTolerance ? 1 : filling,
-                         correlations);
+    if (energies[index] > fermi_energy + tolerance) continue;
+    add_occupied_orbital(orbitals[index], energies[index] < fermi_energy - tolerance ? 1 : filling, correlations);
   }
   return correlations;
 }
