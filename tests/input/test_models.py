@@ -99,7 +99,7 @@ def test_ising_model_on_listed_bonds_with_a_ramp(compute_points):
     }
     points = compute_points(
         model=model | STEPS | {"output_steps": [0, 15, 40]},
-        initial_states=["neel"],
+        initial_states=["0101"],
         observable={"quantity": "spin_correlation", "sites": [1, 3]},
         parameters=[{"j": 1}, {"j": 2}],
     )

@@ -1,4 +1,4 @@
-# Bug 136: open
+# Bug 136: fixed
 """`export` hangs for an hour, whatever --timeout says, if its coordinator is paused or cut off during the transfer.
 
 The other two coordinators and all workers are up, and the command prints nothing. The proxy only times the

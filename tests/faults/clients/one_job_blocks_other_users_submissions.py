@@ -1,4 +1,4 @@
-# Bug 103: open
+# Bug 103: fixed
 """One request of one user blocks every large submission of the other users for as long as it is parsed.
 
 A `hamiltonian` model takes time quadratic in its terms to parse (about 10 minutes for 1e6), holds the only slot for

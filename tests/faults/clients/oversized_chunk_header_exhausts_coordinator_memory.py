@@ -1,4 +1,4 @@
-# Bug 100: open
+# Bug 100: fixed
 """One request with an oversized chunk header makes a coordinator buffer it without limit, even with an invalid token.
 
 The limits of 8 KiB for the header and 64 KiB for this route's body do not count a chunk's header line. A

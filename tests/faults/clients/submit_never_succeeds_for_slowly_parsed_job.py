@@ -1,4 +1,4 @@
-# Bug 103: open
+# Bug 103: fixed
 """`submit` always fails for a valid job that a coordinator parses for over 15 s, although the job is accepted and runs.
 
 The client's response timeout is fixed, and each retry is parsed again before the request id is looked up. So neither a

@@ -1,4 +1,4 @@
-# Bug 77: open
+# Bug 77: fixed
 """`submit` sorts the fields of a job that names an OpenQASM file, which changes the order of its parameters.
 
 On a cluster, `Objective` then returns a gradient that is not in the order of `parameter_names`, the columns of

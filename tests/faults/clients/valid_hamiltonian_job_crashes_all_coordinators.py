@@ -1,4 +1,4 @@
-# Bug 99: open
+# Bug 99: fixed
 """One `submit` of a valid 3 MiB `hamiltonian` job, with an ordinary user's token, aborts all three coordinators.
 
 The parser's first try has a heap limit of 64 MiB. With about 54,000 to 56,000 terms of this form, the allocation that

@@ -1,4 +1,4 @@
-# Bug 99: open
+# Bug 99: fixed
 """A valid `hamiltonian` job that is slightly too large for the workers' memory aborts them, instead of being refused.
 
 A worker parses the job under a heap limit. If the allocation that passes it is in the destructor of a nlohmann::json,

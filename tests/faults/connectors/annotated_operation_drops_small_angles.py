@@ -1,4 +1,4 @@
-# Bug 83: open
+# Bug 83: fixed
 """An `AnnotatedOperation` is transpiled with Qiskit's approximate two-qubit synthesis, which drops small angles.
 
 At cutoff 0, which is exact, the entangling part of 200 weak two-qubit gates is lost. With

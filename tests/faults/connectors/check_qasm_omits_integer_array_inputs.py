@@ -1,4 +1,4 @@
-# Bug 96: open
+# Bug 96: fixed
 """`check-qasm` lists only the first element of an input array of integers or bits.
 
 `build_job` takes its parameter order from that list, so it refuses a correct parameter vector. With --control, the

@@ -1,4 +1,4 @@
-# Bug 79: open
+# Bug 79: fixed
 """An OpenQASM file that is empty, or ends after its header, is accepted as the identity on any number of qubits.
 
 Such a file is what a failed export leaves. Its registers total 0 qubits, not the job's `qubits`, and yet the job

@@ -1,4 +1,4 @@
-# Bug 94: open
+# Bug 94: fixed
 """The Estimator fails on gates that Qiskit can decompose only after binding, instead of binding each point.
 
 `StatevectorEstimator` evaluates these PUBs. For `RVGate` the exception is Qiskit's CircuitError, not a PaulimeshError.

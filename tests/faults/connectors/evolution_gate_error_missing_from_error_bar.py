@@ -1,4 +1,4 @@
-# Bug 71: open
+# Bug 71: fixed
 """The product-formula error of a `PauliEvolutionGate` is in no error bar, and is not scaled to the requested accuracy.
 
 Each gate is decomposed to a fixed operator-norm error. The error of the value is that times the observable's

@@ -1,4 +1,4 @@
-# Bug 81: open
+# Bug 81: fixed
 """The beta modes of an ffsim Hamiltonian are placed at half the circuit's width, whatever the Hamiltonian's `norb`.
 
 With two ancilla qubits the energy is wrong, without an error. A Qiskit observable of another width is refused. With

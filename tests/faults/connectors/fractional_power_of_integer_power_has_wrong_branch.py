@@ -1,4 +1,4 @@
-# Bug 87: open
+# Bug 87: fixed
 """`pow(0.5) @ pow(1001) @ z` gives sdg instead of s, although the inner gate is z, whose eigenphase is pi.
 
 The rounding error of 1001 pi exceeds the tolerance with which -pi counts as pi. With --control, the inner exponent is

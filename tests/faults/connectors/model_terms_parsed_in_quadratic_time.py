@@ -1,4 +1,4 @@
-# Bug 103: open
+# Bug 103: fixed
 """The time to read a `hamiltonian` model is quadratic in its term count, so `submit` fails for a large one.
 
 With 400,000 terms (20 MB; the limits are 1e7 terms and 256 MiB), the coordinator's parse outlasts the client's timeout,

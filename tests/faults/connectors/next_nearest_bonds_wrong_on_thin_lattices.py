@@ -1,4 +1,4 @@
-# Bug 85: open
+# Bug 85: fixed
 """`next_coupling` gives no bonds on a cubic or triangular lattice of one row, and repeats the bonds of a ring of 3.
 
 The manual defines next-nearest neighbors by the second-smallest distance, and allows one bond for two sites. With

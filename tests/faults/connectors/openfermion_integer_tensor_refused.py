@@ -1,4 +1,4 @@
-# Bug 95: open
+# Bug 95: fixed
 """An OpenFermion `QuadraticHamiltonian` or `InteractionOperator` with integer arrays is refused as "unsupported".
 
 OpenFermion's own transformations accept both. With --control, the arrays have the type float.

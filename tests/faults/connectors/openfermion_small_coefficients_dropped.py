@@ -1,4 +1,4 @@
-# Bug 82: open
+# Bug 82: fixed
 """Coefficients below 1e-14 in OpenFermion's tensor and Majorana operators are dropped without an error.
 
 A Hamiltonian in joules has the energy 0. The same operator as a `FermionOperator` is correct. Each type must give

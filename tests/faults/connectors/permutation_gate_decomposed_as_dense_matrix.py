@@ -1,4 +1,4 @@
-# Bug 78: open
+# Bug 78: fixed
 """A Qiskit `PermutationGate` is converted through its dense matrix, into about 4^n non-Clifford rotations.
 
 On 6 qubits with a cutoff of 1e-3 the value is wrong although the gate is Clifford. On 24 qubits `build_job` raises

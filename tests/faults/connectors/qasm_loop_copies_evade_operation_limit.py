@@ -1,4 +1,4 @@
-# Bug 102: open
+# Bug 102: fixed
 """An OpenQASM `for` loop without a type copies its elements without counting them against the limit of 2e8 operations.
 
 An endless loop over an array of large linear expressions is then parsed for about an hour instead of being refused

@@ -1,4 +1,4 @@
-# Bug 93: open
+# Bug 93: fixed
 """A two-qubit `UnitaryGate` whose matrix has 12 or fewer decimals makes the conversion raise Qiskit's QiskitError.
 
 Qiskit accepts the gate, and `StatevectorEstimator` evaluates it. Matrices on one or three qubits with the same

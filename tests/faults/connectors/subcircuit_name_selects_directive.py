@@ -1,4 +1,4 @@
-# Bug 80: open
+# Bug 80: fixed
 """A Qiskit subcircuit that is named "measure", "delay", "barrier" or "reset" is treated as that instruction.
 
 Its gates are dropped without an error, and the Estimator differs from Qiskit's state vector at cutoff 0. Each value

@@ -1,4 +1,4 @@
-# Bug 86: open
+# Bug 86: fixed
 """A large potential makes `fermi_sea` treat distinct levels as degenerate, so the initial state is silently wrong.
 
 One fermion is confined to 8 of 12 sites by a wall in the first step. Levels count as degenerate within 1e-10 of the

@@ -1,4 +1,4 @@
-# Bug 97: open
+# Bug 97: fixed
 """`initial_values` is absent for product states that are given as `bloch` vectors or `densities`.
 
 The manual promises the field "for a model in product states", and calls both of these product states.

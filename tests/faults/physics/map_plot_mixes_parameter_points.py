@@ -1,4 +1,4 @@
-# Bug 90: open
+# Bug 90: fixed
 """`plot_map` draws one map from the values of different parameter points.
 
 In a sweep with a tolerance, the points of some sites stop before the last step. `plot_map` drops their NaN rows first

@@ -1,4 +1,4 @@
-# Bug 85: open
+# Bug 85: fixed
 """`next_hopping` and `next_coupling` are silently ignored on a cubic or triangular lattice of a single line.
 
 The manual defines next-nearest neighbors as those at the second-smallest distance, which on a line is 2. The square

@@ -1,4 +1,4 @@
-# Bug 92: open
+# Bug 92: fixed
 """`Objective` accepts a spin model with several initial states, and silently optimizes only the first.
 
 It rejects several states of a circuit or a Hubbard model with `InvalidInputError`. With `"site": "all"`, a call raises

@@ -1,4 +1,4 @@
-# Bug 84: open
+# Bug 84: fixed
 """A triangular lattice with a periodic extent of 2 is silently built as an open one, and lacks bonds.
 
 The manual lists [r+1, c-1] among the neighbors, and says that two sites share at most one bond. With two periodic rows,

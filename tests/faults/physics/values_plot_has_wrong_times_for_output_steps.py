@@ -1,4 +1,4 @@
-# Bug 91: open
+# Bug 91: fixed
 """`plot_values` draws every output step of a model at repetition 1, or with `time_step=` at the time of one step.
 
 The manual promises "values against time". A model with `output_steps` or a time-dependent coefficient has the times 0.2
