@@ -3,12 +3,15 @@ JOBS ?= $(shell nproc)
 STAGE_JOBS ?= $(shell expr \( $(JOBS) + 2 \) / 3)
 # A test may start a dozen processes, but cluster tests mostly wait for timeouts.
 TEST_JOBS ?= $(shell expr $(JOBS) / 5 + 2)
+FAULT_JOBS ?= $(shell expr $(JOBS) / 4 + 1)
 LINT_JOBS ?= $(JOBS)
 PYTHON ?= python3
 MONOPROP_PYTHON ?= build-monoprop/bin/python
 BENCH_ARGUMENTS ?=
 PYTEST_ARGUMENTS ?=
+FAULT_MARKERS ?= not slow
 
+RELEASES := 09dfcf8 313fcf2 34befef
 VARIANTS := release asan tsan
 DIRECTORY_release := build
 DIRECTORY_asan := build-asan
@@ -39,7 +42,7 @@ export TSAN_OPTIONS := halt_on_error=1:atexit_sleep_ms=0:suppressions="$(CURDIR)
 export UBSAN_OPTIONS := print_stacktrace=1
 MAKEFLAGS += --no-print-directory
 
-.PHONY: build run test test-release bench lint lint-format lint-python lint-cxx format wheel deb constraints clean \
+.PHONY: build run test test-release test-faults bench lint lint-format lint-python lint-cxx format wheel deb constraints clean \
   $(TEST_STAGES) packages-build packages-test $(addprefix executable-,$(VARIANTS)) $(addprefix compile-,$(VARIANTS))
 
 build: build/build.ninja
@@ -51,6 +54,7 @@ run: build
 test: packages-test
 	$(MAKE) --jobs=$(STAGE_JOBS) --keep-going --output-sync=target JOBS=$$(( $(JOBS) / 2 + 1 )) TEST_JOBS=$(TEST_JOBS) \
 	  LINT_JOBS=$(LINT_JOBS) lint-format lint-python $(TEST_STAGES) lint-cxx
+	$(MAKE) test-faults
 
 test-release:
 	$(MAKE) --jobs=$(STAGE_JOBS) --keep-going --output-sync=target test-system-release test-unit-release test-python
@@ -96,6 +100,9 @@ $(addprefix executable-,$(VARIANTS)): executable-%: $$(DIRECTORY_$$*)/build.ninj
 $(addprefix compile-,$(VARIANTS)): compile-%: executable-%
 	$(NICE_UNIT_TESTS) cmake --build $(DIRECTORY_$*) --parallel $(JOBS)
 
+build-releases/%/bin/paulimesh: | packages-build
+	scripts/build-release.sh $* $(JOBS)
+
 wheel: | packages-build
 	CMAKE_BUILD_PARALLEL_LEVEL=$(JOBS) packaging/build-portable-wheel.sh dist
 
@@ -130,7 +137,11 @@ $(addprefix test-unit-,$(VARIANTS)): test-unit-%: compile-%
 
 $(addprefix test-system-,$(VARIANTS)): test-system-%: executable-% .venv/installed
 	PAULIMESH_BINARY=$(CURDIR)/$(DIRECTORY_$*)/bin/paulimesh $(PREFIX_$*) $(PYTEST) \
-	  --numprocesses=$(TEST_JOBS) --dist=worksteal $(if $(OPTIONS_$*),-m "not large") tests
+	  --numprocesses=$(TEST_JOBS) --dist=worksteal $(if $(OPTIONS_$*),-m "not large") --ignore=tests/faults tests
+
+# The scripts have real-time limits, so they run after the other stages.
+test-faults: executable-release .venv/installed $(RELEASES:%=build-releases/%/bin/paulimesh)
+	$(PYTEST) --numprocesses=$(FAULT_JOBS) --maxschedchunk=1 -m "$(FAULT_MARKERS)" tests/faults
 
 test-python: executable-release .venv/installed
 	$(PYTEST) --numprocesses=$(TEST_JOBS) --dist=loadfile python/tests

@@ -17,6 +17,10 @@ DETERMINISTIC_DIRECTORIES = {"connectors", "engine", "physics"}
 NAMESPACE_COMMAND = ["unshare", "--net", "--mount", "--pid", "--fork", "--mount-proc", "--kill-child"]
 INIT_COMMAND = ["bash", "-c", 'ip link set lo up; "$@"; exit $?', "init"]
 TIMEOUT_SECONDS = 1200
+RELEASE_VARIABLES = {
+    f"PAULIMESH_{commit.upper()}_BINARY": str(REPOSITORY_DIRECTORY / "build-releases" / commit / "bin/paulimesh")
+    for commit in ("09dfcf8", "313fcf2", "34befef")
+}
 
 
 def list_scripts():
@@ -41,13 +45,20 @@ def test_each_file_is_a_script_with_a_header_or_an_imported_module():
 def test_fault_script(path, arguments):
     if os.geteuid() != 0:
         pytest.skip("namespaces and loop devices need root")
+    for name, default_path in RELEASE_VARIABLES.items():
+        if name in path.read_text() and not Path(os.environ.get(name, default_path)).exists():
+            pytest.skip(f"{name} does not exist; `make test-faults` builds it from the history")
     with tempfile.TemporaryDirectory(ignore_cleanup_errors=True) as directory:
         os.chmod(directory, 0o1777)  # Some scripts act as a user other than root.
-        environment = os.environ | {
-            "TMPDIR": directory,
-            "OMP_NUM_THREADS": "2",
-            "PYTHONPATH": f"{FAULTS_DIRECTORY}:{REPOSITORY_DIRECTORY / 'python'}",
-        }
+        environment = (
+            RELEASE_VARIABLES
+            | os.environ
+            | {
+                "TMPDIR": directory,
+                "OMP_NUM_THREADS": "2",
+                "PYTHONPATH": f"{FAULTS_DIRECTORY}:{REPOSITORY_DIRECTORY / 'python'}",
+            }
+        )
         command = [*NAMESPACE_COMMAND, *INIT_COMMAND, sys.executable, "-B", "-u", path, *arguments]
         process = subprocess.run(command, cwd=REPOSITORY_DIRECTORY, env=environment, timeout=TIMEOUT_SECONDS)
     assert process.returncode == 0
