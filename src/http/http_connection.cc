@@ -304,7 +304,10 @@ std::string HttpConnection::read_request_body(uint64_t max_byte_count) {
   };
   check_size(parser.content_length().value_or(0));
   if (boost::beast::iequals(parser.get()[http::field::expect], "100-continue")) {
+    // A client need not wait for this, so it says nothing about the request's age.
+    const auto last_write_time = implementation_->last_write_time;
     implementation_->write_buffers(asio::buffer(std::string_view("HTTP/1.1 100 Continue\r\n\r\n")));
+    implementation_->last_write_time = last_write_time;
   }
   std::string body;
   implementation_->read_body(parser, [&](std::string_view data) {
