@@ -96,11 +96,12 @@ PAULIMESH_JSON_FIELDS(ForecastReport, order, forecast)
 PAULIMESH_JSON_FIELDS(DesiredState, attempts, files_to_copy, files_to_delete, pilots)
 PAULIMESH_JSON_FIELDS(SavedPart, epoch, step_index, layer, term_count, part_index, part_count, term_file, state_file)
 PAULIMESH_JSON_FIELDS(ResultFile, file, content_bytes, term_count, is_final)
+PAULIMESH_JSON_FIELDS(LinkProbe, reachable_peers, unreachable_peers)
 PAULIMESH_JSON_FIELDS(AttemptReport, attempt_id, epoch, phase, message, step_index, step_count, layer, layer_count,
                       term_count, stored_term_count, memory_bytes, required_memory_bytes, reserved_memory_bytes,
                       forecast_memory_bytes, uses_forecast, step_thread_seconds, remaining_thread_seconds, step_seconds,
                       straggler, saved_part, capacity_error, has_exclusive_worker, result, result_file, obstacle,
-                      statistics)
+                      statistics, link_probe)
 PAULIMESH_JSON_FIELDS(WorkerIdentity, worker, machine, disk_id, arithmetic_version, thread_count, memory_bytes,
                       source_digest, machine_speed)
 PAULIMESH_JSON_FIELDS(CrashReport, cause, job_id_prefix, is_pilot)

@@ -168,6 +168,12 @@ enum class StallCause : uint8_t {
                      // large.
 };
 
+// The members that one has tried to connect to after a link failed.
+struct LinkProbe {
+  std::vector<std::string> reachable_peers;
+  std::vector<std::string> unreachable_peers;
+};
+
 struct AttemptReport {
   uint64_t attempt_id = 0;
   uint64_t epoch = 0;  // The last one that this member has entered; after a resize, once the terms have moved.
@@ -200,6 +206,7 @@ struct AttemptReport {
   std::optional<ResultFile> result_file;    // Supersedes `result`, which then has only the first repetitions.
   StallCause obstacle = StallCause::kNone;  // The name is that of the field in messages.
   RunStatistics statistics;
+  std::optional<LinkProbe> link_probe{};
 };
 
 // Constant while the worker process runs.

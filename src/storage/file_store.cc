@@ -172,7 +172,8 @@ FileReference FileStore::commit_file(RecordFileWriter& writer) {
     throw;
   }
   const std::scoped_lock lock(mutex_);
-  inventory_[reference.name] = {Clock::now() + kVerificationInterval, status};
+  inventory_[reference.name] = {
+      Clock::now() + kVerificationInterval, status, {"", reference.size, reference.checksum}, writer.get_index()};
   for (auto* names : {&unverified_names_, &unreadable_names_, &undeleted_names_}) names->erase(reference.name);
   if (observer_) observer_(reference.name, true);
   return reference;
@@ -212,13 +213,32 @@ void FileStore::open_checked_file(const std::string& name, const std::function<v
   }
 }
 
+void FileStore::read_indexed_file(File& file, FileReference reference, RecordRange range, const RecordSink& sink) {
+  if (reference.has_only_name()) reference = read_file_reference(file, reference.name);
+  const FileReference contents{"", reference.size, reference.checksum};
+  std::unique_lock lock(mutex_);
+  auto entry = inventory_.find(reference.name);
+  const bool is_indexed = entry != inventory_.end() && entry->second.indexed_file == contents;
+  RecordIndex index = is_indexed ? entry->second.index : RecordIndex();
+  lock.unlock();
+  if (!is_indexed) {
+    index = build_record_index(file, reference);
+    const std::scoped_lock index_lock(mutex_);
+    if (entry = inventory_.find(reference.name); entry != inventory_.end()) {
+      entry->second.indexed_file = contents;
+      entry->second.index = index;
+    }
+  }
+  read_record_file(file, reference, index, range, sink);
+}
+
 void FileStore::read_records(const FileReference& reference, RecordRange range, const RecordSink& sink) {
   if (!has_file(reference.name)) {
     report_file(reference.name);
     throw InvalidFile(fmt::format("file {:?} is not on this worker", reference.name));
   }
   try {
-    open_checked_file(reference.name, [&](File& file) { read_record_file(file, reference, range, sink); });
+    open_checked_file(reference.name, [&](File& file) { read_indexed_file(file, reference, range, sink); });
   } catch (const UnreadableFile&) {
     const std::scoped_lock lock(mutex_);
     mark_all_files_unverified();
@@ -296,7 +316,7 @@ void FileStore::scrub_files(const std::atomic<bool>& cancelled) {
     if (Clock::now() > deadline) return;
     try {
       open_checked_file(name, [&](File& file) {
-        read_record_file(file, read_file_reference(file, name), {}, [&](const std::string&, uint64_t) {
+        read_indexed_file(file, {name}, {}, [&](const std::string&, uint64_t) {
           if (cancelled) throw ScrubCancelled();
         });
       });

@@ -61,6 +61,8 @@ class FileStore {
   struct Entry {
     std::chrono::steady_clock::time_point verification_due{};
     std::optional<FileStatus> status{};  // At the commit, or as scrub_files last saw it.
+    FileReference indexed_file{};        // The contents that `index` describes, without the name.
+    RecordIndex index{};
   };
 
   [[nodiscard]] bool is_readable(const std::string& name) const;  // Needs the lock, as does the next one.
@@ -73,6 +75,8 @@ class FileStore {
   // An unreadable file stays on the disk, since it may be the last copy, but counts as absent until a scrub succeeds.
   // `error_message` is empty for a readable file.
   void set_readability(const std::string& name, std::string_view error_message);
+  // Reads the open file with its index, which it builds if necessary.
+  void read_indexed_file(File& file, FileReference reference, RecordRange range, const RecordSink& sink);
   // Calls `read_file` with the open file, and removes the file if that proves it invalid.
   void open_checked_file(const std::string& name, const std::function<void(File&)>& read_file);
 

@@ -43,6 +43,35 @@ TEST(FileStoreTest, AdjacentRangesDeliverEachRecordOnce) {
   EXPECT_THAT(read_file(store, write_file(store, "empty", {})), IsEmpty());
 }
 
+TEST(FileStoreTest, ARangeOfALargeFileReadsOnlyTheHeadersOfItsSegment) {
+  SimulatedFileSystem disk;
+  FileStore store(disk);
+  constexpr size_t kRecordCount = 400;
+  const auto writer = store.create_file("a");
+  for (size_t index = 0; index < kRecordCount; ++index) writer->append_record(std::string(128 << 10, 'x'));
+  const FileReference reference = store.commit_file(*writer);
+  FileStore restarted(disk);
+  restarted.scrub_files(std::atomic<bool>(false));
+  for (FileStore* reader : {&store, &restarted}) {
+    size_t record_count = 0;
+    for (uint64_t offset = 0; offset < reference.size; offset += 1 << 20) {
+      disk.read_count = 0;
+      record_count += read_file(*reader, reference, {offset, offset + (1 << 20)}).size();
+      EXPECT_LT(disk.read_count, 0.75 * kRecordCount);
+    }
+    EXPECT_EQ(record_count, kRecordCount);
+  }
+}
+
+TEST(FileStoreTest, ANameAloneSelectsAValidFile) {
+  SimulatedFileSystem disk;
+  FileStore store(disk);
+  write_file(store, "a");
+  EXPECT_EQ(read_file(store, {"a"}), kRecords);
+  disk.set_contents("a", disk.get_contents("a").substr(0, 50));
+  EXPECT_THROW(read_file(store, {"a"}), InvalidFile);
+}
+
 TEST(FileStoreTest, PowerLossAtAnyOperationLeavesACompleteFileOrNone) {
   int committed_count = 0;
   for (int64_t write_count = 0; write_count < 16; ++write_count) {

@@ -14,6 +14,7 @@ namespace {
 // The last four bytes are the format version.
 constexpr std::string_view kFileHeader{"PMRF\1\0\0\0", 8};
 constexpr size_t kMagicSize = 4;
+constexpr uint64_t kSegmentBytes = 16 << 20;
 
 struct RecordHeader {
   uint64_t size = 0;
@@ -40,6 +41,36 @@ Value read_object(File& file, const std::string& name, uint64_t offset) {
   return value;
 }
 
+void extend_index(RecordIndex& index, RecordBoundary boundary) {
+  if (boundary.offset >= (index.empty() ? 0 : index.back().offset) + kSegmentBytes) index.push_back(boundary);
+}
+
+// Returns the boundary at the trailer.
+RecordBoundary check_reference(File& file, const FileReference& reference) {
+  if (const FileReference actual = read_file_reference(file, reference.name); actual != reference) {
+    throw InvalidFile(fmt::format("file {} has size {} and checksum {:x}, expected {} and {:x}", reference.name,
+                                  actual.size, actual.checksum, reference.size, reference.checksum));
+  }
+  return {reference.size - sizeof(reference.checksum), reference.checksum};
+}
+
+// Passes each header from `begin` on to `visit_header`, and then checks that they lead to `end`.
+void scan_headers(File& file, const std::string& name, RecordBoundary begin, RecordBoundary end,
+                  const std::function<void(RecordBoundary boundary, const RecordHeader& header)>& visit_header) {
+  while (begin.offset < end.offset) {
+    const auto header = read_object<RecordHeader>(file, name, begin.offset);
+    if (header.header_checksum != compute_header_checksum(header, name, begin.offset) || header.size > kMaxRecordSize) {
+      throw InvalidFile(fmt::format("file {} has an invalid record header at offset {}", name, begin.offset));
+    }
+    visit_header(begin, header);
+    begin = {begin.offset + sizeof(header) + header.size, extend_file_checksum(begin.checksum, header)};
+  }
+  if (begin.offset != end.offset || begin.checksum != end.checksum) {
+    throw InvalidFile(
+        fmt::format("file {} has a checksum mismatch in the record headers before offset {}", name, end.offset));
+  }
+}
+
 }  // namespace
 
 RecordFileWriter::RecordFileWriter(FileSystem& file_system, std::string name, std::string temporary_name,
@@ -62,6 +93,7 @@ void RecordFileWriter::append_record(std::string_view record) {
   if (size_ == kFileHeader.size()) file_->append_bytes(kFileHeader);
   file_->append_bytes(get_object_bytes(header));
   file_->append_bytes(record);
+  extend_index(index_, {size_, checksum_});
   size_ += sizeof(header) + record.size();
   checksum_ = extend_file_checksum(checksum_, header);
 }
@@ -92,32 +124,37 @@ FileReference read_file_reference(File& file, const std::string& name) {
   return {name, size, read_object<uint64_t>(file, name, size - sizeof(uint64_t))};
 }
 
-void read_record_file(File& file, const FileReference& reference, RecordRange range, const RecordSink& sink) {
+RecordIndex build_record_index(File& file, const FileReference& reference) {
+  const RecordBoundary end = check_reference(file, reference);
+  RecordIndex index;
+  if (reference.size <= kSegmentBytes) return index;
+  scan_headers(file, reference.name, {kFileHeader.size(), 0}, end,
+               [&](RecordBoundary boundary, const RecordHeader&) { extend_index(index, boundary); });
+  return index;
+}
+
+void read_record_file(File& file, const FileReference& reference, const RecordIndex& index, RecordRange range,
+                      const RecordSink& sink) {
   const std::string& name = reference.name;
-  if (const FileReference actual = read_file_reference(file, name); actual != reference) {
-    throw InvalidFile(fmt::format("file {} has size {} and checksum {:x}, expected {} and {:x}", name, actual.size,
-                                  actual.checksum, reference.size, reference.checksum));
-  }
-  // The first pass checks all record headers against the reference, before any record is used.
-  std::vector<std::pair<uint64_t, RecordHeader>> selected;
-  uint64_t checksum = 0;
-  const uint64_t trailer_offset = reference.size - sizeof(checksum);
-  for (uint64_t offset = kFileHeader.size(); offset != trailer_offset;) {
-    const auto header = read_object<RecordHeader>(file, name, offset);
-    if (header.header_checksum != compute_header_checksum(header, name, offset) || header.size > kMaxRecordSize) {
-      throw InvalidFile(fmt::format("file {} has an invalid record header at offset {}", name, offset));
+  const RecordBoundary trailer = check_reference(file, reference);
+  for (size_t segment = 0; segment <= index.size(); ++segment) {
+    const RecordBoundary begin = segment == 0 ? RecordBoundary{kFileHeader.size(), 0} : index[segment - 1];
+    const RecordBoundary end = segment == index.size() ? trailer : index[segment];
+    if (end.offset < range.begin || range.end <= begin.offset) continue;
+    // The segment's headers are checked before any of its records is used.
+    std::vector<std::pair<uint64_t, RecordHeader>> selected;
+    scan_headers(file, name, begin, end, [&](RecordBoundary boundary, const RecordHeader& header) {
+      if (range.begin <= boundary.offset && boundary.offset < range.end) {
+        selected.emplace_back(boundary.offset + sizeof(header), header);
+      }
+    });
+    for (const auto& [offset, header] : selected) {
+      std::string record = file.read_bytes(offset, header.size);
+      if (compute_checksum(record) != header.record_checksum) {
+        throw InvalidFile(fmt::format("file {} has a checksum mismatch in the record at offset {}", name, offset));
+      }
+      sink(std::move(record), offset + header.size);
     }
-    if (range.begin <= offset && offset < range.end) selected.emplace_back(offset + sizeof(header), header);
-    checksum = extend_file_checksum(checksum, header);
-    offset += sizeof(header) + header.size;
-  }
-  if (checksum != reference.checksum) throw InvalidFile(fmt::format("file {} has an invalid trailer", name));
-  for (const auto& [offset, header] : selected) {
-    std::string record = file.read_bytes(offset, header.size);
-    if (compute_checksum(record) != header.record_checksum) {
-      throw InvalidFile(fmt::format("file {} has a checksum mismatch in the record at offset {}", name, offset));
-    }
-    sink(std::move(record), offset + header.size);
   }
 }
 

@@ -69,6 +69,7 @@ class SimulatedFileSystem final : public FileSystem {
 
   std::atomic<bool> is_full = false;
   std::atomic<bool> has_read_errors = false;
+  std::atomic<uint64_t> read_count = 0;
   std::atomic<bool> has_listing_errors = false;
   std::atomic<int> open_error = 0;                         // The errno of open_file.
   std::atomic<int64_t> remaining_write_count = INT64_MAX;  // Later modifications fail.
@@ -92,6 +93,7 @@ class SimulatedFileSystem final : public FileSystem {
 
     std::string read_bytes(uint64_t offset, size_t size) override {
       const std::scoped_lock lock(owner_.mutex_);
+      ++owner_.read_count;
       if (owner_.has_read_errors) throw std::system_error(EIO, std::generic_category());
       return offset < inode_->bytes.size() ? inode_->bytes.substr(offset, size) : "";
     }

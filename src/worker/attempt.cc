@@ -13,6 +13,7 @@
 #include "logging/log.h"
 #include "worker/crash_record.h"
 #include "worker/file_fetcher.h"
+#include "worker/link_probe.h"
 #include "worker/step_loop.h"
 
 namespace paulimesh {
@@ -98,7 +99,12 @@ void Attempt::run_thread() {
     capacity_error = make_memory_error({"the process has reached its memory limit", 0, 0});
   } catch (const Interrupted& error) {
     const auto* peer_error = dynamic_cast<const PeerError*>(&error);
-    if (peer_error != nullptr && !peer_error->is_closed) context_.health.record_unreachable_peer(peer_error->peer_name);
+    if (peer_error != nullptr && !peer_error->is_closed) {
+      const LinkProbe probe =
+          probe_links(context_, membership_.get_plan(), peer_error->peer_name, state_.get_cancellation_flag());
+      state_.update_report([&](AttemptReport& report) { report.link_probe = probe; });
+      context_.health.record_unreachable_peer(peer_error->peer_name);
+    }
     if (dynamic_cast<const FileUnavailable*>(&error) != nullptr) stall_cause = StallCause::kUnreadableFile;
     phase = AttemptPhase::kInterrupted;
     message = error.what();

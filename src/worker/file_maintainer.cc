@@ -134,7 +134,8 @@ void FileMaintainer::copy_file(const FileLocation& location, const std::atomic<b
       const std::scoped_lock lock(mutex_);
       copied_bytes_[file.name] += record.size();
     });
-    if (writer->get_reference() != file) throw InvalidFile("the copy differs from its reference");
+    if (!file.has_only_name() && writer->get_reference() != file)
+      throw InvalidFile("the copy differs from its reference");
     context_.store.commit_file(*writer);
   } catch (const std::system_error& error) {
     context_.health.record_disk_error(error.what());

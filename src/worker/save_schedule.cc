@@ -27,6 +27,7 @@ double divide_or_zero(double dividend, double divisor) { return divisor > 0 ? di
 
 void SaveSchedule::record_save(uint64_t layer, Clock::time_point start_time) {
   earlier_cost_seconds_ += get_cost_seconds();
+  if (step_before_save_.term_count > 0) previous_cost_per_term_ = get_cost_seconds() / step_before_save_.term_count;
   last_layer_ = layer;
   last_time_ = start_time;
   step_before_save_ = last_step_;
@@ -87,6 +88,10 @@ bool SaveSchedule::is_default_save_due(double unsaved_seconds, double remaining_
                              std::min(remaining_seconds, kMaxUnsavedSeconds);
   if (unsaved_seconds + seconds_until_safe > kMaxUnsavedSeconds &&
       earlier_cost_seconds_ + get_cost_seconds() + cost_seconds <= kMaxCostFraction * run_seconds)
+    return true;
+  // One slow save may have had another cause, such as a pause, so only two in a row lengthen the interval.
+  if (unsaved_seconds + seconds_until_safe > kMaxUnsavedSeconds && previous_cost_per_term_ &&
+      *previous_cost_per_term_ * last_step_.term_count <= kMaxCostFraction * kMaxUnsavedSeconds)
     return true;
   if (cost_seconds > kMaxCostlySaveFraction * unsaved_seconds) return false;
   // Of two step boundaries, the one nearer to the interval is chosen.

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <chrono>
+#include <optional>
 
 #include "circuit/model/job.h"
 
@@ -46,7 +47,8 @@ class SaveSchedule {
   CheckpointSettings settings_;
   bool saves_early_ = false;
   Clock::time_point start_time_;
-  double earlier_cost_seconds_ = 0;  // Of all saves before the last.
+  double earlier_cost_seconds_ = 0;               // Of all saves before the last.
+  std::optional<double> previous_cost_per_term_;  // Of the save before the last.
   Step last_step_;
   double work_growth_ = 1;  // Of the last step over its predecessor.
   // These describe the last save.

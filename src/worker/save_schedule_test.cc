@@ -21,6 +21,7 @@ struct RunModel {
   double copy_slowdown = 0.1;  // The fraction of the time during a copy that the run loses.
   bool saves_early = false;
   std::function<double(int step)> get_size = [](int) { return 1; };
+  int paused_save_index = -1;  // It blocks for 10 s longer.
 };
 
 struct RunSummary {
@@ -65,8 +66,10 @@ RunSummary simulate_run(const RunModel& model) {
     summary.max_interval_seconds = std::max(summary.max_interval_seconds, now - save_time);
     if (now < commit_time || !schedule.is_save_due(step, size * (model.step_count - step), make_time(now))) continue;
     schedule.record_save(step, make_time(now));
-    schedule.record_blocking_time(size * model.blocking_seconds);
+    const double pause_seconds = summary.save_count == model.paused_save_index ? 10 : 0;
+    schedule.record_blocking_time(size * model.blocking_seconds + pause_seconds);
     save_time = now;
+    now += pause_seconds;
     now += size * model.blocking_seconds;
     commit_time = now + size * model.copy_seconds;
     ++summary.save_count;
@@ -83,6 +86,12 @@ TEST(SaveScheduleTest, AFailureRepeatsAtMostAMinuteWithTheCopyIncluded) {
       EXPECT_GT(summary.max_unsaved_seconds, 59 - step_seconds) << copy_seconds << " " << step_seconds;
       EXPECT_LT(summary.max_cost_fraction, 0.05) << copy_seconds << " " << step_seconds;
     }
+  }
+}
+
+TEST(SaveScheduleTest, OneSlowSaveDoesNotDelayTheNext) {
+  for (const int save_index : {1, 2, 3}) {
+    EXPECT_LE(simulate_run({.paused_save_index = save_index}).max_interval_seconds, 60) << save_index;
   }
 }
 

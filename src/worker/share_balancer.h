@@ -43,6 +43,13 @@ class ShareBalancer {
     uint64_t step_count = 0;
   };
 
+  // A member's excess costs in the windows of one period.
+  struct Stalls {
+    double seconds = 0;
+    double max_seconds = 0;
+  };
+
+  void update_stalled_rank(const StepTiming& timing);
   // Returns whether a window was completed.
   bool accumulate_costs(const std::vector<MemberLoad>& loads, double step_seconds);
   void clear_window();
@@ -57,6 +64,10 @@ class ShareBalancer {
   std::vector<double> window_link_costs_;  // The part of window_costs_ that is transit time.
   uint64_t window_step_count_ = 0;
   std::vector<Delay> delays_;
+  std::vector<Stalls> stalls_;
+  double period_seconds_ = 0;
+  uint64_t period_step_count_ = 0;
+  std::optional<size_t> stalled_rank_;  // Its stalls took most of the last period.
   std::vector<bool> has_slow_link_;
   std::deque<std::vector<double>> cost_ratios_;  // [window][rank]: the member's cost over that of a typical one.
 };

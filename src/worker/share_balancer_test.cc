@@ -66,6 +66,20 @@ TEST(ShareBalancerTest, LoadLeavesASlowMemberAndReturnsWhenItRecovers) {
   EXPECT_EQ(simulation.balancer.find_straggler(), std::nullopt);
 }
 
+TEST(ShareBalancerTest, RepeatedPausesMakeAStragglerButOneDoesNot) {
+  for (const int pause_count : {1, 8}) {
+    ShareBalancer balancer({1, 1, 1, 1});
+    bool has_straggler = false;
+    for (int step = 0; step < 400 && !has_straggler; ++step) {
+      std::vector<MemberLoad> loads(4, {100'000, 0.05, {}, 0, UINT32_MAX});
+      if (step % 10 == 0 && step / 10 < pause_count) loads[2].busy_seconds += pause_count == 1 ? 20 : 2;
+      EXPECT_EQ(balancer.record_step(loads, {loads[2].busy_seconds, 0.1, 10'000}), std::nullopt);
+      has_straggler = balancer.find_straggler() == 2;
+    }
+    EXPECT_EQ(has_straggler, pause_count > 1);
+  }
+}
+
 TEST(ShareBalancerTest, ASlowLinkCountsAgainstTheMemberThatAllOthersWaitFor) {
   Simulation simulation;
   simulation.transits.assign(kMemberCount, {.slowest_peer = 7, .slowest_seconds = 4});

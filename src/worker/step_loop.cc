@@ -118,12 +118,14 @@ StepDecision StepLoop::make_decision(const std::vector<MemberStatus>& statuses) 
       balancer_->record_step(loads, {.step_seconds = step_seconds_ - progress.move_seconds,
                                      .move_seconds = last_move_.seconds * growth,
                                      .remaining_step_count = progress.step_count - progress.step_index});
+  const auto straggler = balancer_->find_straggler();
+  const std::string name = straggler ? plan.members[*straggler].worker.name : "";
+  bool has_new_straggler = false;
+  state_.update_report(
+      [&](AttemptReport& report) { has_new_straggler = std::exchange(report.straggler, name) != name; });
+  if (shares || has_new_straggler) context_.leader.request_heartbeat();
   if (!shares) return {action};
   log_event("shares_changed", {{"job", plan.job_id}, {"layer", progress.layer}, {"shares", *shares}});
-  const auto straggler = balancer_->find_straggler();
-  state_.update_report(
-      [&](AttemptReport& report) { report.straggler = straggler ? plan.members[*straggler].worker.name : ""; });
-  context_.leader.request_heartbeat();
   return {StepAction::kRebalance, *shares};
 }
 

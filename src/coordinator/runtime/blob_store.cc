@@ -69,7 +69,8 @@ std::shared_ptr<const StagedBlob> BlobStore::stage_blob(const std::string& job_i
 }
 
 std::shared_ptr<const std::vector<StagedBlob>> BlobStore::upload_blobs(const std::vector<FileUpload>& files,
-                                                                       uint32_t copy_count, uint32_t min_copy_count) {
+                                                                       uint32_t copy_count, uint32_t min_copy_count,
+                                                                       bool is_optional) {
   constexpr uint32_t kSpareTargetCount = 2;
   const std::shared_ptr<std::vector<StagedBlob>> blobs(new std::vector<StagedBlob>, [this](const auto* staged) {
     const auto state = shared_.lock_state();
@@ -89,14 +90,22 @@ std::shared_ptr<const std::vector<StagedBlob>> BlobStore::upload_blobs(const std
       byte_count += file.content.size();
     }
     copy_count = std::max(min_copy_count, get_required_copy_count(*state, copy_count));
-    targets = choose_upload_targets(*state, files.front().name, byte_count, copy_count + kSpareTargetCount);
+    targets =
+        choose_upload_targets(*state, files.front().name, byte_count, copy_count + kSpareTargetCount, is_optional);
     reasons.push_back(describe_missing_workers(*state));
   }
   // Only the workers' heartbeats count, since a target may have lost its disk or begun to drain after its upload.
   const auto count_stored_copies = [&] {
     const auto state = shared_.lock_as_leader();
+    const bool includes_draining_workers =
+        !is_optional && std::ranges::all_of(targets, [&](const WorkerAddress& target) {
+          const auto worker = state->workers.find(target.name);
+          return worker == state->workers.end() || !worker->second.record.is_draining ||
+                 is_indispensable(*state, worker->second);
+        });
     uint32_t count = copy_count;
-    for (const FileUpload& file : files) count = std::min(count, count_copies(*state, file.name, false));
+    for (const FileUpload& file : files)
+      count = std::min(count, count_copies(*state, file.name, includes_draining_workers));
     return count;
   };
   for (size_t index = 0;; ++index) {
@@ -119,7 +128,9 @@ std::vector<FileReference> BlobStore::upload_to_worker(const WorkerAddress& targ
                                                        const std::vector<FileUpload>& files) {
   const auto find_worker = [&](const ClusterState& state) {
     const auto worker = state.workers.find(target.name);
-    return worker != state.workers.end() && is_usable(state, worker->second) ? &worker->second : nullptr;
+    const bool is_live =
+        worker != state.workers.end() && worker->second.is_up && worker->second.isolated_until <= state.now;
+    return is_live ? &worker->second : nullptr;
   };
   // A slow disk may take long, so a paused or hung worker is recognized by its heartbeats.
   std::atomic<bool> is_unusable = false;
@@ -198,7 +209,7 @@ void BlobStore::archive_jobs(std::span<const std::string> job_ids) {
     files.push_back({name.substr(0, name.rfind('-') + 1) + generate_random_id(kNameByteCount), read_inline_blob(name)});
   }
   if (files.empty()) return;
-  const auto uploads = upload_blobs(files, copy_count, min_copy_count);
+  const auto uploads = upload_blobs(files, copy_count, min_copy_count, true);
   const auto state = shared_.lock_as_leader();
   for (const std::string& job_id : job_ids) {
     const auto job = state->jobs.find(job_id);

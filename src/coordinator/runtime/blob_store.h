@@ -31,7 +31,7 @@ class BlobStore {
   void archive_blobs();
   // All files go to the same workers, and are safe from deletion until the result is destroyed.
   std::shared_ptr<const std::vector<StagedBlob>> upload_blobs(const std::vector<FileUpload>& files, uint32_t copy_count,
-                                                              uint32_t min_copy_count);
+                                                              uint32_t min_copy_count, bool is_optional = false);
   std::string read_inline_blob(const std::string& name);
 
  private:

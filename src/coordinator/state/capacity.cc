@@ -33,10 +33,10 @@ JobCapacity get_job_capacity(const ClusterState& state, const JobRecord& record)
   std::vector<uint64_t> usable_sizes;
   std::vector<uint64_t> all_sizes;
   for (const auto& [name, worker] : state.workers) {
-    if (!can_run_job(worker, job)) continue;
+    if (!counts_toward_capacity(worker, job)) continue;
     // A draining worker counts, since maintenance is no reason to refuse a job.
     all_sizes.push_back(get_plannable_bytes(worker));
-    if (is_usable(state, worker)) usable_sizes.push_back(get_plannable_bytes(worker));
+    if (is_usable(state, worker) && can_run_job(worker, job)) usable_sizes.push_back(get_plannable_bytes(worker));
   }
   const uint32_t max_worker_count = record.settings.worker_count.value_or(UINT32_MAX);
   JobCapacity capacity;

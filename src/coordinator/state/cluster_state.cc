@@ -49,8 +49,10 @@ std::string describe_missing_workers(const ClusterState& state) {
   std::vector<std::string> descriptions;
   size_t missing_count = 0;
   for (const auto& [name, worker] : state.workers) {
-    if (is_usable(state, worker) || ++missing_count > kMaxNameCount) continue;
-    const std::string condition = worker.record.is_draining ? "draining" : worker.health.isolation_reason;
+    const bool has_other_arithmetic = worker.get_identity().arithmetic_version != kArithmeticVersion;
+    if ((is_usable(state, worker) && !has_other_arithmetic) || ++missing_count > kMaxNameCount) continue;
+    std::string condition = worker.record.is_draining ? "draining" : worker.health.isolation_reason;
+    if (is_usable(state, worker)) condition = "of another release";
     descriptions.push_back(fmt::format("{} is {}", name, worker.is_up ? condition : "down"));
   }
   if (missing_count > kMaxNameCount) descriptions.push_back(fmt::format("and {} more", missing_count - kMaxNameCount));

@@ -19,6 +19,34 @@ bool has_sufficient_disk_space(uint64_t free_bytes, uint64_t insufficient_bytes)
   return free_bytes > 2 * insufficient_bytes + kMinSufficientDiskBytes;
 }
 
+// Otherwise a report about the worker may concern a process that has since been restarted or evicted.
+bool is_responsive_peer(const ClusterState& state, const std::string& name) {
+  const auto peer = state.workers.find(name);
+  return peer != state.workers.end() && peer->second.is_up && peer->second.isolated_until <= state.now &&
+         peer->second.heartbeat_at >= state.now - state.options.worker_timeout_seconds / 2 &&
+         peer->second.registered_at <= state.now - kMinIsolationSeconds;
+}
+
+// Returns the workers that most of the members' probes have on the smaller side of a split.
+std::vector<std::string> list_minority_workers(const ClusterState& state, const ActiveAttempt& attempt) {
+  std::map<std::string, int> votes;
+  for (const MemberState& member : attempt.members) {
+    if (!member.report || !member.report->link_probe || member.worker->isolated_until > state.now) continue;
+    auto [own_side, other_side] = *member.report->link_probe;
+    std::erase_if(other_side, [&](const std::string& name) { return !is_responsive_peer(state, name); });
+    own_side.push_back(member.worker->get_name());
+    if (other_side.empty() || own_side.size() == other_side.size()) continue;
+    const int vote = own_side.size() < other_side.size() ? 1 : -1;
+    for (const std::string& name : own_side) votes[name] += vote;
+    for (const std::string& name : other_side) votes[name] -= vote;
+  }
+  std::vector<std::string> names;
+  for (const auto& [name, vote] : votes) {
+    if (vote > 0 && is_responsive_peer(state, name)) names.push_back(name);
+  }
+  return names;
+}
+
 }  // namespace
 
 void isolate_worker(ClusterState& state, WorkerState& worker, std::string reason) {
@@ -44,18 +72,15 @@ void isolate_unreachable_holder(ClusterState& state, const FileState& file) {
 }
 
 void isolate_unreachable_worker(ClusterState& state, const ActiveAttempt& attempt) {
+  const std::vector<std::string> minority_names = list_minority_workers(state, attempt);
+  for (const std::string& name : minority_names) isolate_worker(state, state.workers.at(name), kUnreachableReason);
+  if (!minority_names.empty()) return;
   // The unreachable worker scores slightly higher than the one that reports it.
   std::map<std::string, double> scores;
   for (const MemberState& member : attempt.members) {
     if (member.worker->isolated_until > state.now) continue;
     for (const std::string& name : member.worker->report.unreachable_peers) {
-      const auto peer = state.workers.find(name);
-      // The report may be about a process that has since been restarted or evicted.
-      if (peer == state.workers.end() || !peer->second.is_up || peer->second.isolated_until > state.now ||
-          peer->second.heartbeat_at < state.now - state.options.worker_timeout_seconds / 2 ||
-          peer->second.registered_at > state.now - kMinIsolationSeconds) {
-        continue;
-      }
+      if (!is_responsive_peer(state, name)) continue;
       scores[name] += 1.01;
       scores[member.worker->get_name()] += 1;
     }

@@ -10,7 +10,8 @@ namespace paulimesh {
 void isolate_worker(ClusterState& state, WorkerState& worker, std::string reason);
 // Isolates the only holder of `file` if several workers have failed to copy it.
 void isolate_unreachable_holder(ClusterState& state, const FileState& file);
-// Isolates the worker that most of the failed links reported by the attempt's members lead to or from.
+// Isolates the smaller side of a split between the attempt's members, or else the worker that most of their failed
+// links lead to or from.
 void isolate_unreachable_worker(ClusterState& state, const ActiveAttempt& attempt);
 // An operator that is too large for most disks must not isolate their workers.
 bool has_unusually_full_disk(const ClusterState& state, const WorkerState& worker);

@@ -167,7 +167,7 @@ void complete_run(ClusterState& state, ActiveJob& job, uint32_t run_index, const
 // Whether a worker, live or not, has clearly more memory than `worker`.
 bool has_larger_worker(const ClusterState& state, const WorkerState& worker, const ActiveJob& job) {
   return std::ranges::any_of(state.workers, [&](const auto& entry) {
-    return can_run_job(entry.second, job) &&
+    return counts_toward_capacity(entry.second, job) &&
            get_plannable_bytes(entry.second) > static_cast<int64_t>(worker.get_identity().memory_bytes);
   });
 }

@@ -42,6 +42,10 @@ JobFiles list_job_files(ClusterState& state, const std::string& job_id) {
     for (const auto& [index, checkpoint] : state.checkpoints.at(record_id))
       std::ranges::for_each(checkpoint.files, add_file);
   }
+  if (const auto known_files = state.files.find(job_id);
+      job->second.record.is_damaged && known_files != state.files.end()) {
+    for (const auto& [name, file] : known_files->second) add_file({name});
+  }
   const auto active_job = state.active_jobs.find(job_id);
   if (active_job == state.active_jobs.end()) return files;
   is_confirmed = false;
@@ -69,8 +73,19 @@ bool is_garbage(const ClusterState& state, const JobFiles& files, const std::str
          });
 }
 
+// Counts the machines that are not draining, live or not, up to `max_count`.
+uint32_t count_remaining_machines(const ClusterState& state, uint32_t max_count) {
+  std::set<std::string_view> machines;
+  for (const auto& [name, worker] : state.workers) {
+    if (!worker.record.is_draining) machines.insert(worker.get_identity().machine);
+    if (machines.size() >= max_count) break;
+  }
+  return machines.size();
+}
+
 bool can_store(const ClusterState& state, const WorkerState& worker, uint64_t size_bytes) {
-  return is_usable(state, worker) && worker.report.disk_error.empty() && worker.report.disk_free_bytes > size_bytes;
+  return worker.is_up && worker.isolated_until <= state.now && worker.report.disk_error.empty() &&
+         worker.report.disk_free_bytes > size_bytes;
 }
 
 void cancel_copy(ClusterState& state, const std::string& name, WorkerState& target) {
@@ -85,14 +100,27 @@ bool can_reach_holder(const WorkerState& target, const FileState& file) {
 }
 
 void order_copies(ClusterState& state, const FileReference& reference, FileState& file, const JobRecord& record) {
-  const FileLocation location = locate_file(state, reference);
+  // A worker of an earlier release discards its copy if the reference has only a name.
+  const auto is_compatible = [&](const WorkerState* worker) {
+    return !reference.has_only_name() || worker->get_identity().arithmetic_version == kArithmeticVersion;
+  };
+  FileLocation location = locate_file(state, reference);
+  std::erase_if(location.holders,
+                [&](const WorkerAddress& holder) { return !is_compatible(&state.workers.at(holder.name)); });
   std::set<std::string_view> machines;  // Those that have a copy, or are getting one.
+  std::set<std::string_view> non_draining_machines;
   const auto add_machine = [&](const WorkerState* worker) {
-    if (!worker->record.is_draining && has_working_disk(*worker)) machines.insert(worker->get_identity().machine);
+    if (!has_working_disk(*worker)) return;
+    machines.insert(worker->get_identity().machine);
+    if (!worker->record.is_draining) non_draining_machines.insert(worker->get_identity().machine);
   };
   std::ranges::for_each(file.holders, add_machine);
   const auto is_suitable = [&](WorkerState& worker) {
-    return !machines.contains(worker.get_identity().machine) && can_store(state, worker, reference.size) &&
+    const std::string& machine = worker.get_identity().machine;
+    const bool is_new_machine = worker.record.is_draining ? machines.size() < 2 && !machines.contains(machine) &&
+                                                                is_indispensable(state, worker)
+                                                          : !non_draining_machines.contains(machine);
+    return is_new_machine && is_compatible(&worker) && can_store(state, worker, reference.size) &&
            !file.failed_targets.contains(&worker) && !worker.files_to_delete.contains(reference.name) &&
            can_reach_holder(worker, file);
   };
@@ -117,9 +145,12 @@ void order_copies(ClusterState& state, const FileReference& reference, FileState
     add_machine(&target);
     ++order;
   }
-  while (!file.holders.empty() && machines.size() < record.settings.copy_count) {
+  while (!location.holders.empty() && non_draining_machines.size() < record.settings.copy_count) {
     const std::string& source_name = file.holders.front()->get_name();
-    WorkerState* target = choose_copy_target(state, record, reference.size, source_name, is_suitable);
+    WorkerState* target = choose_copy_target(state, record, reference.size, source_name, [&](WorkerState& worker) {
+      return !worker.record.is_draining && is_suitable(worker);
+    });
+    if (target == nullptr) target = find_partner(state, source_name, is_suitable);
     if (target == nullptr && !file.failed_targets.empty()) {
       file.failed_targets.clear();
       continue;
@@ -134,16 +165,6 @@ void order_copies(ClusterState& state, const FileReference& reference, FileState
   }
 }
 
-// Returns the number of copies with which a confirmed file is fully repaired.
-uint32_t get_attainable_copy_count(const ClusterState& state, uint32_t copy_count) {
-  std::set<std::string_view> machines;
-  for (const auto& [name, worker] : state.workers) {
-    if (!worker.record.is_draining) machines.insert(worker.get_identity().machine);
-    if (machines.size() >= copy_count) break;
-  }
-  return std::max<uint32_t>(machines.size(), 2);
-}
-
 // Returns false if the job has to be looked at again, since a deletion depends on a write that is not durable yet.
 bool reconcile_job_files(ClusterState& state, const std::string& job_id) {
   state.jobs_with_missing_copies.erase(job_id);
@@ -151,7 +172,6 @@ bool reconcile_job_files(ClusterState& state, const std::string& job_id) {
 
   const auto job = state.jobs.find(job_id);
   if (job == state.jobs.end() && !state.has_loaded_finished_jobs) return true;
-  if (job != state.jobs.end() && job->second.record.is_damaged) return true;
   const uint64_t write_count = job == state.jobs.end() ? state.deletion_write_count : job->second.write_count;
   const bool is_durable = write_count <= state.durable_write_count;
   const JobFiles files = list_job_files(state, job_id);
@@ -161,7 +181,8 @@ bool reconcile_job_files(ClusterState& state, const std::string& job_id) {
     if (const auto reference = files.replicated.find(name); reference != files.replicated.end()) {
       const uint32_t copy_count = count_copies(state, name, false);
       if (const uint32_t expected_count = job->second.record.settings.copy_count; copy_count < expected_count) {
-        if (!files.unconfirmed.contains(name) && copy_count < get_attainable_copy_count(state, expected_count)) {
+        if (!files.unconfirmed.contains(name) &&
+            copy_count < std::max(count_remaining_machines(state, expected_count), 2U)) {
           state.under_replicated_jobs.insert(job_id);
         }
         order_copies(state, reference->second, file, job->second.record);
@@ -217,17 +238,21 @@ void reconcile_files(ClusterState& state) {
 }
 
 std::vector<WorkerAddress> choose_upload_targets(ClusterState& state, const std::string& file_name, uint64_t size_bytes,
-                                                 uint32_t count) {
+                                                 uint32_t count, bool is_optional) {
   std::vector<WorkerAddress> targets;
   if (state.workers.empty()) return targets;
   const auto start = std::next(state.workers.begin(), std::hash<std::string>()(file_name) % state.workers.size());
   std::set<std::string> machines;
-  find_partner(state, start->first, [&](WorkerState& worker) {
-    if (can_store(state, worker, size_bytes) && machines.insert(worker.get_identity().machine).second) {
-      targets.push_back(worker.get_identity().worker);
-    }
-    return targets.size() >= count;
-  });
+  for (const bool is_draining : {false, true}) {
+    find_partner(state, start->first, [&](WorkerState& worker) {
+      if (targets.size() < count && worker.record.is_draining == is_draining && can_store(state, worker, size_bytes) &&
+          (!is_draining || (!is_optional && is_indispensable(state, worker))) &&
+          machines.insert(worker.get_identity().machine).second) {
+        targets.push_back(worker.get_identity().worker);
+      }
+      return targets.size() == count;
+    });
+  }
   return targets;
 }
 
@@ -238,6 +263,10 @@ std::optional<size_t> count_under_replicated_jobs(const ClusterState& state) {
   const size_t count = state.under_replicated_jobs.size();
   const bool is_known = state.has_counted_copies && (count > 0 || std::ranges::none_of(state.workers, is_verifying));
   return is_known ? std::optional(count) : std::nullopt;
+}
+
+bool is_indispensable(const ClusterState& state, const WorkerState& worker) {
+  return count_remaining_machines(state, 2) < 2 && !is_drained(state, worker);
 }
 
 bool is_drained(const ClusterState& state, const WorkerState& worker) {

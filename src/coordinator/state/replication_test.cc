@@ -103,13 +103,36 @@ TEST_F(ReplicationTest, CopiesAboveTheMachineCountAreNotMissing) {
   EXPECT_EQ(get_count(), 1);
 }
 
-TEST_F(ReplicationTest, ADrainingWorkerGetsNoFile) {
+TEST_F(ReplicationTest, ADrainedWorkerGetsNoFile) {
   for (const char* name : {"w1", "w2", "w3"}) set_worker_draining(cluster.state, name, true);
-  EXPECT_EQ(choose_upload_targets(cluster.state, "file", 1, 2).size(), 1);
+  EXPECT_EQ(choose_upload_targets(cluster.state, "file", 1, 2, false).size(), 1);
   submit_kept_job();
   cluster.advance_time(30);
   EXPECT_THAT(list_holder_names(), ElementsAre("w0"));
   EXPECT_THAT(cluster.get_status(job_id).message, HasSubstr("needs a second machine (w1 is draining"));
+}
+
+TEST_F(ReplicationTest, ADrainingWorkerGetsFilesOnlyIfItCannotBeRemoved) {
+  store_operator(4);
+  for (const char* name : {"w2", "w3"}) set_worker_draining(cluster.state, name, true);
+  cluster.kill_worker("w1");
+  cluster.advance_time(10);
+  EXPECT_EQ(choose_upload_targets(cluster.state, "file", 1, 2, false).size(), 1);
+  forget_worker(cluster.state, "w1");
+  EXPECT_EQ(choose_upload_targets(cluster.state, "file", 1, 2, false).size(), 2);
+  EXPECT_EQ(choose_upload_targets(cluster.state, "file", 1, 2, true).size(), 1);
+  store_operator();
+}
+
+TEST_F(ReplicationTest, TheFilesOfADamagedJobAreCopiedAgain) {
+  store_operator();
+  cluster.state.jobs.at(job_id).record.is_damaged = true;
+  cluster.state.checkpoints.clear();
+  SimulatedWorker& worker = cluster.workers.at(list_holder_names()[0]);
+  const size_t file_count = cluster.count_files();
+  worker.files.clear();
+  cluster.advance_time(10);
+  EXPECT_EQ(cluster.count_files(), file_count);
 }
 
 TEST_F(ReplicationTest, AnOutdatedRegistrationOpensNoSession) {

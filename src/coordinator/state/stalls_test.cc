@@ -5,6 +5,7 @@
 #include <gtest/gtest.h>
 
 #include "coordinator/scheduler/control_loop.h"
+#include "coordinator/state/capacity.h"
 #include "coordinator/state/checkpoints.h"
 #include "coordinator/state/file_catalog.h"
 #include "coordinator/state/job_lifecycle.h"
@@ -218,6 +219,21 @@ TEST_F(StallTest, JobThatSmallWorkersCannotCompileMovesToALargerOne) {
   advance_time(10);
   EXPECT_EQ(get_status().state, JobState::kPaused);
   EXPECT_THAT(get_status().message, HasSubstr("memory to compile the job (large is down)"));
+}
+
+TEST_F(StallTest, AJobThatFitsOnlyOnAWorkerOfAnotherReleasePauses) {
+  workers["large"].memory_bytes = 2 * kAmpleDiskBytes;
+  advance_time(0.05);
+  state.workers.at("large").record.identity.arithmetic_version = kArithmeticVersion - 1;
+  const JobCapacity capacity = get_job_capacity(state, state.jobs.at(kJobId).record);
+  EXPECT_LT(capacity.memory_bytes, capacity.full_memory_bytes);
+  apply_fault = [](const std::string&, const AttemptOrder&, double, AttemptReport& report) {
+    report.phase = AttemptPhase::kCapacityExceeded;
+    report.obstacle = StallCause::kJobExceedsWorker;
+  };
+  advance_time(5);
+  EXPECT_EQ(get_status().state, JobState::kPaused);
+  EXPECT_THAT(get_status().message, HasSubstr("large is of another release"));
 }
 
 TEST_F(StallTest, StatusBlamesADeadWorkerOnlyIfNoCopyIsUnderWay) {

@@ -1,4 +1,4 @@
-# Bug 121: open
+# Bug 121: fixed
 """After one slow save, a job goes for over 60 s without the next one, although its saves cost almost nothing.
 
 The worker is stopped for STALL_SECONDS during its third save, below `--worker-timeout`. The schedule takes that as the

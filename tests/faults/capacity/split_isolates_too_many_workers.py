@@ -1,4 +1,4 @@
-# Bug 120: open
+# Bug 120: fixed
 """A split between the workers isolates workers on its larger side.
 
 The data ports of two workers are cut from the other three while a run spans all five. Isolating the two suffices, and

@@ -1,4 +1,4 @@
-# Bug 119: open
+# Bug 119: fixed
 """A worker that is paused for 2 s of every 2.5 s is never evicted, so its job runs at under a fifth of its speed for as
 long as that lasts.
 
