@@ -93,6 +93,7 @@ ExitCode start_machine(const MachineArguments& arguments) {
     std::vector<std::string> command_line = {get_executable_path(),     "machine", "start",
                                              arguments.deployment_path, "--name",  machine.name};
     if (arguments.forces_new_cluster) {
+      check_forced_start(deployment, machine);
       stop_machine(machine);
       command_line.emplace_back("--force-new-cluster");
     }

@@ -11,6 +11,7 @@
 
 #include "circuit/model/text.h"
 #include "coordinator/metadata/record_checksum.h"
+#include "coordinator/metadata/records.h"
 #include "launcher/protobuf_message.h"
 
 namespace paulimesh {
@@ -53,7 +54,6 @@ struct LeafElement {
 constexpr uint16_t kBranchPage = 1;
 constexpr uint16_t kLeafPage = 2;
 constexpr uint32_t kDefaultPageBytes = 4096;
-constexpr const char* kDatabasePath = "member/snap/db";
 
 // The fields of a mvccpb.KeyValue.
 constexpr size_t kKeyField = 1;
@@ -61,6 +61,7 @@ constexpr size_t kRevisionField = 3;
 constexpr size_t kValueField = 5;
 
 using Visitor = std::function<void(std::string_view key, std::string_view value)>;
+using BucketVisitor = std::function<void(std::string_view bucket_name, std::string_view key, std::string_view value)>;
 
 std::string_view slice_bytes(std::string_view bytes, size_t offset, size_t size) {
   if (offset + size > bytes.size()) throw std::runtime_error("an element exceeds its page");
@@ -74,18 +75,27 @@ Value load_value(std::string_view bytes, size_t offset = 0) {
   return value;
 }
 
+uint64_t load_big_endian(std::string_view bytes) { return __builtin_bswap64(load_value<uint64_t>(bytes)); }
+
+struct Revision {
+  EtcdEntry entry;
+  bool is_deletion = false;
+};
+
 // A key of the bucket "key" starts with a big-endian revision. Its value is a mvccpb.KeyValue.
-void check_revision(std::string_view key, std::string_view value) {
+Revision parse_revision(std::string_view key, std::string_view value) {
   constexpr size_t kTombstoneKeyBytes = 18;
-  const uint64_t revision = __builtin_bswap64(load_value<uint64_t>(key));
-  const std::optional<MessageFields> entry = parse_message(value);
-  if (!entry) throw std::runtime_error(fmt::format("revision {} cannot be decoded", revision));
-  if (key.size() == kTombstoneKeyBytes) return;
-  if (entry->integers[kRevisionField] != revision ||
-      !is_intact_value(entry->strings[kKeyField], entry->strings[kValueField])) {
-    throw std::runtime_error(
-        fmt::format("revision {} of {} is damaged", revision, quote_text(entry->strings[kKeyField])));
-  }
+  const uint64_t number = load_big_endian(key);
+  const std::optional<MessageFields> fields = parse_message(value);
+  Revision revision{{.key = {}, .value = {}, .mod_revision = static_cast<int64_t>(number), .is_damaged = true},
+                    key.size() == kTombstoneKeyBytes};
+  if (!fields) return revision;
+  EtcdEntry& entry = revision.entry;
+  entry.key = fields->strings[kKeyField];
+  entry.value = fields->strings[kValueField];
+  entry.is_damaged =
+      !revision.is_deletion && (fields->integers[kRevisionField] != number || !is_intact_value(entry.key, entry.value));
+  return revision;
 }
 
 // Methods throw std::runtime_error for damage.
@@ -94,7 +104,7 @@ class DatabaseReader {
   explicit DatabaseReader(const std::filesystem::path& path)
       : file_(path, std::ios::binary), file_bytes_(std::filesystem::file_size(path)) {}
 
-  void visit_revisions(const Visitor& visit_revision) {
+  void visit_buckets(const BucketVisitor& visit_element) {
     std::optional<DatabaseHeader> header = read_header(0);
     const std::optional<DatabaseHeader> second = read_header(header ? header->page_bytes : kDefaultPageBytes);
     if (!header || (second && second->transaction_id > header->transaction_id)) header = second;
@@ -104,7 +114,7 @@ class DatabaseReader {
       // A small bucket has no page of its own: its leaf follows the page id and a counter.
       const auto page_id = load_value<std::array<uint64_t, 2>>(bucket)[0];
       visit_tree(page_id == 0 ? std::string(bucket.substr(2 * sizeof(page_id))) : read_page(page_id),
-                 name == "key" ? visit_revision : Visitor());
+                 [&](std::string_view key, std::string_view value) { visit_element(name, key, value); });
     });
   }
 
@@ -154,7 +164,7 @@ class DatabaseReader {
       const auto element = load_value<LeafElement>(page, offset);
       const std::string_view key = slice_bytes(page, offset + key_offset, element.key_size);
       const std::string_view value = slice_bytes(page, offset + key_offset + key.size(), element.value_size);
-      if (visit_element) visit_element(key, value);
+      visit_element(key, value);
     }
   }
 
@@ -166,30 +176,61 @@ class DatabaseReader {
 
 }  // namespace
 
-std::optional<std::string> find_database_damage(const std::filesystem::path& data_directory) {
+std::filesystem::path get_database_path(const std::filesystem::path& data_directory) {
+  return data_directory / "member/snap/db";
+}
+
+DatabaseSummary read_database_summary(const std::filesystem::path& database_path) {
+  DatabaseSummary summary;
+  std::map<std::string, std::string> values{{kClusterKey, ""}, {kHistoryKey, ""}, {kTransactionKey, ""}};
+  const auto add_element = [&](std::string_view bucket_name, std::string_view key, std::string_view value) {
+    if (bucket_name == "meta" && key == "consistent_index") summary.applied_index = load_big_endian(value);
+    if (bucket_name == "cluster" && key == "clusterVersion") summary.cluster_version = value;
+    if (bucket_name == "members") {
+      if (const auto member = parse_stored_member(value)) summary.members.insert(*member);
+    }
+    if (bucket_name != "key") return;
+    const EtcdEntry entry = parse_revision(key, value).entry;
+    if (!entry.is_damaged) {
+      summary.revision = entry.mod_revision;
+      if (values.contains(entry.key)) values[entry.key] = entry.value;
+    } else if (!summary.damage) {
+      summary.damage = fmt::format("revision {} of {} is damaged", entry.mod_revision, quote_text(entry.key));
+    }
+  };
   try {
-    DatabaseReader(data_directory / kDatabasePath).visit_revisions(check_revision);
-    return std::nullopt;
+    DatabaseReader(database_path).visit_buckets(add_element);
+    summary.is_complete = true;
   } catch (const std::runtime_error& error) {
-    return error.what();
+    summary.damage = error.what();
+  }
+  summary.history = parse_store_history(values[kClusterKey], values[kHistoryKey], values[kTransactionKey]);
+  return summary;
+}
+
+void visit_stored_entries(const std::filesystem::path& database_path,
+                          const std::function<void(const EtcdEntry&)>& visit_entry) {
+  try {
+    DatabaseReader(database_path)
+        .visit_buckets([&](std::string_view name, std::string_view key, std::string_view value) {
+          if (name != "key") return;
+          const Revision revision = parse_revision(key, value);
+          if (!revision.is_deletion && !revision.entry.is_damaged) visit_entry(revision.entry);
+        });
+  } catch (const std::runtime_error&) {
+    return;  // The database is absent, or damaged beyond the revisions that were visited.
   }
 }
 
-std::optional<std::string> find_stored_value(const std::filesystem::path& data_directory, const std::string& key,
-                                             uint64_t revision) {
-  std::optional<std::string> value;
+std::optional<std::pair<uint64_t, StoredMember>> parse_stored_member(std::string_view text) {
   try {
-    DatabaseReader(data_directory / kDatabasePath).visit_revisions([&](std::string_view, std::string_view message) {
-      const std::optional<MessageFields> entry = parse_message(message);
-      if (entry && entry->integers[kRevisionField] == revision && entry->strings[kKeyField] == key &&
-          is_intact_value(key, entry->strings[kValueField])) {
-        value = entry->strings[kValueField];
-      }
-    });
-  } catch (const std::runtime_error&) {
-    return value;  // The database is absent, or damaged beyond the revisions that were visited.
+    const nlohmann::json member = nlohmann::json::parse(text);
+    return std::pair(
+        member.at("id").get<uint64_t>(),
+        StoredMember{member.value("name", ""), member.at("peerURLs").at(0), member.value("isLearner", false)});
+  } catch (const nlohmann::json::exception&) {
+    return std::nullopt;
   }
-  return value;
 }
 
 }  // namespace paulimesh

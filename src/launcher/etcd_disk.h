@@ -1,25 +1,39 @@
 #pragma once
 
-#include <compare>
+// The data directory of an etcd member.
+
 #include <cstdint>
 #include <filesystem>
+#include <set>
+
+#include "launcher/etcd_database.h"
+#include "launcher/etcd_log.h"
 
 namespace paulimesh {
 
-// The last entry of a Raft log. Of two logs, the one with the greater position is more up to date.
-struct LogPosition {
-  uint64_t term = 0;
-  uint64_t index = 0;
-  auto operator<=>(const LogPosition&) const = default;
+struct EtcdDiskContents {
+  bool has_data = false;  // Also if it is unreadable or was set aside.
+  uint64_t member_id = 0;
+  uint64_t cluster_id = 0;
+  LogPosition position;
+  DatabaseSummary database;
+  // These two include the entries of the log that the database lacks.
+  StoreHistory committed_history;
+  std::map<uint64_t, StoredMember> members;
 
-  // Term 1 holds only the initial membership, which every member writes before the first election.
-  [[nodiscard]] bool is_empty() const { return term <= 1; }
+  [[nodiscard]] std::set<uint64_t> list_voter_ids() const;
 };
 
-// Reads the position from the write-ahead log in an etcd data directory, also while etcd runs.
-LogPosition read_log_position(const std::filesystem::path& data_directory);
+EtcdDiskContents read_disk_contents(const std::filesystem::path& data_directory);
 
-// Records the inode number and change time of a new anchor file, which no file copy preserves.
+// Returns whether there is a snapshot, and none that has been received but has not replaced the database.
+bool has_applied_snapshot(const std::filesystem::path& data_directory);
+
+// Renames `member/` to `replaced-N/`, and deletes all but the two latest of those. Returns the new path.
+std::filesystem::path set_member_data_aside(const std::filesystem::path& data_directory);
+
+// Replaces the marker by a file that records its own inode number and birth time, which no file copy preserves. An
+// earlier marker that is copied over it is invalid too.
 void write_identity_marker(const std::filesystem::path& data_directory);
 
 // Returns false if the directory has no marker or was restored from a file copy.

@@ -1,7 +1,12 @@
 #include "launcher/etcd_disk.h"
 
 #include <gtest/gtest.h>
+#include <sys/stat.h>
 #include <unistd.h>
+
+#include <thread>
+
+#include <fmt/format.h>
 
 #include "launcher/files.h"
 
@@ -58,6 +63,69 @@ TEST_F(EtcdDisk, FileCopyInvalidatesIdentityMarker) {
   EXPECT_TRUE(has_valid_identity_marker(directory));
   EXPECT_FALSE(has_valid_identity_marker(root / "copy"));
 }
+
+TEST_F(EtcdDisk, ChangedPermissionsKeepIdentityMarker) {
+  write_identity_marker(directory);
+  if (!read_text_file(directory / "identity").starts_with("2")) GTEST_SKIP() << "the file system has no birth times";
+  std::this_thread::sleep_for(std::chrono::milliseconds(20));  // File times are coarse.
+  std::filesystem::permissions(directory / "identity", std::filesystem::perms::owner_all);
+  EXPECT_TRUE(has_valid_identity_marker(directory));
+}
+
+TEST_F(EtcdDisk, EarlierMarkerIsInvalidAfterRestoreInPlace) {
+  write_identity_marker(directory);
+  const std::string marker = read_text_file(directory / "identity");
+  if (!marker.starts_with("2")) GTEST_SKIP() << "the file system has no birth times";
+  write_identity_marker(directory);
+  overwrite_file(directory / "identity", marker);
+  EXPECT_FALSE(has_valid_identity_marker(directory));
+}
+
+TEST_F(EtcdDisk, MarkerOfVersionOneStaysValid) {
+  write_private_file(directory / "identity-anchor", "");
+  struct stat anchor {};
+  ASSERT_EQ(stat((directory / "identity-anchor").c_str(), &anchor), 0);
+  write_private_file(directory / "identity",
+                     fmt::format("1 {} {}.{}\n", anchor.st_ino, anchor.st_ctim.tv_sec, anchor.st_ctim.tv_nsec));
+  std::filesystem::copy(directory, root / "copy");
+  EXPECT_TRUE(has_valid_identity_marker(directory));
+  EXPECT_FALSE(has_valid_identity_marker(root / "copy"));
+}
+
+TEST_F(EtcdDisk, UnreadableDatabaseAndReplacedDirectoryAreData) {
+  EXPECT_FALSE(read_disk_contents(directory).has_data);
+  write_private_file(get_database_path(directory), "unreadable");
+  EXPECT_TRUE(read_disk_contents(directory).has_data);
+  set_member_data_aside(directory);
+  EXPECT_TRUE(read_disk_contents(directory).has_data);
+}
+
+TEST_F(EtcdDisk, TwoLatestReplacedDirectoriesAreKept) {
+  for (int number = 1; number <= 11; ++number) {
+    write_private_file(get_database_path(directory), std::to_string(number));
+    set_member_data_aside(directory);
+  }
+  EXPECT_EQ(std::distance(std::filesystem::directory_iterator(directory), {}), 2);
+  EXPECT_EQ(read_text_file(directory / "replaced-10/snap/db"), "10");
+  EXPECT_EQ(read_text_file(directory / "replaced-11/snap/db"), "11");
+}
+
+TEST_F(EtcdDisk, FlippedBitInLogLosesOnlyNearbyEntries) {
+  RaftLog log{.member_id = 7, .cluster_id = 9, .position = {3, 16}};
+  for (uint64_t index = 11; index <= 16; ++index) log.entries[index].data = fmt::format("request {}", index);
+  const std::string segment = encode_log_segment(log, 10, "");
+  write_segment("0.wal", segment);
+  for (size_t offset = 0; offset < segment.find("request 12"); ++offset) {
+    std::string damaged = segment;
+    damaged[offset] ^= 1;
+    overwrite_file(directory / "member/wal/0.wal", damaged);
+    const RaftLog read_log = read_raft_log(directory, 10, LogDamagePolicy::kSkipRecords);
+    for (const auto& [index, entry] : read_log.entries) EXPECT_EQ(entry.data, log.entries[index].data) << offset;
+    EXPECT_TRUE(read_log.entries.contains(14) && read_log.entries.contains(16)) << offset;
+  }
+}
+
+TEST(EtcdLog, ChecksumIsCrc32c) { EXPECT_EQ(update_crc32c(update_crc32c(0, "1234"), "56789"), 0xe3069283); }
 
 }  // namespace
 }  // namespace paulimesh

@@ -2,7 +2,9 @@
 
 #include <algorithm>
 #include <list>
+#include <map>
 
+#include "coordinator/metadata/diverged_members.h"
 #include "coordinator/metadata/etcd_client.h"
 #include "coordinator/metadata/record_checksum.h"
 #include "coordinator/metadata/records.h"
@@ -51,45 +53,113 @@ std::list<Peer> connect_peers(const std::vector<std::string>& urls, const TlsFil
   return peers;
 }
 
-std::vector<EtcdEntry> list_damaged_entries(Peer& peer) {
-  std::vector<EtcdEntry> entries;
+// The stopped member's records that have no checksum, as hashes of their values by revision and key.
+using StoredHashes = std::map<int64_t, std::map<std::string, size_t>>;
+
+StoredHashes read_stored_hashes(const std::filesystem::path& database_path) {
+  StoredHashes hashes;
+  visit_stored_entries(database_path, [&](const EtcdEntry& entry) {
+    if (!has_checksum(entry.key, entry.value))
+      hashes[entry.mod_revision][entry.key] = std::hash<std::string>()(entry.value);
+  });
+  return hashes;
+}
+
+struct Damage {
+  EtcdEntry entry;
+  std::optional<EtcdEntry> intact_copy;
+};
+
+// For a record without a checksum: returns the copy with which the disk and another peer outvote `entry`.
+std::optional<EtcdEntry> find_majority_copy(const EtcdEntry& entry, const StoredHashes& hashes,
+                                            std::list<Peer>& peers) {
+  const auto revision = hashes.find(entry.mod_revision);
+  if (revision == hashes.end()) return std::nullopt;
+  const size_t hash = std::hash<std::string>()(entry.value);
+  auto stored = revision->second.find(entry.key);
+  if (stored == revision->second.end()) {
+    stored = std::ranges::find(revision->second, hash, [](const auto& other) { return other.second; });
+  } else if (stored->second == hash) {
+    return std::nullopt;
+  }
+  if (stored == revision->second.end()) return std::nullopt;
+  for (Peer& peer : peers) {
+    std::optional<EtcdEntry> copy = VerifiedReader(peer.client).read_entry(stored->first);
+    if (copy && !copy->is_damaged && copy->mod_revision == entry.mod_revision &&
+        std::hash<std::string>()(copy->value) == stored->second) {
+      return copy;
+    }
+  }
+  return std::nullopt;
+}
+
+std::vector<Damage> list_damages(Peer& peer, const StoredHashes& hashes, std::list<Peer>& peers) {
+  std::vector<Damage> damages;
   auto deadline = EtcdClient::Clock::now() + kPageTimeout;
   const auto visit_page = [&](const std::vector<EtcdEntry>& page) {
-    std::ranges::copy_if(page, std::back_inserter(entries), &EtcdEntry::is_damaged);
+    for (const EtcdEntry& entry : page) {
+      if (entry.is_damaged) {
+        damages.push_back({entry, std::nullopt});
+      } else if (std::optional<EtcdEntry> copy = find_majority_copy(entry, hashes, peers)) {
+        damages.push_back({entry, std::move(copy)});
+      }
+    }
     deadline = EtcdClient::Clock::now() + kPageTimeout;
   };
-  VerifiedReader(peer.client).read_prefix(kKeyPrefix, visit_page, [&] { return EtcdClient::Clock::now() > deadline; });
-  if (!entries.empty())
-    log_warning("etcd_member_damaged", {{"member_id", peer.member_id}, {"key", entries.front().key}});
-  return entries;
+  const std::string unbounded_key(1, '\0');
+  VerifiedReader(peer.client).read_range(unbounded_key, unbounded_key, visit_page, [&] {
+    return EtcdClient::Clock::now() > deadline;
+  });
+  if (!damages.empty())
+    log_warning("etcd_member_damaged", {{"member_id", peer.member_id}, {"key", damages.front().entry.key}});
+  return damages;
 }
 
-std::optional<std::string> find_intact_value(const EtcdEntry& damaged, std::list<Peer>& peers,
-                                             const std::filesystem::path& data_directory) {
-  for (Peer& peer : peers) {
-    const std::optional<EtcdEntry> copy = VerifiedReader(peer.client).read_entry(damaged.key);
-    if (copy && !copy->is_damaged && copy->mod_revision == damaged.mod_revision) return copy->value;
+// The copy has the key or, if that is the damaged part, the value of `damaged`.
+std::optional<EtcdEntry> find_intact_copy(const EtcdEntry& damaged, std::list<Peer>& peers,
+                                          const std::filesystem::path& database_path) {
+  if (const std::optional<std::string> key = find_original_key(damaged.key, damaged.value)) {
+    return EtcdEntry{.key = *key, .value = damaged.value};
   }
-  return find_stored_value(data_directory, damaged.key, damaged.mod_revision);
+  std::optional<EtcdEntry> copy;
+  for (Peer& peer : peers) {
+    copy = VerifiedReader(peer.client).read_entry(damaged.key);
+    if (copy && !copy->is_damaged && copy->mod_revision == damaged.mod_revision) return copy;
+  }
+  copy.reset();
+  visit_stored_entries(database_path, [&](const EtcdEntry& entry) {
+    if (entry.mod_revision == damaged.mod_revision && (entry.key == damaged.key || entry.value == damaged.value))
+      copy = entry;
+  });
+  return copy;
 }
 
-bool prepare_leader(std::list<Peer>& peers, const std::filesystem::path& data_directory) {
+bool prepare_leader(std::list<Peer>& peers, EtcdClient& all_peers, const std::filesystem::path& database_path) {
   const auto leader = std::ranges::find_if(peers, &Peer::is_leader);
   if (leader == peers.end()) return false;
-  std::vector<EtcdEntry> damaged_entries = list_damaged_entries(*leader);
-  if (damaged_entries.empty()) return true;
+  const StoredHashes hashes = read_stored_hashes(database_path);
+  std::vector<Damage> damages = list_damages(*leader, hashes, peers);
+  const std::set<std::string> diverged_ids = find_diverged_members(all_peers).member_ids;
+  const bool has_diverged = diverged_ids.contains(leader->member_id);
+  if (damages.empty() && !has_diverged) return true;
   for (Peer& peer : peers) {
-    if (peer.is_leader || !list_damaged_entries(peer).empty()) continue;
+    if (peer.is_leader || diverged_ids.contains(peer.member_id)) continue;
+    if (!has_diverged && !list_damages(peer, hashes, peers).empty()) continue;
     leader->client.call_method("maintenance/transfer-leadership", {{"targetID", peer.member_id}});
     return false;
   }
+  if (has_diverged) return false;
   bool has_repaired = false;
-  for (EtcdEntry& entry : damaged_entries) {
-    const auto value = is_fencing_key(entry.key) ? std::nullopt : find_intact_value(entry, peers, data_directory);
-    if (!value) continue;
-    entry.value = *value;
-    leader->client.rewrite_entry(entry);
-    log_event("record_repaired", {{"key", entry.key}});
+  for (auto& [entry, copy] : damages) {
+    if (!copy) copy = find_intact_copy(entry, peers, database_path);
+    if (!copy || is_fencing_key(copy->key)) continue;
+    if (copy->key == entry.key) {
+      entry.value = copy->value;
+      leader->client.rewrite_entry(entry);
+      log_event("record_repaired", {{"key", entry.key}});
+    } else {
+      VerifiedReader(all_peers).restore_key(copy->key, entry);
+    }
     has_repaired = true;
   }
   return !has_repaired;
@@ -100,8 +170,12 @@ bool prepare_leader(std::list<Peer>& peers, const std::filesystem::path& data_di
 bool prepare_snapshot_source(const std::vector<std::string>& peer_urls, const TlsFiles& tls,
                              const std::filesystem::path& data_directory) {
   std::list<Peer> peers = connect_peers(peer_urls, tls);
+  ClusterConfig config;
+  config.etcd_endpoints = peer_urls;
+  config.tls = tls;
+  EtcdClient all_peers(config, kPageTimeout);
   try {
-    return prepare_leader(peers, data_directory);
+    return prepare_leader(peers, all_peers, get_database_path(data_directory));
   } catch (const EtcdError& error) {
     log_warning("etcd_read_failed", {{"message", error.what()}});
     return false;

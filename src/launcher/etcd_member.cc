@@ -1,32 +1,53 @@
 #include "launcher/etcd_member.h"
 
 #include <algorithm>
+#include <system_error>
 
 #include <fmt/format.h>
 
 #include "circuit/model/job.h"
-#include "launcher/etcd_database.h"
 #include "launcher/etcd_join_check.h"
+#include "launcher/etcd_join_policy.h"
+#include "launcher/etcd_rebuild.h"
 #include "launcher/etcd_version.h"
 #include "launcher/files.h"
+#include "launcher/port_allocator.h"
 #include "logging/log.h"
 
 namespace paulimesh {
 namespace {
 
-using nlohmann::json;
-
-constexpr std::chrono::milliseconds kRequestTimeout(1000);
-// How long a member waits for unreachable members before it starts from a disk that has a valid identity marker.
+// How long a member waits for unreachable members before it starts from a disk that has a valid identity marker, and
+// for a silent learner before it removes that.
 constexpr std::chrono::seconds kUnreachableMemberTimeout(10);
+constexpr std::chrono::seconds kStalledMemberTimeout(20);
+// Members that could not reach this one may be about to start from their disks.
+constexpr std::chrono::seconds kRebuildDelay(5);
 constexpr std::chrono::seconds kStableRunDuration(10);
-constexpr const char* kAbsentKey = "cQ==";  // "q" in Base64.
+constexpr std::chrono::seconds kHealthCheckInterval(5);
+// etcd exits on the damage that it detects itself, such as a wrong checksum in its log.
+constexpr uint32_t kMaxDiskStartCount = 2;
 
 std::filesystem::path get_join_marker_path(const ManagedProcess& process) { return process.data_directory / "joining"; }
 
-// Keeps the directory itself, which may be a mount point.
-void erase_member_data(const ManagedProcess& process) {
-  std::filesystem::remove_all(process.data_directory / "member");
+std::string make_directory_option(const ManagedProcess& process) {
+  return "--data-dir=" + process.data_directory.string();
+}
+
+bool is_joining(const ManagedProcess& process, const EtcdDiskContents& disk) {
+  return std::filesystem::exists(get_join_marker_path(process)) && !disk.list_voter_ids().contains(disk.member_id);
+}
+
+// Changes with every file of the member that was written, replaced or made readable.
+std::string describe_member_files(const std::filesystem::path& data_directory) {
+  std::string text;
+  for (const char* name : {".", "member/snap", "member/wal"}) {
+    std::error_code error;
+    for (const auto& entry : std::filesystem::directory_iterator(data_directory / name, error)) {
+      text += fmt::format("{} {}\n", entry.path().string(), entry.last_write_time(error).time_since_epoch().count());
+    }
+  }
+  return text;
 }
 
 void start_etcd(ManagedProcess& process, const std::string& state, const std::vector<std::string>& initial_members) {
@@ -34,40 +55,63 @@ void start_etcd(ManagedProcess& process, const std::string& state, const std::ve
       {"--initial-cluster-state=" + state, fmt::format("--initial-cluster={}", fmt::join(initial_members, ","))});
 }
 
-std::string get_member_peer_url(const json& member) { return member.at("peerURLs").at(0); }
+std::string explain_wait(const ManagedProcess& process, const EtcdMemberStatus& own_status,
+                         const EtcdStatuses& statuses, const std::vector<EtcdMemberAddress>& members) {
+  std::vector<std::string> reasons = {"the other members have no quorum"};
+  for (size_t index = 0; index < statuses.size(); ++index) {
+    const std::optional<EtcdMemberStatus>& status = statuses[index];
+    const auto add_reason = [&](const char* text) {
+      reasons.push_back(fmt::format("{} {}", members[index].name, text));
+    };
+    if (!status) {
+      add_reason("is unreachable");
+    } else if (status->position.is_empty()) {
+      add_reason(status->has_data ? "has data, but no complete and readable log" : "has no data");
+    } else if (have_diverged(status->history, own_status.history)) {
+      add_reason("has the data of another cluster");
+    } else if (status->is_relocated) {
+      add_reason("has data with other hosts than the configured ones");
+    } else if (status->is_damaged) {
+      add_reason("has damaged data");
+    }
+  }
+  if (own_status.has_data && !has_valid_identity_marker(process.data_directory)) {
+    reasons.push_back(fmt::format("{} is a restored copy, which needs all machines", process.data_directory.string()));
+  }
+  return fmt::format(
+      "{}. Start all etcd machines. If a majority of the members is lost or unusable for good, start the one with the "
+      "latest data with --force-new-cluster",
+      fmt::join(reasons, "; "));
+}
 
 }  // namespace
 
-EtcdMemberStatus EtcdMember::read_status(const ManagedProcess& process) const {
-  const ProcessState state = get_process_state(process.handle);
-  const bool is_joining = std::filesystem::exists(get_join_marker_path(process));
-  return {.is_running = state == ProcessState::kRunning || state == ProcessState::kStopped,
-          .position = is_joining ? LogPosition{} : read_log_position(process.data_directory),
-          .is_damaged = is_damaged_};
+EtcdMember::EtcdMember(std::vector<EtcdMemberAddress> members, size_t member_index, TlsFiles tls,
+                       std::string listen_host)
+    : members_(std::move(members)),
+      member_index_(member_index),
+      tls_(std::move(tls)),
+      listen_host_(std::move(listen_host)),
+      peers_(members_, member_index, tls_) {
+  for (const EtcdMemberAddress& member : members_) configured_peer_urls_.push_back(member.get_peer_url());
 }
 
-EtcdMember::EtcdMember(std::vector<EtcdMemberAddress> members, size_t member_index, TlsFiles tls)
-    : members_(std::move(members)), member_index_(member_index), tls_(std::move(tls)) {
-  for (size_t index = 0; index < members_.size(); ++index) {
-    if (index != member_index_) peer_urls_.push_back(members_[index].get_client_url());
-  }
-  if (!peer_urls_.empty()) peer_client_ = std::make_unique<HttpClient>(peer_urls_, tls_, "");
-}
+EtcdMember::~EtcdMember() { peers_.shut_down(); }
 
 ManagedProcess EtcdMember::make_process(const DaemonContext& context) const {
   const EtcdMemberAddress& member = members_[member_index_];
   ManagedProcess process = context.make_process(member.name, kEtcdRole);
-  process.arguments = {context.settings.etcd_program.empty() ? "etcd" : context.settings.etcd_program,
-                       "--name=" + member.name, "--data-dir=" + process.data_directory.string(),
-                       "--listen-client-urls=" + format_url(context.listen_host, member.client_port),
-                       "--listen-peer-urls=" + format_url(context.listen_host, member.peer_port),
-                       "--advertise-client-urls=" + member.get_client_url(),
-                       "--initial-advertise-peer-urls=" + member.get_peer_url(), "--pre-vote=true",
-                       "--auto-compaction-retention=10m", "--quota-backend-bytes=8589934592", "--logger=zap",
-                       // A sync blocks heartbeats, and a vote takes two. With 1 s, slow disks cause endless elections.
-                       "--election-timeout=2500",
-                       // The check would delay the addition of a learner, which cannot affect the quorum, by 5 s.
-                       "--strict-reconfig-check=false"};
+  process.arguments = {
+      context.settings.etcd_program.empty() ? "etcd" : context.settings.etcd_program, "--name=" + member.name,
+      make_directory_option(process), "--listen-client-urls=" + format_url(context.listen_host, member.client_port),
+      "--listen-peer-urls=" + format_url(context.listen_host, member.peer_port),
+      "--advertise-client-urls=" + member.get_client_url(), "--initial-advertise-peer-urls=" + member.get_peer_url(),
+      "--pre-vote=true", "--auto-compaction-retention=10m", "--quota-backend-bytes=8589934592", "--logger=zap",
+      "--max-wals=2",
+      // A sync blocks heartbeats, and a vote takes two. With 1 s, slow disks cause endless elections.
+      "--election-timeout=2500",
+      // The check would delay the addition of a learner, which cannot affect the quorum, by 5 s.
+      "--strict-reconfig-check=false"};
   for (const std::string prefix : {"--", "--peer-"}) {
     process.arguments.insert(
         process.arguments.end(),
@@ -84,138 +128,337 @@ void EtcdMember::add_version_options(ManagedProcess& process) {
   has_version_options_ = true;
 }
 
-bool EtcdMember::reconcile_process(ManagedProcess& process, const std::function<EtcdStatuses()>& collect_statuses) {
-  if (process.needs_start()) {
-    add_version_options(process);
-    if (has_peer_quorum()) {
-      join_as_learner(process);
-    } else {
-      check_disk(process);
-      start_without_quorum(process, collect_statuses());
-    }
+std::shared_ptr<const EtcdDiskContents> EtcdMember::read_disk(const ManagedProcess& process) const {
+  constexpr std::chrono::seconds kMaxAge(30);  // A read error may be transient.
+  const MutexLock lock(disk_mutex_);
+  const std::string version =
+      describe_member_files(process.data_directory) + std::to_string(Clock::now().time_since_epoch() / kMaxAge);
+  if (version != disk_version_) {
+    disk_ = std::make_shared<const EtcdDiskContents>(read_disk_contents(process.data_directory));
+    disk_version_ = version;
   }
-  if (get_process_state(process.handle) != ProcessState::kRunning) return false;
-  wait_start_time_.reset();
-  has_checked_disk_ = false;
-  if (std::chrono::steady_clock::now() > process.next_start_time + kStableRunDuration) disk_start_count_ = 0;
-  if (!std::filesystem::exists(get_join_marker_path(process))) return true;
-  if (!promote_learner()) return false;
-  std::filesystem::remove(get_join_marker_path(process));
-  write_identity_marker(process.data_directory);  // Also syncs the removal.
-  return true;
+  return disk_;
+}
+
+// The only member dials nobody.
+bool EtcdMember::is_relocated(const EtcdDiskContents& disk) const {
+  if (disk.members.size() <= 1) return false;
+  const std::set<uint64_t> voter_ids = disk.list_voter_ids();
+  const size_t configured_count = std::ranges::count_if(voter_ids, [&](uint64_t id) {
+    return std::ranges::count(configured_peer_urls_, disk.members.at(id).peer_url) > 0;
+  });
+  const auto own = disk.members.find(disk.member_id);
+  return (own != disk.members.end() && own->second.peer_url != get_peer_url()) ||
+         2 * configured_count <= voter_ids.size();
+}
+
+EtcdMemberStatus EtcdMember::read_status(const ManagedProcess& process) const {
+  const ProcessState state = get_process_state(process.handle);
+  const bool is_running = state == ProcessState::kRunning || state == ProcessState::kStopped;
+  const std::shared_ptr<const EtcdDiskContents> disk = read_disk(process);
+  return {.is_running = is_running,
+          .position = is_joining(process, *disk) ? LogPosition{} : disk->position,
+          // The database of a running member changes while it is read.
+          .is_damaged = !is_running && (disk->database.damage || is_crash_looping_),
+          .has_data = disk->has_data,
+          .is_relocated = !is_running && is_relocated(*disk),
+          .cluster_id = disk->cluster_id,
+          .voter_count = disk->list_voter_ids().size(),
+          .history = disk->database.history};
+}
+
+void EtcdMember::set_obstacle(const ManagedProcess& process, std::string obstacle) {
+  if (obstacle != obstacle_) log_warning("etcd_member_blocked", {{"name", process.name}, {"message", obstacle}});
+  obstacle_ = std::move(obstacle);
+}
+
+bool EtcdMember::reconcile_process(ManagedProcess& process, const std::function<EtcdStatuses()>& collect_statuses) {
+  if (get_process_state(process.handle) == ProcessState::kExited) {
+    run_start_time_.reset();
+    is_new_learner_ = false;
+    cluster_id_.reset();
+    if (health_check_.valid() && health_check_.wait_for(Clock::duration()) != std::future_status::ready) return false;
+    health_check_ = {};
+    if (process.needs_start()) start_member(process, collect_statuses);
+  }
+  return get_process_state(process.handle) == ProcessState::kRunning && check_running_member(process);
+}
+
+bool EtcdMember::check_running_member(ManagedProcess& process) {
+  const Clock::time_point now = Clock::now();
+  if (!run_start_time_) {
+    run_start_time_ = next_check_time_ = now;
+    wait_start_time_ = rebuild_choice_time_ = crash_loop_deadline_ = std::nullopt;
+    is_crash_looping_ = false;
+    stopped_since_.clear();
+    obstacle_.clear();
+  }
+  if (now > *run_start_time_ + kStableRunDuration) disk_start_count_ = 0;
+  if (is_new_learner_ && !cluster_id_) restart_silent_learner(process);
+  if (health_check_.valid() && health_check_.wait_for(Clock::duration()) == std::future_status::ready) {
+    const MemberHealth health = health_check_.get();
+    if (!health.stop_reason.empty()) {
+      set_obstacle(process, health.stop_reason);
+      terminate_processes({process.handle}, std::chrono::milliseconds(500));
+      return false;
+    }
+    if (health.cluster_id) {
+      next_check_time_ = now + kHealthCheckInterval;
+      try {
+        std::filesystem::remove(get_join_marker_path(process));
+        // Also syncs the removal, and invalidates the marker of every earlier backup.
+        write_identity_marker(process.data_directory);
+      } catch (const std::system_error& error) {
+        if (!cluster_id_) log_warning("state_not_stored", {{"message", error.what()}});
+      }
+    }
+    cluster_id_ = health.cluster_id;
+  }
+  if (!health_check_.valid() && now >= next_check_time_) {
+    health_check_ = cluster_id_ ? std::async(std::launch::async, &EtcdPeers::check_voter, &peers_, *cluster_id_)
+                                : std::async(std::launch::async, &EtcdPeers::confirm_vote, &peers_,
+                                             now > *run_start_time_ + kHealthCheckInterval);
+  }
+  return cluster_id_.has_value();
+}
+
+// A member serves clients once it has applied the log entry that announces it. If that entry arrives inside a snapshot,
+// etcd repeats it only after 10 s, in which the cluster would lack a voter. A restart repeats it at once.
+void EtcdMember::restart_silent_learner(ManagedProcess& process) {
+  if (Clock::now() < process.next_start_time || !has_applied_snapshot(process.data_directory)) return;
+  is_new_learner_ = false;
+  if (peers_.read_own_status()) return;
+  terminate_processes({process.handle}, {});
+  process.start_process();
+  --process.start_count;  // It has not failed.
+}
+
+bool EtcdMember::is_listed() {
+  const std::optional<EtcdQuorum> quorum = peers_.find_quorum(EtcdPeers::kShortTimeout);
+  const auto members = quorum ? quorum->get_connection().list_members() : std::nullopt;
+  return !members || std::ranges::count(*members, get_peer_url(), &ListedMember::peer_url) > 0;
+}
+
+void EtcdMember::check_forced_start(const ManagedProcess& process) {
+  const std::shared_ptr<const EtcdDiskContents> disk = read_disk(process);
+  const std::string directory = process.data_directory.string();
+  if (!disk->has_data) throw InvalidInput(fmt::format("--force-new-cluster: {} holds no etcd data", directory));
+  if (is_joining(process, *disk)) {
+    throw InvalidInput(
+        fmt::format("--force-new-cluster: {} is a learner, which may lack records; use a machine whose member has "
+                    "voted. If none is "
+                    "left, replace member/ in {} by the latest replaced-N/",
+                    process.name, directory));
+  }
+  if (const std::optional<EtcdQuorum> quorum = peers_.find_quorum(kHealthCheckInterval)) {
+    throw InvalidInput(fmt::format(
+        "--force-new-cluster: the member at {} has a quorum. Start without the option, or stop the other etcd machines "
+        "first to give up their data",
+        quorum->client_urls.front()));
+  }
 }
 
 void EtcdMember::force_new_cluster(ManagedProcess& process) {
-  if (read_log_position(process.data_directory).is_empty()) {
-    throw InvalidInput(fmt::format("--force-new-cluster: {} holds no etcd data", process.data_directory.string()));
-  }
+  finish_rebuild(process.data_directory);
   add_version_options(process);
-  terminate_processes({process.handle}, std::chrono::seconds(1));
+  do {
+    terminate_processes({process.handle}, std::chrono::seconds(1));
+  } while (adopt_process(process));
+  rebuild_cluster(process);
+}
+
+void EtcdMember::rebuild_cluster(ManagedProcess& process) {
+  {
+    const MutexLock lock(disk_mutex_);  // The other members must not see the directory without `member/`.
+    rebuild_as_only_member(process.data_directory, process.name, get_peer_url());
+  }
+  start_from_disk(process, "existing");
+}
+
+// A launcher that was killed right after a start has not recorded the process. Throws if another one has the ports.
+bool EtcdMember::adopt_process(ManagedProcess& process) {
+  for (const uint16_t port : {members_[member_index_].client_port, members_[member_index_].peer_port}) {
+    if (!is_address_in_use(listen_host_, port)) continue;
+    const ProcessHandle handle = find_process(make_directory_option(process));
+    if (get_process_state(handle) == ProcessState::kExited) {
+      throw std::runtime_error(fmt::format(
+          "{} cannot listen on {}, which another process uses. A copy of a cluster's directory cannot run on the same "
+          "host as the original",
+          process.name, format_address(listen_host_, port)));
+    }
+    process.handle = handle;
+    return true;
+  }
+  return false;
+}
+
+void EtcdMember::start_member(ManagedProcess& process, const std::function<EtcdStatuses()>& collect_statuses) {
+  if (adopt_process(process)) return;
+  add_version_options(process);
+  finish_rebuild(process.data_directory);
+  const std::shared_ptr<const EtcdDiskContents> disk = read_disk(process);
+  const Clock::time_point now = Clock::now();
+  if (!wait_start_time_) {
+    wait_start_time_ = now;
+    std::optional<std::string> damage = disk->position.is_empty() ? std::nullopt : disk->database.damage;
+    if (!damage && disk_start_count_ >= kMaxDiskStartCount) {
+      damage = fmt::format("etcd has exited {} times; see {}", disk_start_count_, process.log_path.string());
+      // The others start meanwhile if they can. The cause may also be outside the disk, such as a lack of memory.
+      crash_loop_deadline_ = now + kUnreachableMemberTimeout;
+    }
+    if (damage) log_warning("etcd_disk_damaged", {{"name", process.name}, {"message", *damage}});
+  }
+  is_crash_looping_ = crash_loop_deadline_ && now < *crash_loop_deadline_;
+  if (const std::optional<EtcdQuorum> quorum = peers_.find_quorum(EtcdPeers::kShortTimeout)) {
+    start_beside_quorum(process, *quorum);
+  } else {
+    start_without_quorum(process, collect_statuses());
+  }
+}
+
+void EtcdMember::start_from_disk(ManagedProcess& process, const std::string& cluster_state) {
   std::filesystem::remove(get_join_marker_path(process));
-  write_identity_marker(process.data_directory);
-  process.start_process({"--force-new-cluster", fmt::format("--initial-cluster={}={}", process.name, get_peer_url())});
-}
-
-std::optional<json> EtcdMember::call_peers(const std::string& path, const json& request) {
-  if (!peer_client_) return std::nullopt;
-  try {
-    const HttpResponse response = peer_client_->send_request(
-        {.method = "POST", .target = "/v3/" + path, .body = request.dump()}, kRequestTimeout);
-    if (response.status == 200) return json::parse(response.body);
-  } catch (const HttpUnavailable&) {
-    return std::nullopt;
-  }
-  return std::nullopt;
-}
-
-// A range request is linearizable, so only a quorum answers it.
-bool EtcdMember::has_peer_quorum() { return call_peers("kv/range", {{"key", kAbsentKey}}).has_value(); }
-
-bool EtcdMember::is_listed() {
-  const std::optional<json> listing = call_peers("cluster/member/list", json::object());
-  return !listing || std::ranges::count(listing->at("members"), get_peer_url(), get_member_peer_url) > 0;
-}
-
-// Removes this member's previous identity or, if it has none, the members of machines that are no longer configured.
-bool EtcdMember::remove_previous_members() {
-  const std::optional<json> listing = call_peers("cluster/member/list", json::object());
-  if (!listing) return false;
-  const json& current_members = listing->at("members");
-  const bool is_listed = std::ranges::count(current_members, get_peer_url(), get_member_peer_url) > 0;
-  return std::ranges::all_of(current_members, [&](const json& member) {
-    const std::string url = get_member_peer_url(member);
-    const bool is_previous =
-        is_listed ? url == get_peer_url() : std::ranges::count(members_, url, &EtcdMemberAddress::get_peer_url) == 0;
-    return !is_previous || call_peers("cluster/member/remove", {{"ID", member.at("ID")}});
-  });
-}
-
-void EtcdMember::join_as_learner(ManagedProcess& process) {
-  if (!prepare_snapshot_source(peer_urls_, tls_, process.data_directory) || !remove_previous_members()) return;
-  const std::optional<json> addition =
-      call_peers("cluster/member/add", {{"peerURLs", json::array({get_peer_url()})}, {"isLearner", true}});
-  if (!addition) return;
-  // A quorum without this member has committed the addition, and therefore holds every earlier write.
-  write_private_file(get_join_marker_path(process), "");
-  erase_member_data(process);
-  is_damaged_ = false;
-  disk_start_count_ = 0;
-  std::vector<std::string> initial_members;
-  for (const json& member : addition->at("members")) {
-    const std::string url = get_member_peer_url(member);
-    const std::string name =
-        url == get_peer_url() ? process.name : member.value("name", member.at("ID").get<std::string>());
-    initial_members.push_back(fmt::format("{}={}", name, url));
-  }
-  start_etcd(process, "existing", initial_members);
-}
-
-// etcd refuses the promotion until the learner has caught up with the leader.
-bool EtcdMember::promote_learner() {
-  // A listing is not linearizable. The read first brings the peer past the removal of this member's previous identity.
-  if (!has_peer_quorum()) return false;
-  const std::optional<json> listing = call_peers("cluster/member/list", json::object());
-  const auto promote_member = [&](const json& member) {
-    return get_member_peer_url(member) == get_peer_url() &&
-           (!member.value("isLearner", false) || call_peers("cluster/member/promote", {{"ID", member.at("ID")}}));
-  };
-  // etcd syncs its commit index only with the next log entry, and after a crash applies no membership change beyond
-  // that index. Deleting an absent key appends such an entry.
-  return listing && std::ranges::any_of(listing->at("members"), promote_member) &&
-         call_peers("kv/deleterange", {{"key", kAbsentKey}});
-}
-
-// etcd exits on the damage that it detects itself, such as a wrong checksum in its log.
-void EtcdMember::check_disk(const ManagedProcess& process) {
-  constexpr uint32_t kMaxDiskStartCount = 2;
-  if (is_damaged_ || read_status(process).position.is_empty()) return;
-  std::optional<std::string> damage;
-  if (disk_start_count_ >= kMaxDiskStartCount) {
-    damage = fmt::format("etcd has exited {} times; see {}", disk_start_count_, process.log_path.string());
-  } else if (!std::exchange(has_checked_disk_, true)) {
-    damage = find_database_damage(process.data_directory);
-  }
-  is_damaged_ = damage.has_value();
-  if (damage) log_warning("etcd_disk_damaged", {{"name", process.name}, {"message", *damage}});
-}
-
-void EtcdMember::start_without_quorum(ManagedProcess& process, const EtcdStatuses& statuses) {
-  const auto now = std::chrono::steady_clock::now();
-  if (!wait_start_time_) wait_start_time_ = now;
-  const bool may_trust_disk =
-      now - *wait_start_time_ >= kUnreachableMemberTimeout && has_valid_identity_marker(process.data_directory);
-  const EtcdStartAction action = choose_etcd_start_action(member_index_, statuses, may_trust_disk);
-  if (action == EtcdStartAction::kWait) return;
-  if (action == EtcdStartAction::kBootstrap) {
-    erase_member_data(process);
-    std::filesystem::remove(get_join_marker_path(process));
-  }
-  if (action == EtcdStartAction::kStartFromDisk) ++disk_start_count_;
   write_identity_marker(process.data_directory);
   std::vector<std::string> initial_members;
   initial_members.reserve(members_.size());
   for (const EtcdMemberAddress& member : members_) initial_members.push_back(member.name + "=" + member.get_peer_url());
-  start_etcd(process, action == EtcdStartAction::kBootstrap ? "new" : "existing", initial_members);
+  if (cluster_state != "new") ++disk_start_count_;
+  start_etcd(process, cluster_state, initial_members);
+}
+
+void EtcdMember::start_beside_quorum(ManagedProcess& process, const EtcdQuorum& quorum) {
+  const std::shared_ptr<const EtcdDiskContents> disk = read_disk(process);
+  rebuild_choice_time_.reset();
+  if (!is_disk_included(*disk, quorum.states)) {
+    process.next_start_time = Clock::now() + std::chrono::seconds(1);
+    return set_obstacle(
+        process,
+        fmt::format("{0} has writes that the running cluster lacks, so it is kept and the member stays out. Check "
+                    "data_directory on all etcd machines. To serve this disk's data, stop the other etcd machines, and "
+                    "start this one with --force-new-cluster. To give it up, move {0} away",
+                    process.data_directory.string()));
+  }
+  const std::optional<std::vector<ListedMember>> members = quorum.get_connection().list_members();
+  if (!members) return;
+  const bool keeps_identity = !disk->position.is_empty() && !disk->database.damage &&
+                              disk_start_count_ < kMaxDiskStartCount &&
+                              has_valid_identity_marker(process.data_directory) &&
+                              has_current_membership(*disk, quorum.get_cluster_id(), *members, get_peer_url());
+  if (!keeps_identity) return join_as_learner(process, quorum, *members);
+  // The disk may have been rolled back, and have lost entries and votes. But a quorum without it that commits an entry
+  // now holds all earlier ones, and every majority has one of its members, so they can no longer decide an election.
+  if (prepare_snapshot_source(quorum.client_urls, tls_, process.data_directory) &&
+      quorum.get_connection().append_log_entry()) {
+    start_from_disk(process, "existing");
+  }
+}
+
+void EtcdMember::join_as_learner(ManagedProcess& process, const EtcdQuorum& quorum, std::vector<ListedMember> members) {
+  const std::shared_ptr<const EtcdDiskContents> disk = read_disk(process);
+  auto own = std::ranges::find(members, get_peer_url(), &ListedMember::peer_url);
+  // An addition may be committed after its request has timed out.
+  if (own == members.end() || !own->is_learner || !own->name.empty() || own->id == started_learner_id_) {
+    if (!replace_identity(process, quorum, members)) return;
+    own = std::ranges::find(members, get_peer_url(), &ListedMember::peer_url);
+  }
+  // A quorum without this member has committed the addition, and therefore holds every earlier write.
+  {
+    const MutexLock lock(disk_mutex_);
+    if (is_joining(process, *disk) || !disk->has_data) {
+      std::filesystem::remove_all(process.data_directory / "member");
+    } else if (std::filesystem::exists(process.data_directory / "member")) {
+      log_event("etcd_data_set_aside",
+                {{"name", process.name}, {"path", set_member_data_aside(process.data_directory)}});
+    }
+    write_private_file(get_join_marker_path(process), "");
+  }
+  started_learner_id_ = own->id;
+  is_new_learner_ = true;
+  disk_start_count_ = 0;
+  std::vector<std::string> initial_members;
+  initial_members.reserve(members.size());
+  for (const ListedMember& member : members) {
+    const std::string name = member.id == own->id ? process.name : std::to_string(member.id);
+    initial_members.push_back(fmt::format("{}={}", name, member.peer_url));
+  }
+  start_etcd(process, "existing", initial_members);
+}
+
+// Returns true once `members` has this member as a new learner.
+bool EtcdMember::replace_identity(const ManagedProcess& process, const EtcdQuorum& quorum,
+                                  std::vector<ListedMember>& members) {
+  const auto is_responding = [&](const ListedMember& member) {
+    if (is_member_responding(member, tls_)) {
+      silent_since_.erase(member.id);
+      return true;
+    }
+    return member.is_learner && member.peer_url != get_peer_url() &&
+           Clock::now() < silent_since_.try_emplace(member.id, Clock::now()).first->second + kUnreachableMemberTimeout;
+  };
+  const JoinPlan plan = plan_join(*read_disk(process), members, get_peer_url(), configured_peer_urls_, is_responding);
+  if (!plan.obstacle.empty()) {
+    set_obstacle(process, plan.obstacle);
+    return false;
+  }
+  // On a full disk this throws while the member still has its identity.
+  const std::filesystem::path probe_path = process.data_directory / "probe";
+  write_private_file(probe_path, "probe");
+  std::filesystem::remove(probe_path);
+  if (!prepare_snapshot_source(quorum.client_urls, tls_, process.data_directory)) return false;
+  EtcdConnection& connection = quorum.get_connection();
+  // The check of the records takes time, in which another member may have begun to join.
+  if (connection.list_members() != members) return false;
+  for (const uint64_t id : plan.removed_ids) {
+    if (!connection.call_method("cluster/member/remove", {{"ID", std::to_string(id)}})) return false;
+  }
+  const std::optional<nlohmann::json> addition = connection.call_method(
+      "cluster/member/add", {{"peerURLs", nlohmann::json::array({get_peer_url()})}, {"isLearner", true}});
+  if (addition) members = parse_listed_members(*addition);
+  return addition.has_value();
+}
+
+void EtcdMember::mark_stalled_members(EtcdStatuses& statuses) {
+  for (size_t index = 0; index < statuses.size(); ++index) {
+    std::optional<EtcdMemberStatus>& status = statuses[index];
+    if (!status || status->is_running) {
+      stopped_since_.erase(index);
+    } else {
+      status->is_stalled =
+          Clock::now() > stopped_since_.try_emplace(index, Clock::now()).first->second + kStalledMemberTimeout;
+    }
+  }
+}
+
+void EtcdMember::start_without_quorum(ManagedProcess& process, EtcdStatuses statuses) {
+  const Clock::time_point now = Clock::now();
+  const bool has_timed_out = now - wait_start_time_.value_or(now) >= kUnreachableMemberTimeout;
+  mark_stalled_members(statuses);
+  const EtcdStartAction action = choose_etcd_start_action(
+      member_index_, statuses, has_timed_out && has_valid_identity_marker(process.data_directory));
+  if (action == EtcdStartAction::kRebuild) {
+    if (!rebuild_choice_time_) rebuild_choice_time_ = now;
+    if (now - *rebuild_choice_time_ >= kRebuildDelay) rebuild_cluster(process);
+    return;
+  }
+  rebuild_choice_time_.reset();
+  if (action == EtcdStartAction::kBootstrap) {
+    std::filesystem::remove_all(process.data_directory / "member");
+    return start_from_disk(process, "new");
+  }
+  // With slow disks, a quorum may have missed the short timeout.
+  const bool may_have_quorum = std::ranges::any_of(statuses, [&](const std::optional<EtcdMemberStatus>& status) {
+    const size_t running_count =
+        std::ranges::count_if(statuses, [](auto& other) { return other && other->is_running; });
+    return status && status->is_running && running_count > std::max<size_t>(status->voter_count, 1) / 2;
+  });
+  if (may_have_quorum && (has_timed_out || action == EtcdStartAction::kStartFromDisk)) {
+    if (const auto quorum = peers_.find_quorum(kHealthCheckInterval)) return start_beside_quorum(process, *quorum);
+  }
+  if (action == EtcdStartAction::kStartFromDisk) return start_from_disk(process, "existing");
+  if (has_timed_out) {
+    set_obstacle(process,
+                 explain_wait(process, statuses[member_index_].value_or(EtcdMemberStatus{}), statuses, members_));
+  }
 }
 
 }  // namespace paulimesh

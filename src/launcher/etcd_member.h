@@ -3,71 +3,106 @@
 #include <atomic>
 #include <chrono>
 #include <functional>
+#include <future>
+#include <map>
 #include <memory>
 #include <optional>
 #include <string>
 #include <vector>
 
-#include <nlohmann/json.hpp>
-
-#include "http/http_client.h"
+#include "launcher/etcd_disk.h"
+#include "launcher/etcd_peers.h"
 #include "launcher/etcd_start_policy.h"
 #include "launcher/managed_process.h"
+#include "logging/mutex.h"
 
 namespace paulimesh {
 
-struct EtcdMemberAddress {
-  std::string name;
-  std::string host;
-  uint16_t client_port = 0;
-  uint16_t peer_port = 0;
-
-  [[nodiscard]] std::string get_client_url() const { return format_url(host, client_port); }
-  [[nodiscard]] std::string get_peer_url() const { return format_url(host, peer_port); }
-};
-
-// Starts one etcd member so that an empty or outdated disk never decides an election. An outdated disk looks like a
-// current one, so whenever the other members have a quorum, the member is removed, erased, added as a learner, and
-// promoted once it has caught up; prepare_snapshot_source precedes that. Otherwise choose_etcd_start_action applies.
+// Starts one etcd member so that an empty or outdated disk never decides an election, and no disk is given up that may
+// hold a write which the cluster lacks.
+//
+// While the other members have a quorum, the member stays out unless is_disk_included holds, and
+// prepare_snapshot_source precedes its start. An intact disk then keeps its identity. Any other is set aside, and the
+// member is removed, added as a learner, and promoted once it has the voters' records. Without such a quorum,
+// choose_etcd_start_action applies.
 class EtcdMember {
  public:
-  EtcdMember(std::vector<EtcdMemberAddress> members, size_t member_index, TlsFiles tls);
+  EtcdMember(std::vector<EtcdMemberAddress> members, size_t member_index, TlsFiles tls, std::string listen_host);
+  ~EtcdMember();
+  EtcdMember(const EtcdMember&) = delete;
+  EtcdMember& operator=(const EtcdMember&) = delete;
 
   [[nodiscard]] ManagedProcess make_process(const DaemonContext& context) const;
 
-  // Takes the next step, and returns whether the process runs as a voting member.
+  // Takes the next step, and returns whether the process runs and has served a linearizable read, as only a voter does.
   bool reconcile_process(ManagedProcess& process, const std::function<EtcdStatuses()>& collect_statuses);
 
   // Thread-safe.
   [[nodiscard]] EtcdMemberStatus read_status(const ManagedProcess& process) const;
 
+  // Why the member does not start, with the remedy. Empty if there is no known reason.
+  [[nodiscard]] const std::string& get_obstacle() const { return obstacle_; }
+
   // Returns whether the other members count this one, which they do not after a coordinator has found it damaged.
   bool is_listed();
 
+  // Throws InvalidInput if the member may not start a new cluster. Changes nothing.
+  void check_forced_start(const ManagedProcess& process);
+
   // Starts the member from its disk as the only one, which recovers from the permanent loss of a majority.
+  // check_forced_start precedes it.
   void force_new_cluster(ManagedProcess& process);
 
  private:
+  using Clock = std::chrono::steady_clock;
+
+  // Reads the disk again only if it has changed.
+  std::shared_ptr<const EtcdDiskContents> read_disk(const ManagedProcess& process) const;
+  [[nodiscard]] bool is_relocated(const EtcdDiskContents& disk) const;
   void add_version_options(ManagedProcess& process);
-  std::optional<nlohmann::json> call_peers(const std::string& path, const nlohmann::json& request);
-  bool has_peer_quorum();
-  bool remove_previous_members();
-  void join_as_learner(ManagedProcess& process);
-  bool promote_learner();
-  void check_disk(const ManagedProcess& process);
-  void start_without_quorum(ManagedProcess& process, const EtcdStatuses& statuses);
+  void start_member(ManagedProcess& process, const std::function<EtcdStatuses()>& collect_statuses);
+  bool adopt_process(ManagedProcess& process);
+  void start_from_disk(ManagedProcess& process, const std::string& cluster_state);
+  void rebuild_cluster(ManagedProcess& process);
+  void start_beside_quorum(ManagedProcess& process, const EtcdQuorum& quorum);
+  void join_as_learner(ManagedProcess& process, const EtcdQuorum& quorum, std::vector<ListedMember> members);
+  bool replace_identity(const ManagedProcess& process, const EtcdQuorum& quorum, std::vector<ListedMember>& members);
+  void start_without_quorum(ManagedProcess& process, EtcdStatuses statuses);
+  void mark_stalled_members(EtcdStatuses& statuses);
+  bool check_running_member(ManagedProcess& process);
+  void restart_silent_learner(ManagedProcess& process);
+  void set_obstacle(const ManagedProcess& process, std::string obstacle);
   [[nodiscard]] std::string get_peer_url() const { return members_[member_index_].get_peer_url(); }
 
   std::vector<EtcdMemberAddress> members_;
+  std::vector<std::string> configured_peer_urls_;
   size_t member_index_;
   TlsFiles tls_;
-  std::vector<std::string> peer_urls_;       // The client URLs of the other members.
-  std::unique_ptr<HttpClient> peer_client_;  // Null for the only member.
-  std::optional<std::chrono::steady_clock::time_point> wait_start_time_;
+  std::string listen_host_;
+  EtcdPeers peers_;
   bool has_version_options_ = false;
-  bool has_checked_disk_ = false;  // Since the process last ran.
+  std::string obstacle_;
+
+  // While the process does not run.
+  std::optional<Clock::time_point> wait_start_time_;
+  std::optional<Clock::time_point> rebuild_choice_time_;
+  std::map<size_t, Clock::time_point> stopped_since_;   // By member index.
+  std::map<uint64_t, Clock::time_point> silent_since_;  // Of learners, by id.
+  uint64_t started_learner_id_ = 0;
   uint32_t disk_start_count_ = 0;  // Starts from the disk since the process last ran for long.
-  std::atomic<bool> is_damaged_ = false;
+  std::optional<Clock::time_point> crash_loop_deadline_;
+  std::atomic<bool> is_crash_looping_ = false;
+
+  // While the process runs.
+  std::optional<Clock::time_point> run_start_time_;
+  std::optional<uint64_t> cluster_id_;  // Set once it votes.
+  bool is_new_learner_ = false;
+  Clock::time_point next_check_time_;
+  std::future<MemberHealth> health_check_;  // Its requests may take seconds, which must not delay other processes.
+
+  mutable Mutex disk_mutex_;
+  mutable std::shared_ptr<const EtcdDiskContents> disk_ PAULIMESH_GUARDED_BY(disk_mutex_);
+  mutable std::string disk_version_ PAULIMESH_GUARDED_BY(disk_mutex_);
 };
 
 }  // namespace paulimesh

@@ -1,39 +1,109 @@
 #include "launcher/etcd_start_policy.h"
 
 #include <algorithm>
+#include <tuple>
+
+#include "launcher/etcd_rebuild.h"
 
 namespace paulimesh {
+namespace {
 
-EtcdStartAction choose_etcd_start_action(size_t member_index, const EtcdStatuses& statuses, bool may_trust_disk) {
-  const size_t majority = statuses.size() / 2 + 1;
-  const size_t intact_count = std::ranges::count_if(statuses, [](const std::optional<EtcdMemberStatus>& status) {
-    return !status || (!status->is_damaged && !status->position.is_empty());
-  });
-  const auto is_skipped = [&](const EtcdMemberStatus& status) { return status.is_damaged && intact_count >= majority; };
+using OptionalStatus = std::optional<EtcdMemberStatus>;
+
+bool has_log(const OptionalStatus& status) { return status && !status->position.is_empty(); }
+
+bool is_same_cluster(const EtcdMemberStatus& first, const EtcdMemberStatus& second) {
+  return (first.cluster_id == second.cluster_id || first.cluster_id == 0 || second.cluster_id == 0) &&
+         !have_diverged(first.history, second.history);
+}
+
+size_t get_majority(const EtcdMemberStatus& status, const EtcdStatuses& statuses) {
+  return (status.voter_count > 0 ? status.voter_count : statuses.size()) / 2 + 1;
+}
+
+// Empties the logs of all clusters but one, or of all if none prevails.
+void select_cluster(EtcdStatuses& statuses) {
+  const size_t log_count = std::ranges::count_if(statuses, has_log);
+  uint32_t forced_start_count = 0;
+  for (const OptionalStatus& status : statuses) {
+    if (has_log(status)) forced_start_count = std::max(forced_start_count, get_forced_start_count(status->cluster_id));
+  }
+  bool has_conflict = false;
+  OptionalStatus selected;
+  for (const OptionalStatus& status : statuses) {
+    if (!has_log(status)) continue;
+    const size_t member_count = std::ranges::count_if(
+        statuses, [&](const OptionalStatus& other) { return has_log(other) && is_same_cluster(*status, *other); });
+    has_conflict = has_conflict || member_count < log_count;
+    if (get_forced_start_count(status->cluster_id) == forced_start_count &&
+        member_count >= get_majority(*status, statuses) && (!selected || status->position > selected->position)) {
+      selected = status;
+    }
+  }
+  for (OptionalStatus& status : statuses) {
+    if (has_conflict && has_log(status) && !(selected && is_same_cluster(*selected, *status))) status->position = {};
+  }
+}
+
+}  // namespace
+
+EtcdStartAction choose_etcd_start_action(size_t member_index, const EtcdStatuses& reported_statuses,
+                                         bool may_trust_disk) {
+  const bool are_all_reachable = std::ranges::all_of(reported_statuses, &OptionalStatus::has_value);
+  const auto has_data = [](const OptionalStatus& status) { return has_log(status) || status->has_data; };
+  if (are_all_reachable && std::ranges::none_of(reported_statuses, has_data)) return EtcdStartAction::kBootstrap;
+
+  EtcdStatuses statuses = reported_statuses;
+  select_cluster(statuses);
   const EtcdMemberStatus own_status = statuses[member_index].value_or(EtcdMemberStatus{});
-  const LogPosition own_position = own_status.position;
+  if (own_status.position.is_empty()) return EtcdStartAction::kWait;
+  const size_t majority = get_majority(own_status, statuses);
+  const size_t intact_count = std::ranges::count_if(
+      statuses, [](const OptionalStatus& status) { return !status || (!status->is_damaged && has_log(status)); });
+  const auto is_skipped = [&](const EtcdMemberStatus& status) {
+    return status.position.is_empty() || (status.is_damaged && intact_count >= majority && majority > 1);
+  };
+  if (is_skipped(own_status)) return EtcdStartAction::kWait;
+
+  const auto get_rank = [&](const EtcdMemberStatus& status, size_t index) {
+    return std::tuple(status.position, !status.is_relocated, statuses.size() - index);
+  };
   size_t reachable_count = 0;
   size_t running_count = 0;
-  bool has_data = false;
+  size_t startable_count = 0;
   bool is_next = true;
+  bool is_behind = false;
+  bool follows_relocated = false;
+  bool follows_stalled = false;
   for (size_t index = 0; index < statuses.size(); ++index) {
-    const std::optional<EtcdMemberStatus>& status = statuses[index];
+    const OptionalStatus& status = statuses[index];
     if (!status) continue;
-    ++reachable_count;
-    if (status->position.is_empty()) continue;
-    has_data = true;
+    if (!status->is_relocated) ++reachable_count;
     if (is_skipped(*status)) continue;
-    if (status->is_running) {
-      ++running_count;
-    } else if (status->position > own_position || (status->position == own_position && index < member_index)) {
+    if (!status->is_relocated) ++startable_count;
+    is_behind = is_behind || status->position > own_status.position;
+    if (status->is_running) ++running_count;
+    if (status->is_running || get_rank(*status, index) <= get_rank(own_status, member_index)) continue;
+    if (status->is_relocated) {
+      follows_relocated = true;
+    } else if (status->is_stalled && may_trust_disk) {
+      follows_stalled = true;
+      --reachable_count;
+    } else {
       is_next = false;
     }
   }
 
-  const bool are_all_reachable = reachable_count == statuses.size();
-  if (!has_data && are_all_reachable) return EtcdStartAction::kBootstrap;
-  if (own_position.is_empty() || is_skipped(own_status) || !is_next) return EtcdStartAction::kWait;
-  if (are_all_reachable && running_count < majority) return EtcdStartAction::kStartFromDisk;
+  // The only voter would elect itself, although another disk shows that its cluster has moved on.
+  if (!is_next || (majority == 1 && is_behind) || (follows_relocated && running_count == 0))
+    return EtcdStartAction::kWait;
+  const bool has_relocated = std::ranges::any_of(
+      statuses, [](const OptionalStatus& status) { return has_log(status) && status->is_relocated; });
+  if (own_status.is_relocated || (has_relocated && are_all_reachable && startable_count < majority)) {
+    return are_all_reachable && running_count == 0 && !follows_stalled ? EtcdStartAction::kRebuild
+                                                                       : EtcdStartAction::kWait;
+  }
+  if (are_all_reachable && !follows_stalled && running_count < majority) return EtcdStartAction::kStartFromDisk;
   return may_trust_disk && reachable_count >= majority ? EtcdStartAction::kStartFromDisk : EtcdStartAction::kWait;
 }
 

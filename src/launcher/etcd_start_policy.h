@@ -5,30 +5,42 @@
 #include <optional>
 #include <vector>
 
-#include "launcher/etcd_disk.h"
+#include "coordinator/metadata/transaction_history.h"
+#include "launcher/etcd_log.h"
 
 namespace paulimesh {
 
 struct EtcdMemberStatus {
   bool is_running = false;
-  LogPosition position;     // Empty for a member that has not completed a join.
-  bool is_damaged = false;  // The stopped member's database has failed its check, or etcd has exited on its data.
+  LogPosition position{};     // Empty for a member that has not completed a join.
+  bool is_damaged = false;    // The stopped member's database has failed its check, or etcd has exited on its data.
+  bool has_data = false;      // Also if `position` is empty.
+  bool is_relocated = false;  // Its own peer URL on the disk, or those of most voters, are not the configured ones.
+  uint64_t cluster_id = 0;    // This and `voter_count` are 0 if unknown.
+  size_t voter_count = 0;
+  StoreHistory history{};
+  bool is_stalled = false;  // Set by the observer: the member has not started for a long time.
 };
 
 // One entry for each configured member, without a value if its machine is unreachable.
 using EtcdStatuses = std::vector<std::optional<EtcdMemberStatus>>;
 
-enum class EtcdStartAction : uint8_t { kWait, kBootstrap, kStartFromDisk };
+enum class EtcdStartAction : uint8_t { kWait, kBootstrap, kStartFromDisk, kRebuild };
 
 // Decides how a stopped member starts while the others have no quorum that it could join.
 //
 // Any one disk may be empty or outdated, so an acknowledged write may survive on a single member. The most up-to-date
 // log of all has it. Members therefore start in the order of their logs until they are a majority, which then contains
-// that log and can only elect a member that holds it. The rest join later as learners.
+// that log and can only elect a member that holds it. The rest join that quorum.
 //
-// A damaged disk counts as an empty one, unless no majority could start without it.
+// A damaged disk counts as an empty one, unless no majority could start without it. So does a disk of another cluster
+// than the one that was forced last or, of those, has a majority.
 //
-// That needs all members. With `may_trust_disk` the member also starts if only a majority is reachable.
-EtcdStartAction choose_etcd_start_action(size_t member_index, const EtcdStatuses& statuses, bool may_trust_disk);
+// A relocated disk never starts. If the others cannot do without it, the most up-to-date one becomes a new cluster.
+//
+// That needs all members. With `may_trust_disk` the member also starts from its disk if only a majority is reachable.
+// A stalled member then counts as unreachable.
+EtcdStartAction choose_etcd_start_action(size_t member_index, const EtcdStatuses& reported_statuses,
+                                         bool may_trust_disk);
 
 }  // namespace paulimesh

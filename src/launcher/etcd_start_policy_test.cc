@@ -52,5 +52,70 @@ TEST(EtcdStartPolicy, DamagedDiskStartsOnlyIfNoMajorityIsIntact) {
   EXPECT_EQ(choose_etcd_start_action(2, {damaged, damaged, make_stopped(0, 0)}, false), kWait);
 }
 
+EtcdMemberStatus make_relocated(uint64_t index) { return {.position = {2, index}, .is_relocated = true}; }
+
+EtcdMemberStatus make_store(const std::string& store_id, uint64_t index) {
+  return {.position = {2, index}, .history = {store_id}};
+}
+
+std::vector<EtcdStartAction> choose_all_actions(const EtcdStatuses& statuses, bool may_trust_disk) {
+  std::vector<EtcdStartAction> actions;
+  for (size_t index = 0; index < statuses.size(); ++index) {
+    if (statuses[index] && !statuses[index]->is_running)
+      actions.push_back(choose_etcd_start_action(index, statuses, may_trust_disk));
+  }
+  return actions;
+}
+
+TEST(EtcdStartPolicy, NeverBootstrapsOverDataWithoutLog) {
+  const EtcdMemberStatus unreadable{.has_data = true};
+  EXPECT_EQ(choose_etcd_start_action(0, {unreadable}, true), kWait);
+  EXPECT_EQ(choose_etcd_start_action(0, {make_stopped(0, 0), make_stopped(0, 0), unreadable}, true), kWait);
+}
+
+TEST(EtcdStartPolicy, OnlyVoterStartsUnlessItsClusterHasMovedOn) {
+  const EtcdMemberStatus only_voter{.position = {3, 50}, .voter_count = 1};
+  EXPECT_EQ(choose_etcd_start_action(0, {only_voter, std::nullopt, std::nullopt}, true), kStartFromDisk);
+  EXPECT_EQ(choose_etcd_start_action(0, {only_voter, make_running(4, 90), std::nullopt}, true), kWait);
+}
+
+TEST(EtcdStartPolicy, ForcedMemberPrecedesLongerLogsOfPreviousCluster) {
+  const EtcdMemberStatus forced{.position = {3, 50}, .cluster_id = 0x706d660010000001, .voter_count = 1};
+  const EtcdMemberStatus previous{.position = {9, 90}, .cluster_id = 1, .voter_count = 3};
+  EXPECT_EQ(choose_all_actions({previous, previous, forced}, true), (std::vector{kWait, kWait, kStartFromDisk}));
+}
+
+TEST(EtcdStartPolicy, DisksOfDifferentStoresNeverFormQuorum) {
+  EXPECT_EQ(choose_all_actions({make_store("a", 90), make_store("b", 50), make_store("b", 40)}, true),
+            (std::vector{kWait, kStartFromDisk, kWait}));
+  EXPECT_EQ(choose_all_actions({make_store("a", 90), make_store("b", 50), std::nullopt}, true),
+            (std::vector{kWait, kWait}));
+}
+
+TEST(EtcdStartPolicy, MostAdvancedRelocatedDiskStartsNewClusterOnlyIfAllAreKnown) {
+  EXPECT_EQ(choose_all_actions({make_relocated(50), make_relocated(60), make_relocated(60)}, true),
+            (std::vector{kWait, kRebuild, kWait}));
+  EXPECT_EQ(choose_all_actions({make_relocated(50), make_relocated(60), std::nullopt}, true),
+            (std::vector{kWait, kWait}));
+  EXPECT_EQ(choose_all_actions({make_relocated(70), make_stopped(2, 60), make_stopped(2, 60)}, true),
+            (std::vector{kRebuild, kWait, kWait}));
+  EXPECT_EQ(choose_all_actions({make_relocated(50), make_stopped(2, 60), make_stopped(0, 0)}, true),
+            (std::vector{kWait, kRebuild, kWait}));
+}
+
+TEST(EtcdStartPolicy, OthersStartWithoutRelocatedDiskThatTheyDoNotNeed) {
+  EXPECT_EQ(choose_all_actions({make_relocated(60), make_stopped(2, 60), make_stopped(2, 50)}, false),
+            (std::vector{kWait, kStartFromDisk, kWait}));
+  EXPECT_EQ(choose_all_actions({make_relocated(60), make_running(2, 60), make_stopped(2, 50)}, false),
+            (std::vector{kWait, kStartFromDisk}));
+}
+
+TEST(EtcdStartPolicy, StalledMemberCountsAsUnreachable) {
+  const EtcdMemberStatus stalled{.position = {2, 90}, .is_stalled = true};
+  EXPECT_EQ(choose_etcd_start_action(1, {stalled, make_stopped(2, 60), make_stopped(2, 50)}, false), kWait);
+  EXPECT_EQ(choose_etcd_start_action(1, {stalled, make_stopped(2, 60), make_stopped(2, 50)}, true), kStartFromDisk);
+  EXPECT_EQ(choose_etcd_start_action(1, {stalled, make_stopped(2, 60), std::nullopt}, true), kWait);
+}
+
 }  // namespace
 }  // namespace paulimesh

@@ -17,10 +17,10 @@ std::unique_ptr<HttpServer> serve_etcd_status(const std::string& listen_host, ui
     if (!exchange.has_verified_peer()) return make_error_response(401, "a machine certificate is required");
     if (exchange.get_request().target != kStatusPath) return make_error_response(404, "there is no such route");
     const EtcdMemberStatus status = read_status();
-    const nlohmann::json body = {{"is_running", status.is_running},
-                                 {"term", status.position.term},
-                                 {"index", status.position.index},
-                                 {"is_damaged", status.is_damaged}};
+    const nlohmann::json body = {
+        {"is_running", status.is_running}, {"term", status.position.term},      {"index", status.position.index},
+        {"is_damaged", status.is_damaged}, {"has_data", status.has_data},       {"is_relocated", status.is_relocated},
+        {"cluster_id", status.cluster_id}, {"voter_count", status.voter_count}, {"history", status.history}};
     return {.body = body.dump()};
   };
   return std::make_unique<HttpServer>(Endpoint{.uses_tls = true, .host = listen_host, .port = port}, tls,
@@ -33,8 +33,14 @@ std::optional<EtcdMemberStatus> fetch_etcd_status(const std::string& url, const 
         HttpClient({url}, tls, "").send_request({.target = kStatusPath}, std::chrono::seconds(2));
     if (response.status != 200) return std::nullopt;
     const nlohmann::json body = nlohmann::json::parse(response.body);
-    return EtcdMemberStatus{
-        body.at("is_running"), {body.at("term"), body.at("index")}, body.value("is_damaged", false)};
+    return EtcdMemberStatus{.is_running = body.at("is_running"),
+                            .position = {body.at("term"), body.at("index")},
+                            .is_damaged = body.value("is_damaged", false),
+                            .has_data = body.value("has_data", false),
+                            .is_relocated = body.value("is_relocated", false),
+                            .cluster_id = body.value("cluster_id", uint64_t{0}),
+                            .voter_count = body.value("voter_count", size_t{0}),
+                            .history = body.value("history", StoreHistory{})};
   } catch (const HttpUnavailable&) {
     return std::nullopt;
   }

@@ -53,7 +53,7 @@ std::vector<std::string> query_etcd_options(const std::string& program, const st
   }
   // The CA authenticates peers. Matching source addresses to names would need reverse DNS.
   if (version >= Version{3, 6, 0}) return {"--peer-skip-client-san-verification=true"};
-  return {"--experimental-peer-skip-client-san-verification=true", "--snapshot-count=10000"};
+  return {"--experimental-peer-skip-client-san-verification=true", "--snapshot-count=1000"};
 }
 
 }  // namespace paulimesh

@@ -52,8 +52,14 @@ void write_private_file(const std::filesystem::path& path, std::string_view cont
   std::filesystem::remove(temporary_path);
   write_and_sync(temporary_path, O_WRONLY | O_CREAT | O_EXCL, contents);
   std::filesystem::rename(temporary_path, path);
-  write_and_sync(directory, O_RDONLY | O_DIRECTORY, "");
+  sync_path(directory);
 }
+
+void overwrite_file(const std::filesystem::path& path, std::string_view contents) {
+  write_and_sync(path, O_WRONLY, contents);
+}
+
+void sync_path(const std::filesystem::path& path) { write_and_sync(path, O_RDONLY, ""); }
 
 FileLock::FileLock(const std::filesystem::path& path) : descriptor_(open_file(path, O_RDWR | O_CREAT)) {}
 

@@ -11,6 +11,12 @@ std::string read_text_file(const std::filesystem::path& path);
 // Replaces the file atomically and durably, with mode 0600. Creates missing parent directories.
 void write_private_file(const std::filesystem::path& path, std::string_view contents);
 
+// Writes and syncs `contents` at the start of an existing file, which keeps its inode.
+void overwrite_file(const std::filesystem::path& path, std::string_view contents);
+
+// Makes a file's contents, or a directory's entries, durable.
+void sync_path(const std::filesystem::path& path);
+
 // An exclusive advisory lock that child processes do not inherit.
 class FileLock {
  public:

@@ -27,11 +27,23 @@ constexpr const char* kLoopbackHost = "127.0.0.1";
 constexpr const char* kConfigName = "cluster.json";
 constexpr const char* kLockName = "cluster.lock";
 
+// The cluster.json of a copied directory names the original's processes, which must be left alone.
+void forget_foreign_processes(Json& entries, const std::filesystem::path& directory) {
+  for (Json& entry : entries) {
+    const std::filesystem::path owner =
+        std::filesystem::path(entry.at("data_directory").get<std::string>()).parent_path();
+    std::error_code error;
+    if (std::filesystem::exists(owner / kConfigName, error) && !std::filesystem::equivalent(owner, directory, error))
+      entry["pid"] = nullptr;
+  }
+}
+
 Json read_cluster_document(const std::filesystem::path& path) {
   Json document = Json::parse(read_text_file(path), nullptr, false);
   if (!document.contains("launcher")) {
     throw InvalidInput(fmt::format("{} was not written by `paulimesh cluster up`", path.string()));
   }
+  forget_foreign_processes(document.at("processes"), path.parent_path());
   return document;
 }
 
@@ -83,7 +95,8 @@ class LocalCluster {
       config_.etcd_endpoints.push_back(addresses.back().get_client_url());
     }
     for (size_t index = 0; index < kControlReplicaCount; ++index) {
-      processes_.push_back(etcd_members_.emplace_back(addresses, index, config_.tls).make_process(context));
+      processes_.push_back(
+          etcd_members_.emplace_back(addresses, index, config_.tls, kLoopbackHost).make_process(context));
     }
     for (size_t index = 0; index < kControlReplicaCount; ++index) {
       config_.coordinators.push_back(format_url(kLoopbackHost, layout_.get_coordinator_port(index)));
@@ -148,7 +161,10 @@ class LocalCluster {
     }
     if (process.role == kEtcdRole) {
       if (etcd_members_[index].reconcile_process(process, [&] { return collect_etcd_statuses(); })) return true;
-      return is_paused(process) || report_pending(process.name + " cannot vote until it has caught up with a quorum");
+      const std::string& obstacle = etcd_members_[index].get_obstacle();
+      return is_paused(process) ||
+             report_pending(process.name + (obstacle.empty() ? " cannot vote until it has caught up with a quorum"
+                                                             : " cannot vote: " + obstacle));
     }
     if (process.needs_start()) process.start_process();
     return get_process_state(process.handle) <= ProcessState::kStopped || report_pending(process.name + " has exited");

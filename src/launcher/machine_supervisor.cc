@@ -40,14 +40,31 @@ ProcessHandle read_supervisor_handle(const MachineConfig& machine) {
   return {.pid = state.value("pid", 0), .start_token = state.value("start_token", "")};
 }
 
+DaemonContext make_daemon_context(const MachineConfig& machine) {
+  return {machine.get_directory(), machine.get_directory() / "daemon.json", machine.listen_host, machine.settings};
+}
+
+std::unique_ptr<EtcdMember> make_etcd_member(const Deployment& deployment, const MachineConfig& machine) {
+  std::vector<EtcdMemberAddress> addresses;
+  size_t own_index = 0;
+  for (const MachineConfig& peer : deployment.list_machines(kEtcdRole)) {
+    if (peer.name == machine.name) own_index = addresses.size();
+    addresses.push_back({peer.name + "-etcd", peer.host, peer.ports.etcd_client, peer.ports.etcd_peer});
+  }
+  const TlsFiles tls = CredentialStore(deployment.credentials_directory).get_machine_files(machine.name);
+  return std::make_unique<EtcdMember>(addresses, own_index, tls, machine.listen_host);
+}
+
 class MachineSupervisor {
  public:
   MachineSupervisor(const Deployment& deployment, const MachineConfig& machine)
       : machine_(machine), etcd_machines_(deployment.list_machines(kEtcdRole)) {
-    const DaemonContext context{machine.get_directory(), machine.get_directory() / "daemon.json", machine.listen_host,
-                                machine.settings};
+    const DaemonContext context = make_daemon_context(machine);
     write_daemon_config(deployment, context.config_path);
-    if (machine.roles.contains(kEtcdRole)) define_etcd_member(context);
+    if (machine.roles.contains(kEtcdRole)) {
+      etcd_member_ = make_etcd_member(deployment, machine);
+      processes_.push_back(etcd_member_->make_process(context));
+    }
     if (machine.roles.contains(kCoordinatorRole)) {
       processes_.push_back(
           context.make_coordinator(machine.name + "-coordinator", format_url(machine.host, machine.ports.api)));
@@ -61,20 +78,15 @@ class MachineSupervisor {
     stop_processes(previous_processes);
   }
 
-  void force_new_cluster() {
-    if (!etcd_member_) throw InvalidInput(fmt::format("--force-new-cluster: {} has no etcd role", machine_.name));
-    etcd_member_->force_new_cluster(processes_.front());
-  }
+  void force_new_cluster() { etcd_member_->force_new_cluster(processes_.front()); }
 
   void run_until_signal(const sigset_t& stop_signals) {
     constexpr timespec kPollInterval{.tv_sec = 0, .tv_nsec = 200'000'000};
     std::unique_ptr<HttpServer> status_server;
     if (etcd_member_) {
       publish_etcd_process();
-      status_server = serve_etcd_status(machine_.listen_host, machine_.ports.etcd_status, tls_, [this] {
-        const MutexLock lock(mutex_);
-        return etcd_member_->read_status(published_etcd_process_);
-      });
+      status_server = serve_etcd_status(machine_.listen_host, machine_.ports.etcd_status, tls_,
+                                        [this] { return etcd_member_->read_status(get_published_etcd_process()); });
     }
     publish_state();
     do {
@@ -98,16 +110,6 @@ class MachineSupervisor {
     config.tls = tls_;
     if (machine_.roles.contains(kCoordinatorRole)) config.token = credentials.read_machine_token(machine_.name);
     write_private_file(path, serialize_cluster_config(config).dump(2) + "\n");
-  }
-
-  void define_etcd_member(const DaemonContext& context) {
-    std::vector<EtcdMemberAddress> addresses;
-    size_t own_index = 0;
-    for (const MachineConfig& peer : etcd_machines_) {
-      if (peer.name == machine_.name) own_index = addresses.size();
-      addresses.push_back({peer.name + "-etcd", peer.host, peer.ports.etcd_client, peer.ports.etcd_peer});
-    }
-    processes_.push_back(etcd_member_.emplace(addresses, own_index, tls_).make_process(context));
   }
 
   // The first worker keeps the machine's name, and so its files, when worker_per_numa_node changes.
@@ -170,6 +172,11 @@ class MachineSupervisor {
     published_etcd_process_ = processes_.front();
   }
 
+  ManagedProcess get_published_etcd_process() {
+    const MutexLock lock(mutex_);
+    return published_etcd_process_;
+  }
+
   void publish_state() {
     if (etcd_member_) publish_etcd_process();
     const ProcessHandle self = get_process_handle(getpid());
@@ -183,7 +190,7 @@ class MachineSupervisor {
   const MachineConfig& machine_;
   std::vector<MachineConfig> etcd_machines_;
   TlsFiles tls_;
-  std::optional<EtcdMember> etcd_member_;
+  std::unique_ptr<EtcdMember> etcd_member_;
   std::optional<bool> is_etcd_voting_;
   bool has_unpublished_state_ = false;
   std::vector<ManagedProcess> processes_;  // The etcd member, if any, is first.
@@ -192,6 +199,14 @@ class MachineSupervisor {
 };
 
 }  // namespace
+
+void check_forced_start(const Deployment& deployment, const MachineConfig& machine) {
+  if (!machine.roles.contains(kEtcdRole)) {
+    throw InvalidInput(fmt::format("--force-new-cluster: {} has no etcd role", machine.name));
+  }
+  const std::unique_ptr<EtcdMember> member = make_etcd_member(deployment, machine);
+  member->check_forced_start(member->make_process(make_daemon_context(machine)));
+}
 
 void supervise_machine(const Deployment& deployment, const MachineConfig& machine, bool forces_new_cluster) {
   sigset_t stop_signals;
@@ -203,6 +218,7 @@ void supervise_machine(const Deployment& deployment, const MachineConfig& machin
   create_synced_directory(machine.get_directory());
   const FileLock lock(machine.get_directory() / "supervisor.lock");
   if (!lock.try_acquire_lock()) throw std::runtime_error(fmt::format("{} already has a supervisor", machine.name));
+  if (forces_new_cluster) check_forced_start(deployment, machine);
   MachineSupervisor supervisor(deployment, machine);
   if (forces_new_cluster) supervisor.force_new_cluster();
   supervisor.run_until_signal(stop_signals);

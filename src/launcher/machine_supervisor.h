@@ -8,6 +8,9 @@
 
 namespace paulimesh {
 
+// Throws InvalidInput if `machine` may not start with --force-new-cluster. Changes nothing.
+void check_forced_start(const Deployment& deployment, const MachineConfig& machine);
+
 // Runs the roles of `machine` and restarts them when they exit, until SIGTERM or SIGINT stops them all.
 // Processes that an earlier supervisor left running are adopted.
 void supervise_machine(const Deployment& deployment, const MachineConfig& machine, bool forces_new_cluster);

@@ -1,5 +1,6 @@
 #include "launcher/port_allocator.h"
 
+#include <netdb.h>
 #include <netinet/in.h>
 #include <sys/socket.h>
 #include <unistd.h>
@@ -76,6 +77,18 @@ std::vector<uint16_t> allocate_ports(size_t port_count, const std::filesystem::p
   }
   ports.resize(port_count);
   return ports;
+}
+
+bool is_address_in_use(const std::string& host, uint16_t port) {
+  addrinfo* address = nullptr;
+  if (getaddrinfo(host.c_str(), std::to_string(port).c_str(), nullptr, &address) != 0) return false;
+  const int descriptor = socket(address->ai_family, SOCK_STREAM | SOCK_CLOEXEC, 0);
+  const int is_enabled = 1;
+  setsockopt(descriptor, SOL_SOCKET, SO_REUSEADDR, &is_enabled, sizeof(is_enabled));
+  const bool is_in_use = bind(descriptor, address->ai_addr, address->ai_addrlen) != 0 && errno == EADDRINUSE;
+  close(descriptor);
+  freeaddrinfo(address);
+  return is_in_use;
 }
 
 }  // namespace paulimesh

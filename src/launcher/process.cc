@@ -123,6 +123,16 @@ ProcessHandle get_process_handle(pid_t pid) {
   return {.pid = pid, .start_token = read_kernel_status(pid).value_or(KernelStatus{}).start_token};
 }
 
+ProcessHandle find_process(const std::string& argument) {
+  for (const auto& entry : std::filesystem::directory_iterator("/proc")) {
+    const pid_t pid = std::atoi(entry.path().filename().c_str());
+    if (pid > 0 && read_first_line(entry.path() / "cmdline").find('\0' + argument + '\0') != std::string::npos) {
+      return get_process_handle(pid);
+    }
+  }
+  return {};
+}
+
 ProcessState get_process_state(const ProcessHandle& process) {
   const std::optional<KernelStatus> status = read_kernel_status(process.pid);
   if (!status || status->start_token != process.start_token) return ProcessState::kExited;

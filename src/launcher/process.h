@@ -33,6 +33,9 @@ ProcessHandle spawn_process(const std::vector<std::string>& arguments, const std
 
 ProcessHandle get_process_handle(pid_t pid);
 
+// Returns a process that has `argument` on its command line, or a handle that counts as exited.
+ProcessHandle find_process(const std::string& argument);
+
 // Also reaps the process if it is an exited child of this one.
 ProcessState get_process_state(const ProcessHandle& process);
 

@@ -3,6 +3,9 @@
 namespace paulimesh {
 namespace {
 
+constexpr uint64_t kVarintType = 0;
+constexpr uint64_t kLengthDelimitedType = 2;
+
 std::optional<uint64_t> consume_varint(std::string_view& bytes) {
   uint64_t value = 0;
   for (int shift = 0; shift < 64 && !bytes.empty(); shift += 7) {
@@ -14,26 +17,50 @@ std::optional<uint64_t> consume_varint(std::string_view& bytes) {
   return std::nullopt;
 }
 
+std::string encode_varint(uint64_t value) {
+  std::string bytes;
+  for (; value >= 0x80; value >>= 7) bytes.push_back(static_cast<char>(value | 0x80));
+  return bytes + static_cast<char>(value);
+}
+
 }  // namespace
 
-std::optional<MessageFields> parse_message(std::string_view bytes) {
-  constexpr uint64_t kVarintType = 0;
-  constexpr uint64_t kLengthDelimitedType = 2;
-  MessageFields fields;
+bool visit_fields(std::string_view bytes, const FieldVisitor& visit_field) {
   while (!bytes.empty()) {
     const std::optional<uint64_t> tag = consume_varint(bytes);
     const std::optional<uint64_t> value = consume_varint(bytes);
-    if (!tag || !value) return std::nullopt;
+    if (!tag || !value) return false;
     if ((*tag & 7) == kVarintType) {
-      if ((*tag >> 3) < fields.integers.size()) fields.integers[*tag >> 3] = *value;
+      visit_field(*tag >> 3, *value, std::nullopt);
     } else if ((*tag & 7) == kLengthDelimitedType && *value <= bytes.size()) {
-      if ((*tag >> 3) < fields.strings.size()) fields.strings[*tag >> 3] = bytes.substr(0, *value);
+      visit_field(*tag >> 3, *value, bytes.substr(0, *value));
       bytes.remove_prefix(*value);
     } else {
-      return std::nullopt;
+      return false;
     }
   }
-  return fields;
+  return true;
+}
+
+std::optional<MessageFields> parse_message(std::string_view bytes) {
+  MessageFields fields;
+  const auto store_field = [&](uint64_t number, uint64_t integer, std::optional<std::string_view> text) {
+    if (number >= fields.integers.size()) return;
+    if (text) {
+      fields.strings[number] = *text;
+    } else {
+      fields.integers[number] = integer;
+    }
+  };
+  return visit_fields(bytes, store_field) ? std::optional(fields) : std::nullopt;
+}
+
+std::string encode_field(uint64_t number, uint64_t integer) {
+  return encode_varint(number << 3 | kVarintType) + encode_varint(integer);
+}
+
+std::string encode_field(uint64_t number, std::string_view text) {
+  return encode_varint(number << 3 | kLengthDelimitedType) + encode_varint(text.size()) + std::string(text);
 }
 
 }  // namespace paulimesh

@@ -217,6 +217,7 @@ def test_promotion_survives_crash_of_idle_cluster(start_cluster):
     job_id = cluster.submit_job(make_chain_job(repeat=2))
     result = cluster.wait_for_result(job_id)
     cluster.kill_processes("etcd-1")
+    cluster.erase_disk("etcd-1")
     cluster.start_processes()
     cluster.kill_processes(*cluster.list_names())
     cluster.erase_disk("etcd-2")

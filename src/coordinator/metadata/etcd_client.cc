@@ -181,6 +181,20 @@ std::vector<nlohmann::json> EtcdClient::call_all_members(std::string_view method
   return std::move(call->responses);
 }
 
+void EtcdClient::call_members_in_turn(std::string_view method, const nlohmann::json& request) {
+  constexpr std::chrono::minutes kMaintenanceTimeout{10};
+  const Call read("kv/range", {{"key", convert_to_base64("absent")}});
+  const Call call(method, request);
+  for (const std::unique_ptr<HttpClient>& client : clients_) {
+    try {
+      if (client->send_request(read.request, kRequestTimeout).status == 200)
+        client->send_request(call.request, kMaintenanceTimeout);
+    } catch (const HttpUnavailable&) {
+      continue;
+    }
+  }
+}
+
 void EtcdClient::rewrite_entry(const EtcdEntry& entry) {
   nlohmann::json transaction;
   add_conditional_put(transaction, entry);

@@ -61,6 +61,8 @@ class EtcdClient {
   nlohmann::json call_method(std::string_view method, const nlohmann::json& request, ResponseFilter is_plausible = {});
   // Posts `request` to all members. Returns at least one response, without waiting long for a silent member.
   std::vector<nlohmann::json> call_all_members(std::string_view method, const nlohmann::json& request);
+  // Posts `request` to one member after the other, and skips those that are silent or have not caught up.
+  void call_members_in_turn(std::string_view method, const nlohmann::json& request);
   // Writes `entry.value` on all members, unless the key has changed since `entry.mod_revision`.
   void rewrite_entry(const EtcdEntry& entry);
 

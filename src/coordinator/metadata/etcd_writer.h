@@ -16,10 +16,12 @@ class EtcdWriter {
   nlohmann::json call_method(std::string_view method, const nlohmann::json& request);
 
  private:
+  void pad_log();
   void reclaim_space();
 
   EtcdClient& etcd_;
   EtcdClient::Clock::time_point next_reclaim_time_;
+  size_t excess_bytes_ = 0;  // Written beyond the mean size of a log entry.
 };
 
 }  // namespace paulimesh

@@ -59,6 +59,32 @@ TEST(RecordChecksumTest, ReadersWithoutChecksumsAcceptTheTrailer) {
   EXPECT_FALSE(is_intact_value(key + "b", stored));
 }
 
+TEST(RecordChecksumTest, FlippedBitInATrailerDoesNotPassAsAValueWithoutChecksum) {
+  std::string frame(100, '\0');
+  frame.resize(ZSTD_compress(frame.data(), frame.size(), "result", 6, 1));
+  const std::string blob_key = std::string(kBlobPrefix) + "a";
+  for (const auto& [key, value] : {std::pair(blob_key, frame), {kKey, kValue}, {kTransactionKey, R"({"id":"1.1"})"}}) {
+    const std::string stored = append_checksum(key, value);
+    for (size_t bit = 0; bit < 8 * stored.size(); ++bit) {
+      std::string damaged = stored;
+      damaged[bit / 8] = static_cast<char>(damaged[bit / 8] ^ (1 << bit % 8));
+      EXPECT_FALSE(is_intact_value(key, damaged)) << key << " " << bit;
+    }
+  }
+  EXPECT_FALSE(is_intact_value(blob_key, frame + std::string(24, 'x')));
+  EXPECT_FALSE(is_intact_value(blob_key, frame.substr(0, frame.size() - 1)));
+}
+
+TEST(PageVoteTest, DamagedKeyDoesNotHideTheRecordThatHasThatKey) {
+  const EtcdEntry first = make_entry("a0");
+  const EtcdEntry second = make_entry("a1");
+  const EtcdPage damaged{{first, {first.key, second.value}}};
+  const PageVote vote = vote_on_pages({damaged, {{first, second}}});
+  EXPECT_THAT(vote.entries, ElementsAre(first, second));
+  EXPECT_TRUE(vote.renamed_entries.contains(second.key));
+  EXPECT_THAT(vote_on_pages({damaged}).entries, ElementsAre(first, testing::Field(&EtcdEntry::is_damaged, true)));
+}
+
 TEST(PageVoteTest, OneIntactCopyBeatsTwoDamagedOnes) {
   const EtcdEntry entry = make_entry(kKey);
   const PageVote vote = vote_on_pages({{{change_user(entry)}}, {{change_user(entry)}}, {{entry}}});
@@ -96,6 +122,37 @@ TEST(PageVoteTest, KeysBeyondTheShortestPageWaitForTheNextPage) {
   const PageVote vote = vote_on_pages({page, page, {{make_entry("b"), make_entry("c")}, true}});
   EXPECT_EQ(vote.entries, page.entries);
   EXPECT_EQ(vote.next_key, std::string("b") + '\0');
+}
+
+TEST(PageVoteTest, DamagedLastKeyDoesNotMoveTheNextPage) {
+  const EtcdPage page{{make_entry("m1"), make_entry("m2")}, true};
+  for (const char* damaged_key : {"a2", "m0", "m9", "z2"}) {
+    EtcdPage damaged = page;
+    damaged.entries.back().key = damaged_key;
+    for (const std::vector<EtcdPage>& pages : {std::vector{page, damaged, page}, std::vector{damaged}}) {
+      EXPECT_EQ(vote_on_pages(pages, {"m", "n"}).next_key, std::string("m1") + '\0') << damaged_key;
+    }
+  }
+}
+
+TEST(PageVoteTest, KeyOutsideTheRangeIsDamagedWithoutAChecksum) {
+  const PageVote vote = vote_on_pages({{{{"z1", kValue}, {"m2", kValue + " "}, {"a3", kValue}}, true}}, {"m", "n"});
+  EXPECT_EQ(vote.next_key, std::string("m2") + '\0');
+  ASSERT_EQ(vote.entries.size(), 2);
+  EXPECT_FALSE(vote.entries[0].is_damaged);
+  EXPECT_TRUE(vote.entries[1].is_damaged);
+}
+
+TEST(PageVoteTest, PageWithoutAnIntactEntryIsReadAgain) {
+  const PageVote vote = vote_on_pages({{{change_user(make_entry("m1"))}, true}}, {"m", "n"});
+  EXPECT_THAT(vote.entries, IsEmpty());
+  EXPECT_EQ(vote.next_key, "m");
+}
+
+TEST(PageVoteTest, IntactCopyIdentifiesAKeyWithSeveralFlippedBits) {
+  const EtcdEntry entry = make_entry(kKey);
+  const EtcdEntry damaged{kKey + "bb", entry.value};
+  EXPECT_EQ(vote_on_pages({{{damaged}}, {{damaged}}, {{entry}}}).renamed_entries.at(kKey).key, damaged.key);
 }
 
 TEST(PageVoteTest, RecordWithoutAnIntactCopyIsMarked) {

@@ -2,8 +2,10 @@
 
 #include <fmt/format.h>
 #include <xxhash.h>
+#include <zstd.h>
 
 #include <climits>
+#include <memory>
 
 #include "coordinator/metadata/records.h"
 
@@ -33,6 +35,27 @@ std::string format_trailer(std::string_view key, std::string_view body) {
   return fmt::format("{}{:016x}{}", format.prefix, checksum, format.suffix);
 }
 
+// Whether the value has the digits of a matching checksum, although the text before them differs.
+bool has_damaged_trailer(std::string_view key, std::string_view stored_value) {
+  const TrailerFormat format = get_trailer_format(key);
+  if (stored_value.size() <= format.get_size()) return false;
+  const std::string trailer = format_trailer(key, stored_value.substr(0, stored_value.size() - format.get_size()));
+  return stored_value.ends_with(std::string_view(trailer).substr(format.prefix.size()));
+}
+
+// A frame has a checksum of its contents.
+bool is_zstd_frame(std::string_view bytes) {
+  const std::unique_ptr<ZSTD_DCtx, decltype(&ZSTD_freeDCtx)> context(ZSTD_createDCtx(), ZSTD_freeDCtx);
+  std::string buffer(ZSTD_DStreamOutSize(), '\0');
+  ZSTD_inBuffer input{bytes.data(), bytes.size(), 0};
+  while (true) {
+    ZSTD_outBuffer output{buffer.data(), buffer.size(), 0};
+    const size_t status = ZSTD_decompressStream(context.get(), &output, &input);
+    if (status == 0) return input.pos == input.size;
+    if (ZSTD_isError(status) != 0 || (input.pos == input.size && output.pos < output.size)) return false;
+  }
+}
+
 }  // namespace
 
 std::string append_checksum(std::string_view key, std::string_view value) {
@@ -51,8 +74,10 @@ bool is_intact_value(std::string_view key, std::string_view stored_value) {
     const size_t body_size = stored_value.size() - get_trailer_format(key).get_size();
     return stored_value.substr(body_size) == format_trailer(key, stored_value.substr(0, body_size));
   }
+  if (has_damaged_trailer(key, stored_value)) return false;
+  if (key.starts_with(kBlobPrefix)) return is_zstd_frame(stored_value);
   // Before version 0.3.0 the transaction id was plain text.
-  return key.starts_with(kBlobPrefix) || key == kTransactionKey || nlohmann::json::accept(stored_value);
+  return key == kTransactionKey || nlohmann::json::accept(stored_value);
 }
 
 std::optional<std::string> find_original_key(std::string damaged_key, std::string_view stored_value) {

@@ -13,7 +13,7 @@ std::string append_checksum(std::string_view key, std::string_view value);
 
 bool has_checksum(std::string_view key, std::string_view stored_value);
 
-// Returns false if the checksum does not match or, for a record without one, if the value is not JSON.
+// Returns false if the checksum does not match or, for a value without one, if it is not JSON or one zstd frame.
 bool is_intact_value(std::string_view key, std::string_view stored_value);
 
 // Returns the key that differs from `damaged_key` in one bit and matches the value's checksum, if there is one.

@@ -5,6 +5,7 @@
 
 #include <fmt/format.h>
 
+#include "coordinator/metadata/diverged_members.h"
 #include "coordinator/metadata/record_checksum.h"
 #include "coordinator/metadata/records.h"
 #include "logging/log.h"
@@ -19,39 +20,55 @@ constexpr std::chrono::milliseconds kRetryDelay{100};
 constexpr std::chrono::minutes kRemovalInterval{10};
 
 std::vector<EtcdPage> parse_pages(const std::vector<nlohmann::json>& responses) {
-  std::vector<EtcdPage> pages;
-  pages.reserve(responses.size());
-  for (const nlohmann::json& response : responses)
-    pages.push_back({parse_entries(response), response.value("more", false)});
+  std::vector<EtcdPage> pages(responses.size());
+  std::ranges::transform(responses, pages.begin(), parse_page);
   return pages;
 }
 
-// The median, so that one damaged member of three can neither raise nor lower it.
-int64_t get_median_revision(const std::vector<nlohmann::json>& responses) {
+// The condition holds on every member, with or without the key, unless that was written after `last_revision`.
+nlohmann::json make_guarded_put(const std::string& key, std::string_view value, int64_t last_revision) {
+  nlohmann::json transaction;
+  transaction["compare"].push_back({{"key", convert_to_base64(key)},
+                                    {"target", "MOD"},
+                                    {"result", "LESS"},
+                                    {"mod_revision", std::to_string(last_revision + 1)}});
+  transaction["success"].push_back(make_put_operation(key, value));
+  return {{"request_txn", transaction}};
+}
+
+// The revisions in ascending order.
+std::vector<int64_t> list_revisions(const std::vector<nlohmann::json>& responses) {
   std::vector<int64_t> revisions;
   revisions.reserve(responses.size());
   for (const nlohmann::json& response : responses)
     revisions.push_back(get_etcd_integer(response.at("header"), "revision"));
   std::ranges::sort(revisions);
-  return revisions[revisions.size() / 2];
+  return revisions;
 }
 
 }  // namespace
 
-PageVote VerifiedReader::read_page(nlohmann::json request) {
+PageVote VerifiedReader::read_page(const nlohmann::json& request, const KeyRange& range) {
   std::vector<nlohmann::json> responses = etcd_.call_all_members("kv/range", request);
   std::vector<EtcdPage> pages = parse_pages(responses);
   if (pages.size() == 1) has_compared_all_pages_ = false;
   if (std::ranges::adjacent_find(pages, std::not_equal_to()) != pages.end()) {
     // A write may have come between the members' reads.
-    const int64_t revision = get_median_revision(responses);
-    request["revision"] = std::to_string(revision);
-    responses = etcd_.call_all_members("kv/range", request);
+    const std::vector<int64_t> revisions = list_revisions(responses);
+    // The median, so that one damaged member of three can neither raise nor lower it.
+    const int64_t revision = revisions[revisions.size() / 2];
+    nlohmann::json repeated_request = request;
+    repeated_request["revision"] = std::to_string(revision);
+    responses = etcd_.call_all_members("kv/range", repeated_request);
+    const bool has_lagging_member =
+        responses.size() < pages.size() || list_revisions(responses).front() < revisions.back();
+    if (has_lagging_member && exclude_diverged_members()) return read_page(request, range);
     if (responses.size() == 1) throw EtcdError("the members disagree, and only one has repeated its response");
     if (responses.size() < pages.size()) replace_diverged_member(revision);
     pages = parse_pages(responses);
   }
-  PageVote vote = vote_on_pages(pages);
+  remove_diverged_member(pages.size() > 1);
+  PageVote vote = vote_on_pages(pages, range);
   if (pages.size() > 1 && !vote.renamed_entries.empty()) {
     for (const auto& [key, entry] : vote.renamed_entries) restore_key(key, entry);
     throw EtcdError("a damaged key has been repaired since the read");
@@ -69,6 +86,31 @@ void VerifiedReader::replace_diverged_member(int64_t committed_revision) {
   }
 }
 
+// Returns whether there were any.
+bool VerifiedReader::exclude_diverged_members() {
+  const DivergedMembers diverged = find_diverged_members(etcd_);
+  for (const std::string& member_id : diverged.member_ids) {
+    log_warning("etcd_member_damaged", {{"member_id", member_id}});
+    etcd_.exclude_member(member_id);
+    const MutexLock lock(mutex_);
+    diverged_member_ids_.insert(member_id);
+  }
+  remove_diverged_member(diverged.response_count > 2);
+  return !diverged.member_ids.empty();
+}
+
+void VerifiedReader::remove_diverged_member(bool has_two_other_members) {
+  std::string member_id;
+  {
+    const MutexLock lock(mutex_);
+    if (diverged_member_ids_.empty() || !has_two_other_members) return;
+    member_id = *diverged_member_ids_.begin();
+  }
+  if (!remove_member(member_id)) return;
+  const MutexLock lock(mutex_);
+  diverged_member_ids_.erase(member_id);
+}
+
 void VerifiedReader::restore_key(const std::string& key, const EtcdEntry& renamed_entry) {
   const auto exists_on_any_member = [&](const std::string& other_key) {
     return std::ranges::any_of(etcd_.call_all_members("kv/range", {{"key", convert_to_base64(other_key)}}),
@@ -80,19 +122,44 @@ void VerifiedReader::restore_key(const std::string& key, const EtcdEntry& rename
       key.starts_with(kTokenPrefix) ||
       (key.starts_with(kActiveJobPrefix) && exists_on_any_member(kFinishedJobPrefix + key.substr(key.rfind('/') + 1)));
   const bool is_restored = exists_on_any_member(key) || (renamed_entry.is_damaged && !may_be_obsolete);
+  const std::vector<EtcdPage> pages =
+      parse_pages(etcd_.call_all_members("kv/range", {{"key", convert_to_base64(renamed_entry.key)}}));
+  // The damaged key may be that of another record, which is then written again instead of being deleted.
+  const EtcdEntry* other_record = nullptr;
+  for (const EtcdPage& page : pages) {
+    for (const EtcdEntry& entry : page.entries) {
+      if (entry.key == renamed_entry.key && entry.value != renamed_entry.value &&
+          (other_record == nullptr || is_intact_value(entry.key, entry.value)))
+        other_record = &entry;
+    }
+  }
+  const EtcdEntry& kept_entry = other_record != nullptr ? *other_record : renamed_entry;
   nlohmann::json transaction;
-  // The put advances the revision also on a member that has nothing to delete.
-  transaction["success"] = transaction["failure"] = {
-      make_put_operation(kRepairKey, append_checksum(kRepairKey, nlohmann::json{{"key", key}}.dump())),
-      make_range_operation("request_delete_range", renamed_entry.key)};
-  if (is_restored) transaction["success"].push_back(make_put_operation(key, renamed_entry.value));
-  // This holds on every member, with or without the key, unless the record has been written again.
-  transaction["compare"].push_back({{"key", convert_to_base64(key)},
-                                    {"target", "MOD"},
-                                    {"result", "LESS"},
-                                    {"mod_revision", std::to_string(renamed_entry.mod_revision + 1)}});
-  if (is_restored) has_restored_key_ = true;
+  // This advances the revision on every member.
+  transaction["success"].push_back(
+      make_put_operation(kRepairKey, append_checksum(kRepairKey, nlohmann::json{{"key", key}}.dump())));
+  // A member that was damaged while it ran has the damaged key in its database, but not in its index. Without this put
+  // it would store no deletion, and the key would appear in its snapshots.
+  if (other_record != nullptr ||
+      std::ranges::any_of(pages, [](const EtcdPage& page) { return page.entries.empty(); })) {
+    transaction["success"].push_back(make_guarded_put(kept_entry.key, kept_entry.value,
+                                                      std::max(kept_entry.mod_revision, renamed_entry.mod_revision)));
+  }
+  if (is_restored) {
+    transaction["success"].push_back(make_guarded_put(key, renamed_entry.value, renamed_entry.mod_revision));
+    has_restored_key_ = true;
+  }
   etcd_.call_method("kv/txn", transaction);
+  if (other_record == nullptr) {
+    nlohmann::json deletion;
+    deletion["compare"].push_back({{"key", convert_to_base64(renamed_entry.key)},
+                                   {"target", "VALUE"},
+                                   {"value", convert_to_base64(renamed_entry.value)}});
+    deletion["success"] = {transaction["success"].front(),
+                           make_range_operation("request_delete_range", renamed_entry.key)};
+    deletion["failure"].push_back(transaction["success"].front());
+    etcd_.call_method("kv/txn", deletion);
+  }
   log_event("record_repaired", {{"key", key}});
 }
 
@@ -131,7 +198,7 @@ bool VerifiedReader::remove_member(const std::string& member_id) {
 }
 
 std::optional<EtcdEntry> VerifiedReader::read_entry(std::string_view key) {
-  PageVote vote = read_page({{"key", convert_to_base64(key)}});
+  PageVote vote = read_page({{"key", convert_to_base64(key)}}, {std::string(key), std::string(key) + '\0'});
   return vote.entries.empty() ? std::nullopt : std::optional(std::move(vote.entries.front()));
 }
 
@@ -147,12 +214,14 @@ void VerifiedReader::read_range(const std::string& begin_key, const std::string&
                                 const std::function<bool()>& is_cancelled) {
   size_t limit = kInitialPageEntryCount;
   std::string last_message;
+  const bool is_unbounded = end_key == std::string(1, '\0');
   for (std::optional<std::string> start_key(begin_key); start_key;) {
     if (is_cancelled()) throw EtcdError(fmt::format("reading {} was cancelled", begin_key));
     PageVote vote;
     try {
       vote = read_page(
-          {{"key", convert_to_base64(*start_key)}, {"range_end", convert_to_base64(end_key)}, {"limit", limit}});
+          {{"key", convert_to_base64(*start_key)}, {"range_end", convert_to_base64(end_key)}, {"limit", limit}},
+          {*start_key, is_unbounded ? std::nullopt : std::optional(end_key)});
     } catch (const EtcdError& error) {
       if (std::exchange(last_message, error.what()) != error.what() && !is_cancelled()) {
         log_warning("etcd_read_failed", {{"prefix", begin_key}, {"message", error.what()}});
@@ -160,6 +229,10 @@ void VerifiedReader::read_range(const std::string& begin_key, const std::string&
       // The page may have exceeded the gateway's message size.
       limit = std::max<size_t>(1, limit / 4);
       std::this_thread::sleep_for(kRetryDelay);
+      continue;
+    }
+    if (vote.next_key == start_key) {  // Only an intact entry shows where the range continues.
+      limit *= 2;
       continue;
     }
     size_t byte_count = 1;

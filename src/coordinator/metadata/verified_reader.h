@@ -3,6 +3,7 @@
 #include <atomic>
 #include <functional>
 #include <optional>
+#include <set>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -13,10 +14,10 @@
 namespace paulimesh {
 
 // Reads from all etcd members and compares, since each member answers from its own database, which has no checksums. A
-// member that two others contradict is removed from etcd, whereupon its supervisor erases it and lets it rejoin. Where
-// no member can be removed, a damaged record is written again from an intact copy. A record whose key has a
-// flipped bit on most members is moved back to the key that its checksum identifies.
-// Thread-safe. Methods throw EtcdError.
+// member that two others contradict is removed from etcd, whereupon its supervisor lets it rejoin with an empty disk.
+// Where no member can be removed, a damaged record is written again from an intact copy. A record whose key has a
+// flipped bit on most members is moved back to the key that its checksum identifies. A member that has skipped a write
+// is ignored and removed, even against the majority. Thread-safe. Methods throw EtcdError.
 class VerifiedReader {
  public:
   explicit VerifiedReader(EtcdClient& etcd) : etcd_(etcd) {}
@@ -28,15 +29,18 @@ class VerifiedReader {
                   const std::function<bool()>& is_cancelled);
   void read_prefix(std::string_view prefix, const std::function<void(std::vector<EtcdEntry> page)>& visit_page,
                    const std::function<bool()>& is_cancelled);
+  // Moves `renamed_entry`, whose key is damaged, back to `key` on all members.
+  void restore_key(const std::string& key, const EtcdEntry& renamed_entry);
   // Whether every page so far has come from at least two members.
   [[nodiscard]] bool has_compared_all_pages() const { return has_compared_all_pages_; }
   // If true, earlier reads may have missed a record.
   [[nodiscard]] bool has_restored_key() const { return has_restored_key_; }
 
  private:
-  PageVote read_page(nlohmann::json request);
+  PageVote read_page(const nlohmann::json& request, const KeyRange& range);
+  bool exclude_diverged_members();
+  void remove_diverged_member(bool has_two_other_members);
   void replace_diverged_member(int64_t committed_revision);
-  void restore_key(const std::string& key, const EtcdEntry& renamed_entry);
   void repair_damage(const PageVote& vote, const std::vector<nlohmann::json>& responses);
   // Returns whether the member was removed.
   bool remove_member(const std::string& member_id);
@@ -45,6 +49,8 @@ class VerifiedReader {
   std::atomic<bool> has_compared_all_pages_ = true;
   std::atomic<bool> has_restored_key_ = false;
   std::atomic<EtcdClient::Clock::time_point> next_removal_time_;
+  Mutex mutex_;
+  std::set<std::string> diverged_member_ids_ PAULIMESH_GUARDED_BY(mutex_);  // Excluded, but not removed yet.
 };
 
 }  // namespace paulimesh

@@ -7,6 +7,7 @@
 #include <fmt/format.h>
 
 #include "coordinator/metadata/record_checksum.h"
+#include "coordinator/metadata/transaction_history.h"
 #include "coordinator/state/accounts.h"
 #include "coordinator/state/job_lifecycle.h"
 #include "coordinator/state/unique_numbers.h"
@@ -43,7 +44,7 @@ std::vector<MetadataWrite> take_write_batch(std::deque<MetadataWrite>& writes) {
 }
 
 MetadataStore::MetadataStore(const ClusterConfig& config, int64_t leader_revision)
-    : etcd_(config, kRetryInterval), leader_revision_(leader_revision) {}
+    : etcd_(config, kRetryInterval), leader_revision_(leader_revision), leader_nonce_(generate_random_id(6)) {}
 
 JobRecord MetadataStore::decode_job(const EtcdEntry& entry) {
   if (!entry.is_damaged) return decode_record<JobRecord>(entry.value);
@@ -78,6 +79,7 @@ void MetadataStore::load_state(ClusterState& state, const std::function<bool()>&
     if (entry.create_revision != leader_revision_) throw LeadershipLost("the leader key has another revision");
   });
   read_entries(kTransactionKey, [&](EtcdEntry& entry) { transaction_id_ = entry.value; });
+  read_entries(kHistoryKey, [&](EtcdEntry& entry) { stored_history_ = entry.value; });
   read_entries(kClusterKey, [&](EtcdEntry& entry) {
     if (entry.is_damaged) throw std::runtime_error(fmt::format("no etcd member has an intact copy of {}", entry.key));
     state.cluster = decode_record<ClusterRecord>(entry.value);
@@ -164,8 +166,7 @@ std::string MetadataStore::read_blob(const std::string& name) {
 }
 
 void MetadataStore::write_batch(const std::vector<MetadataWrite>& batch) {
-  const std::string next_id =
-      append_checksum(kTransactionKey, fmt::format(R"({{"id":"{}.{}"}})", leader_revision_, transaction_count_ + 1));
+  const std::string next_id = encode_transaction_id({leader_revision_, transaction_count_ + 1, leader_nonce_});
   const std::string transaction_key = convert_to_base64(kTransactionKey);
   nlohmann::json transaction;
   transaction["compare"].push_back({{"key", convert_to_base64(kLeaderKey)},
@@ -179,6 +180,10 @@ void MetadataStore::write_batch(const std::vector<MetadataWrite>& batch) {
   transaction["failure"].push_back(make_range_operation("request_range", kTransactionKey));
   nlohmann::json& operations = transaction["success"];
   operations.push_back(make_put_operation(kTransactionKey, next_id));
+  if (transaction_count_ == 0) {
+    operations.push_back(
+        make_put_operation(kHistoryKey, extend_history(stored_history_, transaction_id_, leader_nonce_)));
+  }
   // etcd rejects a transaction that names a key twice.
   std::map<std::string_view, const MetadataWrite*> last_writes;
   for (const MetadataWrite& write : batch) last_writes[write.key] = &write;

@@ -59,6 +59,8 @@ class MetadataStore {
   VerifiedReader reader_{etcd_};
   EtcdWriter writer_{etcd_};
   int64_t leader_revision_;
+  std::string leader_nonce_;
+  std::string stored_history_;  // The value of kHistoryKey when this leader started.
   uint64_t transaction_count_ = 0;
   std::string transaction_id_;  // The value of kTransactionKey; empty if there is none.
   int64_t compaction_revision_ = 0;

@@ -1,4 +1,4 @@
-# Bug 14: open
+# Bug 14: fixed
 """After `chown -R` on a stopped machine's data, two of three etcd machines never start without the third.
 
 The command changes no byte, only the change time of `identity-anchor`, so the disk counts as restored from a file copy.

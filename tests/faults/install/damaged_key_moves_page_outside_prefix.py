@@ -1,4 +1,4 @@
-# Bug 11: open
+# Bug 11: fixed
 """One flipped key bit in one etcd database makes the leader load records of other prefixes: `token list` gains an empty
 token.
 

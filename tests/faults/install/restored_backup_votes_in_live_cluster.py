@@ -1,4 +1,4 @@
-# Bug 4: open
+# Bug 4: fixed
 """A backup that is restored on spare hosts votes in the live cluster's etcd, which then loses confirmed jobs.
 
 The spare machines have other `host` values and new machine certificates of the same authority, as "Credentials" in

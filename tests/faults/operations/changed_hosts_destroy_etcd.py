@@ -1,4 +1,4 @@
-# Bug 3: open
+# Bug 3: fixed
 """Changing the `host` of the etcd machines stops the cluster, and `--force-new-cluster` then destroys it.
 
 The procedure is that of docs/operations.md, "Credentials": stop the cluster, change `host`, delete

@@ -1,4 +1,4 @@
-# Bug 5: open
+# Bug 5: fixed
 """`cluster up` on a copy of a local cluster's directory erases the copy's etcd data and evicts the original's members.
 
 The directory is copied while the cluster is down, as a backup. The original runs again, and a job is deleted from it by

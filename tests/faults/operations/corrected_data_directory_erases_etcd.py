@@ -1,4 +1,4 @@
-# Bug 2: open
+# Bug 2: fixed
 """A restart in turn erases every etcd member that holds the cluster's data, after one start with the wrong directory.
 
 The cluster is started once with an empty `data_directory` on its three etcd machines (a typing error in `defaults`, or

@@ -1,4 +1,4 @@
-# Bug 9: open
+# Bug 9: fixed
 """One flipped bit in a record of 0.2.0 on one etcd member loses a delivered result in the rolling upgrade.
 
 The record has no checksum, so the check before a rejoin accepts the Raft leader's database, although the other member

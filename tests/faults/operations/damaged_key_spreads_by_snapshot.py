@@ -1,4 +1,4 @@
-# Bug 8: open
+# Bug 8: fixed
 """One flipped bit in a key of one etcd database loses a delivered result.
 
 A follower is paused while the log is truncated, and a bit flips in the key of a job's record on the Raft leader. The

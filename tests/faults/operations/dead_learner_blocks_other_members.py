@@ -1,4 +1,4 @@
-# Bug 17: open
+# Bug 17: fixed
 """With five etcd members, one machine that dies while it rejoins keeps every restarted member out.
 
 etcd allows one learner. Each restarted member removes itself and cannot be added again, so the voters shrink from

@@ -1,4 +1,4 @@
-# Bug 21: open
+# Bug 21: fixed, slow
 """etcd's log and resident memory grow to gigabytes with ordinary jobs, although the manual budgets 128 MB for the log.
 
 The launcher sets `--snapshot-count=10000`. Until that many entries exist, etcd takes no snapshot, so it deletes

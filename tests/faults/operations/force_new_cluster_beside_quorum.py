@@ -1,4 +1,4 @@
-# Bug 6: open
+# Bug 6: fixed
 """`--force-new-cluster` is accepted while the other two etcd members have a quorum, and confirmed jobs are then lost.
 
 The command is repeated on a healthy cluster, as from the shell's history after a recovery. The supervisor does not

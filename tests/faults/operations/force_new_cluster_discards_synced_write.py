@@ -1,4 +1,4 @@
-# Bug 1: open
+# Bug 1: fixed
 """`--force-new-cluster` discards a confirmed revocation that is in the survivor's write-ahead log.
 
 All machines are killed right after a token's revocation is confirmed, and two disks are lost. etcd truncates the

@@ -1,4 +1,4 @@
-# Bug 12: open
+# Bug 12: fixed
 """After `--force-new-cluster`, the only etcd member never starts again while the lost machines are absent.
 
 docs/operations.md ("Two etcd machines are lost") says to return to the service once the member votes. That is a

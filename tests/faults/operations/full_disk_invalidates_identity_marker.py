@@ -1,4 +1,4 @@
-# Bug 13: open
+# Bug 13: fixed
 """An etcd member that exited on a full disk is never restarted while another etcd machine is down.
 
 Needs root, for a tmpfs in a private mount namespace. n3 is stopped for service, and another file fills n1's disk until

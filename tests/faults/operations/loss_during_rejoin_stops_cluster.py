@@ -1,4 +1,4 @@
-# Bug 18: open
+# Bug 18: fixed
 """The loss of one etcd machine stops the cluster if another has just been restarted.
 
 A restart erases the member and leaves two voters until it has caught up. Both remaining machines are up and hold all

@@ -1,4 +1,4 @@
-# Bug 16: open
+# Bug 16: fixed
 """One machine whose etcd cannot be started keeps the two healthy etcd machines waiting after a cold start.
 
 n1's `etcd_program` has disappeared while the cluster was stopped. Its supervisor reports the most advanced log, but

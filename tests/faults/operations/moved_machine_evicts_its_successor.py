@@ -1,4 +1,4 @@
-# Bug 20: open
+# Bug 20: fixed
 """A machine whose etcd role was moved boots once with its old file, and it and its successor remove each other without
 end.
 

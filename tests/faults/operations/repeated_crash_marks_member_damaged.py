@@ -1,4 +1,4 @@
-# Bug 15: open
+# Bug 15: fixed
 """An etcd member that is killed three times while another etcd machine is down is never started again.
 
 n3 is stopped for service, and n1's etcd is killed soon after each start, as by the OOM killer. After two short runs the

@@ -1,4 +1,4 @@
-# Bug 1: open
+# Bug 1: fixed
 """Every job that is confirmed after `--force-new-cluster` disappears when the two replacement machines join.
 
 The etcd machines lose power 3 s after the last write, and two do not return. The operator follows "Two etcd machines

@@ -1,4 +1,4 @@
-# Bug 2: open
+# Bug 2: fixed
 """Two machines that were given up return with their old disks, and the forced member's later results are erased.
 
 After `--force-new-cluster` on n1, new results are delivered. n2 and n3 then boot while n1 is stopped for 15 s, and form

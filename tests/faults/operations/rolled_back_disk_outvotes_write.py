@@ -1,4 +1,4 @@
-# Bug 10: open
+# Bug 10: fixed
 """A disk that is rolled back below the file system votes, and the member that has the confirmed job is erased.
 
 Needs root, for a loop device in a private mount namespace. n3 is down, and n1 and n2 confirm a job. After a power loss,

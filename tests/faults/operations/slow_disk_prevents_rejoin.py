@@ -1,4 +1,4 @@
-# Bug 19: open
+# Bug 19: fixed
 """While one etcd member's syncs take 1.2 s, another member that restarts removes itself and never rejoins.
 
 The supervisor waits 1 s for a membership change. With two voters every change needs the slow disk, so each addition

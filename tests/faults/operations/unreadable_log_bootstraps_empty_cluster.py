@@ -1,4 +1,4 @@
-# Bug 7: open
+# Bug 7: fixed
 """With one etcd member, as under Slurm, one flipped bit in its log makes the supervisor delete the intact database.
 
 A log whose first record cannot be read counts as an empty disk. If no member has data, the supervisor deletes `member/`

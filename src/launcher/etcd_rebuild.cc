@@ -1,0 +1,150 @@
+#include "launcher/etcd_rebuild.h"
+
+#include <algorithm>
+#include <random>
+
+#include <fmt/format.h>
+
+#include "launcher/etcd_disk.h"
+#include "launcher/files.h"
+#include "launcher/protobuf_message.h"
+#include "logging/log.h"
+
+namespace paulimesh {
+namespace {
+
+// The id of a rebuilt cluster has this tag in its high 24 bits, the count in the next 12, and 28 random bits. Members
+// store the id, learners inherit it, and every response has it. etcd's own ids are hashes.
+constexpr uint64_t kClusterIdTag = 0x706d66;
+constexpr int kTagShift = 40;
+constexpr int kCountShift = 28;
+constexpr uint32_t kMaxForcedStartCount = 0xfff;
+constexpr const char* kRebuiltName = "rebuilt";
+
+uint64_t make_cluster_id(uint64_t previous_id) {
+  const uint64_t count = std::min(get_forced_start_count(previous_id) + 1, kMaxForcedStartCount);
+  return kClusterIdTag << kTagShift | count << kCountShift | (std::random_device()() & ((1U << kCountShift) - 1));
+}
+
+// A crash can leave a snapshot that was received, but has not replaced the database yet.
+std::pair<std::filesystem::path, DatabaseSummary> find_latest_database(const std::filesystem::path& data_directory) {
+  std::pair latest(get_database_path(data_directory), read_database_summary(get_database_path(data_directory)));
+  std::error_code missing_directory;
+  for (const auto& entry : std::filesystem::directory_iterator(latest.first.parent_path(), missing_directory)) {
+    if (!entry.path().string().ends_with(".snap.db")) continue;
+    DatabaseSummary summary = read_database_summary(entry.path());
+    if (summary.is_complete && summary.applied_index > latest.second.applied_index)
+      latest = {entry, std::move(summary)};
+  }
+  return latest;
+}
+
+// The fields 3 to 11 of an InternalRaftRequest concern keys, leases and alarms. The others concern the members.
+bool is_store_request(const RaftEntry& entry) {
+  const std::optional<MessageFields> request = parse_message(entry.data);
+  return !entry.is_membership_change && request && request->strings[2].empty() &&
+         std::any_of(request->strings.begin() + 3, request->strings.end(), [](auto field) { return !field.empty(); });
+}
+
+RaftEntry make_membership_change(MembershipChange type, uint64_t member_id, const std::string& context) {
+  return {true, encode_field(2, static_cast<uint64_t>(type)) + encode_field(3, member_id) + encode_field(4, context)};
+}
+
+void add_store_node(nlohmann::json& root, const std::filesystem::path& path, const std::string& value = "") {
+  nlohmann::json* node = &root;
+  std::filesystem::path node_path = "/";
+  for (const std::filesystem::path& name : path.relative_path()) {
+    node = &(*node)["Children"][name.string()];
+    (*node)["Path"] = (node_path /= name).string();
+  }
+  if (value.empty()) {
+    (*node)["Children"] = nlohmann::json::object();
+  } else {
+    (*node)["Value"] = value;
+  }
+}
+
+// A snapshot's data is etcd's store of version 2, which holds the members. It lists the previous ones until the log
+// removes them, which also removes them from the database. They get `peer_url`, so that they are not dialed.
+std::string encode_member_store(const DatabaseSummary& database, const std::string& peer_url) {
+  nlohmann::json root = {{"Path", "/"}};
+  add_store_node(root, "/1");
+  if (!database.cluster_version.empty()) add_store_node(root, "/0/version", database.cluster_version);
+  for (const auto& [id, member] : database.members) {
+    const std::filesystem::path path = fmt::format("/0/members/{:x}", id);
+    add_store_node(root, path / "raftAttributes", nlohmann::json{{"peerURLs", {peer_url}}}.dump());
+    add_store_node(root, path / "attributes", nlohmann::json{{"name", member.name}}.dump());
+  }
+  return nlohmann::json{{"Root", root}, {"CurrentIndex", 0}, {"CurrentVersion", 2}}.dump();
+}
+
+}  // namespace
+
+uint32_t get_forced_start_count(uint64_t cluster_id) {
+  return cluster_id >> kTagShift == kClusterIdTag ? (cluster_id >> kCountShift) & kMaxForcedStartCount : 0;
+}
+
+void rebuild_as_only_member(const std::filesystem::path& data_directory, const std::string& name,
+                            const std::string& peer_url) {
+  auto [database_path, database] = find_latest_database(data_directory);
+  if (!database.is_complete || database.applied_index == 0) {
+    throw std::runtime_error(fmt::format("{} cannot start a new cluster: {}", database_path.string(),
+                                         database.damage.value_or("it has no records")));
+  }
+  const uint64_t snapshot_index = database.applied_index;
+  const RaftLog previous_log = read_raft_log(data_directory, snapshot_index, LogDamagePolicy::kSkipRecords);
+  RaftLog log{.member_id = previous_log.member_id,
+              .cluster_id = make_cluster_id(previous_log.cluster_id),
+              .position = {std::max<uint64_t>(previous_log.position.term, 1) + 1, snapshot_index}};
+  if (log.member_id == 0) {  // The start of the log is unreadable.
+    const auto own = std::ranges::find(database.members, name, [](auto& member) { return member.second.name; });
+    log.member_id = own != database.members.end() ? own->first : log.cluster_id;
+  }
+  database.members[log.member_id].name = name;
+
+  const auto append_entry = [&](RaftEntry entry) { log.entries[++log.position.index] = std::move(entry); };
+  for (const auto& [id, member] : database.members) {
+    if (id != log.member_id) append_entry(make_membership_change(MembershipChange::kRemove, id, ""));
+  }
+  const nlohmann::json own_member = {{"id", log.member_id}, {"peerURLs", {peer_url}}};
+  append_entry(make_membership_change(MembershipChange::kUpdate, log.member_id, own_member.dump()));
+  uint64_t index = snapshot_index + 1;
+  for (; previous_log.entries.contains(index); ++index) {
+    if (is_store_request(previous_log.entries.at(index))) append_entry(previous_log.entries.at(index));
+  }
+  if (index <= previous_log.position.index) {
+    log_warning("etcd_log_damaged", {{"name", name}, {"index", index}, {"last_index", previous_log.position.index}});
+  }
+
+  const std::filesystem::path directory = data_directory / "rebuilt.tmp";
+  std::filesystem::remove_all(directory);
+  std::filesystem::remove_all(data_directory / kRebuiltName);
+  const std::string membership = encode_field(1, log.member_id);
+  const std::string snapshot = encode_field(1, encode_member_store(database, peer_url)) +
+                               encode_field(2, encode_field(1, membership) + encode_field(2, snapshot_index) +
+                                                   encode_field(3, log.position.term));
+  write_private_file(directory / fmt::format("snap/{:016x}-{:016x}.snap", log.position.term, snapshot_index),
+                     encode_field(1, update_crc32c(0, snapshot)) + encode_field(2, snapshot));
+  write_private_file(directory / fmt::format("wal/{0:016x}-{0:016x}.wal", 0),
+                     encode_log_segment(log, snapshot_index, membership));
+  std::filesystem::copy_file(database_path, directory / "snap/db");
+  sync_path(directory / "snap/db");
+  sync_path(directory / "snap");
+  std::filesystem::rename(directory, data_directory / kRebuiltName);
+  const std::filesystem::path previous_path = set_member_data_aside(data_directory);
+  finish_rebuild(data_directory);
+  log_event("etcd_cluster_rebuilt", {{"name", name}, {"previous_data", previous_path}});
+}
+
+void finish_rebuild(const std::filesystem::path& data_directory) {
+  const std::filesystem::path directory = data_directory / kRebuiltName;
+  if (!std::filesystem::exists(directory)) return;
+  if (std::filesystem::exists(data_directory / "member")) {
+    std::filesystem::remove_all(directory);
+  } else {
+    std::filesystem::rename(directory, data_directory / "member");
+  }
+  sync_path(data_directory);
+}
+
+}  // namespace paulimesh
