@@ -95,7 +95,7 @@ HUBBARD_WORKLOADS = {
         {1: (-6.6413, 0.0516)},
         14_137_421,
         None,
-        operator_digest="25c22de47b44b284c9f17be23ddb671c",
+        operator_digest="08f9e778da736f8f5fa37b452d4efc39",
     ),
     "hubbard_sweep_6x6": Workload(
         partial(hubbard_jobs.build_hubbard_sweep, 6),
@@ -103,7 +103,7 @@ HUBBARD_WORKLOADS = {
         {1: (-14.3211, 0.263)},
         14_940_522,
         None,
-        operator_digest="8d5d240fa2a07865cb9c19f54a50101c",
+        operator_digest="8892c409afe8929653be95aeb58ec584",
     ),
 }
 

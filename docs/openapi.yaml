@@ -359,6 +359,7 @@ components:
         partition: {type: integer}
         term_count: {type: integer}
         required_count: {type: integer}
+        half_time_step: {type: boolean}
         capacity: {type: integer}
     JobPage:
       type: object

@@ -8,7 +8,7 @@
 search found a twin with the same rate: it was not raised at all while the coefficient was large, although a later gate
 can cancel that.
 
-**Fix.** The forward pass always keeps an eighth of a tangent's partial sums. The backward pass cannot undo that, and
+**Fix.** The forward pass always keeps a quarter of a tangent's partial sums. The backward pass cannot undo that, and
 the remainders spread: a chain of depth 3 at cutoff 1e-10 peaked at 68,000 to 160,000 terms, for fractions of 1/16 and
 1/4, instead of 3,677. A cap of 4,096 cutoffs still gave 74,000. The backward pass therefore skips the gates outside the
 observable's light cone, which gives 5,285.

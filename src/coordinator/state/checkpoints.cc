@@ -183,7 +183,7 @@ const CheckpointRecord* find_kept_operator(const ClusterState& state, const JobR
   const bool is_refused = record.state == JobState::kRefused;
   if (is_refused && checkpoint->refused_revision == record.revision) return checkpoint;
   // Records before version 4 have no `refused_revision`, and keep only the first refused operator.
-  if (is_refused && record.error.at("point") == run_index)
+  if (is_refused && record.error.at("point") == run_index && !record.error.contains("half_time_step"))
     return checkpoint->layer == record.layer ? checkpoint : nullptr;
   // Records of version 1 have no `final_repeat`.
   const bool is_final =

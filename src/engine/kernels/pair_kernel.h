@@ -260,21 +260,19 @@ class alignas(kCacheLineBytes) PairBatch {
   // then cancel. See journal/gradients.md.
   static PAULIMESH_INLINE Reals limit_cancellation(const Columns& initial, const Columns& probed,
                                                    const Columns& rotated, Reals factors, const RoundContext& context) {
-    constexpr double kMinForwardFraction = 0x1p-3;
-    constexpr double kMinBackwardFraction = 0x1p-2;
+    constexpr double kMinKeptFraction = 0x1p-2;
     constexpr double kMaxBackwardCutoffMultiple = 64;
     constexpr double kMaxExactFraction = 0x1p-36;
     const Reals partial_sums =
         get_maximum(get_absolute(initial.columns[kTangentColumn]), get_absolute(probed.columns[kTangentColumn]));
     const Reals tangents = rotated.columns[kTangentColumn];
     Mask is_raised = get_absolute(tangents) > partial_sums * kMaxExactFraction;
-    Reals minima = partial_sums * kMinForwardFraction;
+    Reals minima = partial_sums * kMinKeptFraction;
     if (context.is_backward) {
       // A backward pass cancels most terms down to their truncation errors, and needs a small one only for its adjoint.
-      const Reals fractions = partial_sums * kMinBackwardFraction;
       const Reals limits =
           kMaxBackwardCutoffMultiple * std::max(context.truncation.cutoff, context.truncation.branch_cutoff) / factors;
-      minima = fractions < limits ? fractions : limits;
+      minima = minima < limits ? minima : limits;
       is_raised &= (rotated.get_magnitudes() < minima) & (rotated.columns[kAdjointColumn] != 0);
     } else {
       // Neither the cutoff nor the coefficient bounds the raise: later gates may scale the tangent by any factor, and

@@ -1,4 +1,4 @@
-# Bug 55: open
+# Bug 55: fixed
 """If the half-step run of `accuracy.trotter_error` is refused, `export --point` of the refusal's `point` fails.
 
 The error names the point (run index modulo the point count), but the operator is stored under the run index.
