@@ -9,5 +9,5 @@ repaired, and kept their workers from being drained.
 leader replicates all files of such a job that way, between workers of its own release, since an earlier one would
 discard its copy.
 
-**Test.** `ReplicationTest.TheFilesOfADamagedJobAreCopiedAgain`, `FileStoreTest.ANameAloneSelectsAValidFile`. It was not
-run with a real damaged database.
+**Test.** `test_files_of_a_job_with_a_damaged_record_are_copied_again` in `tests/cluster/test_job_storage.py`,
+`ReplicationTest.TheFilesOfADamagedJobAreCopiedAgain`, `FileStoreTest.ANameAloneSelectsAValidFile`.

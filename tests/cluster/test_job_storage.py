@@ -69,6 +69,26 @@ def test_finished_jobs_move_from_etcd_to_workers(start_cluster):
     assert [cluster.wait_for_result(job_id) for job_id in job_ids] == results
 
 
+def test_files_of_a_job_with_a_damaged_record_are_copied_again(start_cluster):
+    cluster = start_cluster(3)
+    job_id = cluster.submit_job(make_incompressible_job(seed=0, point_count=700))
+    result = cluster.wait_for_result(job_id)
+    wait_until(lambda: len(set(list_file_names(cluster))) == 2, "only the job file and the result remain")
+    key = encode_base64(f"paulimesh/finished/{job_id}")
+    record = cluster.call_etcd("kv/range", {"key": key})["kvs"][0]["value"]
+
+    def restart_with_record(value):
+        cluster.kill_processes(*cluster.list_names("coordinator"))
+        cluster.call_etcd("kv/put", {"key": key, "value": value})
+        cluster.start_processes()
+
+    restart_with_record(encode_base64(base64.b64decode(record).decode().replace("-result-", "-resulu-")))
+    assert cluster.get_status(job_id)["error"]["code"] == "record_damaged"
+    replace_disks_in_turn(cluster, file_count=2)
+    restart_with_record(record)
+    assert cluster.wait_for_result(job_id) == result
+
+
 def test_new_leader_loads_more_blobs_than_one_etcd_message_holds(start_cluster):
     cluster = start_cluster(1)
     cluster.kill_processes("worker-0")

@@ -150,7 +150,8 @@ std::vector<FileReference> BlobStore::upload_to_worker(const WorkerAddress& targ
   for (double seconds = kMinReportPollSeconds; shared_.sleep_for(seconds); seconds *= kReportPollFactor) {
     const auto state = shared_.lock_state();
     const WorkerState* worker = find_worker(*state);
-    if (worker == nullptr || (waited_seconds += seconds) > state->options.worker_timeout_seconds) break;
+    waited_seconds += seconds;
+    if (worker == nullptr || waited_seconds > state->options.worker_timeout_seconds) break;
     if (std::ranges::all_of(files, [&](const FileUpload& file) { return worker->file_names.contains(file.name); })) {
       return references;
     }
