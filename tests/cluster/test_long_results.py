@@ -31,6 +31,19 @@ def test_progress_of_a_long_run_passes_what_a_heartbeat_holds(start_cluster):
     wait_until(lambda: count_partial_steps(cluster, job_id) > FILE_REPEAT, "the progress has a long result")
 
 
+def test_long_partial_result_of_a_paused_job_survives_a_restart_of_the_cluster(start_cluster):
+    cluster = start_cluster(2)
+    job_id = cluster.submit_job(distribute_job(make_chain_job(qubit_count=3, repeat=1_000_000), 2, FILE_REPEAT))
+    cluster.wait_for_save(job_id)
+    wait_until(lambda: count_partial_steps(cluster, job_id) > FILE_REPEAT, "the progress has a long result")
+    for name in cluster.list_names("worker"):
+        cluster.run_command("drain", name)
+    cluster.wait_for_status(job_id, lambda status: status["state"] == "paused" and not status["workers"])
+    cluster.stop_processes()
+    cluster.start_processes()
+    wait_until(lambda: count_partial_steps(cluster, job_id) > FILE_REPEAT, "the new leader has the long result")
+
+
 def test_long_result_is_restored_from_a_checkpoint(start_cluster):
     cluster = start_cluster(2)
     job_id = cluster.submit_job(make_long_job(6000, checkpoint={"keep_operator": True}))

@@ -41,7 +41,7 @@ PAULIMESH_JSON_FIELDS(JobRecord, id, user, input_digest, sequence_number, revisi
                       accuracy_summary, recomputed_from_arithmetic_version, previous, first_revision)
 PAULIMESH_JSON_FIELDS(CheckpointRecord, job_id, run_index, step_index, layer, term_count, is_replicated, files,
                       arithmetic_version, final_repeat, first_revision, partition_capacity, refused_revision,
-                      partial_result)
+                      partial_result, partial_file)
 PAULIMESH_JSON_FIELDS(WorkerRecord, identity, is_draining, was_up)
 PAULIMESH_JSON_FIELDS(TokenRecord, id, user, sha256, created_at)
 

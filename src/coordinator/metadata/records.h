@@ -125,6 +125,7 @@ struct CheckpointRecord {
   uint64_t refused_revision = 0;  // If it holds a refused run's operator: the JobRecord::revision of the refusal.
   // ActiveRun::result, from encode_run_result and in Base64. Empty if it is unknown, and for a final operator.
   std::string partial_result{};
+  std::optional<ResultFile> partial_file{};  // Supersedes that, until the run or its job ends.
 };
 
 struct WorkerRecord {

@@ -4,6 +4,7 @@
 #include "coordinator/state/membership.h"
 #include "coordinator/state/recovery.h"
 #include "coordinator/state/replication.h"
+#include "coordinator/state/run_outcomes.h"
 
 namespace paulimesh {
 
@@ -12,6 +13,7 @@ void update_cluster(ClusterState& state) {
   if (!state.adoption_deadline) {
     update_runs(state);
     schedule_jobs(state);
+    store_partial_files(state);
     reconcile_files(state);
   }
   state.updated_at = state.now;

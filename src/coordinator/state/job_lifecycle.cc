@@ -156,7 +156,11 @@ void load_job(ClusterState& state, JobRecord record) {
   queue_for_archive(state, entry.record);
   if (!is_active(entry.record.state)) return;
   if (entry.record.arithmetic_version != kArithmeticVersion) return restart_job(state, entry.record);
-  activate_job(state, entry.record);
+  ActiveJob& job = activate_job(state, entry.record);
+  for (const auto& [run_index, run] : job.runs) {
+    const std::optional<ResultFile>& file = find_checkpoint(state, entry.record.id, run_index)->partial_file;
+    if (file) job.results.partial_files[run_index] = *file;
+  }
 }
 
 void finish_loading(ClusterState& state) {

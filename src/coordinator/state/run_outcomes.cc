@@ -149,6 +149,18 @@ void add_loaded_outcomes(ClusterState& state, ActiveJob& job, std::vector<Outcom
   update_saved_run_count(job);
 }
 
+void store_partial_files(ClusterState& state) {
+  for (const auto& [job_id, job] : state.active_jobs) {
+    for (const auto& [run_index, result] : job.results.partial_files) {
+      const CheckpointRecord* committed = find_checkpoint(state, job_id, run_index);
+      if (committed == nullptr || (committed->partial_file && committed->partial_file->file == result.file)) continue;
+      CheckpointRecord checkpoint = *committed;
+      checkpoint.partial_file = result;
+      store_checkpoint(state, std::move(checkpoint));
+    }
+  }
+}
+
 UnsavedRuns select_batch_runs(const ActiveJob& job) {
   UnsavedRuns runs;
   uint64_t byte_count = 0;

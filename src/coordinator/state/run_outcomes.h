@@ -50,6 +50,9 @@ void add_outcome(ClusterState& state, ActiveJob& job, uint32_t run_index, RunOut
 void refuse_remaining_runs(ClusterState& state, ActiveJob& job, uint32_t run_index, const CapacityError& error);
 void add_loaded_outcomes(ClusterState& state, ActiveJob& job, std::vector<OutcomeSummary> summaries);
 
+// Makes each run's manifest name the present file of its partial result, so that a new leader keeps that file.
+void store_partial_files(ClusterState& state);
+
 // Returns the outcomes for the next batch.
 UnsavedRuns select_batch_runs(const ActiveJob& job);
 void add_outcome_batch(ClusterState& state, ActiveJob& job, const StagedBlob& batch, const UnsavedRuns& runs);
