@@ -68,6 +68,7 @@ void unroll_circuit(const JsonField& field, const StepSequence& steps, std::opti
     }
   }
   job.circuit = std::move(circuit);
+  job.output_repetitions = output_steps;
   if (!has_gradient && (output_field || steps.time_step)) {
     add_output_parameter(output_field.value_or(field), steps, output_steps, layer_counts, job);
   } else {

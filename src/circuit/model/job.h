@@ -145,6 +145,8 @@ struct Job {
   std::vector<std::vector<double>> parameter_points;  // [point][parameter]; one empty point without parameters.
   // Empty, or for each parameter point the number of leading layers of `circuit` that it runs.
   std::vector<size_t> point_layer_counts;
+  // Empty, or the repetitions of the job file that consecutive parameter points end at, cyclically.
+  std::vector<uint64_t> output_repetitions;
   bool gradient = false;  // Only for unitary circuits.
   bool use_symmetry = true;
   bool computes_corrections = false;                 // Set for a job whose result has error bars.
