@@ -24,10 +24,19 @@ def count_initial_states(job: Mapping[str, Any]) -> int:
     return 1 if states is None or isinstance(states, str | Mapping) else len(states)
 
 
+def get_largest_error(point: Point) -> float:
+    """Return the largest error bar of the last value and its derivatives, which is what a tolerance limits."""
+    value_error = get_last_value(point)[1] or 0
+    return value_error if point.gradient_errors is None else float(point.gradient_errors[0].max(initial=value_error))
+
+
 def describe_inaccuracy(point: Point, tolerance: float | None) -> str | None:
     value, error = get_last_value(point)
     if error is not None and tolerance is not None:
-        message = f"the error bar {error:.1e} of the value {value:g} exceeds the tolerance {tolerance:g}"
+        subject = "the value"
+        if error <= tolerance:
+            subject, error = "a derivative of the value", get_largest_error(point)
+        message = f"the error bar {error:.1e} of {subject} {value:g} exceeds the tolerance {tolerance:g}"
         return f"{message} (stop_reason {point.stop_reason})" if error > tolerance else None
     if (truncated_fraction := 1 - point.steps["retained_fraction"][-1]) <= MAX_SILENT_TRUNCATED_FRACTION:
         return None
@@ -47,10 +56,10 @@ def choose_lower_tolerance(point: Point, tolerance: float) -> float | None:
         return None
     gradient_error = float(np.linalg.norm(point.gradient_errors[0]))
     max_gradient_error = MAX_RELATIVE_GRADIENT_ERROR * float(np.linalg.norm(point.gradients[0]))
-    value_error, min_tolerance = get_last_value(point)[1] or 0, MIN_RELATIVE_TOLERANCE * tolerance
-    if gradient_error <= max_gradient_error or value_error <= min_tolerance:
+    largest_error, min_tolerance = get_largest_error(point), MIN_RELATIVE_TOLERANCE * tolerance
+    if gradient_error <= max_gradient_error or largest_error <= min_tolerance:
         return None
-    return max(value_error * min(max_gradient_error / gradient_error, 0.5), min_tolerance)
+    return max(largest_error * min(max_gradient_error / gradient_error, 0.5), min_tolerance)
 
 
 class Objective:

@@ -86,3 +86,24 @@ def test_minimize_with_a_tolerance_reaches_the_exact_minimum():
         return minimize(objective, objective.initial_values, jac=True, method="L-BFGS-B").fun
 
     assert find_minimum(tolerance=0.02) == pytest.approx(find_minimum(cutoff=0), abs=0.02)
+
+
+def test_derivative_beyond_the_tolerance_warns():
+    hopping = {"parameter": "t", "scale": 10}
+    job = {
+        "model": {
+            "type": "hubbard",
+            "size": [1, 5],
+            "interaction": 4,
+            "time_step": 0.1,
+            "steps": 5,
+            "hopping": hopping,
+        },
+        "observable": {"quantity": "double_occupancy", "site": 2},
+        "parameters": [{"t": 0.1}],
+        "accuracy": {"tolerance": 0.05, "max_terms": 5000},
+    }
+    objective = paulimesh.Objective(job, threads=1)
+    with pytest.warns(paulimesh.AccuracyWarning, match="of a derivative"):
+        objective(objective.initial_values)
+    assert objective.last_error <= 0.05 < objective.last_gradient_error[0]

@@ -28,6 +28,10 @@ void ToleranceForecaster::record_pilot(const CutoffCost& cost, RunResult result)
     pilot.errors.push_back(error);
     pilot.stored_term_counts.push_back(term_count);
   }
+  // The derivatives belong to the last repetition, and have to meet the tolerance too.
+  for (const auto& errors : estimates.gradient_errors) {
+    for (const double gradient_error : errors) pilot.errors.back() = std::max(pilot.errors.back(), gradient_error);
+  }
 }
 
 // Returns the last pilot's cutoff over the one that `repetition` needs, or 1 if it needs no smaller one.

@@ -14,7 +14,9 @@ ErrorModel make_error_model(const Job& job, size_t observable) {
   const ObservableSummary& summary = job.observables[observable].summary;
   return {.identity_coefficient = summary.identity_coefficient,
           .l1_norm = summary.l1_norm,
-          .has_weight_limit = job.truncations[0].limits.has_limit()};
+          .has_weight_limit = job.truncations[0].limits.has_limit(),
+          // A stored job keeps its bars.
+          .margin = job.arithmetic_version < 5 ? 1 : kErrorBarMargin};
 }
 
 CutoffGroup::CutoffGroup(const Job& job, size_t observable, std::vector<size_t> point_indices,

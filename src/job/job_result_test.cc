@@ -42,6 +42,24 @@ TEST(JobResultTest, ListsParameterPointsFastestAndObservablesSlowest) {
   EXPECT_EQ(points[4]["observable"], "spin");
 }
 
+TEST(JobResultTest, HalfStepRunThatMissesTheToleranceGivesAWarning) {
+  Job job = make_job({1});
+  job.circuit.repeat = 2;
+  job.trotter_order = 1;
+  job.accuracy = {.tolerance = 0.1, .max_work = {}, .estimates_trotter_error = true};
+  const auto make_refined_run = [](size_t repetition_count, const std::string& stop_reason) {
+    const std::vector<double> zeros(repetition_count);
+    RunOutcome run = make_run(zeros);
+    run.result.refinement = {1e-3, {{zeros}, {zeros}, {}}, stop_reason};
+    return run;
+  };
+  const RunOutcome run = make_refined_run(2, "tolerance");
+  EXPECT_FALSE(build_document(job, {run, make_refined_run(4, "tolerance")}).contains("warning"));
+  EXPECT_EQ(build_document(job, {run, make_refined_run(3, "max_terms")}).value("warning", ""),
+            "tolerance missed by the half-step run of accuracy.trotter_error: within 0.1 for 1 of 2 repetitions; raise "
+            "accuracy.max_terms");
+}
+
 TEST(JobResultTest, UnstartedRunHasNoValuesOrDigest) {
   const Json point = build_document(make_job({0}), {std::nullopt})["points"][0];
   EXPECT_EQ(point["finished"], false);

@@ -94,7 +94,8 @@ class GaussianModel final : public ReferenceModel {
 
 std::unique_ptr<ReferenceModel> make_gaussian_model(std::span<const CompiledGate* const> gates,
                                                     std::span<const ModeSignatures> initial_states,
-                                                    std::span<const ModeSignatures> parities) {
+                                                    std::span<const ModeSignatures> parities,
+                                                    const CovarianceTest& has_covariance) {
   const size_t mode_count = initial_states.front().size();
   const size_t auxiliary_mode = mode_count;
   boost::disjoint_sets_with_storage<> connected_modes(mode_count + 1);
@@ -111,6 +112,20 @@ std::unique_ptr<ReferenceModel> make_gaussian_model(std::span<const CompiledGate
     std::unordered_map<uint64_t, size_t> first_modes;
     for (size_t mode = 0; mode < mode_count; ++mode) {
       connected_modes.union_set(mode, first_modes.try_emplace(signatures[mode], mode).first->second);
+    }
+  }
+  // Equal parities are necessary for a covariance. They are not sufficient, since many conditions share one parity.
+  for (size_t state_index = 0; state_index < parities.size(); ++state_index) {
+    std::unordered_map<uint64_t, ModeList> earlier_modes;
+    for (size_t mode = 0; mode < mode_count; ++mode) {
+      ModeList& partners = earlier_modes[parities[state_index][mode]];
+      for (const size_t partner : partners) {
+        if (connected_modes.find_set(partner) != connected_modes.find_set(mode) &&
+            has_covariance(state_index, static_cast<Mode>(partner), static_cast<Mode>(mode))) {
+          connected_modes.union_set(partner, mode);
+        }
+      }
+      partners.push_back(static_cast<Mode>(mode));
     }
   }
   std::vector<ModeList> groups(1);

@@ -18,6 +18,8 @@ struct ImageMap {
   double map_term(Algebra algebra, std::span<Mode> modes) const;
 };
 
+ImageMap make_image_map(const ModePermutation& element, const ReferenceModel& model);
+
 struct SignedEntry {
   uint32_t entry = 0;
   double sign = 1;

@@ -39,6 +39,10 @@ size_t LagGrid::count_required_lanes(uint64_t lag_count) const {
   return std::min(std::max(next_lane + kStencilSize / 2, kStencilSize), std::ssize(lags_));
 }
 
+uint64_t LagGrid::count_complete_lags() const {
+  return std::min<uint64_t>(lags_.back(), static_cast<uint64_t>((1 - kTaperFraction) * horizon_)) + 1;
+}
+
 std::vector<double> LagGrid::interpolate_values(const LaneValues& values, size_t lag_count) const {
   const ptrdiff_t stencil_size = std::min(kStencilSize, std::ssize(lags_));
   std::vector<double> interpolated(std::min<size_t>(lags_.back() + 1, lag_count));

@@ -33,6 +33,8 @@ class LagGrid {
   [[nodiscard]] const std::vector<uint32_t>& get_lags() const { return lags_; }
   // Returns the number of leading lanes from which interpolate_values computes the lags below `lag_count`.
   [[nodiscard]] size_t count_required_lanes(uint64_t lag_count) const;
+  // Returns the number of leading lags that the lanes span and whose weight is 1.
+  [[nodiscard]] uint64_t count_complete_lags() const;
   // Returns the value for each lag below `lag_count`, times a weight that falls to 0 as the reference loses its
   // validity. Where the lanes end before that, their last values are continued, since weak terms go on adding up.
   [[nodiscard]] std::vector<double> interpolate_values(const LaneValues& values, size_t lag_count) const;

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <functional>
 #include <memory>
 #include <optional>
 #include <span>
@@ -56,12 +57,16 @@ class ReferenceModel {
 // is 0 if its expectation value in that state is not.
 using ModeSignatures = std::vector<uint64_t>;
 
+// Tells whether the product of two modes, in ascending order, has a nonzero value in an initial state.
+using CovarianceTest = std::function<bool(size_t state_index, Mode first, Mode second)>;
+
 // Hartree-Fock: Gaussian states, with the modes that quadratic gates or an initial state connect as a group. The
 // entries are the pairs of modes in a group, and the single modes of the last group, which may be empty. That makes
 // every product state Gaussian. A mode has the value 0 in an initial state unless its signature in `parities` is 0.
 std::unique_ptr<ReferenceModel> make_gaussian_model(std::span<const CompiledGate* const> gates,
                                                     std::span<const ModeSignatures> initial_states,
-                                                    std::span<const ModeSignatures> parities);
+                                                    std::span<const ModeSignatures> parities,
+                                                    const CovarianceTest& has_covariance);
 
 // Products of arbitrary states of blocks of strongly coupled qubits. The largest blocks are those nearest to
 // `seed_mode`. The entries are all strings on a block.

@@ -42,6 +42,10 @@ class ReferenceTables {
   [[nodiscard]] std::span<const ImageMap> get_image_maps(size_t state_index) const {
     return kept_steps_[selected_index_].image_maps[state_index];
   }
+  // Returns the value of a string of the selected repetition in the reference of an initial state, before any rotation.
+  // `model_modes` is scratch space.
+  [[nodiscard]] double compute_initial_value(std::span<const Mode> modes, size_t state_index,
+                                             ModeList& model_modes) const;
 
  private:
   // The states of all lanes of all initial states, after `applied_count` steps of the repetition.
@@ -83,6 +87,7 @@ class ReferenceTables {
   std::vector<ModePermutation> frames_;
   bool is_periodic_ = false;
   std::vector<SignedEntry> frame_entries_;  // The images of the entries after one repetition; empty if they stay.
+  ImageMap frame_map_;                      // From the mode lists of the selected repetition to the model.
   LagGrid lag_grid_;
   size_t lag_count_ = 1;
   std::vector<uint32_t> lags_;  // Those of the grid that the program needs.

@@ -17,7 +17,7 @@ Stage build_round_stage(const ReferenceModel& model, const Round& round) {
   std::vector<ModeList> generators;
   generators.reserve(stage.gates.size());
   for (const StageGate& gate : stage.gates) generators.push_back(gate.generator);
-  stage.masks = AnticommutationMasks(model, generators);
+  stage.masks = AnticommutationMasks(model.algebra, model.layouts.size(), generators);
   return stage;
 }
 
@@ -57,21 +57,27 @@ Stage build_noise_stage(const ReferenceModel& model, const NoiseLayer& layer) {
     channel.end_index = static_cast<uint32_t>(strings.size());
     stage.channels.push_back(std::move(channel));
   }
-  stage.masks = AnticommutationMasks(model, strings);
+  stage.masks = AnticommutationMasks(model.algebra, model.layouts.size(), strings);
   compute_entry_noise(model, stage);
   return stage;
 }
 
 }  // namespace
 
-AnticommutationMasks::AnticommutationMasks(const ReferenceModel& model, std::span<const ModeList> strings)
-    : word_count_((strings.size() + 63) / 64), rows_(model.layouts.size() * word_count_) {
+AnticommutationMasks::AnticommutationMasks(Algebra algebra, size_t mode_count, std::span<const ModeList> strings)
+    : word_count_((strings.size() + 63) / 64), rows_(mode_count * word_count_) {
   for (size_t index = 0; index < strings.size(); ++index) {
     const auto toggle_mode = [&](size_t mode) { rows_[mode * word_count_ + index / 64] ^= uint64_t{1} << index % 64; };
-    for (const Mode mode : strings[index]) toggle_mode(model.algebra == Algebra::kPauli ? mode ^ 1 : mode);
-    if (model.algebra == Algebra::kPauli || strings[index].size() % 2 == 0) continue;
-    for (size_t mode = 0; mode < model.layouts.size(); ++mode) toggle_mode(mode);
+    for (const Mode mode : strings[index]) toggle_mode(algebra == Algebra::kPauli ? mode ^ 1 : mode);
+    if (algebra == Algebra::kPauli || strings[index].size() % 2 == 0) continue;
+    for (size_t mode = 0; mode < mode_count; ++mode) toggle_mode(mode);
   }
+}
+
+bool is_corrected(const Program& program) {
+  const Truncation& truncation = program.truncation;
+  return program.computes_corrections && !program.observable.empty() &&
+         (truncation.cutoff > 0 || truncation.branch_cutoff > 0 || truncation.limits.has_limit());
 }
 
 std::vector<const CompiledGate*> list_rotations(std::span<const GrowthStep> steps) {

@@ -18,7 +18,7 @@ namespace paulimesh::correction {
 class AnticommutationMasks {
  public:
   AnticommutationMasks() = default;
-  AnticommutationMasks(const ReferenceModel& model, std::span<const ModeList> strings);
+  AnticommutationMasks(Algebra algebra, size_t mode_count, std::span<const ModeList> strings);
 
   [[nodiscard]] size_t get_byte_count() const { return rows_.size() * sizeof(uint64_t); }
 
@@ -114,6 +114,9 @@ struct StepCircuit {
   std::vector<Stage> stages;
   size_t expanded_stage_count = 0;
 };
+
+// Whether a run of `program` starts with corrections.
+bool is_corrected(const Program& program);
 
 // Returns the gates of `steps` whose angle is not 0.
 std::vector<const CompiledGate*> list_rotations(std::span<const GrowthStep> steps);

@@ -23,9 +23,9 @@ void from_json(const nlohmann::json& document, RefinementLevel& level) {
   document.at("peak_term_counts").get_to(level.peak_term_counts);
 }
 
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(RefinerState, level, previous_levels, has_level_ended, exponent_step,
-                                   peak_term_count, repetition_limit, work, step_offset, layer_offset,
-                                   previous_statistics)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(RefinerState, level, previous_levels, has_level_ended, exponent_step,
+                                                peak_term_count, repetition_limit, max_repetition_limit, work,
+                                                step_offset, layer_offset, previous_statistics)
 
 namespace {
 
@@ -38,7 +38,6 @@ constexpr double kSlowGrowth = 1.25;
 constexpr int32_t kMaxExponentStep = 4;
 // Growth rates are extrapolated to the term limit only from this share of it on.
 constexpr double kMinExtrapolatedShare = 1.0 / 256;
-constexpr uint64_t kSmallTermCount = 2048;
 constexpr double kErrorMargin = 4;
 constexpr double kMinTruncatedNormRatio = 1.1;
 
@@ -60,7 +59,7 @@ CutoffRefiner::CutoffRefiner(std::shared_ptr<const Program> program)
     state_.level.exponent = -std::ilogb(max_magnitude / program_->truncation.cutoff / kFirstCutoffDivisor);
   }
   max_exponent_ = state_.level.exponent + kExponentRange;
-  state_.repetition_limit = repetition_count_;
+  state_.repetition_limit = state_.max_repetition_limit = repetition_count_;
   state_.reported_result.values.resize(program_->initial_states.size());
 }
 
@@ -105,34 +104,46 @@ void CutoffRefiner::end_level(RunResult result) {
     reported = state_.level.result;
     reported.refinement = {.cutoff = runs[0].cutoff, .error_estimates = estimates, .stop_reason = {}};
   }
-  if (!program_->gradient) lower_repetition_limit(estimates, trusted_count);
-  std::string& reason = reported.refinement.stop_reason = select_stop_reason(trusted_count);
+  if (!program_->gradient) update_repetition_limit(estimates, trusted_count);
+  std::string& reason = reported.refinement.stop_reason = select_stop_reason(estimates);
   // A limit may end a level that only served as a further comparison.
-  if (!reason.empty() && is_complete(reported) &&
-      count_trusted(reported.refinement.error_estimates) == repetition_count_)
-    reason = "tolerance";
+  if (!reason.empty() && meets_tolerance(reported, reported.refinement.error_estimates)) reason = "tolerance";
 }
 
-// The tolerance applies to the gradient too as long as that is cheap.
-bool CutoffRefiner::needs_finer_gradient() const {
-  return state_.peak_term_count < kSmallTermCount && state_.level.exponent < max_exponent_ &&
-         std::ranges::any_of(
-             state_.reported_result.refinement.error_estimates.gradient_errors,
-             [&](const auto& errors) { return count_trusted_repetitions(errors, target_.tolerance) < errors.size(); });
+bool CutoffRefiner::meets_tolerance(const RunResult& result, const ErrorEstimates& estimates) const {
+  return is_complete(result) && count_trusted(estimates) == repetition_count_ &&
+         are_gradients_trusted(estimates, target_.tolerance);
 }
 
-// Returns the ratio of the term counts of the last two levels, or 1 if it is unknown.
+// Returns the ratio of the term counts of the last two levels, as far as both got, or 1 if it is unknown.
 double CutoffRefiner::measure_growth(size_t repetition) const {
   if (state_.previous_levels.empty()) return 1;
+  const std::vector<uint64_t>& previous_counts = state_.previous_levels[0].peak_term_counts;
+  repetition = std::min(repetition, previous_counts.size() - 1);
   return static_cast<double>(state_.level.peak_term_counts.at(repetition) + 1) /
-         static_cast<double>(state_.previous_levels[0].peak_term_counts.at(repetition) + 1);
+         static_cast<double>(previous_counts.at(repetition) + 1);
+}
+
+// Whether the next level would fit the term limit for one more repetition than the present one has.
+bool CutoffRefiner::has_room_for_next_repetition() const {
+  const std::vector<uint64_t>& counts = state_.level.peak_term_counts;
+  if (counts.empty()) return false;
+  const auto term_count = static_cast<double>(counts.back());
+  const double repetition_growth = counts.size() > 1 ? term_count / static_cast<double>(counts.end()[-2] + 1) : 1;
+  return term_count * repetition_growth * measure_growth(counts.size() - 1) <=
+         static_cast<double>(target_.max_term_count);
 }
 
 // Drops the repetitions whose error would exceed the tolerance even if each level that fits the term limit halved it.
-void CutoffRefiner::lower_repetition_limit(const ErrorEstimates& estimates, size_t trusted_count) {
+// That is an extrapolation, so they return once all earlier ones are trusted within the limit.
+void CutoffRefiner::update_repetition_limit(const ErrorEstimates& estimates, size_t trusted_count) {
   const size_t completed_count = state_.level.result.steps.size();
-  state_.repetition_limit = completed_count;
+  if (state_.peak_term_count > target_.max_term_count) state_.max_repetition_limit = completed_count;
+  const bool restores_limit = trusted_count == completed_count && has_room_for_next_repetition();
+  state_.repetition_limit = restores_limit ? state_.max_repetition_limit : completed_count;
   const auto max_term_count = static_cast<double>(target_.max_term_count);
+  const double string_count = std::ldexp(1.0, static_cast<int>(program_->initial_basis->modes.size()));
+  if (string_count <= max_term_count) return;
   for (size_t repetition = trusted_count + 1; repetition < completed_count; ++repetition) {
     auto term_count = static_cast<double>(state_.level.peak_term_counts[repetition]);
     const double growth = measure_growth(repetition);
@@ -163,18 +174,26 @@ bool CutoffRefiner::is_improvement_possible(size_t repetition) const {
              kMinTruncatedNormRatio * step.truncated_norm_squared;
 }
 
-std::string CutoffRefiner::select_stop_reason(size_t trusted_count) const {
+std::string CutoffRefiner::select_stop_reason(const ErrorEstimates& estimates) const {
   const RunResult& result = state_.level.result;
   const bool is_limited = is_work_exhausted() || state_.peak_term_count > target_.max_term_count;
-  if (trusted_count == repetition_count_ && is_complete(result)) {
+  if (meets_tolerance(result, estimates)) {
     // A gradient has no rigorous bound, and a value whose error is not bounded needs all comparisons.
     const bool is_bounded = !program_->gradient && result.steps.back().truncated_l1 <= target_.tolerance;
-    const bool is_compared = state_.previous_levels.size() == kComparedLevelCount;
-    return is_bounded || is_limited || (is_compared && !needs_finer_gradient()) ? "tolerance" : "";
+    const bool is_compared =
+        state_.previous_levels.size() == kComparedLevelCount && is_complete(state_.previous_levels[0].result);
+    return is_bounded || is_limited || is_compared ? "tolerance" : "";
   }
   if (is_work_exhausted()) return "max_work";
-  if (trusted_count >= state_.repetition_limit || (program_->gradient && is_limited)) return "max_terms";
-  if (!is_improvement_possible(trusted_count)) return "no_improvement";
+  const size_t trusted_count = count_trusted(estimates);
+  if (program_->gradient ? is_limited : trusted_count >= state_.repetition_limit) return "max_terms";
+  if (!program_->gradient && trusted_count == result.steps.size()) return "";  // The dropped repetitions are due.
+  // Truncated tangents are in no norm, so a smaller cutoff may improve the derivatives of exact values.
+  const bool is_only_gradient_missing = trusted_count == repetition_count_ && !model_.has_weight_limit;
+  if (is_only_gradient_missing ? state_.level.exponent >= max_exponent_
+                               : !is_improvement_possible(std::min<size_t>(trusted_count, repetition_count_ - 1))) {
+    return "no_improvement";
+  }
   // The next level is useless if it exceeds the term limit before the first repetition that is not trusted.
   const size_t required_repetition = program_->gradient ? repetition_count_ - 1 : trusted_count;
   const double next_term_count = static_cast<double>(state_.level.peak_term_counts[required_repetition]) *

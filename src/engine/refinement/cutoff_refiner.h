@@ -27,8 +27,9 @@ struct RefinerState {
   bool has_level_ended = false;
   int32_t exponent_step = 1;
   uint64_t peak_term_count = 0;   // Of the present level.
-  uint64_t repetition_limit = 0;  // Later repetitions cannot reach the tolerance within the term limit.
-  double work = 0;                // As for AccuracyTarget::max_work.
+  uint64_t repetition_limit = 0;  // Later repetitions are not expected to reach the tolerance within the term limit.
+  uint64_t max_repetition_limit = 0;  // A level has exceeded the term limit before any later repetition.
+  double work = 0;                    // As for AccuracyTarget::max_work.
   // Sums over the previous levels.
   uint64_t step_offset = 0;
   uint64_t layer_offset = 0;
@@ -73,12 +74,13 @@ class CutoffRefiner {
   [[nodiscard]] bool is_work_exhausted() const;
   [[nodiscard]] size_t count_trusted(const ErrorEstimates& estimates) const;
   [[nodiscard]] bool is_complete(const RunResult& result) const;
-  [[nodiscard]] bool needs_finer_gradient() const;
+  [[nodiscard]] bool meets_tolerance(const RunResult& result, const ErrorEstimates& estimates) const;
   [[nodiscard]] double measure_growth(size_t repetition) const;
   [[nodiscard]] bool is_improvement_possible(size_t repetition) const;
-  void lower_repetition_limit(const ErrorEstimates& estimates, size_t trusted_count);
+  [[nodiscard]] bool has_room_for_next_repetition() const;
+  void update_repetition_limit(const ErrorEstimates& estimates, size_t trusted_count);
   // Returns an empty string if another level follows.
-  [[nodiscard]] std::string select_stop_reason(size_t trusted_count) const;
+  [[nodiscard]] std::string select_stop_reason(const ErrorEstimates& estimates) const;
 
   std::shared_ptr<const Program> program_;
   AccuracyTarget target_;

@@ -17,10 +17,14 @@ struct ComparedRun {
   const RunResult* result = nullptr;
 };
 
+// The factor from the estimate of an error to its bar. The terms of the estimate are tight for some problems.
+inline constexpr double kErrorBarMargin = 1.5;
+
 struct ErrorModel {
   double identity_coefficient = 0;
   double l1_norm = 0;  // Of the observable's other coefficients.
   bool has_weight_limit = false;
+  double margin = kErrorBarMargin;
 };
 
 // Returns the estimates for the repetitions that `runs[0]` completed. `runs` is sorted by ascending cutoff.
@@ -33,5 +37,8 @@ ErrorEstimates estimate_run_errors(std::span<const ComparedRun> runs, size_t ind
 size_t count_trusted_repetitions(std::span<const double> errors, double tolerance);
 // The least of that number over the states; 0 without any.
 size_t count_trusted_repetitions(const ErrorEstimates& estimates, double tolerance);
+
+// Whether the errors of all derivatives are at most `tolerance`. True without any.
+bool are_gradients_trusted(const ErrorEstimates& estimates, double tolerance);
 
 }  // namespace paulimesh

@@ -45,6 +45,13 @@ struct ErrorScales {
   double tangent_l2 = 0;
   // [parameter]: the typical relative derivative of a truncated term. Empty without a gradient.
   std::vector<double> parameter_sensitivities;
+  // [repetition]: the magnitudes of the branches that were truncated so far, each times the absolute value that it can
+  // have in the state. A repetition has its element from its first growth step on. Empty without any truncation.
+  std::vector<double> effective_l1;
+  std::vector<double> residual_l1;   // The same for the part of each value that the correction's reference lacks.
+  uint64_t corrected_lag_count = 0;  // The correction has the full value of a branch for this many repetitions.
+  // [parameter]: the same as the last `effective_l1` for the derivatives of the branches at a hub. Empty without any.
+  std::vector<double> hub_derivative_l1;
   bool operator==(const ErrorScales&) const = default;
 };
 
@@ -93,7 +100,8 @@ struct CapacityError {
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(StepRecord, term_count, retained_norm_squared, truncated_norm_squared, truncated_l1,
                                    damped_norm_squared, layer)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ErrorEstimates, estimates, errors, gradient_errors)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ErrorScales, truncated_l2, tangent_l2, parameter_sensitivities)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(ErrorScales, truncated_l2, tangent_l2, parameter_sensitivities,
+                                                effective_l1, residual_l1, corrected_lag_count, hub_derivative_l1)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Refinement, cutoff, error_estimates, stop_reason)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(RunResult, values, gradients, steps, operator_digest, corrections,
                                                 refinement, error_scales)

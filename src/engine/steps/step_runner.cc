@@ -100,7 +100,7 @@ void StepRunner::run_step() {
     if (!refusal_) throw;
   }
   if (refusal_) throw CapacityExceeded(*refusal_);
-  if (!run_.pending_corrections.empty()) executor_->restore_table();
+  if (corrector_.reads_terms(step)) executor_->restore_table();
   corrector_.end_step(step);
   if (step.ends_pass && !step.is_backward && step.state_index == 0)
     run_.result.operator_digest =

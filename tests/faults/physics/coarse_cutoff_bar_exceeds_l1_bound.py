@@ -1,4 +1,4 @@
-# Bug 76: open
+# Bug 76: fixed
 """The bar of a coarser cutoff exceeds its `truncated_l1`, although the manual says that a bar never does.
 
 With --control the job has the default `branch_cutoff`.

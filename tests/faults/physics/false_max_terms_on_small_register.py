@@ -1,4 +1,4 @@
-# Bug 74: open
+# Bug 74: fixed, slow
 """A tolerance job drops most of its steps and blames `max_terms`, although no operator can reach that limit.
 
 A chain of 9 spins has 4^9 - 1 = 262,143 strings, which is 1/76 of the default `max_terms` of 2e7, and cutoff 0 solves

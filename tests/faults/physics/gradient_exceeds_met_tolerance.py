@@ -1,4 +1,4 @@
-# Bug 72: open
+# Bug 72: fixed
 """A gradient job reports `stop_reason: tolerance` without a warning, while a derivative is many tolerances off.
 
 From 2,048 stored terms on, the tolerance does not apply to derivatives. The reference is the same job at cutoff 0.

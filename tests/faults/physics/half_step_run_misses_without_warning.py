@@ -1,4 +1,4 @@
-# Bug 75: open
+# Bug 75: fixed
 """The half-step run of `trotter_error` can stop early, and the result then has null Trotter errors but no warning.
 
 The job reports `stop_reason: tolerance` and trusts all steps, so nothing tells the user to raise `max_terms`. The

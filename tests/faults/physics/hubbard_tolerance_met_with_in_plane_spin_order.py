@@ -1,4 +1,4 @@
-# Bug 69: open
+# Bug 69: fixed
 """The 12x12 Hubbard model meets its tolerance with a double occupancy of 0.036 where it is exactly 0.
 
 The state is a ferromagnet with one hole, rotated from z to x by quadratic `prepare` gates. H is SU(2) symmetric, so no

@@ -1,4 +1,4 @@
-# Bug 73: open
+# Bug 73: fixed
 """A plain Neel quench of the Hubbard model meets its tolerance with a value that is outside it.
 
 The reference is the state vector of the same Trotter circuit on the 2x4 lattice with periodic rows of 4 sites.

@@ -1,4 +1,4 @@
-# Bug 68: open
+# Bug 68: fixed
 """A field that changes no value makes a tolerance job report values that are 16 tolerances off as trusted.
 
 One spin in the state + has weak ZZ bonds to 143 spins in the state 0, so <X0> = cos(2 x 143 x coupling x time). A field

@@ -1,4 +1,4 @@
-# Bug 66: open
+# Bug 66: fixed
 """A tolerance job reports `stop_reason: tolerance` for values that are 100 tolerances off.
 
 One spin in the state + has weak Ising bonds to 400 spins in a GHZ state, so <X0> = cos(2 x 400 x coupling x time). The

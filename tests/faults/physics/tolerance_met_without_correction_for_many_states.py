@@ -1,4 +1,4 @@
-# Bug 67: open
+# Bug 67: fixed
 """More initial states switch the correction off, and the job then meets its tolerance with values 58 tolerances off.
 
 One spin in the state + has weak Ising bonds to 143 spins along Z, so <X0> = cos(2 x coupling x magnetization x time).

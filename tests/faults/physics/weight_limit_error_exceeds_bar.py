@@ -1,4 +1,4 @@
-# Bug 70: open
+# Bug 70: fixed
 """With a weight limit, converged cutoffs are trusted although the limit causes an error of 13 tolerances.
 
 One spin in the state + has weak Ising bonds to 143 spins in a GHZ state. `max_weight` 2 removes the 10,153 terms

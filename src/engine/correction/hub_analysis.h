@@ -1,0 +1,28 @@
+#pragma once
+
+#include <cstdint>
+#include <span>
+#include <vector>
+
+#include "compiler/program.h"
+
+namespace paulimesh::correction {
+
+// A hub is a qubit, here a pair of modes, with more neighbors than a site of any lattice, or with far more than those
+// neighbors have. The terms that its gates create can have a value in one state and all add with one sign, by far more
+// than their 2-norm suggests.
+struct HubAnalysis {
+  std::vector<bool> is_hub;  // By qubit. Empty if there is no hub.
+  // The angle through which the operations correlate many qubits with each other, which no mean field describes.
+  double correlation_angle = 0;
+
+  [[nodiscard]] bool touches_hub(std::span<const Mode> modes) const;
+};
+
+// `operations` has no basis change.
+HubAnalysis analyze_hubs(std::span<const Operation* const> operations, uint32_t qubit_count);
+
+// Returns the number of distinct qubits in `modes`.
+size_t count_qubits(std::span<const Mode> modes);
+
+}  // namespace paulimesh::correction

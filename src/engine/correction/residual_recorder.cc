@@ -1,0 +1,367 @@
+#include "engine/correction/residual_recorder.h"
+
+#include <algorithm>
+#include <atomic>
+#include <cmath>
+#include <map>
+
+#include "compiler/encoding.h"
+#include "compiler/streamed_orbits.h"
+#include "engine/state/run_errors.h"
+#include "pauli/mode_products.h"
+
+namespace paulimesh {
+namespace {
+
+constexpr double kMaxSampledTermCount = 8192;
+constexpr uint64_t kMinResidualSampleSize = 256;
+constexpr double kThresholdDivisor = 16;  // After a scan whose sample is smaller.
+constexpr size_t kMaxScanCount = 12;
+// A string takes long to evaluate in a prepared state, so a large operator has only one in this many evaluated.
+constexpr uint64_t kMaxBranchStride = 16;
+constexpr uint64_t kTermsPerBranchStride = 128;
+constexpr size_t kCorrelationPartnerCount = 4;
+
+constexpr double kMinProbe = kGenericProbe / 2;
+// The two sums of each state are followed by one for each parameter.
+constexpr size_t kSumsPerState = 2;
+
+struct ScannedGate {
+  const CompiledGate* gate = nullptr;
+  double sine = 0;  // Its absolute value.
+  const Basis* weight_basis = nullptr;
+};
+
+// What one pass over the sample lists.
+struct ScannedOperations {
+  std::vector<ScannedGate> gates;
+  correction::AnticommutationMasks masks;  // Of `gates`.
+  bool precedes_sweep = false;             // The terms themselves may yet be truncated.
+  const Basis* weight_check_basis = nullptr;
+  std::vector<double> parameter_scales;  // The largest derivative of an angle; the unit of the parameter's sum.
+};
+
+ScannedOperations list_scanned_operations(const Program& program, const correction::BasisSegment& segment,
+                                          correction::ProgramPosition position) {
+  const std::vector<Operation>& operations = *program.steps[position.first].operations;
+  ScannedOperations scanned;
+  scanned.precedes_sweep = position.second < operations.size();
+  scanned.parameter_scales.resize(program.parameter_count);
+  std::vector<ModeList> generators;
+  for (size_t index = 0; index < operations.size(); ++index) {
+    if (!segment.contains_position({position.first, index})) continue;
+    if (const auto* check = std::get_if<WeightCheck>(&operations[index]))
+      scanned.weight_check_basis = check->basis.get();
+    const auto* round = std::get_if<Round>(&operations[index]);
+    if (round == nullptr) continue;
+    for (const CompiledGate& gate : round->gates) {
+      scanned.gates.push_back({&gate, std::abs(compute_gate_constants(gate.angle).sine), round->weight_basis.get()});
+      generators.push_back(gate.generator);
+      for (const ParameterTerm& term : gate.derivatives) {
+        double& scale = scanned.parameter_scales[term.parameter];
+        scale = std::max(scale, std::abs(term.scale));
+      }
+    }
+  }
+  scanned.masks = correction::AnticommutationMasks(segment.basis->algebra, segment.basis->modes.size(), generators);
+  return scanned;
+}
+
+}  // namespace
+
+// Sums the norms of the terms that one thread passes to it.
+class ResidualRecorder::BranchScanner {
+ public:
+  BranchScanner(const ResidualRecorder& recorder, const ScannedOperations& operations,
+                const correction::ReferenceTables* reference)
+      : recorder_(recorder),
+        operations_(operations),
+        reference_(reference),
+        truncation_(recorder.terms_.truncation),
+        correlation_(recorder.bound_correlation(reference)),
+        norms_(recorder.program_.initial_states.size()),
+        sums_(recorder.count_sums()) {
+    if (!recorder.program_.prepared_states.empty()) {
+      stride_ = std::min(recorder.run_.balance.stored_term_count / kTermsPerBranchStride + 1, kMaxBranchStride);
+    }
+  }
+
+  void add_term(const correction::SampledTerm& term, std::span<const Mode> stored_modes) {
+    const Algebra algebra = recorder_.terms_.algebra;
+    uint64_t random_state = mix_bits(term.branch_sample.random_state);
+    modes_.assign(stored_modes.begin(), stored_modes.end());
+    // The states need not be symmetric, so a random string of the orbit stands for all.
+    if (const auto& elements = recorder_.program_.symmetry.elements; !elements.empty())
+      replace_by_images(algebra, elements[random_state % elements.size()].images, modes_);
+    const double magnitude = std::abs(term.coefficient);
+    const double weight = term.weight * term.orbit_size;
+    const correction::HubAnalysis& hubs = recorder_.segment_.hubs;
+    const bool touches_hub = hubs.touches_hub(modes_);
+    if (operations_.precedes_sweep &&
+        (magnitude <= truncation_.cutoff || exceeds_limit(modes_, operations_.weight_check_basis))) {
+      add_string(modes_, magnitude * weight, touches_hub);
+    }
+    const double threshold = std::max(truncation_.cutoff, truncation_.branch_cutoff);
+    operations_.masks.visit_strings(modes_, 0, [&](uint32_t index) {
+      const ScannedGate& gate = operations_.gates[index];
+      const bool is_small = magnitude * gate.sine <= threshold;
+      if (!is_small && gate.weight_basis == nullptr) return;
+      if (stride_ > 1 && (random_state = mix_bits(random_state)) % stride_ != 0) return;
+      const ModeList& generator = gate.gate->generator;
+      branch_modes_.resize(generator.size() + modes_.size());
+      branch_modes_.resize(merge_modes(algebra, generator, modes_, branch_modes_.data()).length);
+      if (!is_small && !exceeds_limit(branch_modes_, gate.weight_basis)) return;
+      const double source_l1 = magnitude * weight * static_cast<double>(stride_);
+      const bool is_from_hub = touches_hub || hubs.touches_hub(generator);
+      add_string(branch_modes_, source_l1 * gate.sine, is_from_hub);
+      // The tangent keeps a small branch of a large term.
+      if (is_from_hub && !gate.gate->derivatives.empty() &&
+          (magnitude * kMinProbe <= threshold || exceeds_limit(branch_modes_, gate.weight_basis))) {
+        add_derivatives(*gate.gate, source_l1);
+      }
+    });
+    for (size_t state = 0; state < norms_.size(); ++state) {
+      const WeightedNorms norms = std::exchange(norms_[state], {});
+      sums_[kSumsPerState * state] += convert_to_wide_fixed_point(norms.effective_l1 + hub_norms_.effective_l1);
+      sums_[kSumsPerState * state + 1] += convert_to_wide_fixed_point(norms.residual_l1 + hub_norms_.residual_l1);
+    }
+    hub_norms_ = {};
+  }
+
+  void add_sums_to_words(std::span<std::atomic<uint64_t>> totals) const {
+    for (size_t index = 0; index < sums_.size(); ++index) {
+      std::array<uint64_t, kWideWordCount> words{};
+      split_into_words(sums_[index], words.data());
+      for (size_t word = 0; word < words.size(); ++word) totals[kWideWordCount * index + word] += words[word];
+    }
+  }
+
+ private:
+  bool exceeds_limit(std::span<const Mode> modes, const Basis* weight_basis) {
+    if (weight_basis == nullptr) return false;
+    weight_basis->multiply_modes(modes, string_);
+    return exceeds_weight_limit(BlockString(string_), truncation_.limits);
+  }
+
+  [[nodiscard]] size_t count_added_qubits(std::span<const Mode> modes) const {
+    return std::max(correction::count_qubits(modes), recorder_.observable_qubit_count_) -
+           recorder_.observable_qubit_count_;
+  }
+
+  // The branch is a power of the angles whose exponent is at least the number of qubits that the gates have added.
+  void add_derivatives(const CompiledGate& gate, double source_l1) {
+    const auto exponent = static_cast<double>(std::max<size_t>(count_added_qubits(branch_modes_), 1));
+    for (const ParameterTerm& term : gate.derivatives) {
+      if (term.scale == 0) continue;
+      const double relative_scale = std::abs(term.scale) / operations_.parameter_scales[term.parameter];
+      sums_[kSumsPerState * norms_.size() + term.parameter] +=
+          convert_to_wide_fixed_point(exponent * source_l1 * relative_scale);
+    }
+  }
+
+  void add_string(std::span<const Mode> modes, double magnitude, bool is_from_hub) {
+    if (is_from_hub) {
+      // The string may have any value in a later state. What a mean field misses of it has one factor of the
+      // correlation for each qubit that the gates have added, and at least two.
+      double missed_value = correlation_ * correlation_;
+      for (size_t count = count_added_qubits(modes); count > 2; --count) missed_value *= correlation_;
+      hub_norms_.effective_l1 += magnitude;
+      hub_norms_.residual_l1 += magnitude * missed_value;
+      if (correlation_ == 1) return;
+    }
+    const Evaluator& evaluator = *recorder_.evaluator_;
+    bool has_string = false;
+    for (const std::vector<size_t>& states : recorder_.state_classes_) {
+      uint64_t parities = 0;
+      for (const Mode mode : modes) parities ^= evaluator.get_checks_by_mode()[states.front()][mode];
+      if (parities != 0) continue;
+      if (!std::exchange(has_string, true)) evaluator.get_basis().multiply_modes(modes, string_);
+      for (const size_t state : states) {
+        const double value = evaluator.get_expectation(string_, state);
+        const double reference_value =
+            reference_ != nullptr ? reference_->compute_initial_value(modes, state, model_modes_) : 0;
+        if (!is_from_hub) norms_[state].effective_l1 += magnitude * std::abs(value);
+        norms_[state].residual_l1 += magnitude * std::abs(value - reference_value);
+      }
+    }
+  }
+
+  const ResidualRecorder& recorder_;
+  const ScannedOperations& operations_;
+  const correction::ReferenceTables* reference_;
+  const Truncation& truncation_;
+  double correlation_;
+  uint64_t stride_ = 1;
+  // Of the present term: the part of each state, and the part that all share.
+  std::vector<WeightedNorms> norms_;
+  WeightedNorms hub_norms_;
+  std::vector<WideFixedPoint> sums_;
+  ModeList modes_;
+  ModeList branch_modes_;
+  ModeList model_modes_;
+  PauliString string_;
+};
+
+ResidualRecorder::ResidualRecorder(const Program& program, const EngineOptions& options, const ProgramScales& scales,
+                                   WorkerOperator& terms, RunState& run)
+    : program_(program),
+      options_(options),
+      operator_scale_(scales.operator_scale),
+      terms_(terms),
+      run_(run),
+      sample_(terms) {
+  for (const CompiledTerm& term : program.observable)
+    observable_qubit_count_ = std::max(observable_qubit_count_, correction::count_qubits(term.modes));
+}
+
+bool ResidualRecorder::is_recorded(const ScheduledStep& step) const {
+  return correction::is_corrected(program_) && !step.is_backward && step.state_index == 0;
+}
+
+// The operator after a step has the sources of nearly all branches that the step truncated. Those that it lacks are in
+// another basis, or are terms of the observable that the first sweep removes.
+void ResidualRecorder::begin_step(const ScheduledStep& step, const correction::ReferenceTables* reference) {
+  if (!is_recorded(step)) return;
+  repetition_ = run_.result.steps.size();
+  initial_truncated_l1_ = run_.balance.truncated_l1;
+  initial_dropped_norm_ = convert_to_double(run_.balance.dropped_norm);
+  const bool has_other_sources = step.program_step == 0 || has_basis_change(program_.steps[step.program_step]);
+  initial_norms_ = has_other_sources ? measure_norms({step.program_step, 0}, reference) : WeightedNorms();
+}
+
+void ResidualRecorder::end_step(const ScheduledStep& step, const correction::ReferenceTables* reference) {
+  if (!is_recorded(step)) return;
+  const GrowthStep& growth_step = program_.steps[step.program_step];
+  const double max_norm = run_.balance.truncated_l1 - initial_truncated_l1_;
+  WeightedNorms norms;
+  if (max_norm > 0 || program_.gradient) {
+    norms = measure_norms({step.program_step, growth_step.operations->size()}, reference);
+    add_swept_terms(reference, norms);
+  }
+  const auto add_norm = [&](std::vector<double>& sums, double norm) {
+    sums.resize(repetition_ + 1, sums.empty() ? 0 : sums.back());
+    sums.back() += std::min(norm, max_norm) / operator_scale_;
+  };
+  ErrorScales& scales = run_.result.error_scales;
+  add_norm(scales.effective_l1, norms.effective_l1 + initial_norms_.effective_l1);
+  add_norm(scales.residual_l1, norms.residual_l1 + initial_norms_.residual_l1);
+  if (reference != nullptr) scales.corrected_lag_count = reference->get_lag_grid().count_complete_lags();
+}
+
+// The terms of a hub can have equal magnitudes, so one sweep may remove them all, and no sample lists them. They are
+// near the cutoff, and resemble the listed branches if there are any.
+void ResidualRecorder::add_swept_terms(const correction::ReferenceTables* reference, WeightedNorms& norms) const {
+  if (segment_.hubs.is_hub.empty() || terms_.truncation.cutoff == 0) return;
+  const double swept_l1 =
+      (convert_to_double(run_.balance.dropped_norm) - initial_dropped_norm_) / terms_.truncation.cutoff;
+  const double correlation = bound_correlation(reference);
+  norms.residual_l1 +=
+      swept_l1 * (norms.effective_l1 > 0 ? norms.residual_l1 / norms.effective_l1 : correlation * correlation);
+  norms.effective_l1 += swept_l1;
+}
+
+size_t ResidualRecorder::count_sums() const {
+  const bool has_derivatives = program_.gradient && !segment_.hubs.is_hub.empty();
+  return kSumsPerState * program_.initial_states.size() + (has_derivatives ? program_.parameter_count : 0);
+}
+
+double ResidualRecorder::bound_correlation(const correction::ReferenceTables* reference) const {
+  if (reference == nullptr) return 1;
+  const double angle = segment_.hubs.correlation_angle * static_cast<double>(repetition_ + 1);
+  return std::min(angle + std::sqrt(missing_correlation_.value_or(0)), 1.0);
+}
+
+void ResidualRecorder::select_segment(correction::ProgramPosition position,
+                                      const correction::ReferenceTables* reference) {
+  if (evaluator_ && segment_.contains_position(position)) return;
+  segment_ = correction::find_basis_segment(program_, position);
+  if (!evaluator_ || &evaluator_->get_basis() != segment_.basis) {
+    evaluator_ = std::make_unique<Evaluator>(*segment_.basis, program_);
+    missing_correlation_.reset();
+    std::map<std::vector<uint64_t>, size_t> class_indices;
+    state_classes_.clear();
+    for (size_t state = 0; state < evaluator_->get_state_count(); ++state) {
+      const auto [entry, is_new] =
+          class_indices.try_emplace(evaluator_->get_checks_by_mode()[state], class_indices.size());
+      if (is_new) state_classes_.emplace_back();
+      state_classes_[entry->second].push_back(state);
+    }
+  }
+  if (reference == nullptr || segment_.hubs.is_hub.empty()) return;
+  if (!missing_correlation_ || !reference->is_periodic())
+    missing_correlation_ = measure_missing_correlation(*reference);
+}
+
+double ResidualRecorder::measure_missing_correlation(const correction::ReferenceTables& reference) const {
+  const uint32_t qubit_count = segment_.basis->get_qubit_count();
+  double correlation = 0;
+  ModeList modes;
+  ModeList model_modes;
+  PauliString string;
+  for (uint32_t pair = 0; pair < kCorrelationPartnerCount * qubit_count; ++pair) {
+    const auto [first, second] = std::minmax({pair % qubit_count, static_cast<uint32_t>(mix_bits(pair) % qubit_count)});
+    // The four bits select among the modes of the two qubits.
+    for (uint32_t bits = 1; first != second && bits < 16; ++bits) {
+      modes.clear();
+      for (uint32_t bit = 0; bit < 4; ++bit) {
+        if ((bits >> bit & 1) != 0) modes.push_back(static_cast<Mode>(2 * (bit < 2 ? first : second) + bit % 2));
+      }
+      segment_.basis->multiply_modes(modes, string);
+      for (size_t state = 0; state < evaluator_->get_state_count(); ++state) {
+        correlation = std::max(correlation, std::abs(evaluator_->get_expectation(string, state) -
+                                                     reference.compute_initial_value(modes, state, model_modes)));
+      }
+    }
+  }
+  return correlation;
+}
+
+ResidualRecorder::WeightedNorms ResidualRecorder::measure_norms(correction::ProgramPosition position,
+                                                                const correction::ReferenceTables* reference) {
+  const NormBalance& balance = run_.balance;
+  select_segment(position, reference);
+  if (balance.term_count == 0) return {};
+  const ScannedOperations operations = list_scanned_operations(program_, segment_, position);
+  const double mean_square = convert_to_double(balance.retained_norm) / static_cast<double>(balance.term_count);
+  double threshold = std::sqrt(mean_square) * (static_cast<double>(balance.stored_term_count) / kMaxSampledTermCount);
+  const auto scan_sample = [&] {
+    sample_.set_sampler(correction::TermSampler(threshold, position.first), evaluator_.get());
+    std::vector<std::atomic<uint64_t>> sums(kWideWordCount * count_sums() + 1);  // The last one is the number of terms.
+    sample_.visit_chunks([&](const correction::SampleChunk& chunk) {
+      if (options_.cancelled != nullptr && *options_.cancelled) throw Interrupted("the run was cancelled");
+      BranchScanner scanner(*this, operations, reference);
+      size_t offset = 0;
+      for (const correction::SampledTerm& term : chunk.terms)
+        scanner.add_term(term,
+                         std::span(chunk.modes).subspan(std::exchange(offset, offset + term.length), term.length));
+      scanner.add_sums_to_words(sums);
+      sums.back() += chunk.terms.size();
+      return true;
+    });
+    std::vector<uint64_t> totals(sums.begin(), sums.end());
+    terms_.workers.sum_words(totals);
+    return totals;
+  };
+  // A few large terms can hold nearly all of the norm, while the small ones lose the branches.
+  const uint64_t min_count = std::min(balance.stored_term_count / 2, kMinResidualSampleSize);
+  std::vector<uint64_t> words = scan_sample();
+  for (size_t scan_count = 1; words.back() < min_count && scan_count < kMaxScanCount; ++scan_count) {
+    threshold /= kThresholdDivisor;
+    words = scan_sample();
+  }
+  const auto get_sum = [&](size_t index) { return convert_to_double(join_words(&words[kWideWordCount * index])); };
+  WeightedNorms norms;
+  size_t index = 0;
+  for (; index < kSumsPerState * program_.initial_states.size(); index += kSumsPerState) {
+    norms.effective_l1 = std::max(norms.effective_l1, get_sum(index));
+    norms.residual_l1 = std::max(norms.residual_l1, get_sum(index + 1));
+  }
+  std::vector<double>& derivative_l1 = run_.result.error_scales.hub_derivative_l1;
+  for (size_t parameter = 0; index < count_sums(); ++parameter, ++index) {
+    derivative_l1.resize(program_.parameter_count);
+    derivative_l1[parameter] += get_sum(index) * operations.parameter_scales[parameter] / operator_scale_;
+  }
+  return norms;
+}
+
+}  // namespace paulimesh

@@ -1,0 +1,64 @@
+#pragma once
+
+#include <memory>
+#include <optional>
+#include <vector>
+
+#include "engine/correction/basis_segment.h"
+#include "engine/correction/reference_tables.h"
+#include "engine/correction/term_sample.h"
+#include "engine/state/run_state.h"
+#include "engine/state/schedule.h"
+
+namespace paulimesh {
+
+// Computes ErrorScales::effective_l1 and residual_l1; see docs/accuracy.md. It lists the truncated branches of a sample
+// of the terms and adds their magnitudes, so unlike a correction it depends on no cancellation and on no evolved state.
+class ResidualRecorder {
+ public:
+  ResidualRecorder(const Program& program, const EngineOptions& options, const ProgramScales& scales,
+                   WorkerOperator& terms, RunState& run);
+
+  // Whether the next two methods read the term table for `step`. Otherwise they do nothing.
+  [[nodiscard]] bool is_recorded(const ScheduledStep& step) const;
+  // Collective. Called before and after each step. `reference` is null if the step has no correction.
+  void begin_step(const ScheduledStep& step, const correction::ReferenceTables* reference);
+  void end_step(const ScheduledStep& step, const correction::ReferenceTables* reference);
+
+ private:
+  struct WeightedNorms {
+    double effective_l1 = 0;
+    double residual_l1 = 0;
+  };
+  class BranchScanner;
+
+  void select_segment(correction::ProgramPosition position, const correction::ReferenceTables* reference);
+  // Returns the largest correlation of two qubits that `reference` lacks in an initial state, from a sample of pairs.
+  [[nodiscard]] double measure_missing_correlation(const correction::ReferenceTables& reference) const;
+  // Returns the root of the largest correlation of two qubits that `reference` may lack by the end of the repetition.
+  [[nodiscard]] double bound_correlation(const correction::ReferenceTables* reference) const;
+  [[nodiscard]] size_t count_sums() const;
+  void add_swept_terms(const correction::ReferenceTables* reference, WeightedNorms& norms) const;
+  // Returns the largest norms over the states, for the operations of the step that are in the segment of `position`.
+  // Adds their derivatives to ErrorScales::hub_derivative_l1.
+  WeightedNorms measure_norms(correction::ProgramPosition position, const correction::ReferenceTables* reference);
+
+  const Program& program_;
+  const EngineOptions& options_;
+  double operator_scale_;
+  WorkerOperator& terms_;
+  RunState& run_;
+  size_t observable_qubit_count_ = 0;  // The most of any term.
+  correction::BasisSegment segment_;
+  std::unique_ptr<Evaluator> evaluator_;            // Of the segment's basis.
+  std::vector<std::vector<size_t>> state_classes_;  // The states, grouped by their parity checks.
+  std::optional<double> missing_correlation_;       // Of the segment, if it has a hub.
+  correction::TermSample sample_;
+  // Of the present step.
+  size_t repetition_ = 0;
+  double initial_truncated_l1_ = 0;
+  double initial_dropped_norm_ = 0;
+  WeightedNorms initial_norms_;
+};
+
+}  // namespace paulimesh

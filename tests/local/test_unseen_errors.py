@@ -1,0 +1,126 @@
+"""Error bars where the correction does not see the truncated terms, and the stop reasons that follow from them."""
+
+import math
+
+import numpy as np
+import pytest
+
+BATH_SIZE = 24
+BATH = range(1, BATH_SIZE + 1)
+GHZ_GATES = [{"gate": "h", "qubits": [1]}, *({"gate": "cx", "qubits": [site, site + 1]} for site in BATH[:-1])]
+
+
+def build_star_job(axis, total_angle, earlier_gates=(), repeat=1):
+    """Qubit 0 precesses in the field of a bath. The last qubit is spare, and starts in the state + like qubit 0."""
+    bonds = [{"pauli": f"Z0 {axis}{site}", "angle": total_angle / BATH_SIZE / repeat} for site in BATH]
+    return {
+        "qubits": BATH_SIZE + 2,
+        "circuit": {"gates": [*earlier_gates, *bonds], "repeat": repeat},
+        "initial_states": ["+" + "0" * BATH_SIZE + "+"],
+        "observable": [{"pauli": "X0", "coefficient": 1}],
+    }
+
+
+def compute_precession(total_angle, polarization):
+    angle = total_angle / BATH_SIZE
+    return (complex(math.cos(angle), polarization * math.sin(angle)) ** BATH_SIZE).real
+
+
+def assert_last_error_is_covered(run_job, job, expected_value):
+    (point,) = run_job(job | {"accuracy": {"tolerance": 0.02, "max_terms": 3000}})["points"]
+    assert point["stop_reason"] == "tolerance"
+    assert abs(point["values"][0][-1] - expected_value) <= point["errors"][0][-1] <= 0.02
+
+
+def test_ghz_state_that_the_circuit_prepares_and_tilts(run_job):
+    tilts = [{"pauli": f"Y{site}", "angle": 0.7} for site in BATH]
+    job = build_star_job("X", 0.4, GHZ_GATES + tilts)
+    assert_last_error_is_covered(run_job, job, compute_precession(0.4, math.sin(0.7)))
+
+
+def test_cat_state_that_rotations_create(run_job):
+    rotations = [{"pauli": f"X{site} Z{BATH_SIZE + 1}", "angle": 0.7} for site in BATH]
+    job = build_star_job("Y", 0.4, rotations)
+    assert_last_error_is_covered(run_job, job, compute_precession(0.4, math.sin(0.7)))
+
+
+def test_bath_whose_field_ends_the_correction_early(run_job):
+    job = build_star_job("Z", 0.3, [{"pauli": f"Z{site}", "angle": 0.7} for site in BATH], repeat=60)
+    assert_last_error_is_covered(run_job, job, math.cos(0.3))
+
+
+def test_weight_limit_in_a_tolerance_job(run_job):
+    job = build_star_job("Z", 0.4) | {"prepare": {"gates": GHZ_GATES}, "truncation": {"max_weight": 2}}
+    (point,) = run_job(job | {"accuracy": {"tolerance": 0.03}})["points"]
+    assert point["stop_reason"] == "no_improvement"
+    assert abs(point["values"][0][0] - math.cos(0.4)) <= point["errors"][0][0]
+
+
+def test_derivative_by_many_weak_bonds(run_job):
+    job = {
+        "qubits": 201,
+        "circuit": {
+            "gates": [{"pauli": f"Z0 Z{site}", "parameter": "angle", "scale": 0.005} for site in range(1, 201)]
+        },
+        "initial_states": ["+" + "0" * 200],
+        "observable": [{"pauli": "X0", "coefficient": 1}],
+        "parameters": [{"angle": 0.003}],
+        "gradient": True,
+    }
+    (point,) = run_job(job | {"accuracy": {"tolerance": 0.01}})["points"]
+    assert abs(point["gradients"][0]["angle"] + math.sin(0.003)) <= point["gradient_errors"][0]["angle"] <= 0.01
+
+
+def test_correction_is_exact_for_free_fermions_in_a_paired_state(run_job):
+    def format_string(first, last, site):
+        return " ".join([f"{first}{site}", *(f"Z{qubit}" for qubit in range(site + 1, site + 6)), f"{last}{site + 6}"])
+
+    gates = [{"pauli": format_string(*axes, site), "angle": 0.4} for site in (0, 1, 3) for axes in ("XY", "YX")]
+    model = {"type": "hubbard", "size": [2, 3], "interaction": 0, "time_step": 0.1, "steps": 6}
+    job = {
+        "model": model | {"occupations": {"up": [], "down": []}},
+        "prepare": {"gates": gates},
+        "observable": [{"pauli": format_string("X", "X", 1), "coefficient": 1}],
+        "truncation": {"cutoff": [0, 0.02]},
+    }
+    exact, point = run_job(job)["points"]
+    expected_corrections = np.subtract(exact["values"][0], point["values"][0])
+    assert np.abs(expected_corrections).max() > 0.01
+    assert np.allclose(point["corrections"][0], expected_corrections, atol=1e-3)
+
+
+@pytest.mark.parametrize(("max_terms", "stop_reason"), [(1e6, "tolerance"), (5000, "max_terms")])
+def test_tolerance_applies_to_the_derivatives_of_a_large_operator(run_job, max_terms, stop_reason):
+    hopping = {"parameter": "t", "scale": 10}
+    job = {
+        "model": {
+            "type": "hubbard",
+            "size": [1, 5],
+            "interaction": 4,
+            "time_step": 0.1,
+            "steps": 5,
+            "hopping": hopping,
+        },
+        "observable": {"quantity": "double_occupancy", "site": 2},
+        "parameters": [{"t": 0.1}],
+        "gradient": True,
+    }
+    result = run_job(job | {"accuracy": {"tolerance": 0.05, "max_terms": max_terms}})
+    (point,) = result["points"]
+    assert (point["stop_reason"], point["trusted_repetitions"]) == (stop_reason, [5])
+    assert (point["gradient_errors"][0]["t"] <= 0.05) == (stop_reason == "tolerance")
+    assert ("not for the derivatives" in result.get("warning", "")) == (stop_reason == "max_terms")
+
+
+def test_dropped_steps_return_when_the_operator_saturates(run_job):
+    # The idle spins make the number of all strings exceed max_terms, while the operator stays below 4^6 terms.
+    bonds = [[site, site + 1] for site in range(5)]
+    job = {
+        "model": {"type": "ising", "sites": 12, "bonds": bonds, "field": [1, 0, 0.5], "time_step": 0.2, "steps": 30},
+        "initial_states": ["0" * 12],
+        "observable": {"quantity": "spin", "site": 2},
+    }
+    expected_values = run_job(job | {"truncation": {"cutoff": 0}})["points"][0]["values"][0]
+    (point,) = run_job(job | {"accuracy": {"tolerance": 1e-4, "max_terms": 20000}})["points"]
+    assert (point["stop_reason"], point["trusted_repetitions"]) == ("tolerance", [30])
+    assert np.abs(np.subtract(point["values"][0], expected_values)).max() <= 1e-4
