@@ -3,7 +3,6 @@
 #include <algorithm>
 
 #include "job/result_writer.h"
-#include "logging/json_text.h"
 
 namespace paulimesh {
 
@@ -52,7 +51,7 @@ nlohmann::ordered_json build_result_document(const Job& job, const JobOutcome& o
   std::string text;
   write_result_document(job, {outcome.state, outcome.seconds, outcome.recovery_count}, load_run,
                         [&](std::string_view piece) { text += piece; });
-  return parse_ordered_json(text);
+  return nlohmann::ordered_json::parse(text);
 }
 
 }  // namespace paulimesh
