@@ -29,6 +29,10 @@ endif()
 install(TARGETS paulimesh)
 install(FILES packaging/systemd/paulimesh.service DESTINATION lib/systemd/system)
 install(DIRECTORY docs examples packaging/slurm DESTINATION share/doc/paulimesh PATTERN __pycache__ EXCLUDE)
+# The targets of the manual's links.
+install(FILES README.md CHANGELOG.md DESTINATION share/doc/paulimesh)
+install(DIRECTORY benchmarks journal scripts DESTINATION share/doc/paulimesh PATTERN __pycache__ EXCLUDE)
+install(DIRECTORY packaging/slurm DESTINATION share/doc/paulimesh/packaging)
 install(CODE "set(license_directory share/doc/paulimesh/licenses)")
 install(SCRIPT packaging/install_licenses.cmake)
 
