@@ -329,6 +329,7 @@ components:
         message: {type: string}
         layer: {type: integer}
         layer_count: {type: integer}
+        repeat: {type: integer, description: The repetitions of the circuit. `extend` raises it.}
         saved_layer: {type: [integer, "null"]}
         term_count: {type: integer}
         workers: {type: array, items: {type: string}}

@@ -19,6 +19,14 @@ def find_binary() -> str:
 
 def execute_binary() -> None:
     """Replace this process with the binary. `paulimesh plot` returns to this interpreter through PAULIMESH_PYTHON."""
-    os.environ["PAULIMESH_PYTHON"] = sys.executable
+    path = find_binary()
+    # The variable may name this command or a wrapper of it. That second start then selects the bundled binary.
+    if not os.environ.pop("PAULIMESH_BINARY", None) and not os.path.isabs(path):
+        sys.exit("paulimesh: this installation has no binary; set PAULIMESH_BINARY to one")
+    if not os.environ.get("PAULIMESH_PYTHON"):
+        os.environ["PAULIMESH_PYTHON"] = sys.executable
     signal.signal(signal.SIGPIPE, signal.SIG_DFL)  # Python ignores SIGPIPE, and exec would preserve that.
-    os.execv(find_binary(), ["paulimesh", *sys.argv[1:]])
+    try:
+        os.execvp(path, ["paulimesh", *sys.argv[1:]])
+    except OSError as error:
+        sys.exit(f"paulimesh: cannot start {path}: {error.strerror}; correct PAULIMESH_BINARY")

@@ -26,18 +26,18 @@ function createScale(ticks, start, end) {
 }
 
 // Returns the outline of the area within `errors` of `values`, as [repetition, value].
-function listBandVertices({values, errors}) {
-  const listEdge = (sign) => values.map((value, index) => [index + 1, value + sign * errors[index]]);
+function listBandVertices({values, errors, repetitions}) {
+  const listEdge = (sign) => values.map((value, index) => [repetitions[index], value + sign * errors[index]]);
   return errors ? [...listEdge(1), ...listEdge(-1).reverse()] : [];
 }
 
 // Returns the same for the sum of `errors` and `trotterErrors`, as far as the latter are known.
-function listTrotterVertices({values, errors, trotterErrors = []}) {
+function listTrotterVertices({values, errors, repetitions, trotterErrors = []}) {
   const sums = trotterErrors.map((error, index) => error + errors[index]);
-  return listBandVertices({values: values.slice(0, sums.length), errors: sums});
+  return listBandVertices({values: values.slice(0, sums.length), errors: sums, repetitions});
 }
 
-// Plots each of `series`, {label, values, errors, trotterErrors}, against the repetition, and shades the repetitions
+// Plots each of `series`, {label, repetitions, values, errors, trotterErrors}, against the repetition, and shades those
 // after `trustedCount`. The errors are optional. The legend shows the latest values.
 export function createChart(title, series, repetitionCount, formatValue, trustedCount = Infinity) {
   const listLimits = (line) => [...listBandVertices(line), ...listTrotterVertices(line)].map(([, value]) => value);
@@ -52,7 +52,7 @@ export function createChart(title, series, repetitionCount, formatValue, trusted
 
   const svg = createSvgElement("svg", {viewBox: `0 0 ${WIDTH} ${HEIGHT}`, role: "img", "aria-label": title});
   if (trustedCount < repetitionCount) {
-    const x = scaleX(trustedCount + 0.5);
+    const x = scaleX(Math.max(trustedCount + 0.5, 0));
     const height = HEIGHT - MARGIN.bottom - MARGIN.top;
     svg.append(createSvgElement("rect", {class: "untrusted", x, y: MARGIN.top, width: WIDTH - MARGIN.right - x, height}));
   }
@@ -69,7 +69,7 @@ export function createChart(title, series, repetitionCount, formatValue, trusted
   const legend = createElement("ul", {className: "legend"});
   series.forEach((line, index) => {
     const className = `series-${index}`;
-    const points = line.values.map((value, repetition) => [scaleX(repetition + 1), scaleY(value)]);
+    const points = line.values.map((value, valueIndex) => [scaleX(line.repetitions[valueIndex]), scaleY(value)]);
     const [cx, cy] = points.at(-1);
     for (const [vertices, bandClass] of [[listBandVertices(line), ""], [listTrotterVertices(line), " trotter-error"]]) {
       const band = vertices.map(([repetition, value]) => [scaleX(repetition), scaleY(value)]).join(" ");
@@ -79,7 +79,8 @@ export function createChart(title, series, repetitionCount, formatValue, trusted
         createSvgElement("polyline", {class: className, points: points.join(" ")}),
         createSvgElement("circle", {class: className, cx, cy, r: 3}));
     let errorText = line.errors ? ` ± ${line.errors.at(-1).toExponential(1)}` : "";
-    const describeEnd = ({length}) => length < repetitionCount ? ` at repetition ${length}` : "";
+    const describeEnd = ({length}) =>
+        line.repetitions[length - 1] < repetitionCount ? ` at repetition ${line.repetitions[length - 1]}` : "";
     errorText += describeEnd(line.values);
     if (line.trotterErrors?.length) {
       errorText += `, Trotter error ${line.trotterErrors.at(-1).toExponential(1)}${describeEnd(line.trotterErrors)}`;

@@ -18,18 +18,58 @@ function describePoint(point, points) {
 // The lists of a job with a tolerance end in null for the repetitions that were not computed.
 const selectComputed = (values) => values.filter((value) => value !== null);
 
-function renderCharts({points = [], tolerance, convergence}) {
+// Returns one point with the values of the consecutive `points` that are the output steps of one time series.
+function joinOutputSteps(points, outputRepetitions) {
+  const isStarted = (_, index) => points[index].steps.length > 0;
+  const startedPoints = points.filter(isStarted);
+  const repetitions = outputRepetitions.filter(isStarted);
+  const [first] = points;
+  const joinRows = (key) => first[key] && first.values.map((_, state) => startedPoints.map((point) => point[key][state][0]));
+  const countTrusted = (_, state) => {
+    const index = startedPoints.findIndex((point) => point.trusted_repetitions[state] === 0);
+    return index < 0 ? repetitions.at(-1) : repetitions[index] - 1;
+  };
+  return {
+    ...first,
+    // With several output steps, the last parameter is their time or repetition.
+    parameters: Object.fromEntries(Object.entries(first.parameters).slice(0, points.length > 1 ? -1 : undefined)),
+    values: joinRows("values"),
+    estimates: joinRows("estimates"),
+    errors: joinRows("errors"),
+    trusted_repetitions: first.trusted_repetitions?.map(countTrusted),
+    steps: startedPoints.map((point) => point.steps[0]),
+    repetitions,
+    repetitionCount: outputRepetitions.at(-1),
+  };
+}
+
+// Returns a point for each time series, with the `repetitions` of its steps and the job's `repetitionCount` so far.
+function listTimeSeries({points = [], output_repetitions: outputRepetitions}) {
+  if (!outputRepetitions) {
+    return points.map((point) =>
+        ({...point, repetitions: point.steps.map((_, index) => index + 1), repetitionCount: point.values[0].length}));
+  }
+  const {length} = outputRepetitions;
+  return Array.from({length: points.length / length}, (_, index) =>
+      joinOutputSteps(points.slice(index * length, (index + 1) * length), outputRepetitions));
+}
+
+function renderCharts(result) {
+  const {tolerance, convergence} = result;
+  const points = listTimeSeries(result);
   const valueSeries = [];
   const shownRuns = [];
   const startedPoints = points.filter((point) => point.steps.length > 0);
   // A band for each cutoff would hide the others.
   const finestCutoff = convergence ? startedPoints.reduce((least, point) => Math.min(least, point.cutoff), Infinity) : Infinity;
   for (const point of startedPoints.slice(0, MAX_SERIES_COUNT)) {
+    const {steps, repetitions, repetitionCount} = point;
     const parts = describePoint(point, points);
     const hasBand = point.errors && point.cutoff <= finestCutoff;
-    shownRuns.push({label: parts.join(", "), steps: point.steps, repetitionCount: point.values[0].length});
+    shownRuns.push({label: parts.join(", "), steps, repetitions, repetitionCount});
     (point.estimates ?? point.values).forEach((values, state) => valueSeries.push({
       label: [...parts, ...(point.values.length > 1 ? [`state ${state}`] : [])].join(", "),
+      repetitions,
       values: selectComputed(values),
       errors: hasBand ? selectComputed(point.errors[state]) : undefined,
       trotterErrors: selectComputed(point.trotter_errors?.[state] ?? []),
@@ -38,7 +78,7 @@ function renderCharts({points = [], tolerance, convergence}) {
   }
   const shownSeries = valueSeries.slice(0, MAX_SERIES_COUNT);
   const trustedCount = Math.min(...shownSeries.map((line) => line.trustedCount));
-  const listStepSeries = (getValue) => shownRuns.map(({label, steps}) => ({label, values: steps.map(getValue)}));
+  const listStepSeries = (getValue) => shownRuns.map((run) => ({...run, values: run.steps.map(getValue)}));
   const repetitionCount = Math.max(...shownRuns.map((run) => run.repetitionCount));
   updateChildren(document.getElementById("job-charts"), shownRuns.length === 0 ? [] : [
     createChart("Value", shownSeries, repetitionCount, formatNumber, trustedCount),
@@ -51,7 +91,7 @@ function renderCharts({points = [], tolerance, convergence}) {
   const notes = [];
   if (seriesCount === 0) notes.push("No repetition is complete.");
   if (seriesCount > MAX_SERIES_COUNT) notes.push(`The first ${MAX_SERIES_COUNT} of ${seriesCount} series are shown.`);
-  if (trustedCount < Infinity) notes.push(`The error is within ${tolerance} for ${trustedCount} repetitions.`);
+  if (trustedCount < Infinity) notes.push(`The error is within ${tolerance} for ${Math.max(trustedCount, 0)} repetitions.`);
   if (startedPoints.some((point) => !point.errors && point.steps.at(-1).retained_fraction < 1)) {
     notes.push("These values have no error estimate.");
   }

@@ -8,10 +8,11 @@ from typing import Any
 
 from paulimesh.command import Command, JobSource, format_options
 from paulimesh.errors import ClusterError, InvalidInputError, JobCancelledError, JobFailedError
-from paulimesh.job_handle import JobHandle, JobStatus, parse_status
+from paulimesh.job_handle import STATUS_TIMEOUT_SECONDS, JobHandle, JobStatus, parse_status
 from paulimesh.result import Result
 
 ACTIVE_STATES = ("queued", "running", "paused")
+RESULT_TIMEOUT_SECONDS = 20
 
 
 def format_tags(tags: Sequence[str]) -> list[str]:
@@ -40,6 +41,8 @@ class Cluster:
 
     def submit_job(self, job: JobSource, *, tags: Sequence[str] = ()) -> "ClusterJob":
         """Return once the job is durable. It then runs whether or not this process continues."""
+        if isinstance(job, str | os.PathLike) and os.path.isdir(os.path.expanduser(job)):
+            raise InvalidInputError(f"{os.fspath(job)} is a directory; submit each of its job files")
         command = Command(["submit", *self.command_options, *format_options(user=self.user), *format_tags(tags)], job)
         return self.get_job(json.loads(command.read_output(ClusterError))["id"])
 
@@ -78,9 +81,13 @@ class ClusterJob(JobHandle):
     def status(self) -> JobStatus:
         return parse_status(json.loads(self._start_command("status").read_output(ClusterError)))
 
-    def _get_displayed_status(self) -> JobStatus:
+    def _get_displayed_status(self, timeout: float) -> JobStatus:
+        command = self._start_command("status")
+        if command.wait_for_exit(timeout) is None:
+            command.kill_process()
+            return JobStatus("unknown", "no coordinator responds")
         try:
-            return self.status()
+            return parse_status(json.loads(command.read_output(ClusterError)))
         except ClusterError as error:  # The wait for the result outlasts an outage.
             return JobStatus("unknown", str(error))
 
@@ -88,6 +95,11 @@ class ClusterJob(JobHandle):
         command = self._start_command("result", "--wait")
         try:
             self._wait_for_command(command, timeout, progress)
+        except TimeoutError:
+            # `timeout` limits the wait for the job, not the transfer of a result that exists.
+            state = self._get_displayed_status(STATUS_TIMEOUT_SECONDS).state
+            if command.wait_for_exit(0 if state in (*ACTIVE_STATES, "unknown") else RESULT_TIMEOUT_SECONDS) is None:
+                raise
         except KeyboardInterrupt as interrupt:
             raise KeyboardInterrupt(f"job {self.id} continues on the cluster") from interrupt
         finally:
@@ -106,7 +118,7 @@ class ClusterJob(JobHandle):
             if type(error) is not ClusterError or self.status().state in ACTIVE_STATES:
                 raise
 
-    def resume(self, *, partition_capacity: int | None = None, from_start: bool = False) -> None:
+    def resume(self, *, partition_capacity: float | None = None, from_start: bool = False) -> None:
         """Continue a refused or paused job, optionally with another capacity or from layer 0."""
         options = format_options(partition_capacity=partition_capacity) + ["--from-start"] * from_start
         self._start_command("resume", *options).read_output(ClusterError)

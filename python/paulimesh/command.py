@@ -126,7 +126,10 @@ class Command:
         exit_code = self.wait_for_exit()
         if exit_code in (0, EXIT_REFUSED):
             self._output.seek(0)
-            return self._output.read()
+            output = self._output.read()
+            if exit_code == EXIT_REFUSED and not output:
+                raise errors.CapacityExceededError(self.get_message(), None)
+            return output
         message = self.get_message()
         if exit_code is not None and exit_code < 0:
             message = f"paulimesh was terminated by signal {-exit_code} ({signal.strsignal(-exit_code)})\n{message}"

@@ -21,9 +21,12 @@ class NonlinearParameterError(InvalidInputError):
 
 
 class CapacityExceededError(PaulimeshError):
-    """A growth step was refused. `result` holds the completed steps, and `result.error` the counts."""
+    """A growth step was refused. `result` holds the completed steps, and `result.error` the counts.
 
-    def __init__(self, message: str, result: Result) -> None:
+    `result` is None if the job could not be read within the memory limit.
+    """
+
+    def __init__(self, message: str, result: Result | None) -> None:
         super().__init__(message, result)
         self.result = result
 

@@ -56,7 +56,7 @@ def estimate(
     threads: int | None = None,
     memory: int | str | None = None,
     pilot_seconds: float | None = None,
-    pilot_terms: int | None = None,
+    pilot_terms: float | None = None,
 ) -> dict[str, Any]:
     """Return the output of `paulimesh estimate`: the job's predicted terms, memory and time on this machine."""
     options = format_options(threads=threads, memory=memory, pilot_seconds=pilot_seconds, pilot_terms=pilot_terms)

@@ -12,6 +12,7 @@ from paulimesh.command import Command
 from paulimesh.result import Result
 
 PROGRESS_INTERVAL_SECONDS = 0.5
+STATUS_TIMEOUT_SECONDS = 5
 
 
 @dataclass(frozen=True)
@@ -58,7 +59,7 @@ class JobHandle(ABC):
     def cancel(self) -> None:
         """Stop the job. This has no effect on a job that has ended."""
 
-    def _get_displayed_status(self) -> JobStatus:
+    def _get_displayed_status(self, timeout: float) -> JobStatus:
         return self.status()
 
     def _wait_for_command(self, command: Command, timeout: float | None, progress: bool | None) -> None:
@@ -71,7 +72,7 @@ class JobHandle(ABC):
                     raise TimeoutError(f"the job has not ended after timeout={timeout} seconds")
                 if not shows_progress:
                     continue
-                status = self._get_displayed_status()
+                status = self._get_displayed_status(min(deadline - time.monotonic(), STATUS_TIMEOUT_SECONDS))
                 if bar is None:
                     from tqdm import tqdm
 

@@ -1,6 +1,7 @@
 """The `paulimesh plot` command, which the binary delegates to this module."""
 
 import argparse
+import os
 import sys
 
 from paulimesh.command import EXIT_INVALID_INPUT, MESSAGE_PREFIX
@@ -30,10 +31,22 @@ def parse_arguments() -> argparse.Namespace:
     return parser.parse_args()
 
 
-def write_plot(arguments: argparse.Namespace) -> None:
-    import matplotlib
-
+def import_matplotlib() -> None:
+    """Import it without the current directory's `matplotlibrc`, in which it would evaluate Python expressions."""
+    directory_descriptor = os.open(".", os.O_PATH)
+    os.chdir("/")
+    try:
+        import matplotlib
+    finally:
+        os.fchdir(directory_descriptor)
+        os.close(directory_descriptor)
     matplotlib.use("agg")
+
+
+def write_plot(arguments: argparse.Namespace) -> None:
+    import_matplotlib()
+    from matplotlib import pyplot
+
     from paulimesh import plots
 
     if arguments.result == "-":
@@ -50,7 +63,10 @@ def write_plot(arguments: argparse.Namespace) -> None:
         "convergence": lambda: plots.plot_convergence(result, table_index=arguments.table),
     }
     plot_functions[arguments.kind]()  # type: ignore[no-untyped-call]
-    matplotlib.pyplot.gcf().savefig(arguments.output, dpi=130)
+    # Matplotlib would append ".png" to such a path, and replace that file.
+    if not os.path.splitext(arguments.output)[1][1:]:
+        raise ValueError(f"--output: expected a file name that ends in .png, .svg or .pdf, got {arguments.output!r}")
+    pyplot.gcf().savefig(arguments.output, dpi=130)
 
 
 def main() -> None:

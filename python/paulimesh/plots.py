@@ -196,7 +196,10 @@ def plot_convergence(result: Result, axes: Axes | None = None, *, table_index: i
     ]
     axes.set_title("\n".join(filter(None, title_lines)), fontsize="medium")
     if len(table.spread) > 0:
-        draw_table(table, axes)
+        from paulimesh.result_tables import list_step_labels
+
+        point_index = result.document["convergence"][table_index]["points"][0]
+        draw_table(table, list_step_labels(result)["repetition"][point_index], axes)
     return axes
 
 
@@ -324,7 +327,7 @@ def plot_step_field(result: Result, axes: Axes | None, field_name: str) -> Axes:
     return axes
 
 
-def draw_table(table: ConvergenceTable, axes: Axes) -> None:
+def draw_table(table: ConvergenceTable, repetitions: Sequence[int], axes: Axes) -> None:
     """Draw evenly spaced rows, and the two rows between which the agreement ends."""
     repetition_count = len(table.spread)
     spaced_rows = np.linspace(0, repetition_count - 1, MAX_TABLE_ROW_COUNT).round().astype(int).tolist()
@@ -335,7 +338,7 @@ def draw_table(table: ConvergenceTable, axes: Axes) -> None:
     header.append(f"Norm at {format_cutoff(table.points[finest_index])}")
     cells = [
         [
-            str(row + 1),
+            str(repetitions[row]),
             *(f"{value:#.6g}" for value in table.values[row]),
             f"{table.spread[row]:.1e}",
             f"{table.retained_fractions[row, finest_index]:.6f}",

@@ -94,6 +94,7 @@ class Result:
         self.arithmetic_version: int | None = document.get("arithmetic_version")
         self.recomputed_from_arithmetic_version: int | None = document.get("recomputed_from_arithmetic_version")
         self.id: str | None = document.get("id")
+        self.output_repetitions: list[int] | None = document.get("output_repetitions")
         self.time_step: float | None = document.get("time_step")
         self.model: dict[str, Any] | None = document.get("model")
         self.tolerance: float | None = document.get("tolerance")

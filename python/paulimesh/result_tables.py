@@ -72,6 +72,8 @@ def list_step_labels(result: Result) -> dict[str, Any]:
         steps = np.array(model.get("output_steps", [model["steps"]]), dtype=np.int64)
         repetitions = np.resize(steps, (len(points), 1))
         labels["time"] = np.resize(round_times(steps * model["time_step"]), (len(points), 1))
+    elif result.output_repetitions is not None:
+        repetitions = np.resize(np.array(result.output_repetitions, dtype=np.int64), (len(points), 1))
     elif has_circuit_output_steps(result):
         repetitions = np.array([[int(point.parameters["repetition"])] for point in points])
     labels["repetition"] = repetitions
@@ -79,7 +81,12 @@ def list_step_labels(result: Result) -> dict[str, Any]:
 
 
 def has_circuit_output_steps(result: Result) -> bool:
-    """Return whether the last parameter is "repetition", and cycles through ascending integers."""
+    """Return whether the last parameter is "repetition", and cycles through ascending integers.
+
+    This concerns only the documents of releases before 0.4.0, which lack "output_repetitions".
+    """
+    if result.engine_version is not None and not result.engine_version.startswith(("0.1.", "0.2.", "0.3.")):
+        return False
     points = result.points
     if list(points[0].parameters)[-1:] != ["repetition"] or result.values.shape[2] > 1 or list_gradients(result):
         return False

@@ -141,6 +141,25 @@ def test_unknown_token(write_cluster_file):
         paulimesh.run(build_rotation_job(), write_cluster_file("unknown-token.json", token="unknown"))
 
 
+def test_zero_timeout_gives_the_result_of_an_ended_job(cluster_path):
+    handle = paulimesh.submit(build_rotation_job(), cluster_path)
+    assert handle.result().document["points"] == handle.result(timeout=0).document["points"]
+
+
+def test_directory_is_no_job(cluster_path, tmp_path):
+    with pytest.raises(paulimesh.InvalidInputError, match="is a directory"):
+        paulimesh.submit(tmp_path, cluster_path)
+
+
+def test_wait_outlasts_an_outage_at_its_start(write_cluster_file):
+    with socket.socket() as reserved_socket:
+        reserved_socket.bind(("127.0.0.1", 0))
+        url = f"https://127.0.0.1:{reserved_socket.getsockname()[1]}"
+        cluster = paulimesh.Cluster(write_cluster_file("outage.json", coordinators=[url]), timeout=0)
+        with pytest.raises(TimeoutError):
+            cluster.get_job("0123abcd").result(timeout=1)
+
+
 def test_unreachable_cluster(write_cluster_file):
     with socket.socket() as reserved_socket:  # Bound but not listening, so connections are refused.
         reserved_socket.bind(("127.0.0.1", 0))

@@ -143,6 +143,19 @@ def test_missed_tolerance_and_trotter_error_are_shown(page, config, cluster_path
     expect(page.locator("svg[aria-label='Value'] :is(.trotter-error, .untrusted)")).to_have_count(2)
 
 
+def test_output_steps_are_one_series_at_their_repetitions(page, config, cluster_path):
+    job = build_ising_job(repeat=20, cutoff=[1e-2, 1e-3], name="output steps")
+    job["circuit"]["output_steps"] = [0, 2, 8]
+    handle = paulimesh.submit(job, cluster_path)
+    handle.result()
+    page.goto(f"/#{handle.id}")
+    sign_in(page, config["token"])
+    lines = page.locator("svg[aria-label='Value'] polyline")
+    expect(lines).to_have_count(2)
+    first, second, third = (float(vertex.split(",")[0]) for vertex in lines.first.get_attribute("points").split())
+    assert (second - first) / (third - first) == pytest.approx(2 / 8)
+
+
 def test_search_and_cancel(page, config, cluster_path):
     cluster = paulimesh.Cluster(cluster_path)
     handle = cluster.submit_job(build_long_job(name="long scan"), tags=["mistake"])

@@ -63,7 +63,8 @@ void RequestArguments::add_json_body(const std::string& body, const std::vector<
     if (value.is_structured())
       throw InvalidInput(fmt::format("{}: expected a single value, got an {}", name, value.type_name()));
     is_json_string_[name] = value.is_string();
-    if (!value.is_null()) add_value(name, value.is_string() ? value.get<std::string>() : value.dump(), known_names);
+    if (value.is_null() && std::ranges::count(known_names, name) != 0) continue;
+    add_value(name, value.is_string() ? value.get<std::string>() : value.dump(), known_names);
   }
 }
 

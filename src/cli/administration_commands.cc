@@ -9,6 +9,7 @@
 #include "cli/cluster_tables.h"
 #include "cli/commands.h"
 #include "cli/output.h"
+#include "client/drain_check.h"
 #include "launcher/files.h"
 #include "launcher/managed_process.h"
 
@@ -30,13 +31,37 @@ struct TokenArguments {
   std::filesystem::path output_directory;
 };
 
-void wait_until_drained(ClusterClient& client, const std::string& name) {
+// Returns the entry of `entries` whose field `key` is `value`, or null.
+Json find_entry(const Json& entries, const char* key, const std::string& value) {
+  const auto entry = std::ranges::find_if(entries, [&](const Json& candidate) { return candidate.at(key) == value; });
+  return entry == entries.end() ? Json() : *entry;
+}
+
+// Outlasts outages of the coordinators. A worker may be down for `timeout_seconds`.
+void wait_until_drained(ClusterClient& client, const std::string& name, double timeout_seconds) {
+  // A new leader lists every worker as down until it has registered again.
+  constexpr double kRegistrationSeconds = 10;
+  const std::chrono::duration<double> max_down_duration(std::max(timeout_seconds, kRegistrationSeconds));
+  auto down_since = std::chrono::steady_clock::now();
+  Json leader;
   while (true) {
-    const Json workers = client.call_route("GET", "/v1/cluster").at("workers");
-    const auto worker = std::ranges::find_if(workers, [&](const Json& entry) { return entry.at("name") == name; });
-    const std::string state = worker == workers.end() ? "unknown" : worker->at("state");
+    Json cluster;
+    try {
+      cluster = client.call_route("GET", "/v1/cluster");
+    } catch (const ApiError& error) {
+      wait_after_error(error);
+      leader = nullptr;
+      continue;
+    }
+    const Json worker = find_entry(cluster.at("workers"), "name", name);
+    const std::string state = worker.is_null() ? "unknown" : worker.at("state");
     if (state == "drained") return;
-    if (state != "draining") throw ApiError("conflict", fmt::format("worker {} is {}, not draining", name, state));
+    check_drain_is_possible(cluster.at("workers"), {name});
+    const auto now = std::chrono::steady_clock::now();
+    if (std::exchange(leader, cluster.at("leader")) != cluster.at("leader") || state != "down") down_since = now;
+    if (state == "down" ? now - down_since > max_down_duration : state != "draining") {
+      throw ApiError("conflict", fmt::format("worker {} is {}, not draining", name, state));
+    }
     std::this_thread::sleep_for(std::chrono::milliseconds(200));
   }
 }
@@ -50,20 +75,31 @@ void register_worker_commands(CLI::App& app) {
 
   auto arguments = std::make_shared<WorkerArguments>();
   const auto add_worker_command = [&](const std::string& name, const std::string& description,
-                                      const std::string& method, const std::string& suffix) -> CLI::App& {
-    CLI::App& command =
-        add_client_command(app, name, description, name + " worker-2", [=](ClusterClient& client, const auto&) {
-          client.call_route(method, arguments->get_path() + suffix);
-          if (arguments->waits) wait_until_drained(client, arguments->name);
-          return ExitCode::kSuccess;
-        });
+                                      const std::function<void(ClusterClient&, double)>& action) -> CLI::App& {
+    CLI::App& command = add_client_command(app, name, description, name + " worker-2",
+                                           [action](ClusterClient& client, const ClientArguments& common) {
+                                             action(client, common.timeout_seconds);
+                                             return ExitCode::kSuccess;
+                                           });
     command.add_option("WORKER", arguments->name, "Worker name")->required();
     return command;
   };
-  add_worker_command("drain", "Move the jobs and files of a worker to the others", "POST", "/drain")
+  const auto drain_worker = [arguments](ClusterClient& client, double timeout_seconds) {
+    if (arguments->waits)
+      check_drain_is_possible(client.call_route("GET", "/v1/cluster").at("workers"), {arguments->name});
+    client.call_route("POST", arguments->get_path() + "/drain");
+    if (arguments->waits) wait_until_drained(client, arguments->name, timeout_seconds);
+  };
+  add_worker_command("drain", "Move the jobs and files of a worker to the others", drain_worker)
       .add_flag("--wait", arguments->waits, "Return when the worker is safe to stop");
-  add_worker_command("undrain", "Return a drained worker to service", "POST", "/undrain");
-  add_worker_command("forget", "Remove a stopped worker from the cluster's list", "DELETE", "");
+  add_worker_command("undrain", "Return a drained worker to service", [arguments](ClusterClient& client, double) {
+    client.call_route("POST", arguments->get_path() + "/undrain");
+  });
+  add_worker_command(
+      "forget", "Remove a stopped worker from the cluster's list", [arguments](ClusterClient& client, double) {
+        const Json workers = client.call_route("GET", "/v1/cluster").at("workers");
+        client.delete_resource(arguments->get_path(), !find_entry(workers, "name", arguments->name).is_null());
+      });
 }
 
 void write_user_config(const ClusterConfig& administrator_config, const std::string& token,
@@ -73,7 +109,9 @@ void write_user_config(const ClusterConfig& administrator_config, const std::str
   config.token = token;
   if (!administrator_config.tls.ca_file.empty()) {
     config.tls.ca_file = "ca.pem";
-    write_private_file(directory / config.tls.ca_file, read_text_file(administrator_config.tls.ca_file));
+    if (!std::filesystem::exists(directory / config.tls.ca_file)) {
+      write_private_file(directory / config.tls.ca_file, read_text_file(administrator_config.tls.ca_file));
+    }
   }
   write_private_file(directory / "cluster.json", serialize_cluster_config(config).dump(2) + "\n");
 }
@@ -82,6 +120,11 @@ ExitCode issue_token(ClusterClient& client, const ClientArguments& common, const
   const std::filesystem::path& directory = arguments.output_directory;
   if (!directory.empty() && std::filesystem::exists(directory / "cluster.json")) {
     throw InvalidInput(fmt::format("--output: {} already contains a cluster.json", directory.string()));
+  }
+  if (const std::filesystem::path ca_file = common.read_config().tls.ca_file;
+      !directory.empty() && !ca_file.empty() && std::filesystem::exists(directory / "ca.pem") &&
+      read_text_file(directory / "ca.pem") != read_text_file(ca_file)) {
+    throw InvalidInput(fmt::format("--output: {} already contains another ca.pem", directory.string()));
   }
   const std::string body = Json{{"user", arguments.user}}.dump(-1, ' ', false, Json::error_handler_t::replace);
   const Json response = client.call_route("POST", "/v1/tokens", body);
@@ -115,7 +158,9 @@ void register_token_commands(CLI::App& app) {
 
   add_client_command(group, "revoke", "Revoke a token", "token revoke 5d1c09b7",
                      [arguments](ClusterClient& client, const ClientArguments&) {
-                       client.call_route("DELETE", "/v1/tokens/" + encode_url_component(arguments->token_id));
+                       const Json tokens = client.call_route("GET", "/v1/tokens").at("tokens");
+                       client.delete_resource("/v1/tokens/" + encode_url_component(arguments->token_id),
+                                              !find_entry(tokens, "id", arguments->token_id).is_null());
                        return ExitCode::kSuccess;
                      })
       .add_option("ID", arguments->token_id, "Token id, from `token list`")

@@ -6,8 +6,8 @@
 #include <fmt/format.h>
 #include <nlohmann/json.hpp>
 
-#include "cli/byte_size.h"
 #include "cli/output.h"
+#include "job/byte_size.h"
 
 namespace paulimesh {
 namespace {

@@ -1,7 +1,7 @@
 #include "cli/command.h"
 
 #include "circuit/model/job.h"
-#include "cli/byte_size.h"
+#include "job/byte_size.h"
 
 namespace paulimesh {
 

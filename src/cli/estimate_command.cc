@@ -4,11 +4,11 @@
 
 #include <fmt/format.h>
 
-#include "cli/byte_size.h"
 #include "cli/commands.h"
 #include "cli/local_job.h"
 #include "cli/output.h"
 #include "forecast/estimator.h"
+#include "job/byte_size.h"
 #include "job/system_resources.h"
 
 namespace paulimesh {

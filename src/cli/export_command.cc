@@ -81,6 +81,10 @@ ExitCode write_operator(const ExportArguments& arguments, const OperatorWriter::
 
 ExitCode export_operator(const ExportArguments& arguments) {
   if (arguments.output_path.empty()) return write_operator(arguments, print_text);
+  if (std::error_code error; std::filesystem::is_regular_file(arguments.output_path, error) &&
+                             std::filesystem::equivalent(arguments.local.job_path, arguments.output_path, error)) {
+    throw InvalidInput(fmt::format("--output: {} is the job file", arguments.output_path));
+  }
   OutputFile file(arguments.output_path);
   bool has_output = false;
   const ExitCode exit_code = write_operator(arguments, [&](std::string_view text) {

@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "cli/batch_job.h"
 #include "cli/client_command.h"
 #include "cli/cluster_tables.h"
 #include "cli/commands.h"
@@ -37,6 +38,23 @@ CLI::Option* add_body_option(CLI::App& command, const std::string& name, const s
       name, [body, key](int64_t value) { (*body)[key] = value; }, description);
 }
 
+// A job that cannot be deleted does not keep the others. Throws the errors after all have been tried.
+void delete_jobs(ClusterClient& client, const std::vector<std::string>& job_ids) {
+  std::string error_code;
+  std::vector<std::string> messages;
+  for (const std::string& job_id : job_ids) {
+    try {
+      client.call_route("GET", format_job_path(job_id));
+      client.delete_resource(format_job_path(job_id), true);
+    } catch (const ApiError& error) {
+      if (error_code.empty()) error_code = error.code;
+      messages.emplace_back(error.what());
+      if (!is_job_error(error)) break;
+    }
+  }
+  if (!messages.empty()) throw ApiError(error_code, fmt::format("{}", fmt::join(messages, "\n")));
+}
+
 void register_change_commands(CLI::App& app) {
   add_status_command(app, "cancel", "Cancel a cluster job", "");
 
@@ -59,7 +77,7 @@ void register_change_commands(CLI::App& app) {
   auto job_ids = std::make_shared<std::vector<std::string>>();
   add_client_command(app, "delete", "Delete ended jobs with their results and files", "delete 6b3e1c0a9f42d7",
                      [job_ids](ClusterClient& client, const ClientArguments&) {
-                       for (const std::string& job_id : *job_ids) client.call_route("DELETE", format_job_path(job_id));
+                       delete_jobs(client, *job_ids);
                        return ExitCode::kSuccess;
                      })
       .add_option("ID", *job_ids, "Job ids")

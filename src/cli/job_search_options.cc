@@ -31,7 +31,7 @@ double parse_date_time(const std::string& option_name, const std::string& text) 
       fraction = std::strtod(rest, &end);
       rest = end;
     }
-    const bool has_offset = *rest != '\0' && !time_format.empty();
+    const bool has_offset = *rest != '\0';
     if (has_offset) rest = strptime(rest, "%z", &fields);
     if (rest == nullptr || *rest != '\0') continue;
     const int day = fields.tm_mday;

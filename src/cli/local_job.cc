@@ -23,19 +23,23 @@ ProgressStyle LocalArguments::get_progress_style() const {
   return is_quiet ? ProgressStyle::kNone : ProgressStyle::kText;
 }
 
-Job LocalArguments::read_job(const ParseOptions& options) const {
+void LocalArguments::read_within_memory(const std::function<void()>& read_input) const {
   const uint64_t process_bytes = memory_bytes != 0 ? memory_bytes : get_default_memory_bytes();
   limit_resident_memory(std::max(process_bytes + kUntrackedBytes, kMinReadingBytes),
                         thread_count != 0 ? thread_count : get_default_thread_count());
   MemoryBudget budget(std::max(process_bytes, kMinReadingBytes));
   Reservation reservation(budget);
-  Job job;
   try {
-    run_with_heap_meter(reservation, [&] { job = read_job_file(job_path, options); });
+    run_with_heap_meter(reservation, read_input);
   } catch (const HeapLimitExceeded& error) {
     throw LimitExceeded(fmt::format("the job cannot be read within --memory: {}", error.what()), error.required,
                         error.limit);
   }
+}
+
+Job LocalArguments::read_job(const ParseOptions& options) const {
+  Job job;
+  read_within_memory([&] { job = read_job_file(job_path, options); });
   return job;
 }
 
@@ -57,13 +61,17 @@ LocalOptions LocalArguments::make_local_options(ProgressPrinter& printer) const 
   return options;
 }
 
+void add_memory_option(CLI::App& command, LocalArguments& arguments) {
+  add_size_option(command, "--memory", arguments.memory_bytes,
+                  "Memory limit, such as 4GiB; default: 80% of the cgroup's or machine's memory");
+}
+
 CLI::Option* add_local_arguments(CLI::App& command, LocalArguments& arguments) {
   CLI::Option* job_option =
       command.add_option("JOB", arguments.job_path, "Job file, or - for standard input")->required();
   command.add_option("--threads", arguments.thread_count, "Thread count; default: the processors available")
       ->check(CLI::Range(1U, kMaxThreadCount).description(""));
-  add_size_option(command, "--memory", arguments.memory_bytes,
-                  "Memory limit, such as 4GiB; default: 80% of the cgroup's or machine's memory");
+  add_memory_option(command, arguments);
   command.add_flag("--quiet", arguments.is_quiet, "Write no progress to standard error");
   command.add_flag("--progress-json", arguments.has_json_progress, "Write progress to standard error as JSON lines");
   return job_option;

@@ -21,12 +21,15 @@ struct LocalArguments {
   bool has_json_progress = false;
 
   [[nodiscard]] ProgressStyle get_progress_style() const;
-  // Limits the process's resident memory, and reads the job within that limit. Throws InvalidInput or LimitExceeded.
+  // Limits the process's resident memory, and calls `read_input` within that limit. Throws LimitExceeded.
+  void read_within_memory(const std::function<void()>& read_input) const;
+  // Reads the job in that way. Throws InvalidInput or LimitExceeded.
   [[nodiscard]] Job read_job(const ParseOptions& options = {}) const;
   // Applies the defaults and sends progress to `printer`. The engine's memory excludes what the process already uses.
   [[nodiscard]] LocalOptions make_local_options(ProgressPrinter& printer) const;
 };
 
+void add_memory_option(CLI::App& command, LocalArguments& arguments);
 // Returns the positional option JOB, which is required.
 CLI::Option* add_local_arguments(CLI::App& command, LocalArguments& arguments);
 

@@ -1,8 +1,10 @@
 #include <cstdlib>
 #include <exception>
 #include <iostream>
+#include <sstream>
 
 #include "circuit/model/job.h"
+#include "cli/argument_parsing.h"
 #include "cli/commands.h"
 #include "cli/output.h"
 #include "engine/support/address_space.h"
@@ -26,6 +28,22 @@ void register_commands(CLI::App& app) {
   register_cluster_commands(app);
 }
 
+ExitCode run_subcommand(CLI::App& app, const std::vector<std::string>& arguments) {
+  try {
+    parse_arguments(app, arguments);
+    if (!app.get_subcommands().empty()) return ExitCode::kSuccess;
+    std::cerr << app.help();
+    return ExitCode::kInvalidInput;
+  } catch (const CLI::RuntimeError& error) {
+    return static_cast<ExitCode>(error.get_exit_code());
+  } catch (const CLI::ParseError& error) {
+    std::ostringstream output;
+    if (app.exit(error, output) != 0) return ExitCode::kInvalidInput;
+    print_text(output.str());
+    return ExitCode::kSuccess;
+  }
+}
+
 ExitCode run_command_line(int argument_count, char** arguments) {
   CLI::App app("Computes quantum expectation values by Pauli propagation, on this machine or on a cluster.",
                "paulimesh");
@@ -37,14 +55,7 @@ ExitCode run_command_line(int argument_count, char** arguments) {
       "Run `paulimesh SUBCOMMAND --help` for the options of a subcommand.\n"
       "Exit codes: 0 success, 1 failure, 2 invalid input, 3 refused for capacity.");
   try {
-    app.parse(argument_count, arguments);
-    if (!app.get_subcommands().empty()) return ExitCode::kSuccess;
-    std::cerr << app.help();
-    return ExitCode::kInvalidInput;
-  } catch (const CLI::RuntimeError& error) {
-    return static_cast<ExitCode>(error.get_exit_code());
-  } catch (const CLI::ParseError& error) {
-    return app.exit(error) == 0 ? ExitCode::kSuccess : ExitCode::kInvalidInput;
+    return run_subcommand(app, {arguments + std::min(argument_count, 1), arguments + argument_count});
   } catch (const InvalidInput& error) {
     print_error(error.what());
     return ExitCode::kInvalidInput;

@@ -6,7 +6,8 @@
 namespace paulimesh {
 
 // A file that the user named. Its previous contents stay until commit_contents replaces them atomically and durably.
-// A device or pipe is written directly. Methods throw std::system_error.
+// A device, a pipe or an open descriptor, such as /dev/stdout, is written directly.
+// Methods throw std::system_error.
 class OutputFile {
  public:
   explicit OutputFile(const std::filesystem::path& path);
@@ -15,6 +16,8 @@ class OutputFile {
   OutputFile& operator=(const OutputFile&) = delete;
 
   void append_text(std::string_view text);
+  // Does the slow part of commit_contents in advance.
+  void sync_contents();
   void commit_contents();
 
  private:

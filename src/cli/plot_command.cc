@@ -11,6 +11,7 @@ namespace {
 
 constexpr const char* kPlotScript = R"(
 import sys
+sys.path[:] = filter(None, sys.path)  # -c adds the current directory, whose files must not be imported.
 try:
     from paulimesh.plot_command import main
 except ImportError as error:
@@ -22,7 +23,8 @@ main()
 // Replaces this process with the Python package's plot command.
 [[noreturn]] void execute_plot_module(const std::vector<std::string>& plot_arguments) {
   const char* interpreter = std::getenv("PAULIMESH_PYTHON");
-  std::vector<std::string> arguments = {interpreter != nullptr ? interpreter : "python3", "-c", kPlotScript};
+  std::vector<std::string> arguments = {interpreter != nullptr && *interpreter != '\0' ? interpreter : "python3", "-c",
+                                        kPlotScript};
   arguments.insert(arguments.end(), plot_arguments.begin(), plot_arguments.end());
   std::vector<char*> pointers(arguments.size() + 1);
   for (size_t index = 0; index < arguments.size(); ++index) pointers[index] = arguments[index].data();

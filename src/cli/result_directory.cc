@@ -1,6 +1,9 @@
 #include "cli/result_directory.h"
 
-#include <set>
+#include <fcntl.h>
+#include <sys/file.h>
+#include <unistd.h>
+
 #include <thread>
 
 #include <fmt/format.h>
@@ -19,108 +22,172 @@ namespace {
 using Json = ClusterClient::Json;
 
 constexpr std::chrono::milliseconds kPollInterval{500};
+constexpr size_t kDigestLength = 64;
+
+// Makes the check and the replacement of a result atomic among commands, if the file system has locks.
+class DirectoryLock {
+ public:
+  explicit DirectoryLock(const std::filesystem::path& path) : descriptor_(open(path.c_str(), O_RDONLY | O_CLOEXEC)) {
+    if (descriptor_ >= 0) flock(descriptor_, LOCK_EX);
+  }
+  ~DirectoryLock() {
+    if (descriptor_ >= 0) close(descriptor_);
+  }
+  DirectoryLock(const DirectoryLock&) = delete;
+  DirectoryLock& operator=(const DirectoryLock&) = delete;
+
+ private:
+  int descriptor_;
+};
+
+// Returns no value if nothing is at `path`, and no text if it is not a regular file.
+std::optional<std::string> read_existing_file(const std::filesystem::path& path) {
+  if (!std::filesystem::exists(path)) return std::nullopt;
+  return std::filesystem::is_regular_file(path) ? read_text_file(path) : "";
+}
+
+bool is_written_result(const Json& document) {
+  const auto has_string = [&](const char* key) { return document.contains(key) && document[key].is_string(); };
+  return has_string("id") && has_string("state") && has_string("request_id") && document.contains("points") &&
+         document["request_id"].get_ref<const std::string&>().size() == kDigestLength;
+}
+
+std::string compute_path_digest(const BatchJob& job) {
+  std::error_code error;
+  return compute_sha256(std::filesystem::canonical(job.get_path(), error).native());
+}
+
+bool is_file_unchanged(const BatchJob& job) {
+  try {
+    return std::filesystem::is_regular_file(job.get_path()) &&
+           BatchJob(job.get_path()).get_text_digest() == job.get_text_digest();
+  } catch (const InvalidInput&) {
+    return false;
+  }
+}
 
 }  // namespace
 
-ResultDirectory::ResultDirectory(const std::filesystem::path& path, const std::vector<std::string>& job_files)
-    : path_(path) {
+ResultDirectory::ResultDirectory(std::filesystem::path path, std::string batch_id, const std::vector<BatchJob>& jobs)
+    : path_(std::move(path)), batch_id_(std::move(batch_id)) {
   std::set<std::filesystem::path> result_paths;
-  for (const std::string& job_file : job_files) {
-    if (job_file == "-") throw InvalidInput("--output-directory: a job from standard input has no file name");
-    const std::filesystem::path result_path = get_result_path(job_file);
+  for (const BatchJob& job : jobs) {
+    if (job.get_path() == "-") throw InvalidInput("--output-directory: a job from standard input has no file name");
+    const std::filesystem::path result_path = get_result_path(job);
     if (!result_paths.insert(result_path).second) {
       throw InvalidInput(fmt::format("--output-directory: two job files would write {}", result_path.string()));
     }
-    if (!std::filesystem::exists(result_path)) continue;
-    const Json result = parse_ordered_json(read_text_file(result_path));
-    if (!result.contains("request_id")) {
+    const std::optional<std::string> text = read_existing_file(result_path);
+    if (!text) continue;
+    const Json result = parse_ordered_json(*text);
+    if (!is_written_result(result)) {
       throw InvalidInput(fmt::format("--output-directory: {} exists, and is not a result that this option wrote",
                                      result_path.string()));
     }
-    if (result.value("state", "") == "succeeded") succeeded_request_ids_[result_path] = result.at("request_id");
+    initial_digests_[job.get_path()] = compute_sha256(*text);
+    if (is_final_result(result, job)) succeeded_paths_.insert(job.get_path());
   }
   create_synced_directory(path_);
   const OutputFile write_check(path_ / ".write-check");
 }
 
-std::filesystem::path ResultDirectory::get_result_path(const std::string& job_file) const {
-  return path_ / std::filesystem::path(job_file).filename();
+std::filesystem::path ResultDirectory::get_result_path(const BatchJob& job) const {
+  return path_ / std::filesystem::path(job.get_path()).filename();
 }
 
-std::string ResultDirectory::make_request_id(const std::string& batch_id, const std::string& job_file,
-                                             std::string_view text) {
-  const std::string name = std::filesystem::path(job_file).filename();
-  return compute_sha256(fmt::format("{}/{}/{}", batch_id, name, compute_sha256(text)));
+std::string ResultDirectory::make_request_id(const BatchJob& job) const {
+  const std::string name = std::filesystem::path(job.get_path()).filename();
+  return compute_sha256(fmt::format("{}/{}/{}", batch_id_, name, job.get_text_digest()));
 }
 
-bool ResultDirectory::has_succeeded(const std::string& job_file, const std::string& request_id) const {
-  const auto entry = succeeded_request_ids_.find(get_result_path(job_file));
-  return entry != succeeded_request_ids_.end() && entry->second == request_id;
+bool ResultDirectory::is_final_result(const Json& result, const BatchJob& job) const {
+  return result["state"] == "succeeded" && result["request_id"] == make_request_id(job) && job.has_same_repeat(result);
 }
 
-void ResultDirectory::add_job(const std::string& job_id, const std::string& job_file, const std::string& request_id) {
-  pending_jobs_.emplace(job_id, PendingJob{pending_jobs_.size(), job_file, request_id});
+bool ResultDirectory::write_result(const BatchJob& job, const Json& document) const {
+  const std::filesystem::path result_path = get_result_path(job);
+  if (std::filesystem::exists(result_path) && !std::filesystem::is_regular_file(result_path)) return false;
+  OutputFile file(result_path);
+  file.append_text(document.dump() + '\n');
+  file.sync_contents();
+  const DirectoryLock lock(path_);
+  const std::optional<std::string> text = read_existing_file(result_path);
+  const auto initial_digest = initial_digests_.find(job.get_path());
+  if (text && (initial_digest == initial_digests_.end() || initial_digest->second != compute_sha256(*text))) {
+    const Json existing = parse_ordered_json(*text);
+    if (!is_written_result(existing)) return false;
+    if (is_final_result(existing, job)) return true;
+    if (existing["request_id"] == document["request_id"] && existing["state"] == document["state"]) return true;
+    // Another command has written it. It is outdated if it is for the same job file, which now has this job's text.
+    if (existing.value("job_path_digest", Json()) != document["job_path_digest"] || !is_file_unchanged(job)) {
+      return false;
+    }
+  }
+  file.commit_contents();
+  return true;
 }
 
-std::optional<ExitCode> ResultDirectory::store_result(ClusterClient& client, const std::string& job_id,
-                                                      bool is_quiet) const {
-  const PendingJob& job = pending_jobs_.at(job_id);
-  Json document = client.get_result(job_id);
+std::optional<ExitCode> ResultDirectory::store_result(ClusterClient& client, BatchJob& job, bool is_quiet) const {
+  Json document = job.fetch_result(client);
   const std::string state = document.at("state");
   if (is_active_state(state)) return std::nullopt;
   if (!document.contains("points")) {
-    print_error(fmt::format("{} is {}", job.job_file, state));
+    print_error(fmt::format("{} is {}", job.get_path(), state));
     return report_missing_result(document);
   }
-  document["id"] = job_id;
-  document["request_id"] = job.request_id;
-  OutputFile file(get_result_path(job.job_file));
-  file.append_text(document.dump() + '\n');
-  file.commit_contents();
+  document["id"] = job.get_job_id();
+  document["request_id"] = make_request_id(job);
+  document["job_path_digest"] = compute_path_digest(job);
+  const std::string result_path = get_result_path(job);
+  if (!write_result(job, document)) {
+    print_error(
+        fmt::format("{} has changed since this command started, and is kept. The result of {} is that of job {}",
+                    result_path, job.get_path(), job.get_job_id()));
+    return ExitCode::kFailure;
+  }
   const std::string summary = document.contains("warning") ? state + ", " + document.value("warning", "") : state;
-  if (!is_quiet || summary != "succeeded")
-    print_error(fmt::format("{}: {}", get_result_path(job.job_file).string(), summary));
+  if (!is_quiet || summary != "succeeded") print_error(fmt::format("{}: {}", result_path, summary));
   return get_exit_code(state);
 }
 
-ExitCode ResultDirectory::collect_results(ClusterClient& client, bool is_quiet) {
-  std::map<size_t, ExitCode> failures;
+ExitCode ResultDirectory::collect_results(ClusterClient& client, std::vector<BatchJob>& jobs, bool is_quiet) const {
+  std::vector<std::optional<ExitCode>> exit_codes(jobs.size());
   std::string last_message;
-  // One result may be unavailable while the others are not.
-  const auto try_request = [&](const auto& send_request) {
+  const auto report_outage = [&](const ApiError& error) {
+    if (error.code != "unavailable") throw error;
+    if (std::exchange(last_message, error.what()) != error.what() && !is_quiet) print_error(error.what());
+  };
+  // One result may be unavailable or deleted while the others are not.
+  const auto try_store_result = [&](BatchJob& job) -> std::optional<ExitCode> {
     try {
-      send_request();
+      return store_result(client, job, is_quiet);
     } catch (const ApiError& error) {
-      if (error.code != "unavailable") throw;
-      if (std::exchange(last_message, error.what()) != error.what() && !is_quiet) print_error(error.what());
+      if (is_job_error(error)) {
+        print_error(fmt::format("{}: {}", job.get_path(), error.what()));
+        return ExitCode::kFailure;
+      }
+      report_outage(error);
+      return std::nullopt;
     }
   };
   while (true) {
-    std::map<std::string, PendingJob> ended_jobs;
-    try_request([&] {
-      const Json active_jobs = client.list_jobs({{"state", "active"}}, UINT64_MAX);
-      ended_jobs = pending_jobs_;
-      for (const Json& status : active_jobs) ended_jobs.erase(status.at("id").get<std::string>());
-    });
-    for (const auto& job : ended_jobs) {
-      try_request([&] {
-        const std::optional<ExitCode> exit_code = store_result(client, job.first, is_quiet);
-        if (!exit_code) return;
-        if (*exit_code != ExitCode::kSuccess) failures[job.second.index] = *exit_code;
-        pending_jobs_.erase(job.first);
-      });
+    try {
+      std::set<std::string> active_ids;
+      for (const Json& status : client.list_jobs({{"state", "active"}}, UINT64_MAX)) {
+        active_ids.insert(status.at("id").get<std::string>());
+      }
+      for (size_t index = 0; index < jobs.size(); ++index) {
+        if (exit_codes[index] || active_ids.contains(jobs[index].get_job_id())) continue;
+        exit_codes[index] = try_store_result(jobs[index]);
+      }
+    } catch (const ApiError& error) {
+      report_outage(error);
     }
-    if (pending_jobs_.empty()) return failures.empty() ? ExitCode::kSuccess : failures.begin()->second;
+    if (std::ranges::all_of(exit_codes, &std::optional<ExitCode>::has_value)) break;
     std::this_thread::sleep_for(kPollInterval);
   }
-}
-
-ExitCode report_missing_result(const Json& status) {
-  const std::string message = status.at("message");
-  print_error(fmt::format("job {} has no result: it is {}{}{}", status.at("id").get<std::string>(),
-                          status.at("state").get<std::string>(), message.empty() ? "" : ": ", message));
-  const Json& error = status.at("error");
-  return error.is_object() && error.value("code", "") == "invalid_input" ? ExitCode::kInvalidInput : ExitCode::kFailure;
+  const auto failure = std::ranges::find_if(exit_codes, [](const auto& code) { return code != ExitCode::kSuccess; });
+  return failure == exit_codes.end() ? ExitCode::kSuccess : failure->value_or(ExitCode::kFailure);
 }
 
 }  // namespace paulimesh

@@ -2,11 +2,12 @@
 
 #include <filesystem>
 #include <map>
+#include <optional>
+#include <set>
 #include <string>
 #include <vector>
 
-#include "cli/command.h"
-#include "client/cluster_client.h"
+#include "cli/batch_job.h"
 
 namespace paulimesh {
 
@@ -14,35 +15,29 @@ namespace paulimesh {
 // id, so that a repeated command continues the batch, also on another cluster.
 class ResultDirectory {
  public:
-  // Creates `path`. Throws InvalidInput if two of `job_files` have one name, or a result would replace another file.
-  ResultDirectory(const std::filesystem::path& path, const std::vector<std::string>& job_files);
+  // Creates `path`. Throws InvalidInput if two of `jobs` have one name, or a result would replace another file.
+  ResultDirectory(std::filesystem::path path, std::string batch_id, const std::vector<BatchJob>& jobs);
 
-  // Returns an id that changes with the job file's name and text, and with nothing else but `batch_id`.
-  static std::string make_request_id(const std::string& batch_id, const std::string& job_file, std::string_view text);
-  [[nodiscard]] bool has_succeeded(const std::string& job_file, const std::string& request_id) const;
-  void add_job(const std::string& job_id, const std::string& job_file, const std::string& request_id);
+  // Returns an id that changes with the job file's name and text, and with nothing else but the batch id.
+  [[nodiscard]] std::string make_request_id(const BatchJob& job) const;
+  [[nodiscard]] bool has_succeeded(const BatchJob& job) const { return succeeded_paths_.contains(job.get_path()); }
 
-  // Writes the result of each added job when it ends, and outlasts outages. Returns the exit code of the first job file
-  // that did not succeed.
-  ExitCode collect_results(ClusterClient& client, bool is_quiet);
+  // Writes the result of each of the submitted `jobs` when it ends, and outlasts outages. Returns the exit code of the
+  // first job file that did not succeed.
+  ExitCode collect_results(ClusterClient& client, std::vector<BatchJob>& jobs, bool is_quiet) const;
 
  private:
-  struct PendingJob {
-    size_t index = 0;
-    std::string job_file;
-    std::string request_id;
-  };
-
-  [[nodiscard]] std::filesystem::path get_result_path(const std::string& job_file) const;
+  [[nodiscard]] std::filesystem::path get_result_path(const BatchJob& job) const;
+  [[nodiscard]] bool is_final_result(const ClusterClient::Json& result, const BatchJob& job) const;
+  // Returns false if the file has been created or changed since the command started, and must be kept.
+  [[nodiscard]] bool write_result(const BatchJob& job, const ClusterClient::Json& document) const;
   // Returns no value if the job is active.
-  std::optional<ExitCode> store_result(ClusterClient& client, const std::string& job_id, bool is_quiet) const;
+  std::optional<ExitCode> store_result(ClusterClient& client, BatchJob& job, bool is_quiet) const;
 
   std::filesystem::path path_;
-  std::map<std::filesystem::path, std::string> succeeded_request_ids_;  // By the result's path.
-  std::map<std::string, PendingJob> pending_jobs_;                      // By job id.
+  std::string batch_id_;
+  std::set<std::string> succeeded_paths_;               // Of job files.
+  std::map<std::string, std::string> initial_digests_;  // Of the results that existed at the start, by job file.
 };
-
-// For the status of a job that has no result: prints why, and returns the exit code.
-ExitCode report_missing_result(const ClusterClient::Json& status);
 
 }  // namespace paulimesh

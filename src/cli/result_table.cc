@@ -1,10 +1,12 @@
 #include "cli/result_table.h"
 
+#include <cmath>
+
 #include <fmt/format.h>
 #include <nlohmann/json.hpp>
 
-#include "cli/byte_size.h"
 #include "cli/output.h"
+#include "job/byte_size.h"
 #include "job/result_writer.h"
 #include "logging/json_text.h"
 
@@ -15,7 +17,12 @@ using Json = nlohmann::ordered_json;
 
 constexpr double kRoundingNormSquared = 1e-24;  // A smaller truncated share of the squared norm is rounding error.
 
-std::string format_value(const Json& value) { return fmt::format("{: .10f}", value.get<double>()); }
+// Gives at least seven significant digits, whatever the unit of the observable or parameter.
+std::string format_value(const Json& value) {
+  const auto number = value.get<double>();
+  const bool is_fixed = number == 0 || (std::abs(number) >= 1e-4 && std::abs(number) < 1e7);
+  return is_fixed ? fmt::format("{: .10f}", number) : fmt::format("{: .6e}", number);
+}
 
 std::string format_error(const Json& error) { return fmt::format(" {:.1e}", error.get<double>()); }
 
@@ -59,10 +66,21 @@ void visit_state_columns(const Json& point, std::initializer_list<StateColumn> c
   }
 }
 
-std::string format_steps(const Json& point) {
+// Returns the repetition of the first value of a point.
+uint64_t get_first_repetition(const Json& header, size_t point_index) {
+  const auto repetitions = header.find("output_repetitions");
+  return repetitions == header.end() ? 1 : repetitions->at(point_index % repetitions->size()).get<uint64_t>();
+}
+
+// A point that does not start at repetition 1 has a single value.
+std::string describe_steps(uint64_t first_repetition, uint64_t count) {
+  return first_repetition == 1 ? fmt::format("up to step {}", count) : fmt::format("at step {}", first_repetition);
+}
+
+std::string format_steps(const Json& point, uint64_t first_repetition) {
   const Json& steps = point.at("steps");
   Table table = {{"step"}};
-  for (size_t index = 0; index < steps.size(); ++index) table.push_back({std::to_string(index + 1)});
+  for (size_t index = 0; index < steps.size(); ++index) table.push_back({std::to_string(first_repetition + index)});
   visit_state_columns(
       point,
       {{"estimates", "estimate", format_value},
@@ -97,7 +115,7 @@ std::string format_gradients(const Json& point) {
   return format_table(table);
 }
 
-std::string describe_trust(const Json& point, const Json& header) {
+std::string describe_trust(const Json& point, const Json& header, uint64_t first_repetition) {
   if (!point.contains("trusted_repetitions")) return "";
   std::string text;
   const Json& counts = point["trusted_repetitions"];
@@ -105,8 +123,9 @@ std::string describe_trust(const Json& point, const Json& header) {
     const auto count = counts[state].get<size_t>();
     const std::string subject = counts.size() == 1 ? "The error" : fmt::format("The error for state {}", state);
     const auto tolerance = header.at("tolerance").get<double>();
-    text += count == 0 ? fmt::format("{} is not within {} at step 1.\n", subject, tolerance)
-                       : fmt::format("{} is within {} up to step {}.\n", subject, tolerance, count);
+    text += count == 0
+                ? fmt::format("{} is not within {} at step {}.\n", subject, tolerance, first_repetition)
+                : fmt::format("{} is within {} {}.\n", subject, tolerance, describe_steps(first_repetition, count));
   }
   const Json reason = point.value("stop_reason", Json());
   if (reason == "max_terms" || reason == "max_work") {
@@ -122,7 +141,10 @@ std::string describe_trust(const Json& point, const Json& header) {
 std::string format_point(const Json& point, size_t index, const Json& header) {
   std::string text = fmt::format("Point {}{}, cutoff {}{}\n", index, format_selection(point),
                                  point.at("cutoff").get<double>(), point.at("finished") ? "" : " (not finished)");
-  if (!point.at("steps").empty()) text += format_steps(point) + describe_trust(point, header);
+  if (!point.at("steps").empty()) {
+    const uint64_t first_repetition = get_first_repetition(header, index);
+    text += format_steps(point, first_repetition) + describe_trust(point, header, first_repetition);
+  }
   if (point.contains("gradients") && !point["gradients"].empty()) text += '\n' + format_gradients(point);
   return text + '\n';
 }
@@ -133,14 +155,17 @@ bool lacks_error_estimate(const Json& point) {
              kRoundingNormSquared * point["steps"][0].at("retained_norm_squared").get<double>();
 }
 
-std::string format_convergence(const Json& convergence, const Json& first_point) {
+size_t get_first_point_index(const Json& convergence) { return convergence.at("points").at(0).get<size_t>(); }
+
+std::string format_convergence(const Json& convergence, const Json& first_point, const Json& header) {
+  const uint64_t first_repetition = get_first_repetition(header, get_first_point_index(convergence));
   Table table = {{"step"}};
   for (const Json& cutoff : convergence.at("cutoffs")) {
     table[0].insert(table[0].end(), {fmt::format(" cutoff {}", cutoff.get<double>()), "retained"});
   }
   table[0].emplace_back("spread");
   for (const Json& step : convergence.at("steps")) {
-    std::vector<std::string> row = {std::to_string(table.size())};
+    std::vector<std::string> row = {std::to_string(first_repetition + table.size() - 1)};
     for (size_t index = 0; index < step.at("values").size(); ++index) {
       row.push_back(format_value(step["values"][index]));
       row.push_back(format_percentage(step.at("retained_fractions").at(index)));
@@ -150,15 +175,14 @@ std::string format_convergence(const Json& convergence, const Json& first_point)
   }
   const auto last_step = convergence.at("last_agreeing_step").get<uint64_t>();
   const auto tolerance = convergence.at("tolerance").get<double>();
-  const std::string summary = last_step == 0
-                                  ? fmt::format("The cutoffs do not agree within {} at step 1.", tolerance)
-                                  : fmt::format("The cutoffs agree within {} up to step {}.", tolerance, last_step);
+  const std::string summary =
+      last_step == 0
+          ? fmt::format("The cutoffs do not agree within {} at step {}.", tolerance, first_repetition)
+          : fmt::format("The cutoffs agree within {} {}.", tolerance, describe_steps(first_repetition, last_step));
   return fmt::format("Convergence for state {}{}\n{}{} {}\n\n", convergence.at("initial_state").get<size_t>(),
                      format_selection(first_point), format_table(table), summary,
                      convergence.at("note").get<std::string>());
 }
-
-size_t get_first_point_index(const Json& convergence) { return convergence.at("points").at(0).get<size_t>(); }
 
 std::string format_summary(const Json& document, bool is_error_estimate_missing) {
   std::string text;
@@ -195,7 +219,7 @@ std::string format_result(const Json& document) {
   const Json points = document.value("points", Json::array());
   for (size_t index = 0; index < points.size(); ++index) text += format_point(points[index], index, document);
   for (const Json& table : document.value("convergence", Json::array())) {
-    text += format_convergence(table, points.at(get_first_point_index(table)));
+    text += format_convergence(table, points.at(get_first_point_index(table)), document);
   }
   return text + format_summary(document, std::ranges::any_of(points, lacks_error_estimate));
 }
@@ -214,7 +238,7 @@ void print_result_tables(const ResultWriter& result, size_t point_count) {
     const Json tables =
         parse_written_values([&](JsonWriter& writer) { result.write_convergence_tables(index, writer); });
     const Json first_point = load_point(get_first_point_index(tables.at(0)));
-    for (const Json& table : tables) print_text(format_convergence(table, first_point));
+    for (const Json& table : tables) print_text(format_convergence(table, first_point, result.get_header()));
   }
   print_text(format_summary(result.get_header(), is_error_estimate_missing));
 }

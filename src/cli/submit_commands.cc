@@ -1,9 +1,10 @@
 #include <algorithm>
+#include <csignal>
 #include <memory>
 
 #include <fmt/format.h>
 
-#include "circuit/job_file/job_reader.h"
+#include "circuit/model/job.h"
 #include "cli/client_command.h"
 #include "cli/commands.h"
 #include "cli/job_search_options.h"
@@ -36,17 +37,41 @@ struct SubmitArguments {
   ResultArguments result;
 };
 
-void wait_with_progress(ClusterClient& client, const ResultArguments& arguments) {
-  ProgressPrinter printer(arguments.is_quiet ? ProgressStyle::kNone : ProgressStyle::kText);
-  client.wait_for_job(arguments.job_id, [&](const Json& status) {
+void wait_with_progress(ClusterClient& client, const std::string& job_id, bool is_quiet) {
+  ProgressPrinter printer(is_quiet ? ProgressStyle::kNone : ProgressStyle::kText);
+  client.wait_for_job(job_id, [&](const Json& status) {
     printer.print_update({.state = status.at("state"),
                           .message = status.at("message"),
-                          .layer = status.at("layer"),
-                          .layer_count = status.at("layer_count"),
-                          .term_count = status.at("term_count"),
-                          .finished_point_count = status.at("finished_run_count"),
-                          .point_count = status.at("run_count")});
+                          .layer = status.value("layer", uint64_t{0}),
+                          .layer_count = status.value("layer_count", uint64_t{0}),
+                          .term_count = status.value("term_count", uint64_t{0}),
+                          .finished_point_count = status.value("finished_run_count", uint64_t{0}),
+                          .point_count = status.value("run_count", uint64_t{0})});
   });
+}
+
+ExitCode print_document(Json document, const std::string& job_id, bool has_json_flag) {
+  if (document.contains("points")) {
+    document["id"] = job_id;
+    print_result(document, has_json_flag);
+    return get_exit_code(document.at("state").get<std::string>());
+  }
+  if (is_json_output(has_json_flag)) print_json(document);
+  return report_missing_result(document);
+}
+
+// Calls `fetch_result` when the job has ended, until it gives a result or the status of an ended job. Outlasts any
+// outage, such as that of all workers that hold the result. `fetch_result` may change what `job_id` refers to.
+Json wait_for_result(ClusterClient& client, const std::string& job_id, bool is_quiet,
+                     const std::function<Json()>& fetch_result) {
+  while (true) {
+    wait_with_progress(client, job_id, is_quiet);
+    try {
+      if (Json document = fetch_result(); !is_active_state(document.at("state").get<std::string>())) return document;
+    } catch (const ApiError& error) {
+      wait_after_error(error);
+    }
+  }
 }
 
 ExitCode print_job_result(ClusterClient& client, const ResultArguments& arguments, bool has_json_flag) {
@@ -56,16 +81,10 @@ ExitCode print_job_result(ClusterClient& client, const ResultArguments& argument
     print_result(client.call_route("GET", format_job_path(arguments.job_id) + route), has_json_flag);
     return ExitCode::kSuccess;
   }
-  if (arguments.waits) wait_with_progress(client, arguments);
-  Json document = arguments.waits ? client.wait_for_result(arguments.job_id) : client.get_result(arguments.job_id);
-  const std::string state = document.at("state");
-  if (document.contains("points")) {
-    document["id"] = arguments.job_id;
-    print_result(document, has_json_flag);
-    return get_exit_code(state);
-  }
-  if (is_json_output(has_json_flag)) print_json(document);
-  return report_missing_result(document);
+  const auto fetch_result = [&] { return client.get_result(arguments.job_id); };
+  return print_document(
+      arguments.waits ? wait_for_result(client, arguments.job_id, arguments.is_quiet, fetch_result) : fetch_result(),
+      arguments.job_id, has_json_flag);
 }
 
 // Replaces each directory by its *.json files in name order.
@@ -87,53 +106,73 @@ std::vector<std::string> list_job_files(const std::vector<std::string>& paths) {
   return files;
 }
 
-ExitCode submit_jobs(ClusterClient& client, const SubmitArguments& arguments, bool has_json_flag) {
-  // All files are validated first, so that an invalid one does not leave a partial batch.
-  const std::vector<std::string> files = list_job_files(arguments.paths);
-  std::vector<std::string> texts;
-  std::ranges::transform(files, std::back_inserter(texts), bundle_job_file);
-
-  std::optional<ResultDirectory> directory;
-  if (!arguments.output_directory.empty()) directory.emplace(arguments.output_directory, files);
-
-  const std::string batch_id =
-      arguments.request_id.empty() && !directory ? generate_random_id(12) : arguments.request_id;
-  QueryParameters parameters = {{"user", arguments.user}, {"tags", join_tags(arguments.tags)}};
+void submit_job_file(ClusterClient& client, BatchJob& job, const std::string& request_id,
+                     const SubmitArguments& arguments, bool has_json_flag) {
+  QueryParameters parameters = {
+      {"user", arguments.user}, {"tags", join_tags(arguments.tags)}, {"request_id", request_id}};
   if (arguments.priority) parameters["priority"] = std::to_string(*arguments.priority);
-  std::vector<std::string> job_ids;
-  for (size_t index = 0; index < files.size(); ++index) {
-    const std::string& request_id = parameters["request_id"] =
-        directory ? ResultDirectory::make_request_id(batch_id, files[index], texts[index])
-                  : fmt::format("{}-{}", batch_id, index);
-    if (directory && directory->has_succeeded(files[index], request_id)) continue;
-    try {
-      job_ids.push_back(client.submit_job(std::move(texts[index]), parameters).at("id"));
-    } catch (const ApiError& error) {
-      if (error.code != "unavailable" || directory)
-        throw ApiError(error.code, fmt::format("{}: {}", files[index], error.what()));
-      throw ApiError(error.code, fmt::format("{}: {}. To retry without duplicates, add --request-id {}", files[index],
-                                             error.what(), batch_id));
-    }
-    if (directory) directory->add_job(job_ids.back(), files[index], request_id);
-    if (arguments.result.waits || directory) {
-      if (!arguments.result.is_quiet) print_error(fmt::format("{} is job {}", files[index], job_ids.back()));
-    } else if (has_json_flag) {
-      print_json({{"id", job_ids.back()}, {"file", files[index]}});
-    } else {
-      print_text(job_ids.back() + "\n");
-    }
+  try {
+    job.submit_text(client, std::move(parameters));
+  } catch (const ApiError& error) {
+    throw ApiError(error.code, fmt::format("{}: {}", job.get_path(), error.what()));
   }
+  if (arguments.result.waits || !arguments.output_directory.empty()) {
+    if (!arguments.result.is_quiet) print_error(fmt::format("{} is job {}", job.get_path(), job.get_job_id()));
+  } else if (has_json_flag) {
+    print_json({{"id", job.get_job_id()}, {"file", job.get_path()}});
+  } else {
+    print_text(job.get_job_id() + "\n");
+  }
+}
 
-  if (directory) return directory->collect_results(client, arguments.result.is_quiet);
+// Returns the exit code of the first job that did not succeed.
+ExitCode print_batch_results(ClusterClient& client, std::vector<BatchJob>& jobs, bool is_quiet, bool has_json_flag) {
   ExitCode exit_code = ExitCode::kSuccess;
-  if (!arguments.result.waits) return exit_code;
-  for (const std::string& job_id : job_ids) {
-    ResultArguments result = arguments.result;
-    result.job_id = job_id;
-    const ExitCode job_exit_code = print_job_result(client, result, has_json_flag);
+  for (BatchJob& job : jobs) {
+    ExitCode job_exit_code = ExitCode::kFailure;
+    try {
+      Json document = wait_for_result(client, job.get_job_id(), is_quiet, [&] { return job.fetch_result(client); });
+      job_exit_code = print_document(std::move(document), job.get_job_id(), has_json_flag);
+    } catch (const ApiError& error) {
+      if (jobs.size() == 1 || !is_job_error(error)) throw;
+      print_error(fmt::format("{}: {}", job.get_path(), error.what()));
+    }
     if (exit_code == ExitCode::kSuccess) exit_code = job_exit_code;
   }
   return exit_code;
+}
+
+ExitCode submit_batch(ClusterClient& client, std::vector<BatchJob>& jobs, const SubmitArguments& arguments,
+                      bool has_json_flag) {
+  const std::string batch_id = arguments.request_id.empty() ? generate_random_id(12) : arguments.request_id;
+  const std::string advice = ". To retry without duplicates, add --request-id " + batch_id;
+  std::signal(SIGPIPE, SIG_IGN);  // So that a closed pipe gives that advice too.
+  try {
+    for (size_t index = 0; index < jobs.size(); ++index) {
+      submit_job_file(client, jobs[index], fmt::format("{}-{}", batch_id, index), arguments, has_json_flag);
+    }
+    if (!arguments.result.waits) return ExitCode::kSuccess;
+    return print_batch_results(client, jobs, arguments.result.is_quiet, has_json_flag);
+  } catch (const ApiError& error) {
+    const bool is_outcome_unknown =
+        error.code == "unavailable" || error.code == "internal_error" || error.code == "invalid_response";
+    if (jobs[0].get_job_id().empty() && !is_outcome_unknown) throw;
+    throw ApiError(error.code, error.what() + advice);
+  } catch (const std::system_error& error) {
+    throw std::runtime_error(error.what() + advice);
+  }
+}
+
+ExitCode submit_jobs(ClusterClient& client, const SubmitArguments& arguments, bool has_json_flag) {
+  // All files are validated first, so that an invalid one does not leave a partial batch.
+  std::vector<BatchJob> jobs;
+  for (const std::string& path : list_job_files(arguments.paths)) jobs.emplace_back(path);
+  if (arguments.output_directory.empty()) return submit_batch(client, jobs, arguments, has_json_flag);
+
+  const ResultDirectory directory(arguments.output_directory, arguments.request_id, jobs);
+  std::erase_if(jobs, [&](const BatchJob& job) { return directory.has_succeeded(job); });
+  for (BatchJob& job : jobs) submit_job_file(client, job, directory.make_request_id(job), arguments, has_json_flag);
+  return directory.collect_results(client, jobs, arguments.result.is_quiet);
 }
 
 CLI::Option* add_wait_options(CLI::App& command, ResultArguments& arguments) {
@@ -156,8 +195,10 @@ void register_submit_commands(CLI::App& app) {
   submit_command.add_option("--priority", submit->priority, "Overrides the job file's priority; higher runs first");
   submit_command.add_option("--request-id", submit->request_id, "Repeating a command with this id adds no jobs");
   add_tag_option(submit_command, submit->tags, "Label to find the jobs by; repeatable");
-  submit_command.add_option("--output-directory", submit->output_directory,
-                            "Wait, and write each result there when its job ends; a repeated command continues");
+  submit_command
+      .add_option("--output-directory", submit->output_directory,
+                  "Wait, and write each result there when its job ends; a repeated command continues")
+      ->check([](const std::string& path) { return path.empty() ? "the path is empty" : ""; });
   add_wait_options(submit_command, submit->result);
 
   auto result = std::make_shared<ResultArguments>();

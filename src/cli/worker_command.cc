@@ -34,6 +34,7 @@ void register_worker_command(CLI::App& app) {
                    "Partition by a random hash, for comparison; set it on all workers or on none");
   const CLI::Option* numa_node =
       command.add_option("--numa-node", "Keep threads and memory on this NUMA node; memory defaults to an equal share")
+          ->type_name("UINT")
           ->check(CLI::Range(0, 1023));
   command.footer(
       "Example:\n"

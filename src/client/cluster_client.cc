@@ -21,7 +21,14 @@ constexpr const char* kProbeTarget = "/v1/whoami";
 
 [[noreturn]] void throw_response_error(const HttpResponse& response) {
   const Json document = Json::parse(response.body, nullptr, false);
-  if (document.contains("error")) throw ApiError(document["error"].at("code"), document["error"].at("message"));
+  if (const auto error = document.find("error"); error != document.end() && error->contains("code") &&
+                                                 error->at("code").is_string() && error->contains("message")) {
+    throw ApiError(error->at("code"), error->at("message"));
+  }
+  if (is_unavailable_status(response.status)) {
+    throw ApiError("unavailable",
+                   fmt::format("no coordinator responds: a proxy gives HTTP status {}", response.status));
+  }
   throw ApiError("invalid_response", fmt::format("the response with HTTP status {} is not JSON", response.status));
 }
 
@@ -33,12 +40,12 @@ Json parse_response(const HttpResponse& response) {
   return document;
 }
 
+}  // namespace
+
 void wait_after_error(const ApiError& error) {
   if (error.code != "unavailable") throw error;
   std::this_thread::sleep_for(std::chrono::milliseconds(200));
 }
-
-}  // namespace
 
 std::string encode_url_component(std::string_view text) {
   std::string encoded;
@@ -70,8 +77,9 @@ ClusterClient::ClusterClient(const ClusterConfig& config, std::chrono::milliseco
 HttpResponse ClusterClient::send_request(const HttpRequest& request, std::chrono::milliseconds timeout,
                                          const BodySink& sink) {
   try {
-    return sink ? http_client_.stream_response(request, sink, timeout, retry_duration_)
-                : http_client_.send_request(request, timeout, retry_duration_);
+    HttpResponse response = http_client_.stream_response(request, sink, timeout, retry_duration_);
+    has_response_ = true;
+    return response;
   } catch (const HttpUnavailable& error) {
     throw ApiError("unavailable", fmt::format("no coordinator responds: {}", error.what()));
   }
@@ -103,25 +111,26 @@ Json ClusterClient::get_result(const std::string& job_id) {
 }
 
 void ClusterClient::wait_for_job(const std::string& job_id, const std::function<void(const Json&)>& report_status) {
-  Json status = call_route("GET", format_job_path(job_id));
-  while (is_active_state(status.at("state").get<std::string>())) {
-    report_status(status);
+  Json status = {{"state", "unknown"}};
+  for (std::string query;; query = "?wait=1") {
     try {
-      status = call_route("GET", format_job_path(job_id) + "?wait=1");
+      status = call_route("GET", format_job_path(job_id) + query);
+      if (!is_active_state(status.at("state").get<std::string>())) return;
     } catch (const ApiError& error) {
+      // A wrong certificate authority is no outage.
+      if (!has_response_ && std::string_view(error.what()).find("certificate") != std::string_view::npos) throw;
       wait_after_error(error);
       status["message"] = error.what();
     }
+    report_status(status);
   }
 }
 
-Json ClusterClient::wait_for_result(const std::string& job_id) {
-  while (true) {
-    try {
-      return get_result(job_id);
-    } catch (const ApiError& error) {
-      wait_after_error(error);
-    }
+void ClusterClient::delete_resource(const std::string& path, bool is_known_to_exist) {
+  try {
+    call_route("DELETE", path);
+  } catch (const ApiError& error) {
+    if (error.code != "not_found" || !is_known_to_exist) throw;
   }
 }
 

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <chrono>
 #include <functional>
 #include <map>
@@ -20,6 +21,9 @@ class ApiError : public std::runtime_error {
       : std::runtime_error(message), code(std::move(error_code)) {}
   std::string code;
 };
+
+// Sleeps briefly if `error` is an outage, and otherwise throws it.
+void wait_after_error(const ApiError& error);
 
 using QueryParameters = std::map<std::string, std::string>;  // Empty values are omitted.
 
@@ -47,12 +51,12 @@ class ClusterClient {
   // Returns the result document, or the status if the job has none.
   Json get_result(const std::string& job_id);
 
-  // Returns once the job is no longer active. After the first response it outlasts any outage, which it reports to
-  // `report_status` as the last status with another message.
+  // Returns once the job is no longer active. It outlasts any outage, which it reports to `report_status` as the last
+  // status, or as the state "unknown", with another message.
   void wait_for_job(const std::string& job_id, const std::function<void(const Json&)>& report_status);
 
-  // Like get_result, but outlasts any outage, such as that of all workers that hold the result.
-  Json wait_for_result(const std::string& job_id);
+  // Sends DELETE. A retry after a lost response gets "not_found", which is a success if `is_known_to_exist`.
+  void delete_resource(const std::string& path, bool is_known_to_exist);
 
   // Returns the statuses of the newest `limit` jobs that match `filter`.
   Json list_jobs(QueryParameters filter, uint64_t limit);
@@ -65,6 +69,7 @@ class ClusterClient {
 
   HttpClient http_client_;
   std::chrono::milliseconds retry_duration_;
+  std::atomic<bool> has_response_ = false;
 };
 
 }  // namespace paulimesh

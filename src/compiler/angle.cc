@@ -1,7 +1,5 @@
 #include "compiler/angle.h"
 
-#include <fmt/format.h>
-
 #include <algorithm>
 #include <cmath>
 #include <utility>
@@ -42,8 +40,7 @@ ReducedAngle reduce_angle(const Rotation& rotation, std::span<const double> para
   if (std::abs(angle) == kQuarterTurn) return {angle > 0 ? 1U : 3U, 0};
   if (std::abs(angle) > kCliffordTolerance && std::abs(angle) <= kMaxResidual) return {0, angle};
   if (!(std::abs(angle) <= kMaxAngleMagnitude)) {
-    throw InvalidInput(fmt::format("circuit: the rotation about \"{}\" has angle {}; its magnitude must be at most {}",
-                                   format_pauli(rotation.generator), angle, kMaxAngleMagnitude));
+    throw InvalidInput("circuit: " + describe_excessive_angle(rotation, angle));
   }
   const auto [turn_count, residual] = divide_by_quarter_turn(angle);
   // A parameterised angle is a quarter turn only if it is the floating-point multiple of pi/2 itself.

@@ -4,6 +4,7 @@
 #include <numbers>
 #include <span>
 
+#include "circuit/model/angle_limit.h"
 #include "circuit/model/job.h"
 
 namespace paulimesh {
@@ -11,8 +12,6 @@ namespace paulimesh {
 inline constexpr double kQuarterTurn = std::numbers::pi / 2;
 // A constant angle this close to a quarter turn is a Clifford gate.
 inline constexpr double kCliffordTolerance = 1e-14;
-// Beyond this magnitude, adjacent doubles are over 0.1 rad apart.
-inline constexpr double kMaxAngleMagnitude = 1e15;
 
 // angle = quarter_turns x pi/2 + residual, modulo 2 pi.
 struct ReducedAngle {

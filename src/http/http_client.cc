@@ -150,7 +150,7 @@ HttpResponse HttpClient::stream_response(const HttpRequest& request, const BodyS
         HttpResponse response =
             client.exchange_messages(server, request, tracking_sink, timeout, generation, has_output);
         set_preferred_url(server.url);
-        if (response.status != 503) {
+        if (!is_unavailable_status(response.status)) {
           return response;
         }
         unavailable_response = std::move(response);

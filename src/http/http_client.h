@@ -36,6 +36,9 @@ struct HttpResponse {
   HttpHeaders headers{};
 };
 
+// Returns whether another server may succeed. A reverse proxy answers with 502 or 504 for a server that is down.
+inline bool is_unavailable_status(int status) { return status == 502 || status == 503 || status == 504; }
+
 // No server gave a response.
 class HttpUnavailable : public std::runtime_error {
  public:
@@ -51,9 +54,9 @@ class HttpClient {
   HttpClient(const HttpClient&) = delete;
   HttpClient& operator=(const HttpClient&) = delete;
 
-  // Tries the servers, the last successful one first, until one responds with a status other than 503, and repeats
-  // that until `retry_duration` has passed. A try fails when the server is silent for `timeout`. The request must be
-  // idempotent. Returns the last 503 response if there is no other. Throws HttpUnavailable.
+  // Tries the servers, the last successful one first, until one responds with a status other than 502 to 504, and
+  // repeats that until `retry_duration` has passed. A try fails when the server is silent for `timeout`. The request
+  // must be idempotent. Returns the last such response if there is no other. Throws HttpUnavailable.
   HttpResponse send_request(const HttpRequest& request, std::chrono::milliseconds timeout,
                             std::chrono::milliseconds retry_duration = {});
 

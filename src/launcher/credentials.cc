@@ -5,6 +5,8 @@
 #include <openssl/evp.h>
 #include <openssl/pem.h>
 #include <openssl/x509v3.h>
+#include <sys/stat.h>
+#include <unistd.h>
 
 #include <memory>
 #include <stdexcept>
@@ -12,6 +14,7 @@
 
 #include <fmt/format.h>
 
+#include "circuit/model/job.h"
 #include "launcher/files.h"
 #include "protocol/random_id.h"
 
@@ -37,13 +40,23 @@ Buffer open_pem_file(const std::filesystem::path& path) {
   return {check_openssl(BIO_new_file(path.c_str(), "r"), "open " + path.string()), BIO_free};
 }
 
+// Leaves a file that has these contents alone. Another gets the owner of its directory, who may be the service's user.
+void update_credential_file(const std::filesystem::path& path, std::string_view contents) {
+  if (std::filesystem::exists(path) && read_text_file(path) == contents) return;
+  write_private_file(path, contents);
+  struct stat directory {};
+  if (geteuid() == 0 && stat(path.parent_path().c_str(), &directory) == 0) {
+    std::ignore = lchown(path.c_str(), directory.st_uid, directory.st_gid);
+  }
+}
+
 template <typename Writer>
 void write_pem_file(const std::filesystem::path& path, Writer write_pem) {
   const Buffer buffer(BIO_new(BIO_s_mem()), BIO_free);
   check_openssl(write_pem(buffer.get()), "encode " + path.string());
   char* data = nullptr;
   const auto byte_count = static_cast<size_t>(BIO_get_mem_data(buffer.get(), &data));
-  write_private_file(path, {data, byte_count});
+  update_credential_file(path, {data, byte_count});
 }
 
 // The certificate is written last, so its existence implies that of the key.
@@ -94,7 +107,28 @@ std::string format_alternative_names(const std::string& host) {
 
 CredentialStore::CredentialStore(std::filesystem::path directory) : directory_(std::move(directory)) {}
 
+void CredentialStore::check_machine_files() const {
+  if (!std::filesystem::exists(directory_ / "machines")) return;
+  for (const auto& machine : std::filesystem::directory_iterator(directory_ / "machines")) {
+    for (const char* name : {"ca.pem", kTokenFileName}) {
+      const std::filesystem::path copy = machine.path() / name;
+      const std::filesystem::path original = directory_ / name;
+      if (!std::filesystem::exists(copy)) continue;
+      // A token may have been edited on purpose.
+      if (std::filesystem::exists(original) &&
+          (copy.filename() == kTokenFileName || read_text_file(original) == read_text_file(copy))) {
+        continue;
+      }
+      throw InvalidInput(
+          fmt::format("{} is not a copy of {}; create credentials on the machine that has the cluster's "
+                      "ca.key, or delete {} to replace them all",
+                      copy.string(), original.string(), directory_.string()));
+    }
+  }
+}
+
 void CredentialStore::create_authority() const {
+  check_machine_files();
   if (!std::filesystem::exists(get_ca_file())) {
     const Key key = generate_key();
     const Certificate certificate = sign_certificate(
@@ -110,9 +144,19 @@ void CredentialStore::create_authority() const {
 
 void CredentialStore::create_machine_credentials(const std::string& machine_name, const std::string& host,
                                                  bool needs_token) const {
-  if (needs_token) write_private_file(get_machine_directory(machine_name) / kTokenFileName, read_administrator_token());
+  if (needs_token)
+    update_credential_file(get_machine_directory(machine_name) / kTokenFileName, read_administrator_token());
   const TlsFiles files = get_machine_files(machine_name);
-  if (std::filesystem::exists(files.certificate_file)) return;
+  if (std::filesystem::exists(files.certificate_file)) {
+    const Certificate existing(
+        PEM_read_bio_X509(open_pem_file(files.certificate_file).get(), nullptr, nullptr, nullptr), X509_free);
+    if (existing && (X509_check_ip_asc(existing.get(), host.c_str(), 0) == 1 ||
+                     X509_check_host(existing.get(), host.data(), host.size(), 0, nullptr) == 1)) {
+      return;
+    }
+    throw InvalidInput(fmt::format("{} is not valid for the host {}; delete its directory, and repeat the command",
+                                   files.certificate_file.string(), host));
+  }
   const Certificate authority(
       check_openssl(PEM_read_bio_X509(open_pem_file(get_ca_file()).get(), nullptr, nullptr, nullptr), "parse ca.pem"),
       X509_free);
@@ -126,7 +170,7 @@ void CredentialStore::create_machine_credentials(const std::string& machine_name
                                                     {NID_key_usage, "critical,digitalSignature"},
                                                     {NID_ext_key_usage, "serverAuth,clientAuth"},
                                                     {NID_subject_alt_name, format_alternative_names(host)}});
-  write_private_file(files.ca_file, read_text_file(get_ca_file()));
+  update_credential_file(files.ca_file, read_text_file(get_ca_file()));
   write_identity(files, key.get(), certificate.get());
 }
 

@@ -13,6 +13,7 @@ class CredentialStore {
  public:
   explicit CredentialStore(std::filesystem::path directory);
 
+  // Throws InvalidInput if the directory has machines' files of another authority.
   void create_authority() const;
 
   // Fills the machine's own subdirectory, which is all that the machine needs. Its certificate is valid for `host`
@@ -25,6 +26,7 @@ class CredentialStore {
   [[nodiscard]] std::string read_machine_token(const std::string& machine_name) const;
 
  private:
+  void check_machine_files() const;
   [[nodiscard]] std::filesystem::path get_machine_directory(const std::string& machine_name) const;
 
   std::filesystem::path directory_;

@@ -1,9 +1,11 @@
 #include "launcher/deployment.h"
 
+#include <arpa/inet.h>
+#include <netdb.h>
+#include <sys/socket.h>
 #include <unistd.h>
 
 #include <algorithm>
-#include <array>
 #include <climits>
 
 #include <fmt/format.h>
@@ -11,6 +13,8 @@
 #include "circuit/job_file/json_field.h"
 #include "circuit/model/job.h"
 #include "circuit/model/text.h"
+#include "job/byte_size.h"
+#include "launcher/cluster_host.h"
 #include "launcher/credentials.h"
 #include "launcher/files.h"
 
@@ -32,7 +36,66 @@ std::string read_identifier(const JsonField& field, std::string_view punctuation
   return std::string(text);
 }
 
-std::string read_host(const JsonField& field) { return read_identifier(field, ".-:", HOST_NAME_MAX * 4); }
+bool is_address_of_family(int family, const std::string& host) {
+  in6_addr address{};
+  return inet_pton(family, host.c_str(), &address) == 1;
+}
+
+bool is_ip_address(const std::string& host) {
+  return is_address_of_family(AF_INET, host) || is_address_of_family(AF_INET6, host);
+}
+
+// Returns whether `host` resolves to an address of this machine.
+bool is_local_host(const std::string& host) {
+  addrinfo* addresses = nullptr;
+  addrinfo hints{};
+  hints.ai_socktype = SOCK_DGRAM;
+  if (getaddrinfo(host.c_str(), nullptr, &hints, &addresses) != 0) return false;
+  bool is_local = false;
+  for (const addrinfo* address = addresses; address != nullptr && !is_local; address = address->ai_next) {
+    const int descriptor = socket(address->ai_family, SOCK_DGRAM | SOCK_CLOEXEC, 0);
+    if (descriptor < 0) continue;
+    is_local = bind(descriptor, address->ai_addr, address->ai_addrlen) == 0;
+    close(descriptor);
+  }
+  freeaddrinfo(addresses);
+  return is_local;
+}
+
+std::string read_host(const JsonField& field) {
+  std::string host = read_identifier(field, ".-:", HOST_NAME_MAX * 4);
+  if (host.find(':') != std::string::npos && !is_ip_address(host)) {
+    field.throw_unexpected("a host name or an IP address, without a port");
+  }
+  return host;
+}
+
+std::string read_memory_size(const JsonField& field) {
+  if (!parse_byte_size(field.get_string())) field.throw_unexpected("a size such as 64GiB");
+  return std::string(field.get_string());
+}
+
+// Throws if a daemon of `machine` could not listen. `addresses` collects those of all machines.
+void check_listeners(const JsonField& field, const MachineConfig& machine, std::set<std::string>& addresses) {
+  if (machine.roles.contains(kEtcdRole) && !is_ip_address(machine.listen_host) && machine.listen_host != "localhost") {
+    field.throw_error(fmt::format(R"(etcd needs an IP address for "listen", got "{}")", machine.listen_host));
+  }
+  if (is_ip_address(machine.host) && is_ip_address(machine.listen_host) && machine.listen_host != "::" &&
+      is_address_of_family(AF_INET, machine.host) != is_address_of_family(AF_INET, machine.listen_host)) {
+    field.throw_error(
+        fmt::format(R"("host" {} and "listen" {} are of different IP versions)", machine.host, machine.listen_host));
+  }
+  const MachinePorts& ports = machine.ports;
+  for (const auto& [role, port] : {std::pair<const char*, uint16_t>{kCoordinatorRole, ports.api},
+                                   {kWorkerRole, ports.worker},
+                                   {kEtcdRole, ports.etcd_client},
+                                   {kEtcdRole, ports.etcd_peer},
+                                   {kEtcdRole, ports.etcd_status}}) {
+    if (machine.roles.contains(role) && !addresses.insert(format_address(machine.host, port)).second) {
+      field.throw_error(fmt::format("two daemons would listen on {}", format_address(machine.host, port)));
+    }
+  }
+}
 
 std::vector<std::string> read_strings(const JsonField& field) {
   std::vector<std::string> strings;
@@ -64,7 +127,7 @@ MachineConfig read_machine(const JsonField& field, MachineConfig machine, const 
     if (key == "data_directory") machine.data_directory = base_directory / value.get_string();
     if (key == "ports") read_ports(value, machine.ports);
     if (key == "threads") settings.threads = std::to_string(value.get_integer<int>(1, 1024));
-    if (key == "memory") settings.memory = value.get_string();
+    if (key == "memory") settings.memory = read_memory_size(value);
     if (key == "worker_options") settings.worker_options = read_strings(value);
     if (key == "coordinator_options") settings.coordinator_options = read_strings(value);
     if (key == "worker_per_numa_node") machine.has_worker_per_numa_node = value.get_boolean();
@@ -85,17 +148,29 @@ MachineConfig read_machine(const JsonField& field, MachineConfig machine, const 
 }  // namespace
 
 const MachineConfig& Deployment::find_machine(const std::string& name) const {
-  std::array<char, HOST_NAME_MAX + 1> buffer{};
-  gethostname(buffer.data(), buffer.size() - 1);
-  const std::string host_name = buffer.data();
-  const auto get_first_label = [](const std::string& host) { return host.substr(0, host.find('.')); };
-  const auto machine = std::ranges::find_if(machines, [&](const MachineConfig& candidate) {
-    if (!name.empty()) return candidate.name == name;
-    return candidate.name == host_name || get_first_label(candidate.host) == get_first_label(host_name);
-  });
+  const std::string host_name = get_host_name();
+  const std::string& expected_name = name.empty() ? host_name : name;
+  const auto machine = std::ranges::find(machines, expected_name, &MachineConfig::name);
   if (machine != machines.end()) return *machine;
-  throw InvalidInput(name.empty() ? fmt::format("no machine has the host name \"{}\"; pass --name", host_name)
-                                  : fmt::format("--name: no machine is named \"{}\"", name));
+  if (!name.empty()) throw InvalidInput(fmt::format("--name: no machine is named \"{}\"", name));
+
+  const auto get_first_label = [](const std::string& host) { return host.substr(0, host.find('.')); };
+  const std::string first_label = get_first_label(host_name);
+  // In descending order of certainty. Two qualified names with one first label may be different machines.
+  const std::vector<std::function<bool(const std::string&)>> criteria = {
+      [&](const std::string& host) { return host == host_name; },
+      [&](const std::string& host) { return get_first_label(host) == first_label && is_local_host(host); },
+      [&](const std::string& host) { return host == first_label || get_first_label(host) == host_name; },
+      [&](const std::string& host) { return is_ip_address(host) && is_local_host(host); }};
+  for (const auto& is_match : criteria) {
+    const auto first = std::ranges::find_if(machines, is_match, &MachineConfig::host);
+    if (first == machines.end()) continue;
+    const auto second = std::ranges::find_if(first + 1, machines.end(), is_match, &MachineConfig::host);
+    if (second == machines.end()) return *first;
+    throw InvalidInput(fmt::format(R"(both "{}" and "{}" may be the machine with the host name "{}"; pass --name)",
+                                   first->name, second->name, host_name));
+  }
+  throw InvalidInput(fmt::format("no machine has the host name \"{}\"; pass --name", host_name));
 }
 
 std::vector<MachineConfig> Deployment::list_machines(const std::string& role) const {
@@ -127,18 +202,22 @@ Deployment read_deployment(const std::filesystem::path& path) {
   const auto credentials = root.find_member("credentials_directory");
   deployment.credentials_directory = base_directory / (credentials ? credentials->get_string() : "credentials");
   MachineConfig defaults;
-  defaults.listen_host = "0.0.0.0";
   defaults.roles = {kWorkerRole};
   if (const auto field = root.find_member("defaults")) defaults = read_machine(*field, defaults, base_directory);
 
   const JsonField machines = root.get_member("machines");
   machines.check_array(1, kMaxMachineCount);
   std::set<std::string> names;
+  std::set<std::string> addresses;
   machines.visit_elements([&](const JsonField& field) {
     MachineConfig machine = read_machine(field, defaults, base_directory);
     const JsonField host = field.get_member("host");
+    const bool is_ipv6 = is_address_of_family(AF_INET6, machine.host);
+    if (machine.listen_host.empty()) machine.listen_host = is_ipv6 ? "::" : "0.0.0.0";
+    if (machine.name.empty() && is_ipv6) field.throw_error(R"(a machine with an IPv6 "host" needs a "name")");
     if (machine.name.empty()) machine.name = read_identifier(host, ".-_", HOST_NAME_MAX);
     if (!names.insert(machine.name).second) field.throw_error(fmt::format("duplicate name \"{}\"", machine.name));
+    check_listeners(field, machine, addresses);
     deployment.machines.push_back(std::move(machine));
   });
   for (const char* role : {kEtcdRole, kCoordinatorRole}) {

@@ -38,7 +38,8 @@ struct Deployment {
   std::filesystem::path credentials_directory;
   std::vector<MachineConfig> machines;
 
-  // An empty `name` selects the machine whose name or host is this machine's host name. Throws InvalidInput.
+  // An empty `name` selects the machine whose name or host best matches this machine's host name or addresses.
+  // Throws InvalidInput.
   [[nodiscard]] const MachineConfig& find_machine(const std::string& name) const;
   [[nodiscard]] std::vector<MachineConfig> list_machines(const std::string& role) const;
   // Sets only the URLs.

@@ -9,8 +9,10 @@
 
 #include "circuit/model/job.h"
 #include "client/cluster_client.h"
+#include "client/drain_check.h"
 #include "job/numa_nodes.h"
 #include "job/system_resources.h"
+#include "launcher/cluster_host.h"
 #include "launcher/credentials.h"
 #include "launcher/etcd_member.h"
 #include "launcher/files.h"
@@ -44,6 +46,7 @@ Json read_cluster_document(const std::filesystem::path& path) {
     throw InvalidInput(fmt::format("{} was not written by `paulimesh cluster up`", path.string()));
   }
   forget_foreign_processes(document.at("processes"), path.parent_path());
+  check_cluster_host(document, path.parent_path());
   return document;
 }
 
@@ -56,6 +59,7 @@ class LocalCluster {
       const Json document = read_cluster_document(config_path_);
       layout_ = nlohmann::json(document["launcher"]);
       previous_processes = document.at("processes");
+      first_draining_index_ = layout_.worker_count;
     }
     const bool changes_api_port =
         options.api_port && !layout_.ports.empty() && layout_.get_coordinator_port(0) != options.api_port;
@@ -71,6 +75,7 @@ class LocalCluster {
 
     const size_t previous_worker_count =
         std::ranges::count_if(previous_processes, [](const Json& entry) { return entry.at("role") == kWorkerRole; });
+    end_draining_index_ = previous_worker_count;
     define_processes({directory, config_path_, kLoopbackHost, layout_.get_effective_settings()},
                      std::max<size_t>(previous_worker_count, layout_.worker_count));
     restore_process_handles(previous_processes, processes_);
@@ -83,6 +88,7 @@ class LocalCluster {
     wait_until([&] {
       return reconcile_processes() && are_coordinators_ready() && are_workers_ready() && are_etcd_members_verified();
     });
+    restore_drained_workers();
     remove_surplus_workers();
   }
 
@@ -241,15 +247,46 @@ class LocalCluster {
     }
   }
 
+  // Undoes the drains of an earlier call that did not complete, for the workers that are now needed.
+  void restore_drained_workers() {
+    for (size_t index = first_draining_index_; index < std::min<size_t>(end_draining_index_, layout_.worker_count);
+         ++index) {
+      wait_until([&] { return try_call_route("POST", fmt::format("/v1/workers/worker-{}/undrain", index)); });
+    }
+  }
+
+  // If `surplus` cannot be drained, it keeps all workers in service and throws InvalidInput.
+  void check_worker_removal(const WorkerEntries& workers, const std::vector<ManagedProcess>& surplus) {
+    Json entries = Json::array();
+    for (const auto& [name, worker] : workers) entries.push_back(worker);
+    std::set<std::string> names;
+    for (const ManagedProcess& process : surplus) names.insert(process.name);
+    try {
+      check_drain_is_possible(entries, names);
+    } catch (const InvalidInput& error) {
+      layout_.worker_count += surplus.size();
+      restore_drained_workers();
+      write_config();
+      throw InvalidInput(fmt::format("--workers: {}", error.what()));
+    }
+  }
+
   void remove_surplus_workers() {
     const auto first_surplus = processes_.begin() + 2 * kControlReplicaCount + layout_.worker_count;
     const std::vector<ManagedProcess> surplus(first_surplus, processes_.end());
+    if (surplus.empty()) return;
+    WorkerEntries workers;
+    wait_until([&] { return !(workers = fetch_workers()).empty(); });
+    check_worker_removal(workers, surplus);
+    first_draining_index_ = layout_.worker_count;
     for (const ManagedProcess& process : surplus) {
       wait_until([&] { return try_call_route("POST", "/v1/workers/" + process.name + "/drain"); });
     }
     for (const ManagedProcess& process : surplus) {
       wait_until([&] {
-        return fetch_workers()[process.name]["state"] == "drained" || report_pending(process.name + " is not drained");
+        workers = fetch_workers();
+        check_worker_removal(workers, surplus);
+        return workers[process.name]["state"] == "drained" || report_pending(process.name + " is not drained");
       });
     }
     stop_processes(serialize_processes(surplus));
@@ -268,6 +305,9 @@ class LocalCluster {
   std::vector<ManagedProcess> processes_;  // The etcd members, the coordinators and the workers, in that order.
   std::optional<ClusterClient> client_;
   WorkerEntries previous_workers_;
+  // The workers that a call with fewer --workers may have left draining.
+  size_t first_draining_index_ = 0;
+  size_t end_draining_index_ = 0;
   std::string written_config_;
   std::string pending_reason_;
 };
@@ -281,6 +321,7 @@ std::filesystem::path start_local_cluster(const LocalClusterOptions& options) {
   lock.acquire_lock();
   const bool is_new = !std::filesystem::exists(directory / kConfigName);
   LocalCluster cluster(directory, options);
+  record_cluster_host(directory);
   try {
     cluster.start_processes();
   } catch (const std::exception&) {
@@ -297,6 +338,7 @@ void stop_local_cluster(const std::filesystem::path& directory) {
   const FileLock lock(directory / kLockName);
   lock.acquire_lock();
   stop_processes(read_cluster_document(directory / kConfigName).at("processes"));
+  clear_cluster_host(directory);
 }
 
 }  // namespace paulimesh

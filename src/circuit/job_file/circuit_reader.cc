@@ -32,7 +32,12 @@ class CircuitReader {
  public:
   CircuitReader(const JsonField& root, const ParseOptions& options, ParameterTable& parameters, QasmFiles* qasm_files,
                 const Job& job)
-      : root_(&root), parameters_(&parameters), qasm_files_(qasm_files), qasm_context_{options} {
+      : root_(&root),
+        parameters_(&parameters),
+        qasm_files_(qasm_files),
+        qasm_context_{options},
+        angle_checker_(job.parameter_points) {
+    if (!options.precedes_version_5()) qasm_context_.angle_checker = &angle_checker_;
     qasm_context_.find_parameter = [&parameters](const std::string& name) { return parameters.find_parameter(name); };
     if (const auto values = get_fixed_parameter_values(root, job); !values.empty())
       qasm_context_.parameter_values = values;
@@ -71,6 +76,9 @@ class CircuitReader {
     return circuit;
   }
 
+  // An upper bound on the memory of the OpenQASM gates that have been read, stored or not.
+  [[nodiscard]] uint64_t get_qasm_byte_count() const { return qasm_context_.byte_count; }
+
  private:
   QasmCircuit read_qasm_file(const std::string& key, const JsonField& field) {
     if (qasm_files_ == nullptr) {
@@ -93,6 +101,7 @@ class CircuitReader {
   ParameterTable* parameters_;
   QasmFiles* qasm_files_;
   QasmContext qasm_context_;
+  AngleChecker angle_checker_;
 };
 
 // A reset at the start of a circuit has no effect on a qubit that is 0 in every initial state. Without it, the circuit
@@ -154,7 +163,17 @@ std::optional<Model> read_circuit_and_states(const JsonField& root, const ParseO
     if (dynamics->has_time_dependence) steps.make_step = [&](size_t step) { return dynamics->make_step(step); };
   } else {
     job.qubit_count = root.get_member("qubits").get_integer<uint32_t>(1, kMaxQubitCount);
-    job.circuit = CircuitReader(root, options, parameters, qasm_files, job).read_circuit("circuit", job.qubit_count);
+    CircuitReader reader(root, options, parameters, qasm_files, job);
+    job.circuit = reader.read_circuit("circuit", job.qubit_count);
+    if (!options.stores_qasm_gates && !options.precedes_version_5()) {
+      steps.max_omitted_byte_count = reader.get_qasm_byte_count();
+      steps.restore_gates = [&] {
+        ParseOptions storing_options = options;
+        storing_options.stores_qasm_gates = true;
+        job.circuit =
+            CircuitReader(root, storing_options, parameters, qasm_files, job).read_circuit("circuit", job.qubit_count);
+      };
+    }
   }
 
   // A kept operator may be exported, or extended by further repetitions, in which resets matter and the preparation
@@ -198,6 +217,7 @@ std::optional<Model> read_circuit_and_states(const JsonField& root, const ParseO
   } else {
     job.time_step = steps.time_step;
   }
+  if (!options.precedes_version_5()) AngleChecker(job.parameter_points).check_circuit(job.circuit);
   has_product_states = !prepare && std::ranges::all_of(states, [](const InitialState& state) {
     return !state.recipe || (state.recipe->correlations.empty() && state.recipe->rotations.empty());
   });

@@ -125,13 +125,15 @@ Job read_job_file(const std::filesystem::path& path, const ParseOptions& options
   return job;
 }
 
-std::string bundle_job_file(const std::filesystem::path& path) {
+std::string bundle_job_file(const std::filesystem::path& path, const std::function<void(const Job&)>& inspect_job) {
   QasmFiles qasm_files{path.parent_path()};
   std::string text = read_input_file(path);
   bool has_name = false;
-  read_job(text, get_source_name(path), {.stores_qasm_gates = false}, &qasm_files, &has_name);
-  if (const std::string name = get_default_name(path); !has_name && !name.empty()) {
-    text.insert(text.find('{') + 1, fmt::format("\"name\": {}, ", nlohmann::json(name).dump()));
+  Job job = read_job(text, get_source_name(path), {.stores_qasm_gates = false}, &qasm_files, &has_name);
+  if (!has_name) job.name = get_default_name(path);
+  if (inspect_job) inspect_job(job);
+  if (!has_name && !job.name.empty()) {
+    text.insert(text.find('{') + 1, fmt::format("\"name\": {}, ", nlohmann::json(job.name).dump()));
   }
   text = qasm_files.embed_texts(std::move(text));
   check_input_size(text.size(), get_source_name(path));

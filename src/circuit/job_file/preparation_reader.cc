@@ -5,11 +5,10 @@
 #include <algorithm>
 #include <cmath>
 
+#include "circuit/model/angle_limit.h"
+
 namespace paulimesh {
 namespace {
-
-// Beyond this magnitude, adjacent doubles are over 0.1 rad apart. The compiler reports it.
-constexpr double kMaxAngleMagnitude = 1e15;
 
 std::optional<std::vector<Rotation>> list_constant_rotations(const Circuit& circuit,
                                                              std::span<const double> parameter_values) {

@@ -41,6 +41,11 @@ void add_output_parameter(const JsonField& field, const StepSequence& steps, con
   }
 }
 
+void throw_size_error(const JsonField& field, uint64_t step_count) {
+  field.throw_error(
+      fmt::format("the gates of {} separate steps exceed the limit of {} bytes", step_count, kMaxUnrolledBytes));
+}
+
 }  // namespace
 
 void unroll_circuit(const JsonField& field, const StepSequence& steps, std::optional<Circuit> preparation,
@@ -51,6 +56,11 @@ void unroll_circuit(const JsonField& field, const StepSequence& steps, std::opti
   if (output_field && has_gradient && output_steps.front() != job.circuit.repeat) {
     output_field->throw_error("a gradient is that of the last step; omit this field");
   }
+  // Validation needs the gates only to decide on a circuit that is near the limit.
+  constexpr uint64_t kMaxOverestimate = 4;
+  const uint64_t max_omitted_byte_count = steps.max_omitted_byte_count * output_steps.back();
+  if (max_omitted_byte_count > kMaxOverestimate * kMaxUnrolledBytes) throw_size_error(field, output_steps.back());
+  if (max_omitted_byte_count > kMaxUnrolledBytes / 2) steps.restore_gates();
   // The first layer lets a point have no gates.
   Circuit circuit = preparation ? std::move(*preparation) : Circuit{.layers = {{}}};
   circuit.has_layers &= job.circuit.has_layers;
@@ -62,10 +72,7 @@ void unroll_circuit(const JsonField& field, const StepSequence& steps, std::opti
       circuit.layers.push_back(std::move(layer));
     }
     layer_counts.push_back(circuit.layers.size());
-    if (byte_count > kMaxUnrolledBytes) {
-      field.throw_error(
-          fmt::format("the gates of {} separate steps exceed the limit of {} bytes", step + 1, kMaxUnrolledBytes));
-    }
+    if (byte_count > kMaxUnrolledBytes) throw_size_error(field, step + 1);
   }
   job.circuit = std::move(circuit);
   job.output_repetitions = output_steps;

@@ -14,6 +14,9 @@ namespace paulimesh {
 struct StepSequence {
   std::optional<double> time_step{};
   std::function<std::vector<std::vector<Gate>>(size_t step)> make_step;
+  // If the steps lack their OpenQASM gates: an upper bound on those of one step, and a function that reads them.
+  uint64_t max_omitted_byte_count = 0;
+  std::function<void()> restore_gates{};
 };
 
 // Replaces the job's circuit by `preparation` and one step for each repetition. `field` is "circuit" or "model".

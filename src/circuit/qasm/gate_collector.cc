@@ -21,8 +21,8 @@ constexpr uint64_t kListBytesPerGate = 2 * sizeof(UnitaryGate) + sizeof(Gate);
 
 }  // namespace
 
-GateCollector::GateCollector(uint64_t max_stored_bytes, uint64_t rotation_count)
-    : max_stored_bytes_(max_stored_bytes), outputs_{{{}, rotation_count}} {}
+GateCollector::GateCollector(uint64_t max_stored_bytes, uint64_t rotation_count, AngleChecker* angle_checker)
+    : max_stored_bytes_(max_stored_bytes), angle_checker_(angle_checker), outputs_{{{}, rotation_count}} {}
 
 void GateCollector::check_rotations(uint64_t count) const {
   if (outputs_.size() > 1) return check_modified_rotation_count(static_cast<double>(block_rotation_count_ + count));
@@ -38,6 +38,9 @@ void GateCollector::append_gate(UnitaryGate gate, uint64_t rotation_count) {
   const bool is_in_block = outputs_.size() > 1;
   if (is_in_block) block_rotation_count_ += rotation_count;
   if (gate.rotations.empty()) return;
+  if (!is_in_block && angle_checker_ != nullptr) {
+    if (const auto message = angle_checker_->find_error(gate)) throw QasmError(*message);
+  }
   if (!is_in_block) byte_count_ += kListBytesPerGate + count_gate_bytes(gate);
   if (is_in_block || has_all_gates()) {
     output.block.gates.push_back(std::move(gate));

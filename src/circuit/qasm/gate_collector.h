@@ -3,6 +3,7 @@
 #include <cstdint>
 #include <vector>
 
+#include "circuit/model/angle_limit.h"
 #include "circuit/model/job.h"
 #include "circuit/qasm/gate_modifiers.h"
 
@@ -18,7 +19,8 @@ class GateCollector {
   };
 
   // Beyond `max_stored_bytes`, all gates are discarded and only measured. `rotation_count` is that of earlier programs.
-  GateCollector(uint64_t max_stored_bytes, uint64_t rotation_count);
+  // `angle_checker` may be null.
+  GateCollector(uint64_t max_stored_bytes, uint64_t rotation_count, AngleChecker* angle_checker);
 
   // `rotation_count` is what the gate counts for limits: that of its decomposition with generic angles.
   void append_gate(UnitaryGate gate, uint64_t rotation_count);
@@ -49,6 +51,7 @@ class GateCollector {
   };
 
   uint64_t max_stored_bytes_;
+  AngleChecker* angle_checker_;
   uint64_t byte_count_ = 0;
   uint64_t block_rotation_count_ = 0;  // Of all open blocks.
   std::vector<Output> outputs_;        // The circuit, then the open blocks.

@@ -23,7 +23,9 @@ enum class InputHandling : uint8_t {
 class ProgramRun {
  public:
   ProgramRun(const QasmContext& context, uint64_t max_stored_bytes)
-      : context_(&context), step_count_(context.step_count), gates_(max_stored_bytes, context.rotation_count) {}
+      : context_(&context),
+        step_count_(context.step_count),
+        gates_(max_stored_bytes, context.rotation_count, context.angle_checker) {}
 
   void execute_program(std::string_view text, std::string_view source_name, InputHandling input_handling) {
     text = remove_byte_order_mark(text);

@@ -8,6 +8,7 @@
 #include <string_view>
 #include <vector>
 
+#include "circuit/model/angle_limit.h"
 #include "circuit/model/job.h"
 #include "circuit/model/parse_options.h"
 
@@ -20,8 +21,9 @@ struct QasmContext {
   std::function<std::optional<uint32_t>(const std::string& name)> find_parameter{};
   // Set if the job needs the circuit at only this point. A program may then be nonlinear in its inputs.
   std::optional<std::span<const double>> parameter_values{};
-  bool allows_measurements = true;       // False if further gates follow the program.
-  uint64_t max_byte_count = UINT64_MAX;  // For the gates of all programs.
+  AngleChecker* angle_checker = nullptr;  // Also sees the gates that are not stored.
+  bool allows_measurements = true;        // False if further gates follow the program.
+  uint64_t max_byte_count = UINT64_MAX;   // For the gates of all programs.
   // The totals so far, which count against the limits.
   uint64_t byte_count = 0;
   uint64_t rotation_count = 0;

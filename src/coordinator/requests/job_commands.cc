@@ -5,7 +5,7 @@
 #include <fmt/format.h>
 
 #include "circuit/job_file/json_edit.h"
-#include "circuit/model/text.h"
+#include "coordinator/requests/cluster_limits.h"
 #include "coordinator/requests/job_queries.h"
 #include "coordinator/requests/submission_lock.h"
 #include "coordinator/runtime/job_parser.h"
@@ -15,7 +15,6 @@
 #include "coordinator/state/file_catalog.h"
 #include "coordinator/state/previous_result.h"
 #include "coordinator/state/request_error.h"
-#include "logging/control_characters.h"
 #include "protocol/random_id.h"
 
 namespace paulimesh {
@@ -25,18 +24,6 @@ constexpr size_t kMaxActiveJobCountPerUser = 10'000;
 constexpr uint64_t kEditingBytes = 512 << 20;
 // A short text, its edited copy and the JSON parser's index, or the blob that they come from.
 constexpr uint64_t kBytesPerEdit = 12 * kMaxShortTextBytes;
-
-// The parser lets the C1 controls pass, since stored jobs may contain them.
-void check_names(const Job& job) {
-  const auto check_name = [](const std::string& name) {
-    if (has_control_character(name)) {
-      throw InvalidInput(fmt::format("job: the name {} contains a control character", quote_text(name)));
-    }
-  };
-  check_name(job.name);
-  std::ranges::for_each(job.parameter_names, check_name);
-  std::ranges::for_each(job.observables, check_name, &Observable::name);
-}
 
 [[noreturn]] void throw_conflict(const JobRecord& record, std::string_view reason) {
   const std::string state = is_active(record.state) ? "active" : format_job_state(record.state);
@@ -145,7 +132,7 @@ JobStatus submit_job(Leader& leader, const Submission& submission) {
     return confirm_job(state);
   }
   ParsedJob parsed = parse_job_text(submission.text);
-  check_names(*parsed.description);
+  check_cluster_limits(*parsed.description, "job");
   record.settings = parsed.settings;
   record.layer_count = parsed.layer_count;
   record.priority = submission.priority.value_or(parsed.priority);

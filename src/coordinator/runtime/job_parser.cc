@@ -1,7 +1,5 @@
 #include "coordinator/runtime/job_parser.h"
 
-#include <fmt/format.h>
-
 #include "circuit/job_file/job_reader.h"
 #include "coordinator/runtime/memory_gate.h"
 #include "engine/support/buffer.h"
@@ -16,16 +14,9 @@ constexpr uint64_t kMaxJobBytes = uint64_t{2} << 30;
 // The JSON parser allocates for the densest text, and touches only what it needs.
 constexpr uint64_t kParserBytesPerTextByte = 15;
 constexpr uint64_t kDescriptionCacheBytes = 256 << 20;
-// The leader keeps about 70 bytes for each finished run.
-constexpr size_t kMaxRunCount = 10'000'000;
 
 ParsedJob summarize_job(Job job) {
   const size_t run_count = count_runs(job);
-  if (run_count > kMaxRunCount) {
-    throw InvalidInput(
-        fmt::format("job: parameters x cutoffs x observables = {} exceeds the limit of {} points on a cluster",
-                    run_count, kMaxRunCount));
-  }
   const uint64_t pass_count = job.circuit.has_layers ? (job.gradient ? 2 : 1) : 0;
   ParsedJob parsed;
   parsed.settings = {.name = job.name,

@@ -169,6 +169,7 @@ JobStatus build_job_status(const ClusterState& state, const JobRecord& record) {
   status.priority = record.priority;
   status.tags = record.tags;
   status.state = record.state;
+  status.repeat = record.settings.repeat;
   status.layer = record.layer;
   status.layer_count = record.layer_count;
   status.saved_layer = record.saved_layer;
@@ -253,6 +254,7 @@ void to_json(nlohmann::json& json, const JobStatus& status) {
   json["progress"] = status.progress;
   json["recovery_count"] = status.recovery_count;
   json["submitted_at"] = status.submitted_at;
+  json["repeat"] = status.repeat;
   json["started_at"] = status.started_at;
   json["finished_at"] = status.finished_at;
   json["estimated_end_at"] = status.estimated_end_at;

@@ -18,6 +18,7 @@ struct JobStatus {
   std::set<std::string> tags;
   JobState state = JobState::kQueued;
   std::string message;
+  uint64_t repeat = 0;
   uint64_t layer = 0;
   uint64_t layer_count = 0;
   std::optional<uint64_t> saved_layer;

@@ -1,4 +1,4 @@
-# Bug 141: open
+# Bug 141: fixed
 """`delete A B C` exits with 1 and keeps B and C if the response to the deletion of A is lost.
 
 The client retries the request, gets 404 for the job that it has just deleted, and stops with "there is no job". The

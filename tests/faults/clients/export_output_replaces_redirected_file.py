@@ -1,4 +1,4 @@
-# Bug 41: open
+# Bug 41: fixed
 """`export --output /dev/stdout >> FILE` replaces FILE, so its earlier contents are lost.
 
 The output path is resolved through /proc/self/fd, and a temporary file is renamed over the target. The same happens to

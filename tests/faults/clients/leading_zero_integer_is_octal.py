@@ -1,4 +1,4 @@
-# Bug 88: open
+# Bug 88: fixed
 """The command line reads an integer with a leading zero as octal, and exits with 0.
 
 `export --point 010`, as from `seq -w 0 100`, writes the operator of point 8; `extend --repeat 012` computes 10

@@ -1,4 +1,4 @@
-# Bug 42: open
+# Bug 42: fixed
 """`submit --output-directory` writes the result of another job text if the job was extended since.
 
 The request id depends only on the file's name and text, so an unchanged file with 3 steps reattaches to the job that

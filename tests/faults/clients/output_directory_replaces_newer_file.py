@@ -1,4 +1,4 @@
-# Bug 40: open
+# Bug 40: fixed
 """`submit --output-directory` checks the existing files only at its start, and later replaces whatever is there.
 
 While a first command waits for two jobs, (1) one job file is edited and a second command writes its result, and

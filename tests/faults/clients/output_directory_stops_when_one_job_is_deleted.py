@@ -1,4 +1,4 @@
-# Bug 140: open
+# Bug 140: fixed
 """`submit --output-directory` exits, and writes no further result, when one job of its batch is cancelled and deleted.
 
 The other jobs succeed on the cluster, but their files never appear. Repeating the command submits the deleted job

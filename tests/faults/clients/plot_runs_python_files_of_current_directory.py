@@ -1,4 +1,4 @@
-# Bug 101: open
+# Bug 101: fixed
 """`paulimesh plot` imports Python modules from the current directory before the installed ones.
 
 It starts `python3 -c`, which puts the current directory first in sys.path. Plotting a result in a directory that

@@ -1,4 +1,4 @@
-# Bug 89: open
+# Bug 89: fixed
 """In Python, an empty `name`, `state` or `user` consumes the next command-line option as its value.
 
 `format_options` passes "--name=", which the command line reads as an option whose value follows. So

@@ -1,4 +1,4 @@
-# Bug 139: open
+# Bug 139: fixed
 """`submit` leaves a partial batch without naming a --request-id, so the repeated command creates duplicates.
 
 1. A job of over 10 million points passes the client's validation, and only the coordinator rejects it.

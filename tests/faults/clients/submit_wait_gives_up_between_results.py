@@ -1,4 +1,4 @@
-# Bug 142: open
+# Bug 142: fixed
 """`submit A B --wait` exits with 1 in an outage that starts between two results, although --wait outlasts outages.
 
 Only the status requests after a job's first one are retried without limit. Here the outage starts while the first

@@ -1,4 +1,4 @@
-# Bug 139: open
+# Bug 139: fixed
 """`submit` accepts a job whose angle exceeds the limit of 1e15, for which `run` exits with code 2.
 
 The batch is therefore not validated as a whole: all jobs are submitted, the exit code is 0, and the invalid job fails

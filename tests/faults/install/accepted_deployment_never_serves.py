@@ -1,4 +1,4 @@
-# Bug 148: open
+# Bug 148: fixed
 """`credentials` and `machine start --background` exit with 0 for deployment files whose daemons can never work.
 
 Cases: `listen` is a host name (etcd needs an address), `memory` is no size, and `host` is an IPv6 address with the

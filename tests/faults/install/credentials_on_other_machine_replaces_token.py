@@ -1,4 +1,4 @@
-# Bug 146: open
+# Bug 146: fixed
 """`paulimesh credentials` on a machine that holds only machines/NAME/ silently replaces that machine's administrator
 token.
 

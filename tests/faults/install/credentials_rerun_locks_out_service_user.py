@@ -1,4 +1,4 @@
-# Bug 145: open
+# Bug 145: fixed
 """`paulimesh credentials`, repeated by root to add a worker, keeps the service user from starting a coordinator
 machine.
 

@@ -1,4 +1,4 @@
-# Bug 147: open
+# Bug 147: fixed
 """`machine start` and `machine stop` select the first entry whose `host` has the host name's first label, despite an
 exact match.
 

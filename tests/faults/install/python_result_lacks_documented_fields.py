@@ -1,4 +1,4 @@
-# Bug 98: open
+# Bug 98: fixed
 """`Result` and its points lack fields that python.md promises as attributes, and `estimate` rejects `pilot_terms=1e6`.
 
 Needs the package `paulimesh` on PYTHONPATH. Control: the fields are read from `Result.document`, and the limit is an

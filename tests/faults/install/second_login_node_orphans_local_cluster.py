@@ -1,4 +1,4 @@
-# Bug 144: open
+# Bug 144: fixed
 """`cluster up` on a second host that shares the directory, as login nodes share `~/cluster`, orphans the running
 cluster.
 

@@ -1,4 +1,4 @@
-# Bug 138: open
+# Bug 138: fixed
 """The wheel's `paulimesh` command loops forever with PAULIMESH_BINARY=$(which paulimesh), and ignores PAULIMESH_PYTHON.
 
 development.md prints the first setting, and tutorial.md documents the second. The script writes the entry point as pip

@@ -1,4 +1,4 @@
-# Bug 137: open
+# Bug 137: fixed
 """`cluster up --workers 1` fails on a cluster with a kept operator, and leaves the other workers out of service for
 good.
 

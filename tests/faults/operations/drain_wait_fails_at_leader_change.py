@@ -1,4 +1,4 @@
-# Bug 143: open
+# Bug 143: fixed
 """`drain NAME --wait` exits with "worker is down" when the leader changes, although the worker is up and still
 draining.
 

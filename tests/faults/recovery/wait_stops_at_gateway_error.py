@@ -1,4 +1,4 @@
-# Bug 142: open
+# Bug 142: fixed
 """`result --wait` exits at the first 502 of a reverse proxy, although the other coordinators are up and the job
 succeeds.
 

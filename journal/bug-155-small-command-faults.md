@@ -1,0 +1,11 @@
+# Bug 155: small faults of the command line and Python
+
+- **Found by:** A model tester.
+- **Symptom:** `--since 2027-01-08Z` was rejected; `result(timeout=0)` timed out for an ended job, and a progress bar
+  delayed a timeout in an outage; submitting a directory raised `JSONDecodeError`; `--output` replaced a dangling link;
+  `--help > /dev/full` exited with 0; an unknown null field was accepted; `check-qasm` had no memory limit (part of bug
+  154).
+- **Cause:** Each lacked its check.
+- **Fix:** Each is now handled as the manual says. `resume` and `extend` already obey the limit of active jobs. Slow
+  uploads and exports are not part of this change.
+- **Tests:** `tests/local/test_command_line.py`, `tests/cluster/test_batches.py`, `python/tests/test_execution.py`.

@@ -1,0 +1,34 @@
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "circuit/model/job.h"
+
+namespace paulimesh {
+
+// Beyond this magnitude, adjacent doubles are over 0.1 rad apart.
+inline constexpr double kMaxAngleMagnitude = 1e15;
+
+std::string describe_excessive_angle(const Rotation& rotation, double angle);
+
+// Checks the angles of rotations at all parameter points of a job, which must outlive it.
+class AngleChecker {
+ public:
+  explicit AngleChecker(const std::vector<std::vector<double>>& parameter_points);
+
+  // Returns a message if an angle of `gate` exceeds kMaxAngleMagnitude.
+  std::optional<std::string> find_error(const UnitaryGate& gate);
+  // Throws InvalidInput.
+  void check_circuit(const Circuit& circuit);
+
+ private:
+  const std::vector<std::vector<double>>* parameter_points_;
+  std::vector<double> max_magnitudes_;  // [parameter]
+  uint64_t evaluated_term_count_ = 0;
+};
+
+}  // namespace paulimesh
