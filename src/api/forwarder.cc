@@ -10,6 +10,7 @@ namespace {
 
 // It exceeds the longest `wait` and the longest parse.
 constexpr std::chrono::minutes kResponseTimeout{10};
+constexpr const char* kTokenTarget = "/v1/whoami";
 
 }  // namespace
 
@@ -38,6 +39,8 @@ HttpResponse Forwarder::forward_request(const std::string& leader_url, HttpExcha
                                         const std::string& leader_time) {
   HttpRequest request{
       .method = exchange.get_request().method, .target = exchange.get_request().target, .body = exchange.take_body()};
+  // The scan for an export's largest terms can exceed kResponseTimeout.
+  if (request.method == "GET") request.probe_target = kTokenTarget;
   if (!leader_time.empty()) request.headers[kLeaderTimeHeader] = leader_time;
   ResponseStream stream(exchange);
   HttpResponse response = send_request(leader_url, exchange, std::move(request), stream.make_sink());
@@ -46,7 +49,7 @@ HttpResponse Forwarder::forward_request(const std::string& leader_url, HttpExcha
 }
 
 HttpResponse Forwarder::check_token(const std::string& leader_url, const HttpExchange& exchange) {
-  return send_request(leader_url, exchange, {.target = "/v1/whoami"}, nullptr);
+  return send_request(leader_url, exchange, {.target = kTokenTarget}, nullptr);
 }
 
 void Forwarder::abort_requests() {

@@ -149,7 +149,8 @@ class ScanMonitor {
  private:
   using Clock = std::chrono::steady_clock;
   static constexpr uint64_t kTermsPerCheck = 1 << 16;
-  static constexpr std::chrono::seconds kWriteInterval{30};
+  // Below the hour of silence of HttpRequest::probe_target. After the first write, an error cannot set the status.
+  static constexpr std::chrono::minutes kWriteInterval{15};
 
   HttpExchange& exchange_;
   uint64_t term_count_ = 0;

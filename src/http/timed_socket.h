@@ -26,7 +26,8 @@ class TimedSocket {
 
   std::chrono::milliseconds timeout{0};
   Clock::time_point deadline = Clock::time_point::max();
-  // If it is set, a read that has timed out continues while it returns true.
+  // If it is set, a read that has timed out continues while it returns true. Each read calls a fresh copy, so
+  // that its state describes one period of silence.
   std::function<bool()> should_keep_waiting;
   // If it is set, it is called before each read or write and several times a second while one waits. It may throw.
   std::function<void()> check_cancellation;
@@ -92,9 +93,10 @@ class TimedSocket {
 
   template <typename Buffers>
   size_t read_some(const Buffers& buffers, ErrorCode& error) {
+    const std::function<bool()> should_continue = should_keep_waiting;
     while (true) {
       const size_t byte_count = repeat_until_ready(POLLIN, error, [&] { return socket_.read_some(buffers, error); });
-      if (error != boost::asio::error::timed_out || !should_keep_waiting || !should_keep_waiting()) return byte_count;
+      if (error != boost::asio::error::timed_out || !should_continue || !should_continue()) return byte_count;
     }
   }
 

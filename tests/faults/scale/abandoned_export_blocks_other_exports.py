@@ -1,4 +1,4 @@
-# Bug 109: open
+# Bug 109: fixed
 """An interrupted `export --largest` continues on the leader, and other users' exports fail until it has visited every
 term.
 

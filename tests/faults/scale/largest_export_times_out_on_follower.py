@@ -1,4 +1,4 @@
-# Bug 109: open
+# Bug 109: open, slow
 """A follower answers `GET .../operator?largest=5` of a large operator with 503 "the leader is unreachable" on a healthy
 cluster.
 
