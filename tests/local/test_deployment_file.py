@@ -46,4 +46,4 @@ def test_lost_token_is_not_replaced_on_the_machines(run_command, tmp_path):
 
 def test_ambiguous_machine_is_not_selected(run_command, tmp_path):
     path = write_deployment(tmp_path, MACHINE, {"name": "n2", "host": "127.0.0.2"})
-    assert "pass --name" in run_command("machine", "stop", path, exit_code=2).stderr
+    assert "both" in run_command("machine", "stop", path, exit_code=2).stderr
