@@ -61,7 +61,9 @@ std::vector<std::string> split_empty_values(const CLI::App& app, const std::vect
   bool is_after_separator = false;
   for (const std::string& argument : arguments) {
     result.push_back(argument);
-    if (std::exchange(is_value, false) || (is_after_separator |= argument == "--")) continue;
+    if (std::exchange(is_value, false)) continue;
+    is_after_separator = is_after_separator || argument == "--";
+    if (is_after_separator) continue;
     if (!argument.starts_with("--")) {
       const auto matches = command->get_subcommands([&](const CLI::App* entry) { return entry->check_name(argument); });
       if (!matches.empty()) command = matches[0];
