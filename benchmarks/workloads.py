@@ -95,7 +95,7 @@ HUBBARD_WORKLOADS = {
         {1: (-6.6413, 0.0516)},
         14_137_421,
         None,
-        operator_digest="08f9e778da736f8f5fa37b452d4efc39",
+        operator_digest="c67a1af117f362bc9afbcadb67e70480",
     ),
     "hubbard_sweep_6x6": Workload(
         partial(hubbard_jobs.build_hubbard_sweep, 6),
@@ -103,7 +103,7 @@ HUBBARD_WORKLOADS = {
         {1: (-14.3211, 0.263)},
         14_940_522,
         None,
-        operator_digest="8892c409afe8929653be95aeb58ec584",
+        operator_digest="5f769d2c6aedc394f690b3ef6169cf61",
     ),
 }
 

@@ -8,13 +8,19 @@
 search found a twin with the same rate: it was not raised at all while the coefficient was large, although a later gate
 can cancel that.
 
-**Fix.** The forward pass always keeps a quarter of a tangent's partial sums. The backward pass cannot undo that, and
-the remainders spread: a chain of depth 3 at cutoff 1e-10 peaked at 68,000 to 160,000 terms, for fractions of 1/16 and
-1/4, instead of 3,677. A cap of 4,096 cutoffs still gave 74,000. The backward pass therefore skips the gates outside the
-observable's light cone, which gives 5,285.
+**Fix.** The forward pass raises every tangent that falls below about a quarter of its partial sums, without a cap.
+
+The backward pass cannot undo that, and the remainders spread: a chain of depth 3 at cutoff 1e-10 peaked at 160,000
+terms instead of 3,677. A cap of 4,096 cutoffs still gave 74,000. The backward pass therefore skips the gates outside
+the observable's light cone, which gives 6,806.
+
+My first version replaced the tangent by that quarter. A differential test then lost 3e-4 of a derivative at cutoff
+1e-12, with angles of pi/4 and shared probes, apparently because two replaced tangents were equal and cancelled exactly.
+The raise is now added, and its fraction is irrational.
 
 **Test.** `tests/faults/engine/derivative_lost_when_tangents_cancel.py` and `GradientSweepTest`. In 24,000 points of
-cancelling and mirrored circuits, the largest error fell from 13,431 to 265 times the cutoff.
+cancelling and mirrored circuits, the largest error fell from 13,431 to 210 times the cutoff. In 45,000 points on rings,
+with and without symmetry, it was 36 cutoffs for each site; another seed had given 3,333 before.
 
-**Cost.** On ten chains and QAOA lattices, together with bug 58, branches changed by 0.63 to 2.0 times, and peak terms
-by 0.40 to 1.54 times. The largest increases are at cutoffs of 1e-10 and below.
+**Cost.** On ten chains and QAOA lattices, together with bug 58, branches changed by 0.83 to 2.7 times, and peak terms
+by 0.50 to 1.85 times. The largest increases are at cutoffs of 1e-9 and below.

@@ -1,7 +1,9 @@
 """The export of a kept operator from the files of several workers."""
 
 import json
+import math
 
+import pytest
 from local_cluster import run_binary
 
 
@@ -14,3 +16,41 @@ def test_conserved_terms_are_exported_once(start_cluster):
     cluster.wait_for_result(job_id)
     expected_terms = json.loads(run_binary("export", "-", "--quiet", input_text=json.dumps(job)).stdout)["terms"]
     assert sorted(cluster.run_json_command("export", job_id)["terms"]) == sorted(expected_terms)
+
+
+def test_export_has_the_count_norm_and_value_of_the_result(start_cluster):
+    state = "0110100110010110"
+    hubbard = {
+        "type": "hubbard",
+        "size": [2, 4],
+        "interaction": 4,
+        "time_step": 0.1,
+        "steps": 4,
+    }
+    heisenberg = {"type": "heisenberg", "size": [4, 4], "boundary": "periodic", "time_step": 0.1, "steps": 4}
+    hubbard["occupations"] = {"up": [1, 2, 4, 7], "down": [0, 3, 5, 6]}
+    problems = [
+        (hubbard, {"quantity": "double_occupancy"}),
+        (hubbard, [{"pauli": "X0 Z1 X2", "coefficient": 3}, {"pauli": "X0 X8", "coefficient": 1}]),
+        (heisenberg, {"quantity": "energy"}),
+        (heisenberg, [{"pauli": "Z0 Z1", "coefficient": 0.1}, {"pauli": "I", "coefficient": 2}]),
+    ]
+    cluster = start_cluster(3)
+    for model, observable in problems:
+        job = {"model": model, "observable": observable, "truncation": {"cutoff": 1e-4}}
+        if model is heisenberg:
+            job["initial_states"] = [state]
+        job |= {"resources": {"workers": 3}, "checkpoint": {"keep_operator": True}}
+        job_id = cluster.submit_job(job)
+        point = cluster.wait_for_result(job_id)["points"][0]
+        terms = cluster.run_json_command("export", job_id)["terms"]
+        coefficients = [coefficient for letters, _, coefficient in terms if letters]
+        value = math.fsum(
+            coefficient * (-1) ** sum(state[qubit] == "1" for qubit in qubits)
+            for letters, qubits, coefficient in terms
+            if set(letters) <= {"Z"}
+        )
+        assert len({(letters, *qubits) for letters, qubits, _ in terms}) == len(terms)
+        assert len(coefficients) == point["steps"][-1]["term_count"]
+        assert math.hypot(*coefficients) ** 2 == pytest.approx(point["steps"][-1]["retained_norm_squared"], rel=1e-10)
+        assert value == pytest.approx(point["values"][0][-1], abs=1e-10)

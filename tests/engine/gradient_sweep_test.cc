@@ -70,6 +70,18 @@ TEST(GradientSweepTest, SymmetricGatesWithOppositeAnglesLoseNoDerivative) {
   }
 }
 
+TEST(GradientSweepTest, RaisedTangentsDoNotCancelEachOther) {
+  Job job = parse_job(R"({"model": {"type": "hubbard", "size": [2, 2], "time_step": 0.7853981633974483, "steps": 5,
+      "interaction": {"parameter": "u"}, "vector_potential": [0.2, 0.2], "occupations": {"orbitals": {
+      "up": [[[0.2, -0.9], [1.2, 0.9], [-1.9, 1.3], [0.6, 1]], [[-0.3, -2.3], [-0.3, 1.6], [-0.8, -0.1], [0.1, -0.6]]],
+      "down": [[[-0.6, -0.8], [0.2, -0.6], [-0.9, 0.9], [-0.7, 2.3]]]}}}, "parameters": [{"u": 4}], "gradient": true,
+      "observable": {"quantity": "density", "site": 1, "spin": "up"}, "truncation": {"cutoff": 0}})",
+                      "job");
+  const RunResult expected = run_program(compile_job_as_default(job));
+  set_cutoffs(job, 1e-10, 1e-10);
+  expect_tables_near(run_program(compile_job_as_default(job)).gradients, expected.gradients, 1e-7);
+}
+
 TEST(GradientSweepTest, GradientWithAWeightLimitIsThatOfTheValue) {
   constexpr double kStep = 1e-5;
   RandomJobOptions options;

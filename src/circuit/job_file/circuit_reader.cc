@@ -147,7 +147,6 @@ std::string QasmFiles::embed_texts(std::string job_text) const {
 std::optional<Model> read_circuit_and_states(const JsonField& root, const ParseOptions& options,
                                              ParameterTable& parameters, QasmFiles* qasm_files, Job& job,
                                              bool& has_product_states) {
-  job.arithmetic_version = options.arithmetic_version;
   const auto prepare = root.find_member("prepare");
   const JsonField field = root.get_member(root.select_key({"circuit", "model"}));
   std::optional<ModelDynamics> dynamics;

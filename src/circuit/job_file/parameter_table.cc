@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <utility>
 
 #include "circuit/model/text.h"
 
@@ -30,23 +31,28 @@ void ParameterTable::read_names(const JsonField& point, Job& job) {
     }
     if (indices_.emplace(name, static_cast<uint32_t>(indices_.size())).second) job.parameter_names.emplace_back(name);
   });
+  if (job.arithmetic_version >= 5) std::ranges::sort(job.parameter_names);
+  job.parameter_order.resize(indices_.size());
+  for (uint32_t index = 0; index < indices_.size(); ++index)
+    job.parameter_order[std::exchange(indices_.at(job.parameter_names[index]), index)] = index;
 }
 
 std::vector<double> ParameterTable::read_point(const JsonField& point, const Job& job) const {
   // NaN, which JSON cannot express, marks a parameter without a value.
   std::vector<double> values(indices_.size(), std::nan(""));
-  size_t index = 0;
+  size_t position = 0;
   point.visit_members([&](std::string_view name, const JsonField& value) {
     // Points usually list the names in the same order, which needs no lookup.
+    size_t index = position < values.size() ? job.parameter_order[position++] : values.size();
     if (index >= values.size() || job.parameter_names[index] != name) {
       const auto entry = indices_.find(name);
       if (entry == indices_.end()) value.throw_error("the parameter is missing from parameters[0]");
       index = entry->second;
     }
     if (!std::isnan(values[index])) value.throw_error("duplicate field with value " + value.format_value());
-    values[index++] = value.get_number();
+    values[index] = value.get_number();
   });
-  for (index = 0; index < values.size(); ++index) {
+  for (const uint32_t index : job.parameter_order) {
     if (std::isnan(values[index])) point.throw_error("missing parameter " + quote_text(job.parameter_names[index]));
   }
   return values;

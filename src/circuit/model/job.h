@@ -141,7 +141,10 @@ struct Job {
   std::vector<Truncation> truncations;  // One for each cutoff.
   std::optional<double> convergence_tolerance;
   std::optional<AccuracyTarget> accuracy;  // If set, `truncations` has one entry, with cutoffs of 1.
+  // From arithmetic 5 on they are sorted, so that no bit depends on the order of the job file's fields.
   std::vector<std::string> parameter_names;
+  // The index of each parameter of the job file, in its order. Those that the reader adds follow them.
+  std::vector<uint32_t> parameter_order;
   std::vector<std::vector<double>> parameter_points;  // [point][parameter]; one empty point without parameters.
   // Empty, or for each parameter point the number of leading layers of `circuit` that it runs.
   std::vector<size_t> point_layer_counts;

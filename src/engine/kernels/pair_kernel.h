@@ -5,6 +5,7 @@
 #include <bit>
 #include <cstddef>
 #include <cstdint>
+#include <numbers>
 
 #include "engine/kernels/kernels.h"
 #include "engine/kernels/key_kernel.h"
@@ -260,7 +261,8 @@ class alignas(kCacheLineBytes) PairBatch {
   // then cancel. See journal/gradients.md.
   static PAULIMESH_INLINE Reals limit_cancellation(const Columns& initial, const Columns& probed,
                                                    const Columns& rotated, Reals factors, const RoundContext& context) {
-    constexpr double kMinKeptFraction = 0x1p-2;
+    // Equal probes and special angles make tangents simple multiples of each other, which a raise must not cancel.
+    constexpr double kMinKeptFraction = std::numbers::ln2 / std::numbers::e;
     constexpr double kMaxBackwardCutoffMultiple = 64;
     constexpr double kMaxExactFraction = 0x1p-36;
     const Reals partial_sums =
@@ -279,7 +281,8 @@ class alignas(kCacheLineBytes) PairBatch {
       // may cancel the coefficient. A cutoff at the rounding error loses nothing.
       is_raised &= get_absolute(tangents) < (context.clears_residues ? Reals{} : minima);
     }
-    return is_raised ? (tangents < 0 ? -minima : minima) : tangents;
+    // Two tangents that were replaced by equal minima could cancel exactly, so the minimum is added.
+    return is_raised ? tangents + (tangents < 0 ? -minima : minima) : tangents;
   }
 
   // Each coefficient becomes cosine x itself + sine x its partner. The cosine is lazy, so it goes into the factor.

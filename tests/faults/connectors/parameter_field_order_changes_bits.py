@@ -1,4 +1,4 @@
-# Bug 65: open
+# Bug 65: fixed
 """The order of the fields in `parameters` changes values, gradients and `operator_digest`.
 
 An angle with three or more parameters is summed in the order of the first point's fields. With --control, each angle
