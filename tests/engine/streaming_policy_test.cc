@@ -20,7 +20,7 @@ std::shared_ptr<const Program> compile_corrected_ring(uint32_t step_count) {
   }
   job.circuit.repeat = step_count;
   job.computes_corrections = true;
-  set_cutoffs(job, 1e-3, 1e-3);
+  set_cutoffs(job, 0, 0);
   return compile_without_orbits(job);
 }
 
@@ -38,7 +38,7 @@ TEST(StreamingPolicyTest, StepAfterAMoveIsStreamedInARunWithCorrections) {
   Progress progress;
   StepRunner steps(*program, options, scales, terms, run, progress);
   steps.load_observable(0);
-  // Corrections start only in step 0, so the run is like one whose corrections have ended.
+  // Without truncation, nothing reads the table after the step, so the terms stay where the step left them.
   run.step_index = 1;
   steps.discard_cache();
   steps.run_step();
