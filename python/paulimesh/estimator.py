@@ -91,7 +91,7 @@ class Estimator(BaseEstimatorV2):  # type: ignore[misc]
     @pause_garbage_collection()
     def _build_job(self, circuit: Any, precision: float, norm: float) -> tuple[dict[str, Any], float]:
         """Return the job without observables, and the error of a value from exponentials, relative to `norm`."""
-        value_error = EVOLUTION_PRECISION_FRACTION * min(filter(None, (self._cutoff, precision)), default=0.0)
+        value_error = min(filter(None, (self._cutoff, EVOLUTION_PRECISION_FRACTION * precision)), default=0.0)
         tolerance = value_error / (2 * (norm or 1))
         entries, error = convert_circuit(circuit, allows_measurements=True, evolution_tolerance=tolerance)
         _, gates = split_initial_resets(entries)

@@ -17,22 +17,29 @@ SPIN_LETTERS = "ud"
 CONVERSION_SCALE = 2.0**400
 
 
+def scale_operator(operator: Any) -> Any:
+    """Return `operator` times CONVERSION_SCALE. OpenFermion multiplies in place, so the numbers are widened first."""
+    from openfermion import DiagonalCoulombHamiltonian, MajoranaOperator, PolynomialTensor
+
+    if isinstance(operator, PolynomialTensor):
+        tensors = operator.n_body_tensors.items()
+        operator = PolynomialTensor({key: np.asarray(tensor, np.complex128)[()] for key, tensor in tensors})
+    elif isinstance(operator, MajoranaOperator):
+        operator = MajoranaOperator.from_dict({key: complex(value) for key, value in operator.terms.items()})
+    elif isinstance(operator, DiagonalCoulombHamiltonian):
+        operator = copy.copy(operator)
+        operator.one_body, operator.constant = operator.one_body.astype(np.complex128), complex(operator.constant)
+    return operator * CONVERSION_SCALE
+
+
 def convert_to_fermion_operator(operator: Any) -> Any:
     """Return a fermionic OpenFermion operator of any type as a `FermionOperator`."""
     from openfermion import FermionOperator, get_fermion_operator
 
     if isinstance(operator, FermionOperator):
         return operator
-    # OpenFermion multiplies tensors in place, which fails for integers and overflows for single precision.
-    operator = copy.copy(operator)
-    if hasattr(operator, "n_body_tensors"):
-        operator.n_body_tensors = {
-            key: np.asarray(tensor, np.complex128)[()] for key, tensor in operator.n_body_tensors.items()
-        }
-    elif hasattr(operator, "one_body"):
-        operator.one_body = operator.one_body.astype(np.complex128)
     try:
-        return get_fermion_operator(operator * CONVERSION_SCALE) / CONVERSION_SCALE
+        return get_fermion_operator(scale_operator(operator)) / CONVERSION_SCALE
     except TypeError as error:
         raise InvalidInputError(f"unsupported operator of type {type(operator).__name__}: {error}") from error
 
@@ -60,7 +67,7 @@ def list_openfermion_terms(
         )
     is_interleaved = has_spin and mode_order != "blocked"
     if is_qubit_operator or (isinstance(operator, MajoranaOperator) and not is_interleaved):
-        terms = operator.terms if is_qubit_operator else jordan_wigner(operator * CONVERSION_SCALE).terms
+        terms = operator.terms if is_qubit_operator else jordan_wigner(scale_operator(operator)).terms
         scale = 1 if is_qubit_operator else CONVERSION_SCALE
         return "pauli", [
             (" ".join([f"{letter}{qubit}" for qubit, letter in factors]), value / scale)

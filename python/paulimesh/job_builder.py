@@ -20,8 +20,10 @@ from paulimesh.resets import ResetEntry, split_initial_resets
 ParameterValues = ArrayLike | Mapping[Any, float] | Sequence[Mapping[Any, float]]
 InitialStates = str | Mapping[str, Any] | Sequence[str | Mapping[str, Any]]
 
-# The error that exponentials may add to a value, relative to the tolerance or cutoff of a job with error bars.
+# The error that exponentials may add to a value, relative to a tolerance, and to the finest of several cutoffs.
+# Smaller errors need more and smaller rotations, of which a cutoff truncates more.
 EVOLUTION_PRECISION_FRACTION = 1e-3
+EVOLUTION_CUTOFF_FRACTION = 0.1
 
 
 @contextmanager
@@ -92,8 +94,11 @@ def build_job(
     }
     settings = add_truncation_fields(fields, cutoff, tolerance, truncation)
     evolution_tolerance = choose_evolution_tolerance(job | settings) / (1 if prepare is None else 2)
+    keeps_operator = bool((fields.get("checkpoint") or {}).get("keep_operator"))
     step_tolerance = evolution_tolerance / max(1, get_minimum(repeat))
-    job["circuit"]["gates"] = convert_blocks(circuit, step_tolerance, allows_measurements=get_minimum(repeat) <= 1)
+    job["circuit"]["gates"] = convert_blocks(
+        circuit, step_tolerance, allows_measurements=get_minimum(repeat) <= 1, lists_measurements=keeps_operator
+    )
     if output_steps is not None:
         job["circuit"]["output_steps"] = list(output_steps)
     if prepare is not None:
@@ -131,7 +136,7 @@ def choose_evolution_tolerance(job: Mapping[str, Any]) -> float:
         value_error = EVOLUTION_PRECISION_FRACTION * get_minimum(job["accuracy"].get("tolerance"))
     else:
         cutoffs = job["truncation"]["cutoff"]
-        value_error = get_minimum(cutoffs) * (EVOLUTION_PRECISION_FRACTION if np.size(cutoffs) > 1 else 1)
+        value_error = get_minimum(cutoffs) * (EVOLUTION_CUTOFF_FRACTION if np.size(cutoffs) > 1 else 1)
     observables = job.get("observables", [{"terms": job.get("observable")}])
     norm = max((bound_observable_norm(entry.get("terms")) for entry in observables), default=0.0)
     return value_error / (2 * (norm or 1))
@@ -220,7 +225,9 @@ def describe_block(block: Any) -> CircuitDescription:
     return CircuitDescription(block.num_qubits, [item.name for item in block.parameters], False, list(block.parameters))
 
 
-def convert_blocks(circuit: Any, evolution_tolerance: float, *, allows_measurements: bool) -> list[Mapping[str, Any]]:
+def convert_blocks(
+    circuit: Any, evolution_tolerance: float, *, allows_measurements: bool, lists_measurements: bool = False
+) -> list[Mapping[str, Any]]:
     """Return the gate entries of a circuit that `describe_circuit` has accepted."""
     blocks = list_blocks(circuit)
     circuit_count = sum(not isinstance(block, Mapping | str) for block in blocks)
@@ -236,6 +243,7 @@ def convert_blocks(circuit: Any, evolution_tolerance: float, *, allows_measureme
             allows_measurements=allows_measurements and index == len(blocks) - 1,
             evolution_tolerance=evolution_tolerance / circuit_count,
             follows_synthesis=True,
+            lists_measurements=lists_measurements,
         )[0]
     resets, gates = split_initial_resets(entries)
     for gate in gates:
@@ -244,11 +252,19 @@ def convert_blocks(circuit: Any, evolution_tolerance: float, *, allows_measureme
     return [*resets, *gates]
 
 
+def convert_labelled_points(points: Any) -> Any:
+    """Return dictionaries in place of a pandas object with labels, and anything else unchanged."""
+    if "pandas" not in get_library_names(points) or not hasattr(points, "to_dict"):
+        return points
+    if (points.columns if points.ndim == 2 else points.index).inferred_type == "integer":
+        return points
+    return points.to_dict("records") if points.ndim == 2 else points.to_dict()
+
+
 def convert_parameter_points(points: Any, names: Sequence[str]) -> list[dict[str, float]]:
-    if "pandas" in get_library_names(points):
-        labels = points.columns if points.ndim == 2 else points.index
-        if labels.inferred_type != "integer":
-            points = points.to_dict("records") if points.ndim == 2 else points.to_dict()
+    points = convert_labelled_points(points)
+    if isinstance(points, list | tuple) and points and not np.isscalar(points[0]):
+        points = list(map(convert_labelled_points, points))
     if isinstance(points, Mapping):
         points = [points]
     if isinstance(points, Sequence) and points and all(isinstance(point, Mapping) for point in points):

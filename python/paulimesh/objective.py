@@ -11,7 +11,7 @@ from paulimesh.accuracy import AccuracyWarning, get_last_value
 from paulimesh.command import encode_json
 from paulimesh.errors import InvalidInputError, JobFailedError
 from paulimesh.execution import ClusterSource, run
-from paulimesh.job_builder import convert_parameter_points
+from paulimesh.job_builder import convert_labelled_points, convert_parameter_points
 from paulimesh.result import FloatArray, Point, Result
 
 MAX_SILENT_TRUNCATED_FRACTION = 1e-7  # Of the squared norm, with a cutoff.
@@ -107,7 +107,9 @@ class Objective:
         self._encoded_prefix = encode_json(constant_fields | {"gradient": True})[:-1] + b","
 
     def _run_job(self, values: ArrayLike, **accuracy_fields: float) -> Result:
-        fields: dict[str, Any] = {"parameters": convert_parameter_points(np.ravel(values), self.parameter_names)}
+        point = convert_labelled_points(values)
+        point = point if isinstance(point, Mapping) else np.ravel(values)
+        fields: dict[str, Any] = {"parameters": convert_parameter_points(point, self.parameter_names)}
         if self._accuracy:
             fields["accuracy"] = self._accuracy | accuracy_fields
         job = self._encoded_prefix + encode_json(fields)[1:]

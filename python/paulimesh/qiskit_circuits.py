@@ -27,13 +27,19 @@ IDENTITY_GATES = frozenset({"id", "global_phase"})
 
 
 def convert_circuit(
-    circuit: QuantumCircuit, *, allows_measurements: bool, evolution_tolerance: float, follows_synthesis: bool = False
+    circuit: QuantumCircuit,
+    *,
+    allows_measurements: bool,
+    evolution_tolerance: float,
+    follows_synthesis: bool = False,
+    lists_measurements: bool = False,
 ) -> tuple[list[GateEntry], float]:
     """Return the gates in circuit order, and their error in norm. Final measurements are dropped.
 
     Qiskit's qubit k is the job's qubit k. Each `PauliEvolutionGate` is its exponential, and together they are accurate
     to `evolution_tolerance`, unless rounding prevents that. With `follows_synthesis`, a gate whose `synthesis` is not
-    the default is that synthesis instead.
+    the default is that synthesis instead. With `lists_measurements`, a last entry has the measurements, so that the
+    engine refuses to extend the job by further repetitions.
     """
     gate_tolerance = max(evolution_tolerance, MIN_EVOLUTION_TOLERANCE)
     converter = CircuitConverter(allows_measurements, gate_tolerance, follows_synthesis)
@@ -46,6 +52,9 @@ def convert_circuit(
         # The engine rejects unused parameters. This identity rotation covers those that only affect the global phase.
         scales = {parameter.name: 0.0 for parameter in circuit.parameters}
         converter.entries.append({"pauli": IDENTITY, "angle": {"parameters": scales}})
+    if lists_measurements and converter.measured_qubits:
+        statements = "".join(f" measure q[{qubit}];" for qubit in sorted(converter.measured_qubits))
+        converter.entries.append({"qasm_source": f"OPENQASM 3.0; qubit[{circuit.num_qubits}] q;{statements}"})
     return converter.entries, converter.approximation_count * gate_tolerance
 
 
@@ -57,7 +66,7 @@ class CircuitConverter:
         self._evolution_tolerance = evolution_tolerance
         self._follows_synthesis = follows_synthesis
         self._convert_angle = partial(convert_angle, {})
-        self._measured_qubits: set[int] = set()
+        self.measured_qubits: set[int] = set()
         # A Trotter circuit appends one gate object many times. A value retains its object, so the id stays unique.
         self._expansions: dict[tuple[int, ...], tuple[Any, list[GateEntry], int]] = {}
 
@@ -71,9 +80,9 @@ class CircuitConverter:
             if isinstance(operation, Barrier | Delay):
                 continue
             if isinstance(operation, Measure) and self._allows_measurements:
-                self._measured_qubits.update(targets)
+                self.measured_qubits.update(targets)
                 continue
-            if self._measured_qubits and not self._measured_qubits.isdisjoint(targets):
+            if self.measured_qubits and not self.measured_qubits.isdisjoint(targets):
                 raise InvalidInputError(f'"{name}" on qubits {targets} follows a measurement, which must be final')
             if isinstance(operation, Reset):
                 self.entries.append(ResetEntry(targets[0]))

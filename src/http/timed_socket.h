@@ -1,6 +1,7 @@
 #pragma once
 
 #include <linux/sockios.h>
+#include <netinet/tcp.h>
 #include <poll.h>
 #include <sys/ioctl.h>
 #include <sys/socket.h>
@@ -56,6 +57,7 @@ class TimedSocket {
     if (descriptor < 0) {
       return {errno, boost::system::system_category()};
     }
+    enable_keepalive(descriptor);
     ErrorCode error = adopt_socket(descriptor);
     if (error || ::connect(descriptor, endpoint.data(), endpoint.size()) == 0) {
       return error;
@@ -106,6 +108,19 @@ class TimedSocket {
   }
 
  private:
+  // A client may wait long for a response, so the kernel has to notice a connection that was lost without a reset.
+  static void enable_keepalive(int descriptor) {
+    const auto set_option = [&](int level, int name, int value) {
+      ::setsockopt(descriptor, level, name, &value, sizeof(value));
+    };
+    constexpr int kIntervalSeconds = 5;
+    constexpr int kTimeoutMilliseconds = 20'000;
+    set_option(SOL_SOCKET, SO_KEEPALIVE, 1);
+    set_option(IPPROTO_TCP, TCP_KEEPIDLE, kIntervalSeconds);
+    set_option(IPPROTO_TCP, TCP_KEEPINTVL, kIntervalSeconds);
+    set_option(IPPROTO_TCP, TCP_USER_TIMEOUT, kTimeoutMilliseconds);
+  }
+
   static constexpr std::chrono::milliseconds kCheckInterval{100};
 
   template <typename Operation>

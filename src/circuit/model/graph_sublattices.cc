@@ -1,36 +1,76 @@
 #include "circuit/model/graph_sublattices.h"
 
+#include <algorithm>
+#include <cmath>
+#include <limits>
 #include <set>
+
+#include <boost/pending/disjoint_sets.hpp>
 
 namespace paulimesh {
 namespace {
 
-std::vector<std::set<uint32_t>> list_site_neighbors(const Model& model) {
+using SiteGraph = std::vector<std::set<uint32_t>>;
+
+void join_sites(SiteGraph& neighbors, uint32_t first, uint32_t second) {
+  neighbors[first].insert(second);
+  neighbors[second].insert(first);
+}
+
+// Terms with X or Y factors join the two sites of those factors, whose Z factors are a Jordan-Wigner string. Terms of Z
+// factors, which may have a long range, join only sites that the others leave unconnected.
+SiteGraph list_term_neighbors(const Model& model) {
   const uint32_t site_count = model.lattice.get_site_count();
-  std::vector<std::set<uint32_t>> neighbors(site_count);
-  const auto join_sites = [&](uint32_t first, uint32_t second) {
-    neighbors[first].insert(second);
-    neighbors[second].insert(first);
-  };
-  for (const Bond& bond : model.lattice.graph_bonds) join_sites(bond.first_site, bond.second_site);
-  if (!model.lattice.graph_bonds.empty()) return neighbors;
-  for (const auto& term : model.hamiltonian) {
-    // The Z factors of a longer term are the Jordan-Wigner string of a hop.
-    std::vector<uint32_t> sites;
-    for (const PauliFactor& factor : term.pauli) {
-      const bool is_spin_pair = !model.has_spin() && term.pauli.size() == 2;
-      if (is_spin_pair || factor.pauli != Pauli::kZ) sites.push_back(factor.qubit % site_count);
+  SiteGraph neighbors(site_count);
+  boost::disjoint_sets_with_storage<> components(site_count);
+  for (const bool is_diagonal : {false, true}) {
+    for (const auto& term : model.hamiltonian) {
+      if (is_diagonal != (std::ranges::count(term.pauli, Pauli::kZ, &PauliFactor::pauli) == std::ssize(term.pauli)))
+        continue;
+      const bool counts_all = is_diagonal || (!model.has_spin() && term.pauli.size() == 2);
+      std::set<uint32_t> sites;
+      for (const PauliFactor& factor : term.pauli) {
+        if (counts_all || factor.pauli != Pauli::kZ) sites.insert(factor.qubit % site_count);
+      }
+      if (sites.size() != 2) continue;
+      const size_t first = *sites.begin();
+      const size_t second = *sites.rbegin();
+      if (!is_diagonal) components.union_set(first, second);
+      if (!is_diagonal || components.find_set(first) != components.find_set(second))
+        join_sites(neighbors, first, second);
     }
-    if (sites.size() == 2 && sites[0] != sites[1]) join_sites(sites[0], sites[1]);
   }
   return neighbors;
+}
+
+SiteGraph list_site_neighbors(const Model& model) {
+  if (model.lattice.graph_bonds.empty()) return list_term_neighbors(model);
+  SiteGraph neighbors(model.lattice.get_site_count());
+  for (const Bond& bond : model.lattice.graph_bonds) {
+    if (bond.weight != 0) join_sites(neighbors, bond.first_site, bond.second_site);
+  }
+  return neighbors;
+}
+
+// A ladder with weak diagonals also joins all consecutive sites.
+bool has_strongest_consecutive_bonds(const Lattice& lattice) {
+  double min_consecutive_weight = std::numeric_limits<double>::infinity();
+  double max_other_weight = 0;
+  for (const Bond& bond : lattice.graph_bonds) {
+    if (bond.second_site == bond.first_site + 1) {
+      min_consecutive_weight = std::min(min_consecutive_weight, std::abs(bond.weight));
+    } else {
+      max_other_weight = std::max(max_other_weight, std::abs(bond.weight));
+    }
+  }
+  return min_consecutive_weight >= max_other_weight;
 }
 
 }  // namespace
 
 std::optional<std::vector<uint32_t>> find_graph_sublattices(const Model& model) {
   constexpr uint32_t kUnassigned = 2;
-  const std::vector<std::set<uint32_t>> neighbors = list_site_neighbors(model);
+  const SiteGraph neighbors = list_site_neighbors(model);
   std::vector<uint32_t> sublattices(neighbors.size(), kUnassigned);
   bool is_bipartite = true;
   for (uint32_t root = 0; root < neighbors.size(); ++root) {
@@ -48,6 +88,7 @@ std::optional<std::vector<uint32_t>> find_graph_sublattices(const Model& model) 
     }
   }
   if (is_bipartite) return sublattices;
+  if (!has_strongest_consecutive_bonds(model.lattice)) return std::nullopt;
   for (uint32_t site = 0; site < neighbors.size(); ++site) {
     if (site > 0 && !neighbors[site].contains(site - 1)) return std::nullopt;
     sublattices[site] = site % 2;
