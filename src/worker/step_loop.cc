@@ -82,6 +82,7 @@ MemberStatus StepLoop::make_status(const AttemptOrder& order) {
   status.available_memory_bytes = memory_.get_available_bytes();
   status.lacks_memory = !memory_.extend_reservation(status.required_memory_bytes) && !order.ignore_memory_estimate;
   status.transit = transit_;
+  if (pause_meter_) status.paused_fraction = pause_meter_->get_paused_fraction();
   status.is_suspend_ordered = saves_.is_suspension_due(order);
   status.is_save_due =
       saves_.is_save_due(order, reporter_.predict_remaining_cost(order)) || needs_protective_save(status);
@@ -107,8 +108,10 @@ StepDecision StepLoop::make_decision(const std::vector<MemberStatus>& statuses) 
   const Progress& progress = propagation_.get_progress();
   std::vector<MemberLoad> loads;
   loads.reserve(statuses.size());
+  std::vector<double> paused_fractions(statuses.size());
   for (size_t rank = 0; rank < statuses.size(); ++rank) {
     const MemberStatus& status = statuses[rank];
+    paused_fractions[rank] = status.paused_fraction;
     loads.push_back({get_element_or_zero(progress.worker_term_counts, rank),
                      get_element_or_zero(progress.worker_busy_seconds, rank), status.transit,
                      status.required_memory_bytes, status.available_memory_bytes});
@@ -118,7 +121,11 @@ StepDecision StepLoop::make_decision(const std::vector<MemberStatus>& statuses) 
       balancer_->record_step(loads, {.step_seconds = step_seconds_ - progress.move_seconds,
                                      .move_seconds = last_move_.seconds * growth,
                                      .remaining_step_count = progress.step_count - progress.step_index});
-  const auto straggler = balancer_->find_straggler();
+  std::optional<size_t> straggler = balancer_->find_straggler();
+  if (!straggler) {
+    straggler = find_paused_member(paused_fractions,
+                                   step_seconds_ * static_cast<double>(progress.step_count - progress.step_index));
+  }
   const std::string name = straggler ? plan.members[*straggler].worker.name : "";
   bool has_new_straggler = false;
   state_.update_report(
@@ -169,6 +176,7 @@ void StepLoop::record_membership_move() {
 void StepLoop::enter_epoch() {
   record_membership_move();
   balancer_.emplace(membership_.list_shares());
+  if (!pause_meter_ && membership_.get_communicator() != nullptr) pause_meter_.emplace();
   has_unbalanced_step_ = false;
   state_.update_report([](AttemptReport& report) { report.straggler.clear(); });
   publish_progress(AttemptPhase::kRunning);

@@ -5,6 +5,7 @@
 #include "engine/propagation.h"
 #include "worker/attempt_state.h"
 #include "worker/membership.h"
+#include "worker/pause_meter.h"
 #include "worker/progress_reporter.h"
 #include "worker/result_publisher.h"
 #include "worker/save_controller.h"
@@ -55,6 +56,7 @@ class StepLoop {
   ResultPublisher publisher_;
   Reservation result_reservation_;
   std::optional<ShareBalancer> balancer_;
+  std::optional<PauseMeter> pause_meter_;  // From the first epoch with several members on.
   Move last_move_;
   bool has_unbalanced_step_ = false;  // The balancer has not seen the last step yet.
   double step_seconds_ = 0;
