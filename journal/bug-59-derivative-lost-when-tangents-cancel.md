@@ -22,5 +22,9 @@ The raise is now added, and its fraction is irrational.
 cancelling and mirrored circuits, the largest error fell from 13,431 to 210 times the cutoff. In 45,000 points on rings,
 with and without symmetry, it was 36 cutoffs for each site; another seed had given 3,333 before.
 
+`TermsKeptForTheGradientChangeTheValueByAboutTheCutoff` bounded one point's change by the cutoff, and failed with 1.12
+cutoffs. Of 200 neighboring points, 46.5% exceeded that before the fix and 47% after it. The RMS change went from 1.39 to
+1.45 cutoffs, and the RMS error from 2.88 to 2.83. The test now bounds both over 100 points.
+
 **Cost.** On ten chains and QAOA lattices, together with bug 58, branches changed by 0.83 to 2.7 times, and peak terms
 by 0.50 to 1.85 times. The largest increases are at cutoffs of 1e-9 and below.

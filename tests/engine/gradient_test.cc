@@ -175,16 +175,27 @@ TEST(GradientTest, StaysBoundedWhenMostOfTheOperatorIsTruncated) {
   for (const double derivative : result.gradients.front()) ASSERT_LE(std::abs(derivative), 8 * 0.5 + 7 * 0.75);
 }
 
+// At a single point, the change is as often above the cutoff as below it, depending on the probes.
 TEST(GradientTest, TermsKeptForTheGradientChangeTheValueByAboutTheCutoff) {
-  Job job = make_chain_ansatz(7, 12, make_generic_values(80, 1));
   constexpr double kCutoff = 2e-3;
-  set_cutoffs(job, kCutoff, kCutoff);
-  const RunResult with_gradient = run_program(compile_without_orbits(job));
-  job.gradient = false;
-  const RunResult without_gradient = run_program(compile_without_orbits(job));
-  EXPECT_GT(with_gradient.steps.back().term_count, without_gradient.steps.back().term_count);
-  // The truncation error of either value is about 5 times the cutoff.
-  expect_tables_near(with_gradient.values, without_gradient.values, kCutoff);
+  constexpr int kPointCount = 100;
+  double squared_changes = 0;
+  double squared_errors_with_gradient = 0;
+  double squared_errors_without_gradient = 0;
+  for (int point = 0; point < kPointCount; ++point) {
+    Job job = make_chain_ansatz(7, 12, make_generic_values(80, 1 + 2e-3 * point));
+    set_cutoffs(job, kCutoff, kCutoff);
+    const RunResult with_gradient = run_program(compile_without_orbits(job));
+    job.gradient = false;
+    const RunResult without_gradient = run_program(compile_without_orbits(job));
+    EXPECT_GT(with_gradient.steps.back().term_count, without_gradient.steps.back().term_count);
+    const double exact_value = compute_exact_values(job)[0][0];
+    squared_changes += std::pow(with_gradient.values[0][0] - without_gradient.values[0][0], 2);
+    squared_errors_with_gradient += std::pow(with_gradient.values[0][0] - exact_value, 2);
+    squared_errors_without_gradient += std::pow(without_gradient.values[0][0] - exact_value, 2);
+  }
+  EXPECT_LT(std::sqrt(squared_changes / kPointCount), 2 * kCutoff);
+  EXPECT_LT(std::sqrt(squared_errors_with_gradient), 1.15 * std::sqrt(squared_errors_without_gradient));
 }
 
 }  // namespace
