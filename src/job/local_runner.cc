@@ -65,8 +65,8 @@ void LocalRunner::execute_run(size_t index, bool is_exclusive) {
                                      engine_options, budget_);
   } catch (const HeapLimitExceeded& error) {
     if (!is_exclusive) return finish_run(index, std::nullopt);
-    // As on a cluster, the later runs are not tried, since they are the same circuit.
-    is_program_too_large_ = true;
+    // As on a cluster, later runs of the same circuit are not tried.
+    is_program_too_large_ = !has_other_later_program(job_, index);
     const CapacityError refusal{.kind = CapacityKind::kMemory,
                                 .message = fmt::format("the job cannot be compiled: {}", error.what()),
                                 .required_count = error.required,

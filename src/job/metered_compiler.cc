@@ -1,4 +1,5 @@
 #include "job/metered_compiler.h"
+#include "job/job_result.h"
 
 namespace paulimesh {
 
@@ -7,6 +8,13 @@ std::shared_ptr<const Program> compile_within_budget(const Job& job, const RunSe
   const auto compiled = std::make_shared<std::pair<Reservation, Program>>(Reservation(budget), Program());
   run_with_heap_meter(compiled->first, [&] { compiled->second = compile_program(job, selection); });
   return {compiled, &compiled->second};
+}
+
+bool has_other_later_program(const Job& job, size_t run_index) {
+  const RunSelection run = get_run_selection(job, run_index);
+  const RunSelection last_run = get_run_selection(job, count_runs(job) - 1);
+  return !job.point_layer_counts.empty() || run.observable != last_run.observable ||
+         run.truncation != last_run.truncation || run.halves_time_step != last_run.halves_time_step;
 }
 
 }  // namespace paulimesh

@@ -12,4 +12,7 @@ namespace paulimesh {
 std::shared_ptr<const Program> compile_within_budget(const Job& job, const RunSelection& selection,
                                                      MemoryBudget& budget);
 
+// Whether a later run may differ from `run_index` in more than its parameters' values, and so need less memory.
+bool has_other_later_program(const Job& job, size_t run_index);
+
 }  // namespace paulimesh

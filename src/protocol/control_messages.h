@@ -101,7 +101,7 @@ PAULIMESH_JSON_FIELDS(AttemptReport, attempt_id, epoch, phase, message, step_ind
                       term_count, stored_term_count, memory_bytes, required_memory_bytes, reserved_memory_bytes,
                       forecast_memory_bytes, uses_forecast, step_thread_seconds, remaining_thread_seconds, step_seconds,
                       straggler, saved_part, capacity_error, has_exclusive_worker, result, result_file, obstacle,
-                      statistics, link_probe)
+                      statistics, link_probe, has_other_later_program)
 PAULIMESH_JSON_FIELDS(WorkerIdentity, worker, machine, disk_id, arithmetic_version, thread_count, memory_bytes,
                       source_digest, machine_speed)
 PAULIMESH_JSON_FIELDS(CrashReport, cause, job_id_prefix, is_pilot)

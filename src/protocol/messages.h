@@ -207,6 +207,7 @@ struct AttemptReport {
   StallCause obstacle = StallCause::kNone;  // The name is that of the field in messages.
   RunStatistics statistics;
   std::optional<LinkProbe> link_probe{};
+  bool has_other_later_program = false;  // With kJobExceedsWorker: a later run of the job may fit.
 };
 
 // Constant while the worker process runs.

@@ -7,6 +7,7 @@
 #include <algorithm>
 #include <tuple>
 
+#include "engine/support/resident_memory.h"
 #include "forecast/pilot.h"
 #include "job/job_result.h"
 #include "job/metered_compiler.h"
@@ -66,6 +67,7 @@ void Attempt::run_thread() {
   std::ignore = nice(order->is_short ? kShortRunNiceIncrement : kComputeNiceIncrement);
   const AttemptPlan& plan = order->plan;
   const JobThreadScope thread_scope(plan.job_id, false);
+  set_resident_margin_flag(&memory_.get_margin_flag());
   log_event("attempt_started", {{"job", plan.job_id},
                                 {"run", plan.run_index},
                                 {"epoch", plan.epoch},
@@ -85,8 +87,9 @@ void Attempt::run_thread() {
     job_bytes_ += error.heap_bytes;
     capacity_error = make_memory_error(error);
     const uint64_t limit_bytes = context_.memory.get_limit_bytes();
-    // Such a job is too large whatever else runs on the worker.
-    if (static_cast<double>(job_bytes_) > kPlannableFraction * static_cast<double>(limit_bytes)) {
+    // Beside other attempts, a job that fits the worker is tried again with more memory.
+    if (static_cast<double>(job_bytes_) >
+        (memory_.is_exclusive() ? kPlannableFraction : 1) * static_cast<double>(limit_bytes)) {
       stall_cause = StallCause::kJobExceedsWorker;
       capacity_error->message = fmt::format(
           "the parsed and compiled job, which each of its workers holds whole, needs at least {} bytes of memory, and "
@@ -156,6 +159,8 @@ AttemptPhase Attempt::run_propagation() {
   const double start_seconds = read_wall_seconds();
   const auto parsed = jobs_.load_job(plan.job_id, plan.job_revision);
   job_bytes_ = parsed->heap_bytes;
+  const bool has_other_program = has_other_later_program(parsed->job, plan.run_index);
+  state_.update_report([&](AttemptReport& report) { report.has_other_later_program = has_other_program; });
   const auto program = compile_within_budget(parsed->job, parsed->runs.at(plan.run_index), budget);
   job_bytes_ += budget.get_used_bytes();
   const double compiled_seconds = read_wall_seconds();

@@ -18,6 +18,7 @@ uint64_t get_excess(uint64_t byte_count, uint64_t limit_bytes) {
 AttemptMemory::AttemptMemory(MemoryArbiter& arbiter, AttemptState& state)
     : arbiter_(arbiter), state_(state), budget_(UINT64_MAX, &arbiter.budget) {
   budget_.set_granted_bytes(get_ordered_bytes());
+  update_margin_flag();
   budget_.set_shortage_handler([this](uint64_t byte_count) {
     if (count_cancelled_bytes() == 0) {
       const std::scoped_lock lock(arbiter_.mutex);
@@ -28,6 +29,12 @@ AttemptMemory::AttemptMemory(MemoryArbiter& arbiter, AttemptState& state)
   const std::scoped_lock lock(arbiter_.mutex);
   arbiter_.attempts.push_back(this);
   for (AttemptMemory* attempt : arbiter_.attempts) attempt->is_exclusive_ = arbiter_.attempts.size() == 1;
+}
+
+void AttemptMemory::update_margin_flag() {
+  may_use_margin_ =
+      state_.get_order()->plan.members.size() == 1 &&
+      std::max(get_reserved_bytes(), budget_.get_required_bytes()) <= arbiter_.budget.get_limit_bytes() / 2;
 }
 
 void AttemptMemory::reset_exclusivity() {
@@ -69,6 +76,7 @@ bool AttemptMemory::extend_reservation(uint64_t required_bytes) {
   const std::scoped_lock lock(arbiter_.mutex);
   const uint64_t available_bytes = compute_available_bytes();
   if (get_ordered_bytes() > 0 && required_bytes <= available_bytes) extended_bytes_ = required_bytes;
+  update_margin_flag();
   const uint64_t reserved_bytes = get_reserved_bytes();
   // The grant for caches is an equal part of the unreserved memory.
   budget_.set_granted_bytes(reserved_bytes + get_excess(available_bytes, reserved_bytes) / arbiter_.attempts.size());

@@ -45,9 +45,13 @@ class AttemptMemory {
   // Whether no other attempt has been on the worker since the last reset_exclusivity.
   [[nodiscard]] bool is_exclusive() const { return is_exclusive_; }
   void reset_exclusivity();
+  // For set_resident_margin_flag. It is true for a small attempt without peers, since memory that no budget counts is
+  // mostly that of messages and plans.
+  [[nodiscard]] const std::atomic<bool>& get_margin_flag() const { return may_use_margin_; }
 
  private:
   [[nodiscard]] uint64_t get_ordered_bytes() const;
+  void update_margin_flag();
   // These two require the arbiter's mutex.
   [[nodiscard]] uint64_t compute_available_bytes() const;
   void stop_overrunning_attempt(uint64_t required_bytes) const;
@@ -61,6 +65,7 @@ class AttemptMemory {
   std::atomic<uint64_t> extended_bytes_ = 0;
   std::atomic<bool> is_stopped_for_overrun_ = false;
   std::atomic<bool> is_exclusive_ = false;
+  std::atomic<bool> may_use_margin_ = false;
 };
 
 }  // namespace paulimesh

@@ -12,6 +12,15 @@ constexpr uint64_t kRetainedMemoryDivisor = 100;
 
 }  // namespace
 
+JobCache::JobCache(WorkerContext& context) : context_(context), budget_(UINT64_MAX, &context.memory) {
+  budget_.set_evictor([this](uint64_t /*byte_count*/) {
+    const std::scoped_lock lock(mutex_);
+    return std::erase_if(entries_, [](const auto& entry) { return entry.second.use_count() == 1; }) > 0;
+  });
+}
+
+JobCache::~JobCache() { budget_.set_evictor(nullptr); }
+
 std::shared_ptr<const CachedJob> JobCache::load_job(const std::string& job_id, uint64_t job_revision,
                                                     uint64_t max_bytes) {
   std::shared_ptr<Entry> entry;
@@ -28,7 +37,7 @@ std::shared_ptr<const CachedJob> JobCache::load_job(const std::string& job_id, u
   const std::scoped_lock lock(entry->load_mutex);
   if (!entry->cached) {
     entry->reservation.reset();
-    entry->reservation.emplace(entry->budget.emplace(max_bytes, &context_.memory));
+    entry->reservation.emplace(entry->budget.emplace(max_bytes, &budget_));
     run_with_heap_meter(*entry->reservation, [&] {
       Job job = parse_job(fetch_text(job_id, job_revision), job_id);
       std::vector<RunSelection> runs = list_runs(job);

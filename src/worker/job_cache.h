@@ -25,7 +25,10 @@ struct CachedJob {
 // Fetches and parses a job once for all of its runs, and charges it to the worker's memory. Thread-safe.
 class JobCache {
  public:
-  explicit JobCache(WorkerContext& context) : context_(context) {}
+  explicit JobCache(WorkerContext& context);
+  ~JobCache();
+  JobCache(const JobCache&) = delete;
+  JobCache& operator=(const JobCache&) = delete;
 
   // Throws Interrupted if the leader is unavailable, InvalidInput, or HeapLimitExceeded if parsing needs more than
   // `max_bytes` or than the worker has free.
@@ -46,6 +49,7 @@ class JobCache {
   [[nodiscard]] std::string fetch_text(const std::string& job_id, uint64_t job_revision) const;
 
   WorkerContext& context_;
+  MemoryBudget budget_;  // Its evictor removes the jobs that no attempt uses.
   std::mutex mutex_;
   std::map<std::pair<std::string, uint64_t>, std::shared_ptr<Entry>> entries_;
 };

@@ -49,7 +49,9 @@ class RefusalTest : public ::testing::TestWithParam<EnginePath> {
         continue;
       }
     }
-    EXPECT_GT(refusal.error.required_count, refusal.error.capacity);
+    if (refusal.error.kind != CapacityKind::kMemory) {
+      EXPECT_GT(refusal.error.required_count, refusal.error.capacity);
+    }
     EXPECT_THAT(refusal.error.message, HasSubstr(std::to_string(refusal.error.required_count)));
     EXPECT_THAT(refusal.error.message, HasSubstr(std::to_string(refusal.error.capacity)));
     return refusal;
@@ -145,6 +147,15 @@ TEST_P(RefusalTest, Memory) {
     options.worker_memory_bytes = early_bytes;
     const CapacityError error = run_until_refused(options).error;
     EXPECT_EQ(error.kind, CapacityKind::kMemory);
+    // Both counts are ones that the operator really has, and the capacity covers the completed steps.
+    const auto get_peak_count = [&](uint64_t step_count) {
+      ThreadCluster cluster(program_, {});
+      cluster.advance_steps(step_count);
+      return cluster.get_worker().get_statistics().peak_stored_term_count;
+    };
+    EXPECT_LE(error.term_count, std::min(error.required_count, error.capacity));
+    EXPECT_LE(std::max(error.required_count, error.capacity), get_peak_count(error.step_index + 1));
+    EXPECT_GE(error.capacity, worker_count == 1 ? get_peak_count(error.step_index) : 1);
     expect_recovery(options, error);
   }
 }

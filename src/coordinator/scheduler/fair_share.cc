@@ -78,7 +78,7 @@ bool is_outranked(const RunPlan& run, const JobPlan& job) {
 bool may_preempt(const Plan& plan, const JobPlan& job, const RunPlan& run) {
   const ClusterState& state = plan.state;
   if (!run.is_running() || !is_outranked(run, job) || run.is_critical || run.is_spread() || !is_steady(*run.attempt) ||
-      state.now < run.attempt->started_at + kMinTimeSliceSeconds ||
+      state.now < run.attempt->started_at + kMinTimeSliceSeconds || is_resuming(plan, run) ||
       (run.job->user != job.user && state.now < state.scheduler.run_started_at + kSuspensionDelaySeconds)) {
     return false;
   }

@@ -39,7 +39,9 @@ bool has_priority_over(const JobPlan& job, const JobPlan& other) {
 
 // Of two attempts that wait for memory, one can always evict the other, so they cannot deadlock.
 bool may_evict(const Plan& plan, const RunPlan& run, bool needs_whole_workers, const RunPlan& other) {
-  if (!other.is_running() || has_priority_over(*run.job, *other.job)) return true;
+  if (!other.is_running()) return true;
+  if (is_resuming(plan, other)) return false;
+  if (has_priority_over(*run.job, *other.job)) return true;
   if (has_priority_over(*other.job, *run.job)) return false;
   if (run.attempt != nullptr && is_waiting_for_memory(*run.attempt) && get_start_order(&run) < get_start_order(&other))
     return true;
@@ -199,8 +201,7 @@ Placement select_workers(const Plan& plan, const PlacementRequest& request, std:
     bytes += candidates[count++].available_bytes;
   // A forecast refuses nothing: a run that seems too large gets all the memory that its job can have.
   const bool fits =
-      count > 0 && (holds_operator() ||
-                    bytes >= static_cast<double>(get_job_capacity(plan.state, run.job->get_record()).memory_bytes));
+      count > 0 && (holds_operator() || bytes >= static_cast<double>(run.get_capacity(plan.state).memory_bytes));
   return fits ? assign_shares(std::span(candidates).first(count), run) : Placement();
 }
 
@@ -287,7 +288,7 @@ Placement find_placement(Plan& plan, const PlacementRequest& request) {
   std::map<std::string_view, Build> builds;
   const std::set<const WorkerState*> preferred_workers = list_preferred_workers(plan.state, *request.run);
   for (WorkerPlan& worker : plan.workers) {
-    if (!can_join(worker, *request.run)) continue;
+    if (!can_join(worker, *request.run) || worker.plannable_bytes <= request.run->cost.table_bytes) continue;
     Build& build = builds[worker.worker->get_identity().source_digest];
     ++build.worker_count;
     build.free_thread_count += std::max(worker.free_thread_count, 0.0);

@@ -4,7 +4,6 @@
 #include <numeric>
 
 #include "coordinator/scheduler/identical_runs.h"
-#include "coordinator/state/capacity.h"
 #include "coordinator/state/job_lifecycle.h"
 
 namespace paulimesh {
@@ -17,6 +16,7 @@ constexpr double kPilotWaitFraction = 0.2;
 constexpr double kMaxPilotWaitSeconds = 5;
 constexpr double kMaxTrialDelaySeconds = 1;
 constexpr uint32_t kMaxDiscardCount = 5;
+constexpr double kMinComputeTimeFactor = 2;  // Of the time that an attempt took to start.
 
 double round_for_log(double value) { return std::round(1000 * value) / 1000; }
 
@@ -32,7 +32,11 @@ uint32_t RunPlan::count_threads() const { return std::reduce(thread_counts.begin
 
 int32_t RunPlan::get_priority() const { return job->get_record().priority; }
 
-std::optional<uint32_t> RunPlan::get_fixed_count() const { return job->get_record().settings.worker_count; }
+std::optional<uint32_t> RunPlan::get_fixed_count() const { return get_fixed_worker_count(job->get_record(), run); }
+
+JobCapacity RunPlan::get_capacity(const ClusterState& state) const {
+  return get_job_capacity(state, job->get_record(), run, static_cast<uint64_t>(cost.table_bytes));
+}
 
 bool RunPlan::is_spread() const {
   return attempt != nullptr && !get_fixed_count() &&
@@ -186,12 +190,14 @@ void Plan::start_run(RunPlan& run, const Placement& placement) {
   if (job.history->blocked_run_index == run.index) job.history->blocked_since.reset();
   record_source_run(state, *job.job, *job.history, run.index);
   if (std::exchange(run.run, &job.job->runs.at(run.index)) == nullptr) list_next_run(job);
+  run.run->table_bytes = static_cast<uint64_t>(run.cost.table_bytes);
   add_attempt(run);
   ++start_count;
 }
 
 void Plan::resize_run(RunPlan& run, const Placement& placement, const std::string& reason) {
   account_members(run, -1);
+  run.run->table_bytes = static_cast<uint64_t>(run.cost.table_bytes);
   resize_attempt(state, *run.attempt, placement, reason, describe_decision(run, placement));
   add_attempt(run);
 }
@@ -242,6 +248,13 @@ bool is_cheap_to_restart(const Plan& plan, const RunPlan& run) {
   // An adopted attempt is older than its `started_at`.
   return plan.state.now < run.job->get_record().started_at.value_or(0) + max_seconds ||
          run.cost.unsaved_thread_seconds < max_seconds;
+}
+
+bool is_resuming(const Plan& plan, const RunPlan& run) {
+  const ActiveAttempt& attempt = *run.attempt;
+  if (!attempt.resumed_step_index || is_waiting_for_memory(attempt)) return false;
+  return !attempt.steady_at || run.run->progress.step_index <= *attempt.resumed_step_index ||
+         plan.state.now < *attempt.steady_at + kMinComputeTimeFactor * (*attempt.steady_at - attempt.started_at);
 }
 
 std::tuple<double, uint64_t, uint32_t> get_start_order(const RunPlan* run) {

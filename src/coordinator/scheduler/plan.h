@@ -11,6 +11,7 @@
 
 #include "coordinator/scheduler/cost_model.h"
 #include "coordinator/state/attempts.h"
+#include "coordinator/state/capacity.h"
 
 namespace paulimesh {
 
@@ -51,8 +52,9 @@ struct RunPlan {
 
   [[nodiscard]] uint32_t count_threads() const;
   [[nodiscard]] int32_t get_priority() const;
-  // The job's `resources.workers`.
+  // See get_fixed_worker_count.
   [[nodiscard]] std::optional<uint32_t> get_fixed_count() const;
+  [[nodiscard]] JobCapacity get_capacity(const ClusterState& state) const;
   // Whether the scheduler has given it several workers, which no other such run may use.
   [[nodiscard]] bool is_spread() const;
   [[nodiscard]] bool is_paused() const;
@@ -143,6 +145,9 @@ bool is_ready(const Plan& plan, const RunPlan& run);
 bool awaits_other_pilots(const Plan& plan, const RunPlan& run);
 // Whether so little of the attempt's work is unsaved that repeating it is better than waiting for a save.
 bool is_cheap_to_restart(const Plan& plan, const RunPlan& run);
+// Whether the run was evicted before, and its present attempt has yet to complete a step and to compute for longer than
+// its restore took. Evicting it again could starve it.
+bool is_resuming(const Plan& plan, const RunPlan& run);
 // The order of precedence for memory.
 std::tuple<double, uint64_t, uint32_t> get_start_order(const RunPlan* run);
 // Returns the member's reservation, with what the worker has added to it.

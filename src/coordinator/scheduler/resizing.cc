@@ -108,7 +108,7 @@ uint32_t get_min_growth(const RunPlan& run, uint32_t max_count) {
 // placement is the best that it can have.
 bool relocate_or_stop_attempt(Plan& plan, RunPlan& run, bool must_leave, bool exceeds_plannable_memory) {
   ActiveAttempt& attempt = *run.attempt;
-  const uint32_t max_count = get_job_capacity(plan.state, run.job->get_record()).worker_count;
+  const uint32_t max_count = run.get_capacity(plan.state).worker_count;
   const uint32_t min_count = std::max(
       run.min_worker_count, exceeds_plannable_memory ? std::min(get_min_growth(run, max_count), max_count) : 1);
   const uint32_t count =
@@ -173,8 +173,7 @@ void maintain_attempt(Plan& plan, RunPlan& run) {
   }
   const MemoryStatus status = get_memory_status(plan, run);
   const bool has_all_memory =
-      status.exceeds_worker &&
-      status.plannable_bytes >= get_job_capacity(plan.state, run.job->get_record()).memory_bytes;
+      status.exceeds_worker && status.plannable_bytes >= run.get_capacity(plan.state).memory_bytes;
   bool ignores_estimate = false;
   if (must_leave || has_all_memory ||
       (status.lacks_memory && (is_waiting_for_memory(attempt) || !awaits_other_pilots(plan, run)))) {

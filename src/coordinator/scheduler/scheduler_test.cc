@@ -38,6 +38,22 @@ uint32_t get_max_resize_count(const SimulatedCluster& cluster) {
   return count;
 }
 
+TEST(PlanTest, ALargeRunEndsAlthoughJobsWithAPriorityArriveFasterThanItRestores) {
+  SimulatedCluster cluster(2, 1, kMemoryBytes);
+  cluster.costs = {.completes_steps = true, .saved_bytes_per_second = kMemoryBytes / 5.0};
+  const std::string job_id = cluster.submit_job(
+      {.term_count = 3 * kMemoryBytes / 2 / kSimulatedBytesPerTerm, .thread_seconds = 100, .growth_exponent = 0.1});
+  cluster.advance_time(20);
+  for (int index = 0; index < 600 && cluster.get_status(job_id).state != JobState::kSucceeded; ++index) {
+    cluster.submit_job({.user = fmt::format("user{}", index),
+                        .term_count = kMemoryBytes / 2 / kSimulatedBytesPerTerm,
+                        .thread_seconds = 0.5,
+                        .priority = 1});
+    cluster.advance_time(3);
+  }
+  EXPECT_EQ(cluster.get_status(job_id).state, JobState::kSucceeded);
+}
+
 TEST(PlanTest, ANightEndsNearItsBoundWithFewResizesAndDisjointSpreadRuns) {
   SimulatedCluster cluster(24, 4, kMemoryBytes);
   cluster.message_faults = {.max_delay_seconds = 0.1, .loss_probability = 0.01};

@@ -18,7 +18,12 @@ struct JobCapacity {
   uint64_t full_memory_bytes = 0;  // If the workers that are down or isolated returned.
 };
 
-JobCapacity get_job_capacity(const ClusterState& state, const JobRecord& record);
+// With `run`, its own limits apply too. A worker counts only if it can hold more than `table_bytes`, which by default
+// are those with which the run last started.
+JobCapacity get_job_capacity(const ClusterState& state, const JobRecord& record, const ActiveRun* run = nullptr,
+                             std::optional<uint64_t> table_bytes = std::nullopt);
+// Returns the job's `resources.workers`, unless the run has to try a single worker.
+std::optional<uint32_t> get_fixed_worker_count(const JobRecord& record, const ActiveRun* run);
 
 // Decides between more resources for the next attempt, a pause until workers return, and a refusal (`run.refusal`).
 void handle_capacity_error(ClusterState& state, const JobRecord& record, ActiveRun& run, const ActiveAttempt& attempt,

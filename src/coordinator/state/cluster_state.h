@@ -79,6 +79,9 @@ struct ActiveAttempt {
   bool saves_early = false;  // It has been critical; see scheduler/sizing.h.
   double started_at = 0;
   double epoch_started_at = 0;
+  std::optional<double> steady_at;  // When all members had first started to compute.
+  // The step from which it started, if the run had been suspended or discarded.
+  std::optional<uint64_t> resumed_step_index;
   std::optional<uint64_t> resized_step_index;
   std::optional<double> interrupted_at;
   std::string lost_worker;  // A member that was evicted or has restarted.
@@ -88,6 +91,16 @@ struct ActiveAttempt {
   std::optional<uint64_t> collected_step_index;
   uint64_t closed_step_index = 0;
   std::set<std::string> reported_files;  // Other files with the attempt's prefix may belong to a save in progress.
+};
+
+// The ways in which a run may still fit after it has failed with all the memory that its job can have. Each is tried
+// once.
+struct MemoryFallbacks {
+  std::optional<CapacityError> error;  // The refusal, unless a fallback passes its step.
+  bool uses_single_worker = false;     // A spread run also needs memory for messages and plans.
+  bool ignores_checkpoint = false;     // A restore can need more memory than the run did.
+  bool has_tried_single_worker = false;
+  bool has_tried_recomputation = false;
 };
 
 // A run that has started and has no outcome yet.
@@ -108,6 +121,8 @@ struct ActiveRun {
   uint64_t limiting_step_index = 0;
   uint32_t min_worker_count = 1;
   uint64_t insufficient_memory_bytes = 0;  // All live workers together had this much, and it was too little.
+  uint64_t table_bytes = 0;                // The forecast of what each member needs besides its terms.
+  MemoryFallbacks fallbacks;
 
   bool is_requeued = false;    // It restarts in fair-share order, like a new run, and not as soon as memory allows.
   bool is_recovering = false;  // Its attempt was lost, and the next one has not had to wait for memory.

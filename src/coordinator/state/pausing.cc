@@ -82,7 +82,7 @@ std::string find_run_pause_reason(ClusterState& state, const ActiveJob& job, uin
   }
   run.data_missing_since.reset();
   if (run.insufficient_memory_bytes == 0) return {};
-  const JobCapacity capacity = get_job_capacity(state, record);
+  const JobCapacity capacity = get_job_capacity(state, record, &run);
   if (capacity.memory_bytes > run.insufficient_memory_bytes || capacity.memory_bytes >= capacity.full_memory_bytes) {
     return {};
   }

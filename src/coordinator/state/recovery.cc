@@ -42,7 +42,7 @@ bool has_ended_in(const ActiveAttempt& attempt, AttemptPhase phase) {
          });
 }
 
-void update_progress(JobRecord& record, ActiveRun& run, const ActiveAttempt& attempt) {
+void update_progress(const ClusterState& state, JobRecord& record, ActiveRun& run, ActiveAttempt& attempt) {
   const AttemptReport* latest = nullptr;
   uint64_t memory_bytes = 0;
   for (const MemberState& member : attempt.members) {
@@ -59,10 +59,14 @@ void update_progress(JobRecord& record, ActiveRun& run, const ActiveAttempt& att
     run.interruption_count = 0;
   }
   if (!is_steady(attempt)) return;
+  attempt.steady_at = attempt.steady_at.value_or(state.now);
   run.memory_bytes = memory_bytes;
   if (run.refusal) return;
   run.message.clear();
-  if (latest->step_index > run.limiting_step_index) run.min_memory_bytes = run.insufficient_memory_bytes = 0;
+  if (latest->step_index <= run.limiting_step_index) return;
+  run.min_memory_bytes = run.insufficient_memory_bytes = 0;
+  run.fallbacks.error.reset();
+  run.fallbacks.ignores_checkpoint = false;
 }
 
 void release_departed_members(ClusterState& state, ActiveAttempt& attempt) {
@@ -176,21 +180,30 @@ void handle_capacity_report(ClusterState& state, ActiveJob& job, uint32_t run_in
   const AttemptReport& report = *member.report;
   ActiveRun& run = job.runs.at(run_index);
   const ActiveAttempt& attempt = state.attempts.at(run.attempt_id);
-  const CapacityError error = report.capacity_error.value_or(CapacityError());
+  CapacityError error = report.capacity_error.value_or(CapacityError());
   if (report.obstacle == StallCause::kJobExceedsWorker) {
     const bool is_refused = !has_larger_worker(state, *member.worker, job);
     add_event(state, "capacity_exceeded",
               {{"job", job.record->id}, {"message", error.message}, {"is_refused", is_refused}});
+    if (is_refused && report.has_other_later_program) {
+      job.results.final_files.erase(run_index);
+      return add_outcome(state, job, run_index, {{}, {}, error});
+    }
     if (is_refused) return refuse_remaining_runs(state, job, run_index, error);
     uint64_t& insufficient_bytes = job.results.insufficient_worker_bytes;
     insufficient_bytes = std::max(insufficient_bytes, member.worker->get_identity().memory_bytes);
     return recover_run(state, job, run_index, error.message);
   }
+  const CheckpointRecord* checkpoint = find_latest_checkpoint(state, job, run_index);
+  // A member that fails before its restore does not know the layer.
+  if (checkpoint != nullptr && checkpoint->step_index == error.step_index) error.layer = checkpoint->layer;
   // A replay on a part of the workers waits for the others, as any run does.
-  const JobCapacity capacity = get_job_capacity(state, *job.record);
+  const JobCapacity capacity = get_job_capacity(state, *job.record, &run);
   const bool is_replay_at_limit =
-      run.refusal && error.step_index >= run.refusal->step_index &&
+      run.refusal && (error.step_index >= run.refusal->step_index || run.fallbacks.ignores_checkpoint) &&
       (error.kind == CapacityKind::kPartitionCapacity || capacity.memory_bytes >= capacity.full_memory_bytes);
+  // The second replay recomputes the operator, since a restore can need more memory than the run did.
+  if (is_replay_at_limit) run.fallbacks.ignores_checkpoint = true;
   if (is_replay_at_limit && (error.kind == CapacityKind::kPartitionCapacity || ++run.failed_replay_count > 1)) {
     // Not even the operator before the step can be held.
     RunOutcome outcome{run.result ? *run.result : RunResult(), report.statistics, run.refusal};
@@ -209,7 +222,7 @@ void handle_capacity_report(ClusterState& state, ActiveJob& job, uint32_t run_in
 nlohmann::json update_attempt(ClusterState& state, ActiveJob& job, uint32_t run_index) {
   ActiveRun& run = job.runs.at(run_index);
   ActiveAttempt& attempt = state.attempts.at(run.attempt_id);
-  update_progress(*job.record, run, attempt);
+  update_progress(state, *job.record, run, attempt);
   release_departed_members(state, attempt);
   track_attempt_progress(state, run, attempt);
   if (const MemberState* member = find_phase(attempt, AttemptPhase::kInvalidInput)) {

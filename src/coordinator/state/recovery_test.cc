@@ -275,6 +275,7 @@ TEST(CapacityTest, RefusesOnlyIfEveryMemberReportsAnExclusiveWorker) {
     cluster.advance_time(10);
     std::vector<MemberState>& members = cluster.state.attempts.begin()->second.members;
     members[0].report->phase = AttemptPhase::kCapacityExceeded;
+    members[0].report->stored_term_count = kMemoryBytes;  // Too many for a try on one worker.
     members[0].report->capacity_error.emplace().kind = CapacityKind::kMemory;
     update_runs(cluster.state);
     ASSERT_EQ(cluster.state.attempts.size(), 1) << "the second member's report is outdated";
@@ -284,6 +285,69 @@ TEST(CapacityTest, RefusesOnlyIfEveryMemberReportsAnExclusiveWorker) {
     EXPECT_TRUE(cluster.state.attempts.empty());
     EXPECT_EQ(cluster.state.active_jobs.begin()->second.runs.at(0).refusal.has_value(), is_exclusive);
   }
+}
+
+// Makes all members of the cluster's only attempt fail for memory before step `step_index`.
+void fail_for_memory(SimulatedCluster& cluster, uint64_t step_index, uint64_t stored_term_count = 0) {
+  for (MemberState& member : cluster.state.attempts.begin()->second.members) {
+    AttemptReport& report = member.report ? *member.report : member.report.emplace();
+    report.phase = AttemptPhase::kCapacityExceeded;
+    report.has_exclusive_worker = true;
+    report.stored_term_count = stored_term_count;
+    report.capacity_error = {.kind = CapacityKind::kMemory, .message = "", .step_index = step_index};
+  }
+  update_runs(cluster.state);
+}
+
+ActiveRun& get_only_run(SimulatedCluster& cluster) { return cluster.state.active_jobs.begin()->second.runs.at(0); }
+
+TEST(CapacityTest, ASpreadRunThatMayFitOneWorkerIsTriedThereBeforeARefusal) {
+  for (const bool fits_single_worker : {false, true}) {
+    SimulatedCluster cluster(2, 1, kMemoryBytes);
+    SimulatedJob job{.thread_seconds = 100};
+    job.settings.worker_count = 2;
+    const std::string job_id = cluster.submit_job(job);
+    cluster.advance_time(10);
+    const uint64_t step_index = get_only_run(cluster).progress.step_index + 1;
+    fail_for_memory(cluster, step_index, 1000);
+    EXPECT_FALSE(get_only_run(cluster).refusal);
+    ASSERT_TRUE(cluster.run_until([&] { return !cluster.state.attempts.empty(); }));
+    EXPECT_EQ(cluster.state.attempts.begin()->second.members.size(), 1);
+    if (!fits_single_worker) {
+      cluster.advance_time(1);
+      fail_for_memory(cluster, step_index, 1000);
+    }
+    EXPECT_TRUE(cluster.run_until_state(job_id, fits_single_worker ? JobState::kSucceeded : JobState::kRefused));
+  }
+}
+
+TEST(CapacityTest, ARestoreThatFailsAtAPassedStepIsRecomputed) {
+  SimulatedCluster cluster(2, 1, kMemoryBytes);
+  SimulatedJob job{.thread_seconds = 100, .save_interval_seconds = 30};
+  job.settings.worker_count = 1;
+  const std::string job_id = cluster.submit_job(job);
+  cluster.advance_time(55);
+  const uint64_t saved_step_index = find_checkpoint(cluster.state, job_id, 0)->step_index;
+  const uint64_t attempt_id = get_only_run(cluster).attempt_id;
+  cluster.restart_worker(cluster.get_status(job_id).workers.at(0));
+  ASSERT_TRUE(cluster.run_until([&] { return get_only_run(cluster).attempt_id > attempt_id; }));
+  fail_for_memory(cluster, saved_step_index);
+  ASSERT_TRUE(cluster.run_until([&] { return !cluster.state.attempts.empty(); }));
+  EXPECT_FALSE(cluster.state.attempts.begin()->second.plan->checkpoint);
+  EXPECT_TRUE(cluster.run_until_state(job_id, JobState::kSucceeded));
+}
+
+TEST(CapacityTest, ALeavingMemberDoesNotCountAsMemoryThatTheRunHad) {
+  SimulatedCluster cluster(2, 1, kMemoryBytes);
+  SimulatedJob job{.thread_seconds = 100};
+  job.settings.worker_count = 2;
+  cluster.submit_job(job);
+  cluster.advance_time(10);
+  std::vector<MemberState>& members = cluster.state.attempts.begin()->second.members;
+  members[0].share = 0;
+  members[1].share = 1;
+  fail_for_memory(cluster, get_only_run(cluster).progress.step_index);
+  EXPECT_FALSE(get_only_run(cluster).refusal);
 }
 
 TEST(CapacityTest, PausesInsteadOfRefusingWhileWorkersAreDown) {

@@ -6,6 +6,8 @@ namespace paulimesh {
 
 double add_expectations(const TermEvaluation& evaluation, double coefficient, uint64_t orbit_size,
                         Workspace& workspace) {
+  // With Slater determinants, the evaluation of a single task can take minutes.
+  check_cancellation(workspace.cancelled);
   const Evaluator& evaluator = *evaluation.evaluator;
   std::vector<double>& values = workspace.expectations;
   values.assign(evaluator.get_state_count(), 0);

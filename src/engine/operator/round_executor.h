@@ -53,6 +53,14 @@ class RoundExecutor {
   virtual void restore_table() = 0;
   // Collective. Restores the table, and discards everything that refers to its slots.
   virtual void release_cache() = 0;
+  // Collective. Like release_cache, before a move of terms after which this worker has about `expected_count`. If the
+  // table could exceed the memory, the terms stay in their buckets, which are returned. Otherwise it returns null.
+  virtual BucketedTerms* prepare_move(uint64_t /*expected_count*/) {
+    release_cache();
+    return nullptr;
+  }
+  // Makes an empty operator use buckets if this path has any. `even_modes` is RunState::streamed_modes.
+  virtual void create_empty_buckets(std::span<const Mode> /*even_modes*/) {}
   [[nodiscard]] virtual uint64_t get_cache_bytes() const = 0;
   // Returns the terms if they are not in the table, and otherwise null.
   [[nodiscard]] virtual const BucketedTerms* get_bucketed_terms() const = 0;

@@ -22,6 +22,7 @@ WorkerOperator::WorkerOperator(const Program& program, const EngineOptions& opti
       budget(budget),
       round_path_(program.round_path),
       has_exact_tangents_(has_forward_mode_gradient(program)) {
+  pool.set_cancellation_flag(options.cancelled);
   clear_terms();
   set_thread_count(options.thread_count);
 }
@@ -39,26 +40,23 @@ void WorkerOperator::set_thread_count(uint32_t thread_count) {
   while (workspaces.size() < pool.get_thread_count()) {
     const auto thread_index = static_cast<uint32_t>(workspaces.size());
     workspaces.emplace_back(budget).thread_index = thread_index;
+    workspaces.back().cancelled = pool.get_cancellation_flag();
   }
 }
 
 uint64_t WorkerOperator::store_records(std::string_view records, uint32_t thread_index) {
   const RecordCodec codec(format, layout.get_column_count());
-  std::pmr::monotonic_buffer_resource long_keys;
-  const char* end = records.data() + records.size();
   std::optional<StringMapper> mapper;
   if (orbits && orbits->get_order() > 1) mapper.emplace(*orbits);
   ModeList& modes = workspaces[thread_index].modes;
   uint64_t count = 0;
-  for (const char* input = records.data(); input != end; ++count) {
-    PackedKey key;
-    std::array<double, kMaxColumnCount> columns{};
-    input = codec.read_record(input, end, key, columns.data(), long_keys);
-    const TermId id = table->store_term(key, columns.data(), thread_index);
-    if (!mapper) continue;
+  codec.visit_records(records, [&](const PackedKey& key, const double* columns) {
+    const TermId id = table->store_term(key, columns, thread_index);
+    ++count;
+    if (!mapper) return;
     format.unpack_modes(key, modes);
     *table->get_store().get_orbit_code(id) = mapper->find_orbit_code(modes);
-  }
+  });
   return count;
 }
 

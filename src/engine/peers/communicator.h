@@ -2,16 +2,11 @@
 
 #include <cstdint>
 #include <span>
-#include <stdexcept>
 #include <string>
 
-namespace paulimesh {
+#include "engine/support/cancellation.h"
 
-// The attempt cannot go on: a peer was lost, a message was invalid, or the run was cancelled.
-class Interrupted : public std::runtime_error {
- public:
-  using std::runtime_error::runtime_error;
-};
+namespace paulimesh {
 
 // Reliable, ordered messages between the workers of one epoch of one run. One thread calls it at a time.
 // Workers advance in lock-step, so at most a few messages to each peer are outstanding, and the engine limits their

@@ -93,7 +93,7 @@ struct CapacityError {
   uint64_t layer = 0;
   uint32_t partition = 0;
   uint64_t term_count = 0;      // Before the step.
-  uint64_t required_count = 0;  // A lower bound, except for kPartitionCapacity with enough memory.
+  uint64_t required_count = 0;  // A lower bound.
   uint64_t capacity = 0;
 };
 

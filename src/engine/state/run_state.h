@@ -48,6 +48,8 @@ struct RunState {
   uint64_t step_index = 0;
   double identity_coefficient = 0;
   std::optional<uint64_t> frame_hash;  // Set in a checkpoint, from arithmetic 5 on; see compute_frame_hash.
+  // If the last step left the terms in buckets, their ModeOrder::list_even_modes. It affects no bit of a result.
+  ModeList streamed_modes;
   NormBalance balance;
   std::vector<double> partial_gradient;  // Of the present backward pass, or [parameter][state] in forward mode.
   // [state][lag], for the repetitions that are not complete. Empty if no further correction is computed.

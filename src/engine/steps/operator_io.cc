@@ -4,6 +4,7 @@
 
 #include "engine/orbits/string_mapper.h"
 #include "engine/state/schedule.h"
+#include "engine/streaming/bucket_rewriter.h"
 #include "engine/terms/chunk_codec.h"
 #include "engine/terms/term_record.h"
 
@@ -64,8 +65,8 @@ size_t reserve_chunk_memory(const WorkerOperator& state, Reservation& reservatio
   return std::max(chunk_bytes, kMinChunkBytes);
 }
 
-void import_chunk(WorkerOperator& state, std::string_view chunk, ChunkCodec& codec, uint32_t thread_index) {
-  const auto store_records = [&](std::string_view records) { state.store_records(records, thread_index); };
+void import_chunk(WorkerOperator& state, std::string_view chunk, ChunkCodec& codec,
+                  const std::function<void(std::string_view records)>& store_records) {
   if (chunk.starts_with(kMapChunk)) {
     state.ownership.emplace(decode_partition_map(chunk.substr(1), state.format.get_mode_count()), state.format);
   } else if (chunk.starts_with(kPackedChunk)) {
@@ -115,19 +116,27 @@ void export_chunks(WorkerOperator& state, const BucketedTerms* buckets,
   for (ThreadChunk& chunk : chunks) flush_chunk(chunk);
 }
 
-void import_chunks(WorkerOperator& state, const std::function<std::optional<std::string>()>& read_chunk) {
+void import_chunks(WorkerOperator& state, BucketedTerms* buckets,
+                   const std::function<std::optional<std::string>()>& read_chunk) {
   state.table->drop_index();
+  std::optional<BucketRewriter> rewriter;
+  if (buckets != nullptr) rewriter.emplace(*buckets, buckets->get_order()).keep_terms();
   std::atomic<bool> has_failed = false;
   state.pool.run_tasks(state.pool.get_thread_count(), [&](size_t, uint32_t thread_index) {
+    const auto store_records = [&](std::string_view records) {
+      if (rewriter) return rewriter->add_records(records, thread_index);
+      state.store_records(records, thread_index);
+    };
     try {
       ChunkCodec codec(state.format, state.layout.get_column_count());
       for (auto chunk = read_chunk(); chunk && !has_failed; chunk = read_chunk())
-        import_chunk(state, *chunk, codec, thread_index);
+        import_chunk(state, *chunk, codec, store_records);
     } catch (const std::exception&) {
       has_failed = true;
       throw;
     }
   });
+  if (rewriter) rewriter->finish_pass();
 }
 
 const Basis& get_stored_basis(const Program& program, uint64_t step_index) {

@@ -14,7 +14,8 @@ namespace paulimesh {
 
 void export_chunks(WorkerOperator& state, const BucketedTerms* buckets,
                    const std::function<void(std::string_view chunk)>& write_chunk);
-void import_chunks(WorkerOperator& state, const std::function<std::optional<std::string>()>& read_chunk);
+void import_chunks(WorkerOperator& state, BucketedTerms* buckets,
+                   const std::function<std::optional<std::string>()>& read_chunk);
 
 // Returns the basis of the stored terms before the run's step `step_index`.
 const Basis& get_stored_basis(const Program& program, uint64_t step_index);

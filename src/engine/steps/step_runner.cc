@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <numeric>
 
 #include "engine/orbit_rounds/orbit_round_runner.h"
 #include "engine/orbits/string_mapper.h"
@@ -32,6 +33,10 @@ void add_conserved_terms(std::span<const CompiledTerm> terms, const Evaluator& e
   }
   result.steps.back().term_count += terms.size();
 }
+
+// Up to this many terms, a step that exceeds a partition's capacity goes on, so that the error names the capacity that
+// all of it needs. The bound is fixed, since the error must not depend on the memory.
+constexpr uint64_t kMaxRefusedTermCount = 1 << 16;
 
 // Up to this many stored terms, most passes over the operator take less time than starting all threads.
 constexpr size_t kMaxShortTaskTermCount = 1 << 14;
@@ -64,6 +69,7 @@ void StepRunner::load_observable(uint32_t rank) {
   executor_->clear_terms();
   terms_.identity_coefficient = program_.identity_coefficient * scales_.operator_scale;
   run_.balance = {};
+  run_.streamed_modes.clear();
   std::optional<StringMapper> mapper;
   if (terms_.orbits) mapper.emplace(*terms_.orbits);
   LongKeyWords long_words;
@@ -93,12 +99,7 @@ void StepRunner::run_step() {
   const auto initial_term_count = static_cast<double>(run_.balance.term_count);
   if (options_.partition_capacity) partition_counts_ = count_partition_terms();
   corrector_.begin_step(step);
-  // A refused step goes on as far as memory allows, so that the error names the capacity that all of it needs.
-  try {
-    apply_operations(step);
-  } catch (const LimitExceeded&) {
-    if (!refusal_) throw;
-  }
+  apply_operations(step);
   if (refusal_) throw CapacityExceeded(*refusal_);
   if (corrector_.reads_terms(step)) executor_->restore_table();
   corrector_.end_step(step);
@@ -107,6 +108,8 @@ void StepRunner::run_step() {
         compute_operator_digest(terms_, get_bucketed_terms(), program_.symmetry,
                                 compute_frame_hash(program_, run_.step_index + 1, scales_.operator_scale));
   run_.balance.growth = static_cast<double>(run_.balance.term_count) / std::max(1.0, initial_term_count);
+  const BucketedTerms* buckets = get_bucketed_terms();
+  run_.streamed_modes = buckets != nullptr ? buckets->get_order().list_even_modes() : ModeList();
   terms_.pool.set_expects_short_tasks(false);
   ++run_.step_index;
 }
@@ -143,7 +146,7 @@ void StepRunner::apply_operations(const ScheduledStep& step) {
   const std::vector<Operation>& operations = *program_.steps[step.program_step].operations;
   executor_->start_step(describe_step(step));
   for (size_t position = 0;;) {
-    if (options_.cancelled != nullptr && *options_.cancelled) throw Interrupted("the run was cancelled");
+    check_cancellation(options_.cancelled);
     if (position < operations.size()) {
       const Operation& operation = operations[step.is_backward ? operations.size() - 1 - position : position];
       if (!std::holds_alternative<Round>(operation)) {
@@ -180,7 +183,7 @@ void StepRunner::run_rounds(const ScalingSpan& scaling_span, const ScheduledStep
   for (size_t begin = 0, end = 1; end <= scaling_span.rounds.size(); ++end) {
     const RoundTable& round = scaling_span.rounds[end - 1];
     if (round.continues_group) continue;
-    if (options_.cancelled != nullptr && *options_.cancelled) throw Interrupted("the run was cancelled");
+    check_cancellation(options_.cancelled);
     if (const uint32_t thread_count = requested_thread_count_; thread_count != terms_.pool.get_thread_count()) {
       terms_.set_thread_count(thread_count);
       for (Workspace& workspace : terms_.workspaces) workspace.sums.resize(sum_count);
@@ -285,6 +288,7 @@ std::vector<WideFixedPoint> StepRunner::scale_terms(const ScalingContext& contex
   }
   for (size_t index = 0; index < sums.size(); ++index) split_into_words(sums[index], &words[kWideWordCount * index]);
   executor_->report_resources(totals);
+  peak_term_count_ = std::max(peak_term_count_, totals.swept_stored_count);
   step_waiting_seconds_ += workers.take_waiting_seconds();
   const std::chrono::duration<double> elapsed = std::chrono::steady_clock::now() - step_start_time_;
   words[sum_count + workers.get_rank()] = totals.stored_count;
@@ -350,17 +354,19 @@ void StepRunner::check_partition_capacity() {
   const std::vector<uint64_t> counts = count_partition_terms();
   const auto partition = static_cast<uint32_t>(std::max_element(counts.begin(), counts.end()) - counts.begin());
   const uint64_t capacity = *options_.partition_capacity;
-  if (counts[partition] <= (refusal_ ? refusal_->required_count : capacity)) return;
-  refusal_ = {
-      CapacityKind::kPartitionCapacity,
-      fmt::format("the step after layer {} would grow partition {} from {} to {} terms, and partition_capacity is {}",
-                  progress_.layer, partition, partition_counts_[partition], counts[partition], capacity),
-      run_.step_index,
-      progress_.layer,
-      partition,
-      partition_counts_[partition],
-      counts[partition],
-      capacity};
+  if (counts[partition] > (refusal_ ? refusal_->required_count : capacity)) {
+    refusal_ = {
+        CapacityKind::kPartitionCapacity,
+        fmt::format("the step after layer {} would grow partition {} from {} to {} terms, and partition_capacity is {}",
+                    progress_.layer, partition, partition_counts_[partition], counts[partition], capacity),
+        run_.step_index,
+        progress_.layer,
+        partition,
+        partition_counts_[partition],
+        counts[partition],
+        capacity};
+  }
+  if (refusal_ && std::reduce(counts.begin(), counts.end()) > kMaxRefusedTermCount) throw CapacityExceeded(*refusal_);
 }
 
 }  // namespace paulimesh

@@ -28,8 +28,19 @@ class StepRunner {
   void run_step();
   // Collective. Checks the terms against the norm balance and counts them by worker, without changing them.
   void verify_terms();
-  // Collective. Must precede any move of terms.
+  // Collective. Leaves all terms in the table.
   void discard_cache() { executor_->release_cache(); }
+  // Collective. Must precede any move of terms. `share` is this worker's fraction of the terms after it. Returns the
+  // buckets if the terms are not in the table.
+  BucketedTerms* prepare_move(double share) {
+    return executor_->prepare_move(static_cast<uint64_t>(share * static_cast<double>(run_.balance.stored_term_count)));
+  }
+  // Lets an empty operator receive terms in the form in which the run of a restored state held them.
+  void restore_term_form() {
+    if (!run_.streamed_modes.empty()) executor_->create_empty_buckets(run_.streamed_modes);
+  }
+  // The most terms with which this worker has completed a scaling pass.
+  [[nodiscard]] uint64_t get_peak_term_count() const { return peak_term_count_; }
   [[nodiscard]] const BucketedTerms* get_bucketed_terms() const { return executor_->get_bucketed_terms(); }
   // May be called from any thread.
   void request_thread_count(uint32_t thread_count) { requested_thread_count_ = thread_count; }
@@ -69,6 +80,7 @@ class StepRunner {
   double step_waiting_seconds_ = 0;
   std::vector<uint64_t> partition_counts_;  // Before the step, if partitions have a capacity.
   std::optional<CapacityError> refusal_;
+  uint64_t peak_term_count_ = 0;
 };
 
 }  // namespace paulimesh

@@ -16,6 +16,7 @@ void SingleRoundExecutor::run_group(const ScalingSpan& scaling_span, size_t firs
 }
 
 void SingleRoundExecutor::scale_terms(ScalingContext context, const std::optional<ScalingKey>& key) {
+  if (!key && get_bucketed_terms() != nullptr) return streams_.get_terms().add_term_totals();
   if (key) {
     const std::pair scaling(*key, is_backward_);
     const bool repeats_scaling = std::exchange(latest_scaling_, scaling) == scaling;
@@ -41,6 +42,13 @@ void SingleRoundExecutor::sweep_scaled_terms(const ScalingContext& context) {
   const ScalingSpan empty_span = build_scaling_span({}, false, terms_.format, terms_.algebra);
   terms_.scale_blocks({context.table, empty_span, context.cutoff, context.evaluator, context.value_scale,
                        context.adjoint_state, nullptr, context.orbits});
+}
+
+BucketedTerms* SingleRoundExecutor::prepare_move(uint64_t expected_count) {
+  BucketedTerms& terms = streams_.get_terms();
+  streams_.discard_bucket_function();
+  if (terms.has_memory_for_table(expected_count)) terms.restore_table();
+  return terms.has_terms() ? &terms : nullptr;
 }
 
 void SingleRoundExecutor::clear_terms() {

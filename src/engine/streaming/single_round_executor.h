@@ -23,6 +23,10 @@ class SingleRoundExecutor final : public RoundExecutor {
   void clear_terms() override;
   void restore_table() override { streams_.restore_table(); }
   void release_cache() override { streams_.get_terms().restore_table(); }
+  BucketedTerms* prepare_move(uint64_t expected_count) override;
+  void create_empty_buckets(std::span<const Mode> even_modes) override {
+    streams_.get_terms().create_empty_buckets(even_modes);
+  }
   [[nodiscard]] uint64_t get_cache_bytes() const override { return 0; }
   [[nodiscard]] const BucketedTerms* get_bucketed_terms() const override;
 

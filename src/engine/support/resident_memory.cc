@@ -28,6 +28,7 @@ constexpr uint64_t kCheckIntervalBytes = 1 << 20;
 constexpr uint32_t kServiceArenaCount = 4;
 constexpr uint64_t kHeadroomDivisor = 32;
 constexpr uint64_t kRetainedDivisor = 16;
+constexpr uint64_t kMarginDivisor = 10;
 // The range within which glibc adapts its thresholds by default.
 constexpr uint64_t kMinThresholdBytes = 128 << 10;
 constexpr uint64_t kMaxMapThresholdBytes = 32 << 20;
@@ -43,7 +44,14 @@ ResidentLimit& get_resident_limit() {
   return limit;
 }
 
+// NOLINTNEXTLINE(cppcoreguidelines-avoid-non-const-global-variables): operator new has no other input.
+thread_local const std::atomic<bool>* margin_flag = nullptr;
+
 }  // namespace
+
+void set_resident_margin_flag(const std::atomic<bool>* may_use_margin) { margin_flag = may_use_margin; }
+
+const std::atomic<bool>* get_resident_margin_flag() { return margin_flag; }
 
 uint64_t read_resident_bytes() {
   // It stays open, so that a lack of descriptors does not disable the limit.
@@ -84,6 +92,8 @@ bool check_resident_memory(uint64_t byte_count) {
   const uint64_t required_bytes = read_resident_bytes() + byte_count;
   lock.unlock();
   if (required_bytes <= limit_bytes) return limit_bytes - required_bytes > limit_bytes / kHeadroomDivisor;
+  if (margin_flag != nullptr && *margin_flag && required_bytes <= limit_bytes + limit_bytes / kMarginDivisor)
+    return false;
   throw LimitExceeded(
       fmt::format("{} bytes of resident memory are required and the limit is {} bytes", required_bytes, limit_bytes),
       required_bytes, limit_bytes);

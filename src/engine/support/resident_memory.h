@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <cstdint>
 
 namespace paulimesh {
@@ -11,6 +12,11 @@ uint64_t read_resident_bytes();
 void limit_resident_memory(uint64_t limit_bytes, uint32_t thread_count);
 // Returns 0 if there is no limit.
 uint64_t get_resident_limit_bytes();
+
+// While `*may_use_margin` is true, the calling thread may exceed the limit by a tenth. The limit is the whole
+// process's, so this makes the other threads fail first. The flag may be null, and must outlive the thread's checks.
+void set_resident_margin_flag(const std::atomic<bool>* may_use_margin);
+const std::atomic<bool>* get_resident_margin_flag();
 
 // Throws LimitExceeded if the process cannot touch `byte_count` more bytes, even after the allocator has returned its
 // free pages. It reads the resident size once per MiB that is passed to it. Thread-safe.

@@ -6,6 +6,7 @@
 #include <utility>
 
 #include "engine/support/heap_meter.h"
+#include "engine/support/resident_memory.h"
 
 namespace paulimesh {
 namespace {
@@ -51,6 +52,7 @@ void ThreadPool::stop_threads() {
 }
 
 void ThreadPool::run_tasks(size_t task_count, const Task& task) {
+  check_cancellation(cancelled_);
   size_t useful_thread_count = std::min<size_t>(task_count, thread_count_);
   size_t finished_count = 0;
   if (expects_short_tasks_ && useful_thread_count > 1) {
@@ -71,7 +73,10 @@ void ThreadPool::run_tasks(size_t task_count, const Task& task) {
     return;
   }
   while (threads_.size() + 1 < useful_thread_count) {
-    threads_.emplace_back(&ThreadPool::run_thread, this, static_cast<uint32_t>(threads_.size() + 1));
+    threads_.emplace_back([this, thread_index = threads_.size() + 1, margin_flag = get_resident_margin_flag()] {
+      set_resident_margin_flag(margin_flag);
+      run_thread(static_cast<uint32_t>(thread_index));
+    });
   }
   task_ = &task;
   task_count_ = static_cast<int64_t>(task_count);
@@ -101,6 +106,7 @@ void ThreadPool::run_ranges(size_t item_count, size_t min_range_size, const Rang
   if (item_count == 0) return;
   const size_t range_count = std::clamp<size_t>(item_count / min_range_size, 1, thread_count_ * kRangesPerThread);
   run_tasks(range_count, [&](size_t index, uint32_t thread_index) {
+    check_cancellation(cancelled_);
     task(item_count * index / range_count, item_count * (index + 1) / range_count, thread_index);
   });
 }

@@ -9,6 +9,8 @@
 #include <thread>
 #include <vector>
 
+#include "engine/support/cancellation.h"
+
 namespace paulimesh {
 
 // Runs indexed tasks on the calling thread and on threads that are started when there is work for them.
@@ -28,6 +30,9 @@ class ThreadPool {
   // While set, the caller runs tasks alone, and other threads join only if the time of the first ones justifies waking
   // them. No task may then wait for another. See journal/small-inputs.md.
   void set_expects_short_tasks(bool expects_short_tasks) { expects_short_tasks_ = expects_short_tasks; }
+  // Once `*cancelled` is true, run_tasks throws Interrupted instead of starting, and so does each range of run_ranges.
+  void set_cancellation_flag(const std::atomic<bool>* cancelled) { cancelled_ = cancelled; }
+  [[nodiscard]] const std::atomic<bool>* get_cancellation_flag() const { return cancelled_; }
 
   // Returns when all tasks have ended. After an exception the remaining tasks are skipped and it is rethrown.
   void run_tasks(size_t task_count, const Task& task);
@@ -41,6 +46,7 @@ class ThreadPool {
 
   uint32_t thread_count_ = 1;
   bool expects_short_tasks_ = false;
+  const std::atomic<bool>* cancelled_ = nullptr;
   std::vector<std::thread> threads_;
   const Task* task_ = nullptr;
   int64_t task_count_ = 0;

@@ -26,5 +26,19 @@ TEST(ThreadPoolTest, TasksThatProveLongRunOnceEachAndOnSeveralThreads) {
   EXPECT_THAT(run_counts, testing::Each(2));
 }
 
+TEST(ThreadPoolTest, CancellationSkipsTheRemainingRanges) {
+  ThreadPool pool;
+  std::atomic<bool> cancelled = false;
+  pool.set_cancellation_flag(&cancelled);
+  size_t range_count = 0;
+  const auto cancel_run = [&](size_t, size_t, uint32_t) {
+    ++range_count;
+    cancelled = true;
+  };
+  EXPECT_THROW(pool.run_ranges(100, 1, cancel_run), Interrupted);
+  EXPECT_THROW(pool.run_tasks(1, [&](size_t, uint32_t) { ++range_count; }), Interrupted);
+  EXPECT_EQ(range_count, 1);
+}
+
 }  // namespace
 }  // namespace paulimesh

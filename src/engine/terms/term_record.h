@@ -6,7 +6,9 @@
 #include <memory_resource>
 #include <stdexcept>
 #include <string>
+#include <string_view>
 
+#include "engine/terms/column_layout.h"
 #include "engine/terms/key_format.h"
 
 namespace paulimesh {
@@ -68,6 +70,19 @@ class RecordCodec {
     }
     copy_columns(columns, input + key_bytes);
     return input + key_bytes + column_bytes_;
+  }
+
+  // Calls `visit_term` with the key and the columns of each of `records`.
+  template <typename Visitor>
+  void visit_records(std::string_view records, const Visitor& visit_term) const {
+    std::pmr::monotonic_buffer_resource long_keys;
+    const char* end = records.data() + records.size();
+    for (const char* input = records.data(); input != end;) {
+      PackedKey key;
+      std::array<double, kMaxColumnCount> columns{};
+      input = read_record(input, end, key, columns.data(), long_keys);
+      visit_term(key, columns.data());
+    }
   }
 
  private:

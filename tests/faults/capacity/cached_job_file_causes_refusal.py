@@ -1,4 +1,4 @@
-# Bug 127: open
+# Bug 127: fixed
 """The cached parse of an ended job makes the next job `refused` for memory, although that job fits the worker.
 
 A worker keeps a parsed job for 2 s after its last run. That memory is charged to the worker's budget and cannot be

@@ -1,4 +1,4 @@
-# Bug 129: open
+# Bug 129: fixed
 """A job that fits its worker alone is refused because another job filled that worker.
 
 With `--worker-timeout 30`, the worker's control traffic is dropped for 4.5 s, and the other job is cancelled meanwhile.

@@ -1,4 +1,4 @@
-# Bug 116: open
+# Bug 116: fixed
 """A job stays `queued` forever on an idle cluster, "waiting for memory that jobs which started earlier are using".
 
 It has `resources.workers` 2, and its forecast says that its circuit exceeds the smaller of the two workers. That worker

@@ -1,4 +1,4 @@
-# Bug 128: open
+# Bug 128: fixed
 """A job whose circuit takes over 85% of a worker is refused after one try, because a small job shares that worker.
 
 The job fits the worker alone. The worker reports every failed parse or compilation above 85% of its memory as "exceeds

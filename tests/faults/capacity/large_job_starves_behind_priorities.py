@@ -1,4 +1,4 @@
-# Bug 115: open
+# Bug 115: fixed
 """A large job makes no progress while other users submit short jobs with `priority` 1, at about half a thread of load.
 
 Each short job suspends the large run. After the restart, the next suspension is ordered before the restore has ended,

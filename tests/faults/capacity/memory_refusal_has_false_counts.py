@@ -1,4 +1,4 @@
-# Bug 131: open
+# Bug 131: fixed
 """The counts of a refusal for memory are invented: `capacity` is the count stored at the failure, and
 `required_count` that plus 1.
 

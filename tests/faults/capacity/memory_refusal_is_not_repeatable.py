@@ -1,4 +1,4 @@
-# Bug 124: open
+# Bug 124: fixed, slow
 """One job on an idle cluster is refused for memory or succeeds, depending on a restart of the same workers.
 
 The shares follow the speeds that the workers measure at their start. They decide whether the planner runs while caches

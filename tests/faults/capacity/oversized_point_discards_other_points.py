@@ -1,4 +1,4 @@
-# Bug 133: open
+# Bug 133: fixed
 """If the compiled circuit of one point fits no worker, the job's later points are never computed.
 
 The points are two observables at steps 1 and STEP_COUNT of a time-dependent model. Both points of step 1 fit, but only

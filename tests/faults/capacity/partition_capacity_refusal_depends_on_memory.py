@@ -1,4 +1,4 @@
-# Bug 132: open
+# Bug 132: fixed
 """The `partition_capacity` refusal of one job names other partitions and counts under another `--memory`.
 
 A refused step goes on as far as memory allows, and reports the largest overflow that it has seen by then. The manual

@@ -1,4 +1,4 @@
-# Bug 124: open
+# Bug 124: fixed
 """The partition planner's memory is not charged to the run, and makes the leader refuse jobs that fit.
 
 Rank 0 reserves 256 bytes for each sampled term and allocates several times that. The resident-memory check then fails

@@ -1,4 +1,4 @@
-# Bug 130: open
+# Bug 130: fixed
 """A job that is refused for memory on an idle cluster has no `operator_digest`, although its operator is saved.
 
 The leader restores the refused layer to compute the digest. That restore needs more memory than the run did at that

@@ -1,4 +1,4 @@
-# Bug 125: open
+# Bug 125: fixed
 """Runs of under 1e5 terms fail for memory and restart because another run's planner fills the process.
 
 The resident-memory check is for the whole process, so it fails whichever run allocates next. The manual says that the

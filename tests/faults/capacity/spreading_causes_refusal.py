@@ -1,4 +1,4 @@
-# Bug 123: open
+# Bug 123: fixed
 """An idle cluster of three workers refuses a job for memory that one of those workers finishes.
 
 The scheduler spreads the run because of an estimate, the spread run needs more memory on each member than the whole

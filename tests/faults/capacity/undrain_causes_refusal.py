@@ -1,4 +1,4 @@
-# Bug 126: open
+# Bug 126: fixed
 """`drain` followed by `undrain` ends a running job as `refused`, although it fits the worker on which it was running.
 
 The drain orders a move onto the other, smaller worker, which cannot hold the operator. The leader counts the leaving

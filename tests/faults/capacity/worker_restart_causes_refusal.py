@@ -1,4 +1,4 @@
-# Bug 122: open
+# Bug 122: fixed
 """A job that succeeds without a fault ends as `refused`, without a digest, if a worker restarts once while it runs.
 
 The restore of the saved layer needs more memory than the uninterrupted run. The leader treats the failed restore as a

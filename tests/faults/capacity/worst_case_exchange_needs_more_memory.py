@@ -1,4 +1,4 @@
-# Bug 134: open
+# Bug 134: fixed
 """Two workers of 59 MiB refuse the worst-case exchange, which release 313fcf2 finishes in the same memory.
 
 `--control` runs the job on $PAULIMESH_313FCF2_BINARY.

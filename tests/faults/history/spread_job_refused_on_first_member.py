@@ -1,4 +1,4 @@
-# Bug 124: open
+# Bug 124: fixed
 """A job that succeeds on six idle workers is refused for memory on the same workers when it is repeated.
 
 No fault is injected. Rank 0 reaches the resident limit of its 96 MiB with about 100,000 stored terms, while a worker

@@ -1,4 +1,4 @@
-# Bug 135: open
+# Bug 135: fixed
 """With a small `--index-ceiling`, a job is refused with all its terms on one of four workers, also with
 `resources.workers`.
 

@@ -1,4 +1,5 @@
-# Bug 117: open
+# Bug 117: fixed
+# Arguments: --quick
 """A cancelled job keeps its worker's processor and memory for minutes, and the next job is refused for memory.
 
 The first job is a 12x12 Hubbard quench of Fermi seas. It is cancelled in its last step, whose evaluation pass has no

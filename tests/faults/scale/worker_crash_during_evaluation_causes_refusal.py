@@ -1,4 +1,4 @@
-# Bug 117: open
+# Bug 117: fixed, slow
 """One worker crash during a long evaluation pass turns a job that succeeds into a memory refusal.
 
 The job is a 12x12 Hubbard quench of Fermi seas on two workers. One worker is killed in the evaluation of the last step,

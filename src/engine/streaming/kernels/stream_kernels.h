@@ -9,6 +9,11 @@
 
 namespace paulimesh {
 
+struct StreamedTerm {
+  ModeBits key;
+  std::array<double, kMaxColumnCount> columns;
+};
+
 // The inner loops of streamed rounds, compiled from one source for each instruction set, column count and key width.
 // All give the same bits.
 class StreamKernels {
@@ -18,6 +23,9 @@ class StreamKernels {
   // Moves the terms of `blocks` to the buckets of `target`.
   virtual void distribute_blocks(std::span<const TermId> blocks, const ModeOrder& order, const BucketFunction& target,
                                  StreamWorkspace& stream, Workspace& workspace) const = 0;
+  // Writes 1 to kUnitSize terms to the buckets of `target`.
+  virtual void distribute_terms(std::span<const StreamedTerm> terms, const BucketFunction& target,
+                                StreamWorkspace& stream) const = 0;
   // Applies `pass` to the bucket in StreamWorkspace::chunks, which has no crossing gates.
   virtual void stream_bucket(const RoundContext& context, const StreamedPass& pass, uint32_t batch_count,
                              StreamWorkspace& stream, Workspace& workspace) const = 0;

@@ -8,6 +8,7 @@
 
 #include "engine/streaming/kernels/image_kernel.h"
 #include "engine/streaming/kernels/key_group.h"
+#include "engine/streaming/kernels/stream_kernels.h"
 
 namespace paulimesh::PAULIMESH_TARGET {
 
@@ -49,6 +50,17 @@ class StreamOutput {
       stream_.pool.release_chunk(Chunk(unit));
       if (occupied[word] != 0) write_terms(terms.select_terms(occupied[word]));
     }
+  }
+
+  // `list` has 1 to kUnitSize terms.
+  void write_term_list(std::span<const StreamedTerm> list) {
+    TermArrays terms{};
+    for (size_t index = 0; index < list.size(); ++index) {
+      terms.keys[index] = Key::load_words(list[index].key.data());
+      for (uint32_t column = 0; column < kColumnCount; ++column)
+        terms.columns[column][index] = list[index].columns[column];
+    }
+    write_terms(terms.select_terms(UINT64_MAX >> (kUnitSize - list.size())));
   }
 
  private:

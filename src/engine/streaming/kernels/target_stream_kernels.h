@@ -19,6 +19,11 @@ class TargetStreamKernels final : public StreamKernels {
     for (const TermId block : blocks) output.write_block(block, order, workspace.modes);
   }
 
+  void distribute_terms(std::span<const StreamedTerm> terms, const BucketFunction& target,
+                        StreamWorkspace& stream) const override {
+    StreamOutput<kLayout, kWordCount>(target, stream).write_term_list(terms);
+  }
+
   void stream_bucket(const RoundContext& context, const StreamedPass& pass, uint32_t batch_count,
                      StreamWorkspace& stream, Workspace& workspace) const override {
     StreamKernel<kLayout, kWordCount>(context, pass, stream, workspace).stream_bucket(batch_count);
