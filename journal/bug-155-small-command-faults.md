@@ -6,6 +6,7 @@
   `--help > /dev/full` exited with 0; an unknown null field was accepted; `check-qasm` had no memory limit (part of bug
   154).
 - **Cause:** Each lacked its check.
-- **Fix:** Each is now handled as the manual says. `resume` and `extend` already obey the limit of active jobs. Slow
-  uploads and exports are not part of this change.
+- **Fix:** Each is now handled as the manual says. `resume` and `extend` already obey the limit of active jobs.
+- **Open:** A client that keeps an upload or an export advancing, however slowly, keeps its share of the coordinator's
+  memory limit. One that is silent for 30 s loses it.
 - **Tests:** `tests/local/test_command_line.py`, `tests/cluster/test_batches.py`, `python/tests/test_execution.py`.

@@ -30,6 +30,13 @@ def run_plot_command(*arguments, **options):
     return subprocess.run(command, env=environment, capture_output=True, text=True, **options)
 
 
+def test_convergence_table_names_the_output_step():
+    job = build_ising_job(repeat=5, cutoff=[1e-2, 1e-3])
+    job["circuit"]["output_steps"] = [2, 4]
+    axes = plots.plot_convergence(paulimesh.run(job), table_index=1)
+    assert axes.tables[0][1, 0].get_text().get_text() == "4"
+
+
 def test_values_against_time_for_each_cutoff(result):
     lines = plots.plot_values(result, time_step=0.5).lines
     assert [line.get_label() for line in lines] == ["cutoff 1e-2", "cutoff 1e-3"]

@@ -126,3 +126,7 @@ def test_impossible_drain_changes_nothing(start_cluster):
     wait_until(lambda: cluster.run_json_command("workers")["workers"][1]["file_count"] > 0, "a file on worker-1")
     assert "2 other machines" in cluster.run_command("drain", "worker-1", "--wait", exit_code=2).stderr
     assert [worker["state"] for worker in cluster.run_json_command("workers")["workers"]] == ["up", "up"]
+
+
+def test_unknown_null_field_is_rejected(shared_cluster):
+    assert shared_cluster.api.send_request("POST", "/v1/tokens", {"user": "alice", "role": None}).status == 400
