@@ -27,6 +27,19 @@ void change_raft_leader(const EtcdQuorum& quorum) {
   }
 }
 
+// etcd sends its database instead of its log once it has taken a snapshot, and 5,000 more entries have followed.
+void truncate_raft_log(EtcdConnection& connection) {
+  constexpr size_t kEntryCount = 15'200;  // Enough for 10,000 entries between snapshots.
+  std::vector<std::future<void>> results(32);
+  for (std::future<void>& result : results) {
+    result = std::async(std::launch::async, [&, count = kEntryCount / results.size()] {
+      for (size_t index = 0; index < count; ++index) {
+        if (!connection.append_log_entry()) return;
+      }
+    });
+  }
+}
+
 }  // namespace
 
 EtcdPeers::EtcdPeers(const std::vector<EtcdMemberAddress>& members, size_t member_index, const TlsFiles& tls)
@@ -93,10 +106,10 @@ MemberHealth EtcdPeers::confirm_vote(bool is_overdue) {
   if (!own->is_learner) return {};
   const LearnerState state = compare_learner(own_connection_, quorum->connections);
   if (state == LearnerState::kDifferent) {
-    change_raft_leader(*quorum);  // Its database may have damage that only a restart reveals.
-    return {.stop_reason =
-                "the learner's records differ from the voters'. If this repeats, their log is incomplete: stop all "
-                "machines, start a voter with --force-new-cluster, and then the others"};
+    // The next try gets another source: the log may be incomplete, or the leader's database may have hidden damage.
+    if (!has_truncated_log_.exchange(true)) truncate_raft_log(quorum->get_connection());
+    change_raft_leader(*quorum);
+    return {.stop_reason = "the learner's records differ from the voters', so it joins again"};
   }
   // etcd syncs its commit index only with the next log entry, and after a crash applies no membership change beyond
   // that index.

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <chrono>
 #include <deque>
 #include <optional>
@@ -65,6 +66,7 @@ class EtcdPeers {
   EtcdConnection own_connection_;
   std::vector<std::string> client_urls_;  // Of the other members.
   std::deque<EtcdConnection> connections_;
+  std::atomic<bool> has_truncated_log_ = false;
 };
 
 }  // namespace paulimesh

@@ -5,6 +5,7 @@
 
 #include <fmt/format.h>
 
+#include "coordinator/metadata/records.h"
 #include "launcher/etcd_disk.h"
 #include "launcher/files.h"
 #include "launcher/protobuf_message.h"
@@ -48,6 +49,11 @@ bool is_store_request(const RaftEntry& entry) {
 
 RaftEntry make_membership_change(MembershipChange type, uint64_t member_id, const std::string& context) {
   return {true, encode_field(2, static_cast<uint64_t>(type)) + encode_field(3, member_id) + encode_field(4, context)};
+}
+
+// An InternalRaftRequest with an id, a DeleteRangeRequest and a header.
+RaftEntry make_key_deletion(std::string_view key) {
+  return {false, encode_field(1, 1) + encode_field(5, encode_field(1, key)) + encode_field(100, encode_field(1, 1))};
 }
 
 void add_store_node(nlohmann::json& root, const std::filesystem::path& path, const std::string& value = "") {
@@ -112,6 +118,7 @@ void rebuild_as_only_member(const std::filesystem::path& data_directory, const s
   for (; previous_log.entries.contains(index); ++index) {
     if (is_store_request(previous_log.entries.at(index))) append_entry(previous_log.entries.at(index));
   }
+  append_entry(make_key_deletion(kLeaderKey));  // Its URL may be that of a cluster which still runs on other hosts.
   if (index <= previous_log.position.index) {
     log_warning("etcd_log_damaged", {{"name", name}, {"index", index}, {"last_index", previous_log.position.index}});
   }

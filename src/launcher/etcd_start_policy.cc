@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <tuple>
+#include <utility>
 
 #include "launcher/etcd_rebuild.h"
 
@@ -100,8 +101,10 @@ EtcdStartAction choose_etcd_start_action(size_t member_index, const EtcdStatuses
   const bool has_relocated = std::ranges::any_of(
       statuses, [](const OptionalStatus& status) { return has_log(status) && status->is_relocated; });
   if (own_status.is_relocated || (has_relocated && are_all_reachable && startable_count < majority)) {
-    return are_all_reachable && running_count == 0 && !follows_stalled ? EtcdStartAction::kRebuild
-                                                                       : EtcdStartAction::kWait;
+    // A majority on machines that are no longer configured may have later writes, or still be running.
+    const bool has_majority = std::cmp_greater_equal(std::ranges::count_if(statuses, has_log), majority);
+    const bool may_rebuild = are_all_reachable && has_majority && running_count == 0 && !follows_stalled;
+    return may_rebuild ? EtcdStartAction::kRebuild : EtcdStartAction::kWait;
   }
   if (are_all_reachable && !follows_stalled && running_count < majority) return EtcdStartAction::kStartFromDisk;
   return may_trust_disk && reachable_count >= majority ? EtcdStartAction::kStartFromDisk : EtcdStartAction::kWait;

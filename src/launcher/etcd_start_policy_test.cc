@@ -103,6 +103,10 @@ TEST(EtcdStartPolicy, MostAdvancedRelocatedDiskStartsNewClusterOnlyIfAllAreKnown
             (std::vector{kWait, kRebuild, kWait}));
 }
 
+TEST(EtcdStartPolicy, MinorityOfRelocatedDisksStartsNoNewCluster) {
+  EXPECT_EQ(choose_etcd_start_action(0, {make_relocated(50), make_stopped(0, 0), make_stopped(0, 0)}, true), kWait);
+}
+
 TEST(EtcdStartPolicy, OthersStartWithoutRelocatedDiskThatTheyDoNotNeed) {
   EXPECT_EQ(choose_all_actions({make_relocated(60), make_stopped(2, 60), make_stopped(2, 50)}, false),
             (std::vector{kWait, kStartFromDisk, kWait}));

@@ -8,7 +8,7 @@ import subprocess
 
 import pytest
 from local_cluster import run_binary, wait_until
-from test_deployment import deployment  # noqa: F401
+from test_deployment import Deployment, deployment  # noqa: F401
 from test_etcd_storage import store_result
 
 
@@ -141,6 +141,29 @@ def test_previous_cluster_gives_way_to_a_forced_one(deployment):  # noqa: F811
             os.kill(pid, signal.SIGCONT)
     wait_until(lambda: any("by force" in read_supervisor_log(deployment, name) for name in "bc"), "b or c stops")
     assert deployment.client.wait_for_result(job_id)["state"] == "succeeded"
+
+
+def test_backup_on_other_hosts_is_a_new_cluster_without_the_original_leader(deployment, tmp_path):  # noqa: F811
+    job_id = deployment.run_job(3)
+    deployment.crash_machines("abc")
+    (tmp_path / "spare").mkdir()
+    subprocess.run(["cp", "-a", "--sparse=always", "data", "credentials", "spare"], cwd=tmp_path, check=True)
+    shutil.rmtree(tmp_path / "spare/credentials/machines")
+    spare = Deployment(tmp_path / "spare")
+    deployment.start_machines("abc")
+    try:
+        spare.start_machines("abc")
+        spare.wait_until_ready("abc")
+        spare.client.run_command("delete", job_id)
+    finally:
+        spare.stop_machines("abc")
+    # The coordinators' logs continue those of the original.
+    original_logs = {path.name: path.read_text() for path in tmp_path.glob("data/*/logs/*-coordinator.log")}
+    for path in tmp_path.glob("spare/data/*/logs/*-coordinator.log"):
+        lines = set(path.read_text().splitlines()) - set(original_logs[path.name].splitlines())
+        assert [line for line in lines if deployment.network + "." in line] == []
+    shutil.rmtree(tmp_path / "spare")
+    deployment.assert_job_extends(job_id)
 
 
 def read_supervisor_log(machines, name):

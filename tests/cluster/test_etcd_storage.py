@@ -3,6 +3,7 @@
 import base64
 import contextlib
 import json
+import random
 import re
 import subprocess
 from pathlib import Path
@@ -155,6 +156,23 @@ def test_space_is_reclaimed_after_the_quota_alarm(start_cluster, tmp_path, has_l
     cluster.start_processes()
     assert cluster.wait_for_result(cluster.submit_job(make_chain_job(repeat=2)))["state"] == "succeeded"
     assert "alarms" not in cluster.call_etcd("maintenance/alarm", {"action": "GET"})
+
+
+def test_large_writes_advance_the_log_in_proportion_to_their_size(start_cluster):
+    """etcd truncates its log by the number of entries."""
+    cluster = start_cluster(1)
+    cluster.kill_processes("worker-0")
+    generator = random.Random(0)
+    first_index = int(cluster.call_etcd("maintenance/status", {})["raftIndex"])
+    gates = [{"pauli": "X0", "angle": generator.random()} for _ in range(36_000)]
+    job = {"qubits": 1, "circuit": {"gates": gates}, "observable": [{"pauli": "Z0", "coefficient": 1.0}]}
+    for _ in range(10):
+        cluster.submit_job({**job, "initial_states": ["0"], "truncation": {"cutoff": 1e-3}})
+    records = read_records(cluster)
+    byte_count = sum(len(base64.b64decode(value)) for key, value in records.items() if "/blobs/" in key)
+    entry_count = int(cluster.call_etcd("maintenance/status", {})["raftIndex"]) - first_index
+    assert byte_count > 3_000_000
+    assert entry_count >= (byte_count - 1_500_000) / 32768
 
 
 @contextlib.contextmanager

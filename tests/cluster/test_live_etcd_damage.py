@@ -174,3 +174,52 @@ def test_damaged_fencing_key_stops_no_job_and_is_repaired(start_cluster, damage)
         cluster.kill_processes(*cluster.list_names("coordinator"))
         cluster.start_processes()
         assert cluster.wait_for_result(job_id) == result
+
+
+@pytest.mark.large
+def test_majority_that_skips_writes_does_not_outvote_the_complete_member(start_cluster):
+    """Every transaction compares the creation revision of the leader's key, which no checksum covers."""
+
+    def is_repaired():
+        cluster.start_processes()
+        with contextlib.suppress(AssertionError, OSError):
+            assert_members_agree(cluster)
+            return True
+        return False
+
+    cluster = start_cluster(1)
+    job_id, result = store_result(cluster)
+    complete_member_id = cluster.call_etcd("maintenance/status", {}, 2)["header"]["member_id"]
+    with cluster.pause_processes(*cluster.list_names("coordinator")):
+        for member_index in (0, 1):
+            flip_bits(cluster, member_index, rb"(?s)paulimesh/leader\x10.")
+    cluster.api.send_once(0, "POST", "/v1/tokens", {"user": "ada"}, 5)
+    wait_until(is_repaired, "the members agree again")
+    assert cluster.call_etcd("maintenance/status", {}, 2)["header"]["member_id"] == complete_member_id
+    assert cluster.wait_for_result(job_id) == result
+
+
+@pytest.mark.large
+def test_learner_whose_log_gives_other_records_receives_the_database(start_cluster):
+    """A condition fails on both voters and holds when the log is replayed, as after a forced start of 0.3.0."""
+    cluster = start_cluster(1)
+    job_id, result = store_result(cluster)
+    key = encode_base64(b"condition")
+    cluster.call_etcd("kv/put", {"key": key, "value": encode_base64(b'"original-0"')})
+    commit_databases(cluster)
+    cluster.kill_processes("etcd-2", *cluster.list_names("coordinator"))
+    cluster.erase_disk("etcd-2")
+    for member_index in (0, 1):
+        flip_bits(cluster, member_index, rb"original-0")
+    comparison = {"key": key, "target": "VALUE", "value": encode_base64(b'"original-0"')}
+    transaction = {"compare": [comparison], "success": [{"request_delete_range": {"key": key}}]}
+
+    def try_transaction():
+        with contextlib.suppress(OSError):  # The killed member may have been the Raft leader.
+            return cluster.call_etcd("kv/txn", transaction)
+        return None
+
+    assert not wait_until(try_transaction, "etcd has a leader").get("succeeded")
+    assert "records differ" in cluster.start_processes().stderr
+    assert_members_agree(cluster)
+    assert cluster.wait_for_result(job_id) == result

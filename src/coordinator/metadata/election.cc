@@ -65,7 +65,10 @@ std::optional<EtcdEntry> Election::read_leader_key() {
   const nlohmann::json response = read_key(etcd_, kLeaderKey);
   std::optional<EtcdEntry> entry = parse_first_entry(response);
   confirmation_time_ = start_time;
-  if (entry && next_lease_ && entry->lease == next_lease_->get_id()) lease_ = std::move(next_lease_);
+  if (entry && next_lease_ && entry->lease == next_lease_->get_id()) {
+    lease_ = std::move(next_lease_);
+    if (compared_revision_ == 0) own_revision_ = entry->mod_revision;
+  }
   if (next_lease_ && ((entry ? entry->mod_revision : 0) != compared_revision_ ||
                       next_lease_->get_renewal_time() + next_lease_->get_duration() < start_time)) {
     next_lease_.reset();
@@ -121,7 +124,8 @@ LeaderInfo Election::update_leader() {
   }
   if (!entry) throw EtcdError("the leader's lease has expired");
   const nlohmann::json value = nlohmann::json::parse(entry->value);
-  LeaderInfo leader{value.at("name"), value.at("url"), entry->create_revision, lease_ != nullptr, {}};
+  LeaderInfo leader{
+      value.at("name"), value.at("url"), lease_ ? own_revision_ : entry->create_revision, lease_ != nullptr, {}};
   if (lease_) {
     leader.lease_deadline = std::min(get_deadline(*lease_), get_deadline(next_lease_ ? *next_lease_ : *lease_));
   } else if (leader.url == url_) {

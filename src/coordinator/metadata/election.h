@@ -52,6 +52,9 @@ class Election {
   std::unique_ptr<EtcdLease> lease_;       // Set while the key is attached to it.
   std::unique_ptr<EtcdLease> next_lease_;  // Set until a read shows whether write_leader_key has succeeded.
   int64_t compared_revision_ = 0;          // The argument of that call.
+  // In which this coordinator created the key. It is not read again: no checksum covers it, and with a damaged member's
+  // value the leader's transactions would succeed on that member alone.
+  int64_t own_revision_ = 0;
   std::chrono::seconds lease_duration_{};  // Of the next lease.
   Clock::time_point confirmation_time_;    // When the last successful read was sent.
   Clock::time_point long_lease_deadline_;

@@ -25,7 +25,7 @@ size_t count_string_bytes(const nlohmann::json& value) {
 
 nlohmann::json EtcdWriter::call_method(std::string_view method, const nlohmann::json& request) {
   try {
-    pad_log();
+    while (excess_bytes_ >= kPaddingEntryCount * kMeanEntryBytes) pad_log();
     nlohmann::json response = etcd_.call_method(method, request);
     excess_bytes_ += count_string_bytes(request) / 4 * 3;  // Keys and values are in Base64.
     excess_bytes_ -= std::min(excess_bytes_, kMeanEntryBytes);
@@ -43,7 +43,6 @@ nlohmann::json EtcdWriter::call_method(std::string_view method, const nlohmann::
 // etcd limits its log, on disk and in memory, by the number of entries alone. Deleting an absent key appends an entry
 // of a few bytes, so that their mean size stays below kMeanEntryBytes.
 void EtcdWriter::pad_log() {
-  if (excess_bytes_ < kPaddingEntryCount * kMeanEntryBytes) return;
   excess_bytes_ -= kPaddingEntryCount * kMeanEntryBytes;
   std::vector<std::future<void>> results(kPaddingEntryCount);
   for (std::future<void>& result : results) {

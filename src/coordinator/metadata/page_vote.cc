@@ -14,10 +14,11 @@ namespace {
 // One key's entry in each page, or null.
 using Copies = std::vector<const EtcdEntry*>;
 
-// A restored key has a later creation revision on the members that lacked it. Only transactions compare that revision.
+// Ignores the creation revision, which is later on the members that lacked a restored key. Only the leader's
+// transactions depend on it, and those show which member is wrong, whereas a majority may have copied the damage.
 bool is_same_entry(const EtcdEntry& first, const EtcdEntry& second) {
   return first.key == second.key && first.value == second.value && first.mod_revision == second.mod_revision &&
-         first.lease == second.lease && (first.create_revision == second.create_revision || !is_fencing_key(first.key));
+         first.lease == second.lease;
 }
 
 bool is_same_copy(const EtcdEntry* first, const EtcdEntry* second) {

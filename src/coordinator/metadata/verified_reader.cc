@@ -25,6 +25,10 @@ std::vector<EtcdPage> parse_pages(const std::vector<nlohmann::json>& responses) 
   return pages;
 }
 
+bool are_pages_equal(const std::vector<EtcdPage>& pages) {
+  return std::ranges::adjacent_find(pages, std::not_equal_to()) == pages.end();
+}
+
 // The condition holds on every member, with or without the key, unless that was written after `last_revision`.
 nlohmann::json make_guarded_put(const std::string& key, std::string_view value, int64_t last_revision) {
   nlohmann::json transaction;
@@ -52,7 +56,7 @@ PageVote VerifiedReader::read_page(const nlohmann::json& request, const KeyRange
   std::vector<nlohmann::json> responses = etcd_.call_all_members("kv/range", request);
   std::vector<EtcdPage> pages = parse_pages(responses);
   if (pages.size() == 1) has_compared_all_pages_ = false;
-  if (std::ranges::adjacent_find(pages, std::not_equal_to()) != pages.end()) {
+  if (!are_pages_equal(pages)) {
     // A write may have come between the members' reads.
     const std::vector<int64_t> revisions = list_revisions(responses);
     // The median, so that one damaged member of three can neither raise nor lower it.
@@ -60,14 +64,16 @@ PageVote VerifiedReader::read_page(const nlohmann::json& request, const KeyRange
     nlohmann::json repeated_request = request;
     repeated_request["revision"] = std::to_string(revision);
     responses = etcd_.call_all_members("kv/range", repeated_request);
-    const bool has_lagging_member =
-        responses.size() < pages.size() || list_revisions(responses).front() < revisions.back();
-    if (has_lagging_member && exclude_diverged_members()) return read_page(request, range);
-    if (responses.size() == 1) throw EtcdError("the members disagree, and only one has repeated its response");
-    if (responses.size() < pages.size()) replace_diverged_member(revision);
+    const bool lacks_response = responses.size() < pages.size();
     pages = parse_pages(responses);
+    if ((lacks_response || list_revisions(responses).front() < revisions.back() || !are_pages_equal(pages)) &&
+        exclude_diverged_members()) {
+      return read_page(request, range);
+    }
+    if (responses.size() == 1) throw EtcdError("the members disagree, and only one has repeated its response");
+    if (lacks_response) replace_diverged_member(revision);
   }
-  remove_diverged_member(pages.size() > 1);
+  remove_excluded_member(responses);
   PageVote vote = vote_on_pages(pages, range);
   if (pages.size() > 1 && !vote.renamed_entries.empty()) {
     for (const auto& [key, entry] : vote.renamed_entries) restore_key(key, entry);
@@ -95,20 +101,33 @@ bool VerifiedReader::exclude_diverged_members() {
     const MutexLock lock(mutex_);
     diverged_member_ids_.insert(member_id);
   }
-  remove_diverged_member(diverged.response_count > 2);
-  return !diverged.member_ids.empty();
+  if (diverged.member_ids.empty()) return false;
+  // With fewer responses, the quorum needs the member.
+  if (diverged.response_count > 2) remove_member(*diverged.member_ids.begin());
+  return true;
 }
 
-void VerifiedReader::remove_diverged_member(bool has_two_other_members) {
+// Two other members suffice for a quorum, so this need not wait for kRemovalInterval.
+void VerifiedReader::remove_excluded_member(const std::vector<nlohmann::json>& responses) {
   std::string member_id;
   {
     const MutexLock lock(mutex_);
-    if (diverged_member_ids_.empty() || !has_two_other_members) return;
-    member_id = *diverged_member_ids_.begin();
+    if (diverged_member_ids_.empty()) return;
+    size_t complete_count = 0;
+    for (const nlohmann::json& response : responses) {
+      if (!diverged_member_ids_.contains(get_member_id(response))) ++complete_count;
+    }
+    if (complete_count < 2) return;
+    member_id = diverged_member_ids_.extract(diverged_member_ids_.begin()).value();
   }
-  if (!remove_member(member_id)) return;
-  const MutexLock lock(mutex_);
-  diverged_member_ids_.erase(member_id);
+  try {
+    etcd_.call_method("cluster/member/remove", {{"ID", member_id}});
+  } catch (const EtcdError& error) {
+    if (error.has_text("member not found")) return;
+    log_warning("etcd_member_not_removed", {{"member_id", member_id}, {"message", error.what()}});
+    const MutexLock lock(mutex_);
+    diverged_member_ids_.insert(member_id);
+  }
 }
 
 void VerifiedReader::restore_key(const std::string& key, const EtcdEntry& renamed_entry) {

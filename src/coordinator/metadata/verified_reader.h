@@ -39,7 +39,7 @@ class VerifiedReader {
  private:
   PageVote read_page(const nlohmann::json& request, const KeyRange& range);
   bool exclude_diverged_members();
-  void remove_diverged_member(bool has_two_other_members);
+  void remove_excluded_member(const std::vector<nlohmann::json>& responses);
   void replace_diverged_member(int64_t committed_revision);
   void repair_damage(const PageVote& vote, const std::vector<nlohmann::json>& responses);
   // Returns whether the member was removed.
@@ -50,7 +50,7 @@ class VerifiedReader {
   std::atomic<bool> has_restored_key_ = false;
   std::atomic<EtcdClient::Clock::time_point> next_removal_time_;
   Mutex mutex_;
-  std::set<std::string> diverged_member_ids_ PAULIMESH_GUARDED_BY(mutex_);  // Excluded, but not removed yet.
+  std::set<std::string> diverged_member_ids_ PAULIMESH_GUARDED_BY(mutex_);  // Excluded, but perhaps not removed.
 };
 
 }  // namespace paulimesh
