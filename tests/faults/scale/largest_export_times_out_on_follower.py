@@ -1,4 +1,4 @@
-# Bug 109: open, slow
+# Bug 109: fixed, slow
 """A follower answers `GET .../operator?largest=5` of a large operator with 503 "the leader is unreachable" on a healthy
 cluster.
 
