@@ -11,5 +11,4 @@ and trusted.
 
 **Test.** `tolerance_met_beyond_correction_horizon.py` and `test_bath_whose_field_ends_the_correction_early`.
 
-**Cost.** Long runs have wider bars. The doped 3x4 Hubbard problem is the only calibration problem that lost steps to
-this: 10 of 40 at tolerance 0.1.
+**Cost.** Long runs have wider bars; journal/error-bars.md has the figures.

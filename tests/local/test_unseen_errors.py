@@ -124,3 +124,13 @@ def test_dropped_steps_return_when_the_operator_saturates(run_job):
     (point,) = run_job(job | {"accuracy": {"tolerance": 1e-4, "max_terms": 20000}})["points"]
     assert (point["stop_reason"], point["trusted_repetitions"]) == ("tolerance", [30])
     assert np.abs(np.subtract(point["values"][0], expected_values)).max() <= 1e-4
+
+
+def test_conserved_terms_do_not_enter_the_correction_of_a_large_operator(run_job):
+    # Off half filling, the mean's conserved terms have the value -1/12. The last steps are large enough to be sampled.
+    occupations = {"up": [0, 2, 4, 7, 9], "down": [0, 2, 4, 7, 11]}
+    model = {"type": "hubbard", "size": [2, 6], "interaction": -3, "time_step": 0.05, "steps": 15}
+    job = {"model": model | {"occupations": occupations}, "observable": {"quantity": "double_occupancy"}}
+    result = run_job(job | {"truncation": {"cutoff": [2**-16, 2**-12]}})
+    assert result["statistics"]["peak_stored_term_count"] > 2**14
+    assert np.abs(result["points"][0]["corrections"][0]).max() < 0.005
