@@ -106,7 +106,8 @@ class ResidualRecorder::BranchScanner {
       const ScannedGate& gate = operations_.gates[index];
       const bool is_small = magnitude * gate.sine <= threshold;
       if (!is_small && gate.weight_basis == nullptr) return;
-      if (stride_ > 1 && (random_state = mix_bits(random_state)) % stride_ != 0) return;
+      random_state = mix_bits(random_state);
+      if (stride_ > 1 && random_state % stride_ != 0) return;
       const ModeList& generator = gate.gate->generator;
       branch_modes_.resize(generator.size() + modes_.size());
       branch_modes_.resize(merge_modes(algebra, generator, modes_, branch_modes_.data()).length);
