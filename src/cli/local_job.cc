@@ -15,6 +15,14 @@ namespace {
 constexpr uint32_t kMaxThreadCount = 1024;
 constexpr uint64_t kUntrackedBytes = 8 << 20;    // Stacks, code pages and allocator slack.
 constexpr uint64_t kMinReadingBytes = 32 << 20;  // So that a tiny limit gives a refusal with a result.
+constexpr uint64_t kUncheckedBytesPerThread = 1 << 20;
+constexpr uint32_t kUntrackedThreadCount = 8;  // Those that the documented margin above --memory covers.
+
+// Threads write to the spare capacity of their buffers after the resident memory was checked.
+uint64_t count_unchecked_bytes(uint64_t process_bytes, uint32_t thread_count) {
+  return std::min(kUncheckedBytesPerThread * (thread_count - std::min(thread_count, kUntrackedThreadCount)),
+                  process_bytes / 8);
+}
 
 }  // namespace
 
@@ -25,8 +33,9 @@ ProgressStyle LocalArguments::get_progress_style() const {
 
 void LocalArguments::read_within_memory(const std::function<void()>& read_input) const {
   const uint64_t process_bytes = memory_bytes != 0 ? memory_bytes : get_default_memory_bytes();
-  limit_resident_memory(std::max(process_bytes + kUntrackedBytes, kMinReadingBytes),
-                        thread_count != 0 ? thread_count : get_default_thread_count());
+  const uint32_t used_thread_count = thread_count != 0 ? thread_count : get_default_thread_count();
+  const uint64_t checked_bytes = process_bytes - count_unchecked_bytes(process_bytes, used_thread_count);
+  limit_resident_memory(std::max(checked_bytes + kUntrackedBytes, kMinReadingBytes), used_thread_count);
   MemoryBudget budget(std::max(process_bytes, kMinReadingBytes));
   Reservation reservation(budget);
   try {
@@ -47,7 +56,8 @@ LocalOptions LocalArguments::make_local_options(ProgressPrinter& printer) const 
   LocalOptions options;
   options.thread_count = thread_count != 0 ? thread_count : get_default_thread_count();
   const uint64_t process_bytes = memory_bytes != 0 ? memory_bytes : get_default_memory_bytes();
-  const uint64_t reserved_bytes = get_peak_resident_bytes() + kUntrackedBytes + process_bytes / 64;
+  const uint64_t reserved_bytes = get_peak_resident_bytes() + kUntrackedBytes + process_bytes / 64 +
+                                  count_unchecked_bytes(process_bytes, options.thread_count);
   options.memory_bytes = process_bytes - std::min(reserved_bytes, process_bytes / 2);
   options.report_progress = [&printer](const JobProgress& progress) {
     ProgressUpdate update;
