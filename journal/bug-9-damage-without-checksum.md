@@ -4,9 +4,11 @@
 
 **Cause.** The check before a join read each peer alone, and such a record has no checksum.
 
-**Fix.** The own disk and another peer outvote the Raft leader, which then hands over, or has the record rewritten. An
-upgraded member also keeps its disk.
+**Fix.** The own disk and one peer outvote the other, and the record is written again. Only moving the Raft leadership
+failed in 4 of 9 runs: a coordinator of 0.2.0 took over, read the damaged name, and deleted the blob as an orphan. It
+can do that before the first upgraded supervisor runs, so that supervisor also restores such blobs from its disk.
 
 **Tests.** operations/damage_of_0_2_0_spreads_in_upgrade.
 
-**Cost.** None. With an empty disk there is no third copy, as guarantees.md says.
+**Cost.** With an empty disk there is no third copy, as guarantees.md says. A file that a leader of 0.2.0 has deleted from
+the workers for the same reason cannot be restored.

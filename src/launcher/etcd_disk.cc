@@ -87,6 +87,17 @@ void apply_transaction_condition(std::string_view request, StoreHistory& history
   });
 }
 
+// The operations on success are the field 2 of a transaction, and a put is the field 2 of an operation.
+std::optional<TransactionId> find_transaction_id(std::string_view request) {
+  std::optional<TransactionId> id;
+  visit_fields(parse_nested_message(request, {}).strings[6], [&](uint64_t number, uint64_t, const auto& text) {
+    if (number != 2 || !text) return;
+    const MessageFields put = parse_nested_message(*text, {2});
+    if (put.strings[1] == kTransactionKey) id = parse_transaction_id(put.strings[2]);
+  });
+  return id;
+}
+
 struct statx read_inode(const std::filesystem::path& path) {
   struct statx inode {};
   if (statx(AT_FDCWD, path.c_str(), 0, STATX_INO | STATX_CTIME | STATX_BTIME, &inode) != 0) return {};
@@ -138,6 +149,7 @@ EtcdDiskContents read_disk_contents(const std::filesystem::path& data_directory)
       apply_membership_change(entry.data, index <= database.applied_index, contents.members);
     } else {
       apply_transaction_condition(entry.data, contents.committed_history);
+      if (auto id = find_transaction_id(entry.data)) contents.pending_transaction = std::move(id);
     }
   }
   contents.has_data = !log.position.is_empty() || database.revision > 0 ||

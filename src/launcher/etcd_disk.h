@@ -20,6 +20,8 @@ struct EtcdDiskContents {
   // These two include the entries of the log that the database lacks.
   StoreHistory committed_history;
   std::map<uint64_t, StoredMember> members;
+  // The last transaction that only the log has. It may or may not have been committed.
+  std::optional<TransactionId> pending_transaction;
 
   [[nodiscard]] std::set<uint64_t> list_voter_ids() const;
 };

@@ -8,7 +8,9 @@
 
 #include <fmt/format.h>
 
+#include "coordinator/metadata/records.h"
 #include "launcher/files.h"
+#include "launcher/protobuf_message.h"
 
 namespace paulimesh {
 namespace {
@@ -123,6 +125,17 @@ TEST_F(EtcdDisk, FlippedBitInLogLosesOnlyNearbyEntries) {
     for (const auto& [index, entry] : read_log.entries) EXPECT_EQ(entry.data, log.entries[index].data) << offset;
     EXPECT_TRUE(read_log.entries.contains(14) && read_log.entries.contains(16)) << offset;
   }
+}
+
+TEST_F(EtcdDisk, TransactionInTheLogShowsThatItsPredecessorWasCommitted) {
+  const std::string comparison = encode_field(3, kTransactionKey) + encode_field(7, encode_transaction_id({5, 1, "a"}));
+  const std::string put = encode_field(1, kTransactionKey) + encode_field(2, encode_transaction_id({5, 2, "a"}));
+  RaftLog log{.position = {3, 11}};
+  log.entries[11].data = encode_field(6, encode_field(1, comparison) + encode_field(2, encode_field(2, put)));
+  write_segment("0.wal", encode_log_segment(log, 10, ""));
+  const EtcdDiskContents contents = read_disk_contents(directory);
+  EXPECT_EQ(contents.committed_history.last_transactions, (std::vector<TransactionId>{{5, 1, "a"}}));
+  EXPECT_EQ(contents.pending_transaction, (TransactionId{5, 2, "a"}));
 }
 
 TEST(EtcdLog, ChecksumIsCrc32c) { EXPECT_EQ(update_crc32c(update_crc32c(0, "1234"), "56789"), 0xe3069283); }

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <list>
 #include <map>
+#include <set>
 
 #include "coordinator/metadata/diverged_members.h"
 #include "coordinator/metadata/etcd_client.h"
@@ -134,10 +135,72 @@ std::optional<EtcdEntry> find_intact_copy(const EtcdEntry& damaged, std::list<Pe
   return copy;
 }
 
+// Returns whether it has written anything.
+bool repair_damages(std::vector<Damage>& damages, std::list<Peer>& peers, EtcdClient& all_peers,
+                    const std::filesystem::path& database_path) {
+  bool has_repaired = false;
+  for (auto& [entry, copy] : damages) {
+    if (!copy) copy = find_intact_copy(entry, peers, database_path);
+    if (!copy || is_fencing_key(copy->key)) continue;
+    if (copy->key == entry.key) {
+      entry.value = copy->value;
+      all_peers.rewrite_entry(entry);
+      log_event("record_repaired", {{"key", entry.key}});
+    } else {
+      VerifiedReader(all_peers).restore_key(copy->key, entry);
+    }
+    has_repaired = true;
+  }
+  return has_repaired;
+}
+
+// A leader of 0.2.0 that has read a damaged name takes the blob for an orphan. Writes those blobs again that a finished
+// job refers to, and that the disk has in some revision.
+void restore_deleted_blobs(Peer& leader, const std::filesystem::path& database_path) {
+  const std::string name_end = std::string(kInlineSuffix) + '"';
+  std::set<std::string> missing_keys;
+  auto deadline = EtcdClient::Clock::now() + kPageTimeout;
+  const auto is_cancelled = [&] { return EtcdClient::Clock::now() > deadline; };
+  const auto visit_page = [&](const std::vector<EtcdEntry>& page) {
+    for (const EtcdEntry& entry : page) {
+      missing_keys.erase(entry.key);
+      if (!entry.key.starts_with(kFinishedJobPrefix)) continue;
+      const std::string& text = entry.value;
+      for (size_t end = text.find(name_end); end != std::string::npos; end = text.find(name_end, end + 1)) {
+        const size_t begin = text.rfind('"', end) + 1;
+        missing_keys.insert(kBlobPrefix + text.substr(begin, end - begin) + kInlineSuffix);
+      }
+    }
+    deadline = EtcdClient::Clock::now() + kPageTimeout;
+  };
+  for (const char* prefix : {kFinishedJobPrefix, kBlobPrefix})
+    VerifiedReader(leader.client).read_prefix(prefix, visit_page, is_cancelled);
+  if (missing_keys.empty()) return;
+  visit_stored_entries(database_path, [&](const EtcdEntry& entry) {
+    if (missing_keys.erase(entry.key) == 0) return;
+    leader.client.rewrite_entry({.key = entry.key, .value = entry.value});
+    log_event("record_repaired", {{"key", entry.key}});
+  });
+}
+
+// A coordinator of 0.2.0 reads from any one member, so these records are repaired at once, on every peer.
+void repair_records_without_checksums(const StoredHashes& hashes, std::list<Peer>& peers, EtcdClient& all_peers,
+                                      const std::filesystem::path& database_path) {
+  for (Peer& peer : peers) {
+    std::vector<Damage> damages = list_damages(peer, hashes, peers);
+    std::erase_if(damages, [](const Damage& damage) { return !damage.intact_copy; });
+    repair_damages(damages, peers, all_peers, database_path);
+  }
+}
+
 bool prepare_leader(std::list<Peer>& peers, EtcdClient& all_peers, const std::filesystem::path& database_path) {
   const auto leader = std::ranges::find_if(peers, &Peer::is_leader);
   if (leader == peers.end()) return false;
   const StoredHashes hashes = read_stored_hashes(database_path);
+  if (!hashes.empty()) {
+    repair_records_without_checksums(hashes, peers, all_peers, database_path);
+    restore_deleted_blobs(*leader, database_path);
+  }
   std::vector<Damage> damages = list_damages(*leader, hashes, peers);
   const std::set<std::string> diverged_ids = find_diverged_members(all_peers).member_ids;
   const bool has_diverged = diverged_ids.contains(leader->member_id);
@@ -149,20 +212,7 @@ bool prepare_leader(std::list<Peer>& peers, EtcdClient& all_peers, const std::fi
     return false;
   }
   if (has_diverged) return false;
-  bool has_repaired = false;
-  for (auto& [entry, copy] : damages) {
-    if (!copy) copy = find_intact_copy(entry, peers, database_path);
-    if (!copy || is_fencing_key(copy->key)) continue;
-    if (copy->key == entry.key) {
-      entry.value = copy->value;
-      leader->client.rewrite_entry(entry);
-      log_event("record_repaired", {{"key", entry.key}});
-    } else {
-      VerifiedReader(all_peers).restore_key(copy->key, entry);
-    }
-    has_repaired = true;
-  }
-  return !has_repaired;
+  return !repair_damages(damages, peers, all_peers, database_path);
 }
 
 }  // namespace

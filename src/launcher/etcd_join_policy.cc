@@ -21,6 +21,13 @@ bool is_disk_included(const EtcdDiskContents& disk, const std::vector<QuorumStat
   });
 }
 
+bool has_dropped_transaction(const EtcdDiskContents& disk, const std::vector<QuorumState>& states) {
+  if (!disk.pending_transaction) return false;
+  const StoreHistory pending{.last_transactions = {*disk.pending_transaction}};
+  return std::ranges::all_of(
+      states, [&](const QuorumState& state) { return check_inclusion(state.history, pending) == Inclusion::kMissing; });
+}
+
 bool has_current_membership(const EtcdDiskContents& disk, uint64_t cluster_id, const std::vector<ListedMember>& members,
                             const std::string& peer_url) {
   std::set<uint64_t> voter_ids;

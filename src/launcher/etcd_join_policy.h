@@ -14,6 +14,10 @@ namespace paulimesh {
 // Returns false if `disk` may hold a confirmed write that none of the quorum's members with `states` has.
 bool is_disk_included(const EtcdDiskContents& disk, const std::vector<QuorumState>& states);
 
+// Returns whether a start from `disk` would overwrite a transaction that the quorum lacks. That is usually one that was
+// never confirmed, but after the rollback of another disk it can be the last one that was.
+bool has_dropped_transaction(const EtcdDiskContents& disk, const std::vector<QuorumState>& states);
+
 // Returns whether `disk` is that of the listed voter at `peer_url`, and knows the same voters.
 bool has_current_membership(const EtcdDiskContents& disk, uint64_t cluster_id, const std::vector<ListedMember>& members,
                             const std::string& peer_url);

@@ -69,6 +69,15 @@ TEST(EtcdJoinPolicy, DiskWithMissingWriteIsNotIncluded) {
   EXPECT_FALSE(is_disk_included(disk, {{7, 2, 90, {"other", {{60, 9, "b"}}}}}));
 }
 
+TEST(EtcdJoinPolicy, PendingTransactionIsNotOverwritten) {
+  EtcdDiskContents disk = make_disk({"store", {{10, 4, "a"}}});
+  disk.pending_transaction = {10, 5, "a"};
+  const std::vector<QuorumState> states = {{7, 2, 90, {"store", {{10, 4, "a"}, {60, 9, "b"}}}}};
+  EXPECT_TRUE(is_disk_included(disk, states));
+  EXPECT_TRUE(has_dropped_transaction(disk, states));
+  EXPECT_FALSE(has_dropped_transaction(disk, {{7, 2, 90, {"store", {{10, 5, "a"}, {60, 9, "b"}}}}}));
+}
+
 TEST(EtcdJoinPolicy, UnknownHistoryNeedsTheSameClusterAtNoEarlierRevision) {
   const EtcdDiskContents disk = make_disk({"store", {{10, 5}}});
   EXPECT_TRUE(is_disk_included(disk, {{7, 2, 90, {"store", {{60, 9}}}}}));

@@ -340,10 +340,10 @@ void EtcdMember::start_beside_quorum(ManagedProcess& process, const EtcdQuorum& 
   }
   const std::optional<std::vector<ListedMember>> members = quorum.get_connection().list_members();
   if (!members) return;
-  const bool keeps_identity = !disk->position.is_empty() && !disk->database.damage &&
-                              disk_start_count_ < kMaxDiskStartCount &&
-                              has_valid_identity_marker(process.data_directory) &&
-                              has_current_membership(*disk, quorum.get_cluster_id(), *members, get_peer_url());
+  const bool keeps_identity =
+      !disk->position.is_empty() && !disk->database.damage && disk_start_count_ < kMaxDiskStartCount &&
+      has_valid_identity_marker(process.data_directory) && !has_dropped_transaction(*disk, quorum.states) &&
+      has_current_membership(*disk, quorum.get_cluster_id(), *members, get_peer_url());
   if (!keeps_identity) return join_as_learner(process, quorum, *members);
   // The disk may have been rolled back, and have lost entries and votes. But a quorum without it that commits an entry
   // now holds all earlier ones, and every majority has one of its members, so they can no longer decide an election.
