@@ -9,7 +9,7 @@ by the median revision.
 before supplies no snapshot, is ignored by reads, and is removed once two others respond, even if it is in the majority.
 The vote ignores creation revisions: before the first skipped write, it let two damaged members evict the intact one.
 The leader also keeps the revision in which it created its key: it had read the damaged one back, so that its writes
-succeeded on the damaged members alone. The new test showed that in 3 of 27 runs.
+succeeded on the damaged members alone. The new test failed in 3 of 27 runs before these two changes.
 
 **Tests.** operations/diverged_member_erases_confirmed_jobs (slow); test_live_etcd_damage.py.
 

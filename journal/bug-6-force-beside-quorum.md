@@ -6,6 +6,8 @@
 
 **Fix.** It is refused beside a quorum, on a learner and without the role, before the machine is stopped. Every 5 s a
 voter asks its peers, and stops if one belongs to a cluster that was forced later.
+In that interval a coordinator once outvoted the forced member with the previous cluster's, and removed it. So reads now
+fail while members of two clusters respond, and a forced member gets a new id.
 
 **Tests.** operations/force_new_cluster_beside_quorum; test_etcd_membership.py.
 

@@ -99,13 +99,11 @@ void rebuild_as_only_member(const std::filesystem::path& data_directory, const s
   }
   const uint64_t snapshot_index = database.applied_index;
   const RaftLog previous_log = read_raft_log(data_directory, snapshot_index, LogDamagePolicy::kSkipRecords);
-  RaftLog log{.member_id = previous_log.member_id,
-              .cluster_id = make_cluster_id(previous_log.cluster_id),
+  // With a new member id, a removal that was meant for the previous cluster cannot hit the only voter of this one.
+  const uint64_t cluster_id = make_cluster_id(previous_log.cluster_id);
+  RaftLog log{.member_id = cluster_id,
+              .cluster_id = cluster_id,
               .position = {std::max<uint64_t>(previous_log.position.term, 1) + 1, snapshot_index}};
-  if (log.member_id == 0) {  // The start of the log is unreadable.
-    const auto own = std::ranges::find(database.members, name, [](auto& member) { return member.second.name; });
-    log.member_id = own != database.members.end() ? own->first : log.cluster_id;
-  }
   database.members[log.member_id].name = name;
 
   const auto append_entry = [&](RaftEntry entry) { log.entries[++log.position.index] = std::move(entry); };
@@ -113,7 +111,8 @@ void rebuild_as_only_member(const std::filesystem::path& data_directory, const s
     if (id != log.member_id) append_entry(make_membership_change(MembershipChange::kRemove, id, ""));
   }
   const nlohmann::json own_member = {{"id", log.member_id}, {"peerURLs", {peer_url}}};
-  append_entry(make_membership_change(MembershipChange::kUpdate, log.member_id, own_member.dump()));
+  // This matters to the versions that read the members from the database. The others have it from the snapshot.
+  append_entry(make_membership_change(MembershipChange::kAddVoter, log.member_id, own_member.dump()));
   uint64_t index = snapshot_index + 1;
   for (; previous_log.entries.contains(index); ++index) {
     if (is_store_request(previous_log.entries.at(index))) append_entry(previous_log.entries.at(index));

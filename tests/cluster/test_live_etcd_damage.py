@@ -209,8 +209,13 @@ def test_learner_whose_log_gives_other_records_receives_the_database(start_clust
     commit_databases(cluster)
     cluster.kill_processes("etcd-2", *cluster.list_names("coordinator"))
     cluster.erase_disk("etcd-2")
+    request = {"key": key, "serializable": True}
     for member_index in (0, 1):
-        flip_bits(cluster, member_index, rb"original-0")
+        # A concurrent commit may move the page before the bit flips.
+        while b"original-0" in base64.b64decode(
+            cluster.call_etcd("kv/range", request, member_index)["kvs"][0]["value"]
+        ):
+            flip_bits(cluster, member_index, rb"original-0")
     comparison = {"key": key, "target": "VALUE", "value": encode_base64(b'"original-0"')}
     transaction = {"compare": [comparison], "success": [{"request_delete_range": {"key": key}}]}
 

@@ -178,6 +178,13 @@ std::vector<nlohmann::json> EtcdClient::call_all_members(std::string_view method
       if (!lock.wait_until(call->try_ended, silent_since + 2 * latency + timeout)) break;
     }
   }
+  // After a forced start, members of the previous cluster answer until their supervisors stop them.
+  const auto get_cluster_id = [](const nlohmann::json& response) {
+    return response.value(nlohmann::json::json_pointer("/header/cluster_id"), "");
+  };
+  if (std::ranges::adjacent_find(call->responses, std::not_equal_to(), get_cluster_id) != call->responses.end()) {
+    throw EtcdError("the members belong to different clusters");
+  }
   return std::move(call->responses);
 }
 
