@@ -126,3 +126,43 @@ chose different cutoffs, the value jumped by 0.008, and the line search shrank i
 | Integrate the gradients to a smooth value | not built: a call's value would depend on earlier calls |
 | Lower the tolerance until the gradient's bar is 2% of its norm, down to 1/128 | no stall; 5.5e5 terms at -37.505 |
 | 5%, down to 1/32 (chosen) | 2e5 to 3e5 terms there; reaches -37.522 in 220 processor seconds |
+
+## The error that no correction sees
+
+Testers got errors of up to 160 bars from one spin in a bath (bugs 66 to 70). Every cutoff dropped the same terms, and the
+correction missed them: it was absent, beyond its horizon, or a product state where the true state had long-range order.
+
+| Option | Verdict |
+|---|---|
+| More constants on T, K or `truncated_l1` | Not built. They are totals, so any unrelated part of the operator hides a bath |
+| `truncated_l1` as the bar | Not built. It is far too loose for lattices |
+| List the truncated branches of a sample, weighted by their value in the initial state less the reference's | Chosen. The 24 problems kept 660 of 670 trusted steps |
+| + weight 1 at a qubit with over 18 neighbors | Chosen. It covers order that the rotations create. Stars of 16 spins still missed by 3.2 |
+| + hubs by the neighbors' degree, terms that touch a hub, and terms that a sweep removes | Chosen |
+| + the derivatives of the branches at a hub | 38 of 192 gradients of stars had missed their bars, by up to 16. Then 10 did |
+| + at least 256 sampled terms | None of the 192 misses. One large term had left the small ones unsampled |
+| A margin of 2 | No miss, but 20 problems kept only 90% of their trusted steps |
+| A margin of 1.5 | Chosen |
+
+The earlier estimator missed 42% of the values of the coherent families, by up to 910 times (seeds 0 to 15). Their worst
+remaining misses are below 2 bars. Two kinds stay outside U: order that rotations create away from hubs, and a
+branch of value 0 whose own later branches have a value.
+
+The tolerance jobs of the calibration, before and after all these changes, on a loaded machine:
+
+| Group | Trusted steps | Tolerances met | Geometric mean of the stored terms | Processor seconds |
+|---|---|---|---|---|
+| 21 problems | 566 → 532 | 22 of 63 → 14 of 63 | 141725 → 221794 | 64 → 107 |
+| the two noisy problems and the attractive mean | 104 → 184 | 2 of 9 → 6 of 9 | 320981 → 233531 | 107 → 383 |
+| 29 earlier families | 21855 → 22376 | 496 of 580 → 510 of 580 | 246 → 293 | 279 → 508 |
+
+The second row gains from bug 74 and from the fix for conserved terms. Processor times of three alternating runs:
+
+| Job | Before | After |
+|---|---|---|
+| `examples/hubbard.json` | 6.8e5 terms, 1.8-2.0 s | 1.4e6 terms, 3.4-4.2 s |
+| the tutorial | 1.1e4 terms, 0.11-0.16 s | the same terms, 0.18-0.23 s |
+| that example with three cutoffs | 1.17-1.34 s | 1.18-1.35 s |
+| a ring of 140 qubits with large angles, three cutoffs, 2e8 terms | 41-42 s | 62-69 s |
+
+The ring's corrections end early, but the sample needs the term table after every step, which keeps rounds from streaming.
