@@ -14,4 +14,4 @@ Dropping every crossed sweep would leave an open brickwork chain without any.
 **Test.** `tests/faults/scale/refused_export_includes_later_layers.py` and `SavedOperatorTest`.
 
 **Cost.** A few rotations are no longer merged. A layered echo has one growth step between its outermost cancelling
-gates, so it is neither swept nor saved there.
+gates, so it is neither swept nor saved there. Bug 186 bounds that step.

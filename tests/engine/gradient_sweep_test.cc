@@ -82,6 +82,22 @@ TEST(GradientSweepTest, RaisedTangentsDoNotCancelEachOther) {
   expect_tables_near(run_program(compile_job_as_default(job)).gradients, expected.gradients, 1e-7);
 }
 
+TEST(GradientSweepTest, ScaleOfAnotherGateLosesNoDerivativeWithAWeightLimit) {
+  for (const double scale : {1e-9, 1e3, -1e6, 1e12}) {
+    Job job = make_empty_job(2, {{{{0, Pauli::kY}}, 1}});
+    job.circuit.layers = {{make_rotation({{0, Pauli::kX}}, 0, {{0, 1}})},
+                          {make_rotation({{0, Pauli::kY}}, 0, {{0, scale}})}};
+    job.gradient = true;
+    job.parameter_names = {"a"};
+    job.parameter_points = {{0}};
+    set_cutoffs(job, 1e-3, 1e-3);
+    job.truncations[0].limits.max_weight = 1;
+    EXPECT_NEAR(run_program(compile_job_as_default(job)).gradients[0][0], -1, 1e-12) << scale;
+    job.circuit.layers[1] = {make_rotation({{0, Pauli::kX}}, 0, {{0, scale}})};
+    EXPECT_NEAR(run_program(compile_job_as_default(job)).gradients[0][0], -1 - scale, 1e-3);
+  }
+}
+
 TEST(GradientSweepTest, GradientWithAWeightLimitIsThatOfTheValue) {
   constexpr double kStep = 1e-5;
   RandomJobOptions options;

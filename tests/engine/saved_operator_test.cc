@@ -44,15 +44,27 @@ TEST(SavedOperatorTest, OperatorAtASweepIsThatOfCompleteLayers) {
   EXPECT_GT(step_count, 120);
 }
 
-TEST(SavedOperatorTest, NoSweepSeparatesRotationsThatCancel) {
+// Returns a job of 24 rounds on qubit 0, and on each of `pair_count` other qubits two rotations that cancel.
+Job make_cancelling_job(uint32_t pair_count) {
   Layers layers;
   for (int index = 0; index < 24; ++index)
     layers.push_back({make_named_gate(index % 2 == 0 ? "rx" : "ry", {0}, {0.1 + 0.01 * index})});
-  layers[1].push_back(make_named_gate("rx", {1}, {0.3}));
-  layers[12].push_back(make_named_gate("rx", {1}, {-0.3}));
-  Job job = make_circuit_job(2, layers);
+  for (uint32_t qubit = 1; qubit <= pair_count; ++qubit) {
+    layers[1].push_back(make_named_gate("rx", {qubit}, {0.3}));
+    layers[12].push_back(make_named_gate("rx", {qubit}, {-0.3}));
+  }
+  Job job = make_circuit_job(pair_count + 2, layers);
   job.observables[0].terms[0].pauli.push_back({1, Pauli::kZ});
-  EXPECT_EQ(check_operators_at_sweeps(job), 3);
+  return job;
+}
+
+TEST(SavedOperatorTest, FewRotationsThatCancelRemoveNoSweep) {
+  for (const uint32_t pair_count : {0, 1, 2}) EXPECT_EQ(check_operators_at_sweeps(make_cancelling_job(pair_count)), 5);
+}
+
+TEST(SavedOperatorTest, NoSweepSeparatesMoreRotationsThatCancelThanItsStepHas) {
+  EXPECT_EQ(check_operators_at_sweeps(make_cancelling_job(3)), 4);
+  EXPECT_EQ(check_operators_at_sweeps(make_cancelling_job(6)), 3);
 }
 
 TEST(SavedOperatorTest, DigestDependsOnTheCliffordGatesAndTheScale) {

@@ -2,7 +2,9 @@
 
 #include <algorithm>
 #include <bit>
+#include <functional>
 #include <numeric>
+#include <queue>
 #include <utility>
 
 #include "compiler/basis_selection.h"
@@ -234,8 +236,8 @@ std::vector<BlockString> list_generators_of_two_repetitions(const Segment& repet
 }
 
 // The operator at a sweep must be that of the circuit's layers, so no rotation may be merged across a sweep. Returns
-// nothing if that holds for `segments`. Otherwise it returns their sweeps without those between rotations that cancel,
-// which would keep the gates of an echo.
+// nothing if that holds for `segments`. Otherwise it returns their sweeps, as barriers to merging. A barrier keeps the
+// rotations that would cancel across it, as in an echo, so a sweep is omitted while they outnumber those of its step.
 std::optional<std::vector<SweepRange>> find_merge_barriers(std::span<const PlannedSegment> segments,
                                                            std::span<const size_t> boundaries,
                                                            std::vector<MergedRange> merged_ranges) {
@@ -243,17 +245,22 @@ std::optional<std::vector<SweepRange>> find_merge_barriers(std::span<const Plann
   auto range = merged_ranges.begin();
   // The last gates that have been merged into a gate before the sweep.
   size_t last_merged_gate = 0;
-  size_t last_cancelled_gate = 0;
+  std::priority_queue<size_t, std::vector<size_t>, std::greater<>> last_cancelled_gates;
+  size_t step_rotation_count = 0;  // Since the last element of `sweeps`.
   bool merges_across_sweep = false;
   std::vector<SweepRange> sweeps;
   for (const PlannedSegment& planned : segments.first(segments.size() - 1)) {
     const size_t layer = planned.steps.back().end_layer;
     for (; range != merged_ranges.end() && range->first_gate < boundaries[layer]; ++range) {
       last_merged_gate = std::max<size_t>(last_merged_gate, range->last_gate);
-      if (range->cancels) last_cancelled_gate = std::max<size_t>(last_cancelled_gate, range->last_gate);
+      if (range->cancels) last_cancelled_gates.push(range->last_gate);
     }
     merges_across_sweep |= last_merged_gate >= boundaries[layer];
-    if (last_cancelled_gate < boundaries[layer]) sweeps.push_back({layer, layer});
+    while (!last_cancelled_gates.empty() && last_cancelled_gates.top() < boundaries[layer]) last_cancelled_gates.pop();
+    step_rotation_count += planned.steps.back().groups.size();
+    if (2 * last_cancelled_gates.size() > step_rotation_count) continue;
+    sweeps.push_back({layer, layer});
+    step_rotation_count = 0;
   }
   return merges_across_sweep ? std::optional(std::move(sweeps)) : std::nullopt;
 }

@@ -9,8 +9,8 @@
 
 #include "compiler/streamed_orbits.h"
 #include "engine/state/result_codec.h"
+#include "engine/state/rounding_policy.h"
 #include "engine/state/run_errors.h"
-#include "engine/state/truncation_rule.h"
 
 namespace paulimesh {
 
@@ -108,13 +108,16 @@ struct TruncatedNorms {
 };
 
 // Orbit rounds define the skipped norm as what the rotations lose, so its sum with the other norms is right whatever
-// they compute. But no rotation may gain norm beyond rounding errors, and the rounding of addends gains less than
-// earlier rounds have skipped; see OrbitRoundRunner::is_rounding_due.
+// they compute. But no rotation may gain norm beyond rounding errors, including those of AddendRounding.
 void check_norm_gain(const NormBalance& balance, const StepTotals& totals, double gained_norm, double tolerance,
-                     bool has_rounded_addends) {
+                     double cutoff, const Program& program) {
   // The ratios of deferred cosines have up to 8 bits less than a double.
   tolerance = 0x1p8 * tolerance + 4 * kFixedPointUnit * static_cast<double>(balance.term_count + totals.swept_count);
-  if (has_rounded_addends) tolerance += std::max(convert_to_double(balance.skipped_norm), 0.0);
+  if (is_rounding_due(balance, cutoff, program)) {
+    // The skipped norm exceeds the squares of the errors. A pair has two addends, and stands for all its images.
+    const double addend_count = 2.0 * static_cast<double>(totals.branch_count) * program.symmetry.get_order();
+    tolerance += convert_to_double(balance.skipped_norm) + bound_rounding_gain(balance, cutoff, addend_count);
+  }
   if (!(gained_norm <= tolerance)) {
     throw AccountingError(
         fmt::format("the rotations raised the squared norm by {}; the tolerance is {}", gained_norm, tolerance));
@@ -165,8 +168,7 @@ void NormBalance::add_totals(const StepTotals& totals, uint32_t gate_count, cons
         fmt::format("the retained and truncated squared norms differ from the previous norm by {}; the tolerance is {}",
                     defect, tolerance));
   }
-  check_norm_gain(*this, totals, -convert_to_double(truncated.skipped_norm), tolerance,
-                  program.round_path == RoundPath::kOrbitRounds && term_count >= kMinRoundedTermCount);
+  check_norm_gain(*this, totals, -convert_to_double(truncated.skipped_norm), tolerance, truncation.cutoff, program);
 
   // By the Cauchy-Schwarz inequality, n magnitudes with squared norm s sum to at most sqrt(n s).
   const auto bound_l1 = [](uint64_t count, double norm) {
@@ -181,7 +183,9 @@ void NormBalance::add_totals(const StepTotals& totals, uint32_t gate_count, cons
     truncated_l1 += program.round_path == RoundPath::kSingleRounds
                         ? std::min(bound, static_cast<double>(totals.max_skipped_count) * truncation.branch_cutoff)
                         : bound;
-    skipped_norm += truncated.skipped_norm;
+    // The rounding errors of orbit rounds can exceed what a scaling span skips, but restore nothing skipped earlier.
+    const bool ignores_gain = program.arithmetic_version >= 5 && program.round_path == RoundPath::kOrbitRounds;
+    if (!ignores_gain || truncated.skipped_norm > 0) skipped_norm += truncated.skipped_norm;
   }
   term_count = totals.retained_count;
   stored_term_count = totals.stored_count;

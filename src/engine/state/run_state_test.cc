@@ -43,6 +43,35 @@ TEST_F(NormBalanceTest, RejectsAGainThatTheSkippedNormBalances) {
   EXPECT_THROW(add_totals(), AccountingError);
 }
 
+// Returns the skipped norm after a scaling span of orbit rounds, with 2^21 terms, that gains `gained_norm`.
+double add_gained_norm(double skipped_norm, double gained_norm, uint32_t arithmetic_version = kArithmeticVersion) {
+  Program program;
+  program.round_path = RoundPath::kOrbitRounds;
+  program.arithmetic_version = arithmetic_version;
+  NormBalance balance{.term_count = 1 << 21,
+                      .retained_norm = convert_to_wide_fixed_point(0.5),
+                      .skipped_norm = convert_to_wide_fixed_point(skipped_norm)};
+  const StepTotals totals{.retained_norm = convert_to_fixed_point(0.5) + convert_to_fixed_point(gained_norm),
+                          .skipped_norm = -convert_to_fixed_point(gained_norm),
+                          .retained_count = balance.term_count,
+                          .branch_count = 1 << 22};
+  balance.add_totals(totals, 100, {.cutoff = 1e-8, .branch_cutoff = 1e-8, .limits = {}}, program);
+  return balance.get_truncated_norm();
+}
+
+TEST_F(NormBalanceTest, AcceptsOnlyTheGainThatRoundedAddendsCanCause) {
+  EXPECT_NO_THROW(add_gained_norm(0x1p-26, 1e-7));
+  EXPECT_THROW(add_gained_norm(0x1p-26, 1e-5), AccountingError);
+  // With this skipped norm, only the earlier arithmetic rounds its addends.
+  EXPECT_NO_THROW(add_gained_norm(0x1p-33, 1e-7, 4));
+  EXPECT_THROW(add_gained_norm(0x1p-33, 1e-7), AccountingError);
+}
+
+TEST_F(NormBalanceTest, GainKeepsTheSkippedNorm) {
+  EXPECT_EQ(add_gained_norm(0x1p-26, 1e-7), 0x1p-26);
+  EXPECT_EQ(add_gained_norm(0x1p-45, 1e-13), 0x1p-45);
+}
+
 TEST_F(NormBalanceTest, RejectsAMissingTerm) {
   --totals_.retained_count;
   EXPECT_THROW(add_totals(), AccountingError);
