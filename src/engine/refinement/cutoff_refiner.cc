@@ -124,23 +124,12 @@ double CutoffRefiner::measure_growth(size_t repetition) const {
          static_cast<double>(previous_counts.at(repetition) + 1);
 }
 
-// Whether the next level would fit the term limit for one more repetition than the present one has.
-bool CutoffRefiner::has_room_for_next_repetition() const {
-  const std::vector<uint64_t>& counts = state_.level.peak_term_counts;
-  if (counts.empty()) return false;
-  const auto term_count = static_cast<double>(counts.back());
-  const double repetition_growth = counts.size() > 1 ? term_count / static_cast<double>(counts.end()[-2] + 1) : 1;
-  return term_count * repetition_growth * measure_growth(counts.size() - 1) <=
-         static_cast<double>(target_.max_term_count);
-}
-
 // Drops the repetitions whose error would exceed the tolerance even if each level that fits the term limit halved it.
 // That is an extrapolation, so they return once all earlier ones are trusted within the limit.
 void CutoffRefiner::update_repetition_limit(const ErrorEstimates& estimates, size_t trusted_count) {
   const size_t completed_count = state_.level.result.steps.size();
   if (state_.peak_term_count > target_.max_term_count) state_.max_repetition_limit = completed_count;
-  const bool restores_limit = trusted_count == completed_count && has_room_for_next_repetition();
-  state_.repetition_limit = restores_limit ? state_.max_repetition_limit : completed_count;
+  state_.repetition_limit = trusted_count == completed_count ? state_.max_repetition_limit : completed_count;
   const auto max_term_count = static_cast<double>(target_.max_term_count);
   const double string_count = std::ldexp(1.0, static_cast<int>(program_->initial_basis->modes.size()));
   if (string_count <= max_term_count) return;
@@ -167,7 +156,8 @@ bool CutoffRefiner::is_improvement_possible(size_t repetition) const {
   if (!model_.has_weight_limit || state_.previous_levels.size() < kComparedLevelCount) return true;
   // If several levels added terms without lowering the truncated norm, the weight limit removes that norm.
   const auto has_lower_count = [&](const RefinementLevel& level) {
-    return level.result.steps[repetition].term_count < step.term_count;
+    // A level that ended before `repetition` is no evidence.
+    return repetition < level.result.steps.size() && level.result.steps[repetition].term_count < step.term_count;
   };
   return !std::ranges::all_of(state_.previous_levels, has_lower_count) ||
          state_.previous_levels.back().result.steps[repetition].truncated_norm_squared >

@@ -77,7 +77,6 @@ class CutoffRefiner {
   [[nodiscard]] bool meets_tolerance(const RunResult& result, const ErrorEstimates& estimates) const;
   [[nodiscard]] double measure_growth(size_t repetition) const;
   [[nodiscard]] bool is_improvement_possible(size_t repetition) const;
-  [[nodiscard]] bool has_room_for_next_repetition() const;
   void update_repetition_limit(const ErrorEstimates& estimates, size_t trusted_count);
   // Returns an empty string if another level follows.
   [[nodiscard]] std::string select_stop_reason(const ErrorEstimates& estimates) const;

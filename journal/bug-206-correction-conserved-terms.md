@@ -1,4 +1,4 @@
-# Bug: conserved terms enter the correction of a large operator
+# Bug 206: conserved terms enter the correction of a large operator
 
 **Found by.** A model, while it measured the cost of bug 66.
 
