@@ -134,3 +134,35 @@ def test_conserved_terms_do_not_enter_the_correction_of_a_large_operator(run_job
     result = run_job(job | {"truncation": {"cutoff": [2**-16, 2**-12]}})
     assert result["statistics"]["peak_stored_term_count"] > 2**14
     assert np.abs(result["points"][0]["corrections"][0]).max() < 0.005
+
+
+def build_parity_job(qubit_count, first_gate, phase):
+    qubits = range(qubit_count)
+    ladder = [{"gate": "cx", "qubits": [qubit, qubit + 1]} for qubit in qubits[:-1]]
+    return {
+        "qubits": qubit_count,
+        "circuit": {"gates": [first_gate, *ladder, *({"pauli": f"Z{qubit}"} | phase for qubit in qubits)]},
+        "initial_states": ["0" * qubit_count],
+        "observable": [{"pauli": " ".join(f"X{qubit}" for qubit in qubits), "coefficient": 1}],
+    }
+
+
+def test_parity_of_a_small_cat_state(run_job):
+    job = build_parity_job(14, {"pauli": "Y0", "angle": 0.7}, {"angle": 0.5 / 14})
+    assert_last_error_is_covered(run_job, job, math.sin(0.7) * math.cos(0.5))
+
+
+def test_bonds_on_four_qubits(run_job):
+    qubit_count = 103
+    bath = range(3, qubit_count)
+    gates = [{"gate": "h", "qubits": [3]}, *({"gate": "cx", "qubits": [site, site + 1]} for site in bath[:-1])]
+    gates += [{"pauli": f"Y{site}", "angle": 0.7} for site in bath]
+    gates += [{"pauli": f"Z0 Z1 Z2 X{site}", "angle": 0.001} for site in bath]
+    job = {
+        "qubits": qubit_count,
+        "circuit": {"gates": gates},
+        "initial_states": ["+" + "0" * (qubit_count - 1)],
+        "observable": [{"pauli": "X0", "coefficient": 1}],
+    }
+    expected_value = (complex(math.cos(0.001), math.sin(0.7) * math.sin(0.001)) ** len(bath)).real
+    assert_last_error_is_covered(run_job, job, expected_value)

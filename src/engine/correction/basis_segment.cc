@@ -34,6 +34,7 @@ BasisSegment find_basis_segment(const Program& program, ProgramPosition position
     }
   }
   segment.hubs = analyze_hubs(operations, segment.basis->get_qubit_count());
+  add_observable_hubs(program.observable, operations, *segment.basis, segment.hubs);
   return segment;
 }
 

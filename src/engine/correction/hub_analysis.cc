@@ -1,8 +1,11 @@
 #include "engine/correction/hub_analysis.h"
 
 #include <algorithm>
+#include <array>
 #include <cmath>
 #include <map>
+
+#include "engine/correction/step_circuit.h"
 
 namespace paulimesh::correction {
 namespace {
@@ -58,6 +61,30 @@ double compute_excess_angle(const std::map<uint32_t, double>& bond_angles, size_
   return std::sqrt(squared_sum / static_cast<double>(angles.size()));
 }
 
+std::vector<ModeList> list_distinct_generators(std::span<const Operation* const> operations) {
+  std::vector<ModeList> generators;
+  for (const Operation* operation : operations) {
+    const auto* round = std::get_if<Round>(operation);
+    if (round == nullptr) continue;
+    for (const CompiledGate& gate : round->gates) generators.push_back(gate.generator);
+  }
+  std::ranges::sort(generators);
+  generators.erase(std::ranges::unique(generators).begin(), generators.end());
+  return generators;
+}
+
+// Returns the median number of generators that anticommute with one of `indices`, from evenly spaced samples.
+size_t estimate_median_degree(std::span<const uint32_t> indices, std::span<const ModeList> generators,
+                              const AnticommutationMasks& masks) {
+  std::array<size_t, kMaxLatticeDegree> degrees{};
+  for (size_t sample = 0; sample < degrees.size(); ++sample) {
+    masks.visit_strings(generators[indices[sample * indices.size() / degrees.size()]], 0,
+                        [&](uint32_t) { ++degrees[sample]; });
+  }
+  std::ranges::sort(degrees);
+  return degrees[degrees.size() / 2];
+}
+
 }  // namespace
 
 size_t count_qubits(std::span<const Mode> modes) {
@@ -98,6 +125,32 @@ HubAnalysis analyze_hubs(std::span<const Operation* const> operations, uint32_t 
         std::max(analysis.correlation_angle, compute_excess_angle(bond_angles, regular_degree));
   }
   return analysis;
+}
+
+void add_observable_hubs(std::span<const CompiledTerm> observable, std::span<const Operation* const> operations,
+                         const Basis& basis, HubAnalysis& analysis) {
+  const std::vector<ModeList> generators = list_distinct_generators(operations);
+  if (generators.size() < kMinHubDegree) return;
+  const AnticommutationMasks masks(basis.algebra, basis.modes.size(), generators);
+  std::vector<uint32_t> indices;
+  for (const CompiledTerm& term : observable) {
+    // analyze_hubs covers the bonds of a short term.
+    const size_t qubit_count = count_qubits(term.modes);
+    const bool is_long = qubit_count >= kMinHubDegree;
+    indices.clear();
+    masks.visit_strings(term.modes, 0, [&](uint32_t index) {
+      if (is_long || count_qubits(generators[index]) > kMaxBondQubitCount) indices.push_back(index);
+    });
+    const size_t min_degree = is_long ? kMinHubDegree : kMaxLatticeDegree + 1;
+    if (indices.size() < min_degree || indices.size() <= 2 * estimate_median_degree(indices, generators, masks))
+      continue;
+    analysis.is_hub.resize(basis.get_qubit_count());
+    for (const Mode mode : term.modes) analysis.is_hub[mode / 2] = true;
+    // One rotation can give all branches of the term a value, so no angle bounds what a mean field misses. The
+    // exception is a string of moderate length under local gates alone.
+    if (analysis.correlation_angle > 0 || qubit_count > kMaxLatticeDegree)
+      analysis.correlation_angle = std::max(analysis.correlation_angle, 1.0);
+  }
 }
 
 }  // namespace paulimesh::correction

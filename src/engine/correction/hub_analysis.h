@@ -22,6 +22,11 @@ struct HubAnalysis {
 // `operations` has no basis change.
 HubAnalysis analyze_hubs(std::span<const Operation* const> operations, uint32_t qubit_count);
 
+// Marks as hubs the qubits of each term that is itself like a hub: it anticommutes with many distinct generators, and
+// with far more than those generators do. `analysis` is the result of analyze_hubs for `operations`.
+void add_observable_hubs(std::span<const CompiledTerm> observable, std::span<const Operation* const> operations,
+                         const Basis& basis, HubAnalysis& analysis);
+
 // Returns the number of distinct qubits in `modes`.
 size_t count_qubits(std::span<const Mode> modes);
 

@@ -26,9 +26,11 @@ constexpr double kMinProbe = kGenericProbe / 2;
 // The two sums of each state are followed by one for each parameter.
 constexpr size_t kSumsPerState = 2;
 
+// A rotation, or one of the two entries of an amplitude damping channel: its Z, which has no branch, and then its X.
 struct ScannedGate {
-  const CompiledGate* gate = nullptr;
-  double sine = 0;  // Its absolute value.
+  const CompiledGate* gate = nullptr;       // Null for damping.
+  const ModeList* branch_factor = nullptr;  // A branch is its product with the term.
+  double sine = 0;                          // Its absolute value, or gamma.
   const Basis* weight_basis = nullptr;
 };
 
@@ -52,10 +54,19 @@ ScannedOperations list_scanned_operations(const Program& program, const correcti
     if (!segment.contains_position({position.first, index})) continue;
     if (const auto* check = std::get_if<WeightCheck>(&operations[index]))
       scanned.weight_check_basis = check->basis.get();
+    if (const auto* layer = std::get_if<NoiseLayer>(&operations[index])) {
+      for (const auto& channel : layer->channels) {
+        const auto* damping = std::get_if<CompiledDamping>(&channel);
+        if (damping == nullptr) continue;
+        scanned.gates.insert(scanned.gates.end(), {{}, {.branch_factor = &damping->z_modes, .sine = damping->gamma}});
+        generators.insert(generators.end(), {damping->z_modes, damping->x_modes});
+      }
+    }
     const auto* round = std::get_if<Round>(&operations[index]);
     if (round == nullptr) continue;
     for (const CompiledGate& gate : round->gates) {
-      scanned.gates.push_back({&gate, std::abs(compute_gate_constants(gate.angle).sine), round->weight_basis.get()});
+      scanned.gates.push_back(
+          {&gate, &gate.generator, std::abs(compute_gate_constants(gate.angle).sine), round->weight_basis.get()});
       generators.push_back(gate.generator);
       for (const ParameterTerm& term : gate.derivatives) {
         double& scale = scanned.parameter_scales[term.parameter];
@@ -102,23 +113,28 @@ class ResidualRecorder::BranchScanner {
       add_string(modes_, magnitude * weight, touches_hub);
     }
     const double threshold = std::max(truncation_.cutoff, truncation_.branch_cutoff);
+    uint32_t skipped_index = UINT32_MAX;
     operations_.masks.visit_strings(modes_, 0, [&](uint32_t index) {
       const ScannedGate& gate = operations_.gates[index];
+      // A term that anticommutes with the Z of a damping channel has no branch there.
+      if (gate.branch_factor == nullptr) skipped_index = index + 1;
+      if (gate.branch_factor == nullptr || index == skipped_index) return;
       const bool is_small = magnitude * gate.sine <= threshold;
       if (!is_small && gate.weight_basis == nullptr) return;
       random_state = mix_bits(random_state);
       if (stride_ > 1 && random_state % stride_ != 0) return;
-      const ModeList& generator = gate.gate->generator;
+      const ModeList& generator = *gate.branch_factor;
       branch_modes_.resize(generator.size() + modes_.size());
       branch_modes_.resize(merge_modes(algebra, generator, modes_, branch_modes_.data()).length);
-      if (!is_small && !exceeds_limit(branch_modes_, gate.weight_basis)) return;
+      // A branch to the identity is always applied.
+      if (branch_modes_.empty() || (!is_small && !exceeds_limit(branch_modes_, gate.weight_basis))) return;
       const double source_l1 = magnitude * weight * static_cast<double>(stride_);
       const bool is_from_hub = touches_hub || hubs.touches_hub(generator);
-      add_string(branch_modes_, source_l1 * gate.sine, is_from_hub);
+      const double max_value = add_string(branch_modes_, source_l1 * gate.sine, is_from_hub);
       // The tangent keeps a small branch of a large term.
-      if (is_from_hub && !gate.gate->derivatives.empty() &&
+      if (recorder_.program_.gradient && max_value > 0 && gate.gate != nullptr && !gate.gate->derivatives.empty() &&
           (magnitude * kMinProbe <= threshold || exceeds_limit(branch_modes_, gate.weight_basis))) {
-        add_derivatives(*gate.gate, source_l1);
+        add_derivatives(*gate.gate, source_l1 * max_value);
       }
     });
     for (size_t state = 0; state < norms_.size(); ++state) {
@@ -160,7 +176,8 @@ class ResidualRecorder::BranchScanner {
     }
   }
 
-  void add_string(std::span<const Mode> modes, double magnitude, bool is_from_hub) {
+  // Returns the largest absolute value that the string is taken to have in any state.
+  double add_string(std::span<const Mode> modes, double magnitude, bool is_from_hub) {
     if (is_from_hub) {
       // The string may have any value in a later state. What a mean field misses of it has one factor of the
       // correlation for each qubit that the gates have added, and at least two.
@@ -168,8 +185,9 @@ class ResidualRecorder::BranchScanner {
       for (size_t count = count_added_qubits(modes); count > 2; --count) missed_value *= correlation_;
       hub_norms_.effective_l1 += magnitude;
       hub_norms_.residual_l1 += magnitude * missed_value;
-      if (correlation_ == 1) return;
+      if (correlation_ == 1) return 1;
     }
+    double max_value = is_from_hub ? 1 : 0;
     const Evaluator& evaluator = *recorder_.evaluator_;
     bool has_string = false;
     for (const std::vector<size_t>& states : recorder_.state_classes_) {
@@ -183,8 +201,10 @@ class ResidualRecorder::BranchScanner {
             reference_ != nullptr ? reference_->compute_initial_value(modes, state, model_modes_) : 0;
         if (!is_from_hub) norms_[state].effective_l1 += magnitude * std::abs(value);
         norms_[state].residual_l1 += magnitude * std::abs(value - reference_value);
+        max_value = std::max(max_value, std::abs(value));
       }
     }
+    return max_value;
   }
 
   const ResidualRecorder& recorder_;
@@ -262,8 +282,7 @@ void ResidualRecorder::add_swept_terms(const correction::ReferenceTables* refere
 }
 
 size_t ResidualRecorder::count_sums() const {
-  const bool has_derivatives = program_.gradient && !segment_.hubs.is_hub.empty();
-  return kSumsPerState * program_.initial_states.size() + (has_derivatives ? program_.parameter_count : 0);
+  return kSumsPerState * program_.initial_states.size() + (program_.gradient ? program_.parameter_count : 0);
 }
 
 double ResidualRecorder::bound_correlation(const correction::ReferenceTables* reference) const {
