@@ -264,6 +264,7 @@ class alignas(kCacheLineBytes) PairBatch {
     // Equal probes and special angles make tangents simple multiples of each other, which a raise must not cancel.
     constexpr double kMinKeptFraction = std::numbers::ln2 / std::numbers::e;
     constexpr double kMaxBackwardCutoffMultiple = 64;
+    constexpr double kMaxForwardRaise = 1;  // The bound on the scaled operator's norm.
     constexpr double kMaxExactFraction = 0x1p-36;
     const Reals partial_sums =
         get_maximum(get_absolute(initial.columns[kTangentColumn]), get_absolute(probed.columns[kTangentColumn]));
@@ -279,6 +280,9 @@ class alignas(kCacheLineBytes) PairBatch {
     } else {
       // Neither the cutoff nor the coefficient bounds the raise: later gates may scale the tangent by any factor, and
       // may cancel the coefficient. A cutoff at the rounding error loses nothing.
+      // Each raise adds to the tangents' norm, which would grow exponentially with the depth without `limits`.
+      const Reals limits = kMaxForwardRaise / factors;
+      minima = minima < limits ? minima : limits;
       is_raised &= get_absolute(tangents) < (context.clears_residues ? Reals{} : minima);
     }
     // Two tangents that were replaced by equal minima could cancel exactly, so the minimum is added.
