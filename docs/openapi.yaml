@@ -108,8 +108,9 @@ paths:
       operationId: resumeJob
       summary: Resume a refused, paused, failed or cancelled job
       description: >-
-        Keeps the finished runs and the saved layers, apart from those that from_start discards. A first or lower
-        partition_capacity discards them all. A cancelled job has only its previous results.
+        A refused, paused or failed job keeps its finished runs and saved layers, apart from those that from_start
+        discards. A first or lower partition_capacity discards them all. A cancelled job has lost both, and keeps only
+        its previous results.
         from_start does nothing to a job that is queued or running.
       requestBody:
         content: {application/json: {schema: {$ref: "#/components/schemas/Resumption"}}}
@@ -200,7 +201,7 @@ paths:
   /v1/health:
     get:
       operationId: getHealth
-      summary: Get this coordinator's role
+      summary: Get this coordinator's role, also without an etcd quorum
       security: []
       responses:
         "200": {$ref: "#/components/responses/Health"}
@@ -378,6 +379,12 @@ components:
         error: {$ref: "#/components/schemas/JobError"}
         points: {type: array, items: {$ref: "#/components/schemas/Point"}}
         warning: {type: string, description: Present if the tolerance was missed}
+        output_repetitions:
+          type: array
+          items: {type: integer}
+          description: If each point has one value, the repetitions that consecutive points belong to
+        engine_version: {type: string}
+        arithmetic_version: {type: integer}
         convergence: {type: array, items: {type: object}}
         statistics: {type: object}
     Point:

@@ -39,7 +39,7 @@ requeue_batch() {
   [ -e "$history" ] || cksum < /dev/null > "$history"
   list_saved_progress | cksum >> "$history"
   if [ "$(tail -n 3 "$history" | grep -cxF "$(tail -n 1 "$history")")" -eq 3 ]; then
-    echo "not requeued: two allocations finished no point and saved no layer on two nodes; raise --time or --nodes" >&2
+    echo "not requeued: two allocations finished no point and saved no layer, which takes two workers; raise --time or --nodes" >&2
   elif [ "${SLURM_RESTART_COUNT:-0}" -ge "${MAX_REQUEUE_COUNT:=20}" ]; then
     echo "not requeued: MAX_REQUEUE_COUNT is $MAX_REQUEUE_COUNT; repeat the sbatch command to continue" >&2
   else
