@@ -17,3 +17,5 @@ them is isolated so that another is tried. A job involved in a crash gets no fur
 **Cost.** The file `crash-record`, and an optional heartbeat field. Runs beside a suspected job lose their unsaved work.
 The counts are in the leader's memory, so a new leader starts at 0. A SIGKILL from a user-space OOM daemon looks like an
 operator's, and is not counted.
+
+**Open.** `tests/faults/recovery/new_leader_forgets_crash_count.py` shows that a new leader starts at 0.

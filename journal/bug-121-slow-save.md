@@ -11,3 +11,5 @@ tests of the schedule's limits, and was dropped.
 **Test.** `tests/faults/capacity/save_interval_exceeds_limit.py`, `SaveScheduleTest.OneSlowSaveDoesNotDelayTheNext`.
 
 **Cost.** One early save when saves turn costly for good.
+
+**Open.** `tests/faults/capacity/slow_first_save_delays_next_save.py` shows the slow first save.

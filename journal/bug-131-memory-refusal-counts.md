@@ -9,3 +9,4 @@
 - **Tests:** `tests/faults/capacity/memory_refusal_has_false_counts.py`.
 - **Cost:** Where buffers or longer keys fill the memory, `required_count` can be at most `capacity`. Refusals for
   tables or results give bytes, which the manual now says.
+- **Open:** `tests/faults/capacity/circuit_refusal_counts_bytes.py` shows those bytes.

@@ -8,3 +8,4 @@
   secret nobody has.
 - **Tests:** `tests/faults/clients/delete_fails_after_lost_response.py`, `tests/cluster/test_batches.py`.
 - **Cost:** One more request for each deletion.
+- **Open:** `tests/faults/clients/retried_token_issue_leaves_extra_token.py` shows that token.

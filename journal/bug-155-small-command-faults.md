@@ -10,3 +10,4 @@
 - **Open:** A client that keeps an upload or an export advancing, however slowly, keeps its share of the coordinator's
   memory limit. One that is silent for 30 s loses it.
 - **Tests:** `tests/local/test_command_line.py`, `tests/cluster/test_batches.py`, `python/tests/test_execution.py`.
+  `tests/faults/clients/slow_exports_block_other_users.py` shows the open fault for exports; uploads have no test.

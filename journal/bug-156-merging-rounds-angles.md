@@ -11,3 +11,8 @@
 **Test.** `SavedOperatorTest.MergingKeepsThePrecisionOfAnAngleBesideALargeParameter`.
 
 **Cost.** Such rotations stay separate gates.
+
+**Open.** A degenerate `fermi_sea` fills each level at the Fermi energy independently, so its particle number fluctuates.
+Two fermions on a ring of four sites give 1.125 for a sum of correlations that is 1 in every state of two. A mixture of
+fixed number is not Gaussian, so one Pfaffian cannot evaluate it. No fix was tried. The test is
+`tests/faults/physics/degenerate_fermi_sea_has_no_fixed_particle_number.py`.

@@ -9,12 +9,13 @@ saves.
 import json
 import os
 import signal
+import sys
 import time
 
 from capacity_helpers import IS_CONTROL, build_chain_job, exit_with_verdict, start_cluster, wait_for_status
 from cluster_helpers import wait_until
 
-STALLED_SAVE_NUMBER = 3
+STALLED_SAVE_NUMBER = 1 if "--first-save" in sys.argv else 3
 STALL_SECONDS = 10
 MAX_UNSAVED_SECONDS = 60
 TOLERANCE_SECONDS = 10

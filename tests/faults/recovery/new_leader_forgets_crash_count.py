@@ -1,0 +1,46 @@
+# Bug 104: open
+"""A new leader forgets a job's crashes, so the job does not fail at its third crash.
+
+The job is alone on its worker, which gets SIGTRAP three times, each before the job passes its highest step. After the
+second crash the worker is killed, which never counts, and the leader is replaced. --control keeps the leader.
+"""
+
+import signal
+import sys
+import time
+
+from recovery_cluster import IS_CONTROL, Cluster, build_ising_job, is_process_alive, replace_leader, wait_until
+
+WORKER_NAME, MAX_CRASH_COUNT, FIRST_ATTEMPT_SECONDS = "worker-0", 3, 8
+
+with Cluster(worker_count=1) as cluster:
+    job = build_ising_job(100_000, cutoff=1e-7, size=(2, 4), checkpoint={"interval_layers": 10**9})
+    job_id = cluster.submit_job(job)
+
+    def wait_for_attempt():
+        assert wait_until(lambda: cluster.get_status(job_id)["workers"], 40), "precondition: the job does not start"
+
+    def count_reported_crashes():
+        return len(cluster.list_log_events("coordinator", "worker_crashed"))
+
+    wait_for_attempt()
+    time.sleep(FIRST_ATTEMPT_SECONDS)
+    for crash_count in range(1, MAX_CRASH_COUNT + 1):
+        wait_for_attempt()
+        time.sleep(0.5)  # The worker starts the attempt.
+        cluster.send_signal(WORKER_NAME, signal.SIGTRAP)
+        assert wait_until(lambda: not is_process_alive(cluster.processes[WORKER_NAME]["pid"]), 20)
+        cluster.restart_process(WORKER_NAME)
+        assert wait_until(lambda expected_count=crash_count: count_reported_crashes() == expected_count, 30), (
+            f"precondition: crash {crash_count} is not reported"
+        )
+        if crash_count == MAX_CRASH_COUNT - 1:
+            cluster.kill_process(WORKER_NAME)
+            if not IS_CONTROL:
+                replace_leader(cluster)
+            assert wait_until(lambda: not cluster.get_status(job_id)["workers"], 30)
+            cluster.restart_process(WORKER_NAME)
+    status = cluster.wait_for_job(job_id, 5)
+has_fault = status["state"] != "failed"
+print(f"{'FAULT' if has_fault else 'OK'}: after {MAX_CRASH_COUNT} crashes: {status['state']}; {status['message']}")
+sys.exit(has_fault)
