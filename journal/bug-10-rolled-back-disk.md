@@ -9,6 +9,4 @@ transaction is taken from the database, and from the condition of the last one i
 
 **Tests.** operations/rolled_back_disk_outvotes_write; test_etcd_membership.py.
 
-**Cost.** The two machines still serve without the write until an operator chooses. A single transaction that the third
-had not yet stored as committed looks unconfirmed, so that member rejoins; its disk is set aside, not
-overwritten.
+**Cost.** The two machines still serve without the write until an operator chooses. Bugs 193 and 194 complete the fix.

@@ -152,6 +152,10 @@ EtcdDiskContents read_disk_contents(const std::filesystem::path& data_directory)
       if (auto id = find_transaction_id(entry.data)) contents.pending_transaction = std::move(id);
     }
   }
+  // etcd 3.4 stores the member of a rebuilt cluster, which has the cluster's id, only after its first election.
+  if (contents.members.empty() && log.member_id != 0 && log.member_id == log.cluster_id) {
+    contents.members.try_emplace(log.member_id);
+  }
   contents.has_data = !log.position.is_empty() || database.revision > 0 ||
                       (database.damage && std::filesystem::exists(get_database_path(data_directory))) ||
                       !list_replaced_directories(data_directory).empty();

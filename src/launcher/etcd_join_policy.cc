@@ -4,6 +4,8 @@
 
 #include <fmt/format.h>
 
+#include "launcher/etcd_rebuild.h"
+
 namespace paulimesh {
 
 bool is_disk_included(const EtcdDiskContents& disk, const std::vector<QuorumState>& states) {
@@ -17,7 +19,13 @@ bool is_disk_included(const EtcdDiskContents& disk, const std::vector<QuorumStat
   if (has_verdict(Inclusion::kIncluded)) return true;
   // The history is damaged, or starts after the disk's last write.
   return !has_verdict(Inclusion::kMissing) && std::ranges::any_of(states, [&](const QuorumState& state) {
-    return (disk.cluster_id == state.cluster_id || disk.cluster_id == 0) && disk.database.revision <= state.revision;
+    // A rebuild changes the cluster id, and the history of an earlier release's data starts at its last leader.
+    const bool is_rebuilt_from_same_store =
+        get_forced_start_count(state.cluster_id) > get_forced_start_count(disk.cluster_id) &&
+        !state.history.store_id.empty() && state.history.store_id == disk.committed_history.store_id &&
+        !state.history.last_transactions.empty() && !disk.committed_history.last_transactions.empty();
+    return (disk.cluster_id == state.cluster_id || disk.cluster_id == 0 || is_rebuilt_from_same_store) &&
+           disk.database.revision <= state.revision;
   });
 }
 

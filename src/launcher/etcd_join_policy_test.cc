@@ -85,5 +85,14 @@ TEST(EtcdJoinPolicy, UnknownHistoryNeedsTheSameClusterAtNoEarlierRevision) {
   EXPECT_FALSE(is_disk_included(disk, {{7, 2, 1, {}}}));
 }
 
+TEST(EtcdJoinPolicy, RebuiltClusterOfTheSameStoreIncludesDiskThatPrecedesItsHistory) {
+  constexpr uint64_t kRebuiltClusterId = 0x706d660010000001;
+  const EtcdDiskContents disk = make_disk({"store", {{10, 5}}});
+  EXPECT_TRUE(is_disk_included(disk, {{kRebuiltClusterId, 2, 90, {"store", {{60, 9}}}}}));
+  EXPECT_FALSE(is_disk_included(disk, {{kRebuiltClusterId, 2, 90, {"store", {{10, 4}, {60, 9}}}}}));
+  EXPECT_FALSE(is_disk_included(disk, {{kRebuiltClusterId, 2, 90, {"other", {{60, 9}}}}}));
+  EXPECT_FALSE(is_disk_included(disk, {{kRebuiltClusterId, 2, 90, {"store", {}}}}));
+}
+
 }  // namespace
 }  // namespace paulimesh

@@ -68,7 +68,8 @@ std::string explain_wait(const ManagedProcess& process, const EtcdMemberStatus& 
     } else if (status->position.is_empty()) {
       add_reason(status->has_data ? "has data, but no complete and readable log" : "has no data");
     } else if (have_diverged(status->history, own_status.history)) {
-      add_reason("has the data of another cluster");
+      add_reason(status->is_running ? "runs with the data of another cluster: stop that machine"
+                                    : "has the data of another cluster");
     } else if (status->is_relocated) {
       add_reason("has data with other hosts than the configured ones");
     } else if (status->is_damaged) {

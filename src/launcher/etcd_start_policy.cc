@@ -46,6 +46,12 @@ void select_cluster(EtcdStatuses& statuses) {
   }
 }
 
+// etcd derives its ids from the peer URLs, so it would take that member for one of this cluster, and might elect it.
+bool is_running_with_same_ids(const OptionalStatus& status, const EtcdMemberStatus& own_status) {
+  return status && status->is_running && status->cluster_id == own_status.cluster_id &&
+         have_diverged(status->history, own_status.history);
+}
+
 }  // namespace
 
 EtcdStartAction choose_etcd_start_action(size_t member_index, const EtcdStatuses& reported_statuses,
@@ -58,6 +64,9 @@ EtcdStartAction choose_etcd_start_action(size_t member_index, const EtcdStatuses
   select_cluster(statuses);
   const EtcdMemberStatus own_status = statuses[member_index].value_or(EtcdMemberStatus{});
   if (own_status.position.is_empty()) return EtcdStartAction::kWait;
+  if (std::ranges::any_of(statuses,
+                          [&](const OptionalStatus& status) { return is_running_with_same_ids(status, own_status); }))
+    return EtcdStartAction::kWait;
   const size_t majority = get_majority(own_status, statuses);
   const size_t intact_count = std::ranges::count_if(
       statuses, [](const OptionalStatus& status) { return !status || (!status->is_damaged && has_log(status)); });

@@ -92,6 +92,15 @@ TEST(EtcdStartPolicy, DisksOfDifferentStoresNeverFormQuorum) {
             (std::vector{kWait, kWait}));
 }
 
+TEST(EtcdStartPolicy, WaitsWhileMemberOfAnotherStoreRunsWithTheSameClusterId) {
+  EtcdMemberStatus other = make_store("a", 90);
+  other.is_running = true;
+  EXPECT_EQ(choose_all_actions({other, make_store("b", 50), make_store("b", 40)}, true), (std::vector{kWait, kWait}));
+  other.cluster_id = 1;
+  EXPECT_EQ(choose_all_actions({other, make_store("b", 50), make_store("b", 40)}, true),
+            (std::vector{kStartFromDisk, kWait}));
+}
+
 TEST(EtcdStartPolicy, MostAdvancedRelocatedDiskStartsNewClusterOnlyIfAllAreKnown) {
   EXPECT_EQ(choose_all_actions({make_relocated(50), make_relocated(60), make_relocated(60)}, true),
             (std::vector{kWait, kRebuild, kWait}));

@@ -40,12 +40,36 @@ void forget_foreign_processes(Json& entries, const std::filesystem::path& direct
   }
 }
 
+// An interrupted `cluster up` may have started processes without recording them.
+void record_unlisted_processes(Json& entries, const std::filesystem::path& directory) {
+  const std::string config_arguments = fmt::format("--config{}{}", '\0', (directory / kConfigName).string());
+  const bool has_daemon = find_process(config_arguments).pid != 0;
+  for (Json& entry : entries) {
+    const bool is_etcd = entry.at("role") == kEtcdRole;
+    const bool is_recorded =
+        !entry.at("pid").is_null() &&
+        get_process_state({.pid = entry["pid"], .start_token = entry.at("start_token")}) != ProcessState::kExited;
+    if (is_recorded || (!is_etcd && !has_daemon)) continue;
+    const std::string name = entry.at("name");
+    const ProcessHandle handle =
+        find_process(is_etcd ? "--data-dir=" + (directory / name).string()
+                             : fmt::format("{0}{1}--name{1}{2}", config_arguments, '\0', name));
+    // In a container, the same path can be another directory.
+    const std::string process_directory = fmt::format("/proc/{}/root{}", handle.pid, directory.string());
+    std::error_code error;
+    if (handle.pid == 0 || !std::filesystem::equivalent(process_directory, directory, error)) continue;
+    entry["pid"] = handle.pid;
+    entry["start_token"] = handle.start_token;
+  }
+}
+
 Json read_cluster_document(const std::filesystem::path& path) {
   Json document = Json::parse(read_text_file(path), nullptr, false);
   if (!document.contains("launcher")) {
     throw InvalidInput(fmt::format("{} was not written by `paulimesh cluster up`", path.string()));
   }
   forget_foreign_processes(document.at("processes"), path.parent_path());
+  record_unlisted_processes(document.at("processes"), std::filesystem::canonical(path.parent_path()));
   check_cluster_host(document, path.parent_path());
   return document;
 }

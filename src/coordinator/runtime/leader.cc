@@ -7,6 +7,7 @@
 #include "coordinator/runtime/job_tasks.h"
 #include "coordinator/scheduler/control_loop.h"
 #include "coordinator/state/membership.h"
+#include "coordinator/state/replication.h"
 #include "coordinator/state/request_error.h"
 #include "logging/log.h"
 
@@ -63,21 +64,27 @@ bool Leader::commit_writes() {
     if (!state.wait_for_write(kArchiveIntervalSeconds)) return !shared_.has_ended();
     batch = take_write_batch(state->writes);
   }
-  for (bool has_failed = false;; has_failed = true) {
-    try {
-      metadata_.write_batch(batch);
-      break;
-    } catch (const EtcdError& error) {
-      if (!has_failed) log_warning("etcd_write_failed", {{"message", error.what()}});
-      shared_.lock_state()->write_error = error.what();
-      if (!shared_.sleep_for(kRetrySeconds)) return false;
+  // A member's log shows that a transaction was committed only if it also has the next one, which is conditional on it.
+  // So a batch counts as durable once the next, possibly empty, batch is committed; see launcher/etcd_disk.cc.
+  for (size_t previous_write_count = 0;;) {
+    for (bool has_failed = false;; has_failed = true) {
+      try {
+        metadata_.write_batch(batch);
+        break;
+      } catch (const EtcdError& error) {
+        if (!has_failed) log_warning("etcd_write_failed", {{"message", error.what()}});
+        shared_.lock_state()->write_error = error.what();
+        if (!shared_.sleep_for(kRetrySeconds)) return false;
+      }
     }
+    auto state = shared_.lock_state();
+    state->durable_write_count += std::exchange(previous_write_count, batch.size());
+    state->write_error.clear();
+    state.notify_commit();
+    if (batch.empty()) return true;
+    if (shared_.has_ended()) return false;
+    batch = take_write_batch(state->writes);
   }
-  auto state = shared_.lock_state();
-  state->durable_write_count += batch.size();
-  state->write_error.clear();
-  state.notify_commit();
-  return true;
 }
 
 void Leader::run_commit_loop() {
@@ -133,11 +140,16 @@ void Leader::run_maintenance_loop() {
                             [&] { return shared_.has_ended(); });
   auto compaction_time = SharedState::Clock::now();
   std::string last_message;
+  bool has_seen_all_members = false;
   while (shared_.sleep_for(kArchiveIntervalSeconds)) {
     try {
       if (SharedState::Clock::now() >= compaction_time) {
         compaction_time = SharedState::Clock::now() + kCompactionInterval;
         metadata_.compact_history();
+      }
+      if (!has_seen_all_members && metadata_.check_all_members_voting()) {
+        has_seen_all_members = true;
+        release_retained_files(*shared_.lock_state());
       }
       metadata_.scrub_records([&] { return shared_.has_ended(); });
       blobs_.archive_blobs();

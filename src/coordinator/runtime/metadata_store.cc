@@ -44,7 +44,10 @@ std::vector<MetadataWrite> take_write_batch(std::deque<MetadataWrite>& writes) {
 }
 
 MetadataStore::MetadataStore(const ClusterConfig& config, int64_t leader_revision)
-    : etcd_(config, kRetryInterval), leader_revision_(leader_revision), leader_nonce_(generate_random_id(6)) {}
+    : etcd_(config, kRetryInterval),
+      member_count_(config.etcd_endpoints.size()),
+      leader_revision_(leader_revision),
+      leader_nonce_(generate_random_id(6)) {}
 
 JobRecord MetadataStore::decode_job(const EtcdEntry& entry) {
   if (!entry.is_damaged) return decode_record<JobRecord>(entry.value);
@@ -106,6 +109,7 @@ void MetadataStore::load_state(ClusterState& state, const std::function<bool()>&
   });
   read_entries(kActiveJobPrefix, [&](EtcdEntry& entry) { load_job(state, decode_job(entry)); });
   state.has_loaded_finished_jobs = false;
+  state.has_seen_all_etcd_members = false;
 }
 
 void MetadataStore::read_finished_jobs(const std::function<void(std::vector<JobRecord>)>& visit_page,
@@ -237,6 +241,10 @@ void MetadataStore::scrub_records(const std::function<bool()>& is_cancelled) {
   next_scrub_time_ = EtcdClient::Clock::now() + kScrubInterval;
   scrubbed_member_ids_.merge(voter_ids);
   log_event("records_scrubbed");
+}
+
+bool MetadataStore::check_all_members_voting() {
+  return etcd_.call_all_members("kv/range", {{"key", convert_to_base64(kTransactionKey)}}).size() == member_count_;
 }
 
 void MetadataStore::compact_history() {

@@ -45,6 +45,8 @@ class MetadataStore {
   // Compares the members' copies of the fencing keys. Once an hour, and when a member has joined, it compares all
   // records, and adds the checksums that earlier versions did not write.
   void scrub_records(const std::function<bool()>& is_cancelled);
+  // Returns whether every configured member serves a linearizable read, which only a voter does.
+  bool check_all_members_voting();
   // Discards the history before the previous call.
   void compact_history();
   void shut_down() { etcd_.shut_down(); }
@@ -58,6 +60,7 @@ class MetadataStore {
   EtcdClient etcd_;
   VerifiedReader reader_{etcd_};
   EtcdWriter writer_{etcd_};
+  size_t member_count_;
   int64_t leader_revision_;
   std::string leader_nonce_;
   std::string stored_history_;  // The value of kHistoryKey when this leader started.

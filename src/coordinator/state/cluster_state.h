@@ -177,6 +177,8 @@ struct FileState {
   std::map<WorkerState*, double> copy_orders;  // Target and deadline.
   std::set<WorkerState*> failed_targets;
   std::map<std::string, std::string> copy_failures;  // By target: the cause, until any target receives bytes.
+  bool was_referenced = false;                       // In this term.
+  bool is_retained = false;  // It is unreferenced, but a record on an absent etcd member may name it.
 };
 
 // A put, or without a value a deletion. Writes are applied in order.
@@ -200,7 +202,9 @@ struct ClusterState {
   std::optional<double> adoption_deadline;
   bool has_lost_worker = false;  // During the adoption: a worker has restarted or is missing.
   bool has_loaded_finished_jobs = true;
-  std::set<std::string> deleted_job_ids;  // While finished jobs load.
+  // Until every configured etcd member has voted in this term, one may have confirmed writes that this leader lacks.
+  bool has_seen_all_etcd_members = true;
+  std::set<std::string> deleted_job_ids;  // While one of those two is false.
   uint64_t number_count = 0;              // Of create_unique_number in this term.
 
   std::map<std::string, WorkerState> workers;

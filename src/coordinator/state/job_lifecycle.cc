@@ -165,7 +165,7 @@ void load_job(ClusterState& state, JobRecord record) {
 
 void finish_loading(ClusterState& state) {
   state.has_loaded_finished_jobs = true;
-  state.deleted_job_ids.clear();
+  if (state.has_seen_all_etcd_members) state.deleted_job_ids.clear();
   std::set<std::string> job_ids;
   for (const auto& [record_id, checkpoints] : state.checkpoints) job_ids.insert(get_owning_job_id(record_id));
   for (const std::string& job_id : job_ids) delete_obsolete_checkpoints(state, job_id);
@@ -249,7 +249,7 @@ void delete_job(ClusterState& state, const std::string& job_id) {
   state.jobs_by_sequence.erase(record.sequence_number);
   state.archive_queue.erase(record.sequence_number);
   state.jobs_by_user[record.user].erase(record.sequence_number);
-  if (!state.has_loaded_finished_jobs) state.deleted_job_ids.insert(record.id);
+  if (!state.has_loaded_finished_jobs || !state.has_seen_all_etcd_members) state.deleted_job_ids.insert(record.id);
   queue_deletion(state, kFinishedJobPrefix + record.id);
   delete_inline_blobs(state, list_inline_blobs(record));
   delete_obsolete_checkpoints(state, record.id);

@@ -1,3 +1,4 @@
+#include <fmt/format.h>
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
@@ -8,6 +9,7 @@
 #include "coordinator/state/recovery.h"
 #include "coordinator/state/replication.h"
 #include "coordinator/state/simulated_cluster.h"
+#include "coordinator/state/unique_numbers.h"
 
 namespace paulimesh {
 namespace {
@@ -243,6 +245,20 @@ TEST_F(RecoveryTest, DeletesOrphansOfItsOwnStoreOnly) {
   cluster.workers.at("w0").files = {foreign_name, make_file_name(cluster.state, "0000000000000009", "result")};
   cluster.advance_time(1);
   EXPECT_THAT(cluster.workers.at("w0").files, ElementsAre(foreign_name));
+}
+
+TEST_F(RecoveryTest, RetainsUnknownFilesUntilAllEtcdMembersHaveVoted) {
+  cluster.state.has_seen_all_etcd_members = false;
+  const std::string name = make_file_name(cluster.state, "0000000000000009", "result");
+  const std::string own_name = make_file_name(cluster.state, "0000000000000009",
+                                              fmt::format("{:x}-0.state", create_unique_number(cluster.state)));
+  cluster.workers.at("w0").files = {name, own_name};
+  cluster.advance_time(1);
+  EXPECT_THAT(cluster.workers.at("w0").files, ElementsAre(name));
+  EXPECT_TRUE(is_drained(cluster.state, cluster.state.workers.at("w0")));
+  release_retained_files(cluster.state);
+  cluster.advance_time(1);
+  EXPECT_TRUE(cluster.workers.at("w0").files.empty());
 }
 
 TEST_F(RecoveryTest, IgnoresHeartbeatsOfAnotherTerm) {

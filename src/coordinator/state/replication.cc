@@ -1,6 +1,7 @@
 #include "coordinator/state/replication.h"
 
 #include <algorithm>
+#include <charconv>
 #include <functional>
 
 #include <fmt/format.h>
@@ -10,6 +11,7 @@
 #include "coordinator/state/isolation.h"
 #include "coordinator/state/job_lifecycle.h"
 #include "coordinator/state/previous_result.h"
+#include "coordinator/state/unique_numbers.h"
 
 namespace paulimesh {
 namespace {
@@ -71,6 +73,22 @@ bool is_garbage(const ClusterState& state, const JobFiles& files, const std::str
          std::ranges::none_of(files.attempts, [&](const ActiveAttempt* attempt) {
            return name.starts_with(attempt->plan->file_prefix) && !attempt->reported_files.contains(name);
          });
+}
+
+// Returns whether the file may belong to a write that only an absent etcd member has. It does not if this leader has
+// dropped its reference or its job, or has started the attempt that wrote it.
+bool may_have_unknown_reference(const ClusterState& state, const std::string& job_id, const std::string& name,
+                                const FileState& file) {
+  if (state.has_seen_all_etcd_members || file.was_referenced || state.deleted_job_ids.contains(job_id)) return false;
+  const size_t suffix_offset = std::min(make_file_name(state, job_id, "").size(), name.size());
+  uint64_t attempt_id = 0;
+  std::from_chars(name.data() + suffix_offset, name.data() + name.size(), attempt_id, 16);
+  return !is_number_of_current_term(state, attempt_id);
+}
+
+bool is_retained_file(const ClusterState& state, const std::string& name) {
+  const auto job_files = state.files.find(get_file_job_id(state, name));
+  return job_files != state.files.end() && job_files->second.contains(name) && job_files->second.at(name).is_retained;
 }
 
 // Counts the machines that are not draining, live or not, up to `max_count`.
@@ -178,7 +196,9 @@ bool reconcile_job_files(ClusterState& state, const std::string& job_id) {
   const auto job_files = state.files.try_emplace(job_id).first;
   for (const auto& [name, reference] : files.replicated) job_files->second.try_emplace(name);
   for (auto& [name, file] : job_files->second) {
+    file.is_retained = false;
     if (const auto reference = files.replicated.find(name); reference != files.replicated.end()) {
+      file.was_referenced = true;
       const uint32_t copy_count = count_copies(state, name, false);
       if (const uint32_t expected_count = job->second.record.settings.copy_count; copy_count < expected_count) {
         if (!files.unconfirmed.contains(name) &&
@@ -191,8 +211,9 @@ bool reconcile_job_files(ClusterState& state, const std::string& job_id) {
       }
     } else if (is_durable && state.has_loaded_finished_jobs && is_garbage(state, files, name)) {
       // Until all records are read, the file's manifest may be stored under a damaged key.
+      file.is_retained = may_have_unknown_reference(state, job_id, name, file);
       for (WorkerState* holder : file.holders) {
-        if (holder->files_to_delete.insert(name).second) mark_worker_changed(state, *holder);
+        if (!file.is_retained && holder->files_to_delete.insert(name).second) mark_worker_changed(state, *holder);
       }
     }
     for (const auto& [target, deadline] : file.copy_orders) cancel_copy(state, name, *target);
@@ -237,6 +258,15 @@ void reconcile_files(ClusterState& state) {
   state.has_counted_copies = state.has_loaded_finished_jobs && job_id == queue.end();
 }
 
+void release_retained_files(ClusterState& state) {
+  state.has_seen_all_etcd_members = true;
+  if (state.has_loaded_finished_jobs) state.deleted_job_ids.clear();
+  for (const auto& [job_id, files] : state.files) {
+    if (std::ranges::any_of(files, [](const auto& entry) { return entry.second.is_retained; }))
+      state.jobs_with_changed_files.insert(job_id);
+  }
+}
+
 std::vector<WorkerAddress> choose_upload_targets(ClusterState& state, const std::string& file_name, uint64_t size_bytes,
                                                  uint32_t count, bool is_optional) {
   std::vector<WorkerAddress> targets;
@@ -274,8 +304,9 @@ bool is_drained(const ClusterState& state, const WorkerState& worker) {
   // A file that it cannot read at present may be one of the last copies.
   if (worker.report.unreadable_file_count > 0 && count_under_replicated_jobs(state) != 0) return false;
   const uint32_t copy_count = get_required_copy_count(state, 2);
-  return std::ranges::all_of(worker.file_names,
-                             [&](const std::string& name) { return count_verified_copies(state, name) >= copy_count; });
+  return std::ranges::all_of(worker.file_names, [&](const std::string& name) {
+    return count_verified_copies(state, name) >= copy_count || is_retained_file(state, name);
+  });
 }
 
 }  // namespace paulimesh

@@ -35,6 +35,11 @@ uint64_t create_unique_number(ClusterState& state) {
   return number;
 }
 
+bool is_number_of_current_term(const ClusterState& state, uint64_t number) {
+  const uint64_t base_number = state.cluster.leader_term << kTermShift;
+  return number > base_number && number <= base_number + state.number_count;
+}
+
 uint64_t create_revision(ClusterState& state, const FileReference& input) {
   constexpr size_t kDigitCount = 15;
   // The job file counts too, since a backup that is restored under a wrong clock can repeat a term.

@@ -12,6 +12,8 @@ namespace paulimesh {
 void begin_leader_term(ClusterState& state);
 // Returns a number above all earlier ones, and below 2^53.
 uint64_t create_unique_number(ClusterState& state);
+// Returns whether create_unique_number has returned `number` in this term.
+bool is_number_of_current_term(const ClusterState& state, uint64_t number);
 // Returns a JobRecord::revision for the job file `input`. It is not 0.
 uint64_t create_revision(ClusterState& state, const FileReference& input);
 
