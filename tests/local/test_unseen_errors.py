@@ -166,3 +166,10 @@ def test_bonds_on_four_qubits(run_job):
     }
     expected_value = (complex(math.cos(0.001), math.sin(0.7) * math.sin(0.001)) ** len(bath)).real
     assert_last_error_is_covered(run_job, job, expected_value)
+
+
+def test_derivative_of_a_parity_whose_small_terms_lose_the_branches(run_job):
+    job = build_parity_job(18, {"gate": "h", "qubits": [0]}, {"parameter": "phase"})
+    job |= {"parameters": [{"phase": 0.5 / 18}], "gradient": True, "accuracy": {"tolerance": 0.03, "max_terms": 5000}}
+    (point,) = run_job(job)["points"]
+    assert abs(point["gradients"][0]["phase"] + 18 * math.sin(0.5)) <= point["gradient_errors"][0]["phase"]

@@ -23,8 +23,9 @@ constexpr uint64_t kTermsPerBranchStride = 128;
 constexpr size_t kCorrelationPartnerCount = 4;
 
 constexpr double kMinProbe = kGenericProbe / 2;
-// The two sums of each state are followed by one for each parameter.
+// With a gradient, the sums of the states are followed by those of the parameters, and by ErrorScales::branch_l1.
 constexpr size_t kSumsPerState = 2;
+constexpr size_t kSumsPerParameter = 2;
 
 // A rotation, or one of the two entries of an amplitude damping channel: its Z, which has no branch, and then its X.
 struct ScannedGate {
@@ -97,7 +98,8 @@ class ResidualRecorder::BranchScanner {
     }
   }
 
-  void add_term(const correction::SampledTerm& term, std::span<const Mode> stored_modes) {
+  // Returns whether the term has a listed branch, or is itself listed.
+  bool add_term(const correction::SampledTerm& term, std::span<const Mode> stored_modes) {
     const Algebra algebra = recorder_.terms_.algebra;
     uint64_t random_state = mix_bits(term.branch_sample.random_state);
     modes_.assign(stored_modes.begin(), stored_modes.end());
@@ -108,10 +110,9 @@ class ResidualRecorder::BranchScanner {
     const double weight = term.weight * term.orbit_size;
     const correction::HubAnalysis& hubs = recorder_.segment_.hubs;
     const bool touches_hub = hubs.touches_hub(modes_);
-    if (operations_.precedes_sweep &&
-        (magnitude <= truncation_.cutoff || exceeds_limit(modes_, operations_.weight_check_basis))) {
-      add_string(modes_, magnitude * weight, touches_hub);
-    }
+    bool is_source = operations_.precedes_sweep &&
+                     (magnitude <= truncation_.cutoff || exceeds_limit(modes_, operations_.weight_check_basis));
+    if (is_source) add_string(modes_, magnitude * weight, touches_hub);
     const double threshold = std::max(truncation_.cutoff, truncation_.branch_cutoff);
     uint32_t skipped_index = UINT32_MAX;
     operations_.masks.visit_strings(modes_, 0, [&](uint32_t index) {
@@ -128,14 +129,17 @@ class ResidualRecorder::BranchScanner {
       branch_modes_.resize(merge_modes(algebra, generator, modes_, branch_modes_.data()).length);
       // A branch to the identity is always applied.
       if (branch_modes_.empty() || (!is_small && !exceeds_limit(branch_modes_, gate.weight_basis))) return;
+      is_source = true;
       const double source_l1 = magnitude * weight * static_cast<double>(stride_);
       const bool is_from_hub = touches_hub || hubs.touches_hub(generator);
       const double max_value = add_string(branch_modes_, source_l1 * gate.sine, is_from_hub);
+      if (!recorder_.program_.gradient) return;
+      const bool has_derivatives = gate.gate != nullptr && !gate.gate->derivatives.empty();
       // The tangent keeps a small branch of a large term.
-      if (recorder_.program_.gradient && max_value > 0 && gate.gate != nullptr && !gate.gate->derivatives.empty() &&
-          (magnitude * kMinProbe <= threshold || exceeds_limit(branch_modes_, gate.weight_basis))) {
-        add_derivatives(*gate.gate, source_l1 * max_value);
-      }
+      if (has_derivatives && magnitude * kMinProbe > threshold && !exceeds_limit(branch_modes_, gate.weight_basis))
+        return;
+      sums_.back() += convert_to_wide_fixed_point(source_l1 * gate.sine);
+      if (has_derivatives) add_derivatives(*gate.gate, source_l1, max_value);
     });
     for (size_t state = 0; state < norms_.size(); ++state) {
       const WeightedNorms norms = std::exchange(norms_[state], {});
@@ -143,6 +147,7 @@ class ResidualRecorder::BranchScanner {
       sums_[kSumsPerState * state + 1] += convert_to_wide_fixed_point(norms.residual_l1 + hub_norms_.residual_l1);
     }
     hub_norms_ = {};
+    return is_source;
   }
 
   void add_sums_to_words(std::span<std::atomic<uint64_t>> totals) const {
@@ -166,13 +171,15 @@ class ResidualRecorder::BranchScanner {
   }
 
   // The branch is a power of the angles whose exponent is at least the number of qubits that the gates have added.
-  void add_derivatives(const CompiledGate& gate, double source_l1) {
+  void add_derivatives(const CompiledGate& gate, double source_l1, double max_value) {
     const auto exponent = static_cast<double>(std::max<size_t>(count_added_qubits(branch_modes_), 1));
     for (const ParameterTerm& term : gate.derivatives) {
       if (term.scale == 0) continue;
       const double relative_scale = std::abs(term.scale) / operations_.parameter_scales[term.parameter];
-      sums_[kSumsPerState * norms_.size() + term.parameter] +=
-          convert_to_wide_fixed_point(exponent * source_l1 * relative_scale);
+      const double derivative_l1 = exponent * source_l1 * relative_scale;
+      const size_t index = kSumsPerState * norms_.size() + kSumsPerParameter * term.parameter;
+      sums_[index] += convert_to_wide_fixed_point(derivative_l1 * max_value);
+      sums_[index + 1] += convert_to_wide_fixed_point(derivative_l1);
     }
   }
 
@@ -282,7 +289,8 @@ void ResidualRecorder::add_swept_terms(const correction::ReferenceTables* refere
 }
 
 size_t ResidualRecorder::count_sums() const {
-  return kSumsPerState * program_.initial_states.size() + (program_.gradient ? program_.parameter_count : 0);
+  return kSumsPerState * program_.initial_states.size() +
+         (program_.gradient ? kSumsPerParameter * program_.parameter_count + 1 : 0);
 }
 
 double ResidualRecorder::bound_correlation(const correction::ReferenceTables* reference) const {
@@ -344,18 +352,23 @@ ResidualRecorder::WeightedNorms ResidualRecorder::measure_norms(correction::Prog
   const ScannedOperations operations = list_scanned_operations(program_, segment_, position);
   const double mean_square = convert_to_double(balance.retained_norm) / static_cast<double>(balance.term_count);
   double threshold = std::sqrt(mean_square) * (static_cast<double>(balance.stored_term_count) / kMaxSampledTermCount);
+  // The sums are followed by the numbers of sampled terms and of those with a truncated branch.
+  const size_t term_count_index = kWideWordCount * count_sums();
   const auto scan_sample = [&] {
     sample_.set_sampler(correction::TermSampler(threshold, position.first), evaluator_.get());
-    std::vector<std::atomic<uint64_t>> sums(kWideWordCount * count_sums() + 1);  // The last one is the number of terms.
+    std::vector<std::atomic<uint64_t>> sums(term_count_index + 2);
     sample_.visit_chunks([&](const correction::SampleChunk& chunk) {
       if (options_.cancelled != nullptr && *options_.cancelled) throw Interrupted("the run was cancelled");
       BranchScanner scanner(*this, operations, reference);
       size_t offset = 0;
-      for (const correction::SampledTerm& term : chunk.terms)
-        scanner.add_term(term,
-                         std::span(chunk.modes).subspan(std::exchange(offset, offset + term.length), term.length));
+      uint64_t source_count = 0;
+      for (const correction::SampledTerm& term : chunk.terms) {
+        const auto modes = std::span(chunk.modes).subspan(std::exchange(offset, offset + term.length), term.length);
+        source_count += scanner.add_term(term, modes) ? 1 : 0;
+      }
       scanner.add_sums_to_words(sums);
-      sums.back() += chunk.terms.size();
+      sums[term_count_index] += chunk.terms.size();
+      sums.back() += source_count;
       return true;
     });
     std::vector<uint64_t> totals(sums.begin(), sums.end());
@@ -363,9 +376,11 @@ ResidualRecorder::WeightedNorms ResidualRecorder::measure_norms(correction::Prog
     return totals;
   };
   // A few large terms can hold nearly all of the norm, while the small ones lose the branches.
-  const uint64_t min_count = std::min(balance.stored_term_count / 2, kMinResidualSampleSize);
+  const uint64_t sufficient_term_count =
+      std::min(balance.stored_term_count, static_cast<uint64_t>(kMaxSampledTermCount));
   std::vector<uint64_t> words = scan_sample();
-  for (size_t scan_count = 1; words.back() < min_count && scan_count < kMaxScanCount; ++scan_count) {
+  for (size_t scan_count = 1; scan_count < kMaxScanCount; ++scan_count) {
+    if (words.back() >= kMinResidualSampleSize || words[term_count_index] >= sufficient_term_count) break;
     threshold /= kThresholdDivisor;
     words = scan_sample();
   }
@@ -376,11 +391,16 @@ ResidualRecorder::WeightedNorms ResidualRecorder::measure_norms(correction::Prog
     norms.effective_l1 = std::max(norms.effective_l1, get_sum(index));
     norms.residual_l1 = std::max(norms.residual_l1, get_sum(index + 1));
   }
-  std::vector<double>& derivative_l1 = run_.result.error_scales.hub_derivative_l1;
-  for (size_t parameter = 0; index < count_sums(); ++parameter, ++index) {
-    derivative_l1.resize(program_.parameter_count);
-    derivative_l1[parameter] += get_sum(index) * operations.parameter_scales[parameter] / operator_scale_;
+  if (!program_.gradient) return norms;
+  ErrorScales& scales = run_.result.error_scales;
+  scales.hub_derivative_l1.resize(program_.parameter_count);
+  scales.branch_derivative_l1.resize(program_.parameter_count);
+  for (size_t parameter = 0; parameter < program_.parameter_count; ++parameter, index += kSumsPerParameter) {
+    const double unit = operations.parameter_scales[parameter] / operator_scale_;
+    scales.hub_derivative_l1[parameter] += get_sum(index) * unit;
+    scales.branch_derivative_l1[parameter] += get_sum(index + 1) * unit;
   }
+  scales.branch_l1 += get_sum(index) / operator_scale_;
   return norms;
 }
 

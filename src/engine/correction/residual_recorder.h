@@ -40,7 +40,7 @@ class ResidualRecorder {
   [[nodiscard]] size_t count_sums() const;
   void add_swept_terms(const correction::ReferenceTables* reference, WeightedNorms& norms) const;
   // Returns the largest norms over the states, for the operations of the step that are in the segment of `position`.
-  // Adds their derivatives to ErrorScales::hub_derivative_l1.
+  // Adds the sums for a gradient to the run's ErrorScales.
   WeightedNorms measure_norms(correction::ProgramPosition position, const correction::ReferenceTables* reference);
 
   const Program& program_;
