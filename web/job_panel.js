@@ -27,7 +27,7 @@ function joinOutputSteps(points, outputRepetitions) {
   const joinRows = (key) => first[key] && first.values.map((_, state) => startedPoints.map((point) => point[key][state][0]));
   const countTrusted = (_, state) => {
     const index = startedPoints.findIndex((point) => point.trusted_repetitions[state] === 0);
-    return index < 0 ? repetitions.at(-1) : repetitions[index] - 1;
+    return index < 0 ? repetitions.at(-1) : repetitions[index - 1] ?? Math.min(repetitions[0] - 1, 0);
   };
   return {
     ...first,

@@ -19,8 +19,14 @@ BatchJob::BatchJob(std::string path) : path_(std::move(path)) {
 }
 
 void BatchJob::submit_text(ClusterClient& client, QueryParameters parameters) {
-  job_id_ = client.submit_job(text_, parameters).at("id");
+  const ClusterClient::Json status = client.submit_job(text_, parameters);
+  job_id_ = status.at("id");
+  was_extended_ = is_extended(status);
   parameters_ = std::move(parameters);
+}
+
+bool BatchJob::is_extended(const ClusterClient::Json& status) const {
+  return extendable_repeat_ && status.value("repeat", *extendable_repeat_) != *extendable_repeat_;
 }
 
 bool BatchJob::has_same_repeat(const ClusterClient::Json& result) const {
@@ -31,11 +37,9 @@ ClusterClient::Json BatchJob::fetch_result(ClusterClient& client) {
   while (true) {
     ClusterClient::Json document = client.get_result(job_id_);
     if (!extendable_repeat_) return document;
-    // An extension never returns to the first count, so a later status also holds for `document`. Coordinators before
-    // 0.4.0 do not report the count.
+    // An extension never returns to the first count, so a later status also holds for `document`.
     const ClusterClient::Json status = client.call_route("GET", format_job_path(job_id_));
-    if (status.value("repeat", *extendable_repeat_) == *extendable_repeat_ &&
-        (document.at("state") != "succeeded" || has_same_repeat(document))) {
+    if (!is_extended(status) && (document.at("state") != "succeeded" || has_same_repeat(document))) {
       return document;
     }
     QueryParameters parameters = parameters_;

@@ -26,6 +26,10 @@ class BatchJob {
   [[nodiscard]] const std::string& get_job_id() const { return job_id_; }
   // Returns whether a succeeded `result` has the number of repetitions that the file asks for.
   [[nodiscard]] bool has_same_repeat(const ClusterClient::Json& result) const;
+  // Returns whether `status` has other repetitions than the file. Coordinators before 0.4.0 do not report them.
+  [[nodiscard]] bool is_extended(const ClusterClient::Json& status) const;
+  // Whether that held when the job was submitted, so that fetch_result need not wait for it.
+  [[nodiscard]] bool was_extended() const { return was_extended_; }
 
  private:
   std::string path_;
@@ -34,6 +38,7 @@ class BatchJob {
   std::optional<uint64_t> extendable_repeat_;  // The file's repetitions, if the job can be extended.
   QueryParameters parameters_;
   std::string job_id_;
+  bool was_extended_ = false;
 };
 
 // For the status of a job that has no result: prints why, and returns the exit code.

@@ -4,6 +4,7 @@
 #include <sys/file.h>
 #include <unistd.h>
 
+#include <cerrno>
 #include <thread>
 
 #include <fmt/format.h>
@@ -24,11 +25,18 @@ using Json = ClusterClient::Json;
 constexpr std::chrono::milliseconds kPollInterval{500};
 constexpr size_t kDigestLength = 64;
 
-// Makes the check and the replacement of a result atomic among commands, if the file system has locks.
+// Makes the check and the replacement of a result atomic among commands, if the file system has locks. Another
+// program may hold the lock for the whole command, as `flock DIRECTORY paulimesh submit` does.
 class DirectoryLock {
  public:
   explicit DirectoryLock(const std::filesystem::path& path) : descriptor_(open(path.c_str(), O_RDONLY | O_CLOEXEC)) {
-    if (descriptor_ >= 0) flock(descriptor_, LOCK_EX);
+    constexpr std::chrono::milliseconds kRetryDelay{10};
+    static std::chrono::milliseconds remaining_wait{5000};  // For all results together.
+    while (descriptor_ >= 0 && flock(descriptor_, LOCK_EX | LOCK_NB) != 0 && errno == EWOULDBLOCK &&
+           remaining_wait.count() > 0) {
+      std::this_thread::sleep_for(kRetryDelay);
+      remaining_wait -= kRetryDelay;
+    }
   }
   ~DirectoryLock() {
     if (descriptor_ >= 0) close(descriptor_);
@@ -118,8 +126,10 @@ bool ResultDirectory::write_result(const BatchJob& job, const Json& document) co
     if (!is_written_result(existing)) return false;
     if (is_final_result(existing, job)) return true;
     if (existing["request_id"] == document["request_id"] && existing["state"] == document["state"]) return true;
-    // Another command has written it. It is outdated if it is for the same job file, which now has this job's text.
-    if (existing.value("job_path_digest", Json()) != document["job_path_digest"] || !is_file_unchanged(job)) {
+    // Another command has written it. It is outdated if it is for another text of the same job file, which now has this
+    // job's.
+    if (existing.value("job_path_digest", Json()) != document["job_path_digest"] ||
+        existing.value("job_text_digest", Json()) == document["job_text_digest"] || !is_file_unchanged(job)) {
       return false;
     }
   }
@@ -138,6 +148,7 @@ std::optional<ExitCode> ResultDirectory::store_result(ClusterClient& client, Bat
   document["id"] = job.get_job_id();
   document["request_id"] = make_request_id(job);
   document["job_path_digest"] = compute_path_digest(job);
+  document["job_text_digest"] = job.get_text_digest();
   const std::string result_path = get_result_path(job);
   if (!write_result(job, document)) {
     print_error(
@@ -172,12 +183,14 @@ ExitCode ResultDirectory::collect_results(ClusterClient& client, std::vector<Bat
   };
   while (true) {
     try {
-      std::set<std::string> active_ids;
+      std::map<std::string, Json> active_statuses;
       for (const Json& status : client.list_jobs({{"state", "active"}}, UINT64_MAX)) {
-        active_ids.insert(status.at("id").get<std::string>());
+        active_statuses[status.at("id")] = status;
       }
       for (size_t index = 0; index < jobs.size(); ++index) {
-        if (exit_codes[index] || active_ids.contains(jobs[index].get_job_id())) continue;
+        const auto active = active_statuses.find(jobs[index].get_job_id());
+        if (exit_codes[index] || (active != active_statuses.end() && !jobs[index].is_extended(active->second)))
+          continue;
         exit_codes[index] = try_store_result(jobs[index]);
       }
     } catch (const ApiError& error) {

@@ -63,9 +63,9 @@ ExitCode print_document(Json document, const std::string& job_id, bool has_json_
 // Calls `fetch_result` when the job has ended, until it gives a result or the status of an ended job. Outlasts any
 // outage, such as that of all workers that hold the result. `fetch_result` may change what `job_id` refers to.
 Json wait_for_result(ClusterClient& client, const std::string& job_id, bool is_quiet,
-                     const std::function<Json()>& fetch_result) {
+                     const std::function<Json()>& fetch_result, bool fetches_first = false) {
   while (true) {
-    wait_with_progress(client, job_id, is_quiet);
+    if (!std::exchange(fetches_first, false)) wait_with_progress(client, job_id, is_quiet);
     try {
       if (Json document = fetch_result(); !is_active_state(document.at("state").get<std::string>())) return document;
     } catch (const ApiError& error) {
@@ -131,7 +131,8 @@ ExitCode print_batch_results(ClusterClient& client, std::vector<BatchJob>& jobs,
   for (BatchJob& job : jobs) {
     ExitCode job_exit_code = ExitCode::kFailure;
     try {
-      Json document = wait_for_result(client, job.get_job_id(), is_quiet, [&] { return job.fetch_result(client); });
+      const auto fetch_result = [&] { return job.fetch_result(client); };
+      Json document = wait_for_result(client, job.get_job_id(), is_quiet, fetch_result, job.was_extended());
       job_exit_code = print_document(std::move(document), job.get_job_id(), has_json_flag);
     } catch (const ApiError& error) {
       if (jobs.size() == 1 || !is_job_error(error)) throw;

@@ -93,7 +93,7 @@ PAULIMESH_JSON_FIELDS(AttemptOrder, plan, directive, thread_count, memory_bytes,
                       closed_step_index, is_short, saves_early, forecast)
 PAULIMESH_JSON_FIELDS(ForecastOrder, job_id, job_revision)
 PAULIMESH_JSON_FIELDS(ForecastReport, order, forecast)
-PAULIMESH_JSON_FIELDS(DesiredState, attempts, files_to_copy, files_to_delete, pilots)
+PAULIMESH_JSON_FIELDS(DesiredState, attempts, files_to_copy, files_to_delete, pilots, background_copy_count)
 PAULIMESH_JSON_FIELDS(SavedPart, epoch, step_index, layer, term_count, part_index, part_count, term_file, state_file)
 PAULIMESH_JSON_FIELDS(ResultFile, file, content_bytes, term_count, is_final)
 PAULIMESH_JSON_FIELDS(LinkProbe, reachable_peers, unreachable_peers)

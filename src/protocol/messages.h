@@ -121,6 +121,7 @@ struct DesiredState {
   std::vector<FileLocation> files_to_copy;
   std::vector<std::string> files_to_delete;
   std::vector<ForecastOrder> pilots{};
+  uint32_t background_copy_count = 0;  // The last ones of `files_to_copy`, for which no active job waits.
 };
 
 enum class AttemptPhase : uint8_t {

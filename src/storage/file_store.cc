@@ -174,7 +174,8 @@ FileReference FileStore::commit_file(RecordFileWriter& writer) {
   const std::scoped_lock lock(mutex_);
   inventory_[reference.name] = {
       Clock::now() + kVerificationInterval, status, {"", reference.size, reference.checksum}, writer.get_index()};
-  for (auto* names : {&unverified_names_, &unreadable_names_, &undeleted_names_}) names->erase(reference.name);
+  for (auto* names : {&unverified_names_, &unreadable_names_, &undeleted_names_, &missing_names_})
+    names->erase(reference.name);
   if (observer_) observer_(reference.name, true);
   return reference;
 }
@@ -209,6 +210,7 @@ void FileStore::open_checked_file(const std::string& name, const std::function<v
     if (has_file(name)) log_warning("copy_discarded", {{"file", name}, {"message", error.what()}});
     // A missing file may be on a file system that is mounted again later.
     file ? remove_file(name) : remove_entry(name);
+    if (const std::scoped_lock lock(mutex_); !file) missing_names_.insert(name);
     throw;
   }
 }
@@ -249,6 +251,7 @@ void FileStore::read_records(const FileReference& reference, RecordRange range, 
 void FileStore::remove_entry(const std::string& name) {
   const std::scoped_lock lock(mutex_);
   inventory_.erase(name);
+  missing_names_.erase(name);
   unverified_names_.erase(name);
   unreadable_names_.erase(name);
   if (observer_) observer_(name, false);
@@ -284,6 +287,14 @@ std::vector<std::string> FileStore::list_suspect_files() {
     return {};
   }
   const std::scoped_lock lock(mutex_);
+  std::erase_if(missing_names_, [&](const std::string& name) {
+    if (!listing.contains(name)) return false;
+    if (inventory_.try_emplace(name).second) {
+      unverified_names_.insert(name);
+      if (observer_) observer_(name, true);
+    }
+    return true;
+  });
   std::vector<std::string> names;
   for (auto& [name, entry] : inventory_) {
     // It was committed during the listing.

@@ -89,6 +89,7 @@ class FileStore {
   std::set<std::string> unverified_names_;  // These two are disjoint subsets of the keys of `inventory_`.
   std::set<std::string> unreadable_names_;
   std::set<std::string> undeleted_names_;
+  std::set<std::string> missing_names_;  // Files that have vanished. They return to the inventory if they reappear.
   std::string probe_failure_;
   std::string listing_failure_;
 };

@@ -32,8 +32,14 @@ FileMaintainer::~FileMaintainer() {
   stopped_.notify_all();
 }
 
-void FileMaintainer::set_orders(std::vector<FileLocation> files_to_copy, std::vector<std::string> files_to_delete) {
+void FileMaintainer::set_orders(std::vector<FileLocation> files_to_copy, std::vector<std::string> files_to_delete,
+                                size_t background_copy_count) {
   const std::scoped_lock lock(mutex_);
+  background_names_.clear();
+  for (const FileLocation& location :
+       std::span(files_to_copy).last(std::min(background_copy_count, files_to_copy.size()))) {
+    background_names_.insert(location.file.name);
+  }
   files_to_copy_ = std::move(files_to_copy);
   files_to_delete_ = std::move(files_to_delete);
   const auto is_obsolete = [&](const std::string& name) {
@@ -90,7 +96,7 @@ void FileMaintainer::start_copies() {
   });
   for (const FileLocation& location : files_to_copy_) {
     const std::string& name = location.file.name;
-    if (cancellation_flags_.size() == kMaxConcurrentCopyCount) return;
+    if (cancellation_flags_.size() + background_names_.count(name) >= kMaxConcurrentCopyCount) return;
     if (cancellation_flags_.contains(name) || retry_times_.contains(name)) continue;
     // The task waits for the lock, so its flag exists only if its thread does.
     copies_.start_task([this, location] {

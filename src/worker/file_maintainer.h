@@ -21,8 +21,10 @@ class FileMaintainer {
   FileMaintainer(const FileMaintainer&) = delete;
   FileMaintainer& operator=(const FileMaintainer&) = delete;
 
-  // Replaces the previous lists, and cancels the copies that are no longer listed. Does not block.
-  void set_orders(std::vector<FileLocation> files_to_copy, std::vector<std::string> files_to_delete);
+  // Replaces the previous lists, and cancels the copies that are no longer listed. Does not block. The last
+  // `background_copy_count` copies leave a slot to the others.
+  void set_orders(std::vector<FileLocation> files_to_copy, std::vector<std::string> files_to_delete,
+                  size_t background_copy_count = 0);
   // Adds the health of the store and the progress of the copies.
   void add_files_to_report(WorkerReport& report);
 
@@ -42,7 +44,8 @@ class FileMaintainer {
   std::map<std::string, std::atomic<bool>> cancellation_flags_;  // One for each running copy.
   std::map<std::string, std::chrono::steady_clock::time_point> retry_times_;
   std::map<std::string, uint64_t> copied_bytes_;  // Of each running copy that has received a record.
-  std::set<std::string> failed_names_;            // Ordered files whose last copy has failed.
+  std::set<std::string> background_names_;
+  std::set<std::string> failed_names_;  // Ordered files whose last copy has failed.
   ThreadGroup copies_;
   std::jthread dispatcher_;
   std::jthread scrubber_;

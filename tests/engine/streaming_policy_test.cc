@@ -27,6 +27,7 @@ std::shared_ptr<const Program> compile_corrected_ring(uint32_t step_count) {
 // A worker that has just joined or restored starts with a request for the table, and without a measured density.
 TEST(StreamingPolicyTest, StepAfterAMoveIsStreamedInARunWithCorrections) {
   const auto program = compile_corrected_ring(2);
+  ASSERT_TRUE(program->computes_corrections);
   const EngineOptions options;
   if (std::min(options.instruction_set, detect_instruction_set()) == InstructionSet::kBaseline)
     GTEST_SKIP() << "the policy streams only with AVX2";

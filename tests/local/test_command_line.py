@@ -5,6 +5,7 @@ import os
 import pty
 import subprocess
 import sys
+from pathlib import Path
 
 import pytest
 
@@ -75,7 +76,10 @@ def test_help_reports_a_full_disk(binary):
 def test_plot_reads_no_settings_of_the_current_directory(binary, run_job, tmp_path):
     (tmp_path / "result.json").write_text(json.dumps(run_job(JOB)))
     (tmp_path / "matplotlibrc").write_text('savefig.facecolor: "#abcdef"\n')
-    environment = os.environ | {"PAULIMESH_PYTHON": sys.executable}
+    environment = os.environ | {
+        "PAULIMESH_PYTHON": sys.executable,
+        "PYTHONPATH": str(Path(__file__).resolve().parents[2] / "python"),
+    }
     command = [binary, "plot", "result.json", "--kind", "terms", "--output", "plot.svg"]
     subprocess.run(command, cwd=tmp_path, env=environment, check=True)
     assert "#abcdef" not in (tmp_path / "plot.svg").read_text()

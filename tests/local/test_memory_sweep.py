@@ -1,14 +1,13 @@
 """A job of any size around the memory limit succeeds or is refused."""
 
 import json
-import os
 import subprocess
 
 import pytest
 
 
 @pytest.mark.large
-def test_hamiltonian_of_each_size_succeeds_or_is_refused():
+def test_hamiltonian_of_each_size_succeeds_or_is_refused(binary):
     exit_codes = set()
     for term_count in range(10_000, 130_000, 4_000):
         terms = [
@@ -21,6 +20,6 @@ def test_hamiltonian_of_each_size_succeeds_or_is_refused():
             "observable": [{"pauli": "Z0", "coefficient": 1}],
             "truncation": {"cutoff": 1e-3},
         }
-        command = [os.environ["PAULIMESH_BINARY"], "run", "-", "--threads", "1", "--memory", "64MiB"]
+        command = [binary, "run", "-", "--threads", "1", "--memory", "64MiB"]
         exit_codes.add(subprocess.run(command, input=json.dumps(job).encode(), capture_output=True).returncode)
     assert exit_codes == {0, 3}

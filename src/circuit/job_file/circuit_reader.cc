@@ -189,6 +189,12 @@ std::optional<Model> read_circuit_and_states(const JsonField& root, const ParseO
     preparation_resets = remove_initial_resets(states, *preparation);
   } else if (is_applied_once && !options.exports_operator) {
     remove_initial_resets(states, job.circuit);
+    if (steps.restore_gates) {
+      steps.restore_gates = [&, restore_all_gates = steps.restore_gates] {
+        restore_all_gates();
+        remove_initial_resets(states, job.circuit);
+      };
+    }
   }
   if (set_initial_states(root, states, preparation ? &*preparation : nullptr, get_fixed_parameter_values(root, job),
                          job)) {

@@ -211,7 +211,8 @@ KeptOperator load_kept_operator(Leader& leader, const Principal& principal, cons
     record = previous ? get_previous_record(job.record, *previous) : job.record;
     // The half-step runs of `trotter_error` follow those of all points.
     if (record.state == JobState::kRefused && record.error.contains("half_time_step") &&
-        record.error.at("point") == run_index)
+        run_index < record.settings.run_count / 2 &&
+        (record.error.at("point") == run_index || find_kept_operator(*state, record, run_index) == nullptr))
       run_index += record.settings.run_count / 2;
     kept.checkpoint = locate_kept_operator(*state, record, run_index);
     state.wait_until_durable(job.write_count);

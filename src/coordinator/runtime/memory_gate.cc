@@ -63,7 +63,8 @@ MemoryGate::Ticket MemoryGate::acquire_ticket(uint64_t byte_count) {
               has_oversize_task_ = false;
             } else {
               free_bytes_ += byte_count;
-              if ((bytes_by_user_[user] -= byte_count) == 0) bytes_by_user_.erase(user);
+              bytes_by_user_[user] -= byte_count;
+              if (bytes_by_user_[user] == 0) bytes_by_user_.erase(user);
             }
             released_.notify_all();
           }};

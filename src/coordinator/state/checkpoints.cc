@@ -53,6 +53,17 @@ std::string encode_partial_result(const RunResult& result) {
   return result.steps.empty() ? "" : convert_to_base64(encode_run_result(result));
 }
 
+// All manifests are in the leader's memory, so only a few of a job's hold the result of their refusal.
+bool has_room_for_refused_result(const ClusterState& state, const std::string& job_id, uint32_t run_index) {
+  constexpr size_t kMaxRefusedResultCount = 16;
+  size_t count = 0;
+  for (const auto& [index, checkpoint] : state.checkpoints.at(job_id)) {
+    if (index == run_index || checkpoint.refused_revision == 0 || checkpoint.partial_result.empty()) continue;
+    if (++count == kMaxRefusedResultCount) return false;
+  }
+  return true;
+}
+
 }  // namespace
 
 void collect_saved_part(ClusterState& state, ActiveAttempt& attempt, ActiveRun& run, const SavedPart& part) {
@@ -127,7 +138,8 @@ void mark_kept_operator(ClusterState& state, const JobRecord& record, uint32_t r
       outcome.result = decode_partial_result(checkpoint).value_or(outcome.result);
     }
     checkpoint.refused_revision = record.revision;
-    checkpoint.partial_result = encode_partial_result(outcome.result);
+    checkpoint.partial_result =
+        has_room_for_refused_result(state, record.id, run_index) ? encode_partial_result(outcome.result) : "";
   }
   store_checkpoint(state, std::move(checkpoint));
 }

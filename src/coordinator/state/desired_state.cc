@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "coordinator/state/attempts.h"
+#include "coordinator/state/file_catalog.h"
 #include "protocol/compact_plans.h"
 
 namespace paulimesh {
@@ -45,6 +46,10 @@ DesiredState build_desired_state(ClusterState& state, const WorkerState& worker,
     if (state.jobs.contains(pilot.job_id)) desired.pilots.push_back(pilot);
   }
   for (const auto& [name, location] : worker.files_to_copy) desired.files_to_copy.push_back(location);
+  const auto is_for_active_job = [&](const FileLocation& location) {
+    return state.active_jobs.contains(get_file_job_id(state, location.file.name));
+  };
+  desired.background_copy_count = std::ranges::stable_partition(desired.files_to_copy, is_for_active_job).size();
   std::ranges::copy_n(worker.files_to_delete.begin(), std::min(worker.files_to_delete.size(), kMaxDeletionCount),
                       std::back_inserter(desired.files_to_delete));
   return desired;

@@ -17,6 +17,7 @@ std::string make_previous_id(const std::string& job_id, size_t index) {
 
 void copy_checkpoint(ClusterState& state, CheckpointRecord checkpoint, const std::string& target_id) {
   checkpoint.job_id = target_id;
+  checkpoint.partial_result.clear();
   store_checkpoint(state, std::move(checkpoint));
 }
 
