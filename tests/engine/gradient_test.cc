@@ -179,6 +179,7 @@ TEST(GradientTest, StaysBoundedWhenMostOfTheOperatorIsTruncated) {
 TEST(GradientTest, TermsKeptForTheGradientChangeTheValueByAboutTheCutoff) {
   constexpr double kCutoff = 2e-3;
   constexpr int kPointCount = 100;
+  int small_change_count = 0;
   double squared_changes = 0;
   double squared_errors_with_gradient = 0;
   double squared_errors_without_gradient = 0;
@@ -190,10 +191,13 @@ TEST(GradientTest, TermsKeptForTheGradientChangeTheValueByAboutTheCutoff) {
     const RunResult without_gradient = run_program(compile_without_orbits(job));
     EXPECT_GT(with_gradient.steps.back().term_count, without_gradient.steps.back().term_count);
     const double exact_value = compute_exact_values(job)[0][0];
+    ASSERT_EQ(with_gradient.values.size(), 1U);
+    small_change_count += std::abs(with_gradient.values[0][0] - without_gradient.values[0][0]) <= kCutoff ? 1 : 0;
     squared_changes += std::pow(with_gradient.values[0][0] - without_gradient.values[0][0], 2);
     squared_errors_with_gradient += std::pow(with_gradient.values[0][0] - exact_value, 2);
     squared_errors_without_gradient += std::pow(without_gradient.values[0][0] - exact_value, 2);
   }
+  EXPECT_GE(small_change_count, 54);  // Arithmetic 4 is within the cutoff at 53.5% of such points.
   EXPECT_LT(std::sqrt(squared_changes / kPointCount), 2 * kCutoff);
   EXPECT_LT(std::sqrt(squared_errors_with_gradient), 1.15 * std::sqrt(squared_errors_without_gradient));
 }

@@ -1,9 +1,10 @@
 # Bug 222: open
 """`drain` and `undrain` of the largest worker refuse a job that succeeds without them.
 
-The job does not fit when it is spread over a large and a small worker, so the leader tries it on the large one, where
-it succeeds. If that worker is drained meanwhile, the try counts as failed. The job pauses, and after `undrain` it is
-refused without another try on that worker. `--control` leaves out the drain.
+The job does not fit when spread over a large and a small worker, so the leader tries it on the large one, where it
+succeeds. If that worker is drained meanwhile, the try counts as failed. The job pauses, and after `undrain` it is
+refused without another try on that worker. `--control` leaves out the drain. Imports the helpers of
+tests/faults/capacity.
 """
 
 from capacity_helpers import (
@@ -22,7 +23,7 @@ from cluster_helpers import wait_until
 LARGE_WORKER, LARGE_MIB, SMALL_MIB = "worker-0", 116, 40
 WORKER_COUNT, MAX_SUBMISSION_COUNT = 2, 8
 job = build_chain_job(qubit_count=11, repeat=1, cutoff=0, resources={"workers": WORKER_COUNT})
-job["circuit"] = {"layers": job["circuit"]["layers"] * 6}
+job["circuit"] = {"layers": job["circuit"]["layers"] * 9}
 
 
 def wait_for_state(cluster, job_id, predicate):

@@ -4,7 +4,7 @@
 The streamed operator peaks at 2.9e6 stored terms, and is truncated to 4e5. The next step is refused at 1.6e6 terms. A
 plain `resume` on the unchanged cluster passes that step, so it did not exceed the memory. The job is tried with several
 limits, and none of its refusals may be followed by a successful `resume`. `--control` gives the workers enough memory
-for the undisturbed run.
+for the undisturbed run. Imports the helpers of tests/faults/capacity.
 """
 
 from capacity_helpers import (
