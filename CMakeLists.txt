@@ -52,7 +52,7 @@ include(scripts/unity_build.cmake)
 # Registers each case of `target` as a test with the label "compute": it takes long and has no real-time limit.
 function(add_compute_tests target)
   # These suites have the cases that take minutes under ThreadSanitizer, so they start first.
-  set(long_filter "*OrbitCache*:*OrbitExchange*:*PlannedMaps*:*StreamedRound*:*KeyForm*:*OrbitRound*:*NightTest*")
+  set(long_filter "*OrbitCache*:*OrbitExchange*:*PlannedMaps*:*StreamedRound*:*KeyForm*:*OrbitRound*:*NightTest*:*OrbitWidth*")
   set(options DISCOVERY_MODE PRE_TEST DISCOVERY_TIMEOUT 300 NO_PRETTY_VALUES PROPERTIES LABELS compute)
   gtest_discover_tests(${target} TEST_FILTER ${long_filter} ${options} COST 100)
   gtest_discover_tests(${target} TEST_FILTER -${long_filter} ${options})

@@ -28,3 +28,6 @@ cutoffs. Of 200 neighboring points, 46.5% exceeded that before the fix and 47% a
 
 **Cost.** On ten chains and QAOA lattices, together with bug 58, branches changed by 0.83 to 2.7 times, and peak terms
 by 0.50 to 1.85 times. The largest increases are at cutoffs of 1e-9 and below.
+
+The light cone does not help if the observable covers the register. The four shallow jobs of `StreamedOrbitWidthTest`, at
+cutoff 1e-12, took 1.2 s together, and now take 53 s and up to 3.1 GB (single runs). They are now separate test cases.

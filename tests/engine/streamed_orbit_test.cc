@@ -152,17 +152,19 @@ Job make_ising_ring_job(uint32_t qubit_count, uint32_t stride, uint32_t level_co
   return job;
 }
 
-TEST(StreamedOrbitTest, WideRegistersAndLongRoundsAgreeWithTheFullOperator) {
-  for (const Job& job :
-       {make_ising_ring_job(72, 1, 3, kTinyCutoff), make_ising_ring_job(150, 1, 3, kTinyCutoff),
-        make_ising_ring_job(240, 40, 4, kTinyCutoff), make_hubbard_ansatz_job(144, 1, 0.3, kTinyCutoff)}) {
-    SCOPED_TRACE(::testing::Message() << job.qubit_count << " qubits");
-    const RunResult expected = run_program(compile_without_orbits(job));
-    const RunResult result = run_program(compile_with_orbits(job));
-    expect_tables_near(result.values, expected.values, 1e-9);
-    expect_tables_near(result.gradients, expected.gradients, 1e-7);
-  }
+using StreamedOrbitWidthTest = ::testing::TestWithParam<size_t>;
+
+TEST_P(StreamedOrbitWidthTest, WideRegistersAndLongRoundsAgreeWithTheFullOperator) {
+  const std::vector<Job> jobs = {
+      make_ising_ring_job(72, 1, 3, kTinyCutoff), make_ising_ring_job(150, 1, 3, kTinyCutoff),
+      make_ising_ring_job(240, 40, 4, kTinyCutoff), make_hubbard_ansatz_job(144, 1, 0.3, kTinyCutoff)};
+  const RunResult expected = run_program(compile_without_orbits(jobs.at(GetParam())));
+  const RunResult result = run_program(compile_with_orbits(jobs.at(GetParam())));
+  expect_tables_near(result.values, expected.values, 1e-9);
+  expect_tables_near(result.gradients, expected.gradients, 1e-7);
 }
+
+INSTANTIATE_TEST_SUITE_P(Jobs, StreamedOrbitWidthTest, ::testing::Range<size_t>(0, 4));
 
 // The operator reaches the Majorana modes in another order than that of their indices.
 Job make_local_hubbard_job(uint32_t level_count, double cutoff) {
