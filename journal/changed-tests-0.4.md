@@ -15,6 +15,7 @@ A model that did not write a change read it.
 | `RefusalTest.Memory` | It no longer asserts `required_count > capacity`, which held because the count was invented (bug 131), and bounds both by the real peaks | Weaker in that respect, which is the symptom of the open bug 223, and otherwise stricter |
 | `SavedOperatorTest.NoSweepSeparatesRotationsThatCancel` | New in 0.4.0, and replaced by two tests with bug 186 | Not read |
 | `StreamedRoundTest.MapFromThePilotRunLastsForTheWholeJob` | It failed once under ASan with 16.07 bytes for each remote branch (limit 16). With two threads the pilot's sample depends on scheduling: 14.1 to 15.95 bytes and imbalances of 1.01 to 1.33 in other runs. It now also runs with one thread, which gave 15.01 and 1.182 in 14 of 14 runs, and applies these two limits to that run only | Not read. Same limits, but two threads no longer have them |
+| `StreamedOrbitWidthTest.WideRegistersAndLongRoundsAgreeWithTheFullOperator` | It runs on 12 threads instead of one, since two of its jobs took over 30 minutes under TSan (the cost of bug 59) | Not read. Same jobs and limits |
 
 `half_step_run_misses_without_warning.py` passes because its main run now warns too, so only `job_result_test.cc` covers
 bug 75.

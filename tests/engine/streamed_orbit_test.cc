@@ -158,8 +158,10 @@ TEST_P(StreamedOrbitWidthTest, WideRegistersAndLongRoundsAgreeWithTheFullOperato
   const std::vector<Job> jobs = {
       make_ising_ring_job(72, 1, 3, kTinyCutoff), make_ising_ring_job(150, 1, 3, kTinyCutoff),
       make_ising_ring_job(240, 40, 4, kTinyCutoff), make_hubbard_ansatz_job(144, 1, 0.3, kTinyCutoff)};
-  const RunResult expected = run_program(compile_without_orbits(jobs.at(GetParam())));
-  const RunResult result = run_program(compile_with_orbits(jobs.at(GetParam())));
+  // With one thread, the larger jobs take over half an hour under ThreadSanitizer.
+  const ThreadClusterOptions options = make_cluster_options(1, 12);
+  const RunResult expected = run_program(compile_without_orbits(jobs.at(GetParam())), options);
+  const RunResult result = run_program(compile_with_orbits(jobs.at(GetParam())), options);
   expect_tables_near(result.values, expected.values, 1e-9);
   expect_tables_near(result.gradients, expected.gradients, 1e-7);
 }
