@@ -12,6 +12,7 @@ PYTEST_ARGUMENTS ?=
 FAULT_MARKERS ?= not slow
 
 RELEASES := 09dfcf8 313fcf2 34befef
+RELEASE_BINARIES := $(RELEASES:%=build-releases/%/bin/paulimesh)
 VARIANTS := release asan tsan
 DIRECTORY_release := build
 DIRECTORY_asan := build-asan
@@ -24,17 +25,20 @@ OPTIONS_tsan := -DPAULIMESH_SANITIZERS=thread -DCMAKE_CXX_FLAGS="-O1 $(SANITIZER
 # The sanitizer runtimes of GCC 12 fail under the address randomization of some kernels.
 PREFIX_asan = $(shell setarch -R true 2>/dev/null && echo setarch -R)
 PREFIX_tsan = $(PREFIX_asan)
-# The critical paths of `make test` are the executable of asan and the unit tests of tsan.
-NICE_EXECUTABLE = nice -n $(if $(filter asan,$*),1,4)
-NICE_UNIT_TESTS = nice -n $(if $(filter tsan,$*),7,11)
+# The critical path of `make test` is the compute tests of tsan.
+NICE_UNIT_TESTS = nice -n $(if $(filter tsan,$*),0,7)
 
 CXX_DIRECTORIES := src tests/engine benchmarks/engine
 CXX_FILES = $(shell find $(CXX_DIRECTORIES) -name '*.cc' -o -name '*.h')
 PYTEST = .venv/bin/pytest -q -p no:cacheprovider --durations=5 $(PYTEST_ARGUMENTS)
 CTEST = $(PREFIX_$*) ctest --test-dir $(DIRECTORY_$*) --output-on-failure --no-tests=error
-# The longest stages start first. Those without timeouts run under `nice`, in the time that the others spend waiting.
-TEST_STAGES := test-system-tsan test-system-release test-system-asan test-unit-tsan test-unit-asan test-packaging \
-  test-python test-unit-release
+TEST_STAGES := $(foreach kind,system unit compute,$(VARIANTS:%=test-$(kind)-%)) test-packaging test-python
+# `make test` runs these in turn, so that no test with a real-time limit runs beside a compiler or a compute test.
+TEST_PHASES := \
+  "lint-format lint-python test-compute-tsan test-compute-asan test-packaging test-compute-release lint-cxx $(RELEASE_BINARIES)" \
+  "test-system-release test-python $(VARIANTS:%=test-unit-%)" \
+  "test-system-tsan test-system-asan" \
+  "test-faults"
 
 export CCACHE_BASEDIR := $(CURDIR)
 export PAULIMESH_BINARY := $(CURDIR)/build/bin/paulimesh
@@ -52,12 +56,12 @@ run: build
 	build/bin/paulimesh run examples/hubbard.json
 
 test: packages-test
-	$(MAKE) --jobs=$(STAGE_JOBS) --keep-going --output-sync=target JOBS=$$(( $(JOBS) / 2 + 1 )) TEST_JOBS=$(TEST_JOBS) \
-	  LINT_JOBS=$(LINT_JOBS) lint-format lint-python $(TEST_STAGES) lint-cxx
-	$(MAKE) test-faults
+	+scripts/run-test-phases.sh "$(MAKE) --jobs=$(STAGE_JOBS) --keep-going --output-sync=target JOBS=$$(( $(JOBS) / 2 + 1 )) \
+	  TEST_JOBS=$(TEST_JOBS) FAULT_JOBS=$(FAULT_JOBS) LINT_JOBS=$(LINT_JOBS)" $(TEST_PHASES)
 
 test-release:
-	$(MAKE) --jobs=$(STAGE_JOBS) --keep-going --output-sync=target test-system-release test-unit-release test-python
+	$(MAKE) --jobs=$(STAGE_JOBS) --keep-going --output-sync=target test-system-release test-unit-release \
+	  test-compute-release test-python
 
 bench: build $(MONOPROP_PYTHON)
 	$(MONOPROP_PYTHON) -m benchmarks.compare $(BENCH_ARGUMENTS)
@@ -95,7 +99,7 @@ build-%/build.ninja: | packages-test
 
 .SECONDEXPANSION:
 $(addprefix executable-,$(VARIANTS)): executable-%: $$(DIRECTORY_$$*)/build.ninja
-	$(NICE_EXECUTABLE) cmake --build $(<D) --parallel $(JOBS) --target paulimesh
+	cmake --build $(<D) --parallel $(JOBS) --target paulimesh
 
 $(addprefix compile-,$(VARIANTS)): compile-%: executable-%
 	$(NICE_UNIT_TESTS) cmake --build $(DIRECTORY_$*) --parallel $(JOBS)
@@ -133,14 +137,15 @@ format: .venv/installed
 
 $(addprefix test-unit-,$(VARIANTS)): test-unit-%: compile-%
 	$(CTEST) --label-exclude compute --parallel $(TEST_JOBS)
+
+$(addprefix test-compute-,$(VARIANTS)): test-compute-%: compile-%
 	$(NICE_UNIT_TESTS) $(CTEST) --label-regex compute --parallel $(JOBS)
 
 $(addprefix test-system-,$(VARIANTS)): test-system-%: executable-% .venv/installed
 	PAULIMESH_BINARY=$(CURDIR)/$(DIRECTORY_$*)/bin/paulimesh $(PREFIX_$*) $(PYTEST) \
 	  --numprocesses=$(TEST_JOBS) --dist=worksteal $(if $(OPTIONS_$*),-m "not large") --ignore=tests/faults tests
 
-# The scripts have real-time limits, so they run after the other stages.
-test-faults: executable-release .venv/installed $(RELEASES:%=build-releases/%/bin/paulimesh)
+test-faults: executable-release .venv/installed $(RELEASE_BINARIES)
 	$(PYTEST) --numprocesses=$(FAULT_JOBS) --maxschedchunk=1 -m "$(FAULT_MARKERS)" tests/faults
 
 test-python: executable-release .venv/installed
