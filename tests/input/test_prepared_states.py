@@ -1,5 +1,6 @@
 """Compares the values after each step with those of density matrices."""
 
+import itertools
 import json
 from functools import reduce
 
@@ -276,6 +277,60 @@ def test_open_shell_is_filled_evenly(compute_points):
     }
     points = compute_points(model=model, observables=[{"quantity": "energy"}, {"quantity": "density", "site": 1}])
     assert [point["values"][0][0] for point in points] == pytest.approx([-2, 0.5])
+
+
+def mix_ground_states(hamiltonian, up_count, down_count):
+    """Return the equal mixture of the ground states of four sites that have these numbers of fermions."""
+    energies, orbitals = np.linalg.eigh(hamiltonian)
+
+    def list_fillings(count, first_mode):
+        subsets = [list(subset) for subset in itertools.combinations(range(4), count)]
+        return [
+            [make_creator(orbitals[:, index], first_mode) for index in subset]
+            for subset in subsets
+            if energies[subset].sum() < energies[:count].sum() + 1e-9
+        ]
+
+    states = [
+        create_particles(up + down, 8) for up in list_fillings(up_count, 0) for down in list_fillings(down_count, 4)
+    ]
+    return np.mean([np.outer(state, state.conj()) for state in states], axis=0)
+
+
+@pytest.mark.parametrize(("flux", "up_count", "down_count"), [(0, 2, 2), (0, 3, 2), (0.5, 1, 3)])
+@pytest.mark.parametrize("spin_angle", [0, 0.7])
+def test_open_shells_have_fixed_particle_numbers(check_occupations, flux, up_count, down_count, spin_angle):
+    hamiltonian = np.zeros((4, 4), dtype=complex)
+    hamiltonian[[1, 2, 3, 3], [0, 0, 1, 2]] = [-1, -1, -1, -np.exp(-2j * np.pi * flux)]
+    reference = DensityMatrix(mix_ground_states(hamiltonian, up_count, down_count))
+    # This quadratic gate couples the two spins. Mode 0 is the leftmost character of the label.
+    generator = SparsePauliOp("IIXZZYII").to_matrix()
+    rotation = np.cos(spin_angle / 2) * np.eye(2**8) - 1j * np.sin(spin_angle / 2) * generator
+    prepare = {"gates": [{"pauli": "X2 Z3 Z4 Y5", "angle": spin_angle}]} if spin_angle else None
+    occupations = {"fermi_sea": {"up": up_count, "down": down_count}}
+    check_occupations(occupations, reference.evolve(Operator(rotation)), prepare, hopping=1, flux=flux)
+
+
+@pytest.mark.parametrize(
+    "lattice",
+    [
+        {"size": [12, 12]},
+        {"size": [12, 12], "boundary": "periodic"},
+        {"sites": 144, "bonds": list(itertools.combinations(range(144), 2))},
+    ],
+    ids=["12 orbitals", "22 orbitals", "143 orbitals"],
+)
+def test_large_open_shell_has_fixed_number_and_parity(compute_points, lattice):
+    model = {"type": "hubbard", "interaction": 0, "time_step": 0, "steps": 1, "output_steps": [0], **lattice}
+    model["occupations"] = {"fermi_sea": {"up": 72, "down": 71}}
+
+    def compute_sum(paulis):
+        (point,) = compute_points(model=model, observable=[{"pauli": pauli, "coefficient": 1} for pauli in paulis])
+        return point["values"][0][0]
+
+    # The sum of Z over the modes of spin up is 0 at half filling.
+    assert compute_sum(f"Z0 Z{site}" for site in range(1, 144)) == pytest.approx(-1, abs=1e-10)
+    assert compute_sum([" ".join(f"Z{mode}" for mode in range(288))]) == pytest.approx(-1, abs=1e-10)
 
 
 def test_preparation_without_a_definite_particle_number(check_occupations):

@@ -241,7 +241,7 @@ class StateReader {
     return true;
   }
 
-  [[nodiscard]] ComplexMatrix read_fermi_sea(const JsonField& field, bool has_potentials) const {
+  [[nodiscard]] FermiSea read_fermi_sea(const JsonField& field, bool has_potentials) const {
     const uint32_t site_count = lattice_.get_site_count();
     if (model_->hopping_bonds.empty() || !model_->has_constant_hopping) {
       field.throw_error("a Fermi sea requires a Hubbard model whose hopping has no parameters");
@@ -254,7 +254,7 @@ class StateReader {
     }
     for (uint32_t site = 0; has_potentials && site < site_count; ++site)
       hamiltonian[site][site] = model_->potentials[site];
-    return compute_fermi_sea_correlations(std::move(hamiltonian), field.get_integer<size_t>(0, site_count));
+    return compute_fermi_sea(std::move(hamiltonian), field.get_integer<size_t>(0, site_count));
   }
 
   StateRecipe read_gaussian_state(const JsonField& field, std::string_view kind) {
@@ -263,9 +263,12 @@ class StateReader {
     StateRecipe recipe{.correlations = ComplexMatrix(qubit_count_, std::vector<std::complex<double>>(qubit_count_))};
     for (const Spin spin : kSpins) {
       const JsonField member = field.get_member(get_spin_name(spin));
-      const ComplexMatrix block =
-          kind == "orbitals" ? read_orbitals(member, site_count) : read_fermi_sea(member, includes_potentials(field));
+      auto [block, open_shell] = kind == "orbitals" ? FermiSea{read_orbitals(member, site_count), std::nullopt}
+                                                    : read_fermi_sea(member, includes_potentials(field));
       const uint32_t offset = model_->get_qubit(0, spin);
+      // Earlier results have independent occupations of the degenerate orbitals.
+      if (open_shell && !options_.precedes_version_5())
+        recipe.open_shells.emplace_back(std::move(*open_shell)).first_mode = offset;
       for (uint32_t row = 0; row < site_count; ++row)
         std::ranges::copy(block[row], recipe.correlations[offset + row].begin() + offset);
     }

@@ -101,10 +101,10 @@ std::optional<ComplexMatrix> compute_slater_correlations(ComplexMatrix orbitals,
   return correlations;
 }
 
-ComplexMatrix compute_fermi_sea_correlations(ComplexMatrix hamiltonian, size_t particle_count) {
+FermiSea compute_fermi_sea(ComplexMatrix hamiltonian, size_t particle_count) {
   const size_t size = hamiltonian.size();
   ComplexMatrix correlations(size, Vector(size));
-  if (particle_count == 0) return correlations;
+  if (particle_count == 0) return {std::move(correlations), std::nullopt};
   // The Fermi energy is within the hopping's norm of this potential. Energies relative to it, in units of the hopping,
   // resolve the levels near it however large the other potentials are.
   std::vector<double> potentials(size);
@@ -133,7 +133,15 @@ ComplexMatrix compute_fermi_sea_correlations(ComplexMatrix hamiltonian, size_t p
     if (energies[index] > fermi_energy + tolerance) continue;
     add_occupied_orbital(orbitals[index], energies[index] < fermi_energy - tolerance ? 1 : filling, correlations);
   }
-  return correlations;
+  if (std::cmp_equal(end_count, particle_count)) return {std::move(correlations), std::nullopt};
+  OpenShell shell{.orbital_count = static_cast<size_t>(end_count - filled_count),
+                  .particle_count = particle_count - static_cast<size_t>(filled_count),
+                  .correlations = ComplexMatrix(size, Vector(size))};
+  for (size_t index = 0; index < size; ++index) {
+    if (energies[index] >= fermi_energy - tolerance && energies[index] <= fermi_energy + tolerance)
+      add_occupied_orbital(orbitals[index], 1, shell.correlations);
+  }
+  return {std::move(correlations), std::move(shell)};
 }
 
 }  // namespace paulimesh

@@ -12,8 +12,13 @@ namespace paulimesh {
 // need not be orthonormal. Returns nothing if they are linearly dependent.
 std::optional<ComplexMatrix> compute_slater_correlations(ComplexMatrix orbitals, size_t mode_count);
 
-// The same for the ground state of `particle_count` fermions under sum(hamiltonian[row][column] c+_row c_column).
-// A degenerate level that is partly filled has the same occupation in all its orbitals, as at temperatures near 0.
-ComplexMatrix compute_fermi_sea_correlations(ComplexMatrix hamiltonian, size_t particle_count);
+struct FermiSea {
+  ComplexMatrix correlations;
+  std::optional<OpenShell> open_shell;  // A degenerate level that is partly filled.
+};
+
+// Returns the equal mixture of the ground states of `particle_count` fermions under
+// sum(hamiltonian[row][column] c+_row c_column), which is the limit of temperature 0 at that number.
+FermiSea compute_fermi_sea(ComplexMatrix hamiltonian, size_t particle_count);
 
 }  // namespace paulimesh

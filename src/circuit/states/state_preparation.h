@@ -18,10 +18,19 @@ using BlochVector = std::array<double, 3>;
 // A square matrix, by rows.
 using ComplexMatrix = std::vector<std::vector<std::complex<double>>>;
 
-// A product state or a Gaussian state of fermions, followed by rotations.
+// Degenerate orbitals that hold a fixed number of fermions, in all ways with equal probability.
+struct OpenShell {
+  size_t orbital_count = 0;
+  size_t particle_count = 0;
+  ComplexMatrix correlations{};  // Of the filled shell, on the modes from `first_mode` on.
+  size_t first_mode = 0;
+};
+
+// A product state or a state of free fermions, followed by rotations.
 struct StateRecipe {
   std::vector<BlochVector> bloch_vectors{};  // One for each qubit, unless there are `correlations`.
   ComplexMatrix correlations{};              // <c+_row c_column>.
+  std::vector<OpenShell> open_shells{};      // `correlations` includes their mean. Without any, it is Gaussian.
   std::vector<Rotation> rotations{};         // In circuit order, without parameters.
 };
 

@@ -1,4 +1,4 @@
-# Bug 156: open
+# Bug 156: fixed
 """A `fermi_sea` with a degenerate Fermi level does not have the particle number that the job names.
 
 A ring of four sites has the levels -2, 0, 0 and 2. With two fermions, each degenerate level is occupied independently
