@@ -21,6 +21,8 @@ constexpr double kMaxUpdatePauseSeconds = 0.1;
 constexpr double kRetrySeconds = 0.1;
 constexpr double kArchiveIntervalSeconds = 1;
 constexpr std::chrono::seconds kCompactionInterval{60};
+// An etcd member that returns may vote since a snapshot has replaced its own writes. Its supervisor then restores them.
+constexpr std::chrono::seconds kReturnedMemberDelay{10};
 constexpr size_t kTaskThreadCount = 4;
 
 std::unique_ptr<TlsContext> make_tls_context(const TlsFiles& files) {
@@ -141,13 +143,16 @@ void Leader::run_maintenance_loop() {
   auto compaction_time = SharedState::Clock::now();
   std::string last_message;
   bool has_seen_all_members = false;
+  auto release_time = SharedState::Clock::now();
   while (shared_.sleep_for(kArchiveIntervalSeconds)) {
     try {
       if (SharedState::Clock::now() >= compaction_time) {
         compaction_time = SharedState::Clock::now() + kCompactionInterval;
         metadata_.compact_history();
       }
-      if (!has_seen_all_members && metadata_.check_all_members_voting()) {
+      if (!has_seen_all_members && !metadata_.check_all_members_voting()) {
+        release_time = SharedState::Clock::now() + kReturnedMemberDelay;
+      } else if (!has_seen_all_members && SharedState::Clock::now() >= release_time) {
         has_seen_all_members = true;
         release_retained_files(*shared_.lock_state());
       }

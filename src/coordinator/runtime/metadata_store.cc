@@ -244,7 +244,11 @@ void MetadataStore::scrub_records(const std::function<bool()>& is_cancelled) {
 }
 
 bool MetadataStore::check_all_members_voting() {
-  return etcd_.call_all_members("kv/range", {{"key", convert_to_base64(kTransactionKey)}}).size() == member_count_;
+  const std::vector<nlohmann::json> responses = etcd_.call_all_members("kv/txn", make_history_request());
+  // A member with another history answers too, if its log is longer than the others'.
+  return responses.size() == member_count_ && std::ranges::none_of(responses, [&](const nlohmann::json& response) {
+           return have_diverged(parse_history_response(response), parse_history_response(responses.front()));
+         });
 }
 
 void MetadataStore::compact_history() {
