@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include <algorithm>
+
 #include "engine/support/buffer.h"
 
 namespace paulimesh {
@@ -16,9 +18,11 @@ void reserve_result(Reservation& reservation, const Propagation& propagation) {
     reservation.set_bytes(kResultCopyCount * propagation.count_state_result_bytes());
   } catch (const LimitExceeded& error) {
     const Progress& progress = propagation.get_progress();
+    const uint64_t term_count = progress.stored_term_count;
     throw CapacityExceeded({CapacityKind::kMemory,
                             fmt::format("the result after layer {} is too long: {}", progress.layer, error.what()),
-                            progress.step_index, progress.layer, 0, progress.term_count, error.required, error.limit});
+                            progress.step_index, progress.layer, 0, term_count, term_count,
+                            std::max(term_count, propagation.get_peak_term_count())});
   }
 }
 

@@ -68,9 +68,7 @@ void LocalRunner::execute_run(size_t index, bool is_exclusive) {
     // As on a cluster, later runs of the same circuit are not tried.
     is_program_too_large_ = !has_other_later_program(job_, index);
     const CapacityError refusal{.kind = CapacityKind::kMemory,
-                                .message = fmt::format("the job cannot be compiled: {}", error.what()),
-                                .required_count = error.required,
-                                .capacity = error.limit};
+                                .message = fmt::format("the job cannot be compiled: {}", error.what())};
     return finish_run(index, RunOutcome{{}, {}, refusal});
   }
   const auto before_step = [&](const Progress& progress) { return record_progress(index, run, progress); };

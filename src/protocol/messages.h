@@ -66,9 +66,9 @@ struct AttemptPlan {
   std::optional<CheckpointSource> checkpoint;
   // The attempt's file names start with this, and also contain the epoch, the step and the rank.
   std::string file_prefix;
-  // After a refusal: advance to this step, set the result's operator_digest, save, and end in kStopped.
+  // Advance to this step, save, and end in kStopped. With `refusal`, also set the result's operator_digest.
   std::optional<uint64_t> stop_step_index;
-  std::optional<CapacityError> refusal;  // The reason for `stop_step_index`, for a new leader.
+  std::optional<CapacityError> refusal;  // Also for a new leader.
   uint32_t resize_count = 0;             // Of the attempt, up to this epoch.
   // Only in messages; see compact_plans.h.
   std::string packed_members;

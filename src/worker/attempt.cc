@@ -85,7 +85,7 @@ void Attempt::run_thread() {
     capacity_error = error.error;
   } catch (const HeapLimitExceeded& error) {
     job_bytes_ += error.heap_bytes;
-    capacity_error = make_memory_error(error);
+    capacity_error = make_memory_error(error.what());
     const uint64_t limit_bytes = context_.memory.get_limit_bytes();
     // Beside other attempts, a job that fits the worker is tried again with more memory.
     if (static_cast<double>(job_bytes_) >
@@ -97,9 +97,9 @@ void Attempt::run_thread() {
           job_bytes_, context_.settings.name, limit_bytes);
     }
   } catch (const LimitExceeded& error) {
-    capacity_error = make_memory_error(error);
+    capacity_error = make_memory_error(error.what());
   } catch (const std::bad_alloc&) {
-    capacity_error = make_memory_error({"the process has reached its memory limit", 0, 0});
+    capacity_error = make_memory_error("the process has reached its memory limit");
   } catch (const Interrupted& error) {
     const auto* peer_error = dynamic_cast<const PeerError*>(&error);
     if (peer_error != nullptr && !peer_error->is_closed) {
@@ -124,9 +124,10 @@ void Attempt::run_thread() {
   }
   memory_.release_reservation();
   if (phase == AttemptPhase::kInterrupted && memory_.is_stopped_for_overrun()) {
-    capacity_error =
-        make_memory_error({"it has exceeded its reservation, and another run needs the memory",
-                           memory_.get_budget().take_peak_required_bytes(), state_.get_order()->memory_bytes});
+    capacity_error = make_memory_error(
+        fmt::format("it has exceeded its reservation, and another run needs the memory: {} bytes are required and {} "
+                    "are reserved",
+                    memory_.get_budget().take_peak_required_bytes(), state_.get_order()->memory_bytes));
   }
   if (capacity_error) {
     phase = AttemptPhase::kCapacityExceeded;
@@ -187,27 +188,35 @@ AttemptPhase Attempt::run_propagation() {
                                 {"compile_seconds", compiled_seconds - start_seconds},
                                 {"join_seconds", ready_seconds - compiled_seconds}});
   }
+  const auto record_term_counts = [&] {
+    const std::vector<uint64_t>& counts = propagation.get_progress().worker_term_counts;
+    term_count_ = membership_.get_rank() < counts.size() ? counts[membership_.get_rank()] : 0;
+    peak_term_count_ = std::max(term_count_, propagation.get_peak_term_count());
+  };
   try {
     return StepLoop(context_, state_, membership_, *program, propagation, memory_, parsed->job.checkpoint).run_steps();
   } catch (const CapacityExceeded& error) {
+    record_term_counts();
     std::rethrow_if_nested(error);  // Tables that each member holds whole count as a part of the job.
+    throw;
+  } catch (const std::exception&) {
+    record_term_counts();
     throw;
   }
 }
 
-CapacityError Attempt::make_memory_error(const LimitExceeded& error) const {
+CapacityError Attempt::make_memory_error(std::string_view cause) const {
   const AttemptReport report = state_.get_report();
   const auto order = state_.get_order();
   const auto& checkpoint = order->plan.checkpoint;
   CapacityError details;
   details.kind = CapacityKind::kMemory;
-  details.message = fmt::format("worker {} cannot hold the run: {}", context_.settings.name, error.what());
+  details.message = fmt::format("worker {} cannot hold the run: {}", context_.settings.name, cause);
   details.step_index = std::max(report.step_index, checkpoint ? checkpoint->step_index : 0);
   details.layer = report.layer;
   details.partition = membership_.get_rank();
-  details.term_count = report.term_count;
-  details.required_count = error.required;
-  details.capacity = error.limit;
+  details.term_count = details.required_count = term_count_;
+  details.capacity = peak_term_count_;
   return details;
 }
 

@@ -26,7 +26,7 @@ class Attempt {
  private:
   void run_thread();
   AttemptPhase run_propagation();
-  [[nodiscard]] CapacityError make_memory_error(const LimitExceeded& error) const;
+  [[nodiscard]] CapacityError make_memory_error(std::string_view cause) const;
 
   WorkerContext& context_;
   JobCache& jobs_;
@@ -34,6 +34,9 @@ class Attempt {
   AttemptMemory memory_;
   Membership membership_;
   uint64_t job_bytes_ = 0;  // Of the parsed job and the program, as far as they exist.
+  // This member's terms before the step that failed, and the most that it has held.
+  uint64_t term_count_ = 0;
+  uint64_t peak_term_count_ = 0;
   std::atomic<bool> has_thread_ended_ = false;
   std::jthread thread_;
 };

@@ -56,9 +56,10 @@ AttemptPhase StepLoop::run_steps() {
   while (!final_phase) {
     state_.check_cancellation();
     if (membership_.get_plan().stop_step_index == propagation_.get_progress().step_index) {
-      const std::string digest = propagation_.compute_digest();
+      const bool is_refused = membership_.get_plan().refusal.has_value();
+      const std::string digest = is_refused ? propagation_.compute_digest() : "";
       save_final_operator();
-      publish_final_result(digest);
+      if (is_refused) publish_final_result(digest);
       final_phase = AttemptPhase::kStopped;
     } else if (propagation_.is_finished()) {
       if (keeps_operator_) save_final_operator();

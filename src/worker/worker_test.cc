@@ -55,6 +55,7 @@ void expect_reference_result(const AttemptReport& report) {
 CheckpointSource run_to_stop_step(TestCluster& cluster, const std::vector<size_t>& indices) {
   AttemptOrder order = cluster.make_order(indices);
   order.plan.stop_step_index = kStopStep;
+  order.plan.refusal.emplace().step_index = kStopStep;
   cluster.send_order(order);
   return cluster.collect_checkpoint(indices);
 }

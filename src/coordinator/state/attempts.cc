@@ -101,12 +101,16 @@ ActiveAttempt& start_attempt(ClusterState& state, ActiveJob& job, uint32_t run_i
   plan.run_index = run_index;
   plan.file_prefix = make_file_name(state, record.id, fmt::format("{:x}-", plan.attempt_id));
   plan.refusal = run.refusal;
-  if (run.refusal) plan.stop_step_index = run.refusal->step_index;
   const CheckpointRecord* checkpoint =
       run.fallbacks.ignores_checkpoint ? nullptr : find_latest_checkpoint(state, job, run_index);
   if (checkpoint != nullptr) {
     plan.checkpoint = locate_checkpoint(state, *checkpoint);
     order_by_held_files(placement, *plan.checkpoint);
+  }
+  if (run.refusal) {
+    plan.stop_step_index = run.refusal->step_index;
+  } else if (run.fallbacks.stop_step_index > (checkpoint != nullptr ? checkpoint->step_index : 0)) {
+    plan.stop_step_index = run.fallbacks.stop_step_index;
   }
   ActiveAttempt& attempt = state.attempts[plan.attempt_id];
   attempt.started_at = state.now;

@@ -16,7 +16,9 @@ namespace {
 constexpr double kMemoryGrowthFactor = 1.5;
 // A member's share may exceed its part of the members' memory by this factor in an attempt that decides a refusal.
 constexpr double kMaxShareExcess = 1.1;
-constexpr uint64_t kMinBytesPerTerm = 16;
+constexpr uint64_t kMinBytesPerTerm = 14;  // Of a streamed term with the shortest key.
+// Workers whose memory differs by less than this factor count as equal.
+constexpr double kMinMemoryRatio = 1.1;
 
 // Keeps the `count` largest values, and returns their sum.
 uint64_t sum_largest(std::vector<uint64_t>& values, size_t count) {
@@ -52,37 +54,114 @@ AttemptResources sum_resources(const ActiveAttempt& attempt) {
   return resources;
 }
 
-uint64_t get_largest_worker_bytes(const ClusterState& state, const JobRecord& record) {
-  int64_t byte_count = 0;
+JobCapacity sum_capacity(const ClusterState& state, const JobRecord& record, uint64_t table_bytes,
+                         std::optional<uint32_t> max_worker_count) {
+  const ActiveJob& job = state.active_jobs.at(record.id);
+  std::vector<uint64_t> usable_sizes;
+  std::vector<uint64_t> all_sizes;
   for (const auto& [name, worker] : state.workers) {
-    if (is_usable(state, worker) && can_run_job(worker, state.active_jobs.at(record.id)))
-      byte_count = std::max(byte_count, get_plannable_bytes(worker));
+    if (!counts_toward_capacity(worker, job) || get_plannable_bytes(worker) <= static_cast<int64_t>(table_bytes))
+      continue;
+    // A draining worker counts, since maintenance is no reason to refuse a job.
+    all_sizes.push_back(get_plannable_bytes(worker));
+    if (is_usable(state, worker) && can_run_job(worker, job)) usable_sizes.push_back(get_plannable_bytes(worker));
   }
-  return byte_count;
+  JobCapacity capacity;
+  capacity.memory_bytes = sum_largest(usable_sizes, max_worker_count.value_or(UINT32_MAX));
+  capacity.full_memory_bytes = sum_largest(all_sizes, max_worker_count.value_or(UINT32_MAX));
+  capacity.worker_count = usable_sizes.size();
+  return capacity;
 }
 
-// Prepares the next attempt of a run that has failed for memory with `fallbacks.error`. Returns false if no fallback is
-// left.
-bool start_fallback(const ClusterState& state, const JobRecord& record, ActiveRun& run, const ActiveAttempt& attempt) {
+// Returns JobCapacity::full_memory_bytes for a value of MemoryFallbacks::worker_count.
+uint64_t get_fallback_bytes(const ClusterState& state, const JobRecord& record, const ActiveRun& run,
+                            std::optional<uint32_t> worker_count) {
+  return sum_capacity(state, record, run.table_bytes, worker_count ? worker_count : record.settings.worker_count)
+      .full_memory_bytes;
+}
+
+// Returns the counts of the largest workers that have less memory than the run's present ones, and may hold its terms:
+// that of the workers that are larger than `failed_worker`, and 1.
+std::vector<uint32_t> list_smaller_worker_counts(const ClusterState& state, const JobRecord& record,
+                                                 const ActiveRun& run, const WorkerState& failed_worker) {
+  const auto larger_count = std::ranges::count_if(state.workers, [&](const auto& entry) {
+    return static_cast<double>(get_plannable_bytes(entry.second)) >
+           kMinMemoryRatio * static_cast<double>(get_plannable_bytes(failed_worker));
+  });
+  std::vector<uint32_t> counts = {static_cast<uint32_t>(larger_count), 1};
+  std::erase_if(counts, [&](uint32_t count) {
+    const uint64_t byte_count = get_fallback_bytes(state, record, run, count);
+    return byte_count == 0 || byte_count >= get_fallback_bytes(state, record, run, run.fallbacks.worker_count) ||
+           kPlannableFraction * static_cast<double>(kMinBytesPerTerm * run.progress.stored_term_count) >
+               static_cast<double>(byte_count);
+  });
+  return counts;
+}
+
+// Makes the next attempts reserve all memory of `worker_count` workers, or of all that the job may use.
+void set_fallback_workers(const ClusterState& state, const JobRecord& record, ActiveRun& run,
+                          std::optional<uint32_t> worker_count) {
+  run.fallbacks.worker_count = worker_count;
+  run.min_memory_bytes = get_fallback_bytes(state, record, run, worker_count);
+  run.insufficient_memory_bytes = 0;
+}
+
+// Prepares the next attempt of a run that has failed with `error` although it had all resources, and describes that
+// attempt. Returns nothing if no fallback is left.
+std::optional<std::string> start_fallback(const ClusterState& state, const JobRecord& record, ActiveRun& run,
+                                          const ActiveAttempt& attempt, const MemberState& member,
+                                          const CapacityError& error) {
   MemoryFallbacks& fallbacks = run.fallbacks;
-  const uint64_t step_index = fallbacks.error->step_index;
-  const uint64_t stored_count = run.progress.stored_term_count;
-  const bool may_fit_single_worker = attempt.members.size() > 1 && stored_count > 0 &&
-                                     kMinBytesPerTerm * stored_count <= get_largest_worker_bytes(state, record);
+  const uint64_t step_index = run.limiting_step_index = fallbacks.error->step_index;
   const CheckpointRecord* checkpoint =
       find_latest_checkpoint(state, state.active_jobs.at(record.id), attempt.plan->run_index);
+  const std::optional<CheckpointSource>& source = attempt.plan->checkpoint;
+  const auto get_history = [&](std::optional<uint32_t> worker_count) -> FallbackHistory& {
+    return fallbacks.histories[get_fallback_bytes(state, record, run, worker_count)];
+  };
+  set_fallback_workers(state, record, run, fallbacks.worker_count);
+  fallbacks.stop_step_index.reset();
+  fallbacks.ignores_checkpoint = false;
+
+  FallbackHistory& history = get_history(fallbacks.worker_count);
+  if (error.kind == CapacityKind::kMemory && error.step_index > history.restored_step_index) {
+    history.restored_step_index = error.step_index;
+    if ((!source || source->step_index < error.step_index) &&
+        (checkpoint == nullptr || checkpoint->step_index <= error.step_index)) {
+      fallbacks.stop_step_index = error.step_index;
+      return fmt::format("from a checkpoint of layer {}", error.layer);
+    }
+  }
+  history.failed_step_index = std::max(history.failed_step_index.value_or(0), step_index);
+
+  const std::vector<uint32_t> smaller_counts = list_smaller_worker_counts(state, record, run, *member.worker);
+  std::vector<std::optional<uint32_t>> counts(smaller_counts.begin(), smaller_counts.end());
+  counts.emplace_back();
+  for (const std::optional<uint32_t> count : counts) {
+    if (get_history(count).failed_step_index >= step_index) continue;
+    set_fallback_workers(state, record, run, count);
+    if (!count) return "on all workers";
+    return count == 1U ? "on one worker" : fmt::format("on the {} largest workers", *count);
+  }
+
+  set_fallback_workers(state, record, run, fallbacks.error_worker_count);
   // Either an earlier attempt has passed the step, or not even the saved operator could be restored.
   const bool may_fit_without_restore =
-      checkpoint != nullptr && attempt.plan->checkpoint &&
-      (run.max_step_index > step_index || std::ranges::none_of(attempt.members, [](auto& member) {
-         return member.report && member.report->step_count > 0;
-       }));
-  fallbacks.uses_single_worker = may_fit_single_worker && !std::exchange(fallbacks.has_tried_single_worker, true);
-  fallbacks.ignores_checkpoint = !fallbacks.uses_single_worker && may_fit_without_restore &&
-                                 !std::exchange(fallbacks.has_tried_recomputation, true);
-  run.min_memory_bytes = get_job_capacity(state, record, &run).full_memory_bytes;
-  run.limiting_step_index = step_index;
-  return fallbacks.uses_single_worker || fallbacks.ignores_checkpoint;
+      checkpoint != nullptr && source && (run.max_step_index > step_index || fallbacks.is_restore_error);
+  fallbacks.ignores_checkpoint = may_fit_without_restore && !std::exchange(fallbacks.has_tried_recomputation, true);
+  return fallbacks.ignores_checkpoint ? std::optional("from layer 0") : std::nullopt;
+}
+
+// The counts of a step are preferred to those of a restore.
+void keep_furthest_error(MemoryFallbacks& fallbacks, const ActiveAttempt& attempt, const CapacityError& error) {
+  const bool is_restore_error = has_failed_in_restore(attempt);
+  if (fallbacks.error && std::pair(error.step_index, !is_restore_error) <=
+                             std::pair(fallbacks.error->step_index, !fallbacks.is_restore_error)) {
+    return;
+  }
+  fallbacks.error = error;
+  fallbacks.error_worker_count = fallbacks.worker_count;
+  fallbacks.is_restore_error = is_restore_error;
 }
 
 }  // namespace
@@ -92,41 +171,43 @@ int64_t get_plannable_bytes(const WorkerState& worker) {
 }
 
 std::optional<uint32_t> get_fixed_worker_count(const JobRecord& record, const ActiveRun* run) {
-  return run != nullptr && run->fallbacks.uses_single_worker ? 1 : record.settings.worker_count;
+  return run != nullptr && run->fallbacks.worker_count ? run->fallbacks.worker_count : record.settings.worker_count;
 }
 
 JobCapacity get_job_capacity(const ClusterState& state, const JobRecord& record, const ActiveRun* run,
                              std::optional<uint64_t> table_bytes) {
-  const auto min_bytes = static_cast<int64_t>(table_bytes.value_or(run != nullptr ? run->table_bytes : 0));
-  const ActiveJob& job = state.active_jobs.at(record.id);
-  std::vector<uint64_t> usable_sizes;
-  std::vector<uint64_t> all_sizes;
-  for (const auto& [name, worker] : state.workers) {
-    if (!counts_toward_capacity(worker, job) || get_plannable_bytes(worker) <= min_bytes) continue;
-    // A draining worker counts, since maintenance is no reason to refuse a job.
-    all_sizes.push_back(get_plannable_bytes(worker));
-    if (is_usable(state, worker) && can_run_job(worker, job)) usable_sizes.push_back(get_plannable_bytes(worker));
-  }
-  const uint32_t max_worker_count = get_fixed_worker_count(record, run).value_or(UINT32_MAX);
-  JobCapacity capacity;
-  capacity.memory_bytes = sum_largest(usable_sizes, max_worker_count);
-  capacity.full_memory_bytes = sum_largest(all_sizes, max_worker_count);
-  capacity.worker_count = usable_sizes.size();
-  return capacity;
+  return sum_capacity(state, record, table_bytes.value_or(run != nullptr ? run->table_bytes : 0),
+                      get_fixed_worker_count(record, run));
+}
+
+bool has_failed_in_restore(const ActiveAttempt& attempt) {
+  return attempt.plan->checkpoint && std::ranges::none_of(attempt.members, [](const MemberState& member) {
+           return member.report && member.report->step_count > 0;
+         });
+}
+
+bool prepare_next_replay(const ClusterState& state, const JobRecord& record, ActiveRun& run,
+                         const MemberState& member) {
+  if (run.fallbacks.ignores_checkpoint) return false;
+  const std::vector<uint32_t> counts = list_smaller_worker_counts(state, record, run, *member.worker);
+  run.fallbacks.ignores_checkpoint = counts.empty();
+  set_fallback_workers(state, record, run, counts.empty() ? run.fallbacks.error_worker_count : counts.front());
+  return true;
 }
 
 void handle_capacity_error(ClusterState& state, const JobRecord& record, ActiveRun& run, const ActiveAttempt& attempt,
-                           const CapacityError& error) {
+                           const MemberState& member, const CapacityError& error) {
   MemoryFallbacks& fallbacks = run.fallbacks;
-  const AttemptResources resources = sum_resources(attempt);
-  const bool had_best_placement =
-      !resources.is_limited || run.min_memory_bytes >= get_job_capacity(state, record, &run).memory_bytes;
-  const bool has_fallback_failed = fallbacks.error && error.kind != CapacityKind::kPartitionCapacity &&
-                                   error.step_index <= fallbacks.error->step_index;
-  if (!has_fallback_failed) fallbacks.error.reset();
-  fallbacks.uses_single_worker = fallbacks.ignores_checkpoint = false;
+  if (error.kind == CapacityKind::kPartitionCapacity ||
+      (fallbacks.error && error.step_index > fallbacks.error->step_index)) {
+    fallbacks.error.reset();
+  }
+  if (!fallbacks.error) fallbacks.ignores_checkpoint = false;
+  if (!fallbacks.error && error.kind == CapacityKind::kIndexCeiling) fallbacks.worker_count.reset();
 
+  const AttemptResources resources = sum_resources(attempt);
   const JobCapacity capacity = get_job_capacity(state, record, &run);
+  const bool had_best_placement = !resources.is_limited || run.min_memory_bytes >= capacity.memory_bytes;
   const bool had_all_resources = error.kind == CapacityKind::kIndexCeiling
                                      ? resources.worker_count >= capacity.worker_count
                                      : had_best_placement && resources.worker_bytes >= capacity.memory_bytes;
@@ -135,14 +216,16 @@ void handle_capacity_error(ClusterState& state, const JobRecord& record, ActiveR
     const uint64_t failed_bytes =
         std::max(run.min_memory_bytes, had_best_placement ? resources.worker_bytes : resources.granted_bytes);
     run.min_memory_bytes = std::min<uint64_t>(kMemoryGrowthFactor * failed_bytes, capacity.full_memory_bytes);
-    run.limiting_step_index = error.step_index;
+    run.limiting_step_index = fallbacks.error.value_or(error).step_index;
   }
   const bool is_at_limit = had_all_resources && capacity.memory_bytes >= capacity.full_memory_bytes;
-  if (is_at_limit && error.kind == CapacityKind::kMemory && !fallbacks.error) fallbacks.error = error;
-  if (fallbacks.error && start_fallback(state, record, run, attempt)) {
-    run.message = fmt::format("restarting {}: {}", fallbacks.uses_single_worker ? "on one worker" : "from layer 0",
-                              fallbacks.error->message);
-  } else if (fallbacks.error || is_at_limit || error.kind == CapacityKind::kPartitionCapacity) {
+  if (is_at_limit && error.kind == CapacityKind::kMemory) keep_furthest_error(fallbacks, attempt, error);
+  const std::optional<std::string> fallback =
+      is_at_limit && fallbacks.error ? start_fallback(state, record, run, attempt, member, error) : std::nullopt;
+  if (fallback) {
+    run.message = fmt::format("restarting {}: {}", *fallback, fallbacks.error->message);
+  } else if (is_at_limit || error.kind == CapacityKind::kPartitionCapacity) {
+    fallbacks.error_worker_count = fallbacks.worker_count;
     run.refusal = std::exchange(fallbacks.error, std::nullopt).value_or(error);
     run.message = fmt::format("restoring the operator at layer {}, after which a step was refused", run.refusal->layer);
   } else {

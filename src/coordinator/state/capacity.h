@@ -22,11 +22,18 @@ struct JobCapacity {
 // are those with which the run last started.
 JobCapacity get_job_capacity(const ClusterState& state, const JobRecord& record, const ActiveRun* run = nullptr,
                              std::optional<uint64_t> table_bytes = std::nullopt);
-// Returns the job's `resources.workers`, unless the run has to try a single worker.
+// Returns the job's `resources.workers`, unless the run has to try fewer workers.
 std::optional<uint32_t> get_fixed_worker_count(const JobRecord& record, const ActiveRun* run);
 
 // Decides between more resources for the next attempt, a pause until workers return, and a refusal (`run.refusal`).
+// `member` has reported `error`.
 void handle_capacity_error(ClusterState& state, const JobRecord& record, ActiveRun& run, const ActiveAttempt& attempt,
-                           const CapacityError& error);
+                           const MemberState& member, const CapacityError& error);
+
+// Whether the attempt has ended before any member had its part of the checkpoint.
+bool has_failed_in_restore(const ActiveAttempt& attempt);
+// Prepares another replay of a refused run, after `member` has lacked the memory for one. Returns false if none is
+// left.
+bool prepare_next_replay(const ClusterState& state, const JobRecord& record, ActiveRun& run, const MemberState& member);
 
 }  // namespace paulimesh

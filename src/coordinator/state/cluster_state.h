@@ -93,13 +93,28 @@ struct ActiveAttempt {
   std::set<std::string> reported_files;  // Other files with the attempt's prefix may belong to a save in progress.
 };
 
-// The ways in which a run may still fit after it has failed with all the memory that its job can have. Each is tried
-// once.
+// The latest steps for which a run has used up the fallbacks of one set of workers.
+struct FallbackHistory {
+  uint64_t restored_step_index = 0;  // Step 0 has nothing to restore.
+  std::optional<uint64_t> failed_step_index;
+};
+
+// The ways in which a run may still fit after it has failed with all the memory that its job can have. Only a failure
+// with all the memory that a fallback can have uses it up.
 struct MemoryFallbacks {
-  std::optional<CapacityError> error;  // The refusal, unless a fallback passes its step.
-  bool uses_single_worker = false;     // A spread run also needs memory for messages and plans.
-  bool ignores_checkpoint = false;     // A restore can need more memory than the run did.
-  bool has_tried_single_worker = false;
+  // The furthest failure, which is the refusal unless a fallback passes its step, and the `worker_count` of its
+  // attempt.
+  std::optional<CapacityError> error;
+  std::optional<uint32_t> error_worker_count;
+  bool is_restore_error = false;
+
+  // The run saves this step and restarts from it, which frees the memory that earlier steps have left allocated.
+  std::optional<uint64_t> stop_step_index;
+  // The run takes only this many of the largest workers, since each member also needs memory for messages and plans.
+  std::optional<uint32_t> worker_count;
+  bool ignores_checkpoint = false;  // A restore can need more memory than the run did.
+
+  std::map<uint64_t, FallbackHistory> histories;  // By JobCapacity::full_memory_bytes.
   bool has_tried_recomputation = false;
 };
 
@@ -131,7 +146,6 @@ struct ActiveRun {
   uint32_t interruption_count = 0;  // Since the run last advanced.
   uint64_t max_step_index = 0;
   uint32_t failure_count = 0;
-  uint32_t failed_replay_count = 0;
   uint32_t unsaved_refusal_count = 0;   // The replays that ended without a saved operator.
   bool has_abandoned_operator = false;  // It was recomputed since it could not be copied; that happens once.
   RunRecovery recovery;

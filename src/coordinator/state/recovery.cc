@@ -66,6 +66,7 @@ void update_progress(const ClusterState& state, JobRecord& record, ActiveRun& ru
   if (latest->step_index <= run.limiting_step_index) return;
   run.min_memory_bytes = run.insufficient_memory_bytes = 0;
   run.fallbacks.error.reset();
+  run.fallbacks.stop_step_index.reset();
   run.fallbacks.ignores_checkpoint = false;
 }
 
@@ -200,11 +201,12 @@ void handle_capacity_report(ClusterState& state, ActiveJob& job, uint32_t run_in
   // A replay on a part of the workers waits for the others, as any run does.
   const JobCapacity capacity = get_job_capacity(state, *job.record, &run);
   const bool is_replay_at_limit =
-      run.refusal && (error.step_index >= run.refusal->step_index || run.fallbacks.ignores_checkpoint) &&
+      run.refusal &&
+      (error.step_index >= run.refusal->step_index || run.fallbacks.ignores_checkpoint ||
+       (run.refusal->kind == CapacityKind::kMemory && has_failed_in_restore(attempt))) &&
       (error.kind == CapacityKind::kPartitionCapacity || capacity.memory_bytes >= capacity.full_memory_bytes);
-  // The second replay recomputes the operator, since a restore can need more memory than the run did.
-  if (is_replay_at_limit) run.fallbacks.ignores_checkpoint = true;
-  if (is_replay_at_limit && (error.kind == CapacityKind::kPartitionCapacity || ++run.failed_replay_count > 1)) {
+  if (is_replay_at_limit &&
+      (error.kind == CapacityKind::kPartitionCapacity || !prepare_next_replay(state, *job.record, run, member))) {
     // Not even the operator before the step can be held.
     RunOutcome outcome{run.result ? *run.result : RunResult(), report.statistics, run.refusal};
     job.results.final_files.erase(run_index);
@@ -212,7 +214,7 @@ void handle_capacity_report(ClusterState& state, ActiveJob& job, uint32_t run_in
   }
   if (!is_replay_at_limit) {
     run.refusal.reset();
-    handle_capacity_error(state, *job.record, run, attempt, error);
+    handle_capacity_error(state, *job.record, run, attempt, member, error);
   }
   run.is_recovering = true;
   end_attempt(state, run);
@@ -239,6 +241,8 @@ nlohmann::json update_attempt(ClusterState& state, ActiveJob& job, uint32_t run_
   } else if (has_ended_in(attempt, AttemptPhase::kFinished)) {
     complete_run(state, job, run_index, *find_phase(attempt, AttemptPhase::kFinished));
   } else if (has_ended_in(attempt, AttemptPhase::kStopped)) {
+    const bool is_suspended = attempt.directive == Directive::kSuspend || !attempt.plan->stop_step_index;
+    if (attempt.plan->stop_step_index == run.progress.step_index) run.fallbacks.stop_step_index.reset();
     if (run.refusal && run.progress.step_index == run.refusal->step_index) {
       complete_run(state, job, run_index, *find_phase(attempt, AttemptPhase::kStopped));
     } else if (const CheckpointRecord* checkpoint = find_latest_checkpoint(state, job, run_index);
@@ -247,6 +251,7 @@ nlohmann::json update_attempt(ClusterState& state, ActiveJob& job, uint32_t run_
       recover_run(state, job, run_index, "the suspended run's layer was not saved");
     } else {
       end_attempt(state, run);
+      if (!is_suspended) return nullptr;
       run.retry_at = state.now + kMinSuspensionSeconds;
       job.record->is_computing = has_attempt(job);
       store_job(state, *job.record);

@@ -304,38 +304,17 @@ TEST(CapacityTest, RefusesOnlyIfEveryMemberReportsAnExclusiveWorker) {
 }
 
 // Makes all members of the cluster's only attempt fail for memory before step `step_index`.
-void fail_for_memory(SimulatedCluster& cluster, uint64_t step_index, uint64_t stored_term_count = 0) {
+void fail_for_memory(SimulatedCluster& cluster, uint64_t step_index) {
   for (MemberState& member : cluster.state.attempts.begin()->second.members) {
     AttemptReport& report = member.report ? *member.report : member.report.emplace();
     report.phase = AttemptPhase::kCapacityExceeded;
     report.has_exclusive_worker = true;
-    report.stored_term_count = stored_term_count;
     report.capacity_error = {.kind = CapacityKind::kMemory, .message = "", .step_index = step_index};
   }
   update_runs(cluster.state);
 }
 
 ActiveRun& get_only_run(SimulatedCluster& cluster) { return cluster.state.active_jobs.begin()->second.runs.at(0); }
-
-TEST(CapacityTest, ASpreadRunThatMayFitOneWorkerIsTriedThereBeforeARefusal) {
-  for (const bool fits_single_worker : {false, true}) {
-    SimulatedCluster cluster(2, 1, kMemoryBytes);
-    SimulatedJob job{.thread_seconds = 100};
-    job.settings.worker_count = 2;
-    const std::string job_id = cluster.submit_job(job);
-    cluster.advance_time(10);
-    const uint64_t step_index = get_only_run(cluster).progress.step_index + 1;
-    fail_for_memory(cluster, step_index, 1000);
-    EXPECT_FALSE(get_only_run(cluster).refusal);
-    ASSERT_TRUE(cluster.run_until([&] { return !cluster.state.attempts.empty(); }));
-    EXPECT_EQ(cluster.state.attempts.begin()->second.members.size(), 1);
-    if (!fits_single_worker) {
-      cluster.advance_time(1);
-      fail_for_memory(cluster, step_index, 1000);
-    }
-    EXPECT_TRUE(cluster.run_until_state(job_id, fits_single_worker ? JobState::kSucceeded : JobState::kRefused));
-  }
-}
 
 TEST(CapacityTest, ARestoreThatFailsAtAPassedStepIsRecomputed) {
   SimulatedCluster cluster(2, 1, kMemoryBytes);

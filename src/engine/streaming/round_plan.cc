@@ -51,7 +51,8 @@ bool has_oversized_bucket(const WorkerOperator& state, const BucketedTerms& term
 
 }  // namespace
 
-uint64_t choose_bucket_count(const WorkerOperator& state, uint64_t term_count, double growth) {
+uint64_t choose_bucket_count(const WorkerOperator& state, const BucketedTerms& terms, uint64_t term_count,
+                             double growth) {
   const uint64_t thread_count = state.pool.get_thread_count();
   const bool is_distributed = state.workers.get_size() > 1;
   const uint64_t cached_count = term_count / std::max(kPreferredBucketSize, kMinBucketSizePerThread * thread_count);
@@ -62,8 +63,11 @@ uint64_t choose_bucket_count(const WorkerOperator& state, uint64_t term_count, d
       std::min(static_cast<double>(term_count) * std::pow(std::clamp(growth, 1.0, kMaxGrowth), 2.5), count_limit);
   const uint64_t parallel_count =
       std::min(static_cast<uint64_t>(grown_count) / kMinBucketSize, kMinBucketsPerThread * thread_count);
-  const uint64_t affordable_count = state.budget.get_free_bytes() / (kMinFreeBytesPerOpenChunk * thread_count);
-  const uint64_t count = std::min({std::max(cached_count, parallel_count), affordable_count, kCachedBucketCount});
+  uint64_t count = std::min(std::max(cached_count, parallel_count), kCachedBucketCount);
+  // Open chunks can also be those that an earlier peak has left. Fewer buckets would need larger buffers, which cannot.
+  const uint64_t bucket_bytes = kMinFreeBytesPerOpenChunk * thread_count;
+  if (const uint64_t free_bytes = state.budget.get_free_bytes(); free_bytes < count * bucket_bytes)
+    count = std::min(count, (free_bytes + terms.count_free_chunk_bytes()) / bucket_bytes);
   return std::clamp<uint64_t>(
       std::max(count, term_count / (is_distributed ? kLargeCrossingBucketSize : kLargeBucketSize)), 1, kMaxBucketCount);
 }
@@ -79,7 +83,8 @@ RoundPlan plan_round(WorkerOperator& state, BucketedTerms& terms, const RoundHis
   words[kIsOversized] = !state.orbits && has_oversized_bucket(state, terms) ? 1 : 0;
   const auto expected_count = static_cast<uint64_t>(static_cast<double>(terms.get_term_count()) *
                                                     std::min(expected_growth, kMaxExpectedGrowth));
-  words[kBucketCount] = choose_bucket_count(state, expected_count, std::max(expected_growth, history.latest_growth));
+  words[kBucketCount] =
+      choose_bucket_count(state, terms, expected_count, std::max(expected_growth, history.latest_growth));
   // A worker also holds the requests of its neighbors' windows, so the least free memory limits all windows.
   const auto growth = static_cast<uint64_t>(std::lround(std::clamp(expected_growth, 1.0, kMaxGrowth)));
   words[kPreferredWindow] = std::clamp(std::max(history.peak_term_count, expected_count) / kWindowDivisor / growth,

@@ -33,7 +33,8 @@ struct RoundHistory {
 };
 
 // Returns the number of buckets for `term_count` terms on this worker, which recent rounds have multiplied by `growth`.
-uint64_t choose_bucket_count(const WorkerOperator& state, uint64_t term_count, double growth);
+uint64_t choose_bucket_count(const WorkerOperator& state, const BucketedTerms& terms, uint64_t term_count,
+                             double growth);
 
 // Collective.
 RoundPlan plan_round(WorkerOperator& state, BucketedTerms& terms, const RoundHistory& history);

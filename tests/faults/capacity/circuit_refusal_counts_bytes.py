@@ -1,4 +1,4 @@
-# Bug 131: open
+# Bug 131: fixed
 """If a compiled circuit exceeds `--memory`, the refusal's `required_count` is in bytes instead of terms.
 
 `required_count` must be a lower bound on the terms that the job needs, so it cannot exceed 4**QUBIT_COUNT. The error

@@ -1,4 +1,4 @@
-# Bug 222: open
+# Bug 222: fixed
 """`drain` and `undrain` of the largest worker refuse a job that succeeds without them.
 
 The job does not fit when spread over a large and a small worker, so the leader tries it on the large one, where it

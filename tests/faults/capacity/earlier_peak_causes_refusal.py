@@ -1,4 +1,4 @@
-# Bug 223: open
+# Bug 223: fixed
 """An undisturbed job is refused for memory at a step that fits the same worker.
 
 The streamed operator peaks at 2.9e6 stored terms, and is truncated to 4e5. The next step is refused at 1.6e6 terms. A

@@ -1,4 +1,4 @@
-# Bug 224: open
+# Bug 224: fixed
 """One job on an idle cluster of a large and a small worker succeeds, or is refused for memory at varying layers.
 
 The job can fit these workers, so it must not be refused at one submission and pass that layer at another. Some refusals

@@ -1,0 +1,142 @@
+// The fallbacks that precede a refusal for memory.
+#include <algorithm>
+#include <functional>
+#include <set>
+
+#include <gtest/gtest.h>
+
+#include "coordinator/state/membership.h"
+#include "coordinator/state/recovery.h"
+#include "coordinator/state/simulated_cluster.h"
+
+namespace paulimesh {
+namespace {
+
+class MemoryFallbackTest : public ::testing::Test {
+ protected:
+  using AttemptPredicate = std::function<bool(const ActiveAttempt&)>;
+
+  static constexpr uint64_t kWorkerBytes = 1'000'000'000;
+  static constexpr uint64_t kLimitingStep = 5;
+  static constexpr uint64_t kStepTermCount = 777;
+
+  // Spreads a job over `large_count` equal workers and the worker "small".
+  void submit_job(uint32_t large_count) {
+    cluster_.emplace(large_count, 1, kWorkerBytes);
+    cluster_->add_worker("small", 1, kWorkerBytes / 4);
+    SimulatedJob job{.term_count = 1000, .thread_seconds = 400, .save_interval_seconds = 1000};
+    job.settings.worker_count = large_count + 1;
+    cluster_->advance_time(10);
+    job_id_ = cluster_->submit_job(job);
+  }
+
+  ActiveAttempt* find_attempt() {
+    return cluster_->state.attempts.empty() ? nullptr : &cluster_->state.attempts.begin()->second;
+  }
+
+  static bool has_small_member(const ActiveAttempt& attempt) {
+    return std::ranges::any_of(attempt.members, [](auto& member) { return member.worker->get_name() == "small"; });
+  }
+
+  // The small worker is the one that fails, if it is a member.
+  void fail_attempt(ActiveAttempt& attempt, uint64_t step_index, uint64_t term_count) {
+    for (MemberState& member : attempt.members) {
+      AttemptReport& report = member.report ? *member.report : member.report.emplace();
+      const bool has_failed = member.worker->get_name() == "small" || !has_small_member(attempt);
+      report.phase = has_failed ? AttemptPhase::kCapacityExceeded : AttemptPhase::kInterrupted;
+      report.has_exclusive_worker = true;
+      report.capacity_error = {
+          .kind = CapacityKind::kMemory, .message = "", .step_index = step_index, .term_count = term_count};
+    }
+    update_runs(cluster_->state);
+  }
+
+  // Runs until `is_done`, while the attempts that match `fails_step` cannot pass kLimitingStep, and those that match
+  // `fails_restore` cannot restore their checkpoint.
+  bool run_with_failures(const std::function<bool()>& is_done, const AttemptPredicate& fails_step,
+                         const AttemptPredicate& fails_restore = {}) {
+    return cluster_->run_until([&] {
+      ActiveAttempt* attempt = find_attempt();
+      if (is_done() || attempt == nullptr) return is_done();
+      const std::optional<AttemptReport>& report = attempt->members.front().report;
+      if (attempt->plan->checkpoint && fails_restore && fails_restore(*attempt)) {
+        fail_attempt(*attempt, attempt->plan->checkpoint->step_index, 0);
+      } else if (report && report->step_index == kLimitingStep && !attempt->plan->stop_step_index &&
+                 fails_step(*attempt)) {
+        fail_attempt(*attempt, kLimitingStep, kStepTermCount);
+      }
+      return false;
+    });
+  }
+
+  JobState finish_job(const AttemptPredicate& fails_step, const AttemptPredicate& fails_restore = {}) {
+    EXPECT_TRUE(run_with_failures([&] { return cluster_->state.active_jobs.empty(); }, fails_step, fails_restore));
+    return cluster_->get_status(job_id_).state;
+  }
+
+  void expect_refusal_with_operator() {
+    const RunOutcome& outcome = *cluster_->outcomes.at(job_id_).at(0);
+    EXPECT_EQ(outcome.error.value().step_index, kLimitingStep);
+    EXPECT_EQ(outcome.error.value().term_count, kStepTermCount);
+    EXPECT_EQ(outcome.result.operator_digest, format_simulated_digest(job_id_, 0, kLimitingStep));
+  }
+
+  std::optional<SimulatedCluster> cluster_;
+  std::string job_id_;
+};
+
+TEST_F(MemoryFallbackTest, AStepIsTriedFromItsOwnCheckpoint) {
+  submit_job(1);
+  const auto fails_step = [](const ActiveAttempt& attempt) {
+    return !attempt.plan->checkpoint || attempt.plan->checkpoint->step_index != kLimitingStep ||
+           attempt.members.size() == 1;
+  };
+  EXPECT_EQ(finish_job(fails_step), JobState::kSucceeded);
+}
+
+TEST_F(MemoryFallbackTest, ASpreadRunIsTriedOnOneWorker) {
+  submit_job(3);
+  EXPECT_EQ(finish_job([](const ActiveAttempt& attempt) { return attempt.members.size() > 1; }), JobState::kSucceeded);
+}
+
+TEST_F(MemoryFallbackTest, ASpreadRunIsTriedWithoutTheSmallWorker) {
+  submit_job(3);
+  EXPECT_EQ(
+      finish_job([](const ActiveAttempt& attempt) { return attempt.members.size() < 3 || has_small_member(attempt); }),
+      JobState::kSucceeded);
+}
+
+TEST_F(MemoryFallbackTest, AStepThatFitsNowhereIsRefused) {
+  submit_job(3);
+  std::set<size_t> member_counts;
+  const auto fails_step = [&](const ActiveAttempt& attempt) {
+    member_counts.insert(attempt.members.size());
+    return true;
+  };
+  ASSERT_EQ(finish_job(fails_step), JobState::kRefused);
+  expect_refusal_with_operator();
+  EXPECT_EQ(member_counts, std::set<size_t>({1, 3, 4}));
+}
+
+TEST_F(MemoryFallbackTest, AFailedRestoreTakesNeitherTheCountsNorTheDigestOfARefusal) {
+  submit_job(1);
+  ASSERT_EQ(finish_job([](const ActiveAttempt&) { return true; }, has_small_member), JobState::kRefused);
+  expect_refusal_with_operator();
+}
+
+TEST_F(MemoryFallbackTest, AFallbackWaitsForItsWorker) {
+  for (const bool is_killed : {false, true}) {
+    SCOPED_TRACE(::testing::Message() << "is_killed " << is_killed);
+    submit_job(1);
+    const auto has_single_member = [&] { return find_attempt() != nullptr && find_attempt()->members.size() == 1; };
+    ASSERT_TRUE(run_with_failures(has_single_member, has_small_member));
+    is_killed ? cluster_->kill_worker("w0") : set_worker_draining(cluster_->state, "w0", true);
+    const auto is_paused = [&] { return cluster_->get_status(job_id_).state == JobState::kPaused; };
+    ASSERT_TRUE(run_with_failures(is_paused, has_small_member));
+    is_killed ? cluster_->restart_worker("w0") : set_worker_draining(cluster_->state, "w0", false);
+    EXPECT_EQ(finish_job(has_small_member), JobState::kSucceeded);
+  }
+}
+
+}  // namespace
+}  // namespace paulimesh
