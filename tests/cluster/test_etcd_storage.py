@@ -53,7 +53,8 @@ def assert_members_agree(cluster):
 def commit_databases(cluster):
     for index in range(3):  # The read waits until the member is current, and hashing commits its database.
         cluster.call_etcd("kv/range", {"key": encode_base64(b"absent")}, index)
-        cluster.call_etcd("maintenance/hash", {}, index)
+        for _ in range(2):  # etcd 3.4 serves the first record of a commit from its read buffer until the next commit.
+            cluster.call_etcd("maintenance/hash", {}, index)
 
 
 def store_result(cluster):
