@@ -192,7 +192,8 @@ struct FileState {
   std::set<WorkerState*> failed_targets;
   std::map<std::string, std::string> copy_failures;  // By target: the cause, until any target receives bytes.
   bool was_referenced = false;                       // In this term.
-  bool is_retained = false;  // It is unreferenced, but a record on an absent etcd member may name it.
+  bool is_inherited = false;  // Its first holder had it when it registered, so it may be of an earlier term.
+  bool is_retained = false;   // It is unreferenced, but a record on an absent etcd member may name it.
 };
 
 // A put, or without a value a deletion. Writes are applied in order.

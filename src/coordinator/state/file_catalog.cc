@@ -59,6 +59,14 @@ void add_holder(ClusterState& state, WorkerState& worker, const std::string& fil
   if (worker.files_to_copy.erase(file_name) > 0) mark_worker_changed(state, worker);
 }
 
+void add_inventory(ClusterState& state, WorkerState& worker, const std::vector<std::string>& file_names) {
+  for (const std::string& name : file_names) {
+    const bool had_holder = !list_holders(state, name).empty();
+    add_holder(state, worker, name);
+    if (!had_holder && worker.file_names.contains(name)) edit_file(state, name).is_inherited = true;
+  }
+}
+
 void remove_holder(ClusterState& state, WorkerState& worker, const std::string& file_name) {
   // The desired state lists a limited number of deletions, so the next ones have to be sent.
   const bool was_ordered = worker.files_to_delete.erase(file_name) > 0;

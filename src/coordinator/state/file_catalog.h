@@ -19,6 +19,8 @@ std::string make_file_name(const ClusterState& state, const std::string& job_id,
 std::string get_file_job_id(const ClusterState& state, const std::string& file_name);
 
 void add_holder(ClusterState& state, WorkerState& worker, const std::string& file_name);
+// Adds the files of a worker's registration, and marks those that had no holder as inherited.
+void add_inventory(ClusterState& state, WorkerState& worker, const std::vector<std::string>& file_names);
 void remove_holder(ClusterState& state, WorkerState& worker, const std::string& file_name);
 // Forgets the worker's files and the orders to copy and delete files.
 void clear_inventory(ClusterState& state, WorkerState& worker);

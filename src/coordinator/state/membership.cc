@@ -98,7 +98,7 @@ WorkerState& register_worker(ClusterState& state, const Heartbeat& heartbeat) {
     if (has_changed) store_worker(state, worker);
     add_event(state, "worker_registered", {{"worker", key.name}, {"file_count", registration.file_names.size()}});
   }
-  for (const std::string& name : registration.file_names) add_holder(state, worker, name);
+  add_inventory(state, worker, registration.file_names);
   mark_worker_changed(state, worker);
   return worker;
 }

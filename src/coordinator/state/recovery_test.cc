@@ -261,6 +261,20 @@ TEST_F(RecoveryTest, RetainsUnknownFilesUntilAllEtcdMembersHaveVoted) {
   EXPECT_TRUE(cluster.workers.at("w0").files.empty());
 }
 
+TEST_F(RecoveryTest, RetainsOnlyTheInheritedSavedLayerUntilAllEtcdMembersHaveVoted) {
+  start_job(4);
+  const std::vector<FileReference> inherited_files = find_checkpoint(cluster.state, job_id, 0)->files;
+  cluster.replace_leader();
+  cluster.state.has_seen_all_etcd_members = false;
+  ASSERT_TRUE(cluster.run_until_state(job_id, JobState::kSucceeded));
+  cluster.advance_time(1);
+  for (const FileReference& file : inherited_files) EXPECT_EQ(count_live_copies(file.name), 2) << file.name;
+  EXPECT_EQ(cluster.count_files(), 2 * inherited_files.size());
+  release_retained_files(cluster.state);
+  cluster.advance_time(1);
+  EXPECT_EQ(cluster.count_files(), 0);
+}
+
 TEST_F(RecoveryTest, IgnoresHeartbeatsOfAnotherTerm) {
   Heartbeat heartbeat;
   heartbeat.key = {"w9", "1", cluster.state.cluster.leader_term + 1};

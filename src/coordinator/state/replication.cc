@@ -75,11 +75,12 @@ bool is_garbage(const ClusterState& state, const JobFiles& files, const std::str
          });
 }
 
-// Returns whether the file may belong to a write that only an absent etcd member has. It does not if this leader has
-// dropped its reference or its job, or has started the attempt that wrote it.
+// Returns whether the records of an absent etcd member may refer to the file. They do not if it was written in this
+// term, and they do not matter if a user has deleted its job.
 bool may_have_unknown_reference(const ClusterState& state, const std::string& job_id, const std::string& name,
                                 const FileState& file) {
-  if (state.has_seen_all_etcd_members || file.was_referenced || state.deleted_job_ids.contains(job_id)) return false;
+  if (state.has_seen_all_etcd_members || state.deleted_job_ids.contains(job_id)) return false;
+  if (file.was_referenced && !file.is_inherited) return false;
   const size_t suffix_offset = std::min(make_file_name(state, job_id, "").size(), name.size());
   uint64_t attempt_id = 0;
   std::from_chars(name.data() + suffix_offset, name.data() + name.size(), attempt_id, 16);
