@@ -1,6 +1,7 @@
 #include "launcher/etcd_member.h"
 
 #include <algorithm>
+#include <fstream>
 #include <system_error>
 
 #include <fmt/format.h>
@@ -13,6 +14,7 @@
 #include "launcher/files.h"
 #include "launcher/port_allocator.h"
 #include "logging/log.h"
+#include "protocol/random_id.h"
 
 namespace paulimesh {
 namespace {
@@ -29,6 +31,17 @@ constexpr std::chrono::seconds kHealthCheckInterval(5);
 constexpr uint32_t kMaxDiskStartCount = 2;
 
 std::filesystem::path get_join_marker_path(const ManagedProcess& process) { return process.data_directory / "joining"; }
+
+std::filesystem::path get_nonce_path(const ManagedProcess& process) {
+  return process.data_directory / "bootstrap-nonce";
+}
+
+// Returns an empty string if there is none. The file may be removed concurrently.
+std::string read_bootstrap_nonce(const ManagedProcess& process) {
+  std::string nonce;
+  std::ifstream(get_nonce_path(process)) >> nonce;
+  return nonce;
+}
 
 std::string make_directory_option(const ManagedProcess& process) {
   return "--data-dir=" + process.data_directory.string();
@@ -50,9 +63,13 @@ std::string describe_member_files(const std::filesystem::path& data_directory) {
   return text;
 }
 
-void start_etcd(ManagedProcess& process, const std::string& state, const std::vector<std::string>& initial_members) {
-  process.start_process(
-      {"--initial-cluster-state=" + state, fmt::format("--initial-cluster={}", fmt::join(initial_members, ","))});
+void start_etcd(ManagedProcess& process, const std::vector<std::string>& initial_members,
+                const std::optional<std::string>& new_cluster_token = std::nullopt) {
+  std::vector<std::string> arguments = {
+      fmt::format("--initial-cluster-state={}", new_cluster_token ? "new" : "existing"),
+      fmt::format("--initial-cluster={}", fmt::join(initial_members, ","))};
+  if (new_cluster_token) arguments.push_back("--initial-cluster-token=" + *new_cluster_token);
+  process.start_process(arguments);
 }
 
 std::string explain_wait(const ManagedProcess& process, const EtcdMemberStatus& own_status,
@@ -165,7 +182,9 @@ EtcdMemberStatus EtcdMember::read_status(const ManagedProcess& process) const {
           .is_relocated = !is_running && is_relocated(*disk),
           .cluster_id = disk->cluster_id,
           .voter_count = disk->list_voter_ids().size(),
-          .history = disk->database.history};
+          .history = disk->database.history,
+          .bootstrap_nonce = read_bootstrap_nonce(process),
+          .configured_peer_urls = {configured_peer_urls_.begin(), configured_peer_urls_.end()}};
 }
 
 void EtcdMember::set_obstacle(const ManagedProcess& process, std::string obstacle) {
@@ -182,10 +201,10 @@ bool EtcdMember::reconcile_process(ManagedProcess& process, const std::function<
     health_check_ = {};
     if (process.needs_start()) start_member(process, collect_statuses);
   }
-  return get_process_state(process.handle) == ProcessState::kRunning && check_running_member(process);
+  return get_process_state(process.handle) == ProcessState::kRunning && check_running_member(process, collect_statuses);
 }
 
-bool EtcdMember::check_running_member(ManagedProcess& process) {
+bool EtcdMember::check_running_member(ManagedProcess& process, const std::function<EtcdStatuses()>& collect_statuses) {
   const Clock::time_point now = Clock::now();
   if (!run_start_time_) {
     run_start_time_ = next_check_time_ = now;
@@ -195,25 +214,30 @@ bool EtcdMember::check_running_member(ManagedProcess& process) {
     obstacle_.clear();
   }
   if (now > *run_start_time_ + kStableRunDuration) disk_start_count_ = 0;
+  if (!update_database_link(process.data_directory)) {
+    return stop_member(process, "a snapshot has replaced a database with writes that the others lack");
+  }
   if (is_new_learner_ && !cluster_id_) restart_silent_learner(process);
   if (health_check_.valid() && health_check_.wait_for(Clock::duration()) == std::future_status::ready) {
     const MemberHealth health = health_check_.get();
-    if (!health.stop_reason.empty()) {
-      set_obstacle(process, health.stop_reason);
-      terminate_processes({process.handle}, std::chrono::milliseconds(500));
-      return false;
+    if (!health.cluster_id && now > *run_start_time_ + kStableRunDuration && !read_bootstrap_nonce(process).empty() &&
+        !is_new_learner_ && has_conflicting_bootstrap(member_index_, collect_statuses())) {
+      return stop_member(process, "the members have started with different cluster tokens, so this one starts again");
     }
+    if (!health.stop_reason.empty()) return stop_member(process, health.stop_reason);
     if (health.cluster_id) {
       next_check_time_ = now + kHealthCheckInterval;
       try {
         std::filesystem::remove(get_join_marker_path(process));
-        // Also syncs the removal, and invalidates the marker of every earlier backup.
+        std::filesystem::remove(get_nonce_path(process));
+        // Also syncs the removals, and invalidates the marker of every earlier backup.
         write_identity_marker(process.data_directory);
       } catch (const std::system_error& error) {
         if (!cluster_id_) log_warning("state_not_stored", {{"message", error.what()}});
       }
     }
     cluster_id_ = health.cluster_id;
+    if (!health.surplus_ids.empty()) remove_surplus_members(health.surplus_ids, collect_statuses());
   }
   if (!health_check_.valid() && now >= next_check_time_) {
     health_check_ = cluster_id_ ? std::async(std::launch::async, &EtcdPeers::check_voter, &peers_, *cluster_id_)
@@ -221,6 +245,29 @@ bool EtcdMember::check_running_member(ManagedProcess& process) {
                                              now > *run_start_time_ + kHealthCheckInterval);
   }
   return cluster_id_.has_value();
+}
+
+// Returns false, the result of check_running_member for a stopped member.
+bool EtcdMember::stop_member(const ManagedProcess& process, std::string reason) {
+  set_obstacle(process, std::move(reason));
+  terminate_processes({process.handle}, std::chrono::milliseconds(500));
+  return false;
+}
+
+// One machine's deployment file may be outdated, so all must have the same members.
+void EtcdMember::remove_surplus_members(const std::vector<uint64_t>& member_ids, const EtcdStatuses& statuses) {
+  const std::set<std::string> peer_urls(configured_peer_urls_.begin(), configured_peer_urls_.end());
+  if (!std::ranges::all_of(statuses,
+                           [&](const auto& status) { return status && status->configured_peer_urls == peer_urls; }))
+    return;
+  for (const uint64_t id : member_ids) {
+    if (peers_.remove_member(id)) log_event("etcd_member_removed", {{"member_id", std::to_string(id)}});
+  }
+}
+
+void EtcdMember::restore_overwritten_database(const ManagedProcess& process) {
+  const MutexLock lock(disk_mutex_);
+  if (!update_database_link(process.data_directory)) restore_linked_database(process.data_directory);
 }
 
 // A member serves clients once it has applied the log entry that announces it. If that entry arrives inside a snapshot,
@@ -265,6 +312,7 @@ void EtcdMember::force_new_cluster(ManagedProcess& process) {
   do {
     terminate_processes({process.handle}, std::chrono::seconds(1));
   } while (adopt_process(process));
+  restore_overwritten_database(process);
   rebuild_cluster(process);
 }
 
@@ -273,7 +321,7 @@ void EtcdMember::rebuild_cluster(ManagedProcess& process) {
     const MutexLock lock(disk_mutex_);  // The other members must not see the directory without `member/`.
     rebuild_as_only_member(process.data_directory, process.name, get_peer_url());
   }
-  start_from_disk(process, "existing");
+  start_from_disk(process);
 }
 
 // A launcher that was killed right after a start has not recorded the process. Throws if another one has the ports.
@@ -297,7 +345,12 @@ void EtcdMember::start_member(ManagedProcess& process, const std::function<EtcdS
   if (adopt_process(process)) return;
   add_version_options(process);
   finish_rebuild(process.data_directory);
+  if (!wait_start_time_) restore_overwritten_database(process);
   const std::shared_ptr<const EtcdDiskContents> disk = read_disk(process);
+  if (!disk->has_data && read_bootstrap_nonce(process).empty()) {
+    constexpr size_t kNonceByteCount = 8;
+    write_private_file(get_nonce_path(process), generate_random_id(kNonceByteCount));
+  }
   const Clock::time_point now = Clock::now();
   if (!wait_start_time_) {
     wait_start_time_ = now;
@@ -317,14 +370,14 @@ void EtcdMember::start_member(ManagedProcess& process, const std::function<EtcdS
   }
 }
 
-void EtcdMember::start_from_disk(ManagedProcess& process, const std::string& cluster_state) {
+void EtcdMember::start_from_disk(ManagedProcess& process, const std::optional<std::string>& new_cluster_token) {
   std::filesystem::remove(get_join_marker_path(process));
   write_identity_marker(process.data_directory);
   std::vector<std::string> initial_members;
   initial_members.reserve(members_.size());
   for (const EtcdMemberAddress& member : members_) initial_members.push_back(member.name + "=" + member.get_peer_url());
-  if (cluster_state != "new") ++disk_start_count_;
-  start_etcd(process, cluster_state, initial_members);
+  if (!new_cluster_token) ++disk_start_count_;
+  start_etcd(process, initial_members, new_cluster_token);
 }
 
 void EtcdMember::start_beside_quorum(ManagedProcess& process, const EtcdQuorum& quorum) {
@@ -350,7 +403,7 @@ void EtcdMember::start_beside_quorum(ManagedProcess& process, const EtcdQuorum& 
   // now holds all earlier ones, and every majority has one of its members, so they can no longer decide an election.
   if (prepare_snapshot_source(quorum.client_urls, tls_, process.data_directory) &&
       quorum.get_connection().append_log_entry()) {
-    start_from_disk(process, "existing");
+    start_from_disk(process);
   }
 }
 
@@ -382,7 +435,7 @@ void EtcdMember::join_as_learner(ManagedProcess& process, const EtcdQuorum& quor
     const std::string name = member.id == own->id ? process.name : std::to_string(member.id);
     initial_members.push_back(fmt::format("{}={}", name, member.peer_url));
   }
-  start_etcd(process, "existing", initial_members);
+  start_etcd(process, initial_members);
 }
 
 // Returns true once `members` has this member as a new learner.
@@ -443,8 +496,15 @@ void EtcdMember::start_without_quorum(ManagedProcess& process, EtcdStatuses stat
   }
   rebuild_choice_time_.reset();
   if (action == EtcdStartAction::kBootstrap) {
+    const std::optional<std::string> token = make_cluster_token(statuses);
+    if (!token) {
+      if (has_timed_out)
+        set_obstacle(process,
+                     "the first start needs all etcd machines, and one cannot start etcd; see their supervisors' logs");
+      return;
+    }
     std::filesystem::remove_all(process.data_directory / "member");
-    return start_from_disk(process, "new");
+    return start_from_disk(process, token);
   }
   // With slow disks, a quorum may have missed the short timeout.
   const bool may_have_quorum = std::ranges::any_of(statuses, [&](const std::optional<EtcdMemberStatus>& status) {
@@ -455,7 +515,7 @@ void EtcdMember::start_without_quorum(ManagedProcess& process, EtcdStatuses stat
   if (may_have_quorum && (has_timed_out || action == EtcdStartAction::kStartFromDisk)) {
     if (const auto quorum = peers_.find_quorum(kHealthCheckInterval)) return start_beside_quorum(process, *quorum);
   }
-  if (action == EtcdStartAction::kStartFromDisk) return start_from_disk(process, "existing");
+  if (action == EtcdStartAction::kStartFromDisk) return start_from_disk(process);
   if (has_timed_out) {
     set_obstacle(process,
                  explain_wait(process, statuses[member_index_].value_or(EtcdMemberStatus{}), statuses, members_));

@@ -62,14 +62,17 @@ class EtcdMember {
   void add_version_options(ManagedProcess& process);
   void start_member(ManagedProcess& process, const std::function<EtcdStatuses()>& collect_statuses);
   bool adopt_process(ManagedProcess& process);
-  void start_from_disk(ManagedProcess& process, const std::string& cluster_state);
+  void start_from_disk(ManagedProcess& process, const std::optional<std::string>& new_cluster_token = std::nullopt);
   void rebuild_cluster(ManagedProcess& process);
   void start_beside_quorum(ManagedProcess& process, const EtcdQuorum& quorum);
   void join_as_learner(ManagedProcess& process, const EtcdQuorum& quorum, std::vector<ListedMember> members);
   bool replace_identity(const ManagedProcess& process, const EtcdQuorum& quorum, std::vector<ListedMember>& members);
   void start_without_quorum(ManagedProcess& process, EtcdStatuses statuses);
   void mark_stalled_members(EtcdStatuses& statuses);
-  bool check_running_member(ManagedProcess& process);
+  bool check_running_member(ManagedProcess& process, const std::function<EtcdStatuses()>& collect_statuses);
+  bool stop_member(const ManagedProcess& process, std::string reason);
+  void remove_surplus_members(const std::vector<uint64_t>& member_ids, const EtcdStatuses& statuses);
+  void restore_overwritten_database(const ManagedProcess& process);
   void restart_silent_learner(ManagedProcess& process);
   void set_obstacle(const ManagedProcess& process, std::string obstacle);
   [[nodiscard]] std::string get_peer_url() const { return members_[member_index_].get_peer_url(); }

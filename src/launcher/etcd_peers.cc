@@ -43,8 +43,11 @@ void truncate_raft_log(EtcdConnection& connection) {
 }  // namespace
 
 EtcdPeers::EtcdPeers(const std::vector<EtcdMemberAddress>& members, size_t member_index, const TlsFiles& tls)
-    : peer_url_(members[member_index].get_peer_url()), own_connection_(members[member_index].get_client_url(), tls) {
+    : peer_url_(members[member_index].get_peer_url()),
+      tls_(tls),
+      own_connection_(members[member_index].get_client_url(), tls) {
   for (size_t index = 0; index < members.size(); ++index) {
+    configured_peer_urls_.push_back(members[index].get_peer_url());
     if (index != member_index)
       connections_.emplace_back(client_urls_.emplace_back(members[index].get_client_url()), tls);
   }
@@ -120,10 +123,49 @@ MemberHealth EtcdPeers::confirm_vote(bool is_overdue) {
   return {};
 }
 
+bool EtcdPeers::has_diverged_from(const EtcdQuorum& quorum) {
+  nlohmann::json request = make_history_request();
+  // Such a member may fail a linearizable read.
+  for (nlohmann::json& operation : request.at("success")) operation.at("request_range")["serializable"] = true;
+  const std::optional<nlohmann::json> response = own_connection_.call_method("kv/txn", request, kShortTimeout);
+  if (!response) return false;
+  const StoreHistory history = parse_history_response(*response);
+  return std::ranges::all_of(quorum.states,
+                             [&](const QuorumState& state) { return have_diverged(history, state.history); });
+}
+
+std::vector<uint64_t> EtcdPeers::list_surplus_members() {
+  if (!own_connection_.read_quorum_state(kShortTimeout)) return {};
+  std::vector<uint64_t> ids;
+  size_t configured_voter_count = 0;
+  for (const ListedMember& member : own_connection_.list_members().value_or(std::vector<ListedMember>())) {
+    if (std::ranges::count(configured_peer_urls_, member.peer_url) > 0) {
+      if (!member.is_learner) ++configured_voter_count;
+    } else if (!is_member_responding(member, tls_)) {
+      ids.push_back(member.id);
+    }
+  }
+  if (configured_voter_count < configured_peer_urls_.size()) ids.clear();
+  return ids;
+}
+
+bool EtcdPeers::remove_member(uint64_t member_id) {
+  // The second entry syncs the commit index, as after a promotion.
+  return own_connection_.call_method("cluster/member/remove", {{"ID", std::to_string(member_id)}}) &&
+         own_connection_.append_log_entry();
+}
+
 MemberHealth EtcdPeers::check_voter(uint64_t cluster_id) {
   const std::optional<EtcdQuorum> quorum = find_quorum(kShortTimeout);
-  if (!quorum || get_cluster_rank(quorum->get_cluster_id()) <= get_cluster_rank(cluster_id)) return {cluster_id};
-  return {.stop_reason = fmt::format("{} has started a new cluster by force", quorum->client_urls.front())};
+  if (!quorum) return {cluster_id};
+  const uint64_t quorum_id = quorum->get_cluster_id();
+  if (get_forced_start_count(quorum_id) > 0 && get_cluster_rank(quorum_id) > get_cluster_rank(cluster_id)) {
+    return {.stop_reason = fmt::format("{} has started a new cluster by force", quorum->client_urls.front())};
+  }
+  if (quorum_id != cluster_id) return {cluster_id};
+  if (has_diverged_from(*quorum)) return {.stop_reason = "this member and the others each have writes of their own"};
+  if (quorum->states.size() < connections_.size()) return {cluster_id};
+  return {.cluster_id = cluster_id, .surplus_ids = list_surplus_members()};
 }
 
 }  // namespace paulimesh

@@ -35,6 +35,8 @@ struct EtcdQuorum {
 struct MemberHealth {
   std::optional<uint64_t> cluster_id{};  // Set while the member votes.
   std::string stop_reason{};             // If not empty, the process must not go on.
+  // Members that are not configured and do not respond. Empty unless all configured ones vote.
+  std::vector<uint64_t> surplus_ids{};
 };
 
 // The requests of one member's supervisor to that member and to the other configured ones. Thread-safe.
@@ -51,8 +53,12 @@ class EtcdPeers {
   // with the voters' records. With `is_overdue` it also checks that a member which does not respond is still listed.
   MemberHealth confirm_vote(bool is_overdue);
 
-  // Checks that the running voter of `cluster_id` has not been superseded by a forced start on another machine.
+  // Checks that the running voter of `cluster_id` has not been superseded by a forced start on another machine, and
+  // that its history has not diverged from the quorum's.
   MemberHealth check_voter(uint64_t cluster_id);
+
+  // Returns whether the removal was committed.
+  bool remove_member(uint64_t member_id);
 
   // Returns no value unless the member serves clients.
   std::optional<nlohmann::json> read_own_status();
@@ -61,8 +67,12 @@ class EtcdPeers {
 
  private:
   bool complete_membership(uint64_t member_id);
+  bool has_diverged_from(const EtcdQuorum& quorum);
+  std::vector<uint64_t> list_surplus_members();
 
   std::string peer_url_;
+  std::vector<std::string> configured_peer_urls_;
+  TlsFiles tls_;
   EtcdConnection own_connection_;
   std::vector<std::string> client_urls_;  // Of the other members.
   std::deque<EtcdConnection> connections_;

@@ -1,6 +1,7 @@
 #include "launcher/etcd_rebuild.h"
 
 #include <algorithm>
+#include <functional>
 #include <random>
 
 #include <fmt/format.h>
@@ -84,6 +85,26 @@ std::string encode_member_store(const DatabaseSummary& database, const std::stri
   return nlohmann::json{{"Root", root}, {"CurrentIndex", 0}, {"CurrentVersion", 2}}.dump();
 }
 
+std::filesystem::path get_database_link_path(const std::filesystem::path& data_directory) {
+  return data_directory / "member/linked-db";
+}
+
+// Replaces `member/` by the directory that `write_files` fills. Returns the new path of the previous one.
+std::filesystem::path replace_member_data(const std::filesystem::path& data_directory,
+                                          const std::function<void(const std::filesystem::path&)>& write_files) {
+  const std::filesystem::path directory = data_directory / "rebuilt.tmp";
+  std::filesystem::remove_all(directory);
+  std::filesystem::remove_all(data_directory / kRebuiltName);
+  write_files(directory);
+  sync_path(directory / "snap/db");
+  sync_path(directory / "snap");
+  sync_path(directory);
+  std::filesystem::rename(directory, data_directory / kRebuiltName);
+  std::filesystem::path previous_path = set_member_data_aside(data_directory);
+  finish_rebuild(data_directory);
+  return previous_path;
+}
+
 }  // namespace
 
 uint32_t get_forced_start_count(uint64_t cluster_id) {
@@ -122,24 +143,49 @@ void rebuild_as_only_member(const std::filesystem::path& data_directory, const s
     log_warning("etcd_log_damaged", {{"name", name}, {"index", index}, {"last_index", previous_log.position.index}});
   }
 
-  const std::filesystem::path directory = data_directory / "rebuilt.tmp";
-  std::filesystem::remove_all(directory);
-  std::filesystem::remove_all(data_directory / kRebuiltName);
   const std::string membership = encode_field(1, log.member_id);
   const std::string snapshot = encode_field(1, encode_member_store(database, peer_url)) +
                                encode_field(2, encode_field(1, membership) + encode_field(2, snapshot_index) +
                                                    encode_field(3, log.position.term));
-  write_private_file(directory / fmt::format("snap/{:016x}-{:016x}.snap", log.position.term, snapshot_index),
-                     encode_field(1, update_crc32c(0, snapshot)) + encode_field(2, snapshot));
-  write_private_file(directory / fmt::format("wal/{0:016x}-{0:016x}.wal", 0),
-                     encode_log_segment(log, snapshot_index, membership));
-  std::filesystem::copy_file(database_path, directory / "snap/db");
-  sync_path(directory / "snap/db");
-  sync_path(directory / "snap");
-  std::filesystem::rename(directory, data_directory / kRebuiltName);
-  const std::filesystem::path previous_path = set_member_data_aside(data_directory);
-  finish_rebuild(data_directory);
+  const std::filesystem::path source_path = database_path;
+  const std::filesystem::path previous_path =
+      replace_member_data(data_directory, [&](const std::filesystem::path& directory) {
+        write_private_file(directory / fmt::format("snap/{:016x}-{:016x}.snap", log.position.term, snapshot_index),
+                           encode_field(1, update_crc32c(0, snapshot)) + encode_field(2, snapshot));
+        write_private_file(directory / fmt::format("wal/{0:016x}-{0:016x}.wal", 0),
+                           encode_log_segment(log, snapshot_index, membership));
+        std::filesystem::copy_file(source_path, directory / "snap/db");
+      });
   log_event("etcd_cluster_rebuilt", {{"name", name}, {"previous_data", previous_path}});
+}
+
+bool update_database_link(const std::filesystem::path& data_directory) {
+  const std::filesystem::path database_path = get_database_path(data_directory);
+  const std::filesystem::path link_path = get_database_link_path(data_directory);
+  std::error_code error;  // A file may be absent, and a file system may have no hard links.
+  if (std::filesystem::equivalent(link_path, database_path, error)) return true;
+  if (std::filesystem::exists(link_path, error)) {
+    const DatabaseSummary linked = read_database_summary(link_path);
+    const DatabaseSummary current = read_database_summary(database_path);
+    if (!current.is_complete) return true;
+    // A snapshot always raises the index. A file with a lower one was restored from a copy.
+    if (current.applied_index > linked.applied_index && !linked.history.last_transactions.empty() &&
+        check_inclusion(current.history, linked.history) == Inclusion::kMissing) {
+      return false;
+    }
+    std::filesystem::remove(link_path, error);
+  }
+  std::filesystem::create_hard_link(database_path, link_path, error);
+  return true;
+}
+
+void restore_linked_database(const std::filesystem::path& data_directory) {
+  const std::filesystem::path previous_path =
+      replace_member_data(data_directory, [&](const std::filesystem::path& directory) {
+        std::filesystem::create_directories(directory / "snap");
+        std::filesystem::copy_file(get_database_link_path(data_directory), directory / "snap/db");
+      });
+  log_warning("etcd_database_restored", {{"path", data_directory}, {"previous_data", previous_path}});
 }
 
 void finish_rebuild(const std::filesystem::path& data_directory) {

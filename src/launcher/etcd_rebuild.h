@@ -16,7 +16,16 @@ uint32_t get_forced_start_count(uint64_t cluster_id);
 void rebuild_as_only_member(const std::filesystem::path& data_directory, const std::string& name,
                             const std::string& peer_url);
 
-// Completes a rebuild that a crash has interrupted after the data was set aside.
+// A Raft leader's snapshot replaces a member's database even if that has writes which the leader lacks, and a
+// supervisor cannot prevent it. A hard link therefore keeps the previous file. This moves the link to the current
+// database, unless that is unreadable or lacks a write of the linked one. Returns false in the last case. etcd may be
+// running.
+bool update_database_link(const std::filesystem::path& data_directory);
+
+// Sets a stopped member's data aside, and replaces it by the linked database, without a log.
+void restore_linked_database(const std::filesystem::path& data_directory);
+
+// Completes a rebuild or restore that a crash has interrupted after the data was set aside.
 void finish_rebuild(const std::filesystem::path& data_directory);
 
 }  // namespace paulimesh

@@ -4,6 +4,8 @@
 #include <tuple>
 #include <utility>
 
+#include <fmt/format.h>
+
 #include "launcher/etcd_rebuild.h"
 
 namespace paulimesh {
@@ -46,7 +48,7 @@ void select_cluster(EtcdStatuses& statuses) {
   }
 }
 
-// etcd derives its ids from the peer URLs, so it would take that member for one of this cluster, and might elect it.
+// etcd would take that member for one of this cluster, and might elect it.
 bool is_running_with_same_ids(const OptionalStatus& status, const EtcdMemberStatus& own_status) {
   return status && status->is_running && status->cluster_id == own_status.cluster_id &&
          have_diverged(status->history, own_status.history);
@@ -117,6 +119,25 @@ EtcdStartAction choose_etcd_start_action(size_t member_index, const EtcdStatuses
   }
   if (are_all_reachable && !follows_stalled && running_count < majority) return EtcdStartAction::kStartFromDisk;
   return may_trust_disk && reachable_count >= majority ? EtcdStartAction::kStartFromDisk : EtcdStartAction::kWait;
+}
+
+std::optional<std::string> make_cluster_token(const EtcdStatuses& statuses) {
+  std::set<std::string> nonces;
+  for (const OptionalStatus& status : statuses) {
+    if (!status) return std::nullopt;
+    if (!status->bootstrap_nonce) return "etcd-cluster";  // etcd's default, which that supervisor uses.
+    if (status->bootstrap_nonce->empty()) return std::nullopt;
+    nonces.insert(*status->bootstrap_nonce);
+  }
+  return fmt::to_string(fmt::join(nonces, "-"));
+}
+
+bool has_conflicting_bootstrap(size_t member_index, const EtcdStatuses& statuses) {
+  const OptionalStatus& own_status = statuses[member_index];
+  if (!own_status || own_status->has_data || own_status->cluster_id == 0) return false;
+  return std::ranges::any_of(statuses, [&](const OptionalStatus& status) {
+    return status && status->is_running && status->cluster_id != 0 && status->cluster_id != own_status->cluster_id;
+  });
 }
 
 }  // namespace paulimesh

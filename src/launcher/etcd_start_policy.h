@@ -3,6 +3,8 @@
 #include <cstddef>
 #include <cstdint>
 #include <optional>
+#include <set>
+#include <string>
 #include <vector>
 
 #include "coordinator/metadata/transaction_history.h"
@@ -20,6 +22,9 @@ struct EtcdMemberStatus {
   size_t voter_count = 0;
   StoreHistory history{};
   bool is_stalled = false;  // Set by the observer: the member has not started for a long time.
+  // Random. Empty if the member has voted or is not ready to start, and no value before version 0.4.0.
+  std::optional<std::string> bootstrap_nonce{};
+  std::set<std::string> configured_peer_urls{};  // Of all members in its deployment file.
 };
 
 // One entry for each configured member, without a value if its machine is unreachable.
@@ -42,5 +47,14 @@ enum class EtcdStartAction : uint8_t { kWait, kBootstrap, kStartFromDisk, kRebui
 // A stalled member then counts as unreachable.
 EtcdStartAction choose_etcd_start_action(size_t member_index, const EtcdStatuses& reported_statuses,
                                          bool may_trust_disk);
+
+// Returns the --initial-cluster-token for kBootstrap, or no value while a member has no nonce. etcd derives its ids
+// from the token and the peer URLs, so a member of an earlier cluster on the same machines cannot take part in the new
+// one.
+std::optional<std::string> make_cluster_token(const EtcdStatuses& statuses);
+
+// Returns whether the running member has no data, and another one runs with a different cluster id. Their tokens differ
+// if a disk was replaced before the first election.
+bool has_conflicting_bootstrap(size_t member_index, const EtcdStatuses& statuses);
 
 }  // namespace paulimesh

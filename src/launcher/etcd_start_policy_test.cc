@@ -17,6 +17,26 @@ TEST(EtcdStartPolicy, BootstrapsOnlyIfEveryDiskIsKnownToBeEmpty) {
   EXPECT_EQ(choose_etcd_start_action(0, {make_stopped(0, 0), make_stopped(0, 0), make_running(2, 9)}, true), kWait);
 }
 
+EtcdMemberStatus make_empty(const std::string& nonce) { return {.bootstrap_nonce = nonce}; }
+
+TEST(EtcdStartPolicy, ClusterTokenDependsOnEveryNonceButNotOnTheirOrder) {
+  const std::optional<std::string> token = make_cluster_token({make_empty("a"), make_empty("b")});
+  ASSERT_TRUE(token);
+  EXPECT_EQ(make_cluster_token({make_empty("b"), make_empty("a")}), token);
+  EXPECT_NE(make_cluster_token({make_empty("a"), make_empty("c")}), token);
+  EXPECT_NE(make_cluster_token({make_empty("0"), make_empty("b")}), token);
+  EXPECT_EQ(make_cluster_token({make_empty("a"), make_empty("")}), std::nullopt);
+  EXPECT_EQ(make_cluster_token({make_empty("a"), EtcdMemberStatus{}}), "etcd-cluster");
+}
+
+TEST(EtcdStartPolicy, OnlyMemberWithoutDataYieldsToAnotherClusterId) {
+  const EtcdMemberStatus empty{.is_running = true, .cluster_id = 1};
+  const EtcdMemberStatus with_data{.is_running = true, .has_data = true, .cluster_id = 2};
+  EXPECT_TRUE(has_conflicting_bootstrap(0, {empty, with_data, std::nullopt}));
+  EXPECT_FALSE(has_conflicting_bootstrap(1, {empty, with_data, std::nullopt}));
+  EXPECT_FALSE(has_conflicting_bootstrap(0, {empty, empty, EtcdMemberStatus{.is_running = true}}));
+}
+
 TEST(EtcdStartPolicy, OutdatedDiskDoesNotFormQuorumWithLaggingMember) {
   const EtcdStatuses statuses = {make_stopped(2, 50), make_running(2, 40), make_stopped(2, 90)};
   EXPECT_EQ(choose_etcd_start_action(0, statuses, true), kWait);

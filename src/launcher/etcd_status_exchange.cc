@@ -17,10 +17,17 @@ std::unique_ptr<HttpServer> serve_etcd_status(const std::string& listen_host, ui
     if (!exchange.has_verified_peer()) return make_error_response(401, "a machine certificate is required");
     if (exchange.get_request().target != kStatusPath) return make_error_response(404, "there is no such route");
     const EtcdMemberStatus status = read_status();
-    const nlohmann::json body = {
-        {"is_running", status.is_running}, {"term", status.position.term},      {"index", status.position.index},
-        {"is_damaged", status.is_damaged}, {"has_data", status.has_data},       {"is_relocated", status.is_relocated},
-        {"cluster_id", status.cluster_id}, {"voter_count", status.voter_count}, {"history", status.history}};
+    const nlohmann::json body = {{"is_running", status.is_running},
+                                 {"term", status.position.term},
+                                 {"index", status.position.index},
+                                 {"is_damaged", status.is_damaged},
+                                 {"has_data", status.has_data},
+                                 {"is_relocated", status.is_relocated},
+                                 {"cluster_id", status.cluster_id},
+                                 {"voter_count", status.voter_count},
+                                 {"history", status.history},
+                                 {"bootstrap_nonce", status.bootstrap_nonce.value_or("")},
+                                 {"configured_peer_urls", status.configured_peer_urls}};
     return {.body = body.dump()};
   };
   return std::make_unique<HttpServer>(Endpoint{.uses_tls = true, .host = listen_host, .port = port}, tls,
@@ -40,7 +47,11 @@ std::optional<EtcdMemberStatus> fetch_etcd_status(const std::string& url, const 
                             .is_relocated = body.value("is_relocated", false),
                             .cluster_id = body.value("cluster_id", uint64_t{0}),
                             .voter_count = body.value("voter_count", size_t{0}),
-                            .history = body.value("history", StoreHistory{})};
+                            .history = body.value("history", StoreHistory{}),
+                            .bootstrap_nonce = body.contains("bootstrap_nonce")
+                                                   ? std::optional(body.value("bootstrap_nonce", ""))
+                                                   : std::nullopt,
+                            .configured_peer_urls = body.value("configured_peer_urls", std::set<std::string>())};
   } catch (const HttpUnavailable&) {
     return std::nullopt;
   }
