@@ -17,13 +17,17 @@ RESULT_NAME = rb'"name":"[0-9a-f-]+-result-[0-9a-f]+(?=\.etcd")'
 JOB_KEY = rb"paulimesh/finished/[0-9a-f]"
 
 
-def flip_bits(cluster, member_index, pattern):
-    """Change the last byte of every match in place, since etcd has mapped the file."""
+def try_flip_bits(cluster, member_index, pattern):
+    """Change the last byte of every match in place, since etcd has mapped the file. Return whether there was one."""
     with (cluster.directory / f"etcd-{member_index}/member/snap/db").open("r+b") as file:
         matches = list(re.finditer(pattern, file.read()))
-        assert matches
         for match in matches:
             os.pwrite(file.fileno(), bytes([match[0][-1] ^ 1]), match.end() - 1)
+    return bool(matches)
+
+
+def flip_bits(cluster, member_index, pattern):
+    assert try_flip_bits(cluster, member_index, pattern)
 
 
 def flip_key_bits(cluster, request, byte_index):
@@ -210,12 +214,15 @@ def test_learner_whose_log_gives_other_records_receives_the_database(start_clust
     cluster.kill_processes("etcd-2", *cluster.list_names("coordinator"))
     cluster.erase_disk("etcd-2")
     request = {"key": key, "serializable": True}
-    for member_index in (0, 1):
-        # A concurrent commit may move the page before the bit flips.
-        while b"original-0" in base64.b64decode(
-            cluster.call_etcd("kv/range", request, member_index)["kvs"][0]["value"]
-        ):
-            flip_bits(cluster, member_index, rb"original-0")
+
+    def try_damage_value(member_index):
+        # A concurrent commit may move the page while the file is searched, or before the bit flips.
+        try_flip_bits(cluster, member_index, rb"original-0")
+        value = cluster.call_etcd("kv/range", request, member_index)["kvs"][0]["value"]
+        return base64.b64decode(value) == b'"original-1"'
+
+    wait_until(lambda: try_damage_value(0), "etcd-0 serves the damaged value")
+    wait_until(lambda: try_damage_value(1), "etcd-1 serves the damaged value")
     comparison = {"key": key, "target": "VALUE", "value": encode_base64(b'"original-0"')}
     transaction = {"compare": [comparison], "success": [{"request_delete_range": {"key": key}}]}
 
