@@ -12,10 +12,9 @@ without passing the highest step fail the job, if they were on two machines or t
 them is isolated so that another is tried. A job involved in a crash gets no further pilot.
 
 **Test.** `tests/faults/recovery/crashing_job_is_retried_without_limit.py`, `CrashTest`, `CrashRecordTest`,
-`tests/cluster/test_crashing_job.py`.
+`tests/cluster/test_crashing_job.py`, `tests/faults/recovery/new_leader_forgets_crash_count.py`.
 
 **Cost.** The file `crash-record`, and an optional heartbeat field. Runs beside a suspected job lose their unsaved work.
-The counts are in the leader's memory, so a new leader starts at 0. A SIGKILL from a user-space OOM daemon looks like an
+The job's record has the counts as `crashes`, which costs a write for each crash. A crash that a worker reports to another
+leader than the one that knew its attempts is not counted. A SIGKILL from a user-space OOM daemon looks like an
 operator's, and is not counted.
-
-**Open.** `tests/faults/recovery/new_leader_forgets_crash_count.py` shows that a new leader starts at 0.

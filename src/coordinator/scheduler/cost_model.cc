@@ -255,7 +255,9 @@ RunCost estimate_run_cost(const ClusterState& state, const ActiveJob& job, const
 
 bool awaits_pilot(const ClusterState& state, const ActiveJob& job, const JobHistory& history) {
   // A job file that is too large for etcd takes longer to parse and compile than a pilot may, and gets none.
-  return !history.forecast && is_inline(job.record->input) && state.options.policy == SchedulingPolicy::kFairShare;
+  // Nor does a job that has crashed a worker under an earlier leader.
+  return !history.forecast && is_inline(job.record->input) && job.crashes.step_indices.empty() &&
+         state.options.policy == SchedulingPolicy::kFairShare;
 }
 
 double estimate_mean_thread_seconds(const JobHistory& history) {

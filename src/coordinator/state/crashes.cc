@@ -7,8 +7,13 @@
 #include "coordinator/state/attempts.h"
 #include "coordinator/state/isolation.h"
 #include "coordinator/state/worker_eligibility.h"
+#include "protocol/control_messages.h"
 
 namespace paulimesh {
+
+PAULIMESH_JSON_FIELDS(CrashHistory, step_indices, shared_attempt_ids, attempt_ids, machines, last_crash,
+                      needs_exclusive_workers)
+
 namespace {
 
 constexpr size_t kMaxCrashCount = 3;
@@ -29,7 +34,16 @@ void skip_pilot(ClusterState& state, const LostTask& task) {
 
 bool has_passed_step(const ActiveJob& job, uint32_t run_index, uint64_t step_index) {
   const auto run = job.runs.find(run_index);
-  return run == job.runs.end() || run->second.max_step_index > step_index;
+  if (run != job.runs.end()) return run->second.max_step_index > step_index;
+  // A new leader does not know a run without a checkpoint until it starts again.
+  return job.outcomes.contains(run_index) || run_index >= job.end_run_index;
+}
+
+void store_crash_history(ClusterState& state, ActiveJob& job) {
+  nlohmann::json crashes = job.crashes.step_indices.empty() ? nlohmann::json() : nlohmann::json(job.crashes);
+  if (crashes == job.record->crashes) return;
+  job.record->crashes = std::move(crashes);
+  store_job(state, *job.record);
 }
 
 void requeue_other_jobs(ClusterState& state, const ActiveJob& job) {
@@ -49,6 +63,10 @@ void requeue_other_jobs(ClusterState& state, const ActiveJob& job) {
 }
 
 }  // namespace
+
+void load_crash_history(ActiveJob& job) {
+  if (!job.record->crashes.is_null()) job.crashes = job.record->crashes.get<CrashHistory>();
+}
 
 void record_lost_tasks(const ClusterState& state, WorkerState& worker) {
   worker.lost_tasks.clear();
@@ -84,7 +102,8 @@ void attribute_crash(ClusterState& state, WorkerState& worker, const std::option
     skip_pilot(state, task);
     if (task.attempt_id == 0 || has_passed_step(job->second, task.run_index, task.max_step_index)) continue;
     CrashHistory& history = job->second.crashes;
-    history.step_indices[task.run_index] = task.max_step_index;
+    // An earlier leader may have seen a higher step.
+    history.step_indices[task.run_index] = std::max(history.step_indices[task.run_index], task.max_step_index);
     if (!counted_job_ids.insert(task.job_id).second) continue;
     if (job_ids.size() > 1 || has_pilot) {
       history.shared_attempt_ids.insert(task.attempt_id);
@@ -108,6 +127,7 @@ std::optional<std::string> update_crash_history(ClusterState& state, ActiveJob& 
   std::erase_if(history.step_indices,
                 [&](const auto& entry) { return has_passed_step(job, entry.first, entry.second); });
   if (history.step_indices.empty()) history = {};
+  store_crash_history(state, job);
   if (history.attempt_ids.size() >= kMaxCrashCount &&
       (history.machines.size() > 1 || !has_other_machine(state, job, *history.machines.begin()))) {
     return fmt::format("the job has crashed a worker {} times without advancing, last {}; `resume` tries it again",

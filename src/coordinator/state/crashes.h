@@ -10,6 +10,8 @@
 
 namespace paulimesh {
 
+// Sets the job's history from its record.
+void load_crash_history(ActiveJob& job);
 // Call it when the worker's session ends.
 void record_lost_tasks(const ClusterState& state, WorkerState& worker);
 // Call it when a new process of the worker registers.

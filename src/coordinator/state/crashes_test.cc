@@ -2,6 +2,7 @@
 
 #include <gmock/gmock.h>
 
+#include "coordinator/state/job_lifecycle.h"
 #include "coordinator/state/simulated_cluster.h"
 
 namespace paulimesh {
@@ -65,6 +66,42 @@ TEST_F(CrashTest, AJobThatCausesOomKillsIsFoundOnExclusiveWorkers) {
   ASSERT_TRUE(crash_with_suspect(CrashReport{"killed by the kernel for lack of memory", "", false}));
   EXPECT_LE(crash_count, 6);
   EXPECT_TRUE(cluster.run_until_state(other_id, JobState::kSucceeded));
+}
+
+TEST_F(CrashTest, TheCountSurvivesLeaderChangesUntilTheJobIsResumed) {
+  // With another machine, the job would also have to crash there.
+  for (const char* name : {"w1", "w2"}) cluster.kill_worker(name);
+  cluster.advance_time(10);
+  suspect_id = cluster.submit_job({.thread_seconds = 100});
+  const CrashReport crash{"signal 11", suspect_id, false};
+  const auto is_fatal = [&](const SimulatedWorker& worker) { return has_suspect(worker); };
+  for (const int expected_count : {1, 2}) {
+    ASSERT_TRUE(run_with_crashes(is_fatal, crash, [&] { return crash_count == expected_count; }));
+    // Without workers, the next leader has no attempt to adopt, and the run cannot advance.
+    ASSERT_TRUE(cluster.run_until([&] { return cluster.count_events("worker_crashed") == size_t(expected_count); }));
+    cluster.kill_worker("w0");
+    cluster.workers.at("w0").base_report.previous_crash.reset();
+    cluster.advance_time(10);
+    cluster.replace_leader();
+    cluster.advance_time(10);
+    cluster.restart_worker("w0");
+  }
+  ASSERT_TRUE(crash_with_suspect(crash));
+  EXPECT_EQ(crash_count, 3);
+  restart_job(cluster.state, cluster.state.jobs.at(suspect_id).record);
+  ASSERT_TRUE(crash_with_suspect(crash));
+  EXPECT_EQ(crash_count, 6);
+}
+
+TEST_F(CrashTest, PassingTheHighestStepClearsTheStoredCount) {
+  submit_jobs();
+  const JobRecord& record = cluster.state.jobs.at(suspect_id).record;
+  ASSERT_TRUE(run_with_crashes([&](const SimulatedWorker& worker) { return crash_count == 0 && has_suspect(worker); },
+                               CrashReport{"signal 11", suspect_id, false}, [&] { return !record.crashes.is_null(); }));
+  ASSERT_TRUE(cluster.run_until([&] { return record.crashes.is_null(); }));
+  cluster.advance_time(1);
+  cluster.replace_leader();
+  EXPECT_TRUE(cluster.state.active_jobs.at(suspect_id).crashes.attempt_ids.empty());
 }
 
 TEST_F(CrashTest, KillsAndRebootsFailNoJob) {

@@ -4,6 +4,7 @@
 
 #include "coordinator/state/attempts.h"
 #include "coordinator/state/checkpoints.h"
+#include "coordinator/state/crashes.h"
 #include "coordinator/state/file_catalog.h"
 #include "coordinator/state/job_status.h"
 #include "coordinator/state/previous_result.h"
@@ -40,6 +41,7 @@ ActiveJob& activate_job(ClusterState& state, JobRecord& record) {
   job.end_run_index = record.settings.run_count;
   job.waiting_since = job.outcomes_saved_at = state.now;
   job.has_loaded_outcomes = record.outcome_batches.empty();
+  load_crash_history(job);
   for (const uint32_t run_index : list_checkpointed_runs(state, record.id)) {
     const CheckpointRecord& checkpoint = *find_checkpoint(state, record.id, run_index);
     if (!can_continue_from(checkpoint, record)) {
@@ -215,6 +217,7 @@ void restart_job(ClusterState& state, JobRecord updated, bool from_start) {
   updated.result.reset();
   updated.accuracy_summary.clear();
   updated.error = nullptr;
+  updated.crashes = nullptr;
   replace_record(state, record, std::move(updated));
   for (const uint32_t run_index : discarded_runs) delete_checkpoint(state, record.id, run_index);
   activate_job(state, record);
@@ -234,6 +237,7 @@ void finish_job(ClusterState& state, ActiveJob& job, JobState final_state, nlohm
   updated.saved_layer = final_state == JobState::kCancelled ? std::nullopt : status.saved_layer;
   updated.finished_run_count = final_state == JobState::kCancelled ? 0 : status.finished_run_count;
   updated.error = std::move(error);
+  updated.crashes = nullptr;
   if (result) updated.result = add_blob(state, *result);
   if (final_state == JobState::kSucceeded || final_state == JobState::kCancelled) updated.outcome_batches.clear();
   if (final_state == JobState::kSucceeded) updated.previous.clear();

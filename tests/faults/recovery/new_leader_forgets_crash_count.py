@@ -1,4 +1,4 @@
-# Bug 104: open
+# Bug 104: fixed
 """A new leader forgets a job's crashes, so the job does not fail at its third crash.
 
 The job is alone on its worker, which gets SIGTRAP three times, each before the job passes its highest step. After the
