@@ -461,6 +461,7 @@ components:
       required: [user]
       properties:
         user: {type: string}
+        token: {type: string, pattern: "^pm_[0-9a-f]{64}$", description: "A new random secret, with which a retry gives the same token. By default the leader generates one"}
     Token:
       type: object
       required: [id, user, created_at]

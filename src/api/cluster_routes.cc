@@ -4,7 +4,6 @@
 #include "coordinator/requests/job_documents.h"
 #include "coordinator/state/job_status.h"
 #include "coordinator/state/membership.h"
-#include "protocol/random_id.h"
 
 namespace paulimesh {
 namespace {
@@ -57,7 +56,7 @@ HttpResponse handle_forget_worker(RouteContext& context) {
 }
 
 HttpResponse handle_issue_token(RouteContext& context) {
-  const std::string token = "pm_" + generate_random_id(32);
+  const std::string token = context.arguments.find_text("token").value_or(generate_token());
   nlohmann::json body;
   commit_update(context, [&](ClusterState& state) {
     body = describe_token(add_token(state, context.arguments.find_text("user").value_or(""), token));
@@ -100,7 +99,7 @@ std::vector<Route> list_cluster_routes() {
           {"POST", "/v1/workers/{id}/drain", Access::kAdministrator, handle_drain<true>},
           {"POST", "/v1/workers/{id}/undrain", Access::kAdministrator, handle_drain<false>},
           {"DELETE", "/v1/workers/{id}", Access::kAdministrator, handle_forget_worker},
-          {"POST", "/v1/tokens", Access::kAdministrator, handle_issue_token, {"user"}},
+          {"POST", "/v1/tokens", Access::kAdministrator, handle_issue_token, {"user", "token"}},
           {"GET", "/v1/tokens", Access::kAdministrator, handle_list_tokens},
           {"DELETE", "/v1/tokens/{id}", Access::kAdministrator, handle_revoke_token},
           {"POST", kHeartbeatPath, Access::kDaemon, handle_heartbeat, {}, kMaxHeartbeatBytes},

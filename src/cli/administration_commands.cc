@@ -10,6 +10,7 @@
 #include "cli/commands.h"
 #include "cli/output.h"
 #include "client/drain_check.h"
+#include "coordinator/state/accounts.h"
 #include "launcher/files.h"
 #include "launcher/managed_process.h"
 
@@ -116,6 +117,20 @@ void write_user_config(const ClusterConfig& administrator_config, const std::str
   write_private_file(directory / "cluster.json", serialize_cluster_config(config).dump(2) + "\n");
 }
 
+// The secret is chosen here, so that a retry after a lost response issues no second token.
+Json request_token(ClusterClient& client, const std::string& user) {
+  const auto send_body = [&](const Json& body) {
+    return client.call_route("POST", "/v1/tokens", body.dump(-1, ' ', false, Json::error_handler_t::replace));
+  };
+  try {
+    return send_body({{"user", user}, {"token", generate_token()}});
+  } catch (const ApiError& error) {
+    // A leader before 0.4.0 rejects the field.
+    if (!std::string_view(error.what()).starts_with("unknown argument 'token'")) throw;
+    return send_body({{"user", user}});
+  }
+}
+
 ExitCode issue_token(ClusterClient& client, const ClientArguments& common, const TokenArguments& arguments) {
   const std::filesystem::path& directory = arguments.output_directory;
   if (!directory.empty() && std::filesystem::exists(directory / "cluster.json")) {
@@ -126,8 +141,7 @@ ExitCode issue_token(ClusterClient& client, const ClientArguments& common, const
       read_text_file(directory / "ca.pem") != read_text_file(ca_file)) {
     throw InvalidInput(fmt::format("--output: {} already contains another ca.pem", directory.string()));
   }
-  const std::string body = Json{{"user", arguments.user}}.dump(-1, ' ', false, Json::error_handler_t::replace);
-  const Json response = client.call_route("POST", "/v1/tokens", body);
+  const Json response = request_token(client, arguments.user);
   const std::string token = response.at("token");
   if (!directory.empty()) write_user_config(common.read_config(), token, directory);
   if (common.has_json_flag) {

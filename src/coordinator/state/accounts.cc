@@ -10,8 +10,24 @@
 #include "coordinator/state/request_error.h"
 #include "logging/control_characters.h"
 #include "logging/json_text.h"
+#include "protocol/random_id.h"
 
 namespace paulimesh {
+namespace {
+
+constexpr std::string_view kSecretPrefix = "pm_";
+constexpr size_t kSecretByteCount = 32;
+
+void check_token_format(std::string_view token) {
+  if (token.starts_with(kSecretPrefix) && token.size() == kSecretPrefix.size() + 2 * kSecretByteCount &&
+      token.find_first_not_of("0123456789abcdef", kSecretPrefix.size()) == std::string_view::npos) {
+    return;
+  }
+  throw InvalidInput(fmt::format("token: expected '{}' and {} random hexadecimal digits in lowercase", kSecretPrefix,
+                                 2 * kSecretByteCount));
+}
+
+}  // namespace
 
 std::string compute_sha256(std::string_view text) {
   std::array<unsigned char, SHA256_DIGEST_LENGTH> digest{};
@@ -28,13 +44,20 @@ void check_label(std::string_view field, const std::string& label) {
   }
 }
 
+std::string generate_token() { return std::string(kSecretPrefix) + generate_random_id(kSecretByteCount); }
+
 TokenRecord add_token(ClusterState& state, const std::string& user, const std::string& token) {
   constexpr size_t kTokenIdLength = 12;
   check_label("user", user);
   if (user == kAdministratorName) {
     throw InvalidInput(fmt::format("user: '{}' is reserved for the administrator's own jobs", user));
   }
+  check_token_format(token);
   const std::string sha256 = compute_sha256(token);
+  if (const auto known = state.tokens.find(sha256); known != state.tokens.end()) {
+    if (known->second.user == user) return known->second;
+    throw RequestError(RequestErrorKind::kConflict, fmt::format("token: it belongs to user '{}'", known->second.user));
+  }
   const TokenRecord& record = state.tokens[sha256] = {sha256.substr(0, kTokenIdLength), user, sha256, state.now};
   queue_put(state, kTokenPrefix + record.id, encode_record(record));
   add_event(state, "token_issued", {{"token_id", record.id}, {"user", user}});

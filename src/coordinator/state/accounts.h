@@ -21,7 +21,9 @@ std::string compute_sha256(std::string_view text);
 // Checks a user's name or a tag.
 void check_label(std::string_view field, const std::string& label);
 
-// Only the digest of `token` is stored.
+// Returns a new secret.
+std::string generate_token();
+// Only the digest of `token` is stored. If `user` already has that token, it returns its record.
 TokenRecord add_token(ClusterState& state, const std::string& user, const std::string& token);
 void revoke_token(ClusterState& state, const std::string& token_id);
 Principal find_token_user(const ClusterState& state, const std::string& token_sha256);

@@ -1,4 +1,4 @@
-# Bug 141: open
+# Bug 141: fixed
 """If the response to `token issue` is lost, the retry issues a second token, and nobody has the first one's secret.
 
 With --control the proxy loses no response.
