@@ -19,6 +19,8 @@ constexpr double kMaxSizeRatio = 2;
 // For the terms beyond that factor, and for a first save: 12 bytes each at 50 MB/s; see journal/checkpoint-cost.md.
 constexpr double kDefaultCommitSecondsPerTerm = 12 / 50e6;
 constexpr double kDefaultCostSecondsPerTerm = 30e-9;
+// A first save that costs more than this multiple of the default cost may have been delayed by another cause.
+constexpr double kMaxPlausibleCostFactor = 4;
 constexpr double kMaxWorkGrowth = 10;
 
 double divide_or_zero(double dividend, double divisor) { return divisor > 0 ? dividend / divisor : 0; }
@@ -92,6 +94,10 @@ bool SaveSchedule::is_default_save_due(double unsaved_seconds, double remaining_
   // One slow save may have had another cause, such as a pause, so only two in a row lengthen the interval.
   if (unsaved_seconds + seconds_until_safe > kMaxUnsavedSeconds && previous_cost_per_term_ &&
       *previous_cost_per_term_ * last_step_.term_count <= kMaxCostFraction * kMaxUnsavedSeconds)
+    return true;
+  // The first save has no predecessor to confirm its cost, so it is compared with the default.
+  if (unsaved_seconds + seconds_until_safe > kMaxUnsavedSeconds && !previous_cost_per_term_ &&
+      get_cost_seconds() > kMaxPlausibleCostFactor * kDefaultCostSecondsPerTerm * saved_term_count)
     return true;
   if (cost_seconds > kMaxCostlySaveFraction * unsaved_seconds) return false;
   // Of two step boundaries, the one nearer to the interval is chosen.

@@ -90,7 +90,7 @@ TEST(SaveScheduleTest, AFailureRepeatsAtMostAMinuteWithTheCopyIncluded) {
 }
 
 TEST(SaveScheduleTest, OneSlowSaveDoesNotDelayTheNext) {
-  for (const int save_index : {1, 2, 3}) {
+  for (const int save_index : {0, 1, 2, 3}) {
     EXPECT_LE(simulate_run({.paused_save_index = save_index}).max_interval_seconds, 60) << save_index;
   }
 }
