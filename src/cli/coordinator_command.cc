@@ -1,4 +1,9 @@
+#include <malloc.h>
+
+#include <condition_variable>
 #include <memory>
+#include <mutex>
+#include <thread>
 
 #include "api/api_service.h"
 #include "cli/commands.h"
@@ -7,6 +12,25 @@
 
 namespace paulimesh {
 namespace {
+
+// By default glibc raises its thresholds up to 64 MiB once a large block is freed, such as a page of etcd's records.
+// Each thread's arena then keeps that much at its top, which malloc_trim does not release.
+void set_allocator_thresholds() {
+  constexpr int kThresholdBytes = 128 << 10;
+  mallopt(M_TRIM_THRESHOLD, kThresholdBytes);
+  mallopt(M_MMAP_THRESHOLD, kThresholdBytes);
+}
+
+// Freed memory between blocks that are still in use is only released by malloc_trim.
+void trim_heap_periodically(const std::stop_token& stop_token) {
+  constexpr std::chrono::seconds kTrimInterval{5};
+  std::mutex mutex;
+  std::condition_variable_any stopped;
+  std::unique_lock lock(mutex);
+  while (!stopped.wait_for(lock, stop_token, kTrimInterval, [&] { return stop_token.stop_requested(); })) {
+    malloc_trim(0);
+  }
+}
 
 struct CoordinatorArguments {
   CoordinatorOptions options;
@@ -18,6 +42,8 @@ struct CoordinatorArguments {
 
 ExitCode run_coordinator(const CoordinatorArguments& arguments) {
   configure_daemon_process();
+  set_allocator_thresholds();
+  const std::jthread heap_trimmer(trim_heap_periodically);
   CoordinatorOptions options = arguments.options;
   options.config = read_cluster_config(arguments.config_file);
   if (arguments.identity.has_identity()) {

@@ -1,4 +1,4 @@
-# Bug 196: open
+# Bug 196: fixed
 """Each refused point keeps up to 45 KiB in the leader's memory and in etcd, also after its job has ended.
 
 The manual allows 70 bytes for a finished point of an active job. A sweep is refused at all its points and resumed once
@@ -18,17 +18,22 @@ POINT_COUNT = 600
 MAX_BYTES_PER_POINT = 20_000  # Far above 70 bytes and a manifest, to allow for the allocator.
 
 
-def measure_new_leader_bytes(cluster):
-    """Restart all coordinators, and return the leader's anonymous resident memory once it has loaded the jobs."""
+def read_leader_bytes(cluster):
+    status = Path(f"/proc/{cluster.processes[cluster.find_leader()]['pid']}/status").read_text()
+    return int(status.split("RssAnon:")[1].split()[0]) * 1024
+
+
+def restart_coordinators(cluster):
+    """Return once the new leader has loaded the jobs and has read all records."""
     for name in cluster.list_names("coordinator"):
         cluster.send_signal(name, signal.SIGTERM)
         time.sleep(0.3)
         cluster.kill_process(name)
+    scrub_count = len(cluster.list_log_events("coordinator", "records_scrubbed"))
     for name in cluster.list_names("coordinator"):
         cluster.restart_process(name)
     assert wait_until(lambda: cluster.get_cluster_status().get("under_replicated_job_count") == 0, 60)
-    status = Path(f"/proc/{cluster.processes[cluster.find_leader()]['pid']}/status").read_text()
-    return int(status.split("RssAnon:")[1].split()[0]) * 1024
+    assert wait_until(lambda: len(cluster.list_log_events("coordinator", "records_scrubbed")) > scrub_count, 60)
 
 
 generator = random.Random(1)
@@ -41,14 +46,22 @@ job = {
     "resources": {"partitions": 1, "partition_capacity": 1000 if IS_CONTROL else 16},
 }
 with Cluster() as cluster:
-    empty_bytes = measure_new_leader_bytes(cluster)
+    restart_coordinators(cluster)
+    empty_bytes = read_leader_bytes(cluster)
     job_id = cluster.submit_job(job)
     state = cluster.wait_for_job(job_id, 300)["state"]
     assert state == ("succeeded" if IS_CONTROL else "refused"), state
     if not IS_CONTROL:
         cluster.call_api("POST", f"/v1/jobs/{job_id}/resume", {})
         assert cluster.wait_for_job(job_id, 300)["state"] == "refused"
-    bytes_per_point = (measure_new_leader_bytes(cluster) - empty_bytes) // POINT_COUNT
+    restart_coordinators(cluster)
+
+    def measure_bytes_per_point():
+        return (read_leader_bytes(cluster) - empty_bytes) // POINT_COUNT
+
+    # The leader releases the buffers of its reads within seconds.
+    wait_until(lambda: measure_bytes_per_point() <= MAX_BYTES_PER_POINT, 30, 0.5)
+    bytes_per_point = measure_bytes_per_point()
     database_mib = max(path.stat().st_size for path in cluster.directory.rglob("db")) >> 20
 
 print(f"the idle leader holds {bytes_per_point} bytes for each point; etcd's database has {database_mib} MiB")
