@@ -7,7 +7,11 @@
   154).
 - **Cause:** Each lacked its check.
 - **Fix:** Each is now handled as the manual says. `resume` and `extend` already obey the limit of active jobs.
-- **Open:** A client that keeps an upload or an export advancing, however slowly, keeps its share of the coordinator's
-  memory limit. One that is silent for 30 s loses it.
+- **Slow transfers:** A client that kept an upload or an export advancing, however slowly, kept its share of the
+  coordinator's memory. Now a transfer that is 5 s behind a minimum rate is preempted, but only for a request that needs
+  its memory. A user without a task is blocked only while a gate's oversize task runs, so only that download is ended.
+  Suspending an export was rejected: it would have to import its slice again, and rely on the order of the terms.
+- **Cost:** At a memory limit, a download below 1 MB/s or an upload below 64 kB/s can fail, and has to be repeated.
 - **Tests:** `tests/local/test_command_line.py`, `tests/cluster/test_batches.py`, `python/tests/test_execution.py`.
-  `tests/faults/clients/slow_exports_block_other_users.py` shows the open fault for exports; uploads have no test.
+  `slow_exports_block_other_users.py` and `slow_uploads_block_other_users.py` in `tests/faults/clients`,
+  `MemoryGateTest`, `TransferLagTest`.

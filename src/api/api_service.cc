@@ -201,7 +201,7 @@ HttpResponse ApiService::dispatch_request(HttpExchange& exchange, std::string& r
     if (route->access == Access::kUser) authenticate_request(exchange, route->access, &leader);
   };
   const auto confirm_change = [&] {
-    confirm_client(exchange);
+    confirm_original_client(exchange);
     context.check_token();
   };
   const RequestScope scope(
@@ -212,6 +212,11 @@ HttpResponse ApiService::dispatch_request(HttpExchange& exchange, std::string& r
   if (path.starts_with("/v1/jobs/")) leader.preload_job(context.id);
   if (route->is_command()) confirm_change();
   exchange.set_chunk_check(context.check_token);
+  exchange.set_preemption_check([&] {
+    if (!scope.is_preemption_requested()) return;
+    log_warning("request_preempted", {{"route", route_name}, {"user", context.principal.user}});
+    throw HttpConnectionError("the client reads too slowly, and another user waits for its memory", false);
+  });
   try {
     HttpResponse response = route->handle_request(context);
     if (request.method == "GET") context.check_token();

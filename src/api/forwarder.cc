@@ -41,7 +41,10 @@ HttpResponse Forwarder::forward_request(const std::string& leader_url, HttpExcha
       .method = exchange.get_request().method, .target = exchange.get_request().target, .body = exchange.take_body()};
   // The scan for an export's largest terms can exceed kResponseTimeout.
   if (request.method == "GET") request.probe_target = kTokenTarget;
-  if (!leader_time.empty()) request.headers[kLeaderTimeHeader] = leader_time;
+  if (!leader_time.empty()) {
+    request.headers[kLeaderTimeHeader] = leader_time;
+    request.confirm_request = [&exchange] { confirm_client(exchange); };
+  }
   ResponseStream stream(exchange);
   HttpResponse response = send_request(leader_url, exchange, std::move(request), stream.make_sink());
   std::erase_if(response.headers, [](const auto& header) { return header.first != "www-authenticate"; });

@@ -53,7 +53,7 @@ void HttpExchange::write_chunk(std::string_view data) {
     add_default_headers(response);
     connection_.write_chunked_header(response);
   }
-  if (!data.empty()) connection_.write_chunk(data);
+  if (!data.empty()) connection_.write_chunk(data, check_preemption_);
 }
 
 bool HttpExchange::finish_response(HttpResponse response) {

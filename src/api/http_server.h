@@ -22,12 +22,18 @@ class HttpExchange {
   [[nodiscard]] bool is_client_gone() const { return connection_.is_peer_closed(); }
   // Call it after read_body and before the response. It may block; see HttpConnection::confirm_client.
   [[nodiscard]] bool confirm_client() { return connection_.confirm_client(); }
+  // The same holds; see HttpConnection::request_confirmation.
+  [[nodiscard]] bool request_confirmation(std::chrono::milliseconds timeout) {
+    return connection_.request_confirmation(timeout);
+  }
   // Throws HttpMessageError for a larger body.
   const std::string& read_body(uint64_t max_byte_count);
   std::string take_body() { return std::move(request_.body); }
 
   // `check` is called before each chunk, and throws to end the stream.
   void set_chunk_check(std::function<void()> check) { check_chunk_ = std::move(check); }
+  // `check` is called while the client reads chunks too slowly, and throws HttpConnectionError to end the stream.
+  void set_preemption_check(std::function<void()> check) { check_preemption_ = std::move(check); }
   // The first call sends the header of a JSON response with status 200.
   void write_chunk(std::string_view data);
   // After write_chunk, ends the stream instead; an error status then leaves it incomplete. Returns whether the
@@ -38,6 +44,7 @@ class HttpExchange {
   HttpConnection& connection_;
   HttpRequest request_;
   std::function<void()> check_chunk_;
+  std::function<void()> check_preemption_;
   bool has_read_body_ = false;
   bool is_streaming_ = false;
 };

@@ -15,6 +15,7 @@
 #include "api/api_service.h"
 #include "api/static_files.h"
 #include "circuit/model/job.h"
+#include "http/transfer_lag.h"
 
 namespace paulimesh {
 namespace {
@@ -123,6 +124,42 @@ TEST(HttpServerTest, DetectsAClientWhoseClosingWasLost) {
   EXPECT_EQ(verdicts.get_future().get(), std::pair(!is_silent, false));
 }
 
+TEST(HttpServerTest, GetsEachConfirmationFromTheClientAndKeepsTheConnection) {
+  const auto server = start_server([](HttpExchange& exchange) {
+    const std::string body = exchange.read_body(kMaxBodyBytes);
+    const bool is_confirmed = exchange.request_confirmation(kTimeout) && exchange.request_confirmation(kTimeout);
+    return HttpResponse{is_confirmed ? 200 : 503, body};
+  });
+  HttpClient client({get_url(*server)}, {}, "");
+  int confirmation_count = 0;
+  for (const char* body : {"first", "second"}) {
+    const HttpResponse response = client.send_request(
+        {.method = "POST", .target = "/", .body = body, .confirm_request = [&] { ++confirmation_count; }}, kTimeout);
+    EXPECT_EQ(response.status, 200);
+    EXPECT_EQ(response.body, body);
+  }
+  EXPECT_EQ(confirmation_count, 4);
+}
+
+TEST(HttpServerTest, GetsNoConfirmationFromAPausedOrRefusingClient) {
+  for (const bool is_paused : {false, true}) {
+    std::promise<bool> verdict;
+    const std::shared_future<bool> is_confirmed = verdict.get_future();
+    const auto server = start_server([&](HttpExchange& exchange) {
+      exchange.read_body(0);
+      verdict.set_value(exchange.request_confirmation(is_paused ? std::chrono::milliseconds(100) : kTimeout));
+      return HttpResponse();
+    });
+    const auto confirm_request = [&] {
+      if (is_paused) is_confirmed.wait();
+      throw InvalidInput("refused");
+    };
+    HttpClient client({get_url(*server)}, {}, "");
+    EXPECT_THROW(client.send_request({.target = "/", .confirm_request = confirm_request}, kTimeout), InvalidInput);
+    EXPECT_FALSE(is_confirmed.get());
+  }
+}
+
 TEST(HttpClientTest, ClosesTheConnectionOfACancelledRequest) {
   std::atomic<bool> has_arrived = false;
   std::promise<void> has_gone;
@@ -178,6 +215,23 @@ TEST(HttpClientTest, AbortsARequestInProgress) {
   client.abort_requests();
   EXPECT_THROW(response.get(), HttpUnavailable);
   release.count_down();
+}
+
+TEST(TransferLagTest, CountsOnlyRecentWaitsBelowTheMinimumRate) {
+  TransferLag lag(1000);
+  TransferLag::Clock::time_point now;
+  const auto is_too_slow_after = [&](size_t byte_count, int seconds) {
+    lag.start_wait(byte_count, now);
+    const bool is_too_slow = lag.is_too_slow(now += std::chrono::seconds(seconds));
+    lag.finish_wait(now);
+    return is_too_slow;
+  };
+  EXPECT_FALSE(is_too_slow_after(1'000'000, 900));
+  now += std::chrono::hours(1);
+  EXPECT_FALSE(is_too_slow_after(1000, 5));
+  EXPECT_TRUE(is_too_slow_after(1000, 5));
+  EXPECT_TRUE(is_too_slow_after(1000, 500));
+  EXPECT_FALSE(is_too_slow_after(10'000, 1));
 }
 
 TEST(OpenApiTest, DescribesEveryPublicRouteAndArgument) {

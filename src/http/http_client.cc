@@ -41,7 +41,8 @@ class HttpClient::Implementation {
           connection->connect_to_server(server.endpoint);
         }
         connection->write_request(request, server.endpoint, token);
-        HttpResponse response = connection->read_response(sink, make_probe(server, request, timeout, generation));
+        HttpResponse response =
+            connection->read_response(sink, make_probe(server, request, timeout, generation), request.confirm_request);
         release_connection(server, connection, connection->is_reusable());
         return response;
       } catch (const HttpConnectionError& error) {

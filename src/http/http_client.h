@@ -26,6 +26,8 @@ struct HttpRequest {
   // If it is set, it is called before each read or write and several times a second while one waits. It throws to end
   // the request and close its connection.
   std::function<void()> check_cancellation{};
+  // If it is set, it is called for each HttpConnection::request_confirmation of the server, and throws to refuse it.
+  std::function<void()> confirm_request{};
 };
 
 using BodySink = std::function<void(std::string_view data)>;

@@ -7,12 +7,14 @@
 
 #include <fmt/format.h>
 #include <boost/algorithm/string/case_conv.hpp>
+#include <boost/asio/read.hpp>
 #include <boost/asio/ssl.hpp>
 #include <boost/beast/core/flat_buffer.hpp>
 #include <boost/beast/http.hpp>
 
 #include "circuit/model/job.h"
 #include "http/timed_socket.h"
+#include "http/transfer_lag.h"
 
 namespace paulimesh {
 namespace {
@@ -28,6 +30,9 @@ constexpr size_t kMaxReadBufferBytes = 2 * kBlockBytes;
 constexpr std::string_view kStatusLinePrefix = "HTTP/1.1 ";
 constexpr std::chrono::seconds kMaxUnconfirmedAge{1};
 constexpr std::chrono::seconds kAcknowledgmentTimeout{2};
+// A slower transfer is preempted when another request needs its memory.
+constexpr double kMinDownloadBytesPerSecond = 1e6;
+constexpr double kMinUploadBytesPerSecond = 64e3;
 
 // Counts a request's body against the limit for all large bodies that the process holds.
 class BodyCharge {
@@ -41,9 +46,13 @@ class BodyCharge {
     if (byte_count <= kMaxUnchargedBytes) return;
     const uint64_t added_bytes = byte_count - std::exchange(charged_bytes_, byte_count);
     if (total_bytes.fetch_add(added_bytes) + added_bytes - byte_count > kMaxOtherBytes) {
-      release_bytes();
-      throw HttpMessageError("the coordinator is receiving large requests up to its memory limit", 503);
+      preemption_deadline = TimedSocket::Clock::now() + kPreemptionTimeout;
+      reject_body();
     }
+  }
+  // Rejects this body, if it is charged, in favor of one that was just rejected. Each of those preempts at most one.
+  void check_preemption() {
+    if (charged_bytes_ > 0 && TimedSocket::Clock::now() < preemption_deadline.exchange({})) reject_body();
   }
   void release_bytes() { total_bytes -= std::exchange(charged_bytes_, 0); }
 
@@ -52,7 +61,33 @@ class BodyCharge {
   static constexpr uint64_t kMaxOtherBytes = 512 << 20;
   static inline std::atomic<uint64_t> total_bytes = 0;  // NOLINT(cppcoreguidelines-avoid-non-const-global-variables)
 
+  static constexpr std::chrono::seconds kPreemptionTimeout{1};
+  // NOLINTNEXTLINE(cppcoreguidelines-avoid-non-const-global-variables)
+  static inline std::atomic<TimedSocket::Clock::time_point> preemption_deadline{};
+
+  [[noreturn]] void reject_body() {
+    release_bytes();
+    throw HttpMessageError("the coordinator is receiving large requests up to its memory limit", 503);
+  }
+
   uint64_t charged_bytes_ = 0;
+};
+
+// While it exists, the socket calls `check_preemption` several times a second if `lag` is too large.
+class SlowTransferCheck {
+ public:
+  SlowTransferCheck(TimedSocket& socket, const TransferLag& lag, std::function<void()> check_preemption)
+      : socket_(socket) {
+    socket_.check_cancellation = [&lag, check = std::move(check_preemption)] {
+      if (check && lag.is_too_slow(TransferLag::Clock::now())) check();
+    };
+  }
+  ~SlowTransferCheck() { socket_.check_cancellation = nullptr; }
+  SlowTransferCheck(const SlowTransferCheck&) = delete;
+  SlowTransferCheck& operator=(const SlowTransferCheck&) = delete;
+
+ private:
+  TimedSocket& socket_;
 };
 
 void check_error(const ErrorCode& error) {
@@ -193,6 +228,7 @@ class HttpConnection::Implementation {
   boost::beast::flat_buffer buffer{kMaxReadBufferBytes};
   std::optional<http::request_parser<http::buffer_body>> request_parser;
   BodyCharge body_charge;
+  TransferLag download_lag{kMinDownloadBytesPerSecond};  // Of the present chunked response.
   // A client sends its request after the handshake or the previous response, and so after this time.
   TimedSocket::Clock::time_point last_write_time = TimedSocket::Clock::now();
   size_t sent_prefix_bytes = 0;  // Of the next response, from kStatusLinePrefix.
@@ -252,10 +288,17 @@ void HttpConnection::write_request(const HttpRequest& request, const Endpoint& e
   implementation_->write_message(message, request.headers, request.body);
 }
 
-HttpResponse HttpConnection::read_response(const BodySink& sink, std::function<bool()> should_keep_waiting) {
+HttpResponse HttpConnection::read_response(const BodySink& sink, std::function<bool()> should_keep_waiting,
+                                           const std::function<void()>& confirm_request) {
   implementation_->stream.socket.should_keep_waiting = std::move(should_keep_waiting);
-  http::response_parser<http::buffer_body> parser;
-  implementation_->read_header(parser);
+  std::optional<http::response_parser<http::buffer_body>> last_parser;
+  while (true) {
+    implementation_->read_header(last_parser.emplace());
+    if (!confirm_request || last_parser->get().result() != http::status::processing) break;
+    confirm_request();
+    implementation_->write_buffers(asio::buffer(std::string_view("\n")));
+  }
+  auto& parser = *last_parser;
   HttpResponse response{.status = static_cast<int>(parser.get().result_int()),
                         .headers = convert_headers(parser.get())};
   const BodySink append_data = [&](std::string_view data) { response.body += data; };
@@ -310,10 +353,16 @@ std::string HttpConnection::read_request_body(uint64_t max_byte_count) {
     implementation_->last_write_time = last_write_time;
   }
   std::string body;
+  TransferLag lag(kMinUploadBytesPerSecond);
+  lag.start_wait(0, TransferLag::Clock::now());
+  const SlowTransferCheck check(implementation_->stream.socket, lag,
+                                [&] { implementation_->body_charge.check_preemption(); });
   implementation_->read_body(parser, [&](std::string_view data) {
+    lag.finish_wait(TransferLag::Clock::now());
     check_size(body.size() + data.size());
     implementation_->body_charge.set_body_size(body.size() + data.size());
     body += data;
+    lag.start_wait(data.size(), TransferLag::Clock::now());
   });
   return body;
 }
@@ -328,6 +377,22 @@ bool HttpConnection::confirm_client() {
   return connection.stream.socket.wait_for_acknowledgment(now + kAcknowledgmentTimeout);
 }
 
+bool HttpConnection::request_confirmation(std::chrono::milliseconds timeout) {
+  Implementation& connection = *implementation_;
+  const auto deadline = TimedSocket::Clock::now() + timeout;
+  http::response<http::empty_body> message(http::status::processing, kHttpVersion);
+  connection.write_message(message, {}, {});
+  char reply = 0;
+  ErrorCode error;
+  connection.stream.socket.deadline = deadline;
+  asio::read(connection.stream, asio::buffer(&reply, 1), error);
+  connection.stream.socket.deadline = TimedSocket::Clock::time_point::max();
+  // A late reply would become a part of the next request.
+  if (error) connection.is_reusable = false;
+  // This process may have been paused after the reply arrived.
+  return !error && TimedSocket::Clock::now() < deadline;
+}
+
 void HttpConnection::write_response(const HttpResponse& response) {
   http::response<http::empty_body> message(static_cast<http::status>(response.status), kHttpVersion);
   message.keep_alive(is_reusable());
@@ -339,11 +404,16 @@ void HttpConnection::write_chunked_header(const HttpResponse& response) {
   http::response<http::empty_body> message(static_cast<http::status>(response.status), kHttpVersion);
   message.keep_alive(is_reusable());
   message.chunked(true);
+  implementation_->download_lag = TransferLag(kMinDownloadBytesPerSecond);
   implementation_->write_message(message, response.headers, {});
 }
 
-void HttpConnection::write_chunk(std::string_view data) {
+void HttpConnection::write_chunk(std::string_view data, const std::function<void()>& check_preemption) {
+  TransferLag& lag = implementation_->download_lag;
+  lag.start_wait(data.size(), TransferLag::Clock::now());
+  const SlowTransferCheck check(implementation_->stream.socket, lag, check_preemption);
   implementation_->write_buffers(http::make_chunk(asio::buffer(data)));
+  lag.finish_wait(TransferLag::Clock::now());
 }
 
 void HttpConnection::discard_input() {

@@ -59,8 +59,9 @@ class HttpConnection {
   // Sends `token`, unless it is empty, as a bearer token.
   void write_request(const HttpRequest& request, const Endpoint& endpoint, const std::string& token);
   // If `sink` is set, it receives the body of a response with status 200. If `should_keep_waiting` is set, it is
-  // called at each timeout, and the read continues if it returns true.
-  HttpResponse read_response(const BodySink& sink, std::function<bool()> should_keep_waiting = nullptr);
+  // called at each timeout, and the read continues if it returns true. For `confirm_request`, see HttpRequest.
+  HttpResponse read_response(const BodySink& sink, std::function<bool()> should_keep_waiting = nullptr,
+                             const std::function<void()>& confirm_request = nullptr);
 
   // Takes ownership of the accepted socket `descriptor`.
   void adopt_socket(int descriptor);
@@ -73,10 +74,14 @@ class HttpConnection {
   // limit, and the closing of its connection can be lost. So for one that may be older, this sends a byte of the status
   // line ahead: a closed socket answers with a reset, and an open one with an acknowledgment.
   [[nodiscard]] bool confirm_client();
+  // Sends the interim status 102, and returns whether the client replies with a byte within `timeout`. Unlike a TCP
+  // acknowledgment, that needs a running process. The client must have set HttpRequest::confirm_request.
+  [[nodiscard]] bool request_confirmation(std::chrono::milliseconds timeout);
   void write_response(const HttpResponse& response);
   // A chunked response. A client detects one that lacks its last, empty chunk.
   void write_chunked_header(const HttpResponse& response);
-  void write_chunk(std::string_view data);
+  // While the client reads too slowly, `check_preemption` is called several times a second, and may throw.
+  void write_chunk(std::string_view data, const std::function<void()>& check_preemption = nullptr);
   // Reads and discards input for a moment, so that closing the socket does not reset it before a response arrives.
   void discard_input();
 

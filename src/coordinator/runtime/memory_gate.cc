@@ -31,13 +31,19 @@ bool MemoryGate::can_admit_task(const std::string& user, uint64_t byte_count) co
 
 MemoryGate::Ticket MemoryGate::acquire_ticket(uint64_t byte_count) {
   const std::string user = RequestScope::get_user();
-  const auto deadline = std::chrono::steady_clock::now() + kAdmissionTimeout;
+  std::function<void()> preempt_task = RequestScope::make_preemption_trigger();
+  const auto start_time = std::chrono::steady_clock::now();
   std::unique_lock lock(mutex_);
   const auto waiting_task = waiting_tasks_.emplace(user, byte_count);
   try {
     while (!released_.wait_for(lock, kClientCheckInterval, [&] { return can_admit_task(user, byte_count); })) {
       RequestScope::check_client();
-      if (std::chrono::steady_clock::now() < deadline) continue;
+      const auto wait_duration = std::chrono::steady_clock::now() - start_time;
+      if (wait_duration >= preemption_delay_ && has_oversize_task_ && user != last_oversize_user_ &&
+          !bytes_by_user_.contains(user)) {
+        preempt_oversize_task_();
+      }
+      if (wait_duration < kAdmissionTimeout) continue;
       throw RequestError(RequestErrorKind::kUnavailable,
                          fmt::format("the coordinator is {} up to its memory limit", activity_));
     }
@@ -50,6 +56,7 @@ MemoryGate::Ticket MemoryGate::acquire_ticket(uint64_t byte_count) {
   if (is_oversize) {
     has_oversize_task_ = true;
     last_oversize_user_ = user;
+    preempt_oversize_task_ = std::move(preempt_task);
   } else {
     free_bytes_ -= byte_count;
     bytes_by_user_[user] += byte_count;

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <chrono>
 #include <condition_variable>
 #include <cstdint>
 #include <functional>
@@ -12,7 +13,8 @@ namespace paulimesh {
 
 // Bounds the memory of one kind of concurrent work: it admits tasks while their sizes add up to its capacity, and one
 // more of any size. A large task therefore never waits for small ones, nor they for it. The requests of one user
-// leave a quarter of the capacity to others, and users take turns with the oversize task. Thread-safe.
+// leave a quarter of the capacity to others, and users take turns with the oversize task. A user without a task
+// who has waited for `preemption_delay` asks for the preemption of another user's oversize task. Thread-safe.
 class MemoryGate {
  public:
   // The task stays admitted until its ticket is destroyed.
@@ -20,8 +22,12 @@ class MemoryGate {
   static constexpr uint64_t kOversizeBytes = UINT64_MAX;
 
   // `activity` follows "the coordinator is" in a message.
-  MemoryGate(std::string activity, uint64_t capacity_bytes)
-      : activity_(std::move(activity)), max_user_bytes_(capacity_bytes / 4 * 3), free_bytes_(capacity_bytes) {}
+  MemoryGate(std::string activity, uint64_t capacity_bytes,
+             std::chrono::milliseconds preemption_delay = std::chrono::seconds(10))
+      : activity_(std::move(activity)),
+        max_user_bytes_(capacity_bytes / 4 * 3),
+        preemption_delay_(preemption_delay),
+        free_bytes_(capacity_bytes) {}
 
   // Waits for room. Throws RequestError after a timeout, or when the client of this thread's request has gone.
   Ticket acquire_ticket(uint64_t byte_count);
@@ -39,11 +45,13 @@ class MemoryGate {
 
   const std::string activity_;
   const uint64_t max_user_bytes_;
+  const std::chrono::milliseconds preemption_delay_;
   std::mutex mutex_;
   std::condition_variable released_;
   uint64_t free_bytes_;
   bool has_oversize_task_ = false;
   std::string last_oversize_user_;
+  std::function<void()> preempt_oversize_task_;
   std::map<std::string, uint64_t> bytes_by_user_;       // Without the oversize task.
   std::multimap<std::string, uint64_t> waiting_tasks_;  // The user and size of each.
 };

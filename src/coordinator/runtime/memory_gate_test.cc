@@ -77,6 +77,29 @@ TEST(MemoryGateTest, UsersTakeTurnsWithTheOversizeTask) {
   EXPECT_THROW(acquire_without_waiting(gate, "first", 1000), RequestError);
 }
 
+TEST(MemoryGateTest, OnlyAnotherUserWithoutATaskPreemptsTheOversizeTask) {
+  MemoryGate gate("testing", 40, std::chrono::milliseconds(0));
+  const auto small_ticket = acquire_without_waiting(gate, "second", 10);
+  const RequestScope scope("first", [] { return false; });
+  MemoryGate::Ticket oversize_ticket = gate.acquire_ticket(1000);
+  for (const char* user : {"first", "second"}) {
+    std::jthread([&] {
+      // The client goes at the second check, which follows the first chance to preempt.
+      const RequestScope waiter_scope(user, [check_count = 0]() mutable { return ++check_count > 1; });
+      EXPECT_THROW(gate.acquire_ticket(1000), RequestError);
+    }).join();
+    EXPECT_FALSE(scope.is_preemption_requested()) << user;
+  }
+  std::atomic<bool> has_ended = false;
+  const std::jthread waiter([&] {
+    const RequestScope waiter_scope("third", [] { return false; });
+    EXPECT_NO_THROW(gate.acquire_ticket(1000));
+    has_ended = true;
+  });
+  while (!scope.is_preemption_requested() && !has_ended) std::this_thread::sleep_for(std::chrono::milliseconds(1));
+  oversize_ticket.reset();
+}
+
 TEST(MemoryGateTest, StopsAnActionWhoseClientHasGone) {
   MemoryGate gate("testing", 2 * kMebibyte);
   const RequestScope scope("user", [] { return true; });

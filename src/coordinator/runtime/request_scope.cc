@@ -29,4 +29,9 @@ void RequestScope::confirm_change() {
   if (active_request != nullptr && active_request->confirm_change_) active_request->confirm_change_();
 }
 
+std::function<void()> RequestScope::make_preemption_trigger() {
+  if (active_request == nullptr) return [] {};
+  return [deadline = active_request->preemption_deadline_] { *deadline = Clock::now() + std::chrono::seconds(1); };
+}
+
 }  // namespace paulimesh

@@ -1,4 +1,4 @@
-# Bug 155: open
+# Bug 155: fixed
 """Seven exports that are read slowly keep all export slots, so another user's small export gets status 503.
 
 Two users read 100 kB/s of each export. With --control they read at full speed.

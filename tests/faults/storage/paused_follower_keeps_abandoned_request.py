@@ -1,4 +1,4 @@
-# Bug 199: open
+# Bug 199: fixed
 """A request that a follower has forwarded is applied long after its client closed, if that follower pauses.
 
 The leader confirms its client by a TCP acknowledgment, which the kernel of a paused follower still sends. A client
@@ -78,5 +78,10 @@ with Cluster(worker_count=2) as cluster:
     assert send_to_leader("DELETE", path)[0] == 404, "the job was stored too fast"
     is_applied = wait_until(lambda: send_to_leader("GET", path)[0] == 200, 25, 0.5)
     print(f"the job exists {time.monotonic() - closed_at:.0f} s after the client closed: {bool(is_applied)}")
+
+    # An equally slow request succeeds if its client waits and its follower runs.
+    other_index = next(index for index, name in enumerate(names) if name not in (leader, follower))
+    response = cluster.send_request("POST", "/v1/jobs", build_job(), timeout_seconds=100, indices=[other_index])
+    assert response[0] == 201, response
 
 sys.exit(1 if is_applied else 0)
