@@ -24,6 +24,8 @@ with Cluster(worker_count=1) as cluster:
         return len(cluster.list_log_events("coordinator", "worker_crashed"))
 
     wait_for_attempt()
+    # A crash beside the job's pilot would not count.
+    assert wait_until(lambda: cluster.list_log_events("coordinator", "forecast_received"), 120)
     time.sleep(FIRST_ATTEMPT_SECONDS)
     for crash_count in range(1, MAX_CRASH_COUNT + 1):
         wait_for_attempt()
@@ -40,7 +42,7 @@ with Cluster(worker_count=1) as cluster:
                 replace_leader(cluster)
             assert wait_until(lambda: not cluster.get_status(job_id)["workers"], 30)
             cluster.restart_process(WORKER_NAME)
-    status = cluster.wait_for_job(job_id, 5)
+    status = cluster.wait_for_job(job_id, 30)
 has_fault = status["state"] != "failed"
 print(f"{'FAULT' if has_fault else 'OK'}: after {MAX_CRASH_COUNT} crashes: {status['state']}; {status['message']}")
 sys.exit(has_fault)

@@ -55,13 +55,12 @@ with Cluster() as cluster:
         cluster.call_api("POST", f"/v1/jobs/{job_id}/resume", {})
         assert cluster.wait_for_job(job_id, 300)["state"] == "refused"
     restart_coordinators(cluster)
-
-    def measure_bytes_per_point():
-        return (read_leader_bytes(cluster) - empty_bytes) // POINT_COUNT
-
     # The leader releases the buffers of its reads within seconds.
-    wait_until(lambda: measure_bytes_per_point() <= MAX_BYTES_PER_POINT, 30, 0.5)
-    bytes_per_point = measure_bytes_per_point()
+    deadline = time.monotonic() + 30
+    while (bytes_per_point := (read_leader_bytes(cluster) - empty_bytes) // POINT_COUNT) > MAX_BYTES_PER_POINT:
+        if time.monotonic() > deadline:
+            break
+        time.sleep(0.5)
     database_mib = max(path.stat().st_size for path in cluster.directory.rglob("db")) >> 20
 
 print(f"the idle leader holds {bytes_per_point} bytes for each point; etcd's database has {database_mib} MiB")
