@@ -15,7 +15,7 @@
 #include "coordinator/state/accounts.h"
 #include "launcher/files.h"
 #include "logging/json_text.h"
-#include "storage/file_system.h"
+#include "storage/locked_directory.h"
 
 namespace paulimesh {
 namespace {

@@ -10,7 +10,7 @@
 
 #include <fmt/format.h>
 
-#include "storage/file_system.h"
+#include "storage/locked_directory.h"
 
 namespace paulimesh {
 namespace {
@@ -58,8 +58,6 @@ void write_private_file(const std::filesystem::path& path, std::string_view cont
 void overwrite_file(const std::filesystem::path& path, std::string_view contents) {
   write_and_sync(path, O_WRONLY, contents);
 }
-
-void sync_path(const std::filesystem::path& path) { write_and_sync(path, O_RDONLY, ""); }
 
 FileLock::FileLock(const std::filesystem::path& path) : descriptor_(open_file(path, O_RDWR | O_CREAT)) {}
 

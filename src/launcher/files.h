@@ -4,6 +4,8 @@
 #include <string>
 #include <string_view>
 
+#include "storage/locked_directory.h"
+
 namespace paulimesh {
 
 std::string read_text_file(const std::filesystem::path& path);
@@ -13,9 +15,6 @@ void write_private_file(const std::filesystem::path& path, std::string_view cont
 
 // Writes and syncs `contents` at the start of an existing file, which keeps its inode.
 void overwrite_file(const std::filesystem::path& path, std::string_view contents);
-
-// Makes a file's contents, or a directory's entries, durable.
-void sync_path(const std::filesystem::path& path);
 
 // An exclusive advisory lock that child processes do not inherit.
 class FileLock {

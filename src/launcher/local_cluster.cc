@@ -17,7 +17,7 @@
 #include "launcher/etcd_member.h"
 #include "launcher/files.h"
 #include "launcher/local_layout.h"
-#include "storage/file_system.h"
+#include "storage/locked_directory.h"
 
 namespace paulimesh {
 namespace {

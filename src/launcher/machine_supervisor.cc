@@ -18,7 +18,7 @@
 #include "launcher/files.h"
 #include "logging/log.h"
 #include "logging/mutex.h"
-#include "storage/file_system.h"
+#include "storage/locked_directory.h"
 
 namespace paulimesh {
 namespace {

@@ -4,7 +4,7 @@
 
 #include <fmt/format.h>
 
-#include "storage/file_system.h"
+#include "storage/locked_directory.h"
 
 namespace paulimesh {
 namespace {

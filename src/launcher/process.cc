@@ -17,7 +17,7 @@
 
 #include <fmt/format.h>
 
-#include "storage/file_system.h"
+#include "storage/locked_directory.h"
 
 namespace paulimesh {
 namespace {

@@ -174,8 +174,7 @@ FileReference FileStore::commit_file(RecordFileWriter& writer) {
   const std::scoped_lock lock(mutex_);
   inventory_[reference.name] = {
       Clock::now() + kVerificationInterval, status, {"", reference.size, reference.checksum}, writer.get_index()};
-  for (auto* names : {&unverified_names_, &unreadable_names_, &undeleted_names_, &missing_names_})
-    names->erase(reference.name);
+  for (auto* names : {&unverified_names_, &unreadable_names_, &undeleted_names_}) names->erase(reference.name);
   if (observer_) observer_(reference.name, true);
   return reference;
 }
@@ -210,7 +209,6 @@ void FileStore::open_checked_file(const std::string& name, const std::function<v
     if (has_file(name)) log_warning("copy_discarded", {{"file", name}, {"message", error.what()}});
     // A missing file may be on a file system that is mounted again later.
     file ? remove_file(name) : remove_entry(name);
-    if (const std::scoped_lock lock(mutex_); !file) missing_names_.insert(name);
     throw;
   }
 }
@@ -251,7 +249,6 @@ void FileStore::read_records(const FileReference& reference, RecordRange range, 
 void FileStore::remove_entry(const std::string& name) {
   const std::scoped_lock lock(mutex_);
   inventory_.erase(name);
-  missing_names_.erase(name);
   unverified_names_.erase(name);
   unreadable_names_.erase(name);
   if (observer_) observer_(name, false);
@@ -276,6 +273,22 @@ void FileStore::remove_file(const std::string& name) {
   delete_from_disk(name);
 }
 
+void FileStore::add_unknown_files(const std::map<std::string, FileStatus>& listing) {
+  const auto previous_files = std::exchange(unknown_files_, {});
+  for (const auto& [name, status] : listing) {
+    if (!is_valid_name(name) || inventory_.contains(name) || undeleted_names_.contains(name)) continue;
+    // A file that is new or has changed may be in the middle of its commit, its deletion or an operator's copy.
+    if (const auto previous = previous_files.find(name);
+        previous == previous_files.end() || previous->second != status) {
+      unknown_files_[name] = status;
+      continue;
+    }
+    inventory_[name] = {};
+    unverified_names_.insert(name);
+    if (observer_) observer_(name, true);
+  }
+}
+
 std::vector<std::string> FileStore::list_suspect_files() {
   std::map<std::string, FileStatus> listing;
   const auto listed_at = Clock::now();
@@ -287,14 +300,7 @@ std::vector<std::string> FileStore::list_suspect_files() {
     return {};
   }
   const std::scoped_lock lock(mutex_);
-  std::erase_if(missing_names_, [&](const std::string& name) {
-    if (!listing.contains(name)) return false;
-    if (inventory_.try_emplace(name).second) {
-      unverified_names_.insert(name);
-      if (observer_) observer_(name, true);
-    }
-    return true;
-  });
+  add_unknown_files(listing);
   std::vector<std::string> names;
   for (auto& [name, entry] : inventory_) {
     // It was committed during the listing.

@@ -53,8 +53,9 @@ class FileStore {
   // Writes, syncs and reads a small file. A full disk passes. For one thread.
   void probe_disk();
 
-  // Drops the files that have disappeared, and verifies those that an earlier process wrote, that were modified, that
-  // are on a disk which has had an error since, or that were last verified a day ago. For one thread.
+  // Drops the files that have disappeared, adds those that have appeared, and verifies those that an earlier process
+  // wrote, that were modified, that are on a disk which has had an error since, or that were last verified a day ago.
+  // For one thread.
   void scrub_files(const std::atomic<bool>& cancelled);
 
  private:
@@ -70,6 +71,8 @@ class FileStore {
   void set_disk_failure(std::string& failure, std::string message);
   void remove_entry(const std::string& name);
   void delete_from_disk(const std::string& name);
+  // Adds the files that this and the previous listing have unchanged, such as those of a later mount. Needs the lock.
+  void add_unknown_files(const std::map<std::string, FileStatus>& listing);
   // Returns the files to verify, with the unverified ones first.
   std::vector<std::string> list_suspect_files();
   // An unreadable file stays on the disk, since it may be the last copy, but counts as absent until a scrub succeeds.
@@ -89,7 +92,7 @@ class FileStore {
   std::set<std::string> unverified_names_;  // These two are disjoint subsets of the keys of `inventory_`.
   std::set<std::string> unreadable_names_;
   std::set<std::string> undeleted_names_;
-  std::set<std::string> missing_names_;  // Files that have vanished. They return to the inventory if they reappear.
+  std::map<std::string, FileStatus> unknown_files_;  // In the last listing, but not in the inventory.
   std::string probe_failure_;
   std::string listing_failure_;
 };

@@ -146,6 +146,22 @@ TEST(FileStoreTest, ScrubbingDropsMissingModifiedAndMisnamedFiles) {
   EXPECT_THAT(store.list_file_names(), ElementsAre("intact"));
 }
 
+TEST(FileStoreTest, ScrubbingAddsAFileThatHasAppearedAndStaysUnchanged) {
+  SimulatedFileSystem disk;
+  FileStore store(disk);
+  FileStore other_store(disk);
+  const FileReference reference = write_file(other_store, "a");
+  const std::string contents = disk.get_contents("a");
+  const std::atomic<bool> cancelled = false;
+  for (const size_t size : {size_t{50}, contents.size()}) {
+    disk.set_contents("a", contents.substr(0, size));
+    store.scrub_files(cancelled);
+    EXPECT_THAT(store.list_file_names(), IsEmpty());
+  }
+  store.scrub_files(cancelled);
+  EXPECT_EQ(read_file(store, reference), kRecords);
+}
+
 TEST(FileStoreTest, ReadErrorsHideACopyUntilItIsReadable) {
   SimulatedFileSystem disk;
   FileStore store(disk);
@@ -276,6 +292,8 @@ TEST(FileStoreTest, UsesAndLocksARealDirectory) {
   EXPECT_THAT(FileStore(*disk).list_file_names(), ElementsAre("a"));
   std::filesystem::remove_all(path);
   EXPECT_NE(FileStore(*open_posix_file_system(path)).get_disk_id(), store.get_disk_id());
+  EXPECT_EQ(read_file(store, write_file(store, "b")), kRecords);
+  EXPECT_THAT([&] { open_posix_file_system(path); }, ThrowsMessage<std::system_error>(HasSubstr("another worker")));
   std::filesystem::remove_all(directory);
 }
 

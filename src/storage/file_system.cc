@@ -1,8 +1,6 @@
 #include "storage/file_system.h"
 
 #include <fcntl.h>
-#include <fmt/format.h>
-#include <sys/file.h>
 #include <sys/stat.h>
 #include <sys/statvfs.h>
 
@@ -12,6 +10,8 @@
 
 #include "net/file_descriptor.h"
 #include "storage/block_writer.h"
+#include "storage/locked_directory.h"
+#include "storage/system_call.h"
 
 namespace paulimesh {
 namespace {
@@ -24,14 +24,6 @@ constexpr uint64_t kReservedCapacityDivisor = 50;
 constexpr size_t kMinReleasingReadBytes = 64 << 10;
 constexpr uint32_t kReleasedBytes = 8 << 20;
 
-template <typename Result>
-Result check_result(Result result, const char* operation, const fs::path& path) {
-  const int error = errno;
-  if (result < 0)
-    throw std::system_error(error, std::generic_category(), fmt::format("{} {}", operation, path.string()));
-  return result;
-}
-
 uint64_t get_usable_bytes(int descriptor) {
   struct statvfs status {};
   if (fstatvfs(descriptor, &status) != 0) return 0;
@@ -42,10 +34,6 @@ uint64_t get_usable_bytes(int descriptor) {
 
 FileStatus make_file_status(const struct stat& status) {
   return {static_cast<uint64_t>(status.st_size), status.st_mtim.tv_sec * 1'000'000'000 + status.st_mtim.tv_nsec};
-}
-
-FileDescriptor open_directory(const fs::path& path) {
-  return FileDescriptor(check_result(open(path.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC), "open", path));
 }
 
 class PosixFile final : public File {
@@ -98,38 +86,32 @@ class PosixFile final : public File {
 
 class PosixFileSystem final : public FileSystem {
  public:
-  explicit PosixFileSystem(const fs::path& directory) : directory_(fs::absolute(directory)) {
-    create_synced_directory(directory_);
-    lock_ = open_directory(directory_);
-    check_result(flock(lock_.get_value(), LOCK_EX | LOCK_NB), "another worker is using the directory: lock",
-                 directory_);
-  }
+  explicit PosixFileSystem(const fs::path& directory) : directory_(directory) {}
 
   std::unique_ptr<File> create_file(const std::string& name) override {
-    create_synced_directory(directory_);
-    const fs::path path = directory_ / name;
+    const fs::path path = directory_.get_checked_path() / name;
     return std::make_unique<PosixFile>(open(path.c_str(), O_RDWR | O_CREAT | O_TRUNC | O_CLOEXEC, 0600), path);
   }
 
   std::unique_ptr<File> open_file(const std::string& name) override {
-    const fs::path path = directory_ / name;
+    const fs::path path = directory_.get_checked_path() / name;
     const int descriptor = open(path.c_str(), O_RDONLY | O_CLOEXEC);
     if (descriptor < 0 && errno == ENOENT) return nullptr;
     return std::make_unique<PosixFile>(descriptor, path);
   }
 
   void rename_file(const std::string& old_name, const std::string& new_name) override {
-    fs::rename(directory_ / old_name, directory_ / new_name);
+    const fs::path& path = directory_.get_checked_path();
+    fs::rename(path / old_name, path / new_name);
   }
 
-  void remove_file(const std::string& name) override { fs::remove(directory_ / name); }
+  void remove_file(const std::string& name) override { fs::remove(directory_.get_checked_path() / name); }
 
-  void sync_directory() override { check_result(fsync(open_directory(directory_).get_value()), "sync", directory_); }
+  void sync_directory() override { sync_path(directory_.get_checked_path()); }
 
   std::map<std::string, FileStatus> list_files() override {
     std::map<std::string, FileStatus> files;
-    if (!fs::exists(directory_)) return files;
-    for (const auto& entry : fs::directory_iterator(directory_)) {
+    for (const auto& entry : fs::directory_iterator(directory_.get_checked_path())) {
       struct stat status {};
       if (stat(entry.path().c_str(), &status) != 0 || !S_ISREG(status.st_mode)) continue;
       files[entry.path().filename()] = make_file_status(status);
@@ -137,22 +119,13 @@ class PosixFileSystem final : public FileSystem {
     return files;
   }
 
-  uint64_t get_free_bytes() override { return get_usable_bytes(lock_.get_value()); }
+  uint64_t get_free_bytes() override { return get_usable_bytes(directory_.get_descriptor()->get_value()); }
 
  private:
-  fs::path directory_;
-  FileDescriptor lock_;
+  LockedDirectory directory_;
 };
 
 }  // namespace
-
-void create_synced_directory(const fs::path& path) {
-  if (fs::exists(path)) return;
-  const fs::path parent_path = fs::absolute(path).parent_path();
-  create_synced_directory(parent_path);
-  fs::create_directory(path);
-  check_result(fsync(open_directory(parent_path).get_value()), "sync", parent_path);
-}
 
 std::unique_ptr<FileSystem> open_posix_file_system(const fs::path& directory) {
   return std::make_unique<PosixFileSystem>(directory);

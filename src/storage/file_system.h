@@ -46,9 +46,6 @@ class FileSystem {
   virtual uint64_t get_free_bytes() = 0;
 };
 
-// Creates `path` and its missing ancestors so that they survive a power loss. Throws std::system_error.
-void create_synced_directory(const std::filesystem::path& path);
-
 // Creates `directory` if necessary, and locks it against other processes.
 std::unique_ptr<FileSystem> open_posix_file_system(const std::filesystem::path& directory);
 

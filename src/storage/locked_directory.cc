@@ -1,0 +1,118 @@
+#include "storage/locked_directory.h"
+
+#include <fcntl.h>
+#include <mntent.h>
+#include <sys/file.h>
+#include <sys/stat.h>
+#include <unistd.h>
+
+#include <array>
+
+#include "logging/log.h"
+#include "storage/system_call.h"
+
+namespace paulimesh {
+namespace {
+
+namespace fs = std::filesystem;
+
+FileDescriptor open_read_only(const fs::path& path, int flags = 0) {
+  return FileDescriptor(check_result(open(path.c_str(), O_RDONLY | O_CLOEXEC | flags), "open", path));
+}
+
+// Returns the deepest mount point that contains `canonical_path`, which need not exist, with a trailing slash.
+std::string find_mount_point(const fs::path& canonical_path) {
+  const fs::path table_path = "/proc/self/mounts";
+  const std::unique_ptr<FILE, int (*)(FILE*)> table(setmntent(table_path.c_str(), "re"), endmntent);
+  check_result(table ? 0 : -1, "open", table_path);
+  const std::string path = canonical_path / "";
+  std::string deepest;
+  std::array<char, 8192> buffer{};
+  for (mntent entry{}; getmntent_r(table.get(), &entry, buffer.data(), buffer.size()) != nullptr;) {
+    const std::string mount_point = fs::path(entry.mnt_dir) / "";
+    if (path.starts_with(mount_point) && mount_point.size() > deepest.size()) deepest = mount_point;
+  }
+  return deepest;
+}
+
+// Copies the complete files that `destination` lacks. The originals stay.
+void copy_hidden_files(const FileDescriptor& source, const fs::path& destination) {
+  const fs::path temporary_path = destination / "_partial-copy";
+  for (const auto& entry : fs::directory_iterator(fmt::format("/proc/self/fd/{}", source.get_value()))) {
+    const std::string name = entry.path().filename();
+    if (name.starts_with('_') || fs::exists(destination / name)) continue;
+    try {
+      fs::copy_file(entry.path(), temporary_path, fs::copy_options::overwrite_existing);
+      sync_path(temporary_path);
+      fs::rename(temporary_path, destination / name);
+    } catch (const std::system_error& error) {
+      log_warning("hidden_file_not_copied", {{"file", name}, {"message", error.what()}});
+      fs::remove(temporary_path);
+    }
+  }
+  sync_path(destination);
+}
+
+}  // namespace
+
+void create_synced_directory(const fs::path& path) {
+  if (fs::exists(path)) return;
+  const fs::path parent_path = fs::absolute(path).parent_path();
+  create_synced_directory(parent_path);
+  fs::create_directory(path);
+  sync_path(parent_path);
+}
+
+void sync_path(const fs::path& path) { check_result(fsync(open_read_only(path).get_value()), "sync", path); }
+
+LockedDirectory::LockedDirectory(const fs::path& path) : path_(fs::absolute(path)) { lock_directory(); }
+
+std::shared_ptr<const FileDescriptor> LockedDirectory::get_descriptor() const {
+  const std::scoped_lock lock(mutex_);
+  return descriptor_;
+}
+
+bool LockedDirectory::is_locked() const {
+  struct stat status {};
+  if (stat(path_.c_str(), &status) != 0) return false;
+  const std::scoped_lock lock(mutex_);
+  return identity_ == std::pair(status.st_dev, status.st_ino);
+}
+
+const fs::path& LockedDirectory::get_checked_path() {
+  if (is_locked()) return path_;
+  const std::scoped_lock lock(change_mutex_);
+  if (is_locked()) return path_;
+  if (find_mount_point(canonical_path_).size() < mount_point_.size()) {
+    throw std::system_error(ENODEV, std::generic_category(), fmt::format("{} is not mounted", mount_point_));
+  }
+  lock_directory();
+  return path_;
+}
+
+void LockedDirectory::lock_directory() {
+  create_synced_directory(path_);
+  auto descriptor = std::make_shared<const FileDescriptor>(open_read_only(path_, O_DIRECTORY));
+  // A remounted network file system has the same directory under another identity.
+  if (descriptor_) flock(descriptor_->get_value(), LOCK_UN);
+  if (flock(descriptor->get_value(), LOCK_EX | LOCK_NB) != 0) {
+    // EWOULDBLOCK would count as a lack of resources instead of a failure of the disk.
+    const int error = errno == EWOULDBLOCK ? EBUSY : errno;
+    throw std::system_error(error, std::generic_category(),
+                            "another worker is using the directory: lock " + path_.string());
+  }
+  struct stat status {};
+  check_result(fstat(descriptor->get_value(), &status), "stat", path_);
+  const fs::path canonical_path = fs::canonical(path_);
+  const std::string mount_point = find_mount_point(canonical_path);
+  if (descriptor_ && find_mount_point(canonical_path_).size() > mount_point_.size())
+    copy_hidden_files(*descriptor_, path_);
+
+  const std::scoped_lock lock(mutex_);
+  descriptor_.swap(descriptor);
+  identity_ = {status.st_dev, status.st_ino};
+  canonical_path_ = canonical_path;
+  mount_point_ = mount_point;
+}
+
+}  // namespace paulimesh

@@ -1,0 +1,46 @@
+#pragma once
+
+#include <sys/types.h>
+
+#include <filesystem>
+#include <memory>
+#include <mutex>
+#include <utility>
+
+#include "net/file_descriptor.h"
+
+namespace paulimesh {
+
+// Creates `path` and its missing ancestors so that they survive a power loss. Throws std::system_error.
+void create_synced_directory(const std::filesystem::path& path);
+
+// Makes a file's contents, or a directory's entries, durable. Throws std::system_error.
+void sync_path(const std::filesystem::path& path);
+
+// A directory that is locked against other processes, and whose file system may be unmounted or mounted while it is in
+// use. Thread-safe. All methods throw std::system_error.
+class LockedDirectory {
+ public:
+  // Creates `path` if necessary.
+  explicit LockedDirectory(const std::filesystem::path& path);
+
+  // Throws while the file system is unmounted, since the next mount would hide what is written below its mount point.
+  // If the path leads to another directory or to none, that is created and locked. Files that a new mount hides are
+  // copied to it.
+  const std::filesystem::path& get_checked_path();
+  [[nodiscard]] std::shared_ptr<const FileDescriptor> get_descriptor() const;
+
+ private:
+  [[nodiscard]] bool is_locked() const;
+  void lock_directory();
+
+  const std::filesystem::path path_;
+  std::mutex change_mutex_;   // Held while the directory is replaced. A change of the members below needs both mutexes.
+  mutable std::mutex mutex_;  // Never held during a system call, which may hang.
+  std::shared_ptr<const FileDescriptor> descriptor_;
+  std::pair<dev_t, ino_t> identity_;
+  std::filesystem::path canonical_path_;
+  std::string mount_point_;
+};
+
+}  // namespace paulimesh
