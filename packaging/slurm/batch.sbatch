@@ -3,8 +3,9 @@
 #
 # Usage: sbatch batch.sbatch JOB_DIRECTORY RESULT_DIRECTORY STATE_DIRECTORY
 # Runs the job files on a cluster of the allocation's nodes, and writes each result when its job ends. Before the time
-# limit it requeues itself, and the next allocation continues from the saved layers in STATE_DIRECTORY. It stops
-# requeuing after two allocations in a row that saved nothing, and after MAX_REQUEUE_COUNT (default: 20) requeues.
+# limit, or when the cluster has been unreachable for MAX_OUTAGE_SECONDS (default: 300), it requeues itself, and the next
+# allocation continues from the saved layers in STATE_DIRECTORY. It stops requeuing after two allocations in a row that
+# saved nothing, and after MAX_REQUEUE_COUNT (default: 20) requeues.
 set -eu
 usage="usage: sbatch batch.sbatch JOB_DIRECTORY RESULT_DIRECTORY STATE_DIRECTORY"
 job_directory=${1:?$usage} result_directory=${2:?$usage} state_directory=${3:?$usage}
@@ -25,21 +26,32 @@ scontrol show hostnames | awk '
 rm -rf "$state_directory/credentials/machines" # A certificate names its host.
 cluster=$(paulimesh credentials "$deployment")
 
+# A supervisor that a signal has killed, such as the OOM killer's, is restarted.
 srun --ntasks-per-node=1 --cpu-bind=none --no-kill --wait=0 --kill-on-bad-exit=0 \
-  sh -c 'exec paulimesh machine start "$0" --name "node$SLURM_NODEID"' "$deployment" &
+  sh -c 'while paulimesh machine start "$0" --name "node$SLURM_NODEID"; [ $? -gt 128 ]; do sleep 1; done' "$deployment" &
 
 list_saved_progress() {
   paulimesh jobs --all --json --timeout 20 --cluster "$cluster" |
-    grep -oE '"(saved_layer|finished_run_count)": *[1-9][0-9]*'
+    grep -oE '"(saved_layer|finished_run_count)": *[1-9][0-9]*' || true
+  # saved_layer is null on one node, although the next allocation continues from the single copy.
+  grep -so '"checkpoint_committed".*' "$state_directory/data/node0/logs/node0-coordinator.log" | sort -u
+}
+
+# `submit` waits through outages. It fails by itself if the cluster never starts.
+signal_outage() {
+  until paulimesh workers --timeout 20 --cluster "$cluster" > /dev/null 2>&1; do sleep 1; done
+  while paulimesh workers --timeout "${MAX_OUTAGE_SECONDS:-300}" --cluster "$cluster" > /dev/null; do sleep 5; done
+  kill -USR1 $$
 }
 
 requeue_batch() {
+  trap '' USR1 # The time limit may coincide with an outage.
   # One line for each allocation of this Slurm job, after one for the state without progress.
   local history=$state_directory/progress-$SLURM_JOB_ID
   [ -e "$history" ] || cksum < /dev/null > "$history"
   list_saved_progress | cksum >> "$history"
   if [ "$(tail -n 3 "$history" | grep -cxF "$(tail -n 1 "$history")")" -eq 3 ]; then
-    echo "not requeued: two allocations finished no point and saved no layer, which takes two workers; raise --time or --nodes" >&2
+    echo "not requeued: two allocations finished no point and saved no layer; raise --time or --nodes" >&2
   elif [ "${SLURM_RESTART_COUNT:-0}" -ge "${MAX_REQUEUE_COUNT:=20}" ]; then
     echo "not requeued: MAX_REQUEUE_COUNT is $MAX_REQUEUE_COUNT; repeat the sbatch command to continue" >&2
   else
@@ -51,5 +63,7 @@ trap requeue_batch USR1
 # In the background, since the shell runs a trap only between commands.
 paulimesh submit "$job_directory" --output-directory "$result_directory" --timeout 300 --cluster "$cluster" &
 submit_pid=$!
-trap 'kill "$submit_pid" 2>/dev/null || true' EXIT
+signal_outage &
+monitor_pid=$!
+trap 'kill "$submit_pid" "$monitor_pid" 2>/dev/null || true' EXIT
 wait "$submit_pid"

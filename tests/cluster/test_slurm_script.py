@@ -92,6 +92,28 @@ def test_batch_with_saved_progress_is_requeued_up_to_the_limit(tmp_path):
         assert is_requeued_at_time_limit(tmp_path, wait_for_save, **variables) == (restart_count < 3)
 
 
+def test_batch_is_requeued_when_its_first_node_hangs(tmp_path):
+    def list_daemon_pids():
+        state = json.loads((tmp_path / "state/data/node0/processes.json").read_text())
+        return [entry["pid"] for entry in state["processes"]]
+
+    write_batch(tmp_path, {"long": make_chain_job(repeat=100_000)})
+    marker_path = tmp_path / "reached"
+    (tmp_path / "bin/paulimesh").unlink()
+    # Records the first response that the script's monitor gets.
+    (tmp_path / "bin/paulimesh").write_text(
+        f'#!/bin/sh\n[ "$1" != workers ] && exec {get_binary()} "$@"\n{get_binary()} "$@" && touch {marker_path}\n'
+    )
+    (tmp_path / "bin/paulimesh").chmod(0o755)
+    with run_allocation(tmp_path, MAX_OUTAGE_SECONDS="10") as script:
+        wait_until(marker_path.exists, "the script has reached the cluster")
+        wait_until(lambda: all(list_daemon_pids()), "the supervisor has recorded its daemons")
+        for pid in list_daemon_pids():
+            os.kill(pid, signal.SIGSTOP)
+        assert script.wait(timeout=200) == 1
+    assert (tmp_path / "requeued").read_text() == "requeue 17\n"
+
+
 def test_batch_continues_on_other_nodes_after_the_time_limit(tmp_path):
     long_job = distribute_job(make_chain_job(repeat=400), NODE_COUNT)
     short_job = make_chain_job(repeat=2, priority=1)

@@ -1,4 +1,4 @@
-# Bug 151: open
+# Bug 151: fixed
 """A Slurm batch on one node is not requeued after its second allocation, although its job advances.
 
 The script takes `saved_layer` as the progress, which stays null on one machine. Slurm is replaced by the mocks of

@@ -1,4 +1,4 @@
-# Bug 151: open
+# Bug 151: fixed
 """If the daemons of a Slurm batch's first node die, the batch neither continues nor ends before its time limit.
 
 That node has the only coordinator and etcd member. Slurm is replaced by the mocks of test_slurm_script.py, and
