@@ -45,6 +45,15 @@ bool is_ip_address(const std::string& host) {
   return is_address_of_family(AF_INET, host) || is_address_of_family(AF_INET6, host);
 }
 
+// Returns AF_UNSPEC for a host name, and for the IPv6 wildcard address, which accepts both versions.
+int get_address_family(const std::string& host) {
+  in6_addr address{};
+  if (inet_pton(AF_INET6, host.c_str(), &address) != 1)
+    return is_address_of_family(AF_INET, host) ? AF_INET : AF_UNSPEC;
+  if (IN6_IS_ADDR_UNSPECIFIED(&address)) return AF_UNSPEC;
+  return IN6_IS_ADDR_V4MAPPED(&address) ? AF_INET : AF_INET6;
+}
+
 // Returns whether `host` resolves to an address of this machine.
 bool is_local_host(const std::string& host) {
   addrinfo* addresses = nullptr;
@@ -80,8 +89,9 @@ void check_listeners(const JsonField& field, const MachineConfig& machine, std::
   if (machine.roles.contains(kEtcdRole) && !is_ip_address(machine.listen_host) && machine.listen_host != "localhost") {
     field.throw_error(fmt::format(R"(etcd needs an IP address for "listen", got "{}")", machine.listen_host));
   }
-  if (is_ip_address(machine.host) && is_ip_address(machine.listen_host) && machine.listen_host != "::" &&
-      is_address_of_family(AF_INET, machine.host) != is_address_of_family(AF_INET, machine.listen_host)) {
+  const int host_family = get_address_family(machine.host);
+  const int listen_family = get_address_family(machine.listen_host);
+  if (host_family != AF_UNSPEC && listen_family != AF_UNSPEC && host_family != listen_family) {
     field.throw_error(
         fmt::format(R"("host" {} and "listen" {} are of different IP versions)", machine.host, machine.listen_host));
   }

@@ -82,6 +82,11 @@ std::string explain_wait(const ManagedProcess& process, const EtcdMemberStatus& 
     };
     if (!status) {
       add_reason("is unreachable");
+    } else if (!status->has_data && !status->unlisted_name.empty()) {
+      reasons.push_back(fmt::format(
+          R"({0} has no data, but its data_directory has that of "{1}". If that is the same machine, set its "name" to )"
+          R"("{1}"; otherwise choose another data_directory. Then restart it)",
+          members[index].name, status->unlisted_name));
     } else if (status->position.is_empty()) {
       add_reason(status->has_data ? "has data, but no complete and readable log" : "has no data");
     } else if (have_diverged(status->history, own_status.history)) {

@@ -59,7 +59,9 @@ bool is_running_with_same_ids(const OptionalStatus& status, const EtcdMemberStat
 EtcdStartAction choose_etcd_start_action(size_t member_index, const EtcdStatuses& reported_statuses,
                                          bool may_trust_disk) {
   const bool are_all_reachable = std::ranges::all_of(reported_statuses, &OptionalStatus::has_value);
-  const auto has_data = [](const OptionalStatus& status) { return has_log(status) || status->has_data; };
+  const auto has_data = [](const OptionalStatus& status) {
+    return has_log(status) || status->has_data || !status->unlisted_name.empty();
+  };
   if (are_all_reachable && std::ranges::none_of(reported_statuses, has_data)) return EtcdStartAction::kBootstrap;
 
   EtcdStatuses statuses = reported_statuses;

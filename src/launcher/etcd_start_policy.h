@@ -25,6 +25,8 @@ struct EtcdMemberStatus {
   // Random. Empty if the member has voted or is not ready to start, and no value before version 0.4.0.
   std::optional<std::string> bootstrap_nonce{};
   std::set<std::string> configured_peer_urls{};  // Of all members in its deployment file.
+  // Of a machine that is no etcd machine of that file, but has etcd data in the same `data_directory`.
+  std::string unlisted_name{};
 };
 
 // One entry for each configured member, without a value if its machine is unreachable.

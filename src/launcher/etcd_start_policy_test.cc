@@ -90,6 +90,7 @@ std::vector<EtcdStartAction> choose_all_actions(const EtcdStatuses& statuses, bo
 TEST(EtcdStartPolicy, NeverBootstrapsOverDataWithoutLog) {
   const EtcdMemberStatus unreadable{.has_data = true};
   EXPECT_EQ(choose_etcd_start_action(0, {unreadable}, true), kWait);
+  EXPECT_EQ(choose_etcd_start_action(0, {make_stopped(0, 0), EtcdMemberStatus{.unlisted_name = "n01"}}, true), kWait);
   EXPECT_EQ(choose_etcd_start_action(0, {make_stopped(0, 0), make_stopped(0, 0), unreadable}, true), kWait);
 }
 

@@ -27,7 +27,8 @@ std::unique_ptr<HttpServer> serve_etcd_status(const std::string& listen_host, ui
                                  {"voter_count", status.voter_count},
                                  {"history", status.history},
                                  {"bootstrap_nonce", status.bootstrap_nonce.value_or("")},
-                                 {"configured_peer_urls", status.configured_peer_urls}};
+                                 {"configured_peer_urls", status.configured_peer_urls},
+                                 {"unlisted_name", status.unlisted_name}};
     return {.body = body.dump()};
   };
   return std::make_unique<HttpServer>(Endpoint{.uses_tls = true, .host = listen_host, .port = port}, tls,
@@ -51,7 +52,8 @@ std::optional<EtcdMemberStatus> fetch_etcd_status(const std::string& url, const 
                             .bootstrap_nonce = body.contains("bootstrap_nonce")
                                                    ? std::optional(body.value("bootstrap_nonce", ""))
                                                    : std::nullopt,
-                            .configured_peer_urls = body.value("configured_peer_urls", std::set<std::string>())};
+                            .configured_peer_urls = body.value("configured_peer_urls", std::set<std::string>()),
+                            .unlisted_name = body.value("unlisted_name", "")};
   } catch (const HttpUnavailable&) {
     return std::nullopt;
   }

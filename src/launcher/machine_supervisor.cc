@@ -55,6 +55,21 @@ std::unique_ptr<EtcdMember> make_etcd_member(const Deployment& deployment, const
   return std::make_unique<EtcdMember>(addresses, own_index, tls, machine.listen_host);
 }
 
+// `name` defaults to `host`, so a changed host selects another, empty subdirectory. Returns the name of one with etcd
+// data that none of `etcd_machines` uses, or an empty string.
+std::string find_unlisted_name(const MachineConfig& machine, const std::vector<MachineConfig>& etcd_machines) {
+  std::error_code unreadable_directory;
+  for (const auto& entry : std::filesystem::directory_iterator(machine.data_directory, unreadable_directory)) {
+    std::string name = entry.path().filename();
+    const std::filesystem::path etcd_directory = entry.path() / (name + "-etcd");
+    if (std::ranges::count(etcd_machines, name, &MachineConfig::name) == 0 &&
+        access(etcd_directory.c_str(), R_OK | X_OK) == 0 && read_disk_contents(etcd_directory).has_data) {
+      return name;
+    }
+  }
+  return {};
+}
+
 class MachineSupervisor {
  public:
   MachineSupervisor(const Deployment& deployment, const MachineConfig& machine)
@@ -64,6 +79,9 @@ class MachineSupervisor {
     if (machine.roles.contains(kEtcdRole)) {
       etcd_member_ = make_etcd_member(deployment, machine);
       processes_.push_back(etcd_member_->make_process(context));
+      if (!std::filesystem::exists(get_database_path(processes_.front().data_directory))) {
+        unlisted_name_ = find_unlisted_name(machine, etcd_machines_);
+      }
     }
     if (machine.roles.contains(kCoordinatorRole)) {
       processes_.push_back(
@@ -86,7 +104,7 @@ class MachineSupervisor {
     if (etcd_member_) {
       publish_etcd_process();
       status_server = serve_etcd_status(machine_.listen_host, machine_.ports.etcd_status, tls_,
-                                        [this] { return etcd_member_->read_status(get_published_etcd_process()); });
+                                        [this] { return read_etcd_status(get_published_etcd_process()); });
     }
     publish_state();
     do {
@@ -127,11 +145,17 @@ class MachineSupervisor {
     }
   }
 
+  [[nodiscard]] EtcdMemberStatus read_etcd_status(const ManagedProcess& process) const {
+    EtcdMemberStatus status = etcd_member_->read_status(process);
+    status.unlisted_name = unlisted_name_;
+    return status;
+  }
+
   [[nodiscard]] EtcdStatuses collect_etcd_statuses() const {
     EtcdStatuses statuses;
     for (const MachineConfig& peer : etcd_machines_) {
       statuses.push_back(peer.name == machine_.name
-                             ? etcd_member_->read_status(processes_.front())
+                             ? read_etcd_status(processes_.front())
                              : fetch_etcd_status(format_url(peer.host, peer.ports.etcd_status), tls_));
     }
     return statuses;
@@ -191,6 +215,7 @@ class MachineSupervisor {
   std::vector<MachineConfig> etcd_machines_;
   TlsFiles tls_;
   std::unique_ptr<EtcdMember> etcd_member_;
+  std::string unlisted_name_;
   std::optional<bool> is_etcd_voting_;
   bool has_unpublished_state_ = false;
   std::vector<ManagedProcess> processes_;  // The etcd member, if any, is first.

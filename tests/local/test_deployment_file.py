@@ -18,6 +18,8 @@ def write_deployment(directory, *machines):
     [
         ([MACHINE | {"host": "n1:7700"}], "without a port"),
         ([MACHINE | {"host": "::1", "listen": "0.0.0.0"}], "IP versions"),
+        ([MACHINE | {"listen": "::1"}], "IP versions"),
+        ([MACHINE | {"host": "::1", "listen": "::ffff:127.0.0.1"}], "IP versions"),
         ([MACHINE | {"ports": {"api": 7701}}], "two daemons"),
         ([MACHINE, {"name": "n2", "host": "127.0.0.1"}], "two daemons"),
         ([MACHINE, {"host": "::1"}], '"name"'),
@@ -26,6 +28,11 @@ def write_deployment(directory, *machines):
 def test_unusable_address_is_refused(run_command, tmp_path, machines, message):
     assert message in run_command("credentials", write_deployment(tmp_path, *machines), exit_code=2).stderr
     assert not (tmp_path / "credentials").exists()
+
+
+@pytest.mark.parametrize("listen_host", ["::", "::0", "0:0:0:0:0:0:0:0", "::ffff:127.0.0.1"])
+def test_ipv6_address_that_serves_an_ipv4_host_is_accepted(run_command, tmp_path, listen_host):
+    run_command("credentials", write_deployment(tmp_path, MACHINE | {"listen": listen_host}))
 
 
 def test_changed_host_needs_a_new_certificate(run_command, tmp_path):
