@@ -178,6 +178,16 @@ class Deployment(contextlib.AbstractContextManager):
         for pid in [pid for name in names for pid in self.list_pids(name).values()]:
             self.kill_process(pid)
 
+    def pause_machine(self, name):
+        for pid in self.list_pids(name).values():
+            os.kill(pid, signal.SIGSTOP)
+
+    def resume_machine(self, name, roles=("supervisor", *CONTROL_ROLES)):
+        pids = self.list_pids(name)
+        for role in roles:
+            with contextlib.suppress(ProcessLookupError):
+                os.kill(pids[role], signal.SIGCONT)
+
     def kill_process(self, pid):
         """Send SIGKILL if the command line of `pid` names this deployment's directory."""
         with contextlib.suppress(OSError):
@@ -270,6 +280,48 @@ class Deployment(contextlib.AbstractContextManager):
     def erase_etcd_data(self, name):
         """Delete the etcd data directory of the stopped machine `name`."""
         shutil.rmtree(self.get_machine_directory(name) / f"{name}-etcd")
+
+    @contextlib.contextmanager
+    def roll_back_etcd_data(self, name):
+        """At the end of the block, stop `name`, and reset its etcd data to that of the start of the block.
+
+        The identity marker stays valid, as after a rollback below the file system.
+        """
+        member_directory = self.get_machine_directory(name) / f"{name}-etcd/member"
+        self.stop_machine(name)
+        earlier_directory = shutil.copytree(member_directory, self.directory / "earlier-member")
+        self.start_machine(name)
+        assert self.wait_for_vote(name, 120)
+        assert wait_until(self.client.is_serving, 120)
+        yield
+        self.stop_machine(name)
+        shutil.rmtree(member_directory)
+        earlier_directory.rename(member_directory)
+
+    def keep_data_of(self, name):
+        """Apply "That member's data" of docs/operations.md to the etcd member of `name`."""
+        self.stop_cluster()
+        assert self.start_machine(name, "--force-new-cluster").returncode == 0
+        for other_name in self.machines.keys() - {name}:
+            self.erase_etcd_data(other_name)
+        assert self.start_cluster(120)
+
+    def raise_raft_term(self, names, term_count):
+        """Transfer the leadership among the members of `names` until the term has grown by `term_count`."""
+        terms = []
+
+        def transfer_leadership():
+            statuses = {name: self.try_call_etcd(name, "maintenance/status", {}) for name in names}
+            ids = {status["header"]["member_id"]: name for name, status in statuses.items() if "header" in status}
+            for status in statuses.values():
+                if len(ids) > 1 and (leader_id := status.get("leader")) in ids:
+                    terms.append(int(status["raftTerm"]))
+                    request = {"targetID": min(ids.keys() - {leader_id})}
+                    self.try_call_etcd(ids[leader_id], "maintenance/transfer-leadership", request)
+                    return terms[-1] >= terms[0] + term_count
+            return False
+
+        assert wait_until(transfer_leadership, 120)
 
     def list_etcd_machines(self):
         """Return the names of the etcd machines, with the Raft leader first."""
