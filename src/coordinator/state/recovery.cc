@@ -14,7 +14,6 @@
 #include "coordinator/state/pausing.h"
 #include "coordinator/state/run_outcomes.h"
 #include "coordinator/state/stalls.h"
-#include "coordinator/state/worker_eligibility.h"
 
 namespace paulimesh {
 namespace {
@@ -169,12 +168,10 @@ void complete_run(ClusterState& state, ActiveJob& job, uint32_t run_index, const
   add_outcome(state, job, run_index, std::move(outcome));
 }
 
-// Whether a worker, live or not, has clearly more memory than `worker`.
-bool has_larger_worker(const ClusterState& state, const WorkerState& worker, const ActiveJob& job) {
-  return std::ranges::any_of(state.workers, [&](const auto& entry) {
-    return counts_toward_capacity(entry.second, job) &&
-           get_plannable_bytes(entry.second) > static_cast<int64_t>(worker.get_identity().memory_bytes);
-  });
+// Whether a worker, live or not, has more than `memory_bytes`.
+bool has_larger_worker(const ClusterState& state, uint64_t memory_bytes) {
+  return std::ranges::any_of(
+      state.workers, [&](const auto& entry) { return entry.second.get_identity().memory_bytes > memory_bytes; });
 }
 
 void handle_capacity_report(ClusterState& state, ActiveJob& job, uint32_t run_index, const MemberState& member) {
@@ -183,7 +180,9 @@ void handle_capacity_report(ClusterState& state, ActiveJob& job, uint32_t run_in
   const ActiveAttempt& attempt = state.attempts.at(run.attempt_id);
   CapacityError error = report.capacity_error.value_or(CapacityError());
   if (report.obstacle == StallCause::kJobExceedsWorker) {
-    const bool is_refused = !has_larger_worker(state, *member.worker, job);
+    uint64_t& insufficient_bytes = job.results.insufficient_worker_bytes;
+    const uint64_t failed_bytes = std::max(insufficient_bytes, member.worker->get_identity().memory_bytes);
+    const bool is_refused = !has_larger_worker(state, failed_bytes);
     add_event(state, "capacity_exceeded",
               {{"job", job.record->id}, {"message", error.message}, {"is_refused", is_refused}});
     if (is_refused && report.has_other_later_program) {
@@ -191,8 +190,7 @@ void handle_capacity_report(ClusterState& state, ActiveJob& job, uint32_t run_in
       return add_outcome(state, job, run_index, {{}, {}, error});
     }
     if (is_refused) return refuse_remaining_runs(state, job, run_index, error);
-    uint64_t& insufficient_bytes = job.results.insufficient_worker_bytes;
-    insufficient_bytes = std::max(insufficient_bytes, member.worker->get_identity().memory_bytes);
+    insufficient_bytes = failed_bytes;
     return recover_run(state, job, run_index, error.message);
   }
   const CheckpointRecord* checkpoint = find_latest_checkpoint(state, job, run_index);
@@ -277,6 +275,8 @@ void abandon_undeliverable_operator(ClusterState& state, JobRecord& record, uint
 // Returns the job's error if it has failed.
 nlohmann::json update_job(ClusterState& state, ActiveJob& job) {
   if (const auto message = update_crash_history(state, job)) return {{"code", "internal_error"}, {"message", *message}};
+  // If the larger workers were forgotten or have returned with less memory, the next attempt decides on a refusal.
+  if (uint64_t& bytes = job.results.insufficient_worker_bytes; bytes > 0 && !has_larger_worker(state, bytes)) bytes = 0;
   // Ending a run may erase the later ones.
   uint32_t next_index = 0;
   for (auto entry = job.runs.begin(); entry != job.runs.end(); entry = job.runs.lower_bound(next_index)) {
