@@ -1,12 +1,72 @@
 #include "coordinator/state/desired_state.h"
 
 #include <algorithm>
+#include <tuple>
 
 #include "coordinator/state/attempts.h"
 #include "coordinator/state/file_catalog.h"
 #include "protocol/compact_plans.h"
 
 namespace paulimesh {
+namespace {
+
+struct AwaitedCopy {
+  const FileLocation* location = nullptr;
+  const std::string* user = nullptr;
+  double pending_since = 0;
+  size_t job_copy_count = 0;
+  size_t turn_index = 0;
+};
+
+// Returns the worker's copies of the job's pending saves, oldest first, and of its partial results.
+std::vector<AwaitedCopy> list_awaited_copies(const ClusterState& state, const WorkerState& worker,
+                                             const ActiveJob& job) {
+  std::vector<AwaitedCopy> copies;
+  const auto add_copy = [&](const FileReference& file, double pending_since) {
+    const auto order = worker.files_to_copy.find(file.name);
+    if (order != worker.files_to_copy.end()) copies.push_back({&order->second, &job.record->user, pending_since});
+  };
+  for (const auto& [run_index, run] : job.runs) {
+    if (!run.pending_checkpoint) continue;
+    for (const FileReference& file : run.pending_checkpoint->files) add_copy(file, run.pending_since);
+  }
+  for (const auto& [run_index, result] : job.results.partial_files) add_copy(result.file, state.now);
+  std::ranges::stable_sort(copies, {}, &AwaitedCopy::pending_since);
+  for (size_t index = 0; index < copies.size(); ++index) {
+    copies[index].job_copy_count = copies.size();
+    copies[index].turn_index = index;
+  }
+  return copies;
+}
+
+// A worker starts its copies in this order. Users take turns, and so do a user's jobs, with the shortest queue first
+// within a turn. Repairs come last.
+void add_copy_orders(const ClusterState& state, const WorkerState& worker, DesiredState& desired) {
+  std::set<std::string> job_ids;
+  for (const auto& [name, location] : worker.files_to_copy) job_ids.insert(get_file_job_id(state, name));
+  std::vector<AwaitedCopy> copies;
+  for (const std::string& job_id : job_ids) {
+    if (const auto job = state.active_jobs.find(job_id); job != state.active_jobs.end())
+      std::ranges::copy(list_awaited_copies(state, worker, job->second), std::back_inserter(copies));
+  }
+  const auto get_order_key = [](const AwaitedCopy& copy) {
+    return std::tuple(copy.turn_index, copy.job_copy_count, copy.pending_since);
+  };
+  std::ranges::stable_sort(copies, {}, get_order_key);
+  std::map<std::string_view, size_t> counts_by_user;
+  for (AwaitedCopy& copy : copies) copy.turn_index = counts_by_user[*copy.user]++;
+  std::ranges::stable_sort(copies, {}, get_order_key);
+  std::set<const FileLocation*> awaited_locations;
+  for (const AwaitedCopy& copy : copies) {
+    if (awaited_locations.insert(copy.location).second) desired.files_to_copy.push_back(*copy.location);
+  }
+  for (const auto& [name, location] : worker.files_to_copy) {
+    if (!awaited_locations.contains(&location)) desired.files_to_copy.push_back(location);
+  }
+  desired.background_copy_count = desired.files_to_copy.size() - awaited_locations.size();
+}
+
+}  // namespace
 
 DesiredState build_desired_state(ClusterState& state, const WorkerState& worker,
                                  const std::vector<uint64_t>& known_epochs, LargePlans* large_plans) {
@@ -45,11 +105,7 @@ DesiredState build_desired_state(ClusterState& state, const WorkerState& worker,
   for (const ForecastOrder& pilot : worker.pilots) {
     if (state.jobs.contains(pilot.job_id)) desired.pilots.push_back(pilot);
   }
-  for (const auto& [name, location] : worker.files_to_copy) desired.files_to_copy.push_back(location);
-  const auto is_for_active_job = [&](const FileLocation& location) {
-    return state.active_jobs.contains(get_file_job_id(state, location.file.name));
-  };
-  desired.background_copy_count = std::ranges::stable_partition(desired.files_to_copy, is_for_active_job).size();
+  add_copy_orders(state, worker, desired);
   std::ranges::copy_n(worker.files_to_delete.begin(), std::min(worker.files_to_delete.size(), kMaxDeletionCount),
                       std::back_inserter(desired.files_to_delete));
   return desired;

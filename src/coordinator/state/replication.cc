@@ -17,7 +17,7 @@ namespace paulimesh {
 namespace {
 
 constexpr size_t kMaxJobCountPerUpdate = 500;
-constexpr size_t kMaxBackgroundCopyCount = 128;  // For each target, of finished jobs' files.
+constexpr size_t kMaxBackgroundCopyCount = 128;  // For each target, of files that a record names.
 constexpr double kRepairIntervalSeconds = 0.5;
 // The deadline of a copy whose worker is of an earlier release, and reports no progress.
 constexpr double kMinCopyBytesPerSecond = 2e6;
@@ -118,7 +118,8 @@ bool can_reach_holder(const WorkerState& target, const FileState& file) {
   });
 }
 
-void order_copies(ClusterState& state, const FileReference& reference, FileState& file, const JobRecord& record) {
+void order_copies(ClusterState& state, const FileReference& reference, FileState& file, const JobRecord& record,
+                  bool is_repair) {
   // A worker of an earlier release discards its copy if the reference has only a name.
   const auto is_compatible = [&](const WorkerState* worker) {
     return !reference.has_only_name() || worker->get_identity().arithmetic_version == kArithmeticVersion;
@@ -174,8 +175,7 @@ void order_copies(ClusterState& state, const FileReference& reference, FileState
       file.failed_targets.clear();
       continue;
     }
-    if (target == nullptr || (!is_active(record.state) && target->files_to_copy.size() >= kMaxBackgroundCopyCount))
-      break;
+    if (target == nullptr || (is_repair && target->files_to_copy.size() >= kMaxBackgroundCopyCount)) break;
     file.copy_orders[target] =
         state.now + kCopyTimeoutSeconds + static_cast<double>(reference.size) / kMinCopyBytesPerSecond;
     target->files_to_copy[reference.name] = location;
@@ -202,11 +202,11 @@ bool reconcile_job_files(ClusterState& state, const std::string& job_id) {
       file.was_referenced = true;
       const uint32_t copy_count = count_copies(state, name, false);
       if (const uint32_t expected_count = job->second.record.settings.copy_count; copy_count < expected_count) {
-        if (!files.unconfirmed.contains(name) &&
-            copy_count < std::max(count_remaining_machines(state, expected_count), 2U)) {
+        const bool is_repair = !files.unconfirmed.contains(name);
+        if (is_repair && copy_count < std::max(count_remaining_machines(state, expected_count), 2U)) {
           state.under_replicated_jobs.insert(job_id);
         }
-        order_copies(state, reference->second, file, job->second.record);
+        order_copies(state, reference->second, file, job->second.record, is_repair);
         state.jobs_with_missing_copies.insert(job_id);
         continue;
       }

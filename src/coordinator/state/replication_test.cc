@@ -2,6 +2,7 @@
 
 #include <gmock/gmock.h>
 
+#include "coordinator/state/desired_state.h"
 #include "coordinator/state/file_catalog.h"
 #include "coordinator/state/membership.h"
 #include "coordinator/state/simulated_cluster.h"
@@ -181,6 +182,38 @@ TEST_F(ReplicationTest, AFinalOperatorOnACutOffWorkerIsRecomputed) {
       },
       30));
   EXPECT_EQ(cluster.count_events("worker_isolated"), 1);
+}
+
+TEST(CopyOrderTest, UsersAndJobsTakeTurnsAndRepairsComeLast) {
+  ClusterState state;
+  state.cluster = {"0123abcd", 1};
+  WorkerState worker;
+  const auto add_copy = [&](char job_digit, const std::string& user, std::optional<double> pending_since) {
+    const std::string job_id(16, job_digit);
+    const FileReference file{make_file_name(state, job_id, std::to_string(worker.files_to_copy.size()))};
+    worker.files_to_copy[file.name].file = file;
+    ActiveJob& job = state.active_jobs[job_id];
+    job.record = &state.jobs[job_id].record;
+    job.record->user = user;
+    if (pending_since) {
+      ActiveRun& run = job.runs[worker.files_to_copy.size()];
+      run.pending_checkpoint.emplace().files = {file};
+      run.pending_since = *pending_since;
+    }
+    return file.name;
+  };
+  const std::string repair = add_copy('1', "ada", std::nullopt);
+  const std::string third_point = add_copy('1', "ada", 3);
+  const std::string second_point = add_copy('1', "ada", 2);
+  const std::string first_point = add_copy('1', "ada", 1);
+  const std::string small_job = add_copy('2', "ada", 4);
+  const std::string other_user = add_copy('3', "bob", 5);
+  const DesiredState desired = build_desired_state(state, worker, {});
+  std::vector<std::string> ordered_names;
+  ordered_names.reserve(desired.files_to_copy.size());
+  for (const FileLocation& location : desired.files_to_copy) ordered_names.push_back(location.file.name);
+  EXPECT_THAT(ordered_names, ElementsAre(small_job, other_user, first_point, second_point, third_point, repair));
+  EXPECT_EQ(desired.background_copy_count, 1);
 }
 
 }  // namespace
