@@ -7,7 +7,8 @@
   were freed pages of the scans of etcd, which read each blob from three members. glibc had raised its trim threshold
   after the first large block, and `malloc_trim` does not release the top of a thread's arena.
 - **Fix:** Only 16 manifests of a job hold a result, and no copy does, so etcd has 5 MiB. A coordinator keeps glibc's
-  thresholds at 128 KiB (alone: 56 KB for each point) and calls `malloc_trim` every 5 s (both: 9 KB).
+  thresholds at 128 KiB (alone: 56 KB for each point), calls `malloc_trim` every 5 s (both: 5 to 15 KB), and has no
+  fast bins (all: 4 to 5 KB).
 - **Tests:** `tests/faults/storage/refused_points_fill_coordinator_memory.py`. It now measures after the scans.
 - **Cost:** If a further point is refused again without a restore, its values are only in `result --previous`. A
   coordinator maps each block above 128 KiB anew.

@@ -19,6 +19,8 @@ void set_allocator_thresholds() {
   constexpr int kThresholdBytes = 128 << 10;
   mallopt(M_TRIM_THRESHOLD, kThresholdBytes);
   mallopt(M_MMAP_THRESHOLD, kThresholdBytes);
+  // Blocks from the fast bins would merge into that top without a trim.
+  mallopt(M_MXFAST, 0);
 }
 
 // Freed memory between blocks that are still in use is only released by malloc_trim.
