@@ -121,7 +121,7 @@ struct DesiredState {
   std::vector<FileLocation> files_to_copy;
   std::vector<std::string> files_to_delete;
   std::vector<ForecastOrder> pilots{};
-  uint32_t background_copy_count = 0;  // The last ones of `files_to_copy`, for which no active job waits.
+  uint32_t background_copy_count = 0;  // The last ones of `files_to_copy`, for which no run waits.
 };
 
 enum class AttemptPhase : uint8_t {
@@ -163,10 +163,11 @@ struct ResultFile {
 // What keeps an attempt from going on, where the leader has to tell the causes apart.
 enum class StallCause : uint8_t {
   kNone,
-  kFinalWrite,       // While running: the disk rejects the final operator or result, and the member tries again.
-  kUnreadableFile,   // With kInterrupted: no copy of a checkpoint's file could be read.
-  kJobExceedsWorker  // With kCapacityExceeded: the parsed and compiled job, which each member needs whole, is too
-                     // large.
+  kFinalWrite,        // While running: the disk rejects the final operator or result, and the member tries again.
+  kUnreadableFile,    // With kInterrupted: no copy of a checkpoint's file could be read.
+  kJobExceedsWorker,  // With kCapacityExceeded: the parsed and compiled job, which each member needs whole, is too
+                      // large.
+  kSync               // While running: the member cannot go on until a file is synced.
 };
 
 // The members that one has tried to connect to after a link failed.

@@ -16,10 +16,12 @@ class WatchedFileSystem::Operation {
   explicit Operation(WatchedFileSystem& owner, Clock::duration allowance = {}) : owner_(owner) {
     const std::scoped_lock lock(owner_.mutex_);
     entry_ = owner_.start_times_.insert(Clock::now() + allowance);
+    actual_entry_ = owner_.actual_start_times_.insert(Clock::now());
   }
   ~Operation() {
     const std::scoped_lock lock(owner_.mutex_);
     owner_.start_times_.erase(entry_);
+    owner_.actual_start_times_.erase(actual_entry_);
   }
   Operation(const Operation&) = delete;
   Operation& operator=(const Operation&) = delete;
@@ -27,6 +29,7 @@ class WatchedFileSystem::Operation {
  private:
   WatchedFileSystem& owner_;
   std::multiset<Clock::time_point>::iterator entry_;
+  std::multiset<Clock::time_point>::iterator actual_entry_;
 };
 
 class WatchedFileSystem::WatchedFile final : public File {
@@ -63,6 +66,11 @@ class WatchedFileSystem::WatchedFile final : public File {
 WatchedFileSystem::Clock::duration WatchedFileSystem::get_stall_duration() const {
   const std::scoped_lock lock(mutex_);
   return start_times_.empty() ? Clock::duration() : std::max(Clock::now() - *start_times_.begin(), Clock::duration());
+}
+
+WatchedFileSystem::Clock::duration WatchedFileSystem::get_operation_duration() const {
+  const std::scoped_lock lock(mutex_);
+  return actual_start_times_.empty() ? Clock::duration() : Clock::now() - *actual_start_times_.begin();
 }
 
 std::unique_ptr<File> WatchedFileSystem::create_file(const std::string& name) {

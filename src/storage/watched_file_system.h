@@ -18,6 +18,8 @@ class WatchedFileSystem final : public FileSystem {
 
   // Returns the age of the oldest operation in progress, or 0. Never waits for the disk.
   [[nodiscard]] Clock::duration get_stall_duration() const;
+  // The same, but without subtracting the time that a sync is allowed for its bytes.
+  [[nodiscard]] Clock::duration get_operation_duration() const;
 
   std::unique_ptr<File> create_file(const std::string& name) override;
   std::unique_ptr<File> open_file(const std::string& name) override;
@@ -34,7 +36,8 @@ class WatchedFileSystem final : public FileSystem {
   FileSystem& file_system_;
   std::atomic<uint64_t> unsynced_bytes_ = 0;
   mutable std::mutex mutex_;
-  std::multiset<Clock::time_point> start_times_;
+  std::multiset<Clock::time_point> start_times_;  // With the allowances.
+  std::multiset<Clock::time_point> actual_start_times_;
 };
 
 }  // namespace paulimesh

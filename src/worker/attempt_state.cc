@@ -48,6 +48,21 @@ void AttemptState::update_report(const std::function<void(AttemptReport&)>& upda
   update(report_);
 }
 
+void AttemptState::run_sync_wait(const std::function<void()>& wait_for_sync) {
+  const auto replace_obstacle = [this](StallCause expected, StallCause replacement) {
+    const std::scoped_lock lock(mutex_);
+    if (report_.obstacle == expected) report_.obstacle = replacement;
+  };
+  replace_obstacle(StallCause::kNone, StallCause::kSync);
+  try {
+    wait_for_sync();
+  } catch (...) {
+    replace_obstacle(StallCause::kSync, StallCause::kNone);
+    throw;
+  }
+  replace_obstacle(StallCause::kSync, StallCause::kNone);
+}
+
 void AttemptState::cancel_attempt() {
   const std::scoped_lock lock(mutex_);
   cancelled_ = true;

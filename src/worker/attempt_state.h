@@ -28,6 +28,8 @@ class AttemptState {
 
   [[nodiscard]] AttemptReport get_report() const;
   void update_report(const std::function<void(AttemptReport&)>& update);
+  // Reports StallCause::kSync, unless there is another obstacle, while `wait_for_sync` runs.
+  void run_sync_wait(const std::function<void()>& wait_for_sync);
 
   void cancel_attempt();
   [[nodiscard]] const std::atomic<bool>& get_cancellation_flag() const { return cancelled_; }

@@ -61,7 +61,7 @@ bool CheckpointWriter::is_saving() const {
 }
 
 bool CheckpointWriter::wait_for_save() {
-  if (background_sync_.valid()) background_sync_.get();
+  if (background_sync_.valid()) state_.run_sync_wait([this] { background_sync_.get(); });
   return !failed_part_;
 }
 

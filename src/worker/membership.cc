@@ -15,8 +15,14 @@ namespace {
 
 // Larger groups get a proportionally longer link timeout, since all their members connect at the same time.
 constexpr size_t kMembersPerLinkTimeout = 128;
+// With the default timeout, a dead link is then reported after 24 s.
+constexpr size_t kMaxLinkTimeoutFactor = 3;
 
 }  // namespace
+
+std::chrono::milliseconds scale_link_timeout(std::chrono::milliseconds timeout, size_t member_count) {
+  return timeout * std::min(1 + member_count / kMembersPerLinkTimeout, kMaxLinkTimeoutFactor);
+}
 
 uint32_t find_rank(const AttemptPlan& plan, const std::string& name) {
   const auto found = std::ranges::find(plan.members, name, [](const Member& member) { return member.worker.name; });
@@ -51,8 +57,7 @@ std::unique_ptr<SocketCommunicator> Membership::connect_members(AttemptPlan plan
     peers.reserve(plan_.members.size());
     for (const Member& member : plan_.members) peers.push_back({member.worker.name, member.worker.address});
     const StreamId stream{compute_checksum(plan_.job_id), plan_.epoch, plan_.run_index, phase};
-    const std::chrono::milliseconds timeout =
-        context_.settings.link_timeout * (1 + peers.size() / kMembersPerLinkTimeout);
+    const std::chrono::milliseconds timeout = scale_link_timeout(context_.settings.link_timeout, peers.size());
     communicator = std::make_unique<SocketCommunicator>(context_.router, stream, std::move(peers), rank_, context_.tls,
                                                         WaitOptions{timeout, &state_.get_cancellation_flag()});
   }

@@ -11,6 +11,9 @@
 
 namespace paulimesh {
 
+// Returns the link timeout of a group of `member_count` members.
+std::chrono::milliseconds scale_link_timeout(std::chrono::milliseconds timeout, size_t member_count);
+
 // Brings one member's Propagation into an epoch, and holds the communicator of that epoch. The methods that take a
 // Propagation are collective.
 class Membership {

@@ -52,7 +52,8 @@ void ResultPublisher::publish_result(RunResult result, bool is_final) {
   const auto writer =
       context_.store.create_file(fmt::format("{}{}.result", order->plan.file_prefix, generate_random_id(8)));
   split_into_records(bytes, [&](const std::string& record) { writer->append_record(record); });
-  const ResultFile file{context_.store.commit_file(*writer), bytes.size(), term_count, is_final};
+  ResultFile file{{}, bytes.size(), term_count, is_final};
+  state_.run_sync_wait([&] { file.file = context_.store.commit_file(*writer); });
   state_.update_report([&](AttemptReport& report) { report.result_file = file; });
 }
 

@@ -16,12 +16,21 @@ namespace {
 constexpr double kStallSeconds = 10;
 // After this many interruptions a run is stalled even if it repeats steps between them.
 constexpr uint32_t kMaxInterruptionCount = 5;
+constexpr double kSlowSyncSeconds = 4;
 constexpr double kRestartMarginSeconds = 2;
 constexpr size_t kMaxNamedWorkerCount = 8;
 
 const MemberState* find_stalled_member(const ActiveAttempt& attempt, StallCause cause) {
   const auto member = std::ranges::find_if(
       attempt.members, [&](const MemberState& item) { return item.report && item.report->obstacle == cause; });
+  return member == attempt.members.end() ? nullptr : &*member;
+}
+
+// Returns a member that waits for a sync of a disk that its worker reports.
+const MemberState* find_slow_sync(const ActiveAttempt& attempt) {
+  const auto member = std::ranges::find_if(attempt.members, [](const MemberState& item) {
+    return item.report && item.report->obstacle == StallCause::kSync && !item.worker->report.disk_error.empty();
+  });
   return member == attempt.members.end() ? nullptr : &*member;
 }
 
@@ -53,6 +62,16 @@ std::optional<std::string> find_disk_fault(ClusterState& state, ActiveRun& run, 
   }
   RunRecovery& recovery = run.recovery;
   const MemberState* blocked = find_stalled_member(attempt, StallCause::kFinalWrite);
+  if (const MemberState* syncing = blocked == nullptr ? find_slow_sync(attempt) : nullptr) {
+    // The disk's error may be left from an earlier write.
+    recovery.blocked_since = recovery.blocked_since.value_or(state.now);
+    if (state.now >= *recovery.blocked_since + kSlowSyncSeconds) {
+      recovery.stall_reason =
+          fmt::format("the run waits for the disk of {}: {}; the job resumes when the disk responds",
+                      syncing->worker->get_name(), syncing->worker->report.disk_error);
+    }
+    return std::nullopt;
+  }
   if (blocked == nullptr) {
     if (std::exchange(recovery.blocked_since, std::nullopt)) recovery.stall_reason.clear();
     return std::nullopt;

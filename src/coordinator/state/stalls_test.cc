@@ -182,6 +182,23 @@ TEST_F(StallTest, GoesOnWithoutAHungDiskUntilItResponds) {
   EXPECT_EQ(describe_missing_workers(state), "");
 }
 
+TEST_F(StallTest, PausesWithoutARestartOnlyWhileTheRunWaitsForASlowSync) {
+  std::string& disk_error = workers.at("w1").report.disk_error = "a sync has not returned for 20 s";
+  advance_time(kReactionSeconds);
+  EXPECT_EQ(get_status().state, JobState::kRunning);
+  apply_fault = [](const std::string&, const AttemptOrder&, double, AttemptReport& report) {
+    report.obstacle = StallCause::kSync;
+    report.step_index = 100;
+  };
+  advance_time(5);
+  for (int second = 0; second < 100; ++second, advance_time(1)) ASSERT_EQ(get_status().state, JobState::kPaused);
+  EXPECT_THAT(get_status().message, HasSubstr("the disk of w1: a sync has not returned"));
+  disk_error.clear();
+  advance_time(1);
+  EXPECT_EQ(get_status().state, JobState::kRunning);
+  EXPECT_EQ(get_status().recovery_count, 0);
+}
+
 TEST_F(StallTest, GoesOnWithoutOneFullDiskUntilItHasRoom) {
   block_final_write("w1");
   advance_time(kReactionSeconds);
