@@ -59,6 +59,72 @@ def test_neel_state_of_a_hamiltonian_follows_its_hopping(compute_points):
     assert [point["values"][0][0] for point in points] == [1, 0, 0, 1]
 
 
+LEGS = [(site, site + 1) for site in (0, 1, 2, 4, 5, 6)]
+LADDER = [(site, site + 1) for site in (0, 2, 4, 6)] + [(site, site + 2) for site in range(6)]
+DIAGONALS = [(site, site + 3) for site in (0, 2, 4)] + [(site, site + 1) for site in (1, 3, 5)]
+CHAIN = [(site, site + 1) for site in range(7)]
+NEXT_CHAIN = [(site, site + 2) for site in range(6)]
+PARAMETER, RAMP = {"parameter": "j"}, {"values": [0, 1]}
+# The groups of site pairs with their coupling, and the sublattices, or None if the state is ambiguous.
+NEEL_GRAPHS = {
+    "zero rungs": ([(LEGS, 1), ([(site, site + 4) for site in range(4)], 0)], "01011010"),
+    "zero diagonals": ([(LADDER, 1), (DIAGONALS, 0)], "01100110"),
+    "weak diagonals": ([(LADDER, 1), (DIAGONALS, 0.01)], None),
+    "parametric diagonals": ([(LADDER, 1), (DIAGONALS, PARAMETER)], None),
+    "ramped diagonals": ([(LADDER, 1), (DIAGONALS, RAMP)], None),
+    "weak next neighbors": ([(CHAIN, 1), (NEXT_CHAIN, 0.5)], "01010101"),
+    "strong next neighbors": ([(CHAIN, 1), (NEXT_CHAIN, 2)], None),
+    "parametric next neighbors": ([(CHAIN, 0.25), (NEXT_CHAIN, PARAMETER)], "01010101"),
+}
+
+
+def build_graph_model(kind, groups):
+    pairs = [(first, second, coupling) for group, coupling in groups for first, second in group]
+    if kind == "bonds":
+        return {"type": "heisenberg", "sites": 8, "bonds": pairs}
+    if kind == "hopping":
+        terms = [
+            {"fermion": f"{target}u^ {source}u", "coefficient": coupling}
+            for first, second, coupling in pairs
+            for source, target in ((first, second), (second, first))
+        ]
+        return {"type": "hamiltonian", "sites": 8, "terms": terms}
+    terms = [
+        {"pauli": f"{axis}{first} {axis}{second}", "coefficient": coupling}
+        for first, second, coupling in pairs
+        for axis in kind
+    ]
+    return {"type": "hamiltonian", "qubits": 8, "terms": terms}
+
+
+@pytest.mark.parametrize(
+    ("kind", "graph_name"),
+    [
+        (kind, name)
+        for kind in ("bonds", "hopping", "XYZ", "Z")
+        for name, (groups, _) in NEEL_GRAPHS.items()
+        if kind != "bonds" or groups[1][1] not in (PARAMETER, RAMP)
+    ],
+)
+def test_neel_state_has_one_rule_for_bonds_and_terms(run_job_text, kind, graph_name):
+    groups, expected = NEEL_GRAPHS[graph_name]
+    job = {
+        "model": build_graph_model(kind, groups) | {"time_step": 0.01, "steps": 2, "output_steps": [0]},
+        "observable": {"quantity": "spin", "site": "all"},
+        "truncation": {"cutoff": 1e-3},
+    }
+    if kind != "hopping":
+        job["initial_states"] = ["neel"]
+    if groups[1][1] == PARAMETER:
+        job["parameters"] = [{"j": 0.01}]
+    process = run_job_text(json.dumps(job))
+    if expected is None:
+        assert (process.returncode, "bipartite" in process.stderr) == (2, True)
+    else:
+        points = json.loads(process.stdout)["points"]
+        assert "".join("0" if point["values"][0][0] > 0 else "1" for point in points) == expected
+
+
 def test_neel_state_of_a_frustrated_graph_is_refused(run_job_text):
     model = {"type": "hubbard", "sites": 4, "bonds": [[0, 1], [0, 3], [1, 3], [2, 3]], "interaction": 4, **STEP}
     process = run_job_text(json.dumps({"model": model, "observable": Z_OBSERVABLE, "truncation": {"cutoff": 0}}))

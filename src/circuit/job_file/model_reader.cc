@@ -6,6 +6,7 @@
 #include <cmath>
 
 #include "circuit/job_file/operator_reader.h"
+#include "circuit/model/graph_sublattices.h"
 #include "circuit/model/hubbard_model.h"
 #include "circuit/model/spin_model.h"
 #include "circuit/model/term_layering.h"
@@ -151,6 +152,8 @@ void read_general_model(const JsonField& field, CoefficientReader& coefficients,
       field.get_member(size_key).get_integer<uint32_t>(1, kMaxQubitCount / (model.has_spin() ? 2 : 1));
   std::vector<OperatorTerm> terms =
       read_operator(field.get_member("terms"), model.get_qubit_count(), model.has_spin(), coefficients);
+  model.term_couplings = list_term_couplings(model, terms);
+  std::erase_if(terms, [](const OperatorTerm& term) { return term.coefficient.is_zero(); });
   std::vector<SparsePauli> strings;
   double unit = 0;
   for (const OperatorTerm& term : terms) {

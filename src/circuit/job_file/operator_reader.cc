@@ -100,7 +100,7 @@ class OperatorSum {
             fmt::format("the operator is not Hermitian: the coefficient of {} has an imaginary part of magnitude {}",
                         quote_text(format_pauli(pauli)), imaginary_part));
       }
-      if (!parts.real.is_zero()) terms.push_back({pauli, std::move(parts.real)});
+      terms.push_back({pauli, std::move(parts.real)});
     }
     return terms;
   }
@@ -184,7 +184,7 @@ std::optional<PauliSum> read_fermionic_observable(const JsonField& field, uint32
   CoefficientReader coefficients(nullptr, 1);
   PauliSum sum;
   for (OperatorTerm& term : read_operator(field, qubit_count, model && model->has_spin(), coefficients)) {
-    sum.push_back({std::move(term.pauli), term.coefficient.values[0].constant});
+    if (!term.coefficient.is_zero()) sum.push_back({std::move(term.pauli), term.coefficient.values[0].constant});
   }
   return sum;
 }

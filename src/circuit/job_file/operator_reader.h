@@ -33,12 +33,8 @@ class CoefficientReader {
   bool has_parameters_ = false;
 };
 
-struct OperatorTerm {
-  SparsePauli pauli;
-  Coefficient coefficient;
-};
-
-// Reads a list of Pauli and fermionic terms whose sum is Hermitian. Returns distinct strings in ascending order.
+// Reads a list of Pauli and fermionic terms whose sum is Hermitian. Returns distinct strings in ascending order,
+// including those whose coefficient is 0.
 // With `has_spin`, the first half of the qubits are the modes of spin up, and the second half those of spin down.
 std::vector<OperatorTerm> read_operator(const JsonField& field, uint32_t qubit_count, bool has_spin,
                                         CoefficientReader& coefficients);

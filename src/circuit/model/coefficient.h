@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "circuit/model/linear_expression.h"
+#include "circuit/model/pauli_sum.h"
 
 namespace paulimesh {
 
@@ -20,6 +21,11 @@ struct Coefficient {
   // The number of offsets and scales.
   [[nodiscard]] size_t count_numbers() const;
   void add_scaled(const Coefficient& addend, double factor);
+};
+
+struct OperatorTerm {
+  SparsePauli pauli;
+  Coefficient coefficient;
 };
 
 }  // namespace paulimesh

@@ -2,6 +2,7 @@
 
 #include <array>
 #include <cstdint>
+#include <optional>
 #include <span>
 #include <vector>
 
@@ -19,6 +20,16 @@ enum class SiteKind : uint8_t {
   kTwoModes,  // Fermions with spin. All modes of spin up precede those of spin down.
 };
 
+// A bond, or all terms that act on one pair of sites.
+struct SiteCoupling {
+  uint32_t first_site = 0;
+  uint32_t second_site = 0;  // Above first_site.
+  double magnitude = 0;      // The largest of their coefficients.
+  bool is_constant = true;   // No coefficient depends on a parameter or on time.
+  // The largest coefficient of a term with X or Y factors, or the bond's factor. Empty if all terms are diagonal.
+  std::optional<double> off_diagonal_magnitude{};
+};
+
 // The sites and the Hamiltonian of a job's model (docs/job-format.md), from which its observables are formed.
 struct Model {
   Lattice lattice;
@@ -31,6 +42,7 @@ struct Model {
   std::vector<Bond> hopping_bonds{};  // Each is the term -weight (exp(i phase) c+_second c_first + h.c.).
   std::vector<double> potentials{};   // For each site of a Hubbard model.
   double energy_unit = 1;
+  std::vector<SiteCoupling> term_couplings{};  // Of a model that lists its terms, including those of coefficient 0.
 
   [[nodiscard]] bool has_spin() const { return site_kind == SiteKind::kTwoModes; }
   [[nodiscard]] bool has_parameters() const { return !is_constant; }
