@@ -104,17 +104,34 @@ bool write_partial_document(Leader& leader, const JobRecord& record, const TextS
   return true;
 }
 
-CheckpointSource locate_kept_operator(const ClusterState& state, const JobRecord& record, uint32_t run_index) {
-  if (run_index >= record.settings.run_count) {
-    throw InvalidInput(fmt::format("point: expected 0 to {}, got {}", record.settings.run_count - 1, run_index));
+void check_point_index(uint32_t point_index, size_t point_count) {
+  if (point_index >= point_count) {
+    throw InvalidInput(fmt::format("point: expected 0 to {}, got {}", point_count - 1, point_index));
   }
+}
+
+[[noreturn]] void throw_missing_operator(const JobRecord& record, uint32_t point_index) {
+  throw RequestError(RequestErrorKind::kConflict,
+                     fmt::format("job {} has no operator for point {}: one is kept after a refusal, and after "
+                                 "success with checkpoint.keep_operator",
+                                 record.id, point_index));
+}
+
+// Returns the point's own run, or else the refused run that is its half-step run if the job has `trotter_error`. Those
+// follow the runs of all points. Only the job's text tells whether it has.
+uint32_t select_exported_run(const ClusterState& state, const JobRecord& record, uint32_t point_index) {
+  const uint32_t half_step_index = point_index + record.settings.run_count / 2;
+  if (record.state != JobState::kRefused || record.settings.run_count % 2 != 0) return point_index;
+  if (record.error.contains("half_time_step") && record.error.at("point") == point_index) return half_step_index;
+  const CheckpointRecord* half_step_operator = find_kept_operator(state, record, half_step_index);
+  const bool is_refused = half_step_operator != nullptr && half_step_operator->refused_revision == record.revision;
+  return is_refused && find_kept_operator(state, record, point_index) == nullptr ? half_step_index : point_index;
+}
+
+CheckpointSource locate_kept_operator(const ClusterState& state, const JobRecord& record, uint32_t point_index,
+                                      uint32_t run_index) {
   const CheckpointRecord* checkpoint = find_kept_operator(state, record, run_index);
-  if (checkpoint == nullptr) {
-    throw RequestError(RequestErrorKind::kConflict,
-                       fmt::format("job {} has no operator for point {}: one is kept after a refusal, and after "
-                                   "success with checkpoint.keep_operator",
-                                   record.id, run_index));
-  }
+  if (checkpoint == nullptr) throw_missing_operator(record, point_index);
   if (const std::string missing = describe_missing_files(state, *checkpoint); !missing.empty()) {
     throw RequestError(RequestErrorKind::kUnavailable, missing);
   }
@@ -195,10 +212,12 @@ void write_previous_result(Leader& leader, const Principal& principal, const std
 }
 
 KeptOperator load_kept_operator(Leader& leader, const Principal& principal, const std::string& job_id,
-                                uint32_t run_index, std::optional<PreviousSelection> previous, bool holds_many_terms) {
+                                uint32_t point_index, std::optional<PreviousSelection> previous,
+                                bool holds_many_terms) {
   static MemoryGate gate("exporting operators", kExportingBytes);
   JobRecord record;
   KeptOperator kept;
+  uint32_t run_index = 0;
   {
     auto state = leader.get_shared_state().lock_as_leader();
     const JobEntry& job = get_accessible_job(*state, principal, job_id);
@@ -209,12 +228,9 @@ KeptOperator load_kept_operator(Leader& leader, const Principal& principal, cons
                                      job_id, format_job_state(get_job_state(*state, job.record))));
     }
     record = previous ? get_previous_record(job.record, *previous) : job.record;
-    // The half-step runs of `trotter_error` follow those of all points.
-    if (record.state == JobState::kRefused && record.error.contains("half_time_step") &&
-        run_index < record.settings.run_count / 2 &&
-        (record.error.at("point") == run_index || find_kept_operator(*state, record, run_index) == nullptr))
-      run_index += record.settings.run_count / 2;
-    kept.checkpoint = locate_kept_operator(*state, record, run_index);
+    check_point_index(point_index, record.settings.run_count);
+    run_index = select_exported_run(*state, record, point_index);
+    kept.checkpoint = locate_kept_operator(*state, record, point_index, run_index);
     state.wait_until_durable(job.write_count);
   }
   static MemoryGate text_gate("reading jobs for exports", kWaitingExportBytes);
@@ -222,6 +238,8 @@ KeptOperator load_kept_operator(Leader& leader, const Principal& principal, cons
   const JobText input = read_job_text(leader.get_blob_streams(), record);
   const auto compile_job = [&] {
     const Job job = parse_job(input.text, job_id, {.arithmetic_version = record.arithmetic_version});
+    check_point_index(point_index, count_points(job));
+    if (run_index % count_points(job) != point_index) throw_missing_operator(record, point_index);
     kept.qubit_count = job.qubit_count;
     kept.program = std::make_shared<const Program>(compile_program(job, list_runs(job).at(run_index)));
   };

@@ -37,6 +37,6 @@ void write_previous_result(Leader& leader, const Principal& principal, const std
 // Without `previous`, a job that has been restarted has no operator until it has a new result.
 // `holds_many_terms` is set for an export that is large whatever the program's size.
 KeptOperator load_kept_operator(Leader& leader, const Principal& principal, const std::string& job_id,
-                                uint32_t run_index, std::optional<PreviousSelection> previous, bool holds_many_terms);
+                                uint32_t point_index, std::optional<PreviousSelection> previous, bool holds_many_terms);
 
 }  // namespace paulimesh
