@@ -11,4 +11,9 @@ namespace paulimesh {
 OperatorSample sample_operator(WorkerOperator& state, const BucketedTerms* buckets, const Program& program,
                                size_t step_index, uint64_t term_count, size_t sample_size);
 
+// Like sample_operator, for an operator on one worker. It reads every key, and the result depends only on the terms,
+// not on their storage order or on the scheduling of threads.
+OperatorSample sample_local_operator(WorkerOperator& state, const BucketedTerms* buckets, const Program& program,
+                                     size_t step_index, uint64_t term_count, size_t sample_size);
+
 }  // namespace paulimesh
