@@ -8,7 +8,7 @@
 
 **Fix.** If those meet the tolerance and a half-step run does not, the warning says so and names the limit.
 
-**Test.** `HalfStepRunThatMissesTheToleranceGivesAWarning`. With the margin of bug 73, the job of
-`half_step_run_misses_without_warning.py` misses the tolerance in its own run too.
+**Test.** `HalfStepRunThatMissesTheToleranceGivesAWarning`. `half_step_run_misses_without_warning.py` tries six
+limits, and fails unless at least one stops only the half-step run.
 
 **Cost.** None.

@@ -198,8 +198,8 @@ TEST(GradientTest, TermsKeptForTheGradientChangeTheValueByAboutTheCutoff) {
     squared_errors_without_gradient += std::pow(without_gradient.values[0][0] - exact_value, 2);
   }
   EXPECT_GE(small_change_count, 54);  // Arithmetic 4 is within the cutoff at 53.5% of such points.
-  EXPECT_LT(std::sqrt(squared_changes / kPointCount), 2 * kCutoff);
-  EXPECT_LT(std::sqrt(squared_errors_with_gradient), 1.15 * std::sqrt(squared_errors_without_gradient));
+  EXPECT_LT(std::sqrt(squared_changes / kPointCount), 1.5 * kCutoff);
+  EXPECT_LT(squared_errors_with_gradient, squared_errors_without_gradient);
 }
 
 }  // namespace

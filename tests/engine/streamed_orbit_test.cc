@@ -158,8 +158,13 @@ TEST_P(StreamedOrbitWidthTest, WideRegistersAndLongRoundsAgreeWithTheFullOperato
   const std::vector<Job> jobs = {
       make_ising_ring_job(72, 1, 3, kTinyCutoff), make_ising_ring_job(150, 1, 3, kTinyCutoff),
       make_ising_ring_job(240, 40, 4, kTinyCutoff), make_hubbard_ansatz_job(144, 1, 0.3, kTinyCutoff)};
-  // With one thread, the larger jobs take over half an hour under ThreadSanitizer.
+  // The thread count determines the bucket count. With one thread, the larger jobs take over half an hour under
+  // ThreadSanitizer.
+#if defined(__SANITIZE_ADDRESS__) || defined(__SANITIZE_THREAD__)
   const ThreadClusterOptions options = make_cluster_options(1, 12);
+#else
+  const ThreadClusterOptions options = make_cluster_options(1, 1);
+#endif
   const RunResult expected = run_program(compile_without_orbits(jobs.at(GetParam())), options);
   const RunResult result = run_program(compile_with_orbits(jobs.at(GetParam())), options);
   expect_tables_near(result.values, expected.values, 1e-9);

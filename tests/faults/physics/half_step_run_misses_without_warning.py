@@ -2,37 +2,50 @@
 """The half-step run of `trotter_error` can stop early, and the result then has null Trotter errors but no warning.
 
 The job reports `stop_reason: tolerance` and trusts all steps, so nothing tells the user to raise `max_terms`. The
-half-step run's own bars and stop reason appear nowhere. The result must have a number in `trotter_errors` for each
+half-step run's own bars and stop reason appear nowhere. Each result must have a number in `trotter_errors` for each
 of the 10 steps, or a warning that is not empty.
 
-With --control `max_terms` is 40,000, which suffices for both runs.
+The limits at which only the half-step run stops depend on the error bars, so several are tried, and at least one of
+them must have that effect. With --control `max_terms` is 100,000, which suffices for both runs.
 """
 
 from job_runner import IS_CONTROL, exit_with_verdict, run_job
 
 STEP_COUNT = 10
+LIMITS = [(3e-3, 20000), (4.5e-3, 20000), (2e-2, 4000), (2e-2, 6000), (3e-2, 2000), (3e-2, 4000)]
 
-result = run_job(
-    {
-        "model": {
-            "type": "hubbard",
-            "size": [2, 4],
-            "interaction": 4,
-            "time_step": 0.05,
-            "steps": STEP_COUNT,
-            "order": 2,
-        },
-        "observable": {"quantity": "double_occupancy", "site": 1},
-        "accuracy": {"tolerance": 3e-3, "trotter_error": True, "max_terms": 40000 if IS_CONTROL else 20000},
-    }
-)
-if result is None:
-    exit_with_verdict(False)
-(point,) = result["points"]
-trotter_errors = (point.get("trotter_errors") or [[]])[0]
-print(
-    f"stop_reason {point['stop_reason']}, warning {result.get('warning')}, trusted_repetitions "
-    f"{point['trusted_repetitions']}, {len(trotter_errors)} trotter_errors, the last {trotter_errors[-3:]}"
-)
-is_complete = len(trotter_errors) == STEP_COUNT and None not in trotter_errors
-exit_with_verdict(is_complete or bool(result.get("warning")))
+is_correct = True
+has_trigger = IS_CONTROL
+for tolerance, max_term_count in LIMITS:
+    result = run_job(
+        {
+            "model": {
+                "type": "hubbard",
+                "size": [2, 4],
+                "interaction": 4,
+                "time_step": 0.05,
+                "steps": STEP_COUNT,
+                "order": 2,
+            },
+            "observable": {"quantity": "double_occupancy", "site": 1},
+            "accuracy": {
+                "tolerance": tolerance,
+                "trotter_error": True,
+                "max_terms": 100000 if IS_CONTROL else max_term_count,
+            },
+        }
+    )
+    if result is None:
+        exit_with_verdict(False)
+    (point,) = result["points"]
+    trotter_errors = (point.get("trotter_errors") or [[]])[0]
+    print(
+        f"tolerance {tolerance}: stop_reason {point['stop_reason']}, warning {result.get('warning')}, "
+        f"trusted_repetitions {point['trusted_repetitions']}, the last trotter_errors {trotter_errors[-3:]}"
+    )
+    is_complete = len(trotter_errors) == STEP_COUNT and None not in trotter_errors
+    is_correct &= is_complete or bool(result.get("warning"))
+    has_trigger |= not is_complete and point["stop_reason"] == "tolerance"
+if not has_trigger:
+    print("with no entry of LIMITS did only the half-step run stop; choose other limits")
+exit_with_verdict(is_correct and has_trigger)
