@@ -5,7 +5,7 @@ import datetime
 import json
 import resource
 import subprocess
-import time
+from pathlib import Path
 
 import pytest
 from api_session import ApiSession
@@ -69,18 +69,26 @@ def test_waiting_request_fails_once_its_token_is_revoked(start_cluster):
     assert response.result().status == 401
 
 
+def list_connections(ports):
+    """Return the client addresses of the established TCP connections to the local `ports`, accepted or not."""
+    rows = [line.split() for line in Path("/proc/net/tcp").read_text().splitlines()[1:]]
+    return {row[2] for row in rows if int(row[1].partition(":")[2], 16) in ports and row[3] == "01"}
+
+
 def test_extension_keeps_a_priority_that_is_set_meanwhile(start_cluster):
     cluster = start_cluster(2, "--coordinator-option=--archive-threshold=1", "--coordinator-option=--worker-timeout=60")
     job_id = cluster.submit_job(make_chain_job(repeat=2, checkpoint={"keep_operator": True}))
     cluster.wait_for_result(job_id)
     wait_until(lambda: not any("/blobs/" in key for key in read_records(cluster)), "the job file is on the workers")
+    ports = {int(worker["address"].rpartition(":")[2]) for worker in cluster.get_workers().values()}
     with concurrent.futures.ThreadPoolExecutor() as executor, cluster.pause_processes("worker-0", "worker-1"):
-        # The extension has read the record, and waits for the job file.
+        earlier_connections = list_connections(ports)
         extension = executor.submit(cluster.api.send_once, 0, "POST", f"/v1/jobs/{job_id}/extend", {"repeat": 4}, 90)
-        # Ten client processes under a sanitizer would outlast that wait.
-        for priority in range(1, 11):
-            time.sleep(0.02)
-            assert cluster.api.send_once(0, "POST", f"/v1/jobs/{job_id}/priority", {"priority": priority}).status == 200
+        wait_until(
+            lambda: list_connections(ports) - earlier_connections or extension.done(),
+            "the extension has read the record, and waits for the job file",
+        )
+        assert cluster.api.send_once(0, "POST", f"/v1/jobs/{job_id}/priority", {"priority": 10}).status == 200
     assert extension.result().status == 200
     assert cluster.get_status(job_id)["priority"] == 10
 
