@@ -25,10 +25,11 @@ JOB = {
 }
 
 
-def replay_trace(trace):
+def replay_traces(trace_paths):
     """Return the paths whose contents were synced, and those whose names were synced after their creation."""
     synced_contents, synced_names, unsynced_names = set(), set(), set()
-    for call, arguments in re.findall(r"^\d+ +(\w+)\((.*)\) += 0$", trace, re.MULTILINE):
+    trace = "\n".join(path.read_text() for path in trace_paths)
+    for _, call, arguments in sorted(re.findall(r"^([\d.]+) (\w+)\((.*)\) += 0$", trace, re.MULTILINE)):
         if call.endswith("sync"):
             path = Path(re.match(r"\d+<(.*)>", arguments)[1])
             synced_contents.add(path)
@@ -48,7 +49,8 @@ def replay_trace(trace):
 with tempfile.TemporaryDirectory() as temporary_name:
     root = Path(temporary_name).resolve()
     directory, trace_path = root / "parent/cluster", root / "trace"
-    tracer = ["strace", "-D", "-f", "-qq", "-y", "-z", "--seccomp-bpf", "-e", f"trace={TRACED_CALLS}", "-o", trace_path]
+    # With -ff each thread has its own file, so no line is interrupted by another thread's call.
+    tracer = ["strace", "-D", "-ff", "-qq", "-y", "-ttt", "--seccomp-bpf", f"--trace={TRACED_CALLS}", "-o", trace_path]
     options = ["--workers", "2", "--threads", "1", "--memory", "400MiB"]
     try:
         subprocess.run(
@@ -62,7 +64,7 @@ with tempfile.TemporaryDirectory() as temporary_name:
             stdout=subprocess.DEVNULL,
             check=True,
         )
-        synced_contents, synced_names = replay_trace(trace_path.read_text())
+        synced_contents, synced_names = replay_traces(root.glob("trace.*"))
         operator_files = list(directory.glob("worker-*/files/[!_]*"))
         assert len({path.parent for path in operator_files}) == 2, operator_files
         files = [*operator_files, directory / "cluster.json", directory / "credentials/ca.pem"]
