@@ -21,7 +21,8 @@ inline double bound_rounding_gain(const NormBalance& balance, double cutoff, dou
 //
 // Rounding is negligible only beside skipped branches, of which an operator that fills its space may have few. Their
 // squared norm is of second order in the cutoff, but an error in a large coefficient changes the squared norm in first
-// order. The errors of different orbits mostly cancel, and the strings of one orbit have the same error.
+// order. The errors of different orbits mostly cancel, and the strings of one orbit have the same error. But
+// with a small sine the errors of all scaling spans have one sign, so each span must skip more than they gain.
 inline bool is_rounding_due(const NormBalance& balance, double cutoff, const Program& program) {
   constexpr double kMinSkippedToGainRatio = 16;
   if (program.round_path != RoundPath::kOrbitRounds || cutoff <= 0 || balance.term_count < kMinRoundedTermCount)
@@ -29,7 +30,8 @@ inline bool is_rounding_due(const NormBalance& balance, double cutoff, const Pro
   const double skipped_norm = convert_to_double(balance.skipped_norm);
   return skipped_norm > static_cast<double>(balance.term_count) * std::max(cutoff * cutoff / 4, kFixedPointUnit) &&
          (program.arithmetic_version < 5 ||
-          skipped_norm > kMinSkippedToGainRatio * bound_rounding_gain(balance, cutoff, program.symmetry.get_order()));
+          balance.span_skipped_norm >
+              kMinSkippedToGainRatio * bound_rounding_gain(balance, cutoff, program.symmetry.get_order()));
 }
 
 }  // namespace paulimesh

@@ -27,6 +27,7 @@ void to_json(nlohmann::json& document, const NormBalance& balance) {
               {"growth", balance.growth},
               {"truncated_l1", balance.truncated_l1},
               {"truncated_l2", balance.truncated_l2}};
+  if (balance.span_skipped_norm != 0) document["span_skipped_norm"] = balance.span_skipped_norm;
   for (const auto& [name, member] : kStoredNorms) {
     const auto low_word = static_cast<FixedPoint>(balance.*member);
     document[name] = low_word;
@@ -39,6 +40,7 @@ void from_json(const nlohmann::json& document, NormBalance& balance) {
   balance.term_count = document.value("term_count", uint64_t{0});
   balance.stored_term_count = document.value("stored_term_count", balance.term_count);
   balance.growth = document.value("growth", 1.0);
+  balance.span_skipped_norm = document.value("span_skipped_norm", 0.0);
   balance.truncated_l1 = document.value("truncated_l1", 0.0);
   balance.truncated_l2 = document.value("truncated_l2", 0.0);
   for (const auto& [name, member] : kStoredNorms) {
@@ -186,6 +188,7 @@ void NormBalance::add_totals(const StepTotals& totals, uint32_t gate_count, cons
     // The rounding errors of orbit rounds can exceed what a scaling span skips, but restore nothing skipped earlier.
     const bool ignores_gain = program.arithmetic_version >= 5 && program.round_path == RoundPath::kOrbitRounds;
     if (!ignores_gain || truncated.skipped_norm > 0) skipped_norm += truncated.skipped_norm;
+    if (ignores_gain) span_skipped_norm = convert_to_double(truncated.skipped_norm);
   }
   term_count = totals.retained_count;
   stored_term_count = totals.stored_count;

@@ -30,6 +30,7 @@ struct NormBalance {
   WideFixedPoint skipped_norm = 0;
   WideFixedPoint dropped_norm = 0;
   WideFixedPoint damped_norm = 0;
+  double span_skipped_norm = 0;  // What the last scaling span of orbit rounds skipped, from arithmetic 5 on.
   double truncated_l1 = 0;
   double truncated_l2 = 0;  // As in ErrorScales.
 

@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include "engine/state/rounding_policy.h"
+
 #include "engine/propagation.h"
 
 namespace paulimesh {
@@ -50,7 +52,8 @@ double add_gained_norm(double skipped_norm, double gained_norm, uint32_t arithme
   program.arithmetic_version = arithmetic_version;
   NormBalance balance{.term_count = 1 << 21,
                       .retained_norm = convert_to_wide_fixed_point(0.5),
-                      .skipped_norm = convert_to_wide_fixed_point(skipped_norm)};
+                      .skipped_norm = convert_to_wide_fixed_point(skipped_norm),
+                      .span_skipped_norm = skipped_norm};
   const StepTotals totals{.retained_norm = convert_to_fixed_point(0.5) + convert_to_fixed_point(gained_norm),
                           .skipped_norm = -convert_to_fixed_point(gained_norm),
                           .retained_count = balance.term_count,
@@ -70,6 +73,23 @@ TEST_F(NormBalanceTest, AcceptsOnlyTheGainThatRoundedAddendsCanCause) {
 TEST_F(NormBalanceTest, GainKeepsTheSkippedNorm) {
   EXPECT_EQ(add_gained_norm(0x1p-26, 1e-7), 0x1p-26);
   EXPECT_EQ(add_gained_norm(0x1p-45, 1e-13), 0x1p-45);
+}
+
+TEST_F(NormBalanceTest, RoundingFollowsTheLastScalingSpanThroughACheckpoint) {
+  constexpr double kCutoff = 1e-8;
+  Program program;
+  program.round_path = RoundPath::kOrbitRounds;
+  RunState state;
+  state.balance = {.term_count = 1 << 21, .retained_norm = convert_to_wide_fixed_point(0.5)};
+  for (const double skipped_norm : {0x1p-20, 0x1p-40, 0x1p-20, -0x1p-40}) {
+    const FixedPoint lost_norm = convert_to_fixed_point(skipped_norm);
+    const StepTotals totals{.retained_norm = static_cast<FixedPoint>(state.balance.retained_norm) - lost_norm,
+                            .skipped_norm = lost_norm,
+                            .retained_count = state.balance.term_count};
+    state.balance.add_totals(totals, 100, {.cutoff = kCutoff, .branch_cutoff = kCutoff, .limits = {}}, program);
+    state = decode_run_state(encode_run_state(state, kArithmeticVersion), kArithmeticVersion);
+    EXPECT_EQ(is_rounding_due(state.balance, kCutoff, program), skipped_norm == 0x1p-20) << skipped_norm;
+  }
 }
 
 TEST_F(NormBalanceTest, RejectsAMissingTerm) {
