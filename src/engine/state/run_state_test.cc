@@ -2,9 +2,8 @@
 
 #include <gtest/gtest.h>
 
-#include "engine/state/rounding_policy.h"
-
 #include "engine/propagation.h"
+#include "engine/state/rounding_policy.h"
 
 namespace paulimesh {
 namespace {
