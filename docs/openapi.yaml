@@ -433,6 +433,7 @@ components:
       properties:
         leader: {type: string}
         policy: {enum: [fair, fifo]}
+        arithmetic_version: {type: integer, description: That of new jobs}
         job_counts: {type: object, additionalProperties: {type: integer}}
         under_replicated_job_count:
           type: [integer, "null"]

@@ -19,10 +19,14 @@ BatchJob::BatchJob(std::string path) : path_(std::move(path)) {
 }
 
 void BatchJob::submit_text(ClusterClient& client, QueryParameters parameters) {
-  const ClusterClient::Json status = client.submit_job(text_, parameters);
-  job_id_ = status.at("id");
-  was_extended_ = is_extended(status);
+  job_id_ = client.submit_job(text_, parameters).at("id");
   parameters_ = std::move(parameters);
+}
+
+void BatchJob::resubmit_text(ClusterClient& client, std::string_view reason) {
+  QueryParameters parameters = parameters_;
+  parameters["request_id"] = compute_sha256(fmt::format("{}/{}", parameters["request_id"], reason));
+  submit_text(client, std::move(parameters));
 }
 
 bool BatchJob::is_extended(const ClusterClient::Json& status) const {
@@ -42,9 +46,20 @@ ClusterClient::Json BatchJob::fetch_result(ClusterClient& client) {
     if (!is_extended(status) && (document.at("state") != "succeeded" || has_same_repeat(document))) {
       return document;
     }
-    QueryParameters parameters = parameters_;
-    parameters["request_id"] = compute_sha256(parameters["request_id"] + "/extended");
-    submit_text(client, std::move(parameters));
+    resubmit_text(client, "extended");
+  }
+}
+
+ClusterClient::Json BatchJob::fetch_current_result(ClusterClient& client) {
+  while (true) {
+    ClusterClient::Json document = fetch_result(client);
+    // Results of 0.2.0 and coordinators before 0.4.0 do not report the version.
+    const uint32_t version = document.value("arithmetic_version", 1U);
+    if (!document.contains("points") || version == kArithmeticVersion ||
+        version >= client.call_route("GET", "/v1/cluster").value("arithmetic_version", 0U)) {
+      return document;
+    }
+    resubmit_text(client, "outdated");
   }
 }
 

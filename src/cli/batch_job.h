@@ -3,6 +3,7 @@
 #include <cstdint>
 #include <optional>
 #include <string>
+#include <string_view>
 
 #include "cli/command.h"
 #include "client/cluster_client.h"
@@ -20,6 +21,8 @@ class BatchJob {
   // Returns the result document, or else the status. If `extend` has changed the job, whose result is then not that of
   // the file, it submits the file as another job and returns that one's.
   ClusterClient::Json fetch_result(ClusterClient& client);
+  // Does the same if the result has an earlier arithmetic than the cluster.
+  ClusterClient::Json fetch_current_result(ClusterClient& client);
 
   [[nodiscard]] const std::string& get_path() const { return path_; }
   [[nodiscard]] const std::string& get_text_digest() const { return text_digest_; }
@@ -28,17 +31,18 @@ class BatchJob {
   [[nodiscard]] bool has_same_repeat(const ClusterClient::Json& result) const;
   // Returns whether `status` has other repetitions than the file. Coordinators before 0.4.0 do not report them.
   [[nodiscard]] bool is_extended(const ClusterClient::Json& status) const;
-  // Whether that held when the job was submitted, so that fetch_result need not wait for it.
-  [[nodiscard]] bool was_extended() const { return was_extended_; }
+  [[nodiscard]] bool is_extendable() const { return extendable_repeat_.has_value(); }
 
  private:
+  // Submits the file as another job, whose request id follows from the present one and `reason`.
+  void resubmit_text(ClusterClient& client, std::string_view reason);
+
   std::string path_;
   std::string text_;
   std::string text_digest_;
   std::optional<uint64_t> extendable_repeat_;  // The file's repetitions, if the job can be extended.
   QueryParameters parameters_;
   std::string job_id_;
-  bool was_extended_ = false;
 };
 
 // For the status of a job that has no result: prints why, and returns the exit code.

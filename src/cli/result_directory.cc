@@ -138,7 +138,7 @@ bool ResultDirectory::write_result(const BatchJob& job, const Json& document) co
 }
 
 std::optional<ExitCode> ResultDirectory::store_result(ClusterClient& client, BatchJob& job, bool is_quiet) const {
-  Json document = job.fetch_result(client);
+  Json document = job.fetch_current_result(client);
   const std::string state = document.at("state");
   if (is_active_state(state)) return std::nullopt;
   if (!document.contains("points")) {

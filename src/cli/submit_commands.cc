@@ -132,7 +132,7 @@ ExitCode print_batch_results(ClusterClient& client, std::vector<BatchJob>& jobs,
     ExitCode job_exit_code = ExitCode::kFailure;
     try {
       const auto fetch_result = [&] { return job.fetch_result(client); };
-      Json document = wait_for_result(client, job.get_job_id(), is_quiet, fetch_result, job.was_extended());
+      Json document = wait_for_result(client, job.get_job_id(), is_quiet, fetch_result, job.is_extendable());
       job_exit_code = print_document(std::move(document), job.get_job_id(), has_json_flag);
     } catch (const ApiError& error) {
       if (jobs.size() == 1 || !is_job_error(error)) throw;

@@ -227,6 +227,7 @@ nlohmann::json build_cluster_status(const ClusterState& state) {
     entry["unverified_file_count"] = worker.report.unverified_file_count;
   }
   nlohmann::json status = {{"policy", state.options.policy == SchedulingPolicy::kFairShare ? "fair" : "fifo"},
+                           {"arithmetic_version", kArithmeticVersion},
                            {"job_counts", job_counts},
                            {"under_replicated_job_count", nullptr}};
   if (const auto count = count_under_replicated_jobs(state)) status["under_replicated_job_count"] = *count;
