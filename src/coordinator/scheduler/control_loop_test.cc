@@ -169,6 +169,25 @@ TEST(SchedulerTest, FirstInFirstOutRunsOneJobOnTheWholeCluster) {
   EXPECT_TRUE(cluster.run_until_idle());
 }
 
+TEST(SchedulerTest, FirstInFirstOutResumesAJobWithSeveralCheckpointsFirst) {
+  SimulatedCluster cluster(2, 1, kMemoryBytes, {.policy = SchedulingPolicy::kFirstInFirstOut});
+  SimulatedJob job{.thread_seconds = 60};
+  job.settings.run_count = 2;
+  job.settings.keep_operator = true;
+  const std::string first_id = cluster.submit_job(job);
+  const std::string second_id = cluster.submit_job({.thread_seconds = 10});
+  ASSERT_TRUE(cluster.run_until([&] {
+    const JobStatus status = cluster.get_status(first_id);
+    return status.finished_run_count == 1 && status.saved_layer > 0U;
+  }));
+  cluster.advance_time(1);
+  for (const char* name : {"w0", "w1"}) cluster.kill_worker(name);
+  cluster.replace_leader();
+  for (const char* name : {"w0", "w1"}) cluster.restart_worker(name);
+  ASSERT_TRUE(cluster.run_until_state(second_id, JobState::kSucceeded));
+  EXPECT_EQ(cluster.get_status(first_id).state, JobState::kSucceeded);
+}
+
 TEST(SchedulerTest, EstimatesTheEndOfASweep) {
   SimulatedCluster cluster(1, 2, kMemoryBytes);
   SimulatedJob job{.thread_seconds = 10};

@@ -60,18 +60,29 @@ void start_overdue_runs(Plan& plan) {
   }
 }
 
+// Starts the earliest run that a worker can take, unless another advances or is about to restart. A run for which its
+// job counts as paused delays no other.
 void start_first_run(Plan& plan) {
-  RunPlan* first_run = nullptr;
-  bool is_busy = !plan.state.attempts.empty();
+  std::vector<RunPlan*> ready_runs;
+  size_t stalled_attempt_count = 0;
+  bool awaits_restart = false;
   for (RunPlan& run : plan.runs) {
-    is_busy |= run.run != nullptr && run.run->is_recovering && run.run->pause_reason.empty();
-    if (run.job->job->runs.empty()) run.job->job->wait_reason = WaitReason::kEarlierJobs;
-    if (is_ready(plan, run) && (first_run == nullptr ||
-                                run.job->get_record().sequence_number < first_run->job->get_record().sequence_number)) {
-      first_run = &run;
+    ActiveJob& job = *run.job->job;
+    if (job.runs.empty()) job.wait_reason = WaitReason::kEarlierJobs;
+    if (is_ready(plan, run)) {
+      ready_runs.push_back(&run);
+    } else if (run.run != nullptr && !run.run->recovery.stall_reason.empty()) {
+      stalled_attempt_count += run.attempt != nullptr;
+    } else if (run.run != nullptr) {
+      awaits_restart |= run.run->is_recovering && !run.is_paused() && job.task_error.empty();
     }
   }
-  if (first_run != nullptr && !is_busy) try_start_run(plan, *first_run, 0);
+  if (awaits_restart || plan.state.attempts.size() > stalled_attempt_count) return;
+  std::ranges::sort(ready_runs, {},
+                    [](const RunPlan* run) { return std::pair(run->job->get_record().sequence_number, run->index); });
+  for (RunPlan* run : ready_runs) {
+    if (try_start_run(plan, *run, 0) || run->has_claim) return;
+  }
 }
 
 // `queue_seconds` is the time by which the job's waiting runs have had their turns and ended.
