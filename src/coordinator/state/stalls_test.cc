@@ -125,6 +125,21 @@ class StallTest : public testing::Test {
   uint64_t sequence_number = 0;
 };
 
+TEST_F(StallTest, FirstInFirstOutSkipsAStalledRun) {
+  state.options.policy = SchedulingPolicy::kFirstInFirstOut;
+  JobRecord record;
+  record.id = "0000000000000002";
+  record.arithmetic_version = kArithmeticVersion;
+  record.input.name = std::string("input") + kInlineSuffix;
+  add_job(state, record);
+  for (const char* name : {"w0", "w1", "w2"}) block_final_write(name);
+  advance_time(1);
+  EXPECT_EQ(state.attempts.size(), 1);
+  advance_time(kReactionSeconds);
+  EXPECT_EQ(get_status().state, JobState::kPaused);
+  EXPECT_TRUE(state.jobs.at(record.id).record.started_at.has_value());
+}
+
 TEST_F(StallTest, PausesWhileTheSavedLayerIsCutOff) {
   cut_off_checkpoint();
   advance_time(kReactionSeconds);
