@@ -16,8 +16,7 @@ diverged_member_keeps_running; `RecoveryTest.Retains*`.
 **Cost.** Leftovers of earlier terms, and one earlier saved layer of each run, use disk space until the absent member
 returns or is replaced.
 
-**Open.** A member that is overwritten while its supervisor is dead or paused, and whose worker runs, looks like one that
-has caught up. Its records are restored later, but their files are deleted. That takes a member that is down, a
-rolled-back disk, and a third machine that is unreachable and then returns without its supervisor. A confirmation by each
-supervisor would close it, but `cluster up` leaves no supervisor running, so its files would never be deleted.
-unsupervised_member_loses_files_after_rollback is expected to fail.
+**Without a supervisor.** A member that was overwritten while its supervisor was dead or paused looked like one that had
+caught up, so its files were deleted. The leader now also asks each supervisor's status port whether its member runs and
+its last snapshot has been compared with the previous database. Files stay while a supervisor is silent. `cluster up`
+leaves no supervisor running, so its leader asks none. The test is unsupervised_member_loses_files_after_rollback.

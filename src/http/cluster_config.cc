@@ -36,7 +36,8 @@ ClusterConfig read_cluster_config(const std::filesystem::path& path) {
     }
     const nlohmann::json tls = document.value("tls", nlohmann::json::object());
     check_fields(path, document,
-                 {"version", "coordinators", "etcd_endpoints", "tls", "token", "processes", "launcher"});
+                 {"version", "coordinators", "etcd_endpoints", "etcd_status_endpoints", "tls", "token", "processes",
+                  "launcher"});
     check_fields(path, tls, {"ca_file", "certificate_file", "key_file"});
     const auto resolve_path = [&](const char* field) {
       return tls.contains(field) ? path.parent_path() / tls.at(field).get<std::string>() : std::filesystem::path();
@@ -44,7 +45,8 @@ ClusterConfig read_cluster_config(const std::filesystem::path& path) {
     return {.coordinators = document.at("coordinators").get<std::vector<std::string>>(),
             .etcd_endpoints = document.value("etcd_endpoints", std::vector<std::string>()),
             .tls = {resolve_path("ca_file"), resolve_path("certificate_file"), resolve_path("key_file")},
-            .token = document.value("token", "")};
+            .token = document.value("token", ""),
+            .etcd_status_endpoints = document.value("etcd_status_endpoints", std::vector<std::string>())};
   } catch (const nlohmann::json::exception& error) {
     throw InvalidInput(fmt::format("{}: invalid cluster configuration: {}", path.string(), error.what()));
   }

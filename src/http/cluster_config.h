@@ -30,7 +30,12 @@ struct ClusterConfig {
   TlsFiles tls;
   // A client sends it. A coordinator accepts it as the administrator's token. A worker needs it only without TLS.
   std::string token;
+  // The status servers of the etcd members' supervisors. Empty if the members have no supervisor.
+  std::vector<std::string> etcd_status_endpoints{};
 };
+
+// The route of `etcd_status_endpoints`.
+inline constexpr const char* kEtcdStatusPath = "/v1/etcd-status";
 
 // Throws InvalidInput.
 ClusterConfig read_cluster_config(const std::filesystem::path& path);

@@ -197,6 +197,7 @@ ClusterConfig Deployment::make_cluster_config() const {
   }
   for (const MachineConfig& machine : list_machines(kEtcdRole)) {
     config.etcd_endpoints.push_back(format_url(machine.host, machine.ports.etcd_client));
+    config.etcd_status_endpoints.push_back(format_url(machine.host, machine.ports.etcd_status));
   }
   return config;
 }
@@ -244,6 +245,7 @@ std::filesystem::path create_deployment_credentials(const Deployment& deployment
   }
   ClusterConfig config = deployment.make_cluster_config();
   config.etcd_endpoints.clear();
+  config.etcd_status_endpoints.clear();
   config.tls.ca_file = credentials.get_ca_file().filename();
   config.token = credentials.read_administrator_token();
   std::filesystem::path config_path = deployment.credentials_directory / "cluster.json";

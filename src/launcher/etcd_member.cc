@@ -176,6 +176,8 @@ bool EtcdMember::is_relocated(const EtcdDiskContents& disk) const {
 }
 
 EtcdMemberStatus EtcdMember::read_status(const ManagedProcess& process) const {
+  // Precedes the process state, since the restore of a linked database stops the process and then removes the link.
+  const bool has_unchecked_snapshot = has_outdated_database_link(process.data_directory);
   const ProcessState state = get_process_state(process.handle);
   const bool is_running = state == ProcessState::kRunning || state == ProcessState::kStopped;
   const std::shared_ptr<const EtcdDiskContents> disk = read_disk(process);
@@ -189,7 +191,8 @@ EtcdMemberStatus EtcdMember::read_status(const ManagedProcess& process) const {
           .voter_count = disk->list_voter_ids().size(),
           .history = disk->database.history,
           .bootstrap_nonce = read_bootstrap_nonce(process),
-          .configured_peer_urls = {configured_peer_urls_.begin(), configured_peer_urls_.end()}};
+          .configured_peer_urls = {configured_peer_urls_.begin(), configured_peer_urls_.end()},
+          .has_unchecked_snapshot = has_unchecked_snapshot};
 }
 
 void EtcdMember::set_obstacle(const ManagedProcess& process, std::string obstacle) {

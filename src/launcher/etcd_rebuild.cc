@@ -159,6 +159,13 @@ void rebuild_as_only_member(const std::filesystem::path& data_directory, const s
   log_event("etcd_cluster_rebuilt", {{"name", name}, {"previous_data", previous_path}});
 }
 
+bool has_outdated_database_link(const std::filesystem::path& data_directory) {
+  const std::filesystem::path link_path = get_database_link_path(data_directory);
+  std::error_code error;
+  return std::filesystem::exists(link_path, error) &&
+         !std::filesystem::equivalent(link_path, get_database_path(data_directory), error);
+}
+
 bool update_database_link(const std::filesystem::path& data_directory) {
   const std::filesystem::path database_path = get_database_path(data_directory);
   const std::filesystem::path link_path = get_database_link_path(data_directory);

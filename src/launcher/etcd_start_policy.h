@@ -27,6 +27,8 @@ struct EtcdMemberStatus {
   std::set<std::string> configured_peer_urls{};  // Of all members in its deployment file.
   // Of a machine that is no etcd machine of that file, but has etcd data in the same `data_directory`.
   std::string unlisted_name{};
+  // A snapshot has replaced the database, and is not yet known to have all writes of the previous one.
+  bool has_unchecked_snapshot = false;
 };
 
 // One entry for each configured member, without a value if its machine is unreachable.

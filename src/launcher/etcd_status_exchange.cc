@@ -5,17 +5,12 @@
 #include "http/http_client.h"
 
 namespace paulimesh {
-namespace {
-
-constexpr const char* kStatusPath = "/v1/etcd-status";
-
-}  // namespace
 
 std::unique_ptr<HttpServer> serve_etcd_status(const std::string& listen_host, uint16_t port, const TlsFiles& tls,
                                               std::function<EtcdMemberStatus()> read_status) {
   const auto handle_request = [read_status = std::move(read_status)](HttpExchange& exchange) -> HttpResponse {
     if (!exchange.has_verified_peer()) return make_error_response(401, "a machine certificate is required");
-    if (exchange.get_request().target != kStatusPath) return make_error_response(404, "there is no such route");
+    if (exchange.get_request().target != kEtcdStatusPath) return make_error_response(404, "there is no such route");
     const EtcdMemberStatus status = read_status();
     const nlohmann::json body = {{"is_running", status.is_running},
                                  {"term", status.position.term},
@@ -28,7 +23,8 @@ std::unique_ptr<HttpServer> serve_etcd_status(const std::string& listen_host, ui
                                  {"history", status.history},
                                  {"bootstrap_nonce", status.bootstrap_nonce.value_or("")},
                                  {"configured_peer_urls", status.configured_peer_urls},
-                                 {"unlisted_name", status.unlisted_name}};
+                                 {"unlisted_name", status.unlisted_name},
+                                 {"has_unchecked_snapshot", status.has_unchecked_snapshot}};
     return {.body = body.dump()};
   };
   return std::make_unique<HttpServer>(Endpoint{.uses_tls = true, .host = listen_host, .port = port}, tls,
@@ -38,7 +34,7 @@ std::unique_ptr<HttpServer> serve_etcd_status(const std::string& listen_host, ui
 std::optional<EtcdMemberStatus> fetch_etcd_status(const std::string& url, const TlsFiles& tls) {
   try {
     const HttpResponse response =
-        HttpClient({url}, tls, "").send_request({.target = kStatusPath}, std::chrono::seconds(2));
+        HttpClient({url}, tls, "").send_request({.target = kEtcdStatusPath}, std::chrono::seconds(2));
     if (response.status != 200) return std::nullopt;
     const nlohmann::json body = nlohmann::json::parse(response.body);
     return EtcdMemberStatus{.is_running = body.at("is_running"),
@@ -53,7 +49,8 @@ std::optional<EtcdMemberStatus> fetch_etcd_status(const std::string& url, const 
                                                    ? std::optional(body.value("bootstrap_nonce", ""))
                                                    : std::nullopt,
                             .configured_peer_urls = body.value("configured_peer_urls", std::set<std::string>()),
-                            .unlisted_name = body.value("unlisted_name", "")};
+                            .unlisted_name = body.value("unlisted_name", ""),
+                            .has_unchecked_snapshot = body.value("has_unchecked_snapshot", false)};
   } catch (const HttpUnavailable&) {
     return std::nullopt;
   }

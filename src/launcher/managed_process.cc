@@ -77,6 +77,7 @@ std::string format_url(const std::string& host, uint16_t port) { return "https:/
 Json serialize_cluster_config(const ClusterConfig& config) {
   Json document = {{"version", 1}, {"coordinators", config.coordinators}};
   if (!config.etcd_endpoints.empty()) document["etcd_endpoints"] = config.etcd_endpoints;
+  if (!config.etcd_status_endpoints.empty()) document["etcd_status_endpoints"] = config.etcd_status_endpoints;
   if (!config.tls.ca_file.empty()) document["tls"]["ca_file"] = config.tls.ca_file;
   if (config.tls.has_identity()) {
     document["tls"]["certificate_file"] = config.tls.certificate_file;

@@ -21,7 +21,8 @@ constexpr double kMaxUpdatePauseSeconds = 0.1;
 constexpr double kRetrySeconds = 0.1;
 constexpr double kArchiveIntervalSeconds = 1;
 constexpr std::chrono::seconds kCompactionInterval{60};
-// An etcd member that returns may vote since a snapshot has replaced its own writes. Its supervisor then restores them.
+// An etcd member that returns may vote since a snapshot has replaced its own writes. Its supervisor then restores them,
+// and is asked for the outcome at this interval.
 constexpr std::chrono::seconds kReturnedMemberDelay{10};
 constexpr size_t kTaskThreadCount = 4;
 
@@ -153,8 +154,9 @@ void Leader::run_maintenance_loop() {
       if (!has_seen_all_members && !metadata_.check_all_members_voting()) {
         release_time = SharedState::Clock::now() + kReturnedMemberDelay;
       } else if (!has_seen_all_members && SharedState::Clock::now() >= release_time) {
-        has_seen_all_members = true;
-        release_retained_files(*shared_.lock_state());
+        release_time = SharedState::Clock::now() + kReturnedMemberDelay;
+        has_seen_all_members = metadata_.check_all_snapshots_verified();
+        if (has_seen_all_members) release_retained_files(*shared_.lock_state());
       }
       metadata_.scrub_records([&] { return shared_.has_ended(); });
       blobs_.archive_blobs();

@@ -47,7 +47,16 @@ MetadataStore::MetadataStore(const ClusterConfig& config, int64_t leader_revisio
     : etcd_(config, kRetryInterval),
       member_count_(config.etcd_endpoints.size()),
       leader_revision_(leader_revision),
-      leader_nonce_(generate_random_id(6)) {}
+      leader_nonce_(generate_random_id(6)) {
+  for (const std::string& url : config.etcd_status_endpoints) {
+    supervisor_clients_.emplace_back(std::vector{url}, config.tls, "");
+  }
+}
+
+void MetadataStore::shut_down() {
+  etcd_.shut_down();
+  for (HttpClient& client : supervisor_clients_) client.shut_down();
+}
 
 JobRecord MetadataStore::decode_job(const EtcdEntry& entry) {
   if (!entry.is_damaged) return decode_record<JobRecord>(entry.value);
@@ -249,6 +258,19 @@ bool MetadataStore::check_all_members_voting() {
   return responses.size() == member_count_ && std::ranges::none_of(responses, [&](const nlohmann::json& response) {
            return have_diverged(parse_history_response(response), parse_history_response(responses.front()));
          });
+}
+
+bool MetadataStore::check_all_snapshots_verified() {
+  return std::ranges::all_of(supervisor_clients_, [](HttpClient& client) {
+    try {
+      const HttpResponse response = client.send_request({.target = kEtcdStatusPath}, kRetryInterval);
+      if (response.status != 200) return false;
+      const nlohmann::json status = nlohmann::json::parse(response.body);
+      return status.value("is_running", false) && !status.value("has_unchecked_snapshot", false);
+    } catch (const HttpUnavailable&) {
+      return false;
+    }
+  });
 }
 
 void MetadataStore::compact_history() {

@@ -10,6 +10,7 @@
 #include "coordinator/metadata/etcd_writer.h"
 #include "coordinator/metadata/verified_reader.h"
 #include "coordinator/state/cluster_state.h"
+#include "http/http_client.h"
 
 namespace paulimesh {
 
@@ -47,9 +48,11 @@ class MetadataStore {
   void scrub_records(const std::function<bool()>& is_cancelled);
   // Returns whether every configured member serves a linearizable read, which only a voter does.
   bool check_all_members_voting();
+  // Returns whether every supervisor confirms that its member runs, and that no snapshot has replaced writes of it.
+  bool check_all_snapshots_verified();
   // Discards the history before the previous call.
   void compact_history();
-  void shut_down() { etcd_.shut_down(); }
+  void shut_down();
 
  private:
   // Throws LeadershipLost if the loaded state may lack a record.
@@ -60,6 +63,7 @@ class MetadataStore {
   EtcdClient etcd_;
   VerifiedReader reader_{etcd_};
   EtcdWriter writer_{etcd_};
+  std::deque<HttpClient> supervisor_clients_;
   size_t member_count_;
   int64_t leader_revision_;
   std::string leader_nonce_;

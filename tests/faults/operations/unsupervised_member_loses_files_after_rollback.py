@@ -1,4 +1,4 @@
-# Bug 194: open
+# Bug 194: fixed
 """A member that a snapshot overwrites while its supervisor does not run gets its records back, but not their files.
 
 As paused_member_is_overwritten_after_rollback.py, but the job has an operator, and n1's worker resumes with its etcd
