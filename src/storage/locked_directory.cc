@@ -103,7 +103,10 @@ void LockedDirectory::lock_directory() {
   }
   struct stat status {};
   check_result(fstat(descriptor->get_value(), &status), "stat", path_);
-  const fs::path canonical_path = fs::canonical(path_);
+  // A path into another mount namespace, through /proc/PID/root, has no canonical form in this one.
+  std::error_code canonical_error;
+  fs::path canonical_path = fs::canonical(path_, canonical_error);
+  if (canonical_error) canonical_path = path_;
   const std::string mount_point = find_mount_point(canonical_path);
   if (descriptor_ && find_mount_point(canonical_path_).size() > mount_point_.size())
     copy_hidden_files(*descriptor_, path_);
