@@ -191,7 +191,8 @@ void NormBalance::add_totals(const StepTotals& totals, uint32_t gate_count, cons
     // The rounding errors of orbit rounds can exceed what a scaling span skips, but restore nothing skipped earlier.
     const bool ignores_gain = program.arithmetic_version >= 5 && program.round_path == RoundPath::kOrbitRounds;
     if (!ignores_gain || truncated.skipped_norm > 0) skipped_norm += truncated.skipped_norm;
-    if (ignores_gain) span_skipped_norm = convert_to_double(truncated.skipped_norm);
+    // A span without gates verifies the terms after a restore or a move, which must not affect the rounding.
+    if (ignores_gain && gate_count > 0) span_skipped_norm = convert_to_double(truncated.skipped_norm);
   }
   term_count = totals.retained_count;
   stored_term_count = totals.stored_count;

@@ -87,6 +87,8 @@ TEST_F(NormBalanceTest, RoundingFollowsTheLastScalingSpanThroughACheckpoint) {
                             .retained_count = state.balance.term_count};
     state.balance.add_totals(totals, 100, {.cutoff = kCutoff, .branch_cutoff = kCutoff, .limits = {}}, program);
     state = decode_run_state(encode_run_state(state, kArithmeticVersion), kArithmeticVersion);
+    const StepTotals verified_totals{.retained_norm = totals.retained_norm, .retained_count = totals.retained_count};
+    state.balance.add_totals(verified_totals, 0, {.cutoff = kCutoff, .branch_cutoff = kCutoff, .limits = {}}, program);
     EXPECT_EQ(is_rounding_due(state.balance, kCutoff, program), skipped_norm == 0x1p-20) << skipped_norm;
   }
 }
