@@ -50,8 +50,6 @@ struct ErrorScales {
   std::vector<double> effective_l1;
   std::vector<double> residual_l1;   // The same for the part of each value that the correction's reference lacks.
   uint64_t corrected_lag_count = 0;  // The correction has the full value of a branch for this many repetitions.
-  // [repetition with a correction]: the largest error of a correction so far that PositionSampler has measured.
-  std::vector<double> position_errors;
   // [parameter]: the same as the last `effective_l1` for the derivatives of the branches. Empty without a gradient.
   std::vector<double> hub_derivative_l1;
   // With a gradient, the magnitudes of all truncated branches, and [parameter] of their derivatives, whatever their
@@ -71,9 +69,6 @@ struct RunResult {
   std::vector<std::vector<double>> corrections{};
   Refinement refinement{};
   ErrorScales error_scales{};  // Empty without Program::computes_corrections.
-  // The squared norms of `steps` are those of the operator times this power of two. It is 1 unless they could
-  // underflow.
-  double norm_scale = 1;
   bool operator==(const RunResult&) const = default;
 };
 
@@ -111,10 +106,10 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(StepRecord, term_count, retained_norm_squared
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ErrorEstimates, estimates, errors, gradient_errors)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(ErrorScales, truncated_l2, tangent_l2, parameter_sensitivities,
                                                 effective_l1, residual_l1, corrected_lag_count, hub_derivative_l1,
-                                                branch_l1, branch_derivative_l1, position_errors)
+                                                branch_l1, branch_derivative_l1)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Refinement, cutoff, error_estimates, stop_reason)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(RunResult, values, gradients, steps, operator_digest, corrections,
-                                                refinement, error_scales, norm_scale)
+                                                refinement, error_scales)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(RunStatistics, peak_term_count, peak_stored_term_count,
                                                 symmetry_group_order, peak_memory_bytes, branch_count,
                                                 remote_branch_count, wire_bytes, exchange_count, rebalanced_term_count,

@@ -62,7 +62,6 @@ void visit_stored_fields(State& state, const Visitor& visit) {
 void to_json(nlohmann::json& document, const RunState& state) {
   visit_stored_fields(state, [&](const char* name, const auto& value) { document[name] = value; });
   if (!state.pending_corrections.empty()) document["pending_corrections"] = state.pending_corrections;
-  if (!state.pending_position_errors.empty()) document["pending_position_errors"] = state.pending_position_errors;
   if (state.frame_hash) document["frame_hash"] = *state.frame_hash;
   if (!state.streamed_modes.empty()) document["streamed_modes"] = state.streamed_modes;
   document["result"] = pack_run_result(state.result);
@@ -71,8 +70,6 @@ void to_json(nlohmann::json& document, const RunState& state) {
 void from_json(const nlohmann::json& document, RunState& state) {
   visit_stored_fields(state, [&](const char* name, auto& value) { document.at(name).get_to(value); });
   if (document.contains("pending_corrections")) document.at("pending_corrections").get_to(state.pending_corrections);
-  if (document.contains("pending_position_errors"))
-    document.at("pending_position_errors").get_to(state.pending_position_errors);
   if (document.contains("frame_hash")) state.frame_hash = document.at("frame_hash").get<uint64_t>();
   if (document.contains("streamed_modes")) document.at("streamed_modes").get_to(state.streamed_modes);
   state.result = unpack_run_result(document.at("result"));
@@ -205,14 +202,10 @@ double NormBalance::get_truncated_norm() const {
   return std::max(convert_to_double(skipped_norm), 0.0) + convert_to_double(dropped_norm);
 }
 
-StepRecord NormBalance::make_record(uint64_t layer, double scale, double norm_scale) const {
-  const double divisor = scale / norm_scale;
-  return {.term_count = term_count,
-          .retained_norm_squared = convert_to_double(retained_norm) / divisor / divisor,
-          .truncated_norm_squared = get_truncated_norm() / divisor / divisor,
-          .truncated_l1 = truncated_l1 / scale,
-          .damped_norm_squared = convert_to_double(damped_norm) / divisor / divisor,
-          .layer = layer};
+StepRecord NormBalance::make_record(uint64_t layer, double scale) const {
+  const double truncated_norm = get_truncated_norm();
+  return {term_count,           convert_to_double(retained_norm) / scale / scale, truncated_norm / scale / scale,
+          truncated_l1 / scale, convert_to_double(damped_norm) / scale / scale,   layer};
 }
 
 std::string encode_run_state(const RunState& state, uint32_t arithmetic_version) {

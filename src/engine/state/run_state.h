@@ -41,7 +41,7 @@ struct NormBalance {
   void add_totals(const StepTotals& totals, uint32_t gate_count, const Truncation& truncation, const Program& program,
                   const WideNorms& wide_norms = {});
   [[nodiscard]] double get_truncated_norm() const;
-  [[nodiscard]] StepRecord make_record(uint64_t layer, double scale, double norm_scale = 1) const;
+  [[nodiscard]] StepRecord make_record(uint64_t layer, double scale) const;
 };
 
 // Everything about a propagation between two steps, apart from its terms. It is equal on all workers.
@@ -55,7 +55,6 @@ struct RunState {
   std::vector<double> partial_gradient;  // Of the present backward pass, or [parameter][state] in forward mode.
   // [state][lag], for the repetitions that are not complete. Empty if no further correction is computed.
   std::vector<std::vector<double>> pending_corrections;
-  std::vector<std::vector<double>> pending_position_errors;  // The same for ErrorScales::position_errors.
   RunResult result;
   RunStatistics statistics;
 };
