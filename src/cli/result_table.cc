@@ -150,7 +150,9 @@ std::string format_point(const Json& point, size_t index, const Json& header) {
 }
 
 bool lacks_error_estimate(const Json& point) {
-  return !point.contains("errors") && !point.at("steps").empty() &&
+  if (point.contains("errors") || point.at("steps").empty()) return false;
+  // The squared norms of tiny coefficients underflow, while their fraction does not.
+  return point["steps"].back().value("retained_fraction", 1.0) < 1 ||
          point["steps"].back().at("truncated_norm_squared").get<double>() >
              kRoundingNormSquared * point["steps"][0].at("retained_norm_squared").get<double>();
 }

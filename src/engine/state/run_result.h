@@ -69,6 +69,9 @@ struct RunResult {
   std::vector<std::vector<double>> corrections{};
   Refinement refinement{};
   ErrorScales error_scales{};  // Empty without Program::computes_corrections.
+  // The squared norms of `steps` are those of the operator times this power of two. It is 1 unless they could
+  // underflow.
+  double norm_scale = 1;
   bool operator==(const RunResult&) const = default;
 };
 
@@ -109,7 +112,7 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(ErrorScales, truncated_l2, tange
                                                 branch_l1, branch_derivative_l1)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Refinement, cutoff, error_estimates, stop_reason)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(RunResult, values, gradients, steps, operator_digest, corrections,
-                                                refinement, error_scales)
+                                                refinement, error_scales, norm_scale)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(RunStatistics, peak_term_count, peak_stored_term_count,
                                                 symmetry_group_order, peak_memory_bytes, branch_count,
                                                 remote_branch_count, wire_bytes, exchange_count, rebalanced_term_count,

@@ -202,10 +202,14 @@ double NormBalance::get_truncated_norm() const {
   return std::max(convert_to_double(skipped_norm), 0.0) + convert_to_double(dropped_norm);
 }
 
-StepRecord NormBalance::make_record(uint64_t layer, double scale) const {
-  const double truncated_norm = get_truncated_norm();
-  return {term_count,           convert_to_double(retained_norm) / scale / scale, truncated_norm / scale / scale,
-          truncated_l1 / scale, convert_to_double(damped_norm) / scale / scale,   layer};
+StepRecord NormBalance::make_record(uint64_t layer, double scale, double norm_scale) const {
+  const double divisor = scale / norm_scale;
+  return {.term_count = term_count,
+          .retained_norm_squared = convert_to_double(retained_norm) / divisor / divisor,
+          .truncated_norm_squared = get_truncated_norm() / divisor / divisor,
+          .truncated_l1 = truncated_l1 / scale,
+          .damped_norm_squared = convert_to_double(damped_norm) / divisor / divisor,
+          .layer = layer};
 }
 
 std::string encode_run_state(const RunState& state, uint32_t arithmetic_version) {

@@ -41,7 +41,7 @@ struct NormBalance {
   void add_totals(const StepTotals& totals, uint32_t gate_count, const Truncation& truncation, const Program& program,
                   const WideNorms& wide_norms = {});
   [[nodiscard]] double get_truncated_norm() const;
-  [[nodiscard]] StepRecord make_record(uint64_t layer, double scale) const;
+  [[nodiscard]] StepRecord make_record(uint64_t layer, double scale, double norm_scale = 1) const;
 };
 
 // Everything about a propagation between two steps, apart from its terms. It is equal on all workers.

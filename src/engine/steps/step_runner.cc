@@ -22,6 +22,15 @@ std::unique_ptr<RoundExecutor> make_executor(const Program& program, const Engin
   return std::make_unique<SingleRoundExecutor>(program, options, terms);
 }
 
+double choose_norm_scale(const Program& program) {
+  constexpr double kMinUnscaledMagnitude = 0x1p-256;
+  constexpr double kNormScale = 0x1p700;  // Moves every smaller magnitude into [2^-374, 2^444].
+  const auto is_small = [](const CompiledTerm& term) { return std::abs(term.coefficient) < kMinUnscaledMagnitude; };
+  const bool may_underflow = !program.observable.empty() && std::ranges::all_of(program.observable, is_small) &&
+                             std::ranges::all_of(program.conserved_terms, is_small);
+  return may_underflow ? kNormScale : 1;
+}
+
 // Adds `terms` to the last repetition of `result`.
 void add_conserved_terms(std::span<const CompiledTerm> terms, const Evaluator& evaluator, RunResult& result) {
   PauliString string;
@@ -29,7 +38,8 @@ void add_conserved_terms(std::span<const CompiledTerm> terms, const Evaluator& e
     evaluator.get_basis().multiply_modes(term.modes, string);
     for (size_t state = 0; state < result.values.size(); ++state)
       result.values[state].back() += term.coefficient * evaluator.get_expectation(string, state);
-    result.steps.back().retained_norm_squared += term.coefficient * term.coefficient;
+    const double coefficient = term.coefficient * result.norm_scale;
+    result.steps.back().retained_norm_squared += coefficient * coefficient;
   }
   result.steps.back().term_count += terms.size();
 }
@@ -221,7 +231,8 @@ void StepRunner::apply_deferred_scaling(const ScalingSpan& scaling_span, const S
     for (size_t state = 0; state < result.values.size(); ++state) {
       result.values[state].push_back((unscale_sum(state) + terms_.identity_coefficient) / scales_.operator_scale);
     }
-    result.steps.push_back(run_.balance.make_record(growth_step.end_layer, scales_.operator_scale));
+    if (result.steps.empty()) result.norm_scale = choose_norm_scale(program_);
+    result.steps.push_back(run_.balance.make_record(growth_step.end_layer, scales_.operator_scale, result.norm_scale));
     add_conserved_terms(program_.conserved_terms, *context.evaluator, result);
   }
   if (has_forward_mode && ends_step && step.ends_pass)

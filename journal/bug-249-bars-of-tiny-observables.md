@@ -1,0 +1,16 @@
+# Bug 249: the error bars of a tiny observable are too small
+
+**Found by.** A model, as a suspicion.
+
+**How it showed.** With the observable and the cutoffs times 1e-170 or 1e-290, the relative bar of an Ising ring fell from 0.060
+to 0.047, and three repetitions were trusted instead of one. Factors from 1e-150 to 1e99 changed nothing, and a coefficient over
+1e100 is refused as documented.
+
+**Cause.** The squared norms of the steps underflowed to 0, which removed S, T and W from the bar.
+
+**Fix.** If all coefficients are below 2^-256, a result stores the squared norms of the operator times `norm_scale`, and only the
+output divides by it. The mean square of the derivatives' errors is a `long double`.
+
+**Test.** `tests/local/test_observable_scale.py`.
+
+**Cost.** One more optional field in a stored result.
