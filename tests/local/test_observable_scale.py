@@ -1,4 +1,4 @@
-"""Error bars are proportional to the observable, also where its squared norm underflows."""
+"""Error bars are proportional to the observable, also where squares underflow or overflow."""
 
 import numpy as np
 import pytest
@@ -37,3 +37,14 @@ def test_errors_are_proportional_to_the_observable(run_job, exponent, has_gradie
     expected_step, actual_step = expected["steps"][-1], actual["steps"][-1]
     assert actual_step["retained_fraction"] == expected_step["retained_fraction"] < 1
     assert actual_step["retained_norm_squared"] == expected_step["retained_norm_squared"] * scale * scale
+
+
+def test_gradient_errors_do_not_overflow(run_job):
+    scale = 2.0**300
+    errors = []
+    for coefficient in (1, scale):
+        job = build_job(coefficient, has_gradient=True)
+        job["circuit"]["gates"] = [gate | {"scale": scale} for gate in job["circuit"]["gates"]]
+        job["parameters"] = [{name: value / scale for name, value in job["parameters"][0].items()}]
+        errors.append(run_job(job)["points"][0]["gradient_errors"][0])
+    assert errors[1] == pytest.approx({name: error * scale for name, error in errors[0].items()})

@@ -28,7 +28,7 @@ double choose_norm_scale(const Program& program) {
   const auto is_small = [](const CompiledTerm& term) { return std::abs(term.coefficient) < kMinUnscaledMagnitude; };
   const bool may_underflow = !program.observable.empty() && std::ranges::all_of(program.observable, is_small) &&
                              std::ranges::all_of(program.conserved_terms, is_small);
-  return may_underflow ? kNormScale : 1;
+  return may_underflow && program.arithmetic_version >= 5 ? kNormScale : 1;
 }
 
 // Adds `terms` to the last repetition of `result`.
