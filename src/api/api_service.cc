@@ -7,6 +7,7 @@
 
 #include "api/abandoned_requests.h"
 #include "api/static_files.h"
+#include "circuit/model/input_limits.h"
 #include "coordinator/runtime/request_scope.h"
 #include "coordinator/state/request_error.h"
 #include "logging/log.h"
@@ -15,6 +16,10 @@ namespace paulimesh {
 namespace {
 
 constexpr uint64_t kMaxArgumentBytes = uint64_t{64} << 10;
+constexpr uint64_t kMaxUserBodyBytes = kSharedBodyBytes / 4 * 3;
+static_assert(kMaxUserBodyBytes >= kMaxInputBytes);
+// Below the 15 s after which the command line abandons a blocked upload, so that it receives the reason.
+constexpr std::chrono::seconds kUploadQuotaTimeout{10};
 constexpr size_t kMinTokenLength = 16;
 constexpr std::string_view kIdPattern = "{id}";
 
@@ -34,10 +39,6 @@ int get_http_status(RequestErrorKind kind) {
       {RequestErrorKind::kNotFound, 404},     {RequestErrorKind::kConflict, 409},
       {RequestErrorKind::kTooManyJobs, 429},  {RequestErrorKind::kUnavailable, 503}};
   return statuses.at(kind);
-}
-
-const std::string& read_route_body(HttpExchange& exchange, const Route& route) {
-  return exchange.read_body(std::max(route.max_document_bytes, kMaxArgumentBytes));
 }
 
 const CoordinatorOptions& check_options(const CoordinatorOptions& options) {
@@ -69,6 +70,7 @@ std::vector<Route> list_routes() {
 ApiService::ApiService(const CoordinatorOptions& options, const std::string& listen_host)
     : administrator_token_sha256_(compute_sha256(options.config.token)),
       routes_(list_routes()),
+      upload_quota_(kMaxUserBodyBytes, kUploadQuotaTimeout),
       forwarder_(options.config.tls),
       coordinator_(check_options(options), [this](const ControlEvent& event) {
         log_event(event.name, event.fields);
@@ -130,21 +132,30 @@ std::optional<Principal> ApiService::authenticate_request(const HttpExchange& ex
   return principal;
 }
 
-std::string ApiService::check_token_with_leader(const HttpExchange& exchange, const Leadership& leadership) {
+ApiService::VerifiedToken ApiService::check_token_with_leader(const HttpExchange& exchange,
+                                                              const Leadership& leadership) {
   if (!leadership.message.empty()) throw RequestError(RequestErrorKind::kUnavailable, leadership.message);
   HttpResponse response = forwarder_.check_token(leadership.leader->url, exchange);
   if (response.status == 401) throw RequestError(RequestErrorKind::kUnauthorized, "the token is unknown or revoked");
   if (response.status != 200) throw RequestError(RequestErrorKind::kUnavailable, "the leader is unavailable");
-  return response.headers[kLeaderTimeHeader];
+  return {nlohmann::json::parse(response.body).at("user").get<std::string>(), response.headers[kLeaderTimeHeader]};
+}
+
+const std::string& ApiService::read_route_body(HttpExchange& exchange, const Route& route, const std::string& user) {
+  if (route.max_document_bytes == 0) return exchange.read_body(kMaxArgumentBytes);
+  return exchange.read_body(route.max_document_bytes,
+                            route.access == Access::kDaemon ? nullptr : upload_quota_.make_reservation(user));
 }
 
 HttpResponse ApiService::forward_request(HttpExchange& exchange, const Route& route, const Leadership& leadership) {
   // A large body is not read before its sender is known.
-  if (!authenticate_request(exchange, route.access, nullptr) && route.max_document_bytes > 0) {
+  const std::optional<Principal> principal = authenticate_request(exchange, route.access, nullptr);
+  std::string user = principal ? principal->user : "";
+  if (!principal && route.max_document_bytes > 0) {
     if (route.access == Access::kDaemon) return make_error_response(403, "this route needs the administrator's token");
-    check_token_with_leader(exchange, leadership);
+    user = check_token_with_leader(exchange, leadership).user;
   }
-  read_route_body(exchange, route);
+  read_route_body(exchange, route, user);
   if (!leadership.message.empty()) return make_error_response(503, leadership.message);
   const bool is_direct_only = route.access == Access::kDaemon && exchange.get_header(kForwardHeader).empty();
   if (is_direct_only || !exchange.get_header(kForwardedHeader).empty()) {
@@ -152,7 +163,7 @@ HttpResponse ApiService::forward_request(HttpExchange& exchange, const Route& ro
   }
   std::string leader_time;
   if (route.is_command()) {
-    leader_time = check_token_with_leader(exchange, leadership);
+    leader_time = check_token_with_leader(exchange, leadership).leader_time;
     confirm_client(exchange);
   }
   return forwarder_.forward_request(leadership.leader->url, exchange, leader_time);
@@ -206,7 +217,7 @@ HttpResponse ApiService::dispatch_request(HttpExchange& exchange, std::string& r
   };
   const RequestScope scope(
       context.principal.user, [&exchange] { return exchange.is_client_gone(); }, confirm_change);
-  const std::string& body = read_route_body(exchange, *route);
+  const std::string& body = read_route_body(exchange, *route, context.principal.user);
   context.arguments.add_query(target.substr(std::min(path.size() + 1, target.size())), route->argument_names);
   if (route->max_document_bytes == 0) context.arguments.add_json_body(body, route->argument_names);
   if (path.starts_with("/v1/jobs/")) leader.preload_job(context.id);

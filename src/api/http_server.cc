@@ -41,8 +41,11 @@ std::string HttpExchange::get_header(const std::string& name) const {
   return header == request_.headers.end() ? "" : header->second;
 }
 
-const std::string& HttpExchange::read_body(uint64_t max_byte_count) {
-  if (!std::exchange(has_read_body_, true)) request_.body = connection_.read_request_body(max_byte_count);
+const std::string& HttpExchange::read_body(uint64_t max_byte_count, BodyReservation reservation) {
+  if (!std::exchange(has_read_body_, true)) {
+    body_reservation_ = std::move(reservation);
+    request_.body = connection_.read_request_body(max_byte_count, body_reservation_);
+  }
   return request_.body;
 }
 

@@ -26,8 +26,8 @@ class HttpExchange {
   [[nodiscard]] bool request_confirmation(std::chrono::milliseconds timeout) {
     return connection_.request_confirmation(timeout);
   }
-  // Throws HttpMessageError for a larger body.
-  const std::string& read_body(uint64_t max_byte_count);
+  // Throws HttpMessageError for a larger body. The exchange keeps `reservation` as long as the body.
+  const std::string& read_body(uint64_t max_byte_count, BodyReservation reservation = nullptr);
   std::string take_body() { return std::move(request_.body); }
 
   // `check` is called before each chunk, and throws to end the stream.
@@ -42,6 +42,7 @@ class HttpExchange {
 
  private:
   HttpConnection& connection_;
+  BodyReservation body_reservation_;
   HttpRequest request_;
   std::function<void()> check_chunk_;
   std::function<void()> check_preemption_;

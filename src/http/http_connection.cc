@@ -33,6 +33,7 @@ constexpr std::chrono::seconds kAcknowledgmentTimeout{2};
 // A slower transfer is preempted when another request needs its memory.
 constexpr double kMinDownloadBytesPerSecond = 1e6;
 constexpr double kMinUploadBytesPerSecond = 64e3;
+constexpr uint64_t kMaxUnchargedBytes = 1 << 20;
 
 // Counts a request's body against the limit for all large bodies that the process holds.
 class BodyCharge {
@@ -45,7 +46,7 @@ class BodyCharge {
   void set_body_size(uint64_t byte_count) {
     if (byte_count <= kMaxUnchargedBytes) return;
     const uint64_t added_bytes = byte_count - std::exchange(charged_bytes_, byte_count);
-    if (total_bytes.fetch_add(added_bytes) + added_bytes - byte_count > kMaxOtherBytes) {
+    if (total_bytes.fetch_add(added_bytes) + added_bytes - byte_count > kSharedBodyBytes) {
       preemption_deadline = TimedSocket::Clock::now() + kPreemptionTimeout;
       reject_body();
     }
@@ -57,8 +58,6 @@ class BodyCharge {
   void release_bytes() { total_bytes -= std::exchange(charged_bytes_, 0); }
 
  private:
-  static constexpr uint64_t kMaxUnchargedBytes = 1 << 20;
-  static constexpr uint64_t kMaxOtherBytes = 512 << 20;
   static inline std::atomic<uint64_t> total_bytes = 0;  // NOLINT(cppcoreguidelines-avoid-non-const-global-variables)
 
   static constexpr std::chrono::seconds kPreemptionTimeout{1};
@@ -338,7 +337,7 @@ HttpRequest HttpConnection::read_request_header() {
           .headers = convert_headers(parser.get())};
 }
 
-std::string HttpConnection::read_request_body(uint64_t max_byte_count) {
+std::string HttpConnection::read_request_body(uint64_t max_byte_count, const BodyReservation& reserve_bytes) {
   auto& parser = implementation_->request_parser.value();
   const auto check_size = [&](uint64_t byte_count) {
     if (byte_count > max_byte_count) {
@@ -359,11 +358,16 @@ std::string HttpConnection::read_request_body(uint64_t max_byte_count) {
                                 [&] { implementation_->body_charge.check_preemption(); });
   implementation_->read_body(parser, [&](std::string_view data) {
     lag.finish_wait(TransferLag::Clock::now());
-    check_size(body.size() + data.size());
-    implementation_->body_charge.set_body_size(body.size() + data.size());
+    const uint64_t byte_count = body.size() + data.size();
+    check_size(byte_count);
+    if (reserve_bytes && body.size() <= kMaxUnchargedBytes && byte_count > kMaxUnchargedBytes) {
+      reserve_bytes(parser.content_length().value_or(max_byte_count));
+    }
+    implementation_->body_charge.set_body_size(byte_count);
     body += data;
     lag.start_wait(data.size(), TransferLag::Clock::now());
   });
+  if (reserve_bytes && body.size() > kMaxUnchargedBytes) reserve_bytes(body.size());
   return body;
 }
 

@@ -36,6 +36,11 @@ class HttpMessageError : public HttpConnectionError {
   int status;
 };
 
+// The process holds this many bytes of large request bodies, plus one body.
+inline constexpr uint64_t kSharedBodyBytes = uint64_t{512} << 20;
+// Is called with the most that a request's body can hold once it is large, and with its size once it is complete.
+using BodyReservation = std::function<void(uint64_t byte_count)>;
+
 // One blocking HTTP/1.1 connection, on either side. Methods throw HttpConnectionError.
 class HttpConnection {
  public:
@@ -69,7 +74,7 @@ class HttpConnection {
   [[nodiscard]] bool has_verified_peer() const;
   // The timeout applies to the whole header, so that a slow client cannot hold the connection.
   HttpRequest read_request_header();
-  std::string read_request_body(uint64_t max_byte_count);
+  std::string read_request_body(uint64_t max_byte_count, const BodyReservation& reserve_bytes);
   // Returns whether the client still waited for the response less than a second ago. A request can be delayed without
   // limit, and the closing of its connection can be lost. So for one that may be older, this sends a byte of the status
   // line ahead: a closed socket answers with a reset, and an open one with an acknowledgment.

@@ -20,12 +20,21 @@ constexpr std::chrono::milliseconds kClientCheckInterval{500};
 
 }  // namespace
 
+bool MemoryGate::is_within_user_share(const std::string& user, uint64_t byte_count) const {
+  if (user.empty()) return true;
+  const auto held = bytes_by_user_.find(user);
+  const uint64_t held_bytes = held == bytes_by_user_.end() ? 0 : held->second;
+  if (byte_count > free_bytes_) return held_bytes <= max_user_bytes_;
+  const bool is_only_task = held_bytes == 0 && (!has_oversize_task_ || user != last_oversize_user_);
+  return is_only_task || held_bytes + byte_count <= max_user_bytes_;
+}
+
 bool MemoryGate::can_admit_task(const std::string& user, uint64_t byte_count) const {
-  if (byte_count <= free_bytes_) {
-    const auto held = bytes_by_user_.find(user);
-    return user.empty() || held == bytes_by_user_.end() || held->second + byte_count <= max_user_bytes_;
-  }
-  const auto has_precedence = [&](const auto& task) { return task.first != user && task.second > free_bytes_; };
+  if (!is_within_user_share(user, byte_count)) return false;
+  if (byte_count <= free_bytes_) return true;
+  const auto has_precedence = [&](const auto& task) {
+    return task.first != user && task.second > free_bytes_ && is_within_user_share(task.first, task.second);
+  };
   return !has_oversize_task_ && (user != last_oversize_user_ || std::ranges::none_of(waiting_tasks_, has_precedence));
 }
 

@@ -40,6 +40,8 @@ class MemoryGate {
                      uint64_t& retained_bytes);
 
  private:
+  // A task above `max_user_bytes_` must be its user's only one, so that the oversize task remains for others.
+  [[nodiscard]] bool is_within_user_share(const std::string& user, uint64_t byte_count) const;
   [[nodiscard]] bool can_admit_task(const std::string& user, uint64_t byte_count) const;
   [[nodiscard]] uint64_t run_with_limits(uint64_t limit_bytes, const std::function<void()>& action) const;
 

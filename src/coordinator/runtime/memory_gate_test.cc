@@ -60,6 +60,15 @@ TEST(MemoryGateTest, OneUserLeavesRoomForOthers) {
   EXPECT_NO_THROW(acquire_without_waiting(gate, "second", 10));
 }
 
+TEST(MemoryGateTest, OneUserNeverHoldsBothTheCapacityAndTheOversizeTask) {
+  for (const auto& sizes : {std::pair<uint64_t, uint64_t>(40, 1000), {1000, 40}, {40, 40}}) {
+    MemoryGate gate("testing", 40);
+    const auto ticket = acquire_without_waiting(gate, "first", sizes.first);
+    EXPECT_THROW(acquire_without_waiting(gate, "first", sizes.second), RequestError);
+    EXPECT_NO_THROW(acquire_without_waiting(gate, "second", sizes.second));
+  }
+}
+
 TEST(MemoryGateTest, UsersTakeTurnsWithTheOversizeTask) {
   MemoryGate gate("testing", 40);
   MemoryGate::Ticket first_ticket = acquire_without_waiting(gate, "first", 1000);

@@ -1,4 +1,4 @@
-# Bug 263: open
+# Bug 263: fixed
 """One user's three uploads at 100 kB/s hold all memory for request bodies, so another user's 2 MiB get status 503.
 
 docs/guarantees.md gives one user at most three quarters of each shared room. With --control the uploads are closed.

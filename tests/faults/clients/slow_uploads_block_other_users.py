@@ -14,7 +14,6 @@ MEBIBYTE, SENT_MEBIBYTES, RETRY_SECONDS = 1 << 20, 200, 40
 
 with LocalCluster() as cluster:
     leader_index, is_stopping = cluster.find_leader_index(), threading.Event()
-    headers = {"Authorization": f"Bearer {cluster.issue_token('alice')}", "Content-Length": str(250 * MEBIBYTE)}
 
     def continue_upload(connection):
         with contextlib.closing(connection), contextlib.suppress(OSError):
@@ -22,7 +21,8 @@ with LocalCluster() as cluster:
                 connection.send(b" ")
 
     threads = []
-    for _ in range(3):
+    for user in ("alice", "carol", "dave"):  # One user's share cannot fill the memory.
+        headers = {"Authorization": f"Bearer {cluster.issue_token(user)}", "Content-Length": str(250 * MEBIBYTE)}
         connection = cluster.open_connection(leader_index)
         connection.request("POST", "/v1/jobs", headers=headers)
         for _ in range(SENT_MEBIBYTES):
