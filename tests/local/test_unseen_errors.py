@@ -44,6 +44,48 @@ def test_cat_state_that_rotations_create(run_job):
     assert_last_error_is_covered(run_job, job, compute_precession(0.4, math.sin(0.7)))
 
 
+def assert_errors_are_covered(run_job, job, cutoff, expected_values):
+    point = run_job(job | {"truncation": {"cutoff": [cutoff, 4 * cutoff, 16 * cutoff]}})["points"][0]
+    assert point["cutoff"] == cutoff
+    true_errors = np.abs(np.subtract(point["estimates"][0], expected_values))
+    assert np.all(true_errors <= point["errors"][0])
+    assert point["errors"][0][-1] < point["steps"][-1]["truncated_l1"] / 2
+
+
+@pytest.mark.parametrize(("angle", "repeat", "cutoff"), [(0.125, 1, 5e-4), (0.04, 2, 1e-3)])
+def test_branches_that_arise_late_in_their_round(run_job, angle, repeat, cutoff):
+    """Two qubits have 12 neighbors each, in a regular graph."""
+    size, measured_qubits, tilt = 28, (0, 14), 0.1
+    bonds = [f"Z{qubit} Z{(qubit + distance) % size}" for distance in range(1, 7) for qubit in range(size)]
+    tilts = [{"pauli": f"Y{qubit}", "angle": tilt} for qubit in range(size) if qubit not in measured_qubits]
+    job = {
+        "qubits": size,
+        "prepare": {"gates": tilts},
+        "circuit": {"gates": [{"pauli": bond, "angle": angle} for bond in bonds], "repeat": repeat},
+        "initial_states": ["".join("+" if qubit in measured_qubits else "0" for qubit in range(size))],
+        "observable": [{"pauli": "X0 X14", "coefficient": 1}],
+    }
+    angles = angle * np.arange(1, repeat + 1)
+    factors = np.cos(angles) + 1j * math.cos(tilt) * np.sin(angles)
+    assert_errors_are_covered(run_job, job, cutoff, (factors**12).real ** 2)
+
+
+def test_parity_of_a_cat_state_from_controlled_rotations(run_job):
+    size, tilt, turn, total_angle = 16, 0.6, 1.55, 3.32
+    rotations = [("Y0", tilt)]
+    for qubit in range(size - 1):
+        rotations += [(f"Y{qubit + 1}", turn), (f"Z{qubit} Y{qubit + 1}", -turn)]
+    rotations += [(f"Z{qubit}", total_angle / size) for qubit in range(size)]
+    job = {
+        "qubits": size,
+        "circuit": {"gates": [{"pauli": pauli, "angle": angle} for pauli, angle in rotations]},
+        "initial_states": ["0" * size],
+        "observable": [{"pauli": " ".join(f"X{qubit}" for qubit in range(size)), "coefficient": 1}],
+    }
+    expected_value = math.sin(tilt) * math.sin(turn) ** (size - 1) * math.cos(total_angle)
+    assert_errors_are_covered(run_job, job, 7.7e-5, [expected_value])
+
+
 def test_bath_whose_field_ends_the_correction_early(run_job):
     job = build_star_job("Z", 0.3, [{"pauli": f"Z{site}", "angle": 0.7} for site in BATH], repeat=60)
     assert_last_error_is_covered(run_job, job, math.cos(0.3))

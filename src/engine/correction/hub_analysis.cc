@@ -12,8 +12,6 @@ namespace {
 
 constexpr size_t kMaxLatticeDegree = 18;  // That of the cubic lattice with next-nearest neighbors.
 constexpr size_t kMinHubDegree = 7;       // Above that of the triangular and the cubic lattice.
-// Clifford gates make the generators of local gates longer than this, so those define no neighbors.
-constexpr size_t kMaxBondQubitCount = 3;
 
 // The total angles of the operations on one qubit.
 struct QubitAngles {

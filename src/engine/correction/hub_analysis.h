@@ -8,6 +8,9 @@
 
 namespace paulimesh::correction {
 
+// Clifford gates make the generators of local gates longer than this, so those define no neighbors.
+inline constexpr size_t kMaxBondQubitCount = 3;
+
 // A hub is a qubit, here a pair of modes, with more neighbors than a site of any lattice, or with far more than those
 // neighbors have. The terms that its gates create can have a value in one state and all add with one sign, by far more
 // than their 2-norm suggests.

@@ -46,6 +46,8 @@ class ReferenceTables {
   // `model_modes` is scratch space.
   [[nodiscard]] double compute_initial_value(std::span<const Mode> modes, size_t state_index,
                                              ModeList& model_modes) const;
+  // True if the reference applies a rotation of the selected repetition about `generator` without a mean field.
+  [[nodiscard]] bool is_exact_rotation(ModeList generator) const;
 
  private:
   // The states of all lanes of all initial states, after `applied_count` steps of the repetition.

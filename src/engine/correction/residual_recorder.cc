@@ -7,6 +7,7 @@
 
 #include "compiler/encoding.h"
 #include "compiler/streamed_orbits.h"
+#include "engine/correction/path_tracer.h"
 #include "engine/state/run_errors.h"
 #include "pauli/mode_products.h"
 
@@ -21,6 +22,12 @@ constexpr size_t kMaxScanCount = 12;
 constexpr uint64_t kMaxBranchStride = 16;
 constexpr uint64_t kTermsPerBranchStride = 128;
 constexpr size_t kCorrelationPartnerCount = 4;
+// The number of branches of a step whose paths are traced follows the operator's size, and falls for many classes of
+// states.
+constexpr double kTermsPerTracedBranch = 4;
+constexpr double kMinTracedBranchCount = 64;
+constexpr double kMaxTracedBranchCount = 1024;
+constexpr double kMaxTracedClassCount = 16;
 
 constexpr double kMinProbe = kGenericProbe / 2;
 // With a gradient, the sums of the states are followed by those of the parameters, and by ErrorScales::branch_l1.
@@ -33,6 +40,7 @@ struct ScannedGate {
   const ModeList* branch_factor = nullptr;  // A branch is its product with the term.
   double sine = 0;                          // Its absolute value, or gamma.
   const Basis* weight_basis = nullptr;
+  size_t operation_index = 0;
 };
 
 // What one pass over the sample lists.
@@ -42,6 +50,8 @@ struct ScannedOperations {
   bool precedes_sweep = false;             // The terms themselves may yet be truncated.
   const Basis* weight_check_basis = nullptr;
   std::vector<double> parameter_scales;  // The largest derivative of an angle; the unit of the parameter's sum.
+  std::optional<correction::PathTracer> path_tracer;
+  double path_threshold = 0;  // The magnitude from which the paths of a branch are always traced.
 };
 
 ScannedOperations list_scanned_operations(const Program& program, const correction::BasisSegment& segment,
@@ -59,15 +69,17 @@ ScannedOperations list_scanned_operations(const Program& program, const correcti
       for (const auto& channel : layer->channels) {
         const auto* damping = std::get_if<CompiledDamping>(&channel);
         if (damping == nullptr) continue;
-        scanned.gates.insert(scanned.gates.end(), {{}, {.branch_factor = &damping->z_modes, .sine = damping->gamma}});
+        scanned.gates.insert(
+            scanned.gates.end(),
+            {{}, {.branch_factor = &damping->z_modes, .sine = damping->gamma, .operation_index = index}});
         generators.insert(generators.end(), {damping->z_modes, damping->x_modes});
       }
     }
     const auto* round = std::get_if<Round>(&operations[index]);
     if (round == nullptr) continue;
     for (const CompiledGate& gate : round->gates) {
-      scanned.gates.push_back(
-          {&gate, &gate.generator, std::abs(compute_gate_constants(gate.angle).sine), round->weight_basis.get()});
+      scanned.gates.push_back({&gate, &gate.generator, std::abs(compute_gate_constants(gate.angle).sine),
+                               round->weight_basis.get(), index});
       generators.push_back(gate.generator);
       for (const ParameterTerm& term : gate.derivatives) {
         double& scale = scanned.parameter_scales[term.parameter];
@@ -132,7 +144,8 @@ class ResidualRecorder::BranchScanner {
       is_source = true;
       const double source_l1 = magnitude * weight * static_cast<double>(stride_);
       const bool is_from_hub = touches_hub || hubs.touches_hub(generator);
-      const double max_value = add_string(branch_modes_, source_l1 * gate.sine, is_from_hub);
+      double max_value = add_string(branch_modes_, source_l1 * gate.sine, is_from_hub);
+      max_value += add_paths({branch_modes_, gate.operation_index, ~random_state}, source_l1 * gate.sine, is_from_hub);
       if (!recorder_.program_.gradient) return;
       const bool has_derivatives = gate.gate != nullptr && !gate.gate->derivatives.empty();
       // The tangent keeps a small branch of a large term.
@@ -203,15 +216,54 @@ class ResidualRecorder::BranchScanner {
       if (parities != 0) continue;
       if (!std::exchange(has_string, true)) evaluator.get_basis().multiply_modes(modes, string_);
       for (const size_t state : states) {
-        const double value = evaluator.get_expectation(string_, state);
-        const double reference_value =
-            reference_ != nullptr ? reference_->compute_initial_value(modes, state, model_modes_) : 0;
-        if (!is_from_hub) norms_[state].effective_l1 += magnitude * std::abs(value);
-        norms_[state].residual_l1 += magnitude * std::abs(value - reference_value);
-        max_value = std::max(max_value, std::abs(value));
+        const auto [value, missed_value] = evaluate_string(modes, state, reference_);
+        if (!is_from_hub) norms_[state].effective_l1 += magnitude * value;
+        norms_[state].residual_l1 += magnitude * missed_value;
+        max_value = std::max(max_value, value);
       }
     }
     return max_value;
+  }
+
+  // Adds the values that later rotations give a branch. Returns the largest part of them that the reference lacks.
+  double add_paths(correction::PathTracer::Source source, double magnitude, bool is_from_hub) {
+    if (!operations_.path_tracer || (is_from_hub && correlation_ == 1)) return 0;
+    correction::Sample sample{operations_.path_threshold, source.random_state};
+    const double weight = sample.draw_weight(magnitude);
+    if (weight == 0) return 0;
+    source.random_state = sample.random_state;
+    const Evaluator& evaluator = *recorder_.evaluator_;
+    double max_missed_value = 0;
+    for (const std::vector<size_t>& states : recorder_.state_classes_) {
+      if (recorder_.options_.cancelled != nullptr && *recorder_.options_.cancelled)
+        throw Interrupted("the run was cancelled");
+      double missed_sum = 0;
+      const auto add_path = [&](const correction::PathTracer::PathEnd& path) {
+        evaluator.get_basis().multiply_modes(path.modes, string_);
+        const correction::ReferenceTables* reference = path.has_long_generator ? nullptr : reference_;
+        double max_missed = 0;
+        for (const size_t state : states) {
+          const auto [value, missed_value] = evaluate_string(path.modes, state, reference);
+          if (!is_from_hub) norms_[state].effective_l1 += magnitude * weight * path.magnitude * value;
+          norms_[state].residual_l1 += magnitude * weight * path.magnitude * missed_value;
+          max_missed = std::max(max_missed, missed_value);
+        }
+        missed_sum += weight * path.magnitude * max_missed;
+      };
+      operations_.path_tracer->trace_paths(source, evaluator.get_checks_by_mode()[states.front()], add_path);
+      max_missed_value = std::max(max_missed_value, missed_sum);
+    }
+    return max_missed_value;
+  }
+
+  // Returns the absolute value in an initial state of `string_`, the product of `modes`, and its distance from the
+  // value in `reference`.
+  std::pair<double, double> evaluate_string(std::span<const Mode> modes, size_t state,
+                                            const correction::ReferenceTables* reference) {
+    const double value = recorder_.evaluator_->get_expectation(string_, state);
+    const double reference_value =
+        reference != nullptr ? reference->compute_initial_value(modes, state, model_modes_) : 0;
+    return {std::abs(value), std::abs(value - reference_value)};
   }
 
   const ResidualRecorder& recorder_;
@@ -254,7 +306,7 @@ void ResidualRecorder::begin_step(const ScheduledStep& step, const correction::R
   initial_truncated_l1_ = run_.balance.truncated_l1;
   initial_dropped_norm_ = convert_to_double(run_.balance.dropped_norm);
   const bool has_other_sources = step.program_step == 0 || has_basis_change(program_.steps[step.program_step]);
-  initial_norms_ = has_other_sources ? measure_norms({step.program_step, 0}, reference) : WeightedNorms();
+  initial_norms_ = has_other_sources ? measure_norms({step.program_step, 0}, reference, 0) : WeightedNorms();
 }
 
 void ResidualRecorder::end_step(const ScheduledStep& step, const correction::ReferenceTables* reference) {
@@ -263,7 +315,7 @@ void ResidualRecorder::end_step(const ScheduledStep& step, const correction::Ref
   const double max_norm = run_.balance.truncated_l1 - initial_truncated_l1_;
   WeightedNorms norms;
   if (max_norm > 0 || program_.gradient) {
-    norms = measure_norms({step.program_step, growth_step.operations->size()}, reference);
+    norms = measure_norms({step.program_step, growth_step.operations->size()}, reference, max_norm);
     add_swept_terms(reference, norms);
   }
   const auto add_norm = [&](std::vector<double>& sums, double norm) {
@@ -345,11 +397,19 @@ double ResidualRecorder::measure_missing_correlation(const correction::Reference
 }
 
 ResidualRecorder::WeightedNorms ResidualRecorder::measure_norms(correction::ProgramPosition position,
-                                                                const correction::ReferenceTables* reference) {
+                                                                const correction::ReferenceTables* reference,
+                                                                double truncated_l1) {
   const NormBalance& balance = run_.balance;
   select_segment(position, reference);
   if (balance.term_count == 0) return {};
-  const ScannedOperations operations = list_scanned_operations(program_, segment_, position);
+  ScannedOperations operations = list_scanned_operations(program_, segment_, position);
+  if (truncated_l1 > 0) {
+    operations.path_tracer.emplace(program_, segment_, position.first, reference, terms_.budget);
+    const double traced_count = std::clamp(static_cast<double>(balance.stored_term_count) / kTermsPerTracedBranch,
+                                           kMinTracedBranchCount, kMaxTracedBranchCount);
+    operations.path_threshold =
+        truncated_l1 / traced_count * std::max(static_cast<double>(state_classes_.size()) / kMaxTracedClassCount, 1.0);
+  }
   const double mean_square = convert_to_double(balance.retained_norm) / static_cast<double>(balance.term_count);
   double threshold = std::sqrt(mean_square) * (static_cast<double>(balance.stored_term_count) / kMaxSampledTermCount);
   // The sums are followed by the numbers of sampled terms and of those with a truncated branch.

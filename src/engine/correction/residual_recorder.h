@@ -41,7 +41,9 @@ class ResidualRecorder {
   void add_swept_terms(const correction::ReferenceTables* reference, WeightedNorms& norms) const;
   // Returns the largest norms over the states, for the operations of the step that are in the segment of `position`.
   // Adds the sums for a gradient to the run's ErrorScales.
-  WeightedNorms measure_norms(correction::ProgramPosition position, const correction::ReferenceTables* reference);
+  // `truncated_l1` is that of the step, or 0 to trace no paths.
+  WeightedNorms measure_norms(correction::ProgramPosition position, const correction::ReferenceTables* reference,
+                              double truncated_l1);
 
   const Program& program_;
   const EngineOptions& options_;

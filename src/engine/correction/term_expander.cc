@@ -20,7 +20,13 @@ struct TermExpander::Kernel {
       multiply_by_block_value(table.get_entries<Entry>(), self.model_.layouts.data(), modes, product);
     }
     sum.values += product.values;
-    ++self.evaluation_count_;
+  }
+
+  template <typename Entry>
+  static void add_to_sums(const Entry& entry, double coefficient, std::array<FixedPoint, kLaneCount>& sums) {
+    const auto values = std::bit_cast<std::array<float, sizeof(Entry) / sizeof(float)>>(entry);
+    for (size_t lane = 0; lane < values.size(); ++lane)
+      sums[lane] += convert_to_fixed_point(coefficient * values[lane]);
   }
 
   template <Algebra kAlgebra, typename Entry>
@@ -29,6 +35,7 @@ struct TermExpander::Kernel {
     // The string's factor so far is `weights` times the branch's coefficient. `coefficient` has exact cosines instead.
     Entry weights{Entry{}.values + 1};
     Entry sum{};
+    Entry position_sum{};
     double coefficient = branch.coefficient;
     for (uint32_t stage_index = branch.stage_index; stage_index < self.tables_.stages.size(); ++stage_index) {
       const Stage& stage = self.circuit_.stages[stage_index];
@@ -46,10 +53,19 @@ struct TermExpander::Kernel {
                       {coefficient * amplitude * weight, branch.threshold * weight, stage_index, next, product.length});
         }
         // Only the difference between expanding a branch and evaluating it here is sampled.
-        if (weight != 1) {
-          add_value<kAlgebra, Entry>(self, tables.branch_table, product_modes, weights,
-                                     static_cast<float>(amplitude * (1 - weight)), sum);
-        }
+        if (weight == 1) return is_large;
+        Entry value{};
+        add_value<kAlgebra, Entry>(self, tables.branch_table, product_modes, weights,
+                                   static_cast<float>(amplitude * (1 - weight)), value);
+        sum.values += value.values;
+        ++self.evaluation_count_;
+        if (is_large || first_index == 0 || stage.gates.empty()) return is_large;
+        const double path_weight = self.position_sampler_.draw_weight();
+        if (path_weight == 0) return false;
+        const PositionSampler::Path path = self.position_sampler_.sample_path(kAlgebra, stage, next - 1, product_modes);
+        position_sum.values += value.values * static_cast<float>(path_weight * (path.branch_factor - 1));
+        add_value<kAlgebra, Entry>(self, tables.branch_table, path.path_modes, weights,
+                                   static_cast<float>(path_weight * amplitude * path.path_factor), position_sum);
         return is_large;
       };
       if (!stage.channels.empty()) {
@@ -73,10 +89,9 @@ struct TermExpander::Kernel {
       weights.values *= evaluated_factors;
     }
     add_value<kAlgebra, Entry>(self, end_table, modes, weights, 1, sum);
-    const auto values = std::bit_cast<std::array<float, sizeof(Entry) / sizeof(float)>>(sum);
-    for (size_t lane = 0; lane < values.size(); ++lane) {
-      self.sums_[lane] += convert_to_fixed_point(branch.coefficient * values[lane]);
-    }
+    ++self.evaluation_count_;
+    add_to_sums(sum, branch.coefficient, self.sums_);
+    if (branch.first_index != 0) add_to_sums(position_sum, branch.coefficient, self.position_sums_);
   }
 
   __attribute__((noinline)) static void push_branch(TermExpander& self, const Branch& branch) {
@@ -133,6 +148,7 @@ void TermExpander::evaluate_string(double coefficient) {
 
 void TermExpander::expand_string(double coefficient, double threshold, const Sample& sample) {
   sample_ = sample;
+  position_sampler_.set_seed(~sample.random_state);
   const Table& expanded_table = tables_.expanded_table ? *tables_.expanded_table : tables_.end_table;
   expand_branch_(*this, branch_modes_, {coefficient, threshold}, expanded_table);
   while (!pending_branches_.empty() && evaluation_count_ <= max_evaluation_count_) {

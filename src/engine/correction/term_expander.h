@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "compiler/program.h"
+#include "engine/correction/position_sampler.h"
 #include "engine/correction/reference_tables.h"
 #include "engine/correction/term_sampler.h"
 #include "engine/state/engine_options.h"
@@ -32,6 +33,8 @@ class alignas(kCacheLineBytes) TermExpander {
   void expand_string(double coefficient, double threshold, const Sample& sample);
 
   [[nodiscard]] const std::array<FixedPoint, kLaneCount>& get_sums() const { return sums_; }
+  // An estimate of what those sums lack because of the branches' positions in their rounds; see PositionSampler.
+  [[nodiscard]] const std::array<FixedPoint, kLaneCount>& get_position_sums() const { return position_sums_; }
   [[nodiscard]] uint64_t get_evaluation_count() const { return evaluation_count_; }
 
  private:
@@ -52,11 +55,13 @@ class alignas(kCacheLineBytes) TermExpander {
   void (*expand_branch_)(TermExpander& self, std::span<const Mode> modes, const Branch& branch, const Table& end_table);
   uint64_t max_evaluation_count_;
   Sample sample_;
+  PositionSampler position_sampler_;
   std::vector<Branch> pending_branches_;
   ModeList pending_modes_;  // Of pending_branches_, concatenated.
   ModeList branch_modes_;
   ModeList product_modes_;
   std::array<FixedPoint, kLaneCount> sums_{};
+  std::array<FixedPoint, kLaneCount> position_sums_{};
   uint64_t evaluation_count_ = 0;
 };
 

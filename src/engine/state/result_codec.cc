@@ -27,8 +27,9 @@ auto list_matrices(Result& result) {
 uint64_t count_result_bytes(const RunResult& result) {
   const ErrorScales& scales = result.error_scales;
   uint64_t byte_count =
-      result.steps.size() * sizeof(StepRecord) +
-      (scales.truncated_l2.size() + scales.effective_l1.size() + scales.residual_l1.size()) * sizeof(double);
+      result.steps.size() * sizeof(StepRecord) + (scales.truncated_l2.size() + scales.effective_l1.size() +
+                                                  scales.residual_l1.size() + scales.position_errors.size()) *
+                                                     sizeof(double);
   for (const auto* matrix : list_matrices(result)) {
     for (const std::vector<double>& row : *matrix)
       byte_count += sizeof(std::vector<double>) + row.size() * sizeof(double);

@@ -50,6 +50,8 @@ struct ErrorScales {
   std::vector<double> effective_l1;
   std::vector<double> residual_l1;   // The same for the part of each value that the correction's reference lacks.
   uint64_t corrected_lag_count = 0;  // The correction has the full value of a branch for this many repetitions.
+  // [repetition with a correction]: the largest error of a correction so far that PositionSampler has measured.
+  std::vector<double> position_errors;
   // [parameter]: the same as the last `effective_l1` for the derivatives of the branches. Empty without a gradient.
   std::vector<double> hub_derivative_l1;
   // With a gradient, the magnitudes of all truncated branches, and [parameter] of their derivatives, whatever their
@@ -109,7 +111,7 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(StepRecord, term_count, retained_norm_squared
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ErrorEstimates, estimates, errors, gradient_errors)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(ErrorScales, truncated_l2, tangent_l2, parameter_sensitivities,
                                                 effective_l1, residual_l1, corrected_lag_count, hub_derivative_l1,
-                                                branch_l1, branch_derivative_l1)
+                                                branch_l1, branch_derivative_l1, position_errors)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Refinement, cutoff, error_estimates, stop_reason)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(RunResult, values, gradients, steps, operator_digest, corrections,
                                                 refinement, error_scales, norm_scale)

@@ -55,6 +55,7 @@ struct RunState {
   std::vector<double> partial_gradient;  // Of the present backward pass, or [parameter][state] in forward mode.
   // [state][lag], for the repetitions that are not complete. Empty if no further correction is computed.
   std::vector<std::vector<double>> pending_corrections;
+  std::vector<std::vector<double>> pending_position_errors;  // The same for ErrorScales::position_errors.
   RunResult result;
   RunStatistics statistics;
 };

@@ -1,4 +1,4 @@
-# Bug 212: open
+# Bug 212: fixed
 """An untrusted value of an ansatz on a regular graph of degree 12 is several bars off.
 
 The circuit is ry(tilt) on all qubits but two, then rzz(angle) on a ring with 6 neighbors on either side, so

@@ -1,0 +1,95 @@
+#include "engine/correction/path_tracer.h"
+
+#include <algorithm>
+#include <bit>
+#include <cmath>
+
+#include "engine/correction/term_sampler.h"
+#include "pauli/mode_products.h"
+
+namespace paulimesh::correction {
+namespace {
+
+// These bound the time and the memory of a step.
+constexpr size_t kMaxTracedGateCount = 8192;
+constexpr size_t kMaxMaskBitCount = size_t{1} << 23;
+constexpr size_t kMaxPathBranchCount = 64;
+constexpr double kMinPathMagnitude = 1.0 / 8;  // Smaller branches are sampled.
+
+constexpr size_t kMaxMeanFieldMajoranaCount = 4;
+
+uint64_t compute_failed_checks(std::span<const Mode> modes, std::span<const uint64_t> checks_by_mode) {
+  uint64_t failed_checks = 0;
+  for (const Mode mode : modes) failed_checks ^= checks_by_mode[mode];
+  return failed_checks;
+}
+
+}  // namespace
+
+struct PathTracer::Search {
+  std::span<const uint64_t> checks_by_mode;
+  const std::function<void(const PathEnd&)>* visit_end = nullptr;
+  Sample sample;
+  double remaining_magnitude = 1;
+  size_t branch_count = 0;
+};
+
+PathTracer::PathTracer(const Program& program, const BasisSegment& segment, size_t step,
+                       const ReferenceTables* reference, MemoryBudget& budget)
+    : algebra_(segment.basis->algebra), reservation_(budget) {
+  const size_t mode_count = segment.basis->modes.size();
+  const size_t max_gate_count = std::min(kMaxTracedGateCount, kMaxMaskBitCount / mode_count);
+  std::vector<ModeList> generators;
+  for (size_t later_step = step; later_step <= segment.end.first && gates_.size() < max_gate_count; ++later_step) {
+    const std::vector<Operation>& operations = *program.steps[later_step].operations;
+    for (size_t index = 0; index < operations.size(); ++index) {
+      if (later_step == step) first_indices_.push_back(static_cast<uint32_t>(gates_.size()));
+      const auto* round = std::get_if<Round>(&operations[index]);
+      if (round == nullptr || !segment.contains_position({later_step, index})) continue;
+      for (const CompiledGate& gate : round->gates) {
+        if (gates_.size() == max_gate_count) break;
+        const GateConstants constants = compute_gate_constants(gate.angle);
+        const bool is_long = algebra_ == Algebra::kMajorana ? gate.generator.size() > kMaxMeanFieldMajoranaCount
+                                                            : count_qubits(gate.generator) > kMaxBondQubitCount;
+        const bool is_exact = is_long && reference != nullptr && reference->is_exact_rotation(gate.generator);
+        gates_.push_back({&gate.generator, std::abs(constants.sine), constants.cosine, is_long && !is_exact});
+        generators.push_back(gate.generator);
+      }
+    }
+  }
+  masks_ = AnticommutationMasks(algebra_, mode_count, generators);
+  reservation_.set_bytes(masks_.get_byte_count() + gates_.capacity() * sizeof(Gate));
+}
+
+void PathTracer::trace_paths(const Source& source, std::span<const uint64_t> checks_by_mode,
+                             const std::function<void(const PathEnd&)>& visit_end) const {
+  if (compute_failed_checks(source.modes, checks_by_mode) == 0) return;
+  Search search{checks_by_mode, &visit_end, {kMinPathMagnitude, source.random_state}};
+  extend_path({source.modes, 1}, first_indices_[source.operation_index], search);
+}
+
+void PathTracer::extend_path(const PathEnd& path, uint32_t first_index, Search& search) const {
+  const uint64_t failed_checks = compute_failed_checks(path.modes, search.checks_by_mode);
+  if (failed_checks == 0) {
+    const double magnitude = std::min(path.magnitude, search.remaining_magnitude);
+    search.remaining_magnitude -= magnitude;
+    return (*search.visit_end)({path.modes, magnitude, path.has_long_generator});
+  }
+  double magnitude = path.magnitude;
+  ModeList modes;
+  masks_.visit_strings(path.modes, first_index, [&](uint32_t index) {
+    if (search.branch_count >= kMaxPathBranchCount || search.remaining_magnitude == 0) return;
+    const Gate& gate = gates_[index];
+    const double branch_magnitude = std::exchange(magnitude, magnitude * gate.cosine) * gate.sine;
+    const double weight = search.sample.draw_weight(branch_magnitude);
+    if (weight == 0) return;
+    const uint64_t branch_checks = failed_checks ^ compute_failed_checks(*gate.generator, search.checks_by_mode);
+    if (std::popcount(branch_checks) >= std::popcount(failed_checks)) return;
+    ++search.branch_count;
+    modes.resize(gate.generator->size() + path.modes.size());
+    modes.resize(merge_modes(algebra_, *gate.generator, path.modes, modes.data()).length);
+    extend_path({modes, branch_magnitude * weight, path.has_long_generator || gate.is_long}, index + 1, search);
+  });
+}
+
+}  // namespace paulimesh::correction

@@ -1,0 +1,57 @@
+#pragma once
+
+#include <cstdint>
+#include <functional>
+#include <span>
+#include <vector>
+
+#include "engine/correction/basis_segment.h"
+#include "engine/correction/reference_tables.h"
+#include "engine/correction/step_circuit.h"
+#include "engine/support/buffer.h"
+
+namespace paulimesh::correction {
+
+// Finds the values that the remaining rotations of a repetition give a string whose value in an initial state is 0. It
+// samples the Pauli paths in which each branch lowers the number of the state's parity checks that the string fails.
+class PathTracer {
+ public:
+  // A path that passes all checks.
+  struct PathEnd {
+    std::span<const Mode> modes;
+    double magnitude = 0;
+    bool has_long_generator = false;  // One of its branches is at a gate whose correlations the reference lacks.
+  };
+  struct Source {
+    std::span<const Mode> modes;
+    size_t operation_index = 0;  // In the step; the first that acts on the string.
+    uint64_t random_state = 0;
+  };
+
+  // Lists the rotations from the start of `step` to the end of `segment`, up to a limit. `reference` may be null.
+  PathTracer(const Program& program, const BasisSegment& segment, size_t step, const ReferenceTables* reference,
+             MemoryBudget& budget);
+
+  // The magnitudes of the ends add up to at most 1. Thread-safe.
+  void trace_paths(const Source& source, std::span<const uint64_t> checks_by_mode,
+                   const std::function<void(const PathEnd&)>& visit_end) const;
+
+ private:
+  struct Gate {
+    const ModeList* generator = nullptr;
+    double sine = 0;  // Its absolute value.
+    double cosine = 1;
+    bool is_long = false;  // False for a gate that the reference applies exactly, whatever its length.
+  };
+  struct Search;
+
+  void extend_path(const PathEnd& path, uint32_t first_index, Search& search) const;
+
+  Algebra algebra_;
+  Reservation reservation_;
+  std::vector<Gate> gates_;
+  AnticommutationMasks masks_;
+  std::vector<uint32_t> first_indices_;  // By operation of the step.
+};
+
+}  // namespace paulimesh::correction

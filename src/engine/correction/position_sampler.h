@@ -1,0 +1,48 @@
+#pragma once
+
+#include <cstdint>
+#include <span>
+#include <vector>
+
+#include "engine/correction/step_circuit.h"
+#include "engine/correction/term_sampler.h"
+
+namespace paulimesh::correction {
+
+// The correction evaluates a branch halfway through its round. In fact the later gates of the round act on it in full,
+// and the earlier ones not at all. That averages out over the branches of a string that enters the round, but not over
+// those of a string that the round created, which all arise late. This class samples the exact difference.
+class PositionSampler {
+ public:
+  // On average, the branch is `branch_factor` times itself plus `path_factor` times the string `path_modes`.
+  struct Path {
+    double branch_factor = 1;
+    double path_factor = 0;
+    std::span<const Mode> path_modes{};  // Valid until the next call.
+  };
+
+  // Starts the branches of a term.
+  void set_seed(uint64_t seed) {
+    sample_.random_state = seed;
+    gate_indices_.clear();
+  }
+  // Returns the reciprocal of the probability with which the next branch is sampled, or 0 if it is not. The probability
+  // falls with the gates of the last path, which keeps the time for a branch constant.
+  double draw_weight() {
+    constexpr double kGatesPerBranch = 8;
+    sample_.threshold = static_cast<double>(gate_indices_.size());
+    return sample_.draw_weight(kGatesPerBranch);
+  }
+  // Moves the branch `modes` of gate `gate_index` to the middle of `stage`.
+  Path sample_path(Algebra algebra, const Stage& stage, uint32_t gate_index, std::span<const Mode> modes);
+
+ private:
+  double draw_uniform();
+
+  Sample sample_;
+  std::vector<uint32_t> gate_indices_;
+  ModeList path_modes_;
+  ModeList product_modes_;
+};
+
+}  // namespace paulimesh::correction
