@@ -7,6 +7,7 @@
 # allocation continues from the saved layers in STATE_DIRECTORY. It stops requeuing after two allocations in a row that
 # saved nothing, and after MAX_REQUEUE_COUNT (default: 20) requeues.
 set -eu
+unset PAULIMESH_TOKEN # It belongs to another cluster, and would override the token of this one.
 usage="usage: sbatch batch.sbatch JOB_DIRECTORY RESULT_DIRECTORY STATE_DIRECTORY"
 job_directory=${1:?$usage} result_directory=${2:?$usage} state_directory=${3:?$usage}
 mkdir -p "$state_directory"
@@ -37,12 +38,60 @@ list_saved_progress() {
   grep -so '"checkpoint_committed".*' "$state_directory/data/node0/logs/node0-coordinator.log" | sort -u
 }
 
+node_count=$(scontrol show hostnames | wc -l)
+worker_list=$state_directory/workers.json
+: > "$worker_list"
+update_worker_list() { paulimesh workers --json --timeout "$1" --cluster "$cluster" > "$worker_list"; }
+
 # `submit` waits through outages. It fails by itself if the cluster never starts.
 signal_outage() {
-  until paulimesh workers --timeout 20 --cluster "$cluster" > /dev/null 2>&1; do sleep 1; done
-  while paulimesh workers --timeout "${MAX_OUTAGE_SECONDS:-300}" --cluster "$cluster" > /dev/null; do sleep 5; done
+  until update_worker_list 20 2> /dev/null; do sleep 1; done
+  while sleep 5 && update_worker_list "${MAX_OUTAGE_SECONDS:-300}"; do :; done
   kill -USR1 $$
 }
+
+# The leader refuses a job that does not fit the workers that it knows.
+wait_for_workers() {
+  local deadline=$((SECONDS + ${MAX_OUTAGE_SECONDS:-300}))
+  until [ "$(grep -oE '"name": *"node[0-9]+"' "$worker_list" | wc -l)" -ge "$node_count" ]; do
+    [ $SECONDS -lt $deadline ] || return 0
+    sleep 1
+  done
+}
+
+# The job of a file that has been edited or removed must not delay the others. So each active job gets the lowest priority,
+# until `submit` reattaches to it.
+priority_directory=$state_directory/priorities
+mkdir -p "$priority_directory"
+retry_command() { paulimesh "$@" --json --timeout 300 --cluster "$cluster"; }
+
+lower_priorities() {
+  local id priority
+  for id in $(retry_command jobs --all --state active | grep -oE '"id": *"[0-9a-z]+"' | cut -d '"' -f 4); do
+    if [ ! -s "$priority_directory/$id" ]; then
+      priority=$(retry_command status "$id" | grep -oE '"priority": *-?[0-9]+') || continue
+      echo "${priority##*[: ]}" > "$priority_directory/$id"
+    fi
+    retry_command priority "$id" -1000000 > /dev/null 2>&1 || true # The job may have ended.
+  done
+}
+
+restore_priorities() {
+  local line id
+  while IFS= read -r line; do
+    printf '%s\n' "$line" >&2
+    [[ $line =~ \ is\ job\ ([0-9a-z]+)$ ]] && id=${BASH_REMATCH[1]} && [ -s "$priority_directory/$id" ] || continue
+    if retry_command priority "$id" "$(< "$priority_directory/$id")" > /dev/null 2>&1; then rm "$priority_directory/$id"; fi
+  done
+}
+
+submit_batch() {
+  wait_for_workers
+  lower_priorities
+  set -o pipefail
+  paulimesh submit "$job_directory" --output-directory "$result_directory" --timeout 300 --cluster "$cluster" 2>&1 >&3 |
+    restore_priorities
+} 3>&1
 
 requeue_batch() {
   trap '' USR1 # The time limit may coincide with an outage.
@@ -61,7 +110,7 @@ requeue_batch() {
 }
 trap requeue_batch USR1
 # In the background, since the shell runs a trap only between commands.
-paulimesh submit "$job_directory" --output-directory "$result_directory" --timeout 300 --cluster "$cluster" &
+submit_batch &
 submit_pid=$!
 signal_outage &
 monitor_pid=$!

@@ -19,7 +19,7 @@ constexpr double kMaxSizeRatio = 2;
 // For the terms beyond that factor, and for a first save: 12 bytes each at 50 MB/s; see journal/checkpoint-cost.md.
 constexpr double kDefaultCommitSecondsPerTerm = 12 / 50e6;
 constexpr double kDefaultCostSecondsPerTerm = 30e-9;
-// A first save that costs more than this multiple of the default cost may have been delayed by another cause.
+// A save that takes more than this multiple of a default time may have been delayed by another cause.
 constexpr double kMaxPlausibleCostFactor = 4;
 constexpr double kMaxWorkGrowth = 10;
 
@@ -79,7 +79,9 @@ bool SaveSchedule::is_default_save_due(double unsaved_seconds, double remaining_
   };
   const double commit_seconds = predict_seconds(commit_seconds_, kDefaultCommitSecondsPerTerm);
   const double remaining_seconds = remaining_work * divide_or_zero(last_step_.seconds, last_step_.work);
-  if (remaining_seconds <= commit_seconds) return false;
+  // The last commit may have waited for the end of an outage.
+  const double max_commit_seconds = kMaxPlausibleCostFactor * kDefaultCommitSecondsPerTerm * last_step_.term_count;
+  if (remaining_seconds <= std::min(commit_seconds, max_commit_seconds)) return false;
   // Without a save now, the work is safe when the run ends, or when the save after the next step is committed.
   const double seconds_until_safe = std::min(remaining_seconds, work_growth_ * (last_step_.seconds + commit_seconds));
   if (unsaved_seconds + seconds_until_safe <= (saves_early_ ? kEarlyMaxUnsavedSeconds : kMaxUnsavedSeconds))

@@ -95,6 +95,16 @@ TEST(SaveScheduleTest, OneSlowSaveDoesNotDelayTheNext) {
   }
 }
 
+TEST(SaveScheduleTest, ACommitThatAnOutageDelayedDoesNotSuppressLaterSaves) {
+  SaveSchedule schedule({}, 0, kStart);
+  schedule.record_step({1, 1, 1e6}, false);
+  schedule.record_save(40, kStart + 40s);
+  schedule.record_blocking_time(0.03);
+  schedule.record_step({1, 1, 1e6}, true);
+  schedule.record_commit(kStart + 340s);
+  EXPECT_TRUE(schedule.is_save_due(340, 250, kStart + 340s));
+}
+
 TEST(SaveScheduleTest, AGrowingOperatorKeepsBothLimits) {
   const RunSummary summary =
       simulate_run({.step_count = 400, .get_size = [](int step) { return std::pow(step / 300.0, 2); }});

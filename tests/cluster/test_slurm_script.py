@@ -135,3 +135,31 @@ def test_batch_continues_on_other_nodes_after_the_time_limit(tmp_path):
         result = json.loads((tmp_path / f"results/{name}.json").read_text())
         assert result["points"] == compute_reference(job)["points"]
     assert "restore_started" in (tmp_path / "state/data/node0/logs/node0.log").read_text()
+
+
+def test_batch_ignores_the_token_of_another_cluster(tmp_path):
+    write_batch(tmp_path, {"short": make_chain_job(repeat=2)})
+    with run_allocation(tmp_path, PAULIMESH_TOKEN="pm_" + "0" * 64) as script:
+        assert script.wait(timeout=600) == 0
+
+
+def test_only_jobs_of_present_files_keep_their_priorities(tmp_path):
+    def wait_for_priorities(expected):
+        config_path = tmp_path / "state/credentials/cluster.json"
+        config_path.unlink(missing_ok=True)
+        with run_allocation(tmp_path):
+            wait_until(config_path.exists, "the credentials exist")
+            client = ClusterClient(config_path)
+            wait_until(
+                lambda: {job["name"]: job["priority"] for job in client.run_json_command("jobs")["jobs"]} == expected,
+                f"the priorities are {expected}",
+            )
+
+    priorities = {"first": 3, "second": -2}
+    jobs = {name: make_chain_job(repeat=100_000, name=name, priority=value) for name, value in priorities.items()}
+    write_batch(tmp_path, jobs)
+    wait_for_priorities(priorities)
+    (tmp_path / "jobs/first.json").rename(tmp_path / "first.json")
+    wait_for_priorities(priorities | {"first": -1_000_000})
+    (tmp_path / "first.json").rename(tmp_path / "jobs/first.json")
+    wait_for_priorities(priorities)

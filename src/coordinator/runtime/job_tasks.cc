@@ -1,7 +1,10 @@
 #include "coordinator/runtime/job_tasks.h"
 
+#include <numeric>
+
 #include "circuit/model/input_limits.h"
 #include "coordinator/runtime/job_parser.h"
+#include "coordinator/state/file_catalog.h"
 #include "coordinator/state/request_error.h"
 
 namespace paulimesh {
@@ -29,19 +32,57 @@ TaskBody prepare_save(const ActiveJob& job, const BlobStreams& streams) {
   };
 }
 
+struct LoadedBatches {
+  std::vector<OutcomeSummary> summaries;
+  std::set<uint32_t> missing_indices;
+};
+
+LoadedBatches load_batches(const BlobStreams& streams, const JobRecord& record, const std::vector<uint32_t>& indices,
+                           bool skips_missing_batches) {
+  LoadedBatches loaded;
+  for (const uint32_t index : indices) {
+    try {
+      std::ranges::move(summarize_outcome_batch(streams, record, index), std::back_inserter(loaded.summaries));
+    } catch (const RequestError&) {
+      if (!skips_missing_batches) throw;
+      loaded.missing_indices.insert(index);
+    }
+  }
+  return loaded;
+}
+
 TaskBody prepare_load(const BlobStreams& streams, bool skips_missing_batches) {
   return [&streams, skips_missing_batches](const JobRecord& record) -> Completion {
-    std::vector<OutcomeSummary> summaries;
-    for (uint32_t index = 0; index < record.outcome_batches.size(); ++index) {
-      try {
-        std::ranges::move(summarize_outcome_batch(streams, record, index), std::back_inserter(summaries));
-      } catch (const RequestError&) {
-        if (!skips_missing_batches) throw;
-      }
-    }
-    return [summaries = std::move(summaries)](ClusterState& state, ActiveJob& job) {
-      add_loaded_outcomes(state, job, summaries);
-    };
+    std::vector<uint32_t> indices(record.outcome_batches.size());
+    std::iota(indices.begin(), indices.end(), 0);
+    return
+        [loaded = load_batches(streams, record, indices, skips_missing_batches)](ClusterState& state, ActiveJob& job) {
+          job.results.missing_batches = loaded.missing_indices;
+          add_loaded_outcomes(state, job, loaded.summaries);
+        };
+  };
+}
+
+std::vector<uint32_t> list_returned_batches(const ClusterState& state, const ActiveJob& job) {
+  std::vector<uint32_t> indices;
+  for (const uint32_t index : job.results.missing_batches) {
+    if (count_copies(state, job.record->outcome_batches.at(index).name) > 0) indices.push_back(index);
+  }
+  return indices;
+}
+
+// Loads those runs of returned batches that have not been recomputed yet. An unreadable batch is not tried again.
+TaskBody prepare_reload(const BlobStreams& streams, std::vector<uint32_t> indices) {
+  return [&streams, indices = std::move(indices)](const JobRecord& record) -> Completion {
+    return
+        [loaded = load_batches(streams, record, indices, true), indices](ClusterState& state, ActiveJob& job) mutable {
+          for (const uint32_t index : indices) job.results.missing_batches.erase(index);
+          // The recomputation of a refused run may have replaced its operator.
+          std::erase_if(loaded.summaries, [&](const OutcomeSummary& summary) {
+            return summary.error || job.outcomes.contains(summary.run_index);
+          });
+          add_loaded_outcomes(state, job, loaded.summaries);
+        };
   };
 }
 
@@ -126,6 +167,8 @@ std::vector<JobTask> take_job_tasks(ClusterState& state, SharedState& shared, co
     } else if (is_complete) {
       body = prepare_result(state, job, shared, streams);
       is_large = has_large_result(job);
+    } else if (auto indices = list_returned_batches(state, job); !indices.empty()) {
+      body = prepare_reload(streams, std::move(indices));
     } else {
       continue;
     }

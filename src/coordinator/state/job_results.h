@@ -3,6 +3,7 @@
 #include <cstdint>
 #include <map>
 #include <optional>
+#include <set>
 #include <vector>
 
 #include "protocol/messages.h"
@@ -21,6 +22,7 @@ struct JobResults {
   std::map<uint32_t, ResultFile> final_files;    // Of the outcomes that are in no batch yet.
   std::map<uint32_t, ResultFile> partial_files;  // Of the unfinished runs.
   std::vector<uint32_t> batch_indices;           // By run: into JobRecord::outcome_batches, or kNoBatch.
+  std::set<uint32_t> missing_batches;            // Their runs are recomputed until a worker has the batch again.
   std::optional<uint32_t> first_refused_run;
   uint64_t unsaved_bytes = 0;
   uint64_t total_bytes = 0;

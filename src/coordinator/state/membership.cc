@@ -259,8 +259,12 @@ void set_worker_draining(ClusterState& state, const std::string& name, bool is_d
 
 void forget_worker(ClusterState& state, const std::string& name) {
   const WorkerState& worker = get_worker(state, name);
-  if (worker.is_up || worker.record.was_up) {
+  if (worker.is_up) {
     throw RequestError(RequestErrorKind::kConflict, fmt::format("worker '{}' is up; drain and stop it first", name));
+  }
+  if (worker.record.was_up) {
+    throw RequestError(RequestErrorKind::kUnavailable,
+                       fmt::format("the new leader is still waiting for worker '{}' to register", name));
   }
   for (const uint64_t attempt_id : std::set(worker.attempt_ids)) {
     remove_member(state, state.attempts.at(attempt_id), worker);

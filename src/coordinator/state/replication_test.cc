@@ -5,6 +5,7 @@
 #include "coordinator/state/desired_state.h"
 #include "coordinator/state/file_catalog.h"
 #include "coordinator/state/membership.h"
+#include "coordinator/state/request_error.h"
 #include "coordinator/state/simulated_cluster.h"
 
 namespace paulimesh {
@@ -111,6 +112,17 @@ TEST_F(ReplicationTest, ADrainedWorkerGetsNoFile) {
   cluster.advance_time(30);
   EXPECT_THAT(list_holder_names(), ElementsAre("w0"));
   EXPECT_THAT(cluster.get_status(job_id).message, HasSubstr("needs a second machine (w1 is draining"));
+}
+
+TEST_F(ReplicationTest, ForgettingAWorkerThatANewLeaderAwaitsCanBeRetried) {
+  cluster.advance_time(1);
+  cluster.kill_worker("w1");
+  cluster.replace_leader();
+  EXPECT_THAT([&] { forget_worker(cluster.state, "w1"); },
+              ::testing::Throws<RequestError>(::testing::Field(&RequestError::kind, RequestErrorKind::kUnavailable)));
+  cluster.advance_time(30);
+  forget_worker(cluster.state, "w1");
+  EXPECT_FALSE(cluster.state.workers.contains("w1"));
 }
 
 TEST_F(ReplicationTest, ADrainingWorkerGetsFilesOnlyIfItCannotBeRemoved) {

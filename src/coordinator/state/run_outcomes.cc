@@ -226,6 +226,7 @@ bool drop_lost_outcomes(const ClusterState& state, ActiveJob& job, bool includes
   for (uint32_t index = 0; includes_batches && index < job.record->outcome_batches.size(); ++index) {
     if (is_lost(job.record->outcome_batches[index])) lost_batches.insert(index);
   }
+  job.results.missing_batches.insert(lost_batches.begin(), lost_batches.end());
   return erase_outcomes(job, [&](uint32_t run_index) {
     const auto file = job.results.final_files.find(run_index);
     return file != job.results.final_files.end() ? is_lost(file->second.file)

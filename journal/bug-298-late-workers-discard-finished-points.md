@@ -1,0 +1,9 @@
+# Bug 298: late workers made a sweep recompute its finished points
+
+- **Found by:** A model tester.
+- **Symptom:** After a power loss, the workers started 20 s after the coordinators, and all saved points were computed
+  again.
+- **Cause:** The runs of a batch that is missing for 10 s are recomputed, and the batch was never read again.
+- **Fix:** The leader remembers the missing batches, and loads them when a worker has them.
+- **Tests:** `tests/faults/storage/late_workers_discard_finished_points.py`.
+- **Cost:** A point can start on the first worker that returns, and is cancelled when its batch is loaded.

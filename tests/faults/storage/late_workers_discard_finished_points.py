@@ -1,0 +1,45 @@
+# Bug 298: fixed
+"""If the workers return over 10 s after the coordinators, a sweep discards its saved points and starts again.
+
+All processes are killed, as by a power loss, when 9 of 30 points are finished. etcd and the coordinators start at once,
+and the workers 20 s later, with intact disks. `--control` starts the workers first.
+"""
+
+import sys
+import time
+
+from storage_cluster import IS_CONTROL, Cluster, build_long_result_job, wait_until
+
+WORKER_DELAY_SECONDS = 20
+
+job = build_long_result_job(0, repeat=50000)
+job["circuit"]["gates"][0] = {"pauli": "X0", "parameter": "angle"}
+job["parameters"] = [{"angle": 0.3 + 0.01 * index} for index in range(30)]
+with Cluster(worker_count=3) as cluster:
+    job_id = cluster.submit_job(job)
+    assert wait_until(lambda: len(cluster.list_holders(f"*{job_id}-outcomes*")) >= 9, 200), "precondition: 9 batches"
+    status = cluster.get_status(job_id)
+    print("before the power loss:", status["state"], status["finished_run_count"], "points are finished")
+    for name in cluster.processes:
+        cluster.kill_process(name)
+    assert status["state"] == "running", "precondition: the job is running"
+    start_count = len(cluster.list_log_events("coordinator", "attempt_started"))
+    for role in ["worker"] * IS_CONTROL + ["etcd", "coordinator"]:
+        for name in cluster.list_names(role):
+            cluster.restart_process(name)
+    assert wait_until(lambda: "state" in cluster.get_status(job_id), 60)
+    if not IS_CONTROL:
+        time.sleep(WORKER_DELAY_SECONDS)
+        status = cluster.get_status(job_id)
+        print("without workers:", status["state"], status["finished_run_count"], status["message"])
+        for name in cluster.list_names("worker"):
+            cluster.restart_process(name)
+
+    def list_started_runs():
+        return [event["run"] for event in cluster.list_log_events("coordinator", "attempt_started")[start_count:]]
+
+    assert wait_until(lambda: max(list_started_runs(), default=0) >= 12, 200, 0.5), "precondition: the job continues"
+    started_runs = sorted(set(list_started_runs()))
+    print("points that were started after the restart:", started_runs)
+# A saved point may start on the first worker that returns, before the holders of its batch have registered.
+sys.exit(1 if set(range(7)) <= set(started_runs) else 0)
