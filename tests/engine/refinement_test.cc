@@ -61,6 +61,21 @@ TEST(RefinementTest, LimitsEndTheRunAndAreNamed) {
   EXPECT_EQ(run_program(compile_without_orbits(job)).refinement.stop_reason, "no_improvement");
 }
 
+TEST(RefinementTest, LimitsLeaveAGradientWithErrorBarsForEveryState) {
+  Job job = make_job(1e-9, /*parameter_count=*/3);
+  ASSERT_GT(job.initial_states.size(), 1);
+  for (uint64_t limit = 1; limit <= 1024; limit *= 4) {
+    for (const AccuracyTarget& target : {AccuracyTarget{.tolerance = 1e-9, .max_work = static_cast<double>(limit)},
+                                         AccuracyTarget{.tolerance = 1e-9, .max_term_count = limit, .max_work = {}}}) {
+      job.accuracy = target;
+      const RunResult result = run_program(compile_without_orbits(job));
+      EXPECT_EQ(result.refinement.stop_reason, target.max_work ? "max_work" : "max_terms");
+      EXPECT_EQ(result.gradients.size(), job.initial_states.size()) << "limit " << limit;
+      EXPECT_EQ(result.refinement.error_estimates.gradient_errors.size(), job.initial_states.size());
+    }
+  }
+}
+
 class RefinementCheckpointTest : public ::testing::TestWithParam<uint32_t> {
  protected:
   std::shared_ptr<const Program> program_ = compile_without_orbits(make_job(3e-2, /*parameter_count=*/GetParam()));

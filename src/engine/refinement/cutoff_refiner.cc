@@ -71,8 +71,11 @@ bool CutoffRefiner::record_step(const Progress& progress, const RunResult& resul
   state_.work += static_cast<double>(progress.stored_term_count);
   state_.peak_term_count = std::max(state_.peak_term_count, progress.stored_term_count);
   state_.level.peak_term_counts.resize(result.steps.size(), state_.peak_term_count);
-  return progress.step_index == progress.step_count || state_.peak_term_count > target_.max_term_count ||
-         is_work_exhausted() || (!program_->gradient && result.steps.size() >= state_.repetition_limit);
+  if (progress.step_index == progress.step_count) return true;
+  // An incomplete level lacks derivatives, and the first level has no predecessor that could be reported instead.
+  if (program_->gradient && state_.previous_levels.empty() && program_->arithmetic_version >= 5) return false;
+  return state_.peak_term_count > target_.max_term_count || is_work_exhausted() ||
+         (!program_->gradient && result.steps.size() >= state_.repetition_limit);
 }
 
 bool CutoffRefiner::is_work_exhausted() const { return target_.max_work && state_.work > *target_.max_work; }
@@ -184,7 +187,9 @@ std::string CutoffRefiner::select_stop_reason(const ErrorEstimates& estimates) c
                                : !is_improvement_possible(std::min<size_t>(trusted_count, repetition_count_ - 1))) {
     return "no_improvement";
   }
-  // The next level is useless if it exceeds the term limit before the first repetition that is not trusted.
+  // The operator can saturate at any term count, so only running the next level shows whether it fits the term limit.
+  if (program_->arithmetic_version >= 5) return "";
+  // Older versions extrapolate whether it exceeds the term limit before the first repetition that is not trusted.
   const size_t required_repetition = program_->gradient ? repetition_count_ - 1 : trusted_count;
   const double next_term_count = static_cast<double>(state_.level.peak_term_counts[required_repetition]) *
                                  std::sqrt(measure_growth(required_repetition));
