@@ -98,6 +98,26 @@ TEST(GradientSweepTest, ScaleOfAnotherGateLosesNoDerivativeWithAWeightLimit) {
   }
 }
 
+TEST(GradientSweepTest, GradientWithAWeightLimitChangesNoValue) {
+  RandomJobOptions options;
+  options.qubit_count = 5;
+  options.max_factor_count = 2;
+  options.parameter_count = 4;
+  options.repeat = 3;
+  for (uint64_t seed = 0; seed < 12; ++seed) {
+    SCOPED_TRACE(::testing::Message() << "seed " << seed);
+    options.clifford_fraction = seed % 2 == 0 ? 0 : 0.3;
+    Job job = make_random_job(options, seed);
+    set_cutoffs(job, 1e-2, 1e-2);
+    job.truncations[0].limits.max_weight = 3;
+    if (seed % 3 == 0) job.parameter_points[0][0] = 0;
+    const RunResult result = run_program(compile_job_as_default(job));
+    ASSERT_FALSE(result.gradients.empty());
+    job.gradient = false;
+    expect_tables_near(result.values, run_program(compile_job_as_default(job)).values, 1e-13);
+  }
+}
+
 TEST(GradientSweepTest, GradientWithAWeightLimitIsThatOfTheValue) {
   constexpr double kStep = 1e-5;
   RandomJobOptions options;

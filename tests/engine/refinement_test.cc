@@ -61,19 +61,28 @@ TEST(RefinementTest, LimitsEndTheRunAndAreNamed) {
   EXPECT_EQ(run_program(compile_without_orbits(job)).refinement.stop_reason, "no_improvement");
 }
 
-TEST(RefinementTest, LimitsLeaveAGradientWithErrorBarsForEveryState) {
+TEST(RefinementTest, WorkLimitLeavesAGradientWithErrorBarsForEveryState) {
   Job job = make_job(1e-9, /*parameter_count=*/3);
   ASSERT_GT(job.initial_states.size(), 1);
-  for (uint64_t limit = 1; limit <= 1024; limit *= 4) {
-    for (const AccuracyTarget& target : {AccuracyTarget{.tolerance = 1e-9, .max_work = static_cast<double>(limit)},
-                                         AccuracyTarget{.tolerance = 1e-9, .max_term_count = limit, .max_work = {}}}) {
-      job.accuracy = target;
+  for (const bool has_weight_limit : {false, true}) {
+    if (has_weight_limit) job.truncations[0].limits.max_weight = 4;
+    for (uint32_t max_work = 1; max_work <= 1024; max_work *= 4) {
+      SCOPED_TRACE(::testing::Message() << "max_work " << max_work << ", has_weight_limit " << has_weight_limit);
+      job.accuracy->max_work = max_work;
       const RunResult result = run_program(compile_without_orbits(job));
-      EXPECT_EQ(result.refinement.stop_reason, target.max_work ? "max_work" : "max_terms");
-      EXPECT_EQ(result.gradients.size(), job.initial_states.size()) << "limit " << limit;
+      EXPECT_EQ(result.refinement.stop_reason, "max_work");
+      EXPECT_EQ(result.gradients.size(), job.initial_states.size());
       EXPECT_EQ(result.refinement.error_estimates.gradient_errors.size(), job.initial_states.size());
     }
   }
+}
+
+TEST(RefinementTest, TermLimitEndsTheFirstCutoffOfAGradient) {
+  Job job = make_job(1e-9, /*parameter_count=*/3);
+  job.accuracy = {.tolerance = 1e-9, .max_term_count = 1, .max_work = 1};
+  const RunResult result = run_program(compile_without_orbits(job));
+  EXPECT_EQ(result.refinement.stop_reason, "max_terms");
+  EXPECT_LT(result.steps.size(), job.circuit.repeat);
 }
 
 class RefinementCheckpointTest : public ::testing::TestWithParam<uint32_t> {

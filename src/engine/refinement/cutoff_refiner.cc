@@ -71,11 +71,15 @@ bool CutoffRefiner::record_step(const Progress& progress, const RunResult& resul
   state_.work += static_cast<double>(progress.stored_term_count);
   state_.peak_term_count = std::max(state_.peak_term_count, progress.stored_term_count);
   state_.level.peak_term_counts.resize(result.steps.size(), state_.peak_term_count);
-  if (progress.step_index == progress.step_count) return true;
-  // An incomplete level lacks derivatives, and the first level has no predecessor that could be reported instead.
-  if (program_->gradient && state_.previous_levels.empty() && program_->arithmetic_version >= 5) return false;
-  return state_.peak_term_count > target_.max_term_count || is_work_exhausted() ||
+  return progress.step_index == progress.step_count || state_.peak_term_count > target_.max_term_count ||
+         (is_work_exhausted() && !defers_work_limit()) ||
          (!program_->gradient && result.steps.size() >= state_.repetition_limit);
+}
+
+// An incomplete level lacks derivatives, and the first level has no predecessor that could be reported instead. The
+// term limit still ends it, since that bounds the memory.
+bool CutoffRefiner::defers_work_limit() const {
+  return program_->gradient && state_.previous_levels.empty() && program_->arithmetic_version >= 5;
 }
 
 bool CutoffRefiner::is_work_exhausted() const { return target_.max_work && state_.work > *target_.max_work; }
@@ -177,7 +181,7 @@ std::string CutoffRefiner::select_stop_reason(const ErrorEstimates& estimates) c
         state_.previous_levels.size() == kComparedLevelCount && is_complete(state_.previous_levels[0].result);
     return is_bounded || is_limited || is_compared ? "tolerance" : "";
   }
-  if (is_work_exhausted()) return "max_work";
+  if (is_work_exhausted() && (!defers_work_limit() || is_complete(result))) return "max_work";
   const size_t trusted_count = count_trusted(estimates);
   if (program_->gradient ? is_limited : trusted_count >= state_.repetition_limit) return "max_terms";
   if (!program_->gradient && trusted_count == result.steps.size()) return "";  // The dropped repetitions are due.
@@ -187,12 +191,11 @@ std::string CutoffRefiner::select_stop_reason(const ErrorEstimates& estimates) c
                                : !is_improvement_possible(std::min<size_t>(trusted_count, repetition_count_ - 1))) {
     return "no_improvement";
   }
-  // The operator can saturate at any term count, so only running the next level shows whether it fits the term limit.
-  if (program_->arithmetic_version >= 5) return "";
-  // Older versions extrapolate whether it exceeds the term limit before the first repetition that is not trusted.
+  // The next level is useless if it exceeds the term limit before the first repetition that is not trusted. The
+  // operator can saturate at any term count, so only arithmetics before 5 assume that it grows.
   const size_t required_repetition = program_->gradient ? repetition_count_ - 1 : trusted_count;
-  const double next_term_count = static_cast<double>(state_.level.peak_term_counts[required_repetition]) *
-                                 std::sqrt(measure_growth(required_repetition));
+  const double growth = program_->arithmetic_version >= 5 ? 1 : std::sqrt(measure_growth(required_repetition));
+  const double next_term_count = static_cast<double>(state_.level.peak_term_counts[required_repetition]) * growth;
   return next_term_count > static_cast<double>(target_.max_term_count) ? "max_terms" : "";
 }
 

@@ -72,6 +72,7 @@ class CutoffRefiner {
  private:
   [[nodiscard]] bool is_finished() const { return !state_.reported_result.refinement.stop_reason.empty(); }
   [[nodiscard]] bool is_work_exhausted() const;
+  [[nodiscard]] bool defers_work_limit() const;
   [[nodiscard]] size_t count_trusted(const ErrorEstimates& estimates) const;
   [[nodiscard]] bool is_complete(const RunResult& result) const;
   [[nodiscard]] bool meets_tolerance(const RunResult& result, const ErrorEstimates& estimates) const;
