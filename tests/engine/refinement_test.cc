@@ -85,6 +85,23 @@ TEST(RefinementTest, TermLimitEndsTheFirstCutoffOfAGradient) {
   EXPECT_LT(result.steps.size(), job.circuit.repeat);
 }
 
+TEST(RefinementTest, NoCutoffFollowsOneWhoseLastStepExceedsTheTermLimit) {
+  Job job = make_job(1e-9);
+  SparsePauli parity;
+  std::vector<Gate> gates;
+  for (uint32_t qubit = 0; qubit < job.qubit_count; ++qubit) {
+    parity.push_back({qubit, Pauli::kZ});
+    gates.emplace_back(UnitaryGate{{Rotation{{{qubit, Pauli::kX}}, 0.1, {}}}});
+  }
+  job.observables[0].terms = {{parity, 1}};
+  job.circuit.layers = {gates};
+  job.circuit.repeat = 1;
+  job.accuracy->max_term_count = 8;
+  const RunResult result = run_program(compile_without_orbits(job));
+  EXPECT_EQ(result.refinement.stop_reason, "max_terms");
+  EXPECT_EQ(result.steps.at(0).term_count, 1 + 6 + 15);  // The strings with up to two sines.
+}
+
 class RefinementCheckpointTest : public ::testing::TestWithParam<uint32_t> {
  protected:
   std::shared_ptr<const Program> program_ = compile_without_orbits(make_job(3e-2, /*parameter_count=*/GetParam()));
