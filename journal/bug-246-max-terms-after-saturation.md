@@ -14,7 +14,8 @@ A first version removed the test. It went on refining a repetition whose last st
 one job's peak rose from 86,550 to 454,891 terms.
 
 **Test.** `tests/faults/physics/false_max_terms_after_saturation.py`, and
-`RefinementTest.NoCutoffFollowsOneWhoseLastStepExceedsTheTermLimit`.
+`RefinementTest.NoCutoffFollowsOneWhoseLastStepExceedsTheTermLimit`. The job of bug 212 now reaches a finer cutoff, at
+which that bug does not show, so its script also runs `max_terms` 20,000, which stops at the former one.
 
 **Cost.** A job that does not saturate runs a further cutoff, up to the step that exceeds the limit, so it can be refused
 for memory where it stopped early before. Of 120 random jobs, 81 had stopped with `max_terms`, and 31 changed. Five of

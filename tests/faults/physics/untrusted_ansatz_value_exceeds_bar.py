@@ -22,7 +22,7 @@ job = {
     "circuit": {"gates": gates},
     "observable": [{"pauli": "X0 X20", "coefficient": 1}],
     "initial_states": ["".join("+" if qubit in MEASURED_QUBITS else "0" for qubit in qubits)],
-    "accuracy": {"tolerance": 0.003, "max_terms": 60000},
 }
 factor = complex(math.cos(ANGLE), math.cos(TILT) * math.sin(ANGLE))
-exit_with_verdict(check_trusted_values(run_job(job), [(factor ** (2 * MAX_DISTANCE)).real ** 2]))
+results = [run_job(job | {"accuracy": {"tolerance": 0.003, "max_terms": max_terms}}) for max_terms in (20000, 60000)]
+exit_with_verdict(all(check_trusted_values(result, [(factor ** (2 * MAX_DISTANCE)).real ** 2]) for result in results))
