@@ -22,5 +22,4 @@ for memory where it stopped early before. Of 120 random jobs, 81 had stopped wit
 those now meet their tolerance, and none has fewer trusted or computed repetitions. Their peak rose by a median of 1.18
 times and at most 3.0 times, and their branches by a median of 1.21 times.
 
-One step can exceed the limit by far, with and without this fix: the largest peak of these jobs was 1,292 times
-`max_terms`.
+The largest peak, with and without this fix, was 1,292 times `max_terms`. That is bug 283.

@@ -38,6 +38,8 @@ constexpr double kSlowGrowth = 1.25;
 constexpr int32_t kMaxExponentStep = 4;
 // Growth rates are extrapolated to the term limit only from this share of it on.
 constexpr double kMinExtrapolatedShare = 1.0 / 256;
+// A repetition may be dropped only if the one before it multiplies the term count by at most this factor.
+constexpr double kMaxGrowthBeforeDrop = 4;
 constexpr double kErrorMargin = 4;
 constexpr double kMinTruncatedNormRatio = 1.1;
 
@@ -131,12 +133,30 @@ double CutoffRefiner::measure_growth(size_t repetition) const {
          static_cast<double>(previous_counts.at(repetition) + 1);
 }
 
+// A dropped repetition can return at a far smaller cutoff, and one step of a fast-growing operator could then exceed
+// the term limit by orders of magnitude. Such a repetition therefore runs at every level until it exceeds that limit.
+bool CutoffRefiner::may_drop_repetition(size_t repetition) const {
+  if (program_->arithmetic_version < 5) return true;
+  const std::vector<uint64_t>& counts = state_.level.peak_term_counts;
+  return repetition >= 2 && static_cast<double>(counts.at(repetition - 1)) <=
+                                kMaxGrowthBeforeDrop * static_cast<double>(counts.at(repetition - 2));
+}
+
 // Drops the repetitions whose error would exceed the tolerance even if each level that fits the term limit halved it.
 // That is an extrapolation, so they return once all earlier ones are trusted within the limit.
 void CutoffRefiner::update_repetition_limit(const ErrorEstimates& estimates, size_t trusted_count) {
   const size_t completed_count = state_.level.result.steps.size();
-  if (state_.peak_term_count > target_.max_term_count) state_.max_repetition_limit = completed_count;
-  state_.repetition_limit = trusted_count == completed_count ? state_.max_repetition_limit : completed_count;
+  if (state_.peak_term_count > target_.max_term_count) {
+    // A repetition whose last step exceeded the limit is complete, but each further level would exceed it by more.
+    state_.max_repetition_limit = std::ranges::count_if(state_.level.peak_term_counts, [&](uint64_t term_count) {
+      return term_count <= target_.max_term_count || program_->arithmetic_version < 5;
+    });
+  }
+  state_.repetition_limit = state_.max_repetition_limit;
+  if (trusted_count < completed_count) {
+    const uint64_t kept_count = completed_count + (may_drop_repetition(completed_count) ? 0 : 1);
+    state_.repetition_limit = std::min(state_.repetition_limit, kept_count);
+  }
   const auto max_term_count = static_cast<double>(target_.max_term_count);
   const double string_count = std::ldexp(1.0, static_cast<int>(program_->initial_basis->modes.size()));
   if (string_count <= max_term_count) return;
@@ -144,6 +164,7 @@ void CutoffRefiner::update_repetition_limit(const ErrorEstimates& estimates, siz
     auto term_count = static_cast<double>(state_.level.peak_term_counts[repetition]);
     const double growth = measure_growth(repetition);
     if (term_count < kMinExtrapolatedShare * max_term_count || growth < kSlowGrowth) continue;
+    if (!may_drop_repetition(repetition)) continue;
     double error = 0;
     for (const auto& errors : estimates.errors) error = std::max(error, errors[repetition]);
     while (term_count < max_term_count) {
@@ -191,11 +212,12 @@ std::string CutoffRefiner::select_stop_reason(const ErrorEstimates& estimates) c
                                : !is_improvement_possible(std::min<size_t>(trusted_count, repetition_count_ - 1))) {
     return "no_improvement";
   }
-  // The next level is useless if it exceeds the term limit before the first repetition that is not trusted. The
-  // operator can saturate at any term count, so only arithmetics before 5 assume that it grows.
+  // The operator can saturate at any term count, so only running the next level shows whether it fits the term limit.
+  if (program_->arithmetic_version >= 5) return "";
+  // Older versions extrapolate whether it exceeds the term limit before the first repetition that is not trusted.
   const size_t required_repetition = program_->gradient ? repetition_count_ - 1 : trusted_count;
-  const double growth = program_->arithmetic_version >= 5 ? 1 : std::sqrt(measure_growth(required_repetition));
-  const double next_term_count = static_cast<double>(state_.level.peak_term_counts[required_repetition]) * growth;
+  const double next_term_count = static_cast<double>(state_.level.peak_term_counts[required_repetition]) *
+                                 std::sqrt(measure_growth(required_repetition));
   return next_term_count > static_cast<double>(target_.max_term_count) ? "max_terms" : "";
 }
 

@@ -28,7 +28,7 @@ struct RefinerState {
   int32_t exponent_step = 1;
   uint64_t peak_term_count = 0;   // Of the present level.
   uint64_t repetition_limit = 0;  // Later repetitions are not expected to reach the tolerance within the term limit.
-  uint64_t max_repetition_limit = 0;  // A level has exceeded the term limit before any later repetition.
+  uint64_t max_repetition_limit = 0;  // A level has exceeded the term limit by any later repetition.
   double work = 0;                    // As for AccuracyTarget::max_work.
   // Sums over the previous levels.
   uint64_t step_offset = 0;
@@ -78,6 +78,7 @@ class CutoffRefiner {
   [[nodiscard]] bool meets_tolerance(const RunResult& result, const ErrorEstimates& estimates) const;
   [[nodiscard]] double measure_growth(size_t repetition) const;
   [[nodiscard]] bool is_improvement_possible(size_t repetition) const;
+  [[nodiscard]] bool may_drop_repetition(size_t repetition) const;
   void update_repetition_limit(const ErrorEstimates& estimates, size_t trusted_count);
   // Returns an empty string if another level follows.
   [[nodiscard]] std::string select_stop_reason(const ErrorEstimates& estimates) const;
