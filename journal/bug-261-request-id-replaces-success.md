@@ -1,6 +1,9 @@
-# Bug 261 (open): request id replaces success
+# Bug 261: another `--request-id` replaced a succeeded result file with a refusal
 
 - **Found by:** A model tester.
-- **Symptom:** `--output-directory` with another `--request-id` replaces a succeeded result file with a refusal of the same job.
-- **Cause, from the code:** `ResultDirectory::write_result` protects only files that have changed since the command started.
-- **Test:** `tests/faults/clients/new_request_id_replaces_success_with_refusal.py`, an expected failure.
+- **Symptom:** `submit --output-directory` on a smaller cluster overwrote the only copy of a success.
+- **Cause:** The check of bug 203 applied only to a file that had changed since the command's start.
+- **Fix:** Only a success replaces a success of the same text, or one without `job_text_digest`.
+- **Tests:** `tests/faults/clients/new_request_id_replaces_success_with_refusal.py`.
+- **Cost:** An earlier release's success is also kept if its job file was edited and is now refused. The command fails and
+  names the refused job.

@@ -9,6 +9,7 @@
 #include "cli/output.h"
 #include "engine/support/address_space.h"
 #include "engine/support/memory_budget.h"
+#include "launcher/process.h"
 
 namespace paulimesh {
 namespace {
@@ -72,6 +73,7 @@ ExitCode run_command_line(int argument_count, char** arguments) {
 }  // namespace paulimesh
 
 int main(int argc, char** argv) {
+  paulimesh::restore_process_name();
 #ifdef PAULIMESH_RELOCATES_OPENSSL
   // The bundled OpenSSL's default paths are in its build directory, which anybody may create on this machine.
   setenv("OPENSSL_CONF", "/dev/null", 0);

@@ -60,6 +60,12 @@ bool is_written_result(const Json& document) {
          document["request_id"].get_ref<const std::string&>().size() == kDigestLength;
 }
 
+// Results of earlier releases have no "job_text_digest", and so may belong to any text.
+bool may_be_success_of_job(const Json& result, const BatchJob& job) {
+  return result["state"] == "succeeded" &&
+         (!result.contains("job_text_digest") || result["job_text_digest"] == job.get_text_digest());
+}
+
 std::string compute_path_digest(const BatchJob& job) {
   std::error_code error;
   return compute_sha256(std::filesystem::canonical(job.get_path(), error).native());
@@ -133,6 +139,7 @@ bool ResultDirectory::write_result(const BatchJob& job, const Json& document) co
       return false;
     }
   }
+  if (text && document["state"] != "succeeded" && may_be_success_of_job(parse_ordered_json(*text), job)) return false;
   file.commit_contents();
   return true;
 }
@@ -152,8 +159,9 @@ std::optional<ExitCode> ResultDirectory::store_result(ClusterClient& client, Bat
   const std::string result_path = get_result_path(job);
   if (!write_result(job, document)) {
     print_error(
-        fmt::format("{} has changed since this command started, and is kept. The result of {} is that of job {}",
-                    result_path, job.get_path(), job.get_job_id()));
+        fmt::format("{} has a succeeded result or has changed since this command started, and is kept. The result of "
+                    "{} is that of job {} ({})",
+                    result_path, job.get_path(), job.get_job_id(), state));
     return ExitCode::kFailure;
   }
   const std::string summary = document.contains("warning") ? state + ", " + document.value("warning", "") : state;

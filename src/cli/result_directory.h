@@ -29,7 +29,8 @@ class ResultDirectory {
  private:
   [[nodiscard]] std::filesystem::path get_result_path(const BatchJob& job) const;
   [[nodiscard]] bool is_final_result(const ClusterClient::Json& result, const BatchJob& job) const;
-  // Returns false if the file has been created or changed since the command started, and must be kept.
+  // Returns false if the file must be kept: it has been created or changed since the command started, or it has a
+  // success of the same text and `document` has none.
   [[nodiscard]] bool write_result(const BatchJob& job, const ClusterClient::Json& document) const;
   // Returns no value if the job is active.
   std::optional<ExitCode> store_result(ClusterClient& client, BatchJob& job, bool is_quiet) const;

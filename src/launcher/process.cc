@@ -1,6 +1,7 @@
 #include "launcher/process.h"
 
 #include <fcntl.h>
+#include <pthread.h>
 #include <spawn.h>
 #include <sys/wait.h>
 #include <unistd.h>
@@ -21,6 +22,8 @@
 
 namespace paulimesh {
 namespace {
+
+constexpr const char* kExecutableLink = "/proc/self/exe";
 
 struct KernelStatus {
   char state = 0;
@@ -111,8 +114,9 @@ ProcessHandle spawn_process(const std::vector<std::string>& arguments, const std
   std::vector<char*> argument_pointers(arguments.size() + 1, nullptr);
   std::ranges::transform(argument_copies, argument_pointers.begin(), [](std::string& text) { return text.data(); });
   pid_t pid = 0;
-  const int error = posix_spawnp(&pid, argument_pointers[0], &actions, &attributes, argument_pointers.data(),
-                                 make_daemon_environment().data());
+  const char* program = arguments[0] == get_executable_path() ? kExecutableLink : argument_pointers[0];
+  const int error =
+      posix_spawnp(&pid, program, &actions, &attributes, argument_pointers.data(), make_daemon_environment().data());
   posix_spawnattr_destroy(&attributes);
   posix_spawn_file_actions_destroy(&actions);
   if (error != 0) throw std::system_error(error, std::generic_category(), fmt::format("cannot start {}", arguments[0]));
@@ -167,7 +171,15 @@ void terminate_processes(const std::vector<ProcessHandle>& processes, std::chron
   }
 }
 
-std::filesystem::path get_executable_path() { return std::filesystem::read_symlink("/proc/self/exe"); }
+std::filesystem::path get_executable_path() {
+  // The link's target gets the suffix " (deleted)" when the file is replaced.
+  static const std::filesystem::path kPath = std::filesystem::read_symlink(kExecutableLink);
+  return kPath;
+}
+
+void restore_process_name() {
+  pthread_setname_np(pthread_self(), fmt::format("{:.15}", program_invocation_short_name).c_str());
+}
 
 std::string read_log_tail(const std::filesystem::path& log_path) {
   constexpr std::streamoff kTailBytes = 1500;

@@ -28,6 +28,7 @@ enum class Session : uint8_t { kNew, kInherited };
 
 // Starts `arguments` in a new process group, with both output streams appended to `log_path`.
 // The program is searched in PATH if its name has no slash. It inherits neither proxy nor ETCD_* variables.
+// If it is get_executable_path(), the running executable starts, even if a package upgrade has replaced that file.
 ProcessHandle spawn_process(const std::vector<std::string>& arguments, const std::filesystem::path& log_path,
                             Session session = Session::kNew);
 
@@ -46,6 +47,9 @@ bool wait_for_exit(const std::vector<ProcessHandle>& processes, std::chrono::mil
 void terminate_processes(const std::vector<ProcessHandle>& processes, std::chrono::milliseconds timeout);
 
 std::filesystem::path get_executable_path();
+
+// Sets the name that ps shows from argv[0]. It would be "exe" after spawn_process. Call it on the main thread.
+void restore_process_name();
 
 // Returns the end of a log file, for error messages.
 std::string read_log_tail(const std::filesystem::path& log_path);

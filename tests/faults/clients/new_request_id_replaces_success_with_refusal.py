@@ -1,4 +1,4 @@
-# Bug 261: open
+# Bug 261: fixed
 """`--output-directory` with another `--request-id` replaces the only copy of a success by a refusal of the same text.
 
 The first cluster is gone, as after a Slurm batch, and the second has less capacity. With --control it has the same.

@@ -1,4 +1,4 @@
-# Bug 262: open
+# Bug 262: fixed
 """After the package is replaced without a restart, the supervisor restarts a daemon from the new executable.
 
 With --control the file is not replaced.
