@@ -397,7 +397,8 @@ void EtcdMember::start_beside_quorum(ManagedProcess& process, const EtcdQuorum& 
         process,
         fmt::format("{0} has writes that the running cluster lacks, so it is kept and the member stays out. Check "
                     "data_directory on all etcd machines. To serve this disk's data, stop the other etcd machines, and "
-                    "start this one with --force-new-cluster. To give it up, move {0} away",
+                    "start this one with --force-new-cluster. To give it up, move {0} away. That is also the remedy "
+                    "for a disk that has only missed over 500 changes of leader, and so cannot be compared",
                     process.data_directory.string()));
   }
   const std::optional<std::vector<ListedMember>> members = quorum.get_connection().list_members();

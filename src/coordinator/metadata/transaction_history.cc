@@ -85,7 +85,9 @@ Inclusion check_inclusion(const StoreHistory& history, const StoreHistory& other
   });
   if (same_leader != ids.end())
     return same_leader->count >= other_id.count ? Inclusion::kIncluded : Inclusion::kMissing;
-  return other_id.leader_revision < ids.front().leader_revision ? Inclusion::kUnknown : Inclusion::kMissing;
+  const bool may_be_truncated = ids.size() > kMaxHistoryLeaderCount;
+  const bool precedes_history = other_id.leader_revision < ids.front().leader_revision;
+  return precedes_history && !may_be_truncated ? Inclusion::kUnknown : Inclusion::kMissing;
 }
 
 bool have_diverged(const StoreHistory& first, const StoreHistory& second) {

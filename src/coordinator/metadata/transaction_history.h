@@ -52,7 +52,8 @@ StoreHistory parse_history_response(const nlohmann::json& response);
 
 enum class Inclusion : uint8_t { kMissing, kUnknown, kIncluded };
 
-// Returns whether the database with `history` has all transactions of the one with `other`.
+// Returns whether the database with `history` has all transactions of the one with `other`. A transaction that
+// precedes a history of the maximum length is kMissing, since the entry that contradicted it may have been dropped.
 Inclusion check_inclusion(const StoreHistory& history, const StoreHistory& other);
 
 // Returns true if each database has a transaction that the other lacks.

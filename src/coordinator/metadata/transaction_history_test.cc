@@ -44,12 +44,16 @@ TEST(TransactionHistoryTest, LeadersWithTheSameRevisionDiffer) {
   EXPECT_EQ(check_values(common.add_leader({12, 50, "b"}), common.add_leader({12, 1, "c"})), Inclusion::kMissing);
 }
 
-TEST(TransactionHistoryTest, HistoryIsBoundedAndUnknownBeforeItsStart) {
-  const HistoryValues first = HistoryValues().add_leader({1, 1, "a"});
-  HistoryValues values = first;
-  for (int64_t revision = 2; revision <= 510; ++revision) values = values.add_leader({revision, 1, "a"});
+TEST(TransactionHistoryTest, HistoryIsBoundedAndItsTruncationDoesNotHideALostWrite) {
+  const StoreHistory confirmed = HistoryValues().add_leader({1, 2, "a"}).parse_values();
+  HistoryValues values = HistoryValues().add_leader({1, 1, "a"});
+  for (int64_t revision = 2; revision <= 510; ++revision) {
+    values = values.add_leader({revision, 1, "a"});
+    if (revision < 495) continue;
+    EXPECT_TRUE(have_diverged(values.parse_values(), confirmed)) << revision;
+  }
   EXPECT_EQ(values.parse_values().last_transactions.size(), 501);
-  EXPECT_EQ(check_values(values, first), Inclusion::kUnknown);
+  EXPECT_EQ(check_values(values, HistoryValues().add_leader({10, 1, "a"})), Inclusion::kIncluded);
 }
 
 TEST(TransactionHistoryTest, LeaderThatWroteNoHistoryLeavesNoGap) {

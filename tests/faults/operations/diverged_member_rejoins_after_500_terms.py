@@ -1,4 +1,4 @@
-# Bug 264: open, slow
+# Bug 264: fixed, slow
 """A member that stays out with a confirmed job rejoins by itself after 500 leader terms, and loses that job.
 
 The `history` record then starts after the member's last write, so the comparison is inconclusive, and only the
