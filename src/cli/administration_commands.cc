@@ -9,10 +9,12 @@
 #include "cli/cluster_tables.h"
 #include "cli/commands.h"
 #include "cli/output.h"
+#include "cli/output_file.h"
 #include "client/drain_check.h"
 #include "coordinator/state/accounts.h"
 #include "launcher/files.h"
 #include "launcher/managed_process.h"
+#include "storage/locked_directory.h"
 
 namespace paulimesh {
 namespace {
@@ -140,6 +142,10 @@ ExitCode issue_token(ClusterClient& client, const ClientArguments& common, const
       !directory.empty() && !ca_file.empty() && std::filesystem::exists(directory / "ca.pem") &&
       read_text_file(directory / "ca.pem") != read_text_file(ca_file)) {
     throw InvalidInput(fmt::format("--output: {} already contains another ca.pem", directory.string()));
+  }
+  if (!directory.empty()) {
+    create_synced_directory(directory);
+    const OutputFile write_check(directory / "cluster.json");
   }
   const Json response = request_token(client, arguments.user);
   const std::string token = response.at("token");

@@ -158,6 +158,13 @@ class MachineSupervisor {
                              ? read_etcd_status(processes_.front())
                              : fetch_etcd_status(format_url(peer.host, peer.ports.etcd_status), tls_));
     }
+    // If machines without `name` have exchanged their hosts, each has its data under another listed name.
+    if (std::ranges::all_of(statuses, [](const auto& status) { return status && !status->has_data; })) {
+      const auto own = std::ranges::find(etcd_machines_, machine_.name, &MachineConfig::name);
+      if (std::optional<EtcdMemberStatus>& status = statuses[own - etcd_machines_.begin()]) {
+        status->unlisted_name = find_unlisted_name(machine_, {machine_});
+      }
+    }
     return statuses;
   }
 

@@ -157,3 +157,9 @@ def test_malformed_and_oversized_frames_are_rejected(shared_cluster):
         reply = exchange_bytes(get_worker_address(shared_cluster), shared_cluster.make_daemon_tls_context(), frame)
         assert FRAME_HEADER.unpack_from(reply)[:3] == (FRAME_MAGIC, 1, 0), f"expected an error frame for {frame!r}"
     assert_cluster_works(shared_cluster)
+
+
+def test_no_token_is_issued_if_the_output_directory_cannot_be_written(shared_cluster, tmp_path):
+    (tmp_path / "file").touch()
+    shared_cluster.run_command("token", "issue", "unwritten", "--output", tmp_path / "file/user", exit_code=1)
+    assert "unwritten" not in [token["user"] for token in shared_cluster.fetch_document("/v1/tokens")["tokens"]]
