@@ -11,12 +11,13 @@ turn, each after a linearizable read through it.
 
 **Tests.** test_etcd_storage.py and test_etcd_membership.py cover these paths. None shows an upstream bug.
 
-**Cost.** **Partly open:** only 3.4.23 was run, since no later build was available. A promotion that etcd before 3.5.20
+**Cost.** **Partly open:** etcd 3.6 and later were not run, and CI has only 3.4.23. A promotion that etcd before 3.5.20
 did not store can still affect a direct upgrade to 3.6.
 
 | Source | Versions | Result |
 |---|---|---|
 | Debian 12 | 3.4.23 | all tests run with it |
+| Debian 13 | 3.5.16 | 95 of 96 system tests of etcd, deployments, the control plane and stored formats passed, and 45 of 46 scripts of `tests/faults/operations`. The failures were bug 279, and `test_slow_syncs_keep_the_leader_and_report_no_lost_quorum`: the [leader changed once](etcd-damage.md#slow-syncs), which is open |
 | conda-forge | 21 from 3.1.12 to 3.4.16 | all are below the minimum of 3.4.22. 3.4.16 was installed, and `cluster up` refused it with the remedy |
 
 No test can show this gap without such a build. Run `tests/cluster/test_etcd_*.py` with the program first in `PATH` before

@@ -175,8 +175,10 @@ bool update_database_link(const std::filesystem::path& data_directory) {
     const DatabaseSummary linked = read_database_summary(link_path);
     const DatabaseSummary current = read_database_summary(database_path);
     if (!current.is_complete) return true;
-    // A snapshot always raises the index. A file with a lower one was restored from a copy.
-    if (current.applied_index > linked.applied_index && !linked.history.last_transactions.empty() &&
+    // A snapshot raises the index, but etcd 3.5 also writes the new index to the previous database when it closes that.
+    const bool is_earlier_copy =
+        current.applied_index <= linked.applied_index && !have_diverged(current.history, linked.history);
+    if (!is_earlier_copy && !linked.history.last_transactions.empty() &&
         check_inclusion(current.history, linked.history) == Inclusion::kMissing) {
       return false;
     }
