@@ -6,6 +6,8 @@ import json
 import random
 import re
 import subprocess
+import threading
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import pytest
@@ -112,6 +114,38 @@ def test_records_without_checksums_are_decided_by_majority(start_cluster):
         result = cluster.wait_for_result(job_ids[name], exit_code=3 if name == "refused" else 0)
         assert result == json.loads((FIXTURE_DIRECTORY / f"results/{name}.json").read_text())
     assert_members_agree(cluster)
+
+
+def test_checksums_are_added_after_a_conflicting_write(start_cluster):
+    cluster = start_cluster(WORKER_COUNT)
+    job_ids = load_fixture(cluster, FIXTURE_DIRECTORY)
+    records = json.loads((FIXTURE_DIRECTORY / "etcd.json").read_text())
+    key, conflicting_key = (f"paulimesh/finished/{job_ids[name]}" for name in ("kept", "refused"))
+    has_scrubbed = threading.Event()
+
+    def put_record(key):
+        cluster.call_etcd("kv/put", {"key": encode_base64(key.encode()), "value": encode_base64(records[key].encode())})
+
+    def write_conflicts():
+        while not has_scrubbed.is_set():
+            with contextlib.suppress(OSError):
+                put_record(conflicting_key)
+
+    def count_scrubs():
+        return len(cluster.read_events("records_scrubbed", "coordinator"))
+
+    cluster.kill_processes(*cluster.list_names("coordinator"))
+    put_record(key)
+    scrub_count = count_scrubs()
+    with ThreadPoolExecutor(4) as executor:
+        for _ in range(4):
+            executor.submit(write_conflicts)
+        try:
+            cluster.start_processes()
+            wait_until(lambda: count_scrubs() > scrub_count, "the new leader has scrubbed the records")
+        finally:
+            has_scrubbed.set()
+    wait_until(lambda: "record_checksum" in read_records(cluster)[key], "the leader adds the checksum")
 
 
 def test_record_damaged_on_all_members_loses_no_file_and_no_other_job(start_cluster):

@@ -55,7 +55,7 @@ std::vector<int64_t> list_revisions(const std::vector<nlohmann::json>& responses
 PageVote VerifiedReader::read_page(const nlohmann::json& request, const KeyRange& range) {
   std::vector<nlohmann::json> responses = etcd_.call_all_members("kv/range", request);
   std::vector<EtcdPage> pages = parse_pages(responses);
-  if (pages.size() == 1) has_compared_all_pages_ = false;
+  if (pages.size() == 1) ++uncompared_page_count_;
   if (!are_pages_equal(pages)) {
     // A write may have come between the members' reads.
     const std::vector<int64_t> revisions = list_revisions(responses);

@@ -32,7 +32,8 @@ class VerifiedReader {
   // Moves `renamed_entry`, whose key is damaged, back to `key` on all members.
   void restore_key(const std::string& key, const EtcdEntry& renamed_entry);
   // Whether every page so far has come from at least two members.
-  [[nodiscard]] bool has_compared_all_pages() const { return has_compared_all_pages_; }
+  [[nodiscard]] bool has_compared_all_pages() const { return uncompared_page_count_ == 0; }
+  [[nodiscard]] uint64_t get_uncompared_page_count() const { return uncompared_page_count_; }
   // If true, earlier reads may have missed a record.
   [[nodiscard]] bool has_restored_key() const { return has_restored_key_; }
 
@@ -46,7 +47,7 @@ class VerifiedReader {
   bool remove_member(const std::string& member_id);
 
   EtcdClient& etcd_;
-  std::atomic<bool> has_compared_all_pages_ = true;
+  std::atomic<uint64_t> uncompared_page_count_ = 0;
   std::atomic<bool> has_restored_key_ = false;
   std::atomic<EtcdClient::Clock::time_point> next_removal_time_;
   Mutex mutex_;

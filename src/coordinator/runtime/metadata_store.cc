@@ -19,6 +19,7 @@ namespace {
 
 constexpr std::chrono::milliseconds kRetryInterval{2000};
 constexpr std::chrono::hours kScrubInterval{1};
+constexpr std::chrono::seconds kIncompleteScrubInterval{10};
 // etcd's defaults are 128 operations and 1.5 MiB.
 constexpr size_t kMaxBatchWriteCount = 120;
 constexpr size_t kMaxBatchBytes = size_t{1} << 20;
@@ -213,17 +214,20 @@ void MetadataStore::write_batch(const std::vector<MetadataWrite>& batch) {
   transaction_id_ = next_id;
 }
 
-void MetadataStore::add_checksums(const std::vector<EtcdEntry>& entries) {
+bool MetadataStore::add_checksums(const std::vector<EtcdEntry>& entries, bool is_compared) {
+  bool is_complete = true;
   nlohmann::json transaction;
   size_t byte_count = 0;
   const auto send_transaction = [&] {
     // If a record has changed meanwhile, the others wait for the next scrub.
-    if (std::exchange(byte_count, 0) > 0) etcd_.call_method("kv/txn", std::exchange(transaction, {}));
+    if (std::exchange(byte_count, 0) > 0)
+      is_complete &= etcd_.call_method("kv/txn", std::exchange(transaction, {})).value("succeeded", false);
   };
   for (const EtcdEntry& entry : entries) {
     if (!entry.key.starts_with(kKeyPrefix) || is_fencing_key(entry.key) || entry.is_damaged ||
         has_checksum(entry.key, entry.value))
       continue;
+    if (!is_compared) return false;
     if (byte_count + entry.value.size() > kMaxBatchBytes || transaction["success"].size() == kMaxBatchWriteCount)
       send_transaction();
     byte_count += entry.value.size();
@@ -232,6 +236,7 @@ void MetadataStore::add_checksums(const std::vector<EtcdEntry>& entries) {
         {.key = entry.key, .value = append_checksum(entry.key, entry.value), .mod_revision = entry.mod_revision});
   }
   send_transaction();
+  return is_complete;
 }
 
 void MetadataStore::scrub_records(const std::function<bool()>& is_cancelled) {
@@ -243,11 +248,14 @@ void MetadataStore::scrub_records(const std::function<bool()>& is_cancelled) {
     if (!member.value("isLearner", false)) voter_ids.insert(member.at("ID").get<std::string>());
   }
   if (EtcdClient::Clock::now() < next_scrub_time_ && std::ranges::includes(scrubbed_member_ids_, voter_ids)) return;
+  const uint64_t uncompared_page_count = reader_.get_uncompared_page_count();
+  bool is_complete = true;
   const auto visit_page = [&](const std::vector<EtcdEntry>& page) {
-    if (reader_.has_compared_all_pages()) add_checksums(page);
+    is_complete &= add_checksums(page, reader_.get_uncompared_page_count() == uncompared_page_count);
   };
   reader_.read_range(make_unbounded_key(), make_unbounded_key(), visit_page, is_cancelled);
-  next_scrub_time_ = EtcdClient::Clock::now() + kScrubInterval;
+  next_scrub_time_ =
+      EtcdClient::Clock::now() + (is_complete || voter_ids.size() == 1 ? kScrubInterval : kIncompleteScrubInterval);
   scrubbed_member_ids_.merge(voter_ids);
   log_event("records_scrubbed");
 }

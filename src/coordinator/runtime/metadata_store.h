@@ -58,7 +58,8 @@ class MetadataStore {
   // Throws LeadershipLost if the loaded state may lack a record.
   void check_loaded_state() const;
   JobRecord decode_job(const EtcdEntry& entry);
-  void add_checksums(const std::vector<EtcdEntry>& entries);
+  // Returns whether all intact records have a checksum now. Those of a page that was not compared get none.
+  bool add_checksums(const std::vector<EtcdEntry>& entries, bool is_compared);
 
   EtcdClient etcd_;
   VerifiedReader reader_{etcd_};
