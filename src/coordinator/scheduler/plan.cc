@@ -97,6 +97,8 @@ void Plan::add_job(ActiveJob& job, JobHistory& history) {
   while (plan.runs.size() < job.runs.size() + kListedNewRunCount && list_next_run(plan)) {
   }
   if (!job.pause_reason.empty()) return;
+  if (plan.runs.empty() || !std::ranges::all_of(plan.runs, &RunPlan::is_paused))
+    user.top_priority = std::max(user.top_priority, job.record->priority);
   plan.thread_seconds = static_cast<double>(plan.unlisted_run_count) * estimate_mean_thread_seconds(history);
   if (!plan.runs.empty()) plan.thread_seconds *= plan.runs.back()->cost.coefficients[0];
   for (const RunPlan* run : plan.runs) plan.thread_seconds += predict_seconds(run->cost, {});

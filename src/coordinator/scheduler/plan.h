@@ -31,8 +31,9 @@ struct UserPlan {
   std::vector<JobPlan*> jobs;  // By priority, then by submission.
   double recent_thread_count = 0;
   double thread_count = 0;
-  double thread_seconds = 0;  // What remains of all jobs.
-  int32_t run_count = 0;      // Those that hold a thread.
+  double thread_seconds = 0;         // What remains of all jobs.
+  int32_t run_count = 0;             // Those that hold a thread.
+  int32_t top_priority = INT32_MIN;  // Of the jobs that are not paused.
 
   [[nodiscard]] double get_usage() const { return thread_count + recent_thread_count; }
 };
@@ -76,9 +77,7 @@ struct JobPlan {
   double thread_seconds = 0;  // What remains of all its runs.
 
   [[nodiscard]] const JobRecord& get_record() const { return *job->record; }
-  [[nodiscard]] bool has_top_priority() const {
-    return get_record().priority == user->jobs.front()->get_record().priority;
-  }
+  [[nodiscard]] bool has_top_priority() const { return get_record().priority >= user->top_priority; }
 };
 
 struct WorkerPlan {

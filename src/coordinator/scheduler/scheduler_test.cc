@@ -54,6 +54,18 @@ TEST(PlanTest, ALargeRunEndsAlthoughJobsWithAPriorityArriveFasterThanItRestores)
   EXPECT_EQ(cluster.get_status(job_id).state, JobState::kSucceeded);
 }
 
+TEST(PlanTest, ALongRunSpreadsWhileAJobWithAHigherPriorityIsPaused) {
+  SimulatedCluster cluster(4, 1, kMemoryBytes);
+  cluster.advance_time(10);
+  cluster.kill_worker("w0");
+  const std::string paused_id = cluster.submit_job(
+      {.term_count = 7 * kMemoryBytes / 2 / kSimulatedBytesPerTerm, .thread_seconds = 100, .priority = 1});
+  ASSERT_TRUE(cluster.run_until_state(paused_id, JobState::kPaused));
+  const std::string job_id = cluster.submit_job(make_job("ada", 600));
+  EXPECT_TRUE(cluster.run_until_state(job_id, JobState::kSucceeded, 400));
+  EXPECT_EQ(cluster.get_status(paused_id).state, JobState::kPaused);
+}
+
 TEST(PlanTest, ANightEndsNearItsBoundWithFewResizesAndDisjointSpreadRuns) {
   SimulatedCluster cluster(24, 4, kMemoryBytes);
   cluster.message_faults = {.max_delay_seconds = 0.1, .loss_probability = 0.01};

@@ -80,14 +80,17 @@ uint64_t get_fallback_bytes(const ClusterState& state, const JobRecord& record, 
       .full_memory_bytes;
 }
 
+bool has_more_memory(const WorkerState& worker, const WorkerState& other) {
+  return static_cast<double>(get_plannable_bytes(worker)) >
+         kMinMemoryRatio * static_cast<double>(get_plannable_bytes(other));
+}
+
 // Returns the counts of the largest workers that have less memory than the run's present ones, and may hold its terms:
 // that of the workers that are larger than `failed_worker`, and 1.
 std::vector<uint32_t> list_smaller_worker_counts(const ClusterState& state, const JobRecord& record,
                                                  const ActiveRun& run, const WorkerState& failed_worker) {
-  const auto larger_count = std::ranges::count_if(state.workers, [&](const auto& entry) {
-    return static_cast<double>(get_plannable_bytes(entry.second)) >
-           kMinMemoryRatio * static_cast<double>(get_plannable_bytes(failed_worker));
-  });
+  const auto larger_count = std::ranges::count_if(
+      state.workers, [&](const auto& entry) { return has_more_memory(entry.second, failed_worker); });
   std::vector<uint32_t> counts = {static_cast<uint32_t>(larger_count), 1};
   std::erase_if(counts, [&](uint32_t count) {
     const uint64_t byte_count = get_fallback_bytes(state, record, run, count);
@@ -102,6 +105,7 @@ std::vector<uint32_t> list_smaller_worker_counts(const ClusterState& state, cons
 void set_fallback_workers(const ClusterState& state, const JobRecord& record, ActiveRun& run,
                           std::optional<uint32_t> worker_count) {
   run.fallbacks.worker_count = worker_count;
+  run.fallbacks.deferred.reset();
   run.min_memory_bytes = get_fallback_bytes(state, record, run, worker_count);
   run.insufficient_memory_bytes = 0;
 }
@@ -164,6 +168,37 @@ void keep_furthest_error(MemoryFallbacks& fallbacks, const ActiveAttempt& attemp
   fallbacks.is_restore_error = is_restore_error;
 }
 
+// Handles a failure with all `memory_bytes` of the live workers that the run may use, while others are missing. The run
+// leaves its fallback to spread, and if that fails too, omits the workers that are no larger than `failed_worker`.
+void defer_fallback(const ClusterState& state, MemoryFallbacks& fallbacks, uint64_t memory_bytes,
+                    const WorkerState& failed_worker) {
+  if (fallbacks.worker_count) {
+    fallbacks.deferred = DeferredFallback{*fallbacks.worker_count, memory_bytes};
+    fallbacks.worker_count.reset();
+  } else if (fallbacks.deferred) {
+    const auto larger_count = std::ranges::count_if(state.workers, [&](const auto& entry) {
+      return is_usable(state, entry.second) && has_more_memory(entry.second, failed_worker);
+    });
+    fallbacks.deferred->worker_count = std::max<uint32_t>(fallbacks.deferred->worker_count, larger_count);
+  }
+}
+
+// Returns the worker count of the deferred fallback, if that many live workers have more memory than when it failed.
+std::optional<uint32_t> find_resumable_worker_count(const ClusterState& state, const JobRecord& record,
+                                                    const ActiveRun& run) {
+  const std::optional<DeferredFallback>& deferred = run.fallbacks.deferred;
+  if (!deferred) return std::nullopt;
+  const uint64_t memory_bytes = sum_capacity(state, record, run.table_bytes, deferred->worker_count).memory_bytes;
+  return memory_bytes > deferred->insufficient_memory_bytes ? std::optional(deferred->worker_count) : std::nullopt;
+}
+
+// Whether `member` of an attempt from layer 0 has failed at a step that the run's checkpoint has passed.
+bool precedes_checkpoint(const ClusterState& state, const ActiveAttempt& attempt, const MemberState& member) {
+  const AttemptPlan& plan = *attempt.plan;
+  const CheckpointRecord* checkpoint = find_latest_checkpoint(state, state.active_jobs.at(plan.job_id), plan.run_index);
+  return !plan.checkpoint && checkpoint != nullptr && member.report->step_index < checkpoint->step_index;
+}
+
 }  // namespace
 
 int64_t get_plannable_bytes(const WorkerState& worker) {
@@ -195,6 +230,11 @@ bool prepare_next_replay(const ClusterState& state, const JobRecord& record, Act
   return true;
 }
 
+void resume_deferred_fallback(const ClusterState& state, const JobRecord& record, ActiveRun& run) {
+  if (const auto count = find_resumable_worker_count(state, record, run))
+    set_fallback_workers(state, record, run, count);
+}
+
 void handle_capacity_error(ClusterState& state, const JobRecord& record, ActiveRun& run, const ActiveAttempt& attempt,
                            const MemberState& member, const CapacityError& error) {
   MemoryFallbacks& fallbacks = run.fallbacks;
@@ -218,7 +258,11 @@ void handle_capacity_error(ClusterState& state, const JobRecord& record, ActiveR
     run.min_memory_bytes = std::min<uint64_t>(kMemoryGrowthFactor * failed_bytes, capacity.full_memory_bytes);
     run.limiting_step_index = fallbacks.error.value_or(error).step_index;
   }
-  const bool is_at_limit = had_all_resources && capacity.memory_bytes >= capacity.full_memory_bytes;
+  // A leader that has adopted a recomputation lacks the error that led to it.
+  const bool has_untried_checkpoint =
+      error.kind == CapacityKind::kMemory && !fallbacks.error && precedes_checkpoint(state, attempt, member);
+  const bool is_at_limit = had_all_resources && capacity.memory_bytes >= capacity.full_memory_bytes &&
+                           !has_untried_checkpoint && !find_resumable_worker_count(state, record, run);
   if (is_at_limit && error.kind == CapacityKind::kMemory) keep_furthest_error(fallbacks, attempt, error);
   const std::optional<std::string> fallback =
       is_at_limit && fallbacks.error ? start_fallback(state, record, run, attempt, member, error) : std::nullopt;
@@ -229,7 +273,10 @@ void handle_capacity_error(ClusterState& state, const JobRecord& record, ActiveR
     run.refusal = std::exchange(fallbacks.error, std::nullopt).value_or(error);
     run.message = fmt::format("restoring the operator at layer {}, after which a step was refused", run.refusal->layer);
   } else {
-    if (had_all_resources) run.insufficient_memory_bytes = capacity.memory_bytes;
+    if (had_all_resources) {
+      run.insufficient_memory_bytes = capacity.memory_bytes;
+      defer_fallback(state, fallbacks, capacity.memory_bytes, *member.worker);
+    }
     run.message = "restarting with more resources: " + error.message;
   }
   add_event(state, "capacity_exceeded",

@@ -29,6 +29,8 @@ std::optional<uint32_t> get_fixed_worker_count(const JobRecord& record, const Ac
 // `member` has reported `error`.
 void handle_capacity_error(ClusterState& state, const JobRecord& record, ActiveRun& run, const ActiveAttempt& attempt,
                            const MemberState& member, const CapacityError& error);
+// Returns a waiting run to its deferred fallback, once a larger worker is live.
+void resume_deferred_fallback(const ClusterState& state, const JobRecord& record, ActiveRun& run);
 
 // Whether the attempt has ended before any member had its part of the checkpoint.
 bool has_failed_in_restore(const ActiveAttempt& attempt);

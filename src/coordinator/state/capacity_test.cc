@@ -5,6 +5,7 @@
 
 #include <gtest/gtest.h>
 
+#include "coordinator/state/checkpoints.h"
 #include "coordinator/state/membership.h"
 #include "coordinator/state/recovery.h"
 #include "coordinator/state/simulated_cluster.h"
@@ -21,11 +22,11 @@ class MemoryFallbackTest : public ::testing::Test {
   static constexpr uint64_t kStepTermCount = 777;
 
   // Spreads a job over `large_count` equal workers and the worker "small".
-  void submit_job(uint32_t large_count) {
+  void submit_job(uint32_t large_count, std::optional<uint32_t> worker_count = std::nullopt) {
     cluster_.emplace(large_count, 1, kWorkerBytes);
     cluster_->add_worker("small", 1, kWorkerBytes / 4);
     SimulatedJob job{.term_count = 1000, .thread_seconds = 400, .save_interval_seconds = 1000};
-    job.settings.worker_count = large_count + 1;
+    job.settings.worker_count = worker_count.value_or(large_count + 1);
     cluster_->advance_time(10);
     job_id_ = cluster_->submit_job(job);
   }
@@ -36,6 +37,10 @@ class MemoryFallbackTest : public ::testing::Test {
 
   static bool has_small_member(const ActiveAttempt& attempt) {
     return std::ranges::any_of(attempt.members, [](auto& member) { return member.worker->get_name() == "small"; });
+  }
+
+  static bool has_single_or_small_member(const ActiveAttempt& attempt) {
+    return attempt.members.size() == 1 || has_small_member(attempt);
   }
 
   // The small worker is the one that fails, if it is a member.
@@ -72,6 +77,15 @@ class MemoryFallbackTest : public ::testing::Test {
   JobState finish_job(const AttemptPredicate& fails_step, const AttemptPredicate& fails_restore = {}) {
     EXPECT_TRUE(run_with_failures([&] { return cluster_->state.active_jobs.empty(); }, fails_step, fails_restore));
     return cluster_->get_status(job_id_).state;
+  }
+
+  bool run_until_single_member() {
+    return run_with_failures([&] { return find_attempt() != nullptr && find_attempt()->members.size() == 1; },
+                             has_small_member);
+  }
+
+  bool run_until_paused(const AttemptPredicate& fails_step) {
+    return run_with_failures([&] { return cluster_->get_status(job_id_).state == JobState::kPaused; }, fails_step);
   }
 
   void expect_refusal_with_operator() {
@@ -128,14 +142,61 @@ TEST_F(MemoryFallbackTest, AFallbackWaitsForItsWorker) {
   for (const bool is_killed : {false, true}) {
     SCOPED_TRACE(::testing::Message() << "is_killed " << is_killed);
     submit_job(1);
-    const auto has_single_member = [&] { return find_attempt() != nullptr && find_attempt()->members.size() == 1; };
-    ASSERT_TRUE(run_with_failures(has_single_member, has_small_member));
+    ASSERT_TRUE(run_until_single_member());
     is_killed ? cluster_->kill_worker("w0") : set_worker_draining(cluster_->state, "w0", true);
-    const auto is_paused = [&] { return cluster_->get_status(job_id_).state == JobState::kPaused; };
-    ASSERT_TRUE(run_with_failures(is_paused, has_small_member));
+    ASSERT_TRUE(run_until_paused(has_small_member));
     is_killed ? cluster_->restart_worker("w0") : set_worker_draining(cluster_->state, "w0", false);
     EXPECT_EQ(finish_job(has_small_member), JobState::kSucceeded);
   }
+}
+
+TEST_F(MemoryFallbackTest, AFallbackWithoutItsWorkerSpreadsOverAddedWorkers) {
+  submit_job(1);
+  ASSERT_TRUE(run_until_single_member());
+  cluster_->kill_worker("w0");
+  ASSERT_TRUE(run_until_paused(has_small_member));
+  for (const char* name : {"added0", "added1"}) cluster_->add_worker(name, 1, kWorkerBytes * 3 / 4);
+  EXPECT_EQ(finish_job(has_single_or_small_member), JobState::kSucceeded);
+}
+
+TEST_F(MemoryFallbackTest, AFallbackWithoutItsWorkerOmitsTheSmallWorker) {
+  submit_job(1, 4);
+  ASSERT_TRUE(run_until_single_member());
+  cluster_->kill_worker("w0");
+  for (const char* name : {"added0", "added1"}) cluster_->add_worker(name, 1, kWorkerBytes * 3 / 4);
+  EXPECT_EQ(finish_job(has_single_or_small_member), JobState::kSucceeded);
+}
+
+TEST_F(MemoryFallbackTest, AFallbackResumesOnItsWorkerWhileAnotherIsDown) {
+  submit_job(1);
+  ASSERT_TRUE(run_until_single_member());
+  cluster_->kill_worker("w0");
+  cluster_->add_worker("added", 1, kWorkerBytes / 2);
+  const auto fails_step = [](const ActiveAttempt& attempt) {
+    return attempt.members.size() > 1 || attempt.members.front().worker->get_name() != "w0";
+  };
+  ASSERT_TRUE(run_until_paused(fails_step));
+  EXPECT_TRUE(cluster_->get_status(job_id_).message.starts_with("the 2 live workers lack the memory"));
+  cluster_->kill_worker("added");
+  cluster_->restart_worker("w0");
+  EXPECT_EQ(finish_job(fails_step), JobState::kSucceeded);
+}
+
+TEST_F(MemoryFallbackTest, ANewLeaderRefusesNoStepBeforeTheCheckpoint) {
+  submit_job(0);
+  const auto is_recomputing = [&] {
+    const ActiveAttempt* attempt = find_attempt();
+    if (attempt == nullptr || attempt->plan->checkpoint) return false;
+    const std::optional<AttemptReport>& report = attempt->members.front().report;
+    return find_checkpoint(cluster_->state, job_id_, 0) != nullptr && report && report->step_index == kLimitingStep - 1;
+  };
+  ASSERT_TRUE(run_with_failures(is_recomputing, has_small_member, has_small_member));
+  cluster_->replace_leader();
+  ASSERT_TRUE(cluster_->run_until(is_recomputing));
+  fail_attempt(*find_attempt(), kLimitingStep - 1, kStepTermCount);
+  ASSERT_EQ(finish_job(has_small_member, has_small_member), JobState::kRefused);
+  expect_refusal_with_operator();
+  EXPECT_NE(find_kept_operator(cluster_->state, cluster_->state.jobs.at(job_id_).record, 0), nullptr);
 }
 
 }  // namespace

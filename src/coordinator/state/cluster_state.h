@@ -99,6 +99,12 @@ struct FallbackHistory {
   std::optional<uint64_t> failed_step_index;
 };
 
+// A fallback whose live workers have failed while a larger one is down or draining.
+struct DeferredFallback {
+  uint32_t worker_count = 0;
+  uint64_t insufficient_memory_bytes = 0;
+};
+
 // The ways in which a run may still fit after it has failed with all the memory that its job can have. Only a failure
 // with all the memory that a fallback can have uses it up.
 struct MemoryFallbacks {
@@ -112,7 +118,8 @@ struct MemoryFallbacks {
   std::optional<uint64_t> stop_step_index;
   // The run takes only this many of the largest workers, since each member also needs memory for messages and plans.
   std::optional<uint32_t> worker_count;
-  bool ignores_checkpoint = false;  // A restore can need more memory than the run did.
+  std::optional<DeferredFallback> deferred;  // Meanwhile `worker_count` is unset, so that the run can spread.
+  bool ignores_checkpoint = false;           // A restore can need more memory than the run did.
 
   std::map<uint64_t, FallbackHistory> histories;  // By JobCapacity::full_memory_bytes.
   bool has_tried_recomputation = false;

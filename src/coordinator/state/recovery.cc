@@ -65,6 +65,7 @@ void update_progress(const ClusterState& state, JobRecord& record, ActiveRun& ru
   if (latest->step_index <= run.limiting_step_index) return;
   run.min_memory_bytes = run.insufficient_memory_bytes = 0;
   run.fallbacks.error.reset();
+  run.fallbacks.deferred.reset();
   run.fallbacks.stop_step_index.reset();
   run.fallbacks.ignores_checkpoint = false;
 }
@@ -293,6 +294,7 @@ nlohmann::json update_job(ClusterState& state, ActiveJob& job) {
       add_outcome(state, job, run_index, std::move(*run.pending_outcome));
     } else if (run.attempt_id == 0) {
       store_partial_result(state, *job.record, run_index, run);
+      resume_deferred_fallback(state, *job.record, run);
       run.pause_reason = find_run_pause_reason(state, job, run_index, run);
       track_waiting_run(state, *job.record, run);
     }
