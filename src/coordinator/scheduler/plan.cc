@@ -26,6 +26,10 @@ bool is_short(const RunPlan& run) {
          std::max(history.last_run_thread_seconds, run.cost.thread_seconds) < kShortRunSeconds;
 }
 
+bool has_rejected_write(const MemberState& member) {
+  return member.report && member.report->obstacle == StallCause::kFinalWrite;
+}
+
 }  // namespace
 
 uint32_t RunPlan::count_threads() const { return std::reduce(thread_counts.begin(), thread_counts.end()); }
@@ -44,7 +48,8 @@ bool RunPlan::is_spread() const {
 }
 
 bool RunPlan::is_paused() const {
-  return !job->job->pause_reason.empty() || (run != nullptr && !run->pause_reason.empty());
+  return !job->job->pause_reason.empty() || (run != nullptr && !run->pause_reason.empty()) ||
+         (attempt == nullptr && job->has_rejected_write);
 }
 
 bool RunPlan::may_discard() const { return job->history->runs.at(index).discard_count < kMaxDiscardCount; }
@@ -88,6 +93,7 @@ void Plan::add_job(ActiveJob& job, JobHistory& history) {
   job.wait_reason = WaitReason::kThreads;
   for (auto& [run_index, run] : job.runs) {
     ActiveAttempt* attempt = run.attempt_id != 0 ? &state.attempts.at(run.attempt_id) : nullptr;
+    plan.has_rejected_write |= attempt != nullptr && std::ranges::any_of(attempt->members, has_rejected_write);
     plan.runs.push_back(&runs.emplace_back(
         RunPlan{&plan, run_index, &run, attempt, estimate_run_cost(state, job, history, run_index)}));
   }
@@ -97,7 +103,7 @@ void Plan::add_job(ActiveJob& job, JobHistory& history) {
   while (plan.runs.size() < job.runs.size() + kListedNewRunCount && list_next_run(plan)) {
   }
   if (!job.pause_reason.empty()) return;
-  if (plan.runs.empty() || !std::ranges::all_of(plan.runs, &RunPlan::is_paused))
+  if (!plan.has_rejected_write && (plan.runs.empty() || !std::ranges::all_of(plan.runs, &RunPlan::is_paused)))
     user.top_priority = std::max(user.top_priority, job.record->priority);
   plan.thread_seconds = static_cast<double>(plan.unlisted_run_count) * estimate_mean_thread_seconds(history);
   if (!plan.runs.empty()) plan.thread_seconds *= plan.runs.back()->cost.coefficients[0];
@@ -135,8 +141,7 @@ void Plan::account_members(RunPlan& run, int32_t sign) {
   for (size_t index = 0; index < attempt.members.size(); ++index) {
     const MemberState& member = attempt.members[index];
     WorkerPlan& worker = get_worker(member.worker);
-    const bool is_idle = is_blocked && member.report &&
-                         (has_ended(member.report->phase) || member.report->obstacle == StallCause::kFinalWrite);
+    const bool is_idle = is_blocked && member.report && (has_ended(member.report->phase) || has_rejected_write(member));
     const double thread_count =
         is_idle ? 0 : run.thread_counts[index] - (shares_thread ? 1 - 1 / kShortRunsPerThread : 0);
     worker.free_thread_count -= sign * thread_count;

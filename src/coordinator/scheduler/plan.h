@@ -71,6 +71,8 @@ struct JobPlan {
   JobHistory* history = nullptr;
   UserPlan* user = nullptr;
   bool awaits_pilot = false;
+  // A disk rejects a run's final write. The other runs wait, since each would keep its memory at the same write.
+  bool has_rejected_write = false;
   std::vector<RunPlan*> runs{};  // Those that have started, and the next few.
   uint32_t unlisted_run_index = 0;
   size_t unlisted_run_count = 0;

@@ -5,6 +5,7 @@
 #include <gmock/gmock.h>
 
 #include "circuit/job_file/job_reader.h"
+#include "coordinator/scheduler/control_loop.h"
 #include "coordinator/scheduler/identical_runs.h"
 #include "coordinator/scheduler/promise_checker.h"
 #include "coordinator/scheduler/resizing.h"
@@ -64,6 +65,20 @@ TEST(PlanTest, ALongRunSpreadsWhileAJobWithAHigherPriorityIsPaused) {
   const std::string job_id = cluster.submit_job(make_job("ada", 600));
   EXPECT_TRUE(cluster.run_until_state(job_id, JobState::kSucceeded, 400));
   EXPECT_EQ(cluster.get_status(paused_id).state, JobState::kPaused);
+}
+
+TEST(PlanTest, ASweepStartsNoRunWhileADiskRejectsAFinalWrite) {
+  SimulatedCluster cluster(2, 1, kMemoryBytes);
+  SimulatedJob sweep{.thread_seconds = 100};
+  sweep.settings.run_count = 40;
+  const std::string job_id = cluster.submit_job(sweep);
+  cluster.advance_time(20);
+  ASSERT_THAT(cluster.state.attempts, SizeIs(2));
+  for (auto& [attempt_id, attempt] : cluster.state.attempts)
+    attempt.members.front().report.value().obstacle = StallCause::kFinalWrite;
+  update_cluster(cluster.state);
+  EXPECT_EQ(cluster.state.attempts.size(), 2);
+  EXPECT_TRUE(cluster.run_until_state(job_id, JobState::kSucceeded, 3000));
 }
 
 TEST(PlanTest, ANightEndsNearItsBoundWithFewResizesAndDisjointSpreadRuns) {

@@ -164,7 +164,11 @@ void discard_attempt(ClusterState& state, const ActiveAttempt& attempt, const st
 void remove_attempt(ClusterState& state, uint64_t attempt_id) {
   auto node = state.attempts.extract(attempt_id);
   if (node.empty()) return;
-  for (MemberState& member : node.mapped().members) member.worker->attempt_ids.erase(attempt_id);
+  for (MemberState& member : node.mapped().members) {
+    member.worker->attempt_ids.erase(attempt_id);
+    if (!member.report || !has_ended(member.report->phase))
+      member.worker->removed_attempt_jobs[attempt_id] = node.mapped().plan->job_id;
+  }
   mark_members_changed(state, node.mapped());
   state.jobs_with_changed_files.insert(node.mapped().plan->job_id);
 }

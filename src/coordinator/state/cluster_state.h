@@ -45,6 +45,8 @@ struct WorkerState {
   double heartbeat_at = 0;
   WorkerReport report;  // Without the attempts.
   std::set<uint64_t> reported_attempt_ids;
+  // By attempt id: the jobs of the attempts that the leader has removed, and that the worker may still be running.
+  std::map<uint64_t, std::string> removed_attempt_jobs;
   double isolated_until = 0;  // Until then it is left out, since links between it and its peers failed.
   uint32_t isolation_count = 0;
   WorkerHealth health;

@@ -48,10 +48,12 @@ void store_crash_history(ClusterState& state, ActiveJob& job) {
 
 void requeue_other_jobs(ClusterState& state, const ActiveJob& job) {
   std::set<uint64_t> attempt_ids;
+  std::set<WorkerState*> new_workers;  // They have yet to report the job's attempt.
   for (const auto& [run_index, run] : job.runs) {
     if (run.attempt_id == 0) continue;
     for (const MemberState& member : state.attempts.at(run.attempt_id).members) {
       attempt_ids.insert(member.worker->attempt_ids.begin(), member.worker->attempt_ids.end());
+      if (!member.report) new_workers.insert(member.worker);
     }
   }
   for (const uint64_t attempt_id : attempt_ids) {
@@ -59,6 +61,8 @@ void requeue_other_jobs(ClusterState& state, const ActiveJob& job) {
     if (attempt.plan->job_id == job.record->id) continue;
     discard_attempt(state, attempt, "to leave a worker to a job that may have crashed workers",
                     nlohmann::json::object());
+    // Otherwise a job that crashes a worker before its next heartbeat would never be the only suspect.
+    for (WorkerState* worker : new_workers) worker->removed_attempt_jobs.erase(attempt_id);
   }
 }
 
@@ -86,6 +90,7 @@ void record_lost_tasks(const ClusterState& state, WorkerState& worker) {
 
 void attribute_crash(ClusterState& state, WorkerState& worker, const std::optional<CrashReport>& crash) {
   std::vector<LostTask> tasks = std::exchange(worker.lost_tasks, {});
+  const auto removed_attempt_jobs = std::exchange(worker.removed_attempt_jobs, {});
   if (!crash) return;
   const bool has_job_id = !crash->job_id_prefix.empty();
   std::erase_if(tasks, [&](const LostTask& task) {
@@ -93,6 +98,10 @@ void attribute_crash(ClusterState& state, WorkerState& worker, const std::option
   });
   std::set<std::string> job_ids;
   for (const LostTask& task : tasks) job_ids.insert(task.job_id);
+  // The worker may have been dead already when the leader removed an attempt.
+  for (const auto& [attempt_id, job_id] : removed_attempt_jobs) {
+    if (!has_job_id) job_ids.insert(job_id);
+  }
   add_event(state, "worker_crashed", {{"worker", worker.get_name()}, {"cause", crash->cause}, {"jobs", job_ids}});
   const bool has_pilot = std::ranges::count(tasks, 0, &LostTask::attempt_id) > 0;
   std::set<std::string> counted_job_ids;

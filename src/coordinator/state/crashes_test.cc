@@ -68,6 +68,33 @@ TEST_F(CrashTest, AJobThatCausesOomKillsIsFoundOnExclusiveWorkers) {
   EXPECT_TRUE(cluster.run_until_state(other_id, JobState::kSucceeded));
 }
 
+TEST_F(CrashTest, AnAttemptThatWasRemovedFromADeadWorkerStaysASuspect) {
+  SimulatedJob sweep{.user = "bob", .thread_seconds = 6000};
+  sweep.settings.run_count = 3;
+  sweep.settings.worker_count = 1;
+  other_id = cluster.submit_job(sweep);
+  cluster.advance_time(15);
+  SimulatedJob spread_job{.thread_seconds = 6000};
+  spread_job.settings.worker_count = 3;
+  suspect_id = cluster.submit_job(spread_job);
+  cluster.advance_time(15);
+  for (const auto& [name, worker] : cluster.workers) ASSERT_EQ(worker.orders.size(), 2);
+  const auto has_failed = [&] { return cluster.get_status(suspect_id).state == JobState::kFailed; };
+  // Two waves of crashes are shared, and in three the job is alone.
+  for (int wave_index = 0; wave_index < 5 && !has_failed(); ++wave_index) {
+    for (const auto& [name, worker] : cluster.workers) cluster.kill_worker(name);
+    for (auto& [name, worker] : cluster.workers) {
+      worker.base_report.previous_crash = CrashReport{"signal 6", "", false};
+      cluster.restart_worker(name);
+      cluster.advance_time(0.5);
+    }
+    ASSERT_THAT(cluster.state.active_jobs.at(other_id).crashes.attempt_ids, testing::IsEmpty());
+    ASSERT_TRUE(cluster.run_until([&] { return has_failed() || has_suspect(cluster.workers.at("w0")); }));
+    cluster.advance_time(1);
+  }
+  EXPECT_TRUE(has_failed());
+}
+
 TEST_F(CrashTest, TheCountSurvivesLeaderChangesUntilTheJobIsResumed) {
   // With another machine, the job would also have to crash there.
   for (const char* name : {"w1", "w2"}) cluster.kill_worker(name);

@@ -211,6 +211,8 @@ HeartbeatReply apply_heartbeat(ClusterState& state, Heartbeat heartbeat, bool& n
     worker->reported_attempt_ids.insert(report.attempt_id);
     needs_update |= apply_attempt_report(state, *worker, report);
   }
+  std::erase_if(worker->removed_attempt_jobs,
+                [&](const auto& entry) { return !worker->reported_attempt_ids.contains(entry.first); });
   heartbeat.report.attempts.clear();
   const bool had_working_disk = has_working_disk(*worker);
   worker->report = std::move(heartbeat.report);
