@@ -167,7 +167,8 @@ enum class StallCause : uint8_t {
   kUnreadableFile,    // With kInterrupted: no copy of a checkpoint's file could be read.
   kJobExceedsWorker,  // With kCapacityExceeded: the parsed and compiled job, which each member needs whole, is too
                       // large.
-  kSync               // While running: the member cannot go on until a file is synced.
+  kSync,              // While running: the member cannot go on until a file is synced.
+  kJobFile            // While starting: the member waits for the job file from the leader.
 };
 
 // The members that one has tried to connect to after a link failed.

@@ -58,6 +58,9 @@ AttemptReport Attempt::make_report() {
   if (!has_ended(report.phase))
     report.reserved_memory_bytes = std::max(report.reserved_memory_bytes, memory_.get_budget().get_required_bytes());
   report.has_exclusive_worker = memory_.is_exclusive();
+  if (report.phase == AttemptPhase::kStarting && jobs_.is_fetching_job(state_.get_order()->plan.job_id)) {
+    report.obstacle = StallCause::kJobFile;
+  }
   return report;
 }
 

@@ -1,5 +1,7 @@
 #include "worker/job_cache.h"
 
+#include <algorithm>
+
 #include "circuit/job_file/job_reader.h"
 #include "engine/support/heap_meter.h"
 #include "job/job_result.h"
@@ -48,7 +50,24 @@ std::shared_ptr<const CachedJob> JobCache::load_job(const std::string& job_id, u
   return {entry, &*entry->cached};
 }
 
-std::string JobCache::fetch_text(const std::string& job_id, uint64_t job_revision) const {
+bool JobCache::is_fetching_job(const std::string& job_id) {
+  const std::scoped_lock lock(fetch_mutex_);
+  return std::ranges::count(fetching_job_ids_, job_id) > 0;
+}
+
+std::string JobCache::fetch_text(const std::string& job_id, uint64_t job_revision) {
+  // An allocation under the heap meter may evict caches, so it precedes the lock.
+  std::list<std::string> new_job_ids{job_id};
+  const auto position = new_job_ids.begin();
+  {
+    const std::scoped_lock lock(fetch_mutex_);
+    fetching_job_ids_.splice(fetching_job_ids_.end(), new_job_ids);
+  }
+  const auto end_fetch = [position](JobCache* cache) {
+    const std::scoped_lock lock(cache->fetch_mutex_);
+    cache->fetching_job_ids_.erase(position);
+  };
+  const std::unique_ptr<JobCache, decltype(end_fetch)> fetch_guard(this, end_fetch);
   try {
     return context_.leader.fetch_job(job_id, job_revision);
   } catch (const std::runtime_error& error) {

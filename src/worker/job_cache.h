@@ -1,6 +1,7 @@
 #pragma once
 
 #include <chrono>
+#include <list>
 #include <map>
 #include <memory>
 #include <mutex>
@@ -34,6 +35,8 @@ class JobCache {
   // `max_bytes` or than the worker has free.
   std::shared_ptr<const CachedJob> load_job(const std::string& job_id, uint64_t job_revision,
                                             uint64_t max_bytes = UINT64_MAX);
+  // Whether a thread waits for the job's text. It never waits for a parse or an eviction.
+  [[nodiscard]] bool is_fetching_job(const std::string& job_id);
   // Removes the jobs that no attempt has used for a few seconds.
   void remove_unused_jobs();
 
@@ -46,12 +49,14 @@ class JobCache {
     std::chrono::steady_clock::time_point last_use_time = std::chrono::steady_clock::now();
   };
 
-  [[nodiscard]] std::string fetch_text(const std::string& job_id, uint64_t job_revision) const;
+  [[nodiscard]] std::string fetch_text(const std::string& job_id, uint64_t job_revision);
 
   WorkerContext& context_;
   MemoryBudget budget_;  // Its evictor removes the jobs that no attempt uses.
   std::mutex mutex_;
   std::map<std::pair<std::string, uint64_t>, std::shared_ptr<Entry>> entries_;
+  std::mutex fetch_mutex_;
+  std::list<std::string> fetching_job_ids_;
 };
 
 }  // namespace paulimesh

@@ -26,5 +26,24 @@ TEST(JobCacheTest, LoadingAJobReleasesOnlyTheUnusedOnes) {
   EXPECT_EQ(cache.load_job("used", 0), used_job);
 }
 
+TEST(JobCacheTest, ReportsAFetchOnlyWhileItLasts) {
+  JobCache* cache_pointer = nullptr;
+  const auto fetch_job = [&](const std::string& job_id, uint64_t job_revision) -> std::string {
+    EXPECT_TRUE(cache_pointer->is_fetching_job(job_id));
+    EXPECT_FALSE(cache_pointer->is_fetching_job("other"));
+    if (job_revision == 0) throw std::runtime_error("the leader is unreachable");
+    return "{}";
+  };
+  SimulatedFileSystem disk;
+  FileStore store(disk);
+  WorkerContext context{{"worker", "", 64 << 20}, {[] {}, fetch_job}, nullptr, store};
+  JobCache cache(context);
+  cache_pointer = &cache;
+  for (const uint64_t job_revision : {0, 1}) {
+    EXPECT_ANY_THROW(cache.load_job("job", job_revision));
+    EXPECT_FALSE(cache.is_fetching_job("job"));
+  }
+}
+
 }  // namespace
 }  // namespace paulimesh

@@ -42,6 +42,7 @@ struct RunRecovery {
   std::optional<double> unreadable_since;  // No attempt has been able to read its checkpoint since.
   std::optional<double> blocked_since;     // A member's disk has rejected the final write since.
   std::string stall_reason;                // Unless it is empty the run counts as paused, although it keeps trying.
+  bool awaits_delivery = false;            // `stall_reason` is that a member lacks its order or the job file.
 };
 
 }  // namespace paulimesh

@@ -17,6 +17,7 @@ constexpr double kStallSeconds = 10;
 // After this many interruptions a run is stalled even if it repeats steps between them.
 constexpr uint32_t kMaxInterruptionCount = 5;
 constexpr double kSlowSyncSeconds = 4;
+constexpr double kDeliveryTimeoutSeconds = 20;
 constexpr double kRestartMarginSeconds = 2;
 constexpr size_t kMaxNamedWorkerCount = 8;
 
@@ -34,10 +35,28 @@ const MemberState* find_slow_sync(const ActiveAttempt& attempt) {
   return member == attempt.members.end() ? nullptr : &*member;
 }
 
+// A link that passes heartbeats may lose longer messages. The worker is not isolated, since it may only be slow.
+void track_delivery(const ClusterState& state, RunRecovery& recovery, const ActiveAttempt& attempt) {
+  const auto waiting = std::ranges::find_if(attempt.members, [](const MemberState& member) {
+    return !member.report || member.report->obstacle == StallCause::kJobFile;
+  });
+  if (waiting == attempt.members.end()) {
+    const bool is_interrupted = std::ranges::any_of(
+        attempt.members, [](const MemberState& member) { return member.report->phase == AttemptPhase::kInterrupted; });
+    if (!is_interrupted && std::exchange(recovery.awaits_delivery, false)) recovery.stall_reason.clear();
+  } else if (state.now > attempt.epoch_started_at + kDeliveryTimeoutSeconds) {
+    recovery.awaits_delivery = true;
+    recovery.stall_reason = fmt::format(
+        "worker {} has not received {} from the leader within {} s; check its network link and MTU, or drain it",
+        waiting->worker->get_name(), waiting->report ? "the job file" : "its order", kDeliveryTimeoutSeconds);
+  }
+}
+
 }  // namespace
 
 void track_attempt_progress(const ClusterState& state, ActiveRun& run, const ActiveAttempt& attempt) {
   RunRecovery& recovery = run.recovery;
+  track_delivery(state, recovery, attempt);
   if (!is_steady(attempt)) return recovery.steady_since.reset();
   if (!recovery.steady_since) {
     recovery.steady_since = state.now;

@@ -31,6 +31,7 @@ class StallTest : public testing::Test {
     uint64_t memory_bytes = kAmpleDiskBytes;
     bool is_up = true;
     bool is_registered = false;
+    bool receives_orders = true;
     std::map<uint64_t, double> start_times;  // By attempt.
     std::map<std::string, bool> file_changes;
   };
@@ -58,7 +59,7 @@ class StallTest : public testing::Test {
     if (!std::exchange(worker.is_registered, true)) {
       heartbeat.registration.emplace().identity = {{name, name},       name, name,
                                                    kArithmeticVersion, 1,    worker.memory_bytes};
-    } else {
+    } else if (worker.receives_orders) {
       const DesiredState desired = build_desired_state(state, state.workers.at(name), {});
       for (const ForecastOrder& order : desired.pilots) heartbeat.report.pilots.emplace_back().order = order;
       for (const AttemptOrder& order : desired.attempts) {
@@ -176,6 +177,35 @@ TEST_F(StallTest, PausesOnEndlessInterruptions) {
   advance_time(kReactionSeconds);
   for (int second = 0; second < 100; ++second, advance_time(1)) ASSERT_EQ(get_status().state, JobState::kPaused);
   EXPECT_THAT(get_status().message, HasSubstr("Too many open files"));
+}
+
+TEST_F(StallTest, PausesWhileAMemberReceivesNoOrder) {
+  workers.at("w0").is_up = false;
+  workers.at("w1").receives_orders = false;
+  advance_time(kReactionSeconds);
+  EXPECT_THAT(get_status().message, HasSubstr("w1 has not received its order"));
+  for (int second = 0; second < 100; ++second, advance_time(1)) ASSERT_EQ(get_status().state, JobState::kPaused);
+  EXPECT_EQ(state.workers.at("w1").isolation_count, 0);
+  workers.at("w1").receives_orders = true;
+  advance_time(kReactionSeconds);
+  EXPECT_EQ(get_status().state, JobState::kRunning);
+}
+
+TEST_F(StallTest, PausesWhileAMemberWaitsForTheJobFileButNotWhileItCompiles) {
+  StallCause obstacle = StallCause::kJobFile;
+  apply_fault = [&](const std::string& name, const AttemptOrder&, double, AttemptReport& report) {
+    report.phase = AttemptPhase::kStarting;
+    if (name == "w1") report.obstacle = obstacle;
+  };
+  advance_time(5);
+  EXPECT_EQ(get_status().state, JobState::kRunning);
+  advance_time(kReactionSeconds - 10);
+  EXPECT_EQ(get_status().state, JobState::kPaused);
+  EXPECT_THAT(get_status().message, HasSubstr("w1 has not received the job file"));
+  obstacle = StallCause::kNone;
+  advance_time(1);
+  EXPECT_EQ(get_status().state, JobState::kRunning);
+  EXPECT_EQ(get_status().recovery_count, 0);
 }
 
 TEST_F(StallTest, TwoLostWorkersInARowAreNoStall) {
