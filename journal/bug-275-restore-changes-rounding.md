@@ -8,3 +8,5 @@
 - **Fix:** A span without gates keeps that norm.
 - **Tests:** `OrbitPlannedMapTest.KeepsTheBitsOfOneWorker`, which failed without the fix, and
   `NormBalanceTest.RoundingFollowsTheLastScalingSpanThroughACheckpoint`.
+- **Cost:** The span after a restore or a move can now round its addends, as it does without one. The effect on time and
+  traffic was not measured.

@@ -21,4 +21,7 @@ A model that did not write a change read it.
 `half_step_run_misses_without_warning.py` had lost its trigger. It now tries six limits, three of which stop only the
 half-step run, and fails if none does. It fails on 34befef.
 
+`slow_uploads_block_other_users.py` gives its three uploads to three users, since one user can no longer fill the memory
+(bug 263). A model that did not write the change read it, and found it as strict. It fails on 34befef.
+
 All other lines that were removed from tests between e17e51b and ef5d9ed were read too, and weaken nothing.
