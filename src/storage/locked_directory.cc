@@ -6,6 +6,7 @@
 #include <sys/stat.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <array>
 
 #include "logging/log.h"
@@ -20,19 +21,21 @@ FileDescriptor open_read_only(const fs::path& path, int flags = 0) {
   return FileDescriptor(check_result(open(path.c_str(), O_RDONLY | O_CLOEXEC | flags), "open", path));
 }
 
-// Returns the deepest mount point that contains `canonical_path`, which need not exist, with a trailing slash.
-std::string find_mount_point(const fs::path& canonical_path) {
+// Returns the mount point of each mount that contains `canonical_path`, which need not exist, with a trailing slash and
+// the deepest last. Stacked mounts repeat theirs.
+std::vector<std::string> list_mount_points(const fs::path& canonical_path) {
   const fs::path table_path = "/proc/self/mounts";
   const std::unique_ptr<FILE, int (*)(FILE*)> table(setmntent(table_path.c_str(), "re"), endmntent);
   check_result(table ? 0 : -1, "open", table_path);
   const std::string path = canonical_path / "";
-  std::string deepest;
+  std::vector<std::string> mount_points;
   std::array<char, 8192> buffer{};
   for (mntent entry{}; getmntent_r(table.get(), &entry, buffer.data(), buffer.size()) != nullptr;) {
     const std::string mount_point = fs::path(entry.mnt_dir) / "";
-    if (path.starts_with(mount_point) && mount_point.size() > deepest.size()) deepest = mount_point;
+    if (path.starts_with(mount_point)) mount_points.push_back(mount_point);
   }
-  return deepest;
+  std::ranges::sort(mount_points);
+  return mount_points;
 }
 
 // Copies the complete files that `destination` lacks. The originals stay.
@@ -83,8 +86,8 @@ const fs::path& LockedDirectory::get_checked_path() {
   if (is_locked()) return path_;
   const std::scoped_lock lock(change_mutex_);
   if (is_locked()) return path_;
-  if (find_mount_point(canonical_path_).size() < mount_point_.size()) {
-    throw std::system_error(ENODEV, std::generic_category(), fmt::format("{} is not mounted", mount_point_));
+  if (list_mount_points(canonical_path_).size() < mount_points_.size()) {
+    throw std::system_error(ENODEV, std::generic_category(), fmt::format("{} is not mounted", mount_points_.back()));
   }
   lock_directory();
   return path_;
@@ -107,15 +110,15 @@ void LockedDirectory::lock_directory() {
   std::error_code canonical_error;
   fs::path canonical_path = fs::canonical(path_, canonical_error);
   if (canonical_error) canonical_path = path_;
-  const std::string mount_point = find_mount_point(canonical_path);
-  if (descriptor_ && find_mount_point(canonical_path_).size() > mount_point_.size())
+  const std::vector<std::string> mount_points = list_mount_points(canonical_path);
+  if (descriptor_ && list_mount_points(canonical_path_).size() > mount_points_.size())
     copy_hidden_files(*descriptor_, path_);
 
   const std::scoped_lock lock(mutex_);
   descriptor_.swap(descriptor);
   identity_ = {status.st_dev, status.st_ino};
   canonical_path_ = canonical_path;
-  mount_point_ = mount_point;
+  mount_points_ = mount_points;
 }
 
 }  // namespace paulimesh

@@ -6,6 +6,7 @@
 #include <memory>
 #include <mutex>
 #include <utility>
+#include <vector>
 
 #include "net/file_descriptor.h"
 
@@ -40,7 +41,7 @@ class LockedDirectory {
   std::shared_ptr<const FileDescriptor> descriptor_;
   std::pair<dev_t, ino_t> identity_;
   std::filesystem::path canonical_path_;
-  std::string mount_point_;
+  std::vector<std::string> mount_points_;
 };
 
 }  // namespace paulimesh
