@@ -1,5 +1,5 @@
 # Bug 280: fixed
-""" "Use fewer etcd machines" of docs/operations.md, from three to one, loses the writes that the remaining member lacks.
+"""The procedure "Use fewer etcd machines" of docs/operations.md loses the writes that the remaining member lacks.
 
 n2 and n3 confirm a job and a revocation while n1 is stopped. The procedure must keep both, and the data of n2 and n3.
 With --unordered it only stops all machines, as the manual used to say, and the script fails.
