@@ -3,6 +3,9 @@
 #include <algorithm>
 #include <cmath>
 #include <map>
+#include <utility>
+
+#include "engine/rounds/probes.h"
 
 namespace paulimesh {
 namespace {
@@ -38,7 +41,13 @@ std::vector<double> compute_parameter_sensitivities(const Program& program) {
 }  // namespace
 
 void ErrorScaleRecorder::end_step(const ScheduledStep& step) {
-  if (!program_.computes_corrections || step.is_backward || step.state_index != 0) return;
+  WideFixedPoint tangent_norm = 0;
+  for (Workspace& workspace : terms_.workspaces) tangent_norm += std::exchange(workspace.dropped_tangent_norm, 0);
+  if (!program_.computes_corrections || step.is_backward) return;
+  if (step.state_index != 0) {
+    if (has_forward_mode_gradient(program_)) add_dropped_tangents(step.state_index - 1, tangent_norm);
+    return;
+  }
   NormBalance& balance = run_.balance;
   ErrorScales& scales = run_.result.error_scales;
   balance.truncated_l2 += std::sqrt(std::max(balance.get_truncated_norm() - initial_truncated_norm_, 0.0));
@@ -48,6 +57,17 @@ void ErrorScaleRecorder::end_step(const ScheduledStep& step) {
   scales.tangent_l2 += std::max(program_.truncation.cutoff, program_.truncation.branch_cutoff) *
                        std::sqrt(static_cast<double>(term_count));
   if (step.ends_pass) scales.parameter_sensitivities = compute_parameter_sensitivities(program_);
+}
+
+void ErrorScaleRecorder::add_dropped_tangents(size_t parameter, WideFixedPoint local_norm) {
+  std::vector<uint64_t> words(kWideWordCount);
+  split_into_words(local_norm, words.data());
+  terms_.workers.sum_words(words);
+  if (tangent_scales_.empty()) tangent_scales_ = ProbeSettings(program_).tangent_scales;
+  std::vector<double>& norms = run_.result.error_scales.dropped_derivative_l2;
+  norms.resize(program_.parameter_count);
+  norms[parameter] +=
+      std::sqrt(convert_to_double(join_words(words.data()))) / tangent_scales_[parameter] / operator_scale_;
 }
 
 }  // namespace paulimesh

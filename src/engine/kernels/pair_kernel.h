@@ -177,6 +177,11 @@ class alignas(kCacheLineBytes) PairBatch {
     }
   }
 
+  // Follows rotate_pairs. Returns the target's tangent including its factor.
+  [[nodiscard]] double get_target_tangent(size_t pair) const {
+    return target.stored[kTangentColumn][pair] * (target.factors[pair] * cosines_[pair]);
+  }
+
   Side source;
   Side target;
   Array<double> target_coefficients;  // After the rotation.

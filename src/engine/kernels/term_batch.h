@@ -45,6 +45,7 @@ struct NewTerm {
   double coefficient;
   uint16_t gate_index;
   bool is_active;
+  float tangent;  // Including its factor, like `coefficient`. Set only with a gradient.
 };
 
 // One term batch's part of a message. kBitStreamPadding readable bytes follow it.

@@ -174,6 +174,7 @@ class TermBatchKernel {
       term->hash = batch.targets.hashes[pair];
       batch.pairs.target.get_columns(pair, term->columns.data());
       term->coefficient = batch.pairs.target_coefficients[pair];
+      if constexpr (kLayout.has_gradient) term->tangent = static_cast<float>(batch.pairs.get_target_tangent(pair));
       term->gate_index = batch.pairs.items[pair] & kGateIndexMask;
       term++->is_active = (outcomes.activated_targets >> pair & 1) != 0;
     });
@@ -273,6 +274,7 @@ class TermBatchKernel {
         workspace_.totals.skipped_norm +=
             convert_to_fixed_point(stored * stored) - convert_to_fixed_point(term.coefficient * term.coefficient);
         workspace_.totals.drop_coefficient(term.coefficient);
+        if constexpr (kLayout.has_gradient) workspace_.drop_tangent(term.tangent);
       }
     }
     term_batch_.new_terms.set_end(kept);

@@ -40,9 +40,11 @@ struct Refinement {
 struct ErrorScales {
   // [repetition]: the sum over the growth steps so far of the 2-norm that each truncated.
   std::vector<double> truncated_l2;
-  // Truncated tangents are not measured. This is their `truncated_l2` after the last repetition if each term loses one
-  // branch at the cutoff in each growth step. 0 without a gradient.
+  // The tangents that a cutoff truncates are not measured. This is their `truncated_l2` after the last repetition if
+  // each term loses one branch at the cutoff in each growth step. 0 without a gradient.
   double tangent_l2 = 0;
+  // [parameter]: the last `truncated_l2` of the derivatives that a weight limit removed. Empty without such a gradient.
+  std::vector<double> dropped_derivative_l2;
   // [parameter]: the typical relative derivative of a truncated term. Empty without a gradient.
   std::vector<double> parameter_sensitivities;
   // [repetition]: the magnitudes of the branches that were truncated so far, each times the absolute value that it can
@@ -111,7 +113,7 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(StepRecord, term_count, retained_norm_squared
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ErrorEstimates, estimates, errors, gradient_errors)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(ErrorScales, truncated_l2, tangent_l2, parameter_sensitivities,
                                                 effective_l1, residual_l1, corrected_lag_count, hub_derivative_l1,
-                                                branch_l1, branch_derivative_l1, position_errors)
+                                                branch_l1, branch_derivative_l1, position_errors, dropped_derivative_l2)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Refinement, cutoff, error_estimates, stop_reason)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(RunResult, values, gradients, steps, operator_digest, corrections,
                                                 refinement, error_scales, norm_scale)
