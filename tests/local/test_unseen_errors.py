@@ -215,3 +215,52 @@ def test_derivative_of_a_parity_whose_small_terms_lose_the_branches(run_job):
     job |= {"parameters": [{"phase": 0.5 / 18}], "gradient": True, "accuracy": {"tolerance": 0.03, "max_terms": 5000}}
     (point,) = run_job(job)["points"]
     assert abs(point["gradients"][0]["phase"] + 18 * math.sin(0.5)) <= point["gradient_errors"][0]["phase"]
+
+
+@pytest.mark.parametrize("angle", [0, 1e-5, 0.05])
+@pytest.mark.parametrize("limits", [{}, {"max_weight": BATH_SIZE}])
+def test_linear_response_of_a_central_spin(run_job, angle, limits):
+    job = build_star_job("Z", 1.5)
+    job["circuit"]["gates"].append({"pauli": "Y0", "parameter": "t"})
+    job |= {"observable": [{"pauli": "Z0", "coefficient": 1}], "parameters": [{"t": angle}], "gradient": True}
+    point = run_job(job | {"truncation": limits | {"cutoff": [8e-6, 1.6e-5, 3.2e-5]}})["points"][0]
+    assert abs(point["gradients"][0]["t"] + math.cos(1.5) * math.cos(angle)) <= point["gradient_errors"][0]["t"]
+
+
+def test_linear_response_whose_smallest_terms_lose_the_branches(run_job):
+    size, total_angle = 26, 1.4615
+    bonds = [f"Z{qubit} Z{(qubit + distance) % size}" for distance in range(1, 7) for qubit in range(size)]
+    gates = [*({"pauli": bond, "angle": total_angle / 12} for bond in bonds), {"pauli": "Y0", "parameter": "t"}]
+    job = {
+        "qubits": size,
+        "circuit": {"gates": gates},
+        "initial_states": ["+" + "0" * (size - 1)],
+        "observable": [{"pauli": "Z0", "coefficient": 1}],
+        "parameters": [{"t": 0}],
+        "gradient": True,
+        "truncation": {"cutoff": [2**-26, 2**-24, 2**-22]},
+    }
+    point = run_job(job)["points"][0]
+    assert abs(point["gradients"][0]["t"] + math.cos(total_angle)) <= point["gradient_errors"][0]["t"] <= 0.01
+
+
+@pytest.mark.parametrize(("max_weight", "stop_reason"), [(2, "no_improvement"), (3, "tolerance")])
+def test_derivative_that_a_weight_limit_removes_at_the_angle_zero(run_job, max_weight, stop_reason):
+    """Only earlier repetitions give the removed string a value."""
+    tilt = 0.7
+    tilts = [{"pauli": f"Y{qubit}", "angle": tilt} for qubit in range(3)]
+    job = {
+        "qubits": 3,
+        "circuit": {"layers": [[{"pauli": "Y0 X1 X2", "parameter": "t"}], tilts], "repeat": 2},
+        "initial_states": ["000"],
+        "observable": [{"pauli": "Z0", "coefficient": 1}],
+        "parameters": [{"t": 0}],
+        "gradient": True,
+        "truncation": {"max_weight": max_weight},
+        "accuracy": {"tolerance": 1e-3},
+    }
+    (point,) = run_job(job)["points"]
+    assert (
+        abs(point["gradients"][0]["t"] + math.sin(2 * tilt) * math.sin(tilt) ** 2) <= point["gradient_errors"][0]["t"]
+    )
+    assert point["stop_reason"] == stop_reason

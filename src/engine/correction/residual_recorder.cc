@@ -8,6 +8,7 @@
 #include "compiler/encoding.h"
 #include "compiler/streamed_orbits.h"
 #include "engine/correction/path_tracer.h"
+#include "engine/rounds/probes.h"
 #include "engine/state/run_errors.h"
 #include "pauli/mode_products.h"
 
@@ -18,6 +19,8 @@ constexpr double kMaxSampledTermCount = 8192;
 constexpr uint64_t kMinResidualSampleSize = 256;
 constexpr double kThresholdDivisor = 16;  // After a scan whose sample is smaller.
 constexpr size_t kMaxScanCount = 12;
+// A gate near the angle 0 gives even the largest terms a truncated branch, and those must not complete the sample.
+constexpr double kMinTangentSourceFraction = 1.0 / 64;
 // A string takes long to evaluate in a prepared state, so a large operator has only one in this many evaluated.
 constexpr uint64_t kMaxBranchStride = 16;
 constexpr uint64_t kTermsPerBranchStride = 128;
@@ -51,7 +54,8 @@ struct ScannedOperations {
   const Basis* weight_check_basis = nullptr;
   std::vector<double> parameter_scales;  // The largest derivative of an angle; the unit of the parameter's sum.
   std::optional<correction::PathTracer> path_tracer;
-  double path_threshold = 0;  // The magnitude from which the paths of a branch are always traced.
+  double path_threshold = 0;       // The magnitude from which the paths of a branch are always traced.
+  double min_source_fraction = 0;  // Of the cutoff. A term whose branches are all smaller does not count as a source.
 };
 
 ScannedOperations list_scanned_operations(const Program& program, const correction::BasisSegment& segment,
@@ -123,7 +127,7 @@ class ResidualRecorder::BranchScanner {
     const correction::HubAnalysis& hubs = recorder_.segment_.hubs;
     const bool touches_hub = hubs.touches_hub(modes_);
     bool is_source = operations_.precedes_sweep &&
-                     (magnitude <= truncation_.cutoff || exceeds_limit(modes_, operations_.weight_check_basis));
+                     (term.magnitude <= truncation_.cutoff || exceeds_limit(modes_, operations_.weight_check_basis));
     if (is_source) add_string(modes_, magnitude * weight, touches_hub);
     const double threshold = std::max(truncation_.cutoff, truncation_.branch_cutoff);
     uint32_t skipped_index = UINT32_MAX;
@@ -132,7 +136,7 @@ class ResidualRecorder::BranchScanner {
       // A term that anticommutes with the Z of a damping channel has no branch there.
       if (gate.branch_factor == nullptr) skipped_index = index + 1;
       if (gate.branch_factor == nullptr || index == skipped_index) return;
-      const bool is_small = magnitude * gate.sine <= threshold;
+      const bool is_small = term.magnitude * gate.sine <= threshold;
       if (!is_small && gate.weight_basis == nullptr) return;
       random_state = mix_bits(random_state);
       if (stride_ > 1 && random_state % stride_ != 0) return;
@@ -141,7 +145,7 @@ class ResidualRecorder::BranchScanner {
       branch_modes_.resize(merge_modes(algebra, generator, modes_, branch_modes_.data()).length);
       // A branch to the identity is always applied.
       if (branch_modes_.empty() || (!is_small && !exceeds_limit(branch_modes_, gate.weight_basis))) return;
-      is_source = true;
+      is_source = is_source || term.magnitude * gate.sine >= operations_.min_source_fraction * threshold;
       const double source_l1 = magnitude * weight * static_cast<double>(stride_);
       const bool is_from_hub = touches_hub || hubs.touches_hub(generator);
       double max_value = add_string(branch_modes_, source_l1 * gate.sine, is_from_hub);
@@ -295,7 +299,8 @@ ResidualRecorder::ResidualRecorder(const Program& program, const EngineOptions& 
 }
 
 bool ResidualRecorder::is_recorded(const ScheduledStep& step) const {
-  return correction::is_corrected(program_) && !step.is_backward && step.state_index == 0;
+  return correction::is_corrected(program_) && !step.is_backward &&
+         (step.state_index == 0 || has_forward_mode_gradient(program_));
 }
 
 // The operator after a step has the sources of nearly all branches that the step truncated. Those that it lacks are in
@@ -304,6 +309,7 @@ void ResidualRecorder::begin_step(const ScheduledStep& step, const correction::R
   if (!is_recorded(step)) return;
   repetition_ = run_.result.steps.size();
   initial_truncated_l1_ = run_.balance.truncated_l1;
+  if (step.state_index != 0) return;
   initial_dropped_norm_ = convert_to_double(run_.balance.dropped_norm);
   const bool has_other_sources = step.program_step == 0 || has_basis_change(program_.steps[step.program_step]);
   initial_norms_ = has_other_sources ? measure_norms({step.program_step, 0}, reference, 0) : WeightedNorms();
@@ -311,6 +317,7 @@ void ResidualRecorder::begin_step(const ScheduledStep& step, const correction::R
 
 void ResidualRecorder::end_step(const ScheduledStep& step, const correction::ReferenceTables* reference) {
   if (!is_recorded(step)) return;
+  if (step.state_index != 0) return add_tangent_branches(step);
   const GrowthStep& growth_step = program_.steps[step.program_step];
   const double max_norm = run_.balance.truncated_l1 - initial_truncated_l1_;
   WeightedNorms norms;
@@ -326,6 +333,24 @@ void ResidualRecorder::end_step(const ScheduledStep& step, const correction::Ref
   add_norm(scales.effective_l1, norms.effective_l1 + initial_norms_.effective_l1);
   add_norm(scales.residual_l1, norms.residual_l1 + initial_norms_.residual_l1);
   if (reference != nullptr) scales.corrected_lag_count = reference->get_lag_grid().count_complete_lags();
+  if (has_backward_passes(program_)) add_tangent_branches(step);
+}
+
+// Near the angle 0, the strings that carry a derivative have a tangent and almost no coefficient.
+void ResidualRecorder::add_tangent_branches(const ScheduledStep& step) {
+  // No balance has the truncated tangents. The paths are sampled as if each term lost one branch at the cutoff.
+  const double cutoff = std::max(terms_.truncation.cutoff, terms_.truncation.branch_cutoff);
+  const double truncated_l1 = std::max(run_.balance.truncated_l1 - initial_truncated_l1_,
+                                       cutoff * static_cast<double>(run_.balance.term_count));
+  const correction::ProgramPosition position{step.program_step, program_.steps[step.program_step].operations->size()};
+  const double tangent_l1 = measure_norms(position, nullptr, truncated_l1, kTangentColumn).effective_l1;
+  if (derivative_ratios_.empty()) derivative_ratios_ = compute_derivative_ratios(program_);
+  std::vector<double>& sums = run_.result.error_scales.source_derivative_l1;
+  sums.resize(program_.parameter_count);
+  for (size_t parameter = 0; parameter < sums.size(); ++parameter) {
+    if (has_backward_passes(program_) || parameter + 1 == step.state_index)
+      sums[parameter] += tangent_l1 * derivative_ratios_[parameter] / operator_scale_;
+  }
 }
 
 // The terms of a hub can have equal magnitudes, so one sweep may remove them all, and no sample lists them. They are
@@ -398,11 +423,12 @@ double ResidualRecorder::measure_missing_correlation(const correction::Reference
 
 ResidualRecorder::WeightedNorms ResidualRecorder::measure_norms(correction::ProgramPosition position,
                                                                 const correction::ReferenceTables* reference,
-                                                                double truncated_l1) {
+                                                                double truncated_l1, uint32_t column) {
   const NormBalance& balance = run_.balance;
   select_segment(position, reference);
   if (balance.term_count == 0) return {};
   ScannedOperations operations = list_scanned_operations(program_, segment_, position);
+  if (column == kTangentColumn) operations.min_source_fraction = kMinTangentSourceFraction;
   if (truncated_l1 > 0) {
     operations.path_tracer.emplace(program_, segment_, position.first, reference, terms_.budget);
     const double traced_count = std::clamp(static_cast<double>(balance.stored_term_count) / kTermsPerTracedBranch,
@@ -415,7 +441,7 @@ ResidualRecorder::WeightedNorms ResidualRecorder::measure_norms(correction::Prog
   // The sums are followed by the numbers of sampled terms and of those with a truncated branch.
   const size_t term_count_index = kWideWordCount * count_sums();
   const auto scan_sample = [&] {
-    sample_.set_sampler(correction::TermSampler(threshold, position.first), evaluator_.get());
+    sample_.set_sampler(correction::TermSampler(threshold, position.first), evaluator_.get(), column);
     std::vector<std::atomic<uint64_t>> sums(term_count_index + 2);
     sample_.visit_chunks([&](const correction::SampleChunk& chunk) {
       if (options_.cancelled != nullptr && *options_.cancelled) throw Interrupted("the run was cancelled");
@@ -451,7 +477,7 @@ ResidualRecorder::WeightedNorms ResidualRecorder::measure_norms(correction::Prog
     norms.effective_l1 = std::max(norms.effective_l1, get_sum(index));
     norms.residual_l1 = std::max(norms.residual_l1, get_sum(index + 1));
   }
-  if (!program_.gradient) return norms;
+  if (!program_.gradient || column != kCoefficientColumn) return norms;
   ErrorScales& scales = run_.result.error_scales;
   scales.hub_derivative_l1.resize(program_.parameter_count);
   scales.branch_derivative_l1.resize(program_.parameter_count);

@@ -40,10 +40,12 @@ class ResidualRecorder {
   [[nodiscard]] size_t count_sums() const;
   void add_swept_terms(const correction::ReferenceTables* reference, WeightedNorms& norms) const;
   // Returns the largest norms over the states, for the operations of the step that are in the segment of `position`.
-  // Adds the sums for a gradient to the run's ErrorScales.
+  // With kCoefficientColumn as `column`, it adds the sums for a gradient to the run's ErrorScales.
   // `truncated_l1` is that of the step, or 0 to trace no paths.
   WeightedNorms measure_norms(correction::ProgramPosition position, const correction::ReferenceTables* reference,
-                              double truncated_l1);
+                              double truncated_l1, uint32_t column = kCoefficientColumn);
+  // Adds the truncated branches of the tangents to ErrorScales::source_derivative_l1.
+  void add_tangent_branches(const ScheduledStep& step);
 
   const Program& program_;
   const EngineOptions& options_;
@@ -56,6 +58,7 @@ class ResidualRecorder {
   std::vector<std::vector<size_t>> state_classes_;  // The states, grouped by their parity checks.
   std::optional<double> missing_correlation_;       // Of the segment, if it has a hub.
   correction::TermSample sample_;
+  std::vector<double> derivative_ratios_;  // From compute_derivative_ratios; empty until their first use.
   // Of the present step.
   size_t repetition_ = 0;
   double initial_truncated_l1_ = 0;

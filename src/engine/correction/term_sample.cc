@@ -17,9 +17,14 @@ bool may_have_value(const Evaluator& evaluator, std::span<const Mode> modes) {
   });
 }
 
+double get_sampled_magnitude(const double* columns, uint32_t column) {
+  return std::max(std::abs(columns[kCoefficientColumn]), std::abs(columns[column]));
+}
+
 }  // namespace
 
-void TermSample::set_sampler(const TermSampler& sampler, const Evaluator* evaluator) {
+void TermSample::set_sampler(const TermSampler& sampler, const Evaluator* evaluator, uint32_t column) {
+  column_ = column;
   sampler_ = sampler;
   evaluator_ = evaluator;
 }
@@ -96,7 +101,8 @@ void TermSample::add_block(TermId block, SampleChunk& chunk, ModeList& modes) co
   const TermStore& store = terms_.table->get_store();
   const size_t stride = store.get_stride(block);
   const size_t key_stride = store.get_key_stride(block);
-  const double* coefficients = store.get_columns(block) + kCoefficientColumn;
+  const double* columns = store.get_columns(block);
+  const uint32_t column = column_;
   const uint64_t* keys = store.get_key_words(block);
   const TermSampler sampler = sampler_;
   std::array<TermId, kBlockSize> ids;
@@ -107,8 +113,8 @@ void TermSample::add_block(TermId block, SampleChunk& chunk, ModeList& modes) co
       const uint64_t key_hash =
           terms_.format.hash_key(KeyFormat::load_key(keys + (id - block) * key_stride, size_class));
       ids[count] = id;
-      count +=
-          sampler.draw_uniform(key_hash) * sampler.get_diagonal_threshold() < std::abs(coefficients[offset]) ? 1 : 0;
+      const double magnitude = get_sampled_magnitude(columns + offset, column);
+      count += sampler.draw_uniform(key_hash) * sampler.get_diagonal_threshold() < magnitude ? 1 : 0;
     });
   };
   // Most keys have two words, and a constant size class halves the instructions for them.
@@ -122,7 +128,8 @@ void TermSample::add_block(TermId block, SampleChunk& chunk, ModeList& modes) co
 
 void TermSample::add_term(TermId id, SampleChunk& chunk, ModeList& modes) const {
   const TermStore& store = terms_.table->get_store();
-  const double coefficient = store.get_columns(id)[kCoefficientColumn];
+  const double coefficient = store.get_columns(id)[column_];
+  const double magnitude = get_sampled_magnitude(store.get_columns(id), column_);
   const PackedKey key = store.get_key(id);
   const uint64_t key_hash = terms_.format.hash_key(key);
   terms_.format.unpack_modes(key, modes);
@@ -130,8 +137,8 @@ void TermSample::add_term(TermId id, SampleChunk& chunk, ModeList& modes) const 
   const bool has_value = sample.threshold > 0 && may_have_value(*evaluator_, modes);
   const double threshold =
       has_value && sampler_.has_diagonal_class() ? sampler_.get_diagonal_threshold() : sample.threshold;
-  if (sampler_.draw_uniform(key_hash) * threshold >= std::abs(coefficient)) return;
-  chunk.terms.push_back({coefficient, std::max(threshold / std::abs(coefficient), 1.0), sample,
+  if (sampler_.draw_uniform(key_hash) * threshold >= magnitude) return;
+  chunk.terms.push_back({coefficient, magnitude, std::max(threshold / magnitude, 1.0), sample,
                          static_cast<uint32_t>(terms_.count_strings(id)), static_cast<uint32_t>(modes.size()),
                          has_value});
   chunk.modes.insert(chunk.modes.end(), modes.begin(), modes.end());

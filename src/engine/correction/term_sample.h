@@ -11,8 +11,9 @@
 namespace paulimesh::correction {
 
 struct SampledTerm {
-  double coefficient = 0;
-  double weight = 1;  // The reciprocal of the probability of including it.
+  double coefficient = 0;  // The value of the sampled column.
+  double magnitude = 0;    // The larger absolute value of that column and of kCoefficientColumn.
+  double weight = 1;       // The reciprocal of the probability of including it.
   Sample branch_sample;
   uint32_t orbit_size = 1;
   uint32_t length = 0;
@@ -35,7 +36,7 @@ class TermSample {
   ~TermSample() { budget_.set_evictor(nullptr); }
 
   // `evaluator` belongs to the operator's basis, and may be null if `sampler` includes every term.
-  void set_sampler(const TermSampler& sampler, const Evaluator* evaluator);
+  void set_sampler(const TermSampler& sampler, const Evaluator* evaluator, uint32_t column = kCoefficientColumn);
   // Scans the terms and copies the sample, unless it is large or memory is short.
   void store_copy(uint64_t step_count);
   // Lets any thread that lacks memory discard the copy, until validate_copy or discard_copy is called.
@@ -57,6 +58,7 @@ class TermSample {
   WorkerOperator& terms_;
   TermSampler sampler_;
   const Evaluator* evaluator_ = nullptr;
+  uint32_t column_ = kCoefficientColumn;
   MemoryBudget budget_;
   Reservation reservation_;
   std::vector<SampleChunk> chunks_;

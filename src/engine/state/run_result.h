@@ -56,6 +56,7 @@ struct ErrorScales {
   std::vector<double> position_errors;
   // [parameter]: the same as the last `effective_l1` for the derivatives of the branches. Empty without a gradient.
   std::vector<double> hub_derivative_l1;
+  std::vector<double> source_derivative_l1;  // The same for the derivatives that branches inherit from their terms.
   // With a gradient, the magnitudes of all truncated branches, and [parameter] of their derivatives, whatever their
   // value.
   double branch_l1 = 0;
@@ -113,7 +114,8 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(StepRecord, term_count, retained_norm_squared
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ErrorEstimates, estimates, errors, gradient_errors)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(ErrorScales, truncated_l2, tangent_l2, parameter_sensitivities,
                                                 effective_l1, residual_l1, corrected_lag_count, hub_derivative_l1,
-                                                branch_l1, branch_derivative_l1, position_errors, dropped_derivative_l2)
+                                                branch_l1, branch_derivative_l1, position_errors, dropped_derivative_l2,
+                                                source_derivative_l1)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Refinement, cutoff, error_estimates, stop_reason)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(RunResult, values, gradients, steps, operator_digest, corrections,
                                                 refinement, error_scales, norm_scale)
