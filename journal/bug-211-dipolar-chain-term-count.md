@@ -9,5 +9,7 @@ No value is wrong.
 
 **Considered, and not built.** A rule on the weak bonds' share of a qubit's angle needs a fitted threshold, and one strong bond
 would then hide a bath, which brings back bug 66. Counting only the branches of the weak bonds in full needs a calibration.
+No change was tried after the fix of bug 212: its paths end with their repetition, so they cannot replace the rule for hubs in a
+quench of many steps.
 
 **Test.** `dipolar_chain_needs_160_times_the_terms.py`, an expected failure.
