@@ -2,6 +2,7 @@
 
 Commit 283b840 (0.4.0) against e17e51b (0.3.0), which isolates the fixes, and against 34befef, which also lacks the speed
 work of 0.3.0. Seconds are the median and range of three alternating runs without a warm-up. A ratio is that of the medians.
+The [last section](#commit-80de3dd-against-34befef) has the later commit 80de3dd.
 
 ## Against e17e51b (0.3.0)
 
@@ -53,3 +54,26 @@ whole command, in this order:
    `benchmarks.control_clients.ApiConnection`.
 
 In parts 3 and 4 the client waits only for the confirmation, and the jobs run meanwhile.
+
+## Commit 80de3dd against 34befef
+
+80de3dd includes the fixes of bugs 212, 245, 246, 286 and 287. The method is that of parts 1 and 2, on another such
+machine. The job of docs/tutorial.md ran last, with `run`, beside the idle cluster. Parts 3 and 4 were not repeated.
+
+| Part | 34befef | 80de3dd | Ratio | Ranges overlap | Peak terms of 34befef | Of 80de3dd |
+|---|---|---|---|---|---|---|
+| `hubbard` | 0.924 (0.912-0.962) | 0.751 (0.748-0.770) | 0.81 | no | 55,054,719 | 55,054,719 |
+| `hubbard_sweep` | 0.344 (0.330-0.347) | 0.253 (0.251-0.282) | 0.74 | no | 16,061,676 | 16,101,900 |
+| `examples/hubbard.json` | 0.690 (0.654-0.723) | 1.38 (1.38-1.42) | 2.00 | no | 10,312,954 | 21,497,348 |
+| batch of 300 jobs | 2.81 (2.43-3.30) | 4.12 (3.93-4.17) | 1.47 | no | | |
+| the tutorial's job | 0.147 (0.139-0.166) | 0.289 (0.236-0.304) | 1.97 | no | 73,021 | 73,021 |
+
+The processors waited for the host for 0.24 to 0.34 s in each run. All 300 jobs of every batch succeeded.
+
+- `examples/hubbard.json` meets its tolerance at all 20 steps in both commits. It ends at the cutoff 1.2e-7 instead of
+  2.4e-7, and its last value is 0.11147 ± 0.00051 instead of 0.11152 ± 0.00073.
+- The tutorial's job has the same final cutoff and last value, 0.21373, and meets its tolerance at all six steps. Its last
+  bar is 0.0017 instead of 0.0011. No measurement shows why it takes longer.
+- The last value of `hubbard` is equal. The energy at the first point of `hubbard_sweep` is -6.6177 instead of -6.6008;
+  the workload's check value is -6.6413 ± 0.0516.
+- No part is a gradient with error bars, so the cost of the fixes of bugs 286 and 287 is only in their own entries.
