@@ -65,24 +65,29 @@ TaskBody prepare_load(const BlobStreams& streams, bool skips_missing_batches) {
 
 std::vector<uint32_t> list_returned_batches(const ClusterState& state, const ActiveJob& job) {
   std::vector<uint32_t> indices;
+  if (state.now < job.results.batch_reload_at) return indices;
   for (const uint32_t index : job.results.missing_batches) {
     if (count_copies(state, job.record->outcome_batches.at(index).name) > 0) indices.push_back(index);
   }
   return indices;
 }
 
-// Loads those runs of returned batches that have not been recomputed yet. An unreadable batch is not tried again.
-TaskBody prepare_reload(const BlobStreams& streams, std::vector<uint32_t> indices) {
-  return [&streams, indices = std::move(indices)](const JobRecord& record) -> Completion {
-    return
-        [loaded = load_batches(streams, record, indices, true), indices](ClusterState& state, ActiveJob& job) mutable {
-          for (const uint32_t index : indices) job.results.missing_batches.erase(index);
-          // The recomputation of a refused run may have replaced its operator.
-          std::erase_if(loaded.summaries, [&](const OutcomeSummary& summary) {
-            return summary.error || job.outcomes.contains(summary.run_index);
-          });
-          add_loaded_outcomes(state, job, loaded.summaries);
-        };
+// Loads those runs of returned batches that have not been recomputed yet.
+TaskBody prepare_reload(const BlobStreams& streams, std::vector<uint32_t> indices, double start_time) {
+  return [&streams, start_time, indices = std::move(indices)](const JobRecord& record) -> Completion {
+    return [loaded = load_batches(streams, record, indices, true), indices, start_time](ClusterState& state,
+                                                                                        ActiveJob& job) mutable {
+      for (const uint32_t index : indices) job.results.missing_batches.erase(index);
+      // Reads that time out must leave time for the job's saves.
+      if (!loaded.missing_indices.empty())
+        job.results.batch_reload_at = state.now + std::max(kRetrySeconds, state.now - start_time);
+      job.results.missing_batches.merge(loaded.missing_indices);
+      // The recomputation of a refused run may have replaced its operator.
+      std::erase_if(loaded.summaries, [&](const OutcomeSummary& summary) {
+        return summary.error || job.outcomes.contains(summary.run_index);
+      });
+      add_loaded_outcomes(state, job, loaded.summaries);
+    };
   };
 }
 
@@ -168,7 +173,7 @@ std::vector<JobTask> take_job_tasks(ClusterState& state, SharedState& shared, co
       body = prepare_result(state, job, shared, streams);
       is_large = has_large_result(job);
     } else if (auto indices = list_returned_batches(state, job); !indices.empty()) {
-      body = prepare_reload(streams, std::move(indices));
+      body = prepare_reload(streams, std::move(indices), state.now);
     } else {
       continue;
     }

@@ -23,6 +23,7 @@ struct JobResults {
   std::map<uint32_t, ResultFile> partial_files;  // Of the unfinished runs.
   std::vector<uint32_t> batch_indices;           // By run: into JobRecord::outcome_batches, or kNoBatch.
   std::set<uint32_t> missing_batches;            // Their runs are recomputed until a worker has the batch again.
+  double batch_reload_at = 0;
   std::optional<uint32_t> first_refused_run;
   uint64_t unsaved_bytes = 0;
   uint64_t total_bytes = 0;
