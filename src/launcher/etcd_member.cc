@@ -75,6 +75,13 @@ void start_etcd(ManagedProcess& process, const std::vector<std::string>& initial
 std::string explain_wait(const ManagedProcess& process, const EtcdMemberStatus& own_status,
                          const EtcdStatuses& statuses, const std::vector<EtcdMemberAddress>& members) {
   std::vector<std::string> reasons = {"the other members have no quorum"};
+  // Machines may share a `data_directory`.
+  const auto may_be_in_use = [&](const std::string& machine_name) {
+    const size_t index = std::ranges::find(members, machine_name + "-etcd", &EtcdMemberAddress::name) - members.begin();
+    if (index == members.size()) return false;
+    const std::optional<EtcdMemberStatus>& status = statuses[index];
+    return !status || status->has_data;
+  };
   for (size_t index = 0; index < statuses.size(); ++index) {
     const std::optional<EtcdMemberStatus>& status = statuses[index];
     const auto add_reason = [&](const char* text) {
@@ -82,7 +89,7 @@ std::string explain_wait(const ManagedProcess& process, const EtcdMemberStatus& 
     };
     if (!status) {
       add_reason("is unreachable");
-    } else if (!status->has_data && !status->unlisted_name.empty()) {
+    } else if (!status->has_data && !status->unlisted_name.empty() && !may_be_in_use(status->unlisted_name)) {
       reasons.push_back(fmt::format(
           R"({0} has no data, but its data_directory has that of "{1}". If that is the same machine, set its "name" to )"
           R"("{1}"; otherwise choose another data_directory. Then restart it)",

@@ -25,7 +25,7 @@ struct EtcdMemberStatus {
   // Random. Empty if the member has voted or is not ready to start, and no value before version 0.4.0.
   std::optional<std::string> bootstrap_nonce{};
   std::set<std::string> configured_peer_urls{};  // Of all members in its deployment file.
-  // The name under which the same `data_directory` has etcd data that no etcd machine of that file uses.
+  // Of a member without data: another machine name under which its `data_directory` has etcd data.
   std::string unlisted_name{};
   // A snapshot has replaced the database, and is not yet known to have all writes of the previous one.
   bool has_unchecked_snapshot = false;

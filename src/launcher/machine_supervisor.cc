@@ -56,14 +56,14 @@ std::unique_ptr<EtcdMember> make_etcd_member(const Deployment& deployment, const
 }
 
 // `name` defaults to `host`, so a changed host selects another, empty subdirectory. Returns the name of one with etcd
-// data that none of `etcd_machines` uses, or an empty string.
-std::string find_unlisted_name(const MachineConfig& machine, const std::vector<MachineConfig>& etcd_machines) {
+// data other than that of `machine`, or an empty string.
+std::string find_unlisted_name(const MachineConfig& machine) {
   std::error_code unreadable_directory;
   for (const auto& entry : std::filesystem::directory_iterator(machine.data_directory, unreadable_directory)) {
     std::string name = entry.path().filename();
     const std::filesystem::path etcd_directory = entry.path() / (name + "-etcd");
-    if (std::ranges::count(etcd_machines, name, &MachineConfig::name) == 0 &&
-        access(etcd_directory.c_str(), R_OK | X_OK) == 0 && read_disk_contents(etcd_directory).has_data) {
+    if (name != machine.name && access(etcd_directory.c_str(), R_OK | X_OK) == 0 &&
+        read_disk_contents(etcd_directory).has_data) {
       return name;
     }
   }
@@ -79,9 +79,6 @@ class MachineSupervisor {
     if (machine.roles.contains(kEtcdRole)) {
       etcd_member_ = make_etcd_member(deployment, machine);
       processes_.push_back(etcd_member_->make_process(context));
-      if (!std::filesystem::exists(get_database_path(processes_.front().data_directory))) {
-        unlisted_name_ = find_unlisted_name(machine, etcd_machines_);
-      }
     }
     if (machine.roles.contains(kCoordinatorRole)) {
       processes_.push_back(
@@ -147,7 +144,7 @@ class MachineSupervisor {
 
   [[nodiscard]] EtcdMemberStatus read_etcd_status(const ManagedProcess& process) const {
     EtcdMemberStatus status = etcd_member_->read_status(process);
-    status.unlisted_name = unlisted_name_;
+    if (!status.has_data) status.unlisted_name = find_unlisted_name(machine_);
     return status;
   }
 
@@ -157,13 +154,6 @@ class MachineSupervisor {
       statuses.push_back(peer.name == machine_.name
                              ? read_etcd_status(processes_.front())
                              : fetch_etcd_status(format_url(peer.host, peer.ports.etcd_status), tls_));
-    }
-    // If machines without `name` have exchanged their hosts, each has its data under another listed name.
-    if (std::ranges::all_of(statuses, [](const auto& status) { return status && !status->has_data; })) {
-      const auto own = std::ranges::find(etcd_machines_, machine_.name, &MachineConfig::name);
-      if (std::optional<EtcdMemberStatus>& status = statuses[own - etcd_machines_.begin()]) {
-        status->unlisted_name = find_unlisted_name(machine_, {machine_});
-      }
     }
     return statuses;
   }
@@ -222,7 +212,6 @@ class MachineSupervisor {
   std::vector<MachineConfig> etcd_machines_;
   TlsFiles tls_;
   std::unique_ptr<EtcdMember> etcd_member_;
-  std::string unlisted_name_;
   std::optional<bool> is_etcd_voting_;
   bool has_unpublished_state_ = false;
   std::vector<ManagedProcess> processes_;  // The etcd member, if any, is first.

@@ -2,7 +2,8 @@
 """Machines without `name` fields that exchange their hosts silently start a new, empty cluster.
 
 Each `data_directory` then has its etcd data under the name of another listed machine. The members must stay out and
-name the remedy, after which the results must be readable.
+name the remedy, after which the results must be readable. In a second rotation only one etcd machine has such data,
+as if the other two had been workers.
 """
 
 import shutil
@@ -11,12 +12,12 @@ import sys
 from deployment_helpers import CONTROL_ROLES, Deployment, build_job, wait_until
 
 
-def start_machines(hosts, names=None):
+def start_machines(hosts, names=None, first_disk_index=0):
     """Write the file and the credentials, and start the machines. The index of a host selects its disk."""
     deployment.machines = {
         name: {"host": host, "listen": host, "roles": CONTROL_ROLES, "data_directory": f"disk{index}"}
         | ({"name": name} if names else {})
-        for index, (host, name) in enumerate(zip(hosts, names or hosts, strict=True))
+        for index, (host, name) in enumerate(zip(hosts, names or hosts, strict=True), first_disk_index)
     }
     shutil.rmtree(deployment.directory / "credentials/machines")
     deployment.write_file()
@@ -35,10 +36,16 @@ with Deployment() as deployment:
     expected_points = client.compute_results([build_job(keeps_operator=False)])
     deployment.stop_cluster()
 
-    start_machines(rotated_hosts)
-    assert wait_until(lambda: client.is_serving() or 'set its \\"name' in deployment.read_log(rotated_hosts[0]), 120)
-    assert not client.is_serving(), "an empty cluster serves"
-    deployment.stop_cluster()
+    for first_disk_index in (0, 2):
+        start_machines(rotated_hosts, first_disk_index=first_disk_index)
+        assert wait_until(
+            lambda: (
+                client.is_serving() or all('set its \\"name' in deployment.read_log(name) for name in rotated_hosts)
+            ),
+            120,
+        )
+        assert not client.is_serving(), f"an empty cluster serves with {first_disk_index=}"
+        deployment.stop_cluster()
 
     start_machines(rotated_hosts, first_hosts)
     errors = client.list_unreadable_results(expected_points, retry_seconds=100)
