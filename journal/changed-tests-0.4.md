@@ -24,4 +24,17 @@ half-step run, and fails if none does. It fails on 34befef.
 `slow_uploads_block_other_users.py` gives its three uploads to three users, since one user can no longer fill the memory
 (bug 263). A model that did not write the change read it, and found it as strict. It fails on 34befef.
 
+`fallback_ignores_added_workers.py` changed after ca86890, with the fix of bug 276. A model that did not write the change
+read it, and found it as strict for that bug, but weaker in its time limit and in CI:
+
+- The job, the workers' sizes and the verdict are the same, and `paused` still fails at once. In one run each, it failed
+  on ca86890, and both it and the earlier script passed with the fix.
+- The first job has 400 s instead of 60 s to succeed, and the other timeouts grew from 30 s and 100 s to 400 s. That
+  followed a failure, in which the job was still `running` on six workers of a loaded machine. The script no longer
+  detects a recovery that takes 60 to 400 s.
+- It is now `slow`, so `make test` omits it. Before, it was an expected failure there. The three cases of
+  `MemoryFallbackTest` for this bug still run.
+- Its trigger is a change from two workers to one in the leader's log, in up to 12 submissions instead of 4. Unlike the
+  earlier status message, that does not prove that the cause was memory.
+
 All other lines that were removed from tests between e17e51b and ef5d9ed were read too, and weaken nothing.
