@@ -10,4 +10,4 @@
 - **Cause:** Not established. Identical submissions differ too, in their outcome and in the workers' term counts at the
   refusal, which suggests the distribution of the terms. Bug 312 may contribute. No fix was tried.
 - **Test:** `tests/faults/capacity/refusal_of_spread_run_varies.py`, an expected failure. It can pass: one of the three
-  runs had no pair that differed.
+  runs had no pair that differed, and so had one of two further runs. The other had a refusal at 9.99e-5.
