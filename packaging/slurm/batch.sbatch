@@ -3,9 +3,9 @@
 #
 # Usage: sbatch batch.sbatch JOB_DIRECTORY RESULT_DIRECTORY STATE_DIRECTORY
 # Runs the job files on a cluster of the allocation's nodes, and writes each result when its job ends. Before the time
-# limit, or when the cluster has been unreachable for MAX_OUTAGE_SECONDS (default: 300), it requeues itself, and the next
-# allocation continues from the saved layers in STATE_DIRECTORY. It stops requeuing after two allocations in a row that
-# saved nothing, and after MAX_REQUEUE_COUNT (default: 20) requeues.
+# limit, or when the cluster has been unreachable or paused for MAX_OUTAGE_SECONDS (default: 300), it requeues itself,
+# and the next allocation continues from the saved layers in STATE_DIRECTORY. It stops requeuing after two allocations in a
+# row that saved nothing, and after MAX_REQUEUE_COUNT (default: 20) requeues.
 set -eu
 unset PAULIMESH_TOKEN # It belongs to another cluster, and would override the token of this one.
 usage="usage: sbatch batch.sbatch JOB_DIRECTORY RESULT_DIRECTORY STATE_DIRECTORY"
@@ -42,11 +42,17 @@ node_count=$(scontrol show hostnames | wc -l)
 worker_list=$state_directory/workers.json
 : > "$worker_list"
 update_worker_list() { paulimesh workers --json --timeout "$1" --cluster "$cluster" > "$worker_list"; }
+has_jobs_in_state() { grep -qE "\"$1\": *[1-9]" "$worker_list"; }
 
 # `submit` waits through outages. It fails by itself if the cluster never starts.
 signal_outage() {
   until update_worker_list 20 2> /dev/null; do sleep 1; done
-  while sleep 5 && update_worker_list "${MAX_OUTAGE_SECONDS:-300}"; do :; done
+  local last_progress_time=$SECONDS
+  while sleep 5 && update_worker_list "${MAX_OUTAGE_SECONDS:-300}"; do
+    # The next allocation has the data of every node, which paused jobs may need.
+    if has_jobs_in_state running || ! has_jobs_in_state paused; then last_progress_time=$SECONDS; fi
+    [ $((SECONDS - last_progress_time)) -lt "${MAX_OUTAGE_SECONDS:-300}" ] || break
+  done
   kill -USR1 $$
 }
 

@@ -71,6 +71,22 @@ std::string compute_path_digest(const BatchJob& job) {
   return compute_sha256(std::filesystem::canonical(job.get_path(), error).native());
 }
 
+// It stays equal if the job file and `directory` are moved together.
+std::string compute_relative_path_digest(const BatchJob& job, const std::filesystem::path& directory) {
+  std::error_code error;
+  return compute_sha256(std::filesystem::relative(job.get_path(), directory, error).native());
+}
+
+// A file that has been both moved and edited cannot be told from another file with the same name.
+bool is_success_of_other_file(const Json& result, const BatchJob& job, const std::filesystem::path& directory) {
+  const auto differs_from = [&](const char* key, const std::string& digest) {
+    return result.contains(key) && result[key] != digest;
+  };
+  return result["state"] == "succeeded" && differs_from("job_text_digest", job.get_text_digest()) &&
+         differs_from("job_path_digest", compute_path_digest(job)) &&
+         differs_from("job_relative_path_digest", compute_relative_path_digest(job, directory));
+}
+
 bool is_file_unchanged(const BatchJob& job) {
   try {
     return std::filesystem::is_regular_file(job.get_path()) &&
@@ -97,6 +113,11 @@ ResultDirectory::ResultDirectory(std::filesystem::path path, std::string batch_i
     if (!is_written_result(result)) {
       throw InvalidInput(fmt::format("--output-directory: {} exists, and is not a result that this option wrote",
                                      result_path.string()));
+    }
+    if (is_success_of_other_file(result, job, path_)) {
+      throw InvalidInput(fmt::format(
+          "--output-directory: {} is the result of a job file other than {}; remove it, or choose another directory",
+          result_path.string(), job.get_path()));
     }
     initial_digests_[job.get_path()] = compute_sha256(*text);
     if (is_final_result(result, job)) succeeded_paths_.insert(job.get_path());
@@ -155,6 +176,7 @@ std::optional<ExitCode> ResultDirectory::store_result(ClusterClient& client, Bat
   document["id"] = job.get_job_id();
   document["request_id"] = make_request_id(job);
   document["job_path_digest"] = compute_path_digest(job);
+  document["job_relative_path_digest"] = compute_relative_path_digest(job, path_);
   document["job_text_digest"] = job.get_text_digest();
   const std::string result_path = get_result_path(job);
   if (!write_result(job, document)) {

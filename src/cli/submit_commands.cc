@@ -172,8 +172,28 @@ ExitCode submit_jobs(ClusterClient& client, const SubmitArguments& arguments, bo
 
   const ResultDirectory directory(arguments.output_directory, arguments.request_id, jobs);
   std::erase_if(jobs, [&](const BatchJob& job) { return directory.has_succeeded(job); });
-  for (BatchJob& job : jobs) submit_job_file(client, job, directory.make_request_id(job), arguments, has_json_flag);
-  return directory.collect_results(client, jobs, arguments.result.is_quiet);
+  ExitCode exit_code = ExitCode::kSuccess;
+  std::vector<BatchJob> submitted_jobs;
+  const auto collect_results = [&] {
+    const ExitCode part_exit_code = directory.collect_results(client, submitted_jobs, arguments.result.is_quiet);
+    if (exit_code == ExitCode::kSuccess) exit_code = part_exit_code;
+    submitted_jobs.clear();
+  };
+  for (BatchJob& job : jobs) {
+    const auto submit_job = [&] {
+      submit_job_file(client, job, directory.make_request_id(job), arguments, has_json_flag);
+    };
+    try {
+      submit_job();
+    } catch (const ApiError& error) {
+      if (error.code != "too_many_jobs") throw;
+      collect_results();
+      submit_job();
+    }
+    submitted_jobs.push_back(std::move(job));
+  }
+  collect_results();
+  return exit_code;
 }
 
 CLI::Option* add_wait_options(CLI::App& command, ResultArguments& arguments) {

@@ -137,6 +137,22 @@ def test_batch_continues_on_other_nodes_after_the_time_limit(tmp_path):
     assert "restore_started" in (tmp_path / "state/data/node0/logs/node0.log").read_text()
 
 
+def test_batch_is_requeued_when_its_only_job_is_paused(tmp_path):
+    write_batch(tmp_path, {"long": make_chain_job(repeat=100_000)})
+    config_path = tmp_path / "state/credentials/cluster.json"
+    with run_allocation(tmp_path, MAX_OUTAGE_SECONDS="20") as script:
+        wait_until(config_path.exists, "the credentials exist")
+        client = ClusterClient(config_path)
+        wait_until(lambda: client.run_json_command("jobs", "--state", "running")["jobs"], "the job runs")
+        wait_until(lambda: len(client.run_json_command("workers")["workers"]) == NODE_COUNT, "all workers are listed")
+        for path in tmp_path.glob("state/data/*/processes.json"):
+            for entry in json.loads(path.read_text())["processes"]:
+                if entry["role"] == "worker":
+                    os.kill(entry["pid"], signal.SIGSTOP)
+        assert script.wait(timeout=200) == 1
+    assert (tmp_path / "requeued").read_text() == "requeue 17\n"
+
+
 def test_batch_ignores_the_token_of_another_cluster(tmp_path):
     write_batch(tmp_path, {"short": make_chain_job(repeat=2)})
     with run_allocation(tmp_path, PAULIMESH_TOKEN="pm_" + "0" * 64) as script:
