@@ -30,8 +30,8 @@ read it, and found it as strict for that bug, but weaker in its time limit and i
 - The job, the workers' sizes and the verdict are the same, and `paused` still fails at once. In one run each, it failed
   on ca86890, and both it and the earlier script passed with the fix.
 - The first job has 400 s instead of 60 s to succeed, and the other timeouts grew from 30 s and 100 s to 400 s. That
-  followed a failure, in which the job was still `running` on six workers of a loaded machine. The script no longer
-  detects a recovery that takes 60 to 400 s.
+  followed a failure, in which the job was still `running` on six workers of a loaded machine. The limit of 60 s was
+  then restored, and the script passed with it. The timeouts of its preconditions stay longer.
 - It is now `slow`, so `make test` omits it. Before, it was an expected failure there. The three cases of
   `MemoryFallbackTest` for this bug still run.
 - Its trigger is a change from two workers to one in the leader's log, in up to 12 submissions instead of 4. Unlike the

@@ -5,7 +5,7 @@
 # Runs the job files on a cluster of the allocation's nodes, and writes each result when its job ends. Before the time
 # limit, or when the cluster has been unreachable or paused for MAX_OUTAGE_SECONDS (default: 300), it requeues itself,
 # and the next allocation continues from the saved layers in STATE_DIRECTORY. It stops requeuing after two allocations in a
-# row that saved nothing, and after MAX_REQUEUE_COUNT (default: 20) requeues.
+# row that saved nothing, and after MAX_REQUEUE_COUNT (default: 20, or 5 on one node) requeues.
 set -eu
 unset PAULIMESH_TOKEN # It belongs to another cluster, and would override the token of this one.
 usage="usage: sbatch batch.sbatch JOB_DIRECTORY RESULT_DIRECTORY STATE_DIRECTORY"
@@ -107,7 +107,7 @@ requeue_batch() {
   list_saved_progress | cksum >> "$history"
   if [ "$(tail -n 3 "$history" | grep -cxF "$(tail -n 1 "$history")")" -eq 3 ]; then
     echo "not requeued: two allocations finished no point and saved no layer; raise --time or --nodes" >&2
-  elif [ "${SLURM_RESTART_COUNT:-0}" -ge "${MAX_REQUEUE_COUNT:=20}" ]; then
+  elif [ "${SLURM_RESTART_COUNT:-0}" -ge "${MAX_REQUEUE_COUNT:=$((node_count > 1 ? 20 : 5))}" ]; then
     echo "not requeued: MAX_REQUEUE_COUNT is $MAX_REQUEUE_COUNT; repeat the sbatch command to continue" >&2
   else
     scontrol requeue "$SLURM_JOB_ID"

@@ -55,7 +55,7 @@ with start_cluster(2, LARGE_MIB) as cluster:
     _, result = run_job(cluster, job, TIMEOUT_SECONDS)
     assert result["state"] == "succeeded", f"precondition: the live workers hold the job: {result}"
     print("workers:", [worker["state"] for worker in cluster.call_api("GET", "/v1/cluster")["workers"]])
-    wait_until(lambda: cluster.get_status(job_id).get("state") in ("paused", *END_STATES), TIMEOUT_SECONDS)
+    wait_until(lambda: cluster.get_status(job_id).get("state") in ("paused", *END_STATES), 60)
     status = cluster.print_status("first job", job_id)
     os.kill(cluster.pids["worker-0"], signal.SIGKILL)
 exit_with_verdict(status["state"] != "succeeded", f"the first job is {status['state']}")

@@ -1,8 +1,8 @@
 # Bug 305: fixed, slow
 """`submit DIRECTORY --output-directory` exits at 10,000 active jobs, with a partial batch and without any result.
 
-Status 429 is not retried, and results are collected only after the last submission. The only worker is drained until the
-command has exited or 10,000 jobs are queued, in place of long jobs. --control has 9,999 files. The script
+Status 429 is not retried, and results are collected only after the last submission. The only worker is drained until
+the command has exited or 10,000 jobs are queued, in place of long jobs. --control has 9,999 files. The script
 passes at the first result, since all would take over 20 minutes.
 """
 

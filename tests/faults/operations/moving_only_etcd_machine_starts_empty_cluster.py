@@ -1,8 +1,9 @@
 # Bug 278: open, slow
 """An empty cluster starts if the role of the only etcd machine moves without its data.
 
-The previous machine stays in the file as a worker, with its etcd data, although "a new cluster starts only if no machine
-has etcd data". The script passes if the cluster has the jobs or does not serve. --control has three etcd machines.
+The previous machine stays in the file as a worker, with its etcd data, although "a new cluster starts only if no
+machine has etcd data". The script passes if the cluster has the jobs or does not serve. --control has three etcd
+machines.
 """
 
 import sys
