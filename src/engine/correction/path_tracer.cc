@@ -14,6 +14,8 @@ namespace {
 constexpr size_t kMaxTracedGateCount = 8192;
 constexpr size_t kMaxMaskBitCount = size_t{1} << 23;
 constexpr size_t kMaxPathBranchCount = 64;
+// After this many branches, a differentiated branch too must lower the number of failed checks.
+constexpr size_t kMaxUnconstrainedBranchCount = kMaxPathBranchCount / 2;
 constexpr double kMinPathMagnitude = 1.0 / 8;  // Smaller branches are sampled.
 
 constexpr size_t kMaxMeanFieldMajoranaCount = 4;
@@ -30,6 +32,7 @@ struct PathTracer::Search {
   std::span<const uint64_t> checks_by_mode;
   const std::function<void(const PathEnd&)>* visit_end = nullptr;
   Sample sample;
+  bool is_differentiated = false;
   double remaining_magnitude = 1;
   size_t branch_count = 0;
 };
@@ -52,7 +55,7 @@ PathTracer::PathTracer(const Program& program, const BasisSegment& segment, size
         const bool is_long = algebra_ == Algebra::kMajorana ? gate.generator.size() > kMaxMeanFieldMajoranaCount
                                                             : count_qubits(gate.generator) > kMaxBondQubitCount;
         const bool is_exact = is_long && reference != nullptr && reference->is_exact_rotation(gate.generator);
-        gates_.push_back({&gate.generator, std::abs(constants.sine), constants.cosine, is_long && !is_exact});
+        gates_.push_back({&gate, std::abs(constants.sine), constants.cosine, is_long && !is_exact});
         generators.push_back(gate.generator);
       }
     }
@@ -63,14 +66,15 @@ PathTracer::PathTracer(const Program& program, const BasisSegment& segment, size
 
 void PathTracer::trace_paths(const Source& source, std::span<const uint64_t> checks_by_mode,
                              const std::function<void(const PathEnd&)>& visit_end) const {
-  if (compute_failed_checks(source.modes, checks_by_mode) == 0) return;
-  Search search{checks_by_mode, &visit_end, {kMinPathMagnitude, source.random_state}};
+  if (!source.is_differentiated && compute_failed_checks(source.modes, checks_by_mode) == 0) return;
+  Search search{checks_by_mode, &visit_end, {kMinPathMagnitude, source.random_state}, source.is_differentiated};
   extend_path({source.modes, 1}, first_indices_[source.operation_index], search);
 }
 
 void PathTracer::extend_path(const PathEnd& path, uint32_t first_index, Search& search) const {
   const uint64_t failed_checks = compute_failed_checks(path.modes, search.checks_by_mode);
-  if (failed_checks == 0) {
+  if (failed_checks == 0 && path.differentiated_gate != nullptr) return (*search.visit_end)(path);
+  if (failed_checks == 0 && !search.is_differentiated) {
     const double magnitude = std::min(path.magnitude, search.remaining_magnitude);
     search.remaining_magnitude -= magnitude;
     return (*search.visit_end)({path.modes, magnitude, path.has_long_generator});
@@ -81,15 +85,36 @@ void PathTracer::extend_path(const PathEnd& path, uint32_t first_index, Search& 
     if (search.branch_count >= kMaxPathBranchCount || search.remaining_magnitude == 0) return;
     const Gate& gate = gates_[index];
     const double branch_magnitude = std::exchange(magnitude, magnitude * gate.cosine) * gate.sine;
+    if (search.is_differentiated && path.differentiated_gate == nullptr && !gate.compiled_gate->derivatives.empty())
+      differentiate_path({path.modes, magnitude, path.has_long_generator}, index, search);
+    const ModeList& generator = gate.compiled_gate->generator;
     const double weight = search.sample.draw_weight(branch_magnitude);
     if (weight == 0) return;
-    const uint64_t branch_checks = failed_checks ^ compute_failed_checks(*gate.generator, search.checks_by_mode);
+    const uint64_t branch_checks = failed_checks ^ compute_failed_checks(generator, search.checks_by_mode);
     if (std::popcount(branch_checks) >= std::popcount(failed_checks)) return;
     ++search.branch_count;
-    modes.resize(gate.generator->size() + path.modes.size());
-    modes.resize(merge_modes(algebra_, *gate.generator, path.modes, modes.data()).length);
-    extend_path({modes, branch_magnitude * weight, path.has_long_generator || gate.is_long}, index + 1, search);
+    modes.resize(generator.size() + path.modes.size());
+    modes.resize(merge_modes(algebra_, generator, path.modes, modes.data()).length);
+    extend_path({modes, branch_magnitude * weight, path.has_long_generator || gate.is_long, path.differentiated_gate},
+                index + 1, search);
   });
+}
+
+void PathTracer::differentiate_path(const PathEnd& path, uint32_t index, Search& search) const {
+  const double weight = search.sample.draw_weight(path.magnitude);
+  if (weight == 0) return;
+  const Gate& gate = gates_[index];
+  const ModeList& generator = gate.compiled_gate->generator;
+  ModeList modes(generator.size() + path.modes.size());
+  modes.resize(merge_modes(algebra_, generator, path.modes, modes.data()).length);
+  if (search.branch_count >= kMaxUnconstrainedBranchCount &&
+      std::popcount(compute_failed_checks(modes, search.checks_by_mode)) >=
+          std::popcount(compute_failed_checks(path.modes, search.checks_by_mode))) {
+    return;
+  }
+  ++search.branch_count;
+  extend_path({modes, path.magnitude * weight, path.has_long_generator || gate.is_long, gate.compiled_gate}, index + 1,
+              search);
 }
 
 }  // namespace paulimesh::correction

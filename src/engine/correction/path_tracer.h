@@ -21,24 +21,28 @@ class PathTracer {
     std::span<const Mode> modes;
     double magnitude = 0;
     bool has_long_generator = false;  // One of its branches is at a gate whose correlations the reference lacks.
+    const CompiledGate* differentiated_gate = nullptr;  // `magnitude` is the derivative with respect to its angle.
   };
   struct Source {
     std::span<const Mode> modes;
     size_t operation_index = 0;  // In the step; the first that acts on the string.
     uint64_t random_state = 0;
+    // Each path has one more branch, at a gate with a parameter, whose factor is the derivative of the sine. That
+    // branch need not lower the number of failed checks.
+    bool is_differentiated = false;
   };
 
   // Lists the rotations from the start of `step` to the end of `segment`, up to a limit. `reference` may be null.
   PathTracer(const Program& program, const BasisSegment& segment, size_t step, const ReferenceTables* reference,
              MemoryBudget& budget);
 
-  // The magnitudes of the ends add up to at most 1. Thread-safe.
+  // Without `source.is_differentiated`, the magnitudes of the ends add up to at most 1. Thread-safe.
   void trace_paths(const Source& source, std::span<const uint64_t> checks_by_mode,
                    const std::function<void(const PathEnd&)>& visit_end) const;
 
  private:
   struct Gate {
-    const ModeList* generator = nullptr;
+    const CompiledGate* compiled_gate = nullptr;
     double sine = 0;  // Its absolute value.
     double cosine = 1;
     bool is_long = false;  // False for a gate that the reference applies exactly, whatever its length.
@@ -46,6 +50,8 @@ class PathTracer {
   struct Search;
 
   void extend_path(const PathEnd& path, uint32_t first_index, Search& search) const;
+  // Follows the derivative of the branch of `path` at the gate `index`. `path.magnitude` includes the gate's cosine.
+  void differentiate_path(const PathEnd& path, uint32_t index, Search& search) const;
 
   Algebra algebra_;
   Reservation reservation_;

@@ -52,7 +52,6 @@ struct ScannedOperations {
   correction::AnticommutationMasks masks;  // Of `gates`.
   bool precedes_sweep = false;             // The terms themselves may yet be truncated.
   const Basis* weight_check_basis = nullptr;
-  std::vector<double> parameter_scales;  // The largest derivative of an angle; the unit of the parameter's sum.
   std::optional<correction::PathTracer> path_tracer;
   double path_threshold = 0;       // The magnitude from which the paths of a branch are always traced.
   double min_source_fraction = 0;  // Of the cutoff. A term whose branches are all smaller does not count as a source.
@@ -63,7 +62,6 @@ ScannedOperations list_scanned_operations(const Program& program, const correcti
   const std::vector<Operation>& operations = *program.steps[position.first].operations;
   ScannedOperations scanned;
   scanned.precedes_sweep = position.second < operations.size();
-  scanned.parameter_scales.resize(program.parameter_count);
   std::vector<ModeList> generators;
   for (size_t index = 0; index < operations.size(); ++index) {
     if (!segment.contains_position({position.first, index})) continue;
@@ -85,14 +83,25 @@ ScannedOperations list_scanned_operations(const Program& program, const correcti
       scanned.gates.push_back({&gate, &gate.generator, std::abs(compute_gate_constants(gate.angle).sine),
                                round->weight_basis.get(), index});
       generators.push_back(gate.generator);
-      for (const ParameterTerm& term : gate.derivatives) {
-        double& scale = scanned.parameter_scales[term.parameter];
-        scale = std::max(scale, std::abs(term.scale));
-      }
     }
   }
   scanned.masks = correction::AnticommutationMasks(segment.basis->algebra, segment.basis->modes.size(), generators);
   return scanned;
+}
+
+std::vector<double> compute_parameter_scales(const Program& program) {
+  std::vector<double> scales(program.parameter_count);
+  for (const GrowthStep& step : program.steps) {
+    for (const Operation& operation : *step.operations) {
+      const auto* round = std::get_if<Round>(&operation);
+      if (round == nullptr) continue;
+      for (const CompiledGate& gate : round->gates) {
+        for (const ParameterTerm& term : gate.derivatives)
+          scales[term.parameter] = std::max(scales[term.parameter], std::abs(term.scale));
+      }
+    }
+  }
+  return scales;
 }
 
 }  // namespace
@@ -157,6 +166,8 @@ class ResidualRecorder::BranchScanner {
         return;
       sums_.back() += convert_to_wide_fixed_point(source_l1 * gate.sine);
       if (has_derivatives) add_derivatives(*gate.gate, source_l1, max_value);
+      if (!is_from_hub)
+        add_path_derivatives({branch_modes_, gate.operation_index, ~random_state, true}, source_l1 * gate.sine);
     });
     for (size_t state = 0; state < norms_.size(); ++state) {
       const WeightedNorms norms = std::exchange(norms_[state], {});
@@ -190,13 +201,40 @@ class ResidualRecorder::BranchScanner {
   // The branch is a power of the angles whose exponent is at least the number of qubits that the gates have added.
   void add_derivatives(const CompiledGate& gate, double source_l1, double max_value) {
     const auto exponent = static_cast<double>(std::max<size_t>(count_added_qubits(branch_modes_), 1));
+    add_parameter_sums(gate, exponent * source_l1 * max_value, exponent * source_l1);
+  }
+
+  // Converts derivatives with respect to the angle of `gate` to the two sums of ErrorScales with these names.
+  void add_parameter_sums(const CompiledGate& gate, double hub_derivative_l1, double branch_derivative_l1) {
     for (const ParameterTerm& term : gate.derivatives) {
       if (term.scale == 0) continue;
-      const double relative_scale = std::abs(term.scale) / operations_.parameter_scales[term.parameter];
-      const double derivative_l1 = exponent * source_l1 * relative_scale;
+      const double relative_scale = std::abs(term.scale) / recorder_.parameter_scales_[term.parameter];
       const size_t index = kSumsPerState * norms_.size() + kSumsPerParameter * term.parameter;
-      sums_[index] += convert_to_wide_fixed_point(derivative_l1 * max_value);
-      sums_[index + 1] += convert_to_wide_fixed_point(derivative_l1);
+      sums_[index] += convert_to_wide_fixed_point(hub_derivative_l1 * relative_scale);
+      sums_[index + 1] += convert_to_wide_fixed_point(branch_derivative_l1 * relative_scale);
+    }
+  }
+
+  // Adds the derivatives that later rotations give a branch. It has no tangent for them yet, and at the angle 0 they
+  // give it no value.
+  void add_path_derivatives(correction::PathTracer::Source source, double magnitude) {
+    if (!operations_.path_tracer) return;
+    correction::Sample sample{operations_.path_threshold, source.random_state};
+    const double weight = sample.draw_weight(magnitude);
+    if (weight == 0) return;
+    source.random_state = sample.random_state;
+    const Evaluator& evaluator = *recorder_.evaluator_;
+    for (const std::vector<size_t>& states : recorder_.state_classes_) {
+      if (recorder_.options_.cancelled != nullptr && *recorder_.options_.cancelled)
+        throw Interrupted("the run was cancelled");
+      const auto add_path = [&](const correction::PathTracer::PathEnd& path) {
+        evaluator.get_basis().multiply_modes(path.modes, string_);
+        double max_value = 0;
+        for (const size_t state : states)
+          max_value = std::max(max_value, std::abs(evaluator.get_expectation(string_, state)));
+        add_parameter_sums(*path.differentiated_gate, magnitude * weight * path.magnitude * max_value, 0);
+      };
+      operations_.path_tracer->trace_paths(source, evaluator.get_checks_by_mode()[states.front()], add_path);
     }
   }
 
@@ -294,6 +332,7 @@ ResidualRecorder::ResidualRecorder(const Program& program, const EngineOptions& 
       terms_(terms),
       run_(run),
       sample_(terms) {
+  if (program.gradient) parameter_scales_ = compute_parameter_scales(program);
   for (const CompiledTerm& term : program.observable)
     observable_qubit_count_ = std::max(observable_qubit_count_, correction::count_qubits(term.modes));
 }
@@ -333,7 +372,17 @@ void ResidualRecorder::end_step(const ScheduledStep& step, const correction::Ref
   add_norm(scales.effective_l1, norms.effective_l1 + initial_norms_.effective_l1);
   add_norm(scales.residual_l1, norms.residual_l1 + initial_norms_.residual_l1);
   if (reference != nullptr) scales.corrected_lag_count = reference->get_lag_grid().count_complete_lags();
+  add_hub_derivatives(std::min(norms.effective_l1 + initial_norms_.effective_l1, max_norm));
   if (has_backward_passes(program_)) add_tangent_branches(step);
+}
+
+// A string of a hub may have any value in a later state, so its derivative with respect to an angle may be 1.
+void ResidualRecorder::add_hub_derivatives(double l1_norm) {
+  if (!program_.gradient || segment_.hubs.is_hub.empty()) return;
+  std::vector<double>& sums = run_.result.error_scales.hub_derivative_l1;
+  sums.resize(program_.parameter_count);
+  for (size_t parameter = 0; parameter < sums.size(); ++parameter)
+    sums[parameter] += l1_norm * parameter_scales_[parameter] / operator_scale_;
 }
 
 // Near the angle 0, the strings that carry a derivative have a tangent and almost no coefficient.
@@ -482,7 +531,7 @@ ResidualRecorder::WeightedNorms ResidualRecorder::measure_norms(correction::Prog
   scales.hub_derivative_l1.resize(program_.parameter_count);
   scales.branch_derivative_l1.resize(program_.parameter_count);
   for (size_t parameter = 0; parameter < program_.parameter_count; ++parameter, index += kSumsPerParameter) {
-    const double unit = operations.parameter_scales[parameter] / operator_scale_;
+    const double unit = parameter_scales_[parameter] / operator_scale_;
     scales.hub_derivative_l1[parameter] += get_sum(index) * unit;
     scales.branch_derivative_l1[parameter] += get_sum(index + 1) * unit;
   }

@@ -46,6 +46,8 @@ class ResidualRecorder {
                               double truncated_l1, uint32_t column = kCoefficientColumn);
   // Adds the truncated branches of the tangents to ErrorScales::source_derivative_l1.
   void add_tangent_branches(const ScheduledStep& step);
+  // Adds the derivatives that later gates can give truncated strings of the 1-norm `l1_norm` at a hub.
+  void add_hub_derivatives(double l1_norm);
 
   const Program& program_;
   const EngineOptions& options_;
@@ -59,6 +61,7 @@ class ResidualRecorder {
   std::optional<double> missing_correlation_;       // Of the segment, if it has a hub.
   correction::TermSample sample_;
   std::vector<double> derivative_ratios_;  // From compute_derivative_ratios; empty until their first use.
+  std::vector<double> parameter_scales_;   // The largest derivative of an angle; the unit of the parameter's sums.
   // Of the present step.
   size_t repetition_ = 0;
   double initial_truncated_l1_ = 0;
