@@ -244,6 +244,25 @@ def test_linear_response_whose_smallest_terms_lose_the_branches(run_job):
     assert abs(point["gradients"][0]["t"] + math.cos(total_angle)) <= point["gradient_errors"][0]["t"] <= 0.01
 
 
+@pytest.mark.parametrize("total_angle", [0.1, 0.3])
+@pytest.mark.parametrize("tolerance", [1e-2, 1e-3])
+def test_linear_response_to_an_initial_rotation_without_a_hub(run_job, total_angle, tolerance):
+    size = 19
+    bonds = [f"Z{first} Z{second}" for first in range(size) for second in range(first + 1, size)]
+    layer = [{"pauli": bond, "angle": total_angle / (size - 1)} for bond in bonds]
+    job = {
+        "qubits": size,
+        "circuit": {"layers": [[{"pauli": "Y0", "parameter": "t"}], layer]},
+        "initial_states": ["0" * size],
+        "observable": [{"pauli": "Y0", "coefficient": 1}],
+        "parameters": [{"t": 0}],
+        "gradient": True,
+        "accuracy": {"tolerance": tolerance, "max_terms": 20000},
+    }
+    (point,) = run_job(job)["points"]
+    assert abs(point["gradients"][0]["t"] - math.sin(total_angle)) <= point["gradient_errors"][0]["t"] <= tolerance
+
+
 @pytest.mark.parametrize(("max_weight", "stop_reason"), [(2, "no_improvement"), (3, "tolerance")])
 def test_derivative_that_a_weight_limit_removes_at_the_angle_zero(run_job, max_weight, stop_reason):
     """Only earlier repetitions give the removed string a value."""
