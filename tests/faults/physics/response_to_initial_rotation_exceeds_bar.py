@@ -28,6 +28,8 @@ for total_angle, tolerance in ((0.8, 1e-2), (0.3, 1e-3)):
     (point,) = run_job(job)["points"]
     expected = math.sin(total_angle)
     derivative, error_bar = point["gradients"][0]["t"], point["gradient_errors"][0]["t"]
-    print(f"tolerance {tolerance}: {derivative:.6f} +- {error_bar:.1e}, expected {expected:.6f}, {point['stop_reason']}")
+    print(
+        f"tolerance {tolerance}: {derivative:.6f} +- {error_bar:.1e}, expected {expected:.6f}, {point['stop_reason']}"
+    )
     is_correct &= abs(derivative - expected) <= error_bar
 exit_with_verdict(is_correct)
