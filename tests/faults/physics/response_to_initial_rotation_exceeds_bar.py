@@ -1,4 +1,4 @@
-# Bug 306: open
+# Bug 306: fixed
 """The linear response to a rotation at the start of the circuit meets its tolerance and is up to 18 error bars off.
 
 ry(t) acts on spin 0 at t = 0. That spin then precesses through rzz gates with 100 spins in 0, and Y0 is measured. The
