@@ -66,10 +66,13 @@ bool may_be_success_of_job(const Json& result, const BatchJob& job) {
          (!result.contains("job_text_digest") || result["job_text_digest"] == job.get_text_digest());
 }
 
-std::string compute_path_digest(const BatchJob& job) {
+// Returns an empty path if the job file has none.
+std::filesystem::path find_canonical_path(const BatchJob& job) {
   std::error_code error;
-  return compute_sha256(std::filesystem::canonical(job.get_path(), error).native());
+  return std::filesystem::canonical(job.get_path(), error);
 }
+
+std::string compute_path_digest(const BatchJob& job) { return compute_sha256(find_canonical_path(job).native()); }
 
 // It stays equal if the job file and `directory` are moved together.
 std::string compute_relative_path_digest(const BatchJob& job, const std::filesystem::path& directory) {
@@ -77,14 +80,16 @@ std::string compute_relative_path_digest(const BatchJob& job, const std::filesys
   return compute_sha256(std::filesystem::relative(job.get_path(), directory, error).native());
 }
 
-// A file that has been both moved and edited cannot be told from another file with the same name.
-bool is_success_of_other_file(const Json& result, const BatchJob& job, const std::filesystem::path& directory) {
+// A file that has been both moved and edited cannot be told from another file with the same name. A pipe such as
+// /dev/fd/63 has no canonical path, so only its text identifies it.
+bool is_result_of_other_file(const Json& result, const BatchJob& job, const std::filesystem::path& directory) {
   const auto differs_from = [&](const char* key, const std::string& digest) {
     return result.contains(key) && result[key] != digest;
   };
-  return result["state"] == "succeeded" && differs_from("job_text_digest", job.get_text_digest()) &&
-         differs_from("job_path_digest", compute_path_digest(job)) &&
-         differs_from("job_relative_path_digest", compute_relative_path_digest(job, directory));
+  if (!differs_from("job_text_digest", job.get_text_digest())) return false;
+  return find_canonical_path(job).empty() ||
+         (differs_from("job_path_digest", compute_path_digest(job)) &&
+          differs_from("job_relative_path_digest", compute_relative_path_digest(job, directory)));
 }
 
 bool is_file_unchanged(const BatchJob& job) {
@@ -114,7 +119,7 @@ ResultDirectory::ResultDirectory(std::filesystem::path path, std::string batch_i
       throw InvalidInput(fmt::format("--output-directory: {} exists, and is not a result that this option wrote",
                                      result_path.string()));
     }
-    if (is_success_of_other_file(result, job, path_)) {
+    if (is_result_of_other_file(result, job, path_)) {
       throw InvalidInput(fmt::format(
           "--output-directory: {} is the result of a job file other than {}; remove it, or choose another directory",
           result_path.string(), job.get_path()));
