@@ -11,7 +11,8 @@ file of the job, so nothing can be repaired, and that condition is never met.
 import sys
 import time
 
-from recovery_cluster import IS_CONTROL, Cluster, build_ising_job, wait_until
+from recovery_cluster import build_ising_job
+from storage_cluster import IS_CONTROL, Cluster, wait_until
 
 with Cluster() as cluster:
     job_id = cluster.submit_job(

@@ -10,7 +10,8 @@ The other job runs on all three workers with default checkpoints. The script pas
 import sys
 import time
 
-from recovery_cluster import IS_CONTROL, Cluster, build_ising_job, is_process_alive
+from recovery_cluster import build_ising_job
+from storage_cluster import IS_CONTROL, Cluster, is_process_alive
 
 DURATION_SECONDS, GRACE_SECONDS = 90, 60
 

@@ -18,7 +18,8 @@ import sys
 import threading
 import time
 
-from recovery_cluster import IS_CONTROL, Cluster, build_ising_job, wait_until
+from recovery_cluster import build_ising_job
+from storage_cluster import IS_CONTROL, Cluster, wait_until
 
 
 class ControlProxy:

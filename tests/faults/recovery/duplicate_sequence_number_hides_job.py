@@ -14,7 +14,8 @@ import sys
 import threading
 from concurrent.futures import ThreadPoolExecutor
 
-from recovery_cluster import IS_CONTROL, Cluster, build_clock_prefix, build_ising_job, replace_leader
+from recovery_cluster import build_clock_prefix, build_ising_job, replace_leader
+from storage_cluster import IS_CONTROL, Cluster
 
 FINISHED_JOB_COUNT, ROUND_COUNT = 300, 3
 

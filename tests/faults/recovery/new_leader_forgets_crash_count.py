@@ -9,7 +9,8 @@ import signal
 import sys
 import time
 
-from recovery_cluster import IS_CONTROL, Cluster, build_ising_job, is_process_alive, replace_leader, wait_until
+from recovery_cluster import build_ising_job, replace_leader
+from storage_cluster import IS_CONTROL, Cluster, is_process_alive, wait_until
 
 WORKER_NAME, MAX_CRASH_COUNT, FIRST_ATTEMPT_SECONDS = "worker-0", 3, 8
 

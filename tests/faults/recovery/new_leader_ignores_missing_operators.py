@@ -10,7 +10,8 @@ leader reports 0, which is the manual's condition for giving up a disk. `export`
 import sys
 import time
 
-from recovery_cluster import IS_CONTROL, Cluster, build_ising_job, replace_leader, wait_until
+from recovery_cluster import build_ising_job, replace_leader
+from storage_cluster import IS_CONTROL, Cluster, wait_until
 
 with Cluster(worker_count=4) as cluster:
     job_id = cluster.submit_job(build_ising_job(4, checkpoint={"keep_operator": True}))

@@ -11,7 +11,8 @@ import json
 import sys
 import time
 
-from recovery_cluster import IS_CONTROL, Cluster, build_ising_job, replace_leader, wait_until
+from recovery_cluster import build_ising_job, replace_leader
+from storage_cluster import IS_CONTROL, Cluster, wait_until
 
 STEP_COUNT = 60
 

@@ -13,7 +13,8 @@ import sys
 import threading
 import time
 
-from recovery_cluster import IS_CONTROL, Cluster, build_ising_job, wait_until
+from recovery_cluster import build_ising_job
+from storage_cluster import IS_CONTROL, Cluster, wait_until
 
 PERIOD_SECONDS = 0.5 if "--short" in sys.argv else 2.5
 REACTION_SECONDS = 40

@@ -14,7 +14,8 @@ import threading
 import time
 
 from network_proxy import DataPortProxy
-from recovery_cluster import IS_CONTROL, Cluster, build_ising_job, build_long_result_job, wait_until
+from recovery_cluster import build_ising_job
+from storage_cluster import IS_CONTROL, Cluster, build_long_result_job, wait_until
 
 DOWNLOAD_COUNT, PROMISED_SECONDS = 32, 30
 with Cluster(memory="1GiB") as cluster:

@@ -12,7 +12,8 @@ The workers are drained only to keep the resumed job active until `cancel`.
 import json
 import sys
 
-from recovery_cluster import IS_CONTROL, Cluster, build_ising_job
+from recovery_cluster import build_ising_job
+from storage_cluster import IS_CONTROL, Cluster
 
 
 def count_steps(process):

@@ -11,7 +11,8 @@ neither `result`, `result --previous` nor `result --partial` returns the values.
 import json
 import sys
 
-from recovery_cluster import IS_CONTROL, Cluster, build_ising_job
+from recovery_cluster import build_ising_job
+from storage_cluster import IS_CONTROL, Cluster
 
 RESUME_COUNT = 3
 MEMORY_LIMITS = ["80MiB", "76MiB", "84MiB", "72MiB"]  # Whether the restore fits varies between runs.

@@ -10,7 +10,8 @@ layer than every other execution of that job file.
 
 import sys
 
-from recovery_cluster import IS_CONTROL, Cluster, build_ising_job, run_locally
+from recovery_cluster import build_ising_job
+from storage_cluster import IS_CONTROL, Cluster, run_locally
 
 with Cluster() as cluster:
     job_id = cluster.submit_job(build_ising_job(12, resources={"partition_capacity": 4000, "partitions": 4}))

@@ -10,7 +10,8 @@ import http.client
 import sys
 import time
 
-from recovery_cluster import IS_CONTROL, Cluster, build_ising_job
+from recovery_cluster import build_ising_job
+from storage_cluster import IS_CONTROL, Cluster
 
 WAIT_SECONDS = 20
 with Cluster() as cluster:

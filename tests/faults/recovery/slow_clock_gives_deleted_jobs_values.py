@@ -14,7 +14,8 @@ With --ahead, an earlier leader's clock was an hour ahead, and all clocks are co
 import json
 import sys
 
-from recovery_cluster import IS_CONTROL, Cluster, build_clock_prefix, build_ising_job, replace_leader, run_locally
+from recovery_cluster import build_clock_prefix, build_ising_job, replace_leader
+from storage_cluster import IS_CONTROL, Cluster, run_locally
 
 ROUND_COUNT = 6
 IS_AHEAD = "--ahead" in sys.argv

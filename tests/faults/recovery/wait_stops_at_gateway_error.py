@@ -16,7 +16,8 @@ import sys
 import threading
 import time
 
-from recovery_cluster import BINARY, IS_CONTROL, Cluster, build_ising_job
+from recovery_cluster import build_ising_job
+from storage_cluster import BINARY, IS_CONTROL, Cluster
 
 
 def start_proxy(cluster, coordinator_url):
