@@ -77,12 +77,39 @@ TEST(RefinementTest, WorkLimitLeavesAGradientWithErrorBarsForEveryState) {
   }
 }
 
-TEST(RefinementTest, TermLimitEndsTheFirstCutoffOfAGradient) {
+TEST(RefinementTest, GradientThatExceedsTheTermLimitAtEveryCutoffIsRejected) {
   Job job = make_job(1e-9, /*parameter_count=*/3);
   job.accuracy = {.tolerance = 1e-9, .max_term_count = 1, .max_work = 1};
-  const RunResult result = run_program(compile_without_orbits(job));
-  EXPECT_EQ(result.refinement.stop_reason, "max_terms");
-  EXPECT_LT(result.steps.size(), job.circuit.repeat);
+  EXPECT_THAT([&] { run_program(compile_without_orbits(job)); },
+              ::testing::ThrowsMessage<InvalidInput>(::testing::HasSubstr("accuracy.max_terms: 1 is too small")));
+}
+
+TEST(RefinementTest, GradientWhoseFirstCutoffExceedsTheTermLimitUsesACoarserOne) {
+  Job job = make_job(1e-9, /*parameter_count=*/3);
+  for (const bool has_weight_limit : {false, true}) {
+    SCOPED_TRACE(::testing::Message() << "has_weight_limit " << has_weight_limit);
+    if (has_weight_limit) job.truncations[0].limits.max_weight = 4;
+    job.accuracy = {.tolerance = 1e-9, .max_work = 1};
+    const RunResult first = run_program(compile_without_orbits(job));
+    job.accuracy->max_term_count = first.steps.back().term_count - 1;
+    const auto program = compile_without_orbits(job);
+    RunResult result = run_program(program);
+
+    auto cluster = std::make_unique<ThreadCluster>(program, make_cluster_options(2));
+    for (uint32_t step = 0; !cluster->get_worker().is_finished(); ++step) {
+      const SavedOperator saved = cluster->save_operator();
+      cluster = std::make_unique<ThreadCluster>(program, make_cluster_options(1 + step % 3), &saved);
+      cluster->advance_steps(1);
+    }
+    EXPECT_EQ(cluster->finish_run(), result);
+
+    const Refinement refinement = std::exchange(result.refinement, {});
+    EXPECT_EQ(refinement.stop_reason, "max_terms");
+    EXPECT_GT(refinement.cutoff, first.refinement.cutoff);
+    EXPECT_EQ(refinement.error_estimates.gradient_errors.size(), job.initial_states.size());
+    EXPECT_EQ(result, run_at_cutoff(job, refinement.cutoff));
+    for (const StepRecord& step : result.steps) EXPECT_LE(step.term_count, job.accuracy->max_term_count);
+  }
 }
 
 TEST(RefinementTest, NoCutoffFollowsOneWhoseLastStepExceedsTheTermLimit) {

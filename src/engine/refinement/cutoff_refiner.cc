@@ -30,8 +30,9 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(RefinerState, level, previous_le
 namespace {
 
 constexpr uint32_t kFormatVersion = 1;
-constexpr double kFirstCutoffDivisor = 16;  // Of the observable's largest magnitude.
-constexpr int32_t kExponentRange = 56;      // Smaller cutoffs are below the rounding error.
+constexpr double kFirstCutoffDivisor = 16;    // Of the observable's largest magnitude.
+constexpr int32_t kExponentRange = 56;        // Smaller cutoffs are below the rounding error.
+constexpr int32_t kMaxCoarserLevelCount = 3;  // A further one could remove the whole observable.
 constexpr size_t kComparedLevelCount = 4;
 // While the operator grows by less than this factor, the exponent advances in larger steps.
 constexpr double kSlowGrowth = 1.25;
@@ -60,7 +61,8 @@ CutoffRefiner::CutoffRefiner(std::shared_ptr<const Program> program)
   if (max_magnitude > 0) {
     state_.level.exponent = -std::ilogb(max_magnitude / program_->truncation.cutoff / kFirstCutoffDivisor);
   }
-  max_exponent_ = state_.level.exponent + kExponentRange;
+  first_exponent_ = state_.level.exponent;
+  max_exponent_ = first_exponent_ + kExponentRange;
   state_.repetition_limit = state_.max_repetition_limit = repetition_count_;
   state_.reported_result.values.resize(program_->initial_states.size());
 }
@@ -84,6 +86,12 @@ bool CutoffRefiner::defers_work_limit() const {
   return program_->gradient && state_.previous_levels.empty() && program_->arithmetic_version >= 5;
 }
 
+// Whether the term limit has ended the present level, and no level so far has the derivatives of all states.
+bool CutoffRefiner::needs_coarser_level() const {
+  return program_->gradient && state_.previous_levels.empty() && !is_complete(state_.level.result) &&
+         program_->arithmetic_version >= 6;
+}
+
 bool CutoffRefiner::is_work_exhausted() const { return target_.max_work && state_.work > *target_.max_work; }
 
 size_t CutoffRefiner::count_trusted(const ErrorEstimates& estimates) const {
@@ -98,6 +106,13 @@ bool CutoffRefiner::is_complete(const RunResult& result) const {
 void CutoffRefiner::end_level(RunResult result) {
   state_.has_level_ended = true;
   state_.level.result = std::move(result);
+  if (needs_coarser_level()) {
+    if (state_.level.exponent > first_exponent_ - kMaxCoarserLevelCount) return;
+    throw InvalidInput(
+        fmt::format("accuracy.max_terms: {} is too small for a gradient; the coarsest cutoff, {}, needs at least {} "
+                    "stored terms",
+                    target_.max_term_count, std::ldexp(1.0, -state_.level.exponent), state_.peak_term_count));
+  }
   std::vector<ComparedRun> runs = {{std::ldexp(1.0, -state_.level.exponent), &state_.level.result}};
   for (const RefinementLevel& level : state_.previous_levels)
     runs.push_back({std::ldexp(1.0, -level.exponent), &level.result});
@@ -193,6 +208,8 @@ bool CutoffRefiner::is_improvement_possible(size_t repetition) const {
 }
 
 std::string CutoffRefiner::select_stop_reason(const ErrorEstimates& estimates) const {
+  // The next finer level has already exceeded the term limit.
+  if (state_.level.exponent < first_exponent_) return "max_terms";
   const RunResult& result = state_.level.result;
   const bool is_limited = is_work_exhausted() || state_.peak_term_count > target_.max_term_count;
   if (meets_tolerance(result, estimates)) {
@@ -225,6 +242,12 @@ void CutoffRefiner::start_next_level(const Progress& progress, const RunStatisti
   state_.step_offset += progress.step_index;
   state_.layer_offset += progress.layer;
   add_statistics(state_.previous_statistics, statistics);
+  state_.peak_term_count = 0;
+  state_.has_level_ended = false;
+  if (needs_coarser_level()) {
+    state_.level = {.exponent = state_.level.exponent - 1, .result = {}, .peak_term_counts = {}};
+    return;
+  }
   const bool is_growth_slow =
       !state_.previous_levels.empty() && measure_growth(state_.level.result.steps.size() - 1) < kSlowGrowth;
   state_.exponent_step = is_growth_slow ? std::min(2 * state_.exponent_step, kMaxExponentStep) : 1;
@@ -232,8 +255,6 @@ void CutoffRefiner::start_next_level(const Progress& progress, const RunStatisti
       .exponent = state_.level.exponent + state_.exponent_step, .result = {}, .peak_term_counts = {}};
   state_.previous_levels.insert(state_.previous_levels.begin(), std::exchange(state_.level, std::move(level)));
   if (state_.previous_levels.size() > kComparedLevelCount) state_.previous_levels.pop_back();
-  state_.peak_term_count = 0;
-  state_.has_level_ended = false;
 }
 
 void CutoffRefiner::update_totals(const Progress& progress, const RunStatistics& statistics) {

@@ -48,7 +48,8 @@ class CutoffRefiner {
 
   // Records a step of the present level. Returns whether that level has to end.
   bool record_step(const Progress& progress, const RunResult& result);
-  // Takes the result of the present level, and decides whether another one follows.
+  // Takes the result of the present level, and decides whether another one follows. Throws InvalidInput if no cutoff
+  // completes a gradient within the term limit.
   void end_level(RunResult result);
   [[nodiscard]] bool is_next_level_due() const { return state_.has_level_ended && !is_finished(); }
   // The arguments are those of the level that has ended.
@@ -73,6 +74,7 @@ class CutoffRefiner {
   [[nodiscard]] bool is_finished() const { return !state_.reported_result.refinement.stop_reason.empty(); }
   [[nodiscard]] bool is_work_exhausted() const;
   [[nodiscard]] bool defers_work_limit() const;
+  [[nodiscard]] bool needs_coarser_level() const;
   [[nodiscard]] size_t count_trusted(const ErrorEstimates& estimates) const;
   [[nodiscard]] bool is_complete(const RunResult& result) const;
   [[nodiscard]] bool meets_tolerance(const RunResult& result, const ErrorEstimates& estimates) const;
@@ -87,6 +89,7 @@ class CutoffRefiner {
   AccuracyTarget target_;
   ErrorModel model_;
   uint64_t repetition_count_;
+  int32_t first_exponent_ = 0;
   int32_t max_exponent_ = 0;
   RefinerState state_;
   Progress progress_;
