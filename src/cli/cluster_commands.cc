@@ -97,7 +97,7 @@ ExitCode start_machine(const MachineArguments& arguments) {
       stop_machine(machine);
       command_line.emplace_back("--force-new-cluster");
     }
-    spawn_supervisor(machine, command_line);
+    spawn_supervisor(deployment, machine, command_line);
   } else {
     supervise_machine(deployment, machine, arguments.forces_new_cluster);
   }

@@ -84,6 +84,19 @@ std::string read_memory_size(const JsonField& field) {
   return std::string(field.get_string());
 }
 
+std::vector<uint16_t> list_required_ports(const MachineConfig& machine) {
+  const MachinePorts& ports = machine.ports;
+  std::vector<uint16_t> required_ports;
+  for (const auto& [role, port] : {std::pair<const char*, uint16_t>{kCoordinatorRole, ports.api},
+                                   {kWorkerRole, ports.worker},
+                                   {kEtcdRole, ports.etcd_client},
+                                   {kEtcdRole, ports.etcd_peer},
+                                   {kEtcdRole, ports.etcd_status}}) {
+    if (machine.roles.contains(role)) required_ports.push_back(port);
+  }
+  return required_ports;
+}
+
 // Throws if a daemon of `machine` could not listen. `addresses` collects those of all machines.
 void check_listeners(const JsonField& field, const MachineConfig& machine, std::set<std::string>& addresses) {
   if (machine.roles.contains(kEtcdRole) && !is_ip_address(machine.listen_host) && machine.listen_host != "localhost") {
@@ -95,13 +108,8 @@ void check_listeners(const JsonField& field, const MachineConfig& machine, std::
     field.throw_error(
         fmt::format(R"("host" {} and "listen" {} are of different IP versions)", machine.host, machine.listen_host));
   }
-  const MachinePorts& ports = machine.ports;
-  for (const auto& [role, port] : {std::pair<const char*, uint16_t>{kCoordinatorRole, ports.api},
-                                   {kWorkerRole, ports.worker},
-                                   {kEtcdRole, ports.etcd_client},
-                                   {kEtcdRole, ports.etcd_peer},
-                                   {kEtcdRole, ports.etcd_status}}) {
-    if (machine.roles.contains(role) && !addresses.insert(format_address(machine.host, port)).second) {
+  for (const uint16_t port : list_required_ports(machine)) {
+    if (!addresses.insert(format_address(machine.host, port)).second) {
       field.throw_error(fmt::format("two daemons would listen on {}", format_address(machine.host, port)));
     }
   }
@@ -188,6 +196,15 @@ std::vector<MachineConfig> Deployment::list_machines(const std::string& role) co
   std::ranges::copy_if(machines, std::back_inserter(selected),
                        [&](const MachineConfig& machine) { return machine.roles.contains(role); });
   return selected;
+}
+
+bool Deployment::is_status_port_reserved(const MachineConfig& machine) const {
+  const auto is_wildcard = [](const std::string& host) { return host == "0.0.0.0" || host == "::"; };
+  return std::ranges::any_of(machines, [&](const MachineConfig& other) {
+    return std::ranges::count(list_required_ports(other), machine.ports.etcd_status) > 0 &&
+           (other.host == machine.host ||
+            ((is_wildcard(machine.listen_host) || is_wildcard(other.listen_host)) && is_local_host(other.host)));
+  });
 }
 
 ClusterConfig Deployment::make_cluster_config() const {

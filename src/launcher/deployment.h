@@ -42,6 +42,8 @@ struct Deployment {
   // Throws InvalidInput.
   [[nodiscard]] const MachineConfig& find_machine(const std::string& name) const;
   [[nodiscard]] std::vector<MachineConfig> list_machines(const std::string& role) const;
+  // Returns whether a daemon needs the `etcd_status` address of `machine`, which is this one and has no etcd role.
+  [[nodiscard]] bool is_status_port_reserved(const MachineConfig& machine) const;
   // Sets only the URLs.
   [[nodiscard]] ClusterConfig make_cluster_config() const;
 };

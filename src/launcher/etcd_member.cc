@@ -51,6 +51,13 @@ bool is_joining(const ManagedProcess& process, const EtcdDiskContents& disk) {
   return std::filesystem::exists(get_join_marker_path(process)) && !disk.list_voter_ids().contains(disk.member_id);
 }
 
+// The log of a learner confirms nothing.
+std::optional<TransactionId> get_last_transaction(const ManagedProcess& process, const EtcdDiskContents& disk) {
+  if (disk.pending_transaction && !is_joining(process, disk)) return disk.pending_transaction;
+  const std::vector<TransactionId>& ids = disk.committed_history.last_transactions;
+  return ids.empty() ? std::nullopt : std::optional(ids.back());
+}
+
 // Changes with every file of the member that was written, replaced or made readable.
 std::string describe_member_files(const std::filesystem::path& data_directory) {
   std::string text;
@@ -117,12 +124,13 @@ std::string explain_wait(const ManagedProcess& process, const EtcdMemberStatus& 
 }  // namespace
 
 EtcdMember::EtcdMember(std::vector<EtcdMemberAddress> members, size_t member_index, TlsFiles tls,
-                       std::string listen_host)
+                       std::string listen_host, std::function<std::vector<MachineReport>()> collect_reports)
     : members_(std::move(members)),
       member_index_(member_index),
       tls_(std::move(tls)),
       listen_host_(std::move(listen_host)),
-      peers_(members_, member_index, tls_) {
+      peers_(members_, member_index, tls_),
+      collect_reports_(std::move(collect_reports)) {
   for (const EtcdMemberAddress& member : members_) configured_peer_urls_.push_back(member.get_peer_url());
 }
 
@@ -199,7 +207,9 @@ EtcdMemberStatus EtcdMember::read_status(const ManagedProcess& process) const {
           .history = disk->database.history,
           .bootstrap_nonce = read_bootstrap_nonce(process),
           .configured_peer_urls = {configured_peer_urls_.begin(), configured_peer_urls_.end()},
-          .has_unchecked_snapshot = has_unchecked_snapshot};
+          .has_unchecked_snapshot = has_unchecked_snapshot,
+          .member_id = disk->member_id,
+          .last_transaction = get_last_transaction(process, *disk)};
 }
 
 void EtcdMember::set_obstacle(const ManagedProcess& process, std::string obstacle) {
@@ -518,6 +528,10 @@ void EtcdMember::start_without_quorum(ManagedProcess& process, EtcdStatuses stat
         set_obstacle(process,
                      "the first start needs all etcd machines, and one cannot start etcd; see their supervisors' logs");
       return;
+    }
+    if (std::string obstacle = collect_reports_ ? find_bootstrap_obstacle(collect_reports_()) : ""; !obstacle.empty()) {
+      process.next_start_time = Clock::now() + kHealthCheckInterval;
+      return set_obstacle(process, std::move(obstacle));
     }
     std::filesystem::remove_all(process.data_directory / "member");
     return start_from_disk(process, token);

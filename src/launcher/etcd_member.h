@@ -27,7 +27,9 @@ namespace paulimesh {
 // choose_etcd_start_action applies.
 class EtcdMember {
  public:
-  EtcdMember(std::vector<EtcdMemberAddress> members, size_t member_index, TlsFiles tls, std::string listen_host);
+  // `collect_reports` asks all machines, with any roles, before an empty cluster starts.
+  EtcdMember(std::vector<EtcdMemberAddress> members, size_t member_index, TlsFiles tls, std::string listen_host,
+             std::function<std::vector<MachineReport>()> collect_reports = {});
   ~EtcdMember();
   EtcdMember(const EtcdMember&) = delete;
   EtcdMember& operator=(const EtcdMember&) = delete;
@@ -83,6 +85,7 @@ class EtcdMember {
   TlsFiles tls_;
   std::string listen_host_;
   EtcdPeers peers_;
+  std::function<std::vector<MachineReport>()> collect_reports_;
   bool has_version_options_ = false;
   std::string obstacle_;
 

@@ -123,6 +123,26 @@ EtcdStartAction choose_etcd_start_action(size_t member_index, const EtcdStatuses
   return may_trust_disk && reachable_count >= majority ? EtcdStartAction::kStartFromDisk : EtcdStartAction::kWait;
 }
 
+std::string find_bootstrap_obstacle(const std::vector<MachineReport>& reports) {
+  for (const auto& [name, has_etcd_role, status] : reports) {
+    if (!status.has_data && status.unlisted_name.empty()) continue;
+    return fmt::format(
+        "no etcd machine has data, but the data_directory of {0} has {1}/{1}-etcd, so no empty cluster starts. To keep "
+        "that cluster, restore its names and roles in the deployment file, and restart the machines. To give it up, "
+        "stop {0} and move {1}/ away",
+        name, status.has_data ? name : status.unlisted_name);
+  }
+  for (const auto& [name, has_etcd_role, status] : reports) {
+    if (status.worker_file_directory.empty()) continue;
+    return fmt::format(
+        "no etcd machine has data, but {0} has files of jobs in {1}, so no empty cluster starts. To keep that cluster, "
+        "restore its names, roles and data_directory in the deployment file, or its etcd data, and restart the "
+        "machines. To give it up, stop {0} and move that directory away",
+        name, status.worker_file_directory);
+  }
+  return {};
+}
+
 std::optional<std::string> make_cluster_token(const EtcdStatuses& statuses) {
   std::set<std::string> nonces;
   for (const OptionalStatus& status : statuses) {

@@ -29,6 +29,17 @@ struct EtcdMemberStatus {
   std::string unlisted_name{};
   // A snapshot has replaced the database, and is not yet known to have all writes of the previous one.
   bool has_unchecked_snapshot = false;
+  uint64_t member_id = 0;                           // 0 if unknown.
+  std::optional<TransactionId> last_transaction{};  // That may have been confirmed, also if only the log has it.
+  // Of a member without data: a directory in which a worker of its machine has files of jobs.
+  std::string worker_file_directory{};
+};
+
+// The status of a machine with any roles.
+struct MachineReport {
+  std::string name;
+  bool has_etcd_role = false;
+  EtcdMemberStatus status;
 };
 
 // One entry for each configured member, without a value if its machine is unreachable.
@@ -51,6 +62,9 @@ enum class EtcdStartAction : uint8_t { kWait, kBootstrap, kStartFromDisk, kRebui
 // A stalled member then counts as unreachable.
 EtcdStartAction choose_etcd_start_action(size_t member_index, const EtcdStatuses& reported_statuses,
                                          bool may_trust_disk);
+
+// Returns why no empty cluster may start beside the machines of `reports`, with the remedy, or an empty string.
+std::string find_bootstrap_obstacle(const std::vector<MachineReport>& reports);
 
 // Returns the --initial-cluster-token for kBootstrap, or no value while a member has no nonce. etcd derives its ids
 // from the token and the peer URLs, so a member of an earlier cluster on the same machines cannot take part in the new

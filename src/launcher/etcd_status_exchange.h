@@ -10,12 +10,19 @@
 
 namespace paulimesh {
 
+// The route of a machine without the etcd role. On kEtcdStatusPath, a machine with an earlier deployment file would
+// take it for a member that is about to start.
+inline constexpr const char* kDiskStatusPath = "/v1/disk-status";
+
 // Serves an etcd member's status to the supervisors of the other members, under mutual TLS. etcd itself answers no
 // request until it has a quorum.
 std::unique_ptr<HttpServer> serve_etcd_status(const std::string& listen_host, uint16_t port, const TlsFiles& tls,
-                                              std::function<EtcdMemberStatus()> read_status);
+                                              std::string route, std::function<EtcdMemberStatus()> read_status);
 
 // Returns no value if the server is unreachable.
 std::optional<EtcdMemberStatus> fetch_etcd_status(const std::string& url, const TlsFiles& tls);
+
+// The same for a machine with any roles.
+std::optional<EtcdMemberStatus> fetch_disk_status(const std::string& url, const TlsFiles& tls);
 
 }  // namespace paulimesh

@@ -16,6 +16,7 @@
 #include "launcher/etcd_member.h"
 #include "launcher/etcd_status_exchange.h"
 #include "launcher/files.h"
+#include "launcher/machine_survey.h"
 #include "logging/log.h"
 #include "logging/mutex.h"
 #include "storage/locked_directory.h"
@@ -40,19 +41,43 @@ ProcessHandle read_supervisor_handle(const MachineConfig& machine) {
   return {.pid = state.value("pid", 0), .start_token = state.value("start_token", "")};
 }
 
+// The parts of the deployment file that determine the daemons of `machine`.
+Json describe_configuration(const Deployment& deployment, const MachineConfig& machine) {
+  const MachinePorts& ports = machine.ports;
+  const DaemonSettings& settings = machine.settings;
+  std::vector<uint16_t> etcd_peer_ports;
+  for (const MachineConfig& peer : deployment.list_machines(kEtcdRole)) etcd_peer_ports.push_back(peer.ports.etcd_peer);
+  return {{"cluster", serialize_cluster_config(deployment.make_cluster_config())},
+          {"etcd_peer_ports", etcd_peer_ports},
+          {"host", machine.host},
+          {"listen", machine.listen_host},
+          {"roles", machine.roles},
+          {"ports", {ports.api, ports.worker, ports.etcd_client, ports.etcd_peer, ports.etcd_status}},
+          {"threads", settings.threads},
+          {"memory", settings.memory},
+          {"etcd_program", settings.etcd_program},
+          {"worker_options", settings.worker_options},
+          {"coordinator_options", settings.coordinator_options},
+          {"worker_per_numa_node", machine.has_worker_per_numa_node}};
+}
+
 DaemonContext make_daemon_context(const MachineConfig& machine) {
   return {machine.get_directory(), machine.get_directory() / "daemon.json", machine.listen_host, machine.settings};
 }
 
+// Without the etcd role, the member only reports the data that it has from an earlier deployment file.
 std::unique_ptr<EtcdMember> make_etcd_member(const Deployment& deployment, const MachineConfig& machine) {
+  const std::vector<MachineConfig> peers =
+      machine.roles.contains(kEtcdRole) ? deployment.list_machines(kEtcdRole) : std::vector{machine};
   std::vector<EtcdMemberAddress> addresses;
   size_t own_index = 0;
-  for (const MachineConfig& peer : deployment.list_machines(kEtcdRole)) {
+  for (const MachineConfig& peer : peers) {
     if (peer.name == machine.name) own_index = addresses.size();
     addresses.push_back({peer.name + "-etcd", peer.host, peer.ports.etcd_client, peer.ports.etcd_peer});
   }
   const TlsFiles tls = CredentialStore(deployment.credentials_directory).get_machine_files(machine.name);
-  return std::make_unique<EtcdMember>(addresses, own_index, tls, machine.listen_host);
+  return std::make_unique<EtcdMember>(addresses, own_index, tls, machine.listen_host,
+                                      [&deployment, tls] { return fetch_machine_reports(deployment.machines, tls); });
 }
 
 // `name` defaults to `host`, so a changed host selects another, empty subdirectory. Returns the name of one with etcd
@@ -70,16 +95,31 @@ std::string find_unlisted_name(const MachineConfig& machine) {
   return {};
 }
 
+// Returns the directory of a worker of `machine` that has a file of a job, or an empty string.
+std::string find_worker_file_directory(const MachineConfig& machine) {
+  std::error_code unreadable_directory;
+  for (const auto& daemon : std::filesystem::directory_iterator(machine.get_directory(), unreadable_directory)) {
+    for (const auto& file : std::filesystem::directory_iterator(daemon.path() / "files", unreadable_directory)) {
+      if (!file.path().filename().string().starts_with('_') && file.is_regular_file(unreadable_directory))
+        return file.path().parent_path();
+    }
+  }
+  return {};
+}
+
 class MachineSupervisor {
  public:
   MachineSupervisor(const Deployment& deployment, const MachineConfig& machine)
-      : machine_(machine), etcd_machines_(deployment.list_machines(kEtcdRole)) {
+      : machine_(machine),
+        configuration_(describe_configuration(deployment, machine)),
+        etcd_machines_(deployment.list_machines(kEtcdRole)),
+        has_etcd_role_(machine.roles.contains(kEtcdRole)),
+        serves_status_(has_etcd_role_ || !deployment.is_status_port_reserved(machine)) {
     const DaemonContext context = make_daemon_context(machine);
     write_daemon_config(deployment, context.config_path);
-    if (machine.roles.contains(kEtcdRole)) {
-      etcd_member_ = make_etcd_member(deployment, machine);
-      processes_.push_back(etcd_member_->make_process(context));
-    }
+    etcd_member_ = make_etcd_member(deployment, machine);
+    published_etcd_process_ = etcd_member_->make_process(context);
+    if (has_etcd_role_) processes_.push_back(published_etcd_process_);
     if (machine.roles.contains(kCoordinatorRole)) {
       processes_.push_back(
           context.make_coordinator(machine.name + "-coordinator", format_url(machine.host, machine.ports.api)));
@@ -97,12 +137,8 @@ class MachineSupervisor {
 
   void run_until_signal(const sigset_t& stop_signals) {
     constexpr timespec kPollInterval{.tv_sec = 0, .tv_nsec = 200'000'000};
-    std::unique_ptr<HttpServer> status_server;
-    if (etcd_member_) {
-      publish_etcd_process();
-      status_server = serve_etcd_status(machine_.listen_host, machine_.ports.etcd_status, tls_,
-                                        [this] { return read_etcd_status(get_published_etcd_process()); });
-    }
+    if (has_etcd_role_) publish_etcd_process();
+    const std::unique_ptr<HttpServer> status_server = serves_status_ ? start_status_server() : nullptr;
     publish_state();
     do {
       // The other daemons first, since a step of the etcd member may wait for timeouts.
@@ -142,9 +178,25 @@ class MachineSupervisor {
     }
   }
 
+  // The daemons of a machine without the etcd role do not need the port.
+  std::unique_ptr<HttpServer> start_status_server() {
+    try {
+      return serve_etcd_status(machine_.listen_host, machine_.ports.etcd_status, tls_,
+                               has_etcd_role_ ? kEtcdStatusPath : kDiskStatusPath,
+                               [this] { return read_etcd_status(get_published_etcd_process()); });
+    } catch (const std::exception& error) {
+      if (has_etcd_role_) throw;
+      log_warning("disk_status_not_served", {{"message", error.what()}});
+      return nullptr;
+    }
+  }
+
   [[nodiscard]] EtcdMemberStatus read_etcd_status(const ManagedProcess& process) const {
     EtcdMemberStatus status = etcd_member_->read_status(process);
-    if (!status.has_data) status.unlisted_name = find_unlisted_name(machine_);
+    if (!status.has_data) {
+      status.unlisted_name = find_unlisted_name(machine_);
+      status.worker_file_directory = find_worker_file_directory(machine_);
+    }
     return status;
   }
 
@@ -199,17 +251,21 @@ class MachineSupervisor {
   }
 
   void publish_state() {
-    if (etcd_member_) publish_etcd_process();
+    if (has_etcd_role_) publish_etcd_process();
     const ProcessHandle self = get_process_handle(getpid());
     const Json state = {{"version", 1},
                         {"pid", self.pid},
                         {"start_token", self.start_token},
+                        {"configuration", configuration_},
                         {"processes", serialize_processes(processes_)}};
     write_private_file(get_state_path(machine_), state.dump(2) + "\n");
   }
 
   const MachineConfig& machine_;
+  Json configuration_;
   std::vector<MachineConfig> etcd_machines_;
+  bool has_etcd_role_;
+  bool serves_status_;
   TlsFiles tls_;
   std::unique_ptr<EtcdMember> etcd_member_;
   std::optional<bool> is_etcd_voting_;
@@ -226,7 +282,9 @@ void check_forced_start(const Deployment& deployment, const MachineConfig& machi
     throw InvalidInput(fmt::format("--force-new-cluster: {} has no etcd role", machine.name));
   }
   const std::unique_ptr<EtcdMember> member = make_etcd_member(deployment, machine);
-  member->check_forced_start(member->make_process(make_daemon_context(machine)));
+  const ManagedProcess process = member->make_process(make_daemon_context(machine));
+  member->check_forced_start(process);
+  check_other_disks(deployment, machine, read_disk_contents(process.data_directory));
 }
 
 void supervise_machine(const Deployment& deployment, const MachineConfig& machine, bool forces_new_cluster) {
@@ -245,8 +303,14 @@ void supervise_machine(const Deployment& deployment, const MachineConfig& machin
   supervisor.run_until_signal(stop_signals);
 }
 
-void spawn_supervisor(const MachineConfig& machine, const std::vector<std::string>& arguments) {
-  if (get_process_state(read_supervisor_handle(machine)) <= ProcessState::kStopped) return;
+void spawn_supervisor(const Deployment& deployment, const MachineConfig& machine,
+                      const std::vector<std::string>& arguments) {
+  if (get_process_state(read_supervisor_handle(machine)) <= ProcessState::kStopped) {
+    if (read_state(machine).value("configuration", Json()) == describe_configuration(deployment, machine)) return;
+    throw std::runtime_error(fmt::format(
+        "{} already has a supervisor with another configuration or of an earlier release; run `machine stop` first",
+        machine.name));
+  }
   const std::filesystem::path log_path = machine.get_directory() / "logs" / "supervisor.log";
   const ProcessHandle supervisor = spawn_process(arguments, log_path);
   while (read_supervisor_handle(machine).pid != supervisor.pid) {

@@ -193,6 +193,33 @@ def test_force_new_cluster_after_losing_two_machines(deployment):
     assert deployment.client.get_status(job_id)["state"] == "succeeded"
 
 
+def test_start_beside_a_supervisor_succeeds_only_with_its_configuration(deployment):
+    pids = deployment.list_pids("a")
+    command = ["machine", "start", deployment.path, "--name", "a", "--background"]
+    deployment.configure_machines("abc", worker_names="w")
+    run_binary(*command)
+    deployment.path.write_text(deployment.path.read_text().replace('"threads": 1', '"threads": 2'))
+    assert "another configuration" in run_binary(*command, exit_code=1).stderr
+    deployment.configure_machines("abd")
+    assert "another configuration" in run_binary(*command, exit_code=1).stderr
+    assert deployment.list_pids("a")[0] == pids[0]
+
+
+def test_first_start_with_an_absent_worker_and_one_on_the_etcd_host(tmp_path):
+    """w starts first, and must leave the status port to a. x never starts."""
+    deployment = Deployment(tmp_path)
+    deployment.configure_machines("a", worker_names="x")
+    document = json.loads(deployment.path.read_text())
+    document["machines"].append(document["machines"][0] | {"name": "w", "roles": ["worker"], "ports": {"worker": 7711}})
+    deployment.path.write_text(json.dumps(document))
+    run_binary("credentials", deployment.path)
+    try:
+        deployment.start_machines("wa")
+        deployment.wait_until_ready("aw")
+    finally:
+        deployment.stop_machines("wa")
+
+
 def test_foreground_supervisor_restarts_daemon_and_stops_on_signal(deployment):
     deployment.stop_machines("c")
     deployment.started_names.add("c")

@@ -1,25 +1,37 @@
-# Bug 278: open, slow
+# Bug 278: fixed
 """An empty cluster starts if the role of the only etcd machine moves without its data.
 
-The previous machine stays in the file as a worker, with its etcd data, although "a new cluster starts only if no
-machine has etcd data". The script passes if the cluster has the jobs or does not serve. --control has three etcd
-machines.
+The new etcd machine must stay out and name the data: first that of the previous machine, which runs as a worker, and
+then, with that one stopped, the files of another worker. With the previous file the results must be readable.
 """
 
-import sys
+from deployment_helpers import CONTROL_ROLES, Deployment, build_job, wait_until
 
-from deployment_helpers import CONTROL_ROLES, IS_CONTROL, Deployment, build_job
 
-with Deployment(3, 3 if IS_CONTROL else 1) as cluster:
-    assert cluster.start_cluster(120), "precondition: the cluster does not start"
-    expected_points = cluster.client.compute_results([build_job(0), build_job(1)])
-    cluster.stop_machine("n1")
-    cluster.machines["n1"]["roles"] = ["worker"]
-    cluster.set_machine("n4", 4, CONTROL_ROLES)
-    cluster.machines["n4"]["data_directory"] = "data-n4"  # Another machine has another disk.
-    cluster.write_file()
-    for name in ("n1", "n4"):
-        cluster.start_machine(name)
-    errors = cluster.wait_for_vote("n4", 60) and cluster.client.list_unreadable_results(expected_points, 20)
-print(f"FAULT: {errors}" if errors else "OK: no empty cluster serves")
-sys.exit(1 if errors else 0)
+def assert_bootstrap_is_blocked(worker_name, expected_text):
+    for name in (worker_name, "n3"):
+        assert deployment.start_machine(name).returncode == 0
+    assert wait_until(lambda: deployment.has_logged_vote("n3") or expected_text in deployment.read_log("n3"), 120)
+    deployment.stop_cluster()
+    assert not (deployment.get_machine_directory("n3") / "n3-etcd/member").exists(), "an empty cluster has started"
+
+
+with Deployment(2, 1) as deployment:
+    deployment.machines["n2"]["data_directory"] = "data-n2"
+    deployment.write_file()
+    assert deployment.start_cluster(120)
+    expected_points = deployment.client.compute_results([build_job()])
+    deployment.stop_cluster()
+
+    deployment.machines["n1"]["roles"] = ["worker"]
+    deployment.set_machine("n3", 3, CONTROL_ROLES)
+    deployment.machines["n3"]["data_directory"] = "data-n3"
+    deployment.write_file()
+    assert_bootstrap_is_blocked("n1", "n1 has n1/n1-etcd")
+    assert_bootstrap_is_blocked("n2", "n2 has files of jobs")
+
+    del deployment.machines["n3"]
+    deployment.machines["n1"]["roles"] = CONTROL_ROLES
+    deployment.write_file()
+    assert deployment.start_cluster(120)
+    assert deployment.client.list_unreadable_results(expected_points, retry_seconds=100) == {}

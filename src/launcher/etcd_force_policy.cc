@@ -1,0 +1,74 @@
+#include "launcher/etcd_force_policy.h"
+
+#include <algorithm>
+
+#include <fmt/format.h>
+
+namespace paulimesh {
+namespace {
+
+bool may_lack_transaction(const EtcdDiskContents& disk, const EtcdMemberStatus& other) {
+  StoreHistory other_history = other.history;
+  if (other.last_transaction) other_history.last_transactions = {*other.last_transaction};
+  std::set<Inclusion> verdicts = {check_inclusion(disk.database.history, other_history),
+                                  check_inclusion(disk.committed_history, other_history)};
+  if (disk.pending_transaction) {
+    verdicts.insert(check_inclusion({disk.committed_history.store_id, {*disk.pending_transaction}}, other_history));
+  }
+  if (verdicts.contains(Inclusion::kIncluded)) return false;
+  // The more up-to-date log of one Raft cluster has all committed entries of the other.
+  const bool are_logs_comparable = disk.cluster_id == other.cluster_id && !disk.position.is_empty() &&
+                                   !other.position.is_empty() && !have_diverged(disk.database.history, other.history);
+  return are_logs_comparable ? other.position > disk.position : verdicts.contains(Inclusion::kMissing);
+}
+
+std::string explain_missing_transaction(const EtcdDiskContents& disk, const MachineReport& report) {
+  const EtcdMemberStatus& other = report.status;
+  const bool includes_disk =
+      check_inclusion(other.history, disk.committed_history) == Inclusion::kIncluded ||
+      (other.cluster_id == disk.cluster_id && !have_diverged(disk.database.history, other.history));
+  if (other.is_damaged || other.position.is_empty() || !includes_disk) {
+    return fmt::format(
+        "the etcd data of {0} may have writes that this machine lacks, and is damaged, incomplete, of another cluster "
+        "or over 500 leaders apart. To give it up, stop {0} and move its NAME-etcd away",
+        report.name);
+  }
+  if (report.has_etcd_role) {
+    return fmt::format("{0} has later writes than this machine. Use the option on {0} instead", report.name);
+  }
+  return fmt::format(
+      "{0} has later writes than this machine. Stop this machine, move its NAME-etcd away, copy that of {0} to the "
+      "same "
+      "path, and repeat the command",
+      report.name);
+}
+
+}  // namespace
+
+std::string find_forced_start_obstacle(const EtcdDiskContents& disk, const std::vector<MachineReport>& reports,
+                                       bool retires_voters) {
+  std::set<uint64_t> uncompared_ids = disk.list_voter_ids();
+  const size_t voter_count = uncompared_ids.size();
+  if (!disk.position.is_empty()) uncompared_ids.erase(disk.member_id);
+  for (const MachineReport& report : reports) {
+    if (!report.has_etcd_role && report.status.is_running) {
+      return fmt::format(
+          "{} still runs an etcd member, which may confirm writes. Restart it with a deployment file that lists it "
+          "without the etcd role",
+          report.name);
+    }
+    if (may_lack_transaction(disk, report.status)) return explain_missing_transaction(disk, report);
+    if (!report.status.position.is_empty()) uncompared_ids.erase(report.status.member_id);
+  }
+  if (!retires_voters || 2 * uncompared_ids.size() <= voter_count) return {};
+  std::vector<std::string> peer_urls;
+  peer_urls.reserve(uncompared_ids.size());
+  for (const uint64_t id : uncompared_ids) peer_urls.push_back(disk.members.at(id).peer_url);
+  return fmt::format(
+      "the previous members at {} may have confirmed writes that this machine lacks. List the retired machines as "
+      "workers in the deployment file, and start the other machines first, so that their disks are compared. If those "
+      "disks are lost, use the option with a file in which their machines still have the etcd role",
+      fmt::join(peer_urls, ", "));
+}
+
+}  // namespace paulimesh

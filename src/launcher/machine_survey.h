@@ -1,0 +1,21 @@
+#pragma once
+
+// Asks the other machines of a deployment for their data, before a start that would ignore it.
+
+#include <string>
+#include <vector>
+
+#include "launcher/deployment.h"
+#include "launcher/etcd_disk.h"
+#include "launcher/etcd_start_policy.h"
+
+namespace paulimesh {
+
+// Omits the machines whose supervisors do not respond.
+std::vector<MachineReport> fetch_machine_reports(const std::vector<MachineConfig>& machines, const TlsFiles& tls);
+
+// Applies find_forced_start_obstacle to the other machines of `deployment`, and to the peers that only `disk` lists.
+// Throws InvalidInput if there is an obstacle.
+void check_other_disks(const Deployment& deployment, const MachineConfig& machine, const EtcdDiskContents& disk);
+
+}  // namespace paulimesh
