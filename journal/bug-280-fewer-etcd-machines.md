@@ -1,13 +1,19 @@
-# Bug 280: the procedure for fewer etcd machines lost confirmed writes
+# Bug 280: a forced start with fewer etcd machines lost confirmed writes
 
 - **Found by:** A model tester.
 - **Symptom:** After going from three etcd machines to one, delivered results were gone, and a revoked token was valid.
-- **Cause:** The manual said to stop all machines, in no order. If the remaining one stopped first, the other two went on
-  confirming writes, which its `--force-new-cluster` dropped.
-- **Fix:** The procedure first reduces the running members to a bare majority and confirms a write. Each of them then has
-  all earlier writes, and is needed for any later one. The code is unchanged, since a forced start cannot tell stopped
-  machines from lost ones.
-- **Limit:** A forced start without those steps still drops such writes. The retired members' directories are not touched,
-  and in one run a forced start of one of them restored the job and the revocation. Files on workers may be gone by then.
-- **Tests:** `tests/faults/operations/fewer_etcd_machines_lose_confirmed_jobs.py`, which fails with `--unordered`.
-- **Cost:** Two more steps for the operator.
+- **Cause:** If the remaining machine stopped first, the other two went on confirming writes. Its `--force-new-cluster`
+  looked only for a quorum among the etcd machines of the new file, and so dropped them.
+- **First attempt:** 0.4.0 only added steps to the manual. Without them the writes were still lost.
+- **Fix:** A supervisor without the etcd role reports its disk too. A forced start asks all machines of the file, and the
+  voters that only its disk lists. It is refused if one of them may have a transaction that the disk lacks, also in its log
+  alone, or runs a retired member. If the file retires voters, silence is no evidence of a loss, so the compared disks must
+  intersect every majority. They are counted by member id, since a machine that was retired earlier keeps its data too.
+- **Not chosen:** Fetching the later disk automatically needs a transfer of up to 8 GiB between supervisors. The refusal
+  names the copy instead. The tester's script, which expects the first forced start to succeed, now stops at the refusal.
+- **Limit:** A silent machine that keeps the etcd role, or is replaced by another, counts as lost: that is the option's
+  purpose. If it returns with later writes, it keeps them and stays out.
+- **Tests:** `tests/faults/operations/fewer_etcd_machines_lose_confirmed_jobs.py` has the tester's order of stops, five
+  refusals and the remedy; `etcd_force_policy_test.cc`.
+- **Cost:** Retired machines must run during the forced start. Each check waits up to 2 s for every 64 silent machines.
+  An unconfirmed transaction in another log also causes a refusal.

@@ -42,42 +42,70 @@ node_count=$(scontrol show hostnames | wc -l)
 worker_list=$state_directory/workers.json
 : > "$worker_list"
 update_worker_list() { paulimesh workers --json --timeout "$1" --cluster "$cluster" > "$worker_list"; }
-has_jobs_in_state() { grep -qE "\"$1\": *[1-9]" "$worker_list"; }
-
-# `submit` waits through outages. It fails by itself if the cluster never starts.
-signal_outage() {
-  until update_worker_list 20 2> /dev/null; do sleep 1; done
-  local last_progress_time=$SECONDS
-  while sleep 5 && update_worker_list "${MAX_OUTAGE_SECONDS:-300}"; do
-    # The next allocation has the data of every node, which paused jobs may need.
-    if has_jobs_in_state running || ! has_jobs_in_state paused; then last_progress_time=$SECONDS; fi
-    [ $((SECONDS - last_progress_time)) -lt "${MAX_OUTAGE_SECONDS:-300}" ] || break
-  done
-  kill -USR1 $$
-}
-
-# The leader refuses a job that does not fit the workers that it knows.
-wait_for_workers() {
-  local deadline=$((SECONDS + ${MAX_OUTAGE_SECONDS:-300}))
-  until [ "$(grep -oE '"name": *"node[0-9]+"' "$worker_list" | wc -l)" -ge "$node_count" ]; do
-    [ $SECONDS -lt $deadline ] || return 0
-    sleep 1
-  done
+retry_seconds=300
+retry_command() { paulimesh "$@" --json --timeout "$retry_seconds" --cluster "$cluster"; }
+list_job_ids() {
+  local listing
+  listing=$(retry_command jobs --all --state "$1") || return
+  grep -oE '"id": *"[0-9a-z]+"' <<< "$listing" | cut -d '"' -f 4
 }
 
 # The job of a file that has been edited or removed must not delay the others. So each active job gets the lowest priority,
 # until `submit` reattaches to it.
 priority_directory=$state_directory/priorities
 mkdir -p "$priority_directory"
-retry_command() { paulimesh "$@" --json --timeout 300 --cluster "$cluster"; }
+
+has_current_jobs_in_state() {
+  local id retry_seconds=20
+  grep -qE "\"$1\": *[1-9]" "$worker_list" || return 1
+  for id in $(list_job_ids "$1"); do [ -s "$priority_directory/$id" ] || return 0; done
+  return 1
+}
+
+# `submit` waits through outages.
+signal_outage() {
+  until update_worker_list 20 2> /dev/null; do sleep 1; done
+  local last_progress_time=$SECONDS
+  while sleep 5 && update_worker_list "${MAX_OUTAGE_SECONDS:-300}"; do
+    # The next allocation has the data of every node, which paused jobs may need.
+    if ! has_current_jobs_in_state paused || has_current_jobs_in_state running; then last_progress_time=$SECONDS; fi
+    [ $((SECONDS - last_progress_time)) -lt "${MAX_OUTAGE_SECONDS:-300}" ] || break
+  done
+  kill -USR1 $$
+}
+
+# The leader refuses a job that does not fit the workers that it knows. Sets worker_count, or fails if the cluster does
+# not start.
+wait_for_workers() {
+  local listing deadline=$((SECONDS + ${MAX_OUTAGE_SECONDS:-300}))
+  while true; do
+    listing=$(retry_command workers)
+    worker_count=$(grep -oE '"name": *"node[0-9]+"' <<< "$listing" | wc -l)
+    [ "$worker_count" -lt "$node_count" ] && [ $SECONDS -lt $deadline ] || return 0
+    sleep 1
+  done
+}
+
+# A job that was refused before all nodes had registered may fit now.
+resume_refused_jobs() {
+  local id ids count_path=$state_directory/worker-count
+  [ "$(cat "$count_path" 2> /dev/null)" != "$worker_count" ] || return 0
+  ids=$(list_job_ids refused)
+  for id in $ids; do
+    retry_command resume "$id" > /dev/null 2>&1 || true # Other limits than the memory may still refuse it.
+  done
+  echo "$worker_count" > "$count_path"
+}
 
 lower_priorities() {
-  local id priority
-  for id in $(retry_command jobs --all --state active | grep -oE '"id": *"[0-9a-z]+"' | cut -d '"' -f 4); do
+  local id ids priority
+  ids=$(list_job_ids active)
+  for id in $ids; do
     if [ ! -s "$priority_directory/$id" ]; then
       priority=$(retry_command status "$id" | grep -oE '"priority": *-?[0-9]+') || continue
       echo "${priority##*[: ]}" > "$priority_directory/$id"
     fi
+    sync "$priority_directory/$id" "$priority_directory" "$state_directory"
     retry_command priority "$id" -1000000 > /dev/null 2>&1 || true # The job may have ended.
   done
 }
@@ -93,6 +121,7 @@ restore_priorities() {
 
 submit_batch() {
   wait_for_workers
+  resume_refused_jobs
   lower_priorities
   set -o pipefail
   paulimesh submit "$job_directory" --output-directory "$result_directory" --timeout 300 --cluster "$cluster" 2>&1 >&3 |

@@ -60,6 +60,13 @@ def write_batch(directory, jobs):
     (directory / "bin/paulimesh").symlink_to(get_binary())
 
 
+def replace_program(directory, name, shell_commands):
+    path = directory / "bin" / name
+    path.unlink(missing_ok=True)
+    path.write_text(f"#!/bin/sh\n{shell_commands}\n")
+    path.chmod(0o755)
+
+
 def is_requeued_at_time_limit(directory, wait_for_job, **variables):
     config_path = directory / "state/credentials/cluster.json"
     for path in (config_path, directory / "requeued"):
@@ -99,12 +106,12 @@ def test_batch_is_requeued_when_its_first_node_hangs(tmp_path):
 
     write_batch(tmp_path, {"long": make_chain_job(repeat=100_000)})
     marker_path = tmp_path / "reached"
-    (tmp_path / "bin/paulimesh").unlink()
-    # Records the first response that the script's monitor gets.
-    (tmp_path / "bin/paulimesh").write_text(
-        f'#!/bin/sh\n[ "$1" != workers ] && exec {get_binary()} "$@"\n{get_binary()} "$@" && touch {marker_path}\n'
+    # Records the first response that the script's monitor gets. Only that writes the list to a file.
+    replace_program(
+        tmp_path,
+        "paulimesh",
+        f'[ "$1" = workers -a -f /dev/stdout ] || exec {get_binary()} "$@"\n{get_binary()} "$@" && touch {marker_path}',
     )
-    (tmp_path / "bin/paulimesh").chmod(0o755)
     with run_allocation(tmp_path, MAX_OUTAGE_SECONDS="10") as script:
         wait_until(marker_path.exists, "the script has reached the cluster")
         wait_until(lambda: all(list_daemon_pids()), "the supervisor has recorded its daemons")
@@ -153,6 +160,17 @@ def test_batch_is_requeued_when_its_only_job_is_paused(tmp_path):
     assert (tmp_path / "requeued").read_text() == "requeue 17\n"
 
 
+def test_batch_ends_after_one_timeout_if_the_cluster_never_starts(tmp_path):
+    write_batch(tmp_path, {"short": make_chain_job(repeat=2)})
+    replace_program(tmp_path, "srun", "exit 1")
+    # Records each wait of 300 s, and skips it.
+    commands = f'case "$*" in *"--timeout 300"*) echo "$1" >> timeouts; exit 1; esac\nexec {get_binary()} "$@"'
+    replace_program(tmp_path, "paulimesh", commands)
+    with run_allocation(tmp_path) as script:
+        assert script.wait(timeout=200) == 1
+    assert len((tmp_path / "timeouts").read_text().split()) == 1
+
+
 def test_batch_ignores_the_token_of_another_cluster(tmp_path):
     write_batch(tmp_path, {"short": make_chain_job(repeat=2)})
     with run_allocation(tmp_path, PAULIMESH_TOKEN="pm_" + "0" * 64) as script:
@@ -170,10 +188,16 @@ def test_only_jobs_of_present_files_keep_their_priorities(tmp_path):
                 lambda: {job["name"]: job["priority"] for job in client.run_json_command("jobs")["jobs"]} == expected,
                 f"the priorities are {expected}",
             )
+        # A power loss can empty the files that were not synced.
+        for path in tmp_path.glob("state/priorities/*"):
+            if path.name not in (tmp_path / "synced").read_text():
+                path.write_text("")
 
     priorities = {"first": 3, "second": -2}
     jobs = {name: make_chain_job(repeat=100_000, name=name, priority=value) for name, value in priorities.items()}
     write_batch(tmp_path, jobs)
+    (tmp_path / "synced").touch()
+    replace_program(tmp_path, "sync", 'echo "$@" >> synced')
     wait_for_priorities(priorities)
     (tmp_path / "jobs/first.json").rename(tmp_path / "first.json")
     wait_for_priorities(priorities | {"first": -1_000_000})
