@@ -200,7 +200,7 @@ def test_start_beside_a_supervisor_succeeds_only_with_its_configuration(deployme
     run_binary(*command)
     deployment.path.write_text(deployment.path.read_text().replace('"threads": 1', '"threads": 2'))
     assert "another configuration" in run_binary(*command, exit_code=1).stderr
-    deployment.configure_machines("abd")
+    deployment.configure_machines("ab", worker_names="c")
     assert "another configuration" in run_binary(*command, exit_code=1).stderr
     assert deployment.list_pids("a")[0] == pids[0]
 
