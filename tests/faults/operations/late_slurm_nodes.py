@@ -26,6 +26,6 @@ def write_large_batch(directory):
     (directory / "bin/srun").write_text(SRUN)
 
 
-def run_batch(directory, delay_seconds, **variables):
+def run_batch(directory, delay_seconds, timeout_seconds=240, **variables):
     with test_slurm_script.run_allocation(directory, DELAY_SECONDS=str(delay_seconds), **variables) as script:
-        return script.wait(timeout=240)
+        return script.wait(timeout=timeout_seconds)

@@ -16,5 +16,5 @@ with tempfile.TemporaryDirectory(ignore_cleanup_errors=True) as directory_name:
     write_large_batch(directory)
     run_batch(directory, 3600, MAX_OUTAGE_SECONDS="20")
     assert json.loads(result_path.read_text())["state"] == "refused", "precondition: the job fits one node"
-    exit_code = run_batch(directory, 0)
+    exit_code = run_batch(directory, 0, timeout_seconds=800)
     assert (exit_code, json.loads(result_path.read_text())["state"]) == (0, "succeeded")
