@@ -33,7 +33,7 @@ BasisSegment find_basis_segment(const Program& program, ProgramPosition position
       index = 0;
     }
   }
-  segment.hubs = analyze_hubs(operations, segment.basis->get_qubit_count());
+  segment.hubs = analyze_hubs(operations, *segment.basis);
   add_observable_hubs(program.observable, operations, *segment.basis, segment.hubs);
   return segment;
 }

@@ -12,6 +12,37 @@
 namespace paulimesh::correction {
 namespace {
 
+// The ways to split four modes into two pairs: the index of the first mode's partner, and those of the other pair.
+constexpr std::array<std::array<size_t, 3>, 3> kPairings = {{{1, 2, 3}, {2, 1, 3}, {3, 1, 2}}};
+
+// Returns the modes of a quartic generator, or those of a cubic one followed by `auxiliary_mode`.
+std::optional<std::array<size_t, 4>> list_quartic_modes(std::span<const Mode> generator, size_t auxiliary_mode) {
+  if (generator.size() != 3 && generator.size() != 4) return std::nullopt;
+  return {{generator[0], generator[1], generator[2], generator.size() == 4 ? generator[3] : auxiliary_mode}};
+}
+
+// A pair of modes within a group can have a value, which is a mean field on the other pair of a quartic generator.
+// Merges groups until each such other pair is within a group too, since decompose_gate would omit its rotation.
+void connect_mean_field_pairs(std::span<const CompiledGate* const> gates, size_t auxiliary_mode,
+                              boost::disjoint_sets_with_storage<>& connected_modes) {
+  const auto are_connected = [&](size_t first, size_t second) {
+    return connected_modes.find_set(first) == connected_modes.find_set(second);
+  };
+  for (bool has_merged = true; std::exchange(has_merged, false);) {
+    for (const CompiledGate* gate : gates) {
+      const auto quartic_modes = list_quartic_modes(gate->generator, auxiliary_mode);
+      if (!quartic_modes) continue;
+      const std::array<size_t, 4>& modes = *quartic_modes;
+      for (const auto& [partner, third, fourth] : kPairings) {
+        if (are_connected(modes[0], modes[partner]) == are_connected(modes[third], modes[fourth])) continue;
+        connected_modes.union_set(modes[0], modes[partner]);
+        connected_modes.union_set(modes[third], modes[fourth]);
+        has_merged = true;
+      }
+    }
+  }
+}
+
 // A string of odd length stands for its product with the auxiliary mode, which follows all others and belongs to the
 // last group.
 class GaussianModel final : public ReferenceModel {
@@ -53,10 +84,10 @@ class GaussianModel final : public ReferenceModel {
   [[nodiscard]] std::vector<MeanFieldRotation> decompose_gate(std::span<const Mode> generator) const override {
     if (const std::optional<uint32_t> entry = find_entry(generator)) return {{*entry, 1, {}}};
     std::vector<MeanFieldRotation> rotations;
-    if (generator.size() != 3 && generator.size() != 4) return rotations;
-    const std::array<size_t, 4> modes = {generator[0], generator[1], generator[2],
-                                         generator.size() == 4 ? generator[3] : layouts.size()};
-    for (const auto& [partner, third, fourth] : {std::array{1, 2, 3}, {2, 1, 3}, {3, 1, 2}}) {
+    const auto quartic_modes = list_quartic_modes(generator, layouts.size());
+    if (!quartic_modes) return rotations;
+    const std::array<size_t, 4>& modes = *quartic_modes;
+    for (const auto& [partner, third, fourth] : kPairings) {
       const std::optional<uint32_t> first = find_pair_entry(modes[0], modes[partner]);
       const std::optional<uint32_t> second = find_pair_entry(modes[third], modes[fourth]);
       if (!first || !second) continue;
@@ -128,6 +159,7 @@ std::unique_ptr<ReferenceModel> make_gaussian_model(std::span<const CompiledGate
       partners.push_back(static_cast<Mode>(mode));
     }
   }
+  connect_mean_field_pairs(gates, auxiliary_mode, connected_modes);
   std::vector<ModeList> groups(1);
   std::unordered_map<size_t, size_t> group_indices = {{connected_modes.find_set(auxiliary_mode), 0}};
   for (size_t mode = 0; mode < mode_count; ++mode) {

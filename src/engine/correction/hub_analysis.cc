@@ -19,17 +19,16 @@ struct QubitAngles {
   double long_string_angle = 0;
 };
 
-void add_string_angle(std::span<const Mode> modes, double angle, std::vector<QubitAngles>& qubits) {
+void add_string_angle(std::span<const Mode> modes, double angle, bool is_omitted_by_reference,
+                      std::vector<QubitAngles>& qubits) {
   const bool is_bond = count_qubits(modes) <= kMaxBondQubitCount;
   std::vector<uint32_t> support;
   for (const Mode mode : modes) {
     if (support.empty() || support.back() != mode / 2U) support.push_back(mode / 2);
   }
   for (const uint32_t qubit : support) {
-    if (!is_bond) {
-      qubits[qubit].long_string_angle += angle;
-      continue;
-    }
+    if (!is_bond || is_omitted_by_reference) qubits[qubit].long_string_angle += angle;
+    if (!is_bond) continue;
     for (const uint32_t neighbor : support) {
       if (neighbor != qubit) qubits[qubit].bond_angles[neighbor] += angle;
     }
@@ -95,20 +94,25 @@ bool HubAnalysis::touches_hub(std::span<const Mode> modes) const {
   return !is_hub.empty() && std::ranges::any_of(modes, [&](Mode mode) { return is_hub[mode / 2]; });
 }
 
-HubAnalysis analyze_hubs(std::span<const Operation* const> operations, uint32_t qubit_count) {
+HubAnalysis analyze_hubs(std::span<const Operation* const> operations, const Basis& basis) {
+  const uint32_t qubit_count = basis.get_qubit_count();
   HubAnalysis analysis;
   if (qubit_count <= kMinHubDegree) return analysis;
   std::vector<QubitAngles> qubits(qubit_count);
   for (const Operation* operation : operations) {
     if (const auto* round = std::get_if<Round>(operation)) {
-      for (const CompiledGate& gate : round->gates) add_string_angle(gate.generator, std::abs(gate.angle), qubits);
+      for (const CompiledGate& gate : round->gates) {
+        const bool is_omitted =
+            basis.algebra == Algebra::kMajorana && gate.generator.size() > kMaxMeanFieldMajoranaCount;
+        add_string_angle(gate.generator, std::abs(gate.angle), is_omitted, qubits);
+      }
     } else if (const auto* layer = std::get_if<NoiseLayer>(operation)) {
       for (const auto& channel : layer->channels) {
         const auto* pauli_channel = std::get_if<CompiledPauliChannel>(&channel);
         if (pauli_channel == nullptr) continue;
         // An error of probability p correlates its qubits like a rotation by 2 sqrt(p).
         for (const auto& error : pauli_channel->errors)
-          add_string_angle(error.modes, 2 * std::sqrt(error.probability), qubits);
+          add_string_angle(error.modes, 2 * std::sqrt(error.probability), false, qubits);
       }
     }
   }

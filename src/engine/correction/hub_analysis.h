@@ -10,6 +10,8 @@ namespace paulimesh::correction {
 
 // Clifford gates make the generators of local gates longer than this, so those define no neighbors.
 inline constexpr size_t kMaxBondQubitCount = 3;
+// A Gaussian reference state is not evolved by a gate whose generator has more modes.
+inline constexpr size_t kMaxMeanFieldMajoranaCount = 4;
 
 // A hub is a qubit, here a pair of modes, with more neighbors than a site of any lattice, or with far more than those
 // neighbors have. The terms that its gates create can have a value in one state and all add with one sign, by far more
@@ -23,7 +25,7 @@ struct HubAnalysis {
 };
 
 // `operations` has no basis change.
-HubAnalysis analyze_hubs(std::span<const Operation* const> operations, uint32_t qubit_count);
+HubAnalysis analyze_hubs(std::span<const Operation* const> operations, const Basis& basis);
 
 // Marks as hubs the qubits of each term that is itself like a hub: it anticommutes with many distinct generators, and
 // with far more than those generators do. `analysis` is the result of analyze_hubs for `operations`.

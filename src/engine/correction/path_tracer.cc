@@ -18,8 +18,6 @@ constexpr size_t kMaxPathBranchCount = 64;
 constexpr size_t kMaxUnconstrainedBranchCount = kMaxPathBranchCount / 2;
 constexpr double kMinPathMagnitude = 1.0 / 8;  // Smaller branches are sampled.
 
-constexpr size_t kMaxMeanFieldMajoranaCount = 4;
-
 uint64_t compute_failed_checks(std::span<const Mode> modes, std::span<const uint64_t> checks_by_mode) {
   uint64_t failed_checks = 0;
   for (const Mode mode : modes) failed_checks ^= checks_by_mode[mode];
