@@ -1,4 +1,4 @@
-# Bug 307: open
+# Bug 307: fixed
 """A central spin's value meets the tolerance 0.01 and is 5 tolerances and 5 error bars off.
 
 Spin 0 starts with Y = 1, precesses by 0.37 radians through unequal rzz gates with 60 spins in 0, is rotated by ry(0.3),
