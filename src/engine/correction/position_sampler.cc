@@ -1,6 +1,7 @@
 #include "engine/correction/position_sampler.h"
 
 #include <cmath>
+#include <ranges>
 
 #include "engine/correction/mode_algebra.h"
 
@@ -16,37 +17,42 @@ double PositionSampler::draw_uniform() {
   return convert_to_uniform(sample_.random_state);
 }
 
-// Half a gate is cos x (1 + tan x i G), and the path takes its second term with the odds |tan|, given that it takes at
-// least one. The gates commute, so the same ones anticommute with every string of the path.
-PositionSampler::Path PositionSampler::sample_path(Algebra algebra, const Stage& stage, uint32_t gate_index,
-                                                   std::span<const Mode> modes) {
-  gate_indices_.clear();
+// Half a gate is cos x (1 + tan x i G), and the path takes its second term with the odds |tan|. The gates commute, so
+// the same ones anticommute with every string of the path. Two evaluated branches reach the product of their generators
+// with opposite signs, so only the paths with two such gates or an earlier one are sampled.
+PositionSampler::Path PositionSampler::sample_path(Algebra algebra, const Stage& stage, uint32_t first_evaluated_index,
+                                                   uint32_t gate_index, std::span<const Mode> modes) {
+  gates_.clear();
   double squared_cosine = 1;
-  double l1_factor = 1;
   stage.masks.visit_strings(modes, 0, [&](uint32_t index) {
     // StageTables::gate_factors accounts for the branch's own gate.
     if (index == gate_index) return;
-    gate_indices_.push_back(index);
+    gates_.push_back({index, compute_half_tangent(stage.gates[index])});
     squared_cosine *= (1 + stage.gates[index].constants.cosine) / 2;
-    l1_factor *= 1 + std::abs(compute_half_tangent(stage.gates[index]));
   });
+  const auto count_required_after = [&](const PathGate& gate, size_t required_count) -> size_t {
+    return required_count == 2 && gate.index >= first_evaluated_index ? 1 : 0;
+  };
+  PathNorms norms = {1, 0, 0};
+  for (PathGate& gate : gates_ | std::views::reverse) {
+    gate.later_norms = norms;
+    for (size_t count = 0; count < norms.size(); ++count)
+      norms[count] += std::abs(gate.tangent) * gate.later_norms[count_required_after(gate, count)];
+  }
+  size_t required_count = 2;
   Path path{.branch_factor = std::sqrt(squared_cosine)};
-  path.path_factor = path.branch_factor * (l1_factor - 1);
+  path.path_factor = path.branch_factor * norms[required_count];
   path_modes_.assign(modes.begin(), modes.end());
-  bool has_branched = false;
-  for (const uint32_t index : gate_indices_) {
-    const StageGate& gate = stage.gates[index];
-    const double tangent = compute_half_tangent(gate);
-    // The shares of the 1-norm of the remaining paths. Without a branch so far, the path without any is excluded.
-    const double total_l1 = l1_factor - (has_branched ? 0 : 1);
-    l1_factor /= 1 + std::abs(tangent);
-    const bool is_forced = !has_branched && index == gate_indices_.back();
-    if (!is_forced && draw_uniform() * total_l1 >= std::abs(tangent) * l1_factor) continue;
-    has_branched = true;
-    product_modes_.resize(path_modes_.size() + gate.generator.size());
-    const ModeProduct product = multiply_modes(algebra, gate.generator, path_modes_, product_modes_.data());
+  for (const PathGate& gate : gates_) {
+    const double included_l1 = std::abs(gate.tangent) * gate.later_norms[count_required_after(gate, required_count)];
+    if (draw_uniform() * (included_l1 + gate.later_norms[required_count]) >= included_l1) continue;
+    required_count = count_required_after(gate, required_count);
+    const ModeList& generator = stage.gates[gate.index].generator;
+    product_modes_.resize(path_modes_.size() + generator.size());
+    const ModeProduct product = multiply_modes(algebra, generator, path_modes_, product_modes_.data());
     path_modes_.assign(product_modes_.begin(), product_modes_.begin() + product.length);
-    path.path_factor *= convert_phase_to_sign(product.phase + ((tangent < 0) == (index < gate_index) ? 1 : 3));
+    path.path_factor *=
+        convert_phase_to_sign(product.phase + ((gate.tangent < 0) == (gate.index < gate_index) ? 1 : 3));
   }
   path.path_modes = path_modes_;
   return path;

@@ -1,6 +1,7 @@
 #include "engine/correction/term_expander.h"
 
 #include <cmath>
+#include <utility>
 
 #include "engine/correction/mode_algebra.h"
 #include "engine/correction/string_values.h"
@@ -29,6 +30,15 @@ struct TermExpander::Kernel {
       sums[lane] += convert_to_fixed_point(coefficient * values[lane]);
   }
 
+  template <typename Entry>
+  static void add_squares(const Entry& entry, double coefficient, LaneValues& sums) {
+    const auto values = std::bit_cast<std::array<float, sizeof(Entry) / sizeof(float)>>(entry);
+    for (size_t lane = 0; lane < values.size(); ++lane) {
+      const double value = coefficient * values[lane];
+      sums[lane] += value * value;
+    }
+  }
+
   template <Algebra kAlgebra, typename Entry>
   static void expand_branch(TermExpander& self, std::span<const Mode> modes, const Branch& branch,
                             const Table& end_table) {
@@ -41,6 +51,7 @@ struct TermExpander::Kernel {
       const Stage& stage = self.circuit_.stages[stage_index];
       const StageTables& tables = self.tables_.stages[stage_index];
       const uint32_t first_index = stage_index == branch.stage_index ? branch.first_index : 0;
+      uint32_t first_evaluated_index = first_index;
       // Adds amplitude x i^phase x generator x string. Returns true if that is above the threshold.
       const auto add_branch = [&](std::span<const Mode> generator, double amplitude, uint32_t phase, uint32_t next) {
         const ModeProduct product = multiply_modes(kAlgebra, generator, modes, self.product_modes_.data());
@@ -59,13 +70,16 @@ struct TermExpander::Kernel {
                                    static_cast<float>(amplitude * (1 - weight)), value);
         sum.values += value.values;
         ++self.evaluation_count_;
-        if (is_large || first_index == 0 || stage.gates.empty()) return is_large;
+        if (is_large || stage.gates.empty()) return is_large;
         const double path_weight = self.position_sampler_.draw_weight();
         if (path_weight == 0) return false;
-        const PositionSampler::Path path = self.position_sampler_.sample_path(kAlgebra, stage, next - 1, product_modes);
-        position_sum.values += value.values * static_cast<float>(path_weight * (path.branch_factor - 1));
+        const PositionSampler::Path path =
+            self.position_sampler_.sample_path(kAlgebra, stage, first_evaluated_index, next - 1, product_modes);
+        Entry difference{value.values * static_cast<float>(path_weight * (path.branch_factor - 1))};
         add_value<kAlgebra, Entry>(self, tables.branch_table, path.path_modes, weights,
-                                   static_cast<float>(path_weight * amplitude * path.path_factor), position_sum);
+                                   static_cast<float>(path_weight * amplitude * path.path_factor), difference);
+        position_sum.values += difference.values;
+        add_squares(difference, branch.coefficient * self.deviation_scale_, self.string_variances_);
         return is_large;
       };
       if (!stage.channels.empty()) {
@@ -80,6 +94,7 @@ struct TermExpander::Kernel {
       stage.masks.visit_strings(modes, first_index, [&](uint32_t index) {
         const StageGate& gate = stage.gates[index];
         if (add_branch(gate.generator, gate.constants.sine, 1, index + 1)) {
+          first_evaluated_index = index + 1;
           coefficient *= gate.constants.cosine;
           weights.values *= static_cast<float>(gate.constants.cosine);
         } else {
@@ -91,7 +106,7 @@ struct TermExpander::Kernel {
     add_value<kAlgebra, Entry>(self, end_table, modes, weights, 1, sum);
     ++self.evaluation_count_;
     add_to_sums(sum, branch.coefficient, self.sums_);
-    if (branch.first_index != 0) add_to_sums(position_sum, branch.coefficient, self.position_sums_);
+    add_to_sums(position_sum, branch.coefficient, self.position_sums_);
   }
 
   __attribute__((noinline)) static void push_branch(TermExpander& self, const Branch& branch) {
@@ -131,7 +146,7 @@ struct TermExpander::Kernel {
 };
 
 TermExpander::TermExpander(const ReferenceTables& reference, size_t state_index, InstructionSet instruction_set,
-                           uint64_t max_evaluation_count)
+                           uint64_t max_evaluation_count, double deviation_scale)
     : model_(reference.get_model()),
       circuit_(reference.get_circuit()),
       tables_(reference.get_tables(state_index)),
@@ -139,6 +154,7 @@ TermExpander::TermExpander(const ReferenceTables& reference, size_t state_index,
                          ? Kernel::select_function<NarrowEntry>(model_.algebra, instruction_set)
                          : Kernel::select_function<WideEntry>(model_.algebra, instruction_set)),
       max_evaluation_count_(max_evaluation_count),
+      deviation_scale_(deviation_scale),
       product_modes_(model_.layouts.size()) {}
 
 void TermExpander::evaluate_string(double coefficient) {
@@ -148,7 +164,10 @@ void TermExpander::evaluate_string(double coefficient) {
 
 void TermExpander::expand_string(double coefficient, double threshold, const Sample& sample) {
   sample_ = sample;
-  position_sampler_.set_seed(~sample.random_state);
+  // The images of an orbit share `sample`, but the variances add up only for independent paths.
+  uint64_t seed = ~sample.random_state;
+  for (const Mode mode : branch_modes_) seed = mix_bits(seed + mode);
+  position_sampler_.set_seed(seed);
   const Table& expanded_table = tables_.expanded_table ? *tables_.expanded_table : tables_.end_table;
   expand_branch_(*this, branch_modes_, {coefficient, threshold}, expanded_table);
   while (!pending_branches_.empty() && evaluation_count_ <= max_evaluation_count_) {
@@ -158,6 +177,8 @@ void TermExpander::expand_string(double coefficient, double threshold, const Sam
     pending_modes_.resize(pending_modes_.size() - branch.length);
     expand_branch_(*this, branch_modes_, branch, expanded_table);
   }
+  for (size_t lane = 0; lane < kLaneCount; ++lane)
+    position_variances_[lane] += convert_to_wide_fixed_point(std::exchange(string_variances_[lane], 0));
 }
 
 }  // namespace paulimesh::correction

@@ -19,7 +19,7 @@ class alignas(kCacheLineBytes) TermExpander {
  public:
   // Expansions are abandoned once get_evaluation_count exceeds `max_evaluation_count`.
   TermExpander(const ReferenceTables& reference, size_t state_index, InstructionSet instruction_set,
-               uint64_t max_evaluation_count);
+               uint64_t max_evaluation_count, double deviation_scale);
 
   // Copies the string for the next call of the two methods below. The caller may change the modes of the copy.
   std::span<Mode> load_string(std::span<const Mode> modes) {
@@ -35,6 +35,10 @@ class alignas(kCacheLineBytes) TermExpander {
   [[nodiscard]] const std::array<FixedPoint, kLaneCount>& get_sums() const { return sums_; }
   // An estimate of what those sums lack because of the branches' positions in their rounds; see PositionSampler.
   [[nodiscard]] const std::array<FixedPoint, kLaneCount>& get_position_sums() const { return position_sums_; }
+  // The sampling variances of the position sums times `deviation_scale`.
+  [[nodiscard]] const std::array<WideFixedPoint, kLaneCount>& get_position_variances() const {
+    return position_variances_;
+  }
   [[nodiscard]] uint64_t get_evaluation_count() const { return evaluation_count_; }
 
  private:
@@ -54,6 +58,7 @@ class alignas(kCacheLineBytes) TermExpander {
   // Expands `modes` as the given branch, with a table for the end of its path.
   void (*expand_branch_)(TermExpander& self, std::span<const Mode> modes, const Branch& branch, const Table& end_table);
   uint64_t max_evaluation_count_;
+  double deviation_scale_;
   Sample sample_;
   PositionSampler position_sampler_;
   std::vector<Branch> pending_branches_;
@@ -62,6 +67,8 @@ class alignas(kCacheLineBytes) TermExpander {
   ModeList product_modes_;
   std::array<FixedPoint, kLaneCount> sums_{};
   std::array<FixedPoint, kLaneCount> position_sums_{};
+  std::array<WideFixedPoint, kLaneCount> position_variances_{};
+  LaneValues string_variances_{};  // The part of the string that is being expanded.
   uint64_t evaluation_count_ = 0;
 };
 

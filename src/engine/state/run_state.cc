@@ -63,6 +63,8 @@ void to_json(nlohmann::json& document, const RunState& state) {
   visit_stored_fields(state, [&](const char* name, const auto& value) { document[name] = value; });
   if (!state.pending_corrections.empty()) document["pending_corrections"] = state.pending_corrections;
   if (!state.pending_position_errors.empty()) document["pending_position_errors"] = state.pending_position_errors;
+  if (!state.pending_position_variances.empty())
+    document["pending_position_variances"] = state.pending_position_variances;
   if (state.frame_hash) document["frame_hash"] = *state.frame_hash;
   if (!state.streamed_modes.empty()) document["streamed_modes"] = state.streamed_modes;
   document["result"] = pack_run_result(state.result);
@@ -73,6 +75,8 @@ void from_json(const nlohmann::json& document, RunState& state) {
   if (document.contains("pending_corrections")) document.at("pending_corrections").get_to(state.pending_corrections);
   if (document.contains("pending_position_errors"))
     document.at("pending_position_errors").get_to(state.pending_position_errors);
+  if (document.contains("pending_position_variances"))
+    document.at("pending_position_variances").get_to(state.pending_position_variances);
   if (document.contains("frame_hash")) state.frame_hash = document.at("frame_hash").get<uint64_t>();
   if (document.contains("streamed_modes")) document.at("streamed_modes").get_to(state.streamed_modes);
   state.result = unpack_run_result(document.at("result"));

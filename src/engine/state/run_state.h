@@ -56,6 +56,8 @@ struct RunState {
   // [state][lag], for the repetitions that are not complete. Empty if no further correction is computed.
   std::vector<std::vector<double>> pending_corrections;
   std::vector<std::vector<double>> pending_position_errors;  // The same for ErrorScales::position_errors.
+  // Their sampling variances, for the scaled operator.
+  std::vector<std::vector<double>> pending_position_variances;
   RunResult result;
   RunStatistics statistics;
 };
