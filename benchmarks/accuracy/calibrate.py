@@ -14,12 +14,13 @@ import numpy as np
 from benchmarks.accuracy.ansatz_families import ANSATZ_FAMILIES
 from benchmarks.accuracy.coherent_families import COHERENT_FAMILIES
 from benchmarks.accuracy.held_out_families import HELD_OUT_FAMILIES
+from benchmarks.accuracy.layered_bath_families import LAYERED_BATH_FAMILIES
 from benchmarks.accuracy.problems import HELD_OUT_PROBLEMS, PROBLEMS, TUNING_PROBLEMS, Job
 from benchmarks.accuracy.solve_problems import EXACT_DIRECTORY
 from benchmarks.accuracy.tuning_families import TUNING_FAMILIES
 from benchmarks.measurement import DEFAULT_BINARY, print_row
 
-FAMILIES = TUNING_FAMILIES | HELD_OUT_FAMILIES | COHERENT_FAMILIES | ANSATZ_FAMILIES
+FAMILIES = TUNING_FAMILIES | HELD_OUT_FAMILIES | COHERENT_FAMILIES | ANSATZ_FAMILIES | LAYERED_BATH_FAMILIES
 GROUPS = {
     "tuning problems": list(TUNING_PROBLEMS),
     "held-out problems": list(HELD_OUT_PROBLEMS),
@@ -27,6 +28,7 @@ GROUPS = {
     "held-out families": list(HELD_OUT_FAMILIES),
     "coherent families": list(COHERENT_FAMILIES),
     "ansatz families": list(ANSATZ_FAMILIES),
+    "layered bath families": list(LAYERED_BATH_FAMILIES),
 }
 TOLERANCES = (1e-1, 1e-2, 1e-3)
 CUTOFF_LIST_RATIOS = ((1, 4, 16), (1, 3, 10), (1, 10))

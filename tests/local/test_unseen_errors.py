@@ -283,3 +283,20 @@ def test_derivative_that_a_weight_limit_removes_at_the_angle_zero(run_job, max_w
         abs(point["gradients"][0]["t"] + math.sin(2 * tilt) * math.sin(tilt) ** 2) <= point["gradient_errors"][0]["t"]
     )
     assert point["stop_reason"] == stop_reason
+
+
+def test_position_error_of_a_string_with_many_bonds(run_job):
+    size, x_angle, y_angle = 150, -0.466, 0.687
+    bonds = [{"pauli": f"X0 Z{site + 1}", "parameter": "angle", "scale": 1 / size} for site in range(size)]
+    job = {
+        "qubits": size + 1,
+        "circuit": {"gates": [*bonds, {"pauli": "X0", "angle": x_angle}, {"pauli": "Y0", "angle": y_angle}]},
+        "initial_states": ["r" + "0" * size],
+        "observable": [{"pauli": "Z0", "coefficient": 1}],
+        "parameters": [{"angle": -0.45 - index / 128} for index in range(32)],
+        "truncation": {"cutoff": [factor / 384 for factor in (1, 4, 16)]},
+        "symmetry": False,
+    }
+    for point in run_job(job)["points"]:
+        expected_value = math.sin(point["parameters"]["angle"] + x_angle) * math.cos(y_angle)
+        assert abs(point["estimates"][0][0] - expected_value) <= point["errors"][0][0]

@@ -1,4 +1,4 @@
-# Bug 307: open
+# Bug 307: fixed
 """A central spin's corrected value exceeds its error bar if the angles of a layer add up to a radian or more.
 
 Each rotation of spins 0 and 1 is divided among 60 bath spins in 0, so the exact value is that of two spins.
