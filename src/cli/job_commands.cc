@@ -111,6 +111,10 @@ void register_list_command(CLI::App& app) {
   command.add_option("--name", arguments->filter["name"], "Only jobs whose name contains this text");
   command.add_option("--since", arguments->filter["since"], "Only jobs submitted at or after this date or time");
   command.add_option("--until", arguments->filter["until"], "Only jobs submitted before this date or time");
+  // An unset shell variable must not select all jobs, which a script may then delete.
+  for (const char* name : {"--user", "--state", "--since", "--until"}) {
+    command.get_option(name)->check([](const std::string& value) { return value.empty() ? "the value is empty" : ""; });
+  }
   command.add_option("--limit", arguments->limit, "Maximum job count; default: 1000")->check(kPositiveInteger);
   command.add_flag("--all", arguments->lists_all, "No limit");
 }

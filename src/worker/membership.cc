@@ -5,10 +5,10 @@
 #include <algorithm>
 
 #include "engine/peers/worker_group.h"
+#include "engine/support/bytes.h"
 #include "logging/log.h"
 #include "net/checksum.h"
 #include "storage/restore_plan.h"
-#include "worker/slice_import.h"
 
 namespace paulimesh {
 namespace {
@@ -17,6 +17,17 @@ namespace {
 constexpr size_t kMembersPerLinkTimeout = 128;
 // With the default timeout, a dead link is then reported after 24 s.
 constexpr size_t kMaxLinkTimeoutFactor = 3;
+
+// The members' clocks differ, so the message has the age of the save.
+SaveSchedule::LastSave broadcast_last_save(WorkerGroup group, const SaveSchedule::LastSave& last_save) {
+  using Clock = SaveSchedule::Clock;
+  std::string message;
+  append_value(message, last_save.layer);
+  append_value(message, (Clock::now() - last_save.time).count());
+  message = group.broadcast_value(std::move(message));
+  ByteReader reader(message);
+  return {reader.read_value<uint64_t>(), Clock::now() - Clock::duration(reader.read_value<Clock::rep>())};
+}
 
 }  // namespace
 
@@ -74,7 +85,7 @@ void Membership::start_attempt(Propagation& propagation, const AttemptPlan& plan
   } else {
     propagation.load_observable(rank_);
   }
-  if (plan.checkpoint || communicator_) move_terms(propagation, list_shares());
+  if (!saved_digest_ && (plan.checkpoint || communicator_)) move_terms(propagation, list_shares());
   if (plan.checkpoint) log_event("restore_finished", {{"job", plan.job_id}, {"epoch", plan.epoch}});
 }
 
@@ -94,17 +105,33 @@ void Membership::import_checkpoint(Propagation& propagation, const CheckpointSou
                                       step_index, checkpoint.step_index));
   }
   const std::vector<FileLocation>& files = checkpoint.term_files;
-  import_slices(
-      propagation, fetcher,
-      checkpoint.own_slices ? *checkpoint.own_slices : locate_slices(files, plan_restore(files, plan_.members)[rank_]));
+  const bool is_refused_operator = plan_.refusal && plan_.stop_step_index == checkpoint.step_index;
+  read_slice_chunks(
+      fetcher,
+      checkpoint.own_slices ? *checkpoint.own_slices : locate_slices(files, plan_restore(files, plan_.members)[rank_]),
+      [&](const ChunkReader& read_chunk) {
+        is_refused_operator ? hash_checkpoint(propagation, read_chunk) : propagation.import_terms(read_chunk);
+      });
   log_event("restore_imported", {{"job", plan_.job_id}, {"epoch", plan_.epoch}});
 }
 
-bool Membership::resize_attempt(Propagation& propagation, const AttemptPlan& plan) {
+void Membership::hash_checkpoint(Propagation& propagation, const ChunkReader& read_chunk) {
+  const std::array<uint64_t, 2> local_hash = propagation.hash_terms(read_chunk);
+  std::vector<uint64_t> total(local_hash.begin(), local_hash.end());
+  WorkerGroup(communicator_.get()).sum_words(total);
+  saved_digest_ = propagation.compute_digest({total[0], total[1]});
+}
+
+bool Membership::resize_attempt(Propagation& propagation, const AttemptPlan& plan,
+                                const SaveSchedule::LastSave& last_save) {
   auto previous_communicator = connect_members(plan, 0);
   const std::string state =
       WorkerGroup(communicator_.get()).broadcast_value(rank_ == 0 ? propagation.save_state() : "");
-  if (plan.members[rank_].is_joining) propagation.restore_state(state);
+  const SaveSchedule::LastSave first_member_save = broadcast_last_save(WorkerGroup(communicator_.get()), last_save);
+  if (plan.members[rank_].is_joining) {
+    propagation.restore_state(state);
+    inherited_save_ = first_member_save;
+  }
   move_terms(propagation, list_shares());
   if (plan.members[rank_].share == 0) return false;
 

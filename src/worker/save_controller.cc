@@ -15,6 +15,13 @@ constexpr int kSuspensionBackoffFactor = 5;
 // A run that can neither save nor advance holds memory that other runs wait for, so it is recomputed in the end.
 constexpr uint32_t kMaxFailedSuspensionCount = 8;
 
+SaveSchedule make_schedule(const CheckpointSettings& settings, const Membership& membership,
+                           const Propagation& propagation) {
+  const auto [layer, time] = membership.get_inherited_save().value_or(
+      SaveSchedule::LastSave{propagation.get_progress().layer, SaveSchedule::Clock::now()});
+  return {settings, layer, time};
+}
+
 }  // namespace
 
 SaveController::SaveController(WorkerContext& context, AttemptState& state, Membership& membership,
@@ -23,7 +30,7 @@ SaveController::SaveController(WorkerContext& context, AttemptState& state, Memb
       membership_(membership),
       propagation_(propagation),
       writer_(context, state),
-      schedule_(settings, propagation.get_progress().layer, Clock::now()) {}
+      schedule_(make_schedule(settings, membership, propagation)) {}
 
 bool SaveController::is_save_pending(const AttemptOrder& order) const {
   return writer_.is_saving() ||

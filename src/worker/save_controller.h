@@ -21,6 +21,7 @@ class SaveController {
   [[nodiscard]] bool is_save_pending(const AttemptOrder& order) const;
   [[nodiscard]] bool can_save(const AttemptOrder& order) const;
   bool is_save_due(const AttemptOrder& order, const RemainingCost& cost);
+  [[nodiscard]] SaveSchedule::LastSave get_last_save() const { return schedule_.get_last_save(); }
   // False during the backoff after a failed save_for_suspension.
   [[nodiscard]] bool is_suspension_due(const AttemptOrder& order) const;
 

@@ -21,6 +21,12 @@ class SaveSchedule {
     bool follows_move = false;  // It had to rebuild the engine's cache.
   };
 
+  // The start of the last save, or else of the attempt.
+  struct LastSave {
+    uint64_t layer = 0;
+    Clock::time_point time{};
+  };
+
   SaveSchedule(const CheckpointSettings& settings, uint64_t layer, Clock::time_point now)
       : settings_(settings), start_time_(now), last_layer_(layer), last_time_(now) {}
 
@@ -36,6 +42,7 @@ class SaveSchedule {
 
   // `remaining_work` has the unit of Step::work.
   [[nodiscard]] bool is_save_due(uint64_t layer, double remaining_work, Clock::time_point now) const;
+  [[nodiscard]] LastSave get_last_save() const { return {last_layer_, last_time_}; }
   // Of the last save: its blocking time, plus the time by which the steps during its copy exceeded their neighbors.
   [[nodiscard]] double get_cost_seconds() const { return blocking_seconds_ + slowdown_seconds_; }
 

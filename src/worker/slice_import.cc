@@ -60,7 +60,8 @@ class RecordQueue {
 
 }  // namespace
 
-void import_slices(Propagation& propagation, const FileFetcher& fetcher, const std::vector<FileSlice>& slices) {
+void read_slice_chunks(const FileFetcher& fetcher, const std::vector<FileSlice>& slices,
+                       const std::function<void(const ChunkReader& read_chunk)>& consume_chunks) {
   RecordQueue queue(slices.size());
   std::atomic<size_t> next_index = 0;
   const auto read_slices = [&] {
@@ -77,7 +78,7 @@ void import_slices(Propagation& propagation, const FileFetcher& fetcher, const s
   std::vector<std::jthread> readers;
   try {
     while (readers.size() < std::min(slices.size(), kMaxReaderCount)) readers.emplace_back(read_slices);
-    propagation.import_terms([&] {
+    consume_chunks([&] {
       const std::optional<std::string> record = queue.pop_record();
       return record ? std::optional(decompress_record(*record)) : std::nullopt;
     });
@@ -85,6 +86,10 @@ void import_slices(Propagation& propagation, const FileFetcher& fetcher, const s
     queue.fail_queue(std::current_exception());
     throw;
   }
+}
+
+void import_slices(Propagation& propagation, const FileFetcher& fetcher, const std::vector<FileSlice>& slices) {
+  read_slice_chunks(fetcher, slices, [&](const ChunkReader& read_chunk) { propagation.import_terms(read_chunk); });
 }
 
 }  // namespace paulimesh

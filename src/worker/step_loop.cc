@@ -55,7 +55,10 @@ AttemptPhase StepLoop::run_steps() {
   std::optional<AttemptPhase> final_phase;
   while (!final_phase) {
     state_.check_cancellation();
-    if (membership_.get_plan().stop_step_index == propagation_.get_progress().step_index) {
+    if (const std::optional<std::string>& saved_digest = membership_.get_saved_digest()) {
+      publish_final_result(*saved_digest);
+      final_phase = AttemptPhase::kStopped;
+    } else if (membership_.get_plan().stop_step_index == propagation_.get_progress().step_index) {
       const bool is_refused = membership_.get_plan().refusal.has_value();
       const std::string digest = is_refused ? propagation_.compute_digest() : "";
       save_final_operator();
@@ -155,7 +158,7 @@ std::optional<AttemptPhase> StepLoop::apply_decision(const StepDecision& decisio
       record_membership_move();
       break;
     case StepAction::kResize:
-      if (!membership_.resize_attempt(propagation_, order.plan)) return AttemptPhase::kLeft;
+      if (!membership_.resize_attempt(propagation_, order.plan, saves_.get_last_save())) return AttemptPhase::kLeft;
       log_event("attempt_resized", {{"job", order.plan.job_id},
                                     {"epoch", order.plan.epoch},
                                     {"layer", propagation_.get_progress().layer},

@@ -187,6 +187,38 @@ TEST(WorkerTest, ResizesWithoutARestart) {
   expect_reference_result(cluster.wait_for_end(0));
 }
 
+TEST(WorkerTest, AMovedRunKeepsTheTimeOfItsLastSave) {
+  constexpr std::chrono::seconds kSaveInterval{3};
+  TestCluster cluster(2, make_job_text({{"checkpoint", {{"interval_seconds", kSaveInterval.count()}}}}));
+  AttemptOrder order = start_waiting_attempt(cluster, {0}, run_to_stop_step(cluster, {0}));
+  std::this_thread::sleep_for(kSaveInterval);
+  order.plan.epoch = ++cluster.last_epoch;
+  order.plan.members = {{cluster.nodes[0].address, 0, false}, {cluster.nodes[1].address, 1, true}};
+  order.ignore_memory_estimate = true;
+  cluster.send_order(order);
+  const AttemptReport report = cluster.wait_for_end(1);
+  expect_reference_result(report);
+  EXPECT_EQ(report.saved_part.value().step_index, kStopStep + 1);
+}
+
+TEST(WorkerTest, TheDigestOfASavedRefusedOperatorEqualsThatOfTheTerms) {
+  TestCluster cluster(3, make_job_text());
+  const CheckpointSource checkpoint = run_to_stop_step(cluster, {0, 1});
+  ReferenceRun reference(kStopStep);
+  RunResult expected = reference.propagation.get_result();
+  expected.operator_digest = reference.propagation.compute_digest();
+  for (const std::vector<size_t>& indices : {std::vector<size_t>{2}, {2, 1, 0}}) {
+    AttemptOrder order = cluster.make_order(indices);
+    order.plan.checkpoint = checkpoint;
+    order.plan.stop_step_index = order.plan.refusal.emplace().step_index = kStopStep;
+    cluster.send_order(order);
+    for (const size_t index : indices) EXPECT_EQ(cluster.wait_for_end(index).phase, AttemptPhase::kStopped);
+    const AttemptReport report = cluster.wait_for_end(2);
+    EXPECT_EQ(report.step_index, kStopStep);
+    EXPECT_EQ(nlohmann::json(report.result.value()), nlohmann::json(expected));
+  }
+}
+
 TEST(WorkerTest, ASuspensionSavesTheCurrentStep) {
   TestCluster cluster(2, make_job_text());
   AttemptOrder order = start_waiting_attempt(cluster, {0, 1}, run_to_stop_step(cluster, {0}));

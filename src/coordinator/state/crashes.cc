@@ -53,7 +53,9 @@ void requeue_other_jobs(ClusterState& state, const ActiveJob& job) {
     if (run.attempt_id == 0) continue;
     for (const MemberState& member : state.attempts.at(run.attempt_id).members) {
       attempt_ids.insert(member.worker->attempt_ids.begin(), member.worker->attempt_ids.end());
-      if (!member.report) new_workers.insert(member.worker);
+      // A worker without a later heartbeat may have crashed together with those that made the job a suspect.
+      if (!member.report && member.worker->heartbeat_at > job.crashes.exclusive_since)
+        new_workers.insert(member.worker);
     }
   }
   for (const uint64_t attempt_id : attempt_ids) {
@@ -116,6 +118,7 @@ void attribute_crash(ClusterState& state, WorkerState& worker, const std::option
     if (!counted_job_ids.insert(task.job_id).second) continue;
     if (job_ids.size() > 1 || has_pilot) {
       history.shared_attempt_ids.insert(task.attempt_id);
+      if (!history.needs_exclusive_workers) history.exclusive_since = state.now;
       history.needs_exclusive_workers = history.shared_attempt_ids.size() >= kMaxSharedCrashCount;
       continue;
     }

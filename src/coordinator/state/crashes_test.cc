@@ -95,6 +95,33 @@ TEST_F(CrashTest, AnAttemptThatWasRemovedFromADeadWorkerStaysASuspect) {
   EXPECT_TRUE(has_failed());
 }
 
+TEST_F(CrashTest, AnAttemptThatADeadWorkerNeverReportedIsNotItsOnlySuspect) {
+  for (const char* name : {"w3", "w4"}) cluster.add_worker(name, 4, 1'000'000'000);
+  SimulatedJob sweep{.user = "bob", .thread_seconds = 6000};
+  sweep.settings.run_count = 5;
+  sweep.settings.worker_count = 1;
+  other_id = cluster.submit_job(sweep);
+  cluster.advance_time(15);
+  SimulatedJob spread_job{.thread_seconds = 6000};
+  spread_job.settings.worker_count = 5;
+  suspect_id = cluster.submit_job(spread_job);
+  cluster.advance_time(15);
+  for (const auto& [name, worker] : cluster.workers) {
+    ASSERT_EQ(worker.orders.size(), 2);
+    cluster.kill_worker(name);
+  }
+  // As with short runs, the sweep's attempts have only just been ordered.
+  for (auto& [attempt_id, attempt] : cluster.state.attempts) {
+    if (attempt.plan->job_id == other_id) attempt.members.front().report.reset();
+  }
+  for (auto& [name, worker] : cluster.workers) {
+    worker.base_report.previous_crash = CrashReport{"signal 6", "", false};
+    cluster.restart_worker(name);
+    cluster.advance_time(0.5);
+    EXPECT_THAT(cluster.state.active_jobs.at(other_id).crashes.attempt_ids, testing::IsEmpty());
+  }
+}
+
 TEST_F(CrashTest, TheCountSurvivesLeaderChangesUntilTheJobIsResumed) {
   // With another machine, the job would also have to crash there.
   for (const char* name : {"w1", "w2"}) cluster.kill_worker(name);

@@ -31,6 +31,7 @@ struct CrashHistory {
   std::set<std::string> machines;             // Of `attempt_ids`.
   std::string last_crash;                     // For a message.
   bool needs_exclusive_workers = false;
+  double exclusive_since = 0;  // On this leader's clock; not stored.
 };
 
 // What stalls.h knows of a run.

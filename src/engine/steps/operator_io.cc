@@ -47,6 +47,17 @@ void add_to_digest(uint64_t key_hash, double coefficient, std::array<uint64_t, 2
   digest[1] += mix_bits(first ^ key_hash);
 }
 
+void add_term_to_digest(const KeyFormat& format, const PackedKey& key, const double* columns,
+                        std::array<uint64_t, 2>& digest) {
+  add_to_digest(KeyFormat::hash_words(format.get_words(key), format.get_word_count(format.get_size_class(key))),
+                columns[kCoefficientColumn], digest);
+}
+
+std::array<uint64_t, 2> sum_digests(const std::vector<ThreadDigest>& digests, std::array<uint64_t, 2> total = {}) {
+  for (const ThreadDigest& digest : digests) total = {total[0] + digest[0], total[1] + digest[1]};
+  return total;
+}
+
 template <typename Range>
 void add_words(uint64_t& hash, const Range& words) {
   for (const uint64_t word : words) hash = mix_bits(hash + 1) ^ word;
@@ -76,6 +87,21 @@ void import_chunk(WorkerOperator& state, std::string_view chunk, ChunkCodec& cod
   } else {
     throw std::runtime_error("a checkpoint chunk has an unknown kind");
   }
+}
+
+void visit_chunk_records(WorkerOperator& state, const std::function<std::optional<std::string>()>& read_chunk,
+                         const std::function<void(std::string_view records, uint32_t thread_index)>& visit_records) {
+  std::atomic<bool> has_failed = false;
+  state.pool.run_tasks(state.pool.get_thread_count(), [&](size_t, uint32_t thread_index) {
+    try {
+      ChunkCodec codec(state.format, state.layout.get_column_count());
+      for (auto chunk = read_chunk(); chunk && !has_failed; chunk = read_chunk())
+        import_chunk(state, *chunk, codec, [&](std::string_view records) { visit_records(records, thread_index); });
+    } catch (const std::exception&) {
+      has_failed = true;
+      throw;
+    }
+  });
 }
 
 }  // namespace
@@ -121,22 +147,23 @@ void import_chunks(WorkerOperator& state, BucketedTerms* buckets,
   state.table->drop_index();
   std::optional<BucketRewriter> rewriter;
   if (buckets != nullptr) rewriter.emplace(*buckets, buckets->get_order()).keep_terms();
-  std::atomic<bool> has_failed = false;
-  state.pool.run_tasks(state.pool.get_thread_count(), [&](size_t, uint32_t thread_index) {
-    const auto store_records = [&](std::string_view records) {
-      if (rewriter) return rewriter->add_records(records, thread_index);
-      state.store_records(records, thread_index);
-    };
-    try {
-      ChunkCodec codec(state.format, state.layout.get_column_count());
-      for (auto chunk = read_chunk(); chunk && !has_failed; chunk = read_chunk())
-        import_chunk(state, *chunk, codec, store_records);
-    } catch (const std::exception&) {
-      has_failed = true;
-      throw;
-    }
+  visit_chunk_records(state, read_chunk, [&](std::string_view records, uint32_t thread_index) {
+    if (rewriter) return rewriter->add_records(records, thread_index);
+    state.store_records(records, thread_index);
   });
   if (rewriter) rewriter->finish_pass();
+}
+
+std::array<uint64_t, 2> hash_chunks(WorkerOperator& state,
+                                    const std::function<std::optional<std::string>()>& read_chunk) {
+  const RecordCodec codec(state.format, state.layout.get_column_count());
+  std::vector<ThreadDigest> thread_digests(state.pool.get_thread_count());
+  visit_chunk_records(state, read_chunk, [&](std::string_view records, uint32_t thread_index) {
+    codec.visit_records(records, [&](const PackedKey& key, const double* columns) {
+      add_term_to_digest(state.format, key, columns, thread_digests[thread_index]);
+    });
+  });
+  return sum_digests(thread_digests);
 }
 
 const Basis& get_stored_basis(const Program& program, uint64_t step_index) {
@@ -180,13 +207,11 @@ WideFixedPoint compute_squared_norm(WorkerOperator& state, const BucketedTerms* 
 }
 
 std::string compute_operator_digest(WorkerOperator& state, const BucketedTerms* buckets, const SymmetryGroup& symmetry,
-                                    std::optional<uint64_t> frame_hash) {
+                                    std::optional<uint64_t> frame_hash, const std::array<uint64_t, 2>& chunk_hash) {
   const TermStore& store = state.table->get_store();
   std::vector<ThreadDigest> thread_digests(state.pool.get_thread_count());
   const auto add_term = [&](const PackedKey& key, const double* columns, uint32_t thread_index) {
-    const KeyFormat& format = state.format;
-    add_to_digest(KeyFormat::hash_words(format.get_words(key), format.get_word_count(format.get_size_class(key))),
-                  columns[kCoefficientColumn], thread_digests[thread_index]);
+    add_term_to_digest(state.format, key, columns, thread_digests[thread_index]);
   };
   const auto add_block = [&](TermId block, uint32_t thread_index) {
     ThreadDigest digest = thread_digests[thread_index];
@@ -212,8 +237,8 @@ std::string compute_operator_digest(WorkerOperator& state, const BucketedTerms* 
     for (const CompiledTerm& term : state.conserved_terms)
       add_term(state.format.pack_modes(term.modes, long_words.data()), &term.coefficient, 0);
   }
-  std::vector<uint64_t> total(2);
-  for (const auto& digest : thread_digests) total = {total[0] + digest[0], total[1] + digest[1]};
+  const std::array<uint64_t, 2> local_sum = sum_digests(thread_digests, chunk_hash);
+  std::vector<uint64_t> total(local_sum.begin(), local_sum.end());
   state.workers.sum_words(total);
   return fmt::format("{:016x}{:016x}", total[0], total[1]);
 }

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <functional>
 #include <optional>
 #include <string>
@@ -24,9 +25,14 @@ const Basis& get_stored_basis(const Program& program, uint64_t step_index);
 // nothing before arithmetic 5, whose digests and checkpoints lack it.
 std::optional<uint64_t> compute_frame_hash(const Program& program, uint64_t step_index, double scale);
 
+// Returns the part of the digest that the chunks' terms contribute, without storing them. Such parts are added.
+std::array<uint64_t, 2> hash_chunks(WorkerOperator& state,
+                                    const std::function<std::optional<std::string>()>& read_chunk);
+
 // Collective. Returns 128 bits in hexadecimal that do not depend on the order or the location of the terms.
+// `chunk_hash` is that of this worker's terms that are not in `state` or `buckets`.
 std::string compute_operator_digest(WorkerOperator& state, const BucketedTerms* buckets, const SymmetryGroup& symmetry,
-                                    std::optional<uint64_t> frame_hash);
+                                    std::optional<uint64_t> frame_hash, const std::array<uint64_t, 2>& chunk_hash = {});
 
 // Collective. Returns the squared norm of an operator without orbits.
 WideFixedPoint compute_squared_norm(WorkerOperator& state, const BucketedTerms* buckets);
