@@ -102,23 +102,20 @@ TEST_F(CrashTest, AnAttemptThatADeadWorkerNeverReportedIsNotItsOnlySuspect) {
   sweep.settings.worker_count = 1;
   other_id = cluster.submit_job(sweep);
   cluster.advance_time(15);
-  SimulatedJob spread_job{.thread_seconds = 6000};
-  spread_job.settings.worker_count = 5;
-  suspect_id = cluster.submit_job(spread_job);
+  sweep.user = "ada";
+  suspect_id = cluster.submit_job(sweep);
   cluster.advance_time(15);
   for (const auto& [name, worker] : cluster.workers) {
     ASSERT_EQ(worker.orders.size(), 2);
     cluster.kill_worker(name);
   }
-  // As with short runs, the sweep's attempts have only just been ordered.
-  for (auto& [attempt_id, attempt] : cluster.state.attempts) {
-    if (attempt.plan->job_id == other_id) attempt.members.front().report.reset();
-  }
+  // As with short runs, the attempts have only just been ordered.
+  for (auto& [attempt_id, attempt] : cluster.state.attempts) attempt.members.front().report.reset();
   for (auto& [name, worker] : cluster.workers) {
     worker.base_report.previous_crash = CrashReport{"signal 6", "", false};
     cluster.restart_worker(name);
     cluster.advance_time(0.5);
-    EXPECT_THAT(cluster.state.active_jobs.at(other_id).crashes.attempt_ids, testing::IsEmpty());
+    for (const auto& [id, job] : cluster.state.active_jobs) EXPECT_THAT(job.crashes.attempt_ids, testing::IsEmpty());
   }
 }
 
