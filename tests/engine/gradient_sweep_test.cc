@@ -28,30 +28,57 @@ TEST(GradientSweepTest, DerivativeIsResolvedAtEveryAngle) {
 }
 
 // The tangents of two rotations about X can cancel. Their coefficient cancels with the second or at a third rotation,
-// and five further rotations then scale the derivatives by 1e-3.
-TEST(GradientSweepTest, TangentsThatCancelLoseNoDerivative) {
+// and five further rotations then scale the derivatives to about 1,000 times the cutoff.
+void expect_derivatives_of_cancelling_tangents(double outer_angle, double cutoff) {
   const SparsePauli x_string = {{0, Pauli::kX}};
   const Gate separator = make_rotation({{0, Pauli::kZ}}, 0, {{2, 1}});
   for (const double third_angle : {0.0, 0.7}) {
     Job job = make_empty_job(4, {{{{0, Pauli::kZ}}, 1}});
     job.initial_states = {"+++0"};
     for (uint32_t qubit = 3; qubit > 0; --qubit) {
-      if (qubit < 3) job.circuit.layers.push_back({make_rotation({{qubit, Pauli::kX}}, 0.24)});
-      job.circuit.layers.push_back({make_rotation({{qubit - 1, Pauli::kZ}, {qubit, Pauli::kZ}}, 0.24)});
+      if (qubit < 3) job.circuit.layers.push_back({make_rotation({{qubit, Pauli::kX}}, outer_angle)});
+      job.circuit.layers.push_back({make_rotation({{qubit - 1, Pauli::kZ}, {qubit, Pauli::kZ}}, outer_angle)});
     }
     job.circuit.layers.push_back({make_rotation(x_string, -third_angle), separator,
                                   make_rotation(x_string, 0, {{0, 1}}), separator,
                                   make_rotation(x_string, 0, {{1, 1}})});
     job.gradient = true;
     job.parameter_names = {"a", "b", "c"};
-    set_cutoffs(job, 1e-6, 1e-6);
-    for (int index = 0; index < 300 && !HasFailure(); ++index) {
+    set_cutoffs(job, cutoff, cutoff);
+    for (int index = 0; index < 300 && !::testing::Test::HasFailure(); ++index) {
       const double angle = 0.3 + 1e-3 * index;
       job.parameter_points = {{angle, third_angle - angle, 0}};
       const auto expected = compute_exact_gradients(job);
-      ASSERT_GT(std::abs(expected[0][0]), 7e-4);
-      expect_tables_near(run_program(compile_job_as_default(job)).gradients, expected, 1e-5);
+      ASSERT_GT(std::abs(expected[0][0]), 700 * cutoff);
+      expect_tables_near(run_program(compile_job_as_default(job)).gradients, expected, 10 * cutoff);
     }
+  }
+}
+
+TEST(GradientSweepTest, TangentsThatCancelLoseNoDerivative) { expect_derivatives_of_cancelling_tangents(0.24, 1e-6); }
+
+TEST(GradientSweepTest, TangentsThatCancelLoseNoDerivativeAtASmallCutoff) {
+  expect_derivatives_of_cancelling_tangents(0.024, 1e-11);
+}
+
+TEST(GradientSweepTest, SmallCutoffKeepsAboutTheTermsOfAnExactGradient) {
+  Job job = parse_job(R"({"model": {"type": "ising", "size": [1, 12], "time_step": 0.2, "steps": 3,
+      "coupling": {"parameter": "j"}, "field": [{"parameter": "h"}, 0, 0.7]}, "gradient": true,
+      "parameters": [{"j": 0.9, "h": 1.1}], "initial_states": ["++++++++++++"], "observable": {"quantity": "spin"},
+      "truncation": {"cutoff": 0}})",
+                      "job");
+  ThreadCluster exact_cluster(compile_job_as_default(job), {});
+  const RunResult expected = exact_cluster.finish_run();
+  for (const double cutoff : {1e-13, 1e-11}) {
+    SCOPED_TRACE(::testing::Message() << "cutoff " << cutoff);
+    set_cutoffs(job, cutoff, cutoff);
+    const auto program = compile_job_as_default(job);
+    ThreadCluster cluster(program, {});
+    const RunResult result = cluster.finish_run();
+    expect_tables_near(result.gradients, expected.gradients, 1000 * cutoff);
+    EXPECT_LE(cluster.get_worker().get_statistics().peak_term_count,
+              2 * exact_cluster.get_worker().get_statistics().peak_term_count);
+    expect_identical_results(run_program(program, make_cluster_options(3, 2)), result);
   }
 }
 

@@ -5,10 +5,10 @@
 #include <bit>
 #include <cstddef>
 #include <cstdint>
-#include <numbers>
 
 #include "engine/kernels/kernels.h"
 #include "engine/kernels/key_kernel.h"
+#include "engine/kernels/reversible_raise.h"
 
 namespace paulimesh::PAULIMESH_TARGET {
 
@@ -266,11 +266,7 @@ class alignas(kCacheLineBytes) PairBatch {
   // then cancel. See journal/gradients.md.
   static PAULIMESH_INLINE Reals limit_cancellation(const Columns& initial, const Columns& probed,
                                                    const Columns& rotated, Reals factors, const RoundContext& context) {
-    // Equal probes and special angles make tangents simple multiples of each other, which a raise must not cancel.
-    constexpr double kMinKeptFraction = std::numbers::ln2 / std::numbers::e;
     constexpr double kMaxBackwardCutoffMultiple = 64;
-    constexpr double kMaxForwardRaise = 1;  // The bound on the scaled operator's norm.
-    constexpr double kMaxExactFraction = 0x1p-36;
     const Reals partial_sums =
         get_maximum(get_absolute(initial.columns[kTangentColumn]), get_absolute(probed.columns[kTangentColumn]));
     const Reals tangents = rotated.columns[kTangentColumn];
@@ -284,21 +280,22 @@ class alignas(kCacheLineBytes) PairBatch {
       is_raised &= (rotated.get_magnitudes() < minima) & (rotated.columns[kAdjointColumn] != 0);
     } else {
       // Neither the cutoff nor the coefficient bounds the raise: later gates may scale the tangent by any factor, and
-      // may cancel the coefficient. A cutoff at the rounding error loses nothing.
+      // may cancel the coefficient.
       // Each raise adds to the tangents' norm, which would grow exponentially with the depth without `limits`.
       const Reals limits = kMaxForwardRaise / factors;
       minima = minima < limits ? minima : limits;
-      is_raised &= get_absolute(tangents) < (context.clears_residues ? Reals{} : minima);
+      is_raised &= get_absolute(tangents) < (context.forward_raise == TangentRaise::kAdditive ? minima : Reals{});
     }
     // Two tangents that were replaced by equal minima could cancel exactly, so the minimum is added.
     return is_raised ? tangents + (tangents < 0 ? -minima : minima) : tangents;
   }
 
   // Each coefficient becomes cosine x itself + sine x its partner. The cosine is lazy, so it goes into the factor.
-  static PAULIMESH_INLINE Update update_terms(const Terms& terms, Columns partners, const Gates& gates,
+  static PAULIMESH_INLINE Update update_terms(const Terms& terms, const Columns& initial_partners, const Gates& gates,
                                               bool clears_residues, const RoundContext& context) {
     const Reals new_factors = terms.factors * gates.cosines;
     Update update{terms.stored, {}, {}};
+    Columns partners = initial_partners;
     if constexpr (kLayout.has_gradient) {
       // The tangent first gains the probe times the derivative of the rotation at angle 0, on both sides.
       update.stored.columns[kTangentColumn] += gates.probes * partners.columns[kCoefficientColumn] / terms.factors;
@@ -309,6 +306,12 @@ class alignas(kCacheLineBytes) PairBatch {
       update.stored.columns[column] += gates.sines * partners.columns[column] / new_factors;
     }
     if constexpr (kLayout.has_gradient) {
+      if (context.forward_raise == TangentRaise::kReversible) {
+        update.stored.columns[kTangentColumn] =
+            rotate_tangents_reversibly(terms.coefficients, initial_partners, gates.sines, gates.cosines, gates.probes,
+                                       context.is_backward) /
+            new_factors;
+      }
       if (!context.has_exact_tangents)
         update.stored.columns[kTangentColumn] =
             limit_cancellation(terms.stored, probed, update.stored, new_factors, context);

@@ -6,6 +6,20 @@
 #include "engine/terms/term_record.h"
 
 namespace paulimesh {
+namespace {
+
+// A backward pass cannot undo TangentRaise::kAdditive, whose remainders create many terms at a small cutoff. The mean
+// over an orbit's members makes every raise irreversible. `truncation` is scaled.
+TangentRaise choose_forward_raise(const Program& program, const Truncation& truncation) {
+  constexpr double kMaxReversibleCutoff = 0x1p-24;
+  // A cutoff at the rounding error loses nothing.
+  if (!has_backward_passes(program) || clears_residues(truncation)) return TangentRaise::kNone;
+  const bool is_reversible =
+      truncation.cutoff < kMaxReversibleCutoff && !has_streamed_orbits(program) && program.arithmetic_version >= 6;
+  return is_reversible ? TangentRaise::kReversible : TangentRaise::kAdditive;
+}
+
+}  // namespace
 
 WorkerOperator::WorkerOperator(const Program& program, const EngineOptions& options, double scale, MemoryBudget& budget)
     : algebra(program.initial_basis->algebra),
@@ -21,7 +35,8 @@ WorkerOperator::WorkerOperator(const Program& program, const EngineOptions& opti
       conserved_terms(program.conserved_terms),
       budget(budget),
       round_path_(program.round_path),
-      has_exact_tangents_(has_forward_mode_gradient(program)) {
+      has_exact_tangents_(has_forward_mode_gradient(program)),
+      forward_raise_(choose_forward_raise(program, truncation)) {
   pool.set_cancellation_flag(options.cancelled);
   clear_terms();
   set_thread_count(options.thread_count);
@@ -112,6 +127,7 @@ RoundContext WorkerOperator::make_round_context(const ScalingSpan& scaling_span,
           .algebra = algebra,
           .is_backward = is_backward,
           .has_exact_tangents = has_exact_tangents_,
+          .forward_raise = forward_raise_,
           .routing = nullptr,
           .weights = round.weight_basis != nullptr ? &get_weight_table(*round.weight_basis) : nullptr};
 }

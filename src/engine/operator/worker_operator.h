@@ -65,6 +65,7 @@ struct WorkerOperator {
  private:
   RoundPath round_path_;
   bool has_exact_tangents_;
+  TangentRaise forward_raise_;
   const Basis* weight_basis_ = nullptr;
   std::optional<WeightTable> weight_table_;  // Of weight_basis_.
 };

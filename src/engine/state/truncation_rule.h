@@ -48,6 +48,9 @@ PAULIMESH_DEFINE_TRUNCATION_RULE(double)
 // A larger cutoff removes the residues by itself.
 inline bool clears_residues(const Truncation& truncation) { return truncation.cutoff < kMaxResidue; }
 
+// How a forward pass keeps a tangent that cancels by chance above the cutoff.
+enum class TangentRaise : uint8_t { kNone, kAdditive, kReversible };
+
 // No magnitude up to the result passes the branch test with `strength`.
 inline double get_selection_threshold(const Truncation& truncation, double strength) {
   return strength > 0 ? truncation.branch_cutoff / strength * (1 - 0x1p-50) : std::numeric_limits<double>::infinity();
