@@ -8,8 +8,15 @@ No value is wrong.
 **Cause.** Neighbors count whatever their angles, so every spin is a hub, and all branches count as those of a hub.
 
 **Considered, and not built.** A rule on the weak bonds' share of a qubit's angle needs a fitted threshold, and one strong bond
-would then hide a bath, which brings back bug 66. Counting only the branches of the weak bonds in full needs a calibration.
-No change was tried after the fix of bug 212: its paths end with their repetition, so they cannot replace the rule for hubs in a
-quench of many steps.
+would then hide a bath, which brings back bug 66. The paths of bug 212 end with their repetition, so they cannot replace the rule
+for hubs in a quench of many steps.
+
+**Tried.** A prototype counted a branch as a hub's only if its gate was no stronger than the bonds beyond a qubit's 18 strongest,
+and omitted the hub's swept terms. The chain then met its tolerance with 7,995 terms, and its largest error was 0.41 bars instead
+of 0.27. In 13 quenches of 20 spins with exponents from 1.5 to 6, no value missed its bar against a state vector, but the largest
+error rose from 0.42 to 0.65 bars.
+
+It was not kept. It has no rule that separates decaying couplings from a bath with unequal ones, whose bars it would narrow too,
+and it was not run on the calibration or on the scripts of the hubs.
 
 **Test.** `dipolar_chain_needs_160_times_the_terms.py`, an expected failure.
