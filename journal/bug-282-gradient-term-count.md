@@ -39,4 +39,5 @@ unchanged. Other jobs keep their bits.
 1e-13, no error exceeded 0.1 cutoffs. `tests/faults/physics/gradient_keeps_110_times_the_terms.py` uses orbits, and is
 an expected failure.
 
-**Cost.** Such a job does more arithmetic for each pair. The chain took 0.09 s instead of 0.10 s (single runs).
+**Cost.** Such a job does more arithmetic for each pair. A saturated operator on 7 qubits, with 150 repetitions at
+cutoff 1e-9, took 0.67 s instead of 0.52 s (single runs).
