@@ -15,6 +15,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from paulimesh.errors import InvalidInputError
+from paulimesh.output_file import replace_file
 from paulimesh.step_times import round_times
 
 if TYPE_CHECKING:
@@ -217,8 +218,8 @@ class Result:
         return build_dataset(self)
 
     def save(self, path: str | os.PathLike[str]) -> None:
-        """Write the result as JSON, for `load_result` or `paulimesh plot`."""
-        Path(path).write_text(json.dumps(self.document), encoding="utf-8")
+        """Write the result as JSON, for `load_result` or `paulimesh plot`. A failure keeps an earlier file."""
+        replace_file(Path(path), json.dumps(self.document))
 
 
 def parse_point(point: Mapping[str, Any]) -> Point:

@@ -149,7 +149,12 @@ ExitCode issue_token(ClusterClient& client, const ClientArguments& common, const
   }
   const Json response = request_token(client, arguments.user);
   const std::string token = response.at("token");
-  if (!directory.empty()) write_user_config(common.read_config(), token, directory);
+  try {
+    if (!directory.empty()) write_user_config(common.read_config(), token, directory);
+  } catch (const std::system_error&) {
+    client.delete_resource("/v1/tokens/" + response.at("id").get<std::string>(), true);
+    throw;
+  }
   if (common.has_json_flag) {
     print_json(response);
   } else {
