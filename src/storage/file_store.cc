@@ -173,7 +173,7 @@ FileReference FileStore::commit_file(RecordFileWriter& writer) {
   }
   const std::scoped_lock lock(mutex_);
   inventory_[reference.name] = {
-      Clock::now() + kVerificationInterval, status, {"", reference.size, reference.checksum}, writer.get_index()};
+      Clock::now() + kVerificationInterval, status, {"", reference.size, reference.checksum}, writer.get_index(), true};
   for (auto* names : {&unverified_names_, &unreadable_names_, &undeleted_names_}) names->erase(reference.name);
   if (observer_) observer_(reference.name, true);
   return reference;
@@ -283,10 +283,41 @@ void FileStore::add_unknown_files(const std::map<std::string, FileStatus>& listi
       unknown_files_[name] = status;
       continue;
     }
-    inventory_[name] = {};
+    inventory_[name] = {.status = status};
     unverified_names_.insert(name);
     if (observer_) observer_(name, true);
   }
+}
+
+bool FileStore::sync_file(const std::string& name) {
+  try {
+    if (const auto file = file_system_.open_file(name)) file->sync_contents();
+    file_system_.sync_directory();
+    return true;
+  } catch (const std::system_error&) {
+    return false;
+  }
+}
+
+void FileStore::sync_unknown_files() {
+  std::unique_lock lock(mutex_);
+  for (const auto& [name, status] : std::map(unknown_files_)) {
+    lock.unlock();
+    const bool is_synced = sync_file(name);
+    lock.lock();
+    // The files of a failed disk count as no copies, but may be the last ones.
+    if (!is_synced && probe_failure_.empty()) unknown_files_.erase(name);
+  }
+}
+
+bool FileStore::sync_entry(const std::string& name) {
+  std::unique_lock lock(mutex_);
+  if (const auto entry = inventory_.find(name); entry == inventory_.end() || entry->second.is_synced) return true;
+  lock.unlock();
+  const bool is_synced = sync_file(name);
+  lock.lock();
+  if (const auto entry = inventory_.find(name); entry != inventory_.end()) entry->second.is_synced = is_synced;
+  return is_synced;
 }
 
 std::vector<std::string> FileStore::list_suspect_files() {
@@ -309,6 +340,7 @@ std::vector<std::string> FileStore::list_suspect_files() {
     const bool has_changed = listed == listing.end() || entry.status.value_or(listed->second) != listed->second;
     if (listed != listing.end()) entry.status = listed->second;
     if (has_changed) entry.verification_due = {};
+    entry.is_synced &= !has_changed;
     if (has_changed && !unreadable_names_.contains(name)) unverified_names_.insert(name);
     if (entry.verification_due <= listed_at) names.push_back(name);
   }
@@ -326,7 +358,9 @@ void FileStore::scrub_files(const std::atomic<bool>& cancelled) {
   }
   lock.unlock();
   auto deadline = Clock::time_point::max();
-  for (const std::string& name : list_suspect_files()) {
+  const std::vector<std::string> suspect_names = list_suspect_files();
+  sync_unknown_files();
+  for (const std::string& name : suspect_names) {
     if (const std::scoped_lock name_lock(mutex_); !unverified_names_.contains(name)) {
       deadline = std::min(deadline, Clock::now() + kMaxRoutineVerificationDuration);
     }
@@ -337,7 +371,8 @@ void FileStore::scrub_files(const std::atomic<bool>& cancelled) {
           if (cancelled) throw ScrubCancelled();
         });
       });
-      set_readability(name, "");
+      // The recovery of a failed disk makes all files due again.
+      if (sync_entry(name) || !get_health().disk_failure.empty()) set_readability(name, "");
     } catch (const InvalidFile&) {
       continue;
     } catch (const std::system_error&) {

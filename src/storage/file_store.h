@@ -64,6 +64,7 @@ class FileStore {
     std::optional<FileStatus> status{};  // At the commit, or as scrub_files last saw it.
     FileReference indexed_file{};        // The contents that `index` describes, without the name.
     RecordIndex index{};
+    bool is_synced = false;  // By this process, since the last change of `status`.
   };
 
   [[nodiscard]] bool is_readable(const std::string& name) const;  // Needs the lock, as does the next one.
@@ -73,6 +74,12 @@ class FileStore {
   void delete_from_disk(const std::string& name);
   // Adds the files that this and the previous listing have unchanged, such as those of a later mount. Needs the lock.
   void add_unknown_files(const std::map<std::string, FileStatus>& listing);
+  // Makes a file that another program may have written durable, with its name. Returns false if the disk rejects that.
+  bool sync_file(const std::string& name);
+  // Syncs the unknown files, so that the next listing adds only durable ones.
+  void sync_unknown_files();
+  // Returns whether the file of the inventory is durable, after a sync if it needs one.
+  bool sync_entry(const std::string& name);
   // Returns the files to verify, with the unverified ones first.
   std::vector<std::string> list_suspect_files();
   // An unreadable file stays on the disk, since it may be the last copy, but counts as absent until a scrub succeeds.

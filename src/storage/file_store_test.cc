@@ -162,6 +162,39 @@ TEST(FileStoreTest, ScrubbingAddsAFileThatHasAppearedAndStaysUnchanged) {
   EXPECT_EQ(read_file(store, reference), kRecords);
 }
 
+TEST(FileStoreTest, AFileThatHasAppearedIsAddedOnlyAfterItsSync) {
+  SimulatedFileSystem other_disk;
+  FileStore other_store(other_disk);
+  const FileReference reference = write_file(other_store, "a");
+  SimulatedFileSystem disk;
+  FileStore store(disk);
+  store.set_inventory_observer([&](const std::string&, bool) { disk.lose_power(false); });
+  disk.set_contents("a", other_disk.get_contents("a"));
+  const std::atomic<bool> cancelled = false;
+  disk.remaining_write_count = 0;
+  for (int count = 0; count < 3; ++count) store.scrub_files(cancelled);
+  EXPECT_THAT(store.list_file_names(), IsEmpty());
+  disk.remaining_write_count = INT64_MAX;
+  for (int count = 0; count < 2; ++count) store.scrub_files(cancelled);
+  EXPECT_EQ(read_file(store, reference), kRecords);
+}
+
+TEST(FileStoreTest, AReplacedFileIsUnverifiedUntilItIsSynced) {
+  SimulatedFileSystem disk;
+  FileStore store(disk);
+  const FileReference reference = write_file(store, "a");
+  disk.set_contents("a", disk.get_contents("a"));
+  const std::atomic<bool> cancelled = false;
+  disk.remaining_write_count = 0;
+  store.scrub_files(cancelled);
+  EXPECT_EQ(store.get_health().unverified_file_count, 1);
+  disk.remaining_write_count = INT64_MAX;
+  store.scrub_files(cancelled);
+  EXPECT_EQ(store.get_health().unverified_file_count, 0);
+  disk.lose_power(false);
+  EXPECT_EQ(read_file(store, reference), kRecords);
+}
+
 TEST(FileStoreTest, ReadErrorsHideACopyUntilItIsReadable) {
   SimulatedFileSystem disk;
   FileStore store(disk);

@@ -2,9 +2,7 @@
 
 #include <fcntl.h>
 #include <sys/stat.h>
-#include <sys/statvfs.h>
 
-#include <algorithm>
 #include <cerrno>
 #include <system_error>
 
@@ -18,19 +16,8 @@ namespace {
 
 namespace fs = std::filesystem;
 
-// Left free for etcd and logs, which may share the disk: the smaller of these two.
-constexpr uint64_t kMaxReservedBytes = 512 << 20;
-constexpr uint64_t kReservedCapacityDivisor = 50;
 constexpr size_t kMinReleasingReadBytes = 64 << 10;
 constexpr uint32_t kReleasedBytes = 8 << 20;
-
-uint64_t get_usable_bytes(int descriptor) {
-  struct statvfs status {};
-  if (fstatvfs(descriptor, &status) != 0) return 0;
-  const uint64_t available = status.f_bavail * status.f_frsize;
-  const uint64_t reserved = std::min(kMaxReservedBytes, status.f_blocks * status.f_frsize / kReservedCapacityDivisor);
-  return available - std::min(available, reserved);
-}
 
 FileStatus make_file_status(const struct stat& status) {
   return {static_cast<uint64_t>(status.st_size), status.st_mtim.tv_sec * 1'000'000'000 + status.st_mtim.tv_nsec};
@@ -111,7 +98,9 @@ class PosixFileSystem final : public FileSystem {
 
   std::map<std::string, FileStatus> list_files() override {
     std::map<std::string, FileStatus> files;
-    for (const auto& entry : fs::directory_iterator(directory_.get_checked_path())) {
+    const fs::path& path = directory_.get_checked_path();
+    directory_.retry_hidden_files();
+    for (const auto& entry : fs::directory_iterator(path)) {
       struct stat status {};
       if (stat(entry.path().c_str(), &status) != 0 || !S_ISREG(status.st_mode)) continue;
       files[entry.path().filename()] = make_file_status(status);

@@ -4,6 +4,7 @@
 #include <mntent.h>
 #include <sys/file.h>
 #include <sys/stat.h>
+#include <sys/statvfs.h>
 #include <unistd.h>
 
 #include <algorithm>
@@ -16,6 +17,10 @@ namespace paulimesh {
 namespace {
 
 namespace fs = std::filesystem;
+
+// Left free for etcd and logs, which may share the disk: the smaller of these two.
+constexpr uint64_t kMaxReservedBytes = 512 << 20;
+constexpr uint64_t kReservedCapacityDivisor = 50;
 
 FileDescriptor open_read_only(const fs::path& path, int flags = 0) {
   return FileDescriptor(check_result(open(path.c_str(), O_RDONLY | O_CLOEXEC | flags), "open", path));
@@ -38,22 +43,42 @@ std::vector<std::string> list_mount_points(const fs::path& canonical_path) {
   return mount_points;
 }
 
-// Copies the complete files that `destination` lacks. The originals stay.
-void copy_hidden_files(const FileDescriptor& source, const fs::path& destination) {
-  const fs::path temporary_path = destination / "_partial-copy";
-  for (const auto& entry : fs::directory_iterator(fmt::format("/proc/self/fd/{}", source.get_value()))) {
+// The path stays valid whatever is mounted or unmounted.
+fs::path make_descriptor_path(const FileDescriptor& descriptor) {
+  return fmt::format("/proc/self/fd/{}", descriptor.get_value());
+}
+
+std::set<std::string> list_complete_files(const FileDescriptor& directory) {
+  std::set<std::string> names;
+  for (const auto& entry : fs::directory_iterator(make_descriptor_path(directory))) {
     const std::string name = entry.path().filename();
-    if (name.starts_with('_') || fs::exists(destination / name)) continue;
-    try {
-      fs::copy_file(entry.path(), temporary_path, fs::copy_options::overwrite_existing);
-      sync_path(temporary_path);
-      fs::rename(temporary_path, destination / name);
-    } catch (const std::system_error& error) {
-      log_warning("hidden_file_not_copied", {{"file", name}, {"message", error.what()}});
-      fs::remove(temporary_path);
-    }
+    if (!name.starts_with('_') && entry.is_regular_file()) names.insert(name);
   }
-  sync_path(destination);
+  return names;
+}
+
+// Copies those of `names` that `destination` lacks, and leaves the failed ones in `names`. The originals stay.
+void copy_hidden_files(const FileDescriptor& source, const FileDescriptor& destination, std::set<std::string>& names,
+                       bool logs_failures) {
+  const fs::path source_path = make_descriptor_path(source);
+  const fs::path destination_path = make_descriptor_path(destination);
+  const fs::path temporary_path = destination_path / "_partial-copy";
+  std::erase_if(names, [&](const std::string& name) {
+    try {
+      if (fs::exists(destination_path / name)) return true;
+      if (fs::file_size(source_path / name) > get_usable_bytes(destination.get_value()))
+        throw std::system_error(ENOSPC, std::generic_category());
+      fs::copy_file(source_path / name, temporary_path, fs::copy_options::overwrite_existing);
+      sync_path(temporary_path);
+      fs::rename(temporary_path, destination_path / name);
+      return true;
+    } catch (const std::system_error& error) {
+      if (logs_failures) log_warning("hidden_file_not_copied", {{"file", name}, {"message", error.what()}});
+      unlink(temporary_path.c_str());
+      return false;
+    }
+  });
+  sync_path(destination_path);
 }
 
 }  // namespace
@@ -67,6 +92,14 @@ void create_synced_directory(const fs::path& path) {
 }
 
 void sync_path(const fs::path& path) { check_result(fsync(open_read_only(path).get_value()), "sync", path); }
+
+uint64_t get_usable_bytes(int descriptor) {
+  struct statvfs status {};
+  if (fstatvfs(descriptor, &status) != 0) return 0;
+  const uint64_t available = status.f_bavail * status.f_frsize;
+  const uint64_t reserved = std::min(kMaxReservedBytes, status.f_blocks * status.f_frsize / kReservedCapacityDivisor);
+  return available - std::min(available, reserved);
+}
 
 LockedDirectory::LockedDirectory(const fs::path& path) : path_(fs::absolute(path)) { lock_directory(); }
 
@@ -93,6 +126,12 @@ const fs::path& LockedDirectory::get_checked_path() {
   return path_;
 }
 
+void LockedDirectory::retry_hidden_files() {
+  const std::scoped_lock lock(change_mutex_);
+  for (auto& [descriptor, names] : hidden_directories_) copy_hidden_files(*descriptor, *descriptor_, names, false);
+  std::erase_if(hidden_directories_, [](const HiddenDirectory& directory) { return directory.uncopied_names.empty(); });
+}
+
 void LockedDirectory::lock_directory() {
   create_synced_directory(path_);
   auto descriptor = std::make_shared<const FileDescriptor>(open_read_only(path_, O_DIRECTORY));
@@ -111,8 +150,11 @@ void LockedDirectory::lock_directory() {
   fs::path canonical_path = fs::canonical(path_, canonical_error);
   if (canonical_error) canonical_path = path_;
   const std::vector<std::string> mount_points = list_mount_points(canonical_path);
-  if (descriptor_ && list_mount_points(canonical_path_).size() > mount_points_.size())
-    copy_hidden_files(*descriptor_, path_);
+  if (descriptor_ && list_mount_points(canonical_path_).size() > mount_points_.size()) {
+    std::set<std::string> names = list_complete_files(*descriptor_);
+    copy_hidden_files(*descriptor_, *descriptor, names, true);
+    if (!names.empty()) hidden_directories_.push_back({descriptor_, std::move(names)});
+  }
 
   const std::scoped_lock lock(mutex_);
   descriptor_.swap(descriptor);

@@ -2,9 +2,12 @@
 
 #include <sys/types.h>
 
+#include <cstdint>
 #include <filesystem>
 #include <memory>
 #include <mutex>
+#include <set>
+#include <string>
 #include <utility>
 #include <vector>
 
@@ -18,6 +21,9 @@ void create_synced_directory(const std::filesystem::path& path);
 // Makes a file's contents, or a directory's entries, durable. Throws std::system_error.
 void sync_path(const std::filesystem::path& path);
 
+// Returns the free space of the descriptor's file system, less a reserve for other programs.
+uint64_t get_usable_bytes(int descriptor);
+
 // A directory that is locked against other processes, and whose file system may be unmounted or mounted while it is in
 // use. Thread-safe. All methods throw std::system_error.
 class LockedDirectory {
@@ -29,13 +35,21 @@ class LockedDirectory {
   // If the path leads to another directory or to none, that is created and locked. Files that a new mount hides are
   // copied to it.
   const std::filesystem::path& get_checked_path();
+  // Repeats the copies of hidden files that have failed, as on a full disk.
+  void retry_hidden_files();
   [[nodiscard]] std::shared_ptr<const FileDescriptor> get_descriptor() const;
 
  private:
+  struct HiddenDirectory {
+    std::shared_ptr<const FileDescriptor> descriptor;
+    std::set<std::string> uncopied_names;
+  };
+
   [[nodiscard]] bool is_locked() const;
   void lock_directory();
 
   const std::filesystem::path path_;
+  std::vector<HiddenDirectory> hidden_directories_;  // Needs `change_mutex_`.
   std::mutex change_mutex_;   // Held while the directory is replaced. A change of the members below needs both mutexes.
   mutable std::mutex mutex_;  // Never held during a system call, which may hang.
   std::shared_ptr<const FileDescriptor> descriptor_;
