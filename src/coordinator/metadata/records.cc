@@ -38,7 +38,8 @@ PAULIMESH_JSON_FIELDS(JobSettings, name, run_count, repeat, has_gradient, worker
 PAULIMESH_JSON_FIELDS(JobRecord, id, user, input_digest, sequence_number, revision, arithmetic_version, priority, tags,
                       settings, state, submitted_at, started_at, finished_at, is_computing, recovery_count, layer_count,
                       input, result, outcome_batches, layer, term_count, finished_run_count, saved_layer, error,
-                      accuracy_summary, recomputed_from_arithmetic_version, previous, first_revision, crashes)
+                      accuracy_summary, recomputed_from_arithmetic_version, previous, first_revision, crashes,
+                      stall_seconds)
 PAULIMESH_JSON_FIELDS(CheckpointRecord, job_id, run_index, step_index, layer, term_count, is_replicated, files,
                       arithmetic_version, final_repeat, first_revision, partition_capacity, refused_revision,
                       partial_result, partial_file)

@@ -88,7 +88,8 @@ struct JobRecord {
   bool is_computing = false;  // It has started and is not suspended, so a lost worker may have had an attempt.
   uint64_t recovery_count = 0;
   uint64_t layer_count = 0;
-  nlohmann::json crashes{};  // The CrashHistory of an active job, or null if that is empty.
+  nlohmann::json crashes{};    // The CrashHistory of an active job, or null if that is empty.
+  uint32_t stall_seconds = 0;  // How long a fault has stalled a run of an active job, over all leaders; see stalls.h.
 
   // Blobs, which are compressed texts.
   FileReference input;

@@ -188,12 +188,14 @@ PollReply Leader::handle_poll(const PollRequest& request) {
 
 PollReply Leader::wait_for_desired_state(const PollRequest& request, LargePlans& large_plans) {
   auto state = shared_.lock_as_leader();
+  if (WorkerState* worker = find_session(*state, request.key)) acknowledge_desired_state(*worker, request.version);
   const auto has_new_state = [&] {
     const WorkerState* worker = find_session(*state, request.key);
     return worker == nullptr || (worker->version != request.version && !state->adoption_deadline);
   };
   if (has_new_state() || state.wait_for_worker(request.key.name, kPollSeconds, has_new_state)) {
-    if (const WorkerState* worker = find_session(*state, request.key); worker != nullptr && shared_.has_lease()) {
+    if (WorkerState* worker = find_session(*state, request.key); worker != nullptr && shared_.has_lease()) {
+      record_sent_state(*state, *worker);
       return {worker->version, build_desired_state(*state, *worker, request.known_epochs, &large_plans)};
     }
   }

@@ -103,7 +103,12 @@ void Plan::add_job(ActiveJob& job, JobHistory& history) {
   while (plan.runs.size() < job.runs.size() + kListedNewRunCount && list_next_run(plan)) {
   }
   if (!job.pause_reason.empty()) return;
-  if (!plan.has_rejected_write && (plan.runs.empty() || !std::ranges::all_of(plan.runs, &RunPlan::is_paused)))
+  const auto can_advance = [&](const RunPlan* run) {
+    return !run->is_paused() && (run->run == nullptr || run->run->recovery.stall_reason.empty()) &&
+           (run->attempt != nullptr || job.task_error.empty());
+  };
+  if (!plan.has_rejected_write &&
+      (plan.runs.empty() ? job.task_error.empty() : std::ranges::any_of(plan.runs, can_advance)))
     user.top_priority = std::max(user.top_priority, job.record->priority);
   plan.thread_seconds = static_cast<double>(plan.unlisted_run_count) * estimate_mean_thread_seconds(history);
   if (!plan.runs.empty()) plan.thread_seconds *= plan.runs.back()->cost.coefficients[0];

@@ -67,6 +67,27 @@ TEST(PlanTest, ALongRunSpreadsWhileAJobWithAHigherPriorityIsPaused) {
   EXPECT_EQ(cluster.get_status(paused_id).state, JobState::kPaused);
 }
 
+TEST(PlanTest, AStalledJobDoesNotRaiseItsUsersTopPriority) {
+  SimulatedCluster cluster(4, 1, kMemoryBytes);
+  cluster.advance_time(10);
+  SimulatedJob stalled_job{.thread_seconds = 1e5, .priority = 1};
+  stalled_job.settings.worker_count = 1;
+  const std::string stalled_id = cluster.submit_job(stalled_job);
+  cluster.submit_job(make_job("ada", 600));
+  ASSERT_TRUE(cluster.run_until_state(stalled_id, JobState::kRunning));
+  const auto get_top_priority = [&] { return Plan(cluster.state).users.at("ada").top_priority; };
+  EXPECT_EQ(get_top_priority(), 1);
+  ActiveJob& job = cluster.state.active_jobs.at(stalled_id);
+  ActiveRun& run = job.runs.at(0);
+  run.recovery.stall_reason = "stalled";
+  EXPECT_EQ(get_top_priority(), 0);
+  run.recovery.stall_reason.clear();
+  job.task_error = "no worker can store the result";
+  EXPECT_EQ(get_top_priority(), 1);
+  run.attempt_id = 0;
+  EXPECT_EQ(get_top_priority(), 0);
+}
+
 TEST(PlanTest, ASweepStartsNoRunWhileADiskRejectsAFinalWrite) {
   SimulatedCluster cluster(2, 1, kMemoryBytes);
   SimulatedJob sweep{.thread_seconds = 100};

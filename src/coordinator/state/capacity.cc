@@ -170,16 +170,18 @@ void keep_furthest_error(MemoryFallbacks& fallbacks, const ActiveAttempt& attemp
 
 // Handles a failure with all `memory_bytes` of the live workers that the run may use, while others are missing. The run
 // leaves its fallback to spread, and if that fails too, omits the workers that are no larger than `failed_worker`.
-void defer_fallback(const ClusterState& state, MemoryFallbacks& fallbacks, uint64_t memory_bytes,
-                    const WorkerState& failed_worker) {
+void defer_fallback(const ClusterState& state, const JobRecord& record, MemoryFallbacks& fallbacks,
+                    uint64_t memory_bytes, const WorkerState& failed_worker) {
   if (fallbacks.worker_count) {
     fallbacks.deferred = DeferredFallback{*fallbacks.worker_count, memory_bytes};
     fallbacks.worker_count.reset();
   } else if (fallbacks.deferred) {
     const auto larger_count = std::ranges::count_if(state.workers, [&](const auto& entry) {
-      return is_usable(state, entry.second) && has_more_memory(entry.second, failed_worker);
+      return is_usable(state, entry.second) && can_run_job(entry.second, state.active_jobs.at(record.id)) &&
+             has_more_memory(entry.second, failed_worker);
     });
-    fallbacks.deferred->worker_count = std::max<uint32_t>(fallbacks.deferred->worker_count, larger_count);
+    fallbacks.deferred->worker_count = std::min(std::max<uint32_t>(fallbacks.deferred->worker_count, larger_count),
+                                                record.settings.worker_count.value_or(UINT32_MAX));
   }
 }
 
@@ -275,7 +277,7 @@ void handle_capacity_error(ClusterState& state, const JobRecord& record, ActiveR
   } else {
     if (had_all_resources) {
       run.insufficient_memory_bytes = capacity.memory_bytes;
-      defer_fallback(state, fallbacks, capacity.memory_bytes, *member.worker);
+      defer_fallback(state, record, fallbacks, capacity.memory_bytes, *member.worker);
     }
     run.message = "restarting with more resources: " + error.message;
   }

@@ -167,6 +167,31 @@ TEST_F(MemoryFallbackTest, AFallbackWithoutItsWorkerOmitsTheSmallWorker) {
   EXPECT_EQ(finish_job(has_single_or_small_member), JobState::kSucceeded);
 }
 
+TEST_F(MemoryFallbackTest, ADeferredFallbackTakesNoMoreWorkersThanTheJobAllows) {
+  submit_job(1);
+  ASSERT_TRUE(run_until_single_member());
+  cluster_->kill_worker("w0");
+  const std::vector<std::string> names = {"added0", "added1", "added2"};
+  for (const std::string& name : names) {
+    cluster_->add_worker(name, 1, kWorkerBytes * 3 / 4);
+    --cluster_->workers.at(name).identity.arithmetic_version;
+  }
+  cluster_->add_worker("small2", 1, kWorkerBytes / 4);
+  size_t max_member_count = 0;
+  const auto fails_step = [&](const ActiveAttempt& attempt) {
+    max_member_count = std::max(max_member_count, attempt.members.size());
+    return true;
+  };
+  ASSERT_TRUE(run_until_paused(fails_step));
+  for (const std::string& name : names) {
+    ++cluster_->workers.at(name).identity.arithmetic_version;
+    cluster_->restart_worker(name);
+  }
+  ASSERT_TRUE(cluster_->run_until_state(job_id_, JobState::kRunning));
+  ASSERT_TRUE(run_until_paused(fails_step));
+  EXPECT_EQ(max_member_count, 2);
+}
+
 TEST_F(MemoryFallbackTest, AFallbackResumesOnItsWorkerWhileAnotherIsDown) {
   submit_job(1);
   ASSERT_TRUE(run_until_single_member());

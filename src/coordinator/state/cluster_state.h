@@ -50,6 +50,7 @@ struct WorkerState {
   double isolated_until = 0;  // Until then it is left out, since links between it and its peers failed.
   uint32_t isolation_count = 0;
   WorkerHealth health;
+  WorkerLinks links;
   std::set<std::string> file_names;
 
   // The desired state.
@@ -179,6 +180,7 @@ struct ActiveJob {
   WaitReason wait_reason = WaitReason::kThreads;
   std::string pause_reason;
   CrashHistory crashes;
+  JobStall stall;
 
   JobResults results;
   bool has_loaded_outcomes = true;

@@ -8,6 +8,7 @@ namespace paulimesh {
 namespace {
 
 constexpr char kReaderSeparator = '#';  // Sorts before the characters of file names.
+constexpr double kUnreachableHistorySeconds = 60;
 
 const FileState* find_file(const ClusterState& state, const std::string& file_name) {
   const auto job_files = state.files.find(get_file_job_id(state, file_name));
@@ -53,8 +54,10 @@ std::string get_file_job_id(const ClusterState& state, const std::string& file_n
 void add_holder(ClusterState& state, WorkerState& worker, const std::string& file_name) {
   if (!worker.is_up || get_file_job_id(state, file_name).empty() || !worker.file_names.insert(file_name).second) return;
   FileState& file = edit_file(state, file_name);
+  if (file.copy_orders.erase(&worker) > 0 && has_only_unreachable_holders(state, worker, file)) {
+    for (const WorkerState* holder : file.holders) worker.links.unreachable_times.erase(holder->get_name());
+  }
   file.holders.push_back(&worker);
-  file.copy_orders.erase(&worker);
   file.copy_failures.clear();
   if (worker.files_to_copy.erase(file_name) > 0) mark_worker_changed(state, worker);
 }
@@ -129,7 +132,15 @@ std::vector<std::string> list_copy_failures(const ClusterState& state, const std
   return reasons;
 }
 
+bool has_only_unreachable_holders(const ClusterState& state, const WorkerState& target, const FileState& file) {
+  return std::ranges::all_of(file.holders, [&](const WorkerState* holder) {
+    const auto entry = target.links.unreachable_times.find(holder->get_name());
+    return entry != target.links.unreachable_times.end() && state.now < entry->second + kUnreachableHistorySeconds;
+  });
+}
+
 void apply_copy_progress(ClusterState& state, WorkerState& worker) {
+  for (const std::string& name : worker.report.unreachable_peers) worker.links.unreachable_times[name] = state.now;
   for (const auto& [name, byte_count] : worker.report.copied_bytes) {
     if (!worker.files_to_copy.contains(name)) continue;
     FileState& file = state.files[get_file_job_id(state, name)][name];

@@ -44,7 +44,9 @@ uint32_t count_usable_machines(const ClusterState& state);
 bool is_being_copied(const ClusterState& state, const std::string& file_name);
 // Returns why the last copies of the file have failed.
 std::vector<std::string> list_copy_failures(const ClusterState& state, const std::string& file_name);
-// Extends the deadlines of the copies that the worker's report lists.
+// Whether `target` has recently failed to reach each of the file's holders.
+bool has_only_unreachable_holders(const ClusterState& state, const WorkerState& target, const FileState& file);
+// Extends the deadlines of the copies that the worker's report lists, and records its unreachable peers.
 void apply_copy_progress(ClusterState& state, WorkerState& worker);
 
 // Keeps a file from deletion while `reader_id` reads it. Several readers may pin one file.

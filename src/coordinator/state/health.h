@@ -14,6 +14,19 @@ struct WorkerHealth {
   std::optional<uint64_t> insufficient_disk_bytes;
 };
 
+// What the leader knows of a worker's links in its present session.
+struct WorkerLinks {
+  std::map<std::string, double> unreachable_times;  // By peer: when the worker last reported it as unreachable.
+  uint64_t acknowledged_version = 0;                // The last desired state that has reached the worker.
+  std::optional<double> unacknowledged_since;       // When the leader first sent a later one.
+};
+
+// What stalls.h knows of a job.
+struct JobStall {
+  uint32_t inherited_seconds = 0;  // JobRecord::stall_seconds of the earlier leaders, until the stall ends.
+  std::optional<double> observed_at;
+};
+
 // An attempt or pilot that a worker had when its session ended.
 struct LostTask {
   std::string job_id;
@@ -44,6 +57,7 @@ struct RunRecovery {
   std::optional<double> blocked_since;     // A member's disk has rejected the final write since.
   std::string stall_reason;                // Unless it is empty the run counts as paused, although it keeps trying.
   bool awaits_delivery = false;            // `stall_reason` is that a member lacks its order or the job file.
+  std::string suspect_worker;              // That member, if the cause is likely to be its link.
 };
 
 }  // namespace paulimesh

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <cmath>
 
+#include "coordinator/state/file_catalog.h"
+
 namespace paulimesh {
 namespace {
 
@@ -88,6 +90,15 @@ void isolate_unreachable_worker(ClusterState& state, const ActiveAttempt& attemp
   if (scores.empty()) return;
   const auto worst = std::ranges::max_element(scores, {}, [](const auto& score) { return score.second; });
   isolate_worker(state, state.workers.at(worst->first), kUnreachableReason);
+}
+
+bool lacks_desired_state(const ClusterState& state, const WorkerState& worker) {
+  return state.now > worker.links.unacknowledged_since.value_or(state.now) + kDeliveryTimeoutSeconds;
+}
+
+void isolate_unresponsive_worker(ClusterState& state, WorkerState& worker) {
+  if (is_usable(state, worker) && count_usable_machines(state) > 2)
+    isolate_worker(state, worker, "not receiving the leader's messages");
 }
 
 bool has_unusually_full_disk(const ClusterState& state, const WorkerState& worker) {

@@ -42,6 +42,7 @@ ActiveJob& activate_job(ClusterState& state, JobRecord& record) {
   job.waiting_since = job.outcomes_saved_at = state.now;
   job.has_loaded_outcomes = record.outcome_batches.empty();
   load_crash_history(job);
+  job.stall.inherited_seconds = job.record->stall_seconds;
   for (const uint32_t run_index : list_checkpointed_runs(state, record.id)) {
     const CheckpointRecord& checkpoint = *find_checkpoint(state, record.id, run_index);
     if (!can_continue_from(checkpoint, record)) {
@@ -218,6 +219,7 @@ void restart_job(ClusterState& state, JobRecord updated, bool from_start) {
   updated.accuracy_summary.clear();
   updated.error = nullptr;
   updated.crashes = nullptr;
+  updated.stall_seconds = 0;
   replace_record(state, record, std::move(updated));
   for (const uint32_t run_index : discarded_runs) delete_checkpoint(state, record.id, run_index);
   activate_job(state, record);
@@ -238,6 +240,7 @@ void finish_job(ClusterState& state, ActiveJob& job, JobState final_state, nlohm
   updated.finished_run_count = final_state == JobState::kCancelled ? 0 : status.finished_run_count;
   updated.error = std::move(error);
   updated.crashes = nullptr;
+  updated.stall_seconds = 0;
   if (result) updated.result = add_blob(state, *result);
   if (final_state == JobState::kSucceeded || final_state == JobState::kCancelled) updated.outcome_batches.clear();
   if (final_state == JobState::kSucceeded) updated.previous.clear();

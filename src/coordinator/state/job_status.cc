@@ -6,6 +6,7 @@
 
 #include "coordinator/state/attempts.h"
 #include "coordinator/state/checkpoints.h"
+#include "coordinator/state/isolation.h"
 #include "coordinator/state/replication.h"
 #include "coordinator/state/run_outcomes.h"
 #include "coordinator/state/stalls.h"
@@ -85,6 +86,8 @@ std::string describe_job(const ClusterState& state, const ActiveJob& job, JobSta
       if (!member.report) continue;
       const std::string& name = member.worker->get_name();
       if (!member.report->message.empty()) return name + ": " + member.report->message;
+      if (lacks_desired_state(state, *member.worker))
+        return name + " does not receive the leader's messages, so no layer is saved; check its network link and MTU";
       if (member.report->phase == AttemptPhase::kWaitingForMemory) return "waiting for more memory on " + name;
       if (member.report->phase == AttemptPhase::kStarting &&
           state.now > state.attempts.at(run.attempt_id).epoch_started_at + kStartDelaySeconds) {

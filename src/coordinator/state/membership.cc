@@ -43,6 +43,7 @@ void end_session(ClusterState& state, WorkerState& worker) {
   state.has_lost_worker = true;
   worker.is_up = false;
   worker.report = {};
+  worker.links = {};
   worker.reported_attempt_ids.clear();
   mark_worker_changed(state, worker);
 }
@@ -228,6 +229,19 @@ WorkerState* find_session(ClusterState& state, const SessionKey& key) {
   return is_current ? &worker->second : nullptr;
 }
 
+void acknowledge_desired_state(WorkerState& worker, uint64_t version) {
+  // A higher version is that of an earlier leader.
+  if (version <= worker.links.acknowledged_version || version > worker.version) return;
+  worker.links.acknowledged_version = version;
+  worker.links.unacknowledged_since.reset();
+}
+
+void record_sent_state(const ClusterState& state, WorkerState& worker) {
+  // An abandoned poll may be answered after its successor's reply was acknowledged.
+  if (worker.version > worker.links.acknowledged_version && !worker.links.unacknowledged_since)
+    worker.links.unacknowledged_since = state.now;
+}
+
 void begin_adoption(ClusterState& state) {
   state.updated_at = state.now;
   state.adoption_deadline = state.now + kAdoptionTimeoutFactor * state.options.worker_timeout_seconds;
@@ -240,9 +254,13 @@ void update_membership(ClusterState& state) {
   const double stall_seconds = elapsed_seconds > timeout_seconds / 3 ? elapsed_seconds : 0;
   bool awaits_worker = false;
   for (auto& [name, worker] : state.workers) {
-    if (stall_seconds > 0) worker.heartbeat_at = state.now;
+    if (stall_seconds > 0) {
+      worker.heartbeat_at = state.now;
+      if (worker.links.unacknowledged_since) *worker.links.unacknowledged_since += stall_seconds;
+    }
     if (worker.is_up && state.now > worker.heartbeat_at + timeout_seconds) evict_worker(state, worker);
     update_disk_isolation(state, worker);
+    if (lacks_desired_state(state, worker)) isolate_unresponsive_worker(state, worker);
     awaits_worker |= worker.record.was_up && !worker.is_up;
   }
   if (!state.adoption_deadline) return;

@@ -14,6 +14,9 @@ HeartbeatReply apply_heartbeat(ClusterState& state, Heartbeat heartbeat, bool& n
 
 // Returns null unless `key` is that of the worker's present session.
 WorkerState* find_session(ClusterState& state, const SessionKey& key);
+// Call these when a poll arrives with `version`, and when it is answered with the worker's desired state.
+void acknowledge_desired_state(WorkerState& worker, uint64_t version);
+void record_sent_state(const ClusterState& state, WorkerState& worker);
 
 // Makes a new leader wait for the workers that were up, and adopt their attempts.
 void begin_adoption(ClusterState& state);

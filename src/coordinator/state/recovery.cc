@@ -311,6 +311,7 @@ void update_runs(ClusterState& state) {
     if (nlohmann::json error = update_job(state, job); !error.is_null()) {
       finish_job(state, job, JobState::kFailed, std::move(error));
     } else {
+      store_stall_duration(state, job);
       job.pause_reason = no_workers.empty() ? find_job_pause_reason(state, job) : no_workers;
     }
   }

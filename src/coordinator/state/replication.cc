@@ -18,6 +18,8 @@ namespace {
 
 constexpr size_t kMaxJobCountPerUpdate = 500;
 constexpr size_t kMaxBackgroundCopyCount = 128;  // For each target, of files that a record names.
+// That limit for files on unreachable holders. A worker runs three repairs at a time, so others do not wait for these.
+constexpr size_t kMaxFailingCopyCount = 2;
 constexpr double kRepairIntervalSeconds = 0.5;
 // The deadline of a copy whose worker is of an earlier release, and reports no progress.
 constexpr double kMinCopyBytesPerSecond = 2e6;
@@ -118,6 +120,14 @@ bool can_reach_holder(const WorkerState& target, const FileState& file) {
   });
 }
 
+// Whether an ordered repair has received nothing from its unreachable holders, and exceeds their limit.
+bool delays_other_copies(const ClusterState& state, const WorkerState& target, const std::string& name,
+                         const FileState& file) {
+  const auto progress = target.report.copied_bytes.find(name);
+  return target.files_to_copy.size() > kMaxFailingCopyCount && has_only_unreachable_holders(state, target, file) &&
+         (progress == target.report.copied_bytes.end() || progress->second == 0);
+}
+
 void order_copies(ClusterState& state, const FileReference& reference, FileState& file, const JobRecord& record,
                   bool is_repair) {
   // A worker of an earlier release discards its copy if the reference has only a name.
@@ -142,13 +152,17 @@ void order_copies(ClusterState& state, const FileReference& reference, FileState
                                                           : !non_draining_machines.contains(machine);
     return is_new_machine && is_compatible(&worker) && can_store(state, worker, reference.size) &&
            !file.failed_targets.contains(&worker) && !worker.files_to_delete.contains(reference.name) &&
-           can_reach_holder(worker, file);
+           can_reach_holder(worker, file) &&
+           !(is_repair && worker.files_to_copy.size() >= kMaxFailingCopyCount &&
+             has_only_unreachable_holders(state, worker, file));
   };
   for (auto order = file.copy_orders.begin(); order != file.copy_orders.end();) {
     WorkerState& target = *order->first;
-    if (order->second < state.now || !can_store(state, target, 0) || !can_reach_holder(target, file)) {
+    const bool has_failed =
+        order->second < state.now || !can_store(state, target, 0) || !can_reach_holder(target, file);
+    if (has_failed || (is_repair && delays_other_copies(state, target, reference.name, file))) {
       file.failed_targets.insert(&target);
-      if (can_store(state, target, 0) && !file.holders.empty()) {
+      if (has_failed && can_store(state, target, 0) && !file.holders.empty()) {
         file.copy_failures[target.get_name()] =
             fmt::format("{} cannot {} {}", target.get_name(), can_reach_holder(target, file) ? "read it from" : "reach",
                         file.holders.front()->get_name());

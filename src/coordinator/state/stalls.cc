@@ -17,7 +17,8 @@ constexpr double kStallSeconds = 10;
 // After this many interruptions a run is stalled even if it repeats steps between them.
 constexpr uint32_t kMaxInterruptionCount = 5;
 constexpr double kSlowSyncSeconds = 4;
-constexpr double kDeliveryTimeoutSeconds = 20;
+// JobRecord::stall_seconds is a multiple of this, which bounds the writes for one stall.
+constexpr uint32_t kStallResolutionSeconds = 5;
 constexpr double kRestartMarginSeconds = 2;
 constexpr size_t kMaxNamedWorkerCount = 8;
 
@@ -35,17 +36,43 @@ const MemberState* find_slow_sync(const ActiveAttempt& attempt) {
   return member == attempt.members.end() ? nullptr : &*member;
 }
 
-// A link that passes heartbeats may lose longer messages. The worker is not isolated, since it may only be slow.
+// Returns what the job's stall under earlier leaders has left of `timeout_seconds`.
+double get_remaining_seconds(const ClusterState& state, const ActiveAttempt& attempt, double timeout_seconds) {
+  return std::max(timeout_seconds - state.active_jobs.at(attempt.plan->job_id).stall.inherited_seconds,
+                  kRestartMarginSeconds);
+}
+
+bool lacks_order_or_job_file(const MemberState& member) {
+  return !member.report || member.report->obstacle == StallCause::kJobFile;
+}
+
+// Returns for how long this leader has seen a fault keep the run from advancing.
+double measure_stall_seconds(const ClusterState& state, const ActiveRun& run) {
+  if (run.attempt_id == 0) return 0;
+  const ActiveAttempt& attempt = state.attempts.at(run.attempt_id);
+  const RunRecovery& recovery = run.recovery;
+  double stalled_since = recovery.blocked_since.value_or(state.now);
+  if (std::ranges::any_of(attempt.members, lacks_order_or_job_file))
+    stalled_since = std::min(stalled_since, attempt.epoch_started_at);
+  if (run.interruption_count > 0 && recovery.progressed_at < attempt.started_at)
+    stalled_since = std::min(stalled_since, recovery.progressed_at);
+  return state.now - stalled_since;
+}
+
+// A link that passes heartbeats may lose longer messages. The worker may only be slow, so it is not isolated before the
+// attempt is interrupted.
 void track_delivery(const ClusterState& state, RunRecovery& recovery, const ActiveAttempt& attempt) {
-  const auto waiting = std::ranges::find_if(attempt.members, [](const MemberState& member) {
-    return !member.report || member.report->obstacle == StallCause::kJobFile;
-  });
+  const auto waiting = std::ranges::find_if(attempt.members, lacks_order_or_job_file);
   if (waiting == attempt.members.end()) {
     const bool is_interrupted = std::ranges::any_of(
         attempt.members, [](const MemberState& member) { return member.report->phase == AttemptPhase::kInterrupted; });
     if (!is_interrupted && std::exchange(recovery.awaits_delivery, false)) recovery.stall_reason.clear();
-  } else if (state.now > attempt.epoch_started_at + kDeliveryTimeoutSeconds) {
+  } else if (state.now > attempt.epoch_started_at + get_remaining_seconds(state, attempt, kDeliveryTimeoutSeconds)) {
     recovery.awaits_delivery = true;
+    // The leader itself may be unable to read a job file that is on the workers.
+    const bool is_link_suspect = !waiting->report || is_inline(state.jobs.at(attempt.plan->job_id).record.input) ||
+                                 !std::ranges::all_of(attempt.members, lacks_order_or_job_file);
+    recovery.suspect_worker = is_link_suspect ? waiting->worker->get_name() : "";
     recovery.stall_reason = fmt::format(
         "worker {} has not received {} from the leader within {} s; check its network link and MTU, or drain it",
         waiting->worker->get_name(), waiting->report ? "the job file" : "its order", kDeliveryTimeoutSeconds);
@@ -99,7 +126,7 @@ std::optional<std::string> find_disk_fault(ClusterState& state, ActiveRun& run, 
       std::ranges::any_of(state.workers, [&](const auto& entry) { return is_usable(state, entry.second); });
   if (!is_usable(state, *blocked->worker) && has_usable_worker) return blocked->report->message;
   if (!recovery.blocked_since) recovery.blocked_since = state.now;
-  if (state.now < *recovery.blocked_since + kStallSeconds) return std::nullopt;
+  if (state.now < *recovery.blocked_since + get_remaining_seconds(state, attempt, kStallSeconds)) return std::nullopt;
   if (has_unusually_full_disk(state, *blocked->worker)) {
     isolate_full_worker(state, *blocked->worker);
     return blocked->report->message;
@@ -108,19 +135,25 @@ std::optional<std::string> find_disk_fault(ClusterState& state, ActiveRun& run, 
   return std::nullopt;
 }
 
-void track_interruption(const ClusterState& state, ActiveRun& run, const ActiveAttempt& attempt,
-                        const std::string& reason) {
+void track_interruption(ClusterState& state, ActiveRun& run, const ActiveAttempt& attempt, const std::string& reason) {
   RunRecovery& recovery = run.recovery;
   recovery.steady_since.reset();
   recovery.blocked_since.reset();
+  if (const auto suspect = state.workers.find(std::exchange(recovery.suspect_worker, {}));
+      suspect != state.workers.end() && recovery.awaits_delivery && attempt.lost_worker.empty()) {
+    isolate_unresponsive_worker(state, suspect->second);
+  }
   if (run.interruption_count == 1) {
     recovery.first_interrupted_at = state.now;
     recovery.progressed_at = std::max(recovery.progressed_at, attempt.started_at);
   }
   const MemberState* reader = find_stalled_member(attempt, StallCause::kUnreadableFile);
   if (reader != nullptr && !recovery.unreadable_since) recovery.unreadable_since = state.now;
+  const double timeout_seconds = get_remaining_seconds(state, attempt, kStallSeconds);
+  // A stall under earlier leaders counts as one interruption.
+  const uint32_t interruption_count = run.interruption_count + (timeout_seconds < kStallSeconds ? 1 : 0);
   const bool is_stuck =
-      run.interruption_count > 1 && attempt.lost_worker.empty() && state.now > recovery.progressed_at + kStallSeconds;
+      interruption_count > 1 && attempt.lost_worker.empty() && state.now > recovery.progressed_at + timeout_seconds;
   const bool exceeds_retry_limit =
       run.interruption_count >= kMaxInterruptionCount && state.now > recovery.first_interrupted_at + kStallSeconds;
   if (!is_stuck && !exceeds_retry_limit) return;
@@ -131,7 +164,7 @@ void track_interruption(const ClusterState& state, ActiveRun& run, const ActiveA
                 "it",
                 reader->worker->get_name(), reader->report->message)
           : fmt::format("the run was interrupted {} times without advancing, and keeps trying; the last cause: {}",
-                        run.interruption_count, reason);
+                        interruption_count, reason);
 }
 
 void track_waiting_run(const ClusterState& state, const JobRecord& record, ActiveRun& run) {
@@ -143,6 +176,26 @@ void track_waiting_run(const ClusterState& state, const JobRecord& record, Activ
     const auto cause = describe_copy_failure(state, record, *run.pending_checkpoint);
     stall_reason = cause ? fmt::format("saving the final operator needs a copy on another machine ({})", *cause) : "";
   }
+}
+
+void store_stall_duration(ClusterState& state, ActiveJob& job) {
+  double seconds = 0;
+  bool has_advanced = false;
+  for (const auto& [index, run] : job.runs) {
+    seconds = std::max(seconds, measure_stall_seconds(state, run));
+    has_advanced |= run.recovery.progressed_at >= state.now;
+  }
+  JobStall& stall = job.stall;
+  if (seconds > 0 || !stall.observed_at) stall.observed_at = state.now;
+  // The time between two attempts does not end a stall.
+  const bool has_stall_ended = (seconds == 0 && has_advanced) || state.now > *stall.observed_at + 2 * kStallSeconds;
+  if (has_stall_ended) stall.inherited_seconds = 0;
+  const auto total_seconds =
+      static_cast<uint32_t>(std::min(stall.inherited_seconds + seconds, kDeliveryTimeoutSeconds));
+  const uint32_t stored_seconds =
+      has_stall_ended ? 0
+                      : std::max(job.record->stall_seconds, total_seconds - total_seconds % kStallResolutionSeconds);
+  if (std::exchange(job.record->stall_seconds, stored_seconds) != stored_seconds) store_job(state, *job.record);
 }
 
 std::optional<std::string> find_undeliverable_operator(const ClusterState& state, const ActiveRun& run) {

@@ -15,10 +15,12 @@ void track_attempt_progress(const ClusterState& state, ActiveRun& run, const Act
 // Returns why the attempt has to restart without one of its workers, which is then isolated.
 std::optional<std::string> find_disk_fault(ClusterState& state, ActiveRun& run, const ActiveAttempt& attempt);
 // Call it before the interrupted attempt is removed, and after `interruption_count` is raised.
-void track_interruption(const ClusterState& state, ActiveRun& run, const ActiveAttempt& attempt,
-                        const std::string& reason);
+void track_interruption(ClusterState& state, ActiveRun& run, const ActiveAttempt& attempt, const std::string& reason);
 // Call it in each update in which the run has no attempt.
 void track_waiting_run(const ClusterState& state, const JobRecord& record, ActiveRun& run);
+// Stores how long a run has been stalled, so that the next leader's timeouts do not start over. Call it in each update,
+// after those of the job's runs.
+void store_stall_duration(ClusterState& state, ActiveJob& job);
 // Returns why the run's final operator has to be recomputed: a file of it is only on isolated workers, and cannot be
 // copied.
 std::optional<std::string> find_undeliverable_operator(const ClusterState& state, const ActiveRun& run);

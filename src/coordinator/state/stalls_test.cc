@@ -191,6 +191,44 @@ TEST_F(StallTest, PausesWhileAMemberReceivesNoOrder) {
   EXPECT_EQ(get_status().state, JobState::kRunning);
 }
 
+TEST_F(StallTest, RetriesWithoutAMemberThatReceivesNoOrder) {
+  workers["w3"].report.disk_free_bytes = kAmpleDiskBytes;
+  workers.at("w0").is_up = false;
+  workers.at("w1").receives_orders = false;
+  advance_time(kReactionSeconds + 8);
+  EXPECT_EQ(get_status().state, JobState::kRunning);
+  EXPECT_THAT(get_status().workers, ElementsAre("w2", "w3"));
+}
+
+TEST_F(StallTest, IsolatesAWorkerThatDoesNotAcknowledgeItsDesiredState) {
+  WorkerState& worker = state.workers.at("w1");
+  record_sent_state(state, worker);
+  acknowledge_desired_state(worker, worker.version);
+  record_sent_state(state, worker);
+  advance_time(kReactionSeconds);
+  EXPECT_EQ(worker.isolation_count, 0);
+  mark_worker_changed(state, worker);
+  record_sent_state(state, worker);
+  acknowledge_desired_state(worker, worker.version - 1);
+  advance_time(kReactionSeconds - 5);
+  EXPECT_FALSE(is_usable(state, worker));
+  EXPECT_THAT(get_status().message, HasSubstr("w1 does not receive the leader's messages"));
+  acknowledge_desired_state(worker, worker.version);
+  advance_time(kReactionSeconds);
+  EXPECT_TRUE(is_usable(state, worker));
+  EXPECT_EQ(get_status().message, "");
+}
+
+TEST_F(StallTest, StoresTheDurationOfAStallUntilTheRunAdvances) {
+  const JobRecord& record = state.jobs.at(kJobId).record;
+  cut_off_checkpoint();
+  advance_time(2 * kReactionSeconds);
+  EXPECT_EQ(record.stall_seconds, 20);
+  apply_fault = {};
+  advance_time(kReactionSeconds);
+  EXPECT_EQ(record.stall_seconds, 0);
+}
+
 TEST_F(StallTest, PausesWhileAMemberWaitsForTheJobFileButNotWhileItCompiles) {
   StallCause obstacle = StallCause::kJobFile;
   apply_fault = [&](const std::string& name, const AttemptOrder&, double, AttemptReport& report) {

@@ -8,7 +8,7 @@ import subprocess
 import sys
 import time
 
-from cluster_helpers import BINARY, LocalCluster, run_locally, wait_until
+from cluster_helpers import BINARY, LocalCluster, run_locally, run_shell, wait_until
 
 IS_CONTROL = "--control" in sys.argv
 END_STATES = ("succeeded", "refused", "failed", "cancelled")
@@ -119,6 +119,15 @@ def compute_reference(job, memory_mib=1024):
 def describe_result(result):
     return f"{result['state']}: {(result.get('error') or {}).get('message') or result.get('message', '')}".removesuffix(
         ": "
+    )
+
+
+def drop_large_packets(name, max_bytes=1400):
+    """Make machine `name` of a namespace cluster drop the incoming packets above `max_bytes`."""
+    run_shell(
+        f"nsenter --net=/run/netns/{name} nft 'add table inet loss;"
+        " add chain inet loss input { type filter hook input priority 0; };"
+        f" add rule inet loss input iifname eth0 meta length > {max_bytes} drop'"
     )
 
 

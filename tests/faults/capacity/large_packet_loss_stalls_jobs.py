@@ -7,7 +7,7 @@ succeed after the repair. `--control` drops all of its packets instead. Needs ro
 
 import time
 
-from capacity_helpers import IS_CONTROL, build_chain_job, exit_with_verdict
+from capacity_helpers import IS_CONTROL, build_chain_job, drop_large_packets, exit_with_verdict
 from cluster_helpers import run_shell, start_namespace_cluster
 
 STALL_LIMIT_SECONDS = 30
@@ -29,11 +29,7 @@ def wait_for_state(states, timeout_seconds):
 
 cluster = start_namespace_cluster(disk_mib=500)
 time.sleep(3)
-run_shell(
-    "nsenter --net=/run/netns/n5 nft 'add table inet loss;"
-    " add chain inet loss input { type filter hook input priority 0; };"
-    f" add rule inet loss input iifname eth0 meta length > {0 if IS_CONTROL else 1400} drop'"
-)
+drop_large_packets("n5", 0 if IS_CONTROL else 1400)
 job_id = cluster.call_api("POST", "/v1/jobs", build_chain_job(6, 3, 1e-3, resources={"workers": 5}))["id"]
 status = wait_for_state(("paused", "succeeded"), STALL_LIMIT_SECONDS + MARGIN_SECONDS)
 has_reacted = status["state"] == "succeeded" or (status["state"] == "paused" and "n5" in status["message"])

@@ -8,9 +8,11 @@ and the workers 20 s later, with intact disks. `--control` starts the workers fi
 import sys
 import time
 
+from outage_helpers import finish_drained_job
 from storage_cluster import IS_CONTROL, Cluster, build_long_result_job, wait_until
 
 WORKER_DELAY_SECONDS = 20
+MIN_SAVED_POINT_COUNT = 7
 
 job = build_long_result_job(0, repeat=50000)
 job["circuit"]["gates"][0] = {"pauli": "X0", "parameter": "angle"}
@@ -33,6 +35,10 @@ with Cluster(worker_count=3) as cluster:
         time.sleep(WORKER_DELAY_SECONDS)
         for name in cluster.list_names("worker"):
             cluster.restart_process(name)
-    has_points = wait_until(lambda: cluster.get_status(job_id).get("finished_run_count", 0) >= 7, 90)
+    has_points = wait_until(
+        lambda: cluster.get_status(job_id).get("finished_run_count", 0) >= MIN_SAVED_POINT_COUNT, 90
+    )
     print("afterwards:", cluster.get_status(job_id).get("finished_run_count"), "points are finished")
-sys.exit(0 if has_points else 1)
+    started_runs = finish_drained_job(cluster, job_id)
+    print("points that were computed after the outage:", sorted(started_runs))
+sys.exit(0 if has_points and len(started_runs) <= len(job["parameters"]) - MIN_SAVED_POINT_COUNT else 1)
