@@ -8,4 +8,5 @@
   changed, stays unverified until it is synced. A disk that fails its probe needs no sync, since its files are not counted.
 - **Tests:** `tests/faults/storage/restored_file_counts_without_sync.py`, and in `FileStoreTest`
   `AFileThatHasAppearedIsAddedOnlyAfterItsSync` and `AReplacedFileIsUnverifiedUntilItIsSynced`.
-- **Cost:** A worker's first scrub has two syncs for each file. Their time was not measured.
+- **Rejected:** A sync for each file. At 1 s for a sync, the scripts of bugs 198 and 236 did not finish the verification.
+- **Cost:** A scrub that finds over 16 such files, as after a restart, syncs the whole file system once.

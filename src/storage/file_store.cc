@@ -289,35 +289,27 @@ void FileStore::add_unknown_files(const std::map<std::string, FileStatus>& listi
   }
 }
 
-bool FileStore::sync_file(const std::string& name) {
+bool FileStore::sync_found_files() {
+  std::unique_lock lock(mutex_);
+  std::vector<std::string> names;
+  for (const auto& [name, entry] : inventory_) {
+    if (!entry.is_synced) names.push_back(name);
+  }
+  for (const auto& [name, status] : unknown_files_) names.push_back(name);
+  if (names.empty()) return true;
+  lock.unlock();
   try {
-    if (const auto file = file_system_.open_file(name)) file->sync_contents();
-    file_system_.sync_directory();
-    return true;
+    file_system_.sync_files(names);
   } catch (const std::system_error&) {
+    lock.lock();
+    // The leader counts no file of a failed disk, but may need to read it. The recovery makes all files unverified.
+    if (!probe_failure_.empty()) return true;
+    unknown_files_.clear();
     return false;
   }
-}
-
-void FileStore::sync_unknown_files() {
-  std::unique_lock lock(mutex_);
-  for (const auto& [name, status] : std::map(unknown_files_)) {
-    lock.unlock();
-    const bool is_synced = sync_file(name);
-    lock.lock();
-    // The files of a failed disk count as no copies, but may be the last ones.
-    if (!is_synced && probe_failure_.empty()) unknown_files_.erase(name);
-  }
-}
-
-bool FileStore::sync_entry(const std::string& name) {
-  std::unique_lock lock(mutex_);
-  if (const auto entry = inventory_.find(name); entry == inventory_.end() || entry->second.is_synced) return true;
-  lock.unlock();
-  const bool is_synced = sync_file(name);
   lock.lock();
-  if (const auto entry = inventory_.find(name); entry != inventory_.end()) entry->second.is_synced = is_synced;
-  return is_synced;
+  for (auto& [name, entry] : inventory_) entry.is_synced = true;
+  return true;
 }
 
 std::vector<std::string> FileStore::list_suspect_files() {
@@ -359,7 +351,7 @@ void FileStore::scrub_files(const std::atomic<bool>& cancelled) {
   lock.unlock();
   auto deadline = Clock::time_point::max();
   const std::vector<std::string> suspect_names = list_suspect_files();
-  sync_unknown_files();
+  const bool is_synced = sync_found_files();
   for (const std::string& name : suspect_names) {
     if (const std::scoped_lock name_lock(mutex_); !unverified_names_.contains(name)) {
       deadline = std::min(deadline, Clock::now() + kMaxRoutineVerificationDuration);
@@ -371,8 +363,7 @@ void FileStore::scrub_files(const std::atomic<bool>& cancelled) {
           if (cancelled) throw ScrubCancelled();
         });
       });
-      // The recovery of a failed disk makes all files due again.
-      if (sync_entry(name) || !get_health().disk_failure.empty()) set_readability(name, "");
+      if (is_synced) set_readability(name, "");
     } catch (const InvalidFile&) {
       continue;
     } catch (const std::system_error&) {

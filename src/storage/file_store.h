@@ -74,12 +74,9 @@ class FileStore {
   void delete_from_disk(const std::string& name);
   // Adds the files that this and the previous listing have unchanged, such as those of a later mount. Needs the lock.
   void add_unknown_files(const std::map<std::string, FileStatus>& listing);
-  // Makes a file that another program may have written durable, with its name. Returns false if the disk rejects that.
-  bool sync_file(const std::string& name);
-  // Syncs the unknown files, so that the next listing adds only durable ones.
-  void sync_unknown_files();
-  // Returns whether the file of the inventory is durable, after a sync if it needs one.
-  bool sync_entry(const std::string& name);
+  // Syncs the entries that need it, and the unknown files, so that the next listing adds only durable ones. Returns
+  // whether they may count as copies.
+  bool sync_found_files();
   // Returns the files to verify, with the unverified ones first.
   std::vector<std::string> list_suspect_files();
   // An unreadable file stays on the disk, since it may be the last copy, but counts as absent until a scrub succeeds.

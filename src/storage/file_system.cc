@@ -2,7 +2,9 @@
 
 #include <fcntl.h>
 #include <sys/stat.h>
+#include <unistd.h>
 
+#include <algorithm>
 #include <cerrno>
 #include <system_error>
 
@@ -18,6 +20,8 @@ namespace fs = std::filesystem;
 
 constexpr size_t kMinReleasingReadBytes = 64 << 10;
 constexpr uint32_t kReleasedBytes = 8 << 20;
+// More files share one sync of their file system, which also waits for the writes of other programs.
+constexpr size_t kMaxSeparateSyncCount = 16;
 
 FileStatus make_file_status(const struct stat& status) {
   return {static_cast<uint64_t>(status.st_size), status.st_mtim.tv_sec * 1'000'000'000 + status.st_mtim.tv_nsec};
@@ -95,6 +99,19 @@ class PosixFileSystem final : public FileSystem {
   void remove_file(const std::string& name) override { fs::remove(directory_.get_checked_path() / name); }
 
   void sync_directory() override { sync_path(directory_.get_checked_path()); }
+
+  void sync_files(const std::vector<std::string>& names) override {
+    const fs::path& path = directory_.get_checked_path();
+    const auto try_sync_file = [&](const std::string& name) {
+      const int descriptor = open((path / name).c_str(), O_RDONLY | O_CLOEXEC | O_NONBLOCK);
+      if (descriptor < 0) return errno == ENOENT;
+      check_result(fsync(FileDescriptor(descriptor).get_value()), "sync", path);
+      return true;
+    };
+    if (names.size() > kMaxSeparateSyncCount || !std::ranges::all_of(names, try_sync_file))
+      check_result(syncfs(directory_.get_descriptor()->get_value()), "sync", path);
+    sync_directory();
+  }
 
   std::map<std::string, FileStatus> list_files() override {
     std::map<std::string, FileStatus> files;

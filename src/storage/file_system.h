@@ -7,6 +7,7 @@
 #include <memory>
 #include <string>
 #include <string_view>
+#include <vector>
 
 namespace paulimesh {
 
@@ -42,6 +43,8 @@ class FileSystem {
   // The file need not exist.
   virtual void remove_file(const std::string& name) = 0;
   virtual void sync_directory() = 0;
+  // Makes the contents and names of files durable that another program may have written. They need not exist.
+  virtual void sync_files(const std::vector<std::string>& names) = 0;
   virtual std::map<std::string, FileStatus> list_files() = 0;
   virtual uint64_t get_free_bytes() = 0;
 };

@@ -38,6 +38,14 @@ class SimulatedFileSystem final : public FileSystem {
     synced_files_ = files_;
   }
 
+  void sync_files(const std::vector<std::string>& names) override {
+    const auto lock = begin_write();
+    for (const std::string& name : names) {
+      if (files_.contains(name)) files_[name]->synced_size = files_[name]->bytes.size();
+    }
+    synced_files_ = files_;
+  }
+
   std::map<std::string, FileStatus> list_files() override {
     const std::scoped_lock lock(mutex_);
     if (has_listing_errors) throw std::system_error(EIO, std::generic_category());

@@ -26,6 +26,8 @@ class WatchedFileSystem final : public FileSystem {
   void rename_file(const std::string& old_name, const std::string& new_name) override;
   void remove_file(const std::string& name) override;
   void sync_directory() override;
+  // Not watched, since the number of unsynced bytes is unknown.
+  void sync_files(const std::vector<std::string>& names) override { file_system_.sync_files(names); }
   std::map<std::string, FileStatus> list_files() override { return file_system_.list_files(); }
   uint64_t get_free_bytes() override { return file_system_.get_free_bytes(); }
 
