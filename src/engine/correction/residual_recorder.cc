@@ -17,6 +17,9 @@ namespace {
 
 constexpr double kMaxSampledTermCount = 8192;
 constexpr uint64_t kMinResidualSampleSize = 256;
+// The terms near the cutoff lose the most branches, but can have too little of the 1-norm to be sampled by magnitude.
+// So a sample also has about this many terms regardless of their magnitudes.
+constexpr double kUniformSampleSize = 1024;
 constexpr double kThresholdDivisor = 16;  // After a scan whose sample is smaller.
 constexpr size_t kMaxScanCount = 12;
 // A gate near the angle 0 gives even the largest terms a truncated branch, and those must not complete the sample.
@@ -489,20 +492,26 @@ ResidualRecorder::WeightedNorms ResidualRecorder::measure_norms(correction::Prog
   double threshold = std::sqrt(mean_square) * (static_cast<double>(balance.stored_term_count) / kMaxSampledTermCount);
   // The sums are followed by the numbers of sampled terms and of those with a truncated branch.
   const size_t term_count_index = kWideWordCount * count_sums();
+  const double min_probability =
+      kUniformSampleSize / std::max(static_cast<double>(balance.stored_term_count), kUniformSampleSize);
   const auto scan_sample = [&] {
-    sample_.set_sampler(correction::TermSampler(threshold, position.first), evaluator_.get(), column);
+    sample_.set_sampler(correction::TermSampler(threshold, min_probability, position.first), evaluator_.get(), column);
     std::vector<std::atomic<uint64_t>> sums(term_count_index + 2);
     sample_.visit_chunks([&](const correction::SampleChunk& chunk) {
       if (options_.cancelled != nullptr && *options_.cancelled) throw Interrupted("the run was cancelled");
       BranchScanner scanner(*this, operations, reference);
       size_t offset = 0;
+      uint64_t term_count = 0;
       uint64_t source_count = 0;
       for (const correction::SampledTerm& term : chunk.terms) {
         const auto modes = std::span(chunk.modes).subspan(std::exchange(offset, offset + term.length), term.length);
-        source_count += scanner.add_term(term, modes) ? 1 : 0;
+        const bool is_source = scanner.add_term(term, modes);
+        if (term.is_supplementary) continue;
+        ++term_count;
+        source_count += is_source ? 1 : 0;
       }
       scanner.add_sums_to_words(sums);
-      sums[term_count_index] += chunk.terms.size();
+      sums[term_count_index] += term_count;
       sums.back() += source_count;
       return true;
     });
@@ -514,7 +523,7 @@ ResidualRecorder::WeightedNorms ResidualRecorder::measure_norms(correction::Prog
   const uint64_t sufficient_term_count =
       std::min(balance.stored_term_count, static_cast<uint64_t>(kMaxSampledTermCount));
   std::vector<uint64_t> words = scan_sample();
-  for (size_t scan_count = 1; scan_count < kMaxScanCount; ++scan_count) {
+  for (size_t scan_count = 1; scan_count < kMaxScanCount && min_probability < 1; ++scan_count) {
     if (words.back() >= kMinResidualSampleSize || words[term_count_index] >= sufficient_term_count) break;
     threshold /= kThresholdDivisor;
     words = scan_sample();

@@ -113,7 +113,7 @@ void TermSample::add_block(TermId block, SampleChunk& chunk, ModeList& modes) co
       const uint64_t key_hash =
           terms_.format.hash_key(KeyFormat::load_key(keys + (id - block) * key_stride, size_class));
       ids[count] = id;
-      const double magnitude = get_sampled_magnitude(columns + offset, column);
+      const double magnitude = sampler.raise_magnitude(get_sampled_magnitude(columns + offset, column));
       count += sampler.draw_uniform(key_hash) * sampler.get_diagonal_threshold() < magnitude ? 1 : 0;
     });
   };
@@ -137,10 +137,12 @@ void TermSample::add_term(TermId id, SampleChunk& chunk, ModeList& modes) const 
   const bool has_value = sample.threshold > 0 && may_have_value(*evaluator_, modes);
   const double threshold =
       has_value && sampler_.has_diagonal_class() ? sampler_.get_diagonal_threshold() : sample.threshold;
-  if (sampler_.draw_uniform(key_hash) * threshold >= magnitude) return;
-  chunk.terms.push_back({coefficient, magnitude, std::max(threshold / magnitude, 1.0), sample,
+  const double drawn_threshold = sampler_.draw_uniform(key_hash) * threshold;
+  const double raised_magnitude = sampler_.raise_magnitude(magnitude);
+  if (drawn_threshold >= raised_magnitude) return;
+  chunk.terms.push_back({coefficient, magnitude, std::max(threshold / raised_magnitude, 1.0), sample,
                          static_cast<uint32_t>(terms_.count_strings(id)), static_cast<uint32_t>(modes.size()),
-                         has_value});
+                         has_value, drawn_threshold >= magnitude});
   chunk.modes.insert(chunk.modes.end(), modes.begin(), modes.end());
 }
 

@@ -17,7 +17,8 @@ struct SampledTerm {
   Sample branch_sample;
   uint32_t orbit_size = 1;
   uint32_t length = 0;
-  bool may_have_value = false;  // In an initial state. Set only if the sampler omits terms.
+  bool may_have_value = false;    // In an initial state. Set only if the sampler omits terms.
+  bool is_supplementary = false;  // Only the minimum probability of the sampler includes it.
 };
 
 struct SampleChunk {
