@@ -120,12 +120,18 @@ restore_priorities() {
 }
 
 submit_batch() {
+  local exit_code=0
   wait_for_workers
   resume_refused_jobs
   lower_priorities
   set -o pipefail
   paulimesh submit "$job_directory" --output-directory "$result_directory" --timeout 300 --cluster "$cluster" 2>&1 >&3 |
-    restore_priorities
+    restore_priorities || exit_code=$?
+  # The next allocation may have the nodes without which a job was refused.
+  if [ "$exit_code" -ne 0 ] && [ "$worker_count" -lt "$node_count" ] && [ -n "$(retry_seconds=20 list_job_ids refused)" ]; then
+    kill -USR1 $$
+  fi
+  return "$exit_code"
 } 3>&1
 
 requeue_batch() {
