@@ -63,6 +63,8 @@ ClusterClient::Json BatchJob::fetch_current_result(ClusterClient& client) {
   }
 }
 
+void report_job_id(const BatchJob& job) { print_error(fmt::format("{} is job {}", job.get_path(), job.get_job_id())); }
+
 ExitCode report_missing_result(const ClusterClient::Json& status) {
   const std::string message = status.at("message");
   print_error(fmt::format("job {} has no result: it is {}{}{}", status.at("id").get<std::string>(),

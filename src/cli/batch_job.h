@@ -45,6 +45,9 @@ class BatchJob {
   std::string job_id_;
 };
 
+// Prints the line by which packaging/slurm/batch.sbatch recognizes the jobs of its files.
+void report_job_id(const BatchJob& job);
+
 // For the status of a job that has no result: prints why, and returns the exit code.
 ExitCode report_missing_result(const ClusterClient::Json& status);
 

@@ -226,7 +226,9 @@ ExitCode ResultDirectory::collect_results(ClusterClient& client, std::vector<Bat
         const auto active = active_statuses.find(jobs[index].get_job_id());
         if (exit_codes[index] || (active != active_statuses.end() && !jobs[index].is_extended(active->second)))
           continue;
+        const std::string previous_id = jobs[index].get_job_id();
         exit_codes[index] = try_store_result(jobs[index]);
+        if (jobs[index].get_job_id() != previous_id && !is_quiet) report_job_id(jobs[index]);
       }
     } catch (const ApiError& error) {
       report_outage(error);

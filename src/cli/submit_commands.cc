@@ -117,7 +117,7 @@ void submit_job_file(ClusterClient& client, BatchJob& job, const std::string& re
     throw ApiError(error.code, fmt::format("{}: {}", job.get_path(), error.what()));
   }
   if (arguments.result.waits || !arguments.output_directory.empty()) {
-    if (!arguments.result.is_quiet) print_error(fmt::format("{} is job {}", job.get_path(), job.get_job_id()));
+    if (!arguments.result.is_quiet) report_job_id(job);
   } else if (has_json_flag) {
     print_json({{"id", job.get_job_id()}, {"file", job.get_path()}});
   } else {

@@ -203,3 +203,32 @@ def test_only_jobs_of_present_files_keep_their_priorities(tmp_path):
     wait_for_priorities(priorities | {"first": -1_000_000})
     (tmp_path / "first.json").rename(tmp_path / "jobs/first.json")
     wait_for_priorities(priorities)
+
+
+def test_replacement_of_an_extended_job_keeps_its_priority(tmp_path):
+    write_batch(tmp_path, {"kept": make_chain_job(repeat=2, priority=3, checkpoint={"keep_operator": True})})
+    config_path = tmp_path / "state/credentials/cluster.json"
+    result_path = tmp_path / "results/kept.json"
+    with run_allocation(tmp_path) as script:
+        assert script.wait(timeout=600) == 0
+        client = ClusterClient(config_path)
+        extended_id = json.loads(result_path.read_text())["id"]
+        client.run_command("extend", extended_id, "--repeat", 3)
+        client.wait_for_result(extended_id)
+    for path in (config_path, result_path):
+        path.unlink()
+
+    # Drained workers keep the replacement active.
+    replace_program(
+        tmp_path,
+        "paulimesh",
+        f'[ "$1" = submit ] && for name in node0 node1; do {get_binary()} drain $name --cluster {config_path}; done\n'
+        f'[ "$1" = priority ] && echo "$2 $3" >> priorities\nexec {get_binary()} "$@"',
+    )
+    with run_allocation(tmp_path):
+        wait_until(config_path.exists, "the credentials exist")
+        client = ClusterClient(config_path)
+        (status,) = wait_until(lambda: client.run_json_command("jobs", "--state", "active")["jobs"], "a job is active")
+    (tmp_path / "priorities").touch()
+    with run_allocation(tmp_path):
+        wait_until(lambda: f"{status['id']} 3" in (tmp_path / "priorities").read_text(), "its priority is restored")
