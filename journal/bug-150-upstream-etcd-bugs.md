@@ -18,6 +18,7 @@ did not store can still affect a direct upgrade to 3.6.
 |---|---|---|
 | Debian 12 | 3.4.23 | all tests run with it |
 | Debian 13 | 3.5.16 | 95 of 96 system tests of etcd, deployments, the control plane and stored formats passed, and 45 of 46 scripts of `tests/faults/operations`. The failures were bug 279, and `test_slow_syncs_keep_the_leader_and_report_no_lost_quorum`: the [leader changed once](etcd-damage.md#slow-syncs), which is open |
+| Debian testing and unstable; experimental and the backports for 13 have no etcd | 3.5.30 | With 0.5.0, 60 of the 61 tests of `test_deployment.py`, `test_etcd_*.py` and `test_live_etcd_damage.py` passed, and all 48 scripts of `tests/faults/operations` other than those of Slurm and the large batch. The failure was that change of leader |
 | conda-forge | 21 from 3.1.12 to 3.4.16 | all are below the minimum of 3.4.22. 3.4.16 was installed, and `cluster up` refused it with the remedy |
 
 No test can show this gap without such a build. Run `tests/cluster/test_etcd_*.py` with the program first in `PATH` before
