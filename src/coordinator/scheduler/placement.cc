@@ -37,8 +37,30 @@ bool has_priority_over(const JobPlan& job, const JobPlan& other) {
          (job.user == other.user || other.user->recent_thread_count > job.user->recent_thread_count + kUsageResolution);
 }
 
+// Whether another run waits for the memory of `run`, and shares its worker until then, instead of suspending it.
+bool ends_soon(const Plan& plan, const RunPlan& run) {
+  return run.cost.is_known ? run.predict_remaining_seconds() < kMinRemainingSeconds
+                           : plan.state.now < run.attempt->started_at + kMinTimeSliceSeconds;
+}
+
+// A trial may be about to end. A higher priority suspends a run, which keeps its progress.
+bool evicts_by_discarding(const Plan& plan, const RunPlan& run, const RunPlan& other) {
+  return other.is_running() && other.get_priority() >= run.get_priority() && is_cheap_to_restart(plan, other) &&
+         (other.cost.is_known || !ends_soon(plan, other));
+}
+
+// A job that needs a disk would probably pause too.
+bool may_discard_paused_runs(const JobPlan& job) {
+  return !job.get_record().settings.keep_operator && !job.history->has_discarded_write;
+}
+
+bool has_only_paused_runs(const WorkerPlan& worker) {
+  return std::ranges::all_of(worker.members, [](const auto& entry) { return is_paused_at_final_write(*entry.first); });
+}
+
 // Of two attempts that wait for memory, one can always evict the other, so they cannot deadlock.
 bool may_evict(const Plan& plan, const RunPlan& run, bool needs_whole_workers, const RunPlan& other) {
+  if (is_paused_at_final_write(other) && !evicts_by_discarding(plan, run, other)) return false;
   if (!other.is_running()) return true;
   if (is_resuming(plan, other)) return false;
   if (has_priority_over(*run.job, *other.job)) return true;
@@ -51,10 +73,13 @@ bool may_evict(const Plan& plan, const RunPlan& run, bool needs_whole_workers, c
          (needs_whole_workers ? 1 : 4) * other.cost.thread_seconds < run.cost.thread_seconds / run.size.worker_count;
 }
 
-// Whether another run waits for the memory of `run`, and shares its worker until then, instead of suspending it.
-bool ends_soon(const Plan& plan, const RunPlan& run) {
-  return run.cost.is_known ? run.predict_remaining_seconds() < kMinRemainingSeconds
-                           : plan.state.now < run.attempt->started_at + kMinTimeSliceSeconds;
+// Whether the resources of `other` on `worker` count as available to `request`.
+bool is_evictable(const Plan& plan, const WorkerPlan& worker, const PlacementRequest& request, const RunPlan& other) {
+  const RunPlan& run = *request.run;
+  if (request.eviction == Eviction::kPermitted)
+    return may_evict(plan, run, is_exclusive(run, request.worker_count), other);
+  if (!is_paused_at_final_write(other)) return request.eviction == Eviction::kAll;
+  return request.discards_paused_runs && (request.eviction == Eviction::kAll || has_only_paused_runs(worker));
 }
 
 // Returns the memory that the run can have on the worker at once; negative if an exclusive run cannot have the worker.
@@ -121,8 +146,7 @@ std::optional<Candidate> make_candidate(const Plan& plan, WorkerPlan& worker, co
   bool has_owner = false;        // A spread run that stays.
   for (const auto& [other, index] : worker.members) {
     if (other == &run) continue;
-    const bool may_leave = request.eviction == Eviction::kAll || (request.eviction == Eviction::kPermitted &&
-                                                                  may_evict(plan, run, needs_whole_workers, *other));
+    const bool may_leave = is_evictable(plan, worker, request, *other);
     if (may_leave) bytes += get_reserved_bytes(other->attempt->members[index]);
     has_owner |= other == worker.owner && !may_leave;
     if (!needs_whole_workers || (other != worker.owner && ends_soon(plan, *other))) continue;
@@ -224,9 +248,7 @@ bool clear_worker(Plan& plan, const RunPlan& run, const Assignment& assignment, 
     if (other == &run || !(lacks_memory || has_conflict) || !may_evict(plan, run, needs_whole_workers, *other))
       continue;
     const double bytes = get_reserved_bytes(other->attempt->members[index]);
-    // A trial may be about to end. A higher priority suspends a run, which keeps its progress.
-    if (other->is_running() && other->get_priority() >= run.get_priority() && is_cheap_to_restart(plan, *other) &&
-        (other->cost.is_known || !ends_soon(plan, *other))) {
+    if (evicts_by_discarding(plan, run, *other)) {
       plan.discard_run(*other, "to leave a worker to another job");
       missing_bytes -= bytes;
       continue;
@@ -237,6 +259,25 @@ bool clear_worker(Plan& plan, const RunPlan& run, const Assignment& assignment, 
     awaits_owner |= has_conflict && other == worker.owner;
   }
   return missing_bytes <= 0 && !awaits_owner;
+}
+
+// Discards the runs that are paused at their final write on the assigned worker as far as necessary, those with the
+// least unsaved work first.
+void discard_paused_runs(Plan& plan, const RunPlan& run, const Assignment& assignment, bool needs_whole_workers) {
+  const WorkerPlan& worker = plan.get_worker(assignment.worker);
+  if (!has_only_paused_runs(worker)) return;
+  auto members = worker.members;
+  std::ranges::sort(members, std::greater(), [](const auto& entry) {
+    return std::pair(-entry.first->cost.unsaved_thread_seconds, get_start_order(entry.first));
+  });
+  for (const auto& [other, index] : members) {
+    const bool has_conflict =
+        static_cast<double>(assignment.memory_bytes) > get_free_bytes(plan, worker, run, needs_whole_workers) ||
+        (needs_whole_workers && other == worker.owner);
+    if (!has_conflict) continue;
+    plan.discard_run(*other, "to leave its memory to another job while a disk rejects its final write");
+    other->job->history->has_discarded_write = true;
+  }
 }
 
 void claim_placement(Plan& plan, const RunPlan& run, const Placement& placement) {
@@ -271,7 +312,23 @@ void block_run(Plan& plan, const RunPlan& run, const Placement& placement) {
              {"predicted_wait_seconds", std::round(seconds)}});
 }
 
+// Starts the run in the memory of runs that are paused at their final write, on workers on which nothing else runs.
+bool try_replace_paused_runs(Plan& plan, RunPlan& run, double extra_run_limit) {
+  const Placement placement = find_placement(
+      plan, {&run, run.min_worker_count, run.min_worker_count, Eviction::kNone, false, -extra_run_limit, true});
+  if (placement.empty()) return false;
+  for (const Assignment& assignment : placement)
+    discard_paused_runs(plan, run, assignment, is_exclusive(run, placement.size()));
+  plan.start_run(run, placement);
+  return true;
+}
+
 }  // namespace
+
+bool is_paused_at_final_write(const RunPlan& run) {
+  return run.job->has_rejected_write && run.attempt != nullptr && run.run->recovery.blocked_since &&
+         !run.run->recovery.stall_reason.empty();
+}
 
 double compute_reservation(const WorkerPlan& worker, const RunPlan& run, double peak_bytes) {
   const double bytes = peak_bytes + (kReservationFactor - 1) * std::max(peak_bytes - run.cost.table_bytes, 0.0);
@@ -340,7 +397,14 @@ bool try_start_run(Plan& plan, RunPlan& run, double extra_run_limit) {
     return true;
   }
   request = {&run, run.min_worker_count, run.min_worker_count, Eviction::kAll};
-  placement = placement.empty() ? find_placement(plan, request) : Placement();
+  const bool awaits_eviction = !placement.empty();
+  placement = awaits_eviction ? Placement() : find_placement(plan, request);
+  if (!awaits_eviction && placement.empty() && may_discard_paused_runs(*run.job) &&
+      std::ranges::any_of(plan.jobs, &JobPlan::has_rejected_write)) {
+    if (try_replace_paused_runs(plan, run, extra_run_limit)) return true;
+    request.discards_paused_runs = true;
+    placement = find_placement(plan, request);
+  }
   run.has_claim = true;
   block_run(plan, run, placement);
   claim_placement(plan, run, placement);

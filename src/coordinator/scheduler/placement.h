@@ -17,7 +17,12 @@ struct PlacementRequest {
   bool is_optional = false;  // A spread run then shares no worker with a run that stays for long.
   // A run on one worker needs one with more free threads than this many for every four of its threads.
   double min_free_thread_count = -HUGE_VAL;
+  bool discards_paused_runs = false;  // See is_paused_at_final_write.
 };
+
+// Whether the run is paused because a disk rejects its final write. It can neither end nor be suspended, so only
+// discarding it releases its memory.
+bool is_paused_at_final_write(const RunPlan& run);
 
 // Returns the placement that disturbs other runs least; empty if runs with precedence hold or claim the resources.
 Placement find_placement(Plan& plan, const PlacementRequest& request);

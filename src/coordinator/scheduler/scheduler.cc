@@ -48,7 +48,9 @@ void start_overdue_runs(Plan& plan) {
     for (RunPlan* run : job.runs) {
       if (history.blocked_since && history.blocked_run_index == run->index && is_ready(plan, *run)) {
         is_blocked = true;
-        if (job.has_top_priority()) runs.emplace(*history.blocked_since, run);
+        // Under `fifo`, start_first_run keeps the order of the blocked runs.
+        if (job.has_top_priority() && (plan.is_fair || has_lost_attempt(*run)))
+          runs.emplace(*history.blocked_since, run);
       } else if (has_lost_attempt(*run) && is_ready(plan, *run)) {
         runs.emplace(-run->cost.thread_seconds, run);
       }
@@ -66,6 +68,7 @@ void start_first_run(Plan& plan) {
   std::vector<RunPlan*> ready_runs;
   size_t stalled_attempt_count = 0;
   bool awaits_restart = false;
+  const bool has_paused_runs = std::ranges::any_of(plan.runs, is_paused_at_final_write);
   for (RunPlan& run : plan.runs) {
     ActiveJob& job = *run.job->job;
     if (job.runs.empty()) job.wait_reason = WaitReason::kEarlierJobs;
@@ -73,6 +76,9 @@ void start_first_run(Plan& plan) {
       ready_runs.push_back(&run);
     } else if (run.run != nullptr && !run.run->recovery.stall_reason.empty()) {
       stalled_attempt_count += run.attempt != nullptr;
+    } else if (has_paused_runs && run.job->has_rejected_write) {
+      // The disks are known to be full, so the queue does not wait for each run's stall timeout.
+      stalled_attempt_count += run.attempt != nullptr && run.run->recovery.blocked_since;
     } else if (run.run != nullptr) {
       awaits_restart |= run.run->is_recovering && !run.is_paused() && job.task_error.empty();
     }
@@ -80,8 +86,9 @@ void start_first_run(Plan& plan) {
   if (awaits_restart || plan.state.attempts.size() > stalled_attempt_count) return;
   std::ranges::sort(ready_runs, {},
                     [](const RunPlan* run) { return std::pair(run->job->get_record().sequence_number, run->index); });
+  // A run that waits for the memory of paused runs delays no other either.
   for (RunPlan* run : ready_runs) {
-    if (try_start_run(plan, *run, 0) || run->has_claim) return;
+    if (try_start_run(plan, *run, 0) || (run->has_claim && !has_paused_runs)) return;
   }
 }
 

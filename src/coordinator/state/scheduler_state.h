@@ -57,6 +57,8 @@ struct JobHistory {
   std::optional<double> blocked_since;
   uint32_t blocked_run_index = 0;
   double backfill_deadline = 0;
+  // One of its runs was discarded while a disk rejected its final write, so it discards no such run of another job.
+  bool has_discarded_write = false;
   std::vector<std::string> run_keys;  // Into SchedulerState::identical_runs; empty if the job shares no runs.
 
   [[nodiscard]] const RunForecast* find_forecast(uint32_t run_index) const {

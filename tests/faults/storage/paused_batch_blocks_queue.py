@@ -1,4 +1,4 @@
-# Bug 310: open, slow
+# Bug 310: fixed
 """Jobs that full disks have paused reserve all memory, and keep a later job queued.
 
 The workers' disks are full, so none of 40 jobs with `keep_operator` can save its final operator. A later job that
