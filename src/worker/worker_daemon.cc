@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <array>
 #include <climits>
 #include <fstream>
@@ -27,6 +28,16 @@ constexpr uint64_t kSlackDivisor = 16;
 constexpr uint64_t kMinAttemptBytes = 8 << 20;
 // Of the overhead: what the process may allocate between two checks of its resident memory.
 constexpr uint64_t kUncheckedBytes = 8 << 20;
+// The same while no peer sends messages. The service threads count as one.
+constexpr uint64_t kUncheckedBytesPerThread = 2 << 20;
+
+// Code and the uncounted heap take about 23 MiB. With few threads that exceeds the overhead less kUncheckedBytes, and
+// the resident size, which varies between processes, would decide a refusal instead of the budget.
+uint64_t compute_limit_extension(const DesiredState& state, uint32_t thread_count) {
+  if (std::ranges::any_of(state.attempts, [](const AttemptOrder& order) { return order.plan.members.size() > 1; }))
+    return 0;
+  return kUncheckedBytes - std::min(kUncheckedBytesPerThread * (uint64_t{thread_count} + 1), kUncheckedBytes);
+}
 
 std::string get_host_name() {
   std::array<char, HOST_NAME_MAX + 1> name{};
@@ -62,8 +73,8 @@ WorkerSettings make_settings(const WorkerOptions& options) {
 // Lets the session exist before and after the worker, whose threads call it.
 class DelegateProxy final : public WorkerDelegate {
  public:
-  DelegateProxy(const DiskWatchdog& watchdog, const CrashRecorder& recorder)
-      : watchdog_(watchdog), recorder_(recorder) {}
+  DelegateProxy(const DiskWatchdog& watchdog, const CrashRecorder& recorder, uint32_t thread_count)
+      : watchdog_(watchdog), recorder_(recorder), thread_count_(thread_count) {}
 
   WorkerReport get_report() override {
     WorkerReport report = worker->get_report();
@@ -72,13 +83,17 @@ class DelegateProxy final : public WorkerDelegate {
     report.previous_crash = recorder_.get_previous_crash();
     return report;
   }
-  void apply_desired_state(const DesiredState& state) override { worker->apply_desired_state(state); }
+  void apply_desired_state(const DesiredState& state) override {
+    set_resident_limit_extension(compute_limit_extension(state, thread_count_));
+    worker->apply_desired_state(state);
+  }
 
   Worker* worker = nullptr;
 
  private:
   const DiskWatchdog& watchdog_;
   const CrashRecorder& recorder_;
+  uint32_t thread_count_;
 };
 
 }  // namespace
@@ -113,7 +128,7 @@ void run_worker_daemon(const WorkerOptions& options) {
                                 .memory_bytes = settings.memory_bytes,
                                 .source_digest = PAULIMESH_SOURCE_DIGEST,
                                 .machine_speed = settings.machine_speed};
-  DelegateProxy delegate(watchdog, crash_recorder);
+  DelegateProxy delegate(watchdog, crash_recorder, options.thread_count);
   WorkerSession session(config, identity, store.list_file_names(), delegate);
   store.set_inventory_observer([&](const std::string& name, bool is_present) {
     if (is_present) {

@@ -35,6 +35,7 @@ constexpr uint64_t kMaxMapThresholdBytes = 32 << 20;
 
 struct ResidentLimit {
   std::atomic<uint64_t> limit_bytes = 0;  // 0 for none.
+  std::atomic<uint64_t> extension_bytes = 0;
   std::atomic<uint64_t> unchecked_bytes = 0;
   std::mutex trim_mutex;  // Of the threads that find the limit exceeded at the same time, only one trims.
 };
@@ -79,11 +80,14 @@ void limit_resident_memory(uint64_t limit_bytes, uint32_t thread_count) {
 
 uint64_t get_resident_limit_bytes() { return get_resident_limit().limit_bytes; }
 
+void set_resident_limit_extension(uint64_t byte_count) { get_resident_limit().extension_bytes = byte_count; }
+
 bool check_resident_memory(uint64_t byte_count) {
   ResidentLimit& limit = get_resident_limit();
-  const uint64_t limit_bytes = limit.limit_bytes;
-  if (limit_bytes == 0 || limit.unchecked_bytes.fetch_add(byte_count) + byte_count < kCheckIntervalBytes) return true;
+  if (limit.limit_bytes == 0 || limit.unchecked_bytes.fetch_add(byte_count) + byte_count < kCheckIntervalBytes)
+    return true;
   limit.unchecked_bytes = 0;
+  const uint64_t limit_bytes = limit.limit_bytes + limit.extension_bytes;
   const auto fits_limit = [&] { return read_resident_bytes() + byte_count <= limit_bytes; };
   if (fits_limit()) return true;
   std::unique_lock lock(limit.trim_mutex);

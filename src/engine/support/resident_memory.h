@@ -12,6 +12,8 @@ uint64_t read_resident_bytes();
 void limit_resident_memory(uint64_t limit_bytes, uint32_t thread_count);
 // Returns 0 if there is no limit.
 uint64_t get_resident_limit_bytes();
+// From now on, check_resident_memory adds `byte_count` to the limit. Thread-safe.
+void set_resident_limit_extension(uint64_t byte_count);
 
 // While `*may_use_margin` is true, the calling thread may exceed the limit by a tenth. The limit is the whole
 // process's, so this makes the other threads fail first. The flag may be null, and must outlive the thread's checks.
