@@ -37,7 +37,7 @@ Job select_point(Job job, size_t point_index) {
   const RunSelection& selection = selections[point_index];
   job.observables = {job.observables[selection.observable]};
   job.truncations = {job.truncations[selection.truncation]};
-  if (!job.point_layer_counts.empty()) job = select_point_circuit(std::move(job), selection.parameter_point);
+  if (!job.point_layer_counts.empty()) job = select_point_circuit(job, selection.parameter_point);
   job.parameter_points = {job.parameter_points[selection.parameter_point]};
   return job;
 }
