@@ -7,7 +7,14 @@
   refused in 10. Only the default was refused in 1, and only the job with `resources.workers` in 5. So the first guess,
   that the default needs more memory, is not supported. The largest refused cutoff was 9.80e-5, and the smallest
   successful one 9.13e-5.
-- **Cause:** Not established. Identical submissions differ too, in their outcome and in the workers' term counts at the
-  refusal, which suggests the distribution of the terms. Bug 312 may contribute. No fix was tried.
+- **Cause:** The partition map differs between runs, since it is planned from samples, the free memory and measured
+  times. With the cutoff 9.3e-5, the fullest worker had 1,301,265 of 3,527,551 terms before the largest step in a run that
+  succeeded, and 1,354,245 in a refused one: 11% and 15% above the mean. The retry from the checkpoint had the same count.
+- **Tried:** The random map, as a candidate for a last retry, through `worker --random-hash`. Its fullest worker was 4%
+  above the mean. The cutoffs 9.3e-5 and 8.9e-5 succeeded twice each, and 8.6e-5 was refused twice, but with different
+  counts on the failing worker. So it moves the limit, and is not shown to make it reproducible. It took 34 and 54 s
+  instead of 15 to 20 s, on a loaded machine.
+- **Not built:** That retry. A restore keeps the checkpoint's labels, so it needs a recomputation or a change of the
+  restore, and the replay of a refused operator would have to use the same map.
 - **Test:** `tests/faults/capacity/refusal_of_spread_run_varies.py`, an expected failure. It can pass: one of the three
   runs had no pair that differed, and so had one of two further runs. The other had a refusal at 9.99e-5.
