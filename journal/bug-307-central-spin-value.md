@@ -18,5 +18,18 @@
   `long_majorana_bonds_exceed_bar.py` and `central_spin_value_exceeds_bar_at_large_angles.py` for causes 1 to 3.
   `ThePositionErrorIncludesTheNoiseOfItsSample` and `test_position_error_of_a_string_with_many_bonds` for cause 4. The
   calibration has the new layered bath families.
-- **Cost:** The job above stops at `max_terms`. The calibration's tuning problems keep 425 of 426 trusted steps, and
-  take 1.25 times the processor time.
+- **Cost:** The job above stops at `max_terms`. Jobs with a hub and many repetitions take up to 4.3 times as long. The
+  table has the calibration's tolerance jobs, before and after this fix and that of bug 330, from one run each on a
+  loaded machine.
+
+| Group | Trusted steps | Tolerances met | Processor seconds |
+|---|---|---|---|
+| tuning problems | 426 → 424 | 8 → 6 of 39 | 146 → 171 |
+| held-out problems | 298 → 297 | 6 → 6 of 33 | 489 → 459 |
+| tuning families | 17221 → 17218 | 321 → 321 of 360 | 494 → 718 |
+| held-out families | 5147 → 5147 | 189 → 189 of 220 | 343 → 359 |
+| coherent families | 3086 → 3087 | 84 → 84 of 140 | 399 → 1110 |
+| ansatz families | 203 → 203 | 115 → 115 of 180 | 153 → 236 |
+
+On 2,500 values of circuits with layers of up to 3 radians, the first two changes left 4 misses, of up to 2.1 bars. All
+four changes leave none, and none in 2,551 values of other seeds.
