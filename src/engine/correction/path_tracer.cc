@@ -50,8 +50,9 @@ PathTracer::PathTracer(const Program& program, const BasisSegment& segment, size
       for (const CompiledGate& gate : round->gates) {
         if (gates_.size() == max_gate_count) break;
         const GateConstants constants = compute_gate_constants(gate.angle);
-        const bool is_long = algebra_ == Algebra::kMajorana ? gate.generator.size() > kMaxMeanFieldMajoranaCount
-                                                            : count_qubits(gate.generator) > kMaxBondQubitCount;
+        // A quartic generator on four qubits, as in a double excitation, has no mean field in a Fock state.
+        const bool is_long = count_qubits(gate.generator) > kMaxBondQubitCount ||
+                             (algebra_ == Algebra::kMajorana && gate.generator.size() > kMaxMeanFieldMajoranaCount);
         const bool is_exact = is_long && reference != nullptr && reference->is_exact_rotation(gate.generator);
         gates_.push_back({&gate, std::abs(constants.sine), constants.cosine, is_long && !is_exact});
         generators.push_back(gate.generator);
