@@ -10,12 +10,10 @@
 namespace paulimesh::correction {
 namespace {
 
-// These bound the time and the memory of a step.
-constexpr size_t kMaxTracedGateCount = 8192;
-constexpr size_t kMaxMaskBitCount = size_t{1} << 23;
+// These bound the time of a search. The derivatives of all gates add up, so a differentiated search does not end at a
+// number of branches: its sample becomes sparser with each one.
 constexpr size_t kMaxPathBranchCount = 64;
-// After this many branches, a differentiated branch too must lower the number of failed checks.
-constexpr size_t kMaxUnconstrainedBranchCount = kMaxPathBranchCount / 2;
+constexpr double kThresholdGrowthPerBranch = 17.0 / 16;
 constexpr double kMinPathMagnitude = 1.0 / 8;  // Smaller branches are sampled.
 
 uint64_t compute_failed_checks(std::span<const Mode> modes, std::span<const uint64_t> checks_by_mode) {
@@ -33,13 +31,22 @@ struct PathTracer::Search {
   bool is_differentiated = false;
   double remaining_magnitude = 1;
   size_t branch_count = 0;
+
+  void count_branch() {
+    if (is_differentiated) {
+      sample.threshold *= kThresholdGrowthPerBranch;
+    } else {
+      ++branch_count;
+    }
+  }
 };
 
 PathTracer::PathTracer(const Program& program, const BasisSegment& segment, size_t step,
-                       const ReferenceTables* reference, MemoryBudget& budget)
-    : algebra_(segment.basis->algebra), reservation_(budget) {
+                       const ReferenceTables* reference, RemainingGates* remaining_gates, MemoryBudget& budget)
+    : algebra_(segment.basis->algebra), remaining_gates_(remaining_gates), reservation_(budget) {
   const size_t mode_count = segment.basis->modes.size();
-  const size_t max_gate_count = std::min(kMaxTracedGateCount, kMaxMaskBitCount / mode_count);
+  const size_t max_gate_count = compute_max_traced_gate_count(program);
+  ProgramPosition listed_end = segment.end;
   std::vector<ModeList> generators;
   for (size_t later_step = step; later_step <= segment.end.first && gates_.size() < max_gate_count; ++later_step) {
     const std::vector<Operation>& operations = *program.steps[later_step].operations;
@@ -49,6 +56,8 @@ PathTracer::PathTracer(const Program& program, const BasisSegment& segment, size
       if (round == nullptr || !segment.contains_position({later_step, index})) continue;
       for (const CompiledGate& gate : round->gates) {
         if (gates_.size() == max_gate_count) break;
+        // A round that is listed in part is also among the remaining gates.
+        listed_end = {later_step, &gate == &round->gates.back() ? index + 1 : index};
         const GateConstants constants = compute_gate_constants(gate.angle);
         // A quartic generator on four qubits, as in a double excitation, has no mean field in a Fock state.
         const bool is_long = count_qubits(gate.generator) > kMaxBondQubitCount ||
@@ -59,15 +68,29 @@ PathTracer::PathTracer(const Program& program, const BasisSegment& segment, size
       }
     }
   }
+  is_at_gate_limit_ = gates_.size() == max_gate_count;
+  if (remaining_gates != nullptr) {
+    remaining_gates->set_position(listed_end);
+    for (ModeList& generator : generators) generator = remaining_gates->get_mode_map().map_modes(generator);
+    for (const CompiledGate* gate : remaining_gates->list_gates()) {
+      const GateConstants constants = compute_gate_constants(gate->angle);
+      gates_.push_back({gate, constants.sine, constants.cosine});
+      generators.push_back(gate->generator);
+    }
+  }
   masks_ = AnticommutationMasks(algebra_, mode_count, generators);
   reservation_.set_bytes(masks_.get_byte_count() + gates_.capacity() * sizeof(Gate));
 }
 
 void PathTracer::trace_paths(const Source& source, std::span<const uint64_t> checks_by_mode,
                              const std::function<void(const PathEnd&)>& visit_end) const {
-  if (!source.is_differentiated && compute_failed_checks(source.modes, checks_by_mode) == 0) return;
   Search search{checks_by_mode, &visit_end, {kMinPathMagnitude, source.random_state}, source.is_differentiated};
-  extend_path({source.modes, 1}, first_indices_[source.operation_index], search);
+  const uint32_t first_index = first_indices_[source.operation_index];
+  if (remaining_gates_ != nullptr) {
+    extend_path({remaining_gates_->get_mode_map().map_modes(source.modes), 1}, first_index, search);
+  } else if (compute_failed_checks(source.modes, checks_by_mode) != 0) {
+    extend_path({source.modes, 1}, first_index, search);
+  }
 }
 
 void PathTracer::extend_path(const PathEnd& path, uint32_t first_index, Search& search) const {
@@ -91,7 +114,7 @@ void PathTracer::extend_path(const PathEnd& path, uint32_t first_index, Search& 
     if (weight == 0) return;
     const uint64_t branch_checks = failed_checks ^ compute_failed_checks(generator, search.checks_by_mode);
     if (std::popcount(branch_checks) >= std::popcount(failed_checks)) return;
-    ++search.branch_count;
+    search.count_branch();
     modes.resize(generator.size() + path.modes.size());
     modes.resize(merge_modes(algebra_, generator, path.modes, modes.data()).length);
     extend_path({modes, branch_magnitude * weight, path.has_long_generator || gate.is_long, path.differentiated_gate},
@@ -106,12 +129,7 @@ void PathTracer::differentiate_path(const PathEnd& path, uint32_t index, Search&
   const ModeList& generator = gate.compiled_gate->generator;
   ModeList modes(generator.size() + path.modes.size());
   modes.resize(merge_modes(algebra_, generator, path.modes, modes.data()).length);
-  if (search.branch_count >= kMaxUnconstrainedBranchCount &&
-      std::popcount(compute_failed_checks(modes, search.checks_by_mode)) >=
-          std::popcount(compute_failed_checks(path.modes, search.checks_by_mode))) {
-    return;
-  }
-  ++search.branch_count;
+  search.count_branch();
   extend_path({modes, path.magnitude * weight, path.has_long_generator || gate.is_long, gate.compiled_gate}, index + 1,
               search);
 }

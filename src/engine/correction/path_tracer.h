@@ -7,12 +7,13 @@
 
 #include "engine/correction/basis_segment.h"
 #include "engine/correction/reference_tables.h"
+#include "engine/correction/remaining_gates.h"
 #include "engine/correction/step_circuit.h"
 #include "engine/support/buffer.h"
 
 namespace paulimesh::correction {
 
-// Finds the values that the remaining rotations of a repetition give a string whose value in an initial state is 0. It
+// Finds the values that the remaining rotations give a string whose value in an initial state is 0. It
 // samples the Pauli paths in which each branch lowers the number of the state's parity checks that the string fails.
 class PathTracer {
  public:
@@ -33,8 +34,13 @@ class PathTracer {
   };
 
   // Lists the rotations from the start of `step` to the end of `segment`, up to a limit. `reference` may be null.
+  // Unless `remaining_gates` is null, its summary of all other rotations of the program follows them. The paths then end
+  // in the modes of the program's last basis, and its position must not change while the tracer is in use.
   PathTracer(const Program& program, const BasisSegment& segment, size_t step, const ReferenceTables* reference,
-             MemoryBudget& budget);
+             RemainingGates* remaining_gates, MemoryBudget& budget);
+
+  // Whether the segment may have rotations beyond the limit.
+  [[nodiscard]] bool is_at_gate_limit() const { return is_at_gate_limit_; }
 
   // Without `source.is_differentiated`, the magnitudes of the ends add up to at most 1. Thread-safe.
   void trace_paths(const Source& source, std::span<const uint64_t> checks_by_mode,
@@ -54,7 +60,9 @@ class PathTracer {
   void differentiate_path(const PathEnd& path, uint32_t index, Search& search) const;
 
   Algebra algebra_;
+  const RemainingGates* remaining_gates_;
   Reservation reservation_;
+  bool is_at_gate_limit_ = false;
   std::vector<Gate> gates_;
   AnticommutationMasks masks_;
   std::vector<uint32_t> first_indices_;  // By operation of the step.

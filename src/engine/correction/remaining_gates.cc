@@ -7,7 +7,7 @@
 #include <unordered_set>
 
 #include "engine/correction/term_sampler.h"
-#include "engine/state/run_errors.h"
+#include "engine/support/cancellation.h"
 
 namespace paulimesh::correction {
 namespace {

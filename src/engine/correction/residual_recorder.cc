@@ -37,7 +37,7 @@ constexpr double kMaxTracedClassCount = 16;
 
 constexpr double kMinProbe = kGenericProbe / 2;
 // With a gradient, the sums of the states are followed by those of the parameters, and by ErrorScales::branch_l1.
-constexpr size_t kSumsPerState = 2;
+constexpr size_t kSumsPerState = 3;
 constexpr size_t kSumsPerParameter = 2;
 
 // A rotation, or one of the two entries of an amplitude damping channel: its Z, which has no branch, and then its X.
@@ -56,6 +56,8 @@ struct ScannedOperations {
   bool precedes_sweep = false;             // The terms themselves may yet be truncated.
   const Basis* weight_check_basis = nullptr;
   std::optional<correction::PathTracer> path_tracer;
+  std::optional<correction::PathTracer> gradient_tracer;  // Its paths continue to the end of the program.
+  bool is_tangent = false;
   double path_threshold = 0;       // The magnitude from which the paths of a branch are always traced.
   double min_source_fraction = 0;  // Of the cutoff. A term whose branches are all smaller does not count as a source.
 };
@@ -105,6 +107,17 @@ std::vector<double> compute_parameter_scales(const Program& program) {
     }
   }
   return scales;
+}
+
+std::vector<std::vector<size_t>> group_states_by_checks(const Evaluator& evaluator) {
+  std::vector<std::vector<size_t>> classes;
+  std::map<std::vector<uint64_t>, size_t> class_indices;
+  for (size_t state = 0; state < evaluator.get_state_count(); ++state) {
+    const auto [entry, is_new] = class_indices.try_emplace(evaluator.get_checks_by_mode()[state], class_indices.size());
+    if (is_new) classes.emplace_back();
+    classes[entry->second].push_back(state);
+  }
+  return classes;
 }
 
 }  // namespace
@@ -163,6 +176,10 @@ class ResidualRecorder::BranchScanner {
       double max_value = add_string(branch_modes_, source_l1 * gate.sine, is_from_hub);
       max_value += add_paths({branch_modes_, gate.operation_index, ~random_state}, source_l1 * gate.sine, is_from_hub);
       if (!recorder_.program_.gradient) return;
+      if (operations_.is_tangent) {
+        if (!is_from_hub) add_gradient_paths({branch_modes_, gate.operation_index, ~random_state}, source_l1 * gate.sine);
+        return;
+      }
       const bool has_derivatives = gate.gate != nullptr && !gate.gate->derivatives.empty();
       // The tangent keeps a small branch of a large term.
       if (has_derivatives && magnitude * kMinProbe > threshold && !exceeds_limit(branch_modes_, gate.weight_basis))
@@ -170,12 +187,13 @@ class ResidualRecorder::BranchScanner {
       sums_.back() += convert_to_wide_fixed_point(source_l1 * gate.sine);
       if (has_derivatives) add_derivatives(*gate.gate, source_l1, max_value);
       if (!is_from_hub)
-        add_path_derivatives({branch_modes_, gate.operation_index, ~random_state, true}, source_l1 * gate.sine);
+        add_gradient_paths({branch_modes_, gate.operation_index, ~random_state, true}, source_l1 * gate.sine);
     });
     for (size_t state = 0; state < norms_.size(); ++state) {
       const WeightedNorms norms = std::exchange(norms_[state], {});
       sums_[kSumsPerState * state] += convert_to_wide_fixed_point(norms.effective_l1 + hub_norms_.effective_l1);
       sums_[kSumsPerState * state + 1] += convert_to_wide_fixed_point(norms.residual_l1 + hub_norms_.residual_l1);
+      sums_[kSumsPerState * state + 2] += convert_to_wide_fixed_point(norms.final_l1 + hub_norms_.effective_l1);
     }
     hub_norms_ = {};
     return is_source;
@@ -219,25 +237,28 @@ class ResidualRecorder::BranchScanner {
   }
 
   // Adds the derivatives that later rotations give a branch. It has no tangent for them yet, and at the angle 0 they
-  // give it no value.
-  void add_path_derivatives(correction::PathTracer::Source source, double magnitude) {
-    if (!operations_.path_tracer) return;
+  // give it no value. For a branch of a tangent, which is not differentiated again, adds its values after all rotations.
+  void add_gradient_paths(correction::PathTracer::Source source, double magnitude) {
+    if (!operations_.gradient_tracer) return;
     correction::Sample sample{operations_.path_threshold, source.random_state};
     const double weight = sample.draw_weight(magnitude);
     if (weight == 0) return;
     source.random_state = sample.random_state;
-    const Evaluator& evaluator = *recorder_.evaluator_;
-    for (const std::vector<size_t>& states : recorder_.state_classes_) {
+    const Evaluator& evaluator = *recorder_.final_evaluator_;
+    for (const std::vector<size_t>& states : recorder_.final_state_classes_) {
       if (recorder_.options_.cancelled != nullptr && *recorder_.options_.cancelled)
         throw Interrupted("the run was cancelled");
       const auto add_path = [&](const correction::PathTracer::PathEnd& path) {
         evaluator.get_basis().multiply_modes(path.modes, string_);
         double max_value = 0;
-        for (const size_t state : states)
-          max_value = std::max(max_value, std::abs(evaluator.get_expectation(string_, state)));
-        add_parameter_sums(*path.differentiated_gate, magnitude * weight * path.magnitude * max_value, 0);
+        for (const size_t state : states) {
+          const double value = magnitude * weight * path.magnitude * std::abs(evaluator.get_expectation(string_, state));
+          if (!source.is_differentiated) norms_[state].final_l1 += value;
+          max_value = std::max(max_value, value);
+        }
+        if (source.is_differentiated) add_parameter_sums(*path.differentiated_gate, max_value, 0);
       };
-      operations_.path_tracer->trace_paths(source, evaluator.get_checks_by_mode()[states.front()], add_path);
+      operations_.gradient_tracer->trace_paths(source, evaluator.get_checks_by_mode()[states.front()], add_path);
     }
   }
 
@@ -395,7 +416,8 @@ void ResidualRecorder::add_tangent_branches(const ScheduledStep& step) {
   const double truncated_l1 = std::max(run_.balance.truncated_l1 - initial_truncated_l1_,
                                        cutoff * static_cast<double>(run_.balance.term_count));
   const correction::ProgramPosition position{step.program_step, program_.steps[step.program_step].operations->size()};
-  const double tangent_l1 = measure_norms(position, nullptr, truncated_l1, kTangentColumn).effective_l1;
+  const WeightedNorms norms = measure_norms(position, nullptr, truncated_l1, kTangentColumn);
+  const double tangent_l1 = std::max(norms.effective_l1, norms.final_l1);
   if (derivative_ratios_.empty()) derivative_ratios_ = compute_derivative_ratios(program_);
   std::vector<double>& sums = run_.result.error_scales.source_derivative_l1;
   sums.resize(program_.parameter_count);
@@ -435,18 +457,18 @@ void ResidualRecorder::select_segment(correction::ProgramPosition position,
   if (!evaluator_ || &evaluator_->get_basis() != segment_.basis) {
     evaluator_ = std::make_unique<Evaluator>(*segment_.basis, program_);
     missing_correlation_.reset();
-    std::map<std::vector<uint64_t>, size_t> class_indices;
-    state_classes_.clear();
-    for (size_t state = 0; state < evaluator_->get_state_count(); ++state) {
-      const auto [entry, is_new] =
-          class_indices.try_emplace(evaluator_->get_checks_by_mode()[state], class_indices.size());
-      if (is_new) state_classes_.emplace_back();
-      state_classes_[entry->second].push_back(state);
-    }
+    state_classes_ = group_states_by_checks(*evaluator_);
   }
   if (reference == nullptr || segment_.hubs.is_hub.empty()) return;
   if (!missing_correlation_ || !reference->is_periodic())
     missing_correlation_ = measure_missing_correlation(*reference);
+}
+
+void ResidualRecorder::initialize_gradient_paths() {
+  final_evaluator_ = std::make_unique<Evaluator>(*program_.steps.back().basis, program_);
+  final_state_classes_ = group_states_by_checks(*final_evaluator_);
+  remaining_gates_ =
+      std::make_unique<correction::RemainingGates>(program_, parameter_scales_, options_.cancelled, terms_.budget);
 }
 
 double ResidualRecorder::measure_missing_correlation(const correction::ReferenceTables& reference) const {
@@ -482,7 +504,15 @@ ResidualRecorder::WeightedNorms ResidualRecorder::measure_norms(correction::Prog
   ScannedOperations operations = list_scanned_operations(program_, segment_, position);
   if (column == kTangentColumn) operations.min_source_fraction = kMinTangentSourceFraction;
   if (truncated_l1 > 0) {
-    operations.path_tracer.emplace(program_, segment_, position.first, reference, terms_.budget);
+    operations.path_tracer.emplace(program_, segment_, position.first, reference, nullptr, terms_.budget);
+    operations.is_tangent = column == kTangentColumn;
+    // The paths of a complete repetition stand for those of later ones if both end in the same basis.
+    const bool has_final_values = !operations.path_tracer->is_at_gate_limit() &&
+        segment_.end.second == program_.steps[segment_.end.first].operations->size() && segment_.basis == program_.steps.back().basis.get();
+    if (program_.gradient && !(operations.is_tangent && has_final_values)) {
+      if (!remaining_gates_) initialize_gradient_paths();
+      operations.gradient_tracer.emplace(program_, segment_, position.first, nullptr, remaining_gates_.get(), terms_.budget);
+    }
     const double traced_count = std::clamp(static_cast<double>(balance.stored_term_count) / kTermsPerTracedBranch,
                                            kMinTracedBranchCount, kMaxTracedBranchCount);
     operations.path_threshold =
@@ -534,6 +564,7 @@ ResidualRecorder::WeightedNorms ResidualRecorder::measure_norms(correction::Prog
   for (; index < kSumsPerState * program_.initial_states.size(); index += kSumsPerState) {
     norms.effective_l1 = std::max(norms.effective_l1, get_sum(index));
     norms.residual_l1 = std::max(norms.residual_l1, get_sum(index + 1));
+    norms.final_l1 = std::max(norms.final_l1, get_sum(index + 2));
   }
   if (!program_.gradient || column != kCoefficientColumn) return norms;
   ErrorScales& scales = run_.result.error_scales;
