@@ -34,8 +34,8 @@ class PathTracer {
   };
 
   // Lists the rotations from the start of `step` to the end of `segment`, up to a limit. `reference` may be null.
-  // Unless `remaining_gates` is null, its summary of all other rotations of the program follows them. The paths then end
-  // in the modes of the program's last basis, and its position must not change while the tracer is in use.
+  // Unless `remaining_gates` is null, its summary of the later rotations follows them. The paths then end in the modes
+  // of its last step, and its position must not change while the tracer is in use.
   PathTracer(const Program& program, const BasisSegment& segment, size_t step, const ReferenceTables* reference,
              RemainingGates* remaining_gates, MemoryBudget& budget);
 

@@ -17,10 +17,10 @@ constexpr size_t kMaxMaskBitCount = size_t{1} << 23;
 constexpr size_t kMapNodeBytes = 96;
 
 // Steps that share their operations count once.
-std::vector<size_t> count_gates_by_parameter(const Program& program) {
-  std::vector<size_t> counts(program.parameter_count);
+std::vector<size_t> count_gates_by_parameter(std::span<const GrowthStep> steps, size_t parameter_count) {
+  std::vector<size_t> counts(parameter_count);
   std::unordered_set<OperationList> counted_lists;
-  for (const GrowthStep& step : program.steps) {
+  for (const GrowthStep& step : steps) {
     if (!counted_lists.insert(step.operations).second) continue;
     for (const Operation& operation : *step.operations) {
       const auto* round = std::get_if<Round>(&operation);
@@ -39,21 +39,25 @@ size_t compute_max_traced_gate_count(const Program& program) {
   return std::min(kMaxTracedGateCount, kMaxMaskBitCount / program.initial_basis->modes.size());
 }
 
-RemainingGates::RemainingGates(const Program& program, std::span<const double> parameter_scales,
-                               const std::atomic<bool>* cancelled, MemoryBudget& budget)
+RemainingGates::RemainingGates(const Program& program, size_t first_step, size_t last_step,
+                               std::span<const double> parameter_scales, const std::atomic<bool>* cancelled,
+                               MemoryBudget& budget)
     : program_(program),
+      first_step_(first_step),
+      steps_(std::span(program.steps).subspan(first_step, last_step + 1 - first_step)),
       parameter_scales_(parameter_scales),
       cancelled_(cancelled),
       reservation_(budget),
       max_gate_count_(compute_max_traced_gate_count(program)),
-      gate_counts_by_parameter_(count_gates_by_parameter(program)) {
+      gate_counts_by_parameter_(count_gates_by_parameter(steps_, program.parameter_count)) {
   while (!merge_all_gates()) {
     sampling_threshold_ =
         2 * std::max(sampling_threshold_, 1 / static_cast<double>(std::ranges::max(gate_counts_by_parameter_)));
   }
   size_t byte_count = mode_map_.get_byte_count() + gates_.capacity() * sizeof(MergedGate);
   for (const MergedGate& merged : gates_)
-    byte_count += 2 * merged.gate.generator.size() * sizeof(Mode) + (merged.gate.derivatives.size() + 1) * kMapNodeBytes;
+    byte_count +=
+        2 * merged.gate.generator.size() * sizeof(Mode) + (merged.gate.derivatives.size() + 1) * kMapNodeBytes;
   reservation_.set_bytes(byte_count);
 }
 
@@ -82,7 +86,7 @@ std::vector<const CompiledGate*> RemainingGates::list_gates() const {
 }
 
 bool RemainingGates::merge_all_gates() {
-  position_ = {};
+  position_ = {first_step_, 0};
   mode_map_ = {};
   gates_.clear();
   differentiated_indices_.clear();
@@ -99,7 +103,7 @@ bool RemainingGates::merge_all_gates() {
     }
     return true;
   };
-  for (const GrowthStep& step : std::views::reverse(program_.steps)) {
+  for (const GrowthStep& step : std::views::reverse(steps_)) {
     for (const Operation& operation : std::views::reverse(*step.operations)) {
       if (const auto* round = std::get_if<Round>(&operation)) {
         if (round_counts[round]++ == 0) rounds.push_back(round);

@@ -15,22 +15,23 @@ namespace paulimesh::correction {
 // Returns the limit on a list of gates for paths, which bounds the time and the memory of a step.
 size_t compute_max_traced_gate_count(const Program& program);
 
-// A summary of bounded size of all rotations from a position to the end of a program, over all repetitions and basis
-// changes. Its contents depend only on the position, so a run that resumes from a checkpoint has the same.
+// A summary of bounded size of all rotations from a position to the end of a range of steps, across repetitions and
+// basis changes. Its contents depend only on the position, so a run that resumes from a checkpoint has the same.
 class RemainingGates {
  public:
+  // The range includes `first_step` and `last_step`.
   // `parameter_scales` has the largest absolute derivative of an angle for each parameter. `cancelled` may be null.
-  RemainingGates(const Program& program, std::span<const double> parameter_scales, const std::atomic<bool>* cancelled,
-                 MemoryBudget& budget);
+  RemainingGates(const Program& program, size_t first_step, size_t last_step, std::span<const double> parameter_scales,
+                 const std::atomic<bool>* cancelled, MemoryBudget& budget);
 
-  // Takes time for the operations since the last position, or for the whole program if `position` precedes that.
+  // Takes time for the operations since the last position, or for the whole range if `position` precedes that.
   void set_position(ProgramPosition position);
 
   // Rotations with one generator are merged: the gate has the largest of their absolute angles, and for each parameter
-  // the sum of the absolute derivatives of those that remain. The gates are in the order of their last rotations, and in
-  // the modes of the program's last basis.
+  // the sum of the absolute derivatives of those that remain. The gates are in the order of their last rotations, and
+  // in the modes of the last step's basis.
   [[nodiscard]] std::vector<const CompiledGate*> list_gates() const;
-  // From the modes at the position to those of the program's last basis.
+  // From the modes at the position to those of the last step's basis.
   [[nodiscard]] const ModeMap& get_mode_map() const { return mode_map_; }
 
  private:
@@ -44,7 +45,7 @@ class RemainingGates {
     std::map<size_t, DerivativeSum> sums_by_parameter;
   };
 
-  // Sets the position to the start of the program. Returns false if too many generators have a derivative.
+  // Sets the position to the start of the range. Returns false if too many generators have a derivative.
   bool merge_all_gates();
   // Adds `count` rotations like `gate`. A negative `count` removes them.
   void add_gate(const CompiledGate& gate, int64_t count);
@@ -52,6 +53,8 @@ class RemainingGates {
   [[nodiscard]] double draw_derivative_weight(const CompiledGate& gate, std::span<const Mode> mapped_generator) const;
 
   const Program& program_;
+  size_t first_step_;
+  std::span<const GrowthStep> steps_;
   std::span<const double> parameter_scales_;
   const std::atomic<bool>* cancelled_;
   Reservation reservation_;

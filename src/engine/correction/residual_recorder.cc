@@ -3,7 +3,6 @@
 #include <algorithm>
 #include <atomic>
 #include <cmath>
-#include <map>
 
 #include "compiler/encoding.h"
 #include "compiler/streamed_orbits.h"
@@ -49,6 +48,16 @@ struct ScannedGate {
   size_t operation_index = 0;
 };
 
+struct ContinuedTracer {
+  ContinuedTracer(const Program& program, const correction::BasisSegment& segment, size_t step,
+                  correction::PathContinuation& path_continuation, MemoryBudget& budget)
+      : continuation(&path_continuation),
+        tracer(program, segment, step, nullptr, &path_continuation.remaining_gates, budget) {}
+
+  const correction::PathContinuation* continuation;
+  correction::PathTracer tracer;
+};
+
 // What one pass over the sample lists.
 struct ScannedOperations {
   std::vector<ScannedGate> gates;
@@ -56,8 +65,8 @@ struct ScannedOperations {
   bool precedes_sweep = false;             // The terms themselves may yet be truncated.
   const Basis* weight_check_basis = nullptr;
   std::optional<correction::PathTracer> path_tracer;
-  std::optional<correction::PathTracer> gradient_tracer;  // Its paths continue to the end of the program.
-  bool is_tangent = false;
+  std::optional<ContinuedTracer> value_tracer;  // Empty if `path_tracer` finds the same values.
+  std::optional<ContinuedTracer> derivative_tracer;
   double path_threshold = 0;       // The magnitude from which the paths of a branch are always traced.
   double min_source_fraction = 0;  // Of the cutoff. A term whose branches are all smaller does not count as a source.
 };
@@ -107,17 +116,6 @@ std::vector<double> compute_parameter_scales(const Program& program) {
     }
   }
   return scales;
-}
-
-std::vector<std::vector<size_t>> group_states_by_checks(const Evaluator& evaluator) {
-  std::vector<std::vector<size_t>> classes;
-  std::map<std::vector<uint64_t>, size_t> class_indices;
-  for (size_t state = 0; state < evaluator.get_state_count(); ++state) {
-    const auto [entry, is_new] = class_indices.try_emplace(evaluator.get_checks_by_mode()[state], class_indices.size());
-    if (is_new) classes.emplace_back();
-    classes[entry->second].push_back(state);
-  }
-  return classes;
 }
 
 }  // namespace
@@ -175,11 +173,11 @@ class ResidualRecorder::BranchScanner {
       const bool is_from_hub = touches_hub || hubs.touches_hub(generator);
       double max_value = add_string(branch_modes_, source_l1 * gate.sine, is_from_hub);
       max_value += add_paths({branch_modes_, gate.operation_index, ~random_state}, source_l1 * gate.sine, is_from_hub);
-      if (!recorder_.program_.gradient) return;
-      if (operations_.is_tangent) {
-        if (!is_from_hub) add_gradient_paths({branch_modes_, gate.operation_index, ~random_state}, source_l1 * gate.sine);
-        return;
+      if (!is_from_hub) {
+        max_value = std::max(max_value, add_continued_paths({branch_modes_, gate.operation_index, ~random_state},
+                                                            source_l1 * gate.sine));
       }
+      if (!recorder_.program_.gradient) return;
       const bool has_derivatives = gate.gate != nullptr && !gate.gate->derivatives.empty();
       // The tangent keeps a small branch of a large term.
       if (has_derivatives && magnitude * kMinProbe > threshold && !exceeds_limit(branch_modes_, gate.weight_basis))
@@ -187,7 +185,7 @@ class ResidualRecorder::BranchScanner {
       sums_.back() += convert_to_wide_fixed_point(source_l1 * gate.sine);
       if (has_derivatives) add_derivatives(*gate.gate, source_l1, max_value);
       if (!is_from_hub)
-        add_gradient_paths({branch_modes_, gate.operation_index, ~random_state, true}, source_l1 * gate.sine);
+        add_continued_paths({branch_modes_, gate.operation_index, ~random_state, true}, source_l1 * gate.sine);
     });
     for (size_t state = 0; state < norms_.size(); ++state) {
       const WeightedNorms norms = std::exchange(norms_[state], {});
@@ -236,30 +234,38 @@ class ResidualRecorder::BranchScanner {
     }
   }
 
-  // Adds the derivatives that later rotations give a branch. It has no tangent for them yet, and at the angle 0 they
-  // give it no value. For a branch of a tangent, which is not differentiated again, adds its values after all rotations.
-  void add_gradient_paths(correction::PathTracer::Source source, double magnitude) {
-    if (!operations_.gradient_tracer) return;
+  // With `source.is_differentiated`, adds the derivatives that later rotations give a branch. It has no tangent for
+  // them yet, and at the angle 0 they give it no value. Otherwise adds its values. Returns the largest sum of a class's
+  // paths.
+  double add_continued_paths(correction::PathTracer::Source source, double magnitude) {
+    const std::optional<ContinuedTracer>& paths =
+        source.is_differentiated ? operations_.derivative_tracer : operations_.value_tracer;
+    if (!paths) return 0;
     correction::Sample sample{operations_.path_threshold, source.random_state};
     const double weight = sample.draw_weight(magnitude);
-    if (weight == 0) return;
+    if (weight == 0) return 0;
     source.random_state = sample.random_state;
-    const Evaluator& evaluator = *recorder_.final_evaluator_;
-    for (const std::vector<size_t>& states : recorder_.final_state_classes_) {
+    const Evaluator& evaluator = paths->continuation->evaluator;
+    double max_value_sum = 0;
+    for (const std::vector<size_t>& states : paths->continuation->state_classes) {
       if (recorder_.options_.cancelled != nullptr && *recorder_.options_.cancelled)
         throw Interrupted("the run was cancelled");
+      double value_sum = 0;
       const auto add_path = [&](const correction::PathTracer::PathEnd& path) {
         evaluator.get_basis().multiply_modes(path.modes, string_);
         double max_value = 0;
         for (const size_t state : states) {
-          const double value = magnitude * weight * path.magnitude * std::abs(evaluator.get_expectation(string_, state));
-          if (!source.is_differentiated) norms_[state].final_l1 += value;
+          const double value = weight * path.magnitude * std::abs(evaluator.get_expectation(string_, state));
+          if (!source.is_differentiated) norms_[state].final_l1 += magnitude * value;
           max_value = std::max(max_value, value);
         }
-        if (source.is_differentiated) add_parameter_sums(*path.differentiated_gate, max_value, 0);
+        if (source.is_differentiated) add_parameter_sums(*path.differentiated_gate, magnitude * max_value, 0);
+        value_sum += max_value;
       };
-      operations_.gradient_tracer->trace_paths(source, evaluator.get_checks_by_mode()[states.front()], add_path);
+      paths->tracer.trace_paths(source, evaluator.get_checks_by_mode()[states.front()], add_path);
+      max_value_sum = std::max(max_value_sum, value_sum);
     }
+    return max_value_sum;
   }
 
   // Returns the largest absolute value that the string is taken to have in any state.
@@ -416,8 +422,7 @@ void ResidualRecorder::add_tangent_branches(const ScheduledStep& step) {
   const double truncated_l1 = std::max(run_.balance.truncated_l1 - initial_truncated_l1_,
                                        cutoff * static_cast<double>(run_.balance.term_count));
   const correction::ProgramPosition position{step.program_step, program_.steps[step.program_step].operations->size()};
-  const WeightedNorms norms = measure_norms(position, nullptr, truncated_l1, kTangentColumn);
-  const double tangent_l1 = std::max(norms.effective_l1, norms.final_l1);
+  const double tangent_l1 = measure_norms(position, nullptr, truncated_l1, kTangentColumn).effective_l1;
   if (derivative_ratios_.empty()) derivative_ratios_ = compute_derivative_ratios(program_);
   std::vector<double>& sums = run_.result.error_scales.source_derivative_l1;
   sums.resize(program_.parameter_count);
@@ -457,18 +462,32 @@ void ResidualRecorder::select_segment(correction::ProgramPosition position,
   if (!evaluator_ || &evaluator_->get_basis() != segment_.basis) {
     evaluator_ = std::make_unique<Evaluator>(*segment_.basis, program_);
     missing_correlation_.reset();
-    state_classes_ = group_states_by_checks(*evaluator_);
+    state_classes_ = correction::group_states_by_checks(*evaluator_);
   }
   if (reference == nullptr || segment_.hubs.is_hub.empty()) return;
   if (!missing_correlation_ || !reference->is_periodic())
     missing_correlation_ = measure_missing_correlation(*reference);
 }
 
-void ResidualRecorder::initialize_gradient_paths() {
-  final_evaluator_ = std::make_unique<Evaluator>(*program_.steps.back().basis, program_);
-  final_state_classes_ = group_states_by_checks(*final_evaluator_);
-  remaining_gates_ =
-      std::make_unique<correction::RemainingGates>(program_, parameter_scales_, options_.cancelled, terms_.budget);
+correction::PathContinuation& ResidualRecorder::prepare_repetition_continuation(size_t step) {
+  if (!repetition_continuation_ || step >= repetition_continuation_->end_step) {
+    size_t first_step = step;
+    while (first_step > 0 && !program_.steps[first_step - 1].ends_repetition) --first_step;
+    size_t last_step = step;
+    while (!program_.steps[last_step].ends_repetition) ++last_step;
+    repetition_continuation_.reset();
+    repetition_continuation_ = std::make_unique<correction::PathContinuation>(
+        program_, first_step, last_step, parameter_scales_, options_.cancelled, terms_.budget);
+  }
+  return *repetition_continuation_;
+}
+
+correction::PathContinuation& ResidualRecorder::prepare_program_continuation() {
+  if (!program_continuation_) {
+    program_continuation_ = std::make_unique<correction::PathContinuation>(
+        program_, 0, program_.steps.size() - 1, parameter_scales_, options_.cancelled, terms_.budget);
+  }
+  return *program_continuation_;
 }
 
 double ResidualRecorder::measure_missing_correlation(const correction::ReferenceTables& reference) const {
@@ -505,13 +524,19 @@ ResidualRecorder::WeightedNorms ResidualRecorder::measure_norms(correction::Prog
   if (column == kTangentColumn) operations.min_source_fraction = kMinTangentSourceFraction;
   if (truncated_l1 > 0) {
     operations.path_tracer.emplace(program_, segment_, position.first, reference, nullptr, terms_.budget);
-    operations.is_tangent = column == kTangentColumn;
-    // The paths of a complete repetition stand for those of later ones if both end in the same basis.
-    const bool has_final_values = !operations.path_tracer->is_at_gate_limit() &&
-        segment_.end.second == program_.steps[segment_.end.first].operations->size() && segment_.basis == program_.steps.back().basis.get();
-    if (program_.gradient && !(operations.is_tangent && has_final_values)) {
-      if (!remaining_gates_) initialize_gradient_paths();
-      operations.gradient_tracer.emplace(program_, segment_, position.first, nullptr, remaining_gates_.get(), terms_.budget);
+    // Beyond the gate limit, a correction has the values that rotations create.
+    const bool has_incomplete_paths = segment_.end.second < program_.steps[segment_.end.first].operations->size() ||
+                                      (operations.path_tracer->is_at_gate_limit() && reference == nullptr);
+    const auto continue_paths = [&](std::optional<ContinuedTracer>& tracer,
+                                    correction::PathContinuation& continuation) {
+      tracer.emplace(program_, segment_, position.first, continuation, terms_.budget);
+    };
+    if (column == kCoefficientColumn) {
+      if (has_incomplete_paths)
+        continue_paths(operations.value_tracer, prepare_repetition_continuation(position.first));
+      if (program_.gradient) continue_paths(operations.derivative_tracer, prepare_program_continuation());
+    } else if (has_incomplete_paths || segment_.basis != program_.steps.back().basis.get()) {
+      continue_paths(operations.value_tracer, prepare_program_continuation());
     }
     const double traced_count = std::clamp(static_cast<double>(balance.stored_term_count) / kTermsPerTracedBranch,
                                            kMinTracedBranchCount, kMaxTracedBranchCount);
@@ -562,9 +587,9 @@ ResidualRecorder::WeightedNorms ResidualRecorder::measure_norms(correction::Prog
   WeightedNorms norms;
   size_t index = 0;
   for (; index < kSumsPerState * program_.initial_states.size(); index += kSumsPerState) {
-    norms.effective_l1 = std::max(norms.effective_l1, get_sum(index));
-    norms.residual_l1 = std::max(norms.residual_l1, get_sum(index + 1));
-    norms.final_l1 = std::max(norms.final_l1, get_sum(index + 2));
+    const double final_l1 = operations.value_tracer ? get_sum(index + 2) : 0;
+    norms.effective_l1 = std::max({norms.effective_l1, get_sum(index), final_l1});
+    norms.residual_l1 = std::max({norms.residual_l1, get_sum(index + 1), final_l1});
   }
   if (!program_.gradient || column != kCoefficientColumn) return norms;
   ErrorScales& scales = run_.result.error_scales;

@@ -5,8 +5,8 @@
 #include <vector>
 
 #include "engine/correction/basis_segment.h"
+#include "engine/correction/path_continuation.h"
 #include "engine/correction/reference_tables.h"
-#include "engine/correction/remaining_gates.h"
 #include "engine/correction/term_sample.h"
 #include "engine/state/run_state.h"
 #include "engine/state/schedule.h"
@@ -30,12 +30,13 @@ class ResidualRecorder {
   struct WeightedNorms {
     double effective_l1 = 0;
     double residual_l1 = 0;
-    double final_l1 = 0;  // For tangents: `effective_l1` with the values at the end of the program.
+    double final_l1 = 0;  // `effective_l1` with the values at the end of a PathContinuation.
   };
   class BranchScanner;
 
   void select_segment(correction::ProgramPosition position, const correction::ReferenceTables* reference);
-  void initialize_gradient_paths();
+  correction::PathContinuation& prepare_repetition_continuation(size_t step);
+  correction::PathContinuation& prepare_program_continuation();
   // Returns the largest correlation of two qubits that `reference` lacks in an initial state, from a sample of pairs.
   [[nodiscard]] double measure_missing_correlation(const correction::ReferenceTables& reference) const;
   // Returns the root of the largest correlation of two qubits that `reference` may lack by the end of the repetition.
@@ -62,10 +63,9 @@ class ResidualRecorder {
   std::unique_ptr<Evaluator> evaluator_;            // Of the segment's basis.
   std::vector<std::vector<size_t>> state_classes_;  // The states, grouped by their parity checks.
   std::optional<double> missing_correlation_;       // Of the segment, if it has a hub.
-  // A gradient belongs to the last repetition, so its paths end in the program's last basis. Empty until their first use.
-  std::unique_ptr<Evaluator> final_evaluator_;
-  std::vector<std::vector<size_t>> final_state_classes_;
-  std::unique_ptr<correction::RemainingGates> remaining_gates_;
+  // Null until their first use. A value belongs to the end of its repetition, and a gradient to that of the program.
+  std::unique_ptr<correction::PathContinuation> repetition_continuation_;
+  std::unique_ptr<correction::PathContinuation> program_continuation_;
   correction::TermSample sample_;
   std::vector<double> derivative_ratios_;  // From compute_derivative_ratios; empty until their first use.
   std::vector<double> parameter_scales_;   // The largest derivative of an angle; the unit of the parameter's sums.
