@@ -68,7 +68,7 @@ TEST(RemainingGatesTest, CheckpointsAcrossBasisChangesKeepTheBits) {
   options.qubit_count = 60;
   options.layer_count = 12;
   options.layer_gate_count = 40;
-  options.repeat = 3;
+  options.repeat = 6;
   options.max_factor_count = 2;
   options.max_angle = 0.1;
   options.clifford_fraction = 0.6;
