@@ -165,16 +165,18 @@ class Cluster(contextlib.AbstractContextManager):
     def find_leader(self):
         return self.get_cluster_status()["leader"]
 
-    def list_etcd_followers(self):
+    def call_etcd(self, method, request, member_index=0):
         tls = ssl.create_default_context(cafile=self.config["tls"]["ca_file"])
         tls.load_cert_chain(self.config["tls"]["certificate_file"], self.config["tls"]["key_file"])
+        address = self.config["etcd_endpoints"][member_index].removeprefix("https://")
+        with contextlib.closing(http.client.HTTPSConnection(address, context=tls, timeout=60)) as connection:
+            connection.request("POST", f"/v3/{method}", json.dumps(request))
+            return json.loads(connection.getresponse().read())
+
+    def list_etcd_followers(self):
         followers = []
-        for name, endpoint in zip(self.list_names("etcd"), self.config["etcd_endpoints"], strict=False):
-            with contextlib.closing(
-                http.client.HTTPSConnection(endpoint.removeprefix("https://"), context=tls, timeout=10)
-            ) as connection:
-                connection.request("POST", "/v3/maintenance/status", "{}")
-                status = json.loads(connection.getresponse().read())
+        for member_index, name in enumerate(self.list_names("etcd")):
+            status = self.call_etcd("maintenance/status", {}, member_index)
             if status["leader"] != status["header"]["member_id"]:
                 followers.append(name)
         return followers

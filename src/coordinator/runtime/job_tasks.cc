@@ -25,9 +25,11 @@ ActiveJob* find_job(ClusterState& state, const JobRecord& record) {
 }
 
 TaskBody prepare_save(const ActiveJob& job, const BlobStreams& streams) {
-  return [&streams, runs = select_batch_runs(job)](const JobRecord& record) -> Completion {
-    return [batch = stage_outcome_batch(streams, record, runs), runs](ClusterState& state, ActiveJob& active_job) {
-      add_outcome_batch(state, active_job, *batch, runs);
+  return [&streams, runs = select_batch_runs(job),
+          extends_last_batch = should_extend_last_batch(job)](const JobRecord& record) -> Completion {
+    const auto batch = stage_outcome_batch(streams, record, runs, extends_last_batch);
+    return [batch, runs, extends_last_batch](ClusterState& state, ActiveJob& active_job) {
+      add_outcome_batch(state, active_job, *batch, runs, extends_last_batch);
     };
   };
 }
@@ -67,7 +69,8 @@ std::vector<uint32_t> list_returned_batches(const ClusterState& state, const Act
   std::vector<uint32_t> indices;
   if (state.now < job.results.batch_reload_at) return indices;
   for (const uint32_t index : job.results.missing_batches) {
-    if (count_copies(state, job.record->outcome_batches.at(index).name) > 0) indices.push_back(index);
+    const FileReference& batch = job.record->outcome_batches.at(index);
+    if (is_inline(batch) || count_copies(state, batch.name) > 0) indices.push_back(index);
   }
   return indices;
 }
@@ -125,6 +128,7 @@ bool has_large_result(const ActiveJob& job) {
 }
 
 void record_failure(ClusterState& state, ActiveJob& job, const std::string& message) {
+  job.results.last_batch_bytes.reset();  // It may be unreadable.
   if (!job.results.failing_since) job.results.failing_since = state.now;
   const bool has_dropped =
       drop_lost_outcomes(state, job, state.now > *job.results.failing_since + kBatchTimeoutSeconds);

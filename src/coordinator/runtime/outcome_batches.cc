@@ -83,9 +83,13 @@ void read_batch(const BlobStreams& streams, const StagedBlob& batch, bool skips_
 }  // namespace
 
 std::shared_ptr<const StagedBlob> stage_outcome_batch(const BlobStreams& streams, const JobRecord& record,
-                                                      const UnsavedRuns& runs) {
+                                                      const UnsavedRuns& runs, bool extends_last_batch) {
   return streams.stage_blob(record, "outcomes", [&](const TextSink& write_text) {
-    write_text(dump_json({{"version", kBatchVersion}}) + '\n');
+    if (extends_last_batch) {
+      streams.read_blob(record.outcome_batches.back(), write_text);
+    } else {
+      write_text(dump_json({{"version", kBatchVersion}}) + '\n');
+    }
     for (const auto& [run_index, run] : runs) {
       const std::string result = run.file ? "" : encode_run_result(*run.result);
       const nlohmann::json header = {{"index", run_index},

@@ -13,7 +13,7 @@
 namespace paulimesh {
 
 std::shared_ptr<const StagedBlob> stage_outcome_batch(const BlobStreams& streams, const JobRecord& record,
-                                                      const UnsavedRuns& runs);
+                                                      const UnsavedRuns& runs, bool extends_last_batch = false);
 // Omits the refusals of earlier revisions, whose runs are resumed.
 std::vector<OutcomeSummary> summarize_outcome_batch(const BlobStreams& streams, const JobRecord& record,
                                                     uint32_t batch_index);

@@ -46,6 +46,31 @@ void set_forecast(ClusterState& state, const ActiveJob& job, JobForecast forecas
   }
 }
 
+// Returns the jobs whose pilots are still to be ordered. The users take turns, so that each has equally many pilots in
+// progress. In each round, the user whose last forecast is oldest goes first.
+std::vector<const JobRecord*> list_pilot_jobs(const Plan& plan, const std::set<std::string_view>& ordered_job_ids) {
+  std::map<std::tuple<size_t, double, uint64_t>, const JobRecord*> records;
+  for (const auto& [name, user] : plan.users) {
+    size_t pilot_count = 0;
+    double forecast_at = -HUGE_VAL;
+    for (const JobPlan* job : user.jobs) {
+      pilot_count += ordered_job_ids.count(job->get_record().id);
+      if (job->history->forecast) forecast_at = std::max(forecast_at, job->history->forecast_at);
+    }
+    for (const JobPlan* job : user.jobs) {
+      const JobRecord& record = job->get_record();
+      const bool may_end_soon =
+          job->job->runs.size() == job->runs.size() && plan.state.now < record.submitted_at + kShortRunSeconds;
+      if (job->awaits_pilot && !may_end_soon && !ordered_job_ids.contains(record.id))
+        records[{pilot_count++, forecast_at, record.sequence_number}] = &record;
+    }
+  }
+  std::vector<const JobRecord*> jobs;
+  jobs.reserve(records.size());
+  for (const auto& [order, record] : records) jobs.push_back(record);
+  return jobs;
+}
+
 }  // namespace
 
 void apply_forecast_reports(ClusterState& state) {
@@ -77,17 +102,14 @@ void order_forecasts(Plan& plan) {
     for (const ForecastOrder& order : worker.worker->pilots) ordered_job_ids.insert(order.job_id);
     add_worker(worker);
   }
-  for (const JobPlan& job : plan.jobs) {
-    const JobRecord& record = job.get_record();
-    const bool may_end_soon =
-        job.job->runs.size() == job.runs.size() && state.now < record.submitted_at + kShortRunSeconds;
-    if (!job.awaits_pilot || may_end_soon || ordered_job_ids.contains(record.id)) continue;
+  if (workers.empty()) return;
+  for (const JobRecord* record : list_pilot_jobs(plan, ordered_job_ids)) {
     const auto entry = std::ranges::find_if(workers, [&](const auto& item) {
       return item.second->worker->get_identity().arithmetic_version == kArithmeticVersion;
     });
-    if (entry == workers.end()) continue;
+    if (entry == workers.end()) return;
     WorkerPlan& worker = *workers.extract(entry).mapped();
-    worker.worker->pilots.insert({record.id, record.revision});
+    worker.worker->pilots.insert({record->id, record->revision});
     mark_worker_changed(state, *worker.worker);
     add_worker(worker);
   }

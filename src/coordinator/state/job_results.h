@@ -22,8 +22,10 @@ struct JobResults {
   std::map<uint32_t, ResultFile> final_files;    // Of the outcomes that are in no batch yet.
   std::map<uint32_t, ResultFile> partial_files;  // Of the unfinished runs.
   std::vector<uint32_t> batch_indices;           // By run: into JobRecord::outcome_batches, or kNoBatch.
-  std::set<uint32_t> missing_batches;            // Their runs are recomputed until a worker has the batch again.
+  std::set<uint32_t> missing_batches;            // Their runs are recomputed until the batch can be read again.
   double batch_reload_at = 0;
+  // The size of the results in the last batch, if this leader has written it and no task has failed since.
+  std::optional<uint64_t> last_batch_bytes;
   std::optional<uint32_t> first_refused_run;
   uint64_t unsaved_bytes = 0;
   uint64_t total_bytes = 0;

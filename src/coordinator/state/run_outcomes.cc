@@ -10,6 +10,8 @@
 namespace paulimesh {
 namespace {
 
+constexpr double kMaxOutcomeIntervalSeconds = 20;
+
 void erase_run(ClusterState& state, ActiveJob& job, uint32_t run_index) {
   const auto node = job.runs.extract(run_index);
   if (!node.empty()) remove_attempt(state, node.mapped().attempt_id);
@@ -171,11 +173,23 @@ UnsavedRuns select_batch_runs(const ActiveJob& job) {
   return runs;
 }
 
-void add_outcome_batch(ClusterState& state, ActiveJob& job, const StagedBlob& batch, const UnsavedRuns& runs) {
+bool should_extend_last_batch(const ActiveJob& job) {
+  const JobResults& results = job.results;
+  return get_outcome_interval_seconds(job) >= kMaxOutcomeIntervalSeconds && results.last_batch_bytes &&
+         *results.last_batch_bytes + results.unsaved_bytes <= kBatchBytes;
+}
+
+void add_outcome_batch(ClusterState& state, ActiveJob& job, const StagedBlob& batch, const UnsavedRuns& runs,
+                       bool extends_last_batch) {
   JobRecord& record = *job.record;
-  const auto batch_index = static_cast<uint32_t>(record.outcome_batches.size());
-  record.outcome_batches.push_back(add_blob(state, batch));
-  store_job(state, record);
+  JobRecord updated = record;
+  if (extends_last_batch) updated.outcome_batches.pop_back();
+  const auto batch_index = static_cast<uint32_t>(updated.outcome_batches.size());
+  updated.outcome_batches.push_back(add_blob(state, batch));
+  replace_record(state, record, std::move(updated));
+  uint64_t byte_count = extends_last_batch ? job.results.last_batch_bytes.value_or(0) : 0;
+  for (const auto& [run_index, run] : runs) byte_count += count_run_bytes(run);
+  job.results.last_batch_bytes = byte_count;
   job.outcomes_saved_at = state.now;
   erase_unsaved_runs(job, [&](uint32_t run_index) { return runs.contains(run_index); });
   for (const auto& [run_index, run] : runs) {
@@ -242,7 +256,7 @@ std::optional<uint32_t> count_saved_runs(const ClusterState& state, const std::s
 }
 
 double get_outcome_interval_seconds(const ActiveJob& job) {
-  return 1 + 0.5 * static_cast<double>(job.record->outcome_batches.size());
+  return std::min(1 + 0.5 * static_cast<double>(job.record->outcome_batches.size()), kMaxOutcomeIntervalSeconds);
 }
 
 }  // namespace paulimesh

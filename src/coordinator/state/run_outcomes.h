@@ -55,7 +55,10 @@ void store_partial_files(ClusterState& state);
 
 // Returns the outcomes for the next batch.
 UnsavedRuns select_batch_runs(const ActiveJob& job);
-void add_outcome_batch(ClusterState& state, ActiveJob& job, const StagedBlob& batch, const UnsavedRuns& runs);
+// Whether the next batch has to begin with the contents of the last one and replace it, so that the record stays small.
+bool should_extend_last_batch(const ActiveJob& job);
+void add_outcome_batch(ClusterState& state, ActiveJob& job, const StagedBlob& batch, const UnsavedRuns& runs,
+                       bool extends_last_batch = false);
 OutcomeSnapshot take_outcome_snapshot(const ClusterState& state, const ActiveJob& job);
 // Keeps the snapshot's files from deletion, or ends that.
 void set_snapshot_pins(ClusterState& state, const OutcomeSnapshot& snapshot, const std::string& reader_id, bool is_set);
@@ -65,7 +68,7 @@ bool drop_lost_outcomes(const ClusterState& state, ActiveJob& job, bool includes
 
 // Returns a count of leading runs whose outcomes are durable, or nothing if the job has ended durably.
 std::optional<uint32_t> count_saved_runs(const ClusterState& state, const std::string& job_id);
-// The interval grows with the number of batches, so that the record stays small.
+// The interval grows with the number of batches up to a limit, from which on batches are extended.
 double get_outcome_interval_seconds(const ActiveJob& job);
 
 }  // namespace paulimesh
