@@ -15,7 +15,7 @@ constexpr int kIntervalPerCost = 50;
 
 }  // namespace
 
-void ResultPublisher::publish_partial_result(const RunResult& result) {
+void ResultPublisher::publish_partial_result(const RunResult& result, bool precedes_save) {
   if (count_result_bytes(result) <= kMaxReportedResultBytes) {
     return state_.update_report([&](AttemptReport& report) {
       report.result = result;
@@ -24,7 +24,7 @@ void ResultPublisher::publish_partial_result(const RunResult& result) {
     });
   }
   const auto start_time = Clock::now();
-  if (start_time < next_time_) return;
+  if (start_time < next_time_ && !precedes_save) return;
   try {
     publish_result(result, false);
   } catch (const std::system_error& error) {

@@ -14,8 +14,9 @@ class ResultPublisher {
  public:
   ResultPublisher(WorkerContext& context, AttemptState& state) : context_(context), state_(state) {}
 
-  // A long result is published at intervals that keep its cost low, and skipped if the disk rejects it.
-  void publish_partial_result(const RunResult& result);
+  // A long result is published before each save, and else at intervals that keep its cost low. It is skipped if the
+  // disk rejects it.
+  void publish_partial_result(const RunResult& result, bool precedes_save);
   // Throws std::system_error.
   void publish_final_result(const RunResult& result, const std::string& operator_digest);
 

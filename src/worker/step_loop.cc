@@ -150,6 +150,7 @@ std::optional<AttemptPhase> StepLoop::apply_decision(const StepDecision& decisio
       if (membership_.get_rank() == 0) state_.wait_for_order(&order, kWaitInterval);
       break;
     case StepAction::kSave:
+      publish_partial_result(true);
       save_seconds_ = measure_seconds([&] { saves_.start_save(); });
       unsaved_seconds_ = 0;
       break;
@@ -166,6 +167,7 @@ std::optional<AttemptPhase> StepLoop::apply_decision(const StepDecision& decisio
       enter_epoch();
       break;
     case StepAction::kSuspend:
+      publish_partial_result(true);
       if (saves_.save_for_suspension()) return AttemptPhase::kStopped;
       break;
   }
@@ -248,9 +250,13 @@ void StepLoop::publish_final_result(const std::string& operator_digest) {
   });
 }
 
-void StepLoop::publish_progress(AttemptPhase phase) {
+void StepLoop::publish_partial_result(bool precedes_save) {
   if (membership_.get_rank() == 0 && !propagation_.is_finished())
-    publisher_.publish_partial_result(propagation_.get_result());
+    publisher_.publish_partial_result(propagation_.get_result(), precedes_save);
+}
+
+void StepLoop::publish_progress(AttemptPhase phase) {
+  publish_partial_result(false);
   reporter_.publish_progress(phase);
 }
 

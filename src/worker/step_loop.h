@@ -43,6 +43,7 @@ class StepLoop {
   void publish_final_result(const std::string& operator_digest);
   // Whether the next step may exceed the memory, and a restart would then repeat more than a save costs.
   [[nodiscard]] bool needs_protective_save(const MemberStatus& status) const;
+  void publish_partial_result(bool precedes_save);
   void publish_progress(AttemptPhase phase);
 
   WorkerContext& context_;

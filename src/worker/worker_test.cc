@@ -187,6 +187,18 @@ TEST(WorkerTest, ResizesWithoutARestart) {
   expect_reference_result(cluster.wait_for_end(0));
 }
 
+TEST(WorkerTest, ALongPartialResultIsPublishedWithASave) {
+  constexpr size_t kStateCount = 4096;
+  TestCluster cluster(1, make_job_text({{"initial_states", std::vector<std::string>(kStateCount, "00000000")}}));
+  AttemptOrder order = start_waiting_attempt(cluster, {0}, run_to_stop_step(cluster, {0}));
+  order.directive = Directive::kSuspend;
+  cluster.send_order(order);
+  const AttemptReport report = cluster.wait_for_end(0);
+  ASSERT_EQ(report.phase, AttemptPhase::kStopped) << report.message;
+  ASSERT_TRUE(report.result_file.has_value());
+  EXPECT_FALSE(report.result_file.value().is_final);
+}
+
 TEST(WorkerTest, AMovedRunKeepsTheTimeOfItsLastSave) {
   constexpr std::chrono::seconds kSaveInterval{3};
   TestCluster cluster(2, make_job_text({{"checkpoint", {{"interval_seconds", kSaveInterval.count()}}}}));

@@ -113,10 +113,13 @@ void attribute_crash(ClusterState& state, WorkerState& worker, const std::option
     skip_pilot(state, task);
     if (task.attempt_id == 0 || has_passed_step(job->second, task.run_index, task.max_step_index)) continue;
     CrashHistory& history = job->second.crashes;
+    const bool is_shared = job_ids.size() > 1 || has_pilot;
+    // One fault can crash all runs of a sweep, so the first crashes of its runs count as one.
+    const bool is_counted = is_shared || history.attempt_ids.empty() || history.step_indices.contains(task.run_index);
     // An earlier leader may have seen a higher step.
     history.step_indices[task.run_index] = std::max(history.step_indices[task.run_index], task.max_step_index);
-    if (!counted_job_ids.insert(task.job_id).second) continue;
-    if (job_ids.size() > 1 || has_pilot) {
+    if (!is_counted || !counted_job_ids.insert(task.job_id).second) continue;
+    if (is_shared) {
       history.shared_attempt_ids.insert(task.attempt_id);
       if (!history.needs_exclusive_workers) history.exclusive_since = state.now;
       history.needs_exclusive_workers = history.shared_attempt_ids.size() >= kMaxSharedCrashCount;

@@ -155,6 +155,26 @@ TEST_F(CrashTest, PassingTheHighestStepClearsTheStoredCount) {
   EXPECT_TRUE(cluster.state.active_jobs.at(suspect_id).crashes.attempt_ids.empty());
 }
 
+TEST_F(CrashTest, ASweepIsRetriedAfterSimultaneousCrashesOfItsRuns) {
+  SimulatedJob sweep{.thread_seconds = 6000};
+  sweep.settings.run_count = 3;
+  sweep.settings.worker_count = 1;
+  suspect_id = cluster.submit_job(sweep);
+  cluster.advance_time(15);
+  const CrashReport crash{"signal 6", "", false};
+  for (auto& [name, worker] : cluster.workers) {
+    ASSERT_TRUE(has_suspect(worker));
+    cluster.kill_worker(name);
+    worker.base_report.previous_crash = crash;
+    cluster.restart_worker(name);
+  }
+  cluster.advance_time(5);
+  ASSERT_EQ(cluster.count_events("worker_crashed"), 3);
+  EXPECT_EQ(cluster.get_status(suspect_id).state, JobState::kRunning);
+  EXPECT_TRUE(crash_with_suspect(crash));
+  EXPECT_LE(crash_count, 3);
+}
+
 TEST_F(CrashTest, KillsAndRebootsFailNoJob) {
   submit_jobs();
   EXPECT_FALSE(crash_with_suspect(std::nullopt));
