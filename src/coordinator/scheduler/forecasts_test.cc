@@ -39,6 +39,14 @@ TEST_F(PilotOrderTest, AHigherPriorityPrecedesABatchUnderEachLeader) {
   EXPECT_TRUE(wait_for_forecast(job_id));
 }
 
+TEST_F(PilotOrderTest, AShortJobWithAHigherPriorityWaitsForNoPilot) {
+  for (int index = 0; index < 98; ++index) submit_long_job("ada");
+  cluster.advance_time(20);
+  const std::string job_id =
+      cluster.submit_job({.thread_seconds = 0.1, .step_count = 2, .priority = 1, .pilot_seconds = kPilotSeconds});
+  EXPECT_TRUE(cluster.run_until_state(job_id, JobState::kSucceeded, kPilotSeconds / 2));
+}
+
 TEST_F(PilotOrderTest, AUsersSecondJobDoesNotWaitForTheBatchesOfOtherUsers) {
   for (int index = 0; index < 97; ++index) submit_long_job(fmt::format("user{}", index % 5), 1);
   cluster.advance_time(10);

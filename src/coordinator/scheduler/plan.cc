@@ -30,6 +30,14 @@ bool has_rejected_write(const MemberState& member) {
   return member.report && member.report->obstacle == StallCause::kFinalWrite;
 }
 
+// Whether the user has jobs with attempts, and all of those have a lower priority.
+bool outranks_running_jobs(const JobPlan& job) {
+  const std::vector<JobPlan*>& jobs = job.user->jobs;
+  if (job.get_record().priority == jobs.back()->get_record().priority) return false;
+  const auto first = std::ranges::find_if(jobs, [](const JobPlan* other) { return has_attempt(*other->job); });
+  return first != jobs.end() && (*first)->get_record().priority < job.get_record().priority;
+}
+
 }  // namespace
 
 uint32_t RunPlan::count_threads() const { return std::reduce(thread_counts.begin(), thread_counts.end()); }
@@ -245,11 +253,11 @@ bool is_ready(const Plan& plan, const RunPlan& run) {
   // One run of a job starts without a forecast, in case the job is short. In a batch, only one of each user does.
   // A pilot that takes long shows that it is not, unless the pilot itself is delayed.
   const double age_seconds = plan.state.now - job.get_record().submitted_at;
-  const bool may_start = job.awaits_pilot && !run.cost.is_known
-                             ? job.job->runs.empty() &&
-                                   (age_seconds < kMaxTrialDelaySeconds || age_seconds > kMaxPilotWaitSeconds) &&
-                                   (plan.pending_pilot_count == 1 || job.user->thread_count == 0)
-                             : !awaits_other_pilots(plan, run);
+  const bool may_start =
+      job.awaits_pilot && !run.cost.is_known
+          ? job.job->runs.empty() && (age_seconds < kMaxTrialDelaySeconds || age_seconds > kMaxPilotWaitSeconds) &&
+                (plan.pending_pilot_count == 1 || job.user->thread_count == 0 || outranks_running_jobs(job))
+          : !awaits_other_pilots(plan, run);
   if (!may_start) job.job->wait_reason = WaitReason::kForecast;
   return may_start;
 }
