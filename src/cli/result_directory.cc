@@ -66,13 +66,10 @@ bool may_be_success_of_job(const Json& result, const BatchJob& job) {
          (!result.contains("job_text_digest") || result["job_text_digest"] == job.get_text_digest());
 }
 
-// Returns an empty path if the job file has none.
-std::filesystem::path find_canonical_path(const BatchJob& job) {
+std::string compute_path_digest(const BatchJob& job) {
   std::error_code error;
-  return std::filesystem::canonical(job.get_path(), error);
+  return compute_sha256(std::filesystem::canonical(job.get_path(), error).native());
 }
-
-std::string compute_path_digest(const BatchJob& job) { return compute_sha256(find_canonical_path(job).native()); }
 
 // It stays equal if the job file and `directory` are moved together.
 std::string compute_relative_path_digest(const BatchJob& job, const std::filesystem::path& directory) {
@@ -80,14 +77,14 @@ std::string compute_relative_path_digest(const BatchJob& job, const std::filesys
   return compute_sha256(std::filesystem::relative(job.get_path(), directory, error).native());
 }
 
-// A file that has been both moved and edited cannot be told from another file with the same name. A pipe such as
-// /dev/fd/63 has no canonical path, so only its text identifies it.
+// A file that has been both moved and edited cannot be told from another file with the same name. Only its text
+// identifies a job from a pipe, such as /dev/fd/63.
 bool is_result_of_other_file(const Json& result, const BatchJob& job, const std::filesystem::path& directory) {
   const auto differs_from = [&](const char* key, const std::string& digest) {
     return result.contains(key) && result[key] != digest;
   };
   if (!differs_from("job_text_digest", job.get_text_digest())) return false;
-  return find_canonical_path(job).empty() ||
+  return !std::filesystem::is_regular_file(job.get_path()) ||
          (differs_from("job_path_digest", compute_path_digest(job)) &&
           differs_from("job_relative_path_digest", compute_relative_path_digest(job, directory)));
 }

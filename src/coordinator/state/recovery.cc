@@ -175,6 +175,20 @@ bool has_larger_worker(const ClusterState& state, uint64_t memory_bytes) {
       state.workers, [&](const auto& entry) { return entry.second.get_identity().memory_bytes > memory_bytes; });
 }
 
+// Handles a last replay that has failed with `error` before the refused step, which only lost workers may have reached.
+// Returns whether the run is now refused at an earlier `checkpoint`, whose result needs no memory for the operator.
+bool move_refusal_to_checkpoint(ActiveRun& run, const CheckpointRecord* checkpoint, CapacityError error) {
+  if (checkpoint == nullptr || !run.refusal ||
+      std::max(checkpoint->step_index, error.step_index) >= run.refusal->step_index)
+    return false;
+  error.message = fmt::format("the workers cannot continue from saved layer {}: {}", checkpoint->layer, error.message);
+  error.step_index = checkpoint->step_index;
+  error.layer = checkpoint->layer;
+  run.refusal = std::move(error);
+  run.fallbacks.ignores_checkpoint = false;
+  return true;
+}
+
 void handle_capacity_report(ClusterState& state, ActiveJob& job, uint32_t run_index, const MemberState& member) {
   const AttemptReport& report = *member.report;
   ActiveRun& run = job.runs.at(run_index);
@@ -205,7 +219,8 @@ void handle_capacity_report(ClusterState& state, ActiveJob& job, uint32_t run_in
        (run.refusal->kind == CapacityKind::kMemory && has_failed_in_restore(attempt))) &&
       (error.kind == CapacityKind::kPartitionCapacity || capacity.memory_bytes >= capacity.full_memory_bytes);
   if (is_replay_at_limit &&
-      (error.kind == CapacityKind::kPartitionCapacity || !prepare_next_replay(state, *job.record, run, member))) {
+      (error.kind == CapacityKind::kPartitionCapacity || (!prepare_next_replay(state, *job.record, run, member) &&
+                                                          !move_refusal_to_checkpoint(run, checkpoint, error)))) {
     // Not even the operator before the step can be held.
     RunOutcome outcome{run.result ? *run.result : RunResult(), report.statistics, run.refusal};
     job.results.final_files.erase(run_index);
