@@ -6,5 +6,6 @@
 - **Cause:** The leader kept the furthest failure as the refusal, although no remaining worker could reach its step.
 - **Fix:** If the last replay fails before that step, the run is refused at its saved layer, as in bug 317. The counts
   are those of the replay's failure, which the message quotes.
-- **Tests:** The slow `tests/faults/storage/refusal_beyond_saved_layer_drops_steps.py`.
+- **Tests:** `MemoryFallbackTest.ARefusalThatNoReplayReachesMovesToTheSavedLayer`, and the slow
+  `tests/faults/storage/refusal_beyond_saved_layer_drops_steps.py`.
 - **Cost:** None.

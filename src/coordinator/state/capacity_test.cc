@@ -22,10 +22,11 @@ class MemoryFallbackTest : public ::testing::Test {
   static constexpr uint64_t kStepTermCount = 777;
 
   // Spreads a job over `large_count` equal workers and the worker "small".
-  void submit_job(uint32_t large_count, std::optional<uint32_t> worker_count = std::nullopt) {
+  void submit_job(uint32_t large_count, std::optional<uint32_t> worker_count = std::nullopt,
+                  double save_interval_seconds = 1000) {
     cluster_.emplace(large_count, 1, kWorkerBytes);
     cluster_->add_worker("small", 1, kWorkerBytes / 4);
-    SimulatedJob job{.term_count = 1000, .thread_seconds = 400, .save_interval_seconds = 1000};
+    SimulatedJob job{.term_count = 1000, .thread_seconds = 400, .save_interval_seconds = save_interval_seconds};
     job.settings.worker_count = worker_count.value_or(large_count + 1);
     cluster_->advance_time(10);
     job_id_ = cluster_->submit_job(job);
@@ -136,6 +137,28 @@ TEST_F(MemoryFallbackTest, AFailedRestoreTakesNeitherTheCountsNorTheDigestOfARef
   submit_job(1);
   ASSERT_EQ(finish_job([](const ActiveAttempt&) { return true; }, has_small_member), JobState::kRefused);
   expect_refusal_with_operator();
+}
+
+TEST_F(MemoryFallbackTest, ARefusalThatNoReplayReachesMovesToTheSavedLayer) {
+  submit_job(1, std::nullopt, 8.5);
+  const auto has_failed = [&] {
+    const auto& runs = cluster_->state.active_jobs.at(job_id_).runs;
+    return !runs.empty() && runs.at(0).fallbacks.error;
+  };
+  ASSERT_TRUE(run_with_failures(has_failed, [](const ActiveAttempt&) { return true; }));
+  const uint64_t saved_step_index = cluster_->state.checkpoints.at(job_id_).at(0).step_index;
+  ASSERT_LT(saved_step_index, kLimitingStep);
+  ASSERT_TRUE(cluster_->run_until([&] {
+    if (ActiveAttempt* attempt = find_attempt())
+      fail_attempt(*attempt, attempt->plan->checkpoint ? saved_step_index : 0, 0);
+    const auto job = cluster_->state.active_jobs.find(job_id_);
+    if (job == cluster_->state.active_jobs.end() || job->second.runs.empty()) return true;
+    return job->second.runs.at(0).refusal.value_or(CapacityError()).step_index == saved_step_index;
+  }));
+  ASSERT_TRUE(cluster_->run_until_state(job_id_, JobState::kRefused));
+  const RunOutcome& outcome = *cluster_->outcomes.at(job_id_).at(0);
+  EXPECT_EQ(outcome.error.value().step_index, saved_step_index);
+  EXPECT_EQ(outcome.result.operator_digest, format_simulated_digest(job_id_, 0, saved_step_index));
 }
 
 TEST_F(MemoryFallbackTest, AFallbackWaitsForItsWorker) {
