@@ -37,10 +37,9 @@ std::string explain_missing_transaction(const EtcdDiskContents& disk, const Mach
     return fmt::format("{0} has later writes than this machine. Use the option on {0} instead", report.name);
   }
   return fmt::format(
-      "{0} has later writes than this machine. Stop this machine, move its NAME-etcd away, copy that of {0} to the "
-      "same "
-      "path, and repeat the command",
-      report.name);
+      "{0} has later writes than this machine. Stop this machine, rename its NAME-etcd to NAME-etcd{1}-{2}-{3}, "
+      "copy that of {0} to the previous path, and repeat the command",
+      report.name, kMovedDiskSuffix, disk.position.term, disk.position.index);
 }
 
 }  // namespace
@@ -67,8 +66,9 @@ std::string find_forced_start_obstacle(const EtcdDiskContents& disk, const std::
   return fmt::format(
       "the previous members at {} may have confirmed writes that this machine lacks. List the retired machines as "
       "workers in the deployment file, and start the other machines first, so that their disks are compared. If those "
-      "disks are lost, use the option with a file in which their machines still have the etcd role",
-      fmt::join(peer_urls, ", "));
+      "disks are lost, use the option with a file in which their machines still have the etcd role. If a copy has "
+      "replaced this machine's NAME-etcd, keep the replaced one beside it as NAME-etcd{}",
+      fmt::join(peer_urls, ", "), kMovedDiskSuffix);
 }
 
 }  // namespace paulimesh

@@ -8,6 +8,9 @@
 
 namespace paulimesh {
 
+// A NAME-etcd that is replaced by a copy gets this suffix and any further text, and then still counts as a disk.
+inline constexpr const char* kMovedDiskSuffix = ".compare";
+
 // Returns why `disk` may not start with --force-new-cluster, with the remedy, or an empty string.
 //
 // No other machine that responds may have a transaction that `disk` lacks. Etcd machines that do not respond count as

@@ -13,12 +13,15 @@
 #include "circuit/model/job.h"
 #include "job/numa_nodes.h"
 #include "launcher/credentials.h"
+#include "launcher/etcd_force_policy.h"
 #include "launcher/etcd_member.h"
 #include "launcher/etcd_status_exchange.h"
 #include "launcher/files.h"
 #include "launcher/machine_survey.h"
+#include "launcher/port_allocator.h"
 #include "logging/log.h"
 #include "logging/mutex.h"
+#include "protocol/random_id.h"
 #include "storage/locked_directory.h"
 
 namespace paulimesh {
@@ -105,6 +108,51 @@ std::string find_worker_file_directory(const MachineConfig& machine) {
     }
   }
   return {};
+}
+
+std::vector<std::filesystem::path> list_moved_disks(const MachineConfig& machine) {
+  std::vector<std::filesystem::path> paths;
+  const std::string prefix = machine.name + "-etcd" + kMovedDiskSuffix;
+  for (const auto& entry : std::filesystem::directory_iterator(machine.get_directory())) {
+    if (entry.path().filename().string().starts_with(prefix) && entry.is_directory()) paths.push_back(entry.path());
+  }
+  return paths;
+}
+
+// A member that runs again, from a copy of its moved disk, may confirm writes which that disk lacks.
+void expire_moved_disks(const MachineConfig& machine) {
+  constexpr size_t kIdByteCount = 4;
+  for (const std::filesystem::path& path : list_moved_disks(machine)) {
+    const std::filesystem::path new_path =
+        machine.get_directory() / fmt::format("{}-etcd.replaced-{}", machine.name, generate_random_id(kIdByteCount));
+    std::filesystem::rename(path, new_path);
+    sync_path(machine.get_directory());
+    log_event("etcd_data_set_aside", {{"name", machine.name + "-etcd"}, {"path", new_path}});
+  }
+}
+
+// Throws if a daemon of `machine` has its port, but was started from another directory, which has its state file.
+void check_no_daemon_of_other_directory(const MachineConfig& machine) {
+  const auto check_daemon = [&](const std::string& name, uint16_t port, const char* option,
+                                const std::string& address) {
+    if (!is_address_in_use(machine.listen_host, port)) return;
+    const std::string arguments = fmt::format("--name{0}{1}{0}{2}{0}{3}", '\0', name, option, address);
+    const ProcessHandle daemon = find_process(arguments);
+    // A supervisor may have been killed before it recorded its daemon, or have reached the directory by another path.
+    if (find_process(make_daemon_context(machine).config_path.string() + '\0' + arguments).pid != 0) return;
+    const Json entries = read_state(machine).at("processes");
+    for (const Json& entry : entries) {
+      if (entry.at("pid") == daemon.pid) return;
+    }
+    if (get_process_state(daemon) >= ProcessState::kExiting) return;
+    throw std::runtime_error(
+        fmt::format("{} runs as process {} with another data_directory than {}; run `machine stop` with the previous "
+                    "data_directory",
+                    name, daemon.pid, machine.data_directory.string()));
+  };
+  const MachinePorts& ports = machine.ports;
+  check_daemon(machine.name, ports.worker, "--address", format_address(machine.host, ports.worker));
+  check_daemon(machine.name + "-coordinator", ports.api, "--url", format_url(machine.host, ports.api));
 }
 
 class MachineSupervisor {
@@ -284,7 +332,14 @@ void check_forced_start(const Deployment& deployment, const MachineConfig& machi
   const std::unique_ptr<EtcdMember> member = make_etcd_member(deployment, machine);
   const ManagedProcess process = member->make_process(make_daemon_context(machine));
   member->check_forced_start(process);
-  check_other_disks(deployment, machine, read_disk_contents(process.data_directory));
+  std::vector<MachineReport> moved_disk_reports;
+  for (const std::filesystem::path& path : list_moved_disks(machine)) {
+    ManagedProcess moved_process = process;
+    moved_process.data_directory = path;
+    moved_disk_reports.push_back({.name = fmt::format("{} (in {})", machine.name, path.filename().string()),
+                                  .status = member->read_status(moved_process)});
+  }
+  check_other_disks(deployment, machine, read_disk_contents(process.data_directory), moved_disk_reports);
 }
 
 void supervise_machine(const Deployment& deployment, const MachineConfig& machine, bool forces_new_cluster) {
@@ -297,9 +352,11 @@ void supervise_machine(const Deployment& deployment, const MachineConfig& machin
   create_synced_directory(machine.get_directory());
   const FileLock lock(machine.get_directory() / "supervisor.lock");
   if (!lock.try_acquire_lock()) throw std::runtime_error(fmt::format("{} already has a supervisor", machine.name));
+  check_no_daemon_of_other_directory(machine);
   if (forces_new_cluster) check_forced_start(deployment, machine);
   MachineSupervisor supervisor(deployment, machine);
   if (forces_new_cluster) supervisor.force_new_cluster();
+  expire_moved_disks(machine);
   supervisor.run_until_signal(stop_signals);
 }
 
@@ -325,6 +382,7 @@ void spawn_supervisor(const Deployment& deployment, const MachineConfig& machine
 void stop_machine(const MachineConfig& machine) {
   terminate_processes({read_supervisor_handle(machine)}, std::chrono::seconds(30));
   stop_processes(read_state(machine).at("processes"));
+  check_no_daemon_of_other_directory(machine);
 }
 
 }  // namespace paulimesh

@@ -52,7 +52,8 @@ std::vector<MachineReport> fetch_machine_reports(const std::vector<MachineConfig
   return reports;
 }
 
-void check_other_disks(const Deployment& deployment, const MachineConfig& machine, const EtcdDiskContents& disk) {
+void check_other_disks(const Deployment& deployment, const MachineConfig& machine, const EtcdDiskContents& disk,
+                       const std::vector<MachineReport>& moved_disk_reports) {
   std::vector<MachineConfig> others = deployment.machines;
   std::erase_if(others, [&](const MachineConfig& other) { return other.name == machine.name; });
   // A backup on spare hosts does not depend on the original cluster.
@@ -70,7 +71,9 @@ void check_other_disks(const Deployment& deployment, const MachineConfig& machin
     }
   }
   const TlsFiles tls = CredentialStore(deployment.credentials_directory).get_machine_files(machine.name);
-  const std::string obstacle = find_forced_start_obstacle(disk, fetch_machine_reports(others, tls), retires_voters);
+  std::vector<MachineReport> reports = fetch_machine_reports(others, tls);
+  reports.insert(reports.end(), moved_disk_reports.begin(), moved_disk_reports.end());
+  const std::string obstacle = find_forced_start_obstacle(disk, reports, retires_voters);
   if (!obstacle.empty()) throw InvalidInput("--force-new-cluster: " + obstacle);
 }
 

@@ -14,8 +14,9 @@ namespace paulimesh {
 // Omits the machines whose supervisors do not respond.
 std::vector<MachineReport> fetch_machine_reports(const std::vector<MachineConfig>& machines, const TlsFiles& tls);
 
-// Applies find_forced_start_obstacle to the other machines of `deployment`, and to the peers that only `disk` lists.
-// Throws InvalidInput if there is an obstacle.
-void check_other_disks(const Deployment& deployment, const MachineConfig& machine, const EtcdDiskContents& disk);
+// Applies find_forced_start_obstacle to the other machines of `deployment`, to the peers that only `disk` lists, and
+// to `moved_disk_reports`. Throws InvalidInput if there is an obstacle.
+void check_other_disks(const Deployment& deployment, const MachineConfig& machine, const EtcdDiskContents& disk,
+                       const std::vector<MachineReport>& moved_disk_reports);
 
 }  // namespace paulimesh

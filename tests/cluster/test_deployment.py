@@ -205,6 +205,24 @@ def test_start_beside_a_supervisor_succeeds_only_with_its_configuration(deployme
     assert deployment.list_pids("a")[0] == pids[0]
 
 
+def test_start_and_stop_fail_beside_a_worker_of_another_data_directory(deployment):
+    deployment.configure_machines("abc", worker_names="w")
+    deployment.start_machines("w")
+    deployment.wait_until_ready("abcw")
+    changed_path = deployment.directory / "changed.json"
+    changed_path.write_text(deployment.path.read_text().replace('"data"', '"larger_disk"'))
+    start_command = ["machine", "start", changed_path, "--name", "w", "--background"]
+    stop_command = ["machine", "stop", changed_path, "--name", "w"]
+    try:
+        for command in (start_command, stop_command):
+            assert "another data_directory" in run_binary(*command, exit_code=1).stderr
+        deployment.stop_machines("w")
+        run_binary(*start_command)
+    finally:
+        deployment.stop_machines("w")
+        run_binary(*stop_command)
+
+
 def test_first_start_with_an_absent_worker_and_one_on_the_etcd_host(tmp_path):
     """w starts first, and must leave the status port to a. x never starts."""
     deployment = Deployment(tmp_path)
