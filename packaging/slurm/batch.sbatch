@@ -130,6 +130,8 @@ submit_batch() {
   # The next allocation may have the nodes without which a job was refused.
   if [ "$exit_code" -ne 0 ] && [ "$worker_count" -lt "$node_count" ] && [ -n "$(retry_seconds=20 list_job_ids refused)" ]; then
     kill -USR1 $$
+  elif [ "$exit_code" -eq 1 ] && grep -qE '"state": *"down"' <<< "$(retry_seconds=20 retry_command workers)"; then
+    kill -USR1 $$ # `submit` times out if a large job file needs a copy on the lost node.
   fi
   return "$exit_code"
 } 3>&1

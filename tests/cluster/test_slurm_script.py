@@ -160,6 +160,31 @@ def test_batch_is_requeued_when_its_only_job_is_paused(tmp_path):
     assert (tmp_path / "requeued").read_text() == "requeue 17\n"
 
 
+def test_batch_is_requeued_when_a_large_job_file_needs_a_lost_node(tmp_path):
+    write_batch(tmp_path, {"short": make_chain_job(repeat=2)})
+    with run_allocation(tmp_path) as script:
+        assert script.wait(timeout=600) == 0
+    # The text exceeds 512 KiB compressed, so it needs copies on both nodes.
+    generator = random.Random(1)
+    job = {
+        "qubits": 1,
+        "circuit": {"gates": [{"pauli": "X0", "angle": generator.random()} for _ in range(70_000)]},
+        "observable": [{"pauli": "Z0", "coefficient": 1.0}],
+        "initial_states": ["0"],
+        "truncation": {"cutoff": 1e-3},
+    }
+    (tmp_path / "jobs/large.json").write_text(json.dumps(job))
+    (tmp_path / "bin/srun").write_text(SRUN.replace(f"range({NODE_COUNT})", "range(1)"))
+    # Replaces the 300 s of `submit` by the time until the leader reports the lost node.
+    commands = f"""[ "$1" = submit ] || exec {get_binary()} "$@"
+until {get_binary()} workers --json --cluster "$8" | grep -q '"down"'; do sleep 1; done
+exec {get_binary()} "$1" "$2" "$3" "$4" --timeout 10 --cluster "$8" """
+    replace_program(tmp_path, "paulimesh", commands)
+    with run_allocation(tmp_path) as script:
+        assert script.wait(timeout=600) == 1
+    assert (tmp_path / "requeued").read_text() == "requeue 17\n"
+
+
 def test_batch_ends_after_one_timeout_if_the_cluster_never_starts(tmp_path):
     write_batch(tmp_path, {"short": make_chain_job(repeat=2)})
     replace_program(tmp_path, "srun", "exit 1")
