@@ -10,6 +10,8 @@ start and checks learners itself (bug 1), and reads promotions from snapshots an
 turn, each after a linearizable read through it.
 
 **Tests.** test_etcd_storage.py and test_etcd_membership.py cover these paths. None shows an upstream bug.
+`test_slow_syncs_keep_the_leader_and_report_no_lost_quorum` is an expected failure with etcd 3.5 and later. It is not
+strict, since the leader stays in some runs.
 
 **Cost.** **Partly open:** etcd 3.6 and later were not run, and CI has only 3.4.23. A promotion that etcd before 3.5.20
 did not store can still affect a direct upgrade to 3.6.

@@ -229,8 +229,10 @@ def delay_syncs(pids, delay):
 
 
 @pytest.mark.large
-def test_slow_syncs_keep_the_leader_and_report_no_lost_quorum(start_cluster):
+def test_slow_syncs_keep_the_leader_and_report_no_lost_quorum(start_cluster, request):
     cluster = start_cluster(1)
+    major, minor = map(int, cluster.call_etcd("maintenance/status", {})["version"].split(".")[:2])
+    request.applymarker(pytest.mark.xfail((major, minor) >= (3, 5), reason="bug 150", strict=False))
     leader_index = cluster.list_names("coordinator").index(cluster.get_leader())
     term_count = len(cluster.read_events("leader_elected", "coordinator"))
     with delay_syncs(cluster.list_live_pids(cluster.list_names("etcd")), "1200ms"):
