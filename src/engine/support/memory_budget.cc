@@ -1,6 +1,7 @@
 #include "engine/support/memory_budget.h"
 
 #include <fmt/format.h>
+#include <malloc.h>
 
 #include <algorithm>
 
@@ -8,6 +9,10 @@
 
 namespace paulimesh {
 namespace {
+
+// If a sanitizer or a preloaded library replaces malloc, the first malloc_trim initializes glibc's allocator, which is
+// not thread-safe. This call precedes all threads.
+[[maybe_unused]] const int kFirstTrimResult = malloc_trim(0);
 
 // Other threads may take the memory that an eviction has freed.
 constexpr int kMaxReclaimCount = 16;

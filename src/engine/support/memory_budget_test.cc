@@ -1,6 +1,11 @@
 #include "engine/support/memory_budget.h"
 
 #include <gtest/gtest.h>
+#include <malloc.h>
+
+#include <atomic>
+#include <cstdlib>
+#include <thread>
 
 namespace paulimesh {
 namespace {
@@ -64,6 +69,25 @@ TEST(MemoryBudgetTest, AGrantCountsOtherCachesAsFree) {
   EXPECT_EQ(run.budget.get_free_bytes(), 30);
   run.budget.set_granted_bytes(100);
   EXPECT_EQ(run.budget.get_free_bytes(), 65);
+}
+
+[[noreturn]] void exit_after_concurrent_trims() {
+  std::atomic<int> started_count = 0;
+  const auto trim_heap = [&] {
+    for (++started_count; started_count < 2;) {
+    }
+    malloc_trim(0);
+  };
+  std::thread other_thread(trim_heap);
+  trim_heap();
+  other_thread.join();
+  std::_Exit(0);
+}
+
+TEST(MemoryBudgetDeathTest, TheFirstTrimsOfAProcessMayBeConcurrent) {
+  GTEST_FLAG_SET(death_test_style, "threadsafe");
+  for (int process_index = 0; process_index < 20; ++process_index)
+    EXPECT_EXIT(exit_after_concurrent_trims(), ::testing::ExitedWithCode(0), "");
 }
 
 }  // namespace
