@@ -118,7 +118,7 @@ void FileStore::report_file(const std::string& name) const {
 StoreHealth FileStore::get_health() const {
   const std::scoped_lock lock(mutex_);
   return {probe_failure_.empty() ? listing_failure_ : probe_failure_, unverified_names_.size(),
-          unreadable_names_.size()};
+          unreadable_names_.size() + std::max(hidden_file_count_, file_system_.count_hidden_files())};
 }
 
 void FileStore::mark_all_files_unverified() {
@@ -313,6 +313,10 @@ bool FileStore::sync_found_files() {
 }
 
 std::vector<std::string> FileStore::list_suspect_files() {
+  {
+    const std::scoped_lock lock(mutex_);
+    hidden_file_count_ = std::max(hidden_file_count_, file_system_.count_hidden_files());
+  }
   std::map<std::string, FileStatus> listing;
   const auto listed_at = Clock::now();
   try {
@@ -324,6 +328,7 @@ std::vector<std::string> FileStore::list_suspect_files() {
   }
   const std::scoped_lock lock(mutex_);
   add_unknown_files(listing);
+  if (unknown_files_.empty()) hidden_file_count_ = 0;
   std::vector<std::string> names;
   for (auto& [name, entry] : inventory_) {
     // It was committed during the listing.

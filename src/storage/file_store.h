@@ -18,7 +18,7 @@ namespace paulimesh {
 struct StoreHealth {
   std::string disk_failure;            // The error of the last probe or listing, unless it succeeded.
   uint64_t unverified_file_count = 0;  // In the inventory, but possibly damaged.
-  uint64_t unreadable_file_count = 0;
+  uint64_t unreadable_file_count = 0;  // Including those that a mount hides.
 };
 
 // A worker's immutable files. A file is in the inventory from when it is durable until it is removed or proves
@@ -97,6 +97,8 @@ class FileStore {
   std::set<std::string> unreadable_names_;
   std::set<std::string> undeleted_names_;
   std::map<std::string, FileStatus> unknown_files_;  // In the last listing, but not in the inventory.
+  // A listing may have copied this many hidden files, which then still have to enter the inventory.
+  uint64_t hidden_file_count_ = 0;
   std::string probe_failure_;
   std::string listing_failure_;
 };

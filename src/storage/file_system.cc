@@ -126,6 +126,7 @@ class PosixFileSystem final : public FileSystem {
   }
 
   uint64_t get_free_bytes() override { return get_usable_bytes(directory_.get_descriptor()->get_value()); }
+  [[nodiscard]] uint64_t count_hidden_files() const override { return directory_.get_uncopied_file_count(); }
 
  private:
   LockedDirectory directory_;

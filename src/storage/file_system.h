@@ -47,6 +47,8 @@ class FileSystem {
   virtual void sync_files(const std::vector<std::string>& names) = 0;
   virtual std::map<std::string, FileStatus> list_files() = 0;
   virtual uint64_t get_free_bytes() = 0;
+  // Counts the files that a mount has hidden and that are not yet copied to it. Never waits for the disk or throws.
+  [[nodiscard]] virtual uint64_t count_hidden_files() const { return 0; }
 };
 
 // Creates `directory` if necessary, and locks it against other processes.

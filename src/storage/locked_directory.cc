@@ -130,6 +130,13 @@ void LockedDirectory::retry_hidden_files() {
   const std::scoped_lock lock(change_mutex_);
   for (auto& [descriptor, names] : hidden_directories_) copy_hidden_files(*descriptor, *descriptor_, names, false);
   std::erase_if(hidden_directories_, [](const HiddenDirectory& directory) { return directory.uncopied_names.empty(); });
+  update_uncopied_file_count();
+}
+
+void LockedDirectory::update_uncopied_file_count() {
+  uint64_t file_count = 0;
+  for (const HiddenDirectory& directory : hidden_directories_) file_count += directory.uncopied_names.size();
+  uncopied_file_count_ = file_count;
 }
 
 void LockedDirectory::lock_directory() {
@@ -154,6 +161,7 @@ void LockedDirectory::lock_directory() {
     std::set<std::string> names = list_complete_files(*descriptor_);
     copy_hidden_files(*descriptor_, *descriptor, names, true);
     if (!names.empty()) hidden_directories_.push_back({descriptor_, std::move(names)});
+    update_uncopied_file_count();
   }
 
   const std::scoped_lock lock(mutex_);

@@ -2,6 +2,7 @@
 
 #include <sys/types.h>
 
+#include <atomic>
 #include <cstdint>
 #include <filesystem>
 #include <memory>
@@ -37,6 +38,7 @@ class LockedDirectory {
   const std::filesystem::path& get_checked_path();
   // Repeats the copies of hidden files that have failed, as on a full disk.
   void retry_hidden_files();
+  [[nodiscard]] uint64_t get_uncopied_file_count() const { return uncopied_file_count_; }
   [[nodiscard]] std::shared_ptr<const FileDescriptor> get_descriptor() const;
 
  private:
@@ -47,8 +49,10 @@ class LockedDirectory {
 
   [[nodiscard]] bool is_locked() const;
   void lock_directory();
+  void update_uncopied_file_count();
 
   const std::filesystem::path path_;
+  std::atomic<uint64_t> uncopied_file_count_ = 0;
   std::vector<HiddenDirectory> hidden_directories_;  // Needs `change_mutex_`.
   std::mutex change_mutex_;   // Held while the directory is replaced. A change of the members below needs both mutexes.
   mutable std::mutex mutex_;  // Never held during a system call, which may hang.

@@ -30,6 +30,7 @@ class WatchedFileSystem final : public FileSystem {
   void sync_files(const std::vector<std::string>& names) override { file_system_.sync_files(names); }
   std::map<std::string, FileStatus> list_files() override { return file_system_.list_files(); }
   uint64_t get_free_bytes() override { return file_system_.get_free_bytes(); }
+  [[nodiscard]] uint64_t count_hidden_files() const override { return file_system_.count_hidden_files(); }
 
  private:
   class Operation;
