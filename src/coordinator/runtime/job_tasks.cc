@@ -164,9 +164,8 @@ std::vector<JobTask> take_job_tasks(ClusterState& state, SharedState& shared, co
   for (auto& [job_id, job] : state.active_jobs) {
     if (job.has_task || job.task_retry_at > state.now || (job.has_loaded_outcomes && state.adoption_deadline)) continue;
     const bool is_complete = has_all_outcomes(job);
-    const bool is_save_due = job.results.unsaved_bytes >= kBatchBytes ||
-                             (!is_complete && !job.unsaved_outcomes.empty() &&
-                              state.now > job.outcomes_saved_at + get_outcome_interval_seconds(job));
+    const bool is_save_due =
+        job.results.unsaved_bytes >= kBatchBytes || (!is_complete && is_outcome_batch_due(state, job));
     TaskBody body;
     bool is_large = false;
     if (!job.has_loaded_outcomes) {

@@ -26,6 +26,8 @@ struct JobResults {
   double batch_reload_at = 0;
   // The size of the results in the last batch, if this leader has written it and no task has failed since.
   std::optional<uint64_t> last_batch_bytes;
+  // By run, for the outcomes in no batch that may have to be saved before the regular interval ends.
+  std::map<uint32_t, double> save_deadlines;
   std::optional<uint32_t> first_refused_run;
   uint64_t unsaved_bytes = 0;
   uint64_t total_bytes = 0;

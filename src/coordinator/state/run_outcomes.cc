@@ -10,7 +10,18 @@
 namespace paulimesh {
 namespace {
 
+constexpr double kMinOutcomeIntervalSeconds = 1;
 constexpr double kMaxOutcomeIntervalSeconds = 20;
+constexpr double kMaxUnsavedRunSeconds = 60;
+
+void set_save_deadline(const ClusterState& state, ActiveJob& job, uint32_t run_index) {
+  const auto run = job.runs.find(run_index);
+  if (run == job.runs.end()) return;
+  const auto attempt = state.attempts.find(run->second.attempt_id);
+  if (attempt == state.attempts.end()) return;
+  const double deadline = attempt->second.started_at + kMaxUnsavedRunSeconds;
+  if (deadline < state.now + kMaxOutcomeIntervalSeconds) job.results.save_deadlines[run_index] = deadline;
+}
 
 void erase_run(ClusterState& state, ActiveJob& job, uint32_t run_index) {
   const auto node = job.runs.extract(run_index);
@@ -47,6 +58,7 @@ void erase_unsaved_runs(ActiveJob& job, const Predicate& predicate) {
     if (!predicate(run_index)) return false;
     job.results.unsaved_bytes -= count_run_bytes(get_unsaved_run(job, run_index));
     job.results.final_files.erase(run_index);
+    job.results.save_deadlines.erase(run_index);
     return true;
   });
 }
@@ -112,6 +124,7 @@ bool has_all_outcomes(const ActiveJob& job) {
 
 void add_outcome(ClusterState& state, ActiveJob& job, uint32_t run_index, RunOutcome outcome) {
   job.waiting_since = state.now;
+  set_save_deadline(state, job, run_index);
   erase_run(state, job, run_index);
   mark_kept_operator(state, *job.record, run_index, outcome);
   put_outcome(job, run_index, std::make_shared<const RunOutcome>(std::move(outcome)));
@@ -256,7 +269,14 @@ std::optional<uint32_t> count_saved_runs(const ClusterState& state, const std::s
 }
 
 double get_outcome_interval_seconds(const ActiveJob& job) {
-  return std::min(1 + 0.5 * static_cast<double>(job.record->outcome_batches.size()), kMaxOutcomeIntervalSeconds);
+  return std::min(kMinOutcomeIntervalSeconds + 0.5 * static_cast<double>(job.record->outcome_batches.size()),
+                  kMaxOutcomeIntervalSeconds);
+}
+
+bool is_outcome_batch_due(const ClusterState& state, const ActiveJob& job) {
+  if (job.unsaved_outcomes.empty() || state.now <= job.outcomes_saved_at + kMinOutcomeIntervalSeconds) return false;
+  return state.now > job.outcomes_saved_at + get_outcome_interval_seconds(job) ||
+         std::ranges::any_of(job.results.save_deadlines, [&](const auto& entry) { return entry.second <= state.now; });
 }
 
 }  // namespace paulimesh

@@ -70,5 +70,7 @@ bool drop_lost_outcomes(const ClusterState& state, ActiveJob& job, bool includes
 std::optional<uint32_t> count_saved_runs(const ClusterState& state, const std::string& job_id);
 // The interval grows with the number of batches up to a limit, from which on batches are extended.
 double get_outcome_interval_seconds(const ActiveJob& job);
+// Whether that interval has ended, or an unsaved outcome's attempt started 60 s ago. Batches are at least 1 s apart.
+bool is_outcome_batch_due(const ClusterState& state, const ActiveJob& job);
 
 }  // namespace paulimesh

@@ -34,5 +34,35 @@ TEST(RunOutcomesTest, ALongSweepKeepsItsSaveIntervalShortAndItsRecordSmall) {
   EXPECT_EQ(state.cached_blobs.size() - other_blob_count, job.record->outcome_batches.size());
 }
 
+TEST(RunOutcomesTest, ABatchIsDue60SecondsAfterTheStartOfItsOldestRun) {
+  SimulatedCluster cluster(1, 1, 1'000'000'000);
+  SimulatedJob sweep{.thread_seconds = 1000};
+  sweep.settings.run_count = 3;
+  ClusterState& state = cluster.state;
+  ActiveJob& job = state.active_jobs.at(cluster.submit_job(sweep));
+  ASSERT_TRUE(cluster.run_until([&] { return job.runs.contains(0) && job.runs.at(0).attempt_id != 0; }));
+  const double started_at = state.attempts.at(job.runs.at(0).attempt_id).started_at;
+  const auto save_batch = [&] {
+    const StagedBlob batch{{fmt::format("outcomes-{}{}", job.record->outcome_batches.size(), kInlineSuffix), 1, 0},
+                           std::make_shared<const std::string>("x")};
+    add_outcome_batch(state, job, batch, select_batch_runs(job));
+  };
+  const auto is_due_after = [&](double seconds) {
+    state.now = started_at + seconds;
+    return is_outcome_batch_due(state, job);
+  };
+  state.now = started_at + 55;
+  while (get_outcome_interval_seconds(job) < 20) save_batch();
+  add_outcome(state, job, 0, {});
+  EXPECT_FALSE(is_due_after(59));
+  EXPECT_TRUE(is_due_after(60));
+
+  // The deadline of a saved run does not apply to the next batch.
+  save_batch();
+  add_outcome(state, job, 2, {});
+  EXPECT_FALSE(is_due_after(79));
+  EXPECT_TRUE(is_due_after(81));
+}
+
 }  // namespace
 }  // namespace paulimesh
