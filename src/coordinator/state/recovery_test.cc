@@ -45,6 +45,19 @@ class RecoveryTest : public testing::Test {
   std::string job_id;
 };
 
+TEST_F(RecoveryTest, ALostRunThatFindsNoFreeThreadIsQueued) {
+  start_job(1);
+  SimulatedJob other_job{.thread_seconds = 1000, .priority = 1};
+  other_job.settings.worker_count = 1;
+  for (int index = 0; index < 3; ++index) cluster.submit_job(other_job);
+  cluster.advance_time(10);
+  cluster.kill_worker(get_status().workers.at(0));
+  cluster.advance_time(25);
+  ASSERT_THAT(get_status().workers, testing::IsEmpty());
+  EXPECT_EQ(get_status().state, JobState::kQueued);
+  EXPECT_THAT(get_status().message, HasSubstr("waiting for a free thread"));
+}
+
 TEST_F(RecoveryTest, SavedLayerAlwaysHasTwoCopiesAndNoFileOutlivesTheJob) {
   start_job(4);
   size_t max_file_count = 0;
