@@ -23,12 +23,6 @@ const std::string& get_pause_reason(const ActiveJob& job) {
   return run->second.pause_reason.empty() ? run->second.recovery.stall_reason : run->second.pause_reason;
 }
 
-// A recovering run that has had no attempt for longer waits for threads, like a queued one.
-bool is_between_attempts(const ClusterState& state, const ActiveRun& run) {
-  constexpr double kMaxRestartSeconds = 15;
-  return run.is_recovering && state.now < std::max(run.waiting_since, run.retry_at) + kMaxRestartSeconds;
-}
-
 JobState get_active_state(const ClusterState& state, const ActiveJob& job) {
   if (state.adoption_deadline && job.record->is_computing) return JobState::kRunning;
   const auto is_advancing = [](const auto& entry) {
@@ -36,10 +30,12 @@ JobState get_active_state(const ClusterState& state, const ActiveJob& job) {
   };
   if (std::ranges::any_of(job.runs, is_advancing)) return JobState::kRunning;
   if (!job.task_error.empty() || (!get_pause_reason(job).empty() && job.record->started_at)) return JobState::kPaused;
-  // A recovery, and the storing of the result, are part of running.
+  // A recovery, and the storing of the result, are part of running. A requeued run waits for its turn instead.
+  const auto is_run_in_transit = [](const ActiveRun& run) {
+    return (run.is_recovering && !run.is_requeued) || run.pending_outcome.has_value();
+  };
   const bool is_in_transit = job.runs.empty() ? has_all_outcomes(job) || job.results.unsaved_bytes >= kBatchBytes
-                                              : is_between_attempts(state, job.runs.begin()->second) ||
-                                                    job.runs.begin()->second.pending_outcome.has_value();
+                                              : is_run_in_transit(job.runs.begin()->second);
   return is_in_transit ? JobState::kRunning : JobState::kQueued;
 }
 

@@ -45,14 +45,24 @@ class RecoveryTest : public testing::Test {
   std::string job_id;
 };
 
-TEST_F(RecoveryTest, ALostRunThatFindsNoFreeThreadIsQueued) {
-  start_job(1);
-  SimulatedJob other_job{.thread_seconds = 1000, .priority = 1};
+TEST_F(RecoveryTest, ARunThatANewLeaderHasRequeuedIsQueued) {
+  SimulatedJob sweep;
+  sweep.settings.run_count = 2;
+  start_job(1, sweep);
+  SimulatedJob other_job{.thread_seconds = 5000, .priority = 1};
   other_job.settings.worker_count = 1;
-  for (int index = 0; index < 3; ++index) cluster.submit_job(other_job);
+  for (int index = 0; index < 2; ++index) cluster.submit_job(other_job);
   cluster.advance_time(10);
-  cluster.kill_worker(get_status().workers.at(0));
-  cluster.advance_time(25);
+  const std::vector<std::string> names = get_status().workers;
+  ASSERT_EQ(names.size(), 2);
+  for (const std::string& name : names) cluster.kill_worker(name);
+  cluster.replace_leader();
+  for (const std::string& name : names) {
+    cluster.restart_worker(name);
+    set_worker_draining(cluster.state, name, true);
+  }
+  ASSERT_TRUE(cluster.run_until([&] { return get_status().finished_run_count == 1; }));
+  cluster.advance_time(5);
   ASSERT_THAT(get_status().workers, testing::IsEmpty());
   EXPECT_EQ(get_status().state, JobState::kQueued);
   EXPECT_THAT(get_status().message, HasSubstr("waiting for a free thread"));
