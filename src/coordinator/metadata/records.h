@@ -38,6 +38,7 @@ inline constexpr const char* kTokenPrefix = "paulimesh/tokens/";
 // Ends the name of a blob that is in etcd, under kBlobPrefix. Every other blob is a file on the workers.
 inline constexpr const char* kInlineSuffix = ".etcd";
 
+inline constexpr size_t kMaxInlineBytes = size_t{512} << 10;
 [[nodiscard]] inline bool is_inline(const FileReference& blob) { return blob.name.ends_with(kInlineSuffix); }
 
 enum class JobState : uint8_t { kQueued, kRunning, kPaused, kRefused, kSucceeded, kFailed, kCancelled };

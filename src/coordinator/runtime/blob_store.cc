@@ -16,7 +16,6 @@
 namespace paulimesh {
 namespace {
 
-constexpr size_t kMaxInlineBytes = size_t{512} << 10;
 constexpr uint64_t kMaxTotalInlineBytes = uint64_t{128} << 20;
 constexpr size_t kMaxArchiveJobCount = 4096;
 // A TLS handshake costs more than writing a small file, so this many jobs share a connection.

@@ -188,6 +188,9 @@ UnsavedRuns select_batch_runs(const ActiveJob& job) {
 
 bool should_extend_last_batch(const ActiveJob& job) {
   const JobResults& results = job.results;
+  const std::vector<FileReference>& batches = job.record->outcome_batches;
+  // A batch that outgrows etcd is unreadable while its two workers are down.
+  if (!batches.empty() && is_inline(batches.back()) && batches.back().size > kMaxInlineBytes / 2) return false;
   return get_outcome_interval_seconds(job) >= kMaxOutcomeIntervalSeconds && results.last_batch_bytes &&
          *results.last_batch_bytes + results.unsaved_bytes <= kBatchBytes;
 }

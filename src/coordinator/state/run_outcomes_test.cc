@@ -34,6 +34,21 @@ TEST(RunOutcomesTest, ALongSweepKeepsItsSaveIntervalShortAndItsRecordSmall) {
   EXPECT_EQ(state.cached_blobs.size() - other_blob_count, job.record->outcome_batches.size());
 }
 
+TEST(RunOutcomesTest, ABatchIsNotExtendedUntilItLeavesEtcd) {
+  SimulatedCluster cluster(1, 1, 1'000'000'000);
+  ActiveJob& job = cluster.state.active_jobs.at(cluster.submit_job({}));
+  const auto save_batch = [&](uint64_t byte_count) {
+    const StagedBlob batch{
+        {fmt::format("outcomes-{}{}", job.record->outcome_batches.size(), kInlineSuffix), byte_count, 0},
+        std::make_shared<const std::string>(byte_count, 'x')};
+    add_outcome_batch(cluster.state, job, batch, {});
+  };
+  while (get_outcome_interval_seconds(job) < 20) save_batch(1000);
+  EXPECT_TRUE(should_extend_last_batch(job));
+  save_batch(kMaxInlineBytes * 3 / 4);
+  EXPECT_FALSE(should_extend_last_batch(job));
+}
+
 TEST(RunOutcomesTest, ABatchIsDue60SecondsAfterTheStartOfItsOldestRun) {
   SimulatedCluster cluster(1, 1, 1'000'000'000);
   SimulatedJob sweep{.thread_seconds = 1000};
