@@ -31,3 +31,6 @@ and 330. The calibration was not run again.
 
 The median Hubbard bar is unchanged, and the worst is 2.4 times as wide. The table omits ten jobs that exceeded a timeout, three of
 them only after the fix. Of 300 of the tester's jobs, 9 instead of 3 exceeded its timeout of 10 s on a loaded machine.
+
+A model tester measured a larger cost. The gradient of a CNOT ansatz with 288 qubits and 40 layers, which misses its
+tolerance in both releases, takes 20, 17 and 6 times the processor time of 5cd4fc1 with `max_terms` 2e3, 1e5 and 1e6.
