@@ -1,5 +1,7 @@
 #include "engine/correction/basis_segment.h"
 
+#include <algorithm>
+
 namespace paulimesh::correction {
 
 BasisSegment find_basis_segment(const Program& program, ProgramPosition position) {
@@ -35,6 +37,8 @@ BasisSegment find_basis_segment(const Program& program, ProgramPosition position
   }
   segment.hubs = analyze_hubs(operations, *segment.basis);
   add_observable_hubs(program.observable, operations, *segment.basis, segment.hubs);
+  const auto first_repetition_end = std::ranges::find(program.steps, true, &GrowthStep::ends_repetition);
+  if (program.steps.end() - first_repetition_end > 1) add_long_gate_hubs(operations, *segment.basis, segment.hubs);
   return segment;
 }
 

@@ -155,4 +155,15 @@ void add_observable_hubs(std::span<const CompiledTerm> observable, std::span<con
   }
 }
 
+void add_long_gate_hubs(std::span<const Operation* const> operations, const Basis& basis, HubAnalysis& analysis) {
+  PauliString string;
+  for (const ModeList& generator : list_distinct_generators(operations)) {
+    if (count_qubits(generator) <= kMaxBondQubitCount) continue;
+    basis.multiply_modes(generator, string);
+    if (string.list_factors().size() <= kMaxBondQubitCount) continue;
+    analysis.is_hub.resize(basis.get_qubit_count());
+    for (const Mode mode : generator) analysis.is_hub[mode / 2] = true;
+  }
+}
+
 }  // namespace paulimesh::correction

@@ -32,6 +32,10 @@ HubAnalysis analyze_hubs(std::span<const Operation* const> operations, const Bas
 void add_observable_hubs(std::span<const CompiledTerm> observable, std::span<const Operation* const> operations,
                          const Basis& basis, HubAnalysis& analysis);
 
+// Marks as hubs the qubits of each rotation that is longer than a bond, both in `basis` and as a Pauli string. Such a
+// gate has no mean field, so only the bound for hubs covers the values that it gives a branch in later repetitions.
+void add_long_gate_hubs(std::span<const Operation* const> operations, const Basis& basis, HubAnalysis& analysis);
+
 // Returns the number of distinct qubits in `modes`.
 size_t count_qubits(std::span<const Mode> modes);
 

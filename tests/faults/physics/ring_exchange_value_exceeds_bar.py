@@ -1,4 +1,4 @@
-# Bug 333: open
+# Bug 333: fixed
 """Values of a ring-exchange quench meet their tolerance and are up to 4.7 bars, or 2 tolerances, off.
 
 With --control, the same gates form one repetition, so the paths of the unseen error reach all of them.
