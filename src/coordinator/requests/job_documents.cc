@@ -93,6 +93,7 @@ bool write_partial_document(Leader& leader, const JobRecord& record, const TextS
       if (job->second.record->revision != record.revision) return false;
       job_state = get_job_state(*state, *job->second.record);
       snapshot = take_outcome_snapshot(*state, job->second);
+      if (job_state == JobState::kPaused) omit_unavailable_runs(*state, snapshot);
       set_snapshot_pins(*state, snapshot, reader_id, true);
     } else if (is_active(record.state)) {
       return false;

@@ -60,6 +60,8 @@ bool should_extend_last_batch(const ActiveJob& job);
 void add_outcome_batch(ClusterState& state, ActiveJob& job, const StagedBlob& batch, const UnsavedRuns& runs,
                        bool extends_last_batch = false);
 OutcomeSnapshot take_outcome_snapshot(const ClusterState& state, const ActiveJob& job);
+// Removes the finished runs whose results are in files that no live worker holds.
+void omit_unavailable_runs(const ClusterState& state, OutcomeSnapshot& snapshot);
 // Keeps the snapshot's files from deletion, or ends that.
 void set_snapshot_pins(ClusterState& state, const OutcomeSnapshot& snapshot, const std::string& reader_id, bool is_set);
 // Makes the runs start again whose result file, or with `includes_batches` whose batch, is on no live worker. Returns
