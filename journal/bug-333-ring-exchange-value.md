@@ -10,3 +10,7 @@
 - **Tests:** `tests/faults/physics/ring_exchange_value_exceeds_bar.py`.
 - **Cost:** Such circuits get wider bars. The script takes 22 processor seconds instead of 2, and with its 5,000 terms
   the second job meets the tolerance for 40 of 60 repetitions.
+
+In 45 random ring-exchange jobs of the tester's harness, the largest error is now 0.82 bars; 15 more timed out. Six of the
+calibration's families were rerun, and two changed. `plaquettes` keeps its 1,120 trusted steps, and takes 58 processor
+seconds instead of 8. `random_hamiltonian` keeps 148 of 170. Their median bars are 4 and 9 times as far above the errors.
