@@ -10,3 +10,6 @@
 - **Tests:** `test_start_and_stop_fail_beside_a_worker_of_another_data_directory`.
 - **Cost:** Two scans of `/proc` for each of those ports that is in use. A supervisor whose daemons are all between two
   restarts is not detected.
+
+The test's cleanup once failed under ASan. It expected `machine stop` with the first directory to succeed, which is rightly
+refused once the second directory's worker listens. It now requires that success after that worker has stopped.

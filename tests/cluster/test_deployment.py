@@ -219,8 +219,10 @@ def test_start_and_stop_fail_beside_a_worker_of_another_data_directory(deploymen
         deployment.stop_machines("w")
         run_binary(*start_command)
     finally:
-        deployment.stop_machines("w")
+        # Its exit code depends on whether the worker of `changed_path` already listens.
+        subprocess.run([get_binary(), "machine", "stop", deployment.path, "--name", "w"], check=False)
         run_binary(*stop_command)
+    deployment.stop_machines("w")
 
 
 def test_first_start_with_an_absent_worker_and_one_on_the_etcd_host(tmp_path):
