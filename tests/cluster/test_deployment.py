@@ -220,7 +220,7 @@ def test_start_and_stop_fail_beside_a_worker_of_another_data_directory(deploymen
         run_binary(*start_command)
     finally:
         # Its exit code depends on whether the worker of `changed_path` already listens.
-        subprocess.run([get_binary(), "machine", "stop", deployment.path, "--name", "w"], check=False)
+        subprocess.run([get_binary(), "machine", "stop", deployment.path, "--name", "w"], check=False, timeout=120)
         run_binary(*stop_command)
     deployment.stop_machines("w")
 
