@@ -1,6 +1,7 @@
 #include "job/system_resources.h"
 
 #include <sched.h>
+#include <sys/stat.h>
 #include <unistd.h>
 
 #include <algorithm>
@@ -42,6 +43,15 @@ std::optional<uint64_t> read_limit(const fs::path& path, int field_index = 0) {
   return file && value > 0 ? std::optional<uint64_t>(value) : std::nullopt;
 }
 
+std::optional<uint64_t> read_oom_kill_count(const fs::path& path) {
+  std::ifstream file(path);
+  std::string label;
+  for (uint64_t count = 0; file >> label >> count;) {
+    if (label == "oom_kill") return count;
+  }
+  return std::nullopt;
+}
+
 }  // namespace
 
 uint64_t get_default_memory_bytes(const fs::path& root) {
@@ -68,6 +78,21 @@ uint32_t get_default_thread_count(const fs::path& root) {
   }
   constexpr uint64_t kAddressBytesPerThread = uint64_t{128} << 20;  // A stack alone maps 8 MiB.
   return std::min(thread_count, 1 + get_address_space_limit().value_or(UINT64_MAX) / kAddressBytesPerThread);
+}
+
+OomKillCounts read_oom_kill_counts(const fs::path& root) {
+  OomKillCounts counts{.machine_count = read_oom_kill_count(root / "proc/vmstat").value_or(0)};
+  // The innermost group is the last one.
+  for (const fs::path& directory : list_cgroup_directories(root, "memory")) {
+    for (const char* name : {"memory.events", "memory.oom_control"}) {
+      const std::optional<uint64_t> count = read_oom_kill_count(directory / name);
+      struct stat status {};
+      if (!count || stat(directory.c_str(), &status) != 0) continue;
+      counts.cgroup_id = status.st_ino;
+      counts.cgroup_count = *count;
+    }
+  }
+  return counts;
 }
 
 uint64_t get_peak_resident_bytes() {

@@ -14,6 +14,16 @@ uint64_t get_default_memory_bytes(const std::filesystem::path& root = "/");
 // for each 128 MiB of the address space limit.
 uint32_t get_default_thread_count(const std::filesystem::path& root = "/");
 
+// The kernel's counts of OOM kills, whichever limit has caused them.
+struct OomKillCounts {
+  uint64_t machine_count = 0;
+  uint64_t cgroup_id = 0;  // The inode of this process's memory cgroup, or 0 if its count is unknown.
+  uint64_t cgroup_count = 0;
+  bool operator==(const OomKillCounts&) const = default;
+};
+
+OomKillCounts read_oom_kill_counts(const std::filesystem::path& root = "/");
+
 // Returns the largest resident set size of this process so far.
 uint64_t get_peak_resident_bytes();
 

@@ -39,6 +39,20 @@ TEST_F(SystemResourcesTest, Version1LimitsApply) {
   EXPECT_EQ(get_default_thread_count(root), 1);
 }
 
+TEST_F(SystemResourcesTest, OomKillsAreCountedInTheInnermostMemoryGroup) {
+  write_file("proc/vmstat", "pgfault 100\noom_kill 9\n");
+  EXPECT_EQ(read_oom_kill_counts(root), OomKillCounts{.machine_count = 9});
+  write_file("proc/self/cgroup", "0::/users/job/task\n");
+  write_file("sys/fs/cgroup/users/memory.events", "oom 1\noom_kill 5\n");
+  write_file("sys/fs/cgroup/users/job/memory.events", "oom 1\noom_kill 2\n");
+  const OomKillCounts counts = read_oom_kill_counts(root);
+  EXPECT_EQ(counts.cgroup_count, 2);
+  write_file("proc/self/cgroup", "4:memory:/job\n0::/\n");
+  write_file("sys/fs/cgroup/memory/job/memory.oom_control", "oom_kill_disable 0\nunder_oom 0\noom_kill 3\n");
+  EXPECT_EQ(read_oom_kill_counts(root).cgroup_count, 3);
+  EXPECT_NE(read_oom_kill_counts(root).cgroup_id, counts.cgroup_id);
+}
+
 TEST_F(SystemResourcesTest, UnlimitedGroupLeavesTheMachineDefaults) {
   const uint64_t machine_bytes = get_default_memory_bytes(root);
   const uint32_t processor_count = get_default_thread_count(root);

@@ -34,18 +34,11 @@ std::string read_boot_id() {
   return boot_id;
 }
 
-uint64_t read_oom_kill_count() {
-  std::ifstream file("/proc/vmstat");
-  std::string label;
-  for (uint64_t count = 0; file >> label >> count;) {
-    if (label == "oom_kill") return count;
-  }
-  return 0;
-}
-
-void write_machine_line(int descriptor, uint64_t oom_kill_count) {
-  const std::string line =
-      fmt::format("{:<{}}\n", fmt::format("{} {}", read_boot_id(), oom_kill_count), kMachineLineSize - 1);
+void write_machine_line(int descriptor, const OomKillCounts& counts) {
+  std::string line = fmt::format("{} {}", read_boot_id(), counts.machine_count);
+  const std::string cgroup_fields = fmt::format(" {} {}", counts.cgroup_id, counts.cgroup_count);
+  if (line.size() + cgroup_fields.size() < kMachineLineSize) line += cgroup_fields;
+  line = fmt::format("{:<{}}\n", line, kMachineLineSize - 1);
   std::ignore = pwrite(descriptor, line.data(), line.size(), 0);
 }
 
@@ -66,14 +59,22 @@ void record_fatal_signal(int signal_number, siginfo_t* information, void* /*cont
 }  // namespace
 
 std::optional<CrashReport> parse_crash_record(const std::string& text, const std::string& boot_id,
-                                              uint64_t oom_kill_count) {
+                                              const OomKillCounts& counts) {
   std::istringstream stream(text);
+  std::string machine_line;
+  std::getline(stream, machine_line);
+  std::istringstream fields(machine_line);
   std::string recorded_boot_id;
-  uint64_t recorded_count = 0;
-  if (!(stream >> recorded_boot_id >> recorded_count)) return std::nullopt;
+  OomKillCounts recorded;
+  if (!(fields >> recorded_boot_id >> recorded.machine_count)) return std::nullopt;
+  fields >> recorded.cgroup_id >> recorded.cgroup_count;
   int signal_number = 0;
   if (!(stream >> signal_number)) {
-    if (recorded_boot_id != boot_id || recorded_count >= oom_kill_count) return std::nullopt;
+    if (recorded_boot_id != boot_id || recorded.machine_count >= counts.machine_count) return std::nullopt;
+    // The killed process was in another cgroup.
+    if (recorded.cgroup_id != 0 && recorded.cgroup_id == counts.cgroup_id &&
+        recorded.cgroup_count == counts.cgroup_count)
+      return std::nullopt;
     return CrashReport{"killed by the kernel for lack of memory", "", false};
   }
   std::string thread_name;
@@ -88,25 +89,26 @@ std::optional<CrashReport> parse_crash_record(const std::string& text, const std
 CrashRecorder::CrashRecorder(const std::filesystem::path& path) {
   std::ostringstream text;
   text << std::ifstream(path).rdbuf();
-  uint64_t oom_kill_count = read_oom_kill_count();
+  OomKillCounts counts = read_oom_kill_counts();
   file_ = FileDescriptor(open(path.c_str(), O_WRONLY | O_CREAT | O_TRUNC | O_CLOEXEC, 0600));
   // A record that cannot be replaced would be reported after every later end too.
   if (file_.get_value() < 0) return;
-  previous_crash_ = parse_crash_record(text.str(), read_boot_id(), oom_kill_count);
-  write_machine_line(file_.get_value(), oom_kill_count);
+  previous_crash_ = parse_crash_record(text.str(), read_boot_id(), counts);
+  write_machine_line(file_.get_value(), counts);
   record_descriptor = file_.get_value();
   struct sigaction action {};
   action.sa_sigaction = record_fatal_signal;
   action.sa_flags = SA_SIGINFO | SA_ONSTACK;
   for (const int signal_number : kFatalSignals) sigaction(signal_number, &action, &previous_actions[signal_number]);
   // An OOM kill that this process survives was that of another one.
-  updater_ = std::jthread([this, oom_kill_count](const std::stop_token& stop_token) mutable {
+  updater_ = std::jthread([this, counts](const std::stop_token& stop_token) mutable {
     std::mutex mutex;
     std::condition_variable_any stopped;
     std::unique_lock lock(mutex);
     while (!stopped.wait_for(lock, stop_token, kOomCountInterval, [&] { return stop_token.stop_requested(); })) {
-      const uint64_t count = read_oom_kill_count();
-      if (count > oom_kill_count) write_machine_line(file_.get_value(), oom_kill_count = count);
+      const OomKillCounts new_counts = read_oom_kill_counts();
+      if (new_counts.machine_count >= counts.machine_count && new_counts != counts)
+        write_machine_line(file_.get_value(), counts = new_counts);
     }
   });
 }

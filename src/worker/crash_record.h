@@ -8,12 +8,13 @@
 #include <thread>
 #include <vector>
 
+#include "job/system_resources.h"
 #include "net/file_descriptor.h"
 #include "protocol/messages.h"
 
 namespace paulimesh {
 
-// Records fatal signals and the kernel's count of OOM kills in the file `path`; see docs/formats.md. At most one may
+// Records fatal signals and the kernel's counts of OOM kills in the file `path`; see docs/formats.md. At most one may
 // exist. If the file cannot be written, it records nothing.
 class CrashRecorder {
  public:
@@ -42,8 +43,8 @@ class JobThreadScope {
   std::vector<char> signal_stack_;  // For a stack overflow. Empty if the thread has one already.
 };
 
-// Interprets the text of a CrashRecorder's file, given the machine's present boot id and count of OOM kills.
+// Interprets the text of a CrashRecorder's file, given the machine's present boot id and counts of OOM kills.
 std::optional<CrashReport> parse_crash_record(const std::string& text, const std::string& boot_id,
-                                              uint64_t oom_kill_count);
+                                              const OomKillCounts& counts);
 
 }  // namespace paulimesh

@@ -64,6 +64,14 @@ bool has_room_for_refused_result(const ClusterState& state, const std::string& j
   return true;
 }
 
+// Returns the file of the partial result that the attempt has published before its save.
+std::optional<ResultFile> find_partial_file(const ClusterState& state, const AttemptPlan& plan) {
+  const auto& files = state.active_jobs.at(plan.job_id).results.partial_files;
+  const auto file = files.find(plan.run_index);
+  if (file == files.end() || !file->second.file.name.starts_with(plan.file_prefix)) return std::nullopt;
+  return file->second;
+}
+
 }  // namespace
 
 void collect_saved_part(ClusterState& state, ActiveAttempt& attempt, ActiveRun& run, const SavedPart& part) {
@@ -83,6 +91,7 @@ void collect_saved_part(ClusterState& state, ActiveAttempt& attempt, ActiveRun& 
   attempt.collected_step_index = part.step_index;
   attempt.parts.erase(attempt.parts.begin(), attempt.parts.upper_bound(part.step_index));
   if (checkpoint && !is_obsolete) {
+    checkpoint->partial_file = find_partial_file(state, plan);
     run.pending_checkpoint = std::move(checkpoint);
     run.pending_since = state.now;
   } else {
@@ -95,7 +104,18 @@ void resolve_pending_checkpoint(ClusterState& state, const JobRecord& record, Ac
   CheckpointRecord& checkpoint = *run.pending_checkpoint;
   uint32_t copy_count = UINT32_MAX;
   for (const FileReference& file : checkpoint.files) copy_count = std::min(copy_count, count_copies(state, file.name));
-  if (copy_count > 0 && copy_count < get_required_copy_count(state, record.settings.copy_count)) return;
+  const uint32_t required_count = get_required_copy_count(state, record.settings.copy_count);
+  if (copy_count > 0 && copy_count < required_count) return;
+  std::optional<ResultFile>& partial_file = checkpoint.partial_file;
+  if (!partial_file || count_copies(state, partial_file->file.name) < required_count) {
+    // A partial result that cannot be copied delays no save.
+    if (copy_count > 0 && partial_file && count_copies(state, partial_file->file.name) > 0 &&
+        is_being_copied(state, partial_file->file.name)) {
+      return;
+    }
+    const CheckpointRecord* committed = find_checkpoint(state, record.id, checkpoint.run_index);
+    partial_file = committed != nullptr ? committed->partial_file : std::nullopt;
+  }
   if (const auto attempt = state.attempts.find(run.attempt_id); attempt != state.attempts.end()) {
     close_checkpoint_step(state, attempt->second, checkpoint.step_index);
   }

@@ -85,7 +85,8 @@ void record_lost_tasks(const ClusterState& state, WorkerState& worker) {
     for (const MemberState& member : attempt.members) {
       if (member.report) step_index = std::max(step_index, member.report->step_index);
     }
-    worker.lost_tasks.push_back({plan.job_id, plan.job_revision, attempt_id, plan.run_index, step_index});
+    worker.lost_tasks.push_back(
+        {plan.job_id, plan.job_revision, attempt_id, plan.run_index, step_index, attempt.started_at});
   }
   for (const ForecastOrder& pilot : worker.pilots) worker.lost_tasks.push_back({pilot.job_id, pilot.job_revision});
 }
@@ -125,7 +126,9 @@ void attribute_crash(ClusterState& state, WorkerState& worker, const std::option
       history.needs_exclusive_workers = history.shared_attempt_ids.size() >= kMaxSharedCrashCount;
       continue;
     }
-    history.attempt_ids.insert(task.attempt_id);
+    // The fault that counted last may also have ended an older attempt, or a worker that has been silent since then.
+    const bool is_new_fault = std::min(task.started_at, worker.heartbeat_at) >= history.counted_at;
+    if (is_new_fault && history.attempt_ids.insert(task.attempt_id).second) history.counted_at = state.now;
     history.machines.insert(worker.get_identity().machine);
     history.last_crash = fmt::format("{} ({})", worker.get_name(), crash->cause);
     // The fault may be the machine's, so the job has to try another.

@@ -37,6 +37,16 @@ class CrashTest : public testing::Test {
                             [&] { return cluster.get_status(suspect_id).state == JobState::kFailed; });
   }
 
+  void crash_all_workers(double restart_interval_seconds) {
+    for (const auto& [name, worker] : cluster.workers) cluster.kill_worker(name);
+    for (auto& [name, worker] : cluster.workers) {
+      worker.base_report.previous_crash = CrashReport{"signal 6", "", false};
+      cluster.restart_worker(name);
+      cluster.advance_time(restart_interval_seconds);
+    }
+    cluster.advance_time(2);
+  }
+
   void submit_jobs() {
     SimulatedJob job{.user = "bob", .thread_seconds = 600};
     job.settings.worker_count = 3;
@@ -171,8 +181,20 @@ TEST_F(CrashTest, ASweepIsRetriedAfterSimultaneousCrashesOfItsRuns) {
   cluster.advance_time(5);
   ASSERT_EQ(cluster.count_events("worker_crashed"), 3);
   EXPECT_EQ(cluster.get_status(suspect_id).state, JobState::kRunning);
-  EXPECT_TRUE(crash_with_suspect(crash));
-  EXPECT_LE(crash_count, 3);
+  for (const JobState expected_state : {JobState::kRunning, JobState::kFailed}) {
+    crash_all_workers(0);
+    EXPECT_EQ(cluster.get_status(suspect_id).state, expected_state);
+  }
+}
+
+TEST_F(CrashTest, ARetryOnAWorkerThatHasAlreadyCrashedDoesNotCount) {
+  SimulatedJob job{.thread_seconds = 6000};
+  job.settings.worker_count = 3;
+  suspect_id = cluster.submit_job(job);
+  cluster.advance_time(15);
+  crash_all_workers(0.7);
+  ASSERT_EQ(cluster.get_status(suspect_id).state, JobState::kRunning);
+  EXPECT_EQ(cluster.state.active_jobs.at(suspect_id).crashes.attempt_ids.size(), 1);
 }
 
 TEST_F(CrashTest, KillsAndRebootsFailNoJob) {

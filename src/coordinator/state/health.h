@@ -12,6 +12,7 @@ struct WorkerHealth {
   std::string isolation_reason;  // Follows "NAME is", while the worker is isolated.
   // The free space with which its disk rejected a final write. The isolation ends once there is much more.
   std::optional<uint64_t> insufficient_disk_bytes;
+  std::optional<double> write_paused_at{};  // When a run was last paused at a final write that its disk rejects.
 };
 
 // What the leader knows of a worker's links in its present session.
@@ -34,6 +35,7 @@ struct LostTask {
   uint64_t attempt_id = 0;  // 0 for a pilot.
   uint32_t run_index = 0;
   uint64_t max_step_index = 0;
+  double started_at = 0;
 };
 
 // What crashes.h knows of a job. It is reset once all of `step_indices` are passed.
@@ -44,7 +46,9 @@ struct CrashHistory {
   std::set<std::string> machines;             // Of `attempt_ids`.
   std::string last_crash;                     // For a message.
   bool needs_exclusive_workers = false;
-  double exclusive_since = 0;  // On this leader's clock; not stored.
+  // On this leader's clock; not stored.
+  double exclusive_since = 0;
+  double counted_at = 0;  // When `attempt_ids` last grew.
 };
 
 // What stalls.h knows of a run.

@@ -89,7 +89,8 @@ std::string describe_job(const ClusterState& state, const ActiveJob& job, JobSta
       const std::string& name = member.worker->get_name();
       if (!member.report->message.empty()) return name + ": " + member.report->message;
       if (lacks_desired_state(state, *member.worker))
-        return name + " does not receive the leader's messages, so no layer is saved; check its network link and MTU";
+        return name +
+               " does not receive the leader's messages, so no layer is saved; check the network links and MTU of both";
       if (member.report->phase == AttemptPhase::kWaitingForMemory) return "waiting for more memory on " + name;
       if (member.report->phase == AttemptPhase::kStarting &&
           state.now > state.attempts.at(run.attempt_id).epoch_started_at + kStartDelaySeconds) {

@@ -6,6 +6,7 @@
 
 #include <fmt/format.h>
 
+#include "coordinator/state/checkpoints.h"
 #include "coordinator/state/copy_targets.h"
 #include "coordinator/state/file_catalog.h"
 #include "coordinator/state/isolation.h"
@@ -54,7 +55,13 @@ JobFiles list_job_files(ClusterState& state, const std::string& job_id) {
   if (active_job == state.active_jobs.end()) return files;
   is_confirmed = false;
   const JobResults& results = active_job->second.results;
-  for (const auto& [index, result] : results.partial_files) add_file(result.file);
+  for (const auto& [index, result] : results.partial_files) {
+    add_file(result.file);
+    for (const CheckpointRecord* checkpoint :
+         {find_checkpoint(state, job_id, index), find_latest_checkpoint(state, active_job->second, index)}) {
+      if (checkpoint != nullptr && checkpoint->partial_file) add_file(checkpoint->partial_file->file);
+    }
+  }
   for (const auto& [index, result] : results.final_files) files.retained.insert(result.file.name);
   for (const auto& [index, run] : active_job->second.runs) {
     if (run.pending_checkpoint) std::ranges::for_each(run.pending_checkpoint->files, add_file);

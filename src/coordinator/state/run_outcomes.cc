@@ -111,6 +111,17 @@ void put_summary(ActiveJob& job, const OutcomeSummary& summary) {
   batch_indices[summary.run_index] = summary.batch_index;
 }
 
+// Returns the file of the run's latest partial result, or the one in its manifest if no live worker has that.
+std::optional<ResultFile> find_available_partial_file(const ClusterState& state, const ActiveJob& job,
+                                                      uint32_t run_index) {
+  const auto latest = job.results.partial_files.find(run_index);
+  if (latest == job.results.partial_files.end()) return std::nullopt;
+  const CheckpointRecord* committed = find_checkpoint(state, job.record->id, run_index);
+  if (committed != nullptr && committed->partial_file && count_copies(state, latest->second.file.name) == 0)
+    return committed->partial_file;
+  return latest->second;
+}
+
 }  // namespace
 
 uint64_t get_term_count(const UnsavedRun& run) {
@@ -169,6 +180,10 @@ void store_partial_files(ClusterState& state) {
     for (const auto& [run_index, result] : job.results.partial_files) {
       const CheckpointRecord* committed = find_checkpoint(state, job_id, run_index);
       if (committed == nullptr || (committed->partial_file && committed->partial_file->file == result.file)) continue;
+      if (committed->partial_file &&
+          count_copies(state, result.file.name) < get_required_copy_count(state, job.record->settings.copy_count)) {
+        continue;
+      }
       CheckpointRecord checkpoint = *committed;
       checkpoint.partial_file = result;
       store_checkpoint(state, std::move(checkpoint));
@@ -226,11 +241,10 @@ OutcomeSnapshot take_outcome_snapshot(const ClusterState& state, const ActiveJob
   for (const uint32_t run_index : job.unsaved_outcomes) runs[run_index] = get_unsaved_run(job, run_index);
   if (job.outcomes.contains(job.end_run_index)) runs[job.end_run_index] = get_unsaved_run(job, job.end_run_index);
   for (const auto& [run_index, run] : job.runs) {
-    const auto file = job.results.partial_files.find(run_index);
-    const bool has_file = file != job.results.partial_files.end();
-    if (!run.result && !has_file) continue;
+    const std::optional<ResultFile> file = find_available_partial_file(state, job, run_index);
+    if (!run.result && !file) continue;
     runs[run_index] = {.result = run.result ? run.result : std::make_shared<const RunResult>(),
-                       .file = has_file ? std::optional(file->second) : std::nullopt,
+                       .file = file,
                        .statistics = run.progress.statistics,
                        .error = std::nullopt,
                        .has_ended = false};

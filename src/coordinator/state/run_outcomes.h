@@ -50,7 +50,8 @@ void add_outcome(ClusterState& state, ActiveJob& job, uint32_t run_index, RunOut
 void refuse_remaining_runs(ClusterState& state, ActiveJob& job, uint32_t run_index, const CapacityError& error);
 void add_loaded_outcomes(ClusterState& state, ActiveJob& job, std::vector<OutcomeSummary> summaries);
 
-// Makes each run's manifest name the present file of its partial result, so that a new leader keeps that file.
+// Makes each run's manifest name the present file of its partial result, so that a new leader keeps that file. It
+// replaces an earlier one only once it has all required copies.
 void store_partial_files(ClusterState& state);
 
 // Returns the outcomes for the next batch.

@@ -42,6 +42,14 @@ double get_remaining_seconds(const ClusterState& state, const ActiveAttempt& att
                   kRestartMarginSeconds);
 }
 
+// Returns for how long the disk of `worker` may reject the attempt's final write before the run is paused, and so can
+// be discarded. A disk that has just paused another run is not only briefly full, so the queue waits no longer than the
+// attempt would take again.
+double get_write_timeout_seconds(const WorkerState& worker, const ActiveAttempt& attempt, double blocked_since) {
+  return worker.health.write_paused_at >= blocked_since - kStallSeconds ? blocked_since - attempt.started_at
+                                                                        : kStallSeconds;
+}
+
 bool lacks_order_or_job_file(const MemberState& member) {
   return !member.report || member.report->obstacle == StallCause::kJobFile;
 }
@@ -74,7 +82,8 @@ void track_delivery(const ClusterState& state, RunRecovery& recovery, const Acti
                                  !std::ranges::all_of(attempt.members, lacks_order_or_job_file);
     recovery.suspect_worker = is_link_suspect ? waiting->worker->get_name() : "";
     recovery.stall_reason = fmt::format(
-        "worker {} has not received {} from the leader within {} s; check its network link and MTU, or drain it",
+        "worker {} has not received {} from the leader within {} s; check the network links and MTU of both, or drain "
+        "the worker",
         waiting->worker->get_name(), waiting->report ? "the job file" : "its order", kDeliveryTimeoutSeconds);
   }
 }
@@ -126,11 +135,16 @@ std::optional<std::string> find_disk_fault(ClusterState& state, ActiveRun& run, 
       std::ranges::any_of(state.workers, [&](const auto& entry) { return is_usable(state, entry.second); });
   if (!is_usable(state, *blocked->worker) && has_usable_worker) return blocked->report->message;
   if (!recovery.blocked_since) recovery.blocked_since = state.now;
-  if (state.now < *recovery.blocked_since + get_remaining_seconds(state, attempt, kStallSeconds)) return std::nullopt;
+  const double blocked_since = *recovery.blocked_since;
+  const bool has_timed_out = state.now >= blocked_since + get_remaining_seconds(state, attempt, kStallSeconds);
+  if (!has_timed_out && state.now < blocked_since + get_write_timeout_seconds(*blocked->worker, attempt, blocked_since))
+    return std::nullopt;
   if (has_unusually_full_disk(state, *blocked->worker)) {
+    if (!has_timed_out) return std::nullopt;
     isolate_full_worker(state, *blocked->worker);
     return blocked->report->message;
   }
+  blocked->worker->health.write_paused_at = state.now;
   recovery.stall_reason = blocked->report->message + "; the job resumes when the disk accepts it";
   return std::nullopt;
 }
@@ -186,7 +200,8 @@ void store_stall_duration(ClusterState& state, ActiveJob& job) {
     has_advanced |= run.recovery.progressed_at >= state.now;
   }
   JobStall& stall = job.stall;
-  if (seconds > 0 || !stall.observed_at) stall.observed_at = state.now;
+  // In a sweep of short runs, some attempt has always only just been ordered.
+  if (seconds > kRestartMarginSeconds || !stall.observed_at) stall.observed_at = state.now;
   // The time between two attempts does not end a stall.
   const bool has_stall_ended = (seconds == 0 && has_advanced) || state.now > *stall.observed_at + 2 * kStallSeconds;
   if (has_stall_ended) stall.inherited_seconds = 0;

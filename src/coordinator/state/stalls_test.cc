@@ -95,6 +95,16 @@ class StallTest : public testing::Test {
     return {.job_id = kJobId, .step_index = 3, .layer = 3, .files = {file, file}};
   }
 
+  const JobRecord& add_other_job(std::optional<uint32_t> worker_count) {
+    JobRecord record;
+    record.id = "0000000000000002";
+    record.arithmetic_version = kArithmeticVersion;
+    record.settings.worker_count = worker_count;
+    record.input.name = std::string("input") + kInlineSuffix;
+    add_job(state, record);
+    return state.jobs.at(record.id).record;
+  }
+
   void cut_off_checkpoint() {
     state.checkpoints[kJobId][0] = make_checkpoint("w0");
     apply_fault = [first_attempt_id = state.attempts.begin()->first](const std::string&, const AttemptOrder& order,
@@ -126,13 +136,44 @@ class StallTest : public testing::Test {
   uint64_t sequence_number = 0;
 };
 
+TEST_F(StallTest, OnlyADiskThatHasJustPausedARunShortensTheWriteTimeout) {
+  const auto block_all_writes = [&] {
+    for (const char* name : {"w0", "w1", "w2"}) block_final_write(name);
+  };
+  const auto is_paused_after_3_seconds = [&](const JobRecord& record) {
+    advance_time(3);
+    EXPECT_TRUE(state.active_jobs.at(record.id).runs.at(0).recovery.blocked_since);
+    return build_job_status(state, record).state == JobState::kPaused;
+  };
+  state.options.policy = SchedulingPolicy::kFirstInFirstOut;
+  block_all_writes();
+  EXPECT_FALSE(is_paused_after_3_seconds(state.jobs.at(kJobId).record));
+  advance_time(kReactionSeconds);
+  const JobRecord& later_job = add_other_job(3);
+  EXPECT_TRUE(is_paused_after_3_seconds(later_job));
+  apply_fault = nullptr;
+  advance_time(kReactionSeconds);
+  for (auto& [attempt_id, attempt] : state.attempts) attempt.started_at = state.now;
+  block_all_writes();
+  EXPECT_FALSE(is_paused_after_3_seconds(later_job));
+}
+
+TEST_F(StallTest, NewOrdersDoNotExtendAStall) {
+  const JobRecord& record = state.jobs.at(kJobId).record;
+  apply_fault = [](const std::string&, const AttemptOrder&, double, AttemptReport& report) {
+    report.obstacle = StallCause::kJobFile;
+  };
+  advance_time(6);
+  ASSERT_GT(record.stall_seconds, 0);
+  // As in a sweep of short runs, an attempt has only just been ordered in each update.
+  for (int second = 0; second < kReactionSeconds; ++second, advance_time(1))
+    state.attempts.begin()->second.epoch_started_at = state.now - 0.1;
+  EXPECT_EQ(record.stall_seconds, 0);
+}
+
 TEST_F(StallTest, FirstInFirstOutSkipsAStalledRun) {
   state.options.policy = SchedulingPolicy::kFirstInFirstOut;
-  JobRecord record;
-  record.id = "0000000000000002";
-  record.arithmetic_version = kArithmeticVersion;
-  record.input.name = std::string("input") + kInlineSuffix;
-  add_job(state, record);
+  const JobRecord& record = add_other_job(std::nullopt);
   for (const char* name : {"w0", "w1", "w2"}) block_final_write(name);
   advance_time(1);
   EXPECT_EQ(state.attempts.size(), 1);

@@ -1,4 +1,4 @@
-# Bug 368: open, slow
+# Bug 368: fixed, slow
 """Under `fifo` with full disks, each job that exceeds `partition_capacity` delays a later job by 10 s.
 
 None of 40 such jobs can save its refused operator. A later job that needs no disk must succeed meanwhile, as in
