@@ -2,9 +2,23 @@
 
 #include <algorithm>
 
-namespace paulimesh::correction {
+#include "engine/support/charged_allocation.h"
 
-BasisSegment find_basis_segment(const Program& program, ProgramPosition position) {
+namespace paulimesh::correction {
+namespace {
+
+bool has_same_operations(const Program& program, const BasisSegment& left, const BasisSegment& right) {
+  const auto get_steps = [&](const BasisSegment& segment) {
+    return std::span(program.steps).first(segment.end.first + 1).subspan(segment.begin.first);
+  };
+  return left.begin.second == right.begin.second && left.end.second == right.end.second &&
+         std::ranges::equal(get_steps(left), get_steps(right), {}, &GrowthStep::operations, &GrowthStep::operations);
+}
+
+}  // namespace
+
+BasisSegment find_basis_segment(const Program& program, ProgramPosition position, const BasisSegment& previous,
+                                const std::atomic<bool>* cancelled, MemoryBudget& budget) {
   const auto get_operations = [&](size_t step) -> const std::vector<Operation>& {
     return *program.steps[step].operations;
   };
@@ -35,10 +49,17 @@ BasisSegment find_basis_segment(const Program& program, ProgramPosition position
       index = 0;
     }
   }
-  segment.hubs = analyze_hubs(operations, *segment.basis);
-  add_observable_hubs(program.observable, operations, *segment.basis, segment.hubs);
-  const auto first_repetition_end = std::ranges::find(program.steps, true, &GrowthStep::ends_repetition);
-  if (program.steps.end() - first_repetition_end > 1) add_long_gate_hubs(operations, *segment.basis, segment.hubs);
+  if (segment.basis == previous.basis && has_same_operations(program, segment, previous)) {
+    segment.hubs = previous.hubs;
+    return segment;
+  }
+  Reservation reservation(budget);
+  charge_allocations(reservation, cancelled, [&] {
+    segment.hubs = analyze_hubs(operations, *segment.basis, cancelled);
+    add_observable_hubs(program.observable, operations, *segment.basis, segment.hubs, cancelled);
+    if (get_first_repetition(program).size() < program.steps.size())
+      add_long_gate_hubs(operations, *segment.basis, segment.hubs, cancelled);
+  });
   return segment;
 }
 

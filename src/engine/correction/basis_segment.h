@@ -1,9 +1,11 @@
 #pragma once
 
+#include <atomic>
 #include <cstddef>
 #include <utility>
 
 #include "engine/correction/hub_analysis.h"
+#include "engine/support/memory_budget.h"
 
 namespace paulimesh::correction {
 
@@ -20,6 +22,9 @@ struct BasisSegment {
   [[nodiscard]] bool contains_position(ProgramPosition position) const { return begin <= position && position <= end; }
 };
 
-BasisSegment find_basis_segment(const Program& program, ProgramPosition position);
+// Reuses the hubs of `previous`, which may be default-constructed, if it has the same operations and basis. Throws
+// Interrupted or LimitExceeded. `cancelled` may be null.
+BasisSegment find_basis_segment(const Program& program, ProgramPosition position, const BasisSegment& previous,
+                                const std::atomic<bool>* cancelled, MemoryBudget& budget);
 
 }  // namespace paulimesh::correction

@@ -5,6 +5,7 @@
 
 #include "circuit/states/state_rotations.h"
 #include "engine/correction/reference_model.h"
+#include "engine/support/cancellation.h"
 
 namespace paulimesh::correction {
 namespace {
@@ -89,10 +90,12 @@ class BlockModel final : public ReferenceModel {
   std::vector<uint32_t> first_entries_ = {1};  // By block, followed by the entry count.
 };
 
-Couplings collect_couplings(std::span<const CompiledGate* const> gates, uint32_t qubit_count) {
+Couplings collect_couplings(std::span<const CompiledGate* const> gates, uint32_t qubit_count,
+                            const std::atomic<bool>* cancelled) {
   Couplings couplings(qubit_count);
   Qubits qubits;
   for (const CompiledGate* gate : gates) {
+    check_cancellation(cancelled);
     qubits.clear();
     for (const Mode mode : gate->generator) {
       if (qubits.empty() || qubits.back() != mode / 2U) qubits.push_back(mode / 2);
@@ -150,8 +153,8 @@ std::vector<Qubits> choose_blocks(const Couplings& couplings, uint32_t seed) {
 }  // namespace
 
 std::unique_ptr<ReferenceModel> make_block_model(std::span<const CompiledGate* const> gates, uint32_t mode_count,
-                                                 Mode seed_mode) {
-  return std::make_unique<BlockModel>(choose_blocks(collect_couplings(gates, mode_count / 2), seed_mode / 2),
+                                                 Mode seed_mode, const std::atomic<bool>* cancelled) {
+  return std::make_unique<BlockModel>(choose_blocks(collect_couplings(gates, mode_count / 2, cancelled), seed_mode / 2),
                                       mode_count);
 }
 

@@ -6,6 +6,7 @@
 #include <utility>
 
 #include "engine/rounds/probes.h"
+#include "engine/support/cancellation.h"
 
 namespace paulimesh {
 namespace {
@@ -14,10 +15,11 @@ constexpr double kMinSensitiveAngle = 1.0 / 16;
 
 // A term's phase changes with the sum of the angles of all rounds, and a term that one gate created is proportional to
 // that gate's angle. Below kMinSensitiveAngle, its tangent keeps such a term from being truncated.
-std::vector<double> compute_parameter_sensitivities(const Program& program) {
+std::vector<double> compute_parameter_sensitivities(const Program& program, const std::atomic<bool>* cancelled) {
   std::vector<double> sums(program.parameter_count);
   std::vector<double> relative_derivatives(program.parameter_count);
   for (const GrowthStep& step : program.steps) {
+    check_cancellation(cancelled);
     for (const Operation& operation : *step.operations) {
       const auto* round = std::get_if<Round>(&operation);
       if (round == nullptr) continue;
@@ -56,7 +58,8 @@ void ErrorScaleRecorder::end_step(const ScheduledStep& step) {
   const uint64_t term_count = std::max<uint64_t>(balance.term_count, program_.observable.size());
   scales.tangent_l2 += std::max(program_.truncation.cutoff, program_.truncation.branch_cutoff) *
                        std::sqrt(static_cast<double>(term_count));
-  if (step.ends_pass) scales.parameter_sensitivities = compute_parameter_sensitivities(program_);
+  if (step.ends_pass)
+    scales.parameter_sensitivities = compute_parameter_sensitivities(program_, terms_.pool.get_cancellation_flag());
 }
 
 void ErrorScaleRecorder::add_dropped_tangents(size_t parameter, WideFixedPoint local_norm) {

@@ -8,6 +8,7 @@
 
 #include "circuit/states/state_rotations.h"
 #include "engine/correction/reference_model.h"
+#include "engine/support/cancellation.h"
 
 namespace paulimesh::correction {
 namespace {
@@ -24,7 +25,8 @@ std::optional<std::array<size_t, 4>> list_quartic_modes(std::span<const Mode> ge
 // A pair of modes within a group can have a value, which is a mean field on the other pair of a quartic generator.
 // Merges groups until each such other pair is within a group too, since decompose_gate would omit its rotation.
 void connect_mean_field_pairs(std::span<const CompiledGate* const> gates, size_t auxiliary_mode,
-                              boost::disjoint_sets_with_storage<>& connected_modes) {
+                              boost::disjoint_sets_with_storage<>& connected_modes,
+                              const std::atomic<bool>* cancelled) {
   const auto are_connected = [&](size_t first, size_t second) {
     return connected_modes.find_set(first) == connected_modes.find_set(second);
   };
@@ -32,6 +34,7 @@ void connect_mean_field_pairs(std::span<const CompiledGate* const> gates, size_t
     for (const CompiledGate* gate : gates) {
       const auto quartic_modes = list_quartic_modes(gate->generator, auxiliary_mode);
       if (!quartic_modes) continue;
+      check_cancellation(cancelled);
       const std::array<size_t, 4>& modes = *quartic_modes;
       for (const auto& [partner, third, fourth] : kPairings) {
         if (are_connected(modes[0], modes[partner]) == are_connected(modes[third], modes[fourth])) continue;
@@ -126,7 +129,8 @@ class GaussianModel final : public ReferenceModel {
 std::unique_ptr<ReferenceModel> make_gaussian_model(std::span<const CompiledGate* const> gates,
                                                     std::span<const ModeSignatures> initial_states,
                                                     std::span<const ModeSignatures> parities,
-                                                    const CovarianceTest& has_covariance) {
+                                                    const CovarianceTest& has_covariance,
+                                                    const std::atomic<bool>* cancelled) {
   const size_t mode_count = initial_states.front().size();
   const size_t auxiliary_mode = mode_count;
   boost::disjoint_sets_with_storage<> connected_modes(mode_count + 1);
@@ -149,6 +153,7 @@ std::unique_ptr<ReferenceModel> make_gaussian_model(std::span<const CompiledGate
   for (size_t state_index = 0; state_index < parities.size(); ++state_index) {
     std::unordered_map<uint64_t, ModeList> earlier_modes;
     for (size_t mode = 0; mode < mode_count; ++mode) {
+      check_cancellation(cancelled);
       ModeList& partners = earlier_modes[parities[state_index][mode]];
       for (const size_t partner : partners) {
         if (connected_modes.find_set(partner) != connected_modes.find_set(mode) &&
@@ -159,7 +164,7 @@ std::unique_ptr<ReferenceModel> make_gaussian_model(std::span<const CompiledGate
       partners.push_back(static_cast<Mode>(mode));
     }
   }
-  connect_mean_field_pairs(gates, auxiliary_mode, connected_modes);
+  connect_mean_field_pairs(gates, auxiliary_mode, connected_modes, cancelled);
   std::vector<ModeList> groups(1);
   std::unordered_map<size_t, size_t> group_indices = {{connected_modes.find_set(auxiliary_mode), 0}};
   for (size_t mode = 0; mode < mode_count; ++mode) {

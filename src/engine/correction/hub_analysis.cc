@@ -2,10 +2,14 @@
 
 #include <algorithm>
 #include <array>
+#include <bit>
 #include <cmath>
+#include <functional>
 #include <map>
+#include <utility>
 
 #include "engine/correction/step_circuit.h"
+#include "engine/support/cancellation.h"
 
 namespace paulimesh::correction {
 namespace {
@@ -58,29 +62,69 @@ double compute_excess_angle(const std::map<uint32_t, double>& bond_angles, size_
   return std::sqrt(squared_sum / static_cast<double>(angles.size()));
 }
 
-std::vector<ModeList> list_distinct_generators(std::span<const Operation* const> operations) {
+std::vector<ModeList> list_distinct_generators(std::span<const Operation* const> operations,
+                                               const std::atomic<bool>* cancelled) {
   std::vector<ModeList> generators;
   for (const Operation* operation : operations) {
     const auto* round = std::get_if<Round>(operation);
     if (round == nullptr) continue;
     for (const CompiledGate& gate : round->gates) generators.push_back(gate.generator);
   }
-  std::ranges::sort(generators);
+  std::ranges::sort(generators, [&](const ModeList& left, const ModeList& right) {
+    check_cancellation(cancelled);
+    return left < right;
+  });
   generators.erase(std::ranges::unique(generators).begin(), generators.end());
   return generators;
 }
 
-// Returns the median number of generators that anticommute with one of `indices`, from evenly spaced samples.
-size_t estimate_median_degree(std::span<const uint32_t> indices, std::span<const ModeList> generators,
-                              const AnticommutationMasks& masks) {
-  std::array<size_t, kMaxLatticeDegree> degrees{};
-  for (size_t sample = 0; sample < degrees.size(); ++sample) {
-    masks.visit_strings(generators[indices[sample * indices.size() / degrees.size()]], 0,
-                        [&](uint32_t) { ++degrees[sample]; });
+size_t count_mask_bits(std::span<const uint64_t> mask) {
+  size_t count = 0;
+  for (const uint64_t word : mask) {
+    if (word != 0) count += std::popcount(word);
   }
-  std::ranges::sort(degrees);
-  return degrees[degrees.size() / 2];
+  return count;
 }
+
+// The degree of a generator is the number of generators that anticommute with it.
+class GeneratorDegrees {
+ public:
+  GeneratorDegrees(std::span<const ModeList> generators, const AnticommutationMasks& masks)
+      : generators_(generators), masks_(masks), degrees_(generators.size(), kUnknownDegree) {}
+
+  // Returns the median degree of the `bit_count` generators in `mask`, from evenly spaced samples.
+  size_t estimate_median_degree(std::span<const uint64_t> mask, size_t bit_count) {
+    std::array<size_t, kMaxLatticeDegree> degrees{};
+    size_t sample = 0;
+    for (size_t word = 0, end_rank = 0; sample < degrees.size(); ++word) {
+      if (mask[word] == 0) continue;
+      const size_t first_rank = std::exchange(end_rank, end_rank + std::popcount(mask[word]));
+      for (; sample * bit_count / degrees.size() < end_rank; ++sample) {
+        uint64_t bits = mask[word];
+        for (size_t rank = first_rank; rank < sample * bit_count / degrees.size(); ++rank) bits &= bits - 1;
+        degrees[sample] = compute_degree(64 * word + std::countr_zero(bits));
+      }
+    }
+    std::ranges::sort(degrees);
+    return degrees[degrees.size() / 2];
+  }
+
+ private:
+  static constexpr size_t kUnknownDegree = SIZE_MAX;
+
+  size_t compute_degree(size_t index) {
+    if (degrees_[index] == kUnknownDegree) {
+      masks_.compute_mask(generators_[index], mask_);
+      degrees_[index] = count_mask_bits(mask_);
+    }
+    return degrees_[index];
+  }
+
+  std::span<const ModeList> generators_;
+  const AnticommutationMasks& masks_;
+  std::vector<size_t> degrees_;
+  std::vector<uint64_t> mask_;
+};
 
 }  // namespace
 
@@ -94,12 +138,14 @@ bool HubAnalysis::touches_hub(std::span<const Mode> modes) const {
   return !is_hub.empty() && std::ranges::any_of(modes, [&](Mode mode) { return is_hub[mode / 2]; });
 }
 
-HubAnalysis analyze_hubs(std::span<const Operation* const> operations, const Basis& basis) {
+HubAnalysis analyze_hubs(std::span<const Operation* const> operations, const Basis& basis,
+                         const std::atomic<bool>* cancelled) {
   const uint32_t qubit_count = basis.get_qubit_count();
   HubAnalysis analysis;
   if (qubit_count <= kMinHubDegree) return analysis;
   std::vector<QubitAngles> qubits(qubit_count);
   for (const Operation* operation : operations) {
+    check_cancellation(cancelled);
     if (const auto* round = std::get_if<Round>(operation)) {
       for (const CompiledGate& gate : round->gates) {
         const bool is_omitted =
@@ -117,6 +163,7 @@ HubAnalysis analyze_hubs(std::span<const Operation* const> operations, const Bas
     }
   }
   for (uint32_t qubit = 0; qubit < qubit_count; ++qubit) {
+    check_cancellation(cancelled);
     analysis.correlation_angle = std::max(analysis.correlation_angle, qubits[qubit].long_string_angle);
     const std::map<uint32_t, double>& bond_angles = qubits[qubit].bond_angles;
     const size_t regular_degree = compute_regular_degree(bond_angles, qubits);
@@ -130,22 +177,33 @@ HubAnalysis analyze_hubs(std::span<const Operation* const> operations, const Bas
 }
 
 void add_observable_hubs(std::span<const CompiledTerm> observable, std::span<const Operation* const> operations,
-                         const Basis& basis, HubAnalysis& analysis) {
-  const std::vector<ModeList> generators = list_distinct_generators(operations);
+                         const Basis& basis, HubAnalysis& analysis, const std::atomic<bool>* cancelled) {
+  const std::vector<ModeList> generators = list_distinct_generators(operations, cancelled);
   if (generators.size() < kMinHubDegree) return;
+  // analyze_hubs covers the bonds of a short term, so only the longer generators count for it.
+  std::vector<uint64_t> long_generator_mask((generators.size() + 63) / 64);
+  for (size_t index = 0; index < generators.size(); ++index) {
+    if (count_qubits(generators[index]) > kMaxBondQubitCount)
+      long_generator_mask[index / 64] |= uint64_t{1} << index % 64;
+  }
+  const bool may_have_short_hubs = count_mask_bits(long_generator_mask) > kMaxLatticeDegree;
+  const auto may_be_hub = [&](const CompiledTerm& term) {
+    return may_have_short_hubs || count_qubits(term.modes) >= kMinHubDegree;
+  };
+  if (std::ranges::none_of(observable, may_be_hub)) return;
   const AnticommutationMasks masks(basis.algebra, basis.modes.size(), generators);
-  std::vector<uint32_t> indices;
+  GeneratorDegrees degrees(generators, masks);
+  std::vector<uint64_t> mask;
   for (const CompiledTerm& term : observable) {
-    // analyze_hubs covers the bonds of a short term.
+    if (!may_be_hub(term)) continue;
+    check_cancellation(cancelled);
     const size_t qubit_count = count_qubits(term.modes);
     const bool is_long = qubit_count >= kMinHubDegree;
-    indices.clear();
-    masks.visit_strings(term.modes, 0, [&](uint32_t index) {
-      if (is_long || count_qubits(generators[index]) > kMaxBondQubitCount) indices.push_back(index);
-    });
+    masks.compute_mask(term.modes, mask);
+    if (!is_long) std::ranges::transform(mask, long_generator_mask, mask.begin(), std::bit_and());
+    const size_t degree = count_mask_bits(mask);
     const size_t min_degree = is_long ? kMinHubDegree : kMaxLatticeDegree + 1;
-    if (indices.size() < min_degree || indices.size() <= 2 * estimate_median_degree(indices, generators, masks))
-      continue;
+    if (degree < min_degree || degree <= 2 * degrees.estimate_median_degree(mask, degree)) continue;
     analysis.is_hub.resize(basis.get_qubit_count());
     for (const Mode mode : term.modes) analysis.is_hub[mode / 2] = true;
     // One rotation can give all branches of the term a value, so no angle bounds what a mean field misses. The
@@ -155,10 +213,12 @@ void add_observable_hubs(std::span<const CompiledTerm> observable, std::span<con
   }
 }
 
-void add_long_gate_hubs(std::span<const Operation* const> operations, const Basis& basis, HubAnalysis& analysis) {
+void add_long_gate_hubs(std::span<const Operation* const> operations, const Basis& basis, HubAnalysis& analysis,
+                        const std::atomic<bool>* cancelled) {
   PauliString string;
-  for (const ModeList& generator : list_distinct_generators(operations)) {
+  for (const ModeList& generator : list_distinct_generators(operations, cancelled)) {
     if (count_qubits(generator) <= kMaxBondQubitCount) continue;
+    check_cancellation(cancelled);
     basis.multiply_modes(generator, string);
     if (string.list_factors().size() <= kMaxBondQubitCount) continue;
     analysis.is_hub.resize(basis.get_qubit_count());

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <cstdint>
 #include <span>
 #include <vector>
@@ -24,17 +25,19 @@ struct HubAnalysis {
   [[nodiscard]] bool touches_hub(std::span<const Mode> modes) const;
 };
 
-// `operations` has no basis change.
-HubAnalysis analyze_hubs(std::span<const Operation* const> operations, const Basis& basis);
+// `operations` has no basis change. `cancelled` may be null, here and below.
+HubAnalysis analyze_hubs(std::span<const Operation* const> operations, const Basis& basis,
+                         const std::atomic<bool>* cancelled);
 
 // Marks as hubs the qubits of each term that is itself like a hub: it anticommutes with many distinct generators, and
 // with far more than those generators do. `analysis` is the result of analyze_hubs for `operations`.
 void add_observable_hubs(std::span<const CompiledTerm> observable, std::span<const Operation* const> operations,
-                         const Basis& basis, HubAnalysis& analysis);
+                         const Basis& basis, HubAnalysis& analysis, const std::atomic<bool>* cancelled);
 
 // Marks as hubs the qubits of each rotation that is longer than a bond, both in `basis` and as a Pauli string. Such a
 // gate has no mean field, so only the bound for hubs covers the values that it gives a branch in later repetitions.
-void add_long_gate_hubs(std::span<const Operation* const> operations, const Basis& basis, HubAnalysis& analysis);
+void add_long_gate_hubs(std::span<const Operation* const> operations, const Basis& basis, HubAnalysis& analysis,
+                        const std::atomic<bool>* cancelled);
 
 // Returns the number of distinct qubits in `modes`.
 size_t count_qubits(std::span<const Mode> modes);

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <memory>
 #include <vector>
 
 #include "engine/correction/remaining_gates.h"
@@ -17,7 +18,7 @@ struct PathContinuation {
                    std::span<const double> parameter_scales, const std::atomic<bool>* cancelled, MemoryBudget& budget);
 
   size_t end_step;  // Exclusive.
-  Evaluator evaluator;
+  std::shared_ptr<const Evaluator> evaluator;
   std::vector<std::vector<size_t>> state_classes;
   RemainingGates remaining_gates;
 };

@@ -42,8 +42,8 @@ struct PathTracer::Search {
 };
 
 PathTracer::PathTracer(const Program& program, const BasisSegment& segment, size_t step,
-                       const ReferenceTables* reference, RemainingGates* remaining_gates, MemoryBudget& budget)
-    : algebra_(segment.basis->algebra), remaining_gates_(remaining_gates), reservation_(budget) {
+                       const ReferenceTables* reference, RemainingGates* remaining_gates)
+    : algebra_(segment.basis->algebra), remaining_gates_(remaining_gates) {
   const size_t mode_count = segment.basis->modes.size();
   const size_t max_gate_count = compute_max_traced_gate_count(program);
   ProgramPosition listed_end = segment.end;
@@ -79,7 +79,6 @@ PathTracer::PathTracer(const Program& program, const BasisSegment& segment, size
     }
   }
   masks_ = AnticommutationMasks(algebra_, mode_count, generators);
-  reservation_.set_bytes(masks_.get_byte_count() + gates_.capacity() * sizeof(Gate));
 }
 
 void PathTracer::trace_paths(const Source& source, std::span<const uint64_t> checks_by_mode,

@@ -9,7 +9,6 @@
 #include "engine/correction/reference_tables.h"
 #include "engine/correction/remaining_gates.h"
 #include "engine/correction/step_circuit.h"
-#include "engine/support/buffer.h"
 
 namespace paulimesh::correction {
 
@@ -37,7 +36,7 @@ class PathTracer {
   // Unless `remaining_gates` is null, its summary of the later rotations follows them. The paths then end in the modes
   // of its last step, and its position must not change while the tracer is in use.
   PathTracer(const Program& program, const BasisSegment& segment, size_t step, const ReferenceTables* reference,
-             RemainingGates* remaining_gates, MemoryBudget& budget);
+             RemainingGates* remaining_gates);
 
   // Whether the segment may have rotations beyond the limit.
   [[nodiscard]] bool is_at_gate_limit() const { return is_at_gate_limit_; }
@@ -61,7 +60,6 @@ class PathTracer {
 
   Algebra algebra_;
   const RemainingGates* remaining_gates_;
-  Reservation reservation_;
   bool is_at_gate_limit_ = false;
   std::vector<Gate> gates_;
   AnticommutationMasks masks_;

@@ -39,8 +39,10 @@ void apply_noise(const Stage& stage, ReferenceState& state) {
   }
 }
 
-void apply_exact_stages(const ReferenceModel& model, const StepCircuit& circuit, ReferenceState& state) {
+void apply_exact_stages(const ReferenceModel& model, const StepCircuit& circuit, ReferenceState& state,
+                        const std::atomic<bool>* cancelled) {
   for (size_t index = circuit.stages.size(); index-- > circuit.expanded_stage_count;) {
+    check_cancellation(cancelled);
     for (const StageGate& gate : circuit.stages[index].gates) {
       model.rotate_state(gate.rotations.front().entry, gate.constants.cosine, gate.constants.sine, state);
     }
@@ -88,9 +90,11 @@ Table make_gate_factors(std::span<const ReferenceState> lane_states, const Stage
 
 }  // namespace
 
-void apply_circuit(const ReferenceModel& model, const StepCircuit& circuit, ReferenceState& state) {
-  apply_exact_stages(model, circuit, state);
+void apply_circuit(const ReferenceModel& model, const StepCircuit& circuit, ReferenceState& state,
+                   const std::atomic<bool>* cancelled) {
+  apply_exact_stages(model, circuit, state, cancelled);
   for (size_t index = circuit.expanded_stage_count; index-- > 0;) {
+    check_cancellation(cancelled);
     apply_half_round(model, circuit.stages[index], state);
     finish_stage(model, circuit.stages[index], state);
   }
@@ -98,14 +102,14 @@ void apply_circuit(const ReferenceModel& model, const StepCircuit& circuit, Refe
 
 StepTables record_tables(const ReferenceModel& model, const StepCircuit& circuit, std::span<ReferenceState> lane_states,
                          ThreadPool& pool) {
-  const auto evolve_lanes = [&](const auto& evolve_state, const auto& operations) {
+  const auto evolve_lanes = [&](const auto& evolve_state, const auto& operations, auto... arguments) {
     pool.run_tasks(lane_states.size(),
-                   [&](size_t lane, uint32_t) { evolve_state(model, operations, lane_states[lane]); });
+                   [&](size_t lane, uint32_t) { evolve_state(model, operations, lane_states[lane], arguments...); });
   };
   StepTables tables;
   tables.end_table = make_table(lane_states, pool);
   if (circuit.expanded_stage_count < circuit.stages.size()) {
-    evolve_lanes(apply_exact_stages, circuit);
+    evolve_lanes(apply_exact_stages, circuit, pool.get_cancellation_flag());
     tables.expanded_table = make_table(lane_states, pool);
   }
   tables.stages.resize(circuit.expanded_stage_count);

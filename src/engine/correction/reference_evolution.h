@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <span>
 
 #include "engine/correction/step_circuit.h"
@@ -8,8 +9,9 @@
 
 namespace paulimesh::correction {
 
-// Evolves `state` forward through a growth step, so through its last stage first.
-void apply_circuit(const ReferenceModel& model, const StepCircuit& circuit, ReferenceState& state);
+// Evolves `state` forward through a growth step, so through its last stage first. `cancelled` may be null.
+void apply_circuit(const ReferenceModel& model, const StepCircuit& circuit, ReferenceState& state,
+                   const std::atomic<bool>* cancelled);
 
 // Returns the tables of a growth step whose lanes enter it in `lane_states`. Those are overwritten.
 StepTables record_tables(const ReferenceModel& model, const StepCircuit& circuit, std::span<ReferenceState> lane_states,

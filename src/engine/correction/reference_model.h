@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <cstdint>
 #include <functional>
 #include <memory>
@@ -66,11 +67,12 @@ using CovarianceTest = std::function<bool(size_t state_index, Mode first, Mode s
 std::unique_ptr<ReferenceModel> make_gaussian_model(std::span<const CompiledGate* const> gates,
                                                     std::span<const ModeSignatures> initial_states,
                                                     std::span<const ModeSignatures> parities,
-                                                    const CovarianceTest& has_covariance);
+                                                    const CovarianceTest& has_covariance,
+                                                    const std::atomic<bool>* cancelled);
 
 // Products of arbitrary states of blocks of strongly coupled qubits. The largest blocks are those nearest to
 // `seed_mode`. The entries are all strings on a block.
 std::unique_ptr<ReferenceModel> make_block_model(std::span<const CompiledGate* const> gates, uint32_t mode_count,
-                                                 Mode seed_mode);
+                                                 Mode seed_mode, const std::atomic<bool>* cancelled);
 
 }  // namespace paulimesh::correction

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <memory>
 #include <optional>
 #include <span>
@@ -20,9 +21,9 @@ namespace paulimesh::correction {
 class ReferenceTables {
  public:
   // `steps` is one repetition of `program`. Returns null if it has a basis change or the tables would be too large.
-  // Throws LimitExceeded.
+  // Throws LimitExceeded or Interrupted. `cancelled` may be null.
   static std::unique_ptr<ReferenceTables> create_tables(const Program& program, std::span<const GrowthStep> steps,
-                                                        MemoryBudget& budget);
+                                                        const std::atomic<bool>* cancelled, MemoryBudget& budget);
 
   // True if `steps` is the first repetition and the Clifford gates of a repetition only permute the model's entries.
   // The tables then serve all repetitions. Otherwise they serve one, and have only lag 0.

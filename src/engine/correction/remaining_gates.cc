@@ -7,14 +7,13 @@
 #include <unordered_set>
 
 #include "engine/correction/term_sampler.h"
-#include "engine/support/cancellation.h"
+#include "engine/support/charged_allocation.h"
 
 namespace paulimesh::correction {
 namespace {
 
 constexpr size_t kMaxTracedGateCount = 8192;
 constexpr size_t kMaxMaskBitCount = size_t{1} << 23;
-constexpr size_t kMapNodeBytes = 96;
 
 // Steps that share their operations count once.
 std::vector<size_t> count_gates_by_parameter(std::span<const GrowthStep> steps, size_t parameter_count) {
@@ -48,22 +47,24 @@ RemainingGates::RemainingGates(const Program& program, size_t first_step, size_t
       parameter_scales_(parameter_scales),
       cancelled_(cancelled),
       reservation_(budget),
-      max_gate_count_(compute_max_traced_gate_count(program)),
-      gate_counts_by_parameter_(count_gates_by_parameter(steps_, program.parameter_count)) {
-  while (!merge_all_gates()) {
-    sampling_threshold_ =
-        2 * std::max(sampling_threshold_, 1 / static_cast<double>(std::ranges::max(gate_counts_by_parameter_)));
-  }
-  size_t byte_count = mode_map_.get_byte_count() + gates_.capacity() * sizeof(MergedGate);
-  for (const MergedGate& merged : gates_)
-    byte_count +=
-        2 * merged.gate.generator.size() * sizeof(Mode) + (merged.gate.derivatives.size() + 1) * kMapNodeBytes;
-  reservation_.set_bytes(byte_count);
+      max_gate_count_(compute_max_traced_gate_count(program)) {
+  charge_allocations(reservation_, cancelled_, [&] {
+    gate_counts_by_parameter_ = count_gates_by_parameter(steps_, program.parameter_count);
+    while (!merge_all_gates()) {
+      sampling_threshold_ =
+          2 * std::max(sampling_threshold_, 1 / static_cast<double>(std::ranges::max(gate_counts_by_parameter_)));
+    }
+  });
 }
 
 void RemainingGates::set_position(ProgramPosition position) {
+  charge_allocations(reservation_, cancelled_, [&] { move_to_position(position); });
+}
+
+void RemainingGates::move_to_position(ProgramPosition position) {
   if (position < position_) merge_all_gates();
   while (position_ < position) {
+    check_cancellation(cancelled_);
     const std::vector<Operation>& operations = *program_.steps[position_.first].operations;
     if (position_.second == operations.size()) {
       position_ = {position_.first + 1, 0};
@@ -96,7 +97,7 @@ bool RemainingGates::merge_all_gates() {
   std::unordered_map<const Round*, int64_t> round_counts;
   const auto merge_rounds = [&] {
     for (const Round* round : std::exchange(rounds, {})) {
-      if (cancelled_ != nullptr && *cancelled_) throw Interrupted("the run was cancelled");
+      check_cancellation(cancelled_);
       const int64_t count = std::exchange(round_counts[round], 0);
       for (const CompiledGate& gate : std::views::reverse(round->gates)) add_gate(gate, count);
       if (differentiated_indices_.size() > max_gate_count_) return false;
@@ -105,6 +106,7 @@ bool RemainingGates::merge_all_gates() {
   };
   for (const GrowthStep& step : std::views::reverse(steps_)) {
     for (const Operation& operation : std::views::reverse(*step.operations)) {
+      check_cancellation(cancelled_);
       if (const auto* round = std::get_if<Round>(&operation)) {
         if (round_counts[round]++ == 0) rounds.push_back(round);
       } else if (const auto* change = std::get_if<BasisChange>(&operation)) {

@@ -25,6 +25,7 @@ class RemainingGates {
                  const std::atomic<bool>* cancelled, MemoryBudget& budget);
 
   // Takes time for the operations since the last position, or for the whole range if `position` precedes that.
+  // Like the constructor, it throws Interrupted or LimitExceeded. The object is then unusable.
   void set_position(ProgramPosition position);
 
   // Rotations with one generator are merged: the gate has the largest of their absolute angles, and for each parameter
@@ -45,6 +46,7 @@ class RemainingGates {
     std::map<size_t, DerivativeSum> sums_by_parameter;
   };
 
+  void move_to_position(ProgramPosition position);
   // Sets the position to the start of the range. Returns false if too many generators have a derivative.
   bool merge_all_gates();
   // Adds `count` rotations like `gate`. A negative `count` removes them.

@@ -9,6 +9,7 @@
 #include "engine/correction/path_tracer.h"
 #include "engine/rounds/probes.h"
 #include "engine/state/run_errors.h"
+#include "engine/support/charged_allocation.h"
 #include "pauli/mode_products.h"
 
 namespace paulimesh {
@@ -50,9 +51,8 @@ struct ScannedGate {
 
 struct ContinuedTracer {
   ContinuedTracer(const Program& program, const correction::BasisSegment& segment, size_t step,
-                  correction::PathContinuation& path_continuation, MemoryBudget& budget)
-      : continuation(&path_continuation),
-        tracer(program, segment, step, nullptr, &path_continuation.remaining_gates, budget) {}
+                  correction::PathContinuation& path_continuation)
+      : continuation(&path_continuation), tracer(program, segment, step, nullptr, &path_continuation.remaining_gates) {}
 
   const correction::PathContinuation* continuation;
   correction::PathTracer tracer;
@@ -103,9 +103,10 @@ ScannedOperations list_scanned_operations(const Program& program, const correcti
   return scanned;
 }
 
-std::vector<double> compute_parameter_scales(const Program& program) {
+std::vector<double> compute_parameter_scales(const Program& program, const std::atomic<bool>* cancelled) {
   std::vector<double> scales(program.parameter_count);
   for (const GrowthStep& step : program.steps) {
+    check_cancellation(cancelled);
     for (const Operation& operation : *step.operations) {
       const auto* round = std::get_if<Round>(&operation);
       if (round == nullptr) continue;
@@ -163,6 +164,7 @@ class ResidualRecorder::BranchScanner {
       if (!is_small && gate.weight_basis == nullptr) return;
       random_state = mix_bits(random_state);
       if (stride_ > 1 && random_state % stride_ != 0) return;
+      check_cancellation(recorder_.options_.cancelled);
       const ModeList& generator = *gate.branch_factor;
       branch_modes_.resize(generator.size() + modes_.size());
       branch_modes_.resize(merge_modes(algebra, generator, modes_, branch_modes_.data()).length);
@@ -245,16 +247,16 @@ class ResidualRecorder::BranchScanner {
     const double weight = sample.draw_weight(magnitude);
     if (weight == 0) return 0;
     source.random_state = sample.random_state;
-    const Evaluator& evaluator = paths->continuation->evaluator;
+    const Evaluator& evaluator = *paths->continuation->evaluator;
     double max_value_sum = 0;
     for (const std::vector<size_t>& states : paths->continuation->state_classes) {
-      if (recorder_.options_.cancelled != nullptr && *recorder_.options_.cancelled)
-        throw Interrupted("the run was cancelled");
+      check_cancellation(recorder_.options_.cancelled);
       double value_sum = 0;
       const auto add_path = [&](const correction::PathTracer::PathEnd& path) {
         evaluator.get_basis().multiply_modes(path.modes, string_);
         double max_value = 0;
         for (const size_t state : states) {
+          check_cancellation(recorder_.options_.cancelled);
           const double value = weight * path.magnitude * std::abs(evaluator.get_expectation(string_, state));
           if (!source.is_differentiated) norms_[state].final_l1 += magnitude * value;
           max_value = std::max(max_value, value);
@@ -307,8 +309,7 @@ class ResidualRecorder::BranchScanner {
     const Evaluator& evaluator = *recorder_.evaluator_;
     double max_missed_value = 0;
     for (const std::vector<size_t>& states : recorder_.state_classes_) {
-      if (recorder_.options_.cancelled != nullptr && *recorder_.options_.cancelled)
-        throw Interrupted("the run was cancelled");
+      check_cancellation(recorder_.options_.cancelled);
       double missed_sum = 0;
       const auto add_path = [&](const correction::PathTracer::PathEnd& path) {
         evaluator.get_basis().multiply_modes(path.modes, string_);
@@ -332,6 +333,7 @@ class ResidualRecorder::BranchScanner {
   // value in `reference`.
   std::pair<double, double> evaluate_string(std::span<const Mode> modes, size_t state,
                                             const correction::ReferenceTables* reference) {
+    check_cancellation(recorder_.options_.cancelled);
     const double value = recorder_.evaluator_->get_expectation(string_, state);
     const double reference_value =
         reference != nullptr ? reference->compute_initial_value(modes, state, model_modes_) : 0;
@@ -362,7 +364,6 @@ ResidualRecorder::ResidualRecorder(const Program& program, const EngineOptions& 
       terms_(terms),
       run_(run),
       sample_(terms) {
-  if (program.gradient) parameter_scales_ = compute_parameter_scales(program);
   for (const CompiledTerm& term : program.observable)
     observable_qubit_count_ = std::max(observable_qubit_count_, correction::count_qubits(term.modes));
 }
@@ -376,6 +377,8 @@ bool ResidualRecorder::is_recorded(const ScheduledStep& step) const {
 // another basis, or are terms of the observable that the first sweep removes.
 void ResidualRecorder::begin_step(const ScheduledStep& step, const correction::ReferenceTables* reference) {
   if (!is_recorded(step)) return;
+  if (program_.gradient && parameter_scales_.empty())
+    parameter_scales_ = compute_parameter_scales(program_, options_.cancelled);
   repetition_ = run_.result.steps.size();
   initial_truncated_l1_ = run_.balance.truncated_l1;
   if (step.state_index != 0) return;
@@ -423,7 +426,7 @@ void ResidualRecorder::add_tangent_branches(const ScheduledStep& step) {
                                        cutoff * static_cast<double>(run_.balance.term_count));
   const correction::ProgramPosition position{step.program_step, program_.steps[step.program_step].operations->size()};
   const double tangent_l1 = measure_norms(position, nullptr, truncated_l1, kTangentColumn).effective_l1;
-  if (derivative_ratios_.empty()) derivative_ratios_ = compute_derivative_ratios(program_);
+  if (derivative_ratios_.empty()) derivative_ratios_ = compute_derivative_ratios(program_, options_.cancelled);
   std::vector<double>& sums = run_.result.error_scales.source_derivative_l1;
   sums.resize(program_.parameter_count);
   for (size_t parameter = 0; parameter < sums.size(); ++parameter) {
@@ -449,6 +452,15 @@ size_t ResidualRecorder::count_sums() const {
          (program_.gradient ? kSumsPerParameter * program_.parameter_count + 1 : 0);
 }
 
+size_t ResidualRecorder::count_scan_bytes() const {
+  const size_t scanner_count =
+      std::min<size_t>(terms_.pool.get_thread_count(), terms_.table->get_store().get_blocks().size());
+  const size_t scanner_bytes =
+      count_sums() * sizeof(WideFixedPoint) + program_.initial_states.size() * sizeof(WeightedNorms);
+  // The atomic totals of a scan, their copy, and the totals of the previous scan.
+  return scanner_count * scanner_bytes + 3 * count_sums() * kWideWordCount * sizeof(uint64_t);
+}
+
 double ResidualRecorder::bound_correlation(const correction::ReferenceTables* reference) const {
   if (reference == nullptr) return 1;
   const double angle = segment_.hubs.correlation_angle * static_cast<double>(repetition_ + 1);
@@ -458,9 +470,10 @@ double ResidualRecorder::bound_correlation(const correction::ReferenceTables* re
 void ResidualRecorder::select_segment(correction::ProgramPosition position,
                                       const correction::ReferenceTables* reference) {
   if (evaluator_ && segment_.contains_position(position)) return;
-  segment_ = correction::find_basis_segment(program_, position);
+  segment_ = correction::find_basis_segment(program_, position, segment_, options_.cancelled, terms_.budget);
   if (!evaluator_ || &evaluator_->get_basis() != segment_.basis) {
-    evaluator_ = std::make_unique<Evaluator>(*segment_.basis, program_);
+    evaluator_.reset();
+    evaluator_ = make_charged_object<Evaluator>(terms_.budget, options_.cancelled, *segment_.basis, program_);
     missing_correlation_.reset();
     state_classes_ = correction::group_states_by_checks(*evaluator_);
   }
@@ -506,6 +519,7 @@ double ResidualRecorder::measure_missing_correlation(const correction::Reference
       }
       segment_.basis->multiply_modes(modes, string);
       for (size_t state = 0; state < evaluator_->get_state_count(); ++state) {
+        check_cancellation(options_.cancelled);
         correlation = std::max(correlation, std::abs(evaluator_->get_expectation(string, state) -
                                                      reference.compute_initial_value(modes, state, model_modes)));
       }
@@ -520,16 +534,22 @@ ResidualRecorder::WeightedNorms ResidualRecorder::measure_norms(correction::Prog
   const NormBalance& balance = run_.balance;
   select_segment(position, reference);
   if (balance.term_count == 0) return {};
-  ScannedOperations operations = list_scanned_operations(program_, segment_, position);
+  Reservation reservation(terms_.budget);
+  reservation.set_bytes(count_scan_bytes());
+  ScannedOperations operations;
+  charge_allocations(reservation, options_.cancelled, [&] {
+    operations = list_scanned_operations(program_, segment_, position);
+    if (truncated_l1 > 0) operations.path_tracer.emplace(program_, segment_, position.first, reference, nullptr);
+  });
   if (column == kTangentColumn) operations.min_source_fraction = kMinTangentSourceFraction;
   if (truncated_l1 > 0) {
-    operations.path_tracer.emplace(program_, segment_, position.first, reference, nullptr, terms_.budget);
     // Beyond the gate limit, a correction has the values that rotations create.
     const bool has_incomplete_paths = segment_.end.second < program_.steps[segment_.end.first].operations->size() ||
                                       (operations.path_tracer->is_at_gate_limit() && reference == nullptr);
     const auto continue_paths = [&](std::optional<ContinuedTracer>& tracer,
                                     correction::PathContinuation& continuation) {
-      tracer.emplace(program_, segment_, position.first, continuation, terms_.budget);
+      charge_allocations(reservation, options_.cancelled,
+                         [&] { tracer.emplace(program_, segment_, position.first, continuation); });
     };
     if (column == kCoefficientColumn) {
       if (has_incomplete_paths)
@@ -553,12 +573,12 @@ ResidualRecorder::WeightedNorms ResidualRecorder::measure_norms(correction::Prog
     sample_.set_sampler(correction::TermSampler(threshold, min_probability, position.first), evaluator_.get(), column);
     std::vector<std::atomic<uint64_t>> sums(term_count_index + 2);
     sample_.visit_chunks([&](const correction::SampleChunk& chunk) {
-      if (options_.cancelled != nullptr && *options_.cancelled) throw Interrupted("the run was cancelled");
       BranchScanner scanner(*this, operations, reference);
       size_t offset = 0;
       uint64_t term_count = 0;
       uint64_t source_count = 0;
       for (const correction::SampledTerm& term : chunk.terms) {
+        check_cancellation(options_.cancelled);
         const auto modes = std::span(chunk.modes).subspan(std::exchange(offset, offset + term.length), term.length);
         const bool is_source = scanner.add_term(term, modes);
         if (term.is_supplementary) continue;

@@ -42,6 +42,8 @@ class ResidualRecorder {
   // Returns the root of the largest correlation of two qubits that `reference` may lack by the end of the repetition.
   [[nodiscard]] double bound_correlation(const correction::ReferenceTables* reference) const;
   [[nodiscard]] size_t count_sums() const;
+  // Returns the size of the sums that all threads hold during measure_norms.
+  [[nodiscard]] size_t count_scan_bytes() const;
   void add_swept_terms(const correction::ReferenceTables* reference, WeightedNorms& norms) const;
   // Returns the largest norms over the states, for the operations of the step that are in the segment of `position`.
   // With kCoefficientColumn as `column`, it adds the sums for a gradient to the run's ErrorScales.
@@ -60,7 +62,7 @@ class ResidualRecorder {
   RunState& run_;
   size_t observable_qubit_count_ = 0;  // The most of any term.
   correction::BasisSegment segment_;
-  std::unique_ptr<Evaluator> evaluator_;            // Of the segment's basis.
+  std::shared_ptr<const Evaluator> evaluator_;      // Of the segment's basis.
   std::vector<std::vector<size_t>> state_classes_;  // The states, grouped by their parity checks.
   std::optional<double> missing_correlation_;       // Of the segment, if it has a hub.
   // Null until their first use. A value belongs to the end of its repetition, and a gradient to that of the program.

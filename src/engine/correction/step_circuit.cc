@@ -1,5 +1,7 @@
 #include "engine/correction/step_circuit.h"
 
+#include <functional>
+
 #include "engine/correction/mode_algebra.h"
 
 namespace paulimesh::correction {
@@ -72,6 +74,13 @@ AnticommutationMasks::AnticommutationMasks(Algebra algebra, size_t mode_count, s
     if (algebra == Algebra::kPauli || strings[index].size() % 2 == 0) continue;
     for (size_t mode = 0; mode < mode_count; ++mode) toggle_mode(mode);
   }
+}
+
+void AnticommutationMasks::compute_mask(std::span<const Mode> modes, std::vector<uint64_t>& mask) const {
+  mask.assign(word_count_, 0);
+  for (const Mode mode : modes)
+    std::ranges::transform(mask, std::span(rows_).subspan(mode * word_count_, word_count_), mask.begin(),
+                           std::bit_xor());
 }
 
 bool is_corrected(const Program& program) {

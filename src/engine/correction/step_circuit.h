@@ -22,6 +22,9 @@ class AnticommutationMasks {
 
   [[nodiscard]] size_t get_byte_count() const { return rows_.size() * sizeof(uint64_t); }
 
+  // Sets `mask` to one bit for each string, which is 1 if the string anticommutes with `modes`.
+  void compute_mask(std::span<const Mode> modes, std::vector<uint64_t>& mask) const;
+
   // Calls `visit_index` in ascending order for the strings from `first_index` on that anticommute with `modes`.
   template <typename Visitor>
   void visit_strings(std::span<const Mode> modes, uint32_t first_index, const Visitor& visit_index) const {

@@ -5,6 +5,7 @@
 
 #include "engine/correction/mode_algebra.h"
 #include "engine/correction/string_values.h"
+#include "engine/support/cancellation.h"
 
 namespace paulimesh::correction {
 
@@ -146,7 +147,7 @@ struct TermExpander::Kernel {
 };
 
 TermExpander::TermExpander(const ReferenceTables& reference, size_t state_index, InstructionSet instruction_set,
-                           uint64_t max_evaluation_count, double deviation_scale)
+                           uint64_t max_evaluation_count, double deviation_scale, const std::atomic<bool>* cancelled)
     : model_(reference.get_model()),
       circuit_(reference.get_circuit()),
       tables_(reference.get_tables(state_index)),
@@ -155,6 +156,7 @@ TermExpander::TermExpander(const ReferenceTables& reference, size_t state_index,
                          : Kernel::select_function<WideEntry>(model_.algebra, instruction_set)),
       max_evaluation_count_(max_evaluation_count),
       deviation_scale_(deviation_scale),
+      cancelled_(cancelled),
       product_modes_(model_.layouts.size()) {}
 
 void TermExpander::evaluate_string(double coefficient) {
@@ -171,6 +173,7 @@ void TermExpander::expand_string(double coefficient, double threshold, const Sam
   const Table& expanded_table = tables_.expanded_table ? *tables_.expanded_table : tables_.end_table;
   expand_branch_(*this, branch_modes_, {coefficient, threshold}, expanded_table);
   while (!pending_branches_.empty() && evaluation_count_ <= max_evaluation_count_) {
+    check_cancellation(cancelled_);
     const Branch branch = pending_branches_.back();
     pending_branches_.pop_back();
     branch_modes_.assign(pending_modes_.end() - branch.length, pending_modes_.end());

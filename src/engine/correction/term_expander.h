@@ -1,6 +1,7 @@
 #pragma once
 
 #include <array>
+#include <atomic>
 #include <cstdint>
 #include <span>
 #include <vector>
@@ -17,9 +18,9 @@ namespace paulimesh::correction {
 // they do not depend on the order of the terms. An object belongs to one thread.
 class alignas(kCacheLineBytes) TermExpander {
  public:
-  // Expansions are abandoned once get_evaluation_count exceeds `max_evaluation_count`.
+  // Expansions are abandoned once get_evaluation_count exceeds `max_evaluation_count`. `cancelled` may be null.
   TermExpander(const ReferenceTables& reference, size_t state_index, InstructionSet instruction_set,
-               uint64_t max_evaluation_count, double deviation_scale);
+               uint64_t max_evaluation_count, double deviation_scale, const std::atomic<bool>* cancelled);
 
   // Copies the string for the next call of the two methods below. The caller may change the modes of the copy.
   std::span<Mode> load_string(std::span<const Mode> modes) {
@@ -59,6 +60,7 @@ class alignas(kCacheLineBytes) TermExpander {
   void (*expand_branch_)(TermExpander& self, std::span<const Mode> modes, const Branch& branch, const Table& end_table);
   uint64_t max_evaluation_count_;
   double deviation_scale_;
+  const std::atomic<bool>* cancelled_;
   Sample sample_;
   PositionSampler position_sampler_;
   std::vector<Branch> pending_branches_;

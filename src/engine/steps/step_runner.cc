@@ -10,6 +10,7 @@
 #include "engine/rounds/probes.h"
 #include "engine/steps/operator_io.h"
 #include "engine/streaming/single_round_executor.h"
+#include "engine/support/charged_allocation.h"
 #include "engine/transforms/transforms.h"
 
 namespace paulimesh {
@@ -128,8 +129,11 @@ const Evaluator* StepRunner::prepare_evaluator(const ScheduledStep& step) {
   const GrowthStep& growth_step = program_.steps[step.program_step];
   if (step.is_backward || !growth_step.ends_repetition) return nullptr;
   if (step.state_index > 0 && !step.ends_pass) return nullptr;
-  if (evaluator_ && &evaluator_->get_basis() == growth_step.basis.get()) return &*evaluator_;
-  return &evaluator_.emplace(*growth_step.basis, program_, terms_.orbits.get());
+  if (evaluator_ && &evaluator_->get_basis() == growth_step.basis.get()) return evaluator_.get();
+  evaluator_.reset();
+  evaluator_ = make_charged_object<Evaluator>(terms_.budget, options_.cancelled, *growth_step.basis, program_,
+                                              terms_.orbits.get());
+  return evaluator_.get();
 }
 
 StepDescription StepRunner::describe_step(const ScheduledStep& step) {
@@ -216,7 +220,7 @@ void StepRunner::apply_deferred_scaling(const ScalingSpan& scaling_span, const S
       .table = *terms_.table,
       .scaling_span = scaling_span,
       .cutoff = terms_.get_scaling_cutoff(ends_step, step.is_backward),
-      .evaluator = evaluates ? &*evaluator_ : nullptr,
+      .evaluator = evaluates ? evaluator_.get() : nullptr,
       .value_scale = scales_.value_scale,
       .adjoint_state = sets_adjoint ? std::optional(step.state_index) : std::nullopt,
       .orbits = terms_.orbits.get(),

@@ -74,7 +74,7 @@ class StepRunner {
   Corrector corrector_;
   std::unique_ptr<RoundExecutor> executor_;
   ScalingSpanCache scaling_spans_;
-  std::optional<Evaluator> evaluator_;
+  std::shared_ptr<const Evaluator> evaluator_;
   std::atomic<uint32_t> requested_thread_count_;
   std::chrono::steady_clock::time_point step_start_time_;
   double step_waiting_seconds_ = 0;
