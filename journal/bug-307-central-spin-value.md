@@ -33,3 +33,7 @@
 
 On 2,500 values of circuits with layers of up to 3 radians, the first two changes left 4 misses, of up to 2.1 bars. All
 four changes leave none, and none in 2,551 values of other seeds.
+
+Merged groups can make the tables too large to keep, so that each repetition builds them again. A chain of 150 qubits
+with correlated hopping over 20 sites and 100 repetitions took 0.2 processor seconds with 34befef, and was now stopped
+after 57 s. It checks for cancellation every 0.04 s or sooner. With 600 qubits it took 6.3 s instead of 1.0.
