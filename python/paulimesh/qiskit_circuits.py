@@ -7,15 +7,22 @@ from typing import Any
 from qiskit import QuantumCircuit
 from qiskit.circuit import AnnotatedOperation, Barrier, ControlFlowOp, Delay, Gate, Measure, Reset
 from qiskit.circuit.library import HamiltonianGate, PauliEvolutionGate, PermutationGate, UnitaryGate
-from qiskit.exceptions import QiskitError
-from qiskit.quantum_info import Operator, SparseObservable
+from qiskit.quantum_info import SparseObservable
 from qiskit.synthesis import ProductFormula, QDrift, synth_permutation_basic
 
-from paulimesh.errors import InvalidInputError, NonlinearParameterError
+from paulimesh.errors import InvalidInputError
 from paulimesh.exact_evolution import MIN_EVOLUTION_TOLERANCE, decompose_evolution, has_default_synthesis
 from paulimesh.observables import IDENTITY, expand_projectors
 from paulimesh.qiskit_angles import convert_angle
-from paulimesh.qiskit_synthesis import NAMED_GATES, has_matrix_part, split_integer_power, synthesize_operation
+from paulimesh.qiskit_synthesis import (
+    NAMED_GATES,
+    compute_matrix,
+    get_definition,
+    has_matrix_part,
+    is_matrix_gate,
+    split_integer_power,
+    synthesize_operation,
+)
 from paulimesh.resets import ResetEntry
 from paulimesh.unitary_synthesis import GateEntry, decompose_unitary
 
@@ -142,7 +149,7 @@ class CircuitConverter:
                 self.entries[start:] = [{"sequence": parts}]
 
     def _append_decomposition(self, operation: Any, qubits: list[int]) -> None:
-        if isinstance(operation, UnitaryGate | HamiltonianGate):
+        if is_matrix_gate(operation):
             self.entries += decompose_unitary(compute_matrix(operation), qubits)
         elif isinstance(operation, PermutationGate):
             self.append_circuit(synth_permutation_basic(operation.pattern), qubits)
@@ -150,8 +157,6 @@ class CircuitConverter:
             self._append_annotated_operation(operation, qubits)
         elif (definition := get_definition(operation)) is not None:
             self.append_circuit(definition, qubits)
-        elif isinstance(operation, Gate) and hasattr(operation, "__array__"):
-            self.entries += decompose_unitary(compute_matrix(operation), qubits)
         else:
             self.append_circuit(synthesize_operation(operation, qubits), qubits)
 
@@ -190,25 +195,6 @@ class CircuitConverter:
                 self.append_circuit(body.assign_parameters({loop_parameter: value}) if is_used else body, qubits)
         else:
             raise InvalidInputError(f'"{operation.name}" on qubits {qubits} depends on a classical condition')
-
-
-def has_unbound_parameters(operation: Any) -> bool:
-    return any(getattr(value, "parameters", None) for value in getattr(operation, "params", []))
-
-
-def get_definition(operation: Any) -> QuantumCircuit | None:
-    try:
-        return getattr(operation, "definition", None)
-    except (QiskitError, TypeError) as error:
-        if not has_unbound_parameters(operation):
-            raise
-        raise NonlinearParameterError(f'"{operation.name}" has no decomposition with unbound parameters') from error
-
-
-def compute_matrix(operation: Any) -> Any:
-    if has_unbound_parameters(operation):
-        raise NonlinearParameterError(f'the matrix of "{operation.name}" depends on parameters; bind them first')
-    return Operator(operation).data
 
 
 def is_product_of_rotations(synthesis: Any) -> bool:

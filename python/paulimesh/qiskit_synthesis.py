@@ -2,13 +2,16 @@
 
 from typing import Any
 
+import numpy as np
 from qiskit import QuantumCircuit, transpile
-from qiskit.circuit import AnnotatedOperation, CircuitInstruction, Gate, PowerModifier
-from qiskit.circuit.library import HamiltonianGate, UnitaryGate
+from qiskit.circuit import AnnotatedOperation, CircuitInstruction, ControlModifier, Gate, PowerModifier
+from qiskit.circuit.library import HamiltonianGate, PauliEvolutionGate, UnitaryGate
 from qiskit.exceptions import QiskitError
+from qiskit.quantum_info import Operator, Pauli, Statevector
 from qiskit.transpiler import Target
 
-from paulimesh.errors import InvalidInputError
+from paulimesh.errors import InvalidInputError, NonlinearParameterError
+from paulimesh.unitary_synthesis import decompose_unitary
 
 # Standard gates that the engine knows by Qiskit's name. Every other gate is replaced by its definition.
 NAMED_GATES = frozenset(
@@ -28,12 +31,41 @@ def is_repetition(modifier: Any) -> bool:
     return float(modifier.power).is_integer() and abs(modifier.power) <= MAX_REPETITION_COUNT
 
 
+def has_unbound_parameters(operation: Any) -> bool:
+    return any(getattr(value, "parameters", None) for value in getattr(operation, "params", []))
+
+
+def get_definition(operation: Any) -> QuantumCircuit | None:
+    try:
+        return getattr(operation, "definition", None)
+    except (QiskitError, TypeError) as error:
+        if not has_unbound_parameters(operation):
+            raise
+        raise NonlinearParameterError(f'"{operation.name}" has no decomposition with unbound parameters') from error
+
+
+def compute_matrix(operation: Any) -> Any:
+    if has_unbound_parameters(operation):
+        raise NonlinearParameterError(f'the matrix of "{operation.name}" depends on parameters; bind them first')
+    return Operator(operation).data
+
+
+def has_matrix_power(operation: AnnotatedOperation) -> bool:
+    return not all(is_repetition(modifier) for modifier in operation.modifiers if isinstance(modifier, PowerModifier))
+
+
+def is_matrix_gate(operation: Any) -> bool:
+    if isinstance(operation, UnitaryGate | HamiltonianGate):
+        return True
+    is_custom_gate = isinstance(operation, Gate) and not is_standard_gate(operation)
+    return is_custom_gate and hasattr(operation, "__array__") and get_definition(operation) is None
+
+
 def has_matrix_part(operation: Any) -> bool:
     """Return whether Qiskit would synthesize a part of `operation` from a matrix, which drops small angles."""
     if isinstance(operation, AnnotatedOperation):
-        powers = [modifier for modifier in operation.modifiers if isinstance(modifier, PowerModifier)]
-        return not all(map(is_repetition, powers)) or has_matrix_part(operation.base_op)
-    if isinstance(operation, UnitaryGate | HamiltonianGate):
+        return has_matrix_power(operation) or has_matrix_part(operation.base_op)
+    if is_matrix_gate(operation):
         return True
     definition = None if is_standard_gate(operation) else getattr(operation, "definition", None)
     return any(has_matrix_part(part.operation) for part in definition or [])
@@ -53,21 +85,43 @@ def split_integer_power(operation: AnnotatedOperation) -> QuantumCircuit | None:
     return circuit
 
 
-def replace_custom_names(operation: Any) -> Any:
-    """Return an equal operation in which only standard gates have their names, by which the transpiler selects."""
+def build_exact_circuit(matrix: Any) -> QuantumCircuit:
+    """Return standard gates whose product is `matrix`, including its global phase."""
+    circuit = QuantumCircuit(len(matrix).bit_length() - 1)
+    for entry in decompose_unitary(matrix, list(range(circuit.num_qubits))):
+        if "gate" in entry:
+            circuit.u(*entry["angles"], entry["qubits"])
+            continue
+        factors = entry["pauli"].split()
+        rotation = PauliEvolutionGate(Pauli("".join(factor[0] for factor in reversed(factors))), entry["angle"] / 2)
+        circuit.compose(rotation.definition, [int(factor[1:]) for factor in factors], inplace=True)
+    circuit.global_phase += np.angle(np.vdot(Statevector(circuit).data, matrix[:, 0]))
+    return circuit
+
+
+def replace_custom_names(operation: Any, is_modified: bool = False) -> Any:
+    """Return an equal operation in which only standard gates have their names, by which the transpiler selects.
+
+    No matrix remains under a modifier, since the transpiler would approximate it.
+    """
     if isinstance(operation, AnnotatedOperation):
         if (definition := split_integer_power(operation)) is None:
-            return AnnotatedOperation(replace_custom_names(operation.base_op), operation.modifiers)
-    elif (
-        is_standard_gate(operation)
-        or isinstance(operation, UnitaryGate)
-        or (definition := getattr(operation, "definition", None)) is None
-    ):
+            base, modifiers = operation.base_op, operation.modifiers
+            controls = [modifier for modifier in modifiers if isinstance(modifier, ControlModifier)]
+            if has_matrix_power(operation):  # Controls commute with powers.
+                powers = [modifier for modifier in modifiers if not isinstance(modifier, ControlModifier)]
+                base, modifiers = UnitaryGate(compute_matrix(AnnotatedOperation(base, powers))), controls
+            return AnnotatedOperation(replace_custom_names(base, is_modified or bool(modifiers)), modifiers)
+    elif is_matrix_gate(operation):
+        if not is_modified:
+            return UnitaryGate(compute_matrix(operation))
+        definition = build_exact_circuit(compute_matrix(operation))
+    elif is_standard_gate(operation) or (definition := getattr(operation, "definition", None)) is None:
         return operation
     gate = Gate("custom_gate", operation.num_qubits, [])
     parts = definition.copy_empty_like()
     for part in definition:
-        parts.append(replace_custom_names(part.operation), part.qubits, part.clbits)
+        parts.append(replace_custom_names(part.operation, is_modified), part.qubits, part.clbits)
     gate.definition = parts
     return gate
 

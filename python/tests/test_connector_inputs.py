@@ -5,7 +5,7 @@ import openfermion
 import pandas as pd
 import pytest
 from qiskit import QuantumCircuit
-from qiskit.circuit import AnnotatedOperation, ControlModifier, InverseModifier, Parameter, PowerModifier, library
+from qiskit.circuit import AnnotatedOperation, ControlModifier, Gate, InverseModifier, Parameter, PowerModifier, library
 from qiskit.quantum_info import SparsePauliOp, Statevector, random_hermitian
 from qiskit.synthesis import QDrift
 from scipy.linalg import expm
@@ -42,6 +42,26 @@ BASE_GATES = {name: make_custom_gate(name) for name in ("id", "rx", "u", "c3sx",
 @pytest.mark.parametrize("gate", BASE_GATES.values(), ids=BASE_GATES)
 def test_annotated_gate(gate, modifiers):
     operation = AnnotatedOperation(gate, modifiers)
+    circuit = QuantumCircuit(operation.num_qubits)
+    circuit.append(operation, circuit.qubits)
+    assert_matches_statevector(circuit)
+
+
+WEAK_GATES = {
+    "unitary": BASE_GATES["weak_unitary"],
+    "three_qubit_unitary": library.UnitaryGate(expm(-1e-5j * random_hermitian(8, seed=2).data)),
+    "hamiltonian": library.HamiltonianGate(SparsePauliOp(["XY", "ZI"]).to_matrix(), 1e-5),
+    "root": AnnotatedOperation(library.RXXGate(2e-5), PowerModifier(0.5)),
+}
+
+
+@pytest.mark.parametrize("modifiers", ["inverse", "control", "controlled_square", "inverse_control_square"])
+@pytest.mark.parametrize("gate", WEAK_GATES.values(), ids=WEAK_GATES)
+def test_wide_annotated_gate_keeps_small_angles(gate, modifiers):
+    layer = Gate("layer", 7, [])
+    layer.definition = QuantumCircuit(7)
+    layer.definition.append(gate, range(gate.num_qubits, 0, -1))
+    operation = AnnotatedOperation(layer, MODIFIERS[modifiers])
     circuit = QuantumCircuit(operation.num_qubits)
     circuit.append(operation, circuit.qubits)
     assert_matches_statevector(circuit)
