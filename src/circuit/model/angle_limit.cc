@@ -15,11 +15,23 @@ std::string describe_excessive_angle(const Rotation& rotation, double angle) {
 AngleChecker::AngleChecker(const std::vector<std::vector<double>>& parameter_points)
     : parameter_points_(&parameter_points) {
   for (const std::vector<double>& point : parameter_points) {
-    max_magnitudes_.resize(point.size());
+    parameter_bounds_.resize(point.size(), {HUGE_VAL, -HUGE_VAL});
     for (size_t index = 0; index < point.size(); ++index) {
-      max_magnitudes_[index] = std::max(max_magnitudes_[index], std::abs(point[index]));
+      auto& [minimum, maximum] = parameter_bounds_[index];
+      minimum = std::min(minimum, point[index]);
+      maximum = std::max(maximum, point[index]);
     }
   }
+}
+
+std::pair<double, double> AngleChecker::compute_bounds(const LinearExpression& expression) const {
+  std::pair bounds{expression.constant, expression.constant};
+  for (const ParameterTerm& term : expression.terms) {
+    const auto [minimum, maximum] = parameter_bounds_.at(term.parameter);
+    bounds.first += std::min(term.scale * minimum, term.scale * maximum);
+    bounds.second += std::max(term.scale * minimum, term.scale * maximum);
+  }
+  return bounds;
 }
 
 std::optional<std::string> AngleChecker::find_error(const UnitaryGate& gate) {
@@ -28,7 +40,8 @@ std::optional<std::string> AngleChecker::find_error(const UnitaryGate& gate) {
   for (const Rotation& rotation : gate.rotations) {
     double bound = std::abs(rotation.constant);
     for (const ParameterTerm& term : rotation.parameter_terms) {
-      bound += std::abs(term.scale) * max_magnitudes_.at(term.parameter);
+      const auto [minimum, maximum] = parameter_bounds_.at(term.parameter);
+      bound += std::abs(term.scale) * std::max(-minimum, maximum);
     }
     if (bound <= kMaxAngleMagnitude) continue;
     if (rotation.parameter_terms.empty()) return describe_excessive_angle(rotation, rotation.constant);

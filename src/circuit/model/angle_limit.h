@@ -4,9 +4,10 @@
 #include <optional>
 #include <span>
 #include <string>
+#include <utility>
 #include <vector>
 
-#include "circuit/model/job.h"
+#include "circuit/model/linear_expression.h"
 
 namespace paulimesh {
 
@@ -24,10 +25,12 @@ class AngleChecker {
   std::optional<std::string> find_error(const UnitaryGate& gate);
   // Throws InvalidInput.
   void check_circuit(const Circuit& circuit);
+  // Returns a lower and an upper bound of `expression` at the parameter points. For one point, they are its value.
+  [[nodiscard]] std::pair<double, double> compute_bounds(const LinearExpression& expression) const;
 
  private:
   const std::vector<std::vector<double>>* parameter_points_;
-  std::vector<double> max_magnitudes_;  // [parameter]
+  std::vector<std::pair<double, double>> parameter_bounds_;  // [parameter]: the minimum and maximum
   uint64_t evaluated_term_count_ = 0;
 };
 

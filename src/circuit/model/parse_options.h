@@ -22,6 +22,7 @@ struct ParseOptions {
   [[nodiscard]] bool is_older_job() const { return arithmetic_version <= 2; }
   // The same for the input rules of arithmetic 5. A stored operator is read with the circuit that computed it.
   [[nodiscard]] bool precedes_version_5() const { return arithmetic_version < 5; }
+  [[nodiscard]] bool precedes_version_7() const { return arithmetic_version < 7; }
 };
 
 }  // namespace paulimesh

@@ -7,6 +7,7 @@
 
 #include "circuit/model/circuit_size.h"
 #include "circuit/model/input_limits.h"
+#include "circuit/qasm/angle_reduction.h"
 #include "circuit/qasm/syntax.h"
 
 namespace paulimesh::qasm {
@@ -39,6 +40,7 @@ void GateCollector::append_gate(UnitaryGate gate, uint64_t rotation_count) {
   if (is_in_block) block_rotation_count_ += rotation_count;
   if (gate.rotations.empty()) return;
   if (!is_in_block && angle_checker_ != nullptr) {
+    resolve_angle_reductions(gate);
     if (const auto message = angle_checker_->find_error(gate)) throw QasmError(*message);
   }
   if (!is_in_block) byte_count_ += kListBytesPerGate + count_gate_bytes(gate);

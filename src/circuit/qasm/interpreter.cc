@@ -23,7 +23,11 @@ Interpreter::Interpreter(const QasmContext& context, uint64_t& step_count, Qubit
       qubits_(&qubits),
       gates_(&gates),
       values_(step_count, context.parameter_values, context.options.is_older_job()),
-      operators_(values_) {}
+      operators_(values_) {
+  if (context.angle_checker != nullptr && !context.options.precedes_version_7()) {
+    values_.enable_input_conversions(*context.angle_checker);
+  }
+}
 
 void Interpreter::execute_global_statement(const Statement& statement, uint32_t global_slot_count) {
   const bool is_declaration = statement.kind == StatementKind::kDeclareQubits || statement.target.is_constant;

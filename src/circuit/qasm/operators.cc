@@ -150,7 +150,9 @@ Value OperatorEvaluator::apply_scalar_operator(Operator operation, const Value& 
     if (!is_comparison(operation)) return apply_integer_arithmetic(operation, left, right);
     return compare_numbers(operation, promote_integer(left, right), promote_integer(right, left));
   }
-  if (is_comparison(operation)) return compare_reals(operation, left, right);
+  if (is_comparison(operation)) {
+    return compare_reals(operation, context_->evaluate_angle(left), context_->evaluate_angle(right));
+  }
   if (std::optional<Value> result = apply_angle_arithmetic(operation, left, right)) return std::move(*result);
   return apply_real_operator(operation, left, right);
 }

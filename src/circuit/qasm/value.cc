@@ -5,7 +5,6 @@
 #include <algorithm>
 #include <array>
 #include <cmath>
-#include <numbers>
 
 #include "circuit/model/input_limits.h"
 #include "circuit/qasm/version_2_values.h"
@@ -14,7 +13,6 @@ namespace paulimesh::qasm {
 namespace {
 
 constexpr uint64_t kStepsPerParameterTerm = 16;
-constexpr double kFullTurn = 2 * std::numbers::pi;
 // An angle of at least this width rounds by less than 1e-9, which a linear function of the inputs omits.
 constexpr uint32_t kMinLinearAngleWidth = 32;
 
@@ -214,7 +212,9 @@ Value ValueContext::convert_scalar(const Value& prototype, const Value& value) {
     result = convert_to_angle(result.width, value);
   } else if (result.type == Type::kFloat) {
     result.real = get_real(value, "a value");
-    if (result.real.terms.empty()) result.real = round_float(result.real.constant, result.width);
+    if (result.real.terms.empty() || (result.width == 16 && angle_reducer_)) {
+      result.real = round_float(get_number(result.real), result.width);
+    }
   } else if (result.type == Type::kBool || result.type == Type::kBit) {
     result.integer = get_condition(value) ? 1 : 0;
   } else if (value.is_real()) {
@@ -231,9 +231,15 @@ Value ValueContext::convert_scalar(const Value& prototype, const Value& value) {
 // The result is in [0, 2 pi), and is rounded to a multiple of 2 pi / 2^width with ties to even.
 Value ValueContext::convert_to_angle(uint32_t width, const Value& value) {
   Value result{.type = Type::kAngle, .width = width, .real = get_real(value, "a value")};
-  // A function of the inputs keeps its full precision and range, so that it stays linear.
+  // A function of the inputs keeps its full precision, so that it stays linear.
   const bool needs_rounding = width != 0 && width < kMinLinearAngleWidth && width != value.width;
-  if (!result.real.terms.empty() && !needs_rounding) return result;
+  if (!result.real.terms.empty() && !needs_rounding) {
+    if (angle_reducer_) {
+      add_steps(1);
+      result.real = angle_reducer_->reduce_angle(std::move(result.real));
+    }
+    return result;
+  }
   const double number = get_number(result.real);
   if (!std::isfinite(number)) throw QasmError(fmt::format("cannot convert {} to an angle", number));
   const double remainder = std::fmod(number, kFullTurn);
@@ -247,6 +253,11 @@ Value ValueContext::convert_to_angle(uint32_t width, const Value& value) {
                            : remainder / kFullTurn;
   const double bits = std::nearbyint(std::ldexp(turns, static_cast<int>(width)));
   return wrap_integer(static_cast<Integer>(bits), Type::kAngle, width);
+}
+
+Value ValueContext::evaluate_angle(const Value& value) {
+  if (value.type != Type::kAngle || value.real.terms.empty() || !angle_reducer_) return value;
+  return convert_to_angle(value.width, {.type = Type::kFloat, .real = get_number(value.real)});
 }
 
 LinearExpression ValueContext::get_real(const Value& value, std::string_view role) {
@@ -277,7 +288,9 @@ double ValueContext::get_number(const LinearExpression& expression) const {
         "the circuit is not linear in its inputs, which requires a job with one parameter point and no gradient");
   }
   double number = expression.constant;
-  for (const ParameterTerm& term : expression.terms) number += term.scale * (*parameter_values_)[term.parameter];
+  for (const ParameterTerm& term : expression.terms) {
+    number += term.scale * (term.parameter == kFullTurnParameter ? kFullTurn : (*parameter_values_)[term.parameter]);
+  }
   return number;
 }
 

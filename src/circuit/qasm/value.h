@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "circuit/model/linear_expression.h"
+#include "circuit/qasm/angle_reduction.h"
 #include "circuit/qasm/syntax.h"
 
 namespace paulimesh::qasm {
@@ -85,6 +86,12 @@ class ValueContext {
   // See ParseOptions::is_older_job and version_2_values.h.
   [[nodiscard]] bool is_older_job() const { return is_older_job_; }
 
+  // Without this, a function of the inputs is neither reduced as an angle nor rounded as a float[16], as in jobs
+  // before arithmetic 7.
+  void enable_input_conversions(const AngleChecker& angle_checker) { angle_reducer_.emplace(angle_checker); }
+  // Returns an angle that depends on inputs as a number of its type, and any other value unchanged.
+  Value evaluate_angle(const Value& value);
+
   void add_steps(uint64_t count);
   // Throws if `count` further steps would exceed the limit.
   void check_steps(uint64_t count) const;
@@ -124,6 +131,7 @@ class ValueContext {
   uint64_t* step_count_;
   std::optional<std::span<const double>> parameter_values_;
   bool is_older_job_;
+  std::optional<AngleReducer> angle_reducer_;
   uint64_t element_count_ = 0;  // Of all arrays that exist.
 };
 
