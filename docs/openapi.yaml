@@ -111,7 +111,7 @@ paths:
         A refused, paused or failed job keeps its finished runs and saved layers, apart from those that from_start
         discards. A first or lower partition_capacity discards them all. A cancelled job has lost both, and keeps only
         its previous results.
-        from_start does nothing to a job that is queued or running.
+        from_start does nothing to a job that is queued or running; another partition_capacity restarts it.
       requestBody:
         content: {application/json: {schema: {$ref: "#/components/schemas/Resumption"}}}
       responses:
@@ -226,7 +226,7 @@ components:
     user:
       name: user
       in: query
-      description: Only the administrator may name another user
+      description: Only the administrator may name another user. At most 64 bytes
       schema: {type: string, maxLength: 64}
     priority:
       name: priority
@@ -251,7 +251,7 @@ components:
       name: before
       in: query
       description: The previous page's next_before
-      schema: {type: integer}
+      schema: {type: integer, minimum: 0}
     wait:
       name: wait
       in: query

@@ -4,6 +4,7 @@ import json
 import os
 from collections.abc import Sequence
 from datetime import date
+from pathlib import Path
 from typing import Any
 
 from paulimesh.command import Command, JobSource, format_options
@@ -32,7 +33,7 @@ class Cluster:
         path = path or os.environ.get("PAULIMESH_CLUSTER")
         if not path:
             raise InvalidInputError("Cluster needs a path, because PAULIMESH_CLUSTER is not set")
-        self.path = os.path.abspath(os.path.expanduser(path))
+        self.path = str(Path(os.path.expanduser(path)).absolute())
         self.user = user
         self.command_options = ["--json", *format_options(cluster=self.path, timeout=timeout)]
 

@@ -9,6 +9,7 @@ import threading
 import weakref
 from collections.abc import Mapping, Sequence
 from dataclasses import dataclass, field
+from pathlib import Path
 from typing import IO, Any
 
 import numpy as np
@@ -91,7 +92,7 @@ class Command:
                 input_file.seek(0)
                 arguments = [*arguments, "-"]
             elif job is not None:
-                arguments = [*arguments, os.path.abspath(os.path.expanduser(job))]
+                arguments = [*arguments, str(Path(os.path.expanduser(job)).absolute())]
             self._output = tempfile.TemporaryFile()  # noqa: SIM115
             try:
                 self._process = subprocess.Popen(

@@ -22,7 +22,7 @@ def parse_arguments() -> argparse.Namespace:
         "--kind",
         choices=["summary", "values", "sweep", "map", "terms", "norm", "convergence"],
         default="summary",
-        help="the plot to draw; summary, the default, combines the others",
+        help="the plot to draw; summary, the default, combines those that apply, except the map",
     )
     parser.add_argument("--time-step", type=float, help="time per repetition (default: that of the job's model)")
     parser.add_argument("--table", type=int, default=0, help="index of the convergence table (default: %(default)s)")

@@ -100,7 +100,9 @@ def mark_missed_points(result: Result, parameter: str, axes: Axes) -> None:
     positions = [
         point.parameters[parameter]
         for point in result.points
-        if point.stop_reason not in (None, "tolerance") or len(point.steps) < result.values.shape[2]
+        if point.stop_reason not in (None, "tolerance")
+        or not point.finished
+        or len(point.steps) < result.values.shape[2]
     ]
     if not positions:
         return

@@ -5,7 +5,13 @@ from typing import Any
 import numpy as np
 from qiskit import QuantumCircuit, transpile
 from qiskit.circuit import AnnotatedOperation, CircuitInstruction, ControlModifier, Gate, PowerModifier
-from qiskit.circuit.library import HamiltonianGate, PauliEvolutionGate, UnitaryGate
+from qiskit.circuit.library import (
+    HamiltonianGate,
+    PauliEvolutionGate,
+    PermutationGate,
+    UnitaryGate,
+    get_standard_gate_name_mapping,
+)
 from qiskit.exceptions import QiskitError
 from qiskit.quantum_info import Operator, Pauli, Statevector
 from qiskit.transpiler import Target
@@ -57,8 +63,12 @@ def has_matrix_power(operation: AnnotatedOperation) -> bool:
 def is_matrix_gate(operation: Any) -> bool:
     if isinstance(operation, UnitaryGate | HamiltonianGate):
         return True
-    is_custom_gate = isinstance(operation, Gate) and not is_standard_gate(operation)
-    return is_custom_gate and hasattr(operation, "__array__") and get_definition(operation) is None
+    if isinstance(operation, PermutationGate):  # It has no definition, but consists of swaps.
+        return False
+    if not isinstance(operation, Gate) or is_standard_gate(operation):
+        return False
+    has_matrix = hasattr(operation, "__array__") or type(operation).to_matrix is not Gate.to_matrix
+    return has_matrix and get_definition(operation) is None
 
 
 def has_matrix_part(operation: Any) -> bool:
@@ -99,6 +109,14 @@ def build_exact_circuit(matrix: Any) -> QuantumCircuit:
     return circuit
 
 
+def transpile_operation(operation: Any) -> QuantumCircuit:
+    circuit = QuantumCircuit(operation.num_qubits)
+    circuit.append(operation, circuit.qubits)
+    basis_gates = [*sorted(NAMED_GATES), "unitary"]
+    target = Target.from_configuration(basis_gates, circuit.num_qubits, custom_name_mapping={"unitary": UnitaryGate})
+    return transpile(circuit, target=target, optimization_level=0, qubits_initially_zero=False)
+
+
 def replace_custom_names(operation: Any, is_modified: bool = False) -> Any:
     """Return an equal operation in which only standard gates have their names, by which the transpiler selects.
 
@@ -111,12 +129,20 @@ def replace_custom_names(operation: Any, is_modified: bool = False) -> Any:
             if has_matrix_power(operation):  # Controls commute with powers.
                 powers = [modifier for modifier in modifiers if not isinstance(modifier, ControlModifier)]
                 base, modifiers = UnitaryGate(compute_matrix(AnnotatedOperation(base, powers))), controls
-            return AnnotatedOperation(replace_custom_names(base, is_modified or bool(modifiers)), modifiers)
+            if not modifiers:
+                return replace_custom_names(base, is_modified)
+            # The transpiler gets one modifier at a time, since it fails on some nested ones.
+            base = replace_custom_names(AnnotatedOperation(base, modifiers[:-1]), is_modified=True)
+            definition = transpile_operation(AnnotatedOperation(base, modifiers[-1:]))
     elif is_matrix_gate(operation):
         if not is_modified:
             return UnitaryGate(compute_matrix(operation))
         definition = build_exact_circuit(compute_matrix(operation))
-    elif is_standard_gate(operation) or (definition := getattr(operation, "definition", None)) is None:
+    elif is_standard_gate(operation):
+        return operation
+    elif (definition := getattr(operation, "definition", None)) is None:
+        if isinstance(operation, Gate) and operation.name in get_standard_gate_name_mapping():
+            raise InvalidInputError(f'the custom gate "{operation.name}" has neither a definition nor a matrix')
         return operation
     gate = Gate("custom_gate", operation.num_qubits, [])
     parts = definition.copy_empty_like()
@@ -131,12 +157,8 @@ def synthesize_operation(operation: Any, qubits: list[int]) -> QuantumCircuit:
     message = f'"{operation.name}" on qubits {qubits} is not a unitary gate or a final measurement'
     if operation.num_clbits:
         raise InvalidInputError(message)
-    circuit = QuantumCircuit(len(qubits))
     try:
-        circuit.append(replace_custom_names(operation), circuit.qubits)
-        basis_gates = [*sorted(NAMED_GATES), "unitary"]
-        target = Target.from_configuration(basis_gates, len(qubits), custom_name_mapping={"unitary": UnitaryGate})
-        circuit = transpile(circuit, target=target, optimization_level=0, qubits_initially_zero=False)
+        circuit = transpile_operation(replace_custom_names(operation))
     except QiskitError as error:
         raise InvalidInputError(f"{message}: {error}") from error
     if not all(part.is_standard_gate() or isinstance(part.operation, UnitaryGate) for part in circuit.data):

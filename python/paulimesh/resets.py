@@ -15,7 +15,7 @@ class ResetEntry(dict[str, Any]):
 
 def list_entry_qubits(entry: Mapping[str, Any]) -> list[int]:
     parts = entry.get("sequence") or entry.get("errors") or [entry]
-    return [qubit for part in parts for qubit in part.get("qubits") or list_pauli_qubits(part.get("pauli", ""))]
+    return [qubit for part in parts for qubit in [*part.get("qubits", []), *list_pauli_qubits(part.get("pauli", ""))]]
 
 
 def split_initial_resets(entries: Sequence[Mapping[str, Any]]) -> tuple[list[ResetEntry], list[Mapping[str, Any]]]:

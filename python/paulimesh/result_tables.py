@@ -167,7 +167,8 @@ def build_dataset(result: Result) -> xr.Dataset:
             result.stack_series([point.steps[name][None] for point in points])[:, 0], time_axis
         )
     if result.initial_values is not None:
-        variables["initial_value"] = make_variable(result.initial_values, "initial_state")
+        initial_values = result.initial_values[::output_count].reshape(*shape, -1)
+        variables["initial_value"] = ((*point_axes, "initial_state"), initial_values)
 
     coordinates: dict[str, Any] = {"observable": observables, "cutoff": cutoffs}
     coordinates |= {name: (time_axis, join_output_steps(array)[0]) for name, array in step_labels.items()}

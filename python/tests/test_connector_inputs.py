@@ -1,5 +1,7 @@
 """Qiskit, OpenFermion and pandas objects whose names, units or labels must not change a value."""
 
+import json
+
 import numpy as np
 import openfermion
 import pandas as pd
@@ -9,7 +11,7 @@ from qiskit.circuit import AnnotatedOperation, ControlModifier, Gate, InverseMod
 from qiskit.quantum_info import SparsePauliOp, Statevector, random_hermitian
 from qiskit.synthesis import QDrift
 from scipy.linalg import expm
-from test_circuits import assert_matches_statevector
+from test_circuits import assert_matches_statevector, build_random_observable
 
 import paulimesh
 from paulimesh.estimator import Estimator
@@ -63,8 +65,12 @@ def test_wide_annotated_gate_keeps_small_angles(gate, modifiers):
     layer.definition.append(gate, range(gate.num_qubits, 0, -1))
     operation = AnnotatedOperation(layer, MODIFIERS[modifiers])
     circuit = QuantumCircuit(operation.num_qubits)
+    for qubit in range(circuit.num_qubits):
+        circuit.u(0.7 + 0.2 * qubit, 0.4 * qubit, 0, qubit)
     circuit.append(operation, circuit.qubits)
-    assert_matches_statevector(circuit)
+    observable = build_random_observable(4).apply_layout(None, circuit.num_qubits)
+    value = paulimesh.run(paulimesh.build_job(circuit, observable, cutoff=0), threads=1).values.item()
+    assert value == pytest.approx(Statevector(circuit).expectation_value(observable).real, abs=1e-10)
 
 
 def test_integer_power_of_a_wide_permutation_has_only_swaps():
@@ -124,3 +130,64 @@ def test_openfermion_coefficients_in_any_unit(unit):
     circuit.x(0)
     operator = openfermion.InteractionOperator(0, np.diag([3 * unit, unit]), np.zeros((2, 2, 2, 2)))
     assert paulimesh.run(paulimesh.build_job(circuit, operator, cutoff=0)).values[0, 0, 0] / unit == pytest.approx(3)
+
+
+class MatrixGate(Gate):
+    def __array__(self, dtype=None, copy=None):
+        return library.XXPlusYYGate(np.pi).to_matrix()
+
+
+class MatrixMethodGate(Gate):
+    def to_matrix(self):
+        return library.XXPlusYYGate(np.pi).to_matrix()
+
+
+@pytest.mark.parametrize("modifiers", [[], MODIFIERS["control"]], ids=len)
+def test_opaque_gate_with_a_standard_name_is_refused(modifiers):
+    operation = AnnotatedOperation(Gate("iswap", 2, []), modifiers)
+    circuit = QuantumCircuit(operation.num_qubits)
+    circuit.append(operation, circuit.qubits)
+    with pytest.raises(paulimesh.InvalidInputError, match="iswap"):
+        paulimesh.build_job(circuit, "Z0", cutoff=0)
+
+
+@pytest.mark.parametrize("gate_class", [MatrixGate, MatrixMethodGate])
+@pytest.mark.parametrize("name", ["iswap", "exchange"])
+@pytest.mark.parametrize("modifiers", ["control", "inverse"])
+def test_annotated_gate_that_has_only_a_matrix(gate_class, name, modifiers):
+    test_annotated_gate(gate_class(name, 2, []), MODIFIERS[modifiers])
+
+
+def test_estimator_binds_the_parameter_of_a_wide_annotated_matrix():
+    circuit = QuantumCircuit(7)
+    circuit.x(range(6))
+    gate = library.HamiltonianGate(np.array([[0, 1], [1, 0]]), Parameter("t"))
+    circuit.append(gate.control(6, annotated=True), circuit.qubits)
+    assert Estimator().run([(circuit, "ZIIIIII", [0.3])]).result()[0].data.evs == pytest.approx(np.cos(0.6), abs=1e-10)
+
+
+@pytest.mark.parametrize("qubits", [[0], [0, 1]], ids=str)
+def test_reset_after_a_gate_with_numpy_qubits_is_refused(qubits):
+    circuit = QuantumCircuit(2)
+    circuit.reset(0)
+    entry = {"gate": "x" if len(qubits) == 1 else "cx", "qubits": np.array(qubits)}
+    with pytest.raises(paulimesh.InvalidInputError, match="reset"):
+        paulimesh.build_job([entry, circuit], "Z0", cutoff=0)
+
+
+def test_job_path_through_the_parent_of_a_symbolic_link(tmp_path):
+    (tmp_path / "project/scripts").mkdir(parents=True)
+    (tmp_path / "link").symlink_to("project/scripts")
+    for path, state in (("job.json", "1"), ("project/job.json", "0")):
+        (tmp_path / path).write_text(
+            json.dumps(paulimesh.build_job([], "Z0", cutoff=0, qubits=1, initial_states=state))
+        )
+    assert paulimesh.run(tmp_path / "link/../job.json").values.item() == 1
+
+
+@pytest.mark.parametrize("fields", [{"field": {"values": [1, 2]}}, {"field": 1, "output_steps": [1, 2]}], ids=str)
+def test_model_with_separate_steps_has_initial_values(fields):
+    model = {"type": "ising", "size": [1, 2], "time_step": 0.1, "steps": 2, **fields}
+    result = paulimesh.run(paulimesh.build_model_job(model, "Z0", cutoff=0, initial_states=["00", "11"]))
+    assert result.document["initial_values"] == [[1, -1]]
+    assert result.to_xarray()["initial_value"].values.tolist() == [[[[1, -1]]]]

@@ -131,3 +131,12 @@ def test_command_names_a_missing_package(tmp_path):
     process = subprocess.run(command, env=environment, cwd=tmp_path, capture_output=True, text=True)
     assert process.returncode == 1
     assert process.stderr.startswith("paulimesh: plot needs the Python package paulimesh")
+
+
+def test_sweep_marks_points_that_were_all_refused_at_one_step():
+    model = {"type": "ising", "size": [3, 3], "field": {"parameter": "h"}, "time_step": 0.1, "steps": 10}
+    job = paulimesh.build_model_job(model, "Z4", cutoff=1e-6, parameters=[{"h": field} for field in (0.9, 1, 1.1)])
+    with pytest.raises(paulimesh.CapacityExceededError) as error:
+        paulimesh.run(job | {"resources": {"partitions": 1, "partition_capacity": 100}})
+    collections = plots.plot_sweep(error.value.result).collections
+    assert [len(item.get_segments()) for item in collections if item.get_label() == "not finished"] == [3]

@@ -77,8 +77,9 @@ void register_coordinator_command(CLI::App& app) {
       ->check(CLI::IsMember({"fair", "fifo"}))
       ->capture_default_str();
   command
-      .add_option("--critical-fraction", control.critical_thread_fraction,
-                  "Part of the threads that the longest runs may take ahead of fair share; 0 for strict fair share")
+      .add_option(
+          "--critical-fraction", control.critical_thread_fraction,
+          "Part of the threads that one user's longest runs may take ahead of fair share; 0 for strict fair share")
       ->check(CLI::Range(0.0, 1.0))
       ->capture_default_str();
   command

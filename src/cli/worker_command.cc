@@ -27,7 +27,9 @@ void register_worker_command(CLI::App& app) {
                   "Seconds without a response after which a peer is reported as unreachable")
       ->check(CLI::Range(0.1, 3600.0))
       ->capture_default_str();
-  command.add_option("--index-ceiling", options->index_ceiling, "Most terms of one run on this worker")
+  command
+      .add_option("--index-ceiling", options->index_ceiling,
+                  "Most terms of one run on this worker, whose store holds at most 4.27e9")
       ->check(CLI::Range(uint64_t{1}, uint64_t{UINT32_MAX}))
       ->capture_default_str();
   command.add_flag("--random-hash", options->use_random_hash,

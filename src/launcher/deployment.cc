@@ -224,7 +224,12 @@ Deployment read_deployment(const std::filesystem::path& path) {
   const JsonField& root = document.get_root();
   root.check_object({"version", "credentials_directory", "defaults", "machines"});
   if (const auto version = root.find_member("version")) std::ignore = version->get_integer<int>(1, 1);
-  const std::filesystem::path base_directory = std::filesystem::absolute(path).lexically_normal().parent_path();
+  std::filesystem::path base_directory = std::filesystem::absolute(path).lexically_normal().parent_path();
+  // After a symbolic link, ".." is the parent of its target.
+  const std::filesystem::path real_directory =
+      std::filesystem::canonical(std::filesystem::absolute(path).parent_path());
+  if (std::error_code error; !std::filesystem::equivalent(base_directory, real_directory, error))
+    base_directory = real_directory;
 
   Deployment deployment;
   const auto credentials = root.find_member("credentials_directory");

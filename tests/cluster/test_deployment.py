@@ -269,3 +269,13 @@ def test_invalid_deployment_is_rejected(tmp_path, machines, expected_text):
     path.write_text(json.dumps({"machines": machines}))
     assert expected_text in run_binary("credentials", path, exit_code=2).stderr
     assert list(tmp_path.iterdir()) == [path]
+
+
+def test_deployment_path_through_the_parent_of_a_symbolic_link(tmp_path):
+    (tmp_path / "project/scripts").mkdir(parents=True)
+    (tmp_path / "link").symlink_to("project/scripts")
+    machine = {"host": "127.0.0.1", "roles": ["etcd", "coordinator", "worker"], "data_directory": "data"}
+    (tmp_path / "project/deployment.json").write_text(json.dumps({"machines": [machine]}))
+    run_binary("credentials", tmp_path / "link/../deployment.json")
+    assert (tmp_path / "project/credentials").is_dir()
+    assert not (tmp_path / "credentials").exists()

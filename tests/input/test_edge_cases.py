@@ -2,9 +2,11 @@
 
 import itertools
 import json
+import subprocess
 
 import numpy as np
 import pytest
+from conftest import BINARY_PATH
 
 STEP = {"time_step": 0.1, "steps": 1}
 Z_OBSERVABLE = [{"pauli": "Z0", "coefficient": 1}]
@@ -157,3 +159,29 @@ def test_root_of_an_odd_power_of_z_is_s(compute_points):
         observable=[{"pauli": f"Y{index}", "coefficient": 1} for index in range(len(exponents))],
     )
     assert point["values"][0][0] == pytest.approx(len(exponents))
+
+
+@pytest.mark.parametrize("factor", [1e12, 1e20, 1e90])
+@pytest.mark.parametrize("links", [[], [[1, 2]]], ids=["separate", "connected"])
+def test_fermi_sea_beside_a_strong_bond(compute_points, factor, links):
+    model = {"type": "hubbard", "sites": 4, "bonds": [[0, 1, factor], [2, 3], *links], "potentials": [0, 0, -1, 1]}
+    model |= {"interaction": 0, "time_step": 1 / factor, "steps": 1, "output_steps": [0]}
+    model["occupations"] = {"fermi_sea": {"up": 2, "down": 0}}
+    (point,) = compute_points(model=model, observable={"quantity": "density", "site": 2})
+    assert point["values"][0][0] == pytest.approx((1 + np.sqrt(0.5)) / 2, abs=1e-9)
+
+
+def test_error_for_a_large_angle_names_the_file(run_job_text):
+    job = {"qubits": 1, "circuit": {"gates": [{"pauli": "X0", "angle": 2e15}]}, "observable": Z_OBSERVABLE}
+    process = run_job_text(json.dumps(job | {"initial_states": ["0"], "truncation": {"cutoff": 0}}))
+    assert process.returncode == 2
+    assert 'job.json: circuit: the rotation about "X0"' in process.stderr
+
+
+@pytest.mark.parametrize("has_gradient", [False, True])
+def test_export_omits_a_preparation_with_one_parameter_point(has_gradient):
+    job = {"qubits": 1, "circuit": {"gates": [{"gate": "x", "qubits": [0]}]}, "observable": Z_OBSERVABLE}
+    job |= {"prepare": {"gates": [{"pauli": "Y0", "angle": {"parameter": "a"}}]}, "parameters": [{"a": 0.3}]}
+    job |= {"initial_states": ["0"], "truncation": {"cutoff": 0}, "gradient": has_gradient}
+    output = subprocess.check_output([BINARY_PATH, "export", "-", "--quiet"], input=json.dumps(job).encode())
+    assert json.loads(output)["terms"] == [["Z", [0], -1]]

@@ -7,10 +7,17 @@ import pytest
 from qiskit_reference import make_random_problem
 
 # A full turn of `a` changes only the global phase of these.
-PERIODIC_STATEMENTS = ["rx(a) q[0];", "cp(3 * a - angle(x / 2)) q[0], q[1];", "rzz(-2.0 * a + 1) q[0], q[1];"]
+PERIODIC_STATEMENTS = [
+    "rx(a) q[0];",
+    "ctrl @ U(0.3, a, -a) q[0], q[1];",
+    "cp(3 * a - angle(x / 2)) q[0], q[1];",
+    "rzz(-2.0 * a + 1) q[0], q[1];",
+]
 APERIODIC_STATEMENTS = [
     "rx(a / 2) q[0];",
     "crz(a) q[0], q[1];",
+    "ctrl @ u3(0.3, a, 0) q[0], q[1];",
+    "cu(a, a, 0, a) q[0], q[1];",
     "ctrl @ ry(-a) q[0], q[1];",
     "ry(0.3 * (a / 3 + a)) q[1];",
     "pow(a) @ s q[0];",

@@ -23,8 +23,8 @@ bool is_true(const JsonField& object, std::string_view key) {
 }
 
 // Returns the job's only parameter point if there is no gradient, or else no values.
-std::span<const double> get_fixed_parameter_values(const JsonField& root, const Job& job) {
-  if (job.parameter_points.size() != 1 || is_true(root, "gradient")) return {};
+std::span<const double> get_fixed_parameter_values(const JsonField& root, const ParseOptions& options, const Job& job) {
+  if (job.parameter_points.size() != 1 || (is_true(root, "gradient") && !options.exports_operator)) return {};
   return job.parameter_points[0];
 }
 
@@ -39,7 +39,7 @@ class CircuitReader {
         angle_checker_(job.parameter_points) {
     if (!options.precedes_version_5()) qasm_context_.angle_checker = &angle_checker_;
     qasm_context_.find_parameter = [&parameters](const std::string& name) { return parameters.find_parameter(name); };
-    if (const auto values = get_fixed_parameter_values(root, job); !values.empty())
+    if (const auto values = get_fixed_parameter_values(root, options, job); !values.empty())
       qasm_context_.parameter_values = values;
   }
 
@@ -196,8 +196,8 @@ std::optional<Model> read_circuit_and_states(const JsonField& root, const ParseO
       };
     }
   }
-  if (set_initial_states(root, states, preparation ? &*preparation : nullptr, get_fixed_parameter_values(root, job),
-                         job)) {
+  if (set_initial_states(root, states, preparation ? &*preparation : nullptr,
+                         get_fixed_parameter_values(root, options, job), job)) {
     preparation.reset();
   } else if (preparation && options.exports_operator) {
     std::vector<Gate>& gates = preparation->layers.front();
@@ -214,7 +214,8 @@ std::optional<Model> read_circuit_and_states(const JsonField& root, const ParseO
   if (preparation && !has_separate_steps && !is_applied_once && !has_gradient) {
     prepare->throw_error(
         "the values after all steps follow from one propagation only if the preparation has no noise and no varying "
-        "parameters, and its non-Clifford gates act within small clusters of qubits or on free fermions; list the "
+        "parameters, its non-Clifford gates act within small clusters of qubits or on free fermions, and all states "
+        "together are within the limits on their tables and operations; list the "
         "steps that you need in \"output_steps\", for one propagation each");
   }
   if (preparation || has_separate_steps) {
@@ -222,7 +223,9 @@ std::optional<Model> read_circuit_and_states(const JsonField& root, const ParseO
   } else {
     job.time_step = steps.time_step;
   }
-  if (!options.precedes_version_5()) AngleChecker(job.parameter_points).check_circuit(job.circuit);
+  if (!options.precedes_version_5()) {
+    if (const auto message = AngleChecker(job.parameter_points).find_error(job.circuit)) field.throw_error(*message);
+  }
   has_product_states = !prepare && std::ranges::all_of(states, [](const InitialState& state) {
     return !state.recipe || (state.recipe->correlations.empty() && state.recipe->rotations.empty());
   });

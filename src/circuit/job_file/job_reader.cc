@@ -77,7 +77,7 @@ Job read_job(std::string_view text, std::string_view source_name, const ParseOpt
   }
   parameters.check_all_used(root);
   job.observables = read_observables(root, job.qubit_count, model);
-  summarize_observables(job, job.time_step && has_product_states);
+  summarize_observables(job, model && has_product_states && (job.time_step || !options.precedes_version_7()));
   if (!options.stores_qasm_gates) job.prepared_states.clear();
   read_truncation(root, job);
   job.computes_corrections = job.accuracy || job.truncations.size() > 1;

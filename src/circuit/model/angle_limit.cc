@@ -56,14 +56,15 @@ std::optional<std::string> AngleChecker::find_error(const UnitaryGate& gate) {
   return std::nullopt;
 }
 
-void AngleChecker::check_circuit(const Circuit& circuit) {
+std::optional<std::string> AngleChecker::find_error(const Circuit& circuit) {
   for (const std::vector<Gate>& layer : circuit.layers) {
     for (const Gate& gate : layer) {
       const auto* unitary = std::get_if<UnitaryGate>(&gate);
       if (unitary == nullptr) continue;
-      if (const auto message = find_error(*unitary)) throw InvalidInput("circuit: " + *message);
+      if (auto message = find_error(*unitary)) return message;
     }
   }
+  return std::nullopt;
 }
 
 }  // namespace paulimesh

@@ -23,8 +23,7 @@ class AngleChecker {
 
   // Returns a message if an angle of `gate` exceeds kMaxAngleMagnitude.
   std::optional<std::string> find_error(const UnitaryGate& gate);
-  // Throws InvalidInput.
-  void check_circuit(const Circuit& circuit);
+  std::optional<std::string> find_error(const Circuit& circuit);
   // Returns a lower and an upper bound of `expression` at the parameter points. For one point, they are its value.
   [[nodiscard]] std::pair<double, double> compute_bounds(const LinearExpression& expression) const;
 

@@ -35,6 +35,16 @@ LinearExpression AngleReducer::reduce_angle(LinearExpression angle) {
   return angle + addend;
 }
 
+void remove_phase_turns(const NamedGate& gate, std::span<LinearExpression> angles) {
+  if (angles.empty()) return;
+  const std::string_view name = gate.name.substr(gate.name.starts_with('c') ? 1 : 0);
+  const bool is_phase_gate = name == "p" || name == "u1" || name == "u2" || name.starts_with("phaseshift");
+  if (!is_phase_gate && name != "u" && name != "u3") return;
+  for (LinearExpression& angle : angles.subspan(is_phase_gate ? 0 : 1)) {
+    std::erase_if(angle.terms, is_multiple_of_full_turn);
+  }
+}
+
 // A full turn of a rotation is a global phase.
 void resolve_angle_reductions(UnitaryGate& gate) {
   for (Rotation& rotation : gate.rotations) {

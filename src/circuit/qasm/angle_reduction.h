@@ -2,9 +2,11 @@
 
 #include <cstdint>
 #include <numbers>
+#include <span>
 
 #include "circuit/model/angle_limit.h"
 #include "circuit/model/linear_expression.h"
+#include "circuit/model/named_gates.h"
 
 namespace paulimesh::qasm {
 
@@ -27,6 +29,9 @@ class AngleReducer {
   const AngleChecker* angle_checker_;
   uint32_t pseudo_parameter_count_ = 0;
 };
+
+// Removes the whole turns from the angles in which the matrix of `gate` has the period 2 pi, unlike its rotations.
+void remove_phase_turns(const NamedGate& gate, std::span<LinearExpression> angles);
 
 // Replaces the pseudo-parameters in `gate`, which no modifier may be applied to afterwards. Throws InputValueRequired
 // if the reduction changes a rotation differently at different parameter points.

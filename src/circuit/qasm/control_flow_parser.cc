@@ -1,10 +1,12 @@
 #include <fmt/format.h>
 
+#include "circuit/model/input_limits.h"
 #include "circuit/qasm/statement_parser.h"
 
 namespace paulimesh::qasm {
 
 void StatementParser::parse_block(Statement& statement) {
+  const NestingGuard guard(block_depth_, kMaxQasmDepth, "a block");
   lexer_.expect_token("{");
   symbols_.enter_scope();
   while (!lexer_.is_at("}") && lexer_.get_token().kind != TokenKind::kEnd) statement.body.push_back(parse_statement());
@@ -14,6 +16,8 @@ void StatementParser::parse_block(Statement& statement) {
 
 Statement StatementParser::parse_body() {
   if (lexer_.get_token().kind == TokenKind::kEnd) lexer_.throw_unexpected("a statement");
+  if (lexer_.is_at("{")) return parse_statement();
+  const NestingGuard guard(block_depth_, kMaxQasmDepth, "a block");
   symbols_.enter_scope();
   Statement body = parse_statement();
   symbols_.leave_scope();

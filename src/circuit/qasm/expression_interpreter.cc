@@ -77,8 +77,12 @@ void Interpreter::execute_instruction(const Instruction& instruction) {
                                .counts_samples = instruction.opcode == Opcode::kSamples,
                                .real = instruction.real});
     case Opcode::kGlobal:
-    case Opcode::kLocal: {
-      Value value = get_variable({static_cast<uint32_t>(instruction.integer), instruction.opcode == Opcode::kLocal});
+    case Opcode::kLocal:
+    case Opcode::kCopy: {
+      Value value =
+          instruction.opcode == Opcode::kCopy
+              ? get_last_values(static_cast<size_t>(instruction.integer) + 1)[0]
+              : get_variable({static_cast<uint32_t>(instruction.integer), instruction.opcode == Opcode::kLocal});
       values_.add_copy_steps(value.real);
       return stack_.push_back(std::move(value));
     }

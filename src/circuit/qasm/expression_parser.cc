@@ -350,11 +350,12 @@ Opcode ExpressionParser::parse_index_or_range(Code& code) {
     code.push_back(make_integer_instruction(parse_number<uint32_t>(lexer_->take_token().text)));
     return Opcode::kIndex;
   }
+  const auto is_at_end = [&] { return lexer_->is_at("]") || lexer_->is_at(","); };
   const auto parse_range_part = [&] {
-    if (lexer_->is_at(":") || lexer_->is_at("]")) return code.push_back(make_integer_instruction(0, Type::kNone));
+    if (lexer_->is_at(":") || is_at_end()) return code.push_back(make_integer_instruction(0, Type::kNone));
     parse_expression(code);
   };
-  if (lexer_->is_at("]")) lexer_->throw_unexpected("an index");
+  if (is_at_end()) lexer_->throw_unexpected("an index");
   parse_range_part();
   if (!lexer_->accept_token(":")) return Opcode::kIndex;
   const auto second_start = static_cast<ptrdiff_t>(code.size());

@@ -184,7 +184,10 @@ void Interpreter::apply_predefined_gate(const Definition& gate, std::span<const 
   if (named_gate == nullptr || named_gate->max_rotation_count == 0) return;
   for (const uint32_t qubit : qubits) qubits_->record_gate(gate.name, qubit);
   UnitaryGate unitary;
-  named_gate->append_rotations(qubits, angles, unitary, phase);
+  boost::container::small_vector<LinearExpression, 4> angle_storage(angles.begin(), angles.end());
+  const std::span gate_angles(angle_storage.data(), angle_storage.size());
+  remove_phase_turns(*named_gate, gate_angles);
+  named_gate->append_rotations(qubits, gate_angles, unitary, phase);
   gates_->append_gate(std::move(unitary), named_gate->max_rotation_count);
 }
 

@@ -60,7 +60,28 @@ bool are_commuting(const std::vector<Rotation>& rotations) {
   return true;
 }
 
-void raise_to_integer_power(double exponent, GateBlock& block) {
+// Multiplies the angles by the integer `count`. It omits whole periods of a multiple of pi / 1024, which would only
+// multiply the rounding error of pi.
+void multiply_angles(double count, GateBlock& block) {
+  constexpr double kPeriod = 4096;
+  constexpr double kMaxAngle = 1e6;  // A much larger one is such a multiple by its rounding alone.
+  const GateBlock original = block;
+  scale_angles(count, block);
+  const auto reduce_product = [&](double angle, double& product) {
+    if (std::abs(angle) <= kMaxAngle &&
+        std::abs(std::remainder(angle, 4 * kPi / kPeriod)) <= kRelativePhaseTolerance * std::abs(angle)) {
+      product = angle * std::fmod(count, kPeriod);
+    }
+  };
+  reduce_product(original.phase.constant, block.phase.constant);
+  for (size_t gate = 0; gate < block.gates.size(); ++gate) {
+    for (size_t index = 0; index < block.gates[gate].rotations.size(); ++index) {
+      reduce_product(original.gates[gate].rotations[index].constant, block.gates[gate].rotations[index].constant);
+    }
+  }
+}
+
+void raise_to_integer_power(double exponent, const ParseOptions& options, GateBlock& block) {
   if (exponent == 0) {
     block = {};
   } else if (exponent < 0) {
@@ -71,7 +92,8 @@ void raise_to_integer_power(double exponent, GateBlock& block) {
   const double count = std::abs(exponent);
   if (count <= 1) return;
   if (block.count_rotations() <= kMaxLogarithmRotationCount && are_commuting(list_rotations(block))) {
-    return scale_angles(count, block);
+    // A larger count may have been rounded, and the limit on angles refuses it.
+    return (count < 0x1p53 && !options.precedes_version_7() ? multiply_angles : scale_angles)(count, block);
   }
   block.repeat_count = static_cast<uint64_t>(
       std::min(static_cast<double>(block.repeat_count) * count, static_cast<double>(kMaxOperationCount + 1)));
@@ -220,7 +242,7 @@ void raise_to_power(const LinearExpression& exponent, const ParseOptions& option
     throw QasmError(fmt::format("the exponent of pow evaluates to {}", exponent.constant));
   }
   if (exponent.terms.empty() && exponent.constant == std::floor(exponent.constant)) {
-    return raise_to_integer_power(exponent.constant, block);
+    return raise_to_integer_power(exponent.constant, options, block);
   }
   if (block.count_rotations() * block.repeat_count > kMaxLogarithmRotationCount) throw_unsupported_power();
   const std::vector<Rotation> period = list_rotations(block);

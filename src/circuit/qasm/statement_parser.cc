@@ -49,6 +49,7 @@ StatementParser::StatementParser(std::string_view text, Version version, const P
 std::optional<Statement> StatementParser::parse_global_statement() {
   if (!std::exchange(has_parsed_header_, true)) parse_header();
   if (lexer_.get_token().kind == TokenKind::kEnd) return std::nullopt;
+  const NestingGuard guard(block_depth_, kMaxQasmDepth, "a block");  // Level 0.
   Statement statement = parse_statement();
   if (is_braket_program_ && has_modified_u_gate_) {
     throw QasmError(
@@ -129,7 +130,6 @@ void StatementParser::skip_directives() {
 }
 
 Statement StatementParser::parse_statement() {
-  const NestingGuard guard(block_depth_, kMaxQasmDepth, "a block");
   if (lexer_.is_version_3()) skip_directives();
   Statement statement{.line = lexer_.begin_statement()};
   if (lexer_.accept_token(";") || lexer_.get_token().kind == TokenKind::kEnd) return statement;
@@ -255,14 +255,34 @@ void StatementParser::parse_reset(Statement& statement) {
   lexer_.expect_token(";");
 }
 
+// The arguments of the target's subscripts are the last values on the stack.
+void StatementParser::append_target_load(Statement& statement) {
+  const auto count_arguments = [](const Instruction& subscript) { return subscript.opcode == Opcode::kSlice ? 3 : 1; };
+  int64_t distance = 0;
+  for (const Instruction& subscript : statement.subscripts) distance += count_arguments(subscript);
+  statement.code.push_back(
+      {.opcode = statement.target.is_local ? Opcode::kLocal : Opcode::kGlobal, .integer = statement.target.slot});
+  for (const Instruction& subscript : statement.subscripts) {
+    for (int index = 0; index < count_arguments(subscript); ++index) {
+      statement.code.push_back({.opcode = Opcode::kCopy, .integer = distance});
+    }
+    distance -= count_arguments(subscript);
+    statement.code.push_back(subscript);
+  }
+}
+
 void StatementParser::parse_assignment(Statement& statement) {
   statement.kind = StatementKind::kAssign;
   const Lexer start = lexer_;
   statement.target = expressions_.parse_assignment_target(statement.code, statement.subscripts);
   const std::optional<Operator> operation = expressions_.find_assignment_operator();
-  if (operation) {  // The target is also the left operand.
-    lexer_ = start;
-    expressions_.parse_operand(statement.code);
+  if (operation) {                        // The target is also the left operand.
+    if (options_.precedes_version_7()) {  // Such a stored job has evaluated the subscripts twice.
+      lexer_ = start;
+      expressions_.parse_operand(statement.code);
+    } else {
+      append_target_load(statement);
+    }
     lexer_.take_token();
   } else {
     lexer_.expect_token("=");

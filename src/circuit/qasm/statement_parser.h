@@ -44,6 +44,7 @@ class StatementParser {
   void parse_idle_statement(Statement& statement);
   void parse_measurement(Statement& statement);
   void parse_reset(Statement& statement);
+  static void append_target_load(Statement& statement);
   void parse_assignment(Statement& statement);
   void parse_unsupported_statement(Statement& statement);
   uint32_t parse_operands(Code& code);

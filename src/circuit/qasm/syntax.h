@@ -78,6 +78,7 @@ enum class Opcode : uint8_t {
   kSamples,         // The same in units of dt.
   kGlobal,          // Pushes the variable in slot `integer`.
   kLocal,           // The same for the current gate or subroutine.
+  kCopy,            // Pushes the value that is `integer` positions before the last one.
   kPhysicalQubit,   // Pushes qubit `integer`.
   kOperator,        // Applies `operation` to one or two values.
   kShortCircuit,    // Skips `integer` instructions if the last value decides the logical `operation`.

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <numeric>
 #include <utility>
 
 namespace paulimesh {
@@ -14,6 +15,7 @@ using Vector = std::vector<Complex>;
 constexpr double kMinIndependentNorm = 1e-8;
 constexpr double kDegeneracyTolerance = 1e-10;
 constexpr double kMinOffDiagonalMagnitude = 1e-16;
+constexpr double kMinLocalOffDiagonalMagnitude = 1e-13;  // Relative to the site with the weakest hopping.
 
 // std::abs and std::norm call the C library.
 double square_magnitude(Complex value) { return value.real() * value.real() + value.imag() * value.imag(); }
@@ -59,23 +61,36 @@ void eliminate_element(size_t first, size_t second, ComplexMatrix& matrix, Compl
   }
 }
 
-// Diagonalizes a Hermitian matrix whose off-diagonal elements are at most 1, and returns its eigenvectors.
-ComplexMatrix diagonalize_matrix(ComplexMatrix& matrix) {
+// Eliminates the off-diagonal elements of at least `min_magnitude`.
+void eliminate_elements(double min_magnitude, ComplexMatrix& matrix, ComplexMatrix& eigenvectors) {
   constexpr int kMaxSweepCount = 50;
   const size_t size = matrix.size();
-  ComplexMatrix eigenvectors(size, Vector(size));
-  for (size_t index = 0; index < size; ++index) eigenvectors[index][index] = 1;
   bool is_diagonal = false;
   for (int sweep = 0; sweep < kMaxSweepCount && !is_diagonal; ++sweep) {
     is_diagonal = true;
     for (size_t first = 0; first < size; ++first) {
       for (size_t second = first + 1; second < size; ++second) {
-        if (square_magnitude(matrix[first][second]) < kMinOffDiagonalMagnitude * kMinOffDiagonalMagnitude) continue;
+        if (square_magnitude(matrix[first][second]) < min_magnitude * min_magnitude) continue;
         eliminate_element(first, second, matrix, eigenvectors);
         is_diagonal = false;
       }
     }
   }
+}
+
+// Diagonalizes a Hermitian matrix, and returns its eigenvectors. The off-diagonal part of each row has the norm 0, or
+// one from `min_norm` to 1.
+ComplexMatrix diagonalize_matrix(ComplexMatrix& matrix, double min_norm) {
+  ComplexMatrix eigenvectors(matrix.size(), Vector(matrix.size()));
+  for (size_t index = 0; index < matrix.size(); ++index) eigenvectors[index][index] = 1;
+  // Large elements go first. Otherwise a rotation would spread their rounding errors to rows with small ones.
+  double magnitude = 0.1;
+  while (magnitude > min_norm) {
+    eliminate_elements(magnitude, matrix, eigenvectors);
+    magnitude /= 10;
+  }
+  eliminate_elements(std::min(kMinOffDiagonalMagnitude, kMinLocalOffDiagonalMagnitude * min_norm), matrix,
+                     eigenvectors);
   return eigenvectors;
 }
 
@@ -111,36 +126,50 @@ FermiSea compute_fermi_sea(ComplexMatrix hamiltonian, size_t particle_count) {
   for (size_t index = 0; index < size; ++index) potentials[index] = std::exchange(hamiltonian[index][index], 0).real();
   std::vector<double> sorted_potentials = potentials;
   std::ranges::sort(sorted_potentials);
-  double scale = 0;
-  for (const Vector& row : hamiltonian) scale = std::max(scale, compute_norm(row));
-  const double tolerance = scale == 0 ? 0 : kDegeneracyTolerance;
+  std::vector<double> hopping_norms(size);
+  std::ranges::transform(hamiltonian, hopping_norms.begin(), compute_norm);
+  const double max_norm = std::ranges::max(hopping_norms);
+  const double scale = max_norm == 0 ? 1 : max_norm;
+  double min_norm = 1;
   for (size_t index = 0; index < size; ++index) {
     hamiltonian[index][index] = potentials[index] - sorted_potentials[particle_count - 1];
-    for (Complex& element : hamiltonian[index]) element /= scale == 0 ? 1 : scale;
+    for (Complex& element : hamiltonian[index]) element /= scale;
+    hopping_norms[index] /= scale;
+    const double magnitude = kMinLocalOffDiagonalMagnitude * hopping_norms[index];
+    if (std::isnormal(magnitude * magnitude)) min_norm = std::min(min_norm, hopping_norms[index]);
   }
-  const ComplexMatrix orbitals = diagonalize_matrix(hamiltonian);
-  std::vector<double> energies;
-  energies.reserve(size);
-  for (size_t index = 0; index < size; ++index) energies.push_back(hamiltonian[index][index].real());
-  std::vector<double> levels = energies;
-  std::ranges::sort(levels);
-  const double fermi_energy = levels[particle_count - 1];
-  const auto filled_count = std::ranges::lower_bound(levels, fermi_energy - tolerance) - levels.begin();
-  const auto end_count = std::ranges::upper_bound(levels, fermi_energy + tolerance) - levels.begin();
-  const double filling =
-      (static_cast<double>(particle_count) - filled_count) / static_cast<double>(end_count - filled_count);
+  const ComplexMatrix orbitals = diagonalize_matrix(hamiltonian, min_norm);
+  std::vector<double> energies(size);
+  // Each is relative to the hopping of the orbital's own sites, so that a strong bond elsewhere merges no levels.
+  std::vector<double> tolerances(size);
   for (size_t index = 0; index < size; ++index) {
-    if (energies[index] > fermi_energy + tolerance) continue;
-    add_occupied_orbital(orbitals[index], energies[index] < fermi_energy - tolerance ? 1 : filling, correlations);
+    energies[index] = hamiltonian[index][index].real();
+    for (size_t site = 0; site < size; ++site) {
+      tolerances[index] += kDegeneracyTolerance * hopping_norms[site] * square_magnitude(orbitals[index][site]);
+    }
   }
-  if (std::cmp_equal(end_count, particle_count)) return {std::move(correlations), std::nullopt};
-  OpenShell shell{.orbital_count = static_cast<size_t>(end_count - filled_count),
-                  .particle_count = particle_count - static_cast<size_t>(filled_count),
-                  .correlations = ComplexMatrix(size, Vector(size))};
+  std::vector<size_t> order(size);
+  std::iota(order.begin(), order.end(), 0);
+  std::ranges::stable_sort(order, {}, [&](size_t index) { return energies[index]; });
+  const size_t fermi_index = order[particle_count - 1];
+  std::vector<bool> is_at_fermi_level(size);
+  OpenShell shell{.particle_count = particle_count, .correlations = ComplexMatrix(size, Vector(size))};
   for (size_t index = 0; index < size; ++index) {
-    if (energies[index] >= fermi_energy - tolerance && energies[index] <= fermi_energy + tolerance)
+    const double difference = energies[index] - energies[fermi_index];
+    is_at_fermi_level[index] = std::abs(difference) <= std::max(tolerances[index], tolerances[fermi_index]);
+    if (is_at_fermi_level[index]) {
+      ++shell.orbital_count;
       add_occupied_orbital(orbitals[index], 1, shell.correlations);
+    } else if (difference < 0) {
+      --shell.particle_count;
+    }
   }
+  const double filling = static_cast<double>(shell.particle_count) / static_cast<double>(shell.orbital_count);
+  for (size_t index = 0; index < size; ++index) {
+    if (!is_at_fermi_level[index] && energies[index] > energies[fermi_index]) continue;
+    add_occupied_orbital(orbitals[index], is_at_fermi_level[index] ? filling : 1, correlations);
+  }
+  if (shell.particle_count == shell.orbital_count) return {std::move(correlations), std::nullopt};
   return {std::move(correlations), std::move(shell)};
 }
 

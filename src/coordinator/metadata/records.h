@@ -31,6 +31,7 @@ inline constexpr const char* kCheckpointPrefix = "paulimesh/checkpoints/";
 inline constexpr const char* kBlobPrefix = "paulimesh/blobs/";
 inline constexpr const char* kWorkerPrefix = "paulimesh/workers/";
 inline constexpr const char* kTokenPrefix = "paulimesh/tokens/";
+inline constexpr const char* kRevokedTokenPrefix = "paulimesh/revoked/";
 
 // The leader's transactions are conditional on these keys, so nothing else may rewrite them.
 [[nodiscard]] inline bool is_fencing_key(std::string_view key) { return key == kLeaderKey || key == kTransactionKey; }

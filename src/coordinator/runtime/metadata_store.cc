@@ -113,6 +113,9 @@ void MetadataStore::load_state(ClusterState& state, const std::function<bool()>&
     const auto record = decode_record<TokenRecord>(entry.value);
     state.tokens[record.sha256] = record;
   });
+  read_intact_entries(kRevokedTokenPrefix, [&](EtcdEntry& entry) {
+    state.revoked_token_digests.insert(decode_record<TokenRecord>(entry.value).sha256);
+  });
   read_intact_entries(kCheckpointPrefix, [&](EtcdEntry& entry) {
     const auto record = decode_record<CheckpointRecord>(entry.value);
     state.checkpoints[record.job_id][record.run_index] = record;

@@ -54,6 +54,9 @@ TokenRecord add_token(ClusterState& state, const std::string& user, const std::s
   }
   check_token_format(token);
   const std::string sha256 = compute_sha256(token);
+  if (state.revoked_token_digests.contains(sha256)) {
+    throw RequestError(RequestErrorKind::kConflict, "token: it has been revoked; choose another secret");
+  }
   if (const auto known = state.tokens.find(sha256); known != state.tokens.end()) {
     if (known->second.user == user) return known->second;
     throw RequestError(RequestErrorKind::kConflict, fmt::format("token: it belongs to user '{}'", known->second.user));
@@ -65,9 +68,13 @@ TokenRecord add_token(ClusterState& state, const std::string& user, const std::s
 }
 
 void revoke_token(ClusterState& state, const std::string& token_id) {
-  if (std::erase_if(state.tokens, [&](const auto& entry) { return entry.second.id == token_id; }) == 0) {
+  const auto token = std::ranges::find(state.tokens, token_id, [](const auto& entry) { return entry.second.id; });
+  if (token == state.tokens.end()) {
     throw RequestError(RequestErrorKind::kNotFound, fmt::format("there is no token with the id '{}'", token_id));
   }
+  queue_put(state, kRevokedTokenPrefix + token_id, encode_record(token->second));
+  state.revoked_token_digests.insert(token->first);
+  state.tokens.erase(token);
   queue_deletion(state, kTokenPrefix + token_id);
   state.deletion_write_count = state.write_count;
   add_event(state, "token_revoked", {{"token_id", token_id}});

@@ -241,6 +241,7 @@ struct ClusterState {
   std::map<std::string, std::map<uint64_t, const JobEntry*>> jobs_by_user;
   std::map<std::string, std::map<uint32_t, CheckpointRecord>> checkpoints;  // By job and run.
   std::map<std::string, TokenRecord> tokens;                                // By SHA-256.
+  std::set<std::string> revoked_token_digests;
   SchedulerState scheduler;
 
   std::map<std::string, std::shared_ptr<const std::string>> cached_blobs;  // The inline blobs written in this term.
