@@ -46,6 +46,7 @@ std::string explain_missing_transaction(const EtcdDiskContents& disk, const Mach
 
 std::string find_forced_start_obstacle(const EtcdDiskContents& disk, const std::vector<MachineReport>& reports,
                                        bool retires_voters) {
+  if (std::string obstacle = explain_unknown_status(reports); !obstacle.empty()) return obstacle;
   std::set<uint64_t> uncompared_ids = disk.list_voter_ids();
   const size_t voter_count = uncompared_ids.size();
   if (!disk.position.is_empty()) uncompared_ids.erase(disk.member_id);

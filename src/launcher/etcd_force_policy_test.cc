@@ -55,6 +55,12 @@ TEST_F(EtcdForcePolicy, TransactionInAnotherLogIsAnObstacle) {
   EXPECT_THAT(find_forced_start_obstacle(disk_, {report}, false), testing::HasSubstr("To give it up"));
 }
 
+TEST_F(EtcdForcePolicy, UnknownStatusPreventsAForcedStartAndABootstrap) {
+  const MachineReport report{.name = "n2", .status = {}, .is_status_unknown = true};
+  EXPECT_THAT(find_forced_start_obstacle(disk_, {report}, false), testing::HasSubstr("n2 responds, but"));
+  EXPECT_THAT(find_bootstrap_obstacle({report}), testing::HasSubstr("n2 responds, but"));
+}
+
 TEST_F(EtcdForcePolicy, OtherEntriesAndOverwrittenTransactionsAreNoObstacle) {
   MachineReport report = make_retired_report(2, 10);
   report.status.position = {3, 12};

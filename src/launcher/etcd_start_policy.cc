@@ -123,8 +123,18 @@ EtcdStartAction choose_etcd_start_action(size_t member_index, const EtcdStatuses
   return may_trust_disk && reachable_count >= majority ? EtcdStartAction::kStartFromDisk : EtcdStartAction::kWait;
 }
 
+std::string explain_unknown_status(const std::vector<MachineReport>& reports) {
+  const auto report = std::ranges::find_if(reports, &MachineReport::is_status_unknown);
+  if (report == reports.end()) return {};
+  return fmt::format(
+      "the supervisor of {0} responds, but has not finished reading its data_directory, which may have writes that "
+      "this "
+      "machine lacks. Check that disk. To continue without it, stop {0}",
+      report->name);
+}
+
 std::string find_bootstrap_obstacle(const std::vector<MachineReport>& reports) {
-  for (const auto& [name, has_etcd_role, status] : reports) {
+  for (const auto& [name, has_etcd_role, status, is_status_unknown] : reports) {
     if (!status.has_data && status.unlisted_name.empty()) continue;
     return fmt::format(
         "no etcd machine has data, but the data_directory of {0} has {1}/{1}-etcd, so no empty cluster starts. To keep "
@@ -132,7 +142,7 @@ std::string find_bootstrap_obstacle(const std::vector<MachineReport>& reports) {
         "stop {0} and move {1}/ away",
         name, status.has_data ? name : status.unlisted_name);
   }
-  for (const auto& [name, has_etcd_role, status] : reports) {
+  for (const auto& [name, has_etcd_role, status, is_status_unknown] : reports) {
     if (status.worker_file_directory.empty()) continue;
     return fmt::format(
         "no etcd machine has data, but {0} has files of jobs in {1}, so no empty cluster starts. To keep that cluster, "
@@ -140,7 +150,7 @@ std::string find_bootstrap_obstacle(const std::vector<MachineReport>& reports) {
         "machines. To give it up, stop {0} and move that directory away",
         name, status.worker_file_directory);
   }
-  return {};
+  return explain_unknown_status(reports);
 }
 
 std::optional<std::string> make_cluster_token(const EtcdStatuses& statuses) {

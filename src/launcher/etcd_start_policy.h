@@ -40,7 +40,11 @@ struct MachineReport {
   std::string name;
   bool has_etcd_role = false;
   EtcdMemberStatus status;
+  bool is_status_unknown = false;  // The supervisor responds, but its read of the disk has failed or timed out.
 };
+
+// Returns a message that names the first of `reports` with an unknown status, with the remedy, or an empty string.
+std::string explain_unknown_status(const std::vector<MachineReport>& reports);
 
 // One entry for each configured member, without a value if its machine is unreachable.
 using EtcdStatuses = std::vector<std::optional<EtcdMemberStatus>>;

@@ -7,14 +7,16 @@
 namespace paulimesh {
 namespace {
 
+constexpr std::chrono::seconds kResponseTimeout(2);
+constexpr const char* kUnknownRouteMessage = "there is no such route";
+
 std::optional<EtcdMemberStatus> fetch_supervisor_status(const std::string& url, const TlsFiles& tls,
-                                                        bool accepts_any_role) {
+                                                        bool accepts_any_role, std::chrono::seconds timeout) {
   try {
-    constexpr std::chrono::seconds kTimeout(2);
     HttpClient client({url}, tls, "");
-    HttpResponse response = client.send_request({.target = kEtcdStatusPath}, kTimeout);
+    HttpResponse response = client.send_request({.target = kEtcdStatusPath}, timeout);
     if (response.status == 404 && accepts_any_role)
-      response = client.send_request({.target = kDiskStatusPath}, kTimeout);
+      response = client.send_request({.target = kDiskStatusPath}, timeout);
     if (response.status != 200) return std::nullopt;
     const nlohmann::json body = nlohmann::json::parse(response.body);
     return EtcdMemberStatus{.is_running = body.at("is_running"),
@@ -48,7 +50,7 @@ std::unique_ptr<HttpServer> serve_etcd_status(const std::string& listen_host, ui
   const auto handle_request = [route = std::move(route),
                                read_status = std::move(read_status)](HttpExchange& exchange) -> HttpResponse {
     if (!exchange.has_verified_peer()) return make_error_response(401, "a machine certificate is required");
-    if (exchange.get_request().target != route) return make_error_response(404, "there is no such route");
+    if (exchange.get_request().target != route) return make_error_response(404, kUnknownRouteMessage);
     const EtcdMemberStatus status = read_status();
     nlohmann::json body = {{"is_running", status.is_running},
                            {"term", status.position.term},
@@ -73,11 +75,22 @@ std::unique_ptr<HttpServer> serve_etcd_status(const std::string& listen_host, ui
 }
 
 std::optional<EtcdMemberStatus> fetch_etcd_status(const std::string& url, const TlsFiles& tls) {
-  return fetch_supervisor_status(url, tls, false);
+  return fetch_supervisor_status(url, tls, false, kResponseTimeout);
 }
 
-std::optional<EtcdMemberStatus> fetch_disk_status(const std::string& url, const TlsFiles& tls) {
-  return fetch_supervisor_status(url, tls, true);
+std::optional<EtcdMemberStatus> fetch_disk_status(const std::string& url, const TlsFiles& tls,
+                                                  std::chrono::seconds timeout) {
+  return fetch_supervisor_status(url, tls, true, timeout);
+}
+
+// Supervisors of all releases reject an unknown route with this message. Another daemon may have the port.
+bool is_supervisor_responding(const std::string& url, const TlsFiles& tls) {
+  try {
+    const HttpResponse response = HttpClient({url}, tls, "").send_request({.target = "/v1/probe"}, kResponseTimeout);
+    return response.status == 404 && response.body.find(kUnknownRouteMessage) != std::string::npos;
+  } catch (const HttpUnavailable&) {
+    return false;
+  }
 }
 
 }  // namespace paulimesh

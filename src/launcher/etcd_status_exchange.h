@@ -1,5 +1,6 @@
 #pragma once
 
+#include <chrono>
 #include <functional>
 #include <memory>
 #include <optional>
@@ -22,7 +23,11 @@ std::unique_ptr<HttpServer> serve_etcd_status(const std::string& listen_host, ui
 // Returns no value if the server is unreachable.
 std::optional<EtcdMemberStatus> fetch_etcd_status(const std::string& url, const TlsFiles& tls);
 
-// The same for a machine with any roles.
-std::optional<EtcdMemberStatus> fetch_disk_status(const std::string& url, const TlsFiles& tls);
+// The same for a machine with any roles, which may read its disk for `timeout`.
+std::optional<EtcdMemberStatus> fetch_disk_status(const std::string& url, const TlsFiles& tls,
+                                                  std::chrono::seconds timeout);
+
+// Returns whether the server responds to a request that reads no disk.
+bool is_supervisor_responding(const std::string& url, const TlsFiles& tls);
 
 }  // namespace paulimesh

@@ -79,8 +79,10 @@ std::unique_ptr<EtcdMember> make_etcd_member(const Deployment& deployment, const
     addresses.push_back({peer.name + "-etcd", peer.host, peer.ports.etcd_client, peer.ports.etcd_peer});
   }
   const TlsFiles tls = CredentialStore(deployment.credentials_directory).get_machine_files(machine.name);
-  return std::make_unique<EtcdMember>(addresses, own_index, tls, machine.listen_host,
-                                      [&deployment, tls] { return fetch_machine_reports(deployment.machines, tls); });
+  return std::make_unique<EtcdMember>(addresses, own_index, tls, machine.listen_host, [&deployment, tls] {
+    constexpr std::chrono::seconds kReadTimeout(20);  // The supervisor's loop waits, and repeats the survey.
+    return fetch_machine_reports(deployment.machines, tls, kReadTimeout);
+  });
 }
 
 // `name` defaults to `host`, so a changed host selects another, empty subdirectory. Returns the name of one with etcd
@@ -339,7 +341,11 @@ void check_forced_start(const Deployment& deployment, const MachineConfig& machi
     moved_disk_reports.push_back({.name = fmt::format("{} (in {})", machine.name, path.filename().string()),
                                   .status = member->read_status(moved_process)});
   }
+  const auto survey_start_time = std::chrono::steady_clock::now();
   check_other_disks(deployment, machine, read_disk_contents(process.data_directory), moved_disk_reports);
+  // The other members may have formed a quorum while a slow disk was read.
+  constexpr std::chrono::seconds kMaxQuorumCheckAge(5);
+  if (std::chrono::steady_clock::now() > survey_start_time + kMaxQuorumCheckAge) member->check_forced_start(process);
 }
 
 void supervise_machine(const Deployment& deployment, const MachineConfig& machine, bool forces_new_cluster) {

@@ -28,26 +28,36 @@ std::optional<MachineConfig> make_unlisted_peer(const std::string& peer_url, con
   }
 }
 
+std::optional<MachineReport> fetch_machine_report(const MachineConfig& machine, const TlsFiles& tls,
+                                                  std::chrono::seconds read_timeout) {
+  const std::string url = format_url(machine.host, machine.ports.etcd_status);
+  if (!is_supervisor_responding(url, tls)) return std::nullopt;
+  const std::optional<EtcdMemberStatus> status = fetch_disk_status(url, tls, read_timeout);
+  return MachineReport{.name = machine.name,
+                       .has_etcd_role = machine.roles.contains(kEtcdRole),
+                       .status = status.value_or(EtcdMemberStatus{}),
+                       .is_status_unknown = !status};
+}
+
 }  // namespace
 
-std::vector<MachineReport> fetch_machine_reports(const std::vector<MachineConfig>& machines, const TlsFiles& tls) {
+std::vector<MachineReport> fetch_machine_reports(const std::vector<MachineConfig>& machines, const TlsFiles& tls,
+                                                 std::chrono::seconds read_timeout) {
   constexpr size_t kMaxThreadCount = 64;
-  EtcdStatuses statuses(machines.size());
+  std::vector<std::optional<MachineReport>> responses(machines.size());
   std::atomic<size_t> next_index = 0;
   std::vector<std::future<void>> results(std::min(machines.size(), kMaxThreadCount));
   for (std::future<void>& result : results) {
     result = std::async(std::launch::async, [&] {
       for (size_t index = next_index++; index < machines.size(); index = next_index++) {
-        statuses[index] = fetch_disk_status(format_url(machines[index].host, machines[index].ports.etcd_status), tls);
+        responses[index] = fetch_machine_report(machines[index], tls, read_timeout);
       }
     });
   }
   for (std::future<void>& result : results) result.get();
   std::vector<MachineReport> reports;
-  for (size_t index = 0; index < machines.size(); ++index) {
-    if (const std::optional<EtcdMemberStatus>& status = statuses[index]) {
-      reports.push_back({machines[index].name, machines[index].roles.contains(kEtcdRole), *status});
-    }
+  for (const std::optional<MachineReport>& response : responses) {
+    if (response) reports.push_back(*response);
   }
   return reports;
 }
@@ -71,7 +81,8 @@ void check_other_disks(const Deployment& deployment, const MachineConfig& machin
     }
   }
   const TlsFiles tls = CredentialStore(deployment.credentials_directory).get_machine_files(machine.name);
-  std::vector<MachineReport> reports = fetch_machine_reports(others, tls);
+  constexpr std::chrono::minutes kReadTimeout(5);  // A database has up to 8 GiB.
+  std::vector<MachineReport> reports = fetch_machine_reports(others, tls, kReadTimeout);
   reports.insert(reports.end(), moved_disk_reports.begin(), moved_disk_reports.end());
   const std::string obstacle = find_forced_start_obstacle(disk, reports, retires_voters);
   if (!obstacle.empty()) throw InvalidInput("--force-new-cluster: " + obstacle);
