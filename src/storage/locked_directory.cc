@@ -21,6 +21,8 @@ namespace fs = std::filesystem;
 // Left free for etcd and logs, which may share the disk: the smaller of these two.
 constexpr uint64_t kMaxReservedBytes = 512 << 20;
 constexpr uint64_t kReservedCapacityDivisor = 50;
+// Exists until all hidden files are copied, since a later process has no path to them. It is empty, to fit a full disk.
+constexpr const char* kHiddenMarkerName = "_hidden-files";
 
 FileDescriptor open_read_only(const fs::path& path, int flags = 0) {
   return FileDescriptor(check_result(open(path.c_str(), O_RDONLY | O_CLOEXEC | flags), "open", path));
@@ -55,6 +57,18 @@ std::set<std::string> list_complete_files(const FileDescriptor& directory) {
     if (!name.starts_with('_') && entry.is_regular_file()) names.insert(name);
   }
   return names;
+}
+
+fs::path make_marker_path(const FileDescriptor& directory) {
+  return make_descriptor_path(directory) / kHiddenMarkerName;
+}
+
+// A failure must not prevent the copies, and each retry repeats the call.
+void try_create_marker(const FileDescriptor& directory) {
+  const int descriptor = open(make_marker_path(directory).c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, 0600);
+  if (descriptor < 0) return;
+  fsync(FileDescriptor(descriptor).get_value());
+  fsync(directory.get_value());
 }
 
 // Copies those of `names` that `destination` lacks, and leaves the failed ones in `names`. The originals stay.
@@ -101,7 +115,17 @@ uint64_t get_usable_bytes(int descriptor) {
   return available - std::min(available, reserved);
 }
 
-LockedDirectory::LockedDirectory(const fs::path& path) : path_(fs::absolute(path)) { lock_directory(); }
+LockedDirectory::LockedDirectory(const fs::path& path) : path_(fs::absolute(path)) {
+  lock_directory();
+  has_inherited_marker_ = fs::exists(make_marker_path(*descriptor_));
+  update_uncopied_file_count();
+  if (!has_inherited_marker_) return;
+  log_warning("hidden_files_unreachable",
+              {{"message", fmt::format("a mount hides files of {0} that were not copied. To copy them, start the "
+                                       "worker without that mount, and then "
+                                       "mount it. To give them up, delete {0}/{1}",
+                                       path_.string(), kHiddenMarkerName)}});
+}
 
 std::shared_ptr<const FileDescriptor> LockedDirectory::get_descriptor() const {
   const std::scoped_lock lock(mutex_);
@@ -128,13 +152,17 @@ const fs::path& LockedDirectory::get_checked_path() {
 
 void LockedDirectory::retry_hidden_files() {
   const std::scoped_lock lock(change_mutex_);
+  if (has_inherited_marker_) has_inherited_marker_ = fs::exists(make_marker_path(*descriptor_));
+  if (!hidden_directories_.empty()) try_create_marker(*descriptor_);
   for (auto& [descriptor, names] : hidden_directories_) copy_hidden_files(*descriptor, *descriptor_, names, false);
   std::erase_if(hidden_directories_, [](const HiddenDirectory& directory) { return directory.uncopied_names.empty(); });
+  const bool had_uncopied_files = uncopied_file_count_ > 0;
   update_uncopied_file_count();
+  if (had_uncopied_files && uncopied_file_count_ == 0) unlink(make_marker_path(*descriptor_).c_str());
 }
 
 void LockedDirectory::update_uncopied_file_count() {
-  uint64_t file_count = 0;
+  uint64_t file_count = has_inherited_marker_ ? 1 : 0;
   for (const HiddenDirectory& directory : hidden_directories_) file_count += directory.uncopied_names.size();
   uncopied_file_count_ = file_count;
 }
@@ -159,9 +187,11 @@ void LockedDirectory::lock_directory() {
   const std::vector<std::string> mount_points = list_mount_points(canonical_path);
   if (descriptor_ && list_mount_points(canonical_path_).size() > mount_points_.size()) {
     std::set<std::string> names = list_complete_files(*descriptor_);
+    try_create_marker(*descriptor);
     copy_hidden_files(*descriptor_, *descriptor, names, true);
     if (!names.empty()) hidden_directories_.push_back({descriptor_, std::move(names)});
     update_uncopied_file_count();
+    if (uncopied_file_count_ == 0) unlink(make_marker_path(*descriptor).c_str());
   }
 
   const std::scoped_lock lock(mutex_);

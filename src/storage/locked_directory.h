@@ -38,6 +38,7 @@ class LockedDirectory {
   const std::filesystem::path& get_checked_path();
   // Repeats the copies of hidden files that have failed, as on a full disk.
   void retry_hidden_files();
+  // The files that an earlier process has left uncopied count as one.
   [[nodiscard]] uint64_t get_uncopied_file_count() const { return uncopied_file_count_; }
   [[nodiscard]] std::shared_ptr<const FileDescriptor> get_descriptor() const;
 
@@ -54,6 +55,7 @@ class LockedDirectory {
   const std::filesystem::path path_;
   std::atomic<uint64_t> uncopied_file_count_ = 0;
   std::vector<HiddenDirectory> hidden_directories_;  // Needs `change_mutex_`.
+  bool has_inherited_marker_ = false;                // Needs `change_mutex_`. An earlier process has left hidden files.
   std::mutex change_mutex_;   // Held while the directory is replaced. A change of the members below needs both mutexes.
   mutable std::mutex mutex_;  // Never held during a system call, which may hang.
   std::shared_ptr<const FileDescriptor> descriptor_;
