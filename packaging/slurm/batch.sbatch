@@ -86,15 +86,17 @@ wait_for_workers() {
   done
 }
 
-# A job that was refused before all nodes had registered may fit now.
+# A job that was refused before all nodes had registered may fit now. Sets has_failed_resume.
 resume_refused_jobs() {
   local id ids count_path=$state_directory/worker-count
+  has_failed_resume=false
   [ "$(cat "$count_path" 2> /dev/null)" != "$worker_count" ] || return 0
+  rm -f "$count_path" # Until all are resumed, the jobs' refusals are for different counts.
   ids=$(list_job_ids refused)
   for id in $ids; do
-    retry_command resume "$id" > /dev/null 2>&1 || true # Other limits than the memory may still refuse it.
+    retry_command resume "$id" > /dev/null || has_failed_resume=true
   done
-  echo "$worker_count" > "$count_path"
+  "$has_failed_resume" || echo "$worker_count" > "$count_path"
 }
 
 lower_priorities() {
@@ -129,6 +131,8 @@ submit_batch() {
     restore_priorities || exit_code=$?
   # The next allocation may have the nodes without which a job was refused.
   if [ "$exit_code" -ne 0 ] && [ "$worker_count" -lt "$node_count" ] && [ -n "$(retry_seconds=20 list_job_ids refused)" ]; then
+    kill -USR1 $$
+  elif [ "$exit_code" -ne 0 ] && "$has_failed_resume"; then
     kill -USR1 $$
   elif [ "$exit_code" -eq 1 ] && grep -qE '"state": *"down"' <<< "$(retry_seconds=20 retry_command workers)"; then
     kill -USR1 $$ # `submit` times out if a large job file needs a copy on the lost node.

@@ -196,6 +196,23 @@ def test_batch_ends_after_one_timeout_if_the_cluster_never_starts(tmp_path):
     assert len((tmp_path / "timeouts").read_text().split()) == 1
 
 
+def test_failed_resume_is_repeated_by_the_next_allocation(tmp_path):
+    write_batch(tmp_path, {"refused": make_chain_job(resources={"partition_capacity": 10})})
+    with run_allocation(tmp_path) as script:
+        assert script.wait(timeout=600) == 3
+    (tmp_path / "state/worker-count").write_text("1\n")  # As after an allocation with a late node.
+    # Records each `resume`, and fails the first one.
+    commands = '[ "$1" = resume ] && echo "$2" >> resumed && [ "$(wc -l < resumed)" = 1 ] && exit 1'
+    replace_program(tmp_path, "paulimesh", f'{commands}\nexec {get_binary()} "$@"')
+    outcomes = []
+    for _ in range(3):
+        (tmp_path / "requeued").unlink(missing_ok=True)
+        with run_allocation(tmp_path) as script:
+            exit_code = script.wait(timeout=600)
+        outcomes.append((exit_code, (tmp_path / "requeued").exists(), len((tmp_path / "resumed").read_text().split())))
+    assert outcomes == [(1, True, 1), (3, False, 2), (3, False, 2)]
+
+
 def test_batch_ignores_the_token_of_another_cluster(tmp_path):
     write_batch(tmp_path, {"short": make_chain_job(repeat=2)})
     with run_allocation(tmp_path, PAULIMESH_TOKEN="pm_" + "0" * 64) as script:
