@@ -141,6 +141,11 @@ EtcdDiskContents read_disk_contents(const std::filesystem::path& data_directory)
   contents.member_id = log.member_id;
   contents.cluster_id = log.cluster_id;
   contents.position = log.position;
+  // No checksum covers the index. etcd would skip all entries up to it, and still vote and serve reads.
+  if (!database.damage && !log.position.is_empty() && database.applied_index > log.position.index) {
+    contents.database.damage =
+        fmt::format("the applied index {} exceeds the log's last index {}", database.applied_index, log.position.index);
+  }
   contents.committed_history = database.history;
   contents.members = database.members;
   apply_snapshot_promotions(data_directory, contents.members);

@@ -42,6 +42,12 @@ std::string explain_missing_transaction(const EtcdDiskContents& disk, const Mach
       report.name, kMovedDiskSuffix, disk.position.term, disk.position.index);
 }
 
+bool is_intact_replica(const EtcdDiskContents& disk, const EtcdMemberStatus& other) {
+  return !other.is_damaged && !other.position.is_empty() &&
+         (other.cluster_id == disk.cluster_id || disk.cluster_id == 0) &&
+         !have_diverged(disk.database.history, other.history);
+}
+
 }  // namespace
 
 std::string find_forced_start_obstacle(const EtcdDiskContents& disk, const std::vector<MachineReport>& reports,
@@ -60,6 +66,13 @@ std::string find_forced_start_obstacle(const EtcdDiskContents& disk, const std::
     if (may_lack_transaction(disk, report.status)) return explain_missing_transaction(disk, report);
     if (!report.status.position.is_empty()) uncompared_ids.erase(report.status.member_id);
   }
+  for (const MachineReport& report : reports) {
+    if (!disk.database.damage || !is_intact_replica(disk, report.status)) continue;
+    return fmt::format(
+        "the etcd data of this machine is damaged ({0}), and that of {1} is not. To repair it, start all previous etcd "
+        "machines with that role and without the option. To accept the damage, stop {1} and move its NAME-etcd away",
+        *disk.database.damage, report.name);
+  }
   if (!retires_voters || 2 * uncompared_ids.size() <= voter_count) return {};
   std::vector<std::string> peer_urls;
   peer_urls.reserve(uncompared_ids.size());
@@ -70,6 +83,31 @@ std::string find_forced_start_obstacle(const EtcdDiskContents& disk, const std::
       "disks are lost, use the option with a file in which their machines still have the etcd role. If a copy has "
       "replaced this machine's NAME-etcd, keep the replaced one beside it as NAME-etcd{}",
       fmt::join(peer_urls, ", "), kMovedDiskSuffix);
+}
+
+std::string find_retired_disk_obstacle(const EtcdDiskContents& disk, const std::vector<MachineReport>& reports) {
+  for (const MachineReport& report : reports) {
+    if (report.has_etcd_role || report.status.cluster_id != disk.cluster_id) continue;
+    if (!may_lack_transaction(disk, report.status)) continue;
+    return fmt::format(
+        "{0} has no etcd role, but its etcd data has later writes than this machine. To keep them, restore the "
+        "previous roles in the deployment file, and restart the machines. To give them up, stop {0} and move its "
+        "NAME-etcd away",
+        report.name);
+  }
+  return explain_unknown_status(reports);
+}
+
+bool has_voter_majority(const EtcdDiskContents& disk, const EtcdStatuses& statuses) {
+  std::set<uint64_t> uncompared_ids = disk.list_voter_ids();
+  const size_t voter_count = uncompared_ids.size();
+  size_t log_count = 0;
+  for (const std::optional<EtcdMemberStatus>& status : statuses) {
+    if (!status || status->position.is_empty()) continue;
+    // Supervisors before 0.5.0 report no member_id.
+    if (status->member_id == 0 || uncompared_ids.erase(status->member_id) > 0) ++log_count;
+  }
+  return 2 * log_count > voter_count;
 }
 
 }  // namespace paulimesh

@@ -15,8 +15,16 @@ inline constexpr const char* kMovedDiskSuffix = ".compare";
 //
 // No other machine that responds may have a transaction that `disk` lacks. Etcd machines that do not respond count as
 // lost. If the deployment file `retires_voters`, those are not lost, so the compared disks must intersect every
-// majority.
+// majority. A damaged `disk` may not replace an intact one of its cluster.
 std::string find_forced_start_obstacle(const EtcdDiskContents& disk, const std::vector<MachineReport>& reports,
                                        bool retires_voters);
+
+// Returns why `disk`, whose voters differ from the configured members, may not be the first to start without the
+// option, with the remedy, or an empty string. No machine without the etcd role may have a later transaction of its
+// cluster.
+std::string find_retired_disk_obstacle(const EtcdDiskContents& disk, const std::vector<MachineReport>& reports);
+
+// Returns whether `statuses` have the logs of a majority of the voters of `disk`. An earlier member's log is none.
+bool has_voter_majority(const EtcdDiskContents& disk, const EtcdStatuses& statuses);
 
 }  // namespace paulimesh

@@ -61,6 +61,30 @@ TEST_F(EtcdForcePolicy, UnknownStatusPreventsAForcedStartAndABootstrap) {
   EXPECT_THAT(find_bootstrap_obstacle({report}), testing::HasSubstr("n2 responds, but"));
 }
 
+TEST_F(EtcdForcePolicy, DamagedDiskStartsOnlyWithoutAnIntactOne) {
+  disk_.database.damage = "wrong checksum";
+  MachineReport report = make_retired_report(2, 10);
+  EXPECT_THAT(find_forced_start_obstacle(disk_, {report}, true), testing::HasSubstr("wrong checksum"));
+  report.status.is_damaged = true;
+  EXPECT_EQ(find_forced_start_obstacle(disk_, {report}, true), "");
+  EXPECT_EQ(find_forced_start_obstacle(disk_, {}, false), "");
+}
+
+TEST_F(EtcdForcePolicy, StartWithoutTheOptionComparesRetiredDisks) {
+  EXPECT_EQ(find_retired_disk_obstacle(disk_, {make_retired_report(2, 10)}), "");
+  EXPECT_THAT(find_retired_disk_obstacle(disk_, {make_retired_report(2, 11)}),
+              testing::HasSubstr("n2 has no etcd role"));
+}
+
+TEST_F(EtcdForcePolicy, MajorityCountsEachCurrentVoterOnce) {
+  const auto has_majority_with = [&](uint64_t member_id) {
+    return has_voter_majority(disk_, {make_retired_report(1, 10).status, make_retired_report(member_id, 3).status});
+  };
+  EXPECT_TRUE(has_majority_with(2));
+  EXPECT_FALSE(has_majority_with(1));
+  EXPECT_FALSE(has_majority_with(9));
+}
+
 TEST_F(EtcdForcePolicy, OtherEntriesAndOverwrittenTransactionsAreNoObstacle) {
   MachineReport report = make_retired_report(2, 10);
   report.status.position = {3, 12};

@@ -47,6 +47,21 @@ bool has_current_membership(const EtcdDiskContents& disk, uint64_t cluster_id, c
          disk.list_voter_ids() == voter_ids;
 }
 
+bool is_removed_voter(const EtcdDiskContents& disk, const std::vector<ListedMember>& members,
+                      const std::string& peer_url) {
+  return disk.list_voter_ids().contains(disk.member_id) && disk.members.at(disk.member_id).peer_url == peer_url &&
+         std::ranges::count(members, peer_url, &ListedMember::peer_url) == 0;
+}
+
+bool is_retired_by_peers(const EtcdStatuses& statuses, const std::string& peer_url) {
+  std::set<std::string> peer_urls;
+  for (const std::optional<EtcdMemberStatus>& status : statuses) {
+    if (status && status->is_running)
+      peer_urls.insert(status->configured_peer_urls.begin(), status->configured_peer_urls.end());
+  }
+  return !peer_urls.empty() && !peer_urls.contains(peer_url);
+}
+
 JoinPlan plan_join(const EtcdDiskContents& disk, const std::vector<ListedMember>& members, const std::string& peer_url,
                    const std::vector<std::string>& configured_peer_urls,
                    const std::function<bool(const ListedMember&)>& is_responding) {

@@ -8,6 +8,7 @@
 
 #include "launcher/etcd_connection.h"
 #include "launcher/etcd_disk.h"
+#include "launcher/etcd_start_policy.h"
 
 namespace paulimesh {
 
@@ -21,6 +22,13 @@ bool has_dropped_transaction(const EtcdDiskContents& disk, const std::vector<Quo
 // Returns whether `disk` is that of the listed voter at `peer_url`, and knows the same voters.
 bool has_current_membership(const EtcdDiskContents& disk, uint64_t cluster_id, const std::vector<ListedMember>& members,
                             const std::string& peer_url);
+
+// Returns whether `disk` is that of a voter at `peer_url` which `members` no longer have.
+bool is_removed_voter(const EtcdDiskContents& disk, const std::vector<ListedMember>& members,
+                      const std::string& peer_url);
+
+// Returns whether the deployment files of the running members omit `peer_url`. At least one must be known.
+bool is_retired_by_peers(const EtcdStatuses& statuses, const std::string& peer_url);
 
 struct JoinPlan {
   std::vector<uint64_t> removed_ids{};

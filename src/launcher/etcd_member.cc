@@ -7,6 +7,7 @@
 #include <fmt/format.h>
 
 #include "circuit/model/job.h"
+#include "launcher/etcd_force_policy.h"
 #include "launcher/etcd_join_check.h"
 #include "launcher/etcd_join_policy.h"
 #include "launcher/etcd_rebuild.h"
@@ -178,16 +179,19 @@ std::shared_ptr<const EtcdDiskContents> EtcdMember::read_disk(const ManagedProce
   return disk_;
 }
 
-// The only member dials nobody.
 bool EtcdMember::is_relocated(const EtcdDiskContents& disk) const {
-  if (disk.members.size() <= 1) return false;
+  const auto own = disk.members.find(disk.member_id);
+  const bool has_other_url = own != disk.members.end() && own->second.peer_url != get_peer_url();
+  // The only member dials nobody, but its leader key has the URL of a coordinator. A rebuild needs a database.
+  if (disk.members.size() <= 1) {
+    return has_other_url && !own->second.peer_url.empty() && disk.database.is_complete &&
+           disk.database.applied_index > 0;
+  }
   const std::set<uint64_t> voter_ids = disk.list_voter_ids();
   const size_t configured_count = std::ranges::count_if(voter_ids, [&](uint64_t id) {
     return std::ranges::count(configured_peer_urls_, disk.members.at(id).peer_url) > 0;
   });
-  const auto own = disk.members.find(disk.member_id);
-  return (own != disk.members.end() && own->second.peer_url != get_peer_url()) ||
-         2 * configured_count <= voter_ids.size();
+  return has_other_url || 2 * configured_count <= voter_ids.size();
 }
 
 EtcdMemberStatus EtcdMember::read_status(const ManagedProcess& process) const {
@@ -389,7 +393,7 @@ void EtcdMember::start_member(ManagedProcess& process, const std::function<EtcdS
   }
   is_crash_looping_ = crash_loop_deadline_ && now < *crash_loop_deadline_;
   if (const std::optional<EtcdQuorum> quorum = peers_.find_quorum(EtcdPeers::kShortTimeout)) {
-    start_beside_quorum(process, *quorum);
+    start_beside_quorum(process, *quorum, collect_statuses);
   } else {
     start_without_quorum(process, collect_statuses());
   }
@@ -405,7 +409,8 @@ void EtcdMember::start_from_disk(ManagedProcess& process, const std::optional<st
   start_etcd(process, initial_members, new_cluster_token);
 }
 
-void EtcdMember::start_beside_quorum(ManagedProcess& process, const EtcdQuorum& quorum) {
+void EtcdMember::start_beside_quorum(ManagedProcess& process, const EtcdQuorum& quorum,
+                                     const std::function<EtcdStatuses()>& collect_statuses) {
   const std::shared_ptr<const EtcdDiskContents> disk = read_disk(process);
   rebuild_choice_time_.reset();
   if (!is_disk_included(*disk, quorum.states)) {
@@ -420,6 +425,12 @@ void EtcdMember::start_beside_quorum(ManagedProcess& process, const EtcdQuorum& 
   }
   const std::optional<std::vector<ListedMember>> members = quorum.get_connection().list_members();
   if (!members) return;
+  if (is_removed_voter(*disk, *members, get_peer_url()) && is_retired_by_peers(collect_statuses(), get_peer_url())) {
+    process.next_start_time = Clock::now() + kHealthCheckInterval;
+    return set_obstacle(process,
+                        "the deployment files of the running members do not give this machine the etcd role. Restart "
+                        "the machines whose file is outdated with the current one");
+  }
   const bool keeps_identity =
       !disk->position.is_empty() && !disk->database.damage && disk_start_count_ < kMaxDiskStartCount &&
       has_valid_identity_marker(process.data_directory) && !has_dropped_transaction(*disk, quorum.states) &&
@@ -509,6 +520,21 @@ void EtcdMember::mark_stalled_members(EtcdStatuses& statuses) {
   }
 }
 
+// The first member to start has the most advanced log, so only that one compares.
+bool EtcdMember::is_blocked_by_retired_disk(ManagedProcess& process, const EtcdStatuses& statuses) {
+  const std::shared_ptr<const EtcdDiskContents> disk = read_disk(process);
+  const bool has_unconfigured_voter = std::ranges::any_of(disk->list_voter_ids(), [&](uint64_t id) {
+    return id != disk->member_id && std::ranges::count(configured_peer_urls_, disk->members.at(id).peer_url) == 0;
+  });
+  const bool is_first = std::ranges::none_of(statuses, [](const auto& status) { return status && status->is_running; });
+  if (!collect_reports_ || !has_unconfigured_voter || !is_first) return false;
+  std::string obstacle = find_retired_disk_obstacle(*disk, collect_reports_());
+  if (obstacle.empty()) return false;
+  process.next_start_time = Clock::now() + kHealthCheckInterval;
+  set_obstacle(process, std::move(obstacle));
+  return true;
+}
+
 void EtcdMember::start_without_quorum(ManagedProcess& process, EtcdStatuses statuses) {
   const Clock::time_point now = Clock::now();
   const bool has_timed_out = now - wait_start_time_.value_or(now) >= kUnreachableMemberTimeout;
@@ -516,8 +542,15 @@ void EtcdMember::start_without_quorum(ManagedProcess& process, EtcdStatuses stat
   const EtcdStartAction action = choose_etcd_start_action(
       member_index_, statuses, has_timed_out && has_valid_identity_marker(process.data_directory));
   if (action == EtcdStartAction::kRebuild) {
+    if (!has_voter_majority(*read_disk(process), statuses)) {
+      return set_obstacle(process,
+                          "the other etcd machines have the data of earlier members, so the last voters may have later "
+                          "writes. Restore their hosts and roles in the deployment file. If they are lost, start this "
+                          "machine with --force-new-cluster");
+    }
     if (!rebuild_choice_time_) rebuild_choice_time_ = now;
-    if (now - *rebuild_choice_time_ >= kRebuildDelay) rebuild_cluster(process);
+    const bool is_due = members_.size() == 1 || now - *rebuild_choice_time_ >= kRebuildDelay;
+    if (is_due && !is_blocked_by_retired_disk(process, statuses)) rebuild_cluster(process);
     return;
   }
   rebuild_choice_time_.reset();
@@ -543,9 +576,13 @@ void EtcdMember::start_without_quorum(ManagedProcess& process, EtcdStatuses stat
     return status && status->is_running && running_count > std::max<size_t>(status->voter_count, 1) / 2;
   });
   if (may_have_quorum && (has_timed_out || action == EtcdStartAction::kStartFromDisk)) {
-    if (const auto quorum = peers_.find_quorum(kHealthCheckInterval)) return start_beside_quorum(process, *quorum);
+    if (const auto quorum = peers_.find_quorum(kHealthCheckInterval))
+      return start_beside_quorum(process, *quorum, [&] { return statuses; });
   }
-  if (action == EtcdStartAction::kStartFromDisk) return start_from_disk(process);
+  if (action == EtcdStartAction::kStartFromDisk) {
+    if (!is_blocked_by_retired_disk(process, statuses)) start_from_disk(process);
+    return;
+  }
   if (has_timed_out) {
     set_obstacle(process,
                  explain_wait(process, statuses[member_index_].value_or(EtcdMemberStatus{}), statuses, members_));

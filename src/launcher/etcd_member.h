@@ -27,7 +27,7 @@ namespace paulimesh {
 // choose_etcd_start_action applies.
 class EtcdMember {
  public:
-  // `collect_reports` asks all machines, with any roles, before an empty cluster starts.
+  // `collect_reports` asks all machines, with any roles, before a cluster starts empty or with other members.
   EtcdMember(std::vector<EtcdMemberAddress> members, size_t member_index, TlsFiles tls, std::string listen_host,
              std::function<std::vector<MachineReport>()> collect_reports = {});
   ~EtcdMember();
@@ -66,10 +66,12 @@ class EtcdMember {
   bool adopt_process(ManagedProcess& process);
   void start_from_disk(ManagedProcess& process, const std::optional<std::string>& new_cluster_token = std::nullopt);
   void rebuild_cluster(ManagedProcess& process);
-  void start_beside_quorum(ManagedProcess& process, const EtcdQuorum& quorum);
+  void start_beside_quorum(ManagedProcess& process, const EtcdQuorum& quorum,
+                           const std::function<EtcdStatuses()>& collect_statuses);
   void join_as_learner(ManagedProcess& process, const EtcdQuorum& quorum, std::vector<ListedMember> members);
   bool replace_identity(const ManagedProcess& process, const EtcdQuorum& quorum, std::vector<ListedMember>& members);
   void start_without_quorum(ManagedProcess& process, EtcdStatuses statuses);
+  bool is_blocked_by_retired_disk(ManagedProcess& process, const EtcdStatuses& statuses);
   void mark_stalled_members(EtcdStatuses& statuses);
   bool check_running_member(ManagedProcess& process, const std::function<EtcdStatuses()>& collect_statuses);
   bool stop_member(const ManagedProcess& process, std::string reason);

@@ -84,7 +84,7 @@ std::optional<nlohmann::json> EtcdPeers::read_own_status() {
   return own_connection_.call_method("maintenance/status", nlohmann::json::object(), kShortTimeout);
 }
 
-// The only member of a cluster starts from its disk also on another host, and etcd keeps its previous URL.
+// The only member starts from a disk without records also on another host, and etcd keeps its previous URL.
 bool EtcdPeers::complete_membership(uint64_t member_id) {
   const std::optional<std::vector<ListedMember>> members = own_connection_.list_members();
   if (!members) return false;

@@ -128,8 +128,7 @@ std::string explain_unknown_status(const std::vector<MachineReport>& reports) {
   if (report == reports.end()) return {};
   return fmt::format(
       "the supervisor of {0} responds, but has not finished reading its data_directory, which may have writes that "
-      "this "
-      "machine lacks. Check that disk. To continue without it, stop {0}",
+      "this machine lacks. Check that disk. To continue without it, stop {0}",
       report->name);
 }
 

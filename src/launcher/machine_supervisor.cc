@@ -157,10 +157,19 @@ void check_no_daemon_of_other_directory(const MachineConfig& machine) {
   check_daemon(machine.name + "-coordinator", ports.api, "--url", format_url(machine.host, ports.api));
 }
 
+// Returns null if another supervisor has the lock.
+std::unique_ptr<FileLock> try_lock_machine(const MachineConfig& machine) {
+  create_synced_directory(machine.get_directory());
+  auto lock = std::make_unique<FileLock>(machine.get_directory() / "supervisor.lock");
+  return lock->try_acquire_lock() ? std::move(lock) : nullptr;
+}
+
 class MachineSupervisor {
  public:
-  MachineSupervisor(const Deployment& deployment, const MachineConfig& machine)
+  MachineSupervisor(const Deployment& deployment, const MachineConfig& machine,
+                    std::unique_ptr<FileLock> directory_lock)
       : machine_(machine),
+        directory_lock_(std::move(directory_lock)),
         configuration_(describe_configuration(deployment, machine)),
         etcd_machines_(deployment.list_machines(kEtcdRole)),
         has_etcd_role_(machine.roles.contains(kEtcdRole)),
@@ -193,6 +202,7 @@ class MachineSupervisor {
     do {
       // The other daemons first, since a step of the etcd member may wait for timeouts.
       for (auto process = processes_.rbegin(); process != processes_.rend(); ++process) reconcile_process(*process);
+      restore_state_file();
       if (has_unpublished_state_) try_publish_state();
     } while (sigtimedwait(&stop_signals, nullptr, &kPollInterval) < 0);
     stop_processes(serialize_processes(processes_));
@@ -210,7 +220,8 @@ class MachineSupervisor {
     ClusterConfig config = deployment.make_cluster_config();
     config.tls = tls_;
     if (machine_.roles.contains(kCoordinatorRole)) config.token = credentials.read_machine_token(machine_.name);
-    write_private_file(path, serialize_cluster_config(config).dump(2) + "\n");
+    daemon_config_text_ = serialize_cluster_config(config).dump(2) + "\n";
+    write_private_file(path, daemon_config_text_);
   }
 
   // The first worker keeps the machine's name, and so its files, when worker_per_numa_node changes.
@@ -290,6 +301,24 @@ class MachineSupervisor {
     }
   }
 
+  // A mount or a replaced disk hides the lock, the daemons' configuration and the state file.
+  void restore_state_file() {
+    const auto now = std::chrono::steady_clock::now();
+    if (now < next_state_check_time_) return;
+    next_state_check_time_ = now + std::chrono::seconds(1);
+    try {
+      if (read_supervisor_handle(machine_).pid == getpid()) return;
+      directory_lock_.reset();
+      directory_lock_ = try_lock_machine(machine_);
+      if (!directory_lock_) return;
+      write_private_file(make_daemon_context(machine_).config_path, daemon_config_text_);
+      publish_state();
+    } catch (const std::exception& error) {
+      next_state_check_time_ = now + std::chrono::seconds(10);
+      log_warning("state_not_stored", {{"message", error.what()}});
+    }
+  }
+
   void publish_etcd_process() {
     const MutexLock lock(mutex_);
     published_etcd_process_ = processes_.front();
@@ -312,6 +341,9 @@ class MachineSupervisor {
   }
 
   const MachineConfig& machine_;
+  std::unique_ptr<FileLock> directory_lock_;
+  std::string daemon_config_text_;
+  std::chrono::steady_clock::time_point next_state_check_time_;
   Json configuration_;
   std::vector<MachineConfig> etcd_machines_;
   bool has_etcd_role_;
@@ -341,8 +373,12 @@ void check_forced_start(const Deployment& deployment, const MachineConfig& machi
     moved_disk_reports.push_back({.name = fmt::format("{} (in {})", machine.name, path.filename().string()),
                                   .status = member->read_status(moved_process)});
   }
+  const bool is_running = is_address_in_use(machine.listen_host, machine.ports.etcd_peer);
+  EtcdDiskContents disk = read_disk_contents(process.data_directory);
+  // The database of a running member changes while it is read, so its damage must repeat.
+  if (disk.database.damage && is_running) disk = read_disk_contents(process.data_directory);
   const auto survey_start_time = std::chrono::steady_clock::now();
-  check_other_disks(deployment, machine, read_disk_contents(process.data_directory), moved_disk_reports);
+  check_other_disks(deployment, machine, disk, moved_disk_reports);
   // The other members may have formed a quorum while a slow disk was read.
   constexpr std::chrono::seconds kMaxQuorumCheckAge(5);
   if (std::chrono::steady_clock::now() > survey_start_time + kMaxQuorumCheckAge) member->check_forced_start(process);
@@ -355,12 +391,11 @@ void supervise_machine(const Deployment& deployment, const MachineConfig& machin
   sigaddset(&stop_signals, SIGINT);
   pthread_sigmask(SIG_BLOCK, &stop_signals, nullptr);
 
-  create_synced_directory(machine.get_directory());
-  const FileLock lock(machine.get_directory() / "supervisor.lock");
-  if (!lock.try_acquire_lock()) throw std::runtime_error(fmt::format("{} already has a supervisor", machine.name));
+  std::unique_ptr<FileLock> lock = try_lock_machine(machine);
+  if (!lock) throw std::runtime_error(fmt::format("{} already has a supervisor", machine.name));
   check_no_daemon_of_other_directory(machine);
   if (forces_new_cluster) check_forced_start(deployment, machine);
-  MachineSupervisor supervisor(deployment, machine);
+  MachineSupervisor supervisor(deployment, machine, std::move(lock));
   if (forces_new_cluster) supervisor.force_new_cluster();
   expire_moved_disks(machine);
   supervisor.run_until_signal(stop_signals);

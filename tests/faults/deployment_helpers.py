@@ -113,6 +113,12 @@ class Deployment(contextlib.AbstractContextManager):
         self.path.write_text(json.dumps({"defaults": self.defaults, "machines": list(self.machines.values())}))
         assert run_binary("credentials", self.path, binary=self.binary).returncode == 0
 
+    def set_etcd_machines(self, *etcd_names):
+        """Write a deployment file in which all machines other than `etcd_names` are only workers."""
+        for name, machine in self.machines.items():
+            machine["roles"] = CONTROL_ROLES if name in etcd_names else ["worker"]
+        self.write_file()
+
     def get_machine_directory(self, name):
         return (
             self.directory / self.machines.get(name, {}).get("data_directory", self.defaults["data_directory"]) / name
