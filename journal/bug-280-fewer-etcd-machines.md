@@ -14,6 +14,7 @@
 - **Limit:** A silent machine that keeps the etcd role, or is replaced by another, counts as lost: that is the option's
   purpose. If it returns with later writes, it keeps them and stays out.
 - **Tests:** `tests/faults/operations/fewer_etcd_machines_lose_confirmed_jobs.py` has the tester's order of stops, five
-  refusals and the remedy; `etcd_force_policy_test.cc`.
+  refusals and the remedy; `etcd_force_policy_test.cc`. `test_orderly_reduction_to_one_etcd_machine_keeps_the_jobs` has
+  the order of the manual.
 - **Cost:** Retired machines must run during the forced start. Each check waits up to 2 s for every 64 silent machines.
   An unconfirmed transaction in another log also causes a refusal.

@@ -2,11 +2,13 @@
 
 import json
 import os
+import re
 import shutil
 import signal
 import subprocess
 
 import pytest
+from cluster_jobs import get_binary
 from local_cluster import run_binary, wait_until
 from test_deployment import Deployment, deployment  # noqa: F401
 from test_etcd_storage import store_result
@@ -124,6 +126,38 @@ def test_refused_forced_start_leaves_the_machine_running(deployment):  # noqa: F
     (deployment.directory / "data/a/a-etcd/replaced-1").mkdir()
     (deployment.directory / "data/a/a-etcd/joining").touch()
     assert "is a learner" in run_binary(*command, exit_code=2).stderr
+
+
+def test_orderly_reduction_to_one_etcd_machine_keeps_the_jobs(deployment):  # noqa: F811
+    """The steps of "Use fewer etcd machines" in docs/operations.md."""
+    job_id = deployment.run_job(3)
+    expected_points = deployment.client.wait_for_result(job_id)["points"]
+    deployment.stop_machines("cba")
+    deployment.configure_machines("a", worker_names="bc")
+    deployment.start_machines("bc")
+    # A transaction that a stop has interrupted may be in a retired machine's log alone.
+    deployment.started_names.add("a")
+    command = [get_binary(), "machine", "start", deployment.path, "--name", "a", "--background", "--force-new-cluster"]
+    for _ in "abc":
+        start = subprocess.run(command, capture_output=True, text=True)
+        if not (remedy := re.search(r"([bc]) has later writes.* to NAME-etcd(\S+),", start.stderr)):
+            break
+        etcd_directory = deployment.directory / "data/a/a-etcd"
+        etcd_directory.rename(f"{etcd_directory}{remedy[2]}")
+        shutil.copytree(deployment.directory / f"data/{remedy[1]}/{remedy[1]}-etcd", etcd_directory)
+    assert start.returncode == 0, start.stderr
+    deployment.wait_until_ready("a")
+    assert deployment.client.wait_for_result(job_id)["points"] == expected_points
+    later_job_id = deployment.run_job(3)
+
+    # The remaining member restarts without the option and without the retired machines.
+    deployment.stop_machines("cba")
+    deployment.start_machines("a")
+    deployment.wait_until_ready("a")
+    assert deployment.client.wait_for_result(later_job_id)["points"] == expected_points
+    deployment.start_machines("bc")
+    deployment.assert_job_extends(job_id)
+    assert all((deployment.directory / f"data/{name}/{name}-etcd/member/snap/db").exists() for name in "bc")
 
 
 def test_previous_cluster_gives_way_to_a_forced_one(deployment):  # noqa: F811
