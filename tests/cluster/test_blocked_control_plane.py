@@ -1,8 +1,10 @@
 """Coordinators and etcd members that run, but cannot write or must not lead."""
 
 import contextlib
+import http.client
 import json
 import os
+import re
 import time
 
 import pytest
@@ -64,6 +66,43 @@ def test_hung_raft_leader_expires_no_new_lease(start_cluster):
         time.sleep(3 * LEASE_SECONDS)
         assert_job_succeeds(cluster)
         assert read_leader_key()["create_revision"] == revision
+
+
+@pytest.mark.large
+def test_losers_of_an_election_revoke_their_leases(start_cluster):
+    """Elections repeat until one has losers whose reads were fast, which is the condition of the revocation."""
+
+    def count_leases(event):
+        """Return the counter of each member. All count a grant, and only the Raft leader an expiry."""
+        counts = []
+        for url in cluster.config["etcd_endpoints"]:
+            address, tls = url.removeprefix("https://"), cluster.make_daemon_tls_context()
+            with contextlib.closing(http.client.HTTPSConnection(address, context=tls, timeout=60)) as connection:
+                connection.request("GET", "/metrics")
+                (count,) = re.findall(rf"_lease_{event}_total (\d+)", connection.getresponse().read().decode())
+                counts.append(int(count))
+        return counts
+
+    def has_one_lease():
+        return len(cluster.call_etcd("lease/leases", {}).get("leases", [])) == 1
+
+    def has_election_without_expiry():
+        wait_until(has_one_lease, "only the leader has a lease")
+        grant_count, expiry_counts = max(count_leases("granted")), count_leases("expired")
+        term_count = len(cluster.read_events("leader_elected", "coordinator"))
+        try:
+            lease_id = cluster.call_etcd("kv/range", {"key": LEADER_KEY})["kvs"][0]["lease"]
+            cluster.call_etcd("lease/revoke", {"ID": lease_id})
+        except (OSError, KeyError):
+            return False
+        wait_until(lambda: len(cluster.read_events("leader_elected", "coordinator")) > term_count, "a new term starts")
+        wait_until(has_one_lease, "only the new leader has a lease")
+        return max(count_leases("granted")) > grant_count + 1 and count_leases("expired") == expiry_counts
+
+    cluster = start_cluster(1)
+    # The delay makes the campaigns overlap.
+    with delay_syncs(cluster.list_live_pids(cluster.list_names("etcd")), "30ms"):
+        wait_until(has_election_without_expiry, "the losers' leases end without an expiry")
 
 
 def test_coordinator_of_an_earlier_release_loses_the_leader_key(start_cluster):

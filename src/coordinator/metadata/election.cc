@@ -71,7 +71,12 @@ std::optional<EtcdEntry> Election::read_leader_key() {
   }
   if (next_lease_ && ((entry ? entry->mod_revision : 0) != compared_revision_ ||
                       next_lease_->get_renewal_time() + next_lease_->get_duration() < start_time)) {
-    next_lease_.reset();
+    const int64_t unused_id = std::exchange(next_lease_, nullptr)->get_id();
+    // The end of a lease blocks all renewals for two syncs. So those of a lost campaign end while the disks are fast.
+    if (entry && compared_revision_ == 0 && Clock::now() >= long_lease_deadline_ &&
+        Clock::now() - start_time < kSlowLatency) {
+      revoke_lease(unused_id);
+    }
   }
   if (lease_ && (!entry || entry->lease != lease_->get_id())) lease_.reset();
   if (lease_) lease_->confirm_holder(get_etcd_integer(response.at("header"), "raft_term"));
