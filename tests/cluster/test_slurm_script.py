@@ -10,7 +10,7 @@ import sys
 from pathlib import Path
 
 from cluster_jobs import compute_reference, distribute_job, get_binary, make_chain_job
-from local_cluster import ClusterClient, kill_pids, wait_until
+from local_cluster import ClusterClient, is_running, kill_pids, wait_until
 
 SCRIPT_PATH = Path(__file__).resolve().parents[2] / "packaging/slurm/batch.sbatch"
 NODE_COUNT = 2
@@ -47,7 +47,9 @@ def run_allocation(directory, **extra_variables):
             with contextlib.suppress(ProcessLookupError):
                 os.killpg(script.pid, signal.SIGKILL)
             for path in directory.glob("state/data/*/processes.json"):
-                kill_pids([entry["pid"] for entry in json.loads(path.read_text())["processes"] if entry["pid"]])
+                # A node that has not started has the pids of an earlier allocation, which may have been reused.
+                pids = [entry["pid"] for entry in json.loads(path.read_text())["processes"]]
+                kill_pids([pid for pid in pids if is_running(pid, directory)])
 
 
 def write_batch(directory, jobs):
