@@ -13,6 +13,19 @@ turn, each after a linearizable read through it.
 `test_slow_syncs_keep_the_leader_and_report_no_lost_quorum` is an expected failure with etcd 3.5 and later. It is not
 strict, since the leader stays in some runs.
 
+**The change of leader** had two causes. The losers of an election left their leases to expire 4 s later. With slow syncs
+each expiry blocked etcd's renewals for 2.4 s, and two in a row outlasted the leader's lease. A loser now revokes its lease at
+once, unless its reads are slow (`test_losers_of_an_election_revoke_their_leases`). The other cause is open: the 4 s lease can
+still expire before the key has moved to the long one. The table has the failures of the test with slow syncs, on a busy machine.
+
+| Version of paulimesh | etcd 3.4.23 | 3.5.16 | 3.5.30 |
+|---|---|---|---|
+| 0.5.0 | | 5 of 12 | 3 of 6 |
+| 0.5.0, with the syncs delayed only after those expiries | | 0 of 10 | |
+| With the revocation | 0 of 20 | 0 of 10 | 1 of 20 |
+| Overlapping renewals every 0.4 s, rejected | | 3 of 8 | |
+| Both | | | 11 of 20, of which 10 were one batch at a load average of about 200 |
+
 **Cost.** **Partly open:** etcd 3.6 and later were not run, and CI has only 3.4.23. A promotion that etcd before 3.5.20
 did not store can still affect a direct upgrade to 3.6.
 

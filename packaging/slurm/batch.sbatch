@@ -31,11 +31,18 @@ cluster=$(paulimesh credentials "$deployment")
 srun --ntasks-per-node=1 --cpu-bind=none --no-kill --wait=0 --kill-on-bad-exit=0 \
   sh -c 'while paulimesh machine start "$0" --name "node$SLURM_NODEID"; [ $? -gt 128 ]; do sleep 1; done' "$deployment" &
 
+# Omits the jobs of edited and removed files.
 list_saved_progress() {
-  paulimesh jobs --all --json --timeout 20 --cluster "$cluster" |
-    grep -oE '"(saved_layer|finished_run_count)": *[1-9][0-9]*' || true
-  # saved_layer is null on one node, although the next allocation continues from the single copy.
-  grep -so '"checkpoint_committed".*' "$state_directory/data/node0/logs/node0-coordinator.log" | sort -u
+  local line
+  {
+    paulimesh jobs --all --json --timeout 20 --cluster "$cluster" |
+      grep -oE '"id": *"[0-9a-z]+"|"(saved_layer|finished_run_count)": *[0-9]*' | paste - - - |
+      grep -E ': *[1-9]' || true
+    # saved_layer is null on one node, although the next allocation continues from the single copy.
+    grep -so '"checkpoint_committed".*' "$state_directory/data/node0/logs/node0-coordinator.log" | sort -u
+  } | while IFS= read -r line; do
+    [[ $line =~ \"(id|job)\":\ *\"([0-9a-z]+)\" && -s $priority_directory/${BASH_REMATCH[2]} ]] || echo "$line"
+  done
 }
 
 node_count=$(scontrol show hostnames | wc -l)

@@ -91,6 +91,33 @@ def test_batch_without_saved_progress_is_requeued_once(tmp_path):
     assert [is_requeued_at_time_limit(tmp_path, wait_for_start) for _ in range(2)] == [True, False]
 
 
+def test_saves_of_a_removed_file_are_no_progress(tmp_path):
+    def wait_for_outdated_save():
+        wait_until(config_path.exists, "the credentials exist")
+        client = ClusterClient(config_path)
+        statuses = wait_until(lambda: client.run_json_command("jobs", "--name", "outdated")["jobs"], "the job exists")
+        client.wait_for_save(statuses[0]["id"], statuses[0]["saved_layer"] or 0)
+        return client
+
+    config_path = tmp_path / "state/credentials/cluster.json"
+    outdated_job = make_chain_job(repeat=100_000, name="outdated", checkpoint={"interval_seconds": 1})
+    write_batch(tmp_path, {"outdated": outdated_job})
+    with run_allocation(tmp_path):
+        wait_for_outdated_save()
+    (tmp_path / "jobs/outdated.json").unlink()
+    job = make_chain_job(repeat=100_000, checkpoint={"interval_layers": 1_000_000}, resources={"workers": 1})
+    (tmp_path / "jobs/current.json").write_text(json.dumps(job))
+    for is_requeue_expected in (True, False):
+        for path in (config_path, tmp_path / "requeued"):
+            path.unlink(missing_ok=True)
+        with run_allocation(tmp_path) as script:
+            client = wait_for_outdated_save()
+            wait_until(lambda client=client: len(client.run_json_command("jobs")["jobs"]) == 2, "both jobs exist")
+            script.send_signal(signal.SIGUSR1)
+            assert script.wait() == 1
+        assert (tmp_path / "requeued").exists() == is_requeue_expected
+
+
 def test_batch_with_saved_progress_is_requeued_up_to_the_limit(tmp_path):
     def wait_for_save(client, status):
         client.wait_for_save(status["id"], status["saved_layer"] or 0)
