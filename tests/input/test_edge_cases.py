@@ -2,11 +2,9 @@
 
 import itertools
 import json
-import subprocess
 
 import numpy as np
 import pytest
-from conftest import BINARY_PATH
 
 STEP = {"time_step": 0.1, "steps": 1}
 Z_OBSERVABLE = [{"pauli": "Z0", "coefficient": 1}]
@@ -176,12 +174,3 @@ def test_error_for_a_large_angle_names_the_file(run_job_text):
     process = run_job_text(json.dumps(job | {"initial_states": ["0"], "truncation": {"cutoff": 0}}))
     assert process.returncode == 2
     assert 'job.json: circuit: the rotation about "X0"' in process.stderr
-
-
-@pytest.mark.parametrize("has_gradient", [False, True])
-def test_export_omits_a_preparation_with_one_parameter_point(has_gradient):
-    job = {"qubits": 1, "circuit": {"gates": [{"gate": "x", "qubits": [0]}]}, "observable": Z_OBSERVABLE}
-    job |= {"prepare": {"gates": [{"pauli": "Y0", "angle": {"parameter": "a"}}]}, "parameters": [{"a": 0.3}]}
-    job |= {"initial_states": ["0"], "truncation": {"cutoff": 0}, "gradient": has_gradient}
-    output = subprocess.check_output([BINARY_PATH, "export", "-", "--quiet"], input=json.dumps(job).encode())
-    assert json.loads(output)["terms"] == [["Z", [0], -1]]

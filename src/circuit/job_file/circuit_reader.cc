@@ -23,8 +23,8 @@ bool is_true(const JsonField& object, std::string_view key) {
 }
 
 // Returns the job's only parameter point if there is no gradient, or else no values.
-std::span<const double> get_fixed_parameter_values(const JsonField& root, const ParseOptions& options, const Job& job) {
-  if (job.parameter_points.size() != 1 || (is_true(root, "gradient") && !options.exports_operator)) return {};
+std::span<const double> get_fixed_parameter_values(const JsonField& root, const Job& job) {
+  if (job.parameter_points.size() != 1 || is_true(root, "gradient")) return {};
   return job.parameter_points[0];
 }
 
@@ -39,7 +39,7 @@ class CircuitReader {
         angle_checker_(job.parameter_points) {
     if (!options.precedes_version_5()) qasm_context_.angle_checker = &angle_checker_;
     qasm_context_.find_parameter = [&parameters](const std::string& name) { return parameters.find_parameter(name); };
-    if (const auto values = get_fixed_parameter_values(root, options, job); !values.empty())
+    if (const auto values = get_fixed_parameter_values(root, job); !values.empty())
       qasm_context_.parameter_values = values;
   }
 
@@ -196,8 +196,8 @@ std::optional<Model> read_circuit_and_states(const JsonField& root, const ParseO
       };
     }
   }
-  if (set_initial_states(root, states, preparation ? &*preparation : nullptr,
-                         get_fixed_parameter_values(root, options, job), job)) {
+  if (set_initial_states(root, states, preparation ? &*preparation : nullptr, get_fixed_parameter_values(root, job),
+                         job)) {
     preparation.reset();
   } else if (preparation && options.exports_operator) {
     std::vector<Gate>& gates = preparation->layers.front();
