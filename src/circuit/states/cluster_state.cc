@@ -20,16 +20,37 @@ constexpr double kMinMagnitude = 1e-15;
 // A string on a cluster, with the value of its Pauli on member k in bits 2k and 2k + 1.
 using LocalString = uint32_t;
 
+// No element has an earlier one's highest bit.
+using StringBasis = std::vector<LocalString>;
+
+LocalString reduce_string(const StringBasis& basis, LocalString string) {
+  for (const LocalString element : basis) string = std::min(string, string ^ element);
+  return string;
+}
+
+// Selects commuting strings by descending magnitude of their values in `table`.
+StringBasis find_dominant_basis(std::span<const double> table) {
+  std::vector<LocalString> strings;
+  for (LocalString string = 1; string < table.size(); ++string) {
+    if (std::abs(table[string]) > kMaxSmallValue) strings.push_back(string);
+  }
+  std::ranges::stable_sort(strings, {}, [&](LocalString string) { return -std::abs(table[string]); });
+  StringBasis basis;
+  for (const LocalString string : strings) {
+    const auto commutes_with_string = [&](LocalString element) {
+      return std::popcount(((string & element >> 1) ^ (string >> 1 & element)) & 0x55555555U) % 2 == 0;
+    };
+    const LocalString remainder = reduce_string(basis, string);
+    if (remainder != 0 && std::ranges::all_of(basis, commutes_with_string)) basis.push_back(remainder);
+  }
+  return basis;
+}
+
 struct Cluster {
   std::vector<uint32_t> qubits;
   std::vector<double> table;
-  std::vector<LocalString>
-      basis;  // Spans the strings with a nonzero value. No element has an earlier one's highest bit.
-
-  [[nodiscard]] LocalString reduce_string(LocalString string) const {
-    for (const LocalString element : basis) string = std::min(string, string ^ element);
-    return string;
-  }
+  StringBasis basis;  // Spans the strings with a nonzero value.
+  StringBasis dominant_basis;
 };
 
 class ClusterState : public PreparedState {
@@ -39,7 +60,7 @@ class ClusterState : public PreparedState {
                std::span<const Rotation> rotations)
       : members_(roots.size()) {
     for (uint32_t qubit = 0; qubit < roots.size(); ++qubit) {
-      if (roots[qubit] == qubit) clusters_.push_back({{}, {1}, {}});
+      if (roots[qubit] == qubit) clusters_.push_back({{}, {1}, {}, {}});
       const size_t index = roots[qubit] == qubit ? clusters_.size() - 1 : members_[roots[qubit]].cluster;
       Cluster& cluster = clusters_[index];
       members_[qubit] = {index, static_cast<uint32_t>(2 * cluster.qubits.size())};
@@ -63,10 +84,12 @@ class ClusterState : public PreparedState {
       for (LocalString string = 0; string < cluster.table.size(); ++string) {
         if (std::abs(cluster.table[string]) < kMinMagnitude) {
           cluster.table[string] = 0;
-        } else if (const LocalString remainder = cluster.reduce_string(string); remainder != 0) {
+        } else if (const LocalString remainder = reduce_string(cluster.basis, string); remainder != 0) {
           cluster.basis.push_back(remainder);
         }
       }
+      cluster.dominant_basis = find_dominant_basis(cluster.table);
+      has_small_values_ = has_small_values_ || cluster.dominant_basis.size() < cluster.basis.size();
     }
   }
 
@@ -77,18 +100,16 @@ class ClusterState : public PreparedState {
   }
 
   [[nodiscard]] uint64_t get_parities(const PauliString& string) const override {
-    uint64_t parities = 0;
-    visit_clusters(string, [&](const Cluster& cluster, LocalString part) {
-      for (LocalString bits = cluster.reduce_string(part); bits != 0; bits &= bits - 1) {
-        const int bit = std::countr_zero(bits);
-        parities ^= get_parity_mask(cluster.qubits[bit / 2] + (bit % 2) * (members_.size() + 31));
-      }
-    });
-    return parities;
+    return compute_parities(string, &Cluster::basis);
   }
+  [[nodiscard]] uint64_t get_dominant_parities(const PauliString& string) const override {
+    return compute_parities(string, &Cluster::dominant_basis);
+  }
+  [[nodiscard]] bool has_small_values() const override { return has_small_values_; }
 
+  // The dominant basis does not count, since this decides how the `prepare` of a stored job is read.
   [[nodiscard]] uint64_t get_byte_count() const override {
-    uint64_t byte_count = members_.size() * (sizeof(Member) + sizeof(Cluster) + 96);
+    uint64_t byte_count = members_.size() * (sizeof(Member) + sizeof(Cluster) - sizeof(StringBasis) + 96);
     for (const Cluster& cluster : clusters_) byte_count += cluster.table.size() * sizeof(double);
     return byte_count;
   }
@@ -98,6 +119,17 @@ class ClusterState : public PreparedState {
     size_t cluster = 0;
     uint32_t shift = 0;
   };
+
+  [[nodiscard]] uint64_t compute_parities(const PauliString& string, StringBasis Cluster::*basis) const {
+    uint64_t parities = 0;
+    visit_clusters(string, [&](const Cluster& cluster, LocalString part) {
+      for (LocalString bits = reduce_string(cluster.*basis, part); bits != 0; bits &= bits - 1) {
+        const int bit = std::countr_zero(bits);
+        parities ^= get_parity_mask(cluster.qubits[bit / 2] + (bit % 2) * (members_.size() + 31));
+      }
+    });
+    return parities;
+  }
 
   // Visits the clusters on which `string` acts, in the order of their first such qubit.
   template <typename Visitor>
@@ -119,6 +151,7 @@ class ClusterState : public PreparedState {
 
   std::vector<Member> members_;
   std::vector<Cluster> clusters_;
+  bool has_small_values_ = false;
 };
 
 }  // namespace

@@ -50,6 +50,15 @@ int list_majorana_operators(const PauliString& string, std::vector<uint32_t>& in
   return phase & 3;
 }
 
+// `masks` has the parities of each Majorana operator.
+uint64_t compute_parities(const PauliString& string, std::span<const uint64_t> masks) {
+  std::vector<uint32_t> indices;
+  list_majorana_operators(string, indices);
+  uint64_t parities = 0;
+  for (const uint32_t index : indices) parities ^= masks[index];
+  return parities;
+}
+
 // These avoid the C library, whose results for complex numbers depend on the machine.
 double get_pivot_size(double value) { return std::abs(value); }
 double get_pivot_size(std::complex<double> value) { return value.real() * value.real() + value.imag() * value.imag(); }
@@ -164,6 +173,7 @@ class GaussianState : public PreparedState {
   void finish_rotations() {
     for (CovarianceMatrix& matrix : matrices_) matrix.clear_rounding_residues();
     find_components();
+    find_dominant_pairs();
     find_blocks();
   }
 
@@ -183,12 +193,12 @@ class GaussianState : public PreparedState {
   }
 
   [[nodiscard]] uint64_t get_parities(const PauliString& string) const override {
-    std::vector<uint32_t> indices;
-    list_majorana_operators(string, indices);
-    uint64_t parities = 0;
-    for (const uint32_t index : indices) parities ^= parity_masks_[index];
-    return parities;
+    return compute_parities(string, parity_masks_);
   }
+  [[nodiscard]] uint64_t get_dominant_parities(const PauliString& string) const override {
+    return compute_parities(string, dominant_masks_);
+  }
+  [[nodiscard]] bool has_small_values() const override { return dominant_masks_ != parity_masks_; }
 
   // At least two matrices count, since this decides how the `prepare` of a stored job is read.
   [[nodiscard]] uint64_t get_byte_count() const override {
@@ -223,6 +233,24 @@ class GaussianState : public PreparedState {
           pending.push_back(column);
         }
       }
+    }
+  }
+
+  // Each operator shares its mask with at most one other.
+  void find_dominant_pairs() {
+    dominant_masks_.assign(size_, 0);
+    uint64_t mask_count = 0;
+    for (size_t row = 0; row < size_; ++row) {
+      if (dominant_masks_[row] != 0) continue;
+      size_t partner = row;
+      double max_magnitude = kMaxSmallValue;
+      for (size_t column = row + 1; column < size_; ++column) {
+        const double magnitude = std::abs(matrices_[0].get_entry(row, column));
+        if (dominant_masks_[column] != 0 || magnitude <= max_magnitude) continue;
+        partner = column;
+        max_magnitude = magnitude;
+      }
+      dominant_masks_[row] = dominant_masks_[partner] = get_parity_mask(mask_count++);
     }
   }
 
@@ -290,6 +318,7 @@ class GaussianState : public PreparedState {
   std::vector<ShellQuadrature> quadratures_;  // By open shell.
   std::vector<Block> blocks_;
   std::vector<uint64_t> parity_masks_;
+  std::vector<uint64_t> dominant_masks_;
 };
 
 }  // namespace

@@ -27,6 +27,10 @@ class TransformedState : public PreparedState {
   [[nodiscard]] uint64_t get_parities(const PauliString& string) const override {
     return state_->get_parities(map_string(string));
   }
+  [[nodiscard]] uint64_t get_dominant_parities(const PauliString& string) const override {
+    return state_->get_dominant_parities(map_string(string));
+  }
+  [[nodiscard]] bool has_small_values() const override { return state_->has_small_values(); }
   // The rows count as dense strings, so the limit on prepared states does not depend on the gates.
   [[nodiscard]] uint64_t get_byte_count() const override {
     const uint64_t qubit_count = frame_.get_qubit_count();

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "circuit/states/prepared_state.h"
+#include "engine/correction/remaining_gates.h"
 #include "engine/support/charged_allocation.h"
 
 namespace paulimesh::correction {
@@ -13,6 +15,18 @@ bool has_same_operations(const Program& program, const BasisSegment& left, const
   };
   return left.begin.second == right.begin.second && left.end.second == right.end.second &&
          std::ranges::equal(get_steps(left), get_steps(right), {}, &GrowthStep::operations, &GrowthStep::operations);
+}
+
+// Whether the paths of a branch can miss a value: they end with the repetition or at their gate limit, and they search
+// only near a stabilizer state.
+bool has_incomplete_paths(const Program& program, std::span<const Operation* const> operations) {
+  size_t gate_count = 0;
+  for (const Operation* operation : operations) {
+    if (const auto* round = std::get_if<Round>(operation)) gate_count += round->gates.size();
+  }
+  return get_first_repetition(program).size() < program.steps.size() ||
+         gate_count > compute_max_traced_gate_count(program) ||
+         std::ranges::any_of(program.prepared_states, &PreparedState::has_small_values);
 }
 
 }  // namespace
@@ -57,7 +71,7 @@ BasisSegment find_basis_segment(const Program& program, ProgramPosition position
   charge_allocations(reservation, cancelled, [&] {
     segment.hubs = analyze_hubs(operations, *segment.basis, cancelled);
     add_observable_hubs(program.observable, operations, *segment.basis, segment.hubs, cancelled);
-    if (get_first_repetition(program).size() < program.steps.size())
+    if (has_incomplete_paths(program, operations))
       add_long_gate_hubs(operations, *segment.basis, segment.hubs, cancelled);
   });
   return segment;

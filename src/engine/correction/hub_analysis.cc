@@ -6,6 +6,7 @@
 #include <cmath>
 #include <functional>
 #include <map>
+#include <set>
 #include <utility>
 
 #include "engine/correction/step_circuit.h"
@@ -15,12 +16,16 @@ namespace paulimesh::correction {
 namespace {
 
 constexpr size_t kMaxLatticeDegree = 18;  // That of the cubic lattice with next-nearest neighbors.
-constexpr size_t kMinHubDegree = 7;       // Above that of the triangular and the cubic lattice.
+// That of the square lattice with next-nearest neighbors. It applies in the Pauli basis, where no bond between blocks
+// is exact in the reference, and a site has one qubit instead of two.
+constexpr size_t kMaxSpinLatticeDegree = 8;
+constexpr size_t kMinHubDegree = 7;  // Above that of the triangular and the cubic lattice.
 
 // The total angles of the operations on one qubit.
 struct QubitAngles {
   std::map<uint32_t, double> bond_angles;  // By neighbor.
   double long_string_angle = 0;
+  std::set<std::vector<uint32_t>> triples;  // Supports of three qubits, until they exceed kMaxLatticeDegree.
 };
 
 void add_string_angle(std::span<const Mode> modes, double angle, bool is_omitted_by_reference,
@@ -33,6 +38,7 @@ void add_string_angle(std::span<const Mode> modes, double angle, bool is_omitted
   for (const uint32_t qubit : support) {
     if (!is_bond || is_omitted_by_reference) qubits[qubit].long_string_angle += angle;
     if (!is_bond) continue;
+    if (support.size() == 3 && qubits[qubit].triples.size() <= kMaxLatticeDegree) qubits[qubit].triples.insert(support);
     for (const uint32_t neighbor : support) {
       if (neighbor != qubit) qubits[qubit].bond_angles[neighbor] += angle;
     }
@@ -41,13 +47,14 @@ void add_string_angle(std::span<const Mode> modes, double angle, bool is_omitted
 
 // Returns the most neighbors that a qubit with these bonds has if it is no hub. On a lattice with open boundaries, a
 // site has up to twice as many as its median neighbor.
-size_t compute_regular_degree(const std::map<uint32_t, double>& bond_angles, std::span<const QubitAngles> qubits) {
+size_t compute_regular_degree(const std::map<uint32_t, double>& bond_angles, std::span<const QubitAngles> qubits,
+                              size_t max_degree) {
   if (bond_angles.size() < kMinHubDegree) return kMinHubDegree - 1;
   std::vector<size_t> degrees;
   degrees.reserve(bond_angles.size());
   for (const auto& [neighbor, angle] : bond_angles) degrees.push_back(qubits[neighbor].bond_angles.size());
   std::ranges::sort(degrees);
-  return std::clamp(2 * degrees[degrees.size() / 2], kMinHubDegree - 1, kMaxLatticeDegree);
+  return std::clamp(2 * degrees[degrees.size() / 2], kMinHubDegree - 1, max_degree);
 }
 
 // Returns the root mean square of the angles of the bonds that remain without the `regular_degree` strongest ones.
@@ -162,16 +169,24 @@ HubAnalysis analyze_hubs(std::span<const Operation* const> operations, const Bas
       }
     }
   }
+  const size_t max_degree = basis.algebra == Algebra::kPauli ? kMaxSpinLatticeDegree : kMaxLatticeDegree;
+  std::vector<double> excess_angles(qubit_count);
   for (uint32_t qubit = 0; qubit < qubit_count; ++qubit) {
     check_cancellation(cancelled);
     analysis.correlation_angle = std::max(analysis.correlation_angle, qubits[qubit].long_string_angle);
     const std::map<uint32_t, double>& bond_angles = qubits[qubit].bond_angles;
-    const size_t regular_degree = compute_regular_degree(bond_angles, qubits);
+    const size_t regular_degree =
+        qubits[qubit].triples.size() > max_degree ? 0 : compute_regular_degree(bond_angles, qubits, max_degree);
     if (bond_angles.size() <= regular_degree) continue;
     analysis.is_hub.resize(qubit_count);
     analysis.is_hub[qubit] = true;
-    analysis.correlation_angle =
-        std::max(analysis.correlation_angle, compute_excess_angle(bond_angles, regular_degree));
+    excess_angles[qubit] = compute_excess_angle(bond_angles, regular_degree);
+    analysis.correlation_angle = std::max(analysis.correlation_angle, excess_angles[qubit]);
+  }
+  for (size_t qubit = 0; qubit < analysis.is_hub.size(); ++qubit) {
+    const auto leads_to_hub = [&](const auto& bond) { return analysis.is_hub[bond.first]; };
+    if (std::cmp_greater_equal(std::ranges::count_if(qubits[qubit].bond_angles, leads_to_hub), kMinHubDegree))
+      analysis.hub_bond_angle = std::max(analysis.hub_bond_angle, excess_angles[qubit]);
   }
   return analysis;
 }

@@ -1,21 +1,24 @@
 #include "engine/correction/path_continuation.h"
 
-#include <functional>
 #include <map>
+#include <tuple>
 
 #include "engine/support/charged_allocation.h"
 
 namespace paulimesh::correction {
 
-std::vector<std::vector<size_t>> group_states_by_checks(const Evaluator& evaluator) {
-  std::vector<std::vector<size_t>> classes;
-  using Checks = std::vector<uint64_t>;
-  const auto compare_checks = [](const Checks& left, const Checks& right) { return left < right; };
-  std::map<std::reference_wrapper<const Checks>, size_t, decltype(compare_checks)> class_indices(compare_checks);
+std::vector<StateClass> group_states_by_checks(const Evaluator& evaluator) {
+  const auto get_checks = [&](size_t state) {
+    return std::tie(evaluator.get_checks_by_mode()[state], evaluator.get_dominant_checks_by_mode()[state]);
+  };
+  const auto compare_checks = [&](size_t left, size_t right) { return get_checks(left) < get_checks(right); };
+  std::map<size_t, size_t, decltype(compare_checks)> class_indices(compare_checks);  // By the first state.
+  std::vector<StateClass> classes;
   for (size_t state = 0; state < evaluator.get_state_count(); ++state) {
-    const auto [entry, is_new] = class_indices.try_emplace(evaluator.get_checks_by_mode()[state], class_indices.size());
-    if (is_new) classes.emplace_back();
-    classes[entry->second].push_back(state);
+    const auto [entry, is_new] = class_indices.try_emplace(state, classes.size());
+    const auto [checks, dominant_checks] = get_checks(state);
+    if (is_new) classes.push_back({{}, checks, dominant_checks});
+    classes[entry->second].states.push_back(state);
   }
   return classes;
 }

@@ -3,13 +3,14 @@
 #include <memory>
 #include <vector>
 
+#include "engine/correction/path_tracer.h"
 #include "engine/correction/remaining_gates.h"
 #include "engine/kernels/evaluator.h"
 
 namespace paulimesh::correction {
 
-// Returns the indices of the states, grouped by their parity checks.
-std::vector<std::vector<size_t>> group_states_by_checks(const Evaluator& evaluator);
+// The classes refer to the checks of `evaluator`.
+std::vector<StateClass> group_states_by_checks(const Evaluator& evaluator);
 
 // The rotations and the states for paths that continue beyond their segment, to the end of the step `last_step`.
 struct PathContinuation {
@@ -19,7 +20,7 @@ struct PathContinuation {
 
   size_t end_step;  // Exclusive.
   std::shared_ptr<const Evaluator> evaluator;
-  std::vector<std::vector<size_t>> state_classes;
+  std::vector<StateClass> state_classes;
   RemainingGates remaining_gates;
 };
 

@@ -16,13 +16,15 @@ constexpr size_t kMaxPathBranchCount = 64;
 constexpr double kThresholdGrowthPerBranch = 17.0 / 16;
 constexpr double kMinPathMagnitude = 1.0 / 8;  // Smaller branches are sampled.
 
+constexpr size_t kMaxMeanFieldQubitCount = 2;
+
+}  // namespace
+
 uint64_t compute_failed_checks(std::span<const Mode> modes, std::span<const uint64_t> checks_by_mode) {
   uint64_t failed_checks = 0;
   for (const Mode mode : modes) failed_checks ^= checks_by_mode[mode];
   return failed_checks;
 }
-
-}  // namespace
 
 struct PathTracer::Search {
   std::span<const uint64_t> checks_by_mode;
@@ -59,8 +61,8 @@ PathTracer::PathTracer(const Program& program, const BasisSegment& segment, size
         // A round that is listed in part is also among the remaining gates.
         listed_end = {later_step, &gate == &round->gates.back() ? index + 1 : index};
         const GateConstants constants = compute_gate_constants(gate.angle);
-        // A quartic generator on four qubits, as in a double excitation, has no mean field in a Fock state.
-        const bool is_long = count_qubits(gate.generator) > kMaxBondQubitCount ||
+        // An excitation of three or more qubits has no mean field in a Fock state.
+        const bool is_long = count_qubits(gate.generator) > kMaxMeanFieldQubitCount ||
                              (algebra_ == Algebra::kMajorana && gate.generator.size() > kMaxMeanFieldMajoranaCount);
         const bool is_exact = is_long && reference != nullptr && reference->is_exact_rotation(gate.generator);
         gates_.push_back({&gate, std::abs(constants.sine), constants.cosine, is_long && !is_exact});
@@ -81,8 +83,15 @@ PathTracer::PathTracer(const Program& program, const BasisSegment& segment, size
   masks_ = AnticommutationMasks(algebra_, mode_count, generators);
 }
 
-void PathTracer::trace_paths(const Source& source, std::span<const uint64_t> checks_by_mode,
+void PathTracer::trace_paths(const Source& source, const StateClass& state_class,
                              const std::function<void(const PathEnd&)>& visit_end) const {
+  search_paths(source, state_class.checks_by_mode, visit_end);
+  if (!state_class.dominant_checks_by_mode.empty())
+    search_paths(source, state_class.dominant_checks_by_mode, visit_end);
+}
+
+void PathTracer::search_paths(const Source& source, std::span<const uint64_t> checks_by_mode,
+                              const std::function<void(const PathEnd&)>& visit_end) const {
   Search search{checks_by_mode, &visit_end, {kMinPathMagnitude, source.random_state}, source.is_differentiated};
   const uint32_t first_index = first_indices_[source.operation_index];
   if (remaining_gates_ != nullptr) {

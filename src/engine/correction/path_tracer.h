@@ -12,6 +12,17 @@
 
 namespace paulimesh::correction {
 
+// Returns one bit for each parity check that the string `modes` fails.
+uint64_t compute_failed_checks(std::span<const Mode> modes, std::span<const uint64_t> checks_by_mode);
+
+// States with the same parity checks, each set as in Evaluator::get_checks_by_mode.
+struct StateClass {
+  std::vector<size_t> states;
+  std::span<const uint64_t> checks_by_mode;
+  // From PreparedState::get_dominant_parities. Empty if those equal `checks_by_mode`.
+  std::span<const uint64_t> dominant_checks_by_mode;
+};
+
 // Finds the values that the remaining rotations give a string whose value in an initial state is 0. It
 // samples the Pauli paths in which each branch lowers the number of the state's parity checks that the string fails.
 class PathTracer {
@@ -41,8 +52,9 @@ class PathTracer {
   // Whether the segment may have rotations beyond the limit.
   [[nodiscard]] bool is_at_gate_limit() const { return is_at_gate_limit_; }
 
-  // Without `source.is_differentiated`, the magnitudes of the ends add up to at most 1. Thread-safe.
-  void trace_paths(const Source& source, std::span<const uint64_t> checks_by_mode,
+  // Searches once for each set of checks, since a string that passes the exact ones may still have a value near 0.
+  // Without `source.is_differentiated`, the magnitudes of a search's ends add up to at most 1. Thread-safe.
+  void trace_paths(const Source& source, const StateClass& state_class,
                    const std::function<void(const PathEnd&)>& visit_end) const;
 
  private:
@@ -54,6 +66,8 @@ class PathTracer {
   };
   struct Search;
 
+  void search_paths(const Source& source, std::span<const uint64_t> checks_by_mode,
+                    const std::function<void(const PathEnd&)>& visit_end) const;
   void extend_path(const PathEnd& path, uint32_t first_index, Search& search) const;
   // Follows the derivative of the branch of `path` at the gate `index`. `path.magnitude` includes the gate's cosine.
   void differentiate_path(const PathEnd& path, uint32_t index, Search& search) const;

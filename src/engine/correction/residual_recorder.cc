@@ -39,6 +39,8 @@ constexpr double kMinProbe = kGenericProbe / 2;
 // With a gradient, the sums of the states are followed by those of the parameters, and by ErrorScales::branch_l1.
 constexpr size_t kSumsPerState = 3;
 constexpr size_t kSumsPerParameter = 2;
+// Without one, they are followed by `listed_l1` and `damping_l1`. A circuit with a gradient has no noise.
+constexpr size_t kDampingSumCount = 2;
 
 // A rotation, or one of the two entries of an amplitude damping channel: its Z, which has no branch, and then its X.
 struct ScannedGate {
@@ -63,6 +65,7 @@ struct ScannedOperations {
   std::vector<ScannedGate> gates;
   correction::AnticommutationMasks masks;  // Of `gates`.
   bool precedes_sweep = false;             // The terms themselves may yet be truncated.
+  bool precedes_damping = false;
   const Basis* weight_check_basis = nullptr;
   std::optional<correction::PathTracer> path_tracer;
   std::optional<ContinuedTracer> value_tracer;  // Empty if `path_tracer` finds the same values.
@@ -152,7 +155,10 @@ class ResidualRecorder::BranchScanner {
     const bool touches_hub = hubs.touches_hub(modes_);
     bool is_source = operations_.precedes_sweep &&
                      (term.magnitude <= truncation_.cutoff || exceeds_limit(modes_, operations_.weight_check_basis));
-    if (is_source) add_string(modes_, magnitude * weight, touches_hub);
+    if (is_source) {
+      add_string(modes_, magnitude * weight, touches_hub);
+      add_damping_bound(modes_, magnitude * weight);
+    }
     const double threshold = std::max(truncation_.cutoff, truncation_.branch_cutoff);
     uint32_t skipped_index = UINT32_MAX;
     operations_.masks.visit_strings(modes_, 0, [&](uint32_t index) {
@@ -173,6 +179,7 @@ class ResidualRecorder::BranchScanner {
       is_source = is_source || term.magnitude * gate.sine >= operations_.min_source_fraction * threshold;
       const double source_l1 = magnitude * weight * static_cast<double>(stride_);
       const bool is_from_hub = touches_hub || hubs.touches_hub(generator);
+      add_damping_bound(branch_modes_, source_l1 * gate.sine);
       double max_value = add_string(branch_modes_, source_l1 * gate.sine, is_from_hub);
       max_value += add_paths({branch_modes_, gate.operation_index, ~random_state}, source_l1 * gate.sine, is_from_hub);
       if (!is_from_hub) {
@@ -249,13 +256,13 @@ class ResidualRecorder::BranchScanner {
     source.random_state = sample.random_state;
     const Evaluator& evaluator = *paths->continuation->evaluator;
     double max_value_sum = 0;
-    for (const std::vector<size_t>& states : paths->continuation->state_classes) {
+    for (const correction::StateClass& state_class : paths->continuation->state_classes) {
       check_cancellation(recorder_.options_.cancelled);
       double value_sum = 0;
       const auto add_path = [&](const correction::PathTracer::PathEnd& path) {
         evaluator.get_basis().multiply_modes(path.modes, string_);
         double max_value = 0;
-        for (const size_t state : states) {
+        for (const size_t state : state_class.states) {
           check_cancellation(recorder_.options_.cancelled);
           const double value = weight * path.magnitude * std::abs(evaluator.get_expectation(string_, state));
           if (!source.is_differentiated) norms_[state].final_l1 += magnitude * value;
@@ -264,10 +271,17 @@ class ResidualRecorder::BranchScanner {
         if (source.is_differentiated) add_parameter_sums(*path.differentiated_gate, magnitude * max_value, 0);
         value_sum += max_value;
       };
-      paths->tracer.trace_paths(source, evaluator.get_checks_by_mode()[states.front()], add_path);
+      paths->tracer.trace_paths(source, state_class, add_path);
       max_value_sum = std::max(max_value_sum, value_sum);
     }
     return max_value_sum;
+  }
+
+  void add_damping_bound(std::span<const Mode> modes, double magnitude) {
+    if (!operations_.precedes_damping) return;
+    const auto sums = std::span(sums_).last<kDampingSumCount>();
+    sums[0] += convert_to_wide_fixed_point(magnitude);
+    sums[1] += convert_to_wide_fixed_point(magnitude * recorder_.damping_bound_->bound_value_change(modes));
   }
 
   // Returns the largest absolute value that the string is taken to have in any state.
@@ -284,12 +298,10 @@ class ResidualRecorder::BranchScanner {
     double max_value = is_from_hub ? 1 : 0;
     const Evaluator& evaluator = *recorder_.evaluator_;
     bool has_string = false;
-    for (const std::vector<size_t>& states : recorder_.state_classes_) {
-      uint64_t parities = 0;
-      for (const Mode mode : modes) parities ^= evaluator.get_checks_by_mode()[states.front()][mode];
-      if (parities != 0) continue;
+    for (const correction::StateClass& state_class : recorder_.state_classes_) {
+      if (correction::compute_failed_checks(modes, state_class.checks_by_mode) != 0) continue;
       if (!std::exchange(has_string, true)) evaluator.get_basis().multiply_modes(modes, string_);
-      for (const size_t state : states) {
+      for (const size_t state : state_class.states) {
         const auto [value, missed_value] = evaluate_string(modes, state, reference_);
         if (!is_from_hub) norms_[state].effective_l1 += magnitude * value;
         norms_[state].residual_l1 += magnitude * missed_value;
@@ -308,14 +320,14 @@ class ResidualRecorder::BranchScanner {
     source.random_state = sample.random_state;
     const Evaluator& evaluator = *recorder_.evaluator_;
     double max_missed_value = 0;
-    for (const std::vector<size_t>& states : recorder_.state_classes_) {
+    for (const correction::StateClass& state_class : recorder_.state_classes_) {
       check_cancellation(recorder_.options_.cancelled);
       double missed_sum = 0;
       const auto add_path = [&](const correction::PathTracer::PathEnd& path) {
         evaluator.get_basis().multiply_modes(path.modes, string_);
         const correction::ReferenceTables* reference = path.has_long_generator ? nullptr : reference_;
         double max_missed = 0;
-        for (const size_t state : states) {
+        for (const size_t state : state_class.states) {
           const auto [value, missed_value] = evaluate_string(path.modes, state, reference);
           if (!is_from_hub) norms_[state].effective_l1 += magnitude * weight * path.magnitude * value;
           norms_[state].residual_l1 += magnitude * weight * path.magnitude * missed_value;
@@ -323,7 +335,7 @@ class ResidualRecorder::BranchScanner {
         }
         missed_sum += weight * path.magnitude * max_missed;
       };
-      operations_.path_tracer->trace_paths(source, evaluator.get_checks_by_mode()[states.front()], add_path);
+      operations_.path_tracer->trace_paths(source, state_class, add_path);
       max_missed_value = std::max(max_missed_value, missed_sum);
     }
     return max_missed_value;
@@ -397,9 +409,10 @@ void ResidualRecorder::end_step(const ScheduledStep& step, const correction::Ref
     norms = measure_norms({step.program_step, growth_step.operations->size()}, reference, max_norm);
     add_swept_terms(reference, norms);
   }
+  const double damping_l1 = max_norm > 0 ? max_norm * compute_mean_damping_bound(step.program_step, norms) : 0;
   const auto add_norm = [&](std::vector<double>& sums, double norm) {
     sums.resize(repetition_ + 1, sums.empty() ? 0 : sums.back());
-    sums.back() += std::min(norm, max_norm) / operator_scale_;
+    sums.back() += std::min(norm + damping_l1, max_norm) / operator_scale_;
   };
   ErrorScales& scales = run_.result.error_scales;
   add_norm(scales.effective_l1, norms.effective_l1 + initial_norms_.effective_l1);
@@ -407,6 +420,15 @@ void ResidualRecorder::end_step(const ScheduledStep& step, const correction::Ref
   if (reference != nullptr) scales.corrected_lag_count = reference->get_lag_grid().count_complete_lags();
   add_hub_derivatives(std::min(norms.effective_l1 + initial_norms_.effective_l1, max_norm));
   if (has_backward_passes(program_)) add_tangent_branches(step);
+}
+
+// The listed strings give only a mean: their sources decay within the step, and others exist only within a run of
+// channels or are swept.
+double ResidualRecorder::compute_mean_damping_bound(size_t step, const WeightedNorms& norms) const {
+  if (!damping_bound_->affects_step(step)) return 0;
+  const double listed_l1 = norms.listed_l1 + initial_norms_.listed_l1;
+  return listed_l1 > 0 ? (norms.damping_l1 + initial_norms_.damping_l1) / listed_l1
+                       : damping_bound_->bound_value_change(segment_.basis->get_qubit_count());
 }
 
 // A string of a hub may have any value in a later state, so its derivative with respect to an angle may be 1.
@@ -449,7 +471,7 @@ void ResidualRecorder::add_swept_terms(const correction::ReferenceTables* refere
 
 size_t ResidualRecorder::count_sums() const {
   return kSumsPerState * program_.initial_states.size() +
-         (program_.gradient ? kSumsPerParameter * program_.parameter_count + 1 : 0);
+         (program_.gradient ? kSumsPerParameter * program_.parameter_count + 1 : kDampingSumCount);
 }
 
 size_t ResidualRecorder::count_scan_bytes() const {
@@ -463,8 +485,9 @@ size_t ResidualRecorder::count_scan_bytes() const {
 
 double ResidualRecorder::bound_correlation(const correction::ReferenceTables* reference) const {
   if (reference == nullptr) return 1;
-  const double angle = segment_.hubs.correlation_angle * static_cast<double>(repetition_ + 1);
-  return std::min(angle + std::sqrt(missing_correlation_.value_or(0)), 1.0);
+  const auto repetition_count = static_cast<double>(repetition_ + 1);
+  const double pair_correlation = missing_correlation_.value_or(0) + segment_.hubs.hub_bond_angle * repetition_count;
+  return std::min(segment_.hubs.correlation_angle * repetition_count + std::sqrt(pair_correlation), 1.0);
 }
 
 void ResidualRecorder::select_segment(correction::ProgramPosition position,
@@ -477,6 +500,8 @@ void ResidualRecorder::select_segment(correction::ProgramPosition position,
     missing_correlation_.reset();
     state_classes_ = correction::group_states_by_checks(*evaluator_);
   }
+  if (!damping_bound_) damping_bound_ = std::make_unique<correction::DampingBound>(program_, options_.cancelled);
+  damping_bound_->select_segment(segment_, *evaluator_);
   if (reference == nullptr || segment_.hubs.is_hub.empty()) return;
   if (!missing_correlation_ || !reference->is_periodic())
     missing_correlation_ = measure_missing_correlation(*reference);
@@ -541,6 +566,7 @@ ResidualRecorder::WeightedNorms ResidualRecorder::measure_norms(correction::Prog
     operations = list_scanned_operations(program_, segment_, position);
     if (truncated_l1 > 0) operations.path_tracer.emplace(program_, segment_, position.first, reference, nullptr);
   });
+  operations.precedes_damping = damping_bound_->affects_step(position.first);
   if (column == kTangentColumn) operations.min_source_fraction = kMinTangentSourceFraction;
   if (truncated_l1 > 0) {
     // Beyond the gate limit, a correction has the values that rotations create.
@@ -610,6 +636,10 @@ ResidualRecorder::WeightedNorms ResidualRecorder::measure_norms(correction::Prog
     const double final_l1 = operations.value_tracer ? get_sum(index + 2) : 0;
     norms.effective_l1 = std::max({norms.effective_l1, get_sum(index), final_l1});
     norms.residual_l1 = std::max({norms.residual_l1, get_sum(index + 1), final_l1});
+  }
+  if (operations.precedes_damping) {
+    norms.listed_l1 = get_sum(index);
+    norms.damping_l1 = get_sum(index + 1);
   }
   if (!program_.gradient || column != kCoefficientColumn) return norms;
   ErrorScales& scales = run_.result.error_scales;

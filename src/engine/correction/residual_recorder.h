@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "engine/correction/basis_segment.h"
+#include "engine/correction/damping_bound.h"
 #include "engine/correction/path_continuation.h"
 #include "engine/correction/reference_tables.h"
 #include "engine/correction/term_sample.h"
@@ -31,6 +32,9 @@ class ResidualRecorder {
     double effective_l1 = 0;
     double residual_l1 = 0;
     double final_l1 = 0;  // `effective_l1` with the values at the end of a PathContinuation.
+    // Only with amplitude damping: the 1-norm of the listed strings, and the same weighted by their DampingBound.
+    double listed_l1 = 0;
+    double damping_l1 = 0;
   };
   class BranchScanner;
 
@@ -45,6 +49,8 @@ class ResidualRecorder {
   // Returns the size of the sums that all threads hold during measure_norms.
   [[nodiscard]] size_t count_scan_bytes() const;
   void add_swept_terms(const correction::ReferenceTables* reference, WeightedNorms& norms) const;
+  // Returns the mean DampingBound of the strings that the growth step `step` truncated. `norms` is from its end.
+  [[nodiscard]] double compute_mean_damping_bound(size_t step, const WeightedNorms& norms) const;
   // Returns the largest norms over the states, for the operations of the step that are in the segment of `position`.
   // With kCoefficientColumn as `column`, it adds the sums for a gradient to the run's ErrorScales.
   // `truncated_l1` is that of the step, or 0 to trace no paths.
@@ -62,9 +68,10 @@ class ResidualRecorder {
   RunState& run_;
   size_t observable_qubit_count_ = 0;  // The most of any term.
   correction::BasisSegment segment_;
-  std::shared_ptr<const Evaluator> evaluator_;      // Of the segment's basis.
-  std::vector<std::vector<size_t>> state_classes_;  // The states, grouped by their parity checks.
-  std::optional<double> missing_correlation_;       // Of the segment, if it has a hub.
+  std::shared_ptr<const Evaluator> evaluator_;  // Of the segment's basis.
+  std::vector<correction::StateClass> state_classes_;
+  std::unique_ptr<correction::DampingBound> damping_bound_;  // Null until the first segment is selected.
+  std::optional<double> missing_correlation_;                // Of the segment, if it has a hub.
   // Null until their first use. A value belongs to the end of its repetition, and a gradient to that of the program.
   std::unique_ptr<correction::PathContinuation> repetition_continuation_;
   std::unique_ptr<correction::PathContinuation> program_continuation_;

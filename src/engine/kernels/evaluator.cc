@@ -83,8 +83,13 @@ Evaluator::Evaluator(const Basis& basis, const Program& program, const OrbitMap*
     std::vector<uint64_t> odd_checks(basis.modes.size());
     for (size_t mode = 0; mode < odd_checks.size(); ++mode) odd_checks[mode] = state->get_parities(basis.modes[mode]);
     add_checks(odd_checks, has_images ? list_passing_strings(odd_checks) : std::vector<ModeList>());
+    std::vector<uint64_t>& dominant_checks =
+        dominant_checks_by_mode_.emplace_back(state->has_small_values() ? odd_checks.size() : 0);
+    for (size_t mode = 0; mode < dominant_checks.size(); ++mode)
+      dominant_checks[mode] = state->get_dominant_parities(basis.modes[mode]);
   }
   if (!prepared_states_.empty()) return;
+  dominant_checks_by_mode_.resize(program.initial_states.size());
   for (const std::string& symbols : program.initial_states) {
     const PauliString& stabilizers = states_.emplace_back(symbols).stabilizers;
     add_checks(compute_odd_checks(basis, stabilizers),

@@ -27,6 +27,10 @@ class Evaluator {
   [[nodiscard]] const std::vector<ParitySet>& get_checks() const { return checks_; }
   // The same sets, each as a word with the parities that each mode changes.
   [[nodiscard]] const std::vector<std::vector<uint64_t>>& get_checks_by_mode() const { return checks_by_mode_; }
+  // By state, the words for PreparedState::get_dominant_parities. Empty for a state without small values.
+  [[nodiscard]] const std::vector<std::vector<uint64_t>>& get_dominant_checks_by_mode() const {
+    return dominant_checks_by_mode_;
+  }
   // Returns 1, -1 or 0 for a product of Pauli eigenstates. The phase of `string` is 0 or 2.
   [[nodiscard]] double get_expectation(const PauliString& string, size_t state_index) const;
   // Adds, for each state, the values of the images of `modes` under all elements of the group to `sums`, with the signs
@@ -50,6 +54,7 @@ class Evaluator {
   std::span<const std::shared_ptr<const PreparedState>> prepared_states_;
   std::vector<ParitySet> checks_;
   std::vector<std::vector<uint64_t>> checks_by_mode_;
+  std::vector<std::vector<uint64_t>> dominant_checks_by_mode_;
 };
 
 }  // namespace paulimesh

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cmath>
 #include <iterator>
+#include <set>
 
 namespace paulimesh {
 namespace {
@@ -140,12 +141,14 @@ NoiseTable build_noise_table(std::span<const NoiseChannel> channels, size_t max_
                              Algebra algebra) {
   NoiseTableBuilder builder;
   size_t channel_count = 0;
-  size_t damping_count = 0;
-  while (channel_count < channels.size() && damping_count < max_damping_count &&
+  std::set<ModeList> damped_strings;
+  while (channel_count < channels.size() && damped_strings.size() < max_damping_count &&
          builder.get_word_count() < kMaxWordCount) {
-    const NoiseChannel& channel = channels[channel_count++];
+    const NoiseChannel& channel = channels[channel_count];
+    const auto* damping = std::get_if<CompiledDamping>(&channel);
+    if (damping != nullptr && !damped_strings.insert(damping->z_modes).second) break;
+    ++channel_count;
     std::visit([&](const auto& alternative) { builder.add_channel(alternative); }, channel);
-    if (std::holds_alternative<CompiledDamping>(channel)) ++damping_count;
   }
   return builder.finish_table(channel_count, format, algebra);
 }

@@ -48,7 +48,8 @@ struct NoiseTable {
   double max_gamma = 0;
 };
 
-// Builds the table of a nonempty prefix of `channels` with at most `max_damping_count` dampings.
+// Builds the table of a nonempty prefix of `channels` with at most `max_damping_count` dampings. It damps no qubit
+// twice, since branches merge only after a table, and n dampings of k qubits would give a term (n + 1)^k of them.
 NoiseTable build_noise_table(std::span<const NoiseChannel> channels, size_t max_damping_count, const KeyFormat& format,
                              Algebra algebra);
 
