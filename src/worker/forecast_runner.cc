@@ -4,6 +4,7 @@
 
 #include <boost/asio/post.hpp>
 
+#include "engine/support/heap_meter.h"
 #include "forecast/job_forecaster.h"
 #include "worker/crash_record.h"
 
@@ -13,6 +14,9 @@ namespace {
 constexpr uint64_t kMaxPilotBytes = uint64_t{512} << 20;
 // All pilots together fit in the part of the worker's memory that the leader does not plan with.
 constexpr uint64_t kMemoryDivisor = 16;
+// Their parsed jobs are outside that budget. One may take as much again, and the others together that over this
+// divisor.
+constexpr uint64_t kSmallJobDivisor = 4;
 
 }  // namespace
 
@@ -54,7 +58,17 @@ void ForecastRunner::run_pilot(const ForecastOrder& order) {
 }
 
 ForecastReport ForecastRunner::make_report(const ForecastOrder& order) {
-  const auto parsed = jobs_.load_job(order.job_id, order.job_revision, budget_.get_limit_bytes());
+  const uint64_t max_bytes = budget_.get_limit_bytes();
+  std::unique_lock large_job_lock(large_job_mutex_, std::defer_lock);
+  std::shared_ptr<const CachedJob> parsed;
+  try {
+    parsed =
+        jobs_.load_job(order.job_id, order.job_revision, max_bytes / kSmallJobDivisor / context_.settings.thread_count);
+  } catch (const HeapLimitExceeded&) {
+    large_job_lock.lock();
+    if (const std::scoped_lock lock(mutex_); !reports_.contains(order)) throw;
+    parsed = jobs_.load_job(order.job_id, order.job_revision, max_bytes);
+  }
   MemoryBudget budget(kMaxPilotBytes, &budget_);
   ForecastReport report{order, forecast_job(parsed->job, context_.settings.machine_speed, budget, is_stopping_)};
   for (TruncationForecast& truncation : report.forecast.truncations)

@@ -34,6 +34,7 @@ class ForecastRunner {
   JobCache& jobs_;
   MemoryBudget budget_;
   std::atomic<bool> is_stopping_ = false;
+  std::mutex large_job_mutex_;  // Held during the pilot of a job whose parsed form is large.
   mutable std::mutex mutex_;
   std::map<ForecastOrder, std::optional<ForecastReport>> reports_;
   std::optional<boost::asio::thread_pool> pool_;  // From the first order on.

@@ -15,7 +15,10 @@ JobHistory* find_history(ClusterState& state, const ForecastOrder& order) {
 // A run that has claimed all of a worker's memory may be refused if a pilot takes some of it.
 bool can_run_pilots(const ClusterState& state, const WorkerState& worker) {
   return is_usable(state, worker) && std::ranges::none_of(worker.attempt_ids, [&](uint64_t attempt_id) {
-           return state.attempts.at(attempt_id).ignore_memory_estimate;
+           const ActiveAttempt& attempt = state.attempts.at(attempt_id);
+           return attempt.ignore_memory_estimate || state.active_jobs.at(attempt.plan->job_id)
+                                                        .runs.at(attempt.plan->run_index)
+                                                        .fallbacks.error.has_value();
          });
 }
 

@@ -194,10 +194,11 @@ void handle_capacity_report(ClusterState& state, ActiveJob& job, uint32_t run_in
   ActiveRun& run = job.runs.at(run_index);
   const ActiveAttempt& attempt = state.attempts.at(run.attempt_id);
   CapacityError error = report.capacity_error.value_or(CapacityError());
-  if (report.obstacle == StallCause::kJobExceedsWorker) {
-    uint64_t& insufficient_bytes = job.results.insufficient_worker_bytes;
-    const uint64_t failed_bytes = std::max(insufficient_bytes, member.worker->get_identity().memory_bytes);
-    const bool is_refused = !has_larger_worker(state, failed_bytes);
+  uint64_t& insufficient_bytes = job.results.insufficient_worker_bytes;
+  const uint64_t failed_bytes = std::max(insufficient_bytes, member.worker->get_identity().memory_bytes);
+  const bool is_refused = !has_larger_worker(state, failed_bytes);
+  // A member of a spread attempt also needs memory for messages and plans, so the run first tries its fallbacks.
+  if (report.obstacle == StallCause::kJobExceedsWorker && (!is_refused || attempt.plan->members.size() == 1)) {
     add_event(state, "capacity_exceeded",
               {{"job", job.record->id}, {"message", error.message}, {"is_refused", is_refused}});
     if (is_refused && report.has_other_later_program) {

@@ -1,0 +1,38 @@
+#include "worker/forecast_runner.h"
+
+#include <thread>
+
+#include <gtest/gtest.h>
+
+#include "storage/simulated_file_system.h"
+
+namespace paulimesh {
+namespace {
+
+TEST(ForecastRunnerTest, ThePilotsOfLargeJobsFitTheUnplannedMemory) {
+  constexpr uint64_t kLimitBytes = 256 << 20;
+  constexpr uint32_t kPilotCount = 8;
+  const auto fetch_job = [](const std::string&, uint64_t) {
+    std::string text = R"({"qubits": 1, "initial_states": ["0"], "circuit": {"gates": [{"pauli": "X0", "angle": 1}]},
+        "observable": [{"pauli": "Z0", "coefficient": 1}], "truncation": {"cutoff": 1e-3}})";
+    text.reserve(kLimitBytes / 20);
+    std::this_thread::sleep_for(std::chrono::milliseconds(100));  // Lets the pilots overlap.
+    return text;
+  };
+  SimulatedFileSystem disk;
+  FileStore store(disk);
+  WorkerSettings settings{"worker", "", kLimitBytes};
+  settings.thread_count = kPilotCount;
+  WorkerContext context{settings, {[] {}, fetch_job}, nullptr, store};
+  JobCache cache(context);
+  ForecastRunner runner(context, cache);
+  std::vector<ForecastOrder> orders(kPilotCount);
+  for (uint32_t index = 0; index < kPilotCount; ++index) orders[index].job_id = std::to_string(index);
+  runner.set_orders(orders);
+  while (runner.list_reports().size() < kPilotCount) std::this_thread::sleep_for(std::chrono::milliseconds(10));
+  for (const ForecastReport& report : runner.list_reports()) EXPECT_EQ(report.forecast.truncations.size(), 1);
+  EXPECT_LT(context.memory.get_peak_bytes(), (1 - kPlannableFraction) * kLimitBytes);
+}
+
+}  // namespace
+}  // namespace paulimesh
