@@ -24,6 +24,8 @@ InitialStates = str | Mapping[str, Any] | Sequence[str | Mapping[str, Any]]
 # Smaller errors need more and smaller rotations, of which a cutoff truncates more.
 EVOLUTION_PRECISION_FRACTION = 1e-3
 EVOLUTION_CUTOFF_FRACTION = 0.1
+# The limit of `repeat`, to which a job with a kept operator can be extended.
+MAX_REPEAT = 1_000_000
 
 
 @contextmanager
@@ -95,7 +97,7 @@ def build_job(
     settings = add_truncation_fields(fields, cutoff, tolerance, truncation)
     evolution_tolerance = choose_evolution_tolerance(job | settings) / (1 if prepare is None else 2)
     keeps_operator = bool((fields.get("checkpoint") or {}).get("keep_operator"))
-    step_tolerance = evolution_tolerance / max(1, get_minimum(repeat))
+    step_tolerance = evolution_tolerance / (MAX_REPEAT if keeps_operator else max(1, get_minimum(repeat)))
     job["circuit"]["gates"] = convert_blocks(
         circuit, step_tolerance, allows_measurements=get_minimum(repeat) <= 1, lists_measurements=keeps_operator
     )

@@ -191,3 +191,15 @@ def test_model_with_separate_steps_has_initial_values(fields):
     result = paulimesh.run(paulimesh.build_model_job(model, "Z0", cutoff=0, initial_states=["00", "11"]))
     assert result.document["initial_values"] == [[1, -1]]
     assert result.to_xarray()["initial_value"].values.tolist() == [[[[1, -1]]]]
+
+
+@pytest.mark.parametrize("time", [0.01, 0.1, 1.0])
+def test_exponential_of_an_extendable_job_stays_accurate_in_further_repetitions(time):
+    hamiltonian, observable = SparsePauliOp(["IX", "ZZ"], [1, 0.8]), SparsePauliOp("IZ")
+    circuit = QuantumCircuit(2)
+    circuit.append(library.PauliEvolutionGate(hamiltonian, time), [0, 1])
+    job = paulimesh.build_job(circuit, observable, cutoff=1e-4, checkpoint={"keep_operator": True})
+    job["circuit"]["repeat"] = 400  # As `extend` does.
+    values = paulimesh.run(job | {"truncation": {"cutoff": 0}}, threads=1).values[0, 0]
+    states = [Statevector(expm(-1j * time * count * hamiltonian.to_matrix())[:, 0].copy()) for count in range(1, 401)]
+    assert values == pytest.approx([state.expectation_value(observable).real for state in states], abs=1e-4)
