@@ -15,14 +15,34 @@ using Json = ClusterClient::Json;
 
 const CLI::Validator kPositiveInteger = CLI::Range(int64_t{1}, INT64_MAX).description("");
 
+// The leader cannot tell a retry from a new request once the job has succeeded, but its state before the request does.
+Json request_resumption(ClusterClient& client, const std::string& job_id, const Json& body) {
+  const std::string path = format_job_path(job_id);
+  if (client.call_route("GET", path).at("state") == "succeeded")
+    throw ApiError("conflict", fmt::format("job {} is succeeded: there is nothing to resume", job_id));
+  try {
+    return client.call_route("POST", path + "/resume", body.dump());
+  } catch (const ApiError& error) {
+    // An active job is resumed without a restart, so the leader has no record of that.
+    if (error.code != "conflict" || body.contains("partition_capacity")) throw;
+    Json status = client.call_route("GET", path);
+    if (status.at("state") != "succeeded") throw;
+    return status;
+  }
+}
+
+Json send_job_request(ClusterClient& client, const std::string& name, const std::string& job_id, const Json& body) {
+  if (name == "status") return client.call_route("GET", format_job_path(job_id));
+  if (name == "resume") return request_resumption(client, job_id, body);
+  return client.call_route("POST", format_job_path(job_id) + "/" + name, body.dump());
+}
+
 // Adds a command that sends one request about a job and prints the status. Its options fill `body`.
 CLI::App& add_status_command(CLI::App& app, const std::string& name, const std::string& description,
                              const std::string& example_options, const std::shared_ptr<Json>& body = nullptr) {
   auto job_id = std::make_shared<std::string>();
   const auto send_request = [=](ClusterClient& client, const ClientArguments& common) {
-    const std::string path = format_job_path(*job_id);
-    const Json status = name == "status" ? client.call_route("GET", path)
-                                         : client.call_route("POST", path + "/" + name, body ? body->dump() : "{}");
+    const Json status = send_job_request(client, name, *job_id, body ? *body : Json::object());
     print_response(status, common.has_json_flag, format_job_status);
     return ExitCode::kSuccess;
   };

@@ -174,6 +174,9 @@ JobStatus resume_job(Leader& leader, const Principal& principal, const std::stri
     from_start &= !is_active(record.state) || get_job_state(*state, record) == JobState::kPaused;
     if (partition_capacity == record.settings.partition_capacity) partition_capacity.reset();
     if (is_active(record.state) && !from_start && !partition_capacity) return commit_job(state, job);
+    // The job may have succeeded between a request and its retry.
+    if (record.state == JobState::kSucceeded && has_restarted(record) && !partition_capacity)
+      return commit_job(state, job);
   }
   if (record.state == JobState::kSucceeded) throw_conflict(record, "there is nothing to resume");
   const TextEdit set_capacity = [&](std::string_view text) {
