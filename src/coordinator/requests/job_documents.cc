@@ -47,13 +47,19 @@ const JobRecord& get_previous_record(const JobRecord& record, PreviousSelection 
   return selection.index ? record.previous[*selection.index] : *find_default_previous_result(record);
 }
 
-// Returns the finished runs of a job that has ended without a result.
-OutcomeSnapshot read_stored_snapshot(const BlobStreams& streams, const JobRecord& record) {
+// Returns the finished runs of a job that has ended without a result, except those that no live worker holds.
+OutcomeSnapshot read_stored_snapshot(Leader& leader, const JobRecord& record) {
+  const auto is_omitted = [&](const FileReference& batch) {
+    const auto state = leader.get_shared_state().lock_as_leader();
+    // A new leader has yet to learn its workers' files.
+    return !state->adoption_deadline && is_file_unavailable(*state, batch);
+  };
   OutcomeSnapshot snapshot;
   for (uint32_t batch_index = 0; batch_index < record.outcome_batches.size(); ++batch_index) {
     snapshot.batches.push_back({record.outcome_batches[batch_index], nullptr});
     snapshot.batch_indices.resize(record.settings.run_count, kNoBatch);
-    for (const OutcomeSummary& summary : summarize_outcome_batch(streams, record, batch_index)) {
+    if (is_omitted(record.outcome_batches[batch_index])) continue;
+    for (const OutcomeSummary& summary : summarize_outcome_batch(leader.get_blob_streams(), record, batch_index)) {
       snapshot.batch_indices.at(summary.run_index) = batch_index;
     }
   }
@@ -93,13 +99,13 @@ bool write_partial_document(Leader& leader, const JobRecord& record, const TextS
       if (job->second.record->revision != record.revision) return false;
       job_state = get_job_state(*state, *job->second.record);
       snapshot = take_outcome_snapshot(*state, job->second);
-      if (job_state == JobState::kPaused) omit_unavailable_runs(*state, snapshot);
+      omit_unavailable_runs(*state, snapshot);
       set_snapshot_pins(*state, snapshot, reader_id, true);
     } else if (is_active(record.state)) {
       return false;
     }
   }
-  if (!is_active(job_state)) snapshot = read_stored_snapshot(leader.get_blob_streams(), record);
+  if (!is_active(job_state)) snapshot = read_stored_snapshot(leader, record);
   OutcomeReader reader(leader.get_blob_streams(), snapshot, description->truncations.size());
   make_result_writer(*description, record, job_state, reader, now).write_document(sink);
   return true;

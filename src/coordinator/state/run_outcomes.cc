@@ -252,20 +252,21 @@ OutcomeSnapshot take_outcome_snapshot(const ClusterState& state, const ActiveJob
   return snapshot;
 }
 
+bool is_file_unavailable(const ClusterState& state, const FileReference& file) {
+  return !is_inline(file) && locate_file(state, file).holders.empty();
+}
+
 void omit_unavailable_runs(const ClusterState& state, OutcomeSnapshot& snapshot) {
-  const auto is_unavailable = [&](const FileReference& file) {
-    return !is_inline(file) && locate_file(state, file).holders.empty();
-  };
   std::set<uint32_t> omitted_indices;
   for (uint32_t index = 0; index < snapshot.batches.size(); ++index) {
     const auto& [reference, cached_contents] = snapshot.batches[index];
-    if (!cached_contents && is_unavailable(reference)) omitted_indices.insert(index);
+    if (!cached_contents && is_file_unavailable(state, reference)) omitted_indices.insert(index);
   }
   std::ranges::replace_if(
       snapshot.batch_indices, [&](uint32_t index) { return omitted_indices.contains(index); }, kNoBatch);
   std::erase_if(snapshot.unsaved_runs, [&](const auto& entry) {
     const std::optional<ResultFile>& file = entry.second.file;
-    return entry.second.has_ended && file && is_unavailable(file->file);
+    return entry.second.has_ended && file && is_file_unavailable(state, file->file);
   });
 }
 

@@ -61,6 +61,8 @@ bool should_extend_last_batch(const ActiveJob& job);
 void add_outcome_batch(ClusterState& state, ActiveJob& job, const StagedBlob& batch, const UnsavedRuns& runs,
                        bool extends_last_batch = false);
 OutcomeSnapshot take_outcome_snapshot(const ClusterState& state, const ActiveJob& job);
+// Whether `file` is neither in etcd nor on a live worker.
+bool is_file_unavailable(const ClusterState& state, const FileReference& file);
 // Removes the finished runs whose results are in files that no live worker holds.
 void omit_unavailable_runs(const ClusterState& state, OutcomeSnapshot& snapshot);
 // Keeps the snapshot's files from deletion, or ends that.
