@@ -58,6 +58,15 @@ bool has_only_paused_runs(const WorkerPlan& worker) {
   return std::ranges::all_of(worker.members, [](const auto& entry) { return is_paused_at_final_write(*entry.first); });
 }
 
+// Whether `other` was first scheduled while `run` was blocked. Runs without a forecast and runs of the least size start
+// in claimed memory, and a running one grows into it.
+bool is_overtaken_by(const Plan& plan, const RunPlan& run, const RunPlan& other) {
+  const JobHistory& history = *run.job->history;
+  return plan.is_fair && history.blocked_since && history.blocked_run_index == run.index && run.attempt == nullptr &&
+         run.job->has_top_priority() && other.is_running() && !is_paused_at_final_write(other) &&
+         other.job->history->runs.at(other.index).scheduled_at > *history.blocked_since;
+}
+
 // Of two attempts that wait for memory, one can always evict the other, so they cannot deadlock.
 bool may_evict(const Plan& plan, const RunPlan& run, bool needs_whole_workers, const RunPlan& other) {
   if (is_paused_at_final_write(other) && !evicts_by_discarding(plan, run, other)) return false;
@@ -67,8 +76,11 @@ bool may_evict(const Plan& plan, const RunPlan& run, bool needs_whole_workers, c
   if (has_priority_over(*other.job, *run.job)) return false;
   if (run.attempt != nullptr && is_waiting_for_memory(*run.attempt) && get_start_order(&run) < get_start_order(&other))
     return true;
+  if (is_overtaken_by(plan, run, other)) return true;
   // A job with a higher priority would evict this run again as soon as the usages change.
   if (!run.is_critical || other.get_priority() > run.get_priority()) return false;
+  // It would lose the resources that it has waited for, and claim them again behind the later runs.
+  if (other.job->history->runs.at(other.index).was_blocked && is_cheap_to_restart(plan, other)) return false;
   return other.attempt->members.size() == 1 && (needs_whole_workers || is_cheap_to_restart(plan, other)) &&
          (needs_whole_workers ? 1 : 4) * other.cost.thread_seconds < run.cost.thread_seconds / run.size.worker_count;
 }
@@ -230,8 +242,9 @@ Placement select_workers(const Plan& plan, const PlacementRequest& request, std:
 }
 
 // Evicts runs from the assigned worker as far as necessary, the latest first. Returns whether `run` can have it at
-// once.
-bool clear_worker(Plan& plan, const RunPlan& run, const Assignment& assignment, bool needs_whole_workers) {
+// once, if the caller discards the runs that are appended to `overtaking_runs`.
+bool clear_worker(Plan& plan, const RunPlan& run, const Assignment& assignment, bool needs_whole_workers,
+                  std::vector<RunPlan*>& overtaking_runs) {
   const WorkerPlan& worker = plan.get_worker(assignment.worker);
   double missing_bytes =
       static_cast<double>(assignment.memory_bytes) - get_free_bytes(plan, worker, run, needs_whole_workers);
@@ -248,6 +261,11 @@ bool clear_worker(Plan& plan, const RunPlan& run, const Assignment& assignment, 
     if (other == &run || !(lacks_memory || has_conflict) || !may_evict(plan, run, needs_whole_workers, *other))
       continue;
     const double bytes = get_reserved_bytes(other->attempt->members[index]);
+    if (is_overtaken_by(plan, run, *other) && is_cheap_to_restart(plan, *other)) {
+      overtaking_runs.push_back(other);
+      missing_bytes -= bytes;
+      continue;
+    }
     if (evicts_by_discarding(plan, run, *other)) {
       plan.discard_run(*other, "to leave a worker to another job");
       missing_bytes -= bytes;
@@ -366,9 +384,14 @@ Placement find_placement(Plan& plan, const PlacementRequest& request) {
 
 bool acquire_placement(Plan& plan, const RunPlan& run, const Placement& placement) {
   bool is_ready = !placement.empty();
+  std::vector<RunPlan*> overtaking_runs;
   for (const Assignment& assignment : placement)
-    is_ready &= clear_worker(plan, run, assignment, is_exclusive(run, placement.size()));
+    is_ready &= clear_worker(plan, run, assignment, is_exclusive(run, placement.size()), overtaking_runs);
   if (!is_ready) claim_placement(plan, run, placement);
+  // If they were discarded before `run` can start, the small ones would restart in the claimed memory.
+  for (RunPlan* other : overtaking_runs) {
+    if (is_ready && other->is_running()) plan.discard_run(*other, "to leave a worker to a job that has claimed it");
+  }
   return is_ready;
 }
 

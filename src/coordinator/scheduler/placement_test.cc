@@ -69,5 +69,67 @@ TEST_P(RejectedWriteTest, AJobWithKeepOperatorDiscardsNoPausedRun) {
 INSTANTIATE_TEST_SUITE_P(Policies, RejectedWriteTest,
                          testing::Values(SchedulingPolicy::kFairShare, SchedulingPolicy::kFirstInFirstOut));
 
+struct OverlappingLoad {
+  uint32_t worker_count = 1;
+  double memory_fraction = 0;  // Of a worker, for each run.
+  double thread_seconds = 0;
+  uint32_t run_count = 1;
+  int32_t priority = 0;
+};
+
+// Three users each submit their next job when their last has ended, and another user's job needs all memory.
+class BlockedRunTest : public testing::TestWithParam<OverlappingLoad> {
+ protected:
+  static constexpr uint64_t kWorkerBytes = 25'000'000'000;
+
+  static uint64_t count_terms(double memory_fraction) {
+    return static_cast<uint64_t>(memory_fraction * kWorkerBytes / kSimulatedBytesPerTerm);
+  }
+
+  void submit_next_jobs() {
+    for (size_t index = 0; index < job_ids.size(); ++index) {
+      if (!job_ids[index].empty() && is_active(cluster.get_status(job_ids[index]).state)) continue;
+      SimulatedJob job{.user = "user" + std::to_string(index),
+                       .term_count = count_terms(GetParam().memory_fraction),
+                       .thread_seconds = GetParam().thread_seconds * std::sqrt(index + 1),
+                       .priority = GetParam().priority,
+                       .pilot_seconds = 0.5};
+      job.settings.run_count = GetParam().run_count;
+      job_ids[index] = cluster.submit_job(job);
+    }
+  }
+
+  SimulatedCluster cluster{GetParam().worker_count, 4, kWorkerBytes};
+  std::array<std::string, 3> job_ids;
+};
+
+TEST_P(BlockedRunTest, WaitsOnlyForTheRunsThatPrecededItsClaim) {
+  cluster.submit_job({.user = "bob", .term_count = count_terms(0.3), .thread_seconds = 30});
+  for (int tick_index = 0; tick_index < 100; ++tick_index) {
+    submit_next_jobs();
+    cluster.advance_time(kSimulatedTickSeconds);
+  }
+  const std::string large_id =
+      cluster.submit_job({.term_count = count_terms(0.75 * GetParam().worker_count), .thread_seconds = 5});
+  const auto has_succeeded = [&] {
+    submit_next_jobs();
+    return cluster.get_status(large_id).state == JobState::kSucceeded;
+  };
+  EXPECT_TRUE(cluster.run_until(has_succeeded, 2 * GetParam().thread_seconds + 40));
+  ASSERT_TRUE(cluster.run_until_idle(10'000));
+  for (const std::string& job_id : job_ids) EXPECT_EQ(cluster.get_status(job_id).state, JobState::kSucceeded);
+}
+
+INSTANTIATE_TEST_SUITE_P(
+    Loads, BlockedRunTest,
+    testing::Values(OverlappingLoad{.memory_fraction = 0.15, .thread_seconds = 15},
+                    OverlappingLoad{.memory_fraction = 0.15, .thread_seconds = 100},
+                    OverlappingLoad{.memory_fraction = 0.15, .thread_seconds = 15, .priority = 1},
+                    OverlappingLoad{.memory_fraction = 0.15, .thread_seconds = 3, .priority = -1},
+                    OverlappingLoad{.memory_fraction = 1e-5, .thread_seconds = 3},
+                    OverlappingLoad{.memory_fraction = 1e-5, .thread_seconds = 100},
+                    OverlappingLoad{.memory_fraction = 1e-5, .thread_seconds = 15, .run_count = 30},
+                    OverlappingLoad{.worker_count = 3, .memory_fraction = 0.4, .thread_seconds = 100}));
+
 }  // namespace
 }  // namespace paulimesh

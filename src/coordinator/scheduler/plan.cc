@@ -206,8 +206,11 @@ void Plan::start_run(RunPlan& run, const Placement& placement) {
   JobPlan& job = *run.job;
   run.attempt = &start_attempt(state, *job.job, run.index, placement, describe_decision(run, placement));
   run.attempt->is_short = placement.size() == 1 && is_short(run);
-  job.history->runs.try_emplace(run.index);
-  if (job.history->blocked_run_index == run.index) job.history->blocked_since.reset();
+  std::optional<double> blocked_since;
+  if (job.history->blocked_run_index == run.index) blocked_since.swap(job.history->blocked_since);
+  const auto [history, is_new] = job.history->runs.try_emplace(run.index);
+  if (is_new) history->second.scheduled_at = blocked_since.value_or(state.now);
+  history->second.was_blocked |= blocked_since.has_value();
   record_source_run(state, *job.job, *job.history, run.index);
   if (std::exchange(run.run, &job.job->runs.at(run.index)) == nullptr) list_next_run(job);
   run.run->table_bytes = static_cast<uint64_t>(run.cost.table_bytes);

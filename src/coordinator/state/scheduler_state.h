@@ -36,6 +36,9 @@ struct RunHistory {
   double step_started_at = 0;
   double step_thread_seconds = 0;  // The attempt's thread count, integrated since `step_started_at`.
 
+  // When the scheduler first tried to start the run: its `blocked_since`, or else its start. 0 if it was adopted.
+  double scheduled_at = 0;
+  bool was_blocked = false;
   uint32_t discard_count = 0;
   Calibrations calibrations{};
   // The members' corrections of the forecast; they outlast the attempt.
