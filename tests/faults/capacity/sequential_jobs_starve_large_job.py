@@ -1,4 +1,4 @@
-# Bug 430: fixed
+# Bug 430: fixed, slow
 """A large job starves behind later jobs of equal priority, which two users submit one after another.
 
 A new job of a user without a thread starts before its forecast, and so ignores the memory that the large job has
@@ -58,5 +58,6 @@ with start_cluster(3, 125, thread_count=2) if IS_SPREAD else start_cluster(1, 29
     assert any(event["job"] == job_id for event in cluster.list_log_events("run_blocked")), "precondition: a claim"
 exit_with_verdict(
     status["state"] != "succeeded",
-    f"after {seconds:.0f} s and {job_count} later jobs: {status['state']} at layer {status['layer']}; {status['message']}",
+    f"after {seconds:.0f} s and {job_count} later jobs: "
+    f"{status['state']} at layer {status['layer']}; {status['message']}",
 )

@@ -79,6 +79,7 @@ with LocalCluster() as cluster:
     run_with_lost_response(resume_arguments, lambda: not has_status(state="refused"), wait_for_success)
     wait_for_success()
     repeated = cluster.run_command(*resume_arguments)
-    assert repeated.returncode == 1 and "nothing to resume" in repeated.stderr, repeated
+    assert repeated.returncode == 1, repeated
+    assert "nothing to resume" in repeated.stderr, repeated
 
 report_verdict(bool(errors), f"{len(errors)} commands failed after a lost response: {errors}")

@@ -4,6 +4,7 @@
 --control kills only one of the holders.
 """
 
+import base64
 import json
 import signal
 
@@ -30,6 +31,12 @@ def list_finished_indices():
     return [index for index, point in enumerate(json.loads(process.stdout)["points"]) if point["operator_digest"]]
 
 
+def list_durable_batches():
+    key = base64.b64encode(f"paulimesh/active/{job_id}".encode()).decode()
+    entries = cluster.call_etcd("kv/range", {"key": key}).get("kvs")
+    return entries and json.loads(base64.b64decode(entries[0]["value"]))["outcome_batches"]
+
+
 def crash_running_worker():
     """Crash the worker of the job's attempt, if it has one. Return whether the job has failed."""
     status = cluster.get_status(job_id)
@@ -44,7 +51,8 @@ with Cluster(worker_count=4) as cluster:
     job_id = cluster.submit_job(job | {"resources": {"workers": 1}, "checkpoint": {"restart_timeout_seconds": 1}})
     pattern = f"*{job_id}-outcomes*"
     holders = wait_until(lambda: [names for names in cluster.list_holders(pattern).values() if len(names) >= 2], 300)
-    assert holders and wait_until(lambda: list_finished_indices() == [0], 60, 1), "precondition: a batch on workers"
+    assert holders, "precondition: a batch on workers"
+    assert wait_until(list_durable_batches, 60, 1), "precondition: the job's record names the batch"
     killed_names = sorted(holders[0])[: 1 if IS_CONTROL else 2]
     for name in killed_names:
         cluster.kill_process(name)
@@ -54,6 +62,7 @@ with Cluster(worker_count=4) as cluster:
     assert wait_until(crash_running_worker, 300, 1), "precondition: the job fails"
     failed_indices = wait_until(lambda: (indices := list_finished_indices()) is not None and [indices], 30, 1)
     print(f"finished points of the running job: {running_indices}; of the failed job: {failed_indices}")
-    assert running_indices and failed_indices
+    assert running_indices
+    assert failed_indices
     cluster.start_processes()
     assert wait_until(lambda: list_finished_indices() == [0], 60, 1)
