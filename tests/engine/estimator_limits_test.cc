@@ -7,7 +7,9 @@
 
 #include <gtest/gtest.h>
 
+#include "circuit/job_file/job_reader.h"
 #include "engine/correction/basis_segment.h"
+#include "engine/correction/reference_tables.h"
 #include "engine/correction/remaining_gates.h"
 #include "engine/correction/step_circuit.h"
 #include "engine/support/cancellation.h"
@@ -73,6 +75,30 @@ TEST(EstimatorLimitsTest, TheParityChecksOfAllStatesAreCharged) {
   // A state has one word for each of the two modes of a qubit. Half of that leaves room for transient buffers.
   EXPECT_GT(measure_peak_bytes(kStateCount),
             measure_peak_bytes(1) + kStateCount * options.qubit_count * sizeof(uint64_t));
+}
+
+TEST(EstimatorLimitsTest, TheWholeStepCircuitIsCharged) {
+  const auto program = compile_without_orbits(parse_job(R"({
+    "model": {"type": "hubbard", "size": [4, 4], "interaction": 4, "time_step": 0.01, "steps": 1},
+    "observable": [{"pauli": "Z5", "coefficient": 1}], "truncation": {"cutoff": 0.1}})",
+                                                        "job"));
+  // The tables of several steps that do not repeat are not kept, so selecting one releases no reservation.
+  const std::vector<GrowthStep> steps(2, program->steps.front());
+  MemoryBudget budget;
+  const auto tables = correction::ReferenceTables::create_tables(*program, steps, nullptr, budget);
+  ASSERT_NE(tables, nullptr);
+  const uint64_t table_bytes = budget.get_used_bytes();
+  ThreadPool pool;
+  tables->select_step(0, 0, pool, nullptr);
+  uint64_t gate_bytes = 0;
+  for (const correction::Stage& stage : tables->get_circuit().stages) {
+    for (const correction::StageGate& gate : stage.gates) {
+      gate_bytes += sizeof(gate) + std::span(gate.generator).size_bytes() + std::span(gate.rotations).size_bytes();
+    }
+    gate_bytes += tables->get_model().layouts.size() * ((stage.gates.size() + 63) / 64) * sizeof(uint64_t);  // Masks.
+  }
+  ASSERT_GT(gate_bytes, 0);
+  EXPECT_GE(budget.get_used_bytes(), table_bytes + gate_bytes);
 }
 
 // Applies the definition of add_observable_hubs to distinct, sorted `generators`.

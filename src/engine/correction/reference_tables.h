@@ -57,10 +57,6 @@ class ReferenceTables {
     std::vector<ReferenceState> states;
   };
 
-  struct ChargedCircuit : StepCircuit {
-    ChargedCircuit(const ReferenceModel& model, std::span<const Operation> operations, MemoryBudget& budget);
-    Reservation reservation;
-  };
   struct KeptStep {
     std::shared_ptr<const StepCircuit> circuit;
     std::optional<size_t> frame_index{};              // Of the image maps.
@@ -77,7 +73,7 @@ class ReferenceTables {
   bool reserve_tables(const Program& program);
   void load_repetition(ThreadPool& pool, TableCache* cache);
   std::vector<StepTables> build_step(size_t step_index, ThreadPool& pool);
-  void compile_circuit(size_t step_index);
+  void compile_circuit(size_t step_index, const std::atomic<bool>* cancelled);
   void apply_steps(Snapshot& snapshot, size_t applied_count, ThreadPool& pool);
   void build_first_snapshot(ThreadPool& pool);
 

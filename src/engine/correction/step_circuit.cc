@@ -140,13 +140,4 @@ StepCircuit::StepCircuit(const ReferenceModel& model, std::span<const Operation>
   }
 }
 
-size_t StepCircuit::get_byte_count() const {
-  size_t byte_count = 0;
-  for (const Stage& stage : stages) {
-    byte_count += stage.masks.get_byte_count() + stage.gates.size() * (sizeof(StageGate) + sizeof(MeanFieldRotation)) +
-                  stage.entry_factors.size() * sizeof(double) + stage.entry_branches.size() * sizeof(EntryBranch);
-  }
-  return byte_count;
-}
-
 }  // namespace paulimesh::correction

@@ -20,8 +20,6 @@ class AnticommutationMasks {
   AnticommutationMasks() = default;
   AnticommutationMasks(Algebra algebra, size_t mode_count, std::span<const ModeList> strings);
 
-  [[nodiscard]] size_t get_byte_count() const { return rows_.size() * sizeof(uint64_t); }
-
   // Sets `mask` to one bit for each string, which is 1 if the string anticommutes with `modes`.
   void compute_mask(std::span<const Mode> modes, std::vector<uint64_t>& mask) const;
 
@@ -111,8 +109,6 @@ struct Stage {
 struct StepCircuit {
   // `operations` has no basis change.
   StepCircuit(const ReferenceModel& model, std::span<const Operation> operations);
-
-  [[nodiscard]] size_t get_byte_count() const;
 
   std::vector<Stage> stages;
   size_t expanded_stage_count = 0;
