@@ -16,4 +16,4 @@
 | A gradient with 4,000 gates and 1e6 repetitions | 10.7 s | 0.03 s |
 | 300,000 commuting bonds on 4,096 qubits | 4.0 s | 1.0 s, in the compiler |
 
-The compiler has no check. Its longest interval in these jobs was 3.8 s.
+The compiler had no check (bug 404). Its longest interval in these jobs was 3.8 s.

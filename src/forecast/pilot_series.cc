@@ -108,7 +108,7 @@ void PilotSeries::compile_samples() {
                                  .truncation = static_cast<size_t>(finest - job_.truncations.begin()),
                                  .parameter_point = index % job_.parameter_points.size()};
     const uint64_t previous_bytes = budget_.get_used_bytes();
-    SampledRun run{.program = compile_within_budget(job_, selection, budget_),
+    SampledRun run{.program = compile_within_budget(job_, selection, budget_, settings_.cancelled),
                    .program_bytes = static_cast<double>(budget_.get_used_bytes() - previous_bytes),
                    .cutoff_scale = job_.observables[selection.observable].cutoff_scale};
     if (job_.accuracy) run.tolerance.emplace(*job_.accuracy, make_error_model(job_, selection.observable));

@@ -61,7 +61,7 @@ void LocalRunner::execute_run(size_t index, bool is_exclusive) {
   engine_options.table_cache = &table_cache_;
   std::shared_ptr<LocalRun> run;
   try {
-    run = std::make_shared<LocalRun>(compile_within_budget(job_, get_run_selection(job_, index), budget_),
+    run = std::make_shared<LocalRun>(compile_within_budget(job_, get_run_selection(job_, index), budget_, &has_failed_),
                                      engine_options, budget_);
   } catch (const HeapLimitExceeded& error) {
     if (!is_exclusive) return finish_run(index, std::nullopt);

@@ -1,12 +1,18 @@
 #include "job/metered_compiler.h"
+
+#include "compiler/interruption.h"
+#include "engine/support/cancellation.h"
 #include "job/job_result.h"
 
 namespace paulimesh {
 
 std::shared_ptr<const Program> compile_within_budget(const Job& job, const RunSelection& selection,
-                                                     MemoryBudget& budget) {
+                                                     MemoryBudget& budget, const std::atomic<bool>* cancelled) {
   const auto compiled = std::make_shared<std::pair<Reservation, Program>>(Reservation(budget), Program());
-  run_with_heap_meter(compiled->first, [&] { compiled->second = compile_program(job, selection); });
+  const std::function<void()> check_interruption = [cancelled] { check_cancellation(cancelled); };
+  const CompilerInterruptionScope interruption_scope(&check_interruption);
+  run_with_heap_meter(
+      compiled->first, [&] { compiled->second = compile_program(job, selection); }, check_interruption);
   return {compiled, &compiled->second};
 }
 

@@ -23,54 +23,57 @@ constexpr uint64_t kSmallJobDivisor = 4;
 ForecastRunner::ForecastRunner(WorkerContext& context, JobCache& jobs)
     : context_(context), jobs_(jobs), budget_(context.settings.memory_bytes / kMemoryDivisor, &context.memory) {}
 
-ForecastRunner::~ForecastRunner() { is_stopping_ = true; }
+ForecastRunner::~ForecastRunner() { set_orders({}); }
 
 void ForecastRunner::set_orders(const std::vector<ForecastOrder>& orders) {
   const std::scoped_lock lock(mutex_);
-  std::erase_if(reports_, [&](const auto& entry) { return std::ranges::count(orders, entry.first) == 0; });
+  for (const auto& [order, pilot] : pilots_) pilot->is_cancelled = std::ranges::count(orders, order) == 0;
+  std::erase_if(pilots_, [](const auto& entry) { return entry.second->is_cancelled.load(); });
   for (const ForecastOrder& order : orders) {
-    if (!reports_.try_emplace(order).second) continue;
+    if (pilots_.contains(order)) continue;
+    const auto pilot = std::make_shared<PilotState>();
+    pilots_.emplace(order, pilot);
     if (!pool_) pool_.emplace(context_.settings.thread_count);
-    boost::asio::post(*pool_, [this, order] { run_pilot(order); });
+    boost::asio::post(*pool_, [this, order, pilot] { run_pilot(order, *pilot); });
   }
 }
 
 std::vector<ForecastReport> ForecastRunner::list_reports() const {
   const std::scoped_lock lock(mutex_);
   std::vector<ForecastReport> reports;
-  for (const auto& [order, report] : reports_) {
-    if (report) reports.push_back(*report);
+  for (const auto& [order, pilot] : pilots_) {
+    if (const auto& report = pilot->report) reports.push_back(*report);
   }
   return reports;
 }
 
-void ForecastRunner::run_pilot(const ForecastOrder& order) {
-  if (const std::scoped_lock lock(mutex_); !reports_.contains(order)) return;
+void ForecastRunner::run_pilot(const ForecastOrder& order, PilotState& pilot) {
+  if (pilot.is_cancelled) return;
   const JobThreadScope thread_scope(order.job_id, true);
   ForecastReport report;
   try {
-    report = make_report(order);
+    report = make_report(order, pilot.is_cancelled);
   } catch (const std::exception&) {
     report = {.order = order};  // The job's attempt reports the error, if it has it too.
   }
-  if (const std::scoped_lock lock(mutex_); reports_.contains(order)) reports_[order] = report;
+  if (const std::scoped_lock lock(mutex_); !pilot.is_cancelled) pilot.report = report;
   context_.leader.request_heartbeat();
 }
 
-ForecastReport ForecastRunner::make_report(const ForecastOrder& order) {
+ForecastReport ForecastRunner::make_report(const ForecastOrder& order, const std::atomic<bool>& is_cancelled) {
   const uint64_t max_bytes = budget_.get_limit_bytes();
   std::unique_lock large_job_lock(large_job_mutex_, std::defer_lock);
   std::shared_ptr<const CachedJob> parsed;
   try {
-    parsed =
-        jobs_.load_job(order.job_id, order.job_revision, max_bytes / kSmallJobDivisor / context_.settings.thread_count);
+    parsed = jobs_.load_job(order.job_id, order.job_revision,
+                            max_bytes / kSmallJobDivisor / context_.settings.thread_count, &is_cancelled);
   } catch (const HeapLimitExceeded&) {
     large_job_lock.lock();
-    if (const std::scoped_lock lock(mutex_); !reports_.contains(order)) throw;
-    parsed = jobs_.load_job(order.job_id, order.job_revision, max_bytes);
+    if (is_cancelled) throw;
+    parsed = jobs_.load_job(order.job_id, order.job_revision, max_bytes, &is_cancelled);
   }
   MemoryBudget budget(kMaxPilotBytes, &budget_);
-  ForecastReport report{order, forecast_job(parsed->job, context_.settings.machine_speed, budget, is_stopping_)};
+  ForecastReport report{order, forecast_job(parsed->job, context_.settings.machine_speed, budget, is_cancelled)};
   for (TruncationForecast& truncation : report.forecast.truncations)
     truncation.largest_run.table_bytes += static_cast<double>(parsed->heap_bytes);
   return report;

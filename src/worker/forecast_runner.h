@@ -2,6 +2,7 @@
 
 #include <atomic>
 #include <map>
+#include <memory>
 #include <mutex>
 #include <optional>
 #include <vector>
@@ -21,22 +22,26 @@ class ForecastRunner {
   ForecastRunner(const ForecastRunner&) = delete;
   ForecastRunner& operator=(const ForecastRunner&) = delete;
 
-  // Starts the new orders, and forgets those that are not listed.
+  // Starts the new orders, and cancels those that are not listed.
   void set_orders(const std::vector<ForecastOrder>& orders);
   [[nodiscard]] std::vector<ForecastReport> list_reports() const;
 
  private:
-  void run_pilot(const ForecastOrder& order);
+  struct PilotState {
+    std::atomic<bool> is_cancelled = false;
+    std::optional<ForecastReport> report;  // Guarded by `mutex_`.
+  };
+
+  void run_pilot(const ForecastOrder& order, PilotState& pilot);
   // Throws what JobCache::load_job and compile_program throw.
-  ForecastReport make_report(const ForecastOrder& order);
+  ForecastReport make_report(const ForecastOrder& order, const std::atomic<bool>& is_cancelled);
 
   WorkerContext& context_;
   JobCache& jobs_;
   MemoryBudget budget_;
-  std::atomic<bool> is_stopping_ = false;
   std::mutex large_job_mutex_;  // Held during the pilot of a job whose parsed form is large.
   mutable std::mutex mutex_;
-  std::map<ForecastOrder, std::optional<ForecastReport>> reports_;
+  std::map<ForecastOrder, std::shared_ptr<PilotState>> pilots_;
   std::optional<boost::asio::thread_pool> pool_;  // From the first order on.
 };
 

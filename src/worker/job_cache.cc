@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "circuit/job_file/job_reader.h"
+#include "engine/support/cancellation.h"
 #include "engine/support/heap_meter.h"
 #include "job/job_result.h"
 
@@ -24,7 +25,7 @@ JobCache::JobCache(WorkerContext& context) : context_(context), budget_(UINT64_M
 JobCache::~JobCache() { budget_.set_evictor(nullptr); }
 
 std::shared_ptr<const CachedJob> JobCache::load_job(const std::string& job_id, uint64_t job_revision,
-                                                    uint64_t max_bytes) {
+                                                    uint64_t max_bytes, const std::atomic<bool>* cancelled) {
   std::shared_ptr<Entry> entry;
   {
     const std::scoped_lock lock(mutex_);
@@ -40,11 +41,20 @@ std::shared_ptr<const CachedJob> JobCache::load_job(const std::string& job_id, u
   if (!entry->cached) {
     entry->reservation.reset();
     entry->reservation.emplace(entry->budget.emplace(max_bytes, &budget_));
-    run_with_heap_meter(*entry->reservation, [&] {
-      Job job = parse_job(fetch_text(job_id, job_revision), job_id);
+    // Null during the fetch, so that no allocation of the transport fails for a cancellation.
+    const std::atomic<bool>* parse_cancelled = nullptr;
+    const auto fetch_and_parse_job = [&] {
+      const std::string text = fetch_text(job_id, job_revision);
+      parse_cancelled = cancelled;
+      return parse_job(text, job_id);
+    };
+    const auto fill_entry = [&] {
+      Job job = fetch_and_parse_job();
       std::vector<RunSelection> runs = list_runs(job);
       entry->cached = {std::move(job), std::move(runs)};
-    });
+    };
+    check_cancellation(cancelled);
+    run_with_heap_meter(*entry->reservation, fill_entry, [&] { check_cancellation(parse_cancelled); });
     entry->cached->heap_bytes = entry->reservation->get_bytes();
   }
   return {entry, &*entry->cached};

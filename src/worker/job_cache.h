@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <chrono>
 #include <list>
 #include <map>
@@ -32,9 +33,10 @@ class JobCache {
   JobCache& operator=(const JobCache&) = delete;
 
   // Throws Interrupted if the leader is unavailable, InvalidInput, or HeapLimitExceeded if parsing needs more than
-  // `max_bytes` or than the worker has free.
+  // `max_bytes` or than the worker has free. Setting `cancelled` interrupts the parse, which the next caller repeats.
   std::shared_ptr<const CachedJob> load_job(const std::string& job_id, uint64_t job_revision,
-                                            uint64_t max_bytes = UINT64_MAX);
+                                            uint64_t max_bytes = UINT64_MAX,
+                                            const std::atomic<bool>* cancelled = nullptr);
   // Whether a thread waits for the job's text. It never waits for a parse or an eviction.
   [[nodiscard]] bool is_fetching_job(const std::string& job_id);
   // Removes the jobs that no attempt has used for a few seconds.

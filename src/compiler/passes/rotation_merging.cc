@@ -6,6 +6,7 @@
 #include <utility>
 
 #include "compiler/angle.h"
+#include "compiler/interruption.h"
 
 namespace paulimesh {
 namespace {
@@ -119,6 +120,7 @@ AngleMap merge_angles(const Segment& segment, std::span<const double> parameter_
   std::vector<uint32_t> last_of_generator(segment.generators.size(), kNone);
   std::vector<uint32_t> predecessors(segment.instructions.size());
   for (uint32_t index = 0; index < segment.instructions.size(); ++index) {
+    check_compiler_interruption();
     const Instruction& instruction = segment.instructions[index];
     if (instruction.rotation == nullptr) {
       live.add_instruction(index);

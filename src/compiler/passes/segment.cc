@@ -3,6 +3,7 @@
 #include <boost/unordered/unordered_flat_set.hpp>
 
 #include "compiler/angle.h"
+#include "compiler/interruption.h"
 
 namespace paulimesh {
 namespace {
@@ -94,6 +95,7 @@ std::optional<Segment> build_segment(GateSequence gates, uint32_t qubit_count, s
   Segment segment{gates, {}, {}, {}, Tableau(qubit_count)};
   SegmentBuilder builder(segment, parameter_values);
   for (uint32_t gate_index = 0; gate_index < gates.size(); ++gate_index) {
+    check_compiler_interruption();
     builder.add_gate(gate_index);
     if (stop_if_scrambled && builder.is_scrambled()) return std::nullopt;
   }

@@ -4,6 +4,7 @@
 #include <boost/unordered/unordered_flat_map.hpp>
 #include <utility>
 
+#include "compiler/interruption.h"
 #include "pauli/hashing.h"
 
 namespace paulimesh {
@@ -120,6 +121,7 @@ Pauli convert_to_pauli(Axis axis) { return std::array{Pauli::kX, Pauli::kY, Paul
 std::optional<BlockCircuit> collect_blocks(std::span<const Gate> gates, uint32_t qubit_count) {
   BlockCollector collector(qubit_count);
   for (const Gate& gate : gates) {
+    check_compiler_interruption();
     for (const Rotation& rotation : std::get<UnitaryGate>(gate).rotations) collector.add_rotation(rotation);
   }
   return collector.finish_circuit();
