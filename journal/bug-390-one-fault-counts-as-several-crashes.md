@@ -10,5 +10,6 @@
 - **Limit:** Three faults that abort a job's workers before it passes its highest step still fail it.
 - **Tests:** `tests/faults/recovery/simultaneous_crashes_count_repeatedly.py`,
   `CrashTest.ARetryOnAWorkerThatHasAlreadyCrashedDoesNotCount`. `CrashTest.ASweepIsRetriedAfterSimultaneousCrashesOfItsRuns`
-  expected the failure by the second fault, and now expects it at exactly the third.
+  expected the failure by the second fault, and now expects it at exactly the third. Its case of retries that crash at once
+  is `CrashTest.ASweepWhoseRetriesCrashAtOnceFails`, and takes five more crashes instead of three.
 - **Cost:** A job that does cause crashes can crash each of its workers three times before it fails.

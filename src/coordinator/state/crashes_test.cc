@@ -47,6 +47,25 @@ class CrashTest : public testing::Test {
     cluster.advance_time(2);
   }
 
+  // Submits a sweep with one run on each worker, and crashes them simultaneously.
+  void crash_new_sweep() {
+    SimulatedJob sweep{.thread_seconds = 6000};
+    sweep.settings.run_count = 3;
+    sweep.settings.worker_count = 1;
+    suspect_id = cluster.submit_job(sweep);
+    cluster.advance_time(15);
+    const CrashReport crash{"signal 6", "", false};
+    for (auto& [name, worker] : cluster.workers) {
+      ASSERT_TRUE(has_suspect(worker));
+      cluster.kill_worker(name);
+      worker.base_report.previous_crash = crash;
+      cluster.restart_worker(name);
+    }
+    cluster.advance_time(5);
+    ASSERT_EQ(cluster.count_events("worker_crashed"), 3);
+    EXPECT_EQ(cluster.get_status(suspect_id).state, JobState::kRunning);
+  }
+
   void submit_jobs() {
     SimulatedJob job{.user = "bob", .thread_seconds = 600};
     job.settings.worker_count = 3;
@@ -166,25 +185,17 @@ TEST_F(CrashTest, PassingTheHighestStepClearsTheStoredCount) {
 }
 
 TEST_F(CrashTest, ASweepIsRetriedAfterSimultaneousCrashesOfItsRuns) {
-  SimulatedJob sweep{.thread_seconds = 6000};
-  sweep.settings.run_count = 3;
-  sweep.settings.worker_count = 1;
-  suspect_id = cluster.submit_job(sweep);
-  cluster.advance_time(15);
-  const CrashReport crash{"signal 6", "", false};
-  for (auto& [name, worker] : cluster.workers) {
-    ASSERT_TRUE(has_suspect(worker));
-    cluster.kill_worker(name);
-    worker.base_report.previous_crash = crash;
-    cluster.restart_worker(name);
-  }
-  cluster.advance_time(5);
-  ASSERT_EQ(cluster.count_events("worker_crashed"), 3);
-  EXPECT_EQ(cluster.get_status(suspect_id).state, JobState::kRunning);
+  ASSERT_NO_FATAL_FAILURE(crash_new_sweep());
   for (const JobState expected_state : {JobState::kRunning, JobState::kFailed}) {
     crash_all_workers(0);
     EXPECT_EQ(cluster.get_status(suspect_id).state, expected_state);
   }
+}
+
+TEST_F(CrashTest, ASweepWhoseRetriesCrashAtOnceFails) {
+  ASSERT_NO_FATAL_FAILURE(crash_new_sweep());
+  EXPECT_TRUE(crash_with_suspect(CrashReport{"signal 6", "", false}));
+  EXPECT_LE(crash_count, 5);
 }
 
 TEST_F(CrashTest, ARetryOnAWorkerThatHasAlreadyCrashedDoesNotCount) {

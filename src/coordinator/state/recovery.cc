@@ -197,8 +197,11 @@ void handle_capacity_report(ClusterState& state, ActiveJob& job, uint32_t run_in
   uint64_t& insufficient_bytes = job.results.insufficient_worker_bytes;
   const uint64_t failed_bytes = std::max(insufficient_bytes, member.worker->get_identity().memory_bytes);
   const bool is_refused = !has_larger_worker(state, failed_bytes);
-  // A member of a spread attempt also needs memory for messages and plans, so the run first tries its fallbacks.
-  if (report.obstacle == StallCause::kJobExceedsWorker && (!is_refused || attempt.plan->members.size() == 1)) {
+  const CheckpointRecord* checkpoint = find_latest_checkpoint(state, job, run_index);
+  // A member of a spread attempt also needs memory for messages and plans, so the run first tries its fallbacks. They
+  // also recover the steps and the operator of a run that has passed step 0.
+  const bool needs_fallbacks = attempt.plan->members.size() > 1 || error.step_index > 0 || checkpoint != nullptr;
+  if (report.obstacle == StallCause::kJobExceedsWorker && (!is_refused || !needs_fallbacks)) {
     add_event(state, "capacity_exceeded",
               {{"job", job.record->id}, {"message", error.message}, {"is_refused", is_refused}});
     if (is_refused && report.has_other_later_program) {
@@ -209,7 +212,6 @@ void handle_capacity_report(ClusterState& state, ActiveJob& job, uint32_t run_in
     insufficient_bytes = failed_bytes;
     return recover_run(state, job, run_index, error.message);
   }
-  const CheckpointRecord* checkpoint = find_latest_checkpoint(state, job, run_index);
   // A member that fails before its restore does not know the layer.
   if (checkpoint != nullptr && checkpoint->step_index == error.step_index) error.layer = checkpoint->layer;
   // A replay on a part of the workers waits for the others, as any run does.
