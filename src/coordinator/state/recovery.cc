@@ -199,8 +199,9 @@ void handle_capacity_report(ClusterState& state, ActiveJob& job, uint32_t run_in
   const bool is_refused = !has_larger_worker(state, failed_bytes);
   const CheckpointRecord* checkpoint = find_latest_checkpoint(state, job, run_index);
   // A member of a spread attempt also needs memory for messages and plans, so the run first tries its fallbacks. They
-  // also recover the steps and the operator of a run that has passed step 0.
-  const bool needs_fallbacks = attempt.plan->members.size() > 1 || error.step_index > 0 || checkpoint != nullptr;
+  // also recover the steps and the operator of a run that has passed step 0, if the member has compiled the job.
+  const bool needs_fallbacks =
+      attempt.plan->members.size() > 1 || (report.step_count > 0 && (error.step_index > 0 || checkpoint != nullptr));
   if (report.obstacle == StallCause::kJobExceedsWorker && (!is_refused || !needs_fallbacks)) {
     add_event(state, "capacity_exceeded",
               {{"job", job.record->id}, {"message", error.message}, {"is_refused", is_refused}});
