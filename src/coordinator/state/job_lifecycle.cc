@@ -63,6 +63,14 @@ ActiveJob& activate_job(ClusterState& state, JobRecord& record) {
   return job;
 }
 
+// Only for a job that was active before, since the files of an ended job's partial results are deleted.
+void load_partial_files(const ClusterState& state, ActiveJob& job) {
+  for (const auto& [run_index, run] : job.runs) {
+    const std::optional<ResultFile>& file = find_checkpoint(state, job.record->id, run_index)->partial_file;
+    if (file) job.results.partial_files[run_index] = *file;
+  }
+}
+
 void deactivate_job(ClusterState& state, const std::string& job_id) {
   const auto node = state.active_jobs.extract(job_id);
   if (node.empty()) return;
@@ -159,11 +167,7 @@ void load_job(ClusterState& state, JobRecord record) {
   queue_for_archive(state, entry.record);
   if (!is_active(entry.record.state)) return;
   if (entry.record.arithmetic_version != kArithmeticVersion) return restart_job(state, entry.record);
-  ActiveJob& job = activate_job(state, entry.record);
-  for (const auto& [run_index, run] : job.runs) {
-    const std::optional<ResultFile>& file = find_checkpoint(state, entry.record.id, run_index)->partial_file;
-    if (file) job.results.partial_files[run_index] = *file;
-  }
+  load_partial_files(state, activate_job(state, entry.record));
 }
 
 void finish_loading(ClusterState& state) {
@@ -197,6 +201,7 @@ ActiveJob& add_job(ClusterState& state, JobRecord record) {
 
 void restart_job(ClusterState& state, JobRecord updated, bool from_start) {
   JobRecord& record = state.jobs.at(updated.id).record;
+  const bool was_active = is_active(record.state);
   const std::vector<uint32_t> discarded_runs =
       from_start ? list_discarded_runs(state, record) : std::vector<uint32_t>();
   deactivate_job(state, record.id);
@@ -222,7 +227,8 @@ void restart_job(ClusterState& state, JobRecord updated, bool from_start) {
   updated.stall_seconds = 0;
   replace_record(state, record, std::move(updated));
   for (const uint32_t run_index : discarded_runs) delete_checkpoint(state, record.id, run_index);
-  activate_job(state, record);
+  ActiveJob& job = activate_job(state, record);
+  if (was_active) load_partial_files(state, job);
   add_event(state, "job_restarted", {{"job", record.id}, {"revision", record.revision}});
 }
 

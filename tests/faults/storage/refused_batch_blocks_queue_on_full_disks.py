@@ -14,9 +14,10 @@ from capacity_helpers import build_chain_job, exit_with_verdict
 from storage_cluster import IS_CONTROL, Cluster, enter_mount_namespace, run_shell, wait_until
 
 TIMEOUT_SECONDS = 120
+WORKER_COUNT = 16 if "--many-workers" in sys.argv else 2
 
 enter_mount_namespace()
-with Cluster("--coordinator-option=--policy=fifo", worker_count=2) as cluster:
+with Cluster("--coordinator-option=--policy=fifo", worker_count=WORKER_COUNT) as cluster:
     for name in cluster.list_names("worker"):
         cluster.kill_process(name)
         directory = cluster.get_file_directory(name).parent
