@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "cli/commands.h"
+#include "cli/daemon_settings_check.h"
 #include "cli/output.h"
 #include "launcher/local_cluster.h"
 #include "launcher/machine_supervisor.h"
@@ -89,12 +90,13 @@ void register_credentials_command(CLI::App& app) {
 ExitCode start_machine(const MachineArguments& arguments) {
   const Deployment deployment = read_deployment(arguments.deployment_path);
   const MachineConfig& machine = deployment.find_machine(arguments.name);
+  check_daemon_settings(machine);
   if (arguments.is_background) {
     std::vector<std::string> command_line = {get_executable_path(),     "machine", "start",
                                              arguments.deployment_path, "--name",  machine.name};
     if (arguments.forces_new_cluster) {
       check_forced_start(deployment, machine);
-      stop_machine(machine);
+      stop_machine(deployment, machine);
       command_line.emplace_back("--force-new-cluster");
     }
     spawn_supervisor(deployment, machine, command_line);
@@ -121,7 +123,8 @@ void register_machine_commands(CLI::App& app) {
                  "Make this etcd member the only one, after the permanent loss of the others");
   set_action(start, [arguments] { return start_machine(*arguments); });
   set_action(stop, [arguments] {
-    stop_machine(read_deployment(arguments->deployment_path).find_machine(arguments->name));
+    const Deployment deployment = read_deployment(arguments->deployment_path);
+    stop_machine(deployment, deployment.find_machine(arguments->name));
     return ExitCode::kSuccess;
   });
 }

@@ -93,10 +93,34 @@ Revision parse_revision(std::string_view key, std::string_view value) {
   EtcdEntry& entry = revision.entry;
   entry.key = fields->strings[kKeyField];
   entry.value = fields->strings[kValueField];
-  entry.is_damaged =
-      !revision.is_deletion && (fields->integers[kRevisionField] != number || !is_intact_value(entry.key, entry.value));
+  entry.is_damaged = revision.is_deletion
+                         ? !key.ends_with('t')
+                         : fields->integers[kRevisionField] != number || !is_intact_value(entry.key, entry.value);
   return revision;
 }
+
+// A tombstone has no checksum, but an intact one follows a revision of its key, unless a compaction has reached it.
+class TombstoneChecker {
+ public:
+  // Revisions must be added in ascending order.
+  void add_revision(const Revision& revision) {
+    const size_t key_hash = std::hash<std::string>()(revision.entry.key);
+    if (!revision.is_deletion) {
+      live_key_hashes_.insert(key_hash);
+    } else if (live_key_hashes_.erase(key_hash) == 0) {
+      last_unmatched_revision_ = revision.entry.mod_revision;
+    }
+  }
+
+  [[nodiscard]] std::optional<std::string> find_damage(uint64_t compaction_revision) const {
+    if (last_unmatched_revision_ <= compaction_revision) return std::nullopt;
+    return fmt::format("revision {} deletes a key that does not exist", last_unmatched_revision_);
+  }
+
+ private:
+  std::unordered_set<size_t> live_key_hashes_;
+  uint64_t last_unmatched_revision_ = 0;
+};
 
 // Methods throw std::runtime_error for damage.
 class DatabaseReader {
@@ -183,14 +207,19 @@ std::filesystem::path get_database_path(const std::filesystem::path& data_direct
 DatabaseSummary read_database_summary(const std::filesystem::path& database_path) {
   DatabaseSummary summary;
   std::map<std::string, std::string> values{{kClusterKey, ""}, {kHistoryKey, ""}, {kTransactionKey, ""}};
+  TombstoneChecker tombstone_checker;
+  uint64_t compaction_revision = 0;
   const auto add_element = [&](std::string_view bucket_name, std::string_view key, std::string_view value) {
+    if (bucket_name == "meta" && key == "scheduledCompactRev") compaction_revision = load_big_endian(value);
     if (bucket_name == "meta" && key == "consistent_index") summary.applied_index = load_big_endian(value);
     if (bucket_name == "cluster" && key == "clusterVersion") summary.cluster_version = value;
     if (bucket_name == "members") {
       if (const auto member = parse_stored_member(value)) summary.members.insert(*member);
     }
     if (bucket_name != "key") return;
-    const EtcdEntry entry = parse_revision(key, value).entry;
+    const Revision revision = parse_revision(key, value);
+    tombstone_checker.add_revision(revision);
+    const EtcdEntry& entry = revision.entry;
     if (!entry.is_damaged) {
       summary.revision = entry.mod_revision;
       if (values.contains(entry.key)) values[entry.key] = entry.value;
@@ -201,6 +230,7 @@ DatabaseSummary read_database_summary(const std::filesystem::path& database_path
   try {
     DatabaseReader(database_path).visit_buckets(add_element);
     summary.is_complete = true;
+    if (!summary.damage) summary.damage = tombstone_checker.find_damage(compaction_revision);
   } catch (const std::runtime_error& error) {
     summary.damage = error.what();
   }

@@ -203,6 +203,11 @@ void write_identity_marker(const std::filesystem::path& data_directory) {
   }
 }
 
+void remove_identity_marker(const std::filesystem::path& data_directory) {
+  std::error_code unwritable_directory;
+  if (std::filesystem::remove(data_directory / kMarkerName, unwritable_directory)) sync_path(data_directory);
+}
+
 bool has_valid_identity_marker(const std::filesystem::path& data_directory) {
   const std::filesystem::path marker_path = data_directory / kMarkerName;
   if (!std::filesystem::exists(marker_path)) return false;

@@ -38,6 +38,9 @@ std::filesystem::path set_member_data_aside(const std::filesystem::path& data_di
 // earlier marker that is copied over it is invalid too.
 void write_identity_marker(const std::filesystem::path& data_directory);
 
+// Does nothing if there is no marker or the directory is not writable, in which case no member can start from it.
+void remove_identity_marker(const std::filesystem::path& data_directory);
+
 // Returns false if the directory has no marker or was restored from a file copy.
 bool has_valid_identity_marker(const std::filesystem::path& data_directory);
 

@@ -107,14 +107,15 @@ std::string explain_wait(const ManagedProcess& process, const EtcdMemberStatus& 
     } else if (have_diverged(status->history, own_status.history)) {
       add_reason(status->is_running ? "runs with the data of another cluster: stop that machine"
                                     : "has the data of another cluster");
-    } else if (status->is_relocated) {
-      add_reason("has data with other hosts than the configured ones");
     } else if (status->is_damaged) {
       add_reason("has damaged data");
+    } else if (status->is_relocated) {
+      add_reason("has data with other hosts than the configured ones");
     }
   }
   if (own_status.has_data && !has_valid_identity_marker(process.data_directory)) {
-    reasons.push_back(fmt::format("{} is a restored copy, which needs all machines", process.data_directory.string()));
+    reasons.push_back(fmt::format("{} is a restored copy or was retired, and so needs all machines",
+                                  process.data_directory.string()));
   }
   return fmt::format(
       "{}. Start all etcd machines. If a majority of the members is lost or unusable for good, start the one with the "
@@ -140,17 +141,17 @@ EtcdMember::~EtcdMember() { peers_.shut_down(); }
 ManagedProcess EtcdMember::make_process(const DaemonContext& context) const {
   const EtcdMemberAddress& member = members_[member_index_];
   ManagedProcess process = context.make_process(member.name, kEtcdRole);
-  process.arguments = {
-      context.settings.etcd_program.empty() ? "etcd" : context.settings.etcd_program, "--name=" + member.name,
-      make_directory_option(process), "--listen-client-urls=" + format_url(context.listen_host, member.client_port),
-      "--listen-peer-urls=" + format_url(context.listen_host, member.peer_port),
-      "--advertise-client-urls=" + member.get_client_url(), "--initial-advertise-peer-urls=" + member.get_peer_url(),
-      "--pre-vote=true", "--auto-compaction-retention=10m", "--quota-backend-bytes=8589934592", "--logger=zap",
-      "--max-wals=2",
-      // A sync blocks heartbeats, and a vote takes two. With 1 s, slow disks cause endless elections.
-      "--election-timeout=2500",
-      // The check would delay the addition of a learner, which cannot affect the quorum, by 5 s.
-      "--strict-reconfig-check=false"};
+  process.arguments = {context.settings.get_etcd_program(), "--name=" + member.name, make_directory_option(process),
+                       "--listen-client-urls=" + format_url(context.listen_host, member.client_port),
+                       "--listen-peer-urls=" + format_url(context.listen_host, member.peer_port),
+                       "--advertise-client-urls=" + member.get_client_url(),
+                       "--initial-advertise-peer-urls=" + member.get_peer_url(), "--pre-vote=true",
+                       "--auto-compaction-retention=10m", "--quota-backend-bytes=8589934592", "--logger=zap",
+                       "--max-wals=2",
+                       // A sync blocks heartbeats, and a vote takes two. With 1 s, slow disks cause endless elections.
+                       "--election-timeout=2500",
+                       // The check would delay the addition of a learner, which cannot affect the quorum, by 5 s.
+                       "--strict-reconfig-check=false"};
   for (const std::string prefix : {"--", "--peer-"}) {
     process.arguments.insert(
         process.arguments.end(),

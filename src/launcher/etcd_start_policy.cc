@@ -54,6 +54,19 @@ bool is_running_with_same_ids(const OptionalStatus& status, const EtcdMemberStat
          have_diverged(status->history, own_status.history);
 }
 
+bool has_intact_log(const OptionalStatus& status) { return has_log(status) && !status->is_damaged; }
+
+// Both of two voters log every committed write, so only a rollback, which the databases show, makes one lack any.
+bool has_intact_substitute(const EtcdMemberStatus& status, const EtcdStatuses& statuses) {
+  return std::ranges::any_of(statuses, [&](const OptionalStatus& other) {
+    if (!has_intact_log(other)) return false;
+    if (other->position >= status.position) return true;
+    return status.voter_count == 2 && other->voter_count == 2 && other->last_transaction &&
+           check_inclusion({other->history.store_id, {*other->last_transaction}}, status.history) !=
+               Inclusion::kMissing;
+  });
+}
+
 }  // namespace
 
 EtcdStartAction choose_etcd_start_action(size_t member_index, const EtcdStatuses& reported_statuses,
@@ -72,10 +85,12 @@ EtcdStartAction choose_etcd_start_action(size_t member_index, const EtcdStatuses
                           [&](const OptionalStatus& status) { return is_running_with_same_ids(status, own_status); }))
     return EtcdStartAction::kWait;
   const size_t majority = get_majority(own_status, statuses);
-  const size_t intact_count = std::ranges::count_if(
-      statuses, [](const OptionalStatus& status) { return !status || (!status->is_damaged && has_log(status)); });
+  const size_t intact_count =
+      std::ranges::count_if(statuses, [](const OptionalStatus& status) { return !status || has_intact_log(status); });
   const auto is_skipped = [&](const EtcdMemberStatus& status) {
-    return status.position.is_empty() || (status.is_damaged && intact_count >= majority && majority > 1);
+    if (status.position.is_empty()) return true;
+    return status.is_damaged && ((intact_count >= majority && majority > 1) ||
+                                 (status.is_relocated && has_intact_substitute(status, statuses)));
   };
   if (is_skipped(own_status)) return EtcdStartAction::kWait;
 
@@ -116,7 +131,9 @@ EtcdStartAction choose_etcd_start_action(size_t member_index, const EtcdStatuses
   if (own_status.is_relocated || (has_relocated && are_all_reachable && startable_count < majority)) {
     // A majority on machines that are no longer configured may have later writes, or still be running.
     const bool has_majority = std::cmp_greater_equal(std::ranges::count_if(statuses, has_log), majority);
-    const bool may_rebuild = are_all_reachable && has_majority && running_count == 0 && !follows_stalled;
+    const bool spreads_damage = own_status.is_damaged && intact_count > 0;
+    const bool may_rebuild =
+        are_all_reachable && has_majority && running_count == 0 && !follows_stalled && !spreads_damage;
     return may_rebuild ? EtcdStartAction::kRebuild : EtcdStartAction::kWait;
   }
   if (are_all_reachable && !follows_stalled && running_count < majority) return EtcdStartAction::kStartFromDisk;

@@ -60,7 +60,8 @@ enum class EtcdStartAction : uint8_t { kWait, kBootstrap, kStartFromDisk, kRebui
 // A damaged disk counts as an empty one, unless no majority could start without it. So does a disk of another cluster
 // than the one that was forced last or, of those, has a majority.
 //
-// A relocated disk never starts. If the others cannot do without it, the most up-to-date one becomes a new cluster.
+// A relocated disk never starts. If the others cannot do without it, the most up-to-date one becomes a new cluster. A
+// damaged one never does beside an intact one.
 //
 // That needs all members. With `may_trust_disk` the member also starts from its disk if only a majority is reachable.
 // A stalled member then counts as unreachable.

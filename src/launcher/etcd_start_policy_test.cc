@@ -133,6 +133,22 @@ TEST(EtcdStartPolicy, MostAdvancedRelocatedDiskStartsNewClusterOnlyIfAllAreKnown
             (std::vector{kWait, kRebuild, kWait}));
 }
 
+TEST(EtcdStartPolicy, DamagedDiskStartsNoNewClusterBesideAnIntactOne) {
+  EtcdMemberStatus damaged = make_relocated(60);
+  damaged.is_damaged = true;
+  EXPECT_EQ(choose_all_actions({damaged, make_relocated(60)}, true), (std::vector{kWait, kRebuild}));
+  EXPECT_EQ(choose_all_actions({damaged, damaged}, true), (std::vector{kRebuild, kWait}));
+  EtcdMemberStatus intact = make_relocated(50);
+  EXPECT_EQ(choose_all_actions({damaged, damaged, intact}, true), (std::vector{kWait, kWait, kWait}));
+
+  damaged.voter_count = intact.voter_count = 2;
+  damaged.history.last_transactions = {{5, 2, "a"}};
+  intact.last_transaction = {5, 2, "a"};
+  EXPECT_EQ(choose_all_actions({damaged, intact}, true), (std::vector{kWait, kRebuild}));
+  intact.last_transaction = {5, 1, "a"};
+  EXPECT_EQ(choose_all_actions({damaged, intact}, true), (std::vector{kWait, kWait}));
+}
+
 TEST(EtcdStartPolicy, MinorityOfRelocatedDisksStartsNoNewCluster) {
   EXPECT_EQ(choose_etcd_start_action(0, {make_relocated(50), make_stopped(0, 0), make_stopped(0, 0)}, true), kWait);
 }

@@ -7,7 +7,6 @@
 #include <fmt/format.h>
 
 #include "circuit/model/text.h"
-#include "launcher/files.h"
 #include "launcher/process.h"
 
 namespace paulimesh {
@@ -25,16 +24,11 @@ using Version = std::array<int, 3>;
 }
 
 std::string read_version_text(const std::string& program, const std::filesystem::path& output_path) {
-  constexpr std::chrono::seconds kExitTimeout(30);
-  std::filesystem::remove(output_path);
-  ProcessHandle process;
   try {
-    process = spawn_process({program, "--version"}, output_path);
+    return query_version_text(program, output_path);
   } catch (const std::system_error& error) {
     throw_unusable(error.what());
   }
-  if (!wait_for_exit({process}, kExitTimeout)) terminate_processes({process}, {});
-  return read_text_file(output_path);
 }
 
 }  // namespace

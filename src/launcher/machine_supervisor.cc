@@ -16,6 +16,7 @@
 #include "launcher/etcd_force_policy.h"
 #include "launcher/etcd_member.h"
 #include "launcher/etcd_status_exchange.h"
+#include "launcher/etcd_version.h"
 #include "launcher/files.h"
 #include "launcher/machine_survey.h"
 #include "launcher/port_allocator.h"
@@ -135,13 +136,10 @@ void expire_moved_disks(const MachineConfig& machine) {
 
 // Throws if a daemon of `machine` has its port, but was started from another directory, which has its state file.
 void check_no_daemon_of_other_directory(const MachineConfig& machine) {
-  const auto check_daemon = [&](const std::string& name, uint16_t port, const char* option,
-                                const std::string& address) {
-    if (!is_address_in_use(machine.listen_host, port)) return;
-    const std::string arguments = fmt::format("--name{0}{1}{0}{2}{0}{3}", '\0', name, option, address);
-    const ProcessHandle daemon = find_process(arguments);
+  const auto check_process = [&](const std::string& name, const ProcessHandle& daemon,
+                                 const std::string& own_arguments) {
     // A supervisor may have been killed before it recorded its daemon, or have reached the directory by another path.
-    if (find_process(make_daemon_context(machine).config_path.string() + '\0' + arguments).pid != 0) return;
+    if (find_process(own_arguments).pid != 0) return;
     const Json entries = read_state(machine).at("processes");
     for (const Json& entry : entries) {
       if (entry.at("pid") == daemon.pid) return;
@@ -152,9 +150,20 @@ void check_no_daemon_of_other_directory(const MachineConfig& machine) {
                     "data_directory",
                     name, daemon.pid, machine.data_directory.string()));
   };
+  const auto check_daemon = [&](const std::string& name, uint16_t port, const char* option,
+                                const std::string& address) {
+    if (!is_address_in_use(machine.listen_host, port)) return;
+    const std::string arguments = fmt::format("--name{0}{1}{0}{2}{0}{3}", '\0', name, option, address);
+    check_process(name, find_process(arguments), make_daemon_context(machine).config_path.string() + '\0' + arguments);
+  };
   const MachinePorts& ports = machine.ports;
   check_daemon(machine.name, ports.worker, "--address", format_address(machine.host, ports.worker));
   check_daemon(machine.name + "-coordinator", ports.api, "--url", format_url(machine.host, ports.api));
+  if (!is_address_in_use(machine.listen_host, ports.etcd_peer)) return;
+  const std::string name = machine.name + "-etcd";
+  const std::string url_option = "--initial-advertise-peer-urls=" + format_url(machine.host, ports.etcd_peer);
+  check_process(name, find_process("--name=" + name, url_option),
+                "--data-dir=" + (machine.get_directory() / name).string());
 }
 
 // Returns null if another supervisor has the lock.
@@ -190,6 +199,8 @@ class MachineSupervisor {
       return std::ranges::count(processes_, entry.at("name").get<std::string>(), &ManagedProcess::name) > 0;
     });
     stop_processes(previous_processes);
+    // The others may start a new cluster without this disk, so with the role restored it must wait for all of them.
+    if (!has_etcd_role_) remove_identity_marker(published_etcd_process_.data_directory);
   }
 
   void force_new_cluster() { etcd_member_->force_new_cluster(processes_.front()); }
@@ -410,6 +421,9 @@ void spawn_supervisor(const Deployment& deployment, const MachineConfig& machine
         machine.name));
   }
   const std::filesystem::path log_path = machine.get_directory() / "logs" / "supervisor.log";
+  if (machine.roles.contains(kEtcdRole)) {
+    query_etcd_options(machine.settings.get_etcd_program(), log_path.parent_path() / "etcd.version");
+  }
   const ProcessHandle supervisor = spawn_process(arguments, log_path);
   while (read_supervisor_handle(machine).pid != supervisor.pid) {
     if (get_process_state(supervisor) >= ProcessState::kExiting) {
@@ -420,10 +434,19 @@ void spawn_supervisor(const Deployment& deployment, const MachineConfig& machine
   }
 }
 
-void stop_machine(const MachineConfig& machine) {
+void stop_machine(const Deployment& deployment, const MachineConfig& machine) {
   terminate_processes({read_supervisor_handle(machine)}, std::chrono::seconds(30));
   stop_processes(read_state(machine).at("processes"));
   check_no_daemon_of_other_directory(machine);
+  // A supervisor whose member waits for the others may have no daemon. Without the role, the port may be another's.
+  const uint16_t port = machine.ports.etcd_status;
+  if (machine.roles.contains(kEtcdRole) && is_address_in_use(machine.listen_host, port) &&
+      is_supervisor_responding(format_url(machine.host, port),
+                               CredentialStore(deployment.credentials_directory).get_machine_files(machine.name))) {
+    throw std::runtime_error(
+        fmt::format("a supervisor still responds at {}; run `machine stop` with the previous data_directory and name",
+                    format_address(machine.host, port)));
+  }
 }
 
 }  // namespace paulimesh

@@ -16,11 +16,12 @@ void check_forced_start(const Deployment& deployment, const MachineConfig& machi
 void supervise_machine(const Deployment& deployment, const MachineConfig& machine, bool forces_new_cluster);
 
 // Runs `arguments`, the command line of the supervisor, in the background, unless the machine has a supervisor.
-// Returns once the supervisor has loaded its configuration. Throws if a running one has another configuration.
+// Returns once the supervisor has loaded its configuration. Throws if a running one has another configuration, or
+// if `etcd_program` is unusable.
 void spawn_supervisor(const Deployment& deployment, const MachineConfig& machine,
                       const std::vector<std::string>& arguments);
 
-// Stops the supervisor and the daemons of `machine`. The data stays.
-void stop_machine(const MachineConfig& machine);
+// Stops the supervisor and the daemons of `machine`. The data stays. Throws if one of another directory remains.
+void stop_machine(const Deployment& deployment, const MachineConfig& machine);
 
 }  // namespace paulimesh

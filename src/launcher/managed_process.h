@@ -41,6 +41,8 @@ struct DaemonSettings {
   std::string etcd_program;
   std::vector<std::string> worker_options;
   std::vector<std::string> coordinator_options;
+
+  [[nodiscard]] std::string get_etcd_program() const { return etcd_program.empty() ? "etcd" : etcd_program; }
 };
 
 // Where a daemon keeps its files and accepts connections.

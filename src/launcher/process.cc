@@ -18,6 +18,7 @@
 
 #include <fmt/format.h>
 
+#include "launcher/files.h"
 #include "storage/locked_directory.h"
 
 namespace paulimesh {
@@ -127,12 +128,15 @@ ProcessHandle get_process_handle(pid_t pid) {
   return {.pid = pid, .start_token = read_kernel_status(pid).value_or(KernelStatus{}).start_token};
 }
 
-ProcessHandle find_process(const std::string& argument) {
+ProcessHandle find_process(const std::string& argument, const std::optional<std::string>& other_argument) {
   for (const auto& entry : std::filesystem::directory_iterator("/proc")) {
     const pid_t pid = std::atoi(entry.path().filename().c_str());
-    if (pid > 0 && read_first_line(entry.path() / "cmdline").find('\0' + argument + '\0') != std::string::npos) {
-      return get_process_handle(pid);
-    }
+    if (pid <= 0) continue;
+    const std::string command_line = read_first_line(entry.path() / "cmdline");
+    const auto has_argument = [&](const std::string& text) {
+      return command_line.find('\0' + text + '\0') != std::string::npos;
+    };
+    if (has_argument(argument) && (!other_argument || has_argument(*other_argument))) return get_process_handle(pid);
   }
   return {};
 }
@@ -169,6 +173,14 @@ void terminate_processes(const std::vector<ProcessHandle>& processes, std::chron
   if (!wait_for_exit(processes, kKillTimeout)) {
     throw std::runtime_error(fmt::format("a process has not exited {} s after SIGKILL", kKillTimeout.count()));
   }
+}
+
+std::string query_version_text(const std::string& program, const std::filesystem::path& output_path) {
+  constexpr std::chrono::seconds kExitTimeout(30);
+  std::filesystem::remove(output_path);
+  const ProcessHandle process = spawn_process({program, "--version"}, output_path);
+  if (!wait_for_exit({process}, kExitTimeout)) terminate_processes({process}, {});
+  return read_text_file(output_path);
 }
 
 std::filesystem::path get_executable_path() {

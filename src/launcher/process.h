@@ -5,6 +5,7 @@
 #include <chrono>
 #include <cstdint>
 #include <filesystem>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -34,8 +35,10 @@ ProcessHandle spawn_process(const std::vector<std::string>& arguments, const std
 
 ProcessHandle get_process_handle(pid_t pid);
 
-// Returns a process that has `argument` on its command line, or a handle that counts as exited.
-ProcessHandle find_process(const std::string& argument);
+// Returns a process that has `argument` and any `other_argument` on its command line, or a handle that counts as
+// exited.
+ProcessHandle find_process(const std::string& argument,
+                           const std::optional<std::string>& other_argument = std::nullopt);
 
 // Also reaps the process if it is an exited child of this one.
 ProcessState get_process_state(const ProcessHandle& process);
@@ -45,6 +48,9 @@ bool wait_for_exit(const std::vector<ProcessHandle>& processes, std::chrono::mil
 
 // Sends SIGTERM, and SIGKILL after `timeout`. Returns when all processes have exited.
 void terminate_processes(const std::vector<ProcessHandle>& processes, std::chrono::milliseconds timeout);
+
+// Returns the output of `program --version`, which replaces the file at `output_path`.
+std::string query_version_text(const std::string& program, const std::filesystem::path& output_path);
 
 std::filesystem::path get_executable_path();
 

@@ -8,9 +8,10 @@ With --control, n1's supervisor is not started.
 """
 
 import shutil
+import subprocess
 import sys
 
-from deployment_helpers import IS_CONTROL, Deployment, build_job, wait_until
+from deployment_helpers import BINARY, IS_CONTROL, Deployment, build_job, wait_until
 
 with Deployment() as deployment:
     program = deployment.directory / "etcd"
@@ -22,9 +23,15 @@ with Deployment() as deployment:
     for name in ("n3", "n2", "n1"):
         deployment.stop_machine(name)
     program.unlink()
-    for name in ("n2", "n3") if IS_CONTROL else ("n1", "n2", "n3"):
+    if not IS_CONTROL:
+        # As under systemd, since --background refuses a missing program.
+        command = [BINARY, "machine", "start", deployment.path, "--name", "n1"]
+        supervisor = subprocess.Popen(command, stderr=subprocess.DEVNULL)
+        assert wait_until(lambda: deployment.list_pids("n1")["supervisor"] == supervisor.pid, 120)
+    for name in ("n2", "n3"):
         print(name, "machine start: exit code", deployment.start_machine(name).returncode)
     is_serving = bool(wait_until(deployment.client.is_serving, 50))
+    assert IS_CONTROL or supervisor.poll() is None
     print(
         f"serves within 50 s: {is_serving}; unreadable results: "
         f"{deployment.client.list_unreadable_results(expected_points)}"
