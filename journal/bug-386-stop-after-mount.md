@@ -6,6 +6,6 @@
   and the daemons' configuration.
 - **Fix:** Each second, the supervisor checks that the state file names it. If not, it locks the directory again, and
   writes both files.
-- **Limit:** A `machine stop` between the mount and that check still finds nothing.
+- **Limit:** A `machine stop` between the mount and that check fails (bug 444).
 - **Test:** `tests/faults/operations/machine_stop_misses_daemons_after_mount.py`.
 - **Cost:** One read of a small file each second.

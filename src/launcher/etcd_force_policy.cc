@@ -4,6 +4,8 @@
 
 #include <fmt/format.h>
 
+#include "launcher/etcd_rebuild.h"
+
 namespace paulimesh {
 namespace {
 
@@ -87,7 +89,10 @@ std::string find_forced_start_obstacle(const EtcdDiskContents& disk, const std::
 
 std::string find_retired_disk_obstacle(const EtcdDiskContents& disk, const std::vector<MachineReport>& reports) {
   for (const MachineReport& report : reports) {
-    if (report.has_etcd_role || report.status.cluster_id != disk.cluster_id) continue;
+    const bool is_successor =
+        get_forced_start_count(report.status.cluster_id) > get_forced_start_count(disk.cluster_id) &&
+        report.status.history.store_id == disk.database.history.store_id;
+    if (report.has_etcd_role || (report.status.cluster_id != disk.cluster_id && !is_successor)) continue;
     if (!may_lack_transaction(disk, report.status)) continue;
     return fmt::format(
         "{0} has no etcd role, but its etcd data has later writes than this machine. To keep them, restore the "

@@ -19,9 +19,8 @@ inline constexpr const char* kMovedDiskSuffix = ".compare";
 std::string find_forced_start_obstacle(const EtcdDiskContents& disk, const std::vector<MachineReport>& reports,
                                        bool retires_voters);
 
-// Returns why `disk`, whose voters differ from the configured members, may not be the first to start without the
-// option, with the remedy, or an empty string. No machine without the etcd role may have a later transaction of its
-// cluster.
+// Returns why `disk` may not be the first to start without the option, with the remedy, or an empty string. No machine
+// without the etcd role may have a later transaction of its cluster, or of one that was rebuilt from it.
 std::string find_retired_disk_obstacle(const EtcdDiskContents& disk, const std::vector<MachineReport>& reports);
 
 // Returns whether `statuses` have the logs of a majority of the voters of `disk`. An earlier member's log is none.

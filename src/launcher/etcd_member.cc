@@ -80,6 +80,10 @@ void start_etcd(ManagedProcess& process, const std::vector<std::string>& initial
   process.start_process(arguments);
 }
 
+bool has_running_member(const EtcdStatuses& statuses) {
+  return std::ranges::any_of(statuses, [](const auto& status) { return status && status->is_running; });
+}
+
 std::string explain_wait(const ManagedProcess& process, const EtcdMemberStatus& own_status,
                          const EtcdStatuses& statuses, const std::vector<EtcdMemberAddress>& members) {
   std::vector<std::string> reasons = {"the other members have no quorum"};
@@ -410,6 +414,23 @@ void EtcdMember::start_from_disk(ManagedProcess& process, const std::optional<st
   start_etcd(process, initial_members, new_cluster_token);
 }
 
+// Returns why a removed voter may not join, or an empty string. `statuses` lacks supervisors with a slow disk.
+std::string EtcdMember::find_retirement_obstacle(EtcdStatuses statuses, bool is_cluster_rebuilt) const {
+  if (collect_reports_ && !has_running_member(statuses)) {
+    std::vector<MachineReport> reports = collect_reports_();
+    std::erase_if(reports, [](const MachineReport& report) { return !report.has_etcd_role; });
+    for (const MachineReport& report : reports) statuses.emplace_back(report.status);
+    if (!has_running_member(statuses)) {
+      if (!is_cluster_rebuilt) return explain_unknown_status(reports);
+      return "the running cluster was started without this member, and none of its supervisors reports whether this "
+             "machine still has the etcd role. Check them and their port etcd_status";
+    }
+  }
+  if (!is_retired_by_peers(statuses, get_peer_url())) return {};
+  return "the deployment files of the running members do not give this machine the etcd role. Restart the machines "
+         "whose file is outdated with the current one";
+}
+
 void EtcdMember::start_beside_quorum(ManagedProcess& process, const EtcdQuorum& quorum,
                                      const std::function<EtcdStatuses()>& collect_statuses) {
   const std::shared_ptr<const EtcdDiskContents> disk = read_disk(process);
@@ -426,11 +447,12 @@ void EtcdMember::start_beside_quorum(ManagedProcess& process, const EtcdQuorum& 
   }
   const std::optional<std::vector<ListedMember>> members = quorum.get_connection().list_members();
   if (!members) return;
-  if (is_removed_voter(*disk, *members, get_peer_url()) && is_retired_by_peers(collect_statuses(), get_peer_url())) {
-    process.next_start_time = Clock::now() + kHealthCheckInterval;
-    return set_obstacle(process,
-                        "the deployment files of the running members do not give this machine the etcd role. Restart "
-                        "the machines whose file is outdated with the current one");
+  if (is_removed_voter(*disk, *members, get_peer_url())) {
+    const bool is_cluster_rebuilt = disk->cluster_id != quorum.get_cluster_id();
+    if (std::string obstacle = find_retirement_obstacle(collect_statuses(), is_cluster_rebuilt); !obstacle.empty()) {
+      process.next_start_time = Clock::now() + kHealthCheckInterval;
+      return set_obstacle(process, std::move(obstacle));
+    }
   }
   const bool keeps_identity =
       !disk->position.is_empty() && !disk->database.damage && disk_start_count_ < kMaxDiskStartCount &&
@@ -527,9 +549,14 @@ bool EtcdMember::is_blocked_by_retired_disk(ManagedProcess& process, const EtcdS
   const bool has_unconfigured_voter = std::ranges::any_of(disk->list_voter_ids(), [&](uint64_t id) {
     return id != disk->member_id && std::ranges::count(configured_peer_urls_, disk->members.at(id).peer_url) == 0;
   });
-  const bool is_first = std::ranges::none_of(statuses, [](const auto& status) { return status && status->is_running; });
-  if (!collect_reports_ || !has_unconfigured_voter || !is_first) return false;
-  std::string obstacle = find_retired_disk_obstacle(*disk, collect_reports_());
+  // A member whose log is unknown may have started a new cluster with other machines.
+  const bool has_unknown_log =
+      std::ranges::any_of(statuses, [](const auto& status) { return !status || status->position.is_empty(); });
+  if (!collect_reports_ || (!has_unconfigured_voter && !has_unknown_log) || has_running_member(statuses)) return false;
+  std::vector<MachineReport> reports = collect_reports_();
+  // A worker's hung disk must not prevent an ordinary start.
+  if (!has_unconfigured_voter) std::erase_if(reports, std::mem_fn(&MachineReport::is_status_unknown));
+  std::string obstacle = find_retired_disk_obstacle(*disk, reports);
   if (obstacle.empty()) return false;
   process.next_start_time = Clock::now() + kHealthCheckInterval;
   set_obstacle(process, std::move(obstacle));
@@ -581,6 +608,12 @@ void EtcdMember::start_without_quorum(ManagedProcess& process, EtcdStatuses stat
       return start_beside_quorum(process, *quorum, [&] { return statuses; });
   }
   if (action == EtcdStartAction::kStartFromDisk) {
+    if (const auto disk = read_disk(process); disk->database.applied_index > disk->position.index) {
+      return set_obstacle(process,
+                          "the database's applied index exceeds the log, so etcd would skip all writes. If another "
+                          "machine has intact etcd data, stop this one, move its NAME-etcd away, and start that one "
+                          "with --force-new-cluster. Otherwise use the option here");
+    }
     if (!is_blocked_by_retired_disk(process, statuses)) start_from_disk(process);
     return;
   }

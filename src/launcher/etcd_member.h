@@ -71,6 +71,7 @@ class EtcdMember {
   void join_as_learner(ManagedProcess& process, const EtcdQuorum& quorum, std::vector<ListedMember> members);
   bool replace_identity(const ManagedProcess& process, const EtcdQuorum& quorum, std::vector<ListedMember>& members);
   void start_without_quorum(ManagedProcess& process, EtcdStatuses statuses);
+  std::string find_retirement_obstacle(EtcdStatuses statuses, bool is_cluster_rebuilt) const;
   bool is_blocked_by_retired_disk(ManagedProcess& process, const EtcdStatuses& statuses);
   void mark_stalled_members(EtcdStatuses& statuses);
   bool check_running_member(ManagedProcess& process, const std::function<EtcdStatuses()>& collect_statuses);

@@ -135,11 +135,18 @@ void expire_moved_disks(const MachineConfig& machine) {
 }
 
 // Throws if a daemon of `machine` has its port, but was started from another directory, which has its state file.
-void check_no_daemon_of_other_directory(const MachineConfig& machine) {
+// If the machine `is_stopped`, that includes a directory with the same path, which a mount or an unmount hides.
+void check_no_daemon_of_other_directory(const MachineConfig& machine, bool is_stopped) {
   const auto check_process = [&](const std::string& name, const ProcessHandle& daemon,
                                  const std::string& own_arguments) {
     // A supervisor may have been killed before it recorded its daemon, or have reached the directory by another path.
-    if (find_process(own_arguments).pid != 0) return;
+    if (const ProcessHandle own_daemon = find_process(own_arguments); own_daemon.pid != 0) {
+      if (!is_stopped) return;
+      throw std::runtime_error(
+          fmt::format("{} still runs as process {}, which {} does not list, as after a change of mounts; send SIGTERM "
+                      "to its supervisor, or to it if it has none",
+                      name, own_daemon.pid, get_state_path(machine).string()));
+    }
     const Json entries = read_state(machine).at("processes");
     for (const Json& entry : entries) {
       if (entry.at("pid") == daemon.pid) return;
@@ -183,6 +190,9 @@ class MachineSupervisor {
         etcd_machines_(deployment.list_machines(kEtcdRole)),
         has_etcd_role_(machine.roles.contains(kEtcdRole)),
         serves_status_(has_etcd_role_ || !deployment.is_status_port_reserved(machine)) {
+    std::error_code canonical_error;  // A path into another mount namespace has no canonical form.
+    canonical_directory_ = std::filesystem::canonical(machine.get_directory(), canonical_error);
+    mount_count_ = count_mounts(canonical_directory_);
     const DaemonContext context = make_daemon_context(machine);
     write_daemon_config(deployment, context.config_path);
     etcd_member_ = make_etcd_member(deployment, machine);
@@ -319,6 +329,10 @@ class MachineSupervisor {
     next_state_check_time_ = now + std::chrono::seconds(1);
     try {
       if (read_supervisor_handle(machine_).pid == getpid()) return;
+      const size_t mount_count = count_mounts(canonical_directory_);
+      // A worker would start below the mount point, and confirm files that the next mount hides.
+      if (mount_count < mount_count_) return;
+      mount_count_ = mount_count;
       directory_lock_.reset();
       directory_lock_ = try_lock_machine(machine_);
       if (!directory_lock_) return;
@@ -353,6 +367,8 @@ class MachineSupervisor {
 
   const MachineConfig& machine_;
   std::unique_ptr<FileLock> directory_lock_;
+  std::filesystem::path canonical_directory_;
+  size_t mount_count_ = 0;
   std::string daemon_config_text_;
   std::chrono::steady_clock::time_point next_state_check_time_;
   Json configuration_;
@@ -404,7 +420,7 @@ void supervise_machine(const Deployment& deployment, const MachineConfig& machin
 
   std::unique_ptr<FileLock> lock = try_lock_machine(machine);
   if (!lock) throw std::runtime_error(fmt::format("{} already has a supervisor", machine.name));
-  check_no_daemon_of_other_directory(machine);
+  check_no_daemon_of_other_directory(machine, false);
   if (forces_new_cluster) check_forced_start(deployment, machine);
   MachineSupervisor supervisor(deployment, machine, std::move(lock));
   if (forces_new_cluster) supervisor.force_new_cluster();
@@ -437,7 +453,7 @@ void spawn_supervisor(const Deployment& deployment, const MachineConfig& machine
 void stop_machine(const Deployment& deployment, const MachineConfig& machine) {
   terminate_processes({read_supervisor_handle(machine)}, std::chrono::seconds(30));
   stop_processes(read_state(machine).at("processes"));
-  check_no_daemon_of_other_directory(machine);
+  check_no_daemon_of_other_directory(machine, true);
   // A supervisor whose member waits for the others may have no daemon. Without the role, the port may be another's.
   const uint16_t port = machine.ports.etcd_status;
   if (machine.roles.contains(kEtcdRole) && is_address_in_use(machine.listen_host, port) &&

@@ -127,6 +127,8 @@ LockedDirectory::LockedDirectory(const fs::path& path) : path_(fs::absolute(path
                                        path_.string(), kHiddenMarkerName)}});
 }
 
+size_t count_mounts(const fs::path& canonical_path) { return list_mount_points(canonical_path).size(); }
+
 std::shared_ptr<const FileDescriptor> LockedDirectory::get_descriptor() const {
   const std::scoped_lock lock(mutex_);
   return descriptor_;
@@ -143,7 +145,7 @@ const fs::path& LockedDirectory::get_checked_path() {
   if (is_locked()) return path_;
   const std::scoped_lock lock(change_mutex_);
   if (is_locked()) return path_;
-  if (list_mount_points(canonical_path_).size() < mount_points_.size()) {
+  if (count_mounts(canonical_path_) < mount_points_.size()) {
     throw std::system_error(ENODEV, std::generic_category(), fmt::format("{} is not mounted", mount_points_.back()));
   }
   lock_directory();
@@ -185,7 +187,7 @@ void LockedDirectory::lock_directory() {
   fs::path canonical_path = fs::canonical(path_, canonical_error);
   if (canonical_error) canonical_path = path_;
   const std::vector<std::string> mount_points = list_mount_points(canonical_path);
-  if (descriptor_ && list_mount_points(canonical_path_).size() > mount_points_.size()) {
+  if (descriptor_ && count_mounts(canonical_path_) > mount_points_.size()) {
     std::set<std::string> names = list_complete_files(*descriptor_);
     try_create_marker(*descriptor);
     copy_hidden_files(*descriptor_, *descriptor, names, true);

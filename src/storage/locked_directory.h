@@ -25,6 +25,9 @@ void sync_path(const std::filesystem::path& path);
 // Returns the free space of the descriptor's file system, less a reserve for other programs.
 uint64_t get_usable_bytes(int descriptor);
 
+// Returns the number of mounts that contain `canonical_path`, which need not exist. Throws std::system_error.
+size_t count_mounts(const std::filesystem::path& canonical_path);
+
 // A directory that is locked against other processes, and whose file system may be unmounted or mounted while it is in
 // use. Thread-safe. All methods throw std::system_error.
 class LockedDirectory {

@@ -312,6 +312,24 @@ class Deployment(contextlib.AbstractContextManager):
             self.erase_etcd_data(other_name)
         assert self.start_cluster(120)
 
+    def reduce_to_first_machine(self, *worker_names):
+        """Make n1 the only etcd machine of three that run, with only `worker_names` started beside it."""
+        # A transaction that a stop has interrupted may be in a retired machine's log alone.
+        for _ in range(5):
+            for name in reversed(self.machines):
+                self.stop_machine(name)
+            self.set_etcd_machines("n1")
+            for name in worker_names:
+                assert self.start_machine(name).returncode == 0
+            start = self.start_machine("n1", "--force-new-cluster")
+            if "has later writes" not in start.stderr:
+                break
+            self.stop_cluster()
+            self.set_etcd_machines("n1", "n2", "n3")
+            assert self.start_cluster(120)
+        assert start.returncode == 0, start
+        assert wait_until(self.client.is_serving, 120)
+
     def raise_raft_term(self, names, term_count):
         """Transfer the leadership among the members of `names` until the term has grown by `term_count`."""
         terms = []

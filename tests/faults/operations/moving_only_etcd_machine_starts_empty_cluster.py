@@ -13,6 +13,7 @@ def assert_bootstrap_is_blocked(worker_name, expected_text, duration_seconds):
         assert deployment.start_machine(name).returncode == 0
     assert wait_until(lambda: deployment.has_logged_vote("n3") or expected_text in deployment.read_log("n3"), 120)
     assert not deployment.wait_for_vote("n3", duration_seconds), "an empty cluster has started"
+    deployment.stop_machine("n3")  # First, since it would rightly start once the worker no longer responds.
     deployment.stop_cluster()
     assert not (deployment.get_machine_directory("n3") / "n3-etcd/member").exists(), "an empty cluster has started"
 

@@ -8,21 +8,8 @@ from deployment_helpers import Deployment, build_job, wait_until
 
 with Deployment() as deployment:
     client = deployment.client
-    # A transaction that a stop has interrupted may be in a retired machine's log alone.
-    for _ in range(5):
-        deployment.stop_cluster()
-        deployment.set_etcd_machines("n1", "n2", "n3")
-        assert deployment.start_cluster(120)
-        for name in ("n3", "n2", "n1"):
-            deployment.stop_machine(name)
-        deployment.set_etcd_machines("n1")
-        for name in ("n2", "n3"):
-            assert deployment.start_machine(name).returncode == 0
-        start = deployment.start_machine("n1", "--force-new-cluster")
-        if "has later writes" not in start.stderr:
-            break
-    assert start.returncode == 0, start
-    assert wait_until(client.is_serving, 120)
+    assert deployment.start_cluster(120)
+    deployment.reduce_to_first_machine("n2", "n3")
     expected_points = client.compute_results([build_job(keeps_operator=False)])
     deployment.stop_cluster()
 
