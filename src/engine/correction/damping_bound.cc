@@ -104,4 +104,11 @@ double DampingBound::bound_value_change(size_t qubit_count) const {
   return std::min(2 * decay_probability_ * static_cast<double>(qubit_count), 1.0);
 }
 
+double DampingBound::bound_unlisted_change(size_t step) const {
+  double gamma_sum = 0;
+  for (const Operation& operation : *program_.steps[step].operations)
+    visit_damping_channels(operation, [&](const CompiledDamping& damping) { gamma_sum += damping.gamma; });
+  return decay_probability_ * std::min(gamma_sum, 1.0);
+}
+
 }  // namespace paulimesh::correction

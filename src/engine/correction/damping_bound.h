@@ -25,6 +25,8 @@ class DampingBound {
   [[nodiscard]] double bound_value_change(std::span<const Mode> modes) const;
   // The same for any string on `qubit_count` qubits.
   [[nodiscard]] double bound_value_change(size_t qubit_count) const;
+  // Returns the change from one decay, times a bound on the probability that a term decays within the step `step`.
+  [[nodiscard]] double bound_unlisted_change(size_t step) const;
 
  private:
   const Program& program_;

@@ -45,6 +45,52 @@ void add_string_angle(std::span<const Mode> modes, double angle, bool is_omitted
   }
 }
 
+std::vector<double> sort_bond_angles(const std::map<uint32_t, double>& bond_angles) {
+  std::vector<double> angles;
+  angles.reserve(bond_angles.size());
+  for (const auto& [neighbor, angle] : bond_angles) angles.push_back(angle);
+  std::ranges::sort(angles);
+  return angles;
+}
+
+// Returns the number of equal bonds that have the same ratio of 1-norm to 2-norm. A few strong bonds must not mask many
+// weak ones, so this is the maximum over the k weakest bonds for all k.
+double compute_effective_degree(const std::map<uint32_t, double>& bond_angles) {
+  double sum = 0;
+  double squared_sum = 0;
+  double degree = 0;
+  for (const double angle : sort_bond_angles(bond_angles)) {
+    // A parameter at the angle 0 has derivatives of unknown size.
+    if (angle * angle == 0) return static_cast<double>(bond_angles.size());
+    sum += angle;
+    squared_sum += angle * angle;
+    degree = std::max(degree, sum * sum / squared_sum);
+  }
+  return degree;
+}
+
+// Whether another qubit has bonds to kMinHubDegree neighbors of `qubit`, as in a complete or complete bipartite graph.
+bool has_shared_neighbors(uint32_t qubit, std::span<const QubitAngles> qubits) {
+  std::map<uint32_t, size_t> shared_counts;
+  for (const auto& [neighbor, angle] : qubits[qubit].bond_angles) {
+    // Such a neighbor is a hub itself, and its bonds would make the time quadratic in the qubit count.
+    if (qubits[neighbor].bond_angles.size() > kMaxLatticeDegree) continue;
+    for (const auto& [other, other_angle] : qubits[neighbor].bond_angles) {
+      if (other != qubit && ++shared_counts[other] == kMinHubDegree) return true;
+    }
+  }
+  return false;
+}
+
+// Returns the `max_degree` of compute_regular_degree for `qubit` in the Pauli basis.
+size_t compute_max_spin_degree(uint32_t qubit, std::span<const QubitAngles> qubits) {
+  const std::map<uint32_t, double>& bond_angles = qubits[qubit].bond_angles;
+  if (bond_angles.size() < kMinHubDegree || bond_angles.size() > kMaxLatticeDegree) return kMaxSpinLatticeDegree;
+  if (has_shared_neighbors(qubit, qubits))
+    return bond_angles.size() > kMaxSpinLatticeDegree ? kMaxSpinLatticeDegree : kMinHubDegree - 1;
+  return compute_effective_degree(bond_angles) > kMaxSpinLatticeDegree ? kMaxSpinLatticeDegree : kMaxLatticeDegree;
+}
+
 // Returns the most neighbors that a qubit with these bonds has if it is no hub. On a lattice with open boundaries, a
 // site has up to twice as many as its median neighbor.
 size_t compute_regular_degree(const std::map<uint32_t, double>& bond_angles, std::span<const QubitAngles> qubits,
@@ -59,10 +105,7 @@ size_t compute_regular_degree(const std::map<uint32_t, double>& bond_angles, std
 
 // Returns the root mean square of the angles of the bonds that remain without the `regular_degree` strongest ones.
 double compute_excess_angle(const std::map<uint32_t, double>& bond_angles, size_t regular_degree) {
-  std::vector<double> angles;
-  angles.reserve(bond_angles.size());
-  for (const auto& [neighbor, angle] : bond_angles) angles.push_back(angle);
-  std::ranges::sort(angles);
+  std::vector<double> angles = sort_bond_angles(bond_angles);
   angles.resize(angles.size() - regular_degree);
   double squared_sum = 0;
   for (const double angle : angles) squared_sum += angle * angle;
@@ -169,25 +212,23 @@ HubAnalysis analyze_hubs(std::span<const Operation* const> operations, const Bas
       }
     }
   }
-  const size_t max_degree = basis.algebra == Algebra::kPauli ? kMaxSpinLatticeDegree : kMaxLatticeDegree;
-  std::vector<double> excess_angles(qubit_count);
+  const bool is_pauli_basis = basis.algebra == Algebra::kPauli;
+  const size_t max_triple_count = is_pauli_basis ? kMaxSpinLatticeDegree : kMaxLatticeDegree;
   for (uint32_t qubit = 0; qubit < qubit_count; ++qubit) {
     check_cancellation(cancelled);
     analysis.correlation_angle = std::max(analysis.correlation_angle, qubits[qubit].long_string_angle);
     const std::map<uint32_t, double>& bond_angles = qubits[qubit].bond_angles;
+    const size_t max_degree = is_pauli_basis ? compute_max_spin_degree(qubit, qubits) : kMaxLatticeDegree;
     const size_t regular_degree =
-        qubits[qubit].triples.size() > max_degree ? 0 : compute_regular_degree(bond_angles, qubits, max_degree);
+        qubits[qubit].triples.size() > max_triple_count ? 0 : compute_regular_degree(bond_angles, qubits, max_degree);
     if (bond_angles.size() <= regular_degree) continue;
     analysis.is_hub.resize(qubit_count);
     analysis.is_hub[qubit] = true;
-    excess_angles[qubit] = compute_excess_angle(bond_angles, regular_degree);
-    analysis.correlation_angle = std::max(analysis.correlation_angle, excess_angles[qubit]);
+    analysis.hub_bond_angle = std::max(analysis.hub_bond_angle, compute_excess_angle(bond_angles, regular_degree));
   }
-  for (size_t qubit = 0; qubit < analysis.is_hub.size(); ++qubit) {
-    const auto leads_to_hub = [&](const auto& bond) { return analysis.is_hub[bond.first]; };
-    if (std::cmp_greater_equal(std::ranges::count_if(qubits[qubit].bond_angles, leads_to_hub), kMinHubDegree))
-      analysis.hub_bond_angle = std::max(analysis.hub_bond_angle, excess_angles[qubit]);
-  }
+  analysis.correlation_angle = std::max(analysis.correlation_angle, analysis.hub_bond_angle);
+  // A single hub correlates its neighbors with each other only to second order.
+  if (std::ranges::count(analysis.is_hub, true) == 1) analysis.hub_bond_angle = 0;
   return analysis;
 }
 

@@ -21,7 +21,7 @@ struct HubAnalysis {
   std::vector<bool> is_hub;  // By qubit. Empty if there is no hub.
   // The angle through which the operations correlate many qubits with each other, which no mean field describes.
   double correlation_angle = 0;
-  // The angle of a typical bond among many hubs. Such a bond correlates its two qubits to first order.
+  // The angle of a typical bond of a hub, if there are several hubs. It correlates its two qubits to first order.
   double hub_bond_angle = 0;
 
   [[nodiscard]] bool touches_hub(std::span<const Mode> modes) const;

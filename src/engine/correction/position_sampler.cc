@@ -25,7 +25,7 @@ PositionSampler::Path PositionSampler::sample_path(Algebra algebra, const Stage&
   gates_.clear();
   double squared_cosine = 1;
   stage.masks.visit_strings(modes, 0, [&](uint32_t index) {
-    // StageTables::gate_factors accounts for the branch's own gate.
+    // StageTables::gate_decays accounts for the branch's own gate.
     if (index == gate_index) return;
     gates_.push_back({index, compute_half_tangent(stage.gates[index])});
     squared_cosine *= (1 + stage.gates[index].constants.cosine) / 2;

@@ -71,8 +71,8 @@ Table make_table(std::span<const ReferenceState> lane_states, ThreadPool& pool) 
   return table;
 }
 
-Table make_gate_factors(std::span<const ReferenceState> lane_states, const Stage& stage) {
-  Table factors(stage.gates.size(), lane_states.size());
+Table make_gate_decays(std::span<const ReferenceState> lane_states, const Stage& stage) {
+  Table decays(stage.gates.size(), lane_states.size());
   for (size_t index = 0; index < stage.gates.size(); ++index) {
     const StageGate& gate = stage.gates[index];
     for (size_t lane = 0; lane < lane_states.size(); ++lane) {
@@ -82,10 +82,10 @@ Table make_gate_factors(std::span<const ReferenceState> lane_states, const Stage
         const double field = compute_field(rotation, lane_states[lane]);
         squared_field += field * field / (gate.is_exact() ? 1 : 2);
       }
-      factors.get_lanes(index)[lane] = static_cast<float>(1 - (1 - gate.constants.cosine) * (1 - squared_field));
+      decays.get_lanes(index)[lane] = static_cast<float>((1 - gate.constants.cosine) * (1 - squared_field));
     }
   }
-  return factors;
+  return decays;
 }
 
 }  // namespace
@@ -117,7 +117,7 @@ StepTables record_tables(const ReferenceModel& model, const StepCircuit& circuit
     const Stage& stage = circuit.stages[index];
     evolve_lanes(apply_half_round, stage);
     if (stage.has_branches()) tables.stages[index].branch_table = make_table(lane_states, pool);
-    tables.stages[index].gate_factors = make_gate_factors(lane_states, stage);
+    tables.stages[index].gate_decays = make_gate_decays(lane_states, stage);
     if (index > 0) evolve_lanes(finish_stage, stage);
   }
   return tables;

@@ -423,12 +423,13 @@ void ResidualRecorder::end_step(const ScheduledStep& step, const correction::Ref
 }
 
 // The listed strings give only a mean: their sources decay within the step, and others exist only within a run of
-// channels or are swept.
+// channels or are swept. Those need not resemble the listed ones, so the mean has a lower limit.
 double ResidualRecorder::compute_mean_damping_bound(size_t step, const WeightedNorms& norms) const {
   if (!damping_bound_->affects_step(step)) return 0;
   const double listed_l1 = norms.listed_l1 + initial_norms_.listed_l1;
-  return listed_l1 > 0 ? (norms.damping_l1 + initial_norms_.damping_l1) / listed_l1
-                       : damping_bound_->bound_value_change(segment_.basis->get_qubit_count());
+  if (listed_l1 == 0) return damping_bound_->bound_value_change(segment_.basis->get_qubit_count());
+  return std::max((norms.damping_l1 + initial_norms_.damping_l1) / listed_l1,
+                  damping_bound_->bound_unlisted_change(step));
 }
 
 // A string of a hub may have any value in a later state, so its derivative with respect to an angle may be 1.

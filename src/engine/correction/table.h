@@ -46,9 +46,9 @@ class Table {
 
 struct StageTables {
   Table branch_table;  // Halfway through a round, or where the operator leaves a noise layer with damping.
-  // By gate, what multiplies a string whose branch is evaluated in `branch_table`: the cosine, less the part of the
-  // decay that half a round of mean field already gives that branch.
-  Table gate_factors;
+  // By gate, the relative decay of a string whose branch is evaluated in `branch_table`: 1 minus the cosine, less the
+  // part that half a round of mean field already gives that branch.
+  Table gate_decays;
 };
 
 // The reference of one initial state at the positions of one growth step.

@@ -45,9 +45,19 @@ struct TermExpander::Kernel {
                             const Table& end_table) {
     // The string's factor so far is `weights` times the branch's coefficient. `coefficient` has exact cosines instead.
     Entry weights{Entry{}.values + 1};
+    // The parts of `weights`: `scalar_factor`, and the decay of the evaluated branches. A product of many equal
+    // factors near 1 in single precision would add up their equal rounding errors.
+    double scalar_factor = 1;
+    Entry evaluated_decay{};
+    Entry evaluated_factors = weights;  // 1 minus `evaluated_decay` of the completed stages.
     Entry sum{};
     Entry position_sum{};
     double coefficient = branch.coefficient;
+    const auto apply_factor = [&](double factor) {
+      coefficient *= factor;
+      scalar_factor *= factor;
+      weights.values = evaluated_factors.values * static_cast<float>(scalar_factor);
+    };
     for (uint32_t stage_index = branch.stage_index; stage_index < self.tables_.stages.size(); ++stage_index) {
       const Stage& stage = self.circuit_.stages[stage_index];
       const StageTables& tables = self.tables_.stages[stage_index];
@@ -87,22 +97,21 @@ struct TermExpander::Kernel {
         const double factor = stage.apply_channels(modes, first_index, [&](const StageChannel& channel, double gamma) {
           add_branch(channel.z_modes, gamma, 0, channel.end_index);
         });
-        coefficient *= factor;
-        weights.values *= static_cast<float>(factor);
+        apply_factor(factor);
         continue;
       }
-      auto evaluated_factors = Entry{}.values + 1;
       stage.masks.visit_strings(modes, first_index, [&](uint32_t index) {
         const StageGate& gate = stage.gates[index];
         if (add_branch(gate.generator, gate.constants.sine, 1, index + 1)) {
           first_evaluated_index = index + 1;
-          coefficient *= gate.constants.cosine;
-          weights.values *= static_cast<float>(gate.constants.cosine);
+          apply_factor(gate.constants.cosine);
         } else {
-          evaluated_factors *= tables.gate_factors.get_entries<Entry>()[index].values;
+          evaluated_decay.values +=
+              (1 - evaluated_decay.values) * tables.gate_decays.get_entries<Entry>()[index].values;
         }
       });
-      weights.values *= evaluated_factors;
+      evaluated_factors.values = 1 - evaluated_decay.values;
+      apply_factor(1);
     }
     add_value<kAlgebra, Entry>(self, end_table, modes, weights, 1, sum);
     ++self.evaluation_count_;
