@@ -64,6 +64,24 @@ TEST(JobForecasterTest, TheMemoryIncludesThatOfCorrections) {
   EXPECT_THAT((largest_run.table_bytes + largest_run.operator_bytes) / peak_bytes, AllOf(Gt(0.7), Lt(1.7)));
 }
 
+TEST(JobForecasterTest, ThePilotResultIsCharged) {
+  constexpr uint64_t kStateCount = 2000;
+  constexpr uint64_t kLimitBytes = 8 << 20;
+  const json layer = json::array({{{"pauli", "X1"}, {"parameter", "kick"}}});
+  const Job job = make_ring_job(2, {{"circuit", {{"layers", json::array({layer})}, {"repeat", 1000}}},
+                                    {"initial_states", std::vector<std::string>(kStateCount, "00")},
+                                    {"truncation", {{"cutoff", 1e-3}}}});
+  uint64_t max_step_index = 0;
+  const auto record_step = [&](const Progress& progress) {
+    max_step_index = std::max(max_step_index, progress.step_index);
+  };
+  MemoryBudget budget(kLimitBytes);
+  PilotSeries series(job, {.limits = {1000, HUGE_VAL}, .report_progress = record_step}, budget);
+  series.run_pilots([] { return HUGE_VAL; });
+  EXPECT_GT(max_step_index, 0U);
+  EXPECT_LT(max_step_index * kStateCount * sizeof(double), kLimitBytes);
+}
+
 TEST(JobForecasterTest, TheRegisterLimitsTheTerms) {
   const JobForecast forecast = forecast_from_pilots(make_ring_job(8, {{"truncation", {{"cutoff", 1e-9}}}}), 3000);
   EXPECT_NEAR(forecast.get_truncation(0).largest_run.peak_stored_term_count, 1 << 16, 1);

@@ -11,6 +11,8 @@ namespace paulimesh {
 namespace {
 
 constexpr uint64_t kMaxSegmentCount = 40;
+// The result with its spare capacity, and the copy that measure_pilot returns.
+constexpr uint64_t kPilotResultCopyCount = 3;
 
 double read_clock_seconds(clockid_t clock) {
   timespec time{};
@@ -30,6 +32,8 @@ Pilot measure_pilot(Program program, const EngineOptions& options, MemoryBudget&
   MemoryBudget budget(UINT64_MAX, &parent_budget);
   const auto shared_program = std::make_shared<Program>(std::move(program));
   Reservation table_reservation(budget);
+  // Not in `budget`, whose peak is extrapolated with the term count.
+  Reservation result_reservation(parent_budget);
   std::optional<Propagation> propagation;
   run_with_heap_meter(table_reservation, [&] { propagation.emplace(shared_program, options, budget); });
   const Progress& progress = propagation->get_progress();
@@ -43,6 +47,7 @@ Pilot measure_pilot(Program program, const EngineOptions& options, MemoryBudget&
     const double previous_work = cost.work;
     const double previous_term_count = cost.term_count;
     propagation->advance_step();
+    result_reservation.set_bytes(kPilotResultCopyCount * propagation->count_state_result_bytes());
     cost.work = compute_work(statistics, progress.step_index);
     cost.term_count = std::max(static_cast<double>(statistics.peak_stored_term_count), 1.0);
     cost.cache_bytes = std::max(cost.cache_bytes, static_cast<double>(budget.get_cache_bytes()));
