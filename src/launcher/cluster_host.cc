@@ -7,7 +7,9 @@
 
 #include <algorithm>
 #include <array>
+#include <chrono>
 #include <climits>
+#include <thread>
 
 #include <fmt/format.h>
 
@@ -24,10 +26,17 @@ std::string read_cluster_host(const std::filesystem::path& directory) {
   return std::filesystem::exists(directory / kHostFileName) ? read_text_file(directory / kHostFileName) : "";
 }
 
+// The lock of a mapped file outlasts its process while another one, such as `ps`, still refers to that address space.
 bool is_locked_by_process(const std::filesystem::path& path) {
+  constexpr std::chrono::seconds kReleaseTimeout(3);
   const int descriptor = open(path.c_str(), O_RDONLY | O_CLOEXEC);
   if (descriptor < 0) return false;
-  const bool is_locked = flock(descriptor, LOCK_SH | LOCK_NB) != 0 && errno == EWOULDBLOCK;
+  const auto deadline = std::chrono::steady_clock::now() + kReleaseTimeout;
+  bool is_locked = false;
+  while (!is_locked && flock(descriptor, LOCK_SH | LOCK_NB) != 0 && errno == EWOULDBLOCK) {
+    is_locked = std::chrono::steady_clock::now() >= deadline;
+    std::this_thread::sleep_for(std::chrono::milliseconds(10));
+  }
   close(descriptor);
   return is_locked;
 }
