@@ -9,3 +9,4 @@
 - **Tests:** `test_exponential_of_an_extendable_job_stays_accurate_in_further_repetitions`.
 - **Cost:** Three such Ising jobs at cutoff 1e-4 have 7.5 to 10 times the rotations. After five repetitions their errors
   were 5 to 8 times larger, from truncation, which is reported.
+  A second tester's job of 7 spins had 11 times the rotations, and an error of 0.24 instead of 0.014, within `truncated_l1`.

@@ -292,9 +292,22 @@ class MachineSupervisor {
     return statuses;
   }
 
+  // A daemon would start below the mount point, and confirm writes that the next mount hides.
+  bool is_waiting_for_mount(const ManagedProcess& process) {
+    if (get_process_state(process.handle) != ProcessState::kExited) return false;
+    const bool lacks_mount = count_mounts(canonical_directory_) < mount_count_;
+    if (!std::exchange(lacks_mount_, lacks_mount) && lacks_mount) {
+      log_warning("process_start_failed",
+                  {{"name", process.name},
+                   {"message", "the data_directory has lost a mount; no daemon starts until it returns"}});
+    }
+    return lacks_mount;
+  }
+
   // A failure, such as a full disk, must not end the supervision of the other processes.
   void reconcile_process(ManagedProcess& process) {
     try {
+      if (is_waiting_for_mount(process)) return;
       const pid_t previous_pid = process.handle.pid;
       if (process.role == kEtcdRole) {
         const bool is_voting = etcd_member_->reconcile_process(process, [this] { return collect_etcd_statuses(); });
@@ -330,7 +343,6 @@ class MachineSupervisor {
     try {
       if (read_supervisor_handle(machine_).pid == getpid()) return;
       const size_t mount_count = count_mounts(canonical_directory_);
-      // A worker would start below the mount point, and confirm files that the next mount hides.
       if (mount_count < mount_count_) return;
       mount_count_ = mount_count;
       directory_lock_.reset();
@@ -370,6 +382,7 @@ class MachineSupervisor {
   std::filesystem::path canonical_directory_;
   size_t mount_count_ = 0;
   std::string daemon_config_text_;
+  bool lacks_mount_ = false;
   std::chrono::steady_clock::time_point next_state_check_time_;
   Json configuration_;
   std::vector<MachineConfig> etcd_machines_;

@@ -226,7 +226,7 @@ def test_batch_ends_after_one_timeout_if_the_cluster_never_starts(tmp_path):
 
 
 def test_failed_resume_is_repeated_by_the_next_allocation(tmp_path):
-    write_batch(tmp_path, {"refused": make_chain_job(resources={"partition_capacity": 10})})
+    write_batch(tmp_path, {"refused": make_chain_job(resources={"partitions": 2, "partition_capacity": 10})})
     with run_allocation(tmp_path) as script:
         assert script.wait(timeout=600) == 3
     (tmp_path / "state/worker-count").write_text("1\n")  # As after an allocation with a late node.
