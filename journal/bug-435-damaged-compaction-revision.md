@@ -6,3 +6,4 @@
 - **Cause:** From the code: the disk check ignores that field, and only members with lower revisions are replaced.
 - **Fix:** None was tried.
 - **Tests:** `operations/damaged_compaction_revision_stops_cluster.py`, an expected failure.
+  It can pass, when the member is replaced first.
