@@ -3,9 +3,7 @@
 #include <algorithm>
 #include <deque>
 #include <map>
-#include <system_error>
 #include <thread>
-#include <utility>
 
 #include <fmt/format.h>
 
@@ -74,27 +72,6 @@ Json read_cluster_document(const std::filesystem::path& path) {
   record_unlisted_processes(document.at("processes"), std::filesystem::canonical(path.parent_path()));
   check_cluster_host(document, path.parent_path());
   return document;
-}
-
-// Throws if a running daemon is of another release. Only workers of the leader's arithmetic version compute.
-void check_daemon_releases(const std::vector<ManagedProcess>& processes) {
-  std::filesystem::path checked_executable = "/proc/self/exe";
-  for (const ManagedProcess& process : processes) {
-    const auto is_running = [&] { return get_process_state(process.handle) <= ProcessState::kStopped; };
-    if (process.role == kEtcdRole || !is_running()) continue;
-    const std::filesystem::path executable = fmt::format("/proc/{}/exe", process.handle.pid);
-    const std::filesystem::path output_path = process.log_path.parent_path() / "paulimesh.version";
-    try {
-      if (!std::filesystem::equivalent(executable, checked_executable) &&
-          query_version_text(executable, output_path) != query_version_text(get_executable_path(), output_path)) {
-        throw std::runtime_error(
-            fmt::format("{} runs another release than this program; run `cluster down` first", process.name));
-      }
-      checked_executable = executable;
-    } catch (const std::system_error&) {
-      if (is_running()) throw;
-    }
-  }
 }
 
 class LocalCluster {
@@ -219,10 +196,7 @@ class LocalCluster {
              report_pending(process.name + (obstacle.empty() ? " cannot vote until it has caught up with a quorum"
                                                              : " cannot vote: " + obstacle));
     }
-    if (process.needs_start()) {
-      if (!std::exchange(has_checked_releases_, true)) check_daemon_releases(processes_);
-      process.start_process();
-    }
+    if (process.needs_start()) process.start_process();
     return get_process_state(process.handle) <= ProcessState::kStopped || report_pending(process.name + " has exited");
   }
 
@@ -358,7 +332,6 @@ class LocalCluster {
   // The workers that a call with fewer --workers may have left draining.
   size_t first_draining_index_ = 0;
   size_t end_draining_index_ = 0;
-  bool has_checked_releases_ = false;
   std::string written_config_;
   std::string pending_reason_;
 };

@@ -1,4 +1,4 @@
-# Bug 443: fixed
+# Bug 443: open
 """`cluster up` of a newer release restarts dead coordinators beside the earlier workers, and no job runs any more.
 
 Needs PAULIMESH_34BEFEF_BINARY. The command must be refused, and work after the `cluster down` that it names.
