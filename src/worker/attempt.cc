@@ -161,7 +161,9 @@ AttemptPhase Attempt::run_propagation() {
   const AttemptPlan& plan = order->plan;
   MemoryBudget& budget = memory_.get_budget();
   const double start_seconds = read_wall_seconds();
-  const auto parsed = jobs_.load_job(plan.job_id, plan.job_revision, UINT64_MAX, &state_.get_cancellation_flag());
+  std::shared_ptr<const CachedJob> parsed;
+  memory_.retry_parse_on_shortage(
+      [&] { parsed = jobs_.load_job(plan.job_id, plan.job_revision, UINT64_MAX, &state_.get_cancellation_flag()); });
   job_bytes_ = parsed->heap_bytes;
   const bool has_other_program = has_other_later_program(parsed->job, plan.run_index);
   state_.update_report([&](AttemptReport& report) { report.has_other_later_program = has_other_program; });

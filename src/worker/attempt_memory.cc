@@ -1,13 +1,18 @@
 #include "worker/attempt_memory.h"
 
 #include <algorithm>
+#include <optional>
 #include <thread>
+
+#include "engine/support/heap_meter.h"
 
 namespace paulimesh {
 namespace {
 
 constexpr std::chrono::milliseconds kReleasePollInterval{2};
-constexpr std::chrono::seconds kReleaseTimeout{10};
+constexpr std::chrono::milliseconds kParseRetryInterval{20};
+// A heap meter reserves this much beyond HeapLimitExceeded::heap_bytes.
+constexpr uint64_t kParseHeadroomBytes = 256 << 10;
 
 uint64_t get_excess(uint64_t byte_count, uint64_t limit_bytes) {
   return std::max(byte_count, limit_bytes) - limit_bytes;
@@ -19,16 +24,63 @@ AttemptMemory::AttemptMemory(MemoryArbiter& arbiter, AttemptState& state)
     : arbiter_(arbiter), state_(state), budget_(UINT64_MAX, &arbiter.budget) {
   budget_.set_granted_bytes(get_ordered_bytes());
   update_margin_flag();
-  budget_.set_shortage_handler([this](uint64_t byte_count) {
-    if (count_cancelled_bytes() == 0) {
-      const std::scoped_lock lock(arbiter_.mutex);
-      stop_overrunning_attempt(budget_.get_required_bytes() + byte_count);
-    }
-    return wait_for_release(UINT64_MAX);
-  });
+  budget_.set_shortage_handler([this](uint64_t byte_count) { return handle_shortage(byte_count); });
   const std::scoped_lock lock(arbiter_.mutex);
   arbiter_.attempts.push_back(this);
   for (AttemptMemory* attempt : arbiter_.attempts) attempt->is_exclusive_ = arbiter_.attempts.size() == 1;
+}
+
+bool AttemptMemory::handle_shortage(uint64_t byte_count) {
+  if (wait_for_parses(byte_count)) return true;
+  if (count_cancelled_bytes() == 0) {
+    const std::scoped_lock lock(arbiter_.mutex);
+    stop_overrunning_attempt(budget_.get_required_bytes() + byte_count);
+  }
+  return wait_for_release(UINT64_MAX);
+}
+
+// A parse never waits for memory while it holds any, so this cannot deadlock.
+bool AttemptMemory::wait_for_parses(uint64_t byte_count) {
+  const auto deadline = std::chrono::steady_clock::now() + kReleaseTimeout;
+  const uint64_t known_parse_count = known_parse_count_;
+  const auto has_room = [&] { return arbiter_.budget.get_free_bytes() >= byte_count; };
+  bool has_waited = false;
+  while (arbiter_.active_parse_count > 0 && !has_room() && !state_.get_cancellation_flag() &&
+         std::chrono::steady_clock::now() < deadline) {
+    std::this_thread::sleep_for(kReleasePollInterval);
+    has_waited = true;
+  }
+  // A parse may also have released its memory between the failed reservation and this call.
+  const bool has_active_parse = arbiter_.active_parse_count > 0;
+  known_parse_count_ = arbiter_.ended_parse_count.load();
+  return (has_waited || has_active_parse || known_parse_count_ != known_parse_count) && has_room();
+}
+
+bool AttemptMemory::wait_for_parse_memory(uint64_t byte_count, std::chrono::steady_clock::time_point deadline) {
+  while (std::chrono::steady_clock::now() < deadline) {
+    std::this_thread::sleep_for(kParseRetryInterval);
+    state_.check_cancellation();
+    if (arbiter_.budget.get_required_bytes() + byte_count <= arbiter_.budget.get_limit_bytes()) return true;
+    if (handle_shortage(byte_count)) return true;
+  }
+  return false;
+}
+
+void AttemptMemory::retry_parse_on_shortage(const std::function<void()>& parse_job, std::chrono::milliseconds timeout) {
+  std::optional<std::chrono::steady_clock::time_point> deadline;
+  while (true) {
+    try {
+      std::unique_lock lock(arbiter_.parse_retry_mutex, std::defer_lock);
+      if (deadline) lock.lock();
+      return parse_job();
+    } catch (const HeapLimitExceeded& error) {
+      if (!deadline) deadline = std::chrono::steady_clock::now() + timeout;
+      if (error.heap_bytes > arbiter_.budget.get_limit_bytes() / 2 ||
+          !wait_for_parse_memory(error.heap_bytes + kParseHeadroomBytes, *deadline)) {
+        throw;
+      }
+    }
+  }
 }
 
 void AttemptMemory::update_margin_flag() {

@@ -1,7 +1,9 @@
 #pragma once
 
 #include <atomic>
+#include <chrono>
 #include <cstdint>
+#include <functional>
 #include <mutex>
 #include <vector>
 
@@ -17,13 +19,19 @@ struct MemoryArbiter {
   MemoryBudget& budget;
   std::mutex mutex{};
   std::vector<AttemptMemory*> attempts{};
+  // Parsing a job takes many times the memory of the parsed job, and no reservation covers it.
+  std::atomic<uint32_t> active_parse_count = 0;
+  std::atomic<uint64_t> ended_parse_count = 0;
+  std::mutex parse_retry_mutex{};  // Parses that have failed together must not fail together again.
 };
 
 // One attempt's budget and reservation. Caches, and a step that exceeds its estimate, may borrow any free memory of
-// the worker. An attempt that then lacks reserved memory evicts the caches, and stops the attempt that overran.
-// Thread-safe.
+// the worker. An attempt that then lacks reserved memory evicts the caches, waits for the parses of jobs, and stops the
+// attempt that overran. Thread-safe.
 class AttemptMemory {
  public:
+  static constexpr std::chrono::seconds kReleaseTimeout{10};
+
   AttemptMemory(MemoryArbiter& arbiter, AttemptState& state);
   ~AttemptMemory() { release_reservation(); }
   AttemptMemory(const AttemptMemory&) = delete;
@@ -38,6 +46,10 @@ class AttemptMemory {
   bool extend_reservation(uint64_t required_bytes);
   // Waits until cancelled attempts have released the memory of this reservation.
   void wait_for_predecessors() const;
+  // Calls `parse_job`, and again when the worker has the memory for which it threw HeapLimitExceeded. Rethrows that if
+  // the parse needs more than half of the worker's memory, or after `timeout`, so that the leader finds it more.
+  void retry_parse_on_shortage(const std::function<void()>& parse_job,
+                               std::chrono::milliseconds timeout = kReleaseTimeout);
   // Once the attempt has freed its memory.
   void release_reservation();
   // Whether another attempt has cancelled this one to get its reserved memory back.
@@ -52,6 +64,10 @@ class AttemptMemory {
  private:
   [[nodiscard]] uint64_t get_ordered_bytes() const;
   void update_margin_flag();
+  // These three return whether the caller should try again to get `byte_count` bytes.
+  bool handle_shortage(uint64_t byte_count);
+  bool wait_for_parses(uint64_t byte_count);
+  bool wait_for_parse_memory(uint64_t byte_count, std::chrono::steady_clock::time_point deadline);
   // These two require the arbiter's mutex.
   [[nodiscard]] uint64_t compute_available_bytes() const;
   void stop_overrunning_attempt(uint64_t required_bytes) const;
@@ -63,6 +79,7 @@ class AttemptMemory {
   AttemptState& state_;
   MemoryBudget budget_;
   std::atomic<uint64_t> extended_bytes_ = 0;
+  std::atomic<uint64_t> known_parse_count_ = 0;  // MemoryArbiter::ended_parse_count at the previous shortage.
   std::atomic<bool> is_stopped_for_overrun_ = false;
   std::atomic<bool> is_exclusive_ = false;
   std::atomic<bool> may_use_margin_ = false;

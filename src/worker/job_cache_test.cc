@@ -1,7 +1,12 @@
 #include "worker/job_cache.h"
 
+#include <future>
+#include <thread>
+
 #include <gtest/gtest.h>
 
+#include "engine/support/cancellation.h"
+#include "engine/support/heap_meter.h"
 #include "storage/simulated_file_system.h"
 
 namespace paulimesh {
@@ -43,6 +48,104 @@ TEST(JobCacheTest, ReportsAFetchOnlyWhileItLasts) {
     EXPECT_ANY_THROW(cache.load_job("job", job_revision));
     EXPECT_FALSE(cache.is_fetching_job("job"));
   }
+}
+
+// A worker of 64 MiB with two attempts that have reserved 8 MiB each. Parsing a job takes `parse_bytes_` for a moment.
+class ParseShortageTest : public testing::Test {
+ protected:
+  static constexpr uint64_t kMebibyte = 1 << 20;
+
+  static AttemptOrder make_order() {
+    AttemptOrder order;
+    order.memory_bytes = 8 * kMebibyte;
+    return order;
+  }
+
+  std::string fetch_job() {
+    ++fetch_count_;
+    std::string text = R"({"qubits": 1, "initial_states": ["0"], "circuit": {"layers": [[{"pauli": "X0", "angle": 1}]]},
+        "observable": [{"pauli": "Z0", "coefficient": 1}], "truncation": {"cutoff": 1e-3}})";
+    text.reserve(parse_bytes_);
+    if (during_parse_) during_parse_();
+    return text;
+  }
+
+  // `after_failure` runs when a parse has failed and released its memory.
+  void load_job(const std::function<void()>& after_failure, std::chrono::milliseconds timeout = std::chrono::hours(1)) {
+    const auto parse_job = [&] {
+      try {
+        cache_.load_job("job", 0);
+      } catch (const HeapLimitExceeded&) {
+        after_failure();
+        throw;
+      }
+    };
+    starting_.retry_parse_on_shortage(parse_job, timeout);
+  }
+
+  uint64_t parse_bytes_ = 20 * kMebibyte;
+  int fetch_count_ = 0;
+  std::function<void()> during_parse_;
+  SimulatedFileSystem disk_;
+  FileStore store_{disk_};
+  WorkerContext context_{{"worker", "", 64 * kMebibyte},
+                         {[] {}, [this](const std::string&, uint64_t) { return fetch_job(); }},
+                         nullptr,
+                         store_};
+  JobCache cache_{context_};
+  AttemptState starting_state_{make_order()};
+  AttemptState running_state_{make_order()};
+  AttemptMemory starting_{context_.arbiter, starting_state_};
+  AttemptMemory running_{context_.arbiter, running_state_};
+  Reservation running_memory_{running_.get_budget()};
+};
+
+TEST_F(ParseShortageTest, AParseIsRepeatedOnceTheMemoryIsFree) {
+  running_memory_.set_bytes(50 * kMebibyte);
+  load_job([&] { running_memory_.set_bytes(0); });
+  EXPECT_EQ(fetch_count_, 2);
+  EXPECT_FALSE(running_.is_stopped_for_overrun());
+}
+
+TEST_F(ParseShortageTest, AParseFailsIfTheMemoryStaysTaken) {
+  running_memory_.set_bytes(50 * kMebibyte);
+  EXPECT_THROW(load_job([] {}, std::chrono::milliseconds(100)), HeapLimitExceeded);
+  EXPECT_EQ(fetch_count_, 1);
+  EXPECT_FALSE(running_.is_stopped_for_overrun());
+}
+
+TEST_F(ParseShortageTest, AParseOfMoreThanHalfOfTheMemoryIsNotRepeated) {
+  parse_bytes_ = 40 * kMebibyte;
+  running_memory_.set_bytes(50 * kMebibyte);
+  EXPECT_THROW(load_job([&] { running_memory_.set_bytes(0); }), HeapLimitExceeded);
+}
+
+TEST_F(ParseShortageTest, ACancellationEndsTheWait) {
+  running_memory_.set_bytes(50 * kMebibyte);
+  EXPECT_THROW(load_job([&] { starting_state_.cancel_attempt(); }), Interrupted);
+}
+
+TEST_F(ParseShortageTest, AParseWithinItsReservationStopsTheAttemptThatOverran) {
+  parse_bytes_ = 4 * kMebibyte;
+  running_memory_.set_bytes(62 * kMebibyte);
+  const std::jthread thread([&](const std::stop_token& stop_token) {
+    while (!running_state_.get_cancellation_flag() && !stop_token.stop_requested()) std::this_thread::yield();
+    running_memory_.set_bytes(0);
+  });
+  load_job([] {});
+  EXPECT_TRUE(running_.is_stopped_for_overrun());
+}
+
+TEST_F(ParseShortageTest, ARunWaitsForTheMemoryOfAParse) {
+  std::promise<void> has_memory;
+  const std::future<void> memory_taken = has_memory.get_future();
+  during_parse_ = [&] {
+    has_memory.set_value();
+    std::this_thread::sleep_for(std::chrono::milliseconds(300));
+  };
+  const std::jthread thread([&] { cache_.load_job("job", 0); });
+  memory_taken.wait();
+  EXPECT_NO_THROW(running_memory_.set_bytes(50 * kMebibyte));
 }
 
 }  // namespace
