@@ -11,6 +11,9 @@ def stop_and_inspect(cluster):
         shutil.rmtree(cluster.directory / name, ignore_errors=True)
         shutil.rmtree(cluster.directory / "backups" / name, ignore_errors=True)
     assert cluster.find_crash_reports() == []
+    # Ports stay reserved while the directory exists, and pytest keeps those of three sessions. Once no others are
+    # left, clusters get ephemeral ports, which an outgoing connection can take while a daemon restarts.
+    cluster.directory.rename(cluster.directory.with_name(f"{cluster.directory.name}-stopped"))
 
 
 @pytest.fixture

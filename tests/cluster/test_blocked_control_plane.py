@@ -49,23 +49,41 @@ def test_blocked_logs_stop_no_daemon(start_cluster):
 
 @pytest.mark.large
 def test_hung_raft_leader_expires_no_new_lease(start_cluster):
+    """etcd fails the requests that overlap one of its elections, so this test repeats its own."""
+
+    def try_lead_with_first_member():
+        with contextlib.suppress(OSError, KeyError, ValueError):
+            member_id = cluster.call_etcd("maintenance/status", {})["header"]["member_id"]
+            cluster.call_etcd("maintenance/transfer-leadership", {"targetID": member_id}, find_raft_leader(cluster))
+            return find_raft_leader(cluster) == 0
+        return False
+
+    def try_read_range():
+        with contextlib.suppress(OSError):
+            return cluster.call_etcd("kv/range", {"key": LEADER_KEY}, 1)
+        return None
+
+    def read_leader_key():
+        return wait_until(try_read_range, "etcd serves a read").get("kvs", [None])[0]
+
+    def try_revoke_lease():
+        lease_id = wait_until(read_leader_key, "a coordinator leads")["lease"]
+        with contextlib.suppress(OSError):
+            return cluster.call_etcd("lease/revoke", {"ID": lease_id}, 1)
+        return None
+
     cluster = start_cluster(1)
     # A new lease is first renewed through the first member.
-    member_id = cluster.call_etcd("maintenance/status", {})["header"]["member_id"]
-    cluster.call_etcd("maintenance/transfer-leadership", {"targetID": member_id}, find_raft_leader(cluster))
+    wait_until(try_lead_with_first_member, "etcd-0 is the Raft leader")
     with delay_syncs([cluster.get_pid("etcd-0")], "600s"):
         assert_job_succeeds(cluster)
-
-        def read_leader_key():
-            with contextlib.suppress(OSError, KeyError):
-                return cluster.call_etcd("kv/range", {"key": LEADER_KEY}, 1)["kvs"][0]
-            return None
-
-        cluster.call_etcd("lease/revoke", {"ID": wait_until(read_leader_key, "a coordinator leads")["lease"]}, 1)
+        wait_until(try_revoke_lease, "the leader's lease is revoked")
         revision = wait_until(read_leader_key, "a coordinator leads again")["create_revision"]
         time.sleep(3 * LEASE_SECONDS)
         assert_job_succeeds(cluster)
-        assert read_leader_key()["create_revision"] == revision
+        leader_entry = read_leader_key()
+        assert leader_entry, "the new leader's lease has expired"
+        assert leader_entry["create_revision"] == revision
 
 
 @pytest.mark.large
