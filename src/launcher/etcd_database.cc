@@ -209,8 +209,10 @@ DatabaseSummary read_database_summary(const std::filesystem::path& database_path
   std::map<std::string, std::string> values{{kClusterKey, ""}, {kHistoryKey, ""}, {kTransactionKey, ""}};
   TombstoneChecker tombstone_checker;
   uint64_t compaction_revision = 0;
+  uint64_t finished_compaction_revision = 0;
   const auto add_element = [&](std::string_view bucket_name, std::string_view key, std::string_view value) {
     if (bucket_name == "meta" && key == "scheduledCompactRev") compaction_revision = load_big_endian(value);
+    if (bucket_name == "meta" && key == "finishedCompactRev") finished_compaction_revision = load_big_endian(value);
     if (bucket_name == "meta" && key == "consistent_index") summary.applied_index = load_big_endian(value);
     if (bucket_name == "cluster" && key == "clusterVersion") summary.cluster_version = value;
     if (bucket_name == "members") {
@@ -231,6 +233,11 @@ DatabaseSummary read_database_summary(const std::filesystem::path& database_path
     DatabaseReader(database_path).visit_buckets(add_element);
     summary.is_complete = true;
     if (!summary.damage) summary.damage = tombstone_checker.find_damage(compaction_revision);
+    // etcd stores the scheduled revision first. At a start, it raises the store's revision to the finished one.
+    if (!summary.damage && finished_compaction_revision > compaction_revision) {
+      summary.damage = fmt::format("finishedCompactRev {} exceeds scheduledCompactRev {}", finished_compaction_revision,
+                                   compaction_revision);
+    }
   } catch (const std::runtime_error& error) {
     summary.damage = error.what();
   }

@@ -13,8 +13,17 @@ bool has_damaged_entry(const EtcdPage& page) {
                               [](const EtcdEntry& entry) { return is_intact_value(entry.key, entry.value); });
 }
 
+// `revision` must have been read before the call, so that a linearizable read includes every write up to it.
+bool exceeds_voter_revisions(int64_t revision, const std::vector<EtcdConnection*>& voters) {
+  return std::ranges::all_of(voters, [&](EtcdConnection* voter) {
+    const auto state = voter->read_quorum_state(EtcdConnection::kLongTimeout);
+    return state && state->revision < revision;
+  });
+}
+
 // A learner that has applied a voter's whole log must have its revision.
-LearnerState compare_revisions(EtcdConnection& learner, EtcdConnection& voter) {
+LearnerState compare_revisions(EtcdConnection& learner, const std::vector<EtcdConnection*>& voters) {
+  EtcdConnection& voter = *voters.front();
   const auto quorum = voter.read_quorum_state(EtcdConnection::kLongTimeout);
   const auto voter_status = voter.call_method("maintenance/status", nlohmann::json::object());
   const auto learner_status = learner.call_method("maintenance/status", nlohmann::json::object());
@@ -22,7 +31,9 @@ LearnerState compare_revisions(EtcdConnection& learner, EtcdConnection& voter) {
   // The header of a status is older than its index.
   const auto range = learner.call_method("kv/range", {{"key", convert_to_base64("absent")}, {"serializable", true}});
   if (!range) return LearnerState::kBehind;
-  if (get_etcd_integer(range->at("header"), "revision") >= quorum->revision) return LearnerState::kEqual;
+  const int64_t revision = get_etcd_integer(range->at("header"), "revision");
+  if (revision > quorum->revision && exceeds_voter_revisions(revision, voters)) return LearnerState::kDifferent;
+  if (revision >= quorum->revision) return LearnerState::kEqual;
   return get_etcd_integer(*learner_status, "raftAppliedIndex") >= get_etcd_integer(*voter_status, "raftIndex")
              ? LearnerState::kDifferent
              : LearnerState::kBehind;
@@ -50,7 +61,7 @@ LearnerState compare_page(const EtcdPage& page, const nlohmann::json& request,
 LearnerState compare_learner(EtcdConnection& learner, const std::vector<EtcdConnection*>& voters) {
   constexpr size_t kMaxLimit = 2000;
   constexpr size_t kPageBytes = size_t{2} << 20;
-  LearnerState state = compare_revisions(learner, *voters.front());
+  LearnerState state = compare_revisions(learner, voters);
   const std::string unbounded_key(1, '\0');
   size_t limit = 16;
   for (std::optional<std::string> start_key = unbounded_key; start_key && state == LearnerState::kEqual;) {

@@ -11,10 +11,19 @@ from http.client import HTTPSConnection
 import pytest
 from cluster_jobs import make_chain_job
 from local_cluster import wait_until
-from test_etcd_storage import assert_members_agree, commit_databases, encode_base64, store_result, write_etcd_wrapper
+from test_etcd_storage import (
+    assert_members_agree,
+    commit_databases,
+    encode_base64,
+    flip_last_bit,
+    store_result,
+    write_etcd_wrapper,
+)
 
 RESULT_NAME = rb'"name":"[0-9a-f-]+-result-[0-9a-f]+(?=\.etcd")'
 JOB_KEY = rb"paulimesh/finished/[0-9a-f]"
+# Ends at the sixth of eight big-endian bytes, so a flip raises the revision by 65,536.
+COMPACTION_REVISION = b"finishedCompactRev" + bytes(6)
 
 
 def try_flip_bits(cluster, member_index, pattern):
@@ -235,3 +244,80 @@ def test_learner_whose_log_gives_other_records_receives_the_database(start_clust
     assert "records differ" in cluster.start_processes().stderr
     assert_members_agree(cluster)
     assert cluster.wait_for_result(job_id) == result
+
+
+def compact_history(cluster):
+    def try_compaction():
+        with contextlib.suppress(OSError):  # An election fails the request.
+            key = encode_base64(b"compacted")
+            revision = cluster.call_etcd("kv/put", {"key": key, "value": encode_base64(b"0")})["header"]["revision"]
+            return cluster.call_etcd("kv/compaction", {"revision": revision, "physical": True})
+        return None
+
+    def has_finished_compaction():
+        commit_databases(cluster)
+        return all(COMPACTION_REVISION in path.read_bytes() for path in cluster.directory.glob("etcd-?/member/snap/db"))
+
+    wait_until(try_compaction, "etcd compacts its history")
+    wait_until(has_finished_compaction, "all members have stored the compaction")
+
+
+def test_damaged_compaction_revision_fails_the_disk_check(start_cluster):
+    cluster = start_cluster(1)
+    job_id, result = store_result(cluster)
+    cluster.kill_processes(*cluster.list_names("coordinator"))
+    compact_history(cluster)
+    cluster.kill_processes("etcd-0")
+    flip_bits(cluster, 0, COMPACTION_REVISION)
+    assert "exceeds scheduledCompactRev" in cluster.start_processes().stderr
+    assert cluster.wait_for_result(job_id) == result
+    assert_members_agree(cluster)
+
+
+@pytest.mark.large
+def test_member_with_an_excess_revision_is_replaced(start_cluster, tmp_path):
+    """The database is replaced after the disk check, as by a snapshot of a damaged Raft leader."""
+
+    def is_replaced():
+        cluster.start_processes()
+        with contextlib.suppress(OSError):
+            return cluster.call_etcd("maintenance/status", {})["header"]["member_id"] != member_id
+        return False
+
+    damaged_path = tmp_path / "damaged-db"
+    script = f"""
+        if [ "$1" = --name=etcd-0 ] && [ -e {damaged_path} ]; then
+            cp {damaged_path} "${{2#--data-dir=}}/member/snap/db"
+            rm {damaged_path}
+        fi
+        exec etcd "$@"
+    """
+    cluster = start_cluster(1, write_etcd_wrapper(tmp_path, script))
+    job_id, result = store_result(cluster)
+    member_id = cluster.call_etcd("maintenance/status", {})["header"]["member_id"]
+    compact_history(cluster)
+    cluster.kill_processes("etcd-0")
+    database = (cluster.directory / "etcd-0/member/snap/db").read_bytes()
+    damaged_path.write_bytes(flip_last_bit(database, COMPACTION_REVISION))
+    cluster.start_processes()
+    cluster.kill_processes(*cluster.list_names("coordinator"))  # New ones read the leader key from the first member.
+    wait_until(is_replaced, "etcd-0 has a new identity")
+    assert cluster.wait_for_result(job_id) == result
+    assert_members_agree(cluster)
+
+
+@pytest.mark.large
+def test_learner_with_an_excess_revision_joins_again(start_cluster, tmp_path):
+    cluster = start_cluster(1, write_etcd_wrapper(tmp_path, 'exec etcd "$@" --snapshot-count=200'))
+    job_id, result = store_result(cluster)
+    cluster.kill_processes(*cluster.list_names("coordinator"))
+    compact_history(cluster)
+    compact_raft_log(cluster)
+    leader_index = find_raft_leader(cluster)
+    learner_name = f"etcd-{(leader_index + 1) % 3}"
+    cluster.kill_processes(learner_name)
+    cluster.erase_disk(learner_name)
+    flip_bits(cluster, leader_index, COMPACTION_REVISION)
+    cluster.start_processes()
+    assert cluster.wait_for_result(job_id) == result
+    assert_members_agree(cluster)

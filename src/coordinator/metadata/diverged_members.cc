@@ -1,5 +1,6 @@
 #include "coordinator/metadata/diverged_members.h"
 
+#include <algorithm>
 #include <map>
 
 #include "coordinator/metadata/transaction_history.h"
@@ -13,6 +14,14 @@ std::map<std::string, StoreHistory> read_member_histories(EtcdClient& etcd) {
     histories[get_member_id(response)] = parse_history_response(response);
   }
   return histories;
+}
+
+std::map<std::string, int64_t> read_member_revisions(EtcdClient& etcd) {
+  std::map<std::string, int64_t> revisions;
+  for (const nlohmann::json& response : etcd.call_all_members("kv/range", {{"key", convert_to_base64("absent")}})) {
+    revisions[get_member_id(response)] = get_etcd_integer(response.at("header"), "revision");
+  }
+  return revisions;
 }
 
 }  // namespace
@@ -32,6 +41,20 @@ DivergedMembers find_diverged_members(EtcdClient& etcd) {
     }
   }
   return diverged;
+}
+
+std::optional<std::string> find_member_with_excess_revision(EtcdClient& etcd) {
+  const std::map<std::string, int64_t> earlier_revisions = read_member_revisions(etcd);
+  const auto highest = std::ranges::max_element(earlier_revisions, {}, [](const auto& entry) { return entry.second; });
+  // The reads are linearizable, so a concurrent write cannot make a later revision the lower one.
+  const auto lower_count = std::ranges::count_if(read_member_revisions(etcd),
+                                                 [&](const auto& entry) { return entry.second < highest->second; });
+  if (lower_count < 2) return std::nullopt;
+  // If the others have skipped a transaction, this member has its only copy.
+  const DivergedMembers diverged = find_diverged_members(etcd);
+  const bool may_have_only_copy =
+      std::ranges::any_of(diverged.member_ids, [&](const std::string& id) { return id != highest->first; });
+  return diverged.response_count > 2 && !may_have_only_copy ? std::optional(highest->first) : std::nullopt;
 }
 
 }  // namespace paulimesh

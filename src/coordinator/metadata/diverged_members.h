@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstddef>
+#include <optional>
 #include <set>
 #include <string>
 
@@ -17,5 +18,9 @@ struct DivergedMembers {
 // from then on, and passes that state on with its snapshots. Finds the members that lack a transaction which another
 // had applied before, even if they are the majority. Throws EtcdError.
 DivergedMembers find_diverged_members(EtcdClient& etcd);
+
+// Returns the id of a member whose revision exceeds that of two others, although they have all its transactions. A
+// database with a damaged compaction revision has that effect. Throws EtcdError.
+std::optional<std::string> find_member_with_excess_revision(EtcdClient& etcd);
 
 }  // namespace paulimesh

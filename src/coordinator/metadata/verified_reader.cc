@@ -83,8 +83,14 @@ PageVote VerifiedReader::read_page(const nlohmann::json& request, const KeyRange
   return vote;
 }
 
-// A member with a damaged fencing key skips the leader's transactions, so it lacks revisions for good.
+// A member with a damaged fencing key skips the leader's transactions, so it lacks revisions for good. One with a
+// damaged compaction revision has higher ones, so its conditions on the leader key have other outcomes.
 void VerifiedReader::replace_diverged_member(int64_t committed_revision) {
+  if (const std::optional<std::string> member_id = find_member_with_excess_revision(etcd_)) {
+    log_warning("etcd_member_damaged", {{"member_id", *member_id}});
+    remove_member(*member_id);
+    return;
+  }
   for (const nlohmann::json& response : etcd_.call_all_members("kv/range", {{"key", convert_to_base64(kLeaderKey)}})) {
     if (get_etcd_integer(response.at("header"), "revision") >= committed_revision) continue;
     log_warning("etcd_member_damaged", {{"member_id", get_member_id(response)}});

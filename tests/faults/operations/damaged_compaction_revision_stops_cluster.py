@@ -1,4 +1,4 @@
-# Bug 435: open, slow
+# Bug 435: fixed, slow
 """One flipped bit in `finishedCompactRev` of one of three members stops the cluster.
 
 The compaction stands for the automatic one that etcd does every 10 minutes. With --control no bit is flipped.
