@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "circuit/job_file/job_reader.h"
+#include "coordinator/requests/job_queries.h"
 #include "coordinator/runtime/job_parser.h"
 #include "coordinator/runtime/job_tasks.h"
 #include "coordinator/state/checkpoints.h"
@@ -77,7 +78,8 @@ bool write_partial_document(Leader& leader, const JobRecord& record, const TextS
   SharedState& shared = leader.get_shared_state();
   uint64_t byte_count = MemoryGate::kOversizeBytes;  // Without a cached description, whose size is unknown.
   {
-    const auto state = shared.lock_as_leader();
+    auto state = shared.lock_as_leader();
+    wait_for_job_progress(state, record.id, true);
     const auto job = state->active_jobs.find(record.id);
     if (job != state->active_jobs.end() && job->second.description) {
       byte_count = kStreamBytes + estimate_writer_bytes(*job->second.description) +

@@ -115,7 +115,9 @@ void Leader::run_update_loop() {
     state.wait_for_update_request(kUpdateIntervalSeconds);
     if (!shared_.has_lease()) continue;
     const auto start_time = SharedState::Clock::now();
+    const bool was_adopting = state->adoption_deadline.has_value();
     update_cluster(*state);
+    if (was_adopting && !state->adoption_deadline) state.notify_commit();
     for (JobTask& task : take_job_tasks(*state, shared_, streams_)) {
       boost::asio::post(task.is_large ? large_task_pool : task_pool, std::move(task.run_task));
     }

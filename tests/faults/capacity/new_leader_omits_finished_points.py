@@ -1,4 +1,4 @@
-# Bug 437: open
+# Bug 437: fixed
 """Just after a leader change, `result --partial` of a running sweep omits its finished points, with all workers up.
 
 `--control` kills a coordinator that does not lead. With `--files` the finished point is in files on the workers.
