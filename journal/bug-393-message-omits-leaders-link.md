@@ -8,5 +8,6 @@
   leader's own machine, and all workers were up within 14 s of the repair.
 - **Rejected:** Isolating none if most workers are affected, since every retry would then use them again.
 - **Limit:** Such a leader does not resign. Its jobs can stay paused until the link is repaired.
-- **Test:** None; only the wording has changed.
+- **Tests:** `StallTest.PausesWhileAMemberReceivesNoOrder` and `StallTest.IsolatesAWorkerThatDoesNotAcknowledgeItsDesiredState`
+  check both messages.
 - **Cost:** None.

@@ -225,6 +225,7 @@ TEST_F(StallTest, PausesWhileAMemberReceivesNoOrder) {
   workers.at("w1").receives_orders = false;
   advance_time(kReactionSeconds);
   EXPECT_THAT(get_status().message, HasSubstr("w1 has not received its order"));
+  EXPECT_THAT(get_status().message, testing::ContainsRegex("from the leader .* links and MTU of both"));
   for (int second = 0; second < 100; ++second, advance_time(1)) ASSERT_EQ(get_status().state, JobState::kPaused);
   EXPECT_EQ(state.workers.at("w1").isolation_count, 0);
   workers.at("w1").receives_orders = true;
@@ -254,6 +255,7 @@ TEST_F(StallTest, IsolatesAWorkerThatDoesNotAcknowledgeItsDesiredState) {
   advance_time(kReactionSeconds - 5);
   EXPECT_FALSE(is_usable(state, worker));
   EXPECT_THAT(get_status().message, HasSubstr("w1 does not receive the leader's messages"));
+  EXPECT_THAT(get_status().message, HasSubstr("links and MTU of both"));
   acknowledge_desired_state(worker, worker.version);
   advance_time(kReactionSeconds);
   EXPECT_TRUE(is_usable(state, worker));
