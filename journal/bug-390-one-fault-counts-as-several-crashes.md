@@ -8,11 +8,12 @@
 - **Fix:** A crash counts only if its attempt has started, and its worker has sent a heartbeat, since the last one that
   counted.
 - **Limit:** Three faults that abort a job's workers before it passes its highest step still fail it.
-- **Open:** On shared workers, one fault still counts twice, so each job needs workers to itself until it passes its highest
-  step. A model tester found this. `tests/faults/recovery/one_fault_makes_jobs_exclusive.py` is the expected failure.
-- **Tried:** The same rule for shared crashes. In `CrashTest.AnAttemptThatWasRemovedFromADeadWorkerStaysASuspect`, the
-  suspect then did not start again within the timeout.
+- **Shared workers:** A model tester found that one fault still counted twice there, so that each job needed workers to
+  itself. The same rule now applies to them. With it, `CrashTest.AnAttemptThatWasRemovedFromADeadWorkerStaysASuspect`
+  failed: its suspect, with `resources.workers` 3, restarted on the one worker that the other suspect had left, and stayed
+  there. Such a run now waits for the workers of a suspect that is not stalled.
 - **Tests:** `tests/faults/recovery/simultaneous_crashes_count_repeatedly.py`,
+  `tests/faults/recovery/one_fault_makes_jobs_exclusive.py`, `CrashTest.OneFaultOnSharedWorkersCountsOnce`,
   `CrashTest.ARetryOnAWorkerThatHasAlreadyCrashedDoesNotCount`. `CrashTest.ASweepIsRetriedAfterSimultaneousCrashesOfItsRuns`
   expected the failure by the second fault, and now expects it at exactly the third. Its case of retries that crash at once
   is `CrashTest.ASweepWhoseRetriesCrashAtOnceFails`, and takes five more crashes instead of three.

@@ -29,6 +29,10 @@ double get_min_reservation(const WorkerPlan& worker) {
   return std::min(kMinReservationBytes, worker.plannable_bytes / worker.thread_count / 8);
 }
 
+bool has_least_size(const WorkerPlan& worker, const RunPlan& run) {
+  return run.cost.operator_bytes < get_min_reservation(worker);
+}
+
 bool is_exclusive(const RunPlan& run, size_t worker_count) { return worker_count > 1 && !run.get_fixed_count(); }
 
 // A priority counts against the same user's jobs, and against those of a user with more usage.
@@ -58,13 +62,24 @@ bool has_only_paused_runs(const WorkerPlan& worker) {
   return std::ranges::all_of(worker.members, [](const auto& entry) { return is_paused_at_final_write(*entry.first); });
 }
 
-// Whether `other` was first scheduled while `run` was blocked. Runs without a forecast and runs of the least size start
-// in claimed memory, and a running one grows into it.
+// Whether `other` was first scheduled during the turn of the blocked `run`. Runs without a forecast and runs of the
+// least size start in claimed memory, and a running one grows into it. The latter also start beside an attempt that has
+// reserved its whole worker, and need no turn, so they count from the first claim or start of `run`.
 bool is_overtaken_by(const Plan& plan, const RunPlan& run, const RunPlan& other) {
   const JobHistory& history = *run.job->history;
-  return plan.is_fair && history.blocked_since && history.blocked_run_index == run.index && run.attempt == nullptr &&
-         run.job->has_top_priority() && other.is_running() && !is_paused_at_final_write(other) &&
-         other.job->history->runs.at(other.index).scheduled_at > *history.blocked_since;
+  const bool is_blocked = run.attempt == nullptr && history.blocked_since && history.blocked_run_index == run.index;
+  if (!plan.is_fair || !(is_blocked || run.is_running()) || !run.job->has_top_priority() || !other.is_running() ||
+      is_paused_at_final_write(other)) {
+    return false;
+  }
+  const double scheduled_at = other.job->history->runs.at(other.index).scheduled_at;
+  const WorkerPlan& worker = plan.get_worker(other.attempt->members.front().worker);
+  if (!has_least_size(worker, other) || (!is_blocked && has_least_size(worker, run)))
+    return is_blocked && scheduled_at > history.turn_started_at;
+  // A new leader knows only the order of submission.
+  if (scheduled_at == 0)
+    return !other.job->awaits_pilot && other.job->get_record().sequence_number > run.job->get_record().sequence_number;
+  return scheduled_at > (is_blocked ? *history.blocked_since : history.runs.at(run.index).scheduled_at);
 }
 
 // Of two attempts that wait for memory, one can always evict the other, so they cannot deadlock.
@@ -74,9 +89,9 @@ bool may_evict(const Plan& plan, const RunPlan& run, bool needs_whole_workers, c
   if (is_resuming(plan, other)) return false;
   if (has_priority_over(*run.job, *other.job)) return true;
   if (has_priority_over(*other.job, *run.job)) return false;
-  if (run.attempt != nullptr && is_waiting_for_memory(*run.attempt) && get_start_order(&run) < get_start_order(&other))
-    return true;
-  if (is_overtaken_by(plan, run, other)) return true;
+  const bool is_waiting = run.attempt != nullptr && is_waiting_for_memory(*run.attempt);
+  if (is_waiting && get_start_order(&run) < get_start_order(&other) && !is_overtaken_by(plan, other, run)) return true;
+  if ((is_waiting || run.attempt == nullptr) && is_overtaken_by(plan, run, other)) return true;
   // A job with a higher priority would evict this run again as soon as the usages change.
   if (!run.is_critical || other.get_priority() > run.get_priority()) return false;
   // It would lose the resources that it has waited for, and claim them again behind the later runs.
@@ -88,7 +103,11 @@ bool may_evict(const Plan& plan, const RunPlan& run, bool needs_whole_workers, c
 // Whether the resources of `other` on `worker` count as available to `request`.
 bool is_evictable(const Plan& plan, const WorkerPlan& worker, const PlacementRequest& request, const RunPlan& other) {
   const RunPlan& run = *request.run;
-  if (request.eviction == Eviction::kPermitted)
+  if (request.eviction == Eviction::kDeferred && is_overtaken_by(plan, run, other) &&
+      !has_priority_over(*other.job, *run.job)) {
+    return true;
+  }
+  if (request.eviction == Eviction::kPermitted || request.eviction == Eviction::kDeferred)
     return may_evict(plan, run, is_exclusive(run, request.worker_count), other);
   if (!is_paused_at_final_write(other)) return request.eviction == Eviction::kAll;
   return request.discards_paused_runs && (request.eviction == Eviction::kAll || has_only_paused_runs(worker));
@@ -97,9 +116,11 @@ bool is_evictable(const Plan& plan, const WorkerPlan& worker, const PlacementReq
 // Returns the memory that the run can have on the worker at once; negative if an exclusive run cannot have the worker.
 double get_free_bytes(const Plan& plan, const WorkerPlan& worker, const RunPlan& run, bool needs_whole_workers) {
   double bytes = worker.free_bytes;
-  bool may_overcommit = run.job->user->thread_count == 0 && run.cost.operator_bytes < get_min_reservation(worker);
+  bool may_overcommit = run.job->user->thread_count == 0 && has_least_size(worker, run);
   for (const auto& [other, index] : worker.members) {
     if (other == &run) bytes += get_reserved_bytes(run.attempt->members[index]);
+    // An attempt that waits for memory would evict the run again.
+    may_overcommit &= other == &run || !is_waiting_for_memory(*other->attempt);
     // An attempt that decides about a refusal has to have its workers to itself.
     const uint32_t max_count = std::min(other->get_fixed_count().value_or(UINT32_MAX), plan.cluster_size.worker_count);
     may_overcommit &= !other->attempt->ignore_memory_estimate &&
@@ -112,14 +133,25 @@ double get_free_bytes(const Plan& plan, const WorkerPlan& worker, const RunPlan&
   return needs_whole_workers ? -HUGE_VAL : bytes - worker.claimed_bytes;
 }
 
+// Returns a member of `worker` whose job may have crashed workers, and so shares none with the job of `run`.
+const RunPlan* find_crash_suspect(const WorkerPlan& worker, const RunPlan& run) {
+  const auto member = std::ranges::find_if(worker.members, [&](const auto& entry) {
+    return entry.first->job != run.job && entry.first->job->job->crashes.needs_exclusive_workers;
+  });
+  return member == worker.members.end() ? nullptr : member->first;
+}
+
+// Whether a run with `resources.workers` waits for `worker`. It would never be resized after a start on fewer workers,
+// whereas a suspect that advances is soon cleared.
+bool awaits_crash_suspect(const WorkerPlan& worker, const RunPlan& run) {
+  const RunPlan* suspect = run.job->get_record().settings.worker_count ? find_crash_suspect(worker, run) : nullptr;
+  return suspect != nullptr && suspect->run->recovery.stall_reason.empty() && run.attempt == nullptr &&
+         worker.is_usable && can_run_job(*worker.worker, *run.job->job);
+}
+
 bool can_join(const WorkerPlan& plan, const RunPlan& run) {
   const WorkerState& worker = *plan.worker;
-  if (!plan.is_usable || !can_run_job(worker, *run.job->job)) return false;
-  if (std::ranges::any_of(plan.members, [&](const auto& entry) {
-        return entry.first->job != run.job && entry.first->job->job->crashes.needs_exclusive_workers;
-      })) {
-    return false;
-  }
+  if (!plan.is_usable || !can_run_job(worker, *run.job->job) || find_crash_suspect(plan, run) != nullptr) return false;
   if (run.attempt == nullptr || run.attempt->members.empty()) return true;
   // A worker that has left the attempt has to forget it first.
   const uint64_t attempt_id = run.attempt->plan->attempt_id;
@@ -319,7 +351,10 @@ void block_run(Plan& plan, const RunPlan& run, const Placement& placement) {
         seconds = std::max(seconds, predict_seconds(other->cost, get_attempt_size(*other->attempt)));
     }
   }
-  history.blocked_since = plan.state.now;
+  // A run that has outgrown its memory keeps its precedence over the runs that started beside it.
+  const auto run_history = history.runs.find(run.index);
+  const bool keeps_turn = plan.is_fair && run_history != history.runs.end() && run_history->second.has_outgrown_memory;
+  history.blocked_since = history.turn_started_at = keeps_turn ? run_history->second.scheduled_at : plan.state.now;
   history.blocked_run_index = run.index;
   history.backfill_deadline = is_exclusive(run, placement.size()) ? plan.state.now + seconds : 0;
   add_event(plan.state, "run_blocked",
@@ -363,9 +398,12 @@ Placement find_placement(Plan& plan, const PlacementRequest& request) {
   std::map<std::string_view, Build> builds;
   const std::set<const WorkerState*> preferred_workers = list_preferred_workers(plan.state, *request.run);
   for (WorkerPlan& worker : plan.workers) {
-    if (!can_join(worker, *request.run) || worker.plannable_bytes <= request.run->cost.table_bytes) continue;
+    const bool is_awaited = awaits_crash_suspect(worker, *request.run);
+    if (!(is_awaited || can_join(worker, *request.run)) || worker.plannable_bytes <= request.run->cost.table_bytes)
+      continue;
     Build& build = builds[worker.worker->get_identity().source_digest];
     ++build.worker_count;
+    if (is_awaited) continue;
     build.free_thread_count += std::max(worker.free_thread_count, 0.0);
     if (auto candidate = make_candidate(plan, worker, request, preferred_workers.contains(worker.worker)))
       build.candidates.push_back(*candidate);

@@ -6,8 +6,9 @@
 
 namespace paulimesh {
 
-// The other runs whose resources count as available.
-enum class Eviction : uint8_t { kNone, kPermitted, kAll };
+// The other runs whose resources count as available. kDeferred adds to kPermitted those that an attempt may evict once
+// it waits for memory and they have resumed.
+enum class Eviction : uint8_t { kNone, kPermitted, kDeferred, kAll };
 
 struct PlacementRequest {
   RunPlan* run = nullptr;  // If it has an attempt, the attempt's own memory counts as free.

@@ -131,5 +131,95 @@ INSTANTIATE_TEST_SUITE_P(
                     OverlappingLoad{.memory_fraction = 1e-5, .thread_seconds = 15, .run_count = 30},
                     OverlappingLoad{.worker_count = 3, .memory_fraction = 0.4, .thread_seconds = 100}));
 
+// One worker, whose memory holds one large run at a time.
+class LargeBatchTest : public testing::Test {
+ protected:
+  static constexpr uint64_t kWorkerBytes = 25'000'000'000;
+
+  static SimulatedJob make_job(const std::string& user, double memory_fraction, double forecast_factor = 1) {
+    return {.user = user,
+            .term_count = static_cast<uint64_t>(memory_fraction * kWorkerBytes / kSimulatedBytesPerTerm),
+            .thread_seconds = 100,
+            .forecast_factor = forecast_factor,
+            .pilot_seconds = 0.5};
+  }
+
+  void submit_batch(size_t job_count, const SimulatedJob& job) {
+    for (size_t index = 0; index < job_count; ++index) batch_ids.push_back(cluster.submit_job(job));
+  }
+
+  std::string submit_small_job() {
+    SimulatedJob job = make_job("bob", 1e-5);
+    job.thread_seconds = 5000;
+    job.step_count = 2000;
+    return cluster.submit_job(job);
+  }
+
+  [[nodiscard]] size_t count_batch_successes() const {
+    return std::ranges::count_if(
+        batch_ids, [&](const std::string& job_id) { return cluster.get_status(job_id).state == JobState::kSucceeded; });
+  }
+
+  bool run_until_batch_succeeds() {
+    return cluster.run_until([&] { return count_batch_successes() == batch_ids.size(); }, 100.0 * batch_ids.size());
+  }
+
+  SimulatedCluster cluster{1, 4, kWorkerBytes};
+  std::vector<std::string> batch_ids;
+};
+
+// The parameters are the fraction of the worker's memory that a large run needs, and its forecast_factor.
+class OutgrownForecastTest : public LargeBatchTest, public testing::WithParamInterface<std::tuple<double, double>> {
+ protected:
+  static SimulatedJob make_large_job() { return make_job("ada", std::get<0>(GetParam()), std::get<1>(GetParam())); }
+};
+
+TEST_P(OutgrownForecastTest, ALaterSmallJobStopsNoLargeRun) {
+  cluster.advance_time(10);
+  submit_batch(4, make_large_job());
+  cluster.advance_time(3);
+  const std::string small_id = submit_small_job();
+  EXPECT_TRUE(run_until_batch_succeeds());
+  EXPECT_TRUE(cluster.run_until_state(small_id, JobState::kSucceeded, 10'000));
+}
+
+TEST_P(OutgrownForecastTest, ALaterMediumJobDoesNotDelayTheFirstRun) {
+  cluster.advance_time(10);
+  submit_batch(1, make_large_job());
+  cluster.advance_time(1);
+  // With over four times the work of the large job, it would go first as a critical run.
+  SimulatedJob medium_job = make_job("bob", 0.2);
+  medium_job.thread_seconds = 180;
+  const std::string medium_id = cluster.submit_job(medium_job);
+  EXPECT_TRUE(run_until_batch_succeeds());
+  EXPECT_TRUE(is_active(cluster.get_status(medium_id).state));
+  EXPECT_TRUE(cluster.run_until_state(medium_id, JobState::kSucceeded, 10'000));
+}
+
+TEST_P(OutgrownForecastTest, ANewLeaderEvictsALaterSmallJob) {
+  submit_batch(4, make_large_job());
+  cluster.advance_time(3);
+  const std::string small_id = submit_small_job();
+  cluster.advance_time(10);
+  cluster.replace_leader();
+  EXPECT_TRUE(run_until_batch_succeeds());
+  EXPECT_TRUE(cluster.run_until_state(small_id, JobState::kSucceeded, 10'000));
+}
+
+INSTANTIATE_TEST_SUITE_P(Sizes, OutgrownForecastTest,
+                         testing::Combine(testing::Values(0.8, 0.95, 0.9995), testing::Values(0.5, 1.0, 1.5)));
+
+TEST_F(LargeBatchTest, UsersWithBlockedRunsTakeTurns) {
+  submit_batch(12, make_job("ada", 0.75));
+  cluster.advance_time(10);
+  ASSERT_EQ(count_batch_successes(), 0);
+  const std::array job_ids{cluster.submit_job(make_job("bob", 0.3)), cluster.submit_job(make_job("bob", 0.7))};
+  ASSERT_TRUE(cluster.run_until_state(job_ids[0], JobState::kSucceeded));
+  EXPECT_LE(count_batch_successes(), 2);
+  ASSERT_TRUE(cluster.run_until_state(job_ids[1], JobState::kSucceeded));
+  EXPECT_EQ(count_batch_successes(), 3);
+  EXPECT_TRUE(run_until_batch_succeeds());
+}
+
 }  // namespace
 }  // namespace paulimesh

@@ -38,6 +38,14 @@ bool outranks_running_jobs(const JobPlan& job) {
   return first != jobs.end() && (*first)->get_record().priority < job.get_record().priority;
 }
 
+// Moves the user's runs that were blocked at or after `blocked_since` behind the blocked runs of the other users. The
+// earlier ones keep their turn, so that the user's own later jobs cannot starve them.
+void end_turn(const UserPlan& user, double blocked_since, double now) {
+  for (const JobPlan* job : user.jobs) {
+    if (job->history->blocked_since >= blocked_since) job->history->turn_started_at = now;
+  }
+}
+
 }  // namespace
 
 uint32_t RunPlan::count_threads() const { return std::reduce(thread_counts.begin(), thread_counts.end()); }
@@ -208,9 +216,11 @@ void Plan::start_run(RunPlan& run, const Placement& placement) {
   run.attempt->is_short = placement.size() == 1 && is_short(run);
   std::optional<double> blocked_since;
   if (job.history->blocked_run_index == run.index) blocked_since.swap(job.history->blocked_since);
-  const auto [history, is_new] = job.history->runs.try_emplace(run.index);
-  if (is_new) history->second.scheduled_at = blocked_since.value_or(state.now);
-  history->second.was_blocked |= blocked_since.has_value();
+  if (blocked_since && is_fair) end_turn(*job.user, *blocked_since, state.now);
+  RunHistory& history = job.history->runs[run.index];
+  if (history.scheduled_at == 0) history.scheduled_at = blocked_since.value_or(state.now);
+  history.was_blocked |= blocked_since.has_value();
+  history.has_outgrown_memory = false;
   record_source_run(state, *job.job, *job.history, run.index);
   if (std::exchange(run.run, &job.job->runs.at(run.index)) == nullptr) list_next_run(job);
   run.run->table_bytes = static_cast<uint64_t>(run.cost.table_bytes);

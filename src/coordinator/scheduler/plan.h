@@ -107,6 +107,9 @@ class Plan {
   Plan& operator=(const Plan&) = delete;
 
   WorkerPlan& get_worker(const WorkerState* worker) { return workers[worker_indices_.at(worker)]; }
+  [[nodiscard]] const WorkerPlan& get_worker(const WorkerState* worker) const {
+    return workers[worker_indices_.at(worker)];
+  }
   // Returns the size of `worker_count` average workers.
   [[nodiscard]] RunSize get_whole_size(uint32_t worker_count) const {
     return {worker_count, worker_count * cluster_size.thread_count / cluster_size.worker_count, cluster_size.speed};

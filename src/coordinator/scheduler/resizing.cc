@@ -116,7 +116,19 @@ bool relocate_or_stop_attempt(Plan& plan, RunPlan& run, bool must_leave, bool ex
   const Placement placement = find_placement(plan, {&run, min_count, count});
   const bool is_ready = acquire_placement(plan, run, placement);
   // If new shares did not suffice at this step, only other workers help.
-  if (is_same_placement(attempt, placement, attempt.resized_step_index == run.run->progress.step_index)) return true;
+  const bool ignores_shares = attempt.resized_step_index == run.run->progress.step_index;
+  if (is_same_placement(attempt, placement, ignores_shares)) {
+    // The evicted runs must not restart in the memory that they have left.
+    for (MemberState& member : attempt.members) update_reservation(plan, run, member);
+    return true;
+  }
+  // A restart would gain nothing if only runs that overtook this one hold the memory.
+  if (placement.empty() && !must_leave &&
+      is_same_placement(attempt, find_placement(plan, {&run, min_count, count, Eviction::kDeferred}), true)) {
+    return false;
+  }
+  if (placement.empty() && !must_leave && (is_cheap_to_restart(plan, run) || is_waiting_for_memory(attempt)))
+    run.job->history->runs.at(run.index).has_outgrown_memory = true;
   if (is_ready) {
     const bool restarts =
         !must_leave &&

@@ -38,10 +38,10 @@ void update_histories(ClusterState& state) {
 }
 
 // Starts the runs whose turn has already come: those that lost their attempt, and those that were blocked, in that
-// order.
+// order. Among the latter, the users take turns.
 void start_overdue_runs(Plan& plan) {
   const auto has_lost_attempt = [](const RunPlan& run) { return run.run != nullptr && !run.run->is_requeued; };
-  std::multimap<double, RunPlan*> runs;
+  std::multimap<std::pair<double, double>, RunPlan*> runs;
   for (const JobPlan& job : plan.jobs) {
     JobHistory& history = *job.history;
     bool is_blocked = false;
@@ -50,9 +50,9 @@ void start_overdue_runs(Plan& plan) {
         is_blocked = true;
         // Under `fifo`, start_first_run keeps the order of the blocked runs.
         if (job.has_top_priority() && (plan.is_fair || has_lost_attempt(*run)))
-          runs.emplace(*history.blocked_since, run);
+          runs.emplace(std::pair(history.turn_started_at, *history.blocked_since), run);
       } else if (has_lost_attempt(*run) && is_ready(plan, *run)) {
-        runs.emplace(-run->cost.thread_seconds, run);
+        runs.emplace(std::pair(-run->cost.thread_seconds, 0.0), run);
       }
     }
     if (!is_blocked && job.has_top_priority()) history.blocked_since.reset();

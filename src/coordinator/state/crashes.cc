@@ -120,14 +120,16 @@ void attribute_crash(ClusterState& state, WorkerState& worker, const std::option
     // An earlier leader may have seen a higher step.
     history.step_indices[task.run_index] = std::max(history.step_indices[task.run_index], task.max_step_index);
     if (!is_counted || !counted_job_ids.insert(task.job_id).second) continue;
+    // The fault that counted last may also have ended an older attempt, or a worker that has been silent since then.
+    const bool is_new_fault =
+        std::min(task.started_at, worker.heartbeat_at) >= (is_shared ? history.exclusive_since : history.counted_at);
     if (is_shared) {
+      if (!is_new_fault) continue;
       history.shared_attempt_ids.insert(task.attempt_id);
       if (!history.needs_exclusive_workers) history.exclusive_since = state.now;
       history.needs_exclusive_workers = history.shared_attempt_ids.size() >= kMaxSharedCrashCount;
       continue;
     }
-    // The fault that counted last may also have ended an older attempt, or a worker that has been silent since then.
-    const bool is_new_fault = std::min(task.started_at, worker.heartbeat_at) >= history.counted_at;
     if (is_new_fault && history.attempt_ids.insert(task.attempt_id).second) history.counted_at = state.now;
     history.machines.insert(worker.get_identity().machine);
     history.last_crash = fmt::format("{} ({})", worker.get_name(), crash->cause);

@@ -37,9 +37,11 @@ class CrashTest : public testing::Test {
                             [&] { return cluster.get_status(suspect_id).state == JobState::kFailed; });
   }
 
-  void crash_all_workers(double restart_interval_seconds) {
+  void crash_all_workers(double restart_interval_seconds,
+                         const std::function<void(const std::string&)>& before_restart = {}) {
     for (const auto& [name, worker] : cluster.workers) cluster.kill_worker(name);
     for (auto& [name, worker] : cluster.workers) {
+      if (before_restart) before_restart(name);
       worker.base_report.previous_crash = CrashReport{"signal 6", "", false};
       cluster.restart_worker(name);
       cluster.advance_time(restart_interval_seconds);
@@ -195,7 +197,11 @@ TEST_F(CrashTest, ASweepIsRetriedAfterSimultaneousCrashesOfItsRuns) {
 TEST_F(CrashTest, ASweepWhoseRetriesCrashAtOnceFails) {
   ASSERT_NO_FATAL_FAILURE(crash_new_sweep());
   EXPECT_TRUE(crash_with_suspect(CrashReport{"signal 6", "", false}));
+  // The three workers crash together, which counts once. The job fails during the second such wave.
+  EXPECT_GE(crash_count, 4);
   EXPECT_LE(crash_count, 5);
+  EXPECT_EQ(cluster.state.jobs.at(suspect_id).record.error.at("code"), "internal_error");
+  EXPECT_THAT(cluster.get_status(suspect_id).message, testing::HasSubstr("has crashed a worker 3 times"));
 }
 
 TEST_F(CrashTest, ARetryOnAWorkerThatHasAlreadyCrashedDoesNotCount) {
@@ -203,9 +209,32 @@ TEST_F(CrashTest, ARetryOnAWorkerThatHasAlreadyCrashedDoesNotCount) {
   job.settings.worker_count = 3;
   suspect_id = cluster.submit_job(job);
   cluster.advance_time(15);
-  crash_all_workers(0.7);
+  const uint64_t first_attempt_id = cluster.state.attempts.begin()->first;
+  crash_all_workers(0.7, [&](const std::string& name) {
+    // The leader has ordered a retry on each worker that is still dead.
+    if (name == "w0") return;
+    EXPECT_THAT(cluster.state.workers.at(name).attempt_ids, testing::ElementsAre(testing::Gt(first_attempt_id)));
+  });
   ASSERT_EQ(cluster.get_status(suspect_id).state, JobState::kRunning);
   EXPECT_EQ(cluster.state.active_jobs.at(suspect_id).crashes.attempt_ids.size(), 1);
+}
+
+TEST_F(CrashTest, OneFaultOnSharedWorkersCountsOnce) {
+  for (const char* user : {"ada", "bob"}) {
+    SimulatedJob sweep{.user = user, .thread_seconds = 60'000};
+    sweep.settings.run_count = 3;
+    sweep.settings.worker_count = 1;
+    cluster.submit_job(sweep);
+    cluster.advance_time(15);
+  }
+  for (const auto& [name, worker] : cluster.workers) ASSERT_EQ(worker.orders.size(), 2);
+  for (const size_t fault_count : {1, 2}) {
+    crash_all_workers(0.5);
+    for (const auto& [id, job] : cluster.state.active_jobs) {
+      EXPECT_EQ(job.crashes.shared_attempt_ids.size(), fault_count);
+      EXPECT_EQ(job.crashes.needs_exclusive_workers, fault_count == 2);
+    }
+  }
 }
 
 TEST_F(CrashTest, KillsAndRebootsFailNoJob) {

@@ -47,8 +47,8 @@ struct CrashHistory {
   std::string last_crash;                     // For a message.
   bool needs_exclusive_workers = false;
   // On this leader's clock; not stored.
-  double exclusive_since = 0;
-  double counted_at = 0;  // When `attempt_ids` last grew.
+  double exclusive_since = 0;  // When `shared_attempt_ids` last grew, until it sufficed for exclusive workers.
+  double counted_at = 0;       // When `attempt_ids` last grew.
 };
 
 // What stalls.h knows of a run.

@@ -36,9 +36,10 @@ struct RunHistory {
   double step_started_at = 0;
   double step_thread_seconds = 0;  // The attempt's thread count, integrated since `step_started_at`.
 
-  // When the scheduler first tried to start the run: its `blocked_since`, or else its start. 0 if it was adopted.
+  // When the scheduler first tried to start the run: its `blocked_since`, or else its start. 0 until this leader has.
   double scheduled_at = 0;
   bool was_blocked = false;
+  bool has_outgrown_memory = false;  // Its last attempt was stopped because no placement had enough memory.
   uint32_t discard_count = 0;
   Calibrations calibrations{};
   // The members' corrections of the forecast; they outlast the attempt.
@@ -59,6 +60,8 @@ struct JobHistory {
   // it claims.
   std::optional<double> blocked_since;
   uint32_t blocked_run_index = 0;
+  // Orders the blocked runs: `blocked_since`, or the later start of an earlier blocked run of the same user.
+  double turn_started_at = 0;
   double backfill_deadline = 0;
   // One of its runs was discarded while a disk rejected its final write, so it discards no such run of another job.
   bool has_discarded_write = false;

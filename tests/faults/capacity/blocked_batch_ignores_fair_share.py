@@ -1,4 +1,4 @@
-# Bug 438: open, slow
+# Bug 438: fixed, slow
 """A user without usage waits behind all queued jobs of another user's batch, if those are blocked for memory.
 
 Alice submits 12 jobs that each need most of the worker's memory, and then Bob submits one medium job. With `--control`

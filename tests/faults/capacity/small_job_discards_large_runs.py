@@ -1,4 +1,4 @@
-# Bug 436: open, slow
+# Bug 436: fixed, slow
 """Beside one small, long job, each run of another user's batch is discarded "for lack of memory", and none ends.
 
 `--control` omits the small job. `--single` submits one large job instead of a batch.

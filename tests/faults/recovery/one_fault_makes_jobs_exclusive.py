@@ -1,4 +1,4 @@
-# Bug 390: open
+# Bug 390: fixed
 """One fault that crashes all workers counts twice for jobs that share them, so each then needs workers to itself.
 
 Three jobs run on the same three workers. All workers are aborted together, and restart 0.5 s apart. No job may then be
