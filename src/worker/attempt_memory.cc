@@ -31,37 +31,41 @@ AttemptMemory::AttemptMemory(MemoryArbiter& arbiter, AttemptState& state)
 }
 
 bool AttemptMemory::handle_shortage(uint64_t byte_count) {
-  if (wait_for_parses(byte_count)) return true;
+  const bool has_task_progress = wait_for_unreserved_tasks(byte_count);
+  if (has_task_progress && arbiter_.budget.get_free_bytes() >= byte_count) return true;
   if (count_cancelled_bytes() == 0) {
     const std::scoped_lock lock(arbiter_.mutex);
     stop_overrunning_attempt(budget_.get_required_bytes() + byte_count);
   }
-  return wait_for_release(UINT64_MAX);
+  // An ended pilot leaves its parsed job to the evictors.
+  return wait_for_release(UINT64_MAX) || has_task_progress;
 }
 
-// A parse never waits for memory while it holds any, so this cannot deadlock.
-bool AttemptMemory::wait_for_parses(uint64_t byte_count) {
+bool AttemptMemory::wait_for_unreserved_tasks(uint64_t byte_count) {
   const auto deadline = std::chrono::steady_clock::now() + kReleaseTimeout;
-  const uint64_t known_parse_count = known_parse_count_;
-  const auto has_room = [&] { return arbiter_.budget.get_free_bytes() >= byte_count; };
-  bool has_waited = false;
-  while (arbiter_.active_parse_count > 0 && !has_room() && !state_.get_cancellation_flag() &&
+  const uint64_t known_task_count = known_task_count_;
+  ++arbiter_.waiting_thread_count;
+  while (arbiter_.active_task_count > 0 && arbiter_.budget.get_free_bytes() < byte_count &&
+         count_attempt_bytes() + byte_count <= arbiter_.budget.get_limit_bytes() && !state_.get_cancellation_flag() &&
          std::chrono::steady_clock::now() < deadline) {
     std::this_thread::sleep_for(kReleasePollInterval);
-    has_waited = true;
   }
-  // A parse may also have released its memory between the failed reservation and this call.
-  const bool has_active_parse = arbiter_.active_parse_count > 0;
-  known_parse_count_ = arbiter_.ended_parse_count.load();
-  return (has_waited || has_active_parse || known_parse_count_ != known_parse_count) && has_room();
+  --arbiter_.waiting_thread_count;
+  if (std::chrono::steady_clock::now() >= deadline) return false;
+  // A task may also have released its memory between the failed reservation and this call.
+  const bool has_active_task = arbiter_.active_task_count > 0;
+  known_task_count_ = arbiter_.ended_task_count.load();
+  return has_active_task || known_task_count_ != known_task_count;
 }
 
 bool AttemptMemory::wait_for_parse_memory(uint64_t byte_count, std::chrono::steady_clock::time_point deadline) {
   while (std::chrono::steady_clock::now() < deadline) {
     std::this_thread::sleep_for(kParseRetryInterval);
     state_.check_cancellation();
-    if (arbiter_.budget.get_required_bytes() + byte_count <= arbiter_.budget.get_limit_bytes()) return true;
-    if (handle_shortage(byte_count)) return true;
+    const auto has_room = [&] {
+      return arbiter_.budget.get_required_bytes() + byte_count <= arbiter_.budget.get_limit_bytes();
+    };
+    if (has_room() || (handle_shortage(byte_count) && has_room())) return true;
   }
   return false;
 }
@@ -155,6 +159,13 @@ uint64_t AttemptMemory::count_cancelled_bytes() const {
   for (const AttemptMemory* other : arbiter_.attempts) {
     if (other->state_.get_cancellation_flag()) byte_count += other->budget_.get_used_bytes();
   }
+  return byte_count;
+}
+
+uint64_t AttemptMemory::count_attempt_bytes() const {
+  const std::scoped_lock lock(arbiter_.mutex);
+  uint64_t byte_count = 0;
+  for (const AttemptMemory* attempt : arbiter_.attempts) byte_count += attempt->budget_.get_required_bytes();
   return byte_count;
 }
 

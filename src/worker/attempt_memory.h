@@ -19,14 +19,30 @@ struct MemoryArbiter {
   MemoryBudget& budget;
   std::mutex mutex{};
   std::vector<AttemptMemory*> attempts{};
-  // Parsing a job takes many times the memory of the parsed job, and no reservation covers it.
-  std::atomic<uint32_t> active_parse_count = 0;
-  std::atomic<uint64_t> ended_parse_count = 0;
-  std::mutex parse_retry_mutex{};  // Parses that have failed together must not fail together again.
+  std::atomic<uint32_t> active_task_count = 0;  // Of UnreservedTaskScope.
+  std::atomic<uint64_t> ended_task_count = 0;
+  std::atomic<uint32_t> waiting_thread_count = 0;  // Of attempts, for those tasks. No pilot starts meanwhile.
+  std::mutex parse_retry_mutex{};                  // Parses that have failed together must not fail together again.
+};
+
+// Counts a parse of a job or a pilot for the lifetime of this object. No reservation covers their memory, which they
+// soon release. They must not wait for memory while they hold any, since attempts wait for them.
+class UnreservedTaskScope {
+ public:
+  explicit UnreservedTaskScope(MemoryArbiter& arbiter) : arbiter_(arbiter) { ++arbiter_.active_task_count; }
+  ~UnreservedTaskScope() {
+    ++arbiter_.ended_task_count;
+    --arbiter_.active_task_count;
+  }
+  UnreservedTaskScope(const UnreservedTaskScope&) = delete;
+  UnreservedTaskScope& operator=(const UnreservedTaskScope&) = delete;
+
+ private:
+  MemoryArbiter& arbiter_;
 };
 
 // One attempt's budget and reservation. Caches, and a step that exceeds its estimate, may borrow any free memory of
-// the worker. An attempt that then lacks reserved memory evicts the caches, waits for the parses of jobs, and stops the
+// the worker. An attempt that then lacks reserved memory evicts the caches, waits for parses and pilots, and stops the
 // attempt that overran. Thread-safe.
 class AttemptMemory {
  public:
@@ -66,12 +82,13 @@ class AttemptMemory {
   void update_margin_flag();
   // These three return whether the caller should try again to get `byte_count` bytes.
   bool handle_shortage(uint64_t byte_count);
-  bool wait_for_parses(uint64_t byte_count);
+  bool wait_for_unreserved_tasks(uint64_t byte_count);
   bool wait_for_parse_memory(uint64_t byte_count, std::chrono::steady_clock::time_point deadline);
   // These two require the arbiter's mutex.
   [[nodiscard]] uint64_t compute_available_bytes() const;
   void stop_overrunning_attempt(uint64_t required_bytes) const;
   [[nodiscard]] uint64_t count_cancelled_bytes() const;
+  [[nodiscard]] uint64_t count_attempt_bytes() const;  // Required by all attempts.
   // Waits while cancelled attempts hold memory and fewer than `byte_count` bytes are free. Returns whether it waited.
   bool wait_for_release(uint64_t byte_count) const;  // NOLINT(modernize-use-nodiscard)
 
@@ -79,7 +96,7 @@ class AttemptMemory {
   AttemptState& state_;
   MemoryBudget budget_;
   std::atomic<uint64_t> extended_bytes_ = 0;
-  std::atomic<uint64_t> known_parse_count_ = 0;  // MemoryArbiter::ended_parse_count at the previous shortage.
+  std::atomic<uint64_t> known_task_count_ = 0;  // MemoryArbiter::ended_task_count at the previous shortage.
   std::atomic<bool> is_stopped_for_overrun_ = false;
   std::atomic<bool> is_exclusive_ = false;
   std::atomic<bool> may_use_margin_ = false;

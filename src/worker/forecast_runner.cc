@@ -1,6 +1,7 @@
 #include "worker/forecast_runner.h"
 
 #include <algorithm>
+#include <thread>
 
 #include <boost/asio/post.hpp>
 
@@ -17,6 +18,7 @@ constexpr uint64_t kMemoryDivisor = 16;
 // Their parsed jobs are outside that budget. One may take as much again, and the others together that over this
 // divisor.
 constexpr uint64_t kSmallJobDivisor = 4;
+constexpr std::chrono::milliseconds kShortagePollInterval{20};
 
 }  // namespace
 
@@ -48,10 +50,13 @@ std::vector<ForecastReport> ForecastRunner::list_reports() const {
 }
 
 void ForecastRunner::run_pilot(const ForecastOrder& order, PilotState& pilot) {
+  while (context_.arbiter.waiting_thread_count > 0 && !pilot.is_cancelled)
+    std::this_thread::sleep_for(kShortagePollInterval);
   if (pilot.is_cancelled) return;
   const JobThreadScope thread_scope(order.job_id, true);
   ForecastReport report;
   try {
+    const UnreservedTaskScope task_scope(context_.arbiter);
     report = make_report(order, pilot.is_cancelled);
   } catch (const std::exception&) {
     report = {.order = order};  // The job's attempt reports the error, if it has it too.

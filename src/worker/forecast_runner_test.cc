@@ -34,5 +34,26 @@ TEST(ForecastRunnerTest, ThePilotsOfLargeJobsFitTheUnplannedMemory) {
   EXPECT_LT(context.memory.get_peak_bytes(), (1 - kPlannableFraction) * kLimitBytes);
 }
 
+TEST(ForecastRunnerTest, AnAttemptWaitsForTheMemoryOfAPilot) {
+  constexpr uint64_t kLimitBytes = 16 << 20;
+  const auto fetch_job = [](const std::string&, uint64_t) -> std::string {
+    return R"({"model": {"type": "hubbard", "size": [4, 4], "interaction": 4, "time_step": 0.06, "steps": 3},
+        "observable": {"quantity": "density", "site": [1, 1], "spin": "up"}, "truncation": {"cutoff": 1e-7}})";
+  };
+  SimulatedFileSystem disk;
+  FileStore store(disk);
+  WorkerContext context{{"worker", "", kLimitBytes}, {[] {}, fetch_job}, nullptr, store};
+  JobCache cache(context);
+  const auto parsed = cache.load_job("job", 0);
+  AttemptState state{AttemptOrder()};
+  AttemptMemory memory(context.arbiter, state);
+  ForecastRunner runner(context, cache);
+  runner.set_orders({{"job"}});
+  while (context.memory.get_used_bytes() == parsed->heap_bytes && runner.list_reports().empty())
+    std::this_thread::yield();
+  Reservation reservation(memory.get_budget());
+  EXPECT_NO_THROW(reservation.set_bytes(kLimitBytes - parsed->heap_bytes));
+}
+
 }  // namespace
 }  // namespace paulimesh

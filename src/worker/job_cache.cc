@@ -13,21 +13,6 @@ namespace {
 constexpr std::chrono::seconds kUnusedLifetime{2};
 constexpr uint64_t kRetainedMemoryDivisor = 100;
 
-// Counts a parse in MemoryArbiter for the lifetime of this object.
-class ParseScope {
- public:
-  explicit ParseScope(MemoryArbiter& arbiter) : arbiter_(arbiter) { ++arbiter_.active_parse_count; }
-  ~ParseScope() {
-    ++arbiter_.ended_parse_count;
-    --arbiter_.active_parse_count;
-  }
-  ParseScope(const ParseScope&) = delete;
-  ParseScope& operator=(const ParseScope&) = delete;
-
- private:
-  MemoryArbiter& arbiter_;
-};
-
 }  // namespace
 
 JobCache::JobCache(WorkerContext& context) : context_(context), budget_(UINT64_MAX, &context.memory) {
@@ -54,7 +39,7 @@ std::shared_ptr<const CachedJob> JobCache::load_job(const std::string& job_id, u
   }
   const std::scoped_lock lock(entry->load_mutex);
   if (!entry->cached) {
-    const ParseScope parse_scope(context_.arbiter);
+    const UnreservedTaskScope task_scope(context_.arbiter);
     entry->reservation.reset();
     entry->reservation.emplace(entry->budget.emplace(max_bytes, &budget_));
     // Null during the fetch, so that no allocation of the transport fails for a cancellation.
