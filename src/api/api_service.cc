@@ -179,10 +179,13 @@ HttpResponse ApiService::dispatch_request(HttpExchange& exchange, std::string& r
   const HttpRequest& request = exchange.get_request();
   const std::string_view target = request.target;
   const std::string_view path = target.substr(0, target.find('?'));
+  const std::string_view query = target.substr(std::min(path.size() + 1, target.size()));
   const Leadership leadership = coordinator_.get_leadership();
   const std::string& name = coordinator_.get_options().name;
   if (request.method == "GET") {
-    if (auto file = find_static_file(path)) return std::move(*file);
+    std::optional<HttpResponse> file = find_static_file(path);
+    if (file || path == "/metrics" || path == "/v1/health") RequestArguments().add_query(query, {});
+    if (file) return std::move(*file);
     if (path == "/metrics") return serve_metrics(exchange, leadership);
     if (path == "/v1/health") {
       const auto leader_name = leadership.leader ? std::optional(leadership.leader->name) : std::nullopt;
@@ -218,7 +221,7 @@ HttpResponse ApiService::dispatch_request(HttpExchange& exchange, std::string& r
   const RequestScope scope(
       context.principal.user, [&exchange] { return exchange.is_client_gone(); }, confirm_change);
   const std::string& body = read_route_body(exchange, *route, context.principal.user);
-  context.arguments.add_query(target.substr(std::min(path.size() + 1, target.size())), route->argument_names);
+  context.arguments.add_query(query, route->argument_names);
   if (route->max_document_bytes == 0) context.arguments.add_json_body(body, route->argument_names);
   if (path.starts_with("/v1/jobs/")) leader.preload_job(context.id);
   if (route->is_command()) confirm_change();
