@@ -8,5 +8,5 @@
   each gate: lowering, merging and the collection of two-qubit blocks. With the heap meter alone they had up to 10.7
   processor seconds between two checks. Withdrawing a pilot's order cancels that pilot. In one run each on a loaded
   cluster, an attempt with 100 CNOT ladders on 4,096 qubits ended 0.5 s after its cancellation instead of 31 s.
-- **Tests:** `MeteredCompilerTest` and `PilotCancellationTest`.
+- **Tests:** `MeteredCompilerTest`, `PilotCancellationTest`, and `CompilerInterruptionTest`, which counts the loops' checks.
 - **Cost:** If the run that parses a job is cancelled, another run of that job fetches and parses it again.
