@@ -79,8 +79,11 @@ class ClusterJob(JobHandle):
     def _start_command(self, *arguments: str) -> Command:
         return Command([*arguments, *self.cluster.command_options, "--", self.id])
 
+    def _fetch_status_document(self) -> dict[str, Any]:
+        return dict(json.loads(self._start_command("status").read_output(ClusterError)))
+
     def status(self) -> JobStatus:
-        return parse_status(json.loads(self._start_command("status").read_output(ClusterError)))
+        return parse_status(self._fetch_status_document())
 
     def _get_displayed_status(self, timeout: float) -> JobStatus:
         command = self._start_command("status")
@@ -107,9 +110,12 @@ class ClusterJob(JobHandle):
             command.kill_process()
         try:
             return command.read_result(JobFailedError)
-        except JobFailedError:
-            if self.status().state == "cancelled":
+        except JobFailedError as error:
+            status = self._fetch_status_document()
+            if status["state"] == "cancelled":
                 raise JobCancelledError(f"job {self.id} was cancelled") from None
+            if (status.get("error") or {}).get("code") == "invalid_input":
+                raise InvalidInputError(str(error)) from None
             raise
 
     def cancel(self) -> None:

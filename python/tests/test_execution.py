@@ -12,6 +12,7 @@ import pytest
 from sample_jobs import build_ising_job, build_long_job, build_rotation_job, wait_until
 
 import paulimesh
+from paulimesh_executable import find_binary
 
 STORED_RESULT_PATHS = sorted(Path(__file__).resolve().parents[2].glob("tests/cluster/fixtures/*/results/*.json"))
 
@@ -38,6 +39,20 @@ def test_cluster_and_local_points_are_identical(cluster_path):
 def test_invalid_input_names_the_field(cluster):
     with pytest.raises(paulimesh.InvalidInputError, match="cutof"):
         paulimesh.run(build_rotation_job(truncation={"cutof": 0}), cluster)
+
+
+def test_result_of_a_job_that_fails_as_invalid_input(cluster_path):
+    job = build_ising_job(repeat=2, parameters=[{"angle": 0.3}], gradient=True)
+    job["circuit"]["layers"][1][4]["angle"] = {"parameter": "angle"}
+    job["accuracy"] = {"tolerance": 1e-3, "max_terms": 1}
+    job["observable"] = [{"pauli": f"Z{qubit}", "coefficient": 1 + qubit} for qubit in range(8)]
+    del job["truncation"]
+    handle = paulimesh.submit(job, cluster_path)
+    with pytest.raises(paulimesh.InvalidInputError, match="too small for a gradient"):
+        handle.result()
+    command = [find_binary(), "result", handle.id, "--cluster", cluster_path]
+    process = subprocess.run(command, capture_output=True, check=False)
+    assert (process.returncode, json.loads(process.stdout)["error"]["code"]) == (1, "invalid_input")
 
 
 def test_numpy_values_are_accepted_and_nan_is_not():

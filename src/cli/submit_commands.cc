@@ -82,9 +82,11 @@ ExitCode print_job_result(ClusterClient& client, const ResultArguments& argument
     return ExitCode::kSuccess;
   }
   const auto fetch_result = [&] { return client.get_result(arguments.job_id); };
-  return print_document(
+  const ExitCode exit_code = print_document(
       arguments.waits ? wait_for_result(client, arguments.job_id, arguments.is_quiet, fetch_result) : fetch_result(),
       arguments.job_id, has_json_flag);
+  // Code 2 is for this command's own arguments. The status has the job's error.
+  return exit_code == ExitCode::kInvalidInput ? ExitCode::kFailure : exit_code;
 }
 
 // Replaces each directory by its *.json files in name order.
