@@ -7,4 +7,5 @@
   repetitions did not mention. The export is the operator that the gradient job's result describes, as in 34befef.
 - **Fix:** The manual and that error state both cases. No value changes, and the truncation is reported. Omitting the
   preparation from that export was tried and undone, since the export would then differ from the result.
+  Bug 473 has since made the first case exact.
 - **Tests:** `test_exported_operator_includes_an_initial_reset` covers the export.

@@ -147,6 +147,42 @@ def test_preparation_beyond_one_table(compute_points, make_preparation, offset):
     np.testing.assert_allclose(point["values"], [expected], atol=1e-10)
 
 
+@pytest.mark.parametrize(
+    ("count", "layer_count", "labels"),
+    [
+        (11, 1, ["0" * 11, "01+-rl01+-r", "1" * 11]),
+        (11, 30, ["lr-+10lr-+1"]),
+        (9, 2, [f"{index:09b}" for index in range(40)]),
+    ],
+    ids=["three-states", "960-rotations", "forty-states"],
+)
+def test_preparation_beyond_the_limits_of_tables(compute_points, count, layer_count, labels):
+    generator = np.random.default_rng(1)
+    preparation, step = QuantumCircuit(count), QuantumCircuit(count)
+    for _ in range(layer_count):
+        for qubit in range(count):
+            preparation.ry(generator.uniform(0.1, 1), qubit)
+            preparation.rz(generator.uniform(0.1, 1), qubit)
+        for qubit in range(count - 1):
+            (preparation.rzx if qubit % 2 else preparation.ryy)(generator.uniform(0.1, 1), qubit, qubit + 1)
+        preparation.cx(0, count - 1)
+    step.rx(0.3, range(0, count, 3))
+    step.rzz(0.5, 0, 1)
+    observable = SparsePauliOp(random_pauli_list(count, 50, seed=1, phase=False))
+    observable += SparsePauliOp.from_sparse_list([(letter, [3], 1) for letter in "XYZ"], count)
+    (point,) = compute_points(
+        qubits=count,
+        prepare=format_circuit(preparation),
+        circuit=format_circuit(step) | {"repeat": REPEAT},
+        initial_states=[label[::-1] for label in labels],
+        observable=list_terms(observable),
+    )
+    states = [Statevector.from_label(label).evolve(preparation) for label in labels]
+    np.testing.assert_allclose(
+        point["values"], [compute_series(state, step, observable) for state in states], atol=1e-11, rtol=0
+    )
+
+
 def test_general_preparation_needs_output_steps(compute_points, run_job_text):
     preparation, step = QuantumCircuit(14), QuantumCircuit(14)
     preparation.ry(0.7, range(14))

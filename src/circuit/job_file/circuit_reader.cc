@@ -197,7 +197,7 @@ std::optional<Model> read_circuit_and_states(const JsonField& root, const ParseO
     }
   }
   if (set_initial_states(root, states, preparation ? &*preparation : nullptr, get_fixed_parameter_values(root, job),
-                         job)) {
+                         options, job)) {
     preparation.reset();
   } else if (preparation && options.exports_operator) {
     std::vector<Gate>& gates = preparation->layers.front();

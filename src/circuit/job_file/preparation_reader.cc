@@ -30,12 +30,13 @@ std::optional<std::vector<Rotation>> list_constant_rotations(const Circuit& circ
   return rotations;
 }
 
-bool prepare_states(std::span<const InitialState> states, std::span<const Rotation> rotations, Job& job) {
+bool prepare_states(std::span<const InitialState> states, std::span<const Rotation> rotations, StateForm form,
+                    Job& job) {
   double operation_count = 0;
   uint64_t byte_count = 0;
   for (const InitialState& state : states) {
     auto prepared = prepare_state(state.recipe ? *state.recipe : StateRecipe{list_bloch_vectors(state.symbols)},
-                                  rotations, job.qubit_count, operation_count);
+                                  rotations, job.qubit_count, form, operation_count);
     if (prepared != nullptr) byte_count += prepared->get_byte_count();
     if (prepared == nullptr || byte_count > kMaxPreparedStateBytes) {
       job.prepared_states.clear();
@@ -50,14 +51,17 @@ bool prepare_states(std::span<const InitialState> states, std::span<const Rotati
 }  // namespace
 
 bool set_initial_states(const JsonField& root, std::span<const InitialState> states, const Circuit* preparation,
-                        std::span<const double> fixed_parameter_values, Job& job) {
+                        std::span<const double> fixed_parameter_values, const ParseOptions& options, Job& job) {
   if (preparation != nullptr) {
     const auto rotations = list_constant_rotations(*preparation, fixed_parameter_values);
-    if (rotations && prepare_states(states, *rotations, job)) return true;
+    if (rotations && prepare_states(states, *rotations, StateForm::kTables, job)) return true;
+    // A stored job of an earlier arithmetic is read with the circuit that computed it.
+    if (rotations && !options.precedes_version_7() && prepare_states(states, *rotations, StateForm::kCompact, job))
+      return true;
   }
   if (std::ranges::none_of(states, [](const InitialState& state) { return state.recipe.has_value(); })) {
     for (const InitialState& state : states) job.initial_states.push_back(state.symbols);
-  } else if (!prepare_states(states, {}, job)) {
+  } else if (!prepare_states(states, {}, StateForm::kTables, job)) {
     root.throw_error(fmt::format("the {} prepared states exceed the limit of {} bytes or {} operations", states.size(),
                                  kMaxPreparedStateBytes, kMaxPreparationOperationCount));
   }

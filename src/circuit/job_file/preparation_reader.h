@@ -5,6 +5,7 @@
 #include "circuit/job_file/json_field.h"
 #include "circuit/job_file/state_reader.h"
 #include "circuit/model/job.h"
+#include "circuit/model/parse_options.h"
 
 namespace paulimesh {
 
@@ -12,6 +13,6 @@ namespace paulimesh {
 // preparation out, if it has noise, has parameters that vary, or gives a state without an efficient form.
 // `fixed_parameter_values` is empty unless the job needs only that point. `root` is the subject of errors.
 bool set_initial_states(const JsonField& root, std::span<const InitialState> states, const Circuit* preparation,
-                        std::span<const double> fixed_parameter_values, Job& job);
+                        std::span<const double> fixed_parameter_values, const ParseOptions& options, Job& job);
 
 }  // namespace paulimesh

@@ -4,10 +4,12 @@
 #include <bit>
 #include <cmath>
 #include <numeric>
+#include <optional>
 #include <utility>
 
 #include "circuit/model/input_limits.h"
 #include "circuit/model/portable_math.h"
+#include "circuit/states/amplitude_vector.h"
 #include "circuit/states/parity_hash.h"
 #include "circuit/states/state_rotations.h"
 
@@ -16,6 +18,10 @@ namespace {
 
 // Smaller expectation values are rounding residues.
 constexpr double kMinMagnitude = 1e-15;
+// The table of a smaller cluster takes at most 128 KiB.
+constexpr uint32_t kMinVectorQubitCount = 8;
+// The bases of a state vector are found in a temporary table.
+constexpr uint32_t kMaxVectorQubitCount = 11;
 
 // A string on a cluster, with the value of its Pauli on member k in bits 2k and 2k + 1.
 using LocalString = uint32_t;
@@ -51,51 +57,79 @@ struct Cluster {
   std::vector<double> table;
   StringBasis basis;  // Spans the strings with a nonzero value.
   StringBasis dominant_basis;
+  std::optional<AmplitudeVector> amplitudes{};  // In place of `table`.
+
+  void add_qubit(uint32_t qubit, const BlochVector& vector) {
+    qubits.push_back(qubit);
+    if (amplitudes) {
+      amplitudes->add_qubit(vector);
+      return;
+    }
+    const size_t size = table.size();
+    table.reserve(4 * size);
+    const auto [x, y, z] = vector;
+    for (const double component : {x, z, y}) {
+      for (size_t string = 0; string < size; ++string) table.push_back(table[string] * component);
+    }
+  }
+
+  void apply_rotation(LocalString generator, double angle) {
+    if (amplitudes) {
+      amplitudes->apply_rotation(generator, angle);
+    } else {
+      rotate_pauli_table(generator, portable_math::compute_cos(angle), portable_math::compute_sin(angle), table);
+    }
+  }
+
+  void find_bases() {
+    if (amplitudes) table = amplitudes->compute_magnitude_table();
+    for (LocalString string = 0; string < table.size(); ++string) {
+      if (std::abs(table[string]) < kMinMagnitude) {
+        table[string] = 0;
+      } else if (basis.size() < 2 * qubits.size()) {
+        if (const LocalString remainder = reduce_string(basis, string); remainder != 0) basis.push_back(remainder);
+      }
+    }
+    dominant_basis = find_dominant_basis(table);
+    if (amplitudes) table = std::vector<double>();
+  }
+
+  [[nodiscard]] double get_expectation(LocalString string) const {
+    if (!amplitudes) return table[string];
+    const double value = reduce_string(basis, string) == 0 ? amplitudes->compute_expectation(string) : 0;
+    return std::abs(value) < kMinMagnitude ? 0 : value;
+  }
 };
 
 class ClusterState : public PreparedState {
  public:
-  // `roots` has the same entry for the qubits of one cluster.
-  ClusterState(std::span<const uint32_t> roots, std::span<const BlochVector> bloch_vectors,
-               std::span<const Rotation> rotations)
+  // `roots` has the same entry for the qubits of one cluster. `uses_amplitudes` is indexed by root.
+  ClusterState(std::span<const uint32_t> roots, const std::vector<bool>& uses_amplitudes,
+               std::span<const BlochVector> bloch_vectors, std::span<const Rotation> rotations)
       : members_(roots.size()) {
     for (uint32_t qubit = 0; qubit < roots.size(); ++qubit) {
       if (roots[qubit] == qubit) clusters_.push_back({{}, {1}, {}, {}});
       const size_t index = roots[qubit] == qubit ? clusters_.size() - 1 : members_[roots[qubit]].cluster;
       Cluster& cluster = clusters_[index];
       members_[qubit] = {index, static_cast<uint32_t>(2 * cluster.qubits.size())};
-      cluster.qubits.push_back(qubit);
-      const size_t size = cluster.table.size();
-      cluster.table.reserve(4 * size);
-      const auto [x, y, z] = bloch_vectors[qubit];
-      for (const double component : {x, z, y}) {
-        for (size_t string = 0; string < size; ++string) cluster.table.push_back(cluster.table[string] * component);
-      }
+      if (uses_amplitudes[qubit]) cluster.amplitudes.emplace();
+      cluster.add_qubit(qubit, bloch_vectors[qubit]);
     }
     for (const Rotation& rotation : rotations) {
       LocalString generator = 0;
       for (const auto& [qubit, pauli] : rotation.generator)
         generator |= static_cast<LocalString>(pauli) << members_[qubit].shift;
-      rotate_pauli_table(generator, portable_math::compute_cos(rotation.constant),
-                         portable_math::compute_sin(rotation.constant),
-                         clusters_[members_[rotation.generator[0].qubit].cluster].table);
+      clusters_[members_[rotation.generator[0].qubit].cluster].apply_rotation(generator, rotation.constant);
     }
     for (Cluster& cluster : clusters_) {
-      for (LocalString string = 0; string < cluster.table.size(); ++string) {
-        if (std::abs(cluster.table[string]) < kMinMagnitude) {
-          cluster.table[string] = 0;
-        } else if (const LocalString remainder = reduce_string(cluster.basis, string); remainder != 0) {
-          cluster.basis.push_back(remainder);
-        }
-      }
-      cluster.dominant_basis = find_dominant_basis(cluster.table);
+      cluster.find_bases();
       has_small_values_ = has_small_values_ || cluster.dominant_basis.size() < cluster.basis.size();
     }
   }
 
   [[nodiscard]] double get_expectation(const PauliString& string) const override {
     double value = string.phase == 0 ? 1 : -1;
-    visit_clusters(string, [&](const Cluster& cluster, LocalString part) { value *= cluster.table[part]; });
+    visit_clusters(string, [&](const Cluster& cluster, LocalString part) { value *= cluster.get_expectation(part); });
     return value;
   }
 
@@ -107,10 +141,11 @@ class ClusterState : public PreparedState {
   }
   [[nodiscard]] bool has_small_values() const override { return has_small_values_; }
 
-  // The dominant basis does not count, since this decides how the `prepare` of a stored job is read.
+  // Only three vectors of a Cluster count, since this decides how the `prepare` of a stored job is read.
   [[nodiscard]] uint64_t get_byte_count() const override {
-    uint64_t byte_count = members_.size() * (sizeof(Member) + sizeof(Cluster) - sizeof(StringBasis) + 96);
-    for (const Cluster& cluster : clusters_) byte_count += cluster.table.size() * sizeof(double);
+    uint64_t byte_count = members_.size() * (sizeof(Member) + 3 * sizeof(StringBasis) + 96);
+    for (const Cluster& cluster : clusters_)
+      byte_count += cluster.amplitudes ? cluster.amplitudes->get_byte_count() : cluster.table.size() * sizeof(double);
     return byte_count;
   }
 
@@ -157,7 +192,8 @@ class ClusterState : public PreparedState {
 }  // namespace
 
 std::shared_ptr<const PreparedState> make_cluster_state(std::span<const BlochVector> bloch_vectors,
-                                                        std::span<const Rotation> rotations, double& operation_count) {
+                                                        std::span<const Rotation> rotations, double& operation_count,
+                                                        StateForm form) {
   // The root of a cluster is its lowest qubit.
   std::vector<uint32_t> roots(bloch_vectors.size());
   std::iota(roots.begin(), roots.end(), 0);
@@ -168,16 +204,28 @@ std::shared_ptr<const PreparedState> make_cluster_state(std::span<const BlochVec
       if (first != second) std::ranges::replace(roots, std::max(first, second), std::min(first, second));
     }
   }
-  std::vector<double> table_sizes(roots.size(), 1);
-  for (const uint32_t root : roots) table_sizes[root] *= 4;
-  const double entry_count = std::accumulate(table_sizes.begin(), table_sizes.end(), 0.0);
-  double work = 8 * entry_count;
-  for (const Rotation& rotation : rotations) work += 1000 + table_sizes[roots[rotation.generator[0].qubit]];
+  std::vector<uint32_t> qubit_counts(roots.size());
+  std::vector<bool> uses_amplitudes(roots.size(), form == StateForm::kCompact);
+  for (uint32_t qubit = 0; qubit < roots.size(); ++qubit) {
+    ++qubit_counts[roots[qubit]];
+    if (!is_pure_state(bloch_vectors[qubit])) uses_amplitudes[roots[qubit]] = false;
+  }
+  std::vector<double> stored_counts(roots.size());  // Of doubles.
+  double work = 0;
+  for (uint32_t root = 0; root < roots.size(); ++root) {
+    const uint32_t qubit_count = qubit_counts[root];
+    if (qubit_count < kMinVectorQubitCount || qubit_count > kMaxVectorQubitCount) uses_amplitudes[root] = false;
+    const double table_size = std::ldexp(1.0, static_cast<int>(2 * qubit_count));
+    stored_counts[root] = uses_amplitudes[root] ? 2U << qubit_count : table_size;
+    work += 8 * table_size;
+  }
+  const double entry_count = std::accumulate(stored_counts.begin(), stored_counts.end(), 0.0);
+  for (const Rotation& rotation : rotations) work += 1000 + stored_counts[roots[rotation.generator[0].qubit]];
   if (entry_count * sizeof(double) > kMaxPreparedStateBytes || operation_count + work > kMaxPreparationOperationCount) {
     return nullptr;
   }
   operation_count += work;
-  return std::make_shared<ClusterState>(roots, bloch_vectors, rotations);
+  return std::make_shared<ClusterState>(roots, uses_amplitudes, bloch_vectors, rotations);
 }
 
 }  // namespace paulimesh

@@ -60,7 +60,7 @@ std::vector<BlochVector> list_bloch_vectors(std::string_view symbols) {
 }
 
 std::shared_ptr<const PreparedState> prepare_state(const StateRecipe& recipe, std::span<const Rotation> rotations,
-                                                   uint32_t qubit_count, double& operation_count) {
+                                                   uint32_t qubit_count, StateForm form, double& operation_count) {
   constexpr double kQuarterTurn = std::numbers::pi / 2;
   Tableau frame(qubit_count);
   bool has_clifford_gates = false;
@@ -88,8 +88,12 @@ std::shared_ptr<const PreparedState> prepare_state(const StateRecipe& recipe, st
     }
   }
   std::shared_ptr<const PreparedState> state;
-  if (recipe.correlations.empty()) state = make_cluster_state(recipe.bloch_vectors, inner_rotations, operation_count);
+  const bool is_product = recipe.correlations.empty();
+  if (is_product && form == StateForm::kTables)
+    state = make_cluster_state(recipe.bloch_vectors, inner_rotations, operation_count);
   if (state == nullptr) state = make_gaussian_state(recipe, inner_rotations, qubit_count, operation_count);
+  if (state == nullptr && is_product && form == StateForm::kCompact)
+    state = make_cluster_state(recipe.bloch_vectors, inner_rotations, operation_count, form);
   if (state == nullptr || !has_clifford_gates) return state;
   return std::make_shared<TransformedState>(std::move(state), std::move(frame));
 }

@@ -34,6 +34,13 @@ struct StateRecipe {
   std::vector<Rotation> rotations{};         // In circuit order, without parameters.
 };
 
+enum class StateForm : uint8_t {
+  kTables,  // A cluster is a table of all its expectation values, which is the fastest to evaluate.
+  // A state is Gaussian if possible. Otherwise a large pure cluster is a state vector, which is far smaller than its
+  // table and faster to rotate.
+  kCompact,
+};
+
 // The symbols are those of Job::initial_states.
 std::vector<BlochVector> list_bloch_vectors(std::string_view symbols);
 
@@ -43,6 +50,6 @@ std::vector<BlochVector> list_bloch_vectors(std::string_view symbols);
 // clusters of few qubits in a product state, or keep the state Gaussian. `operation_count` accumulates the work, and
 // the result is also null beyond kMaxPreparationOperationCount.
 std::shared_ptr<const PreparedState> prepare_state(const StateRecipe& recipe, std::span<const Rotation> rotations,
-                                                   uint32_t qubit_count, double& operation_count);
+                                                   uint32_t qubit_count, StateForm form, double& operation_count);
 
 }  // namespace paulimesh
