@@ -7,7 +7,7 @@
 - **Fix:** `crash-record` also has the count of the worker's memory cgroup. If the next process is in that cgroup, this
   count must have risen too.
 - **Limit:** An OOM kill between a worker's kill and its restart still counts if it is in the same cgroup, or if the
-  worker restarts in another one. The kernel's log names the process, but reading it needs privileges.
+  worker restarts in another one. The kernel's log names the process, but reading it needs privileges (bug 474).
 - **Tests:** `tests/faults/recovery/other_oom_kill_counts_as_crash.py`, `CrashRecordTest.AnOomKillInAnotherCgroupIsNoCrash`,
   `SystemResourcesTest.OomKillsAreCountedInTheInnermostMemoryGroup`.
 - **Cost:** Two more fields in `crash-record`, and a few more reads each second. An earlier release takes the first of

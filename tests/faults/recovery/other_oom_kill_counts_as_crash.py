@@ -10,38 +10,14 @@ from pathlib import Path
 
 sys.path.append(str(Path(__file__).resolve().parents[1] / "capacity"))
 from capacity_helpers import exit_with_verdict
-from storage_cluster import IS_CONTROL, Cluster, enter_mount_namespace, run_shell, wait_until
+from oom_counters import TIMEOUT_SECONDS, count_crashes_after_restart, count_events, mount_counters
+from storage_cluster import IS_CONTROL, Cluster, wait_until
 
-WORKER_NAME, TIMEOUT_SECONDS = "worker-0", 120
-
-
-def write_counts(machine_count, cgroup_count):
-    Path("/sys/fs/cgroup/vmstat").write_text(f"oom_kill {machine_count}\n")
-    Path("/sys/fs/cgroup/memory.events").write_text(f"oom_kill {cgroup_count}\n")
-    Path("/sys/fs/cgroup/memory/memory.oom_control").write_text(f"oom_kill {cgroup_count}\n")
-
-
-def count_events(event_name):
-    return len(cluster.list_log_events("coordinator", event_name))
-
-
-def count_crashes_after_restart(machine_count, cgroup_count):
-    registration_count = wait_until(lambda: count_events("worker_registered"), TIMEOUT_SECONDS)
-    cluster.kill_process(WORKER_NAME)
-    write_counts(machine_count, cgroup_count)
-    cluster.restart_process(WORKER_NAME)
-    assert wait_until(lambda: count_events("worker_registered") > registration_count, TIMEOUT_SECONDS)
-    return count_events("worker_crashed")
-
-
-enter_mount_namespace()
-run_shell("mount -t tmpfs none /sys/fs/cgroup && mkdir /sys/fs/cgroup/memory")
-write_counts(0, 0)
-run_shell("mount --bind /sys/fs/cgroup/vmstat /proc/vmstat")
+mount_counters()
 with Cluster(worker_count=1) as cluster:
-    false_crash_count = count_crashes_after_restart(0 if IS_CONTROL else 1, 0)
-    count_crashes_after_restart(2, 1)
-    is_reported = bool(wait_until(lambda: count_events("worker_crashed") > false_crash_count, TIMEOUT_SECONDS))
+    false_crash_count = count_crashes_after_restart(cluster, 0 if IS_CONTROL else 1, 0)
+    count_crashes_after_restart(cluster, 2, 1)
+    is_reported = bool(wait_until(lambda: count_events(cluster, "worker_crashed") > false_crash_count, TIMEOUT_SECONDS))
 exit_with_verdict(
     false_crash_count > 0 or not is_reported,
     f"{false_crash_count} crashes for a kill in another cgroup; a kill in the worker's is reported: {is_reported}",

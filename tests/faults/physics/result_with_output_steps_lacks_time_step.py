@@ -1,0 +1,20 @@
+# Bug 471: open
+"""The result of a model with `output_steps` has no `time_step`, which the manual promises as in the job.
+
+With --control the model has no `output_steps`.
+"""
+
+from job_runner import IS_CONTROL, exit_with_verdict
+
+import paulimesh
+
+model = {"type": "ising", "size": [1, 4], "field": 1, "time_step": 0.1, "steps": 4}
+job = {
+    "model": model | ({} if IS_CONTROL else {"output_steps": [2, 4]}),
+    "initial_states": ["0000"],
+    "observable": {"quantity": "spin", "site": 1},
+    "truncation": {"cutoff": 0},
+}
+time_step = paulimesh.run(job, threads=1).document.get("time_step")
+print(f"time_step is {time_step}, expected {model['time_step']}")
+exit_with_verdict(time_step == model["time_step"])
