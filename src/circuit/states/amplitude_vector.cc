@@ -12,7 +12,7 @@ namespace {
 
 using Amplitude = std::complex<double>;
 
-constexpr uint32_t kBlockSize = 16;
+constexpr uint32_t kPartialSumCount = 16;
 constexpr double kPurityTolerance = 1e-14;
 constexpr std::array<Amplitude, 4> kPowersOfI = {{{1, 0}, {0, 1}, {-1, 0}, {0, -1}}};
 
@@ -93,21 +93,21 @@ double AmplitudeVector::compute_expectation(uint32_t string) const {
   const StringMasks masks(string);
   // The terms of an index and its partner are conjugate up to the sign, so one of them suffices. The signs of the low
   // bits are applied last, which leaves independent sums in the inner loop.
-  const uint32_t skipped_bit = std::bit_floor(masks.x) & ~(kBlockSize - 1);
+  const uint32_t skipped_bit = std::bit_floor(masks.x) & ~(kPartialSumCount - 1);
   const Amplitude phase = masks.get_phase();
   const bool is_real = phase.imag() == 0;
-  std::array<double, kBlockSize> sums{};
-  for (uint32_t first = 0; first < amplitudes_.size(); first += kBlockSize) {
+  std::array<double, kPartialSumCount> sums{};
+  for (uint32_t first = 0; first < amplitudes_.size(); first += kPartialSumCount) {
     if ((first & skipped_bit) != 0) continue;
     const double sign = masks.get_sign(first);
-    for (uint32_t low = 0; low < kBlockSize; ++low) {
+    for (uint32_t low = 0; low < kPartialSumCount; ++low) {
       const Amplitude product =
           multiply_amplitudes(std::conj(amplitudes_[(first + low) ^ masks.x]), amplitudes_[first + low]);
       sums[low] += sign * (is_real ? product.real() : product.imag());
     }
   }
   double sum = 0;
-  for (uint32_t low = 0; low < kBlockSize; ++low) sum += masks.get_sign(low) * sums[low];
+  for (uint32_t low = 0; low < kPartialSumCount; ++low) sum += masks.get_sign(low) * sums[low];
   return (phase.real() - phase.imag()) * (skipped_bit != 0 ? 2 : 1) * sum;
 }
 
