@@ -4,6 +4,7 @@
 #include <deque>
 #include <map>
 #include <thread>
+#include <utility>
 
 #include <fmt/format.h>
 
@@ -17,6 +18,7 @@
 #include "launcher/etcd_member.h"
 #include "launcher/files.h"
 #include "launcher/local_layout.h"
+#include "launcher/release_check.h"
 #include "storage/locked_directory.h"
 
 namespace paulimesh {
@@ -196,7 +198,10 @@ class LocalCluster {
              report_pending(process.name + (obstacle.empty() ? " cannot vote until it has caught up with a quorum"
                                                              : " cannot vote: " + obstacle));
     }
-    if (process.needs_start()) process.start_process();
+    if (process.needs_start()) {
+      if (!std::exchange(has_checked_releases_, true)) check_daemon_releases(processes_);
+      process.start_process();
+    }
     return get_process_state(process.handle) <= ProcessState::kStopped || report_pending(process.name + " has exited");
   }
 
@@ -332,6 +337,7 @@ class LocalCluster {
   // The workers that a call with fewer --workers may have left draining.
   size_t first_draining_index_ = 0;
   size_t end_draining_index_ = 0;
+  bool has_checked_releases_ = false;
   std::string written_config_;
   std::string pending_reason_;
 };
