@@ -4,6 +4,7 @@
 
 #include "forecast/job_forecaster.h"
 #include "forecast/thread_speedup.h"
+#include "job/local_run.h"
 
 namespace paulimesh {
 namespace {
@@ -13,6 +14,8 @@ constexpr double kMaxExtrapolationFactor = 100;
 // Smaller pilots are cheap, and fixed costs dominate their time and memory.
 constexpr double kSufficientPilotSeconds = 0.5;
 constexpr size_t kMaxSampleCount = 32;
+// A run with a tolerance holds the results of several cutoffs; see Propagation::count_state_result_bytes.
+constexpr uint64_t kToleranceResultCount = 7;
 
 bool is_extrapolation_reliable(const PilotSeries& series) {
   return series.can_extrapolate() && series.shows_power_law() &&
@@ -51,13 +54,16 @@ Estimate estimate_job(const Job& job, const LocalOptions& options, const PilotLi
   Estimate estimate;
   if (series.get_pilots().empty()) return estimate;
 
+  const auto result_bytes = static_cast<double>(LocalRun::kResultCopyCount * series.get_result_bytes() *
+                                                (job.accuracy ? kToleranceResultCount : 1));
   const auto make_job_cost = [&](const CutoffCost& cost, double seconds) {
-    const double spare_bytes = std::max(static_cast<double>(options.memory_bytes) - cost.required_bytes, 0.0);
+    const double required_bytes = cost.required_bytes + result_bytes;
+    const double spare_bytes = std::max(static_cast<double>(options.memory_bytes) - required_bytes, 0.0);
     return JobCost{.cutoff = cost.cutoff,
                    .stored_term_count = cost.term_count,
                    .term_count = cost.term_count * cost.orbit_size,
-                   .required_bytes = cost.required_bytes,
-                   .memory_bytes = cost.required_bytes + std::min(cost.cache_bytes, spare_bytes),
+                   .required_bytes = required_bytes,
+                   .memory_bytes = required_bytes + std::min(cost.cache_bytes, spare_bytes),
                    .seconds = seconds};
   };
   for (const CutoffCost& pilot : series.get_pilots()) {

@@ -6,6 +6,7 @@
 #include <utility>
 
 #include "engine/distributed/pilot_program.h"
+#include "engine/state/result_codec.h"
 #include "engine/support/heap_meter.h"
 #include "forecast/extrapolation.h"
 #include "forecast/thread_speedup.h"
@@ -171,6 +172,7 @@ Pilot PilotSeries::run_pilot(const SampledRun& run, double cutoff) {
     if (settings_.report_progress) settings_.report_progress(progress);
   });
   pilot.cost.cutoff = cutoff;
+  result_bytes_ = std::max(result_bytes_, count_result_bytes(pilot.result));
   if (!run.pilots.empty()) separate_table_peak(run.pilots.front(), pilot.cost);
   return pilot;
 }

@@ -58,6 +58,8 @@ class PilotSeries {
   // The part of a cost's `required_bytes` that does not depend on the terms.
   [[nodiscard]] double get_table_bytes() const { return get_pilots().front().required_bytes; }
   [[nodiscard]] double get_program_bytes() const { return samples_.front().program_bytes; }
+  // The size of one copy of the longest result of a pilot.
+  [[nodiscard]] uint64_t get_result_bytes() const { return result_bytes_; }
   // The mean work of the sampled runs over that of the largest.
   [[nodiscard]] double get_mean_work_ratio() const;
   // Requires a job with a tolerance; see ToleranceForecaster.
@@ -87,6 +89,7 @@ class PilotSeries {
   MemoryBudget& budget_;
   const double start_seconds_;
   double target_cutoff_ = 0;
+  uint64_t result_bytes_ = 0;
   std::vector<SampledRun> samples_;  // Largest first.
   double sample_count_ = 0;          // With the dropped ones.
   correction::TableCache table_cache_{budget_};

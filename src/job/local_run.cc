@@ -9,13 +9,10 @@
 namespace paulimesh {
 namespace {
 
-// The engine's result with its spare capacity, and the copies that are made of it when the run ends.
-constexpr uint64_t kResultCopyCount = 9;
-
 // Throws CapacityExceeded.
 void reserve_result(Reservation& reservation, const Propagation& propagation) {
   try {
-    reservation.set_bytes(kResultCopyCount * propagation.count_state_result_bytes());
+    reservation.set_bytes(LocalRun::kResultCopyCount * propagation.count_state_result_bytes());
   } catch (const LimitExceeded& error) {
     const Progress& progress = propagation.get_progress();
     const uint64_t term_count = progress.stored_term_count;

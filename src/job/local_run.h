@@ -13,6 +13,9 @@ namespace paulimesh {
 // One propagation in this process. It holds the final or refused operator until it is destroyed.
 class LocalRun {
  public:
+  // The engine's result with its spare capacity, and the copies that are made of it when the run ends.
+  static constexpr uint64_t kResultCopyCount = 9;
+
   // Called before each growth step. Returns the thread count for that step.
   using StepCallback = std::function<uint32_t(const Progress& progress)>;
 

@@ -36,5 +36,17 @@ def test_pilots_stop_at_the_memory_limit(run_job, build_hubbard_job):
     assert estimate["pilots"][-1]["peak_term_count"] < 1_000_000
 
 
+@pytest.mark.parametrize(("memory", "exit_code"), [("100M", 3), ("400M", 0)])
+def test_memory_includes_a_long_result(run_job, run_command, memory, exit_code):
+    job = {
+        "model": {"type": "ising", "size": [1, 2], "field": 0.7, "time_step": 0.1, "steps": 2000},
+        "initial_states": [f"{index % 4:02b}" for index in range(1000)],
+        "observable": {"quantity": "spin", "site": 1},
+        "truncation": {"cutoff": 1e-2},
+    }
+    run_command("run", "-", "--memory", memory, job=job, exit_code=exit_code)
+    assert run_job(job, "--memory", memory, subcommand="estimate")["fits_memory"] == (exit_code == 0)
+
+
 def test_failure_of_the_first_pilot_names_the_limits(run_command, build_hubbard_job):
     assert "memory limit" in run_command("estimate", "-", "--memory", 100, job=build_hubbard_job(), exit_code=1).stderr
