@@ -11,8 +11,8 @@
 - **Fix:** A run that lacks memory first waits for the parses in progress. A parse that lacks memory releases all of it,
   and is repeated when there is room, one at a time. Within its attempt's reservation, it stops an attempt that overran.
 - **Tests:** `ParseShortageTest`, and `tests/faults/capacity/job_parses_fail_small_runs.py`, which failed in 6 of 6 runs
-  before and in none of 10 after. The script of bug 125 passed 16 runs before and 64 after. With three sweeps of 4,500
-  points, it failed in 6 of 6 runs before and in none of 6 after.
+  before and in none of 39 after. The script of bug 125 did not fail in 16 runs before or in 124 after. With three sweeps
+  of 4,500 points, it failed with CI's message in 5 of 6 runs before, within a step in the sixth, and in none of 16 after.
 - **Cost:** A repeated parse fetches the job again. Where memory stays taken, the restart comes up to 10 s later.
 - **Limit:** A parse that needs over half of the memory, or finds no room for 10 s, still ends its attempt. The leader
   then reserves more for it.
