@@ -66,6 +66,20 @@ JobStatus commit_job(SharedState::Lock& state, const JobEntry& job) {
   return get_durable_status(state, job);
 }
 
+// Waits until the leader knows whether the job is paused, and which of its final operators are available.
+void wait_for_job_files(Leader& leader, const Principal& principal, const std::string& job_id) {
+  auto state = leader.get_shared_state().lock_as_leader();
+  get_changeable_job(*state, principal, job_id);
+  wait_for_adoption(state);
+  wait_for_outcomes(state, job_id);
+}
+
+// A new leader retries a stalled run before it pauses the active job again.
+bool is_paused_or_still_stalled(const ClusterState& state, const JobRecord& record) {
+  return get_job_state(state, record) == JobState::kPaused ||
+         state.active_jobs.at(record.id).stall.inherited_seconds > 0;
+}
+
 using TextEdit = std::function<std::string(std::string_view text)>;
 
 const JobEntry& get_unchanged_job(ClusterState& state, const Principal& principal, const JobRecord& observed) {
@@ -165,13 +179,17 @@ JobStatus cancel_job(Leader& leader, const Principal& principal, const std::stri
 
 JobStatus resume_job(Leader& leader, const Principal& principal, const std::string& job_id,
                      std::optional<uint64_t> partition_capacity, bool from_start) {
+  if (from_start) {
+    wait_for_job_files(leader, principal, job_id);
+    RequestScope::confirm_change();
+  }
   JobRecord record;
   {
     auto state = leader.get_shared_state().lock_as_leader();
     const JobEntry& job = get_changeable_job(*state, principal, job_id);
     record = job.record;
     // A repeated request must not restart the job again.
-    from_start &= !is_active(record.state) || get_job_state(*state, record) == JobState::kPaused;
+    from_start &= !is_active(record.state) || is_paused_or_still_stalled(*state, record);
     if (partition_capacity == record.settings.partition_capacity) partition_capacity.reset();
     if (is_active(record.state) && !from_start && !partition_capacity) return commit_job(state, job);
     // The job may have succeeded between a request and its retry.

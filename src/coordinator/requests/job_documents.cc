@@ -79,7 +79,8 @@ bool write_partial_document(Leader& leader, const JobRecord& record, const TextS
   uint64_t byte_count = MemoryGate::kOversizeBytes;  // Without a cached description, whose size is unknown.
   {
     auto state = shared.lock_as_leader();
-    wait_for_job_progress(state, record.id, true);
+    if (state->active_jobs.contains(record.id)) wait_for_adoption(state);
+    wait_for_outcomes(state, record.id);
     const auto job = state->active_jobs.find(record.id);
     if (job != state->active_jobs.end() && job->second.description) {
       byte_count = kStreamBytes + estimate_writer_bytes(*job->second.description) +

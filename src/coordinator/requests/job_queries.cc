@@ -45,23 +45,27 @@ JobStatus get_durable_status(SharedState::Lock& state, const JobEntry& job) {
   return status;
 }
 
-void wait_for_job_progress(SharedState::Lock& state, const std::string& job_id, bool awaits_workers) {
-  const auto lacks_workers = [&] { return awaits_workers && state->adoption_deadline; };
-  const auto has_progress = [&] {
+void wait_for_adoption(SharedState::Lock& state) {
+  if (!state.wait_for_commit(kLoadTimeoutSeconds, [&] { return !state->adoption_deadline; })) {
+    throw RequestError(RequestErrorKind::kUnavailable, "a new leader is waiting for the workers to report");
+  }
+}
+
+void wait_for_outcomes(SharedState::Lock& state, const std::string& job_id) {
+  const auto has_outcomes = [&] {
     const auto job = state->active_jobs.find(job_id);
-    return job == state->active_jobs.end() || (job->second.has_loaded_outcomes && !lacks_workers());
+    return job == state->active_jobs.end() || job->second.has_loaded_outcomes;
   };
-  if (state.wait_for_commit(kLoadTimeoutSeconds, has_progress)) return;
-  throw RequestError(RequestErrorKind::kUnavailable, lacks_workers()
-                                                         ? "a new leader is waiting for the workers to report"
-                                                         : "the leader is loading the job's finished runs");
+  if (!state.wait_for_commit(kLoadTimeoutSeconds, has_outcomes)) {
+    throw RequestError(RequestErrorKind::kUnavailable, "the leader is loading the job's finished runs");
+  }
 }
 
 JobStatus read_job_status(Leader& leader, const Principal& principal, const std::string& job_id, double wait_seconds) {
   auto state = leader.get_shared_state().lock_as_leader();
   get_accessible_job(*state, principal, job_id);
   // Until then, a new leader would report finished runs as unfinished.
-  wait_for_job_progress(state, job_id, false);
+  wait_for_outcomes(state, job_id);
   if (wait_seconds > 0) state.wait_for_commit(wait_seconds, [&] { return !state->active_jobs.contains(job_id); });
   leader.get_shared_state().check_lease();
   return get_durable_status(state, get_accessible_job(*state, principal, job_id));

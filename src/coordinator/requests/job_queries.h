@@ -31,9 +31,10 @@ struct JobPage {
 // Releases the lock while it waits, so `job` may be deleted on return.
 JobStatus get_durable_status(SharedState::Lock& state, const JobEntry& job);
 
-// Waits until the leader knows the finished runs of an active job, and with `awaits_workers` also which steps and files
-// its workers have. Releases the lock meanwhile.
-void wait_for_job_progress(SharedState::Lock& state, const std::string& job_id, bool awaits_workers);
+// Both release the lock while they wait. Until its adoption ends, a new leader knows neither the workers' attempts and
+// files nor which jobs are paused.
+void wait_for_adoption(SharedState::Lock& state);
+void wait_for_outcomes(SharedState::Lock& state, const std::string& job_id);
 
 // Waits up to `wait_seconds` for the job to end.
 JobStatus read_job_status(Leader& leader, const Principal& principal, const std::string& job_id, double wait_seconds);

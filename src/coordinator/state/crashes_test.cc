@@ -237,6 +237,16 @@ TEST_F(CrashTest, OneFaultOnSharedWorkersCountsOnce) {
   }
 }
 
+TEST_F(CrashTest, ANewLeaderDoesNotCountAnEarlierCrashAgain) {
+  cluster.advance_time(1);
+  crash_all_workers(0);
+  ASSERT_EQ(cluster.count_events("worker_crashed"), 3);
+  cluster.replace_leader();
+  cluster.advance_time(10);
+  ASSERT_EQ(cluster.count_events("worker_registered"), 9);
+  EXPECT_EQ(cluster.count_events("worker_crashed"), 3);
+}
+
 TEST_F(CrashTest, KillsAndRebootsFailNoJob) {
   submit_jobs();
   EXPECT_FALSE(crash_with_suspect(std::nullopt));

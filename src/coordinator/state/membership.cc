@@ -93,7 +93,9 @@ WorkerState& register_worker(ClusterState& state, const Heartbeat& heartbeat) {
         !worker.record.was_up || nlohmann::json(worker.record.identity) != nlohmann::json(registration.identity);
     worker.record.identity = registration.identity;
     worker.record.was_up = worker.is_up = true;
-    const bool is_new_process = std::exchange(worker.incarnation, key.incarnation) != key.incarnation;
+    // A process reports its predecessor's crash for its whole life, and a new leader does not know its incarnation.
+    const bool is_new_process =
+        std::exchange(worker.incarnation, key.incarnation) != key.incarnation && !registration.has_applied_state;
     attribute_crash(state, worker, is_new_process ? heartbeat.report.previous_crash : std::nullopt);
     worker.registered_at = state.now;
     if (has_changed) store_worker(state, worker);

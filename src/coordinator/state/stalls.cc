@@ -166,8 +166,7 @@ void track_interruption(ClusterState& state, ActiveRun& run, const ActiveAttempt
   const double timeout_seconds = get_remaining_seconds(state, attempt, kStallSeconds);
   // A stall under earlier leaders counts as one interruption.
   const uint32_t interruption_count = run.interruption_count + (timeout_seconds < kStallSeconds ? 1 : 0);
-  const bool is_stuck =
-      interruption_count > 1 && attempt.lost_worker.empty() && state.now > recovery.progressed_at + timeout_seconds;
+  const bool is_stuck = interruption_count > 1 && state.now > recovery.progressed_at + timeout_seconds;
   const bool exceeds_retry_limit =
       run.interruption_count >= kMaxInterruptionCount && state.now > recovery.first_interrupted_at + kStallSeconds;
   if (!is_stuck && !exceeds_retry_limit) return;

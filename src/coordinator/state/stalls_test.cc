@@ -297,6 +297,21 @@ TEST_F(StallTest, TwoLostWorkersInARowAreNoStall) {
   EXPECT_EQ(get_status().recovery_count, 2);
 }
 
+TEST_F(StallTest, PausesWhenWorkersAreLostTwiceWithoutAStep) {
+  apply_fault = [](const std::string&, const AttemptOrder&, double, AttemptReport& report) {
+    report.phase = AttemptPhase::kStarting;
+  };
+  for (const auto& [name, expected_state] : {std::pair("w0", JobState::kRunning), std::pair("w1", JobState::kPaused)}) {
+    workers.at(name).is_up = false;
+    advance_time(9);
+    EXPECT_EQ(get_status().state, expected_state);
+  }
+  EXPECT_THAT(get_status().message, HasSubstr("worker w1 was lost"));
+  apply_fault = {};
+  advance_time(kReactionSeconds);
+  EXPECT_EQ(get_status().state, JobState::kRunning);
+}
+
 TEST_F(StallTest, GoesOnWithoutAHungDiskUntilItResponds) {
   workers.at("w1").report.is_disk_hung = true;
   advance_time(5);
