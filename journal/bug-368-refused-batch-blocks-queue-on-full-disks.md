@@ -11,7 +11,8 @@
 - **Open:** Each disk still takes 10 s for its first run. With 16 workers, a model tester's later job was still `queued` after
   121 s. `tests/faults/storage/refused_batch_blocks_queue_on_many_full_disks.py` is the slow expected failure.
 - **Tried:** Shortening the timeout after a pause on any disk. In one run on a loaded machine, 5 of 40 jobs had started after
-  122 s. The reason is unknown.
+  122 s. The reason is unknown. In one run without that change, also under load, the first attempts on 16 workers took 4
+  to 15 s before their refusal, so the write timeout is not the only delay.
 - **Tests:** `StallTest.OnlyADiskThatHasJustPausedARunShortensTheWriteTimeout`, and the slow
   `tests/faults/storage/refused_batch_blocks_queue_on_full_disks.py`.
 - **Cost:** On such a disk, a run of under 10 s can be discarded sooner. Repeating it takes about as long as it had waited.

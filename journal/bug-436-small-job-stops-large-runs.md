@@ -12,4 +12,8 @@
   in turn. Comparing all adopted runs by submission, since a leader change would suspend large runs that had their turn.
 - **Limit:** A blocked run waits for the larger adopted runs to end, even if they had overtaken it.
 - **Tests:** `tests/faults/capacity/small_job_discards_large_runs.py`, `OutgrownForecastTest`.
-- **Cost:** A small job does not start on a worker while a run there waits for memory.
+- **Cost:** A small job does not start on a worker while a run there waits for memory. With
+  `PAULIMESH_NIGHT_SEEDS=10`, the five mean makespans change by under 0.5%.
+- **Seen:** Of 1,000 random schedules, seed 551 now fails with "two spread runs share worker", in the pass that ends an
+  adoption. From its events, one of them is an attempt that had already ended under the previous leader; this was not
+  confirmed.
