@@ -15,6 +15,8 @@ UNITARITY_TOLERANCE = 1e-14
 
 def decompose_unitary(matrix: Any, qubits: list[int]) -> Iterator[GateEntry]:
     """Yield gates in circuit order. Bit k of a matrix index belongs to `qubits[k]`."""
+    if not qubits:  # A global phase.
+        return
     if np.abs(matrix @ matrix.conj().T - np.eye(len(matrix))).max() > UNITARITY_TOLERANCE:
         matrix = polar(matrix)[0]
     if len(qubits) == 1:

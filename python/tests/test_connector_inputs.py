@@ -73,6 +73,23 @@ def test_wide_annotated_gate_keeps_small_angles(gate, modifiers):
     assert value == pytest.approx(Statevector(circuit).expectation_value(observable).real, abs=1e-10)
 
 
+@pytest.mark.parametrize("qubit_count", [2, 8])
+@pytest.mark.parametrize("modifiers", ["square", "control", "controlled_square"])
+def test_root_of_a_global_phase(modifiers, qubit_count):
+    layer = Gate("layer", qubit_count, [])
+    layer.definition = QuantumCircuit(qubit_count)
+    layer.definition.ry(0.4, 1)
+    layer.definition.append(AnnotatedOperation(library.GlobalPhaseGate(5.3), PowerModifier(-0.3)), [])
+    operation = AnnotatedOperation(layer, MODIFIERS[modifiers])
+    circuit = QuantumCircuit(operation.num_qubits)
+    circuit.h(0)
+    circuit.append(operation, circuit.qubits)
+    circuit.append(layer, range(qubit_count))
+    observable = SparsePauliOp(["IX", "IY", "ZI"], [1, 0.7, 0.3]).apply_layout(None, circuit.num_qubits)
+    value = paulimesh.run(paulimesh.build_job(circuit, observable, cutoff=0), threads=1).values.item()
+    assert value == pytest.approx(Statevector(circuit).expectation_value(observable).real, abs=1e-10)
+
+
 def test_integer_power_of_a_wide_permutation_has_only_swaps():
     circuit = QuantumCircuit(24)
     circuit.x(22)

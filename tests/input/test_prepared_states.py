@@ -412,6 +412,13 @@ def test_fermi_sea_is_the_ground_state_in_the_potentials(compute_points, options
     np.testing.assert_allclose([point["values"][0][0] for point in points], orbitals[:, :2] ** 2 @ [2, 1])
 
 
+def test_fermi_sea_without_hopping_fills_the_lowest_potentials(compute_points):
+    occupations = {"fermi_sea": {"up": 2, "down": 1}}
+    model = TRAP | {"hopping": 0, "potentials": [3, 1, 0, 1, 2, 5], "occupations": occupations}
+    points = compute_points(model=model, observables=[{"quantity": "density", "site": "all"}])
+    np.testing.assert_allclose([point["values"][0][0] for point in points], [0, 0.5, 2, 0.5, 0, 0], atol=1e-14)
+
+
 @pytest.mark.parametrize(
     ("model_fields", "fields", "message"),
     [

@@ -243,7 +243,7 @@ class StateReader {
 
   [[nodiscard]] FermiSea read_fermi_sea(const JsonField& field, bool has_potentials) const {
     const uint32_t site_count = lattice_.get_site_count();
-    if (model_->hopping_bonds.empty() || !model_->has_constant_hopping) {
+    if (model_->potentials.empty() || !model_->has_constant_hopping) {
       field.throw_error("a Fermi sea requires a Hubbard model whose hopping has no parameters");
     }
     ComplexMatrix hamiltonian(site_count, std::vector<std::complex<double>>(site_count));
