@@ -1,7 +1,7 @@
 # Bug 451: a job's own pilot got it refused in its first step
 
 - **Found by:** A model, in repeated runs of `tests/faults/capacity/spread_tables_skip_single_worker.py`. Its precondition,
-  that the job fits one worker, failed in 2 of 34 runs.
+  that the job fits one worker, failed in 2 of 33 runs.
 - **Symptom:** A job whose correction tables take 21 of a worker's 22 MiB was refused at layer 0, and succeeded when it was
   submitted again.
 - **Cause:** The first run of a job starts beside its pilot, which may take a sixteenth of the memory. The attempt was the
