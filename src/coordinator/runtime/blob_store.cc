@@ -112,7 +112,9 @@ std::shared_ptr<const std::vector<StagedBlob>> BlobStore::upload_blobs(const std
     if (stored_count == copy_count && blobs->front().reference.size > 0) return blobs;
     if (index == targets.size() || stored_count + targets.size() - index < copy_count) break;
     try {
-      const std::vector<FileReference> references = upload_to_worker(targets[index], files);
+      std::vector<FileReference> references;
+      transfer_timeouts_.run_transfer(targets[index].name,
+                                      [&] { references = upload_to_worker(targets[index], files); });
       for (size_t blob_index = 0; blob_index < files.size(); ++blob_index)
         (*blobs)[blob_index].reference = references[blob_index];
     } catch (const std::runtime_error& error) {

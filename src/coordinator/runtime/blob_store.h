@@ -8,6 +8,7 @@
 
 #include "coordinator/runtime/metadata_store.h"
 #include "coordinator/runtime/shared_state.h"
+#include "coordinator/runtime/transfer_timeouts.h"
 #include "coordinator/state/job_lifecycle.h"
 #include "net/tls_context.h"
 #include "storage/file_client.h"
@@ -33,6 +34,7 @@ class BlobStore {
   std::shared_ptr<const std::vector<StagedBlob>> upload_blobs(const std::vector<FileUpload>& files, uint32_t copy_count,
                                                               uint32_t min_copy_count, bool is_optional = false);
   std::string read_inline_blob(const std::string& name);
+  TransferTimeouts& get_transfer_timeouts() { return transfer_timeouts_; }
 
  private:
   // Returns once the worker's heartbeats have reported the files. Throws NetworkError.
@@ -42,6 +44,7 @@ class BlobStore {
   SharedState& shared_;
   MetadataStore& metadata_;
   const TlsContext* tls_;
+  TransferTimeouts transfer_timeouts_;
 };
 
 }  // namespace paulimesh

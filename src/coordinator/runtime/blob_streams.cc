@@ -126,7 +126,9 @@ std::vector<std::string> BlobStreams::fetch_records(const FileReference& referen
     const FileLocation location = locate_file(*shared_.lock_as_leader(), reference);
     for (const WorkerAddress& holder : location.holders) {
       try {
-        read_remote_records(tls_, holder.address, reference, range, collect_record, kDefaultFileWait);
+        blobs_.get_transfer_timeouts().run_transfer(holder.name, [&] {
+          read_remote_records(tls_, holder.address, reference, range, collect_record, kDefaultFileWait);
+        });
         return records;
       } catch (const std::runtime_error& error) {
         is_rejected |= dynamic_cast<const RequestRejected*>(&error) != nullptr;

@@ -1,5 +1,6 @@
 #include "coordinator/runtime/job_tasks.h"
 
+#include <algorithm>
 #include <numeric>
 
 #include "circuit/model/input_limits.h"
@@ -127,6 +128,13 @@ bool has_large_result(const ActiveJob& job) {
                           : job.record->settings.repeat > kMaxSmallRepeat);
 }
 
+// The size of the next blob is estimated.
+bool has_only_inline_blobs(const ActiveJob& job) {
+  return job.results.final_files.empty() && job.results.total_bytes <= kMaxInlineBytes &&
+         is_inline(job.record->input) &&
+         std::ranges::all_of(job.record->outcome_batches, [](const FileReference& batch) { return is_inline(batch); });
+}
+
 void record_failure(ClusterState& state, ActiveJob& job, const std::string& message) {
   job.results.last_batch_bytes.reset();  // It may be unreadable.
   if (!job.results.failing_since) job.results.failing_since = state.now;
@@ -181,8 +189,12 @@ std::vector<JobTask> take_job_tasks(ClusterState& state, SharedState& shared, co
       continue;
     }
     job.has_task = true;
-    tasks.push_back(
-        {[&shared, record = *job.record, body = std::move(body)] { run_task(shared, record, body); }, is_large});
+    auto run_queued_task = [&shared, record = *job.record, body = std::move(body),
+                            queue_time = TransferTimeouts::Clock::now()] {
+      const TransferTimeouts::TaskScope scope(TransferTimeouts::Clock::now() - queue_time);
+      run_task(shared, record, body);
+    };
+    tasks.push_back({std::move(run_queued_task), is_large, has_only_inline_blobs(job)});
   }
   return tasks;
 }

@@ -15,7 +15,8 @@ namespace paulimesh {
 // To be run without the lock. It does not throw; a task that fails is due again later.
 struct JobTask {
   std::function<void()> run_task;
-  bool is_large = false;  // Such tasks run one at a time, apart from the others.
+  bool is_large = false;   // Such tasks run one at a time, apart from the others.
+  bool is_inline = false;  // It probably needs only etcd. Such tasks do not wait for those that workers delay.
 };
 
 std::vector<JobTask> take_job_tasks(ClusterState& state, SharedState& shared, const BlobStreams& streams);

@@ -107,6 +107,7 @@ void Leader::run_commit_loop() {
 
 void Leader::run_update_loop() {
   boost::asio::thread_pool task_pool(kTaskThreadCount);
+  boost::asio::thread_pool inline_task_pool(kTaskThreadCount);
   boost::asio::thread_pool large_task_pool(1);
   for (double pause_seconds = 0; shared_.sleep_for(pause_seconds);) {
     pause_seconds = kRetrySeconds / 10;
@@ -119,7 +120,8 @@ void Leader::run_update_loop() {
     update_cluster(*state);
     if (was_adopting && !state->adoption_deadline) state.notify_commit();
     for (JobTask& task : take_job_tasks(*state, shared_, streams_)) {
-      boost::asio::post(task.is_large ? large_task_pool : task_pool, std::move(task.run_task));
+      auto& small_task_pool = task.is_inline ? inline_task_pool : task_pool;
+      boost::asio::post(task.is_large ? large_task_pool : small_task_pool, std::move(task.run_task));
     }
     const std::chrono::duration<double> duration = SharedState::Clock::now() - start_time;
     pause_seconds = std::min(kUpdatePauseFactor * duration.count(), kMaxUpdatePauseSeconds);
