@@ -175,6 +175,15 @@ HttpResponse ApiService::serve_metrics(HttpExchange& exchange, const Leadership&
   return {200, metrics_.format_metrics(leadership.term.get()), {{"content-type", "text/plain; version=0.0.4"}}};
 }
 
+HttpResponse ApiService::serve_reachability(const HttpExchange& exchange, const Leadership& leadership) {
+  if (!authenticate_request(exchange, Access::kDaemon, leadership.term.get()))
+    return make_error_response(403, "this route needs the administrator's token");
+  if (!leadership.leader || leadership.leader->is_self)
+    return make_error_response(503, "this coordinator follows no leader");
+  coordinator_.confirm_reachability();
+  return make_json_response(probe_leader(leadership.leader->url, [&exchange] { check_client(exchange); }));
+}
+
 HttpResponse ApiService::dispatch_request(HttpExchange& exchange, std::string& route_name) {
   const HttpRequest& request = exchange.get_request();
   const std::string_view target = request.target;
@@ -187,6 +196,10 @@ HttpResponse ApiService::dispatch_request(HttpExchange& exchange, std::string& r
     if (file || path == "/metrics" || path == "/v1/health") RequestArguments().add_query(query, {});
     if (file) return std::move(*file);
     if (path == "/metrics") return serve_metrics(exchange, leadership);
+    if (path == kReachabilityPath) {
+      route_name = fmt::format("GET {}", path);
+      return serve_reachability(exchange, leadership);
+    }
     if (path == "/v1/health") {
       const auto leader_name = leadership.leader ? std::optional(leadership.leader->name) : std::nullopt;
       return make_json_response({{"name", name},

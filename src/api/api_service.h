@@ -31,6 +31,7 @@ class ApiService {
   HttpResponse dispatch_request(HttpExchange& exchange, std::string& route_name);
   HttpResponse forward_request(HttpExchange& exchange, const Route& route, const Leadership& leadership);
   HttpResponse serve_metrics(HttpExchange& exchange, const Leadership& leadership);
+  HttpResponse serve_reachability(const HttpExchange& exchange, const Leadership& leadership);
   // Returns nothing if only the leader can tell. Throws RequestError.
   std::optional<Principal> authenticate_request(const HttpExchange& exchange, Access access, Leader* leader) const;
   VerifiedToken check_token_with_leader(const HttpExchange& exchange, const Leadership& leadership);

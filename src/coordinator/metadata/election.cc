@@ -17,6 +17,7 @@ constexpr std::chrono::seconds kShortLeaseDuration{4};  // etcd's minimum: 1.5 e
 constexpr std::chrono::seconds kLongLeaseDuration{20};
 constexpr std::chrono::milliseconds kSlowLatency{700};
 constexpr std::chrono::seconds kLongLeasePeriod{60};
+constexpr std::chrono::seconds kCampaignDelay{10};
 
 bool is_intact_response(const nlohmann::json& response) {
   const std::optional<EtcdEntry> entry = parse_first_entry(response);
@@ -112,14 +113,18 @@ void Election::check_versions(std::optional<EtcdEntry>& leader_entry) {
   revoke_lease(std::exchange(leader_entry, std::nullopt)->lease);
 }
 
-LeaderInfo Election::update_leader() {
+LeaderInfo Election::update_leader(bool defers_campaign) {
   std::optional<EtcdEntry> entry = read_leader_key();
   const Clock::time_point now = Clock::now();
   if (lease_ && lease_duration_ == kLongLeaseDuration && now >= long_lease_deadline_) check_write_latency();
   // The caller gets a deadline for the short duration before the key moves to a short lease.
   const bool needs_long_lease = now < long_lease_deadline_;
   if (needs_long_lease || !lease_) lease_duration_ = needs_long_lease ? kLongLeaseDuration : kShortLeaseDuration;
+  if (entry) leader_seen_time_ = now;
   check_versions(entry);
+  if (!entry && defers_campaign && now < leader_seen_time_ + kCampaignDelay) {
+    throw EtcdError("this coordinator accepts no connections from the others, and waits for one of them to lead");
+  }
   if (!entry || (lease_ && lease_->get_duration() != lease_duration_)) {
     write_leader_key(entry ? entry->mod_revision : 0);
     entry = read_leader_key();

@@ -26,8 +26,8 @@ class Election {
   Election(const ClusterConfig& config, std::string name, std::string url);
 
   // Confirms this coordinator's lease, or campaigns if there is no leader. Call it several times a second.
-  // Throws std::runtime_error.
-  LeaderInfo update_leader();
+  // With `defers_campaign`, it first leaves the others several seconds to win. Throws std::runtime_error.
+  LeaderInfo update_leader(bool defers_campaign = false);
   // Lets another coordinator take over without waiting for the lease to expire.
   void resign_leadership();
 
@@ -58,6 +58,7 @@ class Election {
   std::chrono::seconds lease_duration_{};  // Of the next lease.
   Clock::time_point confirmation_time_;    // When the last successful read was sent.
   Clock::time_point long_lease_deadline_;
+  Clock::time_point leader_seen_time_;  // When a read last found the key.
 };
 
 }  // namespace paulimesh

@@ -57,6 +57,12 @@ void Coordinator::replace_term(std::shared_ptr<Leader> term) {
 
 void Coordinator::update_leadership() {
   std::erase_if(ended_terms_, [](const auto& term) { return term.use_count() == 1; });
+  monitor_.set_leading(leadership_.term != nullptr);
+  if (monitor_.take_failure() && leadership_.term) {
+    log_warning("leader_unreachable", {{"message", "the other coordinators cannot connect to " + options_.url}});
+    is_unreachable_ = true;
+    leadership_.term->get_shared_state().end_term();
+  }
   if (leadership_.term && leadership_.term->get_shared_state().has_ended()) {
     replace_term(nullptr);
     election_.resign_leadership();
@@ -64,7 +70,7 @@ void Coordinator::update_leadership() {
   std::optional<LeaderInfo> leader;
   std::string message;
   try {
-    leader = election_.update_leader();
+    leader = election_.update_leader(is_unreachable_);
     if (std::exchange(leader_revision_, leader->revision) != leader->revision) {
       log_event("leader_changed", {{"leader", leader->name}});
       replace_term(nullptr);

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <condition_variable>
 #include <memory>
 #include <mutex>
@@ -9,6 +10,7 @@
 
 #include "coordinator/metadata/election.h"
 #include "coordinator/runtime/leader.h"
+#include "coordinator/runtime/reachability.h"
 
 namespace paulimesh {
 
@@ -40,6 +42,8 @@ class Coordinator {
 
   [[nodiscard]] const CoordinatorOptions& get_options() const { return options_; }
   Leadership get_leadership();
+  // Another coordinator has opened a connection to this one, which therefore campaigns without delay again.
+  void confirm_reachability() { is_unreachable_ = false; }
 
  private:
   void update_leadership();
@@ -48,6 +52,8 @@ class Coordinator {
   const CoordinatorOptions options_;
   const EventSink event_sink_;
   Election election_;
+  ReachabilityMonitor monitor_{options_.config, options_.url};
+  std::atomic<bool> is_unreachable_ = false;  // It has resigned, since the others could not connect to it.
   std::function<void()> on_leader_change_;
   int64_t leader_revision_ = 0;
   std::mutex mutex_;

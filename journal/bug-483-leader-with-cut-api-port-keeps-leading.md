@@ -1,0 +1,11 @@
+# Bug 483 (open): a leader that reaches etcd, but no majority of coordinators, keeps leading
+
+- **Found by:** A model, in a variant of the script of bug 481.
+- **Symptom:** With the API port cut in both directions between the leader's machine and all others, and etcd's ports intact,
+  the followers serve nothing until the link is repaired or the leading coordinator is stopped. By the rule of bug 481, the
+  same applies to a leader that accepts no connections if only one other coordinator runs; that has no script.
+- **Cause:** The leader resigns only on the reports of a majority, which it fetches over that port.
+- **Rejected, without an implementation:** Resigning when no follower responds, since a leader whose followers are down must
+  keep serving. The followers would have to report through etcd, which adds writes outside the leader's chain of
+  transactions, on which the recovery of etcd members relies.
+- **Test:** `tests/faults/recovery/leader_with_cut_api_port_keeps_leading.py`, a slow expected failure.

@@ -1,0 +1,96 @@
+#include "coordinator/runtime/reachability.h"
+
+#include <condition_variable>
+#include <future>
+#include <mutex>
+#include <set>
+
+namespace paulimesh {
+namespace {
+
+constexpr std::chrono::milliseconds kProbeTimeout{2500};  // A lost SYN is repeated after 1 s.
+constexpr std::chrono::seconds kQueryTimeout{4};
+constexpr std::chrono::seconds kQueryInterval{2};
+// Queries are counted, so that a pause of the leader is no evidence. These span at least 8 s.
+constexpr int kUnreachableQueryCount = 5;
+
+}  // namespace
+
+nlohmann::json probe_leader(const std::string& leader_url, std::function<void()> check_cancellation) {
+  HttpConnection connection(nullptr);
+  connection.set_timeout(kProbeTimeout);
+  connection.set_cancellation_check(std::move(check_cancellation));
+  bool is_reachable = true;
+  try {
+    connection.connect_to_server(parse_endpoint(leader_url));
+  } catch (const HttpConnectionError&) {
+    is_reachable = false;
+  }
+  return {{"leader_url", leader_url}, {"is_reachable", is_reachable}};
+}
+
+ReachabilityMonitor::ReachabilityMonitor(const ClusterConfig& config, std::string url)
+    : tls_(config.tls.has_identity() ? make_http_tls_context(config.tls) : nullptr),
+      token_(tls_ ? "" : config.token),
+      url_(std::move(url)) {
+  std::set<std::string> urls(config.coordinators.begin(), config.coordinators.end());
+  urls.erase(url_);
+  follower_urls_.assign(urls.begin(), urls.end());
+  if (urls.size() < 2) return;  // They can form no majority.
+  thread_ = std::jthread([this](const std::stop_token& stop_token) { run_query_loop(stop_token); });
+}
+
+// The connection is new, so only a coordinator that could replace the leader counts against it.
+std::optional<bool> ReachabilityMonitor::query_follower(const std::string& url,
+                                                        const std::stop_token& stop_token) const {
+  try {
+    const Endpoint endpoint = parse_endpoint(url);
+    HttpConnection connection(endpoint.uses_tls ? tls_ : nullptr);
+    connection.set_timeout(kQueryTimeout);
+    connection.set_cancellation_check([&] {
+      if (stop_token.stop_requested()) throw std::runtime_error("the coordinator is stopping");
+    });
+    connection.connect_to_server(endpoint);
+    connection.write_request({.target = kReachabilityPath}, endpoint, token_);
+    const HttpResponse response = connection.read_response(nullptr);
+    if (response.status != 200) return std::nullopt;  // It has no access to etcd, or its release is before 0.6.0.
+    const nlohmann::json report = nlohmann::json::parse(response.body);
+    return report.at("leader_url") == url_ ? std::optional(report.at("is_reachable").get<bool>()) : std::nullopt;
+  } catch (const std::exception&) {
+    return std::nullopt;
+  }
+}
+
+bool ReachabilityMonitor::confirm_unreachable(const std::stop_token& stop_token) const {
+  std::vector<std::future<std::optional<bool>>> reports;
+  reports.reserve(follower_urls_.size());
+  for (const std::string& url : follower_urls_) {
+    // The default policy runs the query in this thread if no other can be started.
+    reports.push_back(std::async([&] { return query_follower(url, stop_token); }));
+  }
+  size_t failure_count = 0;
+  for (auto& report : reports) {
+    const std::optional<bool> is_reachable = report.get();
+    if (is_reachable == true) return false;
+    if (is_reachable == false) ++failure_count;
+  }
+  return 2 * failure_count > follower_urls_.size() + 1;
+}
+
+void ReachabilityMonitor::run_query_loop(const std::stop_token& stop_token) {
+  std::mutex mutex;
+  std::unique_lock lock(mutex);
+  std::condition_variable_any stop_requested;
+  auto query_time = std::chrono::steady_clock::now();
+  for (int query_count = 0;;) {
+    stop_requested.wait_until(lock, stop_token, query_time + kQueryInterval, [] { return false; });
+    if (stop_token.stop_requested()) return;
+    query_time = std::chrono::steady_clock::now();
+    query_count = is_leading_ && confirm_unreachable(stop_token) ? query_count + 1 : 0;
+    if (query_count < kUnreachableQueryCount) continue;
+    has_failure_ = true;
+    query_count = 0;
+  }
+}
+
+}  // namespace paulimesh
