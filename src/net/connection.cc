@@ -19,6 +19,12 @@ namespace {
 
 int clamp_to_int(size_t size) { return static_cast<int>(std::min<size_t>(size, INT_MAX)); }
 
+int get_retransmission_count(int descriptor) {
+  tcp_info information{};
+  socklen_t size = sizeof(information);
+  return getsockopt(descriptor, IPPROTO_TCP, TCP_INFO, &information, &size) == 0 ? information.tcpi_retransmits : 0;
+}
+
 }  // namespace
 
 void Connection::SessionDeleter::operator()(ssl_st* session) const { SSL_free(session); }
@@ -91,6 +97,11 @@ void Connection::wait_until_ready(const WaitOptions& options) const {
     if (options.is_cancelled()) throw NetworkError("the operation was cancelled");
     pollfd entry{get_descriptor(), blocked_events_, 0};
     if (poll(&entry, 1, static_cast<int>(std::min(remaining, kCancellationPollInterval).count())) > 0) return;
+    if (options.max_retransmission_count > 0 &&
+        get_retransmission_count(get_descriptor()) >= options.max_retransmission_count) {
+      throw NetworkError(fmt::format("no acknowledgment after {} retransmissions; check the network link and its MTU",
+                                     options.max_retransmission_count));
+    }
   }
   throw NetworkError(fmt::format("no response within {} ms", options.timeout.count()));
 }

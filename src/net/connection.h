@@ -21,6 +21,9 @@ inline constexpr std::chrono::milliseconds kCancellationPollInterval{100};
 struct WaitOptions {
   std::chrono::milliseconds timeout{10'000};  // For each wait without progress.
   const std::atomic<bool>* cancelled = nullptr;
+  // Unless it is 0, a wait also fails after this many consecutive TCP retransmission timeouts. A peer that merely does
+  // not read causes none.
+  int max_retransmission_count = 0;
 
   [[nodiscard]] bool is_cancelled() const { return cancelled != nullptr && *cancelled; }
 };

@@ -17,6 +17,8 @@ constexpr uint32_t kMinWindowBytes = 256 << 10;
 // A longer round trip gets the window that this rate needs.
 constexpr uint64_t kMinBytesPerMicrosecond = 20;
 constexpr uint64_t kMinDiskBytesPerMillisecond = 20'000;
+// A failed link must not get the time that a slow disk may take. These take 3 s in a local network.
+constexpr int kMaxUploadRetransmissionCount = 4;
 
 // Linux silently caps SO_RCVBUF at net.core.rmem_max, 208 KiB by default, and reports twice the value that it accepted.
 uint64_t probe_max_window_bytes() {
@@ -48,7 +50,7 @@ std::vector<FileReference> upload_files(const TlsContext* tls, const std::string
   for (const FileUpload& file : files) {
     send_frame(connection, make_frame(FrameType::kWriteFile, file.name), options);
     // A commit has two syncs.
-    WaitOptions disk_options{options.timeout + 2 * kDiskStallTimeout, options.cancelled};
+    WaitOptions disk_options{options.timeout + 2 * kDiskStallTimeout, options.cancelled, kMaxUploadRetransmissionCount};
     const auto write_piece = [&](std::string_view piece) {
       split_into_records(piece,
                          [&](std::string record) { send_record(connection, std::move(record), 0, disk_options); });
