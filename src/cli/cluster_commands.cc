@@ -2,9 +2,11 @@
 
 #include <fmt/format.h>
 
+#include "circuit/model/job.h"
 #include "cli/commands.h"
 #include "cli/daemon_settings_check.h"
 #include "cli/output.h"
+#include "launcher/etcd_version.h"
 #include "launcher/local_cluster.h"
 #include "launcher/machine_supervisor.h"
 
@@ -25,6 +27,21 @@ struct MachineArguments {
   bool forces_new_cluster = false;
 };
 
+// A running cluster stores the settings without using them, so they would first fail at its next start.
+void check_changed_settings(const LocalClusterOptions& options) {
+  if (!std::filesystem::exists(options.directory / "cluster.json")) return;
+  MachineConfig machine;
+  machine.name = "the cluster";
+  machine.host = machine.listen_host = "127.0.0.1";
+  machine.roles = {kCoordinatorRole, kWorkerRole};
+  machine.settings = options.settings;
+  if (machine.settings.threads.empty()) machine.settings.threads = "1";
+  check_daemon_settings(machine);
+  if (const std::string& program = options.settings.etcd_program; !program.empty()) {
+    query_etcd_options(program, options.directory / "logs" / "etcd.version");
+  }
+}
+
 ExitCode start_cluster(const UpArguments& arguments) {
   LocalClusterOptions options = arguments.options;
   if (arguments.thread_count != 0) options.settings.threads = std::to_string(arguments.thread_count);
@@ -33,6 +50,7 @@ ExitCode start_cluster(const UpArguments& arguments) {
     program = std::filesystem::absolute(program);
   }
   options.timeout = std::chrono::seconds(arguments.timeout_seconds);
+  check_changed_settings(options);
   print_text(start_local_cluster(options).string() + "\n");
   return ExitCode::kSuccess;
 }
@@ -92,6 +110,10 @@ ExitCode start_machine(const MachineArguments& arguments) {
   const MachineConfig& machine = deployment.find_machine(arguments.name);
   check_daemon_settings(machine);
   if (arguments.is_background) {
+    // A service's daemons repeat their starts until the address is configured.
+    if (!is_local_host(machine.listen_host)) {
+      throw InvalidInput(fmt::format("listen: {} is not an address of this host", machine.listen_host));
+    }
     std::vector<std::string> command_line = {get_executable_path(),     "machine", "start",
                                              arguments.deployment_path, "--name",  machine.name};
     if (arguments.forces_new_cluster) {

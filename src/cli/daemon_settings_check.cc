@@ -1,11 +1,14 @@
 #include "cli/daemon_settings_check.h"
 
+#include <future>
+
 #include <fmt/format.h>
 
 #include "circuit/model/job.h"
 #include "cli/argument_parsing.h"
 #include "cli/commands.h"
 #include "job/byte_size.h"
+#include "job/numa_nodes.h"
 #include "job/system_resources.h"
 #include "worker/worker_daemon.h"
 
@@ -23,6 +26,12 @@ void check_worker_memory(const CLI::App& command) {
   compute_attempt_memory_bytes(parse_byte_size(command["--memory"]->as<std::string>()).value_or(0), thread_count);
 }
 
+// The binding ends with its thread.
+void check_numa_node(const CLI::App& command) {
+  if (command.count("--numa-node") == 0) return;
+  std::async(std::launch::async, [&] { bind_to_numa_node(command["--numa-node"]->as<uint32_t>()); }).get();
+}
+
 void check_daemon_arguments(const MachineConfig& machine, const ManagedProcess& daemon) {
   if (!machine.roles.contains(daemon.role)) return;
   CLI::App app;
@@ -30,7 +39,10 @@ void check_daemon_arguments(const MachineConfig& machine, const ManagedProcess& 
   register_coordinator_command(app);
   register_worker_command(app);
   app.parse_complete_callback([&] {
-    if (daemon.role == kWorkerRole) check_worker_memory(*app.get_subcommand(daemon.role));
+    if (daemon.role == kWorkerRole) {
+      check_worker_memory(*app.get_subcommand(daemon.role));
+      if (!machine.has_worker_per_numa_node) check_numa_node(*app.get_subcommand(daemon.role));
+    }
     throw ParseCompleted();
   });
   try {
@@ -38,8 +50,8 @@ void check_daemon_arguments(const MachineConfig& machine, const ManagedProcess& 
   } catch (const ParseCompleted&) {
     return;
   } catch (const std::exception& error) {
-    throw InvalidInput(fmt::format("the {} of {} cannot start with its settings in the deployment file: {}",
-                                   daemon.role, machine.name, error.what()));
+    throw InvalidInput(
+        fmt::format("the {} of {} cannot start with its settings: {}", daemon.role, machine.name, error.what()));
   }
 }
 

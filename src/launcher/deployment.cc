@@ -54,23 +54,6 @@ int get_address_family(const std::string& host) {
   return IN6_IS_ADDR_V4MAPPED(&address) ? AF_INET : AF_INET6;
 }
 
-// Returns whether `host` resolves to an address of this machine.
-bool is_local_host(const std::string& host) {
-  addrinfo* addresses = nullptr;
-  addrinfo hints{};
-  hints.ai_socktype = SOCK_DGRAM;
-  if (getaddrinfo(host.c_str(), nullptr, &hints, &addresses) != 0) return false;
-  bool is_local = false;
-  for (const addrinfo* address = addresses; address != nullptr && !is_local; address = address->ai_next) {
-    const int descriptor = socket(address->ai_family, SOCK_DGRAM | SOCK_CLOEXEC, 0);
-    if (descriptor < 0) continue;
-    is_local = bind(descriptor, address->ai_addr, address->ai_addrlen) == 0;
-    close(descriptor);
-  }
-  freeaddrinfo(addresses);
-  return is_local;
-}
-
 std::string read_host(const JsonField& field) {
   std::string host = read_identifier(field, ".-:", HOST_NAME_MAX * 4);
   if (host.find(':') != std::string::npos && !is_ip_address(host)) {
@@ -164,6 +147,22 @@ MachineConfig read_machine(const JsonField& field, MachineConfig machine, const 
 }
 
 }  // namespace
+
+bool is_local_host(const std::string& host) {
+  addrinfo* addresses = nullptr;
+  addrinfo hints{};
+  hints.ai_socktype = SOCK_DGRAM;
+  if (getaddrinfo(host.c_str(), nullptr, &hints, &addresses) != 0) return false;
+  bool is_local = false;
+  for (const addrinfo* address = addresses; address != nullptr && !is_local; address = address->ai_next) {
+    const int descriptor = socket(address->ai_family, SOCK_DGRAM | SOCK_CLOEXEC, 0);
+    if (descriptor < 0) continue;
+    is_local = bind(descriptor, address->ai_addr, address->ai_addrlen) == 0;
+    close(descriptor);
+  }
+  freeaddrinfo(addresses);
+  return is_local;
+}
 
 const MachineConfig& Deployment::find_machine(const std::string& name) const {
   const std::string host_name = get_host_name();

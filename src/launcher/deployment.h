@@ -48,6 +48,9 @@ struct Deployment {
   [[nodiscard]] ClusterConfig make_cluster_config() const;
 };
 
+// Returns whether `host` resolves to an address of this machine.
+bool is_local_host(const std::string& host);
+
 // Throws InvalidInput.
 Deployment read_deployment(const std::filesystem::path& path);
 

@@ -304,6 +304,34 @@ void EtcdMember::restore_overwritten_database(const ManagedProcess& process) {
   if (!update_database_link(process.data_directory)) restore_linked_database(process.data_directory);
 }
 
+void EtcdMember::recover_hidden_disk(ManagedProcess& process, const std::filesystem::path& hidden_directory) {
+  terminate_processes({process.handle}, std::chrono::milliseconds(500));
+  wait_start_time_ = rebuild_choice_time_ = crash_loop_deadline_ = std::nullopt;
+  disk_start_count_ = 0;
+  ManagedProcess hidden_process = process;
+  hidden_process.data_directory = hidden_directory;
+  const MutexLock lock(disk_mutex_);  // The other members must not see the mounted disk before the copy.
+  finish_rebuild(process.data_directory);
+  const EtcdDiskContents hidden = read_disk_contents(hidden_directory);
+  if (hidden.position.is_empty() || is_joining(hidden_process, hidden)) return;
+  const EtcdDiskContents mounted = read_disk_contents(process.data_directory);
+  const auto includes_disk = [](const EtcdDiskContents& disk, const EtcdDiskContents& other) {
+    return is_disk_included(other, {{.cluster_id = disk.cluster_id,
+                                     .member_id = disk.member_id,
+                                     .revision = disk.database.revision,
+                                     .history = disk.committed_history}});
+  };
+  if (includes_disk(hidden, mounted)) {
+    copy_member_data(hidden_directory, process.data_directory);
+  } else if (!includes_disk(mounted, hidden)) {
+    log_warning("etcd_data_hidden",
+                {{"name", process.name},
+                 {"message", fmt::format("the member ran below a mount of {}, and each side has writes of its own. It "
+                                         "now uses the mounted data; the other stays below the mount point",
+                                         process.data_directory.string())}});
+  }
+}
+
 // A member serves clients once it has applied the log entry that announces it. If that entry arrives inside a snapshot,
 // etcd repeats it only after 10 s, in which the cluster would lack a voter. A restart repeats it at once.
 void EtcdMember::restart_silent_learner(ManagedProcess& process) {
@@ -475,6 +503,7 @@ void EtcdMember::join_as_learner(ManagedProcess& process, const EtcdQuorum& quor
     if (!replace_identity(process, quorum, members)) return;
     own = std::ranges::find(members, get_peer_url(), &ListedMember::peer_url);
   }
+  if (!disk->has_data && read_disk(process)->has_data) return;  // A disk has been mounted meanwhile.
   // A quorum without this member has committed the addition, and therefore holds every earlier write.
   {
     const MutexLock lock(disk_mutex_);
@@ -594,6 +623,7 @@ void EtcdMember::start_without_quorum(ManagedProcess& process, EtcdStatuses stat
       process.next_start_time = Clock::now() + kHealthCheckInterval;
       return set_obstacle(process, std::move(obstacle));
     }
+    if (read_disk(process)->has_data) return;  // A disk has been mounted meanwhile.
     std::filesystem::remove_all(process.data_directory / "member");
     return start_from_disk(process, token);
   }

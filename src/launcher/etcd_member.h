@@ -39,6 +39,10 @@ class EtcdMember {
   // Takes the next step, and returns whether the process runs and has served a linearizable read, as only a voter does.
   bool reconcile_process(ManagedProcess& process, const std::function<EtcdStatuses()>& collect_statuses);
 
+  // Stops the member after a mount has hidden its directory, which `hidden_directory` still leads to. That data
+  // replaces the mounted data if it has all of its writes.
+  void recover_hidden_disk(ManagedProcess& process, const std::filesystem::path& hidden_directory);
+
   // Thread-safe.
   [[nodiscard]] EtcdMemberStatus read_status(const ManagedProcess& process) const;
 

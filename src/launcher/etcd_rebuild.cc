@@ -11,6 +11,7 @@
 #include "launcher/files.h"
 #include "launcher/protobuf_message.h"
 #include "logging/log.h"
+#include "storage/locked_directory.h"
 
 namespace paulimesh {
 namespace {
@@ -89,7 +90,7 @@ std::filesystem::path get_database_link_path(const std::filesystem::path& data_d
   return data_directory / "member/linked-db";
 }
 
-// Replaces `member/` by the directory that `write_files` fills. Returns the new path of the previous one.
+// Replaces `member/` by the directory that `write_files` fills. Returns the new path of the previous one, if any.
 std::filesystem::path replace_member_data(const std::filesystem::path& data_directory,
                                           const std::function<void(const std::filesystem::path&)>& write_files) {
   const std::filesystem::path directory = data_directory / "rebuilt.tmp";
@@ -100,7 +101,8 @@ std::filesystem::path replace_member_data(const std::filesystem::path& data_dire
   sync_path(directory / "snap");
   sync_path(directory);
   std::filesystem::rename(directory, data_directory / kRebuiltName);
-  std::filesystem::path previous_path = set_member_data_aside(data_directory);
+  std::filesystem::path previous_path;
+  if (std::filesystem::exists(data_directory / "member")) previous_path = set_member_data_aside(data_directory);
   finish_rebuild(data_directory);
   return previous_path;
 }
@@ -195,6 +197,22 @@ void restore_linked_database(const std::filesystem::path& data_directory) {
         std::filesystem::copy_file(get_database_link_path(data_directory), directory / "snap/db");
       });
   log_warning("etcd_database_restored", {{"path", data_directory}, {"previous_data", previous_path}});
+}
+
+void copy_member_data(const std::filesystem::path& source_directory, const std::filesystem::path& data_directory) {
+  create_synced_directory(data_directory);
+  const std::filesystem::path previous_path =
+      replace_member_data(data_directory, [&](const std::filesystem::path& directory) {
+        std::filesystem::copy(source_directory / "member", directory, std::filesystem::copy_options::recursive);
+        for (const auto& entry : std::filesystem::recursive_directory_iterator(directory)) sync_path(entry.path());
+        remove_identity_marker(data_directory);
+      });
+  // Only one of the two disks may start without the other members' consent.
+  if (has_valid_identity_marker(source_directory)) {
+    remove_identity_marker(source_directory);
+    write_identity_marker(data_directory);
+  }
+  log_warning("etcd_data_copied", {{"path", data_directory}, {"previous_data", previous_path}});
 }
 
 void finish_rebuild(const std::filesystem::path& data_directory) {

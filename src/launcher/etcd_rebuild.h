@@ -25,6 +25,9 @@ bool update_database_link(const std::filesystem::path& data_directory);
 // Sets a stopped member's data aside, and replaces it by the linked database, without a log.
 void restore_linked_database(const std::filesystem::path& data_directory);
 
+// Sets a stopped member's data aside, and replaces it by that in `source_directory`, which stays.
+void copy_member_data(const std::filesystem::path& source_directory, const std::filesystem::path& data_directory);
+
 // Returns whether the link refers to a previous database, which update_database_link has not yet released.
 bool has_outdated_database_link(const std::filesystem::path& data_directory);
 

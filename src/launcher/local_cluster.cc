@@ -31,11 +31,14 @@ constexpr const char* kLoopbackHost = "127.0.0.1";
 constexpr const char* kConfigName = "cluster.json";
 constexpr const char* kLockName = "cluster.lock";
 
+std::filesystem::path get_cluster_directory(const Json& entry) {
+  return std::filesystem::path(entry.at("data_directory").get<std::string>()).parent_path();
+}
+
 // The cluster.json of a copied directory names the original's processes, which must be left alone.
 void forget_foreign_processes(Json& entries, const std::filesystem::path& directory) {
   for (Json& entry : entries) {
-    const std::filesystem::path owner =
-        std::filesystem::path(entry.at("data_directory").get<std::string>()).parent_path();
+    const std::filesystem::path owner = get_cluster_directory(entry);
     std::error_code error;
     if (std::filesystem::exists(owner / kConfigName, error) && !std::filesystem::equivalent(owner, directory, error))
       entry["pid"] = nullptr;
@@ -65,6 +68,14 @@ void record_unlisted_processes(Json& entries, const std::filesystem::path& direc
   }
 }
 
+// Returns whether processes were started before `directory` got its path.
+bool has_moved_processes(const Json& entries, const std::filesystem::path& directory) {
+  return std::ranges::any_of(entries, [&](const Json& entry) {
+    std::error_code error;
+    return !entry.at("pid").is_null() && !std::filesystem::equivalent(get_cluster_directory(entry), directory, error);
+  });
+}
+
 Json read_cluster_document(const std::filesystem::path& path) {
   Json document = Json::parse(read_text_file(path), nullptr, false);
   if (!document.contains("launcher")) {
@@ -90,8 +101,8 @@ class LocalCluster {
     const bool changes_api_port =
         options.api_port && !layout_.ports.empty() && layout_.get_coordinator_port(0) != options.api_port;
     layout_.apply_options(options, directory);
-    // Running daemons would keep the coordinators' previous URLs.
-    if (changes_api_port) stop_processes(previous_processes);
+    // Running daemons would keep the coordinators' previous URLs, or the directory's previous path.
+    if (changes_api_port || has_moved_processes(previous_processes, directory)) stop_processes(previous_processes);
 
     const CredentialStore credentials(directory / "credentials");
     credentials.create_authority();

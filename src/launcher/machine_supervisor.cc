@@ -19,7 +19,9 @@
 #include "launcher/etcd_version.h"
 #include "launcher/files.h"
 #include "launcher/machine_survey.h"
+#include "launcher/mount_watcher.h"
 #include "launcher/port_allocator.h"
+#include "launcher/supervisor_socket.h"
 #include "logging/log.h"
 #include "logging/mutex.h"
 #include "protocol/random_id.h"
@@ -173,6 +175,48 @@ void check_no_daemon_of_other_directory(const MachineConfig& machine, bool is_st
                 "--data-dir=" + (machine.get_directory() / name).string());
 }
 
+// Throws if the state file is a copy of another directory's, in which its processes still run.
+void check_state_is_not_copied(const MachineConfig& machine) {
+  const Json entries = read_state(machine).at("processes");
+  const bool has_supervisor = get_process_state(read_supervisor_handle(machine)) <= ProcessState::kStopped;
+  for (const Json& entry : entries) {
+    const std::filesystem::path directory =
+        std::filesystem::path(entry.at("data_directory").get<std::string>()).parent_path();
+    const bool is_running =
+        has_supervisor ||
+        (!entry.at("pid").is_null() &&
+         get_process_state({.pid = entry["pid"], .start_token = entry.at("start_token")}) <= ProcessState::kStopped);
+    std::error_code error;
+    if (!is_running || !std::filesystem::exists(directory / "processes.json", error) ||
+        std::filesystem::equivalent(directory, machine.get_directory(), error)) {
+      continue;
+    }
+    throw std::runtime_error(
+        fmt::format("{} runs with another data_directory than {}, which is an outdated copy of {}; run `machine stop` "
+                    "with the previous data_directory, and copy it again",
+                    machine.name, machine.data_directory.string(), directory.parent_path().string()));
+  }
+}
+
+// `host` need not be an address of this machine, as behind NAT. Machines with the same `host` may share the port.
+void check_host_has_no_supervisor(const Deployment& deployment, const MachineConfig& machine) {
+  const uint16_t port = machine.ports.etcd_status;
+  const bool is_port_shared = std::ranges::any_of(deployment.machines, [&](const MachineConfig& other) {
+    return other.name != machine.name && other.host == machine.host && other.ports.etcd_status == port;
+  });
+  if (is_port_shared || is_local_host(machine.host) || is_address_in_use(machine.listen_host, port)) return;
+  const TlsFiles tls = CredentialStore(deployment.credentials_directory).get_machine_files(machine.name);
+  if (std::filesystem::exists(tls.certificate_file) && is_supervisor_responding(format_url(machine.host, port), tls)) {
+    throw std::runtime_error(fmt::format("{} already runs on {}, which is not an address of this host; check --name",
+                                         machine.name, machine.host));
+  }
+}
+
+void check_etcd_program(const MachineConfig& machine) {
+  if (!machine.roles.contains(kEtcdRole)) return;
+  query_etcd_options(machine.settings.get_etcd_program(), machine.get_directory() / "logs" / "etcd.version");
+}
+
 // Returns null if another supervisor has the lock.
 std::unique_ptr<FileLock> try_lock_machine(const MachineConfig& machine) {
   create_synced_directory(machine.get_directory());
@@ -304,9 +348,28 @@ class MachineSupervisor {
     return lacks_mount;
   }
 
+  // A member below a new mount would go on confirming writes that no later start finds. Returns false while the copy
+  // of its data fails, since the mounted data is outdated.
+  bool follow_etcd_mount(ManagedProcess& process) {
+    constexpr std::chrono::seconds kCopyRetryInterval(10);
+    if (const auto hidden_path = etcd_watcher_ ? etcd_watcher_->find_hidden_path() : std::nullopt) {
+      const auto now = std::chrono::steady_clock::now();
+      if (now < next_copy_time_) return false;
+      next_copy_time_ = now + kCopyRetryInterval;
+      etcd_member_->recover_hidden_disk(process, *hidden_path);
+      next_copy_time_ = {};
+      etcd_watcher_.reset();
+    }
+    // The operator may have replaced the directory of a stopped member.
+    const bool is_stopped = get_process_state(process.handle) == ProcessState::kExited;
+    if (!etcd_watcher_ || (is_stopped && etcd_watcher_->is_replaced())) etcd_watcher_.emplace(process.data_directory);
+    return true;
+  }
+
   // A failure, such as a full disk, must not end the supervision of the other processes.
   void reconcile_process(ManagedProcess& process) {
     try {
+      if (process.role == kEtcdRole && !follow_etcd_mount(process)) return;
       if (is_waiting_for_mount(process)) return;
       const pid_t previous_pid = process.handle.pid;
       if (process.role == kEtcdRole) {
@@ -341,7 +404,9 @@ class MachineSupervisor {
     if (now < next_state_check_time_) return;
     next_state_check_time_ = now + std::chrono::seconds(1);
     try {
-      if (read_supervisor_handle(machine_).pid == getpid()) return;
+      // After a reboot, a late mount can have the state file of an earlier supervisor with the same pid.
+      const ProcessHandle recorded = read_supervisor_handle(machine_);
+      if (recorded.pid == getpid() && get_process_state(recorded) != ProcessState::kExited) return;
       const size_t mount_count = count_mounts(canonical_directory_);
       if (mount_count < mount_count_) return;
       mount_count_ = mount_count;
@@ -390,6 +455,8 @@ class MachineSupervisor {
   bool serves_status_;
   TlsFiles tls_;
   std::unique_ptr<EtcdMember> etcd_member_;
+  std::optional<MountWatcher> etcd_watcher_;
+  std::chrono::steady_clock::time_point next_copy_time_;
   std::optional<bool> is_etcd_voting_;
   bool has_unpublished_state_ = false;
   std::vector<ManagedProcess> processes_;  // The etcd member, if any, is first.
@@ -406,6 +473,7 @@ void check_forced_start(const Deployment& deployment, const MachineConfig& machi
   const std::unique_ptr<EtcdMember> member = make_etcd_member(deployment, machine);
   const ManagedProcess process = member->make_process(make_daemon_context(machine));
   member->check_forced_start(process);
+  check_etcd_program(machine);
   std::vector<MachineReport> moved_disk_reports;
   for (const std::filesystem::path& path : list_moved_disks(machine)) {
     ManagedProcess moved_process = process;
@@ -433,7 +501,10 @@ void supervise_machine(const Deployment& deployment, const MachineConfig& machin
 
   std::unique_ptr<FileLock> lock = try_lock_machine(machine);
   if (!lock) throw std::runtime_error(fmt::format("{} already has a supervisor", machine.name));
+  check_state_is_not_copied(machine);
+  const FileDescriptor socket = bind_supervisor_socket(machine);
   check_no_daemon_of_other_directory(machine, false);
+  check_host_has_no_supervisor(deployment, machine);
   if (forces_new_cluster) check_forced_start(deployment, machine);
   MachineSupervisor supervisor(deployment, machine, std::move(lock));
   if (forces_new_cluster) supervisor.force_new_cluster();
@@ -443,6 +514,7 @@ void supervise_machine(const Deployment& deployment, const MachineConfig& machin
 
 void spawn_supervisor(const Deployment& deployment, const MachineConfig& machine,
                       const std::vector<std::string>& arguments) {
+  check_state_is_not_copied(machine);
   if (get_process_state(read_supervisor_handle(machine)) <= ProcessState::kStopped) {
     if (read_state(machine).value("configuration", Json()) == describe_configuration(deployment, machine)) return;
     throw std::runtime_error(fmt::format(
@@ -450,9 +522,7 @@ void spawn_supervisor(const Deployment& deployment, const MachineConfig& machine
         machine.name));
   }
   const std::filesystem::path log_path = machine.get_directory() / "logs" / "supervisor.log";
-  if (machine.roles.contains(kEtcdRole)) {
-    query_etcd_options(machine.settings.get_etcd_program(), log_path.parent_path() / "etcd.version");
-  }
+  check_etcd_program(machine);
   const ProcessHandle supervisor = spawn_process(arguments, log_path);
   while (read_supervisor_handle(machine).pid != supervisor.pid) {
     if (get_process_state(supervisor) >= ProcessState::kExiting) {
@@ -464,9 +534,11 @@ void spawn_supervisor(const Deployment& deployment, const MachineConfig& machine
 }
 
 void stop_machine(const Deployment& deployment, const MachineConfig& machine) {
+  check_state_is_not_copied(machine);
   terminate_processes({read_supervisor_handle(machine)}, std::chrono::seconds(30));
   stop_processes(read_state(machine).at("processes"));
   check_no_daemon_of_other_directory(machine, true);
+  check_no_hidden_supervisor(machine);
   // A supervisor whose member waits for the others may have no daemon. Without the role, the port may be another's.
   const uint16_t port = machine.ports.etcd_status;
   if (machine.roles.contains(kEtcdRole) && is_address_in_use(machine.listen_host, port) &&

@@ -134,19 +134,26 @@ std::shared_ptr<const FileDescriptor> LockedDirectory::get_descriptor() const {
   return descriptor_;
 }
 
-bool LockedDirectory::is_locked() const {
+bool LockedDirectory::is_locked_directory(const fs::path& path) const {
   struct stat status {};
-  if (stat(path_.c_str(), &status) != 0) return false;
+  if (stat(path.c_str(), &status) != 0) return false;
   const std::scoped_lock lock(mutex_);
   return identity_ == std::pair(status.st_dev, status.st_ino);
 }
 
 const fs::path& LockedDirectory::get_checked_path() {
-  if (is_locked()) return path_;
+  if (is_locked_directory(path_)) return path_;
   const std::scoped_lock lock(change_mutex_);
-  if (is_locked()) return path_;
+  if (is_locked_directory(path_)) return path_;
   if (count_mounts(canonical_path_) < mount_points_.size()) {
     throw std::system_error(ENODEV, std::generic_category(), fmt::format("{} is not mounted", mount_points_.back()));
+  }
+  // A later start uses the renamed tree, so it would not find the files of a new one at the previous path.
+  std::error_code error;
+  const fs::path current_path = fs::read_symlink(make_descriptor_path(*descriptor_), error);
+  if (!fs::exists(path_.parent_path().parent_path()) && is_locked_directory(current_path)) {
+    throw std::system_error(ENOENT, std::generic_category(),
+                            fmt::format("{} has been moved to {}", path_.string(), current_path.string()));
   }
   lock_directory();
   return path_;

@@ -36,6 +36,7 @@ class LockedDirectory {
   explicit LockedDirectory(const std::filesystem::path& path);
 
   // Throws while the file system is unmounted, since the next mount would hide what is written below its mount point.
+  // Also throws while an ancestor above the parent is renamed.
   // If the path leads to another directory or to none, that is created and locked. Files that a new mount hides are
   // copied to it.
   const std::filesystem::path& get_checked_path();
@@ -51,7 +52,7 @@ class LockedDirectory {
     std::set<std::string> uncopied_names;
   };
 
-  [[nodiscard]] bool is_locked() const;
+  [[nodiscard]] bool is_locked_directory(const std::filesystem::path& path) const;
   void lock_directory();
   void update_uncopied_file_count();
 

@@ -69,6 +69,14 @@ def test_failed_first_start_names_cause_and_leaves_no_process(tmp_path, option, 
     assert not any(entry["pid"] and is_alive(entry["pid"]) for entry in processes)
 
 
+def test_running_cluster_stores_no_unusable_settings(start_cluster):
+    cluster = start_cluster(1)
+    assert "memory" in cluster.start_processes("--memory=1MiB", exit_code=2).stderr
+    assert "--unknown" in cluster.start_processes("--worker-option=--unknown", exit_code=2).stderr
+    assert "/missing/etcd" in cluster.start_processes("--etcd-program=/missing/etcd", exit_code=1).stderr
+    assert json.loads(cluster.config_path.read_text())["launcher"] == cluster.config["launcher"]
+
+
 def test_leader_crash_does_not_interrupt_job(start_cluster):
     cluster = start_cluster(2)
     job, job_id = start_saved_job(cluster, 2)

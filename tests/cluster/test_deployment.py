@@ -182,6 +182,17 @@ def test_restore_from_backup(deployment):
     deployment.assert_job_extends(job_id)
 
 
+def test_forced_start_with_an_unusable_etcd_program_stops_nothing(deployment):
+    deployment.stop_machines("bc")
+    supervisor_pid = deployment.list_pids("a")[0]
+    document = json.loads(deployment.path.read_text())
+    document["defaults"]["etcd_program"] = "/missing/etcd"
+    deployment.path.write_text(json.dumps(document))
+    command = ("machine", "start", deployment.path, "--name", "a", "--background", "--force-new-cluster")
+    assert "/missing/etcd" in run_binary(*command, exit_code=1).stderr
+    assert is_alive(supervisor_pid)
+
+
 def test_force_new_cluster_after_losing_two_machines(deployment):
     job_id = deployment.run_job(3)
     deployment.destroy_machines("bc")

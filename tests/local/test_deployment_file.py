@@ -54,3 +54,13 @@ def test_lost_token_is_not_replaced_on_the_machines(run_command, tmp_path):
 def test_ambiguous_machine_is_not_selected(run_command, tmp_path):
     path = write_deployment(tmp_path, MACHINE, {"name": "n2", "host": "127.0.0.2"})
     assert "both" in run_command("machine", "stop", path, exit_code=2).stderr
+
+
+@pytest.mark.parametrize(
+    ("fields", "message"),
+    [({"listen": "203.0.113.77"}, "not an address of this host"), ({"worker_options": ["--numa-node=999"]}, "got 999")],
+)
+def test_start_refuses_what_this_host_lacks(run_command, tmp_path, fields, message):
+    """The supervisor would fail without credentials, so nothing starts in any case."""
+    path = write_deployment(tmp_path, MACHINE | {"data_directory": "data"} | fields)
+    assert message in run_command("machine", "start", path, "--name", "n1", "--background", exit_code=2).stderr

@@ -1,0 +1,33 @@
+#pragma once
+
+#include <cstddef>
+#include <filesystem>
+#include <optional>
+
+#include "net/file_descriptor.h"
+
+namespace paulimesh {
+
+// Keeps a directory open, so that it stays readable after a mount has hidden it. Methods throw std::system_error.
+class MountWatcher {
+ public:
+  // Creates `path` if necessary.
+  explicit MountWatcher(std::filesystem::path path);
+
+  // Returns whether the path has ceased to lead to the open directory without any change of mounts.
+  [[nodiscard]] bool is_replaced() const;
+  // Returns a path of the open directory if a new mount has taken its own.
+  std::optional<std::filesystem::path> find_hidden_path();
+
+ private:
+  [[nodiscard]] bool is_current() const;
+  [[nodiscard]] std::filesystem::path get_descriptor_path() const;
+
+  std::filesystem::path path_;
+  std::filesystem::path canonical_path_;
+  FileDescriptor descriptor_;
+  size_t mount_count_ = 0;
+  bool has_lost_mount_ = false;
+};
+
+}  // namespace paulimesh
