@@ -20,6 +20,7 @@
 namespace paulimesh {
 namespace {
 
+constexpr double kStallWaitSeconds = 1;
 constexpr size_t kMaxActiveJobCountPerUser = 10'000;
 constexpr uint64_t kEditingBytes = 512 << 20;
 // A short text, its edited copy and the JSON parser's index, or the blob that they come from.
@@ -66,18 +67,26 @@ JobStatus commit_job(SharedState::Lock& state, const JobEntry& job) {
   return get_durable_status(state, job);
 }
 
+// Whether the job was stalled under an earlier leader, and has neither paused nor computed under this one.
+bool has_unresolved_stall(const ClusterState& state, const std::string& job_id) {
+  const auto job = state.active_jobs.find(job_id);
+  const auto is_computing = [](const auto& entry) {
+    return entry.second.recovery.steady_since && !entry.second.recovery.blocked_since;
+  };
+  return job != state.active_jobs.end() && job->second.stall.inherited_seconds > 0 &&
+         get_job_state(state, *job->second.record) != JobState::kPaused &&
+         std::ranges::none_of(job->second.runs, is_computing);
+}
+
 // Waits until the leader knows whether the job is paused, and which of its final operators are available.
 void wait_for_job_files(Leader& leader, const Principal& principal, const std::string& job_id) {
   auto state = leader.get_shared_state().lock_as_leader();
   get_changeable_job(*state, principal, job_id);
   wait_for_adoption(state);
   wait_for_outcomes(state, job_id);
-}
-
-// A new leader retries a stalled run before it pauses the active job again.
-bool is_paused_or_still_stalled(const ClusterState& state, const JobRecord& record) {
-  return get_job_state(state, record) == JobState::kPaused ||
-         state.active_jobs.at(record.id).stall.inherited_seconds > 0;
+  if (!state.wait_for_commit(kStallWaitSeconds, [&] { return !has_unresolved_stall(*state, job_id); })) {
+    throw RequestError(RequestErrorKind::kUnavailable, "a new leader is checking whether the job is still stalled");
+  }
 }
 
 using TextEdit = std::function<std::string(std::string_view text)>;
@@ -189,7 +198,7 @@ JobStatus resume_job(Leader& leader, const Principal& principal, const std::stri
     const JobEntry& job = get_changeable_job(*state, principal, job_id);
     record = job.record;
     // A repeated request must not restart the job again.
-    from_start &= !is_active(record.state) || is_paused_or_still_stalled(*state, record);
+    from_start &= !is_active(record.state) || get_job_state(*state, record) == JobState::kPaused;
     if (partition_capacity == record.settings.partition_capacity) partition_capacity.reset();
     if (is_active(record.state) && !from_start && !partition_capacity) return commit_job(state, job);
     // The job may have succeeded between a request and its retry.
