@@ -9,5 +9,5 @@
 - **Rejected:** Isolating none if most workers are affected, since every retry would then use them again.
 - **Limit:** Such a leader does not resign. Its jobs can stay paused until the link is repaired.
 - **Tests:** `StallTest.PausesWhileAMemberReceivesNoOrder` and `StallTest.IsolatesAWorkerThatDoesNotAcknowledgeItsDesiredState`
-  check both messages.
+  check both messages, and fail if those name only one link.
 - **Cost:** None.

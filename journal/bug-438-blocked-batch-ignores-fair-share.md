@@ -9,4 +9,5 @@
   after two of the twelve.
 - **Limit:** Turns go by runs, not by usage. A new user waits for the running run and one more of each user with a claim.
 - **Tests:** `tests/faults/capacity/blocked_batch_ignores_fair_share.py`, `LargeBatchTest.UsersWithBlockedRunsTakeTurns`.
+  The script fails on 5075b15, and the unit test without the call of `end_turn`.
 - **Cost:** None was measured.
