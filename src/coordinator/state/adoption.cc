@@ -15,11 +15,20 @@ bool awaits_order(const ActiveAttempt& attempt, const MemberState& member) {
          });
 }
 
+// Whether a member has ended in the epoch before the last resize, so that no other can join.
+bool has_ended_before_resize(const ActiveAttempt& attempt) {
+  return std::ranges::any_of(attempt.members, [&](const MemberState& member) {
+    return member.report && has_ended(member.report->phase) && member.report->epoch < attempt.plan->epoch;
+  });
+}
+
 void resolve_attempt(ClusterState& state, ActiveAttempt& attempt) {
   std::vector<const WorkerState*> departed_workers;
   for (const MemberState& member : attempt.members) {
     if (member.report) continue;
-    if (member.share == 0 && has_completed_resize(attempt)) {
+    // The previous leader may have removed the attempt, and given the worker to another run.
+    const bool is_obsolete = awaits_order(attempt, member) && has_ended_before_resize(attempt);
+    if (is_obsolete || (member.share == 0 && has_completed_resize(attempt))) {
       // Until the resize is complete, a leaving member holds terms.
       departed_workers.push_back(member.worker);
     } else if (!awaits_order(attempt, member)) {

@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include "coordinator/state/attempts.h"
 #include "coordinator/state/membership.h"
 #include "coordinator/state/run_outcomes.h"
 #include "coordinator/state/simulated_cluster.h"
@@ -84,6 +85,36 @@ TEST(AdoptionTest, RefusedStepIsReplayedOnce) {
   job.settings.partition_capacity = 10'000;
   job.settings.worker_count = 2;
   expect_no_interruption([&](SimulatedCluster& cluster) { return cluster.submit_job(job); }, JobState::kRefused);
+}
+
+TEST(AdoptionTest, AnAttemptThatEndedBeforeItsResizeIsNotOrderedOnItsJoiningMembers) {
+  SimulatedCluster cluster(kWorkerCount, 1, kMemoryBytes);
+  cluster.costs.completes_steps = true;
+  SimulatedJob job{.term_count = 20'000, .thread_seconds = 20, .step_count = 4};
+  job.settings.partition_capacity = 7500;
+  job.settings.worker_count = 1;
+  const std::string job_id = cluster.submit_job(job);
+  ASSERT_TRUE(cluster.run_until(
+      [&] { return !cluster.state.attempts.empty() && is_steady(cluster.state.attempts.begin()->second); }));
+  ActiveAttempt& attempt = cluster.state.attempts.begin()->second;
+  const uint64_t attempt_id = attempt.plan->attempt_id;
+  const std::string member_name = attempt.members.front().worker->get_name();
+  Placement placement;
+  for (auto& [name, worker] : cluster.state.workers) {
+    placement.push_back({&worker, 1, kMemoryBytes / 2});
+    cluster.workers.at(name).receives_orders = name == member_name;
+  }
+  resize_attempt(cluster.state, attempt, placement, "test", nlohmann::json::object());
+  SimulatedWorker& member = cluster.workers.at(member_name);
+  ASSERT_TRUE(cluster.run_until([&] { return has_ended(member.reports.at(attempt_id).phase); }));
+  ASSERT_EQ(member.orders.at(0).plan.members.size(), kWorkerCount);
+  ASSERT_LT(member.reports.at(attempt_id).epoch, member.orders.at(0).plan.epoch);
+  for (auto& [name, worker] : cluster.workers) worker.receives_orders = true;
+  cluster.replace_leader();
+  ASSERT_TRUE(cluster.run_until([&] { return !cluster.state.adoption_deadline; }));
+  EXPECT_FALSE(cluster.state.attempts.contains(attempt_id));
+  ASSERT_TRUE(cluster.run_until_state(job_id, JobState::kRefused));
+  EXPECT_EQ(cluster.get_status(job_id).recovery_count, 0);
 }
 
 TEST(AdoptionTest, CountsARecoveryIfTheJobsWorkerRestarted) {

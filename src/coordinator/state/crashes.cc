@@ -11,7 +11,8 @@
 
 namespace paulimesh {
 
-PAULIMESH_JSON_FIELDS(CrashHistory, step_indices, shared_attempt_ids, attempt_ids, machines, last_crash,
+PAULIMESH_JSON_FIELDS(RunCrashes, attempt_ids, machines)
+PAULIMESH_JSON_FIELDS(CrashHistory, step_indices, shared_attempt_ids, attempt_ids, machines, runs, last_crash,
                       needs_exclusive_workers)
 
 namespace {
@@ -37,6 +38,18 @@ bool has_passed_step(const ActiveJob& job, uint32_t run_index, uint64_t step_ind
   if (run != job.runs.end()) return run->second.max_step_index > step_index;
   // A new leader does not know a run without a checkpoint until it starts again.
   return job.outcomes.contains(run_index) || run_index >= job.end_run_index;
+}
+
+// Lowers the count to the highest one of the runs that are left in `step_indices`.
+void remove_crashes_of_advanced_runs(CrashHistory& history) {
+  std::erase_if(history.runs, [&](const auto& entry) { return !history.step_indices.contains(entry.first); });
+  size_t max_count = 0;
+  history.machines.clear();
+  for (const auto& [run_index, crashes] : history.runs) {
+    max_count = std::max(max_count, crashes.attempt_ids.size());
+    history.machines.insert(crashes.machines.begin(), crashes.machines.end());
+  }
+  while (history.attempt_ids.size() > max_count) history.attempt_ids.erase(history.attempt_ids.begin());
 }
 
 void store_crash_history(ClusterState& state, ActiveJob& job) {
@@ -119,6 +132,10 @@ void attribute_crash(ClusterState& state, WorkerState& worker, const std::option
     const bool is_counted = is_shared || history.attempt_ids.empty() || history.step_indices.contains(task.run_index);
     // An earlier leader may have seen a higher step.
     history.step_indices[task.run_index] = std::max(history.step_indices[task.run_index], task.max_step_index);
+    if (!is_shared) {
+      history.runs[task.run_index].attempt_ids.insert(task.attempt_id);
+      history.runs[task.run_index].machines.insert(worker.get_identity().machine);
+    }
     if (!is_counted || !counted_job_ids.insert(task.job_id).second) continue;
     // The fault that counted last may also have ended an older attempt, or a worker that has been silent since then.
     const bool is_new_fault =
@@ -144,8 +161,8 @@ void attribute_crash(ClusterState& state, WorkerState& worker, const std::option
 std::optional<std::string> update_crash_history(ClusterState& state, ActiveJob& job) {
   CrashHistory& history = job.crashes;
   if (history.step_indices.empty()) return std::nullopt;
-  std::erase_if(history.step_indices,
-                [&](const auto& entry) { return has_passed_step(job, entry.first, entry.second); });
+  const auto has_advanced = [&](const auto& entry) { return has_passed_step(job, entry.first, entry.second); };
+  if (std::erase_if(history.step_indices, has_advanced) > 0) remove_crashes_of_advanced_runs(history);
   if (history.step_indices.empty()) history = {};
   store_crash_history(state, job);
   if (history.attempt_ids.size() >= kMaxCrashCount &&

@@ -2,6 +2,7 @@
 
 #include <gmock/gmock.h>
 
+#include "coordinator/state/attempts.h"
 #include "coordinator/state/job_lifecycle.h"
 #include "coordinator/state/simulated_cluster.h"
 
@@ -202,6 +203,53 @@ TEST_F(CrashTest, ASweepWhoseRetriesCrashAtOnceFails) {
   EXPECT_LE(crash_count, 5);
   EXPECT_EQ(cluster.state.jobs.at(suspect_id).record.error.at("code"), "internal_error");
   EXPECT_THAT(cluster.get_status(suspect_id).message, testing::HasSubstr("has crashed a worker 3 times"));
+}
+
+class SweepCrashTest : public CrashTest {
+ protected:
+  void SetUp() override {
+    for (const char* name : {"w3", "w4", "w5"}) cluster.add_worker(name, 4, 1'000'000'000);
+    SimulatedJob sweep{.thread_seconds = 600'000};
+    sweep.settings.run_count = 3;
+    sweep.settings.worker_count = 1;
+    suspect_id = cluster.submit_job(sweep);
+    cluster.advance_time(15);
+  }
+
+  // Crashes the worker of the run, in a thread of the job.
+  void crash_run(uint32_t run_index) {
+    ASSERT_TRUE(cluster.state.active_jobs.contains(suspect_id)) << cluster.get_status(suspect_id).message;
+    const uint64_t& attempt_id = cluster.state.active_jobs.at(suspect_id).runs.at(run_index).attempt_id;
+    ASSERT_TRUE(cluster.run_until([&] { return attempt_id != 0 && is_steady(cluster.state.attempts.at(attempt_id)); }));
+    const std::string name = cluster.state.attempts.at(attempt_id).members.front().worker->get_name();
+    cluster.kill_worker(name);
+    cluster.workers.at(name).base_report.previous_crash = CrashReport{"signal 11", suspect_id, false};
+    cluster.restart_worker(name);
+    cluster.advance_time(2);
+  }
+
+  void advance_run(uint32_t run_index) {
+    ++cluster.state.active_jobs.at(suspect_id).runs.at(run_index).max_step_index;
+    cluster.advance_time(1);
+  }
+};
+
+TEST_F(SweepCrashTest, TheCrashesOfARunThatHasAdvancedDoNotCount) {
+  for (const uint32_t run_index : {0, 0, 1}) ASSERT_NO_FATAL_FAILURE(crash_run(run_index));
+  advance_run(0);
+  ASSERT_NO_FATAL_FAILURE(crash_run(1));
+  ASSERT_EQ(cluster.get_status(suspect_id).state, JobState::kRunning) << cluster.get_status(suspect_id).message;
+  EXPECT_EQ(cluster.state.active_jobs.at(suspect_id).crashes.attempt_ids.size(), 2);
+}
+
+TEST_F(SweepCrashTest, ARunThatAdvancesKeepsTheCountOfAnother) {
+  for (const uint32_t run_index : {0, 0, 1}) ASSERT_NO_FATAL_FAILURE(crash_run(run_index));
+  cluster.replace_leader();
+  cluster.advance_time(5);
+  advance_run(1);
+  const CrashHistory& history = cluster.state.active_jobs.at(suspect_id).crashes;
+  ASSERT_EQ(history.step_indices.size(), 1);
+  EXPECT_EQ(history.attempt_ids.size(), 2);
 }
 
 TEST_F(CrashTest, ARetryOnAWorkerThatHasAlreadyCrashedDoesNotCount) {

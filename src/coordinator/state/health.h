@@ -38,12 +38,19 @@ struct LostTask {
   double started_at = 0;
 };
 
+// The crashes of one run that no other job can have caused, whether they have counted or not.
+struct RunCrashes {
+  std::set<uint64_t> attempt_ids;
+  std::set<std::string> machines;
+};
+
 // What crashes.h knows of a job. It is reset once all of `step_indices` are passed.
 struct CrashHistory {
   std::map<uint32_t, uint64_t> step_indices;  // By run: the highest step that it had reached at its last crash.
   std::set<uint64_t> shared_attempt_ids;      // Another job may have caused their crashes.
   std::set<uint64_t> attempt_ids;             // No other job can have.
   std::set<std::string> machines;             // Of `attempt_ids`.
+  std::map<uint32_t, RunCrashes> runs;        // Bound `attempt_ids` and `machines` once another run has advanced.
   std::string last_crash;                     // For a message.
   bool needs_exclusive_workers = false;
   // On this leader's clock; not stored.
@@ -61,7 +68,8 @@ struct RunRecovery {
   std::optional<double> blocked_since;     // A member's disk has rejected the final write since.
   std::string stall_reason;                // Unless it is empty the run counts as paused, although it keeps trying.
   bool awaits_delivery = false;            // `stall_reason` is that a member lacks its order or the job file.
-  std::string suspect_worker;              // That member, if the cause is likely to be its link.
+  bool has_completed_delivery = false;     // This leader has seen an attempt whose members all had both.
+  std::string suspect_worker;              // The member that lacks one, if the cause is likely to be its link.
 };
 
 }  // namespace paulimesh

@@ -54,6 +54,18 @@ class ReplicationTest : public testing::Test {
   std::string job_id;
 };
 
+TEST_F(ReplicationTest, NewLeadersContinueTheTimeoutOfAFinalOperatorsCopy) {
+  const std::string holder_name = compute_without_sending_files();
+  for (auto& [name, worker] : cluster.workers) worker.has_disk_error = name != holder_name;
+  ASSERT_FALSE(cluster.run_until_state(job_id, JobState::kPaused, 8));
+  cluster.replace_leader();
+  ASSERT_TRUE(cluster.run_until_state(job_id, JobState::kPaused, 8));
+  EXPECT_THAT(cluster.get_status(job_id).message, HasSubstr("saving the final operator needs a copy"));
+  cluster.workers.at(holder_name).sends_files = true;
+  for (auto& [name, worker] : cluster.workers) worker.has_disk_error = false;
+  EXPECT_TRUE(cluster.run_until_state(job_id, JobState::kSucceeded));
+}
+
 TEST_F(ReplicationTest, CopiesOnAFailedOrHungDiskAreMadeAgain) {
   store_operator();
   for (bool WorkerReport::*fault : {&WorkerReport::is_disk_failed, &WorkerReport::is_disk_hung}) {

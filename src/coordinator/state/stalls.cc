@@ -37,9 +37,14 @@ const MemberState* find_slow_sync(const ActiveAttempt& attempt) {
 }
 
 // Returns what the job's stall under earlier leaders has left of `timeout_seconds`.
-double get_remaining_seconds(const ClusterState& state, const ActiveAttempt& attempt, double timeout_seconds) {
-  return std::max(timeout_seconds - state.active_jobs.at(attempt.plan->job_id).stall.inherited_seconds,
-                  kRestartMarginSeconds);
+double get_remaining_seconds(const ClusterState& state, const std::string& job_id, double timeout_seconds) {
+  return std::max(timeout_seconds - state.active_jobs.at(job_id).stall.inherited_seconds, kRestartMarginSeconds);
+}
+
+// Whether the run's final operator has waited for its copies for the stall timeout.
+bool has_copy_timed_out(const ClusterState& state, const ActiveRun& run) {
+  return run.pending_outcome && run.pending_checkpoint &&
+         state.now > run.waiting_since + get_remaining_seconds(state, run.pending_checkpoint->job_id, kStallSeconds);
 }
 
 // Returns for how long the disk of `worker` may reject the attempt's final write before the run is paused, and so can
@@ -55,7 +60,9 @@ bool lacks_order_or_job_file(const MemberState& member) {
 }
 
 // Returns for how long this leader has seen a fault keep the run from advancing.
-double measure_stall_seconds(const ClusterState& state, const ActiveRun& run) {
+double measure_stall_seconds(const ClusterState& state, const JobRecord& record, const ActiveRun& run) {
+  if (run.pending_outcome && run.pending_checkpoint && describe_copy_failure(state, record, *run.pending_checkpoint))
+    return state.now - run.waiting_since;
   if (run.attempt_id == 0) return 0;
   const ActiveAttempt& attempt = state.attempts.at(run.attempt_id);
   const RunRecovery& recovery = run.recovery;
@@ -71,20 +78,31 @@ double measure_stall_seconds(const ClusterState& state, const ActiveRun& run) {
 // attempt is interrupted.
 void track_delivery(const ClusterState& state, RunRecovery& recovery, const ActiveAttempt& attempt) {
   const auto waiting = std::ranges::find_if(attempt.members, lacks_order_or_job_file);
+  const std::string& job_id = attempt.plan->job_id;
+  // After a delivery under this leader, the inherited stall has another cause.
+  const double timeout_seconds = recovery.has_completed_delivery
+                                     ? kDeliveryTimeoutSeconds
+                                     : get_remaining_seconds(state, job_id, kDeliveryTimeoutSeconds);
   if (waiting == attempt.members.end()) {
+    recovery.has_completed_delivery = true;
     const bool is_interrupted = std::ranges::any_of(
         attempt.members, [](const MemberState& member) { return member.report->phase == AttemptPhase::kInterrupted; });
     if (!is_interrupted && std::exchange(recovery.awaits_delivery, false)) recovery.stall_reason.clear();
-  } else if (state.now > attempt.epoch_started_at + get_remaining_seconds(state, attempt, kDeliveryTimeoutSeconds)) {
+  } else if (state.now > attempt.epoch_started_at + timeout_seconds) {
     recovery.awaits_delivery = true;
     // The leader itself may be unable to read a job file that is on the workers.
-    const bool is_link_suspect = !waiting->report || is_inline(state.jobs.at(attempt.plan->job_id).record.input) ||
+    const bool is_link_suspect = !waiting->report || is_inline(state.jobs.at(job_id).record.input) ||
                                  !std::ranges::all_of(attempt.members, lacks_order_or_job_file);
     recovery.suspect_worker = is_link_suspect ? waiting->worker->get_name() : "";
+    const std::string earlier_stall = timeout_seconds < kDeliveryTimeoutSeconds
+                                          ? fmt::format(", after a stall of {} s under earlier leaders",
+                                                        state.active_jobs.at(job_id).stall.inherited_seconds)
+                                          : "";
     recovery.stall_reason = fmt::format(
-        "worker {} has not received {} from the leader within {} s; check the network links and MTU of both, or drain "
+        "worker {} has not received {} from the leader within {} s{}; check the network links and MTU of both, or "
+        "drain "
         "the worker",
-        waiting->worker->get_name(), waiting->report ? "the job file" : "its order", kDeliveryTimeoutSeconds);
+        waiting->worker->get_name(), waiting->report ? "the job file" : "its order", timeout_seconds, earlier_stall);
   }
 }
 
@@ -136,7 +154,8 @@ std::optional<std::string> find_disk_fault(ClusterState& state, ActiveRun& run, 
   if (!is_usable(state, *blocked->worker) && has_usable_worker) return blocked->report->message;
   if (!recovery.blocked_since) recovery.blocked_since = state.now;
   const double blocked_since = *recovery.blocked_since;
-  const bool has_timed_out = state.now >= blocked_since + get_remaining_seconds(state, attempt, kStallSeconds);
+  const bool has_timed_out =
+      state.now >= blocked_since + get_remaining_seconds(state, attempt.plan->job_id, kStallSeconds);
   if (!has_timed_out && state.now < blocked_since + get_write_timeout_seconds(*blocked->worker, attempt, blocked_since))
     return std::nullopt;
   if (has_unusually_full_disk(state, *blocked->worker)) {
@@ -163,7 +182,7 @@ void track_interruption(ClusterState& state, ActiveRun& run, const ActiveAttempt
   }
   const MemberState* reader = find_stalled_member(attempt, StallCause::kUnreadableFile);
   if (reader != nullptr && !recovery.unreadable_since) recovery.unreadable_since = state.now;
-  const double timeout_seconds = get_remaining_seconds(state, attempt, kStallSeconds);
+  const double timeout_seconds = get_remaining_seconds(state, attempt.plan->job_id, kStallSeconds);
   // A stall under earlier leaders counts as one interruption.
   const uint32_t interruption_count = run.interruption_count + (timeout_seconds < kStallSeconds ? 1 : 0);
   const bool is_stuck = interruption_count > 1 && state.now > recovery.progressed_at + timeout_seconds;
@@ -185,7 +204,7 @@ void track_waiting_run(const ClusterState& state, const JobRecord& record, Activ
   if (!run.pending_outcome) {
     // It waits for its turn or is paused, so that no retry is due.
     if (state.now > std::max(run.retry_at, run.waiting_since) + kRestartMarginSeconds) stall_reason.clear();
-  } else if (run.pending_checkpoint && state.now > run.waiting_since + kStallSeconds) {
+  } else if (has_copy_timed_out(state, run)) {
     const auto cause = describe_copy_failure(state, record, *run.pending_checkpoint);
     stall_reason = cause ? fmt::format("saving the final operator needs a copy on another machine ({})", *cause) : "";
   }
@@ -195,7 +214,7 @@ void store_stall_duration(ClusterState& state, ActiveJob& job) {
   double seconds = 0;
   bool has_advanced = false;
   for (const auto& [index, run] : job.runs) {
-    seconds = std::max(seconds, measure_stall_seconds(state, run));
+    seconds = std::max(seconds, measure_stall_seconds(state, *job.record, run));
     has_advanced |= run.recovery.progressed_at >= state.now;
   }
   JobStall& stall = job.stall;
@@ -213,10 +232,7 @@ void store_stall_duration(ClusterState& state, ActiveJob& job) {
 }
 
 std::optional<std::string> find_undeliverable_operator(const ClusterState& state, const ActiveRun& run) {
-  if (!run.pending_outcome || !run.pending_checkpoint || state.now < run.waiting_since + kStallSeconds ||
-      count_usable_machines(state) < 2) {
-    return std::nullopt;
-  }
+  if (!has_copy_timed_out(state, run) || count_usable_machines(state) < 2) return std::nullopt;
   for (const FileReference& file : run.pending_checkpoint->files) {
     const std::vector<WorkerAddress> holders = locate_file(state, file).holders;
     if (holders.empty() || is_being_copied(state, file.name)) continue;

@@ -289,6 +289,34 @@ TEST_F(StallTest, PausesWhileAMemberWaitsForTheJobFileButNotWhileItCompiles) {
   EXPECT_EQ(get_status().recovery_count, 0);
 }
 
+TEST_F(StallTest, AnInheritedStallShortensNoDeliveryTimeoutAfterADelivery) {
+  state.active_jobs.at(kJobId).stall.inherited_seconds = 20;
+  const uint64_t first_attempt_id = state.attempts.begin()->first;
+  apply_fault = [=](const std::string&, const AttemptOrder& order, double, AttemptReport& report) {
+    const bool is_first = order.plan.attempt_id == first_attempt_id;
+    report.phase = is_first ? AttemptPhase::kInterrupted : AttemptPhase::kStarting;
+    if (!is_first) report.obstacle = StallCause::kJobFile;
+  };
+  advance_time(15);
+  ASSERT_EQ(state.active_jobs.at(kJobId).stall.inherited_seconds, 20);
+  EXPECT_EQ(get_status().state, JobState::kRunning) << get_status().message;
+  advance_time(10);
+  EXPECT_THAT(get_status().message, HasSubstr("has not received the job file from the leader within 20 s;"));
+}
+
+TEST_F(StallTest, TheMessageOfAShortenedDeliveryTimeoutNamesBothDurations) {
+  apply_fault = [](const std::string&, const AttemptOrder&, double, AttemptReport& report) {
+    report.obstacle = StallCause::kJobFile;
+  };
+  // The state of a new leader that has just adopted the attempt.
+  ActiveJob& job = state.active_jobs.at(kJobId);
+  job.runs.at(0).recovery = {};
+  job.stall.inherited_seconds = 15;
+  state.attempts.begin()->second.epoch_started_at = state.now - 0.1;
+  advance_time(6);
+  EXPECT_THAT(get_status().message, HasSubstr("within 5 s, after a stall of 15 s under earlier leaders;"));
+}
+
 TEST_F(StallTest, TwoLostWorkersInARowAreNoStall) {
   for (const char* name : {"w0", "w1"}) {
     workers.at(name).is_up = false;
