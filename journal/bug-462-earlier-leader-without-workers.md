@@ -7,4 +7,5 @@
 - **Rejected, without an implementation:** A refusal, since an earlier regression script upgrades in this order.
   Restarting the earlier coordinators, which stops processes that the user has left running. Revoking leases until the
   new coordinator wins, since a leader serves reads for as long as it believes that it has its lease.
-- **Tests:** `tests/faults/operations/earlier_leader_without_workers.py`, an expected failure.
+- **Tests:** `tests/faults/operations/earlier_leader_without_workers.py`, an expected failure. So is
+  `fewer_workers_leave_no_matching_release.py`, a model tester's variant: the check counts workers that the call removes.

@@ -11,6 +11,7 @@
 #include <array>
 #include <cerrno>
 #include <climits>
+#include <utility>
 
 #include "net/socket_address.h"
 
@@ -92,13 +93,16 @@ size_t Connection::write_available(std::string_view head, std::string_view body)
 }
 
 void Connection::wait_until_ready(const WaitOptions& options) const {
+  bool was_at_limit = false;
   // Counting intervals, not clock time, keeps a suspension of this process from expiring the timeout.
   for (auto remaining = options.timeout; remaining.count() > 0; remaining -= kCancellationPollInterval) {
     if (options.is_cancelled()) throw NetworkError("the operation was cancelled");
     pollfd entry{get_descriptor(), blocked_events_, 0};
     if (poll(&entry, 1, static_cast<int>(std::min(remaining, kCancellationPollInterval).count())) > 0) return;
-    if (options.max_retransmission_count > 0 &&
-        get_retransmission_count(get_descriptor()) >= options.max_retransmission_count) {
+    const bool is_at_limit = options.max_retransmission_count > 0 &&
+                             get_retransmission_count(get_descriptor()) >= options.max_retransmission_count;
+    // The last retransmission gets one poll interval for its acknowledgment.
+    if (std::exchange(was_at_limit, is_at_limit) && is_at_limit) {
       throw NetworkError(fmt::format("no acknowledgment after {} retransmissions; check the network link and its MTU",
                                      options.max_retransmission_count));
     }

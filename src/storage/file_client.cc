@@ -17,8 +17,9 @@ constexpr uint32_t kMinWindowBytes = 256 << 10;
 // A longer round trip gets the window that this rate needs.
 constexpr uint64_t kMinBytesPerMicrosecond = 20;
 constexpr uint64_t kMinDiskBytesPerMillisecond = 20'000;
-// A failed link must not get the time that a slow disk may take. These take 3 s in a local network.
-constexpr int kMaxUploadRetransmissionCount = 4;
+// A failed link must not get the time that a slow disk may take. These take 6 s in a local network. With
+// net.ipv4.tcp_mtu_probing, Linux repairs a wrong MTU at the fifth.
+constexpr int kMaxUploadRetransmissionCount = 5;
 
 // Linux silently caps SO_RCVBUF at net.core.rmem_max, 208 KiB by default, and reports twice the value that it accepted.
 uint64_t probe_max_window_bytes() {

@@ -14,6 +14,18 @@ constexpr std::chrono::milliseconds kParseRetryInterval{20};
 // A heap meter reserves this much beyond HeapLimitExceeded::heap_bytes.
 constexpr uint64_t kParseHeadroomBytes = 256 << 10;
 
+// No pilot starts during the lifetime of this object.
+class WaitingThreadScope {
+ public:
+  explicit WaitingThreadScope(MemoryArbiter& arbiter) : arbiter_(arbiter) { ++arbiter_.waiting_thread_count; }
+  ~WaitingThreadScope() { --arbiter_.waiting_thread_count; }
+  WaitingThreadScope(const WaitingThreadScope&) = delete;
+  WaitingThreadScope& operator=(const WaitingThreadScope&) = delete;
+
+ private:
+  MemoryArbiter& arbiter_;
+};
+
 uint64_t get_excess(uint64_t byte_count, uint64_t limit_bytes) {
   return std::max(byte_count, limit_bytes) - limit_bytes;
 }
@@ -44,13 +56,12 @@ bool AttemptMemory::handle_shortage(uint64_t byte_count) {
 bool AttemptMemory::wait_for_unreserved_tasks(uint64_t byte_count) {
   const auto deadline = std::chrono::steady_clock::now() + kReleaseTimeout;
   const uint64_t known_task_count = known_task_count_;
-  ++arbiter_.waiting_thread_count;
+  const WaitingThreadScope waiting_scope(arbiter_);
   while (arbiter_.active_task_count > 0 && arbiter_.budget.get_free_bytes() < byte_count &&
          count_attempt_bytes() + byte_count <= arbiter_.budget.get_limit_bytes() && !state_.get_cancellation_flag() &&
          std::chrono::steady_clock::now() < deadline) {
     std::this_thread::sleep_for(kReleasePollInterval);
   }
-  --arbiter_.waiting_thread_count;
   if (std::chrono::steady_clock::now() >= deadline) return false;
   // A task may also have released its memory between the failed reservation and this call.
   const bool has_active_task = arbiter_.active_task_count > 0;
@@ -72,17 +83,24 @@ bool AttemptMemory::wait_for_parse_memory(uint64_t byte_count, std::chrono::stea
 
 void AttemptMemory::retry_parse_on_shortage(const std::function<void()>& parse_job, std::chrono::milliseconds timeout) {
   std::optional<std::chrono::steady_clock::time_point> deadline;
+  std::optional<WaitingThreadScope> waiting_scope;
   while (true) {
+    const uint64_t ended_task_count = arbiter_.ended_task_count;
     try {
       std::unique_lock lock(arbiter_.parse_retry_mutex, std::defer_lock);
       if (deadline) lock.lock();
       return parse_job();
     } catch (const HeapLimitExceeded& error) {
       if (!deadline) deadline = std::chrono::steady_clock::now() + timeout;
-      if (error.heap_bytes > arbiter_.budget.get_limit_bytes() / 2 ||
-          !wait_for_parse_memory(error.heap_bytes + kParseHeadroomBytes, *deadline)) {
-        throw;
+      const uint64_t limit_bytes = arbiter_.budget.get_limit_bytes();
+      const uint64_t byte_count = error.heap_bytes + kParseHeadroomBytes;
+      if (error.heap_bytes > limit_bytes / 2) {
+        // The failed parse is one of the ended tasks.
+        const bool had_other_task = arbiter_.active_task_count > 0 || arbiter_.ended_task_count > ended_task_count + 1;
+        if (!had_other_task || count_attempt_bytes() + byte_count > limit_bytes) throw;
+        if (!waiting_scope) waiting_scope.emplace(arbiter_);
       }
+      if (!wait_for_parse_memory(byte_count, *deadline)) throw;
     }
   }
 }

@@ -62,8 +62,9 @@ class AttemptMemory {
   bool extend_reservation(uint64_t required_bytes);
   // Waits until cancelled attempts have released the memory of this reservation.
   void wait_for_predecessors() const;
-  // Calls `parse_job`, and again when the worker has the memory for which it threw HeapLimitExceeded. Rethrows that if
-  // the parse needs more than half of the worker's memory, or after `timeout`, so that the leader finds it more.
+  // Calls `parse_job`, and again when the worker has the memory for which it threw HeapLimitExceeded. Rethrows that
+  // after `timeout`, so that the leader finds it more. A parse that needs over half of the worker's memory waits only
+  // for pilots and other parses.
   void retry_parse_on_shortage(const std::function<void()>& parse_job,
                                std::chrono::milliseconds timeout = kReleaseTimeout);
   // Once the attempt has freed its memory.

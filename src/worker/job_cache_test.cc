@@ -1,6 +1,7 @@
 #include "worker/job_cache.h"
 
 #include <future>
+#include <optional>
 #include <thread>
 
 #include <gtest/gtest.h>
@@ -118,6 +119,26 @@ TEST_F(ParseShortageTest, AParseOfMoreThanHalfOfTheMemoryIsNotRepeated) {
   parse_bytes_ = 40 * kMebibyte;
   running_memory_.set_bytes(50 * kMebibyte);
   EXPECT_THROW(load_job([&] { running_memory_.set_bytes(0); }), HeapLimitExceeded);
+}
+
+TEST_F(ParseShortageTest, ALargeParseIsRepeatedAfterAPilot) {
+  parse_bytes_ = 60 * kMebibyte;
+  std::optional<UnreservedTaskScope> pilot_scope(std::in_place, context_.arbiter);
+  Reservation pilot_memory(context_.memory);
+  pilot_memory.set_bytes(4 * kMebibyte);
+  during_parse_ = [&] { EXPECT_GT(context_.arbiter.waiting_thread_count, 0U) << "another pilot could start"; };
+  load_job([&] {
+    pilot_memory.set_bytes(0);
+    pilot_scope.reset();
+  });
+  EXPECT_EQ(fetch_count_, 2);
+}
+
+TEST_F(ParseShortageTest, AParseThatExceedsTheWorkerIsNotRepeatedAfterAPilot) {
+  parse_bytes_ = 65 * kMebibyte;
+  const UnreservedTaskScope pilot_scope(context_.arbiter);
+  EXPECT_THROW(load_job([] {}), HeapLimitExceeded);
+  EXPECT_EQ(fetch_count_, 1);
 }
 
 TEST_F(ParseShortageTest, ACancellationEndsTheWait) {
