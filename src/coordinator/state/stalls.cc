@@ -100,8 +100,7 @@ void track_delivery(const ClusterState& state, RunRecovery& recovery, const Acti
                                           : "";
     recovery.stall_reason = fmt::format(
         "worker {} has not received {} from the leader within {} s{}; check the network links and MTU of both, or "
-        "drain "
-        "the worker",
+        "drain the worker",
         waiting->worker->get_name(), waiting->report ? "the job file" : "its order", timeout_seconds, earlier_stall);
   }
 }
