@@ -12,4 +12,4 @@
 - **Tests:** `ForecastRunnerTest.AnAttemptWaitsForTheMemoryOfAPilot`, and `tests/faults/capacity/own_pilot_causes_refusal.py`,
   in which 27 of 120 jobs were refused before and none of 240 after.
 - **Cost:** A step near the memory limit can wait for a pilot, which takes at most 4 s of processor time.
-- **Limit:** The wait ends after 10 s. Bug 452 is the same fault during a parse.
+- **Remainder:** Bugs 452 and 453.

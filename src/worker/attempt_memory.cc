@@ -11,6 +11,8 @@ namespace {
 
 constexpr std::chrono::milliseconds kReleasePollInterval{2};
 constexpr std::chrono::milliseconds kParseRetryInterval{20};
+// A pilot on a slow or busy machine can outlast kReleaseTimeout.
+constexpr std::chrono::seconds kPilotInterruptionDelay{2};
 // A heap meter reserves this much beyond HeapLimitExceeded::heap_bytes.
 constexpr uint64_t kParseHeadroomBytes = 256 << 10;
 
@@ -31,6 +33,23 @@ uint64_t get_excess(uint64_t byte_count, uint64_t limit_bytes) {
 }
 
 }  // namespace
+
+UnreservedTaskScope::UnreservedTaskScope(MemoryArbiter& arbiter, std::atomic<bool>* interruption_flag)
+    : arbiter_(arbiter), interruption_flag_(interruption_flag) {
+  if (interruption_flag_ != nullptr) {
+    const std::scoped_lock lock(arbiter_.mutex);
+    arbiter_.pilot_interruption_flags.push_back(interruption_flag_);
+  }
+  ++arbiter_.active_task_count;
+}
+
+UnreservedTaskScope::~UnreservedTaskScope() {
+  ++arbiter_.ended_task_count;
+  --arbiter_.active_task_count;
+  if (interruption_flag_ == nullptr) return;
+  const std::scoped_lock lock(arbiter_.mutex);
+  std::erase(arbiter_.pilot_interruption_flags, interruption_flag_);
+}
 
 AttemptMemory::AttemptMemory(MemoryArbiter& arbiter, AttemptState& state)
     : arbiter_(arbiter), state_(state), budget_(UINT64_MAX, &arbiter.budget) {
@@ -54,12 +73,17 @@ bool AttemptMemory::handle_shortage(uint64_t byte_count) {
 }
 
 bool AttemptMemory::wait_for_unreserved_tasks(uint64_t byte_count) {
-  const auto deadline = std::chrono::steady_clock::now() + kReleaseTimeout;
+  const auto start_time = std::chrono::steady_clock::now();
+  const auto deadline = start_time + kReleaseTimeout;
   const uint64_t known_task_count = known_task_count_;
   const WaitingThreadScope waiting_scope(arbiter_);
   while (arbiter_.active_task_count > 0 && arbiter_.budget.get_free_bytes() < byte_count &&
          count_attempt_bytes() + byte_count <= arbiter_.budget.get_limit_bytes() && !state_.get_cancellation_flag() &&
          std::chrono::steady_clock::now() < deadline) {
+    if (std::chrono::steady_clock::now() > start_time + kPilotInterruptionDelay) {
+      const std::scoped_lock lock(arbiter_.mutex);
+      for (std::atomic<bool>* flag : arbiter_.pilot_interruption_flags) *flag = true;
+    }
     std::this_thread::sleep_for(kReleasePollInterval);
   }
   if (std::chrono::steady_clock::now() >= deadline) return false;

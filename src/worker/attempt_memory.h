@@ -19,7 +19,8 @@ struct MemoryArbiter {
   MemoryBudget& budget;
   std::mutex mutex{};
   std::vector<AttemptMemory*> attempts{};
-  std::atomic<uint32_t> active_task_count = 0;  // Of UnreservedTaskScope.
+  std::vector<std::atomic<bool>*> pilot_interruption_flags{};  // Guarded by `mutex`.
+  std::atomic<uint32_t> active_task_count = 0;                 // Of UnreservedTaskScope.
   std::atomic<uint64_t> ended_task_count = 0;
   std::atomic<uint32_t> waiting_thread_count = 0;  // Of attempts, for those tasks. No pilot starts meanwhile.
   std::mutex parse_retry_mutex{};                  // Parses that have failed together must not fail together again.
@@ -29,16 +30,15 @@ struct MemoryArbiter {
 // soon release. They must not wait for memory while they hold any, since attempts wait for them.
 class UnreservedTaskScope {
  public:
-  explicit UnreservedTaskScope(MemoryArbiter& arbiter) : arbiter_(arbiter) { ++arbiter_.active_task_count; }
-  ~UnreservedTaskScope() {
-    ++arbiter_.ended_task_count;
-    --arbiter_.active_task_count;
-  }
+  // An attempt that has waited long for memory sets `interruption_flag`, if there is one.
+  explicit UnreservedTaskScope(MemoryArbiter& arbiter, std::atomic<bool>* interruption_flag = nullptr);
+  ~UnreservedTaskScope();
   UnreservedTaskScope(const UnreservedTaskScope&) = delete;
   UnreservedTaskScope& operator=(const UnreservedTaskScope&) = delete;
 
  private:
   MemoryArbiter& arbiter_;
+  std::atomic<bool>* interruption_flag_;
 };
 
 // One attempt's budget and reservation. Caches, and a step that exceeds its estimate, may borrow any free memory of

@@ -29,7 +29,11 @@ ForecastRunner::~ForecastRunner() { set_orders({}); }
 
 void ForecastRunner::set_orders(const std::vector<ForecastOrder>& orders) {
   const std::scoped_lock lock(mutex_);
-  for (const auto& [order, pilot] : pilots_) pilot->is_cancelled = std::ranges::count(orders, order) == 0;
+  for (const auto& [order, pilot] : pilots_) {
+    if (std::ranges::count(orders, order) > 0) continue;
+    pilot->is_cancelled = true;
+    pilot->is_interrupted = true;
+  }
   std::erase_if(pilots_, [](const auto& entry) { return entry.second->is_cancelled.load(); });
   for (const ForecastOrder& order : orders) {
     if (pilots_.contains(order)) continue;
@@ -50,17 +54,20 @@ std::vector<ForecastReport> ForecastRunner::list_reports() const {
 }
 
 void ForecastRunner::run_pilot(const ForecastOrder& order, PilotState& pilot) {
-  while (context_.arbiter.waiting_thread_count > 0 && !pilot.is_cancelled)
-    std::this_thread::sleep_for(kShortagePollInterval);
-  if (pilot.is_cancelled) return;
-  const JobThreadScope thread_scope(order.job_id, true);
   ForecastReport report;
-  try {
-    const UnreservedTaskScope task_scope(context_.arbiter);
-    report = make_report(order, pilot.is_cancelled);
-  } catch (const std::exception&) {
-    report = {.order = order};  // The job's attempt reports the error, if it has it too.
-  }
+  do {
+    while (context_.arbiter.waiting_thread_count > 0 && !pilot.is_cancelled)
+      std::this_thread::sleep_for(kShortagePollInterval);
+    pilot.is_interrupted = false;
+    if (pilot.is_cancelled) return;
+    const JobThreadScope thread_scope(order.job_id, true);
+    try {
+      const UnreservedTaskScope task_scope(context_.arbiter, &pilot.is_interrupted);
+      report = make_report(order, pilot.is_interrupted);
+    } catch (const std::exception&) {
+      report = {.order = order};  // The job's attempt reports the error, if it has it too.
+    }
+  } while (pilot.is_interrupted);
   if (const std::scoped_lock lock(mutex_); !pilot.is_cancelled) pilot.report = report;
   context_.leader.request_heartbeat();
 }

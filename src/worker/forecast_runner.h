@@ -29,7 +29,8 @@ class ForecastRunner {
  private:
   struct PilotState {
     std::atomic<bool> is_cancelled = false;
-    std::optional<ForecastReport> report;  // Guarded by `mutex_`.
+    std::atomic<bool> is_interrupted = false;  // It is cancelled, or must release its memory and start again.
+    std::optional<ForecastReport> report;      // Guarded by `mutex_`.
   };
 
   void run_pilot(const ForecastOrder& order, PilotState& pilot);

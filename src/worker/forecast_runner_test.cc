@@ -55,5 +55,37 @@ TEST(ForecastRunnerTest, AnAttemptWaitsForTheMemoryOfAPilot) {
   EXPECT_NO_THROW(reservation.set_bytes(kLimitBytes - parsed->heap_bytes));
 }
 
+TEST(ForecastRunnerTest, ASlowPilotIsInterruptedForAnAttemptAndRepeated) {
+  constexpr uint64_t kLimitBytes = 16 << 20;
+  SimulatedFileSystem disk;
+  FileStore store(disk);
+  std::function<std::string()> fetch_job;
+  WorkerContext context{
+      {"worker", "", kLimitBytes}, {[] {}, [&](const std::string&, uint64_t) { return fetch_job(); }}, nullptr, store};
+  std::atomic<int> fetch_count = 0;
+  const auto is_pilot_interrupted = [&] {
+    const std::scoped_lock lock(context.arbiter.mutex);
+    return context.arbiter.pilot_interruption_flags.at(0)->load();
+  };
+  fetch_job = [&]() -> std::string {
+    Reservation pilot_memory(context.memory);
+    pilot_memory.set_bytes(fetch_count == 0 ? kLimitBytes / 2 : 0);
+    for (const bool is_first = ++fetch_count == 1; is_first && !is_pilot_interrupted();)
+      std::this_thread::sleep_for(std::chrono::milliseconds(10));
+    return R"({"qubits": 1, "initial_states": ["0"], "circuit": {"gates": [{"pauli": "X0", "angle": 1}]},
+        "observable": [{"pauli": "Z0", "coefficient": 1}], "truncation": {"cutoff": 1e-3}})";
+  };
+  JobCache cache(context);
+  AttemptState state{AttemptOrder()};
+  AttemptMemory memory(context.arbiter, state);
+  ForecastRunner runner(context, cache);
+  runner.set_orders({{"job"}});
+  while (fetch_count == 0) std::this_thread::yield();
+  Reservation reservation(memory.get_budget());
+  ASSERT_NO_THROW(reservation.set_bytes(kLimitBytes / 2 + 1));
+  while (runner.list_reports().empty()) std::this_thread::sleep_for(std::chrono::milliseconds(10));
+  EXPECT_EQ(runner.list_reports()[0].forecast.truncations.size(), 1);
+}
+
 }  // namespace
 }  // namespace paulimesh

@@ -97,11 +97,11 @@ bool MemoryBudget::is_within(const MemoryBudget& ancestor) const {
   return this == &ancestor || (parent_ != nullptr && parent_->is_within(ancestor));
 }
 
+// The parent is first, so that a thread which has waited for this budget's bytes finds them free there.
 void MemoryBudget::subtract_bytes(uint64_t byte_count, bool is_cache) {
-  for (MemoryBudget* budget = this; budget != nullptr; budget = budget->parent_) {
-    if (!is_cache) budget->required_bytes_ -= byte_count;
-    budget->used_bytes_ -= byte_count;
-  }
+  if (parent_ != nullptr) parent_->subtract_bytes(byte_count, is_cache);
+  if (!is_cache) required_bytes_ -= byte_count;
+  used_bytes_ -= byte_count;
 }
 
 uint64_t MemoryBudget::get_cache_bytes() const { return subtract_saturating(used_bytes_, required_bytes_); }
