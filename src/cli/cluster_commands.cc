@@ -34,8 +34,7 @@ void check_changed_settings(const LocalClusterOptions& options) {
   machine.name = "the cluster";
   machine.host = machine.listen_host = "127.0.0.1";
   machine.roles = {kCoordinatorRole, kWorkerRole};
-  machine.settings = options.settings;
-  if (machine.settings.threads.empty()) machine.settings.threads = "1";
+  machine.settings = read_effective_settings(options);
   check_daemon_settings(machine);
   if (const std::string& program = options.settings.etcd_program; !program.empty()) {
     query_etcd_options(program, options.directory / "logs" / "etcd.version");

@@ -16,6 +16,7 @@
 #include "launcher/port_allocator.h"
 #include "logging/log.h"
 #include "protocol/random_id.h"
+#include "storage/locked_directory.h"
 
 namespace paulimesh {
 namespace {
@@ -35,6 +36,32 @@ std::filesystem::path get_join_marker_path(const ManagedProcess& process) { retu
 
 std::filesystem::path get_nonce_path(const ManagedProcess& process) {
   return process.data_directory / "bootstrap-nonce";
+}
+
+std::filesystem::path get_hidden_marker_path(const ManagedProcess& process) {
+  return process.data_directory / "below-mount";
+}
+
+// Returns why no member may start in the directory of `process`, or an empty string.
+std::string find_missing_mount_obstacle(const ManagedProcess& process) {
+  std::error_code unreadable_directory;
+  if (!std::filesystem::exists(get_hidden_marker_path(process), unreadable_directory)) return {};
+  return fmt::format(
+      "a mount has hidden {} before, so the member's later writes are on the mounted disk. Mount that disk. If it is "
+      "lost, or no longer used, delete {}",
+      process.data_directory.string(), get_hidden_marker_path(process).string());
+}
+
+// The previous disk may have failed, which must not keep the member from the mounted one.
+void retire_hidden_directory(const ManagedProcess& hidden_process, const ManagedProcess& process) {
+  try {
+    const bool was_marked = std::filesystem::exists(get_hidden_marker_path(process));
+    write_private_file(get_hidden_marker_path(hidden_process), "");  // It is empty, to fit a full disk.
+    // A remounted network file system has the same directory under another identity.
+    if (!was_marked && std::filesystem::remove(get_hidden_marker_path(process))) sync_path(process.data_directory);
+  } catch (const std::system_error& error) {
+    log_warning("state_not_stored", {{"message", error.what()}});
+  }
 }
 
 // Returns an empty string if there is none. The file may be removed concurrently.
@@ -205,11 +232,13 @@ EtcdMemberStatus EtcdMember::read_status(const ManagedProcess& process) const {
   const ProcessState state = get_process_state(process.handle);
   const bool is_running = state == ProcessState::kRunning || state == ProcessState::kStopped;
   const std::shared_ptr<const EtcdDiskContents> disk = read_disk(process);
+  // The others must neither wait for this log, nor start an empty cluster.
+  const bool lacks_mount = !find_missing_mount_obstacle(process).empty();
   return {.is_running = is_running,
-          .position = is_joining(process, *disk) ? LogPosition{} : disk->position,
+          .position = lacks_mount || is_joining(process, *disk) ? LogPosition{} : disk->position,
           // The database of a running member changes while it is read.
           .is_damaged = !is_running && (disk->database.damage || is_crash_looping_),
-          .has_data = disk->has_data,
+          .has_data = lacks_mount || disk->has_data,
           .is_relocated = !is_running && is_relocated(*disk),
           .cluster_id = disk->cluster_id,
           .voter_count = disk->list_voter_ids().size(),
@@ -313,7 +342,9 @@ void EtcdMember::recover_hidden_disk(ManagedProcess& process, const std::filesys
   const MutexLock lock(disk_mutex_);  // The other members must not see the mounted disk before the copy.
   finish_rebuild(process.data_directory);
   const EtcdDiskContents hidden = read_disk_contents(hidden_directory);
-  if (hidden.position.is_empty() || is_joining(hidden_process, hidden)) return;
+  if (hidden.position.is_empty() || is_joining(hidden_process, hidden)) {
+    return retire_hidden_directory(hidden_process, process);
+  }
   const EtcdDiskContents mounted = read_disk_contents(process.data_directory);
   const auto includes_disk = [](const EtcdDiskContents& disk, const EtcdDiskContents& other) {
     return is_disk_included(other, {{.cluster_id = disk.cluster_id,
@@ -330,6 +361,7 @@ void EtcdMember::recover_hidden_disk(ManagedProcess& process, const std::filesys
                                          "now uses the mounted data; the other stays below the mount point",
                                          process.data_directory.string())}});
   }
+  retire_hidden_directory(hidden_process, process);
 }
 
 // A member serves clients once it has applied the log entry that announces it. If that entry arrives inside a snapshot,
@@ -352,6 +384,9 @@ bool EtcdMember::is_listed() {
 void EtcdMember::check_forced_start(const ManagedProcess& process) {
   const std::shared_ptr<const EtcdDiskContents> disk = read_disk(process);
   const std::string directory = process.data_directory.string();
+  if (const std::string obstacle = find_missing_mount_obstacle(process); !obstacle.empty()) {
+    throw InvalidInput("--force-new-cluster: " + obstacle);
+  }
   if (!disk->has_data) throw InvalidInput(fmt::format("--force-new-cluster: {} holds no etcd data", directory));
   if (is_joining(process, *disk)) {
     throw InvalidInput(
@@ -405,6 +440,9 @@ bool EtcdMember::adopt_process(ManagedProcess& process) {
 
 void EtcdMember::start_member(ManagedProcess& process, const std::function<EtcdStatuses()>& collect_statuses) {
   if (adopt_process(process)) return;
+  if (std::string obstacle = find_missing_mount_obstacle(process); !obstacle.empty()) {
+    return set_obstacle(process, std::move(obstacle));
+  }
   add_version_options(process);
   finish_rebuild(process.data_directory);
   if (!wait_start_time_) restore_overwritten_database(process);

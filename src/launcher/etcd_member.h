@@ -40,7 +40,7 @@ class EtcdMember {
   bool reconcile_process(ManagedProcess& process, const std::function<EtcdStatuses()>& collect_statuses);
 
   // Stops the member after a mount has hidden its directory, which `hidden_directory` still leads to. That data
-  // replaces the mounted data if it has all of its writes.
+  // replaces the mounted data if it has all of its writes. No member starts in the hidden directory afterwards.
   void recover_hidden_disk(ManagedProcess& process, const std::filesystem::path& hidden_directory);
 
   // Thread-safe.

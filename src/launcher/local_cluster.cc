@@ -76,11 +76,16 @@ bool has_moved_processes(const Json& entries, const std::filesystem::path& direc
   });
 }
 
-Json read_cluster_document(const std::filesystem::path& path) {
+Json read_launcher_document(const std::filesystem::path& path) {
   Json document = Json::parse(read_text_file(path), nullptr, false);
   if (!document.contains("launcher")) {
     throw InvalidInput(fmt::format("{} was not written by `paulimesh cluster up`", path.string()));
   }
+  return document;
+}
+
+Json read_cluster_document(const std::filesystem::path& path) {
+  Json document = read_launcher_document(path);
   forget_foreign_processes(document.at("processes"), path.parent_path());
   record_unlisted_processes(document.at("processes"), std::filesystem::canonical(path.parent_path()));
   check_cluster_host(document, path.parent_path());
@@ -354,6 +359,12 @@ class LocalCluster {
 };
 
 }  // namespace
+
+DaemonSettings read_effective_settings(const LocalClusterOptions& options) {
+  LocalLayout layout = nlohmann::json(read_launcher_document(options.directory / kConfigName)["launcher"]);
+  layout.apply_settings(options);
+  return layout.get_effective_settings();
+}
 
 std::filesystem::path start_local_cluster(const LocalClusterOptions& options) {
   create_synced_directory(options.directory);

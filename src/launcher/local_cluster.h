@@ -17,6 +17,9 @@ struct LocalClusterOptions {
   std::chrono::seconds timeout{120};
 };
 
+// Returns the settings with which the daemons of an existing cluster would start after `options` are applied.
+DaemonSettings read_effective_settings(const LocalClusterOptions& options);
+
 // Starts the processes that are not running, and returns the path of cluster.json once the cluster is ready.
 // Workers beyond `worker_count` are drained and stopped.
 std::filesystem::path start_local_cluster(const LocalClusterOptions& options);

@@ -11,7 +11,7 @@
 
 namespace paulimesh {
 
-void LocalLayout::apply_options(const LocalClusterOptions& options, const std::filesystem::path& directory) {
+void LocalLayout::apply_settings(const LocalClusterOptions& options) {
   const auto apply_setting = [&](auto member) {
     if (!(options.settings.*member).empty()) settings.*member = options.settings.*member;
   };
@@ -21,7 +21,10 @@ void LocalLayout::apply_options(const LocalClusterOptions& options, const std::f
   apply_setting(&DaemonSettings::worker_options);
   apply_setting(&DaemonSettings::coordinator_options);
   worker_count = options.worker_count.value_or(worker_count);
+}
 
+void LocalLayout::apply_options(const LocalClusterOptions& options, const std::filesystem::path& directory) {
+  apply_settings(options);
   std::vector<uint16_t> api_ports(options.api_port ? kControlReplicaCount : 0);
   std::iota(api_ports.begin(), api_ports.end(), options.api_port.value_or(0));
   std::vector<uint16_t> used_ports = api_ports;

@@ -19,6 +19,8 @@ struct LocalLayout {
   DaemonSettings settings;
   std::vector<uint16_t> ports;  // For etcd clients, etcd peers, coordinators and workers, in that order.
 
+  // Applies the given daemon settings and worker count.
+  void apply_settings(const LocalClusterOptions& options);
   // Applies the given options, and allocates the ports of additional workers.
   void apply_options(const LocalClusterOptions& options, const std::filesystem::path& directory);
 

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <csignal>
+#include <fstream>
 #include <optional>
 #include <system_error>
 #include <thread>
@@ -45,6 +46,12 @@ Json read_state(const MachineConfig& machine) {
 ProcessHandle read_supervisor_handle(const MachineConfig& machine) {
   const Json state = read_state(machine);
   return {.pid = state.value("pid", 0), .start_token = state.value("start_token", "")};
+}
+
+// Returns the id that a directory's state file has had since its creation, or an empty string. A copy has the same id.
+std::string read_directory_id(const std::filesystem::path& directory) {
+  const Json state = Json::parse(std::ifstream(directory / "processes.json"), nullptr, false);
+  return state.is_object() ? state.value("directory_id", "") : "";
 }
 
 // The parts of the deployment file that determine the daemons of `machine`.
@@ -175,12 +182,12 @@ void check_no_daemon_of_other_directory(const MachineConfig& machine, bool is_st
                 "--data-dir=" + (machine.get_directory() / name).string());
 }
 
-// Throws if the state file is a copy of another directory's, in which its processes still run.
-void check_state_is_not_copied(const MachineConfig& machine) {
+// Returns the directory with which the processes of the state file run, if that is another one with a state file.
+std::optional<std::filesystem::path> find_previous_directory(const MachineConfig& machine) {
   const Json entries = read_state(machine).at("processes");
   const bool has_supervisor = get_process_state(read_supervisor_handle(machine)) <= ProcessState::kStopped;
   for (const Json& entry : entries) {
-    const std::filesystem::path directory =
+    std::filesystem::path directory =
         std::filesystem::path(entry.at("data_directory").get<std::string>()).parent_path();
     const bool is_running =
         has_supervisor ||
@@ -191,10 +198,32 @@ void check_state_is_not_copied(const MachineConfig& machine) {
         std::filesystem::equivalent(directory, machine.get_directory(), error)) {
       continue;
     }
-    throw std::runtime_error(
-        fmt::format("{} runs with another data_directory than {}, which is an outdated copy of {}; run `machine stop` "
-                    "with the previous data_directory, and copy it again",
-                    machine.name, machine.data_directory.string(), directory.parent_path().string()));
+    return directory;
+  }
+  return std::nullopt;
+}
+
+// Throws if the state file is a copy of another directory's, in which its processes still run. If the directory was
+// moved instead, its supervisor has created the previous path again, without the data. Returns that path then.
+std::optional<std::filesystem::path> check_state_is_not_copied(const MachineConfig& machine) {
+  std::optional<std::filesystem::path> directory = find_previous_directory(machine);
+  if (!directory || read_directory_id(*directory) != read_directory_id(machine.get_directory())) return directory;
+  throw std::runtime_error(
+      fmt::format("{} runs with another data_directory than {}, which is an outdated copy of {}; run `machine stop` "
+                  "with the previous data_directory, and copy it again",
+                  machine.name, machine.data_directory.string(), directory->parent_path().string()));
+}
+
+std::string describe_moved_directory(const MachineConfig& machine, const std::filesystem::path& previous_directory) {
+  return fmt::format(
+      "{0} was moved to {1} while {2} ran. Keep {1}. After `machine stop`, add the files that its workers have stored "
+      "in {0}/*/files since then, and start the machine",
+      previous_directory.string(), machine.get_directory().string(), machine.name);
+}
+
+void check_directory_is_unchanged(const MachineConfig& machine) {
+  if (const auto directory = check_state_is_not_copied(machine)) {
+    throw std::runtime_error(describe_moved_directory(machine, *directory));
   }
 }
 
@@ -271,6 +300,10 @@ class MachineSupervisor {
       if (has_unpublished_state_) try_publish_state();
     } while (sigtimedwait(&stop_signals, nullptr, &kPollInterval) < 0);
     stop_processes(serialize_processes(processes_));
+    // No later process has a path to the data that a mount has hidden since the last poll.
+    if (const auto hidden_path = find_hidden_etcd_path()) {
+      etcd_member_->recover_hidden_disk(processes_.front(), *hidden_path);
+    }
     log_event("machine_stopped", {{"name", machine_.name}});
   }
 
@@ -348,11 +381,15 @@ class MachineSupervisor {
     return lacks_mount;
   }
 
+  std::optional<std::filesystem::path> find_hidden_etcd_path() {
+    return etcd_watcher_ ? etcd_watcher_->find_hidden_path() : std::nullopt;
+  }
+
   // A member below a new mount would go on confirming writes that no later start finds. Returns false while the copy
   // of its data fails, since the mounted data is outdated.
   bool follow_etcd_mount(ManagedProcess& process) {
     constexpr std::chrono::seconds kCopyRetryInterval(10);
-    if (const auto hidden_path = etcd_watcher_ ? etcd_watcher_->find_hidden_path() : std::nullopt) {
+    if (const auto hidden_path = find_hidden_etcd_path()) {
       const auto now = std::chrono::steady_clock::now();
       if (now < next_copy_time_) return false;
       next_copy_time_ = now + kCopyRetryInterval;
@@ -363,6 +400,11 @@ class MachineSupervisor {
     // The operator may have replaced the directory of a stopped member.
     const bool is_stopped = get_process_state(process.handle) == ProcessState::kExited;
     if (!etcd_watcher_ || (is_stopped && etcd_watcher_->is_replaced())) etcd_watcher_.emplace(process.data_directory);
+    // An adopted member may have started before a mount that preceded this supervisor.
+    if (!is_stopped && std::exchange(watched_etcd_pid_, process.handle.pid) != process.handle.pid) {
+      etcd_watcher_->adopt_hidden_directory(process.handle.pid, "member/wal");
+      return !find_hidden_etcd_path();
+    }
     return true;
   }
 
@@ -434,7 +476,10 @@ class MachineSupervisor {
   void publish_state() {
     if (has_etcd_role_) publish_etcd_process();
     const ProcessHandle self = get_process_handle(getpid());
+    constexpr size_t kIdByteCount = 8;
+    const std::string directory_id = read_directory_id(machine_.get_directory());
     const Json state = {{"version", 1},
+                        {"directory_id", directory_id.empty() ? generate_random_id(kIdByteCount) : directory_id},
                         {"pid", self.pid},
                         {"start_token", self.start_token},
                         {"configuration", configuration_},
@@ -456,6 +501,7 @@ class MachineSupervisor {
   TlsFiles tls_;
   std::unique_ptr<EtcdMember> etcd_member_;
   std::optional<MountWatcher> etcd_watcher_;
+  pid_t watched_etcd_pid_ = 0;
   std::chrono::steady_clock::time_point next_copy_time_;
   std::optional<bool> is_etcd_voting_;
   bool has_unpublished_state_ = false;
@@ -501,7 +547,7 @@ void supervise_machine(const Deployment& deployment, const MachineConfig& machin
 
   std::unique_ptr<FileLock> lock = try_lock_machine(machine);
   if (!lock) throw std::runtime_error(fmt::format("{} already has a supervisor", machine.name));
-  check_state_is_not_copied(machine);
+  check_directory_is_unchanged(machine);
   const FileDescriptor socket = bind_supervisor_socket(machine);
   check_no_daemon_of_other_directory(machine, false);
   check_host_has_no_supervisor(deployment, machine);
@@ -514,7 +560,7 @@ void supervise_machine(const Deployment& deployment, const MachineConfig& machin
 
 void spawn_supervisor(const Deployment& deployment, const MachineConfig& machine,
                       const std::vector<std::string>& arguments) {
-  check_state_is_not_copied(machine);
+  check_directory_is_unchanged(machine);
   if (get_process_state(read_supervisor_handle(machine)) <= ProcessState::kStopped) {
     if (read_state(machine).value("configuration", Json()) == describe_configuration(deployment, machine)) return;
     throw std::runtime_error(fmt::format(
@@ -534,7 +580,9 @@ void spawn_supervisor(const Deployment& deployment, const MachineConfig& machine
 }
 
 void stop_machine(const Deployment& deployment, const MachineConfig& machine) {
-  check_state_is_not_copied(machine);
+  if (const auto directory = check_state_is_not_copied(machine)) {
+    log_warning("data_directory_moved", {{"message", describe_moved_directory(machine, *directory)}});
+  }
   terminate_processes({read_supervisor_handle(machine)}, std::chrono::seconds(30));
   stop_processes(read_state(machine).at("processes"));
   check_no_daemon_of_other_directory(machine, true);

@@ -20,6 +20,22 @@ MountWatcher::MountWatcher(std::filesystem::path path) : path_(std::move(path)) 
   descriptor_ = FileDescriptor(check_result(open(path_.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC), "open", path_));
 }
 
+void MountWatcher::adopt_hidden_directory(pid_t pid, const std::filesystem::path& subdirectory) {
+  std::error_code error;  // The process may close a file, or exit.
+  const std::filesystem::directory_iterator end;
+  for (std::filesystem::directory_iterator entry(fmt::format("/proc/{}/fd", pid), error); entry != end;
+       entry.increment(error)) {
+    if (std::filesystem::read_symlink(entry->path(), error) != canonical_path_ / subdirectory) continue;
+    const std::filesystem::path directory =
+        entry->path() / canonical_path_.lexically_relative(canonical_path_ / subdirectory);
+    if (std::filesystem::equivalent(directory, path_, error) || error) return;
+    descriptor_ =
+        FileDescriptor(check_result(open(directory.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC), "open", path_));
+    mount_count_ = count_mounts(canonical_path_) - 1;
+    return;
+  }
+}
+
 std::filesystem::path MountWatcher::get_descriptor_path() const {
   return fmt::format("/proc/self/fd/{}", descriptor_.get_value());
 }

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <sys/types.h>
+
 #include <cstddef>
 #include <filesystem>
 #include <optional>
@@ -13,6 +15,9 @@ class MountWatcher {
  public:
   // Creates `path` if necessary.
   explicit MountWatcher(std::filesystem::path path);
+
+  // If a mount hides the directory whose `subdirectory` the process `pid` has open, watches that one instead.
+  void adopt_hidden_directory(pid_t pid, const std::filesystem::path& subdirectory);
 
   // Returns whether the path has ceased to lead to the open directory without any change of mounts.
   [[nodiscard]] bool is_replaced() const;

@@ -127,6 +127,15 @@ LockedDirectory::LockedDirectory(const fs::path& path) : path_(fs::absolute(path
                                        path_.string(), kHiddenMarkerName)}});
 }
 
+// No later process has a path to the files that a mount has hidden since the last access.
+LockedDirectory::~LockedDirectory() {
+  try {
+    if (count_mounts(canonical_path_) > mount_points_.size()) get_checked_path();
+  } catch (const std::exception& error) {
+    log_warning("hidden_file_not_copied", {{"message", error.what()}});
+  }
+}
+
 size_t count_mounts(const fs::path& canonical_path) { return list_mount_points(canonical_path).size(); }
 
 std::shared_ptr<const FileDescriptor> LockedDirectory::get_descriptor() const {

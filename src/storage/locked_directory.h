@@ -34,6 +34,9 @@ class LockedDirectory {
  public:
   // Creates `path` if necessary.
   explicit LockedDirectory(const std::filesystem::path& path);
+  ~LockedDirectory();
+  LockedDirectory(const LockedDirectory&) = delete;
+  LockedDirectory& operator=(const LockedDirectory&) = delete;
 
   // Throws while the file system is unmounted, since the next mount would hide what is written below its mount point.
   // Also throws while an ancestor above the parent is renamed.

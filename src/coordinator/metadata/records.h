@@ -54,6 +54,8 @@ struct ClusterRecord {
   uint64_t leader_term = 0;
   std::map<std::string, double> recent_thread_counts{};  // By user: the moving average that fair share uses.
   uint64_t reserved_term = 0;  // The last term whose numbers a leader may have used; see unique_numbers.h.
+  // The latest ranges of terms, each with its first and last, that no leader of this history has had.
+  std::vector<std::pair<uint64_t, uint64_t>> skipped_terms{};
 };
 
 // What the control plane needs of a job's text.

@@ -62,6 +62,7 @@ std::shared_ptr<const StagedBlob> BlobStore::stage_blob(const std::string& job_i
     if (contents->size() <= kMaxInlineBytes && state->inline_blob_bytes < kMaxTotalInlineBytes) {
       return std::make_shared<const StagedBlob>(StagedBlob{{name + kInlineSuffix, contents->size(), 0}, contents});
     }
+    name = make_blob_file_name(*state, name);
   }
   const auto blobs = upload_blobs({{name, *contents}}, copy_count, 1);
   return {blobs, blobs->data()};
@@ -208,7 +209,9 @@ void BlobStore::archive_jobs(std::span<const std::string> job_ids) {
   for (auto& [name, file_index] : file_indices) {
     file_index = files.size();
     // A new name, since the files of an earlier, failed try may be about to be deleted.
-    files.push_back({name.substr(0, name.rfind('-') + 1) + generate_random_id(kNameByteCount), read_inline_blob(name)});
+    const std::string base_name = name.substr(0, name.rfind('-') + 1) + generate_random_id(kNameByteCount);
+    std::string file_name = make_blob_file_name(*shared_.lock_as_leader(), base_name);
+    files.push_back({std::move(file_name), read_inline_blob(name)});
   }
   if (files.empty()) return;
   const auto uploads = upload_blobs(files, copy_count, min_copy_count, true);

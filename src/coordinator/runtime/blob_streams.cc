@@ -7,6 +7,7 @@
 #include <zstd.h>
 
 #include "coordinator/state/file_catalog.h"
+#include "coordinator/state/replication.h"
 #include "coordinator/state/request_error.h"
 #include "protocol/random_id.h"
 
@@ -86,7 +87,8 @@ std::shared_ptr<const StagedBlob> BlobStreams::stage_blob(const JobRecord& recor
   if (const auto text = collect_text(source))
     return blobs_.stage_blob(record.id, kind, *text, record.settings.copy_count);
   const std::string suffix = fmt::format("{}-{}", kind, generate_random_id(kNameByteCount));
-  FileUpload file{.name = make_file_name(*shared_.lock_as_leader(), record.id, suffix), .content = {}};
+  const std::string base_name = make_file_name(*shared_.lock_as_leader(), record.id, suffix);
+  FileUpload file{.name = make_blob_file_name(*shared_.lock_as_leader(), base_name), .content = {}};
   file.produce_content = [&](const TextSink& write_frame) { compress_text(source, write_frame); };
   const auto blobs = blobs_.upload_blobs({file}, record.settings.copy_count, 1);
   return {blobs, blobs->data()};

@@ -284,6 +284,38 @@ TEST_F(RecoveryTest, RetainsUnknownFilesUntilAllEtcdMembersHaveVoted) {
   EXPECT_TRUE(cluster.workers.at("w0").files.empty());
 }
 
+TEST_F(RecoveryTest, RetainsFilesOfLeadersThatAnOutdatedStoreLacksFor30Days) {
+  ClusterState& state = cluster.state;
+  const auto begin_term_after = [&](uint64_t seconds) {
+    const double now = std::exchange(state.now, static_cast<double>(state.cluster.leader_term + seconds));
+    begin_leader_term(state);
+    state.now = now;
+  };
+  const std::string unknown_job_id = "0000000000000009";
+  const auto make_file_names = [&] {
+    return std::set{make_file_name(state, unknown_job_id, fmt::format("{:x}-0.state", create_unique_number(state))),
+                    make_blob_file_name(state, make_file_name(state, unknown_job_id, "result-0123456789ab"))};
+  };
+  auto& files = cluster.workers.at("w0").files;
+  files.merge(make_file_names());
+  const ClusterRecord outdated_record = state.cluster;
+  begin_term_after(10);
+  const std::set<std::string> later_names = make_file_names();
+  files.insert(later_names.begin(), later_names.end());
+  state.cluster = outdated_record;
+  begin_term_after(20);
+  cluster.advance_time(5);
+  EXPECT_EQ(files, later_names);
+  cluster.replace_leader();
+  cluster.advance_time(5);
+  EXPECT_EQ(files, later_names);
+  begin_term_after(uint64_t{31} * 24 * 3600);
+  cluster.advance_time(1);  // Stores the record.
+  cluster.replace_leader();
+  cluster.advance_time(5);
+  EXPECT_TRUE(files.empty());
+}
+
 TEST_F(RecoveryTest, RetainsOnlyTheInheritedSavedLayerUntilAllEtcdMembersHaveVoted) {
   start_job(4);
   const std::vector<FileReference> inherited_files = find_checkpoint(cluster.state, job_id, 0)->files;

@@ -24,6 +24,7 @@ constexpr size_t kMaxFailingCopyCount = 2;
 constexpr double kRepairIntervalSeconds = 0.5;
 // The deadline of a copy whose worker is of an earlier release, and reports no progress.
 constexpr double kMinCopyBytesPerSecond = 2e6;
+constexpr std::string_view kBlobNumberSeparator = ".n";
 
 struct JobFiles {
   std::map<std::string, FileReference> replicated;
@@ -84,15 +85,24 @@ bool is_garbage(const ClusterState& state, const JobFiles& files, const std::str
          });
 }
 
-// Returns whether the records of an absent etcd member may refer to the file. They do not if it was written in this
-// term, and they do not matter if a user has deleted its job.
+uint64_t parse_file_number(const std::string& name, size_t offset) {
+  uint64_t number = 0;
+  std::from_chars(name.data() + std::min(offset, name.size()), name.data() + name.size(), number, 16);
+  return number;
+}
+
+// Returns whether the records of an absent etcd member, or those of which this store is an outdated copy, may refer to
+// the file. They do not if it was written in this term, and they do not matter if a user has deleted its job.
 bool may_have_unknown_reference(const ClusterState& state, const std::string& job_id, const std::string& name,
                                 const FileState& file) {
-  if (state.has_seen_all_etcd_members || state.deleted_job_ids.contains(job_id)) return false;
-  if (file.was_referenced && !file.is_inherited) return false;
-  const size_t suffix_offset = std::min(make_file_name(state, job_id, "").size(), name.size());
-  uint64_t attempt_id = 0;
-  std::from_chars(name.data() + suffix_offset, name.data() + name.size(), attempt_id, 16);
+  if (state.deleted_job_ids.contains(job_id)) return false;
+  const uint64_t attempt_id = parse_file_number(name, make_file_name(state, job_id, "").size());
+  const size_t separator_offset = name.rfind(kBlobNumberSeparator);
+  const uint64_t number = separator_offset == std::string::npos
+                              ? attempt_id
+                              : parse_file_number(name, separator_offset + kBlobNumberSeparator.size());
+  if (!file.was_referenced && is_number_of_skipped_term(state, number)) return true;
+  if (state.has_seen_all_etcd_members || (file.was_referenced && !file.is_inherited)) return false;
   return !is_number_of_current_term(state, attempt_id);
 }
 
@@ -278,6 +288,10 @@ void reconcile_files(ClusterState& state) {
     job_id = reconcile_job_files(state, *job_id) ? queue.erase(job_id) : std::next(job_id);
   }
   state.has_counted_copies = state.has_loaded_finished_jobs && job_id == queue.end();
+}
+
+std::string make_blob_file_name(ClusterState& state, std::string_view base_name) {
+  return fmt::format("{}{}{:x}", base_name, kBlobNumberSeparator, create_unique_number(state));
 }
 
 void release_retained_files(ClusterState& state) {

@@ -13,6 +13,8 @@ namespace paulimesh {
 
 // Handles a bounded number of the jobs whose files have changed or lack copies.
 void reconcile_files(ClusterState& state);
+// Appends a unique number, by which a leader with an outdated store recognizes that the file is no orphan.
+std::string make_blob_file_name(ClusterState& state, std::string_view base_name);
 // Sets `has_seen_all_etcd_members`, and queues the retained files for deletion.
 void release_retained_files(ClusterState& state);
 
