@@ -1,5 +1,6 @@
 #include <gtest/gtest.h>
 
+#include "engine/distributed/pilot_run.h"
 #include "orbit_jobs.h"
 #include "reference/expectations.h"
 
@@ -40,6 +41,33 @@ TEST(BackgroundPlanTest, RunThatEndsDuringThePlanIsRestored) {
     digest = cluster.compute_digest();
   }
   EXPECT_EQ(ThreadCluster(program, make_delayed_spread_options(2), &saved).compute_digest(), digest);
+}
+
+constexpr double kRingCutoff = 1e-9;
+
+// With a field along Z, the parity is conserved, and the operator has at most half of all strings.
+PilotResult run_ring_pilot(uint32_t qubit_count, Pauli field, const std::stop_token& stop_token = {}) {
+  Job job = make_ring_job(qubit_count, {Pauli::kX, Pauli::kZ}, field, 20, kRingCutoff);
+  job.observables[0].terms.resize(1);
+  MemoryBudget budget(uint64_t{1} << 30);
+  return run_pilot(*compile_without_orbits(job), {}, budget, 10000, stop_token);
+}
+
+// Any step of a pilot would throw Interrupted.
+TEST(BackgroundPlanTest, PilotOfARegisterWithTooFewStringsRunsNoStep) {
+  std::stop_source stop_source;
+  stop_source.request_stop();
+  EXPECT_TRUE(run_ring_pilot(7, Pauli::kX, stop_source.get_token()).term_counts.empty());
+  EXPECT_THROW(run_ring_pilot(8, Pauli::kX, stop_source.get_token()), Interrupted);
+}
+
+// Eight levels would end at cutoffs of 5e-5 and 1e-5.
+TEST(BackgroundPlanTest, PilotLevelsEndWhenTheOperatorHasSaturated) {
+  for (const Pauli field : {Pauli::kX, Pauli::kZ}) {
+    const PilotResult pilot = run_ring_pilot(8, field);
+    EXPECT_FALSE(pilot.samples.empty());
+    EXPECT_GT(pilot.cutoff_ratio * kRingCutoff, 1e-4) << "field " << static_cast<int>(field);
+  }
 }
 
 }  // namespace

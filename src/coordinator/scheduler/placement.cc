@@ -340,10 +340,14 @@ void claim_placement(Plan& plan, const RunPlan& run, const Placement& placement)
   }
 }
 
-// The deadline is set once, so that wrong forecasts of backfilled runs cannot delay the run again and again.
+// The deadline is set once, so that wrong forecasts of backfilled runs cannot delay the run again and again. It is 0
+// until the first exclusive placement, which a run may lack before its forecast or behind another claim.
 void block_run(Plan& plan, const RunPlan& run, const Placement& placement) {
   JobHistory& history = *run.job->history;
-  if (history.blocked_since) return;
+  const bool sets_deadline =
+      is_exclusive(run, placement.size()) &&
+      (!history.blocked_since || (history.blocked_run_index == run.index && history.backfill_deadline == 0));
+  if (history.blocked_since && !sets_deadline) return;
   double seconds = 0;
   for (const Assignment& assignment : placement) {
     for (const auto& [other, index] : plan.get_worker(assignment.worker).members) {
@@ -351,12 +355,13 @@ void block_run(Plan& plan, const RunPlan& run, const Placement& placement) {
         seconds = std::max(seconds, predict_seconds(other->cost, get_attempt_size(*other->attempt)));
     }
   }
+  history.backfill_deadline = sets_deadline ? plan.state.now + seconds : 0;
+  if (history.blocked_since) return;
   // A run that has outgrown its memory keeps its precedence over the runs that started beside it.
   const auto run_history = history.runs.find(run.index);
   const bool keeps_turn = plan.is_fair && run_history != history.runs.end() && run_history->second.has_outgrown_memory;
   history.blocked_since = history.turn_started_at = keeps_turn ? run_history->second.scheduled_at : plan.state.now;
   history.blocked_run_index = run.index;
-  history.backfill_deadline = is_exclusive(run, placement.size()) ? plan.state.now + seconds : 0;
   add_event(plan.state, "run_blocked",
             {{"job", run.job->get_record().id},
              {"run", run.index},

@@ -258,6 +258,27 @@ TEST(PlanTest, SmallerRunsBackfillTheWorkersThatABlockedRunClaims) {
   EXPECT_EQ(cluster.count_events("attempt_suspended"), 0);
 }
 
+TEST(PlanTest, ASpreadRunThatIsBlockedBehindAnotherClaimPermitsBackfilling) {
+  SimulatedCluster cluster(2, 4, kMemoryBytes);
+  constexpr uint64_t kWorkerTermCount = kMemoryBytes / kSimulatedBytesPerTerm;
+  SimulatedJob long_job{.user = "bob", .term_count = kWorkerTermCount * 7 / 10, .thread_seconds = 10000};
+  long_job.settings.worker_count = 1;
+  cluster.submit_job(long_job);
+  cluster.advance_time(20);
+  const SimulatedJob spread_job{.term_count = kWorkerTermCount * 14 / 10, .thread_seconds = 60};
+  cluster.submit_job(spread_job);
+  cluster.advance_time(2);
+  SimulatedJob short_job{.term_count = kWorkerTermCount * 7 / 10, .thread_seconds = 30};
+  short_job.settings.worker_count = 1;
+  cluster.submit_job(short_job);
+  const std::string second_short_id = cluster.submit_job(short_job);
+  cluster.advance_time(2);
+  cluster.submit_job(spread_job);
+  ASSERT_TRUE(cluster.run_until_state(second_short_id, JobState::kSucceeded, 200));
+  short_job.user = "bob";
+  EXPECT_TRUE(cluster.run_until_state(cluster.submit_job(short_job), JobState::kSucceeded, 200));
+}
+
 TEST(PlanTest, ALightUserPrefersFreeMemoryToThatOfASuspendedRun) {
   SimulatedCluster cluster(2, 2, kMemoryBytes);
   cluster.costs.completes_steps = true;
