@@ -352,9 +352,13 @@ void EtcdMember::recover_hidden_disk(ManagedProcess& process, const std::filesys
                                      .revision = disk.database.revision,
                                      .history = disk.committed_history}});
   };
-  if (includes_disk(hidden, mounted)) {
-    copy_member_data(hidden_directory, process.data_directory);
-  } else if (!includes_disk(mounted, hidden)) {
+  const bool needs_copy = includes_disk(hidden, mounted);
+  if (needs_copy) copy_member_data(hidden_directory, process.data_directory);
+  if (needs_copy || includes_disk(mounted, hidden)) {
+    // A disk that was hidden before is current again if it has all writes of the one that replaced it.
+    if (find_missing_mount_obstacle(hidden_process).empty() && std::filesystem::remove(get_hidden_marker_path(process)))
+      sync_path(process.data_directory);
+  } else {
     log_warning("etcd_data_hidden",
                 {{"name", process.name},
                  {"message", fmt::format("the member ran below a mount of {}, and each side has writes of its own. It "

@@ -2,6 +2,8 @@
 
 #include <fcntl.h>
 
+#include <fstream>
+#include <string>
 #include <system_error>
 
 #include <fmt/format.h>
@@ -10,6 +12,25 @@
 #include "storage/system_call.h"
 
 namespace paulimesh {
+namespace {
+
+// Returns whether the descriptor's mount is in this process's mount namespace, which `umount -l` ends.
+bool is_mount_attached(const FileDescriptor& descriptor) {
+  std::ifstream information(fmt::format("/proc/self/fdinfo/{}", descriptor.get_value()));
+  std::string mount_id;
+  for (std::string word; information >> word;) {
+    if (word == "mnt_id:") information >> mount_id;
+  }
+  const std::filesystem::path table_path = "/proc/self/mountinfo";
+  std::ifstream table(table_path);
+  check_result(information.is_open() && table.is_open() ? 0 : -1, "open", table_path);
+  for (std::string line; std::getline(table, line);) {
+    if (line.starts_with(mount_id + " ")) return true;
+  }
+  return false;
+}
+
+}  // namespace
 
 MountWatcher::MountWatcher(std::filesystem::path path) : path_(std::move(path)) {
   create_synced_directory(path_);
@@ -18,6 +39,7 @@ MountWatcher::MountWatcher(std::filesystem::path path) : path_(std::move(path)) 
   // Precedes the open, so that a mount in between counts as a new one.
   mount_count_ = count_mounts(canonical_path_);
   descriptor_ = FileDescriptor(check_result(open(path_.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC), "open", path_));
+  was_attached_ = is_mount_attached(descriptor_);
 }
 
 void MountWatcher::adopt_hidden_directory(pid_t pid, const std::filesystem::path& subdirectory) {
@@ -54,6 +76,8 @@ std::optional<std::filesystem::path> MountWatcher::find_hidden_path() {
     has_lost_mount_ = false;
     return std::nullopt;
   }
+  // An unmount and a mount between two calls leave the count as it was.
+  has_lost_mount_ |= was_attached_ && !is_mount_attached(descriptor_);
   const size_t mount_count = count_mounts(canonical_path_);
   has_lost_mount_ |= mount_count < mount_count_;
   const bool has_new_mount = has_lost_mount_ ? mount_count >= mount_count_ : mount_count > mount_count_;

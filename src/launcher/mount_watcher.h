@@ -33,6 +33,7 @@ class MountWatcher {
   FileDescriptor descriptor_;
   size_t mount_count_ = 0;
   bool has_lost_mount_ = false;
+  bool was_attached_ = false;  // The directory was on a mount of this namespace.
 };
 
 }  // namespace paulimesh

@@ -1,0 +1,13 @@
+# Bug 508 (open): an outdated store deletes later results of its last term
+
+- **Found by:** A model tester, as the remainder of bug 500.
+- **Symptom:** The etcd machines move to new disks in turn, and the previous copies stay below the mount points. The
+  leader, on another machine, keeps its term. When the etcd machines later boot without their mounts, a leader on the
+  copies deletes the files of the results that were confirmed since the move.
+- **Cause:** The fix of bug 500 recognizes a later history by its terms, and the copies know this term.
+- **Tried:** That fix, whose two parts do not reach this case. The supervisor cannot mark a directory that was hidden
+  before it started.
+- **Left to try:** Store the last unique number with each transaction, and keep unknown files with higher ones. Without a
+  further rule, each ordinary leader change would then keep its orphans for 30 days.
+- **Mitigation:** Remove the previous copy after a move. `RequiresMountsFor` also prevents it.
+- **Tests:** `tests/faults/operations/outdated_store_of_same_term_deletes_results.py`, a slow expected failure.
