@@ -23,7 +23,8 @@ with Deployment(3) as deployment:
     expected_points |= deployment.client.compute_results([build_job(1)])
     deployment.defaults["data_directory"] = new_path.name
     deployment.write_file()
-    print([deployment.stop_machine(name) for name in deployment.machines][0])
+    for name in deployment.machines:
+        print(deployment.stop_machine(name))
     for path in old_path.glob("*/*/files/[!_]*"):
         shutil.copy(path, new_path / path.relative_to(old_path))
     assert deployment.start_cluster(120)
