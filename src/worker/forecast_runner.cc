@@ -67,7 +67,7 @@ void ForecastRunner::run_pilot(const ForecastOrder& order, PilotState& pilot) {
     } catch (const std::exception&) {
       report = {.order = order};  // The job's attempt reports the error, if it has it too.
     }
-  } while (pilot.is_interrupted);
+  } while (pilot.is_interrupted && !pilot.is_cancelled);
   if (const std::scoped_lock lock(mutex_); !pilot.is_cancelled) pilot.report = report;
   context_.leader.request_heartbeat();
 }
