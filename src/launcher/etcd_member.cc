@@ -13,6 +13,7 @@
 #include "launcher/etcd_rebuild.h"
 #include "launcher/etcd_version.h"
 #include "launcher/files.h"
+#include "launcher/mount_watcher.h"
 #include "launcher/port_allocator.h"
 #include "logging/log.h"
 #include "protocol/random_id.h"
@@ -50,6 +51,16 @@ std::string find_missing_mount_obstacle(const ManagedProcess& process) {
       "a mount has hidden {} before, so the member's later writes are on the mounted disk. Mount that disk. If it is "
       "lost, or no longer used, delete {}",
       process.data_directory.string(), get_hidden_marker_path(process).string());
+}
+
+// Returns why no empty cluster may start in the directory of `process`, or an empty string.
+std::string find_pending_mount_obstacle(const ManagedProcess& process) {
+  const std::optional<std::filesystem::path> mount_point = find_pending_mount_point(process.data_directory);
+  if (!mount_point) return {};
+  return fmt::format(
+      "/etc/fstab lists {}, which is not mounted and would hide {}, so no empty cluster starts. Mount it, or remove "
+      "that entry",
+      mount_point->string(), process.data_directory.string());
 }
 
 // The previous disk may have failed, which must not keep the member from the mounted one.
@@ -451,7 +462,9 @@ void EtcdMember::start_member(ManagedProcess& process, const std::function<EtcdS
   finish_rebuild(process.data_directory);
   if (!wait_start_time_) restore_overwritten_database(process);
   const std::shared_ptr<const EtcdDiskContents> disk = read_disk(process);
-  if (!disk->has_data && read_bootstrap_nonce(process).empty()) {
+  // Without this member's nonce, the others start no empty cluster either. A local cluster has no `collect_reports_`.
+  if (!disk->has_data && read_bootstrap_nonce(process).empty() &&
+      (!collect_reports_ || find_pending_mount_obstacle(process).empty())) {
     constexpr size_t kNonceByteCount = 8;
     write_private_file(get_nonce_path(process), generate_random_id(kNonceByteCount));
   }
@@ -654,6 +667,9 @@ void EtcdMember::start_without_quorum(ManagedProcess& process, EtcdStatuses stat
   }
   rebuild_choice_time_.reset();
   if (action == EtcdStartAction::kBootstrap) {
+    if (std::string obstacle = collect_reports_ ? find_pending_mount_obstacle(process) : ""; !obstacle.empty()) {
+      return set_obstacle(process, std::move(obstacle));
+    }
     const std::optional<std::string> token = make_cluster_token(statuses);
     if (!token) {
       if (has_timed_out)

@@ -1,7 +1,10 @@
 #include "launcher/mount_watcher.h"
 
 #include <fcntl.h>
+#include <mntent.h>
 
+#include <algorithm>
+#include <array>
 #include <fstream>
 #include <string>
 #include <system_error>
@@ -30,7 +33,38 @@ bool is_mount_attached(const FileDescriptor& descriptor) {
   return false;
 }
 
+// Returns the deepest mount point at or above the canonical `directory`, or an empty path. Only that path's own
+// components are compared, since a lookup of another mount point may hang.
+std::filesystem::path find_deepest_mount_point(const std::filesystem::path& table_path,
+                                               const std::filesystem::path& directory) {
+  std::filesystem::path deepest;
+  FILE* table = setmntent(table_path.c_str(), "re");
+  if (table == nullptr) return deepest;
+  mntent entry{};
+  std::array<char, 16384> buffer{};
+  while (getmntent_r(table, &entry, buffer.data(), buffer.size()) != nullptr) {
+    const std::filesystem::path point = (std::filesystem::path(entry.mnt_dir) / "").lexically_normal().parent_path();
+    if (std::ranges::mismatch(point, directory).in1 == point.end() && point.native().size() > deepest.native().size()) {
+      deepest = point;
+    }
+  }
+  endmntent(table);
+  return deepest;
+}
+
 }  // namespace
+
+std::optional<std::filesystem::path> find_pending_mount_point(const std::filesystem::path& directory,
+                                                              const std::filesystem::path& fstab_path,
+                                                              const std::filesystem::path& mount_table_path) {
+  std::error_code error;  // A path into another mount namespace has no canonical form.
+  const std::filesystem::path canonical_path = std::filesystem::weakly_canonical(directory, error);
+  std::filesystem::path listed = find_deepest_mount_point(fstab_path, canonical_path);
+  const std::filesystem::path mounted = find_deepest_mount_point(mount_table_path, canonical_path);
+  // In a chroot, the mount table may lack the root.
+  if (mounted.empty() || listed.native().size() <= mounted.native().size()) return std::nullopt;
+  return listed;
+}
 
 MountWatcher::MountWatcher(std::filesystem::path path) : path_(std::move(path)) {
   create_synced_directory(path_);

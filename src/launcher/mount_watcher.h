@@ -10,6 +10,11 @@
 
 namespace paulimesh {
 
+// Returns a mount point that `fstab_path` lists at or above `directory`, and below its present mount, if there is one.
+std::optional<std::filesystem::path> find_pending_mount_point(
+    const std::filesystem::path& directory, const std::filesystem::path& fstab_path = "/etc/fstab",
+    const std::filesystem::path& mount_table_path = "/proc/self/mounts");
+
 // Keeps a directory open, so that it stays readable after a mount has hidden it. Methods throw std::system_error.
 class MountWatcher {
  public:
