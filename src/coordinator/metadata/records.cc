@@ -32,8 +32,7 @@ void from_json(const nlohmann::json& json, JobState& state) {
   state = parse_job_state(json.get<std::string>()).value();
 }
 
-PAULIMESH_JSON_FIELDS(ClusterRecord, store_id, leader_term, recent_thread_counts, reserved_term, skipped_terms,
-                      last_file_number, earlier_file_numbers)
+PAULIMESH_JSON_FIELDS(ClusterRecord, store_id, leader_term, recent_thread_counts, reserved_term, skipped_terms)
 PAULIMESH_JSON_FIELDS(JobSettings, name, run_count, repeat, has_gradient, worker_count, partition_capacity, copy_count,
                       restart_timeout_seconds, keep_operator)
 PAULIMESH_JSON_FIELDS(JobRecord, id, user, input_digest, sequence_number, revision, arithmetic_version, priority, tags,

@@ -56,9 +56,6 @@ struct ClusterRecord {
   uint64_t reserved_term = 0;  // The last term whose numbers a leader may have used; see unique_numbers.h.
   // The latest ranges of terms, each with its first and last, that no leader of this history has had.
   std::vector<std::pair<uint64_t, uint64_t>> skipped_terms{};
-  uint64_t last_file_number = 0;  // No file of `leader_term` has a higher number. 0 if its leader did not record it.
-  // The `last_file_number` of the latest earlier terms, each with the last term that its leader had reserved.
-  std::vector<std::pair<uint64_t, uint64_t>> earlier_file_numbers{};
 };
 
 // What the control plane needs of a job's text.

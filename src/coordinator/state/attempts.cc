@@ -95,7 +95,7 @@ ActiveAttempt& start_attempt(ClusterState& state, ActiveJob& job, uint32_t run_i
   JobRecord& record = *job.record;
   ActiveRun& run = job.runs[run_index];
   AttemptPlan plan;
-  plan.attempt_id = plan.epoch = run.attempt_id = create_file_number(state);
+  plan.attempt_id = plan.epoch = run.attempt_id = create_unique_number(state);
   plan.job_id = record.id;
   plan.job_revision = record.revision;
   plan.run_index = run_index;

@@ -316,64 +316,6 @@ TEST_F(RecoveryTest, RetainsFilesOfLeadersThatAnOutdatedStoreLacksFor30Days) {
   EXPECT_TRUE(files.empty());
 }
 
-TEST_F(RecoveryTest, RetainsLaterFilesOfTheLastTermOfAnOutdatedStoreFor30Days) {
-  ClusterState& state = cluster.state;
-  const auto make_file_names = [&] {
-    const std::string prefix = make_file_name(state, "0000000000000009", "");
-    return std::set{make_blob_file_name(state, prefix + "result-0123456789ab"),
-                    fmt::format("{}{:x}-0.state", prefix, create_file_number(state))};
-  };
-  const std::set<std::string> orphan_names = make_file_names();
-  cluster.advance_time(1);
-  const auto outdated_record = decode_record<ClusterRecord>(cluster.etcd.at(kClusterKey));
-  const std::set<std::string> later_names = make_file_names();
-  auto& files = cluster.workers.at("w0").files;
-  files = orphan_names;
-  files.insert(later_names.begin(), later_names.end());
-  state.cluster = outdated_record;
-  begin_leader_term(state);
-  cluster.advance_time(5);
-  EXPECT_EQ(files, later_names);
-  cluster.replace_leader();
-  cluster.advance_time(5);
-  EXPECT_EQ(files, later_names);
-  const double now = std::exchange(state.now, state.now + 31 * 24 * 3600);
-  begin_leader_term(state);
-  state.now = now;
-  cluster.advance_time(1);  // Stores the record.
-  cluster.replace_leader();
-  cluster.advance_time(5);
-  EXPECT_TRUE(files.empty());
-}
-
-TEST_F(RecoveryTest, RetainsOnlyTheKeptOperatorOfAnUnrecordedAttemptOfAKnownJob) {
-  ClusterState& state = cluster.state;
-  SimulatedJob job;
-  const std::string other_job_id = cluster.submit_job(job);
-  job.settings.keep_operator = true;
-  job_id = cluster.submit_job(job);
-  ASSERT_TRUE(cluster.run_until_idle());
-  const uint64_t attempt_id = create_unique_number(state);
-  const auto make_name = [&](const std::string& id, const char* suffix) {
-    return make_file_name(state, id, fmt::format("{:x}-0.{}", attempt_id, suffix));
-  };
-  begin_leader_term(state);
-  const std::vector names{make_name(job_id, "terms"), make_name(job_id, "result"), make_name(other_job_id, "terms")};
-  cluster.workers.at("w0").files.insert(names.begin(), names.end());
-  cluster.advance_time(5);
-  EXPECT_EQ(count_live_copies(names[0]), 1);
-  EXPECT_EQ(count_live_copies(names[1]), 0);
-  EXPECT_EQ(count_live_copies(names[2]), 0);
-}
-
-TEST_F(RecoveryTest, StoresTheNumberOfAnAttemptAtItsStart) {
-  cluster.submit_job({.thread_seconds = 200});
-  ASSERT_TRUE(cluster.run_until([&] { return !cluster.state.attempts.empty(); }));
-  cluster.advance_time(1);
-  EXPECT_EQ(decode_record<ClusterRecord>(cluster.etcd.at(kClusterKey)).last_file_number,
-            cluster.state.attempts.begin()->first);
-}
-
 TEST_F(RecoveryTest, RetainsOnlyTheInheritedSavedLayerUntilAllEtcdMembersHaveVoted) {
   start_job(4);
   const std::vector<FileReference> inherited_files = find_checkpoint(cluster.state, job_id, 0)->files;

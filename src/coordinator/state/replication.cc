@@ -102,11 +102,6 @@ bool may_have_unknown_reference(const ClusterState& state, const std::string& jo
                               ? attempt_id
                               : parse_file_number(name, separator_offset + kBlobNumberSeparator.size());
   if (!file.was_referenced && is_number_of_skipped_term(state, number)) return true;
-  // An attempt starts before its number is durable, so an ordinary leader change can leave such a number too.
-  const auto job = state.jobs.find(job_id);
-  const bool is_temporary = separator_offset == std::string::npos && job != state.jobs.end() &&
-                            (!job->second.record.settings.keep_operator || name.ends_with(".result"));
-  if (!file.was_referenced && !is_temporary && is_unrecorded_file_number(state, number)) return true;
   if (state.has_seen_all_etcd_members || (file.was_referenced && !file.is_inherited)) return false;
   return !is_number_of_current_term(state, attempt_id);
 }
@@ -296,7 +291,7 @@ void reconcile_files(ClusterState& state) {
 }
 
 std::string make_blob_file_name(ClusterState& state, std::string_view base_name) {
-  return fmt::format("{}{}{:x}", base_name, kBlobNumberSeparator, create_file_number(state));
+  return fmt::format("{}{}{:x}", base_name, kBlobNumberSeparator, create_unique_number(state));
 }
 
 void release_retained_files(ClusterState& state) {

@@ -82,7 +82,6 @@ void SimulatedCluster::replace_leader() {
     if (key == kClusterKey) {
       state.cluster.recent_thread_counts = decode_record<ClusterRecord>(value).recent_thread_counts;
       state.cluster.skipped_terms = decode_record<ClusterRecord>(value).skipped_terms;
-      state.cluster.earlier_file_numbers = decode_record<ClusterRecord>(value).earlier_file_numbers;
     } else if (key.starts_with(kWorkerPrefix)) {
       const auto record = decode_record<WorkerRecord>(value);
       state.workers[record.identity.worker.name].record = record;

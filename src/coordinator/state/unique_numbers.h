@@ -12,15 +12,10 @@ namespace paulimesh {
 void begin_leader_term(ClusterState& state);
 // Returns a number above all earlier ones, and below 2^53.
 uint64_t create_unique_number(ClusterState& state);
-// Returns a unique number for the names of files, and queues a write of it as ClusterRecord::last_file_number.
-uint64_t create_file_number(ClusterState& state);
 // Returns whether create_unique_number has returned `number` in this term.
 bool is_number_of_current_term(const ClusterState& state, uint64_t number);
 // Returns whether `number` is of a leader that this store does not know, as when an outdated copy of it has started.
 bool is_number_of_skipped_term(const ClusterState& state, uint64_t number);
-// Returns whether `number` is of an earlier leader of this store, and above the last file number that it has stored
-// here.
-bool is_unrecorded_file_number(const ClusterState& state, uint64_t number);
 // Returns a JobRecord::revision for the job file `input`. It is not 0.
 uint64_t create_revision(ClusterState& state, const FileReference& input);
 

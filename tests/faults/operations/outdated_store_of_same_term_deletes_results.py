@@ -1,4 +1,4 @@
-# Bug 508: fixed, slow
+# Bug 508: open, slow
 """Bug 500 after a move to new disks: the leader stays in the term that the outdated copies already have.
 
 `skipped_terms` lacks that term, so after a late mount a leader deletes the files of all later results.
