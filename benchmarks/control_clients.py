@@ -39,6 +39,11 @@ class ApiConnection:
         response = (await reader.readuntil(b"\r\n\r\n")).lower()
         return int(response.split()[1]), await reader.readexactly(int(response.split(b"content-length:")[1].split()[0]))
 
+    def close(self) -> None:
+        if self._streams:
+            self._streams[1].close()
+        self._streams = None
+
     async def send_request(self, method: str, target: str, body: object = None) -> bytes:
         deadline = time.monotonic() + RETRY_SECONDS
         while True:
@@ -52,9 +57,7 @@ class ApiConnection:
                 return text
             if status != 503 or time.monotonic() > deadline:
                 raise RuntimeError(f"{method} {target} returned status {status}: {text.decode()}")
-            if self._streams:
-                self._streams[1].close()
-            self._streams = None
+            self.close()
             self._index += 1
             await asyncio.sleep(0.05)
 

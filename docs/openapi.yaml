@@ -30,6 +30,7 @@ paths:
         - $ref: "#/components/parameters/name"
         - $ref: "#/components/parameters/since"
         - $ref: "#/components/parameters/until"
+        - $ref: "#/components/parameters/lost"
         - $ref: "#/components/parameters/limit"
         - $ref: "#/components/parameters/before"
       responses:
@@ -89,6 +90,7 @@ paths:
       parameters:
         - $ref: "#/components/parameters/point"
         - $ref: "#/components/parameters/largest"
+        - $ref: "#/components/parameters/format"
         - $ref: "#/components/parameters/previous"
         - $ref: "#/components/parameters/previous_index"
       responses:
@@ -106,7 +108,7 @@ paths:
     parameters: [{$ref: "#/components/parameters/id"}]
     post:
       operationId: resumeJob
-      summary: Resume a refused, paused, failed or cancelled job
+      summary: Resume a refused, paused, failed or cancelled job, or recompute a job's lost data
       description: >-
         A refused, paused or failed job keeps its finished runs and saved layers, apart from those that from_start
         discards. A first or lower partition_capacity discards them all. A cancelled job has lost both, and keeps only
@@ -124,6 +126,16 @@ paths:
       summary: Add repetitions to a job that kept its operator
       requestBody:
         content: {application/json: {schema: {$ref: "#/components/schemas/Extension"}}}
+      responses:
+        "200": {$ref: "#/components/responses/Status"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/jobs/{id}/refine:
+    parameters: [{$ref: "#/components/parameters/id"}]
+    post:
+      operationId: refineJob
+      summary: Continue an ended job with `accuracy` to a smaller tolerance or larger limits
+      requestBody:
+        content: {application/json: {schema: {$ref: "#/components/schemas/Accuracy"}}}
       responses:
         "200": {$ref: "#/components/responses/Status"}
         default: {$ref: "#/components/responses/Error"}
@@ -149,6 +161,15 @@ paths:
     delete:
       operationId: forgetWorker
       summary: Forget a worker that is down (administrator)
+      responses:
+        "200": {$ref: "#/components/responses/Empty"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/cluster/save:
+    post:
+      operationId: saveRuns
+      summary: Save all runs (administrator). Status 503 until they are saved, and 409 if one cannot be
+      parameters:
+        - {name: request_id, in: query, description: A repetition waits for the same saves, schema: {type: string}}
       responses:
         "200": {$ref: "#/components/responses/Empty"}
         default: {$ref: "#/components/responses/Error"}
@@ -191,6 +212,69 @@ paths:
       responses:
         "200": {$ref: "#/components/responses/Empty"}
         default: {$ref: "#/components/responses/Error"}
+  /v1/backup:
+    get:
+      operationId: listBackupContents
+      summary: List the tokens' digests and all job ids, for `paulimesh backup` (administrator)
+      responses: &backup_responses
+        "200": {description: See docs/backup.md}
+        default: {$ref: "#/components/responses/Error"}
+    post:
+      operationId: restoreTokens
+      summary: Restore a backup's tokens, for `paulimesh restore` (administrator)
+      responses: *backup_responses
+  /v1/backup/jobs:
+    post:
+      operationId: restoreJob
+      summary: Restore a job, or list the files that it still needs (administrator)
+      responses: *backup_responses
+  /v1/backup/jobs/{id}:
+    parameters: [{$ref: "#/components/parameters/id"}]
+    get:
+      operationId: readBackupJob
+      summary: Get a job's records and the references of its files (administrator)
+      responses: *backup_responses
+  /v1/backup/files/{id}:
+    parameters:
+      - {name: id, in: path, required: true, description: A file's name, schema: {type: string}}
+      - {name: offset, in: query, required: true, description: "Start of the slice; offset: 0 is the first", schema: {type: integer}}
+    get:
+      operationId: readBackupSlice
+      summary: Get a slice of a file (administrator)
+      responses: *backup_responses
+    post:
+      operationId: restoreSlice
+      summary: Send a slice of a file (administrator)
+      parameters:
+        - $ref: "#/components/parameters/job"
+        - $ref: "#/components/parameters/copies"
+        - $ref: "#/components/parameters/end"
+        - $ref: "#/components/parameters/is_last"
+      responses: *backup_responses
+  /v1/catalog:
+    get:
+      operationId: getCatalog
+      summary: List the files without a record, and tell whether etcd lacks confirmed writes (administrator)
+      responses:
+        "200":
+          description: "`is_behind`, `message`, and `unknown_jobs` with `id`, `has_record`, `file_count` and `workers`"
+          content: {application/json: {schema: {type: object}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/catalog/accept:
+    post:
+      operationId: acceptCatalog
+      summary: Continue without the writes that etcd lacks; no file is deleted (administrator)
+      responses:
+        "200": {$ref: "#/components/responses/Empty"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/catalog/unknown-jobs/{id}:
+    parameters: [{$ref: "#/components/parameters/id"}]
+    delete:
+      operationId: discardUnknownFiles
+      summary: Delete a job's files that have no record (administrator)
+      responses:
+        "200": {$ref: "#/components/responses/Empty"}
+        default: {$ref: "#/components/responses/Error"}
   /v1/whoami:
     get:
       operationId: getAccount
@@ -221,7 +305,7 @@ components:
     request_id:
       name: request_id
       in: query
-      description: Submissions of one user with the same value create one job
+      description: Submissions of one user with the same value create one job. A repeated one restores a lost input
       schema: {type: string}
     user:
       name: user
@@ -242,6 +326,7 @@ components:
     name: {name: name, in: query, description: A part of the job's name, schema: {type: string}}
     since: {name: since, in: query, description: Earliest Unix time of submission, schema: {type: number, minimum: 0}}
     until: {name: until, in: query, description: Submitted before this Unix time, schema: {type: number, minimum: 0}}
+    lost: {name: lost, in: query, description: Only jobs with lost_data, schema: {type: boolean, default: false}}
     limit:
       name: limit
       in: query
@@ -260,7 +345,7 @@ components:
     previous:
       name: previous
       in: query
-      description: Selects the result that the job had before it was extended, resumed or recomputed
+      description: Selects the result that the job had before it was extended, refined, resumed or recomputed
       schema: {type: boolean, default: false}
     previous_index:
       name: previous_index
@@ -272,11 +357,20 @@ components:
       in: query
       description: Index into the result's points
       schema: {type: integer, minimum: 0, default: 0}
+    format:
+      name: format
+      in: query
+      description: JSON, or a NumPy array of records with the fields x, z and coefficient
+      schema: {enum: [json, npy], default: json}
     largest:
       name: largest
       in: query
       description: Only this many terms, by descending magnitude
       schema: {type: integer, minimum: 1, maximum: 10000000}
+    job: {name: job, in: query, required: true, description: Id of the file's job, schema: {type: string}}
+    copies: {name: copies, in: query, required: true, description: Copies of the file, schema: {type: integer, minimum: 1}}
+    end: {name: end, in: query, required: true, description: Start of the next slice, schema: {type: integer}}
+    is_last: {name: is_last, in: query, description: Whether the slice ends the file, schema: {type: boolean, default: false}}
   responses:
     Status:
       description: The job's status
@@ -295,7 +389,9 @@ components:
       content: {application/json: {schema: {$ref: "#/components/schemas/Job"}}}
     Operator:
       description: The operator's terms
-      content: {application/json: {schema: {$ref: "#/components/schemas/Operator"}}}
+      content:
+        application/json: {schema: {$ref: "#/components/schemas/Operator"}}
+        application/octet-stream: {}
     Cluster:
       description: The cluster's status
       content: {application/json: {schema: {$ref: "#/components/schemas/Cluster"}}}
@@ -347,8 +443,11 @@ components:
         error: {oneOf: [{type: "null"}, {$ref: "#/components/schemas/JobError"}]}
         arithmetic_version: {type: integer}
         recomputed_from_arithmetic_version: {type: [integer, "null"]}
+        accuracy: {oneOf: [{type: "null"}, {$ref: "#/components/schemas/Accuracy"}]}
+        refinement_count: {type: integer}
         has_previous_result: {type: boolean}
         previous_result_count: {type: integer}
+        lost_data: {type: array, items: {enum: [input, result, finished_runs, previous_result, operator, saved_layer]}}
     JobError:
       type: object
       required: [code, message]
@@ -378,6 +477,7 @@ components:
         state: {$ref: "#/components/schemas/State"}
         error: {$ref: "#/components/schemas/JobError"}
         points: {type: array, items: {$ref: "#/components/schemas/Point"}}
+        metadata: {type: object, description: The job's field of this name}
         warning: {type: string, description: Present if the tolerance was missed}
         output_repetitions:
           type: array
@@ -391,7 +491,7 @@ components:
       type: object
       properties:
         observable: {type: string}
-        cutoff: {type: number}
+        cutoff: {type: [number, "null"], description: Null with a term budget}
         parameters: {type: object, additionalProperties: {type: number}}
         finished: {type: boolean}
         values: {type: array, items: {type: array, items: {type: [number, "null"]}}}
@@ -423,6 +523,14 @@ components:
       required: [repeat]
       properties:
         repeat: {type: integer}
+    Accuracy:
+      type: object
+      description: A request needs one field, and leaves the others as they are. `max_seconds` determines `max_terms`.
+      properties:
+        tolerance: {type: [number, "null"]}
+        max_terms: {type: [integer, "null"]}
+        max_work: {type: [number, "null"]}
+        max_seconds: {type: [number, "null"]}
     Priority:
       type: object
       required: [priority]
@@ -435,9 +543,14 @@ components:
         policy: {enum: [fair, fifo]}
         arithmetic_version: {type: integer, description: That of new jobs}
         job_counts: {type: object, additionalProperties: {type: integer}}
+        message: {type: string, description: "Why the cluster confirms nothing, or empty"}
+        unknown_job_count: {type: integer, description: Jobs with files that have neither a record nor a tombstone}
         under_replicated_job_count:
           type: [integer, "null"]
           description: Null, and its metric absent, while the leader counts, and in place of 0 while a worker verifies its files
+        single_domain_job_count:
+          type: [integer, "null"]
+          description: Jobs with a file whose copies are all in one failure domain. Null when the previous field is
         workers: {type: array, items: {$ref: "#/components/schemas/Worker"}}
     Worker:
       type: object
@@ -445,10 +558,11 @@ components:
         name: {type: string}
         address: {type: string}
         machine: {type: string}
+        failure_domain: {type: string, description: Empty if it is unknown}
         incarnation: {type: string, description: Changes when the process restarts}
         arithmetic_version: {type: integer}
-        state: {enum: [up, draining, drained, isolated, down]}
-        message: {type: string, description: Why it is isolated or its disk takes no writes}
+        state: {enum: [up, draining, drained, isolated, stopping, down]}
+        message: {type: string, description: Why it is isolated or gets no runs or its disk takes no writes}
         thread_count: {type: integer}
         used_thread_count: {type: integer}
         memory_bytes: {type: integer}

@@ -26,8 +26,23 @@ still expire before the key has moved to the long one. The table has the failure
 | Overlapping renewals every 0.4 s, rejected | | 3 of 8 | |
 | Both | | | 11 of 20, of which 10 were one batch at a load average of about 200 |
 
-**Cost.** **Partly open:** etcd 3.6 and later were not run, and CI has only 3.4.23. A promotion that etcd before 3.5.20
-did not store can still affect a direct upgrade to 3.6.
+**`--heartbeat-interval=500` was tried, and rejected.** By its source, etcd from 3.5.16 on makes a linearizable read in a renewal
+once it has missed three heartbeats, so a longer interval should spare slow disks that read. It made no measurable
+difference. The runs alternated, at a load average above 100; a renewal was timed beside one writer, with syncs of 1.2 s.
+
+| etcd | Heartbeat in ms | Failures of the test | Median renewal in s, in each of 3 or 4 runs |
+|---|---|---|---|
+| 3.4.23 | 100 | | 2.30-2.33 |
+| 3.5.16 | 100 | 0 of 14 | 2.30-2.31 |
+| 3.5.16 | 500 | 1 of 14, with a change of leader | 2.30 |
+| 3.5.30 | 100 | 0 of 14 | 2.30 |
+| 3.5.30 | 500 | 1 of 14, with a response that named the quorum | 2.30 |
+
+So a renewal takes about two syncs in 3.4 too. With two writers from the cluster's start on, the longest renewals of three
+runs were 2.7-3.6 s with 3.4.23, 3.2-9.0 s with 3.5.16, and 4.8-5.6 s with that and the longer interval: still above the 4 s lease.
+
+**Cost.** **Partly open:** the change of leader with 3.5 is rare, but not fixed, and CI has only 3.4.23. etcd 3.6 and later
+were not run, and are refused.
 
 | Source | Versions | Result |
 |---|---|---|

@@ -20,3 +20,5 @@ returns or is replaced.
 caught up, so its files were deleted. The leader now also asks each supervisor's status port whether its member runs and
 its last snapshot has been compared with the previous database. Files stay while a supervisor is silent. `cluster up`
 leaves no supervisor running, so its leader asks none. The test is unsupervised_member_loses_files_after_rollback.
+
+**Superseded** by [tombstones](tombstones.md), after this retention had caused bug 520.

@@ -1,4 +1,4 @@
-# Bug 211 (open): a dipolar chain needs 160 times the terms
+# Bug 211: a dipolar chain needs 160 times the terms
 
 **Found by.** A model tester, in the fix of bug 66.
 
@@ -19,4 +19,9 @@ error rose from 0.42 to 0.65 bars.
 It was not kept. It has no rule that separates decaying couplings from a bath with unequal ones, whose bars it would narrow too,
 and it was not run on the calibration or on the scripts of the hubs.
 
-**Test.** `dipolar_chain_needs_160_times_the_terms.py`, an expected failure.
+**Fix.** The bar was that of the branches beyond the correction's complete lags, which count with the value 1 at a hub. They now
+count as the correction fades (journal/weighted-estimates.md), and the chain meets its tolerance with 138,923 terms. A chain of 19
+spins is all hubs too since bug 415, so the jump between the sizes is gone. The cost is still 30 times that of 34befef, and grows with
+the steps beyond the horizon.
+
+**Test.** `dipolar_chain_needs_160_times_the_terms.py`.

@@ -8,11 +8,16 @@
 - **Fix:** If a disk has had a run paused within the last 10 s, the next run that it rejects is paused after the time that
   its attempt has taken, at most 10 s. The first run still gets 10 s, so a disk that is only briefly full pauses and
   discards nothing. An isolation also still takes 10 s. The later job now succeeded after 39 s.
-- **Open:** Each disk still takes 10 s for its first run. With 16 workers, a model tester's later job was still `queued` after
-  121 s. `tests/faults/storage/refused_batch_blocks_queue_on_many_full_disks.py` is the slow expected failure.
+- **Second fix:** Each disk still took 10 s for its first run, since a paused run marked only its first blocked member's disk. With 16
+  workers, a model tester's later job was still `queued` after 121 s. It now marks the disks of all members that report the
+  rejected write, so the queue waits for 10 s once.
+- **Open:** Each refused job still takes two attempts on all workers, and a timeout as long as the second. With 16 workers on two
+  heavily loaded cores, 35 of the 40 jobs had started after 120 s, so the slow
+  `tests/faults/storage/refused_batch_blocks_queue_on_many_full_disks.py` failed in its one run. It has not run on an idle machine.
 - **Tried:** Shortening the timeout after a pause on any disk. In one run on a loaded machine, 5 of 40 jobs had started after
   122 s. The reason is unknown. In one run without that change, also under load, the first attempts on 16 workers took 4
   to 15 s before their refusal, so the write timeout is not the only delay.
-- **Tests:** `StallTest.OnlyADiskThatHasJustPausedARunShortensTheWriteTimeout`, and the slow
+- **Tests:** `StallTest.OnlyADiskThatHasJustPausedARunShortensTheWriteTimeout`,
+  `StallTest.APausedRunShortensTheWriteTimeoutOfAllDisksThatRejectIt`, and the slow
   `tests/faults/storage/refused_batch_blocks_queue_on_full_disks.py`.
 - **Cost:** On such a disk, a run of under 10 s can be discarded sooner. Repeating it takes about as long as it had waited.

@@ -1,4 +1,4 @@
-# Bug 483 (open): a leader that reaches etcd, but no majority of coordinators, keeps leading
+# Bug 483: a leader that reaches etcd, but no majority of coordinators, keeps leading
 
 - **Found by:** A model, in a variant of the script of bug 481.
 - **Symptom:** With the API port cut in both directions between the leader's machine and all others, and etcd's ports intact,
@@ -8,4 +8,8 @@
 - **Rejected, without an implementation:** Resigning when no follower responds, since a leader whose followers are down must
   keep serving. The followers would have to report through etcd, which adds writes outside the leader's chain of
   transactions, on which the recovery of etcd members relies.
-- **Test:** `tests/faults/recovery/leader_with_cut_api_port_keeps_leading.py`, a slow expected failure.
+- **Fix:** A follower that fails to connect five times holds an etcd lease whose id follows from both URLs. A lease changes no
+  revision, so it is outside that chain. A leader that reaches no follower counts these leases. One follower's direct report now
+  suffices if no other reaches the leader, since that follower accepts connections and can replace it.
+- **Left:** A leader whose API port is cut in both directions keeps leading if a second coordinator is down too.
+- **Test:** `tests/faults/recovery/leader_with_cut_api_port_keeps_leading.py`. The case of one follower has no script.

@@ -1,15 +1,20 @@
-# Bug 485 (open): slow reads from one worker keep other users' finished jobs `running`
+# Bug 485: slow reads from one worker kept other users' finished jobs `running`
 
 - **Found by:** A model tester.
 - **Symptom:** One worker's link sends 2 Mbit/s, and it holds results of about 3 MB of one user's batch. Another user's
-  job on a healthy worker is still `running`, with an empty message, 60 s after its last step. Without the limit it ends
-  within 1 s. No data is lost.
-- **Cause:** `Leader::run_update_loop` posts the tasks of all jobs with files to one FIFO pool of four threads. The slow
-  reads advance, so `TransferTimeouts` records nothing against that worker.
+  job on a healthy worker was still `running`, with an empty message, 60 s after its last step. No data was lost.
+- **Cause:** The tasks of all jobs with files went to one FIFO pool of four threads. The slow reads advance, so
+  `TransferTimeouts` recorded nothing against that worker.
+- **Fix:** `FileTaskQueue` starts these tasks. One that has run for 1 s is delayed, on the worker of its last transfer, and no
+  longer counts toward the four, up to eight in all. A task that reads from a worker with two delayed tasks lets later ones pass.
+  A job that has waited for 10 s says so. In the script, the other user's job now ended within 1 s of its last step.
 - **Rejected, without an implementation:**
   - A minimum transfer rate. A transfer that advances has no deadline, and the slow worker may hold the only copy.
-  - More threads. The pool bounds the leader's memory for results, and a larger batch would occupy them too.
+  - Only more threads. A larger batch would occupy them too.
   - A limit of tasks for each user. The same user's other jobs, or the batches of several users, would still wait.
-- **Left to try:** A limit of concurrent tasks for each source worker, and a message for a job whose task is queued. A
-  task selects its holders only while it runs, so this needs a queue to which a task can return.
-- **Test:** `tests/faults/capacity/slow_worker_blocks_other_results.py`, a slow expected failure.
+  - A fixed limit for each source worker. Two sweeps with files on a slow and a healthy worker would block the healthy one.
+- **Not built:** Assembling results on the workers, which would remove the leader's transfers altogether.
+- **Limits:** Several slow workers can still occupy all eight threads. So can uploads to one, since a task chooses their targets
+  while it runs. Results above 8 MiB are still written one at a time.
+- **Cost:** Four more result writers can exist at a time.
+- **Tests:** `FileTaskQueueTest`, and the slow `tests/faults/capacity/slow_worker_blocks_other_results.py`.

@@ -15,3 +15,4 @@
   up to 2.4 KB.
 - **Tests:** `second_late_mount_deletes_results.py` and `outdated_store_deletes_later_results.py` in
   `tests/faults/operations`, `HiddenEtcdDirectory.*`, and `RecoveryTest.RetainsFilesOfLeadersThatAnOutdatedStoreLacksFor30Days`.
+- **Superseded:** [Tombstones](tombstones.md) replace the skipped terms.

@@ -1,17 +1,49 @@
-# Bug 509 (open): etcd confirms jobs into deleted files after a move across file systems
+# Bug 509: etcd confirms jobs into deleted files after a move across file systems
 
 - **Found by:** A model tester.
 - **Symptom:** `mv` took `data_directory` to another file system while three machines ran, against the manual. The jobs
   that they confirmed afterwards were missing at the next start.
 - **Cause:** Such a move copies the files and deletes them. The members keep the deleted ones open.
-- **Tried, and reverted:** At its health check, a supervisor whose member held a deleted `member/wal` raised etcd's `NOSPACE`
-  alarm, if all members ran without data at their paths. That was to refuse writes and keep reads, and to store the alarm
-  only in deleted files. It was run twice on three machines whose etcd directories were removed, and an empty cluster had
-  replaced the earlier job both times. In the run whose logs were read, two members panicked after the alarm. Without the
-  change, that job was readable after 10 s in both runs, and a rolling restart at that point kept it.
-  A submission right after the removal was
-  still confirmed, so polling also leaves a window.
-- **Also observed:** Without the change, all members exited 30 s after their start (`failed to purge wal file` or
-  `snap file`). So no read-only state on deleted files can last.
-- **Left to try:** Copy the open files from `/proc/PID/fd` before etcd exits, and mark the moved directory as outdated.
-- **Tests:** `tests/faults/operations/move_across_file_systems_loses_jobs.py`, a slow expected failure.
+- **Tests:** `move_across_file_systems_loses_jobs.py`, `test_unlinked_etcd_files.py`, `WatchedEtcdFiles.*` and
+  `FileStoreTest.CommitsNoFileThatACopyOfTheDirectoryHasReplaced`.
+
+## Fix
+
+| Writes | Measure |
+|---|---|
+| To etcd, after the unlink | After the commit and before the confirmation, the leader asks the supervisors whether their members' files are at their paths (`EtcdLinkCheck`). A majority has synced the write, so one of a linked majority has it. A local cluster has no supervisors, so its leader tests whether the segment at the path is the one that etcd has locked |
+| To etcd, between the copy and the unlink | No check can refuse those, since the files are linked. The supervisor keeps them open (`EtcdFileWatcher`), stops the member, and copies them back to their paths, unless a quorum has all its writes. The state file there names the id of the directory that has left, so a start with the new path imports them |
+| To a worker's file, after the unlink | After the sync of the directory, the worker opens the file by its path, and compares its size and modification time with those of the one that it wrote |
+| To a worker's file, in the directory that it has created again | The start with the new path imports them. This was a manual step |
+
+A member with restored files starts no cluster until its supervisor restarts. Otherwise the cluster would go on confirming
+jobs at a path that the operator believes to be empty.
+
+The check costs two requests for each confirming transaction. On three machines on one busy host, the median time to issue a
+token was 7.2-8.9 ms with it and 7.9-9.0 ms without, in four alternating runs of 300 requests each. A supervisor that hangs
+delays one confirmation by 1 s, and is then asked last.
+
+## The windows that remain
+
+1. **Between the copy and the unlink, a write is safe only as long as a process has its file open.** At its confirmation
+   the file is linked and synced, exactly as if the copy were a backup. Only the later unlink makes the two differ, so no
+   check at that time can tell them apart. The unlink destroys confirmed data, like any deletion of all copies.
+   - etcd's writes are lost if most machines move at once, and their supervisors die between the unlink and the copy back,
+     or the operator deletes the previous path again. A local cluster has no process that could copy them.
+   - A worker's file is lost if both holders are in that interval when it is written. The job's record survives.
+2. **A supervisor that does not respond counts as linked.** etcd runs without supervisors today, and failing closed would
+   turn two dead supervisors into an outage. So a move beside two dead or hung supervisors is not noticed.
+3. **A change of mounts does not count as an unlink.** The files still exist, and the supervisor copies them after the mount.
+
+## Options
+
+| Option | Outcome |
+|---|---|
+| Raise etcd's `NOSPACE` alarm when the health check finds deleted files | Tried, and reverted. In both runs an empty cluster replaced the job, and in the run whose logs were read two members panicked. A submission right after the removal was still confirmed |
+| Serve reads from the deleted files | All members exited 30 s after their start (`failed to purge wal file` or `snap file`) |
+| Only poll, and stop the member | Confirms jobs for up to a poll interval |
+| Copy from `/proc/PID/fd` of etcd | etcd does not keep its snapshot files open, and may exit first |
+| Stop when another process reads the log (inotify, a lease) | Closes window 1, but turns each `grep -r` or file backup into an outage |
+| Hard links outside `data_directory` | The service has no other directory on that file system |
+| Keep every file of a worker open | A descriptor for each result, for data that can be recomputed |
+| A journal of confirmations on the workers | They share the moved directory, so it has the same window |

@@ -25,8 +25,42 @@ per term together with the adjoint.
 
 ## Noise
 
-Rewinding a channel divides by its damping factors and amplifies the truncation error, so `gradient` with noise is
-refused as invalid input.
+Rewinding a channel divides by its damping factors and amplifies the truncation error, and a reset has no inverse. So
+`gradient` with noise was refused until 0.7.0.
+
+| Option | Outcome |
+|---|---|
+| Rewinding with inverse channels | Not built. Ten dampings with gamma 0.9 multiply an error by up to 1e10 for each qubit |
+| A backward pass over saved layers | Not built. Memory or time grows with depth, and checkpoints and resizes would have to hold every saved layer |
+| **The forward mode of weight limits** | One pass for the values and one for each parameter, shared by all states. No channel is inverted |
+
+The noise pass now scales the tangent with the coefficient, tests a damping branch by the larger of the two, and sends
+both. Amplitude damping also gives the identity a tangent, which a checkpoint holds as `identity_tangent`. Streamed rounds
+are off for these jobs, since their scaling pass evaluates only coefficients.
+
+At cutoff 0, a 4-qubit job agrees with the parameter shifts of a density matrix to 3e-16, and 15 random jobs with its
+finite differences to 2e-9.
+
+The error bars are those of the forward mode. The unseen error of the tangents also has the damping bound of the values;
+I did not measure that part by itself. The check had 440 random jobs on rings, stars and random graphs of 5 to 9 qubits,
+with noise rates from 0.002 to 0.9 and angles that include 0 and pi/2. The reference was cutoff 0, and no constant was fitted.
+
+| Results | Count | Derivative outside its bar | Largest error / bar |
+|---|---|---|---|
+| Tolerances of 0.3, 0.03 and 0.003, all met | 1,320 | 0 | 0.19 |
+| Lists of cutoffs from 1e-2 to 1e-4 | 2,200 | 0 | 0.57 |
+
+CPU seconds of three alternating runs on one thread of a loaded machine. The job is a 12x12 kicked Ising circuit with 8
+repetitions, 2 parameters and cutoff 4e-5, and damping and depolarizing noise on each qubit:
+
+| Job | Seconds | Peak terms |
+|---|---|---|
+| Value, before this change | 5.14, 4.22, 5.24 | 1.3e7 |
+| Value, after it, with an equal digest | 5.22, 4.55, 5.02 | 1.3e7 |
+| Gradient | 24.5, 22.1, 23.2 | 2.2e7 |
+| Gradient without the noise, in reverse mode | 6.2, 6.5, 6.7 | 2.6e7 |
+
+The time grows with the number of parameters, so an ansatz with an angle for each gate gains little over parameter shifts.
 
 ## Probes that repeat
 

@@ -1,10 +1,11 @@
 import {createElement} from "./elements.js";
+import {formatNumber} from "./format.js";
 
 const WIDTH = 400;
 const HEIGHT = 210;
 const MARGIN = {left: 52, right: 14, top: 10, bottom: 36};
 
-function createSvgElement(tag, attributes, ...children) {
+export function createSvgElement(tag, attributes, ...children) {
   const element = document.createElementNS("http://www.w3.org/2000/svg", tag);
   for (const [name, value] of Object.entries(attributes)) element.setAttribute(name, value);
   element.append(...children);
@@ -37,16 +38,18 @@ function listTrotterVertices({values, errors, repetitions, trotterErrors = []}) 
   return listBandVertices({values: values.slice(0, sums.length), errors: sums, repetitions});
 }
 
-// Plots each of `series`, {label, repetitions, values, errors, trotterErrors}, against the repetition, and shades those
-// after `trustedCount`. The errors are optional. The legend shows the latest values.
-export function createChart(title, series, repetitionCount, formatValue, trustedCount = Infinity) {
+// Plots each of `series`, {label, repetitions, values, errors, trotterErrors}, against the time, or without a positive
+// `timeStep` against the repetition, and shades those after `trustedCount`. The errors are optional. The legend shows
+// the latest values.
+export function createChart(title, series, {repetitionCount, timeStep}, formatValue, trustedCount = Infinity) {
   const listLimits = (line) => [...listBandVertices(line), ...listTrotterVertices(line)].map(([, value]) => value);
   const values = series.flatMap((line) => [...line.values, ...listLimits(line)]);
   const minimum = values.reduce((left, right) => Math.min(left, right));
   const maximum = values.reduce((left, right) => Math.max(left, right));
-  const xTicks = listTicks(0, repetitionCount, 1);
+  const [xTitle, xUnit] = timeStep > 0 ? ["Time", timeStep] : ["Repetition", 1];
+  const xTicks = listTicks(0, repetitionCount * xUnit, timeStep > 0 ? 0 : 1);
   const yTicks = listTicks(minimum, maximum, values.every(Number.isInteger) ? 1 : 0);
-  const scaleX = createScale(xTicks, MARGIN.left, WIDTH - MARGIN.right);
+  const scaleX = createScale(xTicks.map((tick) => tick / xUnit), MARGIN.left, WIDTH - MARGIN.right);
   const scaleY = createScale(yTicks, HEIGHT - MARGIN.bottom, MARGIN.top);
   const createText = (x, y, anchor, text) => createSvgElement("text", {x, y, "text-anchor": anchor}, text);
 
@@ -62,9 +65,10 @@ export function createChart(title, series, repetitionCount, formatValue, trusted
         createSvgElement("line", {x1: MARGIN.left, x2: WIDTH - MARGIN.right, y1: y, y2: y}),
         createText(MARGIN.left - 6, y + 4, "end", formatValue(tick)));
   }
+  const formatTick = timeStep > 0 ? formatNumber : String;
   svg.append(
-      ...xTicks.map((tick) => createText(scaleX(tick), HEIGHT - 20, "middle", String(tick))),
-      createText((MARGIN.left + WIDTH - MARGIN.right) / 2, HEIGHT - 4, "middle", "Repetition"));
+      ...xTicks.map((tick) => createText(scaleX(tick / xUnit), HEIGHT - 20, "middle", formatTick(tick))),
+      createText((MARGIN.left + WIDTH - MARGIN.right) / 2, HEIGHT - 4, "middle", xTitle));
 
   const legend = createElement("ul", {className: "legend"});
   series.forEach((line, index) => {

@@ -1,6 +1,7 @@
 import {createChart} from "./chart.js";
 import {createElement, updateChildren} from "./elements.js";
 import {formatBytes, formatCompactCount, formatNumber} from "./format.js";
+import {createMapCharts} from "./map_chart.js";
 import {JOB_COLUMNS, isActive} from "./tables.js";
 
 const MAX_SERIES_COUNT = 6;  // The number of series colours in style.css.
@@ -15,7 +16,7 @@ function describePoint(point, points) {
   return [...parts, ...names.slice(0, 3).map((name) => `${name} = ${formatNumber(point.parameters[name])}`)];
 }
 
-// The lists of a job with a tolerance end in null for the repetitions that were not computed.
+// The lists of a job with a tolerance end in null for the repetitions that are not known.
 const selectComputed = (values) => values.filter((value) => value !== null);
 
 // Returns one point with the values of the consecutive `points` that are the output steps of one time series.
@@ -47,7 +48,7 @@ function joinOutputSteps(points, outputRepetitions) {
 function listTimeSeries({points = [], output_repetitions: outputRepetitions}) {
   if (!outputRepetitions) {
     return points.map((point) =>
-        ({...point, repetitions: point.steps.map((_, index) => index + 1), repetitionCount: point.values[0].length}));
+        ({...point, repetitions: point.values[0].map((_, index) => index + 1), repetitionCount: point.values[0].length}));
   }
   const {length} = outputRepetitions;
   return Array.from({length: points.length / length}, (_, index) =>
@@ -80,11 +81,13 @@ function renderCharts(result) {
   const trustedCount = Math.min(...shownSeries.map((line) => line.trustedCount));
   const listStepSeries = (getValue) => shownRuns.map((run) => ({...run, values: run.steps.map(getValue)}));
   const repetitionCount = Math.max(...shownRuns.map((run) => run.repetitionCount));
+  const xAxis = {repetitionCount, timeStep: result.model?.time_step};
   updateChildren(document.getElementById("job-charts"), shownRuns.length === 0 ? [] : [
-    createChart("Value", shownSeries, repetitionCount, formatNumber, trustedCount),
-    createChart("Terms", listStepSeries((step) => step.term_count), repetitionCount, formatCompactCount),
+    createChart("Value", shownSeries, xAxis, formatNumber, trustedCount),
+    createChart("Terms", listStepSeries((step) => step.term_count), xAxis, formatCompactCount),
     createChart("Retained fraction of the squared norm", listStepSeries((step) => step.retained_fraction),
-                repetitionCount, formatNumber),
+                xAxis, formatNumber),
+    ...createMapCharts(points, result.model, Boolean(convergence)),
   ]);
 
   const seriesCount = startedPoints.reduce((count, point) => count + point.values.length, 0);

@@ -76,10 +76,11 @@ function renderSnapshot({account, cluster, activeJobs, recentJobs, job, progress
   const upCount = cluster.workers.filter((worker) => worker.state === "up").length;
   getElement("summary").textContent = `${running} running, ${queued} queued, ${paused} paused · ` +
       `${upCount} of ${cluster.workers.length} workers up · leader ${cluster.leader}`;
+  const hasSearch = String(formatSearchQuery()) !== "";
   getElement("user-name").textContent = account.user;
-  updateChildren(getElement("active-jobs"), [createActiveJobTable(activeJobs)]);
+  updateChildren(getElement("active-jobs"), [createActiveJobTable(activeJobs, hasSearch)]);
   updateChildren(getElement("workers"), [createWorkerTable(cluster.workers)]);
-  updateChildren(getElement("recent-jobs"), [createRecentJobTable(recentJobs)]);
+  updateChildren(getElement("recent-jobs"), [createRecentJobTable(recentJobs, hasSearch)]);
   getElement("job").hidden = !job;
   shownJob = job;
   if (job) renderJobPanel(job, progress);

@@ -52,17 +52,18 @@ const ACTIVE_STATES = ["paused", "running", "queued"];  // In display order.
 
 export const isActive = (job) => ACTIVE_STATES.includes(job.state);
 
-export function createActiveJobTable(jobs) {
+export function createActiveJobTable(jobs, hasSearch) {
   const {submittedAt, finishedAt, ...columns} = JOB_COLUMNS;
   const getRank = (job) => ACTIVE_STATES.indexOf(job.state);
   const sortedJobs = [...jobs].sort((left, right) =>
       getRank(left) - getRank(right) || right.priority - left.priority || left.submitted_at - right.submitted_at);
-  return createTable(Object.values(columns), sortedJobs, "No job is queued or running.");
+  return createTable(Object.values(columns), sortedJobs, `No ${hasSearch ? "matching " : ""}job is queued or running.`);
 }
 
-export function createRecentJobTable(jobs) {
+export function createRecentJobTable(jobs, hasSearch) {
   const {savedLayer, workerCount, estimatedEnd, ...columns} = JOB_COLUMNS;
-  return createTable(Object.values(columns), jobs.filter((job) => !isActive(job)), "No job has finished recently.");
+  return createTable(Object.values(columns), jobs.filter((job) => !isActive(job)),
+                     `No ${hasSearch ? "matching " : ""}job has finished recently.`);
 }
 
 export function createWorkerTable(workers) {

@@ -13,7 +13,9 @@ import numpy as np
 
 from benchmarks.accuracy.ansatz_families import ANSATZ_FAMILIES
 from benchmarks.accuracy.coherent_families import COHERENT_FAMILIES
+from benchmarks.accuracy.exact_circuits import solve_circuit
 from benchmarks.accuracy.held_out_families import HELD_OUT_FAMILIES
+from benchmarks.accuracy.lattice_families import LATTICE_FAMILIES
 from benchmarks.accuracy.layered_bath_families import LAYERED_BATH_FAMILIES
 from benchmarks.accuracy.problems import HELD_OUT_PROBLEMS, PROBLEMS, TUNING_PROBLEMS, Job
 from benchmarks.accuracy.solve_problems import EXACT_DIRECTORY
@@ -21,6 +23,7 @@ from benchmarks.accuracy.tuning_families import TUNING_FAMILIES
 from benchmarks.measurement import DEFAULT_BINARY, print_row
 
 FAMILIES = TUNING_FAMILIES | HELD_OUT_FAMILIES | COHERENT_FAMILIES | ANSATZ_FAMILIES | LAYERED_BATH_FAMILIES
+FAMILIES |= LATTICE_FAMILIES
 GROUPS = {
     "tuning problems": list(TUNING_PROBLEMS),
     "held-out problems": list(HELD_OUT_PROBLEMS),
@@ -29,6 +32,7 @@ GROUPS = {
     "coherent families": list(COHERENT_FAMILIES),
     "ansatz families": list(ANSATZ_FAMILIES),
     "layered bath families": list(LAYERED_BATH_FAMILIES),
+    "lattice families": list(LATTICE_FAMILIES),
 }
 TOLERANCES = (1e-1, 1e-2, 1e-3)
 CUTOFF_LIST_RATIOS = ((1, 4, 16), (1, 3, 10), (1, 10))
@@ -45,6 +49,11 @@ def run_first_point(job: Job, binary: Path) -> dict[str, Any]:
     command = [str(binary), "run", "-", "--threads", "1", "--quiet"]
     output = subprocess.run(command, input=json.dumps(job), capture_output=True, text=True, check=True).stdout
     return dict(json.loads(output)["points"][0])
+
+
+def run_tolerance(job: Job, accuracy: dict[str, float], binary: Path) -> dict[str, Any]:
+    """A partition capacity keeps the job on cutoffs; this one is never reached."""
+    return run_first_point(job | {"accuracy": accuracy, "resources": {"partition_capacity": 10**9}}, binary)
 
 
 def run_cutoff_list(job: Job, cutoffs: list[float], binary: Path) -> dict[str, Any]:
@@ -70,7 +79,7 @@ def measure_problem(name: str, binary: Path, max_term_count: int) -> Ratios:
     job = PROBLEMS[name]
     largest_cutoff = (job["observable"][0]["coefficient"] if "circuit" in job else 1 / 16) / 2
     for tolerance, factors in zip(TOLERANCES, CUTOFF_LIST_RATIOS, strict=True):
-        point = run_first_point(job | {"accuracy": {"tolerance": tolerance, "max_terms": max_term_count}}, binary)
+        point = run_tolerance(job, {"tolerance": tolerance, "max_terms": max_term_count}, binary)
         add_ratios(ratios, "tolerance", point, exact)
         section, key = ("circuit", "repeat") if "circuit" in job else ("model", "steps")
         cutoff = min(point["cutoff"], largest_cutoff / factors[-1])
@@ -89,8 +98,10 @@ def measure_family_member(name: str, seed: int, binary: Path) -> Ratios:
     if values is None:
         point = run_first_point(job | {"truncation": {"cutoff": 0}}, binary)
         exact = {"values": point["values"][0], "gradient": list(point.get("gradients", [{}])[0].values())}
+    elif job.get("gradient"):
+        exact = solve_circuit(job)
     ratios: Ratios = defaultdict(list)
-    point = run_first_point(job | {"accuracy": {"tolerance": rng.choice(FAMILY_TOLERANCES), **FAMILY_LIMITS}}, binary)
+    point = run_tolerance(job, {"tolerance": rng.choice(FAMILY_TOLERANCES), **FAMILY_LIMITS}, binary)
     add_ratios(ratios, "tolerance", point, exact)
     factors = rng.choice([(1, 2, 4), *CUTOFF_LIST_RATIOS])
     cutoff = min(point["cutoff"] * rng.choice([1, 3, 10]), MAX_FAMILY_CUTOFF / factors[-1])

@@ -52,8 +52,17 @@ class SpinSector:
             list(executor.map(rotate_block, range(0, amplitudes.shape[1], BLOCK_WIDTH)))
 
 
-def measure_quantity(quantity: dict[str, Any], probabilities: Any, up: Any, down: Any) -> float:
-    """`up` and `down` are indexed by [configuration, site]."""
+def measure_z_term(term: dict[str, Any], probabilities: Any, up: Any, down: Any) -> float:
+    qubits = np.zeros(2 * up.shape[1])
+    qubits[[int(factor.removeprefix("Z")) for factor in term["pauli"].split()]] = 1
+    up_qubits, down_qubits = np.split(qubits, 2)
+    return float(term["coefficient"] * (-1) ** (up @ up_qubits) @ probabilities @ (-1) ** (down @ down_qubits))
+
+
+def measure_quantity(quantity: Any, probabilities: Any, up: Any, down: Any) -> float:
+    """`quantity` may be a list of products of Z. `up` and `down` are indexed by [configuration, site]."""
+    if isinstance(quantity, list):
+        return sum(measure_z_term(term, probabilities, up, down) for term in quantity)
     up_weights, down_weights = probabilities.sum(axis=1), probabilities.sum(axis=0)
     mixed = up.T @ probabilities @ down
     if quantity["quantity"] == "spin_correlation":
@@ -73,11 +82,13 @@ def solve_hubbard(job: dict[str, Any]) -> dict[str, list[float]]:
     amplitudes = np.zeros((len(up.occupations), len(down.occupations)), dtype=np.complex128)
     amplitudes[up.initial_index, down.initial_index] = 1
     phases = np.exp(-1j * model["interaction"] * model["time_step"] * np.arange(up.occupations.shape[1] + 1))
+    potentials = np.broadcast_to(model.get("potentials", 0), up.occupations.shape[1])
+    up_phases, down_phases = (np.exp(-1j * model["time_step"] * spin.occupations @ potentials) for spin in (up, down))
     values = []
     for _ in range(model["steps"]):
         up.apply_hopping(amplitudes, model["time_step"])
         down.apply_hopping(amplitudes.T, model["time_step"])
-        for row, occupations in zip(amplitudes, up.occupations, strict=True):
-            row *= phases[(down.occupations @ occupations).astype(int)]
+        for row, occupations, up_phase in zip(amplitudes, up.occupations, up_phases, strict=True):
+            row *= phases[(down.occupations @ occupations).astype(int)] * up_phase * down_phases
         values.append(measure_quantity(job["observable"], np.abs(amplitudes) ** 2, up.occupations, down.occupations))
     return {"values": values}

@@ -25,7 +25,7 @@ def build_job(terms: Terms, time_step: float, repeat: int, state: str, observabl
 
 
 def solve_job(job: Job) -> Problem:
-    return job, compute_values(job, {})
+    return job, compute_values(job, job.get("parameters", [{}])[0])
 
 
 def list_chain_bonds(size: int) -> list[tuple[int, int]]:

@@ -6,8 +6,8 @@
 #include <functional>
 #include <thread>
 
-#include "engine/support/mapped_region.h"
-#include "engine/support/thread_pool.h"
+#include "base/mapped_region.h"
+#include "base/thread_pool.h"
 
 namespace paulimesh {
 namespace {

@@ -1,11 +1,19 @@
 #!/bin/bash
-#SBATCH --nodes=16 --exclusive --mem=0 --no-kill --requeue --open-mode=append --signal=B:USR1@60
+#SBATCH --nodes=16 --exclusive --mem=0 --no-kill --requeue --open-mode=append --signal=B:USR1@120
 #
 # Usage: sbatch batch.sbatch JOB_DIRECTORY RESULT_DIRECTORY STATE_DIRECTORY
 # Runs the job files on a cluster of the allocation's nodes, and writes each result when its job ends. Before the time
-# limit, or when the cluster has been unreachable or paused for MAX_OUTAGE_SECONDS (default: 300), it requeues itself,
-# and the next allocation continues from the saved layers in STATE_DIRECTORY. It stops requeuing after two allocations in a
-# row that saved nothing, and after MAX_REQUEUE_COUNT (default: 20, or 5 on one node) requeues.
+# limit, or when the cluster has been unreachable or paused for MAX_OUTAGE_SECONDS (default: 300), it saves the running
+# jobs and requeues itself. The next allocation, of any size, continues from the saved layers in STATE_DIRECTORY. It stops
+# requeuing after two allocations in a row that saved nothing, and after MAX_REQUEUE_COUNT (default: 20, or 5 on one node)
+# requeues.
+# Each file has one copy in STATE_DIRECTORY, and one in LOCAL_DIRECTORY on a node's own disk (default: the first of
+# $SLURM_TMPDIR, $TMPDIR, /tmp and /var/tmp that is on one). Without such a disk it has only the first.
+# The local copies are on the odd-numbered nodes, and are removed when the allocation ends. Job records are only in
+# STATE_DIRECTORY. The script fails if the cluster does not start within 300 s, and waits up to MAX_OUTAGE_SECONDS for
+# all nodes. If jobs are refused without the late ones, it requeues itself, and resumes them in an allocation in which
+# more nodes register. An active job whose file has been edited or removed gets the lowest priority, and does not
+# prevent a requeue.
 set -eu
 unset PAULIMESH_TOKEN # It belongs to another cluster, and would override the token of this one.
 usage="usage: sbatch batch.sbatch JOB_DIRECTORY RESULT_DIRECTORY STATE_DIRECTORY"
@@ -16,20 +24,64 @@ case $(stat --file-system --format=%T "$state_directory") in tmpfs | ramfs)
   exit 2
 esac
 
+is_on_local_disk() {
+  [ -d "$1" ] && [ -w "$1" ] || return 1
+  case $(stat --file-system --format=%T "$1") in
+    tmpfs | ramfs | nfs* | lustre | gpfs | fhgfs | ceph | panfs | cifs | smb* | fuse*) return 1 ;;
+  esac
+}
+local_directory=${LOCAL_DIRECTORY-}
+if [ -n "$local_directory" ] && ! is_on_local_disk "$local_directory"; then
+  echo "LOCAL_DIRECTORY $local_directory is no writable directory on a local disk" >&2
+  exit 2
+fi
+for path in "${SLURM_TMPDIR-}" "${TMPDIR-}" /tmp /var/tmp; do
+  if [ -z "${LOCAL_DIRECTORY+set}" ] && [ -z "$local_directory" ] && is_on_local_disk "$path"; then local_directory=$path; fi
+done
+# A batch that has started without local disks has single copies on every node.
+if [ -d "$state_directory/data/node1/node1" ] && [ ! -L "$state_directory/data/node1/node1" ]; then local_directory=; fi
+local_prefix=${local_directory:+$(mktemp --dry-run "$(realpath "$local_directory")/paulimesh-XXXXXXXXXX")}
+[ -n "$local_prefix" ] || echo "this batch uses no local disk, so files have one copy and saved_layer stays null" >&2
+
 # The machines are named by their index, so other nodes can take over their data. The one etcd member runs on the node of
-# this script, without which the batch ends anyway.
+# this script, without which the batch ends anyway. The workers with odd indices store their files on their own disks,
+# which form one failure domain, since they are all lost when the allocation ends.
 deployment=$state_directory/deployment.json
-scontrol show hostnames | awk '
+scontrol show hostnames | awk -v has_local_disks="${local_prefix:+1}" '
   NR == 1 { printf "{\"defaults\": {\"data_directory\": \"data\"}, \"machines\": [\n" }
-  { printf "%s{\"name\": \"node%d\", \"host\": \"%s\", \"roles\": [%s\"worker\"]}\n",
-      (NR > 1 ? "," : ""), NR - 1, $1, (NR == 1 ? "\"etcd\", \"coordinator\", " : "") }
+  { storage = "\"worker_options\": [\"--machine=shared\"]"
+    if (has_local_disks) storage = "\"failure_domain\": \"" (NR % 2 ? "shared" : "local") "\""
+    printf "%s{\"name\": \"node%d\", \"host\": \"%s\", %s, \"roles\": [%s\"worker\"]}\n",
+      (NR > 1 ? "," : ""), NR - 1, $1, storage, (NR == 1 ? "\"etcd\", \"coordinator\", " : "") }
   END { print "]}" }' > "$deployment"
 rm -rf "$state_directory/credentials/machines" # A certificate names its host.
 cluster=$(paulimesh credentials "$deployment")
+# This is refused if an earlier allocation has created the cluster.
+paulimesh machine init "$deployment" --name node0 2> /dev/null || true
+
+# The further workers of a larger allocation pass their files on to those that remain on the shared disk.
+node_count=$(scontrol show hostnames | wc -l)
+for directory in "$state_directory"/data/node*; do
+  name=${directory##*/}
+  [ ! -L "$directory/$name" ] && [ -d "$directory/$name/files" ] && [ "${name#node}" -ge "$node_count" ] || continue
+  name=node$((${name#node} / 2 % ((node_count + 1) / 2) * 2))
+  (umask 077 && mkdir -p "$state_directory/data/$name/$name/files")
+  find "$directory/${directory##*/}/files" -type f ! -name '_*' \
+    -exec mv --no-clobber --target-directory="$state_directory/data/$name/$name/files" {} + || true
+done
 
 # A supervisor that a signal has killed, such as the OOM killer's, is restarted.
 srun --ntasks-per-node=1 --cpu-bind=none --no-kill --wait=0 --kill-on-bad-exit=0 \
-  sh -c 'while paulimesh machine start "$0" --name "node$SLURM_NODEID"; [ $? -gt 128 ]; do sleep 1; done' "$deployment" &
+  sh -c 'name=node$SLURM_NODEID
+    worker_directory=$(dirname "$1")/data/$name/$name
+    [ ! -L "$worker_directory" ] || rm "$worker_directory"
+    if [ -n "$0" ] && [ $((SLURM_NODEID % 2)) = 1 ]; then
+      mkdir -m 700 "$0-$name" || exit
+      trap "rm -rf \"\$0-$name\"" EXIT
+      trap exit TERM
+      (umask 077 && mkdir -p "${worker_directory%/*}") && ln -sT "$0-$name" "$worker_directory" || exit
+    fi
+    while paulimesh machine start "$1" --name "$name"; [ $? -gt 128 ]; do sleep 1; done' "$local_prefix" "$deployment" &
 
 # Omits the jobs of edited and removed files.
 list_saved_progress() {
@@ -38,14 +90,13 @@ list_saved_progress() {
     paulimesh jobs --all --json --timeout 20 --cluster "$cluster" |
       grep -oE '"id": *"[0-9a-z]+"|"(saved_layer|finished_run_count)": *[0-9]*' | paste - - - |
       grep -E ': *[1-9]' || true
-    # saved_layer is null on one node, although the next allocation continues from the single copy.
+    # saved_layer is null on one node or without local disks, although the next allocation continues from the single copy.
     grep -so '"checkpoint_committed".*' "$state_directory/data/node0/logs/node0-coordinator.log" | sort -u
   } | while IFS= read -r line; do
     [[ $line =~ \"(id|job)\":\ *\"([0-9a-z]+)\" && -s $priority_directory/${BASH_REMATCH[2]} ]] || echo "$line"
   done
 }
 
-node_count=$(scontrol show hostnames | wc -l)
 worker_list=$state_directory/workers.json
 : > "$worker_list"
 update_worker_list() { paulimesh workers --json --timeout "$1" --cluster "$cluster" > "$worker_list"; }
@@ -76,18 +127,25 @@ signal_outage() {
   while sleep 5 && update_worker_list "${MAX_OUTAGE_SECONDS:-300}"; do
     # The next allocation has the data of every node, which paused jobs may need.
     if ! has_current_jobs_in_state paused || has_current_jobs_in_state running; then last_progress_time=$SECONDS; fi
-    [ $((SECONDS - last_progress_time)) -lt "${MAX_OUTAGE_SECONDS:-300}" ] || break
+    [ $((SECONDS - last_progress_time)) -lt "${MAX_OUTAGE_SECONDS:-300}" ] || { kill -USR1 $$; return; }
   done
-  kill -USR1 $$
+  kill -USR2 $$
 }
 
 # The leader refuses a job that does not fit the workers that it knows. Sets worker_count, or fails if the cluster does
 # not start.
 wait_for_workers() {
-  local listing deadline=$((SECONDS + ${MAX_OUTAGE_SECONDS:-300}))
+  local listing index deadline=$((SECONDS + ${MAX_OUTAGE_SECONDS:-300}))
   while true; do
     listing=$(retry_command workers)
-    worker_count=$(grep -oE '"name": *"node[0-9]+"' <<< "$listing" | wc -l)
+    worker_count=0
+    for index in $(grep -oE '"name": *"node[0-9]+"' <<< "$listing" | tr -dc '0-9\n'); do
+      if [ "$index" -lt "$node_count" ]; then
+        worker_count=$((worker_count + 1))
+      else
+        retry_command forget "node$index" # Otherwise a job that needs its memory or files would wait for it.
+      fi
+    done
     [ "$worker_count" -lt "$node_count" ] && [ $SECONDS -lt $deadline ] || return 0
     sleep 1
   done
@@ -148,7 +206,8 @@ submit_batch() {
 } 3>&1
 
 requeue_batch() {
-  trap '' USR1 # The time limit may coincide with an outage.
+  trap '' USR1 USR2 # The time limit may coincide with an outage.
+  [ "$1" = unreachable ] || paulimesh save --timeout 60 --cluster "$cluster" || true
   # One line for each allocation of this Slurm job, after one for the state without progress.
   local history=$state_directory/progress-$SLURM_JOB_ID
   [ -e "$history" ] || cksum < /dev/null > "$history"
@@ -162,7 +221,8 @@ requeue_batch() {
   fi
   exit 1
 }
-trap requeue_batch USR1
+trap 'requeue_batch reachable' USR1
+trap 'requeue_batch unreachable' USR2
 # In the background, since the shell runs a trap only between commands.
 submit_batch &
 submit_pid=$!

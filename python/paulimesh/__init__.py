@@ -5,11 +5,13 @@
 
 from paulimesh.accuracy import AccuracyWarning
 from paulimesh.cluster import Cluster, ClusterJob
+from paulimesh.ensembles import run_ensemble
 from paulimesh.errors import (
     AuthorizationError,
     CapacityExceededError,
     ClusterError,
     ClusterUnavailableError,
+    DataLostError,
     InvalidInputError,
     JobCancelledError,
     JobFailedError,
@@ -22,7 +24,7 @@ from paulimesh.job_builder import build_job
 from paulimesh.job_handle import JobHandle, JobStatus
 from paulimesh.model_builder import build_model_job
 from paulimesh.objective import Objective
-from paulimesh.result import ConvergenceTable, Point, Result, load_result
+from paulimesh.result import ConvergenceTable, Point, Result, ResultBatch, load_result, load_results
 
 __all__ = [
     "AccuracyWarning",
@@ -33,6 +35,7 @@ __all__ = [
     "ClusterJob",
     "ClusterUnavailableError",
     "ConvergenceTable",
+    "DataLostError",
     "InvalidInputError",
     "JobCancelledError",
     "JobFailedError",
@@ -44,10 +47,13 @@ __all__ = [
     "PaulimeshError",
     "Point",
     "Result",
+    "ResultBatch",
     "build_job",
     "build_model_job",
     "estimate",
     "load_result",
+    "load_results",
     "run",
+    "run_ensemble",
     "submit",
 ]

@@ -20,6 +20,15 @@ def format_tags(tags: Sequence[str]) -> list[str]:
     return [f"--tag={tag}" for tag in ([tags] if isinstance(tags, str) else tags)]
 
 
+class ListedJob(dict[str, Any]):
+    """A status document, whose fields are also attributes, as those of a `JobStatus` are."""
+
+    def __getattr__(self, name: str) -> Any:
+        if name not in self:
+            raise AttributeError(f"a job's status has no field {name!r}")
+        return self[name]
+
+
 class Cluster:
     """The cluster that the file `path` describes; by default, the file in $PAULIMESH_CLUSTER.
 
@@ -55,11 +64,17 @@ class Cluster:
         name: str | None = None,
         since: date | str | None = None,
         until: date | str | None = None,
-    ) -> list[dict[str, Any]]:
+        lost: bool = False,
+    ) -> list[ListedJob]:
         """Return the statuses of the jobs that match all filters, newest first, as `paulimesh jobs` prints them."""
         options = format_options(user=self.user, state=state, name=name, since=since, until=until) + format_tags(tags)
-        command = Command(["jobs", "--all", *self.command_options, *options])
-        return list(json.loads(command.read_output(ClusterError))["jobs"])
+        command = Command(["jobs", "--all", *self.command_options, *options, *["--lost"] * lost])
+        return [ListedJob(status) for status in json.loads(command.read_output(ClusterError))["jobs"]]
+
+    def cancel_jobs(self, tags: Sequence[str]) -> int:
+        """Cancel this user's active jobs that have all of `tags`, and return their number."""
+        command = Command(["cancel", *self.command_options, *format_options(user=self.user), *format_tags(tags)])
+        return int(json.loads(command.read_output(ClusterError))["job_count"])
 
     def get_job(self, job_id: str) -> "ClusterJob":
         """Reattach to a job. For an unknown `job_id`, the handle's methods raise `JobNotFoundError`."""
@@ -126,10 +141,22 @@ class ClusterJob(JobHandle):
                 raise
 
     def resume(self, *, partition_capacity: float | None = None, from_start: bool = False) -> None:
-        """Continue a refused or paused job, optionally with another capacity or from layer 0."""
+        """Continue a refused or paused job, also with another capacity or from layer 0, or recompute lost data."""
         options = format_options(partition_capacity=partition_capacity) + ["--from-start"] * from_start
         self._start_command("resume", *options).read_output(ClusterError)
 
     def extend(self, repeat: int) -> None:
         """Continue a job that has succeeded with checkpoint.keep_operator, to `repeat` repetitions in total."""
         self._start_command("extend", *format_options(repeat=repeat)).read_output(ClusterError)
+
+    def refine(
+        self,
+        *,
+        tolerance: float | None = None,
+        max_terms: float | None = None,
+        max_work: float | None = None,
+        max_seconds: float | None = None,
+    ) -> None:
+        """Continue an ended job with `accuracy` to a smaller tolerance or larger limits, reusing its coarser runs."""
+        options = format_options(tolerance=tolerance, max_terms=max_terms, max_work=max_work, max_seconds=max_seconds)
+        self._start_command("refine", *options).read_output(ClusterError)

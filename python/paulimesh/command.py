@@ -4,6 +4,7 @@ import json
 import os
 import signal
 import subprocess
+import sys
 import tempfile
 import threading
 import weakref
@@ -30,22 +31,35 @@ ERROR_TYPES: dict[str, type[errors.PaulimeshError]] = {
     "unauthorized": errors.AuthorizationError,
     "forbidden": errors.AuthorizationError,
     "not_found": errors.JobNotFoundError,
+    "data_lost": errors.DataLostError,
     "unavailable": errors.ClusterUnavailableError,
 }
 
 
-def convert_numpy_value(value: object) -> Any:
+def is_qiskit_expression(value: object) -> bool:
+    """Return whether `value` is a `Parameter` or a `ParameterExpression`, without importing Qiskit."""
+    module = sys.modules.get("qiskit.circuit")
+    return module is not None and isinstance(value, module.ParameterExpression)
+
+
+def convert_library_value(value: object) -> Any:
     if isinstance(value, np.ndarray | np.generic):
         return value.tolist()
     if isinstance(value, complex):
         return [value.real, value.imag]
+    if isinstance(value, range):
+        return list(value)
+    if is_qiskit_expression(value):
+        from paulimesh.qiskit_angles import convert_angle
+
+        return convert_angle({}, value)
     raise TypeError(f"{value!r} of type {type(value).__name__} is not a JSON value")
 
 
 def encode_json(document: Mapping[str, Any]) -> bytes:
     try:
         return json.dumps(
-            document, allow_nan=False, check_circular=False, separators=(",", ":"), default=convert_numpy_value
+            document, allow_nan=False, check_circular=False, separators=(",", ":"), default=convert_library_value
         ).encode()
     except (TypeError, ValueError) as error:
         raise errors.InvalidInputError(f"the job cannot be written as JSON: {error}") from error

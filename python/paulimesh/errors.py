@@ -54,5 +54,9 @@ class AuthorizationError(ClusterError):
     """The token is missing or revoked, or the request needs the administrator's token."""
 
 
+class DataLostError(ClusterError):
+    """No worker has the requested data any more. The message says how to recompute it."""
+
+
 class JobNotFoundError(ClusterError):
     """The user has no job with this id."""

@@ -54,7 +54,8 @@ class Batch:
 class Estimator(BaseEstimatorV2):  # type: ignore[misc]
     """Computes expectation values by Pauli propagation. There is no shot noise: `stds` are truncation errors.
 
-    Without a `cutoff`, a positive precision is the tolerance for which the system chooses the cutoffs.
+    Without a `cutoff` or `max_terms`, a positive precision is the tolerance for which the system chooses the cutoffs.
+    With `max_terms`, `evs` are the estimates of that term budget, and `stds` only a loose bound on their errors.
 
     A result's metadata has arrays of the PUB's shape named "truncated_norm_squared", "truncated_l1",
     "retained_fraction" and "term_count". The default `cutoff` of 0 is exact. See `build_job` for `truncation`, and
@@ -65,6 +66,7 @@ class Estimator(BaseEstimatorV2):  # type: ignore[misc]
         self,
         *,
         cutoff: float = 0.0,
+        max_terms: float | None = None,
         truncation: Mapping[str, Any] | None = None,
         cluster: ClusterSource | None = None,
         threads: int | None = None,
@@ -75,7 +77,9 @@ class Estimator(BaseEstimatorV2):  # type: ignore[misc]
         self.default_precision = default_precision
         self.seed = seed
         self._cutoff = float(cutoff)
-        self._truncation = {**(truncation or {}), "cutoff": self._cutoff}
+        self._truncation = {**(truncation or {}), **({} if max_terms is None else {"max_terms": max_terms})}
+        if self._cutoff or "max_terms" not in self._truncation:
+            self._truncation["cutoff"] = self._cutoff
         self._submit_job = partial(submit, cluster=cluster, threads=threads, memory=memory)
         self._is_local = cluster is None
 
@@ -99,6 +103,8 @@ class Estimator(BaseEstimatorV2):  # type: ignore[misc]
         return job, 2 * error if value_error else 0.0
 
     def _build_truncation(self, observables: list[dict[str, Any]], precision: float) -> dict[str, Any]:
+        if "max_terms" in self._truncation:
+            return {"truncation": self._truncation}
         if precision and self._cutoff == 0 and "branch_cutoff" not in self._truncation:
             limits = {name: value for name, value in self._truncation.items() if name != "cutoff"}
             return {"accuracy": {"tolerance": precision}, "truncation": limits}

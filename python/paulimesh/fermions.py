@@ -15,6 +15,8 @@ SPIN_LETTERS = "ud"
 # OpenFermion's sums drop coefficients below 1e-8. This exact factor lowers that threshold to 1e-128, and keeps
 # the largest coefficient of the job format finite.
 CONVERSION_SCALE = 2.0**400
+# A larger coefficient of an operator minus its adjoint, relative to the operator's largest one, is not rounding error.
+MAX_ADJOINT_DIFFERENCE = 1e-3
 
 
 def scale_operator(operator: Any) -> Any:
@@ -46,10 +48,12 @@ def convert_to_fermion_operator(operator: Any) -> Any:
 
 def check_hermiticity(operator: Any) -> None:
     """Refuse an operator when its job is built. The engine repeats the check with a smaller tolerance."""
-    from openfermion import is_hermitian
+    from openfermion import hermitian_conjugated, normal_ordered
 
     operator = convert_to_fermion_operator(operator)
-    if not is_hermitian(operator / (max(map(abs, operator.terms.values()), default=0) or 1)):
+    operator = operator / (max(map(abs, operator.terms.values()), default=0) or 1)
+    difference = normal_ordered(operator - hermitian_conjugated(operator))
+    if not all(abs(value) <= MAX_ADJOINT_DIFFERENCE for value in difference.terms.values()):
         raise InvalidInputError("the observable is not Hermitian")
 
 
@@ -107,4 +111,6 @@ def list_ffsim_terms(operator: Any, qubit_count: int, has_spin: bool) -> Terms:
     return [
         (" ".join([format_mode(spin, orbital) + "^" * action for action, spin, orbital in factors]), value)
         for factors, value in operator.items()
+        # Most zero integrals are dropped. A zero term on two sites is a bond of a model's Neel state.
+        if value != 0 or len({orbital for _, _, orbital in factors}) <= 2
     ]

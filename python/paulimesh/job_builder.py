@@ -7,7 +7,7 @@ from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from contextlib import contextmanager
 from dataclasses import dataclass, field
 from functools import partial
-from typing import Any
+from typing import Any, Literal
 
 import numpy as np
 from numpy.typing import ArrayLike
@@ -20,6 +20,7 @@ from paulimesh.resets import ResetEntry, split_initial_resets
 ParameterValues = ArrayLike | Mapping[Any, float] | Sequence[Mapping[Any, float]]
 InitialStates = str | Mapping[str, Any] | Sequence[str | Mapping[str, Any]]
 
+DEFAULT_TOLERANCE = 1e-3  # The one that a result reports if "accuracy" has only limits.
 # The error that exponentials may add to a value, relative to a tolerance, and to the finest of several cutoffs.
 # Smaller errors need more and smaller rotations, of which a cutoff truncates more.
 EVOLUTION_PRECISION_FRACTION = 1e-3
@@ -47,11 +48,12 @@ def build_job(
     *,
     cutoff: float | Sequence[float] | None = None,
     tolerance: float | None = None,
+    max_terms: float | None = None,
     observables: Mapping[str, Any] | None = None,
     initial_states: InitialStates | None = None,
     prepare: Any = None,
     repeat: int = 1,
-    output_steps: Iterable[int] | None = None,
+    output_steps: Iterable[int] | Literal["all"] | None = None,
     parameters: ParameterValues | None = None,
     truncation: Mapping[str, Any] | None = None,
     **fields: Any,
@@ -65,12 +67,14 @@ def build_job(
             string of the job format such as "Z0 Z1"; or a mapping from such strings to coefficients.
         cutoff: The coefficient cutoff, or several for a convergence table. 0 is exact.
         tolerance: In place of `cutoff`, the largest error. The field `accuracy` may set limits as well.
+        max_terms: In place of `cutoff`, a budget of stored terms, for a local run.
         observables: Several observables by name, in place of `observable`.
         initial_states: Product states. Character k is qubit k, the reverse of a Qiskit label. The default is all zeros.
             A mapping is a mixed or entangled state of the job format.
         prepare: A circuit, in any form of `circuit`, that is applied once to each initial state.
         repeat: The number of repetitions of the circuit. There is a value after each.
-        output_steps: The repetitions after which to compute a value, each as a point with its own propagation.
+        output_steps: The repetitions after which to compute a value, or "all". Each is a point with its own
+            propagation.
         parameters: One point or a list of points. A point maps parameters or their names to values, or is a vector in
             the order of `QuantumCircuit.parameters`, or of OpenQASM's `input` declarations.
         truncation: The other fields of the job's "truncation", such as "max_weight".
@@ -94,7 +98,7 @@ def build_job(
         "initial_states": list_initial_states("0" * qubit_count if initial_states is None else initial_states),
         **format_observables(observable, observables, partial(convert_observable, qubit_count=qubit_count)),
     }
-    settings = add_truncation_fields(fields, cutoff, tolerance, truncation)
+    settings = add_truncation_fields(fields, cutoff, tolerance, max_terms, truncation)
     evolution_tolerance = choose_evolution_tolerance(job | settings) / (1 if prepare is None else 2)
     keeps_operator = bool((fields.get("checkpoint") or {}).get("keep_operator"))
     step_tolerance = evolution_tolerance / (MAX_REPEAT if keeps_operator else max(1, get_minimum(repeat)))
@@ -102,7 +106,7 @@ def build_job(
         circuit, step_tolerance, allows_measurements=get_minimum(repeat) <= 1, lists_measurements=keeps_operator
     )
     if output_steps is not None:
-        job["circuit"]["output_steps"] = list(output_steps)
+        job["circuit"]["output_steps"] = output_steps if isinstance(output_steps, str) else list(output_steps)
     if prepare is not None:
         job["prepare"] = {"gates": convert_blocks(prepare, evolution_tolerance, allows_measurements=False)}
     if parameters is not None:
@@ -135,9 +139,9 @@ def bound_observable_norm(observable: Any) -> float:
 def choose_evolution_tolerance(job: Mapping[str, Any]) -> float:
     """Return the error in norm that all exponentials of a job may have together. A value changes by twice as much."""
     if "accuracy" in job:
-        value_error = EVOLUTION_PRECISION_FRACTION * get_minimum(job["accuracy"].get("tolerance"))
+        value_error = EVOLUTION_PRECISION_FRACTION * get_minimum(job["accuracy"].get("tolerance", DEFAULT_TOLERANCE))
     else:
-        cutoffs = job["truncation"]["cutoff"]
+        cutoffs = job["truncation"].get("cutoff", 0)
         value_error = get_minimum(cutoffs) * (EVOLUTION_CUTOFF_FRACTION if np.size(cutoffs) > 1 else 1)
     observables = job.get("observables", [{"terms": job.get("observable")}])
     norm = max((bound_observable_norm(entry.get("terms")) for entry in observables), default=0.0)
@@ -165,13 +169,15 @@ def add_truncation_fields(
     fields: dict[str, Any],
     cutoff: float | Sequence[float] | None,
     tolerance: float | None,
+    max_terms: float | None,
     truncation: Mapping[str, Any] | None,
 ) -> dict[str, Any]:
-    fields = {"truncation": {**(truncation or {}), **({} if cutoff is None else {"cutoff": cutoff})}, **fields}
+    arguments = {name: value for name, value in (("cutoff", cutoff), ("max_terms", max_terms)) if value is not None}
+    fields = {"truncation": {**(truncation or {}), **arguments}, **fields}
     if tolerance is not None:
         fields["accuracy"] = {**fields.get("accuracy", {}), "tolerance": tolerance}
-    if (cutoff is None) != ("accuracy" in fields):
-        raise InvalidInputError("exactly one of cutoff and tolerance is required")
+    if (cutoff is not None) + ("accuracy" in fields) + ("max_terms" in fields["truncation"]) != 1:
+        raise InvalidInputError("exactly one of cutoff and tolerance is required, or max_terms in their place")
     return fields
 
 

@@ -26,6 +26,7 @@ class JobStatus:
     saved_layer: int | None = None
     recovery_count: int = 0
     workers: list[str] = field(default_factory=list)
+    lost_data: list[str] = field(default_factory=list)  # Such as input, result, operator or saved_layer.
 
 
 def parse_status(document: Mapping[str, Any]) -> JobStatus:

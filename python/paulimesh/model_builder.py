@@ -6,6 +6,7 @@ from typing import Any
 
 import numpy as np
 
+from paulimesh.command import is_qiskit_expression
 from paulimesh.errors import InvalidInputError
 from paulimesh.fermions import MODE_ORDERS
 from paulimesh.job_builder import (
@@ -21,7 +22,7 @@ from paulimesh.job_builder import (
     list_initial_states,
     pause_garbage_collection,
 )
-from paulimesh.observables import convert_observable, list_operator_terms
+from paulimesh.observables import IDENTITY, convert_observable, list_operator_terms
 
 
 @pause_garbage_collection()
@@ -31,6 +32,7 @@ def build_model_job(
     *,
     cutoff: float | Sequence[float] | None = None,
     tolerance: float | None = None,
+    max_terms: float | None = None,
     observables: Mapping[str, Any] | None = None,
     initial_states: InitialStates | None = None,
     prepare: Any = None,
@@ -43,8 +45,9 @@ def build_model_job(
 
     Args:
         model: The job format's "model". Its "terms" may be an operator of any type that `observable` accepts, or a list
-            of pairs of an operator and a factor. A factor is a number, the name of a parameter, or a sequence with one
-            number for each step. The "type" defaults to "hamiltonian".
+            of pairs of an operator and a factor. A factor is a number, the name of a parameter, a Qiskit `Parameter` or
+            a linear expression of such, or a sequence with one number for each step. The "type" defaults to
+            "hamiltonian".
         observable: As for `build_job`, or a quantity such as `{"quantity": "energy"}`.
         mode_order: How operators number the modes, if the model has fermions with spin. "interleaved" is OpenFermion's
             order, 2 x site + spin. "blocked" is site + spin x site count, the order of the job's qubits. It applies to
@@ -69,7 +72,7 @@ def build_model_job(
     qubit_count = int(site_count) * (2 if has_spin else 1)
 
     def convert(operator: Any) -> Any:
-        if isinstance(operator, dict) and "quantity" in operator:
+        if isinstance(operator, dict) and ("quantity" in operator or "correlator" in operator):
             return operator
         return convert_observable(operator, qubit_count, mode_order, has_spin)
 
@@ -80,7 +83,7 @@ def build_model_job(
     job = {"model": model, **format_observables(observable, observables, convert)}
     if initial_states is not None or not has_spin:
         job["initial_states"] = list_initial_states("0" * qubit_count if initial_states is None else initial_states)
-    settings = add_truncation_fields(fields, cutoff, tolerance, truncation)
+    settings = add_truncation_fields(fields, cutoff, tolerance, max_terms, truncation)
     preparation = describe_circuit([] if prepare is None else prepare)
     if prepare is not None:
         evolution_tolerance = choose_evolution_tolerance(job | settings)
@@ -103,9 +106,12 @@ def convert_terms(terms: Any, qubit_count: int, mode_order: str | None, has_spin
             continue
         operator, factor = part if isinstance(part, tuple) else (part, 1)
         kind, operator_terms = list_operator_terms(operator, qubit_count, mode_order, has_spin)
+        if is_qiskit_expression(factor):
+            factor = convert_to_json(factor)
+        # The term of an operator that is zero keeps the list of terms nonempty, and the factor's parameters used.
         entries += [
             {kind: text, "coefficient": multiply_coefficient(complex(value), factor)} for text, value in operator_terms
-        ]
+        ] or [{"pauli": IDENTITY, "coefficient": multiply_coefficient(0j, factor)}]
     return entries
 
 
@@ -114,6 +120,15 @@ def multiply_coefficient(value: complex, factor: Any) -> Any:
     if isinstance(factor, str):
         product = np.asarray(value)
         parts: list[Any] = [{"parameter": factor, "scale": scale} for scale in (value.real, value.imag)]
+    elif isinstance(factor, Mapping) and "parameters" in factor:
+        product = np.asarray(value)
+        parts = [
+            {
+                "parameters": {name: part * scale for name, scale in factor["parameters"].items()},
+                "offset": part * factor.get("offset", 0),
+            }
+            for part in (value.real, value.imag)
+        ]
     else:
         product = np.asarray(value * np.asarray(factor))
         parts = [{"values": part.tolist()} if product.ndim else part.item() for part in (product.real, product.imag)]

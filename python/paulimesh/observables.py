@@ -12,8 +12,10 @@ from paulimesh.fermions import Terms, check_hermiticity, list_ffsim_terms, list_
 from paulimesh.mode_order import convert_interleaved_term
 
 IDENTITY = "I"
-# An imaginary part up to this fraction of the largest coefficient is rounding error.
-HERMITICITY_TOLERANCE = 1e-12
+# An imaginary part is rounding error up to these fractions of the largest coefficient and of its own real part. They
+# admit single precision and printed digits. src/circuit/job_file/operator_reader.cc has the same values.
+LARGEST_COEFFICIENT_TOLERANCE = 1e-7
+REAL_PART_TOLERANCE = 1e-5
 # A term with k projectors expands to 2^k Pauli strings.
 MAX_EXPANDED_TERM_COUNT = 2**24
 
@@ -58,6 +60,8 @@ def convert_observable(
 ) -> list[dict[str, Any]]:
     """Return the job file's terms for any observable type that `build_job` accepts."""
     kind, terms = list_operator_terms(observable, qubit_count, mode_order, has_spin)
+    if get_library_names(observable) & {"ffsim", "openfermion", "qiskit"}:  # The engine validates any other string.
+        terms = [(text, value) for text, value in terms if value != 0]
     if kind == "pauli":
         return format_hermitian_terms(terms)
     if "openfermion" in get_library_names(observable):
@@ -88,8 +92,9 @@ def format_hermitian_terms(terms: Iterable[tuple[str, complex]]) -> list[dict[st
     # A large constant must not hide the imaginary part of another term.
     is_identity = np.array([pauli in ("", IDENTITY) for pauli in sums], dtype=bool)
     magnitudes = np.abs(coefficients)
-    scales = np.maximum(magnitudes, magnitudes[~is_identity].max(initial=0.0))
-    is_complex = ~(np.abs(coefficients.imag) <= HERMITICITY_TOLERANCE * scales)
+    largest_magnitude = magnitudes[~is_identity].max(initial=0.0)
+    tolerances = np.maximum(LARGEST_COEFFICIENT_TOLERANCE * largest_magnitude, REAL_PART_TOLERANCE * magnitudes)
+    is_complex = ~(np.abs(coefficients.imag) <= tolerances)
     if is_complex.any():
         pauli = list(sums)[is_complex.argmax()]
         raise InvalidInputError(f'the observable is not Hermitian: "{pauli}" has the coefficient {sums[pauli]}')
@@ -99,9 +104,14 @@ def format_hermitian_terms(terms: Iterable[tuple[str, complex]]) -> list[dict[st
     ] or [{"pauli": IDENTITY, "coefficient": 0.0}]
 
 
+def mark_projectors(observable: Any) -> Any:
+    """Return a mask over the factors of a `SparseObservable` or a term. Their two high bits select the eigenstate."""
+    return np.asarray(observable.bit_terms) > 0b11
+
+
 def expand_projectors(observable: Any) -> Any:
     """Return the Qiskit `SparseObservable` with each projector written as a sum of Pauli strings."""
-    is_projector = np.asarray(observable.bit_terms) > 0b11  # The two high bits select the eigenstate.
+    is_projector = mark_projectors(observable)
     if not is_projector.any():
         return observable
     projector_counts = np.diff(np.concatenate([[0], np.cumsum(is_projector)])[np.asarray(observable.boundaries)])
@@ -120,6 +130,10 @@ def list_qiskit_terms(observable: Any) -> Iterable[tuple[str, complex]]:
         sparse_observable = SparseObservable(observable)
     except TypeError as error:
         raise InvalidInputError(f"unsupported observable of type {type(observable).__name__}: {error}") from error
+    if not np.all(sparse_observable.coeffs):
+        # Zero products of many projectors are not expanded. Other zero terms may be bonds of a model's Neel state.
+        terms = [term for term in sparse_observable if term.coeff or mark_projectors(term).sum() <= 2]
+        sparse_observable = SparseObservable.from_terms(terms, sparse_observable.num_qubits)
     paulis = expand_projectors(sparse_observable)
     # Indexed by Qiskit's BitTerm value and the qubit.
     factor_table = np.array(

@@ -1,8 +1,10 @@
 """The `paulimesh plot` command, which the binary delegates to this module."""
 
 import argparse
+import importlib
 import os
 import sys
+from types import ModuleType
 
 from paulimesh.command import EXIT_INVALID_INPUT, MESSAGE_PREFIX
 from paulimesh.result import load_result, parse_result
@@ -20,14 +22,26 @@ def parse_arguments() -> argparse.Namespace:
     )
     parser.add_argument(
         "--kind",
-        choices=["summary", "values", "sweep", "map", "terms", "norm", "convergence"],
+        choices=[
+            "summary",
+            "values",
+            "sweep",
+            "map",
+            "maps",
+            "structure-factor",
+            "spectrum",
+            "terms",
+            "norm",
+            "convergence",
+        ],
         default="summary",
-        help="the plot to draw; summary, the default, combines those that apply, except the map",
+        help="the plot to draw; summary, the default, combines those that apply, except maps and their transforms",
     )
     parser.add_argument("--time-step", type=float, help="time per repetition (default: that of the job's model)")
     parser.add_argument("--table", type=int, default=0, help="index of the convergence table (default: %(default)s)")
     parser.add_argument("--parameter", help="horizontal axis of a sweep (default: the first parameter that varies)")
     parser.add_argument("--repetition", type=int, help="repetition of a map, from 1 (default: the last)")
+    parser.add_argument("--name", help="the map to draw or transform, such as spin (default: the only one)")
     return parser.parse_args()
 
 
@@ -41,6 +55,11 @@ def import_matplotlib() -> None:
         os.fchdir(directory_descriptor)
         os.close(directory_descriptor)
     matplotlib.use("agg")
+
+
+def import_map_plots() -> ModuleType:
+    """Only these plots need xarray."""
+    return importlib.import_module("paulimesh.map_plots")
 
 
 def write_plot(arguments: argparse.Namespace) -> None:
@@ -57,7 +76,10 @@ def write_plot(arguments: argparse.Namespace) -> None:
         "summary": lambda: plots.plot_summary(result, time_step=arguments.time_step, table_index=arguments.table),
         "values": lambda: plots.plot_values(result, time_step=arguments.time_step),
         "sweep": lambda: plots.plot_sweep(result, parameter=arguments.parameter),
-        "map": lambda: plots.plot_map(result, repetition=arguments.repetition),
+        "map": lambda: plots.plot_map(result, name=arguments.name, repetition=arguments.repetition),
+        "maps": lambda: import_map_plots().plot_map_series(result.get_map(arguments.name)),
+        "structure-factor": lambda: import_map_plots().plot_map_series(result.get_structure_factor(arguments.name)),
+        "spectrum": lambda: import_map_plots().plot_spectrum(result.get_spectrum(arguments.name)),
         "terms": lambda: plots.plot_term_counts(result),
         "norm": lambda: plots.plot_retained_norm(result),
         "convergence": lambda: plots.plot_convergence(result, table_index=arguments.table),
@@ -74,7 +96,7 @@ def main() -> None:
     try:
         write_plot(arguments)
     except ModuleNotFoundError as error:
-        sys.exit(f"{MESSAGE_PREFIX}plot needs Matplotlib (Debian: python3-matplotlib): {error}")
+        sys.exit(f"{MESSAGE_PREFIX}plot needs Matplotlib (Debian: python3-matplotlib), and maps need xarray: {error}")
     except (OSError, ValueError) as error:
         print(f"{MESSAGE_PREFIX}{error}", file=sys.stderr)
         sys.exit(EXIT_INVALID_INPUT)

@@ -37,16 +37,17 @@ def plot_values(result: Result, axes: Axes | None = None, *, time_step: float | 
     from paulimesh.result_tables import list_step_labels
 
     axes = axes or create_axes()
-    time_step = time_step or (result.model or result.document).get("time_step")
+    time_step = time_step or result.time_step
     # A band for each cutoff would hide the others.
-    finest_cutoff = min(point.cutoff for point in result.points) if result.convergence else np.inf
+    finest_cutoff = find_finest_cutoff(result.points)
     series = []
     untrusted_repetitions: list[int] = []
     all_repetitions = list_step_labels(result)["repetition"]
     for point, label, repetitions in zip(result.points, format_labels(result), all_repetitions, strict=True):
         times = repetitions[: point.values.shape[1]] * (time_step or 1)
+        has_band = not result.convergence or point.cutoff == finest_cutoff
         for state, values in enumerate(point.values if point.estimates is None else point.estimates):
-            errors = point.errors[state] if point.errors is not None and point.cutoff <= finest_cutoff else None
+            errors = point.errors[state] if point.errors is not None and has_band else None
             trotter_errors = None if point.trotter_errors is None else point.trotter_errors[state]
             state_label = f"{label}, state {state}" if len(point.values) > 1 else label
             series.append(Series(state_label, times, values, errors, trotter_errors))
@@ -72,7 +73,7 @@ def plot_sweep(result: Result, axes: Axes | None = None, *, parameter: str | Non
     if parameter not in varying_names:
         raise InvalidInputError(f"expected a parameter that varies, one of {varying_names[:10]}, got {parameter!r}")
     assert parameter is not None
-    last_values = (result.estimates if result.has_errors else result.values)[:, :, -1:]
+    last_values = (result.estimates if result.has_estimates else result.values)[:, :, -1:]
     has_trotter_errors = result.points[0].trotter_errors is not None
     all_trotter_errors = result.stack_series([point.trotter_errors for point in result.points])
     # Other parameters separate the curves only if each curve then has several points, as on a grid.
@@ -102,7 +103,7 @@ def mark_missed_points(result: Result, parameter: str, axes: Axes) -> None:
         for point in result.points
         if point.stop_reason not in (None, "tolerance")
         or not point.finished
-        or len(point.steps) < result.values.shape[2]
+        or (point.stop_reason is None and len(point.steps) < result.values.shape[2])
     ]
     if not positions:
         return
@@ -115,8 +116,19 @@ def show_warning(result: Result, axes: Axes) -> None:
         axes.set_title(result.warning.replace(": ", ":\n", 1), color="firebrick", fontsize="medium")
 
 
-def plot_map(result: Result, axes: Axes | None = None, *, repetition: int | None = None, state: int = 0) -> Axes:
-    """Draw the first site map of a model as a heat map, at its finest cutoff and its first parameter point.
+def select_colors(values: NDArray[Any]) -> dict[str, Any]:
+    """Return the color scale of a heat map, which is symmetric if `values` have both signs."""
+    minimum, maximum = float(np.nanmin(values)), float(np.nanmax(values))
+    extreme = max(-minimum, maximum)
+    if minimum < 0 < maximum:
+        return {"cmap": "RdBu_r", "vmin": -extreme, "vmax": extreme}
+    return {"vmin": minimum, "vmax": maximum}
+
+
+def plot_map(
+    result: Result, axes: Axes | None = None, *, name: str | None = None, repetition: int | None = None, state: int = 0
+) -> Axes:
+    """Draw the site map `name`, by default the first, at its finest cutoff and its first parameter point.
 
     `repetition` counts from 1; the default is the last one that all sites completed.
     """
@@ -131,28 +143,32 @@ def plot_map(result: Result, axes: Axes | None = None, *, repetition: int | None
     for parameter, value in selection.items():
         frame = frame[frame[f"parameter:{parameter}"] == value]
     if result.convergence:
-        frame = frame[frame["cutoff"] == min(point.cutoff for point in result.points)]
+        frame = frame[frame["cutoff"] == find_finest_cutoff(result.points)]
     if result.model is None or "row" not in frame:
         raise InvalidInputError('a map requires a two-dimensional model and a quantity with "site": "all"')
     frame = frame[frame["site"].notna() & (frame["initial_state"] == state)]
     if frame.empty:
         raise InvalidInputError(f"the first parameter point has no values at the finest cutoff for state {state}")
     names = frame["observable"].str.replace(SITE_PATTERN, r"\1all\3", regex=True)
-    frame = frame[names == (name := names.value_counts(sort=False).idxmax())]
+    if name is not None:
+        matches = names[(names == name) | (names.str.rpartition("(")[0] == name)]
+        if matches.nunique() != 1:
+            raise InvalidInputError(f"name: expected one of {names.unique()[:10].tolist()}, got {name!r}")
+    name = str(names.value_counts(sort=False).idxmax() if name is None else matches.iloc[0])
+    frame = frame[names == name]
     if repetition is None:
         repetition = int(frame.groupby("site")["repetition"].max().min())
     frame = frame[frame["repetition"] == repetition]
     if frame.empty:
         raise InvalidInputError(f"the result has no values for repetition {repetition} and state {state}")
     frame = frame.sort_values("point").drop_duplicates("site")
-    grid = frame.pivot(index="row", columns="column", values="estimate" if result.has_errors else "value")
+    grid = frame.pivot(index="row", columns="column", values="estimate" if result.has_estimates else "value")
     row_count, column_count = map(int, result.model["size"])
     grid = grid.reindex(index=range(row_count), columns=range(column_count))
     axes = axes or create_axes()
-    extreme = float(np.nanmax(np.abs(grid)))
-    colors = {"cmap": "RdBu_r", "vmin": -extreme, "vmax": extreme} if np.nanmin(grid) < 0 < np.nanmax(grid) else {}
-    mesh = axes.pcolormesh(np.arange(column_count + 1) - 0.5, np.arange(row_count + 1) - 0.5, grid, **colors)  # type: ignore[arg-type]
-    axes.figure.colorbar(mesh, label=escape_text(str(name)))
+    colors = select_colors(grid.to_numpy())
+    mesh = axes.pcolormesh(np.arange(column_count + 1) - 0.5, np.arange(row_count + 1) - 0.5, grid, **colors)
+    axes.figure.colorbar(mesh, label=escape_text(name))
     accuracy = f"error up to {frame['error'].max():.1e}" if result.has_errors else "no error estimate"
     if "trotter_error" in frame and frame["trotter_error"].notna().all():
         accuracy += f", Trotter error up to {frame['trotter_error'].max():.1e}"
@@ -249,12 +265,12 @@ def group_points(labels: Sequence[str]) -> dict[str, list[int]]:
 
 
 def format_value_label(result: Result) -> str:
-    is_truncated = any(point.cutoff > 0 for point in result.points)
+    is_truncated = any(point.cutoff != 0 for point in result.points)
     return "Expectation value" + (" (no error estimate)" if is_truncated and not result.has_errors else "")
 
 
 def format_labels(result: Result, parameter_names: Sequence[str] | None = None) -> list[str]:
-    """Label each point with its observable, its cutoff or tolerance, and by default the parameters that vary."""
+    """Label each point with its observable, its truncation or tolerance, and by default the parameters that vary."""
     if parameter_names is None:
         parameter_names = list_varying_parameters(result.points)[:MAX_LABEL_PARAMETER_COUNT]
     has_tolerance = "stop_reason" in result.document["points"][0]
@@ -262,11 +278,19 @@ def format_labels(result: Result, parameter_names: Sequence[str] | None = None) 
     for point in result.points:
         parts = [
             point.observable,
-            f"tolerance {result.tolerance:g}" if has_tolerance else f"cutoff {format_cutoff(point)}",
+            f"tolerance {result.tolerance:g}" if has_tolerance else format_truncation(point),
         ]
         parts += [f"{name} = {point.parameters[name]:g}" for name in parameter_names]
         labels.append(escape_text(", ".join(filter(None, parts))))
     return labels
+
+
+def find_finest_cutoff(points: Sequence[Point]) -> float | None:
+    return min((point.cutoff for point in points if point.cutoff is not None), default=None)
+
+
+def format_truncation(point: Point) -> str:
+    return f"max_terms {point.truncation['max_terms']:,}" if point.truncation else f"cutoff {format_cutoff(point)}"
 
 
 def format_cutoff(point: Point) -> str:
@@ -335,7 +359,7 @@ def draw_table(table: ConvergenceTable, repetitions: Sequence[int], axes: Axes) 
     spaced_rows = np.linspace(0, repetition_count - 1, MAX_TABLE_ROW_COUNT).round().astype(int).tolist()
     boundary_rows = [table.last_agreeing_step - 1, table.last_agreeing_step]
     rows = sorted({row for row in spaced_rows + boundary_rows if 0 <= row < repetition_count})
-    finest_index = int(np.argmin([point.cutoff for point in table.points]))
+    finest_index = [point.cutoff for point in table.points].index(find_finest_cutoff(table.points))
     header = ["Repetition", *map(format_cutoff, table.points), "Spread"]
     header.append(f"Norm at {format_cutoff(table.points[finest_index])}")
     cells = [

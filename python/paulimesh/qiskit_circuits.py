@@ -14,6 +14,7 @@ from paulimesh.errors import InvalidInputError
 from paulimesh.exact_evolution import MIN_EVOLUTION_TOLERANCE, decompose_evolution, has_default_synthesis
 from paulimesh.observables import IDENTITY, expand_projectors
 from paulimesh.qiskit_angles import convert_angle
+from paulimesh.qiskit_channels import ChannelConverter
 from paulimesh.qiskit_synthesis import (
     NAMED_GATES,
     compute_matrix,
@@ -73,6 +74,7 @@ class CircuitConverter:
         self._evolution_tolerance = evolution_tolerance
         self._follows_synthesis = follows_synthesis
         self._convert_angle = partial(convert_angle, {})
+        self._channels = ChannelConverter()
         self.measured_qubits: set[int] = set()
         # A Trotter circuit appends one gate object many times. A value retains its object, so the id stays unique.
         self._expansions: dict[tuple[int, ...], tuple[Any, list[GateEntry], int]] = {}
@@ -141,6 +143,8 @@ class CircuitConverter:
             self._append_rotations(operation.synthesis.expand(operation), qubits)
         elif isinstance(operation, ControlFlowOp):
             self._append_control_flow(operation, qubits)
+        elif (noise_entries := self._channels.convert_instruction(operation, qubits)) is not None:
+            self.entries += noise_entries
         else:
             start = len(self.entries)
             self._append_decomposition(operation, qubits)

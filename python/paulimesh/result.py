@@ -12,7 +12,7 @@ from pathlib import Path
 from typing import TYPE_CHECKING, Any
 
 import numpy as np
-from numpy.typing import NDArray
+from numpy.typing import ArrayLike, NDArray
 
 from paulimesh.errors import InvalidInputError
 from paulimesh.output_file import replace_file
@@ -23,6 +23,7 @@ if TYPE_CHECKING:
     import xarray as xr
 
 FloatArray = NDArray[np.float64]
+ComplexArray = NDArray[np.complex128]
 
 RESULT_FORMAT_VERSION = 1
 STEP_DTYPE = np.dtype(
@@ -36,7 +37,7 @@ STEP_DTYPE = np.dtype(
         ("damped_norm_squared", np.float64),
     ]
 )
-STEP_FIELDS = STEP_DTYPE.names or ()
+BUDGET_STEP_DTYPE = np.dtype([*STEP_DTYPE.descr, ("rule_norm_change", np.float64), ("threshold", np.float64)])
 
 
 class AccuracyWarning(UserWarning):
@@ -44,17 +45,25 @@ class AccuracyWarning(UserWarning):
 
 
 @dataclass(frozen=True, eq=False)
+class SumRule:
+    """The sum of a correlator over all probes of its source, indexed by [state, repetition]."""
+
+    values: FloatArray
+    expected_values: FloatArray  # What the conservation law requires; NaN in a state to which it does not apply
+
+
+@dataclass(frozen=True, eq=False)
 class Point:
-    """One propagation: an observable, a cutoff and a value for each parameter."""
+    """One propagation: an observable, a truncation and a value for each parameter."""
 
     observable: str
-    cutoff: float
+    cutoff: float | None  # None with a term budget
     parameters: dict[str, float]
-    values: FloatArray  # [state, repetition]. With "accuracy" these are the estimates, and NaN where not computed.
+    values: FloatArray  # [state, repetition]. With "accuracy" these are the estimates.
     gradients: FloatArray | None  # [state, parameter], in the order of `parameters`
-    steps: NDArray[np.void]  # [repetition], with the fields of STEP_DTYPE
+    steps: NDArray[np.void]  # [repetition] of the finest run, with the fields of STEP_DTYPE or BUDGET_STEP_DTYPE
     operator_digest: str | None  # None if the propagation is incomplete
-    # The following are None unless the job has "accuracy" or several cutoffs.
+    # The following are None unless the job has "accuracy" or several cutoffs. truncation.max_terms has no errors.
     estimates: FloatArray | None = None  # [state, repetition]: the best values
     errors: FloatArray | None = None  # [state, repetition]: the error bars of `estimates`
     trusted_repetitions: list[int] | None = None  # [state]: the leading errors that are within the tolerance
@@ -64,6 +73,13 @@ class Point:
     uncorrected_values: FloatArray | None = None  # With "accuracy": the values of the truncated operator
     corrections: FloatArray | None = None  # [state, repetition]
     finished: bool = True  # False if the propagation was refused or is incomplete
+    truncation: dict[str, Any] | None = None  # With a term budget: the job field that reproduces the point
+    state_errors: FloatArray | None = None  # [state, repetition]: the part of the error from sampling a Gibbs state
+    # The following are None except for a correlator, or a correlation that is evaluated from its factors.
+    correlator: dict[str, Any] | None = None  # Its "quantity", "source" and "probe" sites, and "connected"
+    initial_values: ComplexArray | None = None  # [state], at time 0
+    imaginary_values: FloatArray | None = None  # [state, repetition], for a two-time correlator
+    sum_rule: SumRule | None = None
 
 
 @dataclass(frozen=True, eq=False)
@@ -87,6 +103,7 @@ class Result:
             raise InvalidInputError(f"expected a result with format_version {RESULT_FORMAT_VERSION}, got {version}")
         self.document = document
         self.name: str = document["name"]
+        self.metadata: dict[str, Any] = document.get("metadata", {})
         self.state: str = document["state"]
         self.error: dict[str, Any] | None = document.get("error")
         self.statistics: dict[str, float] = document["statistics"]
@@ -96,9 +113,10 @@ class Result:
         self.recomputed_from_arithmetic_version: int | None = document.get("recomputed_from_arithmetic_version")
         self.id: str | None = document.get("id")
         self.output_repetitions: list[int] | None = document.get("output_repetitions")
-        self.time_step: float | None = document.get("time_step")
         self.model: dict[str, Any] | None = document.get("model")
+        self.time_step: float | None = (self.model or document).get("time_step")
         self.tolerance: float | None = document.get("tolerance")
+        self.accuracy: dict[str, Any] | None = document.get("accuracy")  # The job field that reproduces the points.
         self.warning: str | None = document.get("warning")  # Set if a job with "accuracy" missed its tolerance.
 
     def __repr__(self) -> str:
@@ -122,6 +140,17 @@ class Result:
             [point.values if point.uncorrected_values is None else point.uncorrected_values for point in self.points]
         )
 
+    @cached_property
+    def imaginary_values(self) -> FloatArray:
+        """The imaginary parts of `values`, which are 0 except for two-time correlators."""
+        return self.stack_series(
+            [0 * point.values if point.imaginary_values is None else point.imaginary_values for point in self.points]
+        )
+
+    @cached_property
+    def complex_values(self) -> ComplexArray:
+        return self.values + 1j * self.imaginary_values
+
     def stack_series(self, series: Sequence[FloatArray | None]) -> FloatArray:
         """Combine an array [state, repetition] or None for each point into one array, padded with NaN."""
         repetition_count = max(point.values.shape[1] for point in self.points)
@@ -135,16 +164,22 @@ class Result:
     def has_errors(self) -> bool:
         return self.points[0].errors is not None
 
+    @property
+    def has_estimates(self) -> bool:
+        return self.points[0].estimates is not None
+
     def _check_has_errors(self) -> None:
         if not self.has_errors:
+            truncation = "one cutoff" if self.points[0].truncation is None else "truncation.max_terms"
             raise InvalidInputError(
-                'a job with one cutoff has no error estimate; give it "accuracy" or several cutoffs'
+                f'a job with {truncation} has no error estimate; give it "accuracy" or several cutoffs'
             )
 
     @cached_property
     def estimates(self) -> FloatArray:
         """The best values, indexed like `values`."""
-        self._check_has_errors()
+        if not self.has_estimates:
+            self._check_has_errors()
         return self.stack_series([point.estimates for point in self.points])
 
     @cached_property
@@ -217,6 +252,63 @@ class Result:
 
         return build_dataset(self)
 
+    def get_map(
+        self, name: str | None = None, *, state: int = 0, parameter_point: int = 0, trusted_only: bool = True
+    ) -> xr.DataArray:
+        """Return the map `name`, such as "spin", over time, row and column, with its bars as the coordinate `error`.
+
+        It ends at the last time at which all sites are within the tolerance, unless `trusted_only` is false.
+        """
+        from paulimesh.site_maps import build_map
+
+        return build_map(self, name, state, parameter_point, trusted_only)
+
+    def get_structure_factor(
+        self,
+        name: str | None = None,
+        *,
+        momenta: ArrayLike | None = None,
+        state: int = 0,
+        parameter_point: int = 0,
+        trusted_only: bool = True,
+    ) -> xr.DataArray:
+        """Return the Fourier transform of a map over time and `momenta`, by default the lattice's grid of qy and qx.
+
+        For a correlation or a correlator it is the sum over the sites j of exp(-i q (r_source - r_j)) value_j, averaged
+        over the job's sources. For another map it is the mean of exp(-i q r_j) value_j.
+        """
+        from paulimesh.spectra import build_structure_factor
+
+        return build_structure_factor(self, name, momenta, state, parameter_point, trusted_only)
+
+    def get_spectrum(
+        self,
+        name: str | None = None,
+        *,
+        momenta: ArrayLike | None = None,
+        frequencies: ArrayLike | None = None,
+        window: str = "hann",
+        state: int = 0,
+        parameter_point: int = 0,
+    ) -> xr.DataArray:
+        """Return the transform of the structure factor's trusted times, such as S(q, w) or A(k, w).
+
+        The attribute `resolution` is the full width at half maximum that `window` gives a sharp line.
+        """
+        from paulimesh.spectra import build_structure_factor, transform_times
+
+        series = build_structure_factor(self, name, momenta, state, parameter_point, trusted_only=True)
+        return transform_times(series, frequencies, window)
+
+    def get_ensemble_mean(self) -> xr.Dataset:
+        """Return the `mean` over the seeds of the model's `disorder`, which is NaN wherever a `realization` is.
+
+        Its `error` is twice the `standard_error` plus the `truncation_error`, the mean of the error bars.
+        """
+        from paulimesh.ensembles import average_realizations, collect_realizations
+
+        return average_realizations(collect_realizations(self))
+
     def save(self, path: str | os.PathLike[str]) -> None:
         """Write the result as JSON, for `load_result` or `paulimesh plot`. A failure keeps an earlier file."""
         replace_file(Path(path), json.dumps(self.document))
@@ -237,13 +329,15 @@ def parse_point(point: Mapping[str, Any]) -> Point:
         rows = point.get(key)
         return np.array([[row[name] for name in point["parameters"]] for row in rows]) if rows else None
 
+    step_dtype = BUDGET_STEP_DTYPE if "truncation" in point else STEP_DTYPE
+    step_fields = step_dtype.names or ()
     return Point(
         observable=point["observable"],
         cutoff=point["cutoff"],
         parameters=point["parameters"],
         values=values,
         gradients=parse_gradients("gradients"),
-        steps=np.array([tuple([step[name] for name in STEP_FIELDS]) for step in point["steps"]], dtype=STEP_DTYPE),
+        steps=np.array([tuple([step[name] for name in step_fields]) for step in point["steps"]], dtype=step_dtype),
         operator_digest=point["operator_digest"],
         estimates=parse_series("estimates"),
         errors=parse_series("errors"),
@@ -254,7 +348,24 @@ def parse_point(point: Mapping[str, Any]) -> Point:
         uncorrected_values=parse_series("uncorrected_values"),
         corrections=parse_series("corrections"),
         finished=point.get("finished", True),
+        truncation=point.get("truncation"),
+        state_errors=parse_series("state_errors"),
+        **parse_correlator_fields(point),
     )
+
+
+def parse_correlator_fields(point: Mapping[str, Any]) -> dict[str, Any]:
+    if "correlator" not in point:
+        return {}
+    fields = {
+        "correlator": point["correlator"],
+        "initial_values": point["initial_values"] + 1j * np.array(point.get("imaginary_initial_values", 0)),
+    }
+    if "imaginary_values" in point:
+        fields["imaginary_values"] = np.array(point["imaginary_values"], dtype=np.float64)
+    if "sum_rule" in point:
+        fields["sum_rule"] = SumRule(**{key: np.array(rows, np.float64) for key, rows in point["sum_rule"].items()})
+    return fields
 
 
 def parse_result(content: bytes, source_name: str) -> Result:
@@ -273,3 +384,22 @@ def parse_result(content: bytes, source_name: str) -> Result:
 def load_result(path: str | os.PathLike[str]) -> Result:
     """Read the output of `paulimesh run`, `paulimesh result` or `Result.save`."""
     return parse_result(Path(path).read_bytes(), os.fspath(path))
+
+
+class ResultBatch(dict[str, Result]):
+    """The results of a directory, by the names of their files without ".json"."""
+
+    def to_dataframe(self) -> pd.DataFrame:
+        """Return the rows of all results, with their key as the column `file`."""
+        import pandas as pd
+
+        return pd.concat([result.to_dataframe().assign(file=key) for key, result in self.items()], ignore_index=True)
+
+
+def load_results(directory: str | os.PathLike[str]) -> ResultBatch:
+    """Read the *.json files of a directory in name order, such as those of `submit --output-directory`."""
+    paths = sorted(Path(directory).expanduser().iterdir())
+    batch = ResultBatch({path.stem: load_result(path) for path in paths if path.match("[!.]*.json")})
+    if not batch:
+        raise InvalidInputError(f"{os.fspath(directory)}: the directory has no .json file")
+    return batch

@@ -2,14 +2,16 @@
 
 from __future__ import annotations
 
+import itertools
 import json
 import re
 from typing import TYPE_CHECKING, Any
 
 import numpy as np
 import pandas as pd
+from numpy.typing import NDArray
 
-from paulimesh.result import STEP_FIELDS, FloatArray, Result
+from paulimesh.result import FloatArray, Point, Result
 from paulimesh.step_times import round_times
 
 if TYPE_CHECKING:
@@ -24,9 +26,13 @@ MAX_LABEL_LENGTH = 100
 def list_series(result: Result) -> dict[str, Any]:
     """Return the arrays that are indexed by [point, state, repetition]."""
     series: dict[str, Any] = {"value": result.values}
+    if any(point.imaginary_values is not None for point in result.points):
+        series["imaginary_value"] = result.imaginary_values
+    if result.has_estimates:
+        series["estimate"] = result.estimates
     if result.has_errors:
         is_trusted = np.arange(result.values.shape[2]) < result.trusted_repetitions[:, :, None]
-        series |= {"estimate": result.estimates, "error": result.errors, "trusted": is_trusted}
+        series |= {"error": result.errors, "trusted": is_trusted}
     if result.points[0].uncorrected_values is not None:
         series["uncorrected_value"] = result.uncorrected_values
     if result.points[0].trotter_errors is not None:
@@ -56,6 +62,18 @@ def list_site_coordinates(result: Result) -> dict[str, FloatArray]:
     if len(size) != 2:
         return {"site": sites}
     return {"site": sites, "row": sites // size[1], "column": sites % size[1]}
+
+
+def list_quantity_names(result: Result) -> dict[str, NDArray[Any]]:
+    """Return the name of each point without its site, so that a map has one; empty if no point has a site."""
+    if not list_site_coordinates(result):
+        return {}
+    matches = [SITE_PATTERN.fullmatch(point.observable) for point in result.points]
+    names = [
+        f"{match[1]}all{match[3]}".replace("site=all, ", "").removesuffix("(site=all)") if match else point.observable
+        for match, point in zip(matches, result.points, strict=True)
+    ]
+    return {"quantity": np.array(names, dtype=object)}
 
 
 def list_step_labels(result: Result) -> dict[str, Any]:
@@ -95,8 +113,12 @@ def has_circuit_output_steps(result: Result) -> bool:
     return values == steps * (len(values) // len(steps))
 
 
+def list_metadata_labels(result: Result) -> dict[str, Any]:
+    return {f"metadata:{key}": value for key, value in result.metadata.items()}
+
+
 def list_job_labels(result: Result) -> dict[str, Any]:
-    """Return what distinguishes the rows of this job from those of others: its name, id and model."""
+    """Return what distinguishes the rows of this job from those of others: its name, id, model and metadata."""
     labels: dict[str, Any] = {"job": result.name}
     if "id" in result.document:
         labels["job_id"] = result.document["id"]
@@ -104,30 +126,43 @@ def list_job_labels(result: Result) -> dict[str, Any]:
         label = json.dumps(value) if isinstance(value, list | dict) else value
         if len(str(label)) <= MAX_LABEL_LENGTH:
             labels["model" if name == "type" else f"model:{name}"] = label
-    return labels
+    return labels | list_metadata_labels(result)
+
+
+def concatenate_steps(points: list[Point]) -> pd.DataFrame:
+    """With "accuracy", only some of the points may have the fields of a term budget."""
+    runs = itertools.groupby((point.steps for point in points), key=lambda steps: steps.dtype)
+    return pd.concat([pd.DataFrame(np.concatenate(list(run))) for _, run in runs], ignore_index=True)
+
+
+def list_term_budgets(points: list[Point]) -> dict[str, NDArray[Any]]:
+    budgets = [point.truncation["max_terms"] if point.truncation else np.nan for point in points]
+    return {"max_terms": np.array(budgets)} if any(point.truncation for point in points) else {}
 
 
 def build_dataframe(result: Result) -> pd.DataFrame:
     points = result.points
-    # A missed tolerance leaves rows with NaN, so that the last row is still that of the last repetition.
+    # Before 0.7.0, a missed tolerance left NaN. Those rows stay, so that the last row is that of the last repetition.
     indices = point_indices, states, repetitions = np.nonzero(~np.isnan(result.values) | bool(result.warning))
     step_counts = np.array([len(point.steps) for point in points])
     step_offsets = np.cumsum(step_counts) - step_counts
     step_indices = np.where(repetitions < step_counts[point_indices], step_offsets[point_indices] + repetitions, -1)
-    steps = pd.DataFrame(np.concatenate([point.steps for point in points])).reindex(step_indices)
+    steps = concatenate_steps(points).reindex(step_indices)
     parameters = np.array([list(point.parameters.values()) for point in points])[point_indices]
     step_labels = {name: array[point_indices, repetitions] for name, array in list_step_labels(result).items()}
     columns = {
         "point": point_indices,
         "observable": np.array([point.observable for point in points], dtype=object)[point_indices],
-        "cutoff": np.array([point.cutoff for point in points])[point_indices],
+        "cutoff": np.array([point.cutoff for point in points], dtype=np.float64)[point_indices],
+        **{name: array[point_indices] for name, array in list_term_budgets(points).items()},
         **{f"parameter:{name}": column for name, column in zip(points[0].parameters, parameters.T, strict=True)},
         "initial_state": states,
         "repetition": step_labels.pop("repetition"),
         "value": result.values[indices],
-        **{name: steps[name].to_numpy() for name in STEP_FIELDS},
+        **{name: steps[name].to_numpy() for name in steps.columns},
         **{name: array[indices] for name, array in list_series(result).items()},
         **{name: array[point_indices] for name, array in list_site_coordinates(result).items()},
+        **{name: array[point_indices] for name, array in list_quantity_names(result).items()},
         **step_labels,
     }
     is_last = repetitions + 1 == result.values.shape[2]
@@ -142,8 +177,8 @@ def build_dataset(result: Result) -> xr.Dataset:
 
     points = result.points
     observables = list(dict.fromkeys(point.observable for point in points))
-    has_tolerance = "stop_reason" in result.document["points"][0]
-    cutoffs = [np.nan] if has_tolerance else list(dict.fromkeys(point.cutoff for point in points))
+    has_cutoff_axis = "stop_reason" not in result.document["points"][0] and points[0].cutoff is not None
+    cutoffs = list(dict.fromkeys(point.cutoff for point in points)) if has_cutoff_axis else [np.nan]
     step_labels = list_step_labels(result)
     # The number of consecutive points that form one time series.
     output_count = max(1, len(np.unique(step_labels["repetition"][:, :1])))
@@ -180,16 +215,18 @@ def build_dataset(result: Result) -> xr.Dataset:
         coordinates[f"parameter:{name}"] = (
             (time_axis, values[0]) if is_output_step else ("parameter_point", values[: shape[2], 0])
         )
-    for name, array in list_site_coordinates(result).items():
+    for name, array in (list_site_coordinates(result) | list_quantity_names(result)).items():
         coordinates[name] = ("observable", array.reshape(len(observables), -1)[:, 0])
+    coordinates |= {name: value for name, value in list_metadata_labels(result).items() if value is not None}
     attributes = {
         "name": result.name,
         "id": result.document.get("id"),
         "state": result.state,
         "engine_version": result.engine_version,
         "tolerance": result.tolerance,
+        **({} if result.has_errors else points[0].truncation or {}),
         "warning": result.warning,
         "model": None if result.model is None else json.dumps(result.model),
     }
     dataset = xr.Dataset(variables, coordinates, {key: value for key, value in attributes.items() if value is not None})
-    return dataset.squeeze("cutoff", drop=True) if has_tolerance else dataset
+    return dataset if has_cutoff_axis else dataset.squeeze("cutoff", drop=True)

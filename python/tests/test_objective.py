@@ -3,7 +3,7 @@ import pytest
 from qiskit import QuantumCircuit
 from qiskit.circuit import ParameterVector
 from qiskit.circuit.library import real_amplitudes
-from qiskit.quantum_info import SparsePauliOp, Statevector
+from qiskit.quantum_info import DensityMatrix, Kraus, SparsePauliOp, Statevector
 from scipy.optimize import minimize
 
 import paulimesh
@@ -25,6 +25,31 @@ def test_gradient_equals_parameter_shift(cluster):
     assert value == pytest.approx(compute_energy(values), abs=1e-12)
     expected = [(compute_energy(values + shift) - compute_energy(values - shift)) / 2 for shift in shifts]
     np.testing.assert_allclose(gradient, expected, atol=1e-10)
+
+
+@pytest.mark.parametrize("settings", [{"cutoff": 0}, {"tolerance": 0.1}], ids=str)
+@pytest.mark.parametrize("gamma", [0.05, 0.9])
+def test_noisy_gradient_equals_parameter_shift(cluster, gamma, settings):
+    circuit = QuantumCircuit(3)
+    for instruction in ANSATZ.data:
+        circuit.append(instruction)
+        if len(instruction.qubits) == 2:
+            damping = Kraus([np.diag([1, np.sqrt(1 - gamma)]), np.array([[0, np.sqrt(gamma)], [0, 0]])])
+            circuit.append(damping, instruction.qubits[1:])
+    assert circuit.count_ops()["kraus"] == 6
+
+    def compute_noisy_energy(values):
+        return DensityMatrix(circuit.assign_parameters(values)).expectation_value(HAMILTONIAN).real
+
+    job = paulimesh.build_job(circuit, HAMILTONIAN, parameters=INITIAL_VALUES, **settings)
+    objective = paulimesh.Objective(job, cluster, threads=1)
+    _, gradient = objective(INITIAL_VALUES)
+    expected = [
+        (compute_noisy_energy(INITIAL_VALUES + shift) - compute_noisy_energy(INITIAL_VALUES - shift)) / 2
+        for shift in np.pi / 2 * np.eye(len(INITIAL_VALUES))
+    ]
+    max_errors = objective.last_gradient_error if "tolerance" in settings else 0
+    assert np.all(np.abs(gradient - expected) <= max_errors + 1e-10)
 
 
 def test_minimize_finds_the_ground_state():

@@ -55,6 +55,14 @@ def test_estimate_predicts_the_term_count():
     assert paulimesh.estimate(build_rotation_job(truncation={"cutoff": 1e-3}), threads=1)["peak_term_count"] == 2
 
 
+def test_refine_continues_a_job_to_a_smaller_tolerance(cluster_path):
+    handle = paulimesh.Cluster(cluster_path).submit_job(JOB | {"accuracy": {"tolerance": 0.1}})
+    first = handle.result()
+    handle.refine(tolerance=1e-4, max_terms=1e8)
+    expected = paulimesh.run(JOB | {"accuracy": {"tolerance": 1e-4, "max_terms": 1e8}}, threads=2)
+    assert handle.result().document["points"] == expected.document["points"] != first.document["points"]
+
+
 def test_list_and_extend_jobs(cluster_path):
     cluster = paulimesh.Cluster(cluster_path)
     handle = cluster.submit_job(build_rotation_job(checkpoint={"keep_operator": True}), tags=["extended"])
@@ -64,3 +72,17 @@ def test_list_and_extend_jobs(cluster_path):
     tomorrow = datetime.datetime.now() + datetime.timedelta(days=1)
     assert [job["id"] for job in cluster.list_jobs(tags=["extended"], until=tomorrow)] == [handle.id]
     assert cluster.list_jobs(since=tomorrow.date() + datetime.timedelta(days=1)) == []
+
+
+def test_quantity_separates_the_maps_of_a_table():
+    observables = [
+        {"quantity": "spin", "site": "all"},
+        {"quantity": "density", "site": "all", "spin": "up"},
+        {"quantity": "charge_correlation", "sites": [0, "all"]},
+    ]
+    job = {"model": MODEL | {"interaction": 4, "steps": 1}, "observables": observables, "truncation": {"cutoff": 0}}
+    result = paulimesh.run(job, threads=1)
+    table = result.to_xarray().set_index(observable=["quantity", "row", "column"]).unstack("observable")
+    names = ["spin", "density(spin=up)", "charge_correlation(sites=[0, all])"]
+    assert result.to_dataframe()["quantity"].unique().tolist() == names
+    assert table["value"].sel(quantity=names[1], row=1, column=0).item() == result.values[6, 0, 0]

@@ -19,7 +19,7 @@ def build_precession_job(**model_fields):
     )
 
 
-@pytest.mark.parametrize("fields", [{}, {"output_steps": [0, 3, 7]}, {"output_steps": [3]}])
+@pytest.mark.parametrize("fields", [{}, {"output_steps": [0, 3, 7]}, {"output_steps": [3]}, {"output_steps": "all"}])
 def test_decimal_time_selects_its_step(fields):
     result = paulimesh.run(build_precession_job(**fields), threads=1)
     expected = np.tile(np.cos([0.6, 1.2]) / 2, 4)
@@ -39,6 +39,22 @@ def test_output_steps_of_a_circuit_form_the_repetition_axis():
     job["circuit"]["output_steps"] = [0, 2]
     values = paulimesh.run(job, threads=1).to_xarray()["value"]
     np.testing.assert_allclose(values.sel(repetition=[2, 0]).values.ravel(), [np.cos(0.6), 1])
+
+
+def test_all_output_steps_of_a_built_circuit():
+    gates = [{"pauli": "X0", "angle": 0.3}]
+    job = paulimesh.build_job(gates, "Z0", cutoff=0, qubits=1, repeat=3, output_steps="all")
+    values = paulimesh.run(job, threads=1).to_xarray()["value"]
+    np.testing.assert_allclose(values.sel(repetition=[1, 2, 3]).values.ravel(), np.cos([0.3, 0.6, 0.9]))
+
+
+def test_energy_of_a_field_ramp_has_a_time_axis(cluster):
+    fields = np.linspace(1, 2, MODEL["steps"])
+    model = MODEL | {"coupling": 0, "field": [0, 0, {"values": fields}], "output_steps": "all"}
+    job = paulimesh.build_model_job(model, {"quantity": "energy"}, cutoff=0, initial_states=["00"])
+    values = paulimesh.run(job, cluster, threads=1).to_xarray()["value"]
+    np.testing.assert_allclose(values.values.ravel(), -2 * fields)
+    np.testing.assert_allclose(values["time"], MODEL["time_step"] * np.arange(1, len(fields) + 1))
 
 
 def test_rows_name_their_job_and_model(tmp_path, cluster):

@@ -31,13 +31,26 @@ def test_values_are_the_estimates(result):
     np.testing.assert_array_equal(exact.values, exact.uncorrected_values)
 
 
-def test_missing_repetitions_are_nan(result):
+def test_repetitions_beyond_the_finest_run_have_values_and_errors(result):
     assert result.values.shape == result.errors.shape == (3, 1, 20)
-    assert np.isnan(result.values[:, 0, -1]).tolist() == [False, True, True]
+    assert np.isfinite([result.values, result.errors]).all()
+    assert np.isnan(result.uncorrected_values[:, 0, -1]).tolist() == [False, True, True]
     assert "tolerance missed" in repr(result)
     last_row = result.to_dataframe().iloc[-1]
-    assert (last_row["time"], last_row["trusted"], np.isnan(last_row["value"])) == (1, False, True)
+    assert (last_row["time"], last_row["trusted"], last_row["value"]) == (1, False, result.values[-1, 0, -1])
     assert result.to_xarray().attrs["warning"] == result.warning
+
+
+def test_table_joins_points_with_cutoffs_and_with_term_budgets():
+    with pytest.warns(paulimesh.AccuracyWarning):
+        mixed = paulimesh.run(SWEEP | {"accuracy": {"tolerance": 0.01, "max_terms": 5000}}, threads=2)
+    assert (mixed.points[0].truncation, mixed.points[1].truncation) == (None, {"max_terms": 5000})
+    first_rows = mixed.to_dataframe().query("repetition == 1").iloc[:2]
+    assert first_rows[["cutoff", "max_terms", "threshold"]].isna().to_numpy().tolist() == [
+        [False, True, True],
+        [True, False, False],
+    ]
+    assert plots.plot_values(mixed, Figure().subplots()).get_xlim()[1] >= 1
 
 
 def test_result_without_uncorrected_values_keeps_its_values(result):

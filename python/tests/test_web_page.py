@@ -141,6 +141,8 @@ def test_missed_tolerance_and_trotter_error_are_shown(page, config, cluster_path
     expect(find_fact(page, "State")).to_have_text("tolerance missed")
     expect(page.locator("#job-message")).to_have_text(warning)
     expect(page.locator("svg[aria-label='Value'] :is(.trotter-error, .untrusted)")).to_have_count(2)
+    tick_labels = page.locator("svg[aria-label='Value'] text[text-anchor='middle']")
+    expect(tick_labels).to_have_text(["0", "0.5", "1", "1.5", "2", "Time"])
 
 
 def test_output_steps_are_one_series_at_their_repetitions(page, config, cluster_path):
@@ -164,6 +166,8 @@ def test_search_and_cancel(page, config, cluster_path):
         sign_in(page, config["token"])
         page.get_by_role("searchbox").fill("scan")
         expect(page.get_by_role("link")).to_have_text(["long scan", "other scan"])
+        page.get_by_role("searchbox").fill("other scan")
+        expect(page.locator("#active-jobs")).to_have_text("No matching job is queued or running.")
         page.get_by_role("searchbox").fill("scan #mistake")
         expect(page.get_by_role("link")).to_have_text(["long scan"])
         page.get_by_role("link").click()
@@ -212,3 +216,18 @@ def test_outage_is_shown_until_it_ends(page, config):
     expect(page.get_by_role("alert")).to_contain_text("out of date")
     page.context.set_offline(False)
     expect(page.get_by_role("alert")).to_be_hidden()
+
+
+@pytest.mark.parametrize(("size", "time_count"), [([3, 4], 6), ([1, 12], 8)])
+def test_site_map_is_drawn_against_time(page, config, cluster_path, size, time_count):
+    model = {"type": "hubbard", "size": size, "interaction": 4, "time_step": 0.05, "steps": 8}
+    job = {"model": model, "observable": {"quantity": "spin", "site": "all"}, "truncation": {"cutoff": 1e-3}}
+    handle = paulimesh.submit(job, cluster_path)
+    values = handle.result().values[:, 0, -1]
+    page.goto(f"/#{handle.id}")
+    sign_in(page, config["token"])
+    frames = page.locator("svg[aria-label='spin(site=all)'] g")
+    expect(frames).to_have_count(time_count)
+    expect(frames.last.locator("text")).to_have_text("Time 0.4")
+    titles = frames.last.locator("rect title").all_text_contents()
+    assert [float(title.partition(": ")[2]) for title in titles] == pytest.approx(values, abs=1e-3)

@@ -6,7 +6,9 @@
 #include <boost/algorithm/string/predicate.hpp>
 
 #include "api/abandoned_requests.h"
+#include "api/catalog_routes.h"
 #include "api/static_files.h"
+#include "base/sha256.h"
 #include "circuit/model/input_limits.h"
 #include "coordinator/runtime/request_scope.h"
 #include "coordinator/state/request_error.h"
@@ -37,7 +39,8 @@ int get_http_status(RequestErrorKind kind) {
   static const std::map<RequestErrorKind, int> statuses = {
       {RequestErrorKind::kUnauthorized, 401}, {RequestErrorKind::kForbidden, 403},
       {RequestErrorKind::kNotFound, 404},     {RequestErrorKind::kConflict, 409},
-      {RequestErrorKind::kTooManyJobs, 429},  {RequestErrorKind::kUnavailable, 503}};
+      {RequestErrorKind::kTooManyJobs, 429},  {RequestErrorKind::kUnavailable, 503},
+      {RequestErrorKind::kDataLost, 410}};
   return statuses.at(kind);
 }
 
@@ -64,6 +67,8 @@ const CoordinatorOptions& check_options(const CoordinatorOptions& options) {
 std::vector<Route> list_routes() {
   std::vector<Route> routes = list_cluster_routes();
   std::ranges::move(list_job_routes(), std::back_inserter(routes));
+  std::ranges::move(list_backup_routes(), std::back_inserter(routes));
+  std::ranges::move(list_catalog_routes(), std::back_inserter(routes));
   return routes;
 }
 
@@ -213,6 +218,9 @@ HttpResponse ApiService::dispatch_request(HttpExchange& exchange, std::string& r
   if (route == routes_.end())
     return make_error_response(404, fmt::format("there is no route {} {}", request.method, path));
   route_name = fmt::format("{} {}", route->method, route->pattern);
+  // A forwarded stream starts before the leader's headers are known.
+  if (fmt::format("&{}&", query).find("&format=npy&") != std::string::npos)
+    exchange.set_content_type("application/octet-stream");
   if (!leadership.term) return forward_request(exchange, *route, leadership);
 
   Leader& leader = *leadership.term;
@@ -237,6 +245,8 @@ HttpResponse ApiService::dispatch_request(HttpExchange& exchange, std::string& r
   context.arguments.add_query(query, route->argument_names);
   if (route->max_document_bytes == 0) context.arguments.add_json_body(body, route->argument_names);
   if (path.starts_with("/v1/jobs/")) leader.preload_job(context.id);
+  if (needs_current_catalog(*route)) wait_for_current_catalog(leader);
+  if (route->is_command() && path == "/v1/jobs") check_catalog_witness(leader);
   if (route->is_command()) confirm_change();
   exchange.set_chunk_check(context.check_token);
   exchange.set_preemption_check([&] {
@@ -251,6 +261,7 @@ HttpResponse ApiService::dispatch_request(HttpExchange& exchange, std::string& r
   } catch (const RequestError& error) {
     // A client that repeats a deletion takes status 404 as its confirmation.
     if (error.kind == RequestErrorKind::kNotFound) {
+      if (path.starts_with("/v1/jobs/")) wait_for_current_catalog(leader);
       auto state = leader.get_shared_state().lock_as_leader();
       state.wait_until_durable(state->deletion_write_count);
     }

@@ -1,9 +1,14 @@
+#include <fmt/format.h>
+
 #include "api/abandoned_requests.h"
 #include "api/response_stream.h"
 #include "api/routes.h"
 #include "coordinator/requests/job_documents.h"
+#include "coordinator/requests/job_queries.h"
 #include "coordinator/state/job_status.h"
 #include "coordinator/state/membership.h"
+#include "coordinator/state/planned_stops.h"
+#include "coordinator/state/request_error.h"
 
 namespace paulimesh {
 namespace {
@@ -18,15 +23,6 @@ HttpResponse commit_update(RouteContext& context, const std::function<void(Clust
   state.request_update();
   state.wait_until_durable(state->write_count);
   return {200, "{}"};
-}
-
-template <typename Message>
-Message parse_message(const RouteContext& context) {
-  try {
-    return nlohmann::json::parse(context.exchange.get_request().body).get<Message>();
-  } catch (const nlohmann::json::exception& error) {
-    throw InvalidInput(error.what());
-  }
 }
 
 nlohmann::json describe_token(const TokenRecord& record) {
@@ -53,6 +49,21 @@ HttpResponse handle_drain(RouteContext& context) {
 
 HttpResponse handle_forget_worker(RouteContext& context) {
   return commit_update(context, [&](ClusterState& state) { forget_worker(state, context.id); });
+}
+
+HttpResponse handle_save(RouteContext& context) {
+  constexpr double kSaveWaitSeconds = 3;
+  auto state = context.leader.get_shared_state().lock_as_leader();
+  wait_for_adoption(state);
+  save_all_runs(*state, context.arguments.find_text("request_id").value_or(""));
+  state.request_update();
+  if (!state.wait_for_commit(kSaveWaitSeconds, [&] { return has_completed_saves(*state); })) {
+    throw RequestError(RequestErrorKind::kUnavailable,
+                       fmt::format("{} runs are still saving", state->pending_saves.runs.size()));
+  }
+  if (const std::string& failure = state->pending_saves.failure; !failure.empty())
+    throw RequestError(RequestErrorKind::kConflict, failure);
+  return {200, "{}"};
 }
 
 HttpResponse handle_issue_token(RouteContext& context) {
@@ -95,6 +106,7 @@ HttpResponse handle_job_text(RouteContext& context) {
 
 std::vector<Route> list_cluster_routes() {
   return {{"GET", "/v1/cluster", Access::kUser, handle_cluster},
+          {"POST", "/v1/cluster/save", Access::kAdministrator, handle_save, {"request_id"}},
           {"GET", "/v1/whoami", Access::kUser, handle_whoami},
           {"POST", "/v1/workers/{id}/drain", Access::kAdministrator, handle_drain<true>},
           {"POST", "/v1/workers/{id}/undrain", Access::kAdministrator, handle_drain<false>},

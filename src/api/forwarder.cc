@@ -5,6 +5,11 @@
 #include "api/abandoned_requests.h"
 #include "api/response_stream.h"
 
+// A follower forwards a client's request with the header `paulimesh-leader-time`, a reading of the leader's clock that
+// it has just fetched. The leader rejects one that is over 3 s old. If it reaches that age before the change is
+// applied, the leader sends the interim status 102, and applies the change only if the follower replies with one byte
+// within 3 s. The follower does so while its client waits.
+
 namespace paulimesh {
 namespace {
 

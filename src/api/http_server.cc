@@ -16,6 +16,9 @@
 #include "logging/log.h"
 #include "logging/mutex.h"
 
+// A coordinator accepts 16,384 connections, and closes one after 10 s without a complete header or 60 s between
+// requests. A client that closes only its sending side abandons its request too.
+
 namespace paulimesh {
 namespace {
 
@@ -27,8 +30,10 @@ constexpr std::chrono::seconds kIdleTimeout{60};
 constexpr std::chrono::seconds kTransferTimeout{30};
 constexpr std::chrono::milliseconds kAcceptRetryDelay{50};
 
-void add_default_headers(HttpResponse& response) {
-  response.headers.insert({{"content-type", "application/json"},
+constexpr const char* kJsonType = "application/json";
+
+void add_default_headers(HttpResponse& response, const std::string& content_type) {
+  response.headers.insert({{"content-type", response.status == 200 ? content_type : kJsonType},
                            {"cache-control", "no-store"},
                            {"x-content-type-options", "nosniff"},
                            {"content-security-policy", "default-src 'self'; frame-ancestors 'none'"}});
@@ -53,7 +58,7 @@ void HttpExchange::write_chunk(std::string_view data) {
   if (check_chunk_) check_chunk_();
   if (!std::exchange(is_streaming_, true)) {
     HttpResponse response;
-    add_default_headers(response);
+    add_default_headers(response, content_type_);
     connection_.write_chunked_header(response);
   }
   if (!data.empty()) connection_.write_chunk(data, check_preemption_);
@@ -65,17 +70,17 @@ bool HttpExchange::finish_response(HttpResponse response) {
     return response.status == 200 && connection_.is_reusable();
   }
   if (get_header("transfer-encoding").empty() && std::atoll(get_header("content-length").c_str()) == 0) read_body(0);
-  add_default_headers(response);
+  add_default_headers(response, content_type_);
   connection_.write_response(response);
   if (!connection_.is_reusable()) connection_.discard_input();
   return connection_.is_reusable();
 }
 
 HttpResponse make_error_response(int status, const std::string& message) {
-  static const std::map<int, const char*> codes = {
-      {400, "invalid_input"},  {401, "unauthorized"}, {403, "forbidden"},     {404, "not_found"},
-      {409, "conflict"},       {413, "too_large"},    {429, "too_many_jobs"}, {431, "too_large"},
-      {500, "internal_error"}, {503, "unavailable"}};
+  static const std::map<int, const char*> codes = {{400, "invalid_input"},  {401, "unauthorized"},  {403, "forbidden"},
+                                                   {404, "not_found"},      {409, "conflict"},      {410, "data_lost"},
+                                                   {413, "too_large"},      {429, "too_many_jobs"}, {431, "too_large"},
+                                                   {500, "internal_error"}, {503, "unavailable"}};
   HttpResponse response{status, dump_json({{"error", {{"code", codes.at(status)}, {"message", message}}}})};
   if (status == 401) response.headers["www-authenticate"] = "Bearer";
   return response;
@@ -154,7 +159,7 @@ class HttpServer::Implementation {
       return exchange.finish_response(handler_(exchange));
     } catch (const HttpMessageError& error) {
       HttpResponse response = make_error_response(error.status, error.what());
-      add_default_headers(response);
+      add_default_headers(response, kJsonType);
       connection.write_response(response);
       connection.discard_input();
       return false;

@@ -36,6 +36,8 @@ class HttpExchange {
   void set_preemption_check(std::function<void()> check) { check_preemption_ = std::move(check); }
   // The first call sends the header of a JSON response with status 200.
   void write_chunk(std::string_view data);
+  // For a response with status 200 that names no type of its own. The default is JSON.
+  void set_content_type(std::string content_type) { content_type_ = std::move(content_type); }
   // After write_chunk, ends the stream instead; an error status then leaves it incomplete. Returns whether the
   // connection can take another request.
   bool finish_response(HttpResponse response);
@@ -46,6 +48,7 @@ class HttpExchange {
   HttpRequest request_;
   std::function<void()> check_chunk_;
   std::function<void()> check_preemption_;
+  std::string content_type_ = "application/json";
   bool has_read_body_ = false;
   bool is_streaming_ = false;
 };

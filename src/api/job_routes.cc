@@ -3,6 +3,7 @@
 #include "api/response_stream.h"
 #include "api/routes.h"
 #include "api/search_arguments.h"
+#include "base/heap_meter.h"
 #include "circuit/model/input_limits.h"
 #include "coordinator/requests/job_commands.h"
 #include "coordinator/requests/job_documents.h"
@@ -10,7 +11,6 @@
 #include "coordinator/runtime/request_scope.h"
 #include "coordinator/state/request_error.h"
 #include "engine/peers/communicator.h"
-#include "engine/support/heap_meter.h"
 #include "job/operator_writer.h"
 #include "worker/operator_export.h"
 
@@ -65,6 +65,7 @@ HttpResponse handle_list(RouteContext& context) {
   JobFilter filter;
   filter.user = select_user(context);
   filter.search = read_job_search(context.arguments);
+  filter.requires_lost_data = context.arguments.get_flag("lost");
   filter.limit = context.arguments.find_integer("limit", 1, kMaxPageSize).value_or(kDefaultPageSize);
   filter.before = context.arguments.find_integer("before", 0, INT64_MAX).value_or(INT64_MAX);
   if (const auto state = context.arguments.find_text("state")) {
@@ -122,6 +123,20 @@ HttpResponse handle_extend(RouteContext& context) {
   return make_json_response(extend_job(context.leader, context.principal, context.id, repeat));
 }
 
+HttpResponse handle_refine(RouteContext& context) {
+  const auto find_positive_number = [&](const std::string& name) {
+    const std::optional<double> number = context.arguments.find_number(name);
+    if (number && (*number == 0 || !std::isfinite(*number)))
+      throw InvalidInput(fmt::format("{}: expected a finite, positive number, got {}", name, *number));
+    return number;
+  };
+  const RefinementRequest request{.tolerance = find_positive_number("tolerance"),
+                                  .max_term_count = context.arguments.find_integer("max_terms", 1, INT64_MAX),
+                                  .max_work = find_positive_number("max_work"),
+                                  .max_seconds = find_positive_number("max_seconds")};
+  return make_json_response(refine_job(context.leader, context.principal, context.id, request));
+}
+
 HttpResponse handle_priority(RouteContext& context) {
   const auto priority = static_cast<int32_t>(context.arguments.get_integer("priority", -kMaxPriority, kMaxPriority));
   return make_json_response(set_job_priority(context.leader, context.principal, context.id, priority));
@@ -132,57 +147,56 @@ HttpResponse handle_delete(RouteContext& context) {
   return {200, "{}"};
 }
 
-// Accompanies a scan that writes nothing until its end. It ends the scan when the client has gone, and sends white
-// space so that no timeout on the way to the client expires.
+// Accompanies a scan that writes nothing until its end. It ends the scan when the client has gone, and before JSON
+// sends white space so that no timeout on the way to the client expires.
 class ScanMonitor {
  public:
-  explicit ScanMonitor(HttpExchange& exchange) : exchange_(exchange) {}
+  ScanMonitor(HttpExchange& exchange, OperatorFormat format) : exchange_(exchange), format_(format) {}
 
-  void count_term() {
-    if (++term_count_ % kTermsPerCheck != 0) return;
+  void report_scan() {
     RequestScope::check_client();
-    if (Clock::now() < write_time_) return;
+    if (format_ != OperatorFormat::kJson || Clock::now() < write_time_) return;
     exchange_.write_chunk(" ");
     write_time_ = Clock::now() + kWriteInterval;
   }
 
  private:
   using Clock = std::chrono::steady_clock;
-  static constexpr uint64_t kTermsPerCheck = 1 << 16;
   // Below the hour of silence of HttpRequest::probe_target. After the first write, an error cannot set the status.
   static constexpr std::chrono::minutes kWriteInterval{15};
 
   HttpExchange& exchange_;
-  uint64_t term_count_ = 0;
+  OperatorFormat format_;
   Clock::time_point write_time_ = Clock::now() + kWriteInterval;
 };
 
 HttpResponse handle_export(RouteContext& context) {
   const uint32_t run_index = context.arguments.find_integer("point", 0, UINT32_MAX).value_or(0);
   const std::optional<uint64_t> largest_count = context.arguments.find_integer("largest", 1, kMaxLargestCount);
+  const OperatorFormat format = parse_operator_format(context.arguments.find_text("format").value_or("json"));
   const KeptOperator kept =
       load_kept_operator(context.leader, context.principal, context.id, run_index, select_previous_result(context),
                          largest_count > kMaxConcurrentLargestCount);
-  OperatorWriter writer([&](std::string_view text) { context.exchange.write_chunk(text); }, kept.qubit_count,
-                        largest_count);
-  ScanMonitor monitor(context.exchange);
+  ScanMonitor monitor(context.exchange, format);
   MemoryBudget budget(kMaxLargestBytes);
   Reservation largest_terms(budget);
-  const auto add_term = [&](const SparsePauli& pauli, double coefficient) {
-    const auto add_to_writer = [&] { writer.add_term(pauli, coefficient); };
-    if (!largest_count) return add_to_writer();
-    monitor.count_term();
-    run_with_heap_meter(largest_terms, std::cref(add_to_writer));
+  // One thread, since the other requests of a coordinator need the rest.
+  const ExportOptions options{.format = format,
+                              .qubit_count = kept.qubit_count,
+                              .largest_count = largest_count,
+                              .largest_terms = &largest_terms,
+                              .report_scan = [&] { monitor.report_scan(); }};
+  const auto scan_terms = [&](const PauliTermVisitor& visitor) {
+    visit_saved_terms(context.leader.get_tls_context(), kept.program, kept.checkpoint, visitor);
   };
   try {
-    visit_saved_terms(context.leader.get_tls_context(), kept.program, kept.checkpoint, add_term);
+    write_operator(scan_terms, options, [&](std::string_view bytes) { context.exchange.write_chunk(bytes); });
   } catch (const HeapLimitExceeded&) {
     throw InvalidInput(fmt::format("largest: {} terms need more than {} bytes; export fewer, or all without `largest`",
                                    largest_count.value_or(0), kMaxLargestBytes));
   } catch (const Interrupted& error) {
     throw RequestError(RequestErrorKind::kUnavailable, error.what());
   }
-  writer.finish_document();
   return {};
 }
 
@@ -195,7 +209,7 @@ std::vector<Route> list_job_routes() {
        "/v1/jobs",
        Access::kUser,
        handle_list,
-       {"user", "state", "limit", "before", "tags", "name", "since", "until"}},
+       {"user", "state", "limit", "before", "tags", "name", "since", "until", "lost"}},
       {"GET", "/v1/jobs/{id}", Access::kUser, handle_status, {"wait"}},
       {"DELETE", "/v1/jobs/{id}", Access::kUser, handle_delete},
       {"GET", "/v1/jobs/{id}/result", Access::kUser, handle_result, {"wait", "previous", "previous_index"}},
@@ -205,10 +219,15 @@ std::vector<Route> list_job_routes() {
        "/v1/jobs/{id}/operator",
        Access::kUser,
        handle_export,
-       {"point", "largest", "previous", "previous_index"}},
+       {"point", "largest", "format", "previous", "previous_index"}},
       {"POST", "/v1/jobs/{id}/cancel", Access::kUser, handle_cancel},
       {"POST", "/v1/jobs/{id}/resume", Access::kUser, handle_resume, {"partition_capacity", "from_start"}},
       {"POST", "/v1/jobs/{id}/extend", Access::kUser, handle_extend, {"repeat"}},
+      {"POST",
+       "/v1/jobs/{id}/refine",
+       Access::kUser,
+       handle_refine,
+       {"tolerance", "max_terms", "max_work", "max_seconds"}},
       {"POST", "/v1/jobs/{id}/priority", Access::kUser, handle_priority, {"priority"}}};
 }
 

@@ -29,7 +29,8 @@ void add_cluster_gauges(prometheus::Registry& registry, Leader& leader) {
   auto& jobs = add_gauge(registry, "jobs", "Active jobs.");
   for (const auto& [state, count] : status.at("job_counts").items()) jobs.Add({{"state", state}}).Set(count);
   auto& workers = add_gauge(registry, "workers", "Known workers.");
-  for (const char* state : {"up", "draining", "drained", "isolated", "down"}) workers.Add({{"state", state}});
+  for (const char* state : {"up", "draining", "drained", "isolated", "stopping", "down"})
+    workers.Add({{"state", state}});
   for (const nlohmann::json& worker : status.at("workers")) workers.Add({{"state", worker.at("state")}}).Increment();
   for (const std::string field :
        {"thread_count", "used_thread_count", "memory_bytes", "memory_used_bytes", "disk_free_bytes"}) {

@@ -10,6 +10,7 @@
 
 #include "api/http_server.h"
 #include "api/request_arguments.h"
+#include "base/invalid_input.h"
 #include "coordinator/runtime/leader.h"
 #include "coordinator/state/accounts.h"
 
@@ -44,6 +45,17 @@ struct Route {
 
 std::vector<Route> list_job_routes();
 std::vector<Route> list_cluster_routes();
+std::vector<Route> list_backup_routes();
+
+// Parses the request's document. Throws InvalidInput.
+template <typename Message>
+Message parse_message(const RouteContext& context) {
+  try {
+    return nlohmann::json::parse(context.exchange.get_request().body).get<Message>();
+  } catch (const nlohmann::json::exception& error) {
+    throw InvalidInput(error.what());
+  }
+}
 
 inline HttpResponse make_json_response(const nlohmann::json& body, int status = 200) {
   return {status, dump_json(body)};

@@ -14,6 +14,7 @@
 #include "coordinator/state/accounts.h"
 #include "launcher/files.h"
 #include "launcher/managed_process.h"
+#include "protocol/random_id.h"
 #include "storage/locked_directory.h"
 
 namespace paulimesh {
@@ -73,6 +74,13 @@ void register_worker_commands(CLI::App& app) {
   add_client_command(app, "workers", "List the workers of a cluster", "workers",
                      [](ClusterClient& client, const ClientArguments& common) {
                        print_response(client.call_route("GET", "/v1/cluster"), common.has_json_flag, format_cluster);
+                       return ExitCode::kSuccess;
+                     });
+
+  add_client_command(app, "save", "Save all running jobs now, as before a stop of the whole cluster",
+                     "save --timeout 45", [](ClusterClient& client, const ClientArguments&) {
+                       constexpr size_t kIdByteCount = 8;
+                       client.call_route("POST", "/v1/cluster/save?request_id=" + generate_random_id(kIdByteCount));
                        return ExitCode::kSuccess;
                      });
 
@@ -192,11 +200,51 @@ void register_token_commands(CLI::App& app) {
       ->required();
 }
 
+std::string format_catalog(const Json& response) {
+  Table table = {{"job", "has record", "unknown files", "workers"}};
+  for (const Json& job : response.at("unknown_jobs")) {
+    table.push_back({job.at("id").get<std::string>(), job.at("has_record").dump(), job.at("file_count").dump(),
+                     fmt::format("{}", fmt::join(job.at("workers").get<std::vector<std::string>>(), " "))});
+  }
+  const std::string message = response.at("message");
+  return format_table(table) + (message.empty() ? "" : "\n" + format_table({{message}}));
+}
+
+void register_catalog_commands(CLI::App& app) {
+  CLI::App& group = *app.add_subcommand("catalog", "Handle outdated etcd data, and files without a record");
+  group.require_subcommand(1);
+
+  add_client_command(group, "status", "List the jobs whose files have no record", "catalog status",
+                     [](ClusterClient& client, const ClientArguments& common) {
+                       print_response(client.call_route("GET", "/v1/catalog"), common.has_json_flag, format_catalog);
+                       return ExitCode::kSuccess;
+                     });
+
+  add_client_command(group, "accept", "Continue without the writes that etcd lacks; no file is deleted",
+                     "catalog accept", [](ClusterClient& client, const ClientArguments&) {
+                       client.call_route("POST", "/v1/catalog/accept");
+                       return ExitCode::kSuccess;
+                     });
+
+  auto job_id = std::make_shared<std::string>();
+  add_client_command(group, "discard", "Delete the files of a job that have no record",
+                     "catalog discard 3f2a9c41d07e5b68",
+                     [job_id](ClusterClient& client, const ClientArguments&) {
+                       const Json jobs = client.call_route("GET", "/v1/catalog").at("unknown_jobs");
+                       client.delete_resource("/v1/catalog/unknown-jobs/" + encode_url_component(*job_id),
+                                              !find_entry(jobs, "id", *job_id).is_null());
+                       return ExitCode::kSuccess;
+                     })
+      .add_option("JOB", *job_id, "Job id, from `catalog status`")
+      ->required();
+}
+
 }  // namespace
 
 void register_administration_commands(CLI::App& app) {
   register_worker_commands(app);
   register_token_commands(app);
+  register_catalog_commands(app);
 }
 
 }  // namespace paulimesh

@@ -132,9 +132,10 @@ void register_machine_commands(CLI::App& app) {
   CLI::App& group =
       *app.add_subcommand("machine", "Start or stop this machine's part of a cluster on several machines");
   group.require_subcommand(1);
+  CLI::App& init = *group.add_subcommand("init", "Create a new cluster: run it once, on one etcd machine");
   CLI::App& start = *group.add_subcommand("start", "Run this machine's daemons, and restart them when they exit");
   CLI::App& stop = *group.add_subcommand("stop", "Stop this machine's daemons and keep their data");
-  for (CLI::App* command : {&start, &stop}) {
+  for (CLI::App* command : {&init, &start, &stop}) {
     command->add_option("DEPLOYMENT", arguments->deployment_path, "The cluster's configuration file")->required();
     command->add_option("--name", arguments->name, "The machine's name in that file; default: the host name");
     command->footer(fmt::format("Example: paulimesh machine {} /etc/paulimesh/deployment.json", command->get_name()));
@@ -142,6 +143,11 @@ void register_machine_commands(CLI::App& app) {
   start.add_flag("--background", arguments->is_background, "Return at once instead of running until SIGTERM");
   start.add_flag("--force-new-cluster", arguments->forces_new_cluster,
                  "Make this etcd member the only one, after the permanent loss of the others");
+  set_action(init, [arguments] {
+    const Deployment deployment = read_deployment(arguments->deployment_path);
+    request_cluster_creation(deployment, deployment.find_machine(arguments->name));
+    return ExitCode::kSuccess;
+  });
   set_action(start, [arguments] { return start_machine(*arguments); });
   set_action(stop, [arguments] {
     const Deployment deployment = read_deployment(arguments->deployment_path);

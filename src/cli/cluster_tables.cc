@@ -81,13 +81,23 @@ std::string format_cluster(const Json& response) {
          format_field(worker, "message")});
   }
   const Json& counts = response.at("job_counts");
-  return format_table(table) +
-         fmt::format("\nleader {}; jobs: {} running, {} queued, {} paused, {} with missing copies\n",
-                     format_field(response, "leader"), format_field(counts, "running"), format_field(counts, "queued"),
-                     format_field(counts, "paused"),
-                     response.value("under_replicated_job_count", Json()).is_null()
-                         ? "an unknown number"
-                         : format_field(response, "under_replicated_job_count"));
+  const Json single_domain_count = response.value("single_domain_job_count", Json());
+  const bool has_single_domain_jobs = single_domain_count.is_number() && single_domain_count != 0;
+  std::string text =
+      format_table(table) +
+      fmt::format(
+          "\nleader {}; jobs: {} running, {} queued, {} paused, {} with missing copies{}\n",
+          format_field(response, "leader"), format_field(counts, "running"), format_field(counts, "queued"),
+          format_field(counts, "paused"),
+          response.value("under_replicated_job_count", Json()).is_null()
+              ? "an unknown number"
+              : format_field(response, "under_replicated_job_count"),
+          has_single_domain_jobs ? fmt::format(", {} in a single failure domain", single_domain_count.dump()) : "");
+  if (const auto unknown_count = response.value("unknown_job_count", uint64_t{0}); unknown_count > 0) {
+    text += fmt::format("{} jobs have files without a record; see `paulimesh catalog status`\n", unknown_count);
+  }
+  if (const std::string message = response.value("message", ""); !message.empty()) text += format_table({{message}});
+  return text;
 }
 
 std::string format_token_list(const Json& response) {

@@ -15,6 +15,7 @@ void register_worker_command(CLI::App& app);
 void register_submit_commands(CLI::App& app);
 void register_job_commands(CLI::App& app);
 void register_administration_commands(CLI::App& app);
+void register_backup_commands(CLI::App& app);
 void register_cluster_commands(CLI::App& app);
 
 }  // namespace paulimesh

@@ -7,7 +7,9 @@
 #include "cli/commands.h"
 #include "cli/local_job.h"
 #include "cli/output.h"
+#include "forecast/budget_estimator.h"
 #include "forecast/estimator.h"
+#include "forecast/time_limit.h"
 #include "job/byte_size.h"
 #include "job/system_resources.h"
 
@@ -27,26 +29,30 @@ struct EstimateArguments {
 uint64_t round_count(double count) { return count < 0x1p63 ? std::llround(count) : INT64_MAX; }
 
 Json build_cost_object(const JobCost& cost, uint64_t process_bytes) {
-  return {{"cutoff", cost.cutoff},
-          {"peak_term_count", round_count(cost.term_count)},
-          {"peak_stored_term_count", round_count(cost.stored_term_count)},
-          {"peak_memory_bytes", round_count(cost.memory_bytes) + process_bytes},
-          {"seconds", cost.seconds}};
+  Json object = {{"cutoff", cost.max_term_count ? Json() : Json(cost.cutoff)},
+                 {"peak_term_count", round_count(cost.term_count)},
+                 {"peak_stored_term_count", round_count(cost.stored_term_count)},
+                 {"peak_memory_bytes", round_count(cost.memory_bytes) + process_bytes},
+                 {"seconds", cost.seconds}};
+  if (cost.max_term_count) object["truncation"] = {{"max_terms", *cost.max_term_count}};
+  return object;
 }
 
 std::string describe_estimate(const Estimate& estimate, double extrapolation_factor) {
   if (estimate.method == EstimateMethod::kMeasured) {
+    if (estimate.cost.max_term_count) return "The last pilot had all the terms of the job.";
     return estimate.trusted_repetition_count ? "The last pilot met the tolerance."
                                              : "The last pilot ran at the job's own cutoff.";
   }
   if (estimate.method == EstimateMethod::kLowerBound) {
-    return estimate.cost.cutoff == 0
+    return estimate.cost.cutoff == 0 && !estimate.cost.max_term_count
                ? "Lower bound only: the pilots reached their limits, and cutoff 0 has no power law."
                : "Lower bound only: too few pilots fit the limits.";
   }
   if (estimate.trusted_repetition_count) {
     return fmt::format(
-        "The job has about {:.2g} times the terms of the last pilot; its cutoff is extrapolated from the pilots' error "
+        "The job has about {:.2g} times the terms of the last pilot; its truncation is extrapolated from the pilots' "
+        "error "
         "bars, so expect an error of {}.",
         extrapolation_factor, estimate.method == EstimateMethod::kExtrapolated ? "several times" : "10x or more");
   }
@@ -66,10 +72,13 @@ std::string describe_fit(const Job& job, const Estimate& estimate, bool fits_mem
 }
 
 std::string format_estimate(const Json& document) {
-  Table table = {{"", "cutoff", "peak terms", "stored terms", "memory", "seconds"}};
+  const bool has_budget = document.contains("truncation");
+  Table table = {{"", has_budget ? "max_terms" : "cutoff", "peak terms", "stored terms", "memory", "seconds"}};
   const auto add_row = [&](const char* label, const Json& cost) {
-    table.push_back({label, fmt::format("{:.2e}", cost["cutoff"].get<double>()), cost["peak_term_count"].dump(),
-                     cost["peak_stored_term_count"].dump(), format_byte_size(cost["peak_memory_bytes"]),
+    const std::string truncation =
+        has_budget ? cost["truncation"]["max_terms"].dump() : fmt::format("{:.2e}", cost["cutoff"].get<double>());
+    table.push_back({label, truncation, cost["peak_term_count"].dump(), cost["peak_stored_term_count"].dump(),
+                     format_byte_size(cost["peak_memory_bytes"]),
                      fmt::format("{:.2f}", cost["seconds"].get<double>())});
   };
   for (const Json& pilot : document["pilots"]) add_row("pilot", pilot);
@@ -78,12 +87,28 @@ std::string format_estimate(const Json& document) {
                      document["message"].get<std::string>(), document["thread_count"].get<uint32_t>());
 }
 
+Estimate estimate_any_job(const Job& job, const LocalOptions& options, PilotLimits limits) {
+  if (has_term_budget(job)) return estimate_budget_job(job, options, limits);
+  if (!job.accuracy || job.gradient) return estimate_job(job, options, limits);
+  // Cutoffs and term budgets share the time of the pilots.
+  limits.seconds /= 2;
+  Estimate cutoff_estimate = estimate_job(job, options, limits);
+  if (cutoff_estimate.trusted_repetition_count == job.circuit.repeat) return cutoff_estimate;
+  const std::optional<Estimate> budget_estimate = estimate_budget_series(job, options, limits);
+  return budget_estimate && budget_estimate->trusted_repetition_count >= cutoff_estimate.trusted_repetition_count
+             ? *budget_estimate
+             : cutoff_estimate;
+}
+
 ExitCode print_estimate(const EstimateArguments& arguments) {
-  const Job job = arguments.local.read_job();
+  Job job = arguments.local.read_job();
   const uint64_t process_bytes = get_peak_resident_bytes();
   ProgressPrinter printer(arguments.local.get_progress_style());
   const LocalOptions options = arguments.local.make_local_options(printer);
-  const Estimate estimate = estimate_job(job, options, arguments.limits);
+  if (job.accuracy && job.accuracy->max_seconds)
+    set_term_limit(*job.accuracy,
+                   convert_time_limit(job, options.thread_count, static_cast<double>(options.memory_bytes)));
+  const Estimate estimate = estimate_any_job(job, options, arguments.limits);
   printer.clear_line();
   if (estimate.pilots.empty()) {
     throw std::runtime_error(fmt::format("the first pilot exceeds --pilot-seconds {} or the memory limit of {}",

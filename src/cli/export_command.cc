@@ -1,3 +1,5 @@
+#include <unistd.h>
+
 #include <memory>
 
 #include <fmt/format.h>
@@ -10,6 +12,7 @@
 #include "cli/output_file.h"
 #include "cli/previous_arguments.h"
 #include "job/operator_writer.h"
+#include "job/system_resources.h"
 
 namespace paulimesh {
 namespace {
@@ -21,6 +24,12 @@ struct ExportArguments {
   std::optional<uint64_t> largest_count;
   uint32_t point_index = 0;
   std::string output_path;
+  std::string format_name;  // Empty for the default.
+
+  [[nodiscard]] std::string get_format_name() const {
+    if (!format_name.empty()) return format_name;
+    return output_path.ends_with(".npy") ? "npy" : "json";
+  }
 };
 
 // Returns the job that computes only the operator of the point with `point_index`.
@@ -36,17 +45,20 @@ Job select_point(Job job, size_t point_index) {
   }
   const RunSelection& selection = selections[point_index];
   job.observables = {job.observables[selection.observable]};
+  Observable& observable = job.observables[0];
+  observable.terms = observable.get_terms(selection.parameter_point);
+  observable.point_terms.reset();
   job.truncations = {job.truncations[selection.truncation]};
   if (!job.point_layer_counts.empty()) job = select_point_circuit(job, selection.parameter_point);
   job.parameter_points = {job.parameter_points[selection.parameter_point]};
   return job;
 }
 
-ExitCode export_cluster_operator(ClusterClient& client, const ExportArguments& arguments,
-                                 const OperatorWriter::TextSink& sink) {
+ExitCode export_cluster_operator(ClusterClient& client, const ExportArguments& arguments, const ExportSink& sink) {
   QueryParameters parameters = arguments.previous.make_query();
   parameters["point"] = std::to_string(arguments.point_index);
   if (arguments.largest_count) parameters["largest"] = std::to_string(*arguments.largest_count);
+  if (arguments.get_format_name() != "json") parameters["format"] = arguments.get_format_name();
   client.stream_body(format_job_path(arguments.local.job_path) + "/operator" + format_query(parameters), sink);
   return ExitCode::kSuccess;
 }
@@ -55,7 +67,7 @@ bool is_job_id(const std::string& text) {
   return text.find_first_not_of("0123456789abcdef") == std::string::npos && !std::filesystem::exists(text);
 }
 
-ExitCode write_operator(const ExportArguments& arguments, const OperatorWriter::TextSink& sink) {
+ExitCode stream_operator(const ExportArguments& arguments, const ExportSink& sink) {
   if (is_job_id(arguments.local.job_path)) {
     return run_client_action(arguments.client, [&](ClusterClient& client, const ClientArguments&) {
       return export_cluster_operator(client, arguments, sink);
@@ -66,28 +78,35 @@ ExitCode write_operator(const ExportArguments& arguments, const OperatorWriter::
         fmt::format("--previous: expected the id of a cluster job, got the job file '{}'", arguments.local.job_path));
   }
   Job job = select_point(arguments.local.read_job({.exports_operator = true}), arguments.point_index);
-  OperatorWriter writer(sink, job.qubit_count, arguments.largest_count);
+  const uint32_t thread_count = arguments.local.thread_count;
+  const ExportOptions options{.format = parse_operator_format(arguments.get_format_name()),
+                              .qubit_count = job.qubit_count,
+                              .largest_count = arguments.largest_count,
+                              .thread_count = thread_count != 0 ? thread_count : get_default_thread_count()};
   const CompletedJob completed = run_local_job(std::move(job), arguments.local);
   if (const std::optional<CapacityError>& error = completed.outcome.runs[0]->error) {
     print_error(error->message);
-    if (completed.propagation == nullptr) return ExitCode::kRefused;
+    if (completed.propagator == nullptr) return ExitCode::kRefused;
     print_error(fmt::format("exporting the operator at layer {}", error->layer));
   }
-  completed.propagation->visit_terms(
-      [&](const SparsePauli& pauli, double coefficient) { writer.add_term(pauli, coefficient); });
-  writer.finish_document();
+  write_operator([&](const PauliTermVisitor& visitor) { completed.propagator->visit_terms(visitor); }, options, sink);
   return get_exit_code(completed.outcome.state);
 }
 
 ExitCode export_operator(const ExportArguments& arguments) {
-  if (arguments.output_path.empty()) return write_operator(arguments, print_text);
+  if (arguments.output_path.empty()) {
+    const bool is_json = arguments.get_format_name() == "json";
+    if (!is_json && isatty(STDOUT_FILENO) != 0)
+      throw InvalidInput("--format: npy is binary, and standard output is a terminal; add --output FILE");
+    return stream_operator(arguments, is_json ? print_text : print_bytes);
+  }
   if (std::error_code error; std::filesystem::is_regular_file(arguments.output_path, error) &&
                              std::filesystem::equivalent(arguments.local.job_path, arguments.output_path, error)) {
     throw InvalidInput(fmt::format("--output: {} is the job file", arguments.output_path));
   }
   OutputFile file(arguments.output_path);
   bool has_output = false;
-  const ExitCode exit_code = write_operator(arguments, [&](std::string_view text) {
+  const ExitCode exit_code = stream_operator(arguments, [&](std::string_view text) {
     has_output = true;
     file.append_text(text);
   });
@@ -99,7 +118,8 @@ ExitCode export_operator(const ExportArguments& arguments) {
 
 void register_export_command(CLI::App& app) {
   auto arguments = std::make_shared<ExportArguments>();
-  CLI::App& command = *app.add_subcommand("export", "Write the final or refused operator of a job as JSON");
+  CLI::App& command =
+      *app.add_subcommand("export", "Write the final or refused operator of a job as JSON or for NumPy");
   add_local_arguments(command, arguments->local)->description("Job file, - for standard input, or a cluster job's id");
   add_client_arguments(command, arguments->client);
   command.add_option("--largest", arguments->largest_count, "Write only this many terms, by descending magnitude")
@@ -107,10 +127,13 @@ void register_export_command(CLI::App& app) {
   command.add_option("--point", arguments->point_index, "Index in the result's points; default: 0");
   add_previous_options(command, arguments->previous);
   command.add_option("--output", arguments->output_path, "Output file; default: standard output");
+  command.add_option("--format", arguments->format_name, "json or npy; default: npy if --output ends in .npy")
+      ->check(CLI::IsMember({"json", "npy"}).description(""));
   command.footer(
       "A job file is run in this process first. A cluster job must be refused or have checkpoint.keep_operator.\n"
       "In Qiskit, load the output `data` with\n"
-      "SparsePauliOp.from_sparse_list(data[\"terms\"], data[\"qubits\"]).\n\n"
+      "SparsePauliOp.from_sparse_list(data[\"terms\"], data[\"qubits\"]).\n"
+      "numpy.load reads an npy file as records with the packed bits x and z, and coefficient.\n\n"
       "Example: paulimesh export job.json --largest 1000 --output operator.json");
   set_action(command, [arguments] { return export_operator(*arguments); });
 }

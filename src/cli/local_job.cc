@@ -4,9 +4,9 @@
 
 #include <algorithm>
 
+#include "base/heap_meter.h"
+#include "base/resident_memory.h"
 #include "circuit/job_file/job_reader.h"
-#include "engine/support/heap_meter.h"
-#include "engine/support/resident_memory.h"
 #include "job/system_resources.h"
 
 namespace paulimesh {
@@ -87,16 +87,18 @@ CLI::Option* add_local_arguments(CLI::App& command, LocalArguments& arguments) {
   return job_option;
 }
 
-CompletedJob run_local_job(Job job, const LocalArguments& arguments, OutcomeStore* store) {
+CompletedJob run_local_job(Job job, const LocalArguments& arguments, OutcomeStore* store,
+                           std::vector<std::string>* series_states) {
   ProgressPrinter printer(arguments.get_progress_style());
   LocalOptions options = arguments.make_local_options(printer);
+  options.series_states = series_states;
   if (store != nullptr) options.store_outcome = std::bind_front(&OutcomeStore::store_outcome, store);
   // Static, so that the leak checker sees them as reachable; volatile, so that the optimizer keeps the stores.
   static const Job* volatile retained_job = nullptr;
   static LocalRunner* volatile retained_runner = nullptr;
   retained_job = new Job(std::move(job));
   retained_runner = new LocalRunner(*retained_job, std::move(options));
-  return {*retained_job, retained_runner->run_job(), retained_runner->get_propagation()};
+  return {*retained_job, retained_runner->run_job(), retained_runner->get_propagator()};
 }
 
 }  // namespace paulimesh

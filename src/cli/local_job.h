@@ -36,11 +36,12 @@ CLI::Option* add_local_arguments(CLI::App& command, LocalArguments& arguments);
 struct CompletedJob {
   const Job& job;
   JobOutcome outcome;
-  Propagation* propagation;  // See LocalRunner::get_propagation.
+  Propagator* propagator;  // See LocalRunner::get_propagator.
 };
 
 // Runs `job` with progress output. The job and its operator are never freed, since the process exits next.
-// With a `store`, the runs' outcomes go there.
-CompletedJob run_local_job(Job job, const LocalArguments& arguments, OutcomeStore* store = nullptr);
+// With a `store`, the runs' outcomes go there. `series_states` is as in LocalOptions.
+CompletedJob run_local_job(Job job, const LocalArguments& arguments, OutcomeStore* store = nullptr,
+                           std::vector<std::string>* series_states = nullptr);
 
 }  // namespace paulimesh

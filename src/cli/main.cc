@@ -3,12 +3,12 @@
 #include <iostream>
 #include <sstream>
 
+#include "base/address_space.h"
+#include "base/memory_budget.h"
 #include "circuit/model/job.h"
 #include "cli/argument_parsing.h"
 #include "cli/commands.h"
 #include "cli/output.h"
-#include "engine/support/address_space.h"
-#include "engine/support/memory_budget.h"
 #include "launcher/process.h"
 
 namespace paulimesh {
@@ -26,6 +26,7 @@ void register_commands(CLI::App& app) {
   register_submit_commands(app);
   register_job_commands(app);
   register_administration_commands(app);
+  register_backup_commands(app);
   register_cluster_commands(app);
 }
 

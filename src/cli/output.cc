@@ -16,9 +16,10 @@ namespace paulimesh {
 
 bool is_json_output(bool has_json_flag) { return has_json_flag || isatty(STDOUT_FILENO) == 0; }
 
-void print_text(std::string_view unescaped_text) {
-  const std::string text = escape_c1_controls(unescaped_text);
-  if (std::fwrite(text.data(), 1, text.size(), stdout) != text.size() || std::fflush(stdout) != 0) {
+void print_text(std::string_view text) { print_bytes(escape_c1_controls(text)); }
+
+void print_bytes(std::string_view bytes) {
+  if (std::fwrite(bytes.data(), 1, bytes.size(), stdout) != bytes.size() || std::fflush(stdout) != 0) {
     throw std::system_error(errno, std::generic_category(), "cannot write to standard output");
   }
 }

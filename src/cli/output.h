@@ -19,6 +19,8 @@ bool is_json_output(bool has_json_flag);
 // Writes `text` to standard output and flushes it; see escape_c1_controls. Throws std::system_error, for example on a
 // full disk.
 void print_text(std::string_view text);
+// The same without escapes, for binary data.
+void print_bytes(std::string_view bytes);
 
 // Writes `document` to standard output on one line. Numbers parse back to the same double.
 void print_json(const nlohmann::ordered_json& document);

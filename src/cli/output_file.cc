@@ -93,10 +93,19 @@ void OutputFile::sync_contents() {
 }
 
 void OutputFile::commit_contents() {
-  if (temporary_path_.empty()) return;
   sync_contents();
+  replace_target();
+  sync_directory();
+}
+
+void OutputFile::replace_target() {
+  if (temporary_path_.empty()) return;
   if (rename(temporary_path_.c_str(), path_.c_str()) != 0) throw_write_error();
   close(std::exchange(descriptor_, -1));
+}
+
+void OutputFile::sync_directory() const {
+  if (temporary_path_.empty()) return;
   // A directory that the user may write but not read cannot be synced.
   if (const int directory = open(path_.parent_path().c_str(), O_RDONLY | O_CLOEXEC); directory >= 0) {
     fsync(directory);

@@ -19,6 +19,9 @@ class OutputFile {
   // Does the slow part of commit_contents in advance.
   void sync_contents();
   void commit_contents();
+  // The steps of commit_contents that follow sync_contents.
+  void replace_target();
+  void sync_directory() const;
 
  private:
   [[noreturn]] void throw_write_error() const;

@@ -5,10 +5,12 @@
 #include <unistd.h>
 
 #include <cerrno>
+#include <mutex>
 #include <thread>
 
 #include <fmt/format.h>
 
+#include "base/sha256.h"
 #include "circuit/model/job.h"
 #include "cli/output.h"
 #include "cli/output_file.h"
@@ -17,19 +19,31 @@
 #include "logging/json_text.h"
 #include "storage/locked_directory.h"
 
+// A refusal never replaces a succeeded result of the same text, or one written before 0.4.0; its job counts as failed.
+// A file that appears or changes while the command waits is kept, and its job counts as failed, unless it is the result
+// of an outdated text of that job file. If a file's job has been extended or refined, `--output-directory` and `--wait`
+// submit the file again. A result of another text refuses the command if it is from a pipe, or from another path and
+// did not move with the file. `--output-directory` also submits a file again if the job's result has an earlier
+// arithmetic than the cluster.
+
 namespace paulimesh {
 namespace {
 
 using Json = ClusterClient::Json;
 
 constexpr std::chrono::milliseconds kPollInterval{500};
+// A listing of more active jobs loads the leader, so the pause after it is a multiple of its duration.
+constexpr size_t kMaxQuickListingCount = 200;
+constexpr int kPollPauseFactor = 5;
+constexpr std::chrono::seconds kMaxPollInterval{5};
 constexpr size_t kDigestLength = 64;
 
 // Makes the check and the replacement of a result atomic among commands, if the file system has locks. Another
 // program may hold the lock for the whole command, as `flock DIRECTORY paulimesh submit` does.
 class DirectoryLock {
  public:
-  explicit DirectoryLock(const std::filesystem::path& path) : descriptor_(open(path.c_str(), O_RDONLY | O_CLOEXEC)) {
+  explicit DirectoryLock(const std::filesystem::path& path)
+      : thread_lock_(thread_mutex_), descriptor_(open(path.c_str(), O_RDONLY | O_CLOEXEC)) {
     constexpr std::chrono::milliseconds kRetryDelay{10};
     static std::chrono::milliseconds remaining_wait{5000};  // For all results together.
     while (descriptor_ >= 0 && flock(descriptor_, LOCK_EX | LOCK_NB) != 0 && errno == EWOULDBLOCK &&
@@ -45,6 +59,8 @@ class DirectoryLock {
   DirectoryLock& operator=(const DirectoryLock&) = delete;
 
  private:
+  static inline std::mutex thread_mutex_;
+  std::scoped_lock<std::mutex> thread_lock_;
   int descriptor_;
 };
 
@@ -147,7 +163,7 @@ bool ResultDirectory::write_result(const BatchJob& job, const Json& document) co
   OutputFile file(result_path);
   file.append_text(document.dump() + '\n');
   file.sync_contents();
-  const DirectoryLock lock(path_);
+  std::optional<DirectoryLock> lock(path_);
   const std::optional<std::string> text = read_existing_file(result_path);
   const auto initial_digest = initial_digests_.find(job.get_path());
   if (text && (initial_digest == initial_digests_.end() || initial_digest->second != compute_sha256(*text))) {
@@ -163,7 +179,9 @@ bool ResultDirectory::write_result(const BatchJob& job, const Json& document) co
     }
   }
   if (text && document["state"] != "succeeded" && may_be_success_of_job(parse_ordered_json(*text), job)) return false;
-  file.commit_contents();
+  file.replace_target();
+  lock.reset();
+  file.sync_directory();
   return true;
 }
 
@@ -195,9 +213,11 @@ std::optional<ExitCode> ResultDirectory::store_result(ClusterClient& client, Bat
 
 ExitCode ResultDirectory::collect_results(ClusterClient& client, std::vector<BatchJob>& jobs, bool is_quiet) const {
   std::vector<std::optional<ExitCode>> exit_codes(jobs.size());
+  std::mutex message_mutex;
   std::string last_message;
   const auto report_outage = [&](const ApiError& error) {
     if (error.code != "unavailable") throw error;
+    const std::scoped_lock lock(message_mutex);
     if (std::exchange(last_message, error.what()) != error.what() && !is_quiet) print_error(error.what());
   };
   // One result may be unavailable or deleted while the others are not.
@@ -213,25 +233,33 @@ ExitCode ResultDirectory::collect_results(ClusterClient& client, std::vector<Bat
       return std::nullopt;
     }
   };
+  using Clock = std::chrono::steady_clock;
   while (true) {
+    Clock::duration pause = kPollInterval;
     try {
+      const Clock::time_point start_time = Clock::now();
       std::map<std::string, Json> active_statuses;
       for (const Json& status : client.list_jobs({{"state", "active"}}, UINT64_MAX)) {
         active_statuses[status.at("id")] = status;
       }
-      for (size_t index = 0; index < jobs.size(); ++index) {
+      if (active_statuses.size() > kMaxQuickListingCount)
+        pause = std::clamp<Clock::duration>(kPollPauseFactor * (Clock::now() - start_time), pause, kMaxPollInterval);
+      for_each_job(jobs, [&](size_t index) {
         const auto active = active_statuses.find(jobs[index].get_job_id());
-        if (exit_codes[index] || (active != active_statuses.end() && !jobs[index].is_extended(active->second)))
-          continue;
+        if (exit_codes[index]) return;
+        if (active != active_statuses.end() && !jobs[index].is_edited(active->second)) {
+          if (jobs[index].needs_recomputation(active->second)) jobs[index].recompute_lost_data(client);
+          return;
+        }
         const std::string previous_id = jobs[index].get_job_id();
         exit_codes[index] = try_store_result(jobs[index]);
         if (jobs[index].get_job_id() != previous_id && !is_quiet) report_job_id(jobs[index]);
-      }
+      });
     } catch (const ApiError& error) {
       report_outage(error);
     }
     if (std::ranges::all_of(exit_codes, &std::optional<ExitCode>::has_value)) break;
-    std::this_thread::sleep_for(kPollInterval);
+    std::this_thread::sleep_for(pause);
   }
   const auto failure = std::ranges::find_if(exit_codes, [](const auto& code) { return code != ExitCode::kSuccess; });
   return failure == exit_codes.end() ? ExitCode::kSuccess : failure->value_or(ExitCode::kFailure);

@@ -1,5 +1,6 @@
 #include "cli/result_table.h"
 
+#include <algorithm>
 #include <cmath>
 
 #include <fmt/format.h>
@@ -77,28 +78,38 @@ std::string describe_steps(uint64_t first_repetition, uint64_t count) {
   return first_repetition == 1 ? fmt::format("up to step {}", count) : fmt::format("at step {}", first_repetition);
 }
 
+// With `accuracy`, coarser levels give the values after the last entry of `steps`.
+size_t count_rows(const Json& point) {
+  if (!point.contains("stop_reason")) return point.at("steps").size();
+  const Json& values = point.at("values").at(0);
+  return std::count_if(values.begin(), values.end(), [](const Json& value) { return !value.is_null(); });
+}
+
 std::string format_steps(const Json& point, uint64_t first_repetition) {
   const Json& steps = point.at("steps");
   Table table = {{"step"}};
-  for (size_t index = 0; index < steps.size(); ++index) table.push_back({std::to_string(first_repetition + index)});
+  const size_t row_count = count_rows(point);
+  for (size_t index = 0; index < row_count; ++index) table.push_back({std::to_string(first_repetition + index)});
   visit_state_columns(
       point,
       {{"estimates", "estimate", format_value},
        {"errors", "error", format_error},
        {"trotter_errors", "Trotter error", format_error},
        point.contains("uncorrected_values") ? StateColumn{"uncorrected_values", "uncorrected", format_value}
-                                            : StateColumn{"values", "value", format_value}},
+                                            : StateColumn{"values", "value", format_value},
+       {"imaginary_values", "imaginary", format_value}},
       [&](const std::string& title, const Json& cells, const auto& format_cell) {
         table[0].push_back(title);
-        for (size_t index = 0; index < steps.size(); ++index) {
+        for (size_t index = 0; index < row_count; ++index) {
           const bool has_cell = index < cells.size() && !cells[index].is_null();
           table[index + 1].push_back(has_cell ? format_cell(cells[index]) : " -");
         }
       });
   table[0].insert(table[0].end(), {"retained", "terms"});
-  for (size_t index = 0; index < steps.size(); ++index) {
-    table[index + 1].push_back(format_percentage(steps[index].at("retained_fraction")));
-    table[index + 1].push_back(steps[index].at("term_count").dump());
+  for (size_t index = 0; index < row_count; ++index) {
+    const bool has_step = index < steps.size();
+    table[index + 1].push_back(has_step ? format_percentage(steps[index].at("retained_fraction")) : "-");
+    table[index + 1].push_back(has_step ? steps[index].at("term_count").dump() : "-");
   }
   return format_table(table);
 }
@@ -139,9 +150,12 @@ std::string describe_trust(const Json& point, const Json& header, uint64_t first
 }
 
 std::string format_point(const Json& point, size_t index, const Json& header) {
-  std::string text = fmt::format("Point {}{}, cutoff {}{}\n", index, format_selection(point),
-                                 point.at("cutoff").get<double>(), point.at("finished") ? "" : " (not finished)");
-  if (!point.at("steps").empty()) {
+  const std::string truncation = point.contains("truncation")
+                                     ? fmt::format("max_terms {}", point["truncation"].at("max_terms").get<uint64_t>())
+                                     : fmt::format("cutoff {}", point.at("cutoff").get<double>());
+  std::string text = fmt::format("Point {}{}, {}{}\n", index, format_selection(point), truncation,
+                                 point.at("finished") ? "" : " (not finished)");
+  if (count_rows(point) > 0) {
     const uint64_t first_repetition = get_first_repetition(header, index);
     text += format_steps(point, first_repetition) + describe_trust(point, header, first_repetition);
   }
@@ -226,12 +240,12 @@ std::string format_result(const Json& document) {
   return text + format_summary(document, std::ranges::any_of(points, lacks_error_estimate));
 }
 
-void print_result_tables(const ResultWriter& result, size_t point_count) {
+void print_result_tables(const ResultWriter& result) {
   const auto load_point = [&](size_t index) {
     return std::move(parse_written_values([&](JsonWriter& writer) { result.write_point(index, writer); })[0]);
   };
   bool is_error_estimate_missing = false;
-  for (size_t index = 0; index < point_count; ++index) {
+  for (size_t index = 0; index < result.get_point_count(); ++index) {
     const Json point = load_point(index);
     is_error_estimate_missing = is_error_estimate_missing || lacks_error_estimate(point);
     print_text(format_point(point, index, result.get_header()));

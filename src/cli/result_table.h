@@ -12,6 +12,6 @@ class ResultWriter;
 std::string format_result(const nlohmann::ordered_json& document);
 
 // Writes the same text to standard output, one of the `point_count` points at a time.
-void print_result_tables(const ResultWriter& result, size_t point_count);
+void print_result_tables(const ResultWriter& result);
 
 }  // namespace paulimesh

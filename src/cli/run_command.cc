@@ -4,6 +4,7 @@
 #include "cli/local_job.h"
 #include "cli/output.h"
 #include "cli/result_table.h"
+#include "forecast/time_limit_pilots.h"
 #include "job/result_writer.h"
 #include "job/system_resources.h"
 
@@ -15,17 +16,37 @@ struct RunArguments {
   bool has_json_flag = false;
 };
 
+// Sets the term limit of a job with accuracy.max_seconds.
+PilotedTermLimit resolve_time_limit(Job& job, const LocalArguments& arguments) {
+  if (!job.accuracy || !job.accuracy->max_seconds) return {};
+  ProgressPrinter printer(arguments.get_progress_style());
+  PilotedTermLimit pilots = run_time_limit_pilots(job, arguments.make_local_options(printer));
+  set_term_limit(*job.accuracy, pilots.term_limit);
+  return pilots;
+}
+
 ExitCode run_job(const RunArguments& arguments) {
   OutcomeStore store;
-  const CompletedJob completed = run_local_job(arguments.local.read_job(), arguments.local, &store);
-  const ResultWriter result(completed.job,
-                            {completed.outcome.state, completed.outcome.seconds, 0, get_peak_resident_bytes()},
-                            [&](size_t run_index) { return store.load_outcome(run_index); });
+  Job job = arguments.local.read_job();
+  PilotedTermLimit pilots = resolve_time_limit(job, arguments.local);
+  LocalArguments local = arguments.local;
+  const bool has_piloted_levels = !pilots.series_states.empty();
+  if (has_piloted_levels) {
+    // The pilots have reported the progress, and no level remains.
+    local.is_quiet = true;
+    local.has_json_progress = false;
+  }
+  const CompletedJob completed =
+      run_local_job(std::move(job), local, &store, has_piloted_levels ? &pilots.series_states : nullptr);
+  const ResultWriter result(
+      completed.job,
+      {completed.outcome.state, pilots.seconds + completed.outcome.seconds, 0, get_peak_resident_bytes()},
+      [&](size_t run_index) { return store.load_outcome(run_index); });
   if (is_json_output(arguments.has_json_flag)) {
     result.write_document(print_text);
     print_text("\n");
   } else {
-    print_result_tables(result, count_points(completed.job));
+    print_result_tables(result);
   }
   print_result_diagnostics(result.get_header());
   return get_exit_code(completed.outcome.state);

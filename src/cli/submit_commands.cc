@@ -40,10 +40,16 @@ struct SubmitArguments {
 void wait_with_progress(ClusterClient& client, const std::string& job_id, bool is_quiet) {
   ProgressPrinter printer(is_quiet ? ProgressStyle::kNone : ProgressStyle::kText);
   client.wait_for_job(job_id, [&](const Json& status) {
+    const uint64_t layer_count = status.value("layer_count", uint64_t{0});
+    // The layers of a job with `accuracy` count its levels alike, whatever they cost.
+    const bool has_levels = !status.value("accuracy", Json()).is_null();
+    const auto layer =
+        has_levels ? static_cast<uint64_t>(status.at("progress").get<double>() * static_cast<double>(layer_count))
+                   : status.value("layer", uint64_t{0});
     printer.print_update({.state = status.at("state"),
                           .message = status.at("message"),
-                          .layer = status.value("layer", uint64_t{0}),
-                          .layer_count = status.value("layer_count", uint64_t{0}),
+                          .layer = layer,
+                          .layer_count = layer_count,
                           .term_count = status.value("term_count", uint64_t{0}),
                           .finished_point_count = status.value("finished_run_count", uint64_t{0}),
                           .point_count = status.value("run_count", uint64_t{0})});
@@ -134,7 +140,7 @@ ExitCode print_batch_results(ClusterClient& client, std::vector<BatchJob>& jobs,
     ExitCode job_exit_code = ExitCode::kFailure;
     try {
       const auto fetch_result = [&] { return job.fetch_result(client); };
-      Json document = wait_for_result(client, job.get_job_id(), is_quiet, fetch_result, job.is_extendable());
+      Json document = wait_for_result(client, job.get_job_id(), is_quiet, fetch_result, job.is_editable());
       job_exit_code = print_document(std::move(document), job.get_job_id(), has_json_flag);
     } catch (const ApiError& error) {
       if (jobs.size() == 1 || !is_job_error(error)) throw;
@@ -174,27 +180,24 @@ ExitCode submit_jobs(ClusterClient& client, const SubmitArguments& arguments, bo
 
   const ResultDirectory directory(arguments.output_directory, arguments.request_id, jobs);
   std::erase_if(jobs, [&](const BatchJob& job) { return directory.has_succeeded(job); });
-  ExitCode exit_code = ExitCode::kSuccess;
-  std::vector<BatchJob> submitted_jobs;
-  const auto collect_results = [&] {
-    const ExitCode part_exit_code = directory.collect_results(client, submitted_jobs, arguments.result.is_quiet);
-    if (exit_code == ExitCode::kSuccess) exit_code = part_exit_code;
-    submitted_jobs.clear();
+  const auto submit_job = [&](size_t index) {
+    submit_job_file(client, jobs[index], directory.make_request_id(jobs[index]), arguments, has_json_flag);
   };
-  for (BatchJob& job : jobs) {
-    const auto submit_job = [&] {
-      submit_job_file(client, job, directory.make_request_id(job), arguments, has_json_flag);
-    };
+  const auto is_submitted = [](const BatchJob& job) { return !job.get_job_id().empty(); };
+  ExitCode exit_code = ExitCode::kSuccess;
+  // Each round submits jobs up to the user's limit of active jobs, and collects their results.
+  do {
     try {
-      submit_job();
+      for_each_job(jobs, submit_job);
     } catch (const ApiError& error) {
-      if (error.code != "too_many_jobs") throw;
-      collect_results();
-      submit_job();
+      if (error.code != "too_many_jobs" || std::ranges::none_of(jobs, is_submitted)) throw;
     }
-    submitted_jobs.push_back(std::move(job));
-  }
-  collect_results();
+    const auto submitted_end = std::ranges::stable_partition(jobs, is_submitted).begin();
+    std::vector<BatchJob> submitted_jobs(std::make_move_iterator(jobs.begin()), std::make_move_iterator(submitted_end));
+    jobs.erase(jobs.begin(), submitted_end);
+    const ExitCode round_exit_code = directory.collect_results(client, submitted_jobs, arguments.result.is_quiet);
+    if (exit_code == ExitCode::kSuccess) exit_code = round_exit_code;
+  } while (!jobs.empty());
   return exit_code;
 }
 

@@ -15,8 +15,10 @@ void register_worker_command(CLI::App& app) {
   command.add_option("--address", options->address, "HOST:PORT at which other daemons reach this worker")->required();
   command.add_option("--listen", options->listen_host, "Host to listen on (default: that of --address)");
   command.add_option("--name", options->name, "Unique name in the cluster (default: the host name)");
-  command.add_option("--machine", options->machine,
-                     "Failure domain; copies in one domain count as one (default: the host name)");
+  command.add_option("--machine", options->machine, "Copies on one machine count as one (default: the host name)")
+      ->take_last();
+  command.add_option("--failure-domain", options->failure_domain,
+                     "Shared by machines that can fail together, such as a rack; copies go to different ones");
   options->thread_count = 0;
   command.add_option("--threads", options->thread_count, "Compute threads (default: the available processors)")
       ->check(CLI::Range(1, 1024));

@@ -1,1 +1,1 @@
-add_component(client LIBRARIES paulimesh_protocol nlohmann_json::nlohmann_json)
+add_component(client LIBRARIES paulimesh_protocol paulimesh_storage nlohmann_json::nlohmann_json)

@@ -104,6 +104,16 @@ Json ClusterClient::submit_job(std::string job_text, const QueryParameters& para
   return parse_response(send_request(request, kTransferTimeout));
 }
 
+std::string ClusterClient::transfer_document(const std::string& target, std::optional<std::string> body) {
+  const HttpRequest request{.method = body ? "POST" : "GET",
+                            .target = target,
+                            .body = std::move(body).value_or(""),
+                            .probe_target = kProbeTarget};
+  HttpResponse response = send_request(request, kResponseTimeout);
+  if (response.status != 200) throw_response_error(response);
+  return std::move(response.body);
+}
+
 Json ClusterClient::get_result(const std::string& job_id) {
   call_route("GET", format_job_path(job_id));  // Skips a silent coordinator with the shorter timeout.
   return parse_response(

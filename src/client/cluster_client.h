@@ -4,6 +4,7 @@
 #include <chrono>
 #include <functional>
 #include <map>
+#include <optional>
 #include <stdexcept>
 #include <string>
 #include <string_view>
@@ -47,6 +48,9 @@ class ClusterClient {
 
   // Returns the status once the job is durable. `parameters` must contain request_id, which makes retries idempotent.
   Json submit_job(std::string job_text, const QueryParameters& parameters);
+
+  // Sends a GET, or with `body` a POST, for which the leader may have to wait for workers. Returns the response's body.
+  std::string transfer_document(const std::string& target, std::optional<std::string> body = {});
 
   // Returns the result document, or the status if the job has none.
   Json get_result(const std::string& job_id);

@@ -13,10 +13,23 @@ namespace {
 
 // Relative to the observable's largest coefficient. It belongs to kArithmeticVersion.
 constexpr double kMinRelativeCutoff = 1e-13;
+// With orbits, a backward pass cannot undo the raise of tangents. Below this, its remainders cost more than orbits
+// save.
+constexpr double kMinRelativeGradientCutoff = 0x1p-32;
+// Relative to the observable's 1-norm. Below this, too few branches of amplitude damping are truncated for the single
+// pass that orbits need.
+constexpr double kMinRelativeDampingCutoff = 0x1p-35;
+
+bool has_damping(const Operation& operation) {
+  const auto* layer = std::get_if<NoiseLayer>(&operation);
+  return layer != nullptr && std::ranges::any_of(layer->channels, [](const auto& channel) {
+           return std::holds_alternative<CompiledDamping>(channel);
+         });
+}
 
 }  // namespace
 
-std::optional<RoundProfile> profile_rounds(const Program& program) {
+std::optional<RoundProfile> profile_rounds(const Program& program, size_t max_round_count) {
   RoundProfile profile;
   std::unordered_set<const void*> visited_lists;
   double max_angle_sum = 0;
@@ -29,8 +42,9 @@ std::optional<RoundProfile> profile_rounds(const Program& program) {
     size_t group_gate_count = 0;
     size_t group_round_count = 0;
     for (const Operation& operation : *step.operations) {
+      if (std::holds_alternative<NoiseLayer>(operation) && program.arithmetic_version >= 8) continue;
       const Round* round = std::get_if<Round>(&operation);
-      if (round == nullptr || ++group_round_count > kMaxGroupRoundCount) return std::nullopt;
+      if (round == nullptr || ++group_round_count > max_round_count) return std::nullopt;
       for (const CompiledGate& gate : round->gates) {
         group_max_angle = std::max(group_max_angle, std::abs(gate.angle));
         angle_sum += std::abs(gate.angle);
@@ -65,6 +79,7 @@ bool has_bounded_attenuation(const Program& program) {
     double group_attenuation = 0;
     std::vector<double> mode_attenuations(mode_count);  // In the group's earlier rounds.
     for (const Operation& operation : *step.operations) {
+      if (std::holds_alternative<NoiseLayer>(operation)) continue;
       const auto& round = std::get<Round>(operation);
       for (const CompiledGate& gate : round.gates) {
         double neighbor_attenuation = 0;
@@ -88,9 +103,16 @@ bool has_bounded_attenuation(const Program& program) {
 
 bool is_negligible_cutoff(const Program& program, double cutoff) {
   double max_coefficient = 0;
-  for (const CompiledTerm& term : program.observable)
+  double l1_norm = 0;
+  for (const CompiledTerm& term : program.observable) {
     max_coefficient = std::max(max_coefficient, std::abs(term.coefficient));
-  return cutoff <= kMinRelativeCutoff * max_coefficient;
+    l1_norm += std::abs(term.coefficient);
+  }
+  const auto is_damped = [](const GrowthStep& step) { return std::ranges::any_of(*step.operations, has_damping); };
+  if (cutoff <= kMinRelativeDampingCutoff * l1_norm && std::ranges::any_of(get_first_repetition(program), is_damped))
+    return true;
+  const bool has_gradient_limit = program.gradient && program.arithmetic_version >= 8;
+  return cutoff <= (has_gradient_limit ? kMinRelativeGradientCutoff : kMinRelativeCutoff) * max_coefficient;
 }
 
 }  // namespace paulimesh

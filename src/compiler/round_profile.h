@@ -18,8 +18,15 @@ struct RoundProfile {
   double angle_spread = 1;
 };
 
-// Returns nothing unless the first repetition consists of round groups of at most kMaxGroupRoundCount rounds.
-std::optional<RoundProfile> profile_rounds(const Program& program);
+// Returns the most rounds of a group for RoundPath::kOrbitRounds. Under a weight limit, each gate takes two numbers of
+// a FrameTable.
+inline size_t get_max_group_round_count(const Program& program) {
+  return program.truncation.limits.has_limit() ? kMaxGroupRoundCount / 2 : kMaxGroupRoundCount;
+}
+
+// Returns nothing unless the first repetition consists of round groups of at most `max_round_count` rounds and, from
+// arithmetic 8 on, of noise layers.
+std::optional<RoundProfile> profile_rounds(const Program& program, size_t max_round_count = kMaxGroupRoundCount);
 
 // Limits on the attenuation, -log2 of a product of cosines, that orbit rounds can defer. They belong to
 // kArithmeticVersion. The first is for all gates of a round group, whose product must not underflow. The second is for

@@ -77,7 +77,7 @@ Estimate estimate_job(const Job& job, const LocalOptions& options, const PilotLi
       predict_job_speedup(options.thread_count, static_cast<double>(count_runs(job)), cost.term_count);
   estimate.cost = make_job_cost(cost, sum_thread_seconds(job, make_job_forecast(job, series, HUGE_VAL)) / speedup);
   estimate.cost.cutoff = series.get_target_cutoff();
-  if (job.accuracy) estimate.trusted_repetition_count = series.predict_trusted_count();
+  if (job.accuracy && job.accuracy->tolerance > 0) estimate.trusted_repetition_count = series.predict_trusted_count();
   return estimate;
 }
 

@@ -24,6 +24,7 @@ struct JobCost {
   double required_bytes = 0;
   double memory_bytes = 0;  // With the caches that the memory limit has room for.
   double seconds = 0;
+  std::optional<uint64_t> max_term_count{};  // The term budget, in place of `cutoff`.
 };
 
 struct Estimate {

@@ -53,14 +53,25 @@ void ForecastTracker::record_step(const Progress& progress, const RunStatistics&
   // The step counts of a tolerance include its earlier levels.
   const uint64_t level_step_count = count_passes(program_) * program_.steps.size();
   const uint64_t remaining_step_count = (progress.step_count - progress.step_index) % level_step_count;
-  extrapolator_.record_step(level_step_count - remaining_step_count - 1, static_cast<uint64_t>(previous_.term_count),
-                            progress.stored_term_count, present_.work - previous_.work);
+  const uint64_t last_step = level_step_count - remaining_step_count - 1;
+  // The layer rule applies several growth steps at once. Their terms and work are interpolated.
+  const uint64_t step_count =
+      program_.accuracy ? 1 : std::clamp<uint64_t>(present_.step_index - previous_.step_index, 1, last_step + 1);
+  const auto count_terms = [&](uint64_t step) {
+    if (step == step_count) return progress.stored_term_count;
+    return static_cast<uint64_t>(std::lerp(previous_.term_count, present_.term_count,
+                                           static_cast<double>(step) / static_cast<double>(step_count)));
+  };
+  for (uint64_t step = 0; step < step_count; ++step) {
+    extrapolator_.record_step(last_step + 1 - step_count + step, count_terms(step), count_terms(step + 1),
+                              (present_.work - previous_.work) / static_cast<double>(step_count));
+  }
 }
 
 RemainingCost ForecastTracker::predict_remaining_cost(const std::optional<RunForecast>& forecast) const {
   const bool is_backward = !program_.accuracy && get_scheduled_step(program_, present_.step_index).is_backward;
   RemainingCost cost{
-      .last_step_work = present_.work - previous_.work,
+      .last_step_work = get_last_step_work(),
       .work = extrapolator_.forecast_remaining_work(),
       .seconds_per_work = forecast ? forecast->seconds_per_work : 1,
       .next_growth = is_backward ? 1 : std::clamp(present_.term_count / previous_.term_count, 1.0, kMaxObservedGrowth),

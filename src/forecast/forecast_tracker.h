@@ -16,6 +16,13 @@ struct RemainingCost {
   double next_growth = 1;       // Of the operator's memory in the next step.
   // With a forecast: the corrected peak of the stored terms.
   std::optional<double> peak_stored_term_count;
+  std::optional<double> next_step_work{};  // Known under a term budget.
+};
+
+// Of one member, without caches.
+struct MemoryEstimate {
+  uint64_t next_step_bytes = 0;
+  uint64_t peak_bytes = 0;  // From now to the end of the run.
 };
 
 // Corrects the forecast of a run with the counts of its steps so far, which are equal on all workers.
@@ -26,6 +33,7 @@ class ForecastTracker {
 
   void record_step(const Progress& progress, const RunStatistics& statistics);
   [[nodiscard]] RemainingCost predict_remaining_cost(const std::optional<RunForecast>& forecast) const;
+  [[nodiscard]] double get_last_step_work() const { return present_.work - previous_.work; }
 
  private:
   struct Counts {

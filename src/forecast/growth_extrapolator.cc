@@ -26,11 +26,14 @@ double compute_saturation_term_count(const Program& program) {
 
 }  // namespace
 
+double count_register_strings(const Program& program) {
+  return std::ldexp(1.0, static_cast<int>(2 * program.initial_basis->get_qubit_count())) / program.symmetry.get_order();
+}
+
 GrowthExtrapolator::GrowthExtrapolator(const Program& program)
     : pass_step_count_(program.steps.size()),
       pass_count_(count_passes(program)),
-      string_count_(std::ldexp(1.0, static_cast<int>(2 * program.initial_basis->get_qubit_count())) /
-                    program.symmetry.get_order()),
+      string_count_(count_register_strings(program)),
       saturation_term_count_(compute_saturation_term_count(program)) {}
 
 void GrowthExtrapolator::record_step(uint64_t step_index, uint64_t previous_term_count, uint64_t term_count,

@@ -7,6 +7,9 @@
 
 namespace paulimesh {
 
+// Returns the most stored terms that the register has room for: 4^n over the order of the symmetry group.
+double count_register_strings(const Program& program);
+
 // Extrapolates a run's work from its steps so far, for runs without a pilot. The errors are in journal/night-batch.md.
 class GrowthExtrapolator {
  public:
@@ -16,7 +19,6 @@ class GrowthExtrapolator {
   void record_step(uint64_t step_index, uint64_t previous_term_count, uint64_t term_count, double work);
   // Returns 0 before the first recorded step.
   [[nodiscard]] double forecast_remaining_work() const;
-  // The most terms that the register has room for: 4^n over the order of the symmetry group.
   [[nodiscard]] double get_string_count() const { return string_count_; }
 
  private:

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "engine/state/schedule.h"
+#include "forecast/budget_forecaster.h"
 
 namespace paulimesh {
 namespace {
@@ -64,6 +65,7 @@ double sum_thread_seconds(const Job& job, const JobForecast& forecast) {
 
 JobForecast forecast_job(const Job& job, double machine_speed, MemoryBudget& budget,
                          const std::atomic<bool>& is_cancelled) {
+  if (std::optional<JobForecast> forecast = forecast_budget_job(job, budget, is_cancelled)) return std::move(*forecast);
   const double max_term_count = job.accuracy ? static_cast<double>(job.accuracy->max_term_count) : HUGE_VAL;
   PilotSeries series(job,
                      {.limits = {.seconds = kMaxSeconds},

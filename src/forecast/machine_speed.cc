@@ -5,7 +5,7 @@
 #include <cstdint>
 #include <vector>
 
-#include "engine/support/arithmetic.h"
+#include "base/arithmetic.h"
 #include "forecast/pilot.h"
 
 namespace paulimesh {

@@ -3,7 +3,8 @@
 #include <algorithm>
 #include <ctime>
 
-#include "engine/support/heap_meter.h"
+#include "accuracy/propagation_factory.h"
+#include "base/heap_meter.h"
 #include "forecast/thread_speedup.h"
 #include "forecast/work.h"
 
@@ -30,12 +31,14 @@ Pilot measure_pilot(Program program, const EngineOptions& options, MemoryBudget&
   const double start_thread_seconds = read_thread_seconds();
   const double start_wall_seconds = read_wall_seconds();
   MemoryBudget budget(UINT64_MAX, &parent_budget);
+  // The costs of one rule extrapolate better, and those of single gates bound the memory.
+  program.min_layer_term_count = UINT64_MAX;
   const auto shared_program = std::make_shared<Program>(std::move(program));
   Reservation table_reservation(budget);
   // Not in `budget`, whose peak is extrapolated with the term count.
   Reservation result_reservation(parent_budget);
-  std::optional<Propagation> propagation;
-  run_with_heap_meter(table_reservation, [&] { propagation.emplace(shared_program, options, budget); });
+  std::unique_ptr<Propagation> propagation;
+  run_with_heap_meter(table_reservation, [&] { propagation = create_propagation(shared_program, options, budget); });
   const Progress& progress = propagation->get_progress();
   const RunStatistics& statistics = propagation->get_statistics();
   const uint64_t segment_count = std::min(progress.step_count, kMaxSegmentCount);

@@ -5,9 +5,9 @@
 #include <numeric>
 #include <utility>
 
+#include "base/heap_meter.h"
 #include "engine/distributed/pilot_program.h"
 #include "engine/state/result_codec.h"
-#include "engine/support/heap_meter.h"
 #include "forecast/extrapolation.h"
 #include "forecast/thread_speedup.h"
 #include "job/convergence.h"
@@ -18,6 +18,8 @@ namespace {
 
 constexpr double kFirstCutoffDivisor = 16;  // Of an observable's largest magnitude.
 constexpr double kMinRelativeCutoff = 1e-16;
+// A smaller truncated part of the squared norm is rounding.
+constexpr double kMaxRoundedNormFraction = 1e-14;
 // The intended and the least useful ratio of the term counts of successive pilots.
 constexpr double kPilotGrowth = 3;
 constexpr double kMinPilotGrowth = 1.25;
@@ -112,7 +114,8 @@ void PilotSeries::compile_samples() {
     SampledRun run{.program = compile_within_budget(job_, selection, budget_, settings_.cancelled),
                    .program_bytes = static_cast<double>(budget_.get_used_bytes() - previous_bytes),
                    .cutoff_scale = job_.observables[selection.observable].cutoff_scale};
-    if (job_.accuracy) run.tolerance.emplace(*job_.accuracy, make_error_model(job_, selection.observable));
+    if (job_.accuracy)
+      run.tolerance.emplace(*job_.accuracy, make_error_model(job_, selection.observable, selection.parameter_point));
     samples_.push_back(std::move(run));
     ++sample_count_;
     if (get_elapsed_seconds() > kCompileTimeFraction * settings_.limits.seconds ||
@@ -133,6 +136,8 @@ double PilotSeries::select_first_cutoff() const {
 }
 
 std::optional<double> PilotSeries::select_next_cutoff(double planned_seconds) const {
+  // Smaller positive cutoffs would only repeat the last pilots.
+  if (!job_.accuracy && target_cutoff_ == 0 && std::ranges::all_of(samples_, &SampledRun::is_exact)) return 0.0;
   const CutoffCost& last = get_pilots().back();
   double fixed_seconds = 0;
   double level_seconds = 0;
@@ -192,6 +197,8 @@ void PilotSeries::run_level(double cutoff) {
   for (size_t index = 0; index < samples_.size(); ++index) {
     SampledRun& run = samples_[index];
     run.pilots.push_back(std::move(pilots[index].cost));
+    const StepRecord& last_step = pilots[index].result.steps.back();
+    run.is_exact = last_step.truncated_norm_squared <= kMaxRoundedNormFraction * last_step.retained_norm_squared;
     if (!run.tolerance) continue;
     run.tolerance->record_pilot(run.pilots.back(), std::move(pilots[index].result));
     target_cutoff_ = std::min(target_cutoff_, run.tolerance->predict_cutoff());

@@ -9,7 +9,7 @@
 #include <span>
 #include <vector>
 
-#include "engine/correction/table_cache.h"
+#include "accuracy/correction/table_cache.h"
 #include "forecast/pilot.h"
 #include "forecast/tolerance_forecaster.h"
 #include "job/job_result.h"
@@ -73,7 +73,8 @@ class PilotSeries {
     double table_seconds = 0;  // For the correction tables that the pilots find in the cache.
     std::optional<ToleranceForecaster> tolerance{};
     std::vector<CutoffCost> pilots{};
-    double weight = 1;  // The work of this run and of the dropped ones that it stands for, over its own.
+    bool is_exact = false;  // Its last pilot has truncated nothing.
+    double weight = 1;      // The work of this run and of the dropped ones that it stands for, over its own.
   };
 
   void compile_samples();

@@ -25,8 +25,29 @@ struct RunForecast {
   std::vector<double> time_fractions{};
   std::vector<double> term_fractions{};
   double seconds_per_work = 1;  // Converts the work of work.h to the unit of `thread_seconds`.
+  bool has_term_budget = false;
+  double replicated_thread_seconds = 0;  // The part of `thread_seconds` that each worker computes whole.
 
   bool operator==(const RunForecast&) const = default;
+};
+
+// Sums over consecutive steps.
+struct StepTimes {
+  uint64_t step_count = 0;
+  double thread_seconds = 0;  // As predicted, in the unit of RunForecast::thread_seconds.
+  double wall_seconds = 0;
+  double busy_seconds = 0;  // The mean of the members.
+};
+
+// What a member predicts of a run under term budgets. Times are in the unit of RunForecast::thread_seconds.
+struct BudgetProgress {
+  double term_count = 0;       // Of the next step, with the selected terms whose value is still 0.
+  double peak_term_count = 0;  // The same for the last level that is expected.
+  double completed_thread_seconds = 0;
+  double next_step_thread_seconds = 0;
+  double replicated_thread_seconds = 0;  // Of the remaining steps; as in RunForecast.
+  // The latest steps with the present members and threads, up to one cycle. Single steps say little about the speed.
+  StepTimes recent_steps{};
 };
 
 // `fractions` are evenly spaced over the positions from 0 to 1.
@@ -56,7 +77,11 @@ struct JobForecast {
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(RunForecast, thread_seconds, peak_stored_term_count, operator_bytes,
                                                 table_bytes, step_count, layer_count, has_orbits, has_gradient,
-                                                time_fractions, term_fractions, seconds_per_work)
+                                                time_fractions, term_fractions, seconds_per_work, has_term_budget,
+                                                replicated_thread_seconds)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(StepTimes, step_count, thread_seconds, wall_seconds, busy_seconds)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(BudgetProgress, term_count, peak_term_count, completed_thread_seconds,
+                                                next_step_thread_seconds, replicated_thread_seconds, recent_steps)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(TruncationForecast, largest_run, mean_thread_seconds)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(JobForecast, truncations, point_count, has_tolerance)
 

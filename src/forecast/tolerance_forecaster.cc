@@ -36,6 +36,12 @@ void ToleranceForecaster::record_pilot(const CutoffCost& cost, RunResult result)
 
 // Returns the last pilot's cutoff over the one that `repetition` needs, or 1 if it needs no smaller one.
 double ToleranceForecaster::predict_cutoff_ratio(size_t repetition) const {
+  if (target_.tolerance == 0) {
+    const double term_ratio = static_cast<double>(target_.max_term_count) / pilots_[0].stored_term_counts[repetition];
+    return pilots_[0].result.steps[repetition].truncated_l1 > 0
+               ? std::pow(std::max(1.0, term_ratio), 1 / kMaxTermExponent)
+               : 1;
+  }
   return std::pow(std::max(1.0, pilots_[0].errors[repetition] / target_.tolerance), 1 / kErrorExponent);
 }
 

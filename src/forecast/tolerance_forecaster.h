@@ -4,8 +4,8 @@
 #include <deque>
 #include <vector>
 
+#include "accuracy/refinement/error_estimate.h"
 #include "circuit/model/job.h"
-#include "engine/refinement/error_estimate.h"
 #include "forecast/pilot.h"
 
 namespace paulimesh {

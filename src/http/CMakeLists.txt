@@ -1,6 +1,6 @@
 find_package(Boost REQUIRED)
 find_package(OpenSSL REQUIRED)
-add_component(http LIBRARIES Boost::headers OpenSSL::SSL nlohmann_json::nlohmann_json)
+add_component(http LIBRARIES paulimesh_base Boost::headers OpenSSL::SSL nlohmann_json::nlohmann_json)
 if(PAULIMESH_SANITIZERS MATCHES thread)
   # ThreadSanitizer ignores the fences that Asio puts around handlers, and GCC warns about each.
   target_compile_definitions(paulimesh_http PUBLIC BOOST_ASIO_DISABLE_FENCED_BLOCK)

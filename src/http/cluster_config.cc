@@ -22,6 +22,14 @@ void check_fields(const std::filesystem::path& path, const nlohmann::json& objec
   }
 }
 
+std::vector<std::filesystem::path> list_etcd_directories(const nlohmann::json& document) {
+  std::vector<std::filesystem::path> directories;
+  for (const nlohmann::json& process : document.value("processes", nlohmann::json::array())) {
+    if (process.value("role", "") == "etcd") directories.emplace_back(process.at("data_directory").get<std::string>());
+  }
+  return directories;
+}
+
 }  // namespace
 
 ClusterConfig read_cluster_config(const std::filesystem::path& path) {
@@ -46,7 +54,8 @@ ClusterConfig read_cluster_config(const std::filesystem::path& path) {
             .etcd_endpoints = document.value("etcd_endpoints", std::vector<std::string>()),
             .tls = {resolve_path("ca_file"), resolve_path("certificate_file"), resolve_path("key_file")},
             .token = document.value("token", ""),
-            .etcd_status_endpoints = document.value("etcd_status_endpoints", std::vector<std::string>())};
+            .etcd_status_endpoints = document.value("etcd_status_endpoints", std::vector<std::string>()),
+            .etcd_directories = list_etcd_directories(document)};
   } catch (const nlohmann::json::exception& error) {
     throw InvalidInput(fmt::format("{}: invalid cluster configuration: {}", path.string(), error.what()));
   }

@@ -32,10 +32,14 @@ struct ClusterConfig {
   std::string token;
   // The status servers of the etcd members' supervisors. Empty if the members have no supervisor.
   std::vector<std::string> etcd_status_endpoints{};
+  // The data directories of the members in `processes`, which only a cluster on one machine has.
+  std::vector<std::filesystem::path> etcd_directories{};
 };
 
-// The route of `etcd_status_endpoints`.
+// The routes of `etcd_status_endpoints`. The second has status 200 while the member's files are at their paths.
 inline constexpr const char* kEtcdStatusPath = "/v1/etcd-status";
+inline constexpr const char* kEtcdLinksPath = "/v1/etcd-links";
+inline constexpr int kEtcdUnlinkedStatus = 410;
 
 // Throws InvalidInput.
 ClusterConfig read_cluster_config(const std::filesystem::path& path);

@@ -7,16 +7,17 @@
 namespace paulimesh {
 
 double get_tolerance(const Job& job) {
-  return job.accuracy ? job.accuracy->tolerance : job.convergence_tolerance.value_or(kDefaultConvergenceTolerance);
+  if (job.accuracy && job.accuracy->tolerance > 0) return job.accuracy->tolerance;
+  return job.convergence_tolerance.value_or(kDefaultConvergenceTolerance);
 }
 
-ErrorModel make_error_model(const Job& job, size_t observable) {
-  const ObservableSummary& summary = job.observables[observable].summary;
+ErrorModel make_error_model(const Job& job, size_t observable, size_t parameter_point) {
+  const ObservableSummary& common = job.observables[observable].summary;
+  const ObservableSummary& summary = common.points.empty() ? common : common.points[parameter_point];
   return {.identity_coefficient = summary.identity_coefficient,
           .l1_norm = summary.l1_norm,
           .has_weight_limit = job.truncations[0].limits.has_limit(),
-          // A stored job keeps its bars.
-          .margin = job.arithmetic_version < 5 ? 1 : kErrorBarMargin};
+          .arithmetic_version = job.arithmetic_version};
 }
 
 CutoffGroup::CutoffGroup(const Job& job, size_t observable, std::vector<size_t> point_indices,
@@ -25,7 +26,7 @@ CutoffGroup::CutoffGroup(const Job& job, size_t observable, std::vector<size_t> 
       point_indices_(std::move(point_indices)),
       runs_(std::move(runs)),
       sorted_truncations_(runs_.size()),
-      model_(make_error_model(job, observable)) {
+      model_(make_error_model(job, observable, get_run_selection(job, point_indices_[0]).parameter_point)) {
   std::iota(sorted_truncations_.begin(), sorted_truncations_.end(), 0);
   std::ranges::sort(sorted_truncations_, {}, [&](size_t index) {
     return std::pair(get_effective_cutoff(job.truncations[index]), job.truncations[index].cutoff);

@@ -3,7 +3,7 @@
 #include <memory>
 #include <vector>
 
-#include "engine/refinement/error_estimate.h"
+#include "accuracy/refinement/error_estimate.h"
 #include "job/job_result.h"
 #include "job/json_writer.h"
 
@@ -14,7 +14,7 @@ inline constexpr double kDefaultConvergenceTolerance = 1e-3;
 // Returns the error up to which a repetition of `job` counts as trusted.
 double get_tolerance(const Job& job);
 
-ErrorModel make_error_model(const Job& job, size_t observable);
+ErrorModel make_error_model(const Job& job, size_t observable, size_t parameter_point);
 
 // The runs of one observable and parameter point, in the order of the job's cutoffs. `job` must outlive it.
 class CutoffGroup {

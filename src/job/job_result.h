@@ -35,6 +35,8 @@ struct RunOutcome {
   RunResult result;  // Of a refused or unfinished run: the repetitions that it completed.
   RunStatistics statistics;
   std::optional<CapacityError> error;
+  // The error bars of sampled Gibbs states, in the shape of the values. Only ChainAveraging sets them.
+  std::vector<std::vector<double>> state_errors{};
 };
 
 struct JobOutcome {

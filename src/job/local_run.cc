@@ -4,29 +4,31 @@
 
 #include <algorithm>
 
-#include "engine/support/buffer.h"
+#include "accuracy/propagation_factory.h"
+#include "base/buffer.h"
 
 namespace paulimesh {
 namespace {
 
 // Throws CapacityExceeded.
-void reserve_result(Reservation& reservation, const Propagation& propagation) {
+void reserve_result(Reservation& reservation, const Propagator& propagator) {
   try {
-    reservation.set_bytes(LocalRun::kResultCopyCount * propagation.count_state_result_bytes());
+    reservation.set_bytes(LocalRun::kResultCopyCount * propagator.count_state_result_bytes());
   } catch (const LimitExceeded& error) {
-    const Progress& progress = propagation.get_progress();
+    const Progress& progress = propagator.get_progress();
     const uint64_t term_count = progress.stored_term_count;
     throw CapacityExceeded({CapacityKind::kMemory,
                             fmt::format("the result after layer {} is too long: {}", progress.layer, error.what()),
                             progress.step_index, progress.layer, 0, term_count, term_count,
-                            std::max(term_count, propagation.get_peak_term_count())});
+                            std::max(term_count, propagator.get_peak_term_count())});
   }
 }
 
 }  // namespace
 
-LocalRun::LocalRun(std::shared_ptr<const Program> program, const EngineOptions& options, MemoryBudget& budget)
-    : program_(std::move(program)), options_(options), budget_(budget) {}
+LocalRun::LocalRun(std::shared_ptr<const Program> program, const EngineOptions& options, MemoryBudget& budget,
+                   std::string series_state)
+    : program_(std::move(program)), options_(options), budget_(budget), series_state_(std::move(series_state)) {}
 
 std::optional<CapacityError> LocalRun::propagate_operator(const StepCallback& before_step) {
   advance_to_step(UINT64_MAX, before_step);
@@ -36,7 +38,7 @@ std::optional<CapacityError> LocalRun::propagate_operator(const StepCallback& be
 void LocalRun::replay_to_refusal(const StepCallback& before_step) {
   while (is_observable_loaded_) {
     if (advance_to_step(outcome_.error->step_index, before_step)) {
-      outcome_.result.operator_digest = propagation_->compute_digest();
+      outcome_.result.operator_digest = propagator_->compute_digest();
       return;
     }
   }
@@ -44,28 +46,29 @@ void LocalRun::replay_to_refusal(const StepCallback& before_step) {
 
 void LocalRun::set_thread_count(uint32_t thread_count) {
   const std::scoped_lock lock(mutex_);
-  if (propagation_) propagation_->set_thread_count(thread_count);
+  if (propagator_) propagator_->set_thread_count(thread_count);
 }
 
-void LocalRun::replace_propagation(std::unique_ptr<Propagation> propagation) {
+void LocalRun::replace_propagator(std::unique_ptr<Propagation> propagator) {
   const std::scoped_lock lock(mutex_);
-  propagation_.swap(propagation);
+  propagator_.swap(propagator);
 }
 
 bool LocalRun::advance_to_step(uint64_t step_index, const StepCallback& before_step) {
   is_observable_loaded_ = false;
   try {
-    replace_propagation(std::make_unique<Propagation>(program_, options_, budget_));
-    propagation_->load_observable();
+    replace_propagator(create_propagation(program_, options_, budget_));
+    if (!series_state_.empty()) propagator_->restore_state(series_state_);
+    if (series_state_.empty() || !propagator_->is_finished()) propagator_->load_observable();
     is_observable_loaded_ = true;
     Reservation result_reservation(budget_);
-    while (!propagation_->is_finished() && propagation_->get_progress().step_index < step_index) {
-      propagation_->set_thread_count(before_step(propagation_->get_progress()));
-      reserve_result(result_reservation, *propagation_);
-      propagation_->advance_step();
+    while (!propagator_->is_finished() && propagator_->get_progress().step_index < step_index) {
+      propagator_->set_thread_count(before_step(propagator_->get_progress()));
+      reserve_result(result_reservation, *propagator_);
+      propagator_->advance_step();
     }
-    outcome_.result = propagation_->get_result();
-    outcome_.statistics = propagation_->get_statistics();
+    outcome_.result = propagator_->get_result();
+    outcome_.statistics = propagator_->get_statistics();
     return true;
   } catch (const CapacityExceeded& refusal) {
     outcome_.error = refusal.error;
@@ -76,7 +79,7 @@ bool LocalRun::advance_to_step(uint64_t step_index, const StepCallback& before_s
                                              program_->observable.size(), refusal.what()),
                       .required_count = program_->observable.size()};
   }
-  replace_propagation(nullptr);
+  replace_propagator(nullptr);
   return false;
 }
 

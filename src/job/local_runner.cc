@@ -59,10 +59,11 @@ void LocalRunner::execute_run(size_t index, bool is_exclusive) {
   engine_options.thread_count = is_exclusive ? options_.thread_count : 1;
   engine_options.cancelled = &has_failed_;
   engine_options.table_cache = &table_cache_;
+  std::string* series_state = options_.series_states != nullptr ? &options_.series_states->at(index) : nullptr;
   std::shared_ptr<LocalRun> run;
   try {
     run = std::make_shared<LocalRun>(compile_within_budget(job_, get_run_selection(job_, index), budget_, &has_failed_),
-                                     engine_options, budget_);
+                                     engine_options, budget_, series_state != nullptr ? *series_state : "");
   } catch (const HeapLimitExceeded& error) {
     if (!is_exclusive) return finish_run(index, std::nullopt);
     // As on a cluster, later runs of the same circuit are not tried.
@@ -77,14 +78,23 @@ void LocalRunner::execute_run(size_t index, bool is_exclusive) {
     return !is_exclusive && error && error->kind == CapacityKind::kMemory;
   };
   if (run->propagate_operator(before_step) && !must_retry_alone()) run->replay_to_refusal(before_step);
+  if (series_state != nullptr && !run->get_outcome().error) *series_state = run->save_series_state();
   finish_run(index, must_retry_alone() ? std::nullopt : std::optional(run->get_outcome()));
   if (run_count_ == 1) single_run_ = std::move(run);
 }
 
 uint32_t LocalRunner::record_progress(size_t index, const std::shared_ptr<LocalRun>& run, const Progress& progress) {
   const std::scoped_lock lock(mutex_);
-  run_layer_count_ = std::max(run_layer_count_, progress.layer_count);
-  active_runs_[index] = {progress.layer, progress.term_count, progress.stored_term_count, run};
+  // The levels of a run with `accuracy` differ widely in cost, so its layers are those of one level, in proportion to
+  // time.
+  if (!progress.completed_fraction || progress.step_index == 0 || run_layer_count_ == 0)
+    run_layer_count_ =
+        std::max(run_layer_count_, progress.layer_count - (progress.completed_fraction ? progress.layer : 0));
+  const uint64_t layer =
+      progress.completed_fraction
+          ? static_cast<uint64_t>(*progress.completed_fraction * static_cast<double>(run_layer_count_))
+          : progress.layer;
+  active_runs_[index] = {layer, progress.term_count, progress.stored_term_count, progress.next_term_budget, run};
   report_progress();
   return divide_threads(index);
 }
@@ -133,6 +143,7 @@ void LocalRunner::report_progress() {
   for (const auto& [index, run] : active_runs_) {
     progress.layer += run.layer;
     progress.term_count += run.term_count;
+    progress.term_budget = std::max(progress.term_budget, run.term_budget);
   }
   options_.report_progress(progress);
 }

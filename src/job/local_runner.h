@@ -9,7 +9,7 @@
 #include <mutex>
 #include <vector>
 
-#include "engine/correction/table_cache.h"
+#include "accuracy/correction/table_cache.h"
 #include "job/job_result.h"
 #include "job/local_run.h"
 
@@ -22,6 +22,7 @@ struct JobProgress {
   uint64_t term_count = 0;
   uint64_t finished_run_count = 0;
   uint64_t run_count = 0;
+  uint64_t term_budget = 0;  // The largest Progress::next_term_budget.
 };
 
 struct LocalOptions {
@@ -30,6 +31,9 @@ struct LocalOptions {
   std::function<void(const JobProgress&)> report_progress;  // Optional; never called concurrently.
   // If set, it receives each run's outcome in place of JobOutcome::runs. Never called concurrently.
   std::function<void(size_t run_index, const RunOutcome& outcome)> store_outcome{};
+  // For a job with `accuracy`: null, or an element for each run. A run starts from its element, as LocalRun describes,
+  // and replaces it if it succeeds.
+  std::vector<std::string>* series_states = nullptr;
 };
 
 // Executes all runs of a job in this process. Runs go side by side, one to a thread, since that needs no barriers;
@@ -41,15 +45,18 @@ class LocalRunner {
 
   // May be called once. Throws InvalidInput, AccountingError or any other failure of a run.
   JobOutcome run_job();
+  // May be called from any thread. Makes run_job throw Interrupted, also within a growth step.
+  void cancel_job() { has_failed_ = true; }
 
   // Returns the final or refused operator of a job with one run, or null. It is released with this object.
-  [[nodiscard]] Propagation* get_propagation() { return single_run_ ? single_run_->get_propagation() : nullptr; }
+  [[nodiscard]] Propagator* get_propagator() { return single_run_ ? single_run_->get_propagator() : nullptr; }
 
  private:
   struct ActiveRun {
     uint64_t layer = 0;
     uint64_t term_count = 0;
     uint64_t stored_term_count = 0;
+    uint64_t term_budget = 0;
     std::weak_ptr<LocalRun> run{};
   };
 

@@ -36,6 +36,30 @@ TEST(LocalRunnerTest, RunsThatFitOnlyAloneSucceed) {
     EXPECT_EQ(outcome.runs[index]->result, expected.runs[index]->result);
 }
 
+TEST(LocalRunnerTest, SeriesStatesSaveStepsAndChangeNoResult) {
+  Job job = parse_job(R"({
+    "model": {"type": "hubbard", "size": [2, 3], "interaction": {"parameter": "U"}, "time_step": 0.1, "steps": 6},
+    "observable": {"quantity": "spin", "site": 1}, "accuracy": {"max_terms": 100}, "parameters": [{"U": 4}, {"U": 2}]})",
+                      "sweep");
+  size_t report_count = 0;
+  const auto run_with_states = [&](std::vector<std::string>* states) {
+    report_count = 0;
+    const LocalOptions options{.report_progress = [&](const JobProgress&) { ++report_count; }, .series_states = states};
+    return LocalRunner(job, options).run_job();
+  };
+  std::vector<std::string> states(2);
+  run_with_states(&states);
+  set_term_limit(*job.accuracy, 1000);
+  const JobOutcome expected = run_with_states(nullptr);
+  // The second run has the limit of its states, and no step to compute.
+  for (const size_t max_report_count : {report_count - 1, states.size()}) {
+    const JobOutcome outcome = run_with_states(&states);
+    EXPECT_LE(report_count, max_report_count);
+    for (size_t index = 0; index < states.size(); ++index)
+      EXPECT_EQ(outcome.runs[index]->result, expected.runs[index]->result);
+  }
+}
+
 TEST(LocalRunnerTest, RunsThatDoNotFitAloneAreRefusedWithADigest) {
   const Job job = make_sweep_job();
   const uint64_t memory_bytes = run_job(job, 1, UINT64_MAX).runs[0]->statistics.peak_memory_bytes / 2;

@@ -1,7 +1,7 @@
 #include "job/metered_compiler.h"
 
+#include "base/cancellation.h"
 #include "compiler/interruption.h"
-#include "engine/support/cancellation.h"
 #include "job/job_result.h"
 
 namespace paulimesh {

@@ -3,8 +3,8 @@
 #include <atomic>
 #include <memory>
 
+#include "base/heap_meter.h"
 #include "compiler/compiler.h"
-#include "engine/support/heap_meter.h"
 
 namespace paulimesh {
 

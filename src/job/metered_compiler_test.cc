@@ -2,8 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include "base/cancellation.h"
 #include "circuit/job_file/job_reader.h"
-#include "engine/support/cancellation.h"
 
 namespace paulimesh {
 namespace {

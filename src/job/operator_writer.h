@@ -3,48 +3,28 @@
 #include <cstdint>
 #include <functional>
 #include <optional>
-#include <string>
 #include <string_view>
-#include <vector>
 
-#include "circuit/model/job.h"
+#include "base/buffer.h"
+#include "engine/state/pauli_term_visitor.h"
+#include "job/term_formatter.h"
 
 namespace paulimesh {
 
-inline constexpr uint32_t kOperatorFormatVersion = 1;
+using ExportSink = std::function<void(std::string_view bytes)>;
+// Passes all terms of an operator to `visitor`. It may be called twice.
+using OperatorScan = std::function<void(const PauliTermVisitor& visitor)>;
 
-// Keeps the `capacity` terms of largest magnitude. The selection does not depend on the order of insertion.
-class LargestTerms {
- public:
-  explicit LargestTerms(uint64_t capacity) : capacity_(capacity) {}
-  void add_term(const SparsePauli& pauli, double coefficient);
-  // Returns the terms by descending magnitude, and leaves this object empty.
-  std::vector<ObservableTerm> take_terms();
-
- private:
-  uint64_t capacity_;
-  std::vector<ObservableTerm> heap_;
+struct ExportOptions {
+  OperatorFormat format = OperatorFormat::kJson;
+  uint32_t qubit_count = 0;
+  std::optional<uint64_t> largest_count{};  // Only this many terms are written, by descending magnitude.
+  uint32_t thread_count = 1;                // With several, the sink is called from any of them, one at a time.
+  Reservation* largest_terms = nullptr;     // If set, it is charged with their memory; see run_with_heap_meter.
+  std::function<void()> report_scan{};      // If set, it is called regularly during a scan that writes nothing.
 };
 
-// Streams {"format_version": 1, "qubits": N, "terms": [["XZ", [0, 3], 0.5], ...]} with one term on each line.
-// `terms` and `qubits` are the arguments of Qiskit's SparsePauliOp.from_sparse_list.
-class OperatorWriter {
- public:
-  using TextSink = std::function<void(std::string_view text)>;
-
-  // With `largest_count`, only that many terms are written, by descending magnitude.
-  OperatorWriter(TextSink write_text, uint32_t qubit_count, std::optional<uint64_t> largest_count);
-  void add_term(const SparsePauli& pauli, double coefficient);
-  // Completes the document. Without this call the output is invalid JSON, so a partial export cannot be loaded.
-  void finish_document();
-
- private:
-  void append_term(const SparsePauli& pauli, double coefficient);
-
-  TextSink write_text_;
-  std::optional<LargestTerms> largest_terms_;
-  std::string buffer_;
-  bool has_term_ = false;
-};
+// Streams an operator. After an exception the output is incomplete in a way that its format's readers reject.
+void write_operator(const OperatorScan& scan_terms, const ExportOptions& options, const ExportSink& sink);
 
 }  // namespace paulimesh

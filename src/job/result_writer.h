@@ -1,7 +1,6 @@
 #pragma once
 
 #include <cstdint>
-#include <functional>
 #include <memory>
 #include <optional>
 #include <string>
@@ -11,6 +10,7 @@
 #include "job/convergence.h"
 #include "job/job_result.h"
 #include "job/json_writer.h"
+#include "job/point_expansion.h"
 
 namespace paulimesh {
 
@@ -22,22 +22,20 @@ struct ResultSummary {
   std::optional<uint32_t> recomputed_from_arithmetic_version{};
 };
 
-// Returns the run with an index into list_runs, or null if it has not started. A run may be loaded several times.
-using RunLoader = std::function<std::shared_ptr<const RunOutcome>(size_t run_index)>;
-
 // Returns the field `error` of a result whose first refused point has `point_index`.
 nlohmann::ordered_json build_error_object(const CapacityError& error, size_t point_index);
 
 // Produces the result document that users receive. It holds the runs of one observable and parameter point at a time,
-// and needs neither the job's gates nor its observables' terms. `job` must outlive it.
+// and needs neither the job's gates nor its observables' terms. The job must outlive it.
 class ResultWriter {
  public:
-  ResultWriter(const Job& job, ResultSummary summary, RunLoader load_run);
+  ResultWriter(const Job& original_job, ResultSummary summary, RunLoader load_run);
 
   void write_document(const TextSink& write_text) const;
 
   // The parts of the document. The header has all fields but `points` and `convergence`.
   [[nodiscard]] const nlohmann::ordered_json& get_header() const { return header_; }
+  [[nodiscard]] size_t get_point_count() const { return count_points(job_); }
   void write_point(size_t point_index, JsonWriter& writer) const;
   [[nodiscard]] size_t count_convergence_groups() const;
   // Writes one table for each initial state.
@@ -47,13 +45,14 @@ class ResultWriter {
   [[nodiscard]] std::string describe_accuracy() const;
 
  private:
-  // Never null.
-  [[nodiscard]] std::shared_ptr<const RunOutcome> load_outcome(size_t run_index) const;
+  [[nodiscard]] std::shared_ptr<const RunOutcome> load_outcome(size_t run_index) const {
+    return expansion_.load_outcome(run_index);
+  }
   [[nodiscard]] CutoffGroup load_group(size_t observable, size_t parameter_point) const;
   [[nodiscard]] ErrorEstimates compute_estimates(size_t point_index, const RunResult& result) const;
 
-  const Job& job_;
-  RunLoader load_run_;
+  PointExpansion expansion_;
+  const Job& job_;  // That of expansion_.
   nlohmann::ordered_json header_;
 };
 

@@ -11,7 +11,7 @@
 #include <thread>
 #include <vector>
 
-#include "engine/support/address_space.h"
+#include "base/address_space.h"
 
 namespace paulimesh {
 namespace {

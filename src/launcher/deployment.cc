@@ -119,12 +119,13 @@ void read_ports(const JsonField& field, MachinePorts& ports) {
 // Overrides the fields of `machine` that `field` sets.
 MachineConfig read_machine(const JsonField& field, MachineConfig machine, const std::filesystem::path& base_directory) {
   field.check_object({"host", "name", "listen", "roles", "data_directory", "ports", "threads", "memory", "etcd_program",
-                      "worker_options", "coordinator_options", "worker_per_numa_node"});
+                      "worker_options", "coordinator_options", "worker_per_numa_node", "failure_domain"});
   DaemonSettings& settings = machine.settings;
   field.visit_members([&](std::string_view key, const JsonField& value) {
     if (key == "host") machine.host = read_host(value);
     if (key == "name") machine.name = read_identifier(value, ".-_", HOST_NAME_MAX);
     if (key == "listen") machine.listen_host = read_host(value);
+    if (key == "failure_domain") machine.failure_domain = read_identifier(value, ".-_/", HOST_NAME_MAX);
     if (key == "data_directory") machine.data_directory = base_directory / value.get_string();
     if (key == "ports") read_ports(value, machine.ports);
     if (key == "threads") settings.threads = std::to_string(value.get_integer<int>(1, 1024));
@@ -250,6 +251,9 @@ Deployment read_deployment(const std::filesystem::path& path) {
     if (machine.name.empty()) machine.name = read_identifier(host, ".-_", HOST_NAME_MAX);
     if (!names.insert(machine.name).second) field.throw_error(fmt::format("duplicate name \"{}\"", machine.name));
     check_listeners(field, machine, addresses);
+    if (!machine.failure_domain.empty()) {
+      machine.settings.worker_options.push_back("--failure-domain=" + machine.failure_domain);
+    }
     deployment.machines.push_back(std::move(machine));
   });
   for (const char* role : {kEtcdRole, kCoordinatorRole}) {

@@ -22,6 +22,7 @@ struct MachineConfig {
   std::string name;
   std::string host;
   std::string listen_host;
+  std::string failure_domain;  // Also in `settings.worker_options`.
   std::set<std::string> roles;
   std::filesystem::path data_directory = "/var/lib/paulimesh";
   MachinePorts ports;

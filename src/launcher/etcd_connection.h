@@ -2,6 +2,7 @@
 
 #include <chrono>
 #include <cstdint>
+#include <functional>
 #include <optional>
 #include <string>
 #include <vector>
@@ -43,11 +44,20 @@ class EtcdConnection {
   std::optional<QuorumState> read_quorum_state(std::chrono::milliseconds timeout);
   // A listing is as current as the member's last linearizable read.
   std::optional<std::vector<ListedMember>> list_members();
+  // Adds or removes a member, and returns the new listing. Raft drops a change that it receives while another one is
+  // pending, and etcd then never responds. So the request also fails soon after the listing differs from `members`.
+  // As after a timeout, the change may still be committed.
+  std::optional<std::vector<ListedMember>> change_membership(const std::string& method, const nlohmann::json& request,
+                                                             const std::vector<ListedMember>& members);
   // Returns whether a quorum has committed a new log entry, which has no effect.
   bool append_log_entry();
   void shut_down() { client_.shut_down(); }
 
  private:
+  std::optional<nlohmann::json> send_request(const std::string& method, const nlohmann::json& request,
+                                             std::chrono::milliseconds timeout,
+                                             std::function<void()> check_cancellation);
+
   HttpClient client_;
 };
 

@@ -16,6 +16,14 @@
 #include "launcher/files.h"
 #include "launcher/protobuf_message.h"
 
+// An etcd member's directory has etcd's `member/`, up to two earlier ones as `replaced-N/`, `joining` while it is a
+// learner, `below-mount` once a mount has hidden it, and `identity`, which reveals a file copy. Version 2 of that file
+// (0.4.0) has its own inode number and birth time. Version 1, which file systems without birth times still get, has the
+// inode number and change time of `identity-anchor`. `bootstrap-nonce` exists until the member first votes; a new
+// cluster's token consists of all members' nonces. `machine init` writes `creation-token`: the version 1, the boot id
+// and the seconds since boot. `member/linked-db` is a hard link that keeps the database when a snapshot replaces it.
+// After a forced start, etcd's cluster id is `0x706d66`, 12 bits that count the forced starts, and 28 random bits.
+
 namespace paulimesh {
 namespace {
 

@@ -6,6 +6,19 @@
 
 #include "launcher/etcd_rebuild.h"
 
+// A forced start keeps the member's database and its whole log, and its previous directory stays as `replaced-N`.
+// `--force-new-cluster` asks all machines of the file, and the members that only the disk lists. It is refused, with
+// the remedy and no change, in these cases:
+// - The member is a learner, or another one has a quorum or runs on a machine that has lost the role.
+// - A machine responds, and its etcd data may have a write that this member lacks, or is intact while this member's is
+//   damaged.
+// - A machine responds, but does not finish reading its disk within 5 minutes.
+// - The file retires members, and the disks of a majority cannot be compared. Machines that keep the role or are
+//   replaced count as lost if they do not respond, so start those that are not lost first.
+//
+// Members of the previous cluster that still run stop when they reach the new one. A forced start and a change of hosts
+// imply `paulimesh catalog accept`.
+
 namespace paulimesh {
 namespace {
 

@@ -1,23 +1,51 @@
 #include "launcher/etcd_member.h"
 
 #include <algorithm>
+#include <array>
 #include <fstream>
 #include <system_error>
 
 #include <fmt/format.h>
 
 #include "circuit/model/job.h"
+#include "launcher/creation_token.h"
 #include "launcher/etcd_force_policy.h"
 #include "launcher/etcd_join_check.h"
 #include "launcher/etcd_join_policy.h"
 #include "launcher/etcd_rebuild.h"
 #include "launcher/etcd_version.h"
 #include "launcher/files.h"
-#include "launcher/mount_watcher.h"
 #include "launcher/port_allocator.h"
 #include "logging/log.h"
 #include "protocol/random_id.h"
 #include "storage/locked_directory.h"
+
+// If the others have a quorum, the supervisor checks and repairs their leader's records, and compares the disk with
+// them:
+// - It is intact, and knows the current voters: the member starts from it, once the others have committed a write and
+//   so hold all earlier ones.
+// - It is empty, damaged, restored from a file copy, or has another `host`: the member gets a new identity, joins as a
+//   learner, and votes once its records equal the others'.
+// - It has a write that the quorum lacks, or has missed over 500 changes of the leading coordinator, so that its writes
+//   cannot be compared: the member stays out, and keeps the disk.
+//
+// A joining member removes its previous identity, a learner that has been silent for 10 s and, if it is new, members
+// that its file does not list. Voters remove unlisted members once all listed ones vote and have the same list. None
+// that responds is removed. A removed voter stays out while the files of the running members omit it.
+//
+// A running member stops and stays out if it and the quorum each have writes that the other lacks. If their snapshot
+// has already replaced its database, the supervisor restores that (`etcd_database_restored`), which needs a file system
+// with hard links.
+//
+// Without a quorum, as after a power loss, the two members with the most advanced logs start from their disks, and the
+// third follows as above. If one is unreachable for 10 s, or fails to start for 20 s, the other two start, unless one
+// of them is empty, was restored from a file copy, or has run without the etcd role. They stay out if a machine without
+// the role responds with later writes. Members also wait while a reachable one runs with the data of another cluster.
+//
+// A disk never starts under other hosts than it has stored. If most have changed, the most advanced disk becomes a new
+// etcd cluster once all etcd machines are up with the disks of most of its voters, and the others join it. So a backup
+// on spare hosts cannot affect the original. A damaged disk yields to an intact one. If that may lack a write, both
+// wait for `--force-new-cluster`.
 
 namespace paulimesh {
 namespace {
@@ -48,19 +76,10 @@ std::string find_missing_mount_obstacle(const ManagedProcess& process) {
   std::error_code unreadable_directory;
   if (!std::filesystem::exists(get_hidden_marker_path(process), unreadable_directory)) return {};
   return fmt::format(
-      "a mount has hidden {} before, so the member's later writes are on the mounted disk. Mount that disk. If it is "
+      "a mount has hidden {} before, or it was moved, so the member's later writes are on another disk. Mount that "
+      "disk, or correct data_directory. If it is "
       "lost, or no longer used, delete {}",
       process.data_directory.string(), get_hidden_marker_path(process).string());
-}
-
-// Returns why no empty cluster may start in the directory of `process`, or an empty string.
-std::string find_pending_mount_obstacle(const ManagedProcess& process) {
-  const std::optional<std::filesystem::path> mount_point = find_pending_mount_point(process.data_directory);
-  if (!mount_point) return {};
-  return fmt::format(
-      "/etc/fstab lists {}, which is not mounted and would hide {}, so no empty cluster starts. Mount it, or remove "
-      "that entry",
-      mount_point->string(), process.data_directory.string());
 }
 
 // The previous disk may have failed, which must not keep the member from the mounted one.
@@ -118,8 +137,23 @@ void start_etcd(ManagedProcess& process, const std::vector<std::string>& initial
   process.start_process(arguments);
 }
 
+// Returns whether etcd's last exit says nothing about the disk: it has refused an option or a downgrade.
+bool has_refused_start(const ManagedProcess& process) {
+  const std::string log_tail = read_log_tail(process.log_path);
+  return std::ranges::any_of(std::array{"flag provided but not defined", "failed to verify flags", "invalid downgrade"},
+                             [&](const char* text) { return log_tail.find(text) != std::string::npos; });
+}
+
 bool has_running_member(const EtcdStatuses& statuses) {
   return std::ranges::any_of(statuses, [](const auto& status) { return status && status->is_running; });
+}
+
+std::string explain_missing_creation_token(const ManagedProcess& process, bool is_local_cluster) {
+  return fmt::format(
+      "no etcd member has data, and empty directories form no cluster. If {} should have data, mount its disk, correct "
+      "its path or restore it. To create a new cluster, run {}",
+      process.data_directory.string(),
+      is_local_cluster ? "`cluster up` in a new directory" : "`paulimesh machine init` on one etcd machine");
 }
 
 std::string explain_wait(const ManagedProcess& process, const EtcdMemberStatus& own_status,
@@ -183,17 +217,18 @@ EtcdMember::~EtcdMember() { peers_.shut_down(); }
 ManagedProcess EtcdMember::make_process(const DaemonContext& context) const {
   const EtcdMemberAddress& member = members_[member_index_];
   ManagedProcess process = context.make_process(member.name, kEtcdRole);
-  process.arguments = {context.settings.get_etcd_program(), "--name=" + member.name, make_directory_option(process),
-                       "--listen-client-urls=" + format_url(context.listen_host, member.client_port),
-                       "--listen-peer-urls=" + format_url(context.listen_host, member.peer_port),
-                       "--advertise-client-urls=" + member.get_client_url(),
-                       "--initial-advertise-peer-urls=" + member.get_peer_url(), "--pre-vote=true",
-                       "--auto-compaction-retention=10m", "--quota-backend-bytes=8589934592", "--logger=zap",
-                       "--max-wals=2",
-                       // A sync blocks heartbeats, and a vote takes two. With 1 s, slow disks cause endless elections.
-                       "--election-timeout=2500",
-                       // The check would delay the addition of a learner, which cannot affect the quorum, by 5 s.
-                       "--strict-reconfig-check=false"};
+  process.arguments = {
+      context.settings.get_etcd_program(), "--name=" + member.name, make_directory_option(process),
+      "--listen-client-urls=" + format_url(context.listen_host, member.client_port),
+      "--listen-peer-urls=" + format_url(context.listen_host, member.peer_port),
+      "--advertise-client-urls=" + member.get_client_url(), "--initial-advertise-peer-urls=" + member.get_peer_url(),
+      "--pre-vote=true", "--auto-compaction-retention=10m", "--quota-backend-bytes=8589934592", "--logger=zap",
+      "--max-wals=2",
+      // A sync blocks heartbeats, and a vote takes two. With 1 s, slow disks cause endless elections.
+      "--election-timeout=2500",
+      // The check would delay the addition of a learner, which cannot affect the quorum, by 5 s. It also
+      // covers removals: supervisors remove only silent members, and coordinators call check_quorum_without_member.
+      "--strict-reconfig-check=false"};
   for (const std::string prefix : {"--", "--peer-"}) {
     process.arguments.insert(
         process.arguments.end(),
@@ -258,7 +293,8 @@ EtcdMemberStatus EtcdMember::read_status(const ManagedProcess& process) const {
           .configured_peer_urls = {configured_peer_urls_.begin(), configured_peer_urls_.end()},
           .has_unchecked_snapshot = has_unchecked_snapshot,
           .member_id = disk->member_id,
-          .last_transaction = get_last_transaction(process, *disk)};
+          .last_transaction = get_last_transaction(process, *disk),
+          .has_creation_token = has_valid_creation_token(process.data_directory)};
 }
 
 void EtcdMember::set_obstacle(const ManagedProcess& process, std::string obstacle) {
@@ -283,7 +319,7 @@ bool EtcdMember::check_running_member(ManagedProcess& process, const std::functi
   if (!run_start_time_) {
     run_start_time_ = next_check_time_ = now;
     wait_start_time_ = rebuild_choice_time_ = crash_loop_deadline_ = std::nullopt;
-    is_crash_looping_ = false;
+    is_crash_looping_ = has_recovered_files_ = false;
     stopped_since_.clear();
     obstacle_.clear();
   }
@@ -304,6 +340,7 @@ bool EtcdMember::check_running_member(ManagedProcess& process, const std::functi
       try {
         std::filesystem::remove(get_join_marker_path(process));
         std::filesystem::remove(get_nonce_path(process));
+        remove_creation_token(process.data_directory);
         // Also syncs the removals, and invalidates the marker of every earlier backup.
         write_identity_marker(process.data_directory);
       } catch (const std::system_error& error) {
@@ -377,6 +414,23 @@ void EtcdMember::recover_hidden_disk(ManagedProcess& process, const std::filesys
                                          process.data_directory.string())}});
   }
   retire_hidden_directory(hidden_process, process);
+}
+
+void EtcdMember::recover_unlinked_files(ManagedProcess& process, EtcdFileWatcher& file_watcher) {
+  stop_member(process, fmt::format("{} was deleted or moved while the member ran", process.data_directory.string()));
+  wait_start_time_ = rebuild_choice_time_ = crash_loop_deadline_ = std::nullopt;
+  disk_start_count_ = 0;
+  file_watcher.check_links();
+  const std::filesystem::path link_directory = process.data_directory / "unlinked";
+  file_watcher.create_file_links(link_directory);
+  const std::optional<EtcdQuorum> quorum = peers_.find_quorum(EtcdPeers::kShortTimeout);
+  if (!quorum || !is_disk_included(read_disk_contents(link_directory), quorum->states)) {
+    const MutexLock lock(disk_mutex_);
+    copy_member_data(link_directory, process.data_directory);
+    has_recovered_files_ = true;
+  }
+  file_watcher.release_files();
+  std::filesystem::remove_all(link_directory);
 }
 
 // A member serves clients once it has applied the log entry that announces it. If that entry arrives inside a snapshot,
@@ -462,12 +516,6 @@ void EtcdMember::start_member(ManagedProcess& process, const std::function<EtcdS
   finish_rebuild(process.data_directory);
   if (!wait_start_time_) restore_overwritten_database(process);
   const std::shared_ptr<const EtcdDiskContents> disk = read_disk(process);
-  // Without this member's nonce, the others start no empty cluster either. A local cluster has no `collect_reports_`.
-  if (!disk->has_data && read_bootstrap_nonce(process).empty() &&
-      (!collect_reports_ || find_pending_mount_obstacle(process).empty())) {
-    constexpr size_t kNonceByteCount = 8;
-    write_private_file(get_nonce_path(process), generate_random_id(kNonceByteCount));
-  }
   const Clock::time_point now = Clock::now();
   if (!wait_start_time_) {
     wait_start_time_ = now;
@@ -477,7 +525,14 @@ void EtcdMember::start_member(ManagedProcess& process, const std::function<EtcdS
       // The others start meanwhile if they can. The cause may also be outside the disk, such as a lack of memory.
       crash_loop_deadline_ = now + kUnreachableMemberTimeout;
     }
-    if (damage) log_warning("etcd_disk_damaged", {{"name", process.name}, {"message", *damage}});
+    if (damage && !disk->database.damage && has_refused_start(process)) {
+      disk_start_count_ = kMaxDiskStartCount - 1;
+      set_obstacle(process,
+                   fmt::format("etcd refuses an option, or the data of a later version; check etcd_program, and see {}",
+                               process.log_path.string()));
+    } else if (damage) {
+      log_warning("etcd_disk_damaged", {{"name", process.name}, {"message", *damage}});
+    }
   }
   is_crash_looping_ = crash_loop_deadline_ && now < *crash_loop_deadline_;
   if (const std::optional<EtcdQuorum> quorum = peers_.find_quorum(EtcdPeers::kShortTimeout)) {
@@ -606,13 +661,16 @@ bool EtcdMember::replace_identity(const ManagedProcess& process, const EtcdQuoru
   EtcdConnection& connection = quorum.get_connection();
   // The check of the records takes time, in which another member may have begun to join.
   if (connection.list_members() != members) return false;
+  const auto change_members = [&](const std::string& method, const nlohmann::json& request) {
+    std::optional<std::vector<ListedMember>> new_members = connection.change_membership(method, request, members);
+    if (new_members) members = std::move(*new_members);
+    return new_members.has_value();
+  };
   for (const uint64_t id : plan.removed_ids) {
-    if (!connection.call_method("cluster/member/remove", {{"ID", std::to_string(id)}})) return false;
+    if (!change_members("cluster/member/remove", {{"ID", std::to_string(id)}})) return false;
   }
-  const std::optional<nlohmann::json> addition = connection.call_method(
-      "cluster/member/add", {{"peerURLs", nlohmann::json::array({get_peer_url()})}, {"isLearner", true}});
-  if (addition) members = parse_listed_members(*addition);
-  return addition.has_value();
+  return change_members("cluster/member/add",
+                        {{"peerURLs", nlohmann::json::array({get_peer_url()})}, {"isLearner", true}});
 }
 
 void EtcdMember::mark_stalled_members(EtcdStatuses& statuses) {
@@ -647,9 +705,49 @@ bool EtcdMember::is_blocked_by_retired_disk(ManagedProcess& process, const EtcdS
   return true;
 }
 
+// All members are reachable and empty, as at a first start, but also if all have started before their mounts.
+void EtcdMember::bootstrap_cluster(ManagedProcess& process, const EtcdStatuses& statuses, bool has_timed_out) {
+  const auto find_other_data = [&] { return collect_reports_ ? find_bootstrap_obstacle(collect_reports_()) : ""; };
+  if (!is_creation_requested(statuses)) {
+    if (Clock::now() < next_report_time_) return;
+    std::string obstacle = find_other_data();
+    next_report_time_ = Clock::now() + kHealthCheckInterval;
+    if (obstacle.empty()) obstacle = explain_missing_creation_token(process, !collect_reports_);
+    return set_obstacle(process, std::move(obstacle));
+  }
+  // Without this member's nonce, the supervisors of earlier releases start no empty cluster either.
+  if (read_bootstrap_nonce(process).empty()) {
+    constexpr size_t kNonceByteCount = 8;
+    write_private_file(get_nonce_path(process), generate_random_id(kNonceByteCount));
+    wait_start_time_ = Clock::now();
+    return;
+  }
+  const std::optional<std::string> token = make_cluster_token(statuses);
+  if (!token) {
+    if (has_timed_out)
+      set_obstacle(process,
+                   "the first start needs all etcd machines, and one cannot start etcd; see their supervisors' logs");
+    return;
+  }
+  if (std::string obstacle = find_other_data(); !obstacle.empty()) {
+    process.next_start_time = Clock::now() + kHealthCheckInterval;
+    return set_obstacle(process, std::move(obstacle));
+  }
+  if (read_disk(process)->has_data) return;  // A disk has been mounted meanwhile.
+  std::filesystem::remove_all(process.data_directory / "member");
+  start_from_disk(process, token);
+}
+
 void EtcdMember::start_without_quorum(ManagedProcess& process, EtcdStatuses statuses) {
   const Clock::time_point now = Clock::now();
   const bool has_timed_out = now - wait_start_time_.value_or(now) >= kUnreachableMemberTimeout;
+  // The operator who has moved the directory may not expect further writes at its previous path.
+  if (has_recovered_files_) {
+    return set_obstacle(process,
+                        fmt::format("{} was deleted or moved while the member ran, and has been restored. Keep it, and "
+                                    "restart the machine, after a move with the new data_directory",
+                                    process.data_directory.string()));
+  }
   mark_stalled_members(statuses);
   const EtcdStartAction action = choose_etcd_start_action(
       member_index_, statuses, has_timed_out && has_valid_identity_marker(process.data_directory));
@@ -666,25 +764,7 @@ void EtcdMember::start_without_quorum(ManagedProcess& process, EtcdStatuses stat
     return;
   }
   rebuild_choice_time_.reset();
-  if (action == EtcdStartAction::kBootstrap) {
-    if (std::string obstacle = collect_reports_ ? find_pending_mount_obstacle(process) : ""; !obstacle.empty()) {
-      return set_obstacle(process, std::move(obstacle));
-    }
-    const std::optional<std::string> token = make_cluster_token(statuses);
-    if (!token) {
-      if (has_timed_out)
-        set_obstacle(process,
-                     "the first start needs all etcd machines, and one cannot start etcd; see their supervisors' logs");
-      return;
-    }
-    if (std::string obstacle = collect_reports_ ? find_bootstrap_obstacle(collect_reports_()) : ""; !obstacle.empty()) {
-      process.next_start_time = Clock::now() + kHealthCheckInterval;
-      return set_obstacle(process, std::move(obstacle));
-    }
-    if (read_disk(process)->has_data) return;  // A disk has been mounted meanwhile.
-    std::filesystem::remove_all(process.data_directory / "member");
-    return start_from_disk(process, token);
-  }
+  if (action == EtcdStartAction::kBootstrap) return bootstrap_cluster(process, statuses, has_timed_out);
   // With slow disks, a quorum may have missed the short timeout.
   const bool may_have_quorum = std::ranges::any_of(statuses, [&](const std::optional<EtcdMemberStatus>& status) {
     const size_t running_count =

@@ -11,6 +11,7 @@
 #include <vector>
 
 #include "launcher/etcd_disk.h"
+#include "launcher/etcd_file_watcher.h"
 #include "launcher/etcd_peers.h"
 #include "launcher/etcd_start_policy.h"
 #include "launcher/managed_process.h"
@@ -39,9 +40,14 @@ class EtcdMember {
   // Takes the next step, and returns whether the process runs and has served a linearizable read, as only a voter does.
   bool reconcile_process(ManagedProcess& process, const std::function<EtcdStatuses()>& collect_statuses);
 
-  // Stops the member after a mount has hidden its directory, which `hidden_directory` still leads to. That data
-  // replaces the mounted data if it has all of its writes. No member starts in the hidden directory afterwards.
+  // Stops the member after a mount has hidden its directory, which `hidden_directory` still leads to, or after a move
+  // from there. That data replaces the present data if it has all of its writes. No member starts in the hidden
+  // directory afterwards.
   void recover_hidden_disk(ManagedProcess& process, const std::filesystem::path& hidden_directory);
+
+  // Stops the member after its files have been deleted or moved. Unless the others have a quorum with all its writes,
+  // the files are copied back to their paths, and this object starts no member from them.
+  void recover_unlinked_files(ManagedProcess& process, EtcdFileWatcher& file_watcher);
 
   // Thread-safe.
   [[nodiscard]] EtcdMemberStatus read_status(const ManagedProcess& process) const;
@@ -58,6 +64,8 @@ class EtcdMember {
   // Starts the member from its disk as the only one, which recovers from the permanent loss of a majority.
   // check_forced_start precedes it.
   void force_new_cluster(ManagedProcess& process);
+  // The supervisor has stopped the member, which is no sign of a damaged disk.
+  void record_planned_exit() { disk_start_count_ = 0; }
 
  private:
   using Clock = std::chrono::steady_clock;
@@ -74,6 +82,7 @@ class EtcdMember {
                            const std::function<EtcdStatuses()>& collect_statuses);
   void join_as_learner(ManagedProcess& process, const EtcdQuorum& quorum, std::vector<ListedMember> members);
   bool replace_identity(const ManagedProcess& process, const EtcdQuorum& quorum, std::vector<ListedMember>& members);
+  void bootstrap_cluster(ManagedProcess& process, const EtcdStatuses& statuses, bool has_timed_out);
   void start_without_quorum(ManagedProcess& process, EtcdStatuses statuses);
   std::string find_retirement_obstacle(EtcdStatuses statuses, bool is_cluster_rebuilt) const;
   bool is_blocked_by_retired_disk(ManagedProcess& process, const EtcdStatuses& statuses);
@@ -99,9 +108,11 @@ class EtcdMember {
   // While the process does not run.
   std::optional<Clock::time_point> wait_start_time_;
   std::optional<Clock::time_point> rebuild_choice_time_;
+  Clock::time_point next_report_time_;
   std::map<size_t, Clock::time_point> stopped_since_;   // By member index.
   std::map<uint64_t, Clock::time_point> silent_since_;  // Of learners, by id.
   uint64_t started_learner_id_ = 0;
+  bool has_recovered_files_ = false;
   uint32_t disk_start_count_ = 0;  // Starts from the disk since the process last ran for long.
   std::optional<Clock::time_point> crash_loop_deadline_;
   std::atomic<bool> is_crash_looping_ = false;

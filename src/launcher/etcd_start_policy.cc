@@ -149,11 +149,16 @@ std::string explain_unknown_status(const std::vector<MachineReport>& reports) {
       report->name);
 }
 
+bool is_creation_requested(const EtcdStatuses& statuses) {
+  return std::ranges::any_of(statuses,
+                             [](const OptionalStatus& status) { return status && status->has_creation_token; });
+}
+
 std::string find_bootstrap_obstacle(const std::vector<MachineReport>& reports) {
   for (const auto& [name, has_etcd_role, status, is_status_unknown] : reports) {
     if (!status.has_data && status.unlisted_name.empty()) continue;
     return fmt::format(
-        "no etcd machine has data, but the data_directory of {0} has {1}/{1}-etcd, so no empty cluster starts. To keep "
+        "the data_directory of {0} has {1}/{1}-etcd, so no empty cluster starts. To keep "
         "that cluster, restore its names and roles in the deployment file, and restart the machines. To give it up, "
         "stop {0} and move {1}/ away",
         name, status.has_data ? name : status.unlisted_name);
@@ -161,7 +166,7 @@ std::string find_bootstrap_obstacle(const std::vector<MachineReport>& reports) {
   for (const auto& [name, has_etcd_role, status, is_status_unknown] : reports) {
     if (status.worker_file_directory.empty()) continue;
     return fmt::format(
-        "no etcd machine has data, but {0} has files of jobs in {1}, so no empty cluster starts. To keep that cluster, "
+        "{0} has files of jobs in {1}, so no empty cluster starts. To keep that cluster, "
         "restore its names, roles and data_directory in the deployment file, or its etcd data, and restart the "
         "machines. To give it up, stop {0} and move that directory away",
         name, status.worker_file_directory);

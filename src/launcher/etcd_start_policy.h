@@ -33,6 +33,7 @@ struct EtcdMemberStatus {
   std::optional<TransactionId> last_transaction{};  // That may have been confirmed, also if only the log has it.
   // Of a member without data: a directory in which a worker of its machine has files of jobs.
   std::string worker_file_directory{};
+  bool has_creation_token = false;
 };
 
 // The status of a machine with any roles.
@@ -67,6 +68,9 @@ enum class EtcdStartAction : uint8_t { kWait, kBootstrap, kStartFromDisk, kRebui
 // A stalled member then counts as unreachable.
 EtcdStartAction choose_etcd_start_action(size_t member_index, const EtcdStatuses& reported_statuses,
                                          bool may_trust_disk);
+
+// Returns whether kBootstrap may create a cluster.
+bool is_creation_requested(const EtcdStatuses& statuses);
 
 // Returns why no empty cluster may start beside the machines of `reports`, with the remedy, or an empty string.
 std::string find_bootstrap_obstacle(const std::vector<MachineReport>& reports);

@@ -37,7 +37,8 @@ std::optional<EtcdMemberStatus> fetch_supervisor_status(const std::string& url, 
                             .last_transaction = body.contains("last_transaction")
                                                     ? std::optional(body.at("last_transaction").get<TransactionId>())
                                                     : std::nullopt,
-                            .worker_file_directory = body.value("worker_file_directory", "")};
+                            .worker_file_directory = body.value("worker_file_directory", ""),
+                            .has_creation_token = body.value("has_creation_token", false)};
   } catch (const HttpUnavailable&) {
     return std::nullopt;
   }
@@ -46,10 +47,12 @@ std::optional<EtcdMemberStatus> fetch_supervisor_status(const std::string& url, 
 }  // namespace
 
 std::unique_ptr<HttpServer> serve_etcd_status(const std::string& listen_host, uint16_t port, const TlsFiles& tls,
-                                              std::string route, std::function<EtcdMemberStatus()> read_status) {
-  const auto handle_request = [route = std::move(route),
-                               read_status = std::move(read_status)](HttpExchange& exchange) -> HttpResponse {
+                                              std::string route, std::function<EtcdMemberStatus()> read_status,
+                                              std::function<bool()> check_links) {
+  const auto handle_request = [route = std::move(route), read_status = std::move(read_status),
+                               check_links = std::move(check_links)](HttpExchange& exchange) -> HttpResponse {
     if (!exchange.has_verified_peer()) return make_error_response(401, "a machine certificate is required");
+    if (exchange.get_request().target == kEtcdLinksPath) return {.status = check_links() ? 200 : kEtcdUnlinkedStatus};
     if (exchange.get_request().target != route) return make_error_response(404, kUnknownRouteMessage);
     const EtcdMemberStatus status = read_status();
     nlohmann::json body = {{"is_running", status.is_running},
@@ -66,7 +69,8 @@ std::unique_ptr<HttpServer> serve_etcd_status(const std::string& listen_host, ui
                            {"unlisted_name", status.unlisted_name},
                            {"has_unchecked_snapshot", status.has_unchecked_snapshot},
                            {"member_id", status.member_id},
-                           {"worker_file_directory", status.worker_file_directory}};
+                           {"worker_file_directory", status.worker_file_directory},
+                           {"has_creation_token", status.has_creation_token}};
     if (status.last_transaction) body["last_transaction"] = *status.last_transaction;
     return {.body = body.dump()};
   };

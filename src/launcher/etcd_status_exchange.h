@@ -16,9 +16,10 @@ namespace paulimesh {
 inline constexpr const char* kDiskStatusPath = "/v1/disk-status";
 
 // Serves an etcd member's status to the supervisors of the other members, under mutual TLS. etcd itself answers no
-// request until it has a quorum.
+// request until it has a quorum. The leader gets the result of `check_links` before each confirmation.
 std::unique_ptr<HttpServer> serve_etcd_status(const std::string& listen_host, uint16_t port, const TlsFiles& tls,
-                                              std::string route, std::function<EtcdMemberStatus()> read_status);
+                                              std::string route, std::function<EtcdMemberStatus()> read_status,
+                                              std::function<bool()> check_links);
 
 // Returns no value if the server is unreachable.
 std::optional<EtcdMemberStatus> fetch_etcd_status(const std::string& url, const TlsFiles& tls);

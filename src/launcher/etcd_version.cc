@@ -16,9 +16,11 @@ using Version = std::array<int, 3>;
 
 [[noreturn]] void throw_unusable(const std::string& reason) {
   throw std::runtime_error(fmt::format(
-      "{}. A cluster needs etcd 3.4.22 or later, except 3.5.0 to 3.5.5: the others, such as conda-forge's 3.4.16, can "
-      "lose data. Run `apt install etcd-server`. Without root, run `apt-get download etcd-server && dpkg -x "
-      "etcd-server_*.deb etcd`, or unpack the latest 3.5 release from https://github.com/etcd-io/etcd/releases, and "
+      "{}. A cluster needs etcd 3.4 from 3.4.22, or 3.5 from 3.5.6: earlier releases, such as conda-forge's 3.4.16, "
+      "can "
+      "lose data, and 3.6 and later are untested. Run `apt install etcd-server`. Without root, run `apt-get download "
+      "etcd-server && dpkg -x etcd-server_*.deb etcd`, or unpack the latest 3.5 release from "
+      "https://github.com/etcd-io/etcd/releases, and "
       "give the path of etcd as --etcd-program or etcd_program",
       reason));
 }
@@ -41,12 +43,13 @@ std::vector<std::string> query_etcd_options(const std::string& program, const st
   if (std::sscanf(text.c_str() + start, "etcd Version: %d.%d.%d", &major, &minor, &patch) != 3) {
     throw_unusable(fmt::format("`{} --version` printed {}", program, quote_text(text)));
   }
-  // These are the minimum versions that etcd's CHANGELOG/README.md recommends for production.
-  if (version < Version{3, 4, 22} || (version >= Version{3, 5, 0} && version < Version{3, 5, 6})) {
+  // These are the minimum versions that etcd's CHANGELOG/README.md recommends for production. The launcher reads
+  // etcd's files, whose formats change with the minor version.
+  if (version < Version{3, 4, 22} || (version >= Version{3, 5, 0} && version < Version{3, 5, 6}) ||
+      version >= Version{3, 6, 0}) {
     throw_unusable(fmt::format("{} is etcd {}", program, fmt::join(version, ".")));
   }
   // The CA authenticates peers. Matching source addresses to names would need reverse DNS.
-  if (version >= Version{3, 6, 0}) return {"--peer-skip-client-san-verification=true"};
   return {"--experimental-peer-skip-client-san-verification=true", "--snapshot-count=1000"};
 }
 

@@ -1,5 +1,7 @@
 #include "launcher/local_cluster.h"
 
+#include <unistd.h>
+
 #include <algorithm>
 #include <deque>
 #include <map>
@@ -14,12 +16,24 @@
 #include "job/numa_nodes.h"
 #include "job/system_resources.h"
 #include "launcher/cluster_host.h"
+#include "launcher/creation_token.h"
 #include "launcher/credentials.h"
 #include "launcher/etcd_member.h"
 #include "launcher/files.h"
 #include "launcher/local_layout.h"
 #include "launcher/release_check.h"
+#include "logging/log.h"
 #include "storage/locked_directory.h"
+
+// A repeated `cluster up` starts processes as the release of that command. It refuses to start a coordinator if all
+// workers run another release, or the last workers if all coordinators do. It restarts coordinators of an earlier
+// release whose last worker it has replaced, and stops a cluster that was started at the same path and then renamed.
+// Omitted options keep their values, and changed ones apply to processes that start afterwards. If the directory is
+// moved while the cluster runs, its workers store nothing until `cluster up` in the new path restarts it. Fewer
+// `--workers` drains and stops the last ones, and is refused if their files lack two others. `cluster up` and `cluster
+// down` refuse a cluster that runs on another host. The coordinators listen on free ports, or on three from `--port`,
+// whose change restarts the cluster. Ports stay reserved in `$TMPDIR/paulimesh-ports-UID` while the directory exists,
+// so several clusters can coexist. Workers that divide evenly among NUMA nodes are bound to them.
 
 namespace paulimesh {
 namespace {
@@ -35,11 +49,23 @@ std::filesystem::path get_cluster_directory(const Json& entry) {
   return std::filesystem::path(entry.at("data_directory").get<std::string>()).parent_path();
 }
 
+// Returns the directory that a daemon was started in, under its present path; empty if that is unknown.
+// The log's descriptor follows a rename, but not a copy.
+std::filesystem::path find_present_directory(pid_t pid) {
+  std::error_code error;
+  return std::filesystem::read_symlink(fmt::format("/proc/{}/fd/{}", pid, STDOUT_FILENO), error)
+      .parent_path()
+      .parent_path();
+}
+
 // The cluster.json of a copied directory names the original's processes, which must be left alone.
 void forget_foreign_processes(Json& entries, const std::filesystem::path& directory) {
   for (Json& entry : entries) {
     const std::filesystem::path owner = get_cluster_directory(entry);
     std::error_code error;
+    if (!entry.at("pid").is_null() &&
+        std::filesystem::equivalent(find_present_directory(entry["pid"]), directory, error))
+      continue;
     if (std::filesystem::exists(owner / kConfigName, error) && !std::filesystem::equivalent(owner, directory, error))
       entry["pid"] = nullptr;
   }
@@ -92,6 +118,20 @@ Json read_cluster_document(const std::filesystem::path& path) {
   return document;
 }
 
+// The daemons of a cluster that was renamed while it ran can write nothing, and would take over the directories of a
+// new one at their previous path.
+void stop_renamed_cluster(const std::filesystem::path& directory) {
+  const ProcessHandle daemon = find_process(fmt::format("--config{}{}", '\0', (directory / kConfigName).string()));
+  const std::filesystem::path present_directory = find_present_directory(daemon.pid);
+  if (daemon.pid == 0 || present_directory == directory || !std::filesystem::exists(present_directory / kConfigName))
+    return;
+  log_warning(
+      "renamed_cluster_stopped",
+      {{"message", fmt::format("stopping the cluster that was started in {}; run `cluster up` in {} to continue it",
+                               directory.string(), present_directory.string())}});
+  stop_local_cluster(present_directory);
+}
+
 class LocalCluster {
  public:
   LocalCluster(const std::filesystem::path& directory, const LocalClusterOptions& options)
@@ -124,17 +164,41 @@ class LocalCluster {
     client_.emplace(config_, std::chrono::milliseconds(0));
   }
 
-  void start_processes() {
+  void start_processes(bool is_new) {
+    // An earlier call may have failed before it created the cluster.
+    is_new ? write_creation_token(processes_.front().data_directory)
+           : renew_creation_token(processes_.front().data_directory);
     write_config();
     previous_workers_ = fetch_workers();
-    wait_until([&] {
-      return reconcile_processes() && are_coordinators_ready() && are_workers_ready() && are_etcd_members_verified();
-    });
+    wait_until_ready();
+    replace_unusable_leader();
     restore_drained_workers();
     remove_surplus_workers();
   }
 
  private:
+  void wait_until_ready() {
+    wait_until([&] {
+      return reconcile_processes() && are_coordinators_ready() && are_workers_ready() && are_etcd_members_verified();
+    });
+  }
+
+  // Omits the workers that this call removes.
+  [[nodiscard]] std::vector<ManagedProcess> list_kept_processes() const {
+    return {processes_.begin(), processes_.begin() + 2 * kControlReplicaCount + layout_.worker_count};
+  }
+
+  // A leader of an earlier arithmetic version runs no job once its last worker has been replaced.
+  void replace_unusable_leader() {
+    const std::vector<ManagedProcess> coordinators = list_coordinators_without_workers(list_kept_processes());
+    if (coordinators.empty()) return;
+    Json cluster;
+    wait_until([&] { return try_call_route("GET", "/v1/cluster", &cluster); });
+    if (cluster.value("arithmetic_version", 0U) >= kArithmeticVersion) return;
+    stop_processes(serialize_processes(coordinators));
+    wait_until_ready();
+  }
+
   void define_processes(const DaemonContext& context, size_t worker_count) {
     std::vector<EtcdMemberAddress> addresses;
     for (size_t index = 0; index < kControlReplicaCount; ++index) {
@@ -215,7 +279,7 @@ class LocalCluster {
                                                              : " cannot vote: " + obstacle));
     }
     if (process.needs_start()) {
-      if (!std::exchange(has_checked_releases_, true)) check_daemon_releases(processes_);
+      if (!std::exchange(has_checked_releases_, true)) check_daemon_releases(list_kept_processes());
       process.start_process();
     }
     return get_process_state(process.handle) <= ProcessState::kStopped || report_pending(process.name + " has exited");
@@ -283,9 +347,10 @@ class LocalCluster {
     return true;
   }
 
-  bool try_call_route(const std::string& method, const std::string& target) {
+  bool try_call_route(const std::string& method, const std::string& target, Json* response = nullptr) {
     try {
-      client_->call_route(method, target);
+      Json body = client_->call_route(method, target);
+      if (response != nullptr) *response = std::move(body);
       return true;
     } catch (const ApiError& error) {
       return error.code == "not_found" || report_pending(error.what());
@@ -367,6 +432,7 @@ DaemonSettings read_effective_settings(const LocalClusterOptions& options) {
 }
 
 std::filesystem::path start_local_cluster(const LocalClusterOptions& options) {
+  stop_renamed_cluster(std::filesystem::weakly_canonical(std::filesystem::absolute(options.directory)));
   create_synced_directory(options.directory);
   const std::filesystem::path directory = std::filesystem::canonical(options.directory);
   const FileLock lock(directory / kLockName);
@@ -375,7 +441,7 @@ std::filesystem::path start_local_cluster(const LocalClusterOptions& options) {
   LocalCluster cluster(directory, options);
   record_cluster_host(directory);
   try {
-    cluster.start_processes();
+    cluster.start_processes(is_new);
   } catch (const std::exception&) {
     if (is_new) stop_processes(read_cluster_document(directory / kConfigName).at("processes"));
     throw;

@@ -13,6 +13,7 @@
 
 #include "circuit/model/job.h"
 #include "job/numa_nodes.h"
+#include "launcher/creation_token.h"
 #include "launcher/credentials.h"
 #include "launcher/etcd_force_policy.h"
 #include "launcher/etcd_member.h"
@@ -21,12 +22,22 @@
 #include "launcher/files.h"
 #include "launcher/machine_survey.h"
 #include "launcher/mount_watcher.h"
+#include "launcher/packet_loss_monitor.h"
 #include "launcher/port_allocator.h"
 #include "launcher/supervisor_socket.h"
 #include "logging/log.h"
 #include "logging/mutex.h"
+#include "protocol/messages.h"
 #include "protocol/random_id.h"
 #include "storage/locked_directory.h"
+
+// The launcher's documents have these optional fields:
+// - A daemon's configuration: `etcd_status_endpoints`, the URLs of the etcd machines' supervisors.
+// - A supervisor's `processes.json`: `configuration`; `directory_id`, which is random and constant until the file is
+//   created again; `previous_directory_ids`.
+// - A supervisor's `/v1/etcd-status`, or `/v1/disk-status` without the etcd role: `member_id`, `last_transaction`,
+//   `worker_file_directory`, `has_creation_token`.
+// - A local cluster's `cluster.json`: `etcd_directories`.
 
 namespace paulimesh {
 namespace {
@@ -48,10 +59,20 @@ ProcessHandle read_supervisor_handle(const MachineConfig& machine) {
   return {.pid = state.value("pid", 0), .start_token = state.value("start_token", "")};
 }
 
+// Returns an empty object if `directory` has no readable state file.
+Json read_optional_state(const std::filesystem::path& directory) {
+  Json state = Json::parse(std::ifstream(directory / "processes.json"), nullptr, false);
+  return state.is_object() ? state : Json::object();
+}
+
 // Returns the id that a directory's state file has had since its creation, or an empty string. A copy has the same id.
 std::string read_directory_id(const std::filesystem::path& directory) {
-  const Json state = Json::parse(std::ifstream(directory / "processes.json"), nullptr, false);
-  return state.is_object() ? state.value("directory_id", "") : "";
+  return read_optional_state(directory).value("directory_id", "");
+}
+
+// Returns the ids of the directories that have left the path `directory` while its supervisor ran.
+std::set<std::string> read_previous_directory_ids(const std::filesystem::path& directory) {
+  return read_optional_state(directory).value("previous_directory_ids", std::set<std::string>());
 }
 
 // The parts of the deployment file that determine the daemons of `machine`.
@@ -120,6 +141,25 @@ std::string find_worker_file_directory(const MachineConfig& machine) {
     }
   }
   return {};
+}
+
+EtcdMemberStatus read_machine_status(const MachineConfig& machine, const EtcdMember& member,
+                                     const ManagedProcess& process) {
+  EtcdMemberStatus status = member.read_status(process);
+  if (!status.has_data) {
+    status.unlisted_name = find_unlisted_name(machine);
+    status.worker_file_directory = find_worker_file_directory(machine);
+  }
+  return status;
+}
+
+TlsFiles get_existing_machine_files(const Deployment& deployment, const MachineConfig& machine) {
+  TlsFiles tls = CredentialStore(deployment.credentials_directory).get_machine_files(machine.name);
+  if (!std::filesystem::exists(tls.certificate_file)) {
+    throw InvalidInput(fmt::format("{} does not exist; run `paulimesh credentials` and copy its output",
+                                   tls.certificate_file.string()));
+  }
+  return tls;
 }
 
 std::vector<std::filesystem::path> list_moved_disks(const MachineConfig& machine) {
@@ -216,8 +256,8 @@ std::optional<std::filesystem::path> check_state_is_not_copied(const MachineConf
 
 std::string describe_moved_directory(const MachineConfig& machine, const std::filesystem::path& previous_directory) {
   return fmt::format(
-      "{0} was moved to {1} while {2} ran. Keep {1}. After `machine stop`, add the files that its workers have stored "
-      "in {0}/*/files since then, and start the machine",
+      "{0} was moved to {1} while {2} ran. Keep both: after `machine stop`, the next start copies the later writes "
+      "from {0}",
       previous_directory.string(), machine.get_directory().string(), machine.name);
 }
 
@@ -286,16 +326,40 @@ class MachineSupervisor {
     if (!has_etcd_role_) remove_identity_marker(published_etcd_process_.data_directory);
   }
 
+  // After a move of the directory beside running daemons, the previous path has the writes that this copy lacks.
+  void import_writes_after_move() {
+    const Json entries = read_state(machine_).at("processes");
+    if (entries.empty()) return;
+    const std::filesystem::path source =
+        std::filesystem::path(entries[0].at("data_directory").get<std::string>()).parent_path();
+    std::error_code error;
+    if (std::filesystem::equivalent(source, machine_.get_directory(), error) ||
+        !read_previous_directory_ids(source).contains(read_directory_id(machine_.get_directory())))
+      return;
+    for (const ManagedProcess& process : processes_) {
+      const std::filesystem::path directory = source / process.name;
+      if (std::filesystem::exists(directory / "files"))
+        copy_missing_files(directory / "files", process.data_directory / "files");
+    }
+    if (has_etcd_role_) etcd_member_->recover_hidden_disk(processes_.front(), source / processes_.front().name);
+    std::filesystem::remove(source / "processes.json");
+    log_event("moved_directory_imported", {{"name", machine_.name}, {"previous_directory", source}});
+  }
+
   void force_new_cluster() { etcd_member_->force_new_cluster(processes_.front()); }
 
   void run_until_signal(const sigset_t& stop_signals) {
     constexpr timespec kPollInterval{.tv_sec = 0, .tv_nsec = 200'000'000};
     if (has_etcd_role_) publish_etcd_process();
     const std::unique_ptr<HttpServer> status_server = serves_status_ ? start_status_server() : nullptr;
+    const PacketLossMonitor link_monitor(list_peer_status_addresses());
     publish_state();
     do {
       // The other daemons first, since a step of the etcd member may wait for timeouts.
-      for (auto process = processes_.rbegin(); process != processes_.rend(); ++process) reconcile_process(*process);
+      for (auto process = processes_.rbegin(); process != processes_.rend(); ++process) {
+        const bool is_fenced = process->role != kWorkerRole && link_monitor.drops_large_packets();
+        is_fenced ? stop_control_process(*process) : reconcile_process(*process);
+      }
       restore_state_file();
       if (has_unpublished_state_) try_publish_state();
     } while (sigtimedwait(&stop_signals, nullptr, &kPollInterval) < 0);
@@ -303,18 +367,18 @@ class MachineSupervisor {
     // No later process has a path to the data that a mount has hidden since the last poll.
     if (const auto hidden_path = find_hidden_etcd_path()) {
       etcd_member_->recover_hidden_disk(processes_.front(), *hidden_path);
+    } else if (!etcd_file_watcher_.check_links()) {
+      etcd_member_->recover_unlinked_files(processes_.front(), etcd_file_watcher_);
     }
+    next_state_check_time_ = {};
+    restore_state_file();
     log_event("machine_stopped", {{"name", machine_.name}});
   }
 
  private:
   void write_daemon_config(const Deployment& deployment, const std::filesystem::path& path) {
     const CredentialStore credentials(deployment.credentials_directory);
-    tls_ = credentials.get_machine_files(machine_.name);
-    if (!std::filesystem::exists(tls_.certificate_file)) {
-      throw InvalidInput(fmt::format("{} does not exist; run `paulimesh credentials` and copy its output",
-                                     tls_.certificate_file.string()));
-    }
+    tls_ = get_existing_machine_files(deployment, machine_);
     ClusterConfig config = deployment.make_cluster_config();
     config.tls = tls_;
     if (machine_.roles.contains(kCoordinatorRole)) config.token = credentials.read_machine_token(machine_.name);
@@ -340,9 +404,10 @@ class MachineSupervisor {
   // The daemons of a machine without the etcd role do not need the port.
   std::unique_ptr<HttpServer> start_status_server() {
     try {
-      return serve_etcd_status(machine_.listen_host, machine_.ports.etcd_status, tls_,
-                               has_etcd_role_ ? kEtcdStatusPath : kDiskStatusPath,
-                               [this] { return read_etcd_status(get_published_etcd_process()); });
+      return serve_etcd_status(
+          machine_.listen_host, machine_.ports.etcd_status, tls_, has_etcd_role_ ? kEtcdStatusPath : kDiskStatusPath,
+          [this] { return read_etcd_status(get_published_etcd_process()); },
+          [this] { return etcd_file_watcher_.check_links(); });
     } catch (const std::exception& error) {
       if (has_etcd_role_) throw;
       log_warning("disk_status_not_served", {{"message", error.what()}});
@@ -351,12 +416,21 @@ class MachineSupervisor {
   }
 
   [[nodiscard]] EtcdMemberStatus read_etcd_status(const ManagedProcess& process) const {
-    EtcdMemberStatus status = etcd_member_->read_status(process);
-    if (!status.has_data) {
-      status.unlisted_name = find_unlisted_name(machine_);
-      status.worker_file_directory = find_worker_file_directory(machine_);
+    return read_machine_status(machine_, *etcd_member_, process);
+  }
+
+  [[nodiscard]] std::vector<std::string> list_peer_status_addresses() const {
+    std::vector<std::string> addresses;
+    for (const MachineConfig& peer : etcd_machines_) {
+      if (peer.name != machine_.name) addresses.push_back(format_address(peer.host, peer.ports.etcd_status));
     }
-    return status;
+    return addresses;
+  }
+
+  // Neither daemon could hand its leadership over, so it gets no time to.
+  void stop_control_process(const ManagedProcess& process) {
+    terminate_processes({process.handle}, {});
+    if (process.role == kEtcdRole) etcd_member_->record_planned_exit();
   }
 
   [[nodiscard]] EtcdStatuses collect_etcd_statuses() const {
@@ -385,18 +459,23 @@ class MachineSupervisor {
     return etcd_watcher_ ? etcd_watcher_->find_hidden_path() : std::nullopt;
   }
 
-  // A member below a new mount would go on confirming writes that no later start finds. Returns false while the copy
-  // of its data fails, since the mounted data is outdated.
-  bool follow_etcd_mount(ManagedProcess& process) {
+  // A member below a new mount, or with deleted files, would go on with writes that no later start finds. Returns false
+  // while the copy of its data fails, since the data at the path is outdated.
+  bool follow_etcd_directory(ManagedProcess& process) {
     constexpr std::chrono::seconds kCopyRetryInterval(10);
-    if (const auto hidden_path = find_hidden_etcd_path()) {
+    // Precedes the check of the files, which are released if the member has stopped.
+    const bool has_exited = get_process_state(process.handle) == ProcessState::kExited;
+    if (const auto hidden_path = find_hidden_etcd_path(); hidden_path || !etcd_file_watcher_.check_links()) {
       const auto now = std::chrono::steady_clock::now();
       if (now < next_copy_time_) return false;
       next_copy_time_ = now + kCopyRetryInterval;
-      etcd_member_->recover_hidden_disk(process, *hidden_path);
-      next_copy_time_ = {};
+      hidden_path ? etcd_member_->recover_hidden_disk(process, *hidden_path)
+                  : etcd_member_->recover_unlinked_files(process, etcd_file_watcher_);
+      next_copy_time_ = next_state_check_time_ = {};
       etcd_watcher_.reset();
+      etcd_file_watcher_.release_files();
     }
+    if (has_exited) etcd_file_watcher_.release_files();
     // The operator may have replaced the directory of a stopped member.
     const bool is_stopped = get_process_state(process.handle) == ProcessState::kExited;
     if (!etcd_watcher_ || (is_stopped && etcd_watcher_->is_replaced())) etcd_watcher_.emplace(process.data_directory);
@@ -411,11 +490,15 @@ class MachineSupervisor {
   // A failure, such as a full disk, must not end the supervision of the other processes.
   void reconcile_process(ManagedProcess& process) {
     try {
-      if (process.role == kEtcdRole && !follow_etcd_mount(process)) return;
+      if (process.role == kEtcdRole && !follow_etcd_directory(process)) return;
       if (is_waiting_for_mount(process)) return;
       const pid_t previous_pid = process.handle.pid;
       if (process.role == kEtcdRole) {
         const bool is_voting = etcd_member_->reconcile_process(process, [this] { return collect_etcd_statuses(); });
+        // The member may have exited, and have been started on other files, in this step.
+        if (process.handle.pid != previous_pid) etcd_file_watcher_.release_files();
+        if (get_process_state(process.handle) != ProcessState::kExited)
+          etcd_file_watcher_.watch_directory(process.data_directory);
         if (std::exchange(is_etcd_voting_, is_voting) != is_voting) {
           log_event(is_voting ? "etcd_member_voting" : "etcd_member_waiting", {{"name", process.name}});
         }
@@ -448,7 +531,9 @@ class MachineSupervisor {
     try {
       // After a reboot, a late mount can have the state file of an earlier supervisor with the same pid.
       const ProcessHandle recorded = read_supervisor_handle(machine_);
-      if (recorded.pid == getpid() && get_process_state(recorded) != ProcessState::kExited) return;
+      if (recorded.pid == getpid() && get_process_state(recorded) != ProcessState::kExited &&
+          std::filesystem::exists(make_daemon_context(machine_).config_path))
+        return;
       const size_t mount_count = count_mounts(canonical_directory_);
       if (mount_count < mount_count_) return;
       mount_count_ = mount_count;
@@ -477,9 +562,15 @@ class MachineSupervisor {
     if (has_etcd_role_) publish_etcd_process();
     const ProcessHandle self = get_process_handle(getpid());
     constexpr size_t kIdByteCount = 8;
-    const std::string directory_id = read_directory_id(machine_.get_directory());
+    std::string directory_id = read_directory_id(machine_.get_directory());
+    if (directory_id.empty()) directory_id = generate_random_id(kIdByteCount);
+    directory_ids_.merge(read_previous_directory_ids(machine_.get_directory()));
+    std::set<std::string> previous_ids = directory_ids_;
+    previous_ids.erase(directory_id);
+    directory_ids_.insert(directory_id);
     const Json state = {{"version", 1},
-                        {"directory_id", directory_id.empty() ? generate_random_id(kIdByteCount) : directory_id},
+                        {"directory_id", directory_id},
+                        {"previous_directory_ids", previous_ids},
                         {"pid", self.pid},
                         {"start_token", self.start_token},
                         {"configuration", configuration_},
@@ -490,6 +581,7 @@ class MachineSupervisor {
   const MachineConfig& machine_;
   std::unique_ptr<FileLock> directory_lock_;
   std::filesystem::path canonical_directory_;
+  std::set<std::string> directory_ids_;  // Of all directories that have had the machine's path.
   size_t mount_count_ = 0;
   std::string daemon_config_text_;
   bool lacks_mount_ = false;
@@ -501,6 +593,7 @@ class MachineSupervisor {
   TlsFiles tls_;
   std::unique_ptr<EtcdMember> etcd_member_;
   std::optional<MountWatcher> etcd_watcher_;
+  EtcdFileWatcher etcd_file_watcher_;
   pid_t watched_etcd_pid_ = 0;
   std::chrono::steady_clock::time_point next_copy_time_;
   std::optional<bool> is_etcd_voting_;
@@ -511,6 +604,20 @@ class MachineSupervisor {
 };
 
 }  // namespace
+
+void request_cluster_creation(const Deployment& deployment, const MachineConfig& machine) {
+  if (!machine.roles.contains(kEtcdRole)) {
+    throw InvalidInput(fmt::format("{} has no etcd role; run `machine init` on an etcd machine", machine.name));
+  }
+  constexpr std::chrono::seconds kReadTimeout(20);
+  std::vector<MachineReport> reports =
+      fetch_machine_reports(deployment.machines, get_existing_machine_files(deployment, machine), kReadTimeout);
+  const std::unique_ptr<EtcdMember> member = make_etcd_member(deployment, machine);
+  const ManagedProcess process = member->make_process(make_daemon_context(machine));
+  reports.insert(reports.begin(), {.name = machine.name, .status = read_machine_status(machine, *member, process)});
+  if (const std::string obstacle = find_bootstrap_obstacle(reports); !obstacle.empty()) throw InvalidInput(obstacle);
+  write_creation_token(process.data_directory);
+}
 
 void check_forced_start(const Deployment& deployment, const MachineConfig& machine) {
   if (!machine.roles.contains(kEtcdRole)) {
@@ -553,6 +660,7 @@ void supervise_machine(const Deployment& deployment, const MachineConfig& machin
   check_host_has_no_supervisor(deployment, machine);
   if (forces_new_cluster) check_forced_start(deployment, machine);
   MachineSupervisor supervisor(deployment, machine, std::move(lock));
+  supervisor.import_writes_after_move();
   if (forces_new_cluster) supervisor.force_new_cluster();
   expire_moved_disks(machine);
   supervisor.run_until_signal(stop_signals);
@@ -583,7 +691,7 @@ void stop_machine(const Deployment& deployment, const MachineConfig& machine) {
   if (const auto directory = check_state_is_not_copied(machine)) {
     log_warning("data_directory_moved", {{"message", describe_moved_directory(machine, *directory)}});
   }
-  terminate_processes({read_supervisor_handle(machine)}, std::chrono::seconds(30));
+  terminate_processes({read_supervisor_handle(machine)}, kWorkerStopTimeout + std::chrono::seconds(40));
   stop_processes(read_state(machine).at("processes"));
   check_no_daemon_of_other_directory(machine, true);
   check_no_hidden_supervisor(machine);

@@ -8,6 +8,10 @@
 
 namespace paulimesh {
 
+// Lets the empty etcd machines form a cluster, once. Throws InvalidInput, and changes nothing, if `machine` or another
+// one that responds has data of a cluster.
+void request_cluster_creation(const Deployment& deployment, const MachineConfig& machine);
+
 // Throws InvalidInput if `machine` may not start with --force-new-cluster. Changes nothing.
 void check_forced_start(const Deployment& deployment, const MachineConfig& machine);
 

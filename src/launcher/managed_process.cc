@@ -4,12 +4,15 @@
 
 #include <fmt/format.h>
 
+#include "protocol/messages.h"
 #include "storage/locked_directory.h"
 
 namespace paulimesh {
 namespace {
 
 using Json = nlohmann::ordered_json;
+
+constexpr std::chrono::seconds kDaemonExitTimeout{10};
 
 ProcessHandle parse_handle(const Json& entry) {
   if (entry.at("pid").is_null()) return {};
@@ -108,15 +111,13 @@ void restore_process_handles(const Json& entries, std::vector<ManagedProcess>& p
 }
 
 void stop_processes(const Json& entries) {
-  std::vector<ProcessHandle> daemons;
-  std::vector<ProcessHandle> etcd_members;
-  for (const Json& entry : entries) {
-    (entry.at("role") == kEtcdRole ? etcd_members : daemons).push_back(parse_handle(entry));
-  }
-  terminate_processes(daemons, std::chrono::seconds(10));
+  std::map<std::string, std::vector<ProcessHandle>> handles_by_role;
+  for (const Json& entry : entries) handles_by_role[entry.at("role")].push_back(parse_handle(entry));
+  terminate_processes(handles_by_role[kWorkerRole], kWorkerStopTimeout + kDaemonExitTimeout);
+  terminate_processes(handles_by_role[kCoordinatorRole], kDaemonExitTimeout);
   // etcd has synced all that it acknowledged. Its leader would wait 7 s for a transfer to a member that is also
   // exiting.
-  terminate_processes(etcd_members, std::chrono::milliseconds(500));
+  terminate_processes(handles_by_role[kEtcdRole], std::chrono::milliseconds(500));
 }
 
 }  // namespace paulimesh

@@ -68,7 +68,8 @@ nlohmann::ordered_json serialize_cluster_config(const ClusterConfig& config);
 nlohmann::ordered_json serialize_processes(const std::vector<ManagedProcess>& processes);
 void restore_process_handles(const nlohmann::ordered_json& entries, std::vector<ManagedProcess>& processes);
 
-// Stops workers and coordinators before etcd, so that the leader can release its lease.
+// Stops the workers, the coordinators and etcd in that order, so that the workers can save their runs, and the leader
+// can release its lease.
 void stop_processes(const nlohmann::ordered_json& entries);
 
 }  // namespace paulimesh

@@ -1,10 +1,7 @@
 #include "launcher/mount_watcher.h"
 
 #include <fcntl.h>
-#include <mntent.h>
 
-#include <algorithm>
-#include <array>
 #include <fstream>
 #include <string>
 #include <system_error>
@@ -14,10 +11,21 @@
 #include "storage/locked_directory.h"
 #include "storage/system_call.h"
 
-namespace paulimesh {
-namespace {
+// What follows if the data directory of a running machine changes; docs/operations.md has the remedies.
+//
+// - It is moved or deleted: The etcd member stops, and no job is confirmed into its files. It rejoins if the others
+//   have a quorum; otherwise the supervisor restores the files at their path, and waits.
+// - Its mount is lost: No daemon restarts, and `machine start` and `machine stop` fail.
+// - It is mounted late: The hidden files of workers are copied, and so is the etcd data if it has all the mounted
+//   data's writes (`etcd_data_copied`). If each has writes of its own, the other stays hidden (`etcd_data_hidden`). No
+//   member starts later in a directory that a mount has hidden.
+//
+// A move to another file system copies first, and deletes later. Only the supervisor saves etcd's writes of that
+// interval, so a cluster of `cluster up` loses them. A result of that interval has to be recomputed if both of its
+// workers move at once.
 
-// Returns whether the descriptor's mount is in this process's mount namespace, which `umount -l` ends.
+namespace paulimesh {
+
 bool is_mount_attached(const FileDescriptor& descriptor) {
   std::ifstream information(fmt::format("/proc/self/fdinfo/{}", descriptor.get_value()));
   std::string mount_id;
@@ -31,39 +39,6 @@ bool is_mount_attached(const FileDescriptor& descriptor) {
     if (line.starts_with(mount_id + " ")) return true;
   }
   return false;
-}
-
-// Returns the deepest mount point at or above the canonical `directory`, or an empty path. Only that path's own
-// components are compared, since a lookup of another mount point may hang.
-std::filesystem::path find_deepest_mount_point(const std::filesystem::path& table_path,
-                                               const std::filesystem::path& directory) {
-  std::filesystem::path deepest;
-  FILE* table = setmntent(table_path.c_str(), "re");
-  if (table == nullptr) return deepest;
-  mntent entry{};
-  std::array<char, 16384> buffer{};
-  while (getmntent_r(table, &entry, buffer.data(), buffer.size()) != nullptr) {
-    const std::filesystem::path point = (std::filesystem::path(entry.mnt_dir) / "").lexically_normal().parent_path();
-    if (std::ranges::mismatch(point, directory).in1 == point.end() && point.native().size() > deepest.native().size()) {
-      deepest = point;
-    }
-  }
-  endmntent(table);
-  return deepest;
-}
-
-}  // namespace
-
-std::optional<std::filesystem::path> find_pending_mount_point(const std::filesystem::path& directory,
-                                                              const std::filesystem::path& fstab_path,
-                                                              const std::filesystem::path& mount_table_path) {
-  std::error_code error;  // A path into another mount namespace has no canonical form.
-  const std::filesystem::path canonical_path = std::filesystem::weakly_canonical(directory, error);
-  std::filesystem::path listed = find_deepest_mount_point(fstab_path, canonical_path);
-  const std::filesystem::path mounted = find_deepest_mount_point(mount_table_path, canonical_path);
-  // In a chroot, the mount table may lack the root.
-  if (mounted.empty() || listed.native().size() <= mounted.native().size()) return std::nullopt;
-  return listed;
 }
 
 MountWatcher::MountWatcher(std::filesystem::path path) : path_(std::move(path)) {
@@ -92,13 +67,9 @@ void MountWatcher::adopt_hidden_directory(pid_t pid, const std::filesystem::path
   }
 }
 
-std::filesystem::path MountWatcher::get_descriptor_path() const {
-  return fmt::format("/proc/self/fd/{}", descriptor_.get_value());
-}
-
 bool MountWatcher::is_current() const {
   std::error_code error;
-  return std::filesystem::equivalent(path_, get_descriptor_path(), error);
+  return std::filesystem::equivalent(path_, make_descriptor_path(descriptor_), error);
 }
 
 bool MountWatcher::is_replaced() const {
@@ -116,7 +87,7 @@ std::optional<std::filesystem::path> MountWatcher::find_hidden_path() {
   has_lost_mount_ |= mount_count < mount_count_;
   const bool has_new_mount = has_lost_mount_ ? mount_count >= mount_count_ : mount_count > mount_count_;
   // The mount may have returned since the first check.
-  return has_new_mount && !is_current() ? std::optional(get_descriptor_path()) : std::nullopt;
+  return has_new_mount && !is_current() ? std::optional(make_descriptor_path(descriptor_)) : std::nullopt;
 }
 
 }  // namespace paulimesh

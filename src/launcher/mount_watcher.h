@@ -10,10 +10,8 @@
 
 namespace paulimesh {
 
-// Returns a mount point that `fstab_path` lists at or above `directory`, and below its present mount, if there is one.
-std::optional<std::filesystem::path> find_pending_mount_point(
-    const std::filesystem::path& directory, const std::filesystem::path& fstab_path = "/etc/fstab",
-    const std::filesystem::path& mount_table_path = "/proc/self/mounts");
+// Returns whether the descriptor's mount is in this process's mount namespace, which `umount -l` ends.
+bool is_mount_attached(const FileDescriptor& descriptor);
 
 // Keeps a directory open, so that it stays readable after a mount has hidden it. Methods throw std::system_error.
 class MountWatcher {
@@ -31,7 +29,6 @@ class MountWatcher {
 
  private:
   [[nodiscard]] bool is_current() const;
-  [[nodiscard]] std::filesystem::path get_descriptor_path() const;
 
   std::filesystem::path path_;
   std::filesystem::path canonical_path_;

@@ -48,7 +48,6 @@ std::optional<KernelStatus> read_kernel_status(pid_t pid) {
   constexpr size_t kStartTimeField = 22;
   constexpr size_t kPendingSignalsField = 31;
   constexpr uint64_t kExitingFlag = 0x4;
-  static const std::string kBootId = read_first_line("/proc/sys/kernel/random/boot_id");
 
   const std::string line = read_first_line(fmt::format("/proc/{}/stat", pid));
   std::istringstream stream(line.substr(line.rfind(')') + 1));
@@ -59,7 +58,7 @@ std::optional<KernelStatus> read_kernel_status(pid_t pid) {
   return KernelStatus{.state = fields[kStateField][0],
                       .is_exiting = has_pending_kill || (std::stoull(fields[kFlagsField]) & kExitingFlag) != 0,
                       .thread_count = std::stoull(fields[kThreadCountField]),
-                      .start_token = fmt::format("{}:{}", kBootId, fields[kStartTimeField])};
+                      .start_token = fmt::format("{}:{}", get_boot_id(), fields[kStartTimeField])};
 }
 
 void signal_processes(const std::vector<ProcessHandle>& processes, int signal_number) {
@@ -122,6 +121,11 @@ ProcessHandle spawn_process(const std::vector<std::string>& arguments, const std
   posix_spawn_file_actions_destroy(&actions);
   if (error != 0) throw std::system_error(error, std::generic_category(), fmt::format("cannot start {}", arguments[0]));
   return get_process_handle(pid);
+}
+
+const std::string& get_boot_id() {
+  static const std::string kBootId = read_first_line("/proc/sys/kernel/random/boot_id");
+  return kBootId;
 }
 
 ProcessHandle get_process_handle(pid_t pid) {
@@ -194,7 +198,7 @@ void restore_process_name() {
 }
 
 std::string read_log_tail(const std::filesystem::path& log_path) {
-  constexpr std::streamoff kTailBytes = 1500;
+  constexpr std::streamoff kTailBytes = 2500;
   std::ifstream file(log_path, std::ios::ate);
   file.seekg(std::max<std::streamoff>(0, file.tellg() - kTailBytes));
   return {std::istreambuf_iterator<char>(file), {}};

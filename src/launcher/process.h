@@ -33,6 +33,9 @@ enum class Session : uint8_t { kNew, kInherited };
 ProcessHandle spawn_process(const std::vector<std::string>& arguments, const std::filesystem::path& log_path,
                             Session session = Session::kNew);
 
+// Changes with each start of the kernel.
+const std::string& get_boot_id();
+
 ProcessHandle get_process_handle(pid_t pid);
 
 // Returns a process that has `argument` and any `other_argument` on its command line, or a handle that counts as

@@ -1,5 +1,6 @@
 #include "launcher/release_check.h"
 
+#include <algorithm>
 #include <string_view>
 #include <system_error>
 
@@ -55,6 +56,15 @@ void check_daemon_releases(const std::vector<ManagedProcess>& processes) {
         "all coordinators run another release than this program, so the workers that it starts could run no job; run "
         "`cluster down` first");
   }
+}
+
+std::vector<ManagedProcess> list_coordinators_without_workers(const std::vector<ManagedProcess>& processes) {
+  std::vector<ManagedProcess> coordinators;
+  if (count_daemons(processes, kWorkerRole).other_release_count > 0) return coordinators;
+  std::ranges::copy_if(processes, std::back_inserter(coordinators), [](const ManagedProcess& process) {
+    return process.role == kCoordinatorRole && runs_other_release(process);
+  });
+  return coordinators;
 }
 
 }  // namespace paulimesh

@@ -1,6 +1,10 @@
 #include "net/checksum.h"
 
 #include <xxhash.h>
+#ifdef PAULIMESH_HAS_XXH3_DISPATCH
+// Redefines the hash functions to select the processor's widest vectors. The hashes are the same.
+#include <xxh_x86dispatch.h>
+#endif
 
 namespace paulimesh {
 

@@ -136,4 +136,15 @@ size_t Connection::check_tls_result(int result) {
   }
 }
 
+CorkScope::CorkScope(const Connection& connection, size_t byte_count)
+    : descriptor_(connection.session_ && byte_count > SSL3_RT_MAX_PLAIN_LENGTH ? connection.get_descriptor() : -1) {
+  set_cork(1);
+}
+
+CorkScope::~CorkScope() { set_cork(0); }
+
+void CorkScope::set_cork(int is_enabled) const {
+  if (descriptor_ >= 0) setsockopt(descriptor_, IPPROTO_TCP, TCP_CORK, &is_enabled, sizeof(is_enabled));
+}
+
 }  // namespace paulimesh

@@ -47,6 +47,8 @@ class Connection {
   [[nodiscard]] int get_descriptor() const { return socket_.get_value(); }
 
  private:
+  friend class CorkScope;
+
   struct SessionDeleter {
     void operator()(ssl_st* session) const;
   };
@@ -58,6 +60,22 @@ class Connection {
   FileDescriptor socket_;
   std::unique_ptr<ssl_st, SessionDeleter> session_;
   short blocked_events_;
+};
+
+// While it exists, the kernel sends only full segments. TLS writes 16 KiB at a time, and each such write would
+// otherwise pass through the network stack and wake the receiver. Has no effect for a write of `byte_count` bytes that
+// is short.
+class CorkScope {
+ public:
+  CorkScope(const Connection& connection, size_t byte_count);
+  ~CorkScope();
+  CorkScope(const CorkScope&) = delete;
+  CorkScope& operator=(const CorkScope&) = delete;
+
+ private:
+  void set_cork(int is_enabled) const;
+
+  int descriptor_;  // -1 without an effect.
 };
 
 }  // namespace paulimesh

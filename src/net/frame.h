@@ -52,6 +52,7 @@ struct Frame {
 
 uint64_t get_monotonic_nanoseconds();
 
+FrameHeader make_frame_header(FrameType type, std::string_view payload, const StreamId& stream, uint64_t sequence);
 Frame make_frame(FrameType type, std::string payload, const StreamId& stream = {}, uint64_t sequence = 0);
 
 // Assembles frames from a non-blocking connection. It never reads past the end of a frame.
@@ -72,8 +73,12 @@ class FrameReader {
   size_t received_size_ = 0;
 };
 
-// Continues `frame` from `written_size` until the connection would block. Returns whether the frame is complete.
-bool write_frame_available(Connection& connection, const Frame& frame, size_t& written_size);
+// Continues a frame from `written_size` until the connection would block. Returns whether the frame is complete.
+bool write_frame_available(Connection& connection, const FrameHeader& header, std::string_view payload,
+                           size_t& written_size);
+inline bool write_frame_available(Connection& connection, const Frame& frame, size_t& written_size) {
+  return write_frame_available(connection, frame.header, frame.payload, written_size);
+}
 
 // Sends a kError frame if the connection accepts it at once.
 void send_error(Connection& connection, const std::string& message);

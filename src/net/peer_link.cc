@@ -18,9 +18,14 @@ void PeerLink::record_connect_error(std::exception_ptr error) {
 }
 
 void PeerLink::queue_frame(FrameType type, std::string payload) {
-  Frame frame = make_frame(type, std::move(payload), stream_, sent_count_++);
+  const auto message = std::make_shared<const std::string>(std::move(payload));
+  queue_frame(type, {message, *message});
+}
+
+void PeerLink::queue_frame(FrameType type, Stripe payload) {
+  const FrameHeader header = make_frame_header(type, payload.bytes, stream_, sent_count_++);
   const std::scoped_lock lock(mutex_);
-  send_queue_.push_back(std::move(frame));
+  send_queue_.emplace_back(header, std::move(payload));
 }
 
 bool PeerLink::write_queued_messages() {
@@ -28,7 +33,9 @@ bool PeerLink::write_queued_messages() {
   if (!connection_ && !send_error_) return send_queue_.empty();
   try {
     while (!send_error_ && !send_queue_.empty()) {
-      if (!write_frame_available(*connection_, send_queue_.front(), written_size_)) return false;
+      const auto& [header, payload] = send_queue_.front();
+      const CorkScope cork(*connection_, payload.bytes.size());
+      if (!write_frame_available(*connection_, header, payload.bytes, written_size_)) return false;
       send_queue_.pop_front();
       written_size_ = 0;
     }

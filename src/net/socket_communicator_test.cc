@@ -107,6 +107,23 @@ TEST_P(SocketCommunicatorTest, DeliversAllToAllExchangesInOrder) {
   }
 }
 
+TEST_P(SocketCommunicatorTest, DeliversMessagesOfAnySizeInOrderInALargeGroup) {
+  // These groups have one channel for each link, and two. A message above one frame takes all.
+  start_nodes(10);
+  for (const size_t member_count : {10, 7}) {
+    peers_.resize(member_count);
+    const StreamId stream{.job = kStream.job, .epoch = 20 - member_count};
+    const auto sender = make_communicator(3, 60s, stream);
+    const auto receiver = make_communicator(6, 60s, stream);
+    const std::array<size_t, 7> sizes = {40'000, kMaxDataFrameSize + 1, 5, 300'000, 300'001, kMaxDataFrameSize, 50'000};
+    for (const size_t size : sizes) sender->send_message(6, make_message(3, 6, size));
+    for (const size_t size : sizes) {
+      const std::array<uint32_t, 1> senders = {3};
+      EXPECT_TRUE(receiver->receive_message(receiver->wait_for_sender(senders, 3)) == make_message(3, 6, size)) << size;
+    }
+  }
+}
+
 TEST_P(SocketCommunicatorTest, CompletesLargeMessagesWhileTheSenderIsBusy) {
   start_nodes(2);
   const auto first = make_communicator(0);
@@ -118,7 +135,7 @@ TEST_P(SocketCommunicatorTest, CompletesLargeMessagesWhileTheSenderIsBusy) {
 }
 
 TEST_P(SocketCommunicatorTest, SplitsAMessageThatExceedsOneFrameForEachChannel) {
-  constexpr size_t kSize = SocketCommunicator::kStripeChannelCount * kMaxDataFrameSize + 1;
+  constexpr size_t kSize = kStripeChannelCount * kMaxDataFrameSize + 1;
   start_nodes(2);
   const auto sender = make_communicator(0);
   const auto receiver = make_communicator(1);

@@ -19,12 +19,14 @@ struct TransitSummary {
 // Times are in nanoseconds.
 class TransitMeter {
  public:
-  // `send_time` is on the sender's clock.
-  void record_message(uint64_t send_time, uint64_t wait_start_time, uint64_t arrival_time) {
+  // `send_time` is on the sender's clock. Returns the wait that it counts.
+  double record_message(uint64_t send_time, uint64_t wait_start_time, uint64_t arrival_time) {
     const auto difference = static_cast<double>(static_cast<int64_t>(arrival_time - send_time));
     min_difference_ = std::min(min_difference_, difference);
     const double transit_time = difference - std::min(min_difference_, previous_min_difference_);
-    total_time_ += std::min(transit_time, static_cast<double>(arrival_time - wait_start_time));
+    const double wait_time = std::min(transit_time, static_cast<double>(arrival_time - wait_start_time));
+    total_time_ += wait_time;
+    return wait_time;
   }
 
   // Returns the total of the interval, and starts the next one.

@@ -4,8 +4,6 @@
 #include <cmath>
 #include <map>
 #include <queue>
-#include <random>
-#include <set>
 
 #include "partition/label_space.h"
 
@@ -28,28 +26,6 @@ std::vector<BitSet> find_conserved_parities(const TrafficModel& model) {
     return gate_count == 0;
   });
   return parities;
-}
-
-// Returns the sets of modes to restrict to regions. Only gates on the boundary change a restricted conserved parity.
-std::set<BitSet> list_patterns(const TrafficModel& model, std::span<const double> occupations) {
-  std::multimap<double, BitSet, std::greater<>> conserved_by_occupation;
-  for (BitSet& parity : find_conserved_parities(model)) {
-    double occupation = 0;
-    parity.visit_bits([&](size_t mode) { occupation += occupations[mode]; });
-    conserved_by_occupation.emplace(occupation, std::move(parity));
-  }
-  std::vector<BitSet> span = {BitSet(occupations.size())};
-  for (const auto& [occupation, parity] : conserved_by_occupation) {
-    if (span.size() == size_t{1} << kMaxConservedParityCount) break;
-    for (size_t index = 0, count = span.size(); index < count; ++index) span.push_back(BitSet(parity) ^= span[index]);
-  }
-  std::set<BitSet> patterns(span.begin() + 1, span.end());
-
-  std::vector<BitSet> alternate_modes(2, BitSet(occupations.size()));
-  for (size_t mode = 0; mode < occupations.size(); ++mode) alternate_modes[mode % 2].flip_bit(mode);
-  if (model.algebra == Algebra::kPauli) patterns.insert(alternate_modes.begin(), alternate_modes.end());
-  patterns.insert(alternate_modes[0] ^= alternate_modes[1]);
-  return patterns;
 }
 
 // In the gate graph, two modes are adjacent if they share a generator or are the two modes of a qubit. With
@@ -78,11 +54,34 @@ std::vector<uint32_t> measure_distances(const TrafficModel& model, Mode source, 
   return distances;
 }
 
-// A region holds the modes that are closer to one mode than to a nearby one. On a grid, those are half-planes.
-std::set<BitSet> list_regions(const TrafficModel& model, std::span<const double> occupations, std::mt19937_64& random) {
+}  // namespace
+
+std::set<BitSet> list_patterns(const TrafficModel& model, std::span<const double> occupations) {
+  std::multimap<double, BitSet, std::greater<>> conserved_by_occupation;
+  for (BitSet& parity : find_conserved_parities(model)) {
+    double occupation = 0;
+    parity.visit_bits([&](size_t mode) { occupation += occupations[mode]; });
+    conserved_by_occupation.emplace(occupation, std::move(parity));
+  }
+  std::vector<BitSet> span = {BitSet(occupations.size())};
+  for (const auto& [occupation, parity] : conserved_by_occupation) {
+    if (span.size() == size_t{1} << kMaxConservedParityCount) break;
+    for (size_t index = 0, count = span.size(); index < count; ++index) span.push_back(BitSet(parity) ^= span[index]);
+  }
+  std::set<BitSet> patterns(span.begin() + 1, span.end());
+
+  std::vector<BitSet> alternate_modes(2, BitSet(occupations.size()));
+  for (size_t mode = 0; mode < occupations.size(); ++mode) alternate_modes[mode % 2].flip_bit(mode);
+  if (model.algebra == Algebra::kPauli) patterns.insert(alternate_modes.begin(), alternate_modes.end());
+  patterns.insert(alternate_modes[0] ^= alternate_modes[1]);
+  return patterns;
+}
+
+std::set<BitSet> list_regions(const TrafficModel& model, std::span<const double> occupations, size_t attempt_count,
+                              std::mt19937_64& random) {
   std::discrete_distribution<size_t> occupied_modes(occupations.begin(), occupations.end());
   std::set<BitSet> regions;
-  for (size_t attempt = 0; attempt < kRegionAttemptCount; ++attempt) {
+  for (size_t attempt = 0; attempt < attempt_count; ++attempt) {
     const std::vector<uint32_t> inner_distances =
         measure_distances(model, static_cast<Mode>(occupied_modes(random)), attempt % 3 != 0);
     const uint32_t separation = attempt % 4 == 3 ? 2 + random() % 3 : 1;
@@ -102,8 +101,6 @@ std::set<BitSet> list_regions(const TrafficModel& model, std::span<const double>
   return regions;
 }
 
-}  // namespace
-
 std::vector<BitSet> list_parity_candidates(const TrafficModel& model) {
   std::vector<double> occupations(model.gates_of_mode.size());
   for (const TrafficModel::Period& period : model.periods) {
@@ -113,7 +110,7 @@ std::vector<BitSet> list_parity_candidates(const TrafficModel& model) {
   std::mt19937_64 random(occupations.size());
   const std::set<BitSet> patterns = list_patterns(model, occupations);
   std::set<BitSet> candidates = patterns;
-  for (const BitSet& region : list_regions(model, occupations, random)) {
+  for (const BitSet& region : list_regions(model, occupations, kRegionAttemptCount, random)) {
     for (BitSet pattern : patterns) candidates.insert(pattern &= region);
   }
   for (size_t index = 0; index < kRandomCandidateCount; ++index) {

@@ -1,1 +1,1 @@
-add_component(pauli)
+add_component(pauli LIBRARIES paulimesh_base)

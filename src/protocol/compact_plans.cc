@@ -4,7 +4,7 @@
 
 #include <zstd.h>
 
-#include "engine/support/base64.h"
+#include "base/base64.h"
 
 namespace paulimesh {
 namespace {

@@ -40,6 +40,7 @@ struct Registration {
   std::vector<AttemptOrder> orders{};
   std::vector<EndedAttempt> ended_attempts{};  // No longer in `orders`, but their outcomes may not be durable.
   bool has_applied_state = false;              // Otherwise the process is new, and may have lost attempts.
+  CatalogVersions catalog_versions{};          // The last HeartbeatReply::catalog_version of each store.
 };
 
 struct Heartbeat {
@@ -59,6 +60,9 @@ struct HeartbeatReply {
   // By job of `unsaved_job_ids`: the outcomes of all lower run indices are durable. An omitted job has ended durably.
   std::map<std::string, uint32_t> saved_run_counts{};
   bool awaits_plan = false;  // With `needs_registration`: no member has sent one of the abbreviated plans whole yet.
+  std::string store_id{};
+  std::optional<CatalogVersion> catalog_version{};  // Durable. Only for a registered worker.
+  bool delays_stop = false;                         // With WorkerReport::is_stopping: a save still needs the worker.
 };
 
 struct PollRequest {
@@ -88,32 +92,36 @@ PAULIMESH_JSON_FIELDS(FileSlice, location, begin, end)
 PAULIMESH_JSON_FIELDS(CheckpointSource, step_index, state_file, term_files, own_slices)
 PAULIMESH_JSON_FIELDS(Member, worker, share, is_joining)
 PAULIMESH_JSON_FIELDS(AttemptPlan, attempt_id, epoch, job_id, job_revision, run_index, members, checkpoint, file_prefix,
-                      stop_step_index, refusal, resize_count, packed_members, is_abbreviated)
+                      stop_step_index, refusal, resize_count, packed_members, is_abbreviated, series_state,
+                      failure_interval_seconds)
 PAULIMESH_JSON_FIELDS(AttemptOrder, plan, directive, thread_count, memory_bytes, ignore_memory_estimate,
                       closed_step_index, is_short, saves_early, forecast)
 PAULIMESH_JSON_FIELDS(ForecastOrder, job_id, job_revision)
 PAULIMESH_JSON_FIELDS(ForecastReport, order, forecast)
 PAULIMESH_JSON_FIELDS(DesiredState, attempts, files_to_copy, files_to_delete, pilots, background_copy_count)
-PAULIMESH_JSON_FIELDS(SavedPart, epoch, step_index, layer, term_count, part_index, part_count, term_file, state_file)
+PAULIMESH_JSON_FIELDS(SavedPart, epoch, step_index, layer, term_count, part_index, part_count, term_file, state_file,
+                      is_series_state)
 PAULIMESH_JSON_FIELDS(ResultFile, file, content_bytes, term_count, is_final)
 PAULIMESH_JSON_FIELDS(LinkProbe, reachable_peers, unreachable_peers)
 PAULIMESH_JSON_FIELDS(AttemptReport, attempt_id, epoch, phase, message, step_index, step_count, layer, layer_count,
                       term_count, stored_term_count, memory_bytes, required_memory_bytes, reserved_memory_bytes,
                       forecast_memory_bytes, uses_forecast, step_thread_seconds, remaining_thread_seconds, step_seconds,
                       straggler, saved_part, capacity_error, has_exclusive_worker, result, result_file, obstacle,
-                      statistics, link_probe, has_other_later_program)
+                      statistics, link_probe, lacks_disk_space, has_other_later_program, budget, completed_fraction)
 PAULIMESH_JSON_FIELDS(WorkerIdentity, worker, machine, disk_id, arithmetic_version, thread_count, memory_bytes,
-                      source_digest, machine_speed)
+                      source_digest, machine_speed, failure_domain)
 PAULIMESH_JSON_FIELDS(CrashReport, cause, job_id_prefix, is_pilot)
 PAULIMESH_JSON_FIELDS(WorkerReport, attempts, pilots, memory_used_bytes, machine_available_bytes, disk_free_bytes,
                       disk_error, unreachable_peers, is_disk_hung, is_disk_failed, unverified_file_count,
-                      unreadable_file_count, copied_bytes, previous_crash)
+                      unreadable_file_count, copied_bytes, previous_crash, is_stopping)
+PAULIMESH_JSON_FIELDS(CatalogVersion, leader_term, write_count)
 PAULIMESH_JSON_FIELDS(SessionKey, name, incarnation, leader_term)
 PAULIMESH_JSON_FIELDS(EndedAttempt, order, report)
-PAULIMESH_JSON_FIELDS(Registration, protocol_version, identity, file_names, orders, ended_attempts, has_applied_state)
+PAULIMESH_JSON_FIELDS(Registration, protocol_version, identity, file_names, orders, ended_attempts, has_applied_state,
+                      catalog_versions)
 PAULIMESH_JSON_FIELDS(Heartbeat, key, sequence_number, registration, file_changes, report, unsaved_job_ids)
 PAULIMESH_JSON_FIELDS(HeartbeatReply, leader_term, needs_registration, interval_seconds, timeout_seconds,
-                      saved_run_counts, awaits_plan)
+                      saved_run_counts, awaits_plan, store_id, catalog_version, delays_stop)
 PAULIMESH_JSON_FIELDS(PollRequest, key, version, known_epochs)
 PAULIMESH_JSON_FIELDS(PollReply, version, state)
 PAULIMESH_JSON_FIELDS(JobTextRequest, job_id, job_revision)

@@ -3,6 +3,7 @@
 // The control protocol is declarative: a worker reports its state, and the leader answers with the desired state.
 // Both are complete, so a lost or repeated message changes nothing. See docs/formats.md.
 
+#include <chrono>
 #include <compare>
 #include <cstdint>
 #include <map>
@@ -19,6 +20,10 @@ namespace paulimesh {
 inline constexpr uint32_t kControlProtocolVersion = 1;
 // The fraction of WorkerIdentity::memory_bytes that the leader reserves for attempts.
 inline constexpr double kPlannableFraction = 0.85;
+// The fraction that an attempt with AttemptOrder::ignore_memory_estimate leaves unreserved, for small runs.
+inline constexpr double kSmallRunReserveFraction = 0.05;
+// After SIGTERM, a worker waits at most this long for the saves of its runs.
+inline constexpr std::chrono::seconds kWorkerStopTimeout{45};
 
 struct WorkerAddress {
   std::string name;
@@ -64,12 +69,17 @@ struct AttemptPlan {
   uint32_t run_index = 0;     // Into list_runs.
   std::vector<Member> members;
   std::optional<CheckpointSource> checkpoint;
+  // Without `checkpoint`: the final state of the same run with another or the same `accuracy`. If it can be read, the
+  // attempt reuses its levels.
+  std::optional<FileLocation> series_state{};
   // The attempt's file names start with this, and also contain the epoch, the step and the rank.
   std::string file_prefix;
   // Advance to this step, save, and end in kStopped. With `refusal`, also set the result's operator_digest.
   std::optional<uint64_t> stop_step_index;
   std::optional<CapacityError> refusal;  // Also for a new leader.
   uint32_t resize_count = 0;             // Of the attempt, up to this epoch.
+  // For how long the run's last interrupted attempt had computed. It shortens the default save interval.
+  std::optional<double> failure_interval_seconds{};
   // Only in messages; see compact_plans.h.
   std::string packed_members;
   bool is_abbreviated = false;
@@ -148,8 +158,9 @@ struct SavedPart {
   uint64_t term_count = 0;  // Of all members.
   uint32_t part_index = 0;
   uint32_t part_count = 1;
-  FileReference term_file;   // Its name is empty if the save failed; `AttemptReport::message` then says why.
-  FileReference state_file;  // Only in part 0.
+  FileReference term_file;       // Its name is empty if the save failed; `AttemptReport::message` then says why.
+  FileReference state_file;      // Only in part 0.
+  bool is_series_state = false;  // The only part of a finished run with `accuracy`, without `term_file`.
 };
 
 // A result that is too long for a heartbeat, as a synced file of its member with encode_run_result's bytes.
@@ -210,8 +221,19 @@ struct AttemptReport {
   StallCause obstacle = StallCause::kNone;  // The name is that of the field in messages.
   RunStatistics statistics;
   std::optional<LinkProbe> link_probe{};
-  bool has_other_later_program = false;  // With kJobExceedsWorker: a later run of the job may fit.
+  bool lacks_disk_space = false;               // A write of this attempt has found the disk full.
+  bool has_other_later_program = false;        // With kJobExceedsWorker: a later run of the job may fit.
+  std::optional<BudgetProgress> budget{};      // Set if the next step has a term budget.
+  std::optional<double> completed_fraction{};  // Of the run's time; set if its steps do not measure that.
 };
+
+// Identifies the state of the jobs, manifests and tokens in etcd by their last change.
+struct CatalogVersion {
+  uint64_t leader_term = 0;
+  uint64_t write_count = 0;  // Of that leader, up to the change.
+  bool operator==(const CatalogVersion&) const = default;
+};
+using CatalogVersions = std::map<std::string, CatalogVersion>;  // By store id.
 
 // Constant while the worker process runs.
 struct WorkerIdentity {
@@ -223,7 +245,8 @@ struct WorkerIdentity {
   uint64_t memory_bytes = 0;  // Available to attempts.
   // Of the sources that define the messages between members. All members of an attempt have the same.
   std::string source_digest{};
-  double machine_speed = 1;  // Of one thread, measured at the start; see forecast/machine_speed.h.
+  double machine_speed = 1;      // Of one thread, measured at the start; see forecast/machine_speed.h.
+  std::string failure_domain{};  // Workers with equal values can fail together. Empty if it is unknown.
 };
 
 // How the worker's previous process ended, if a job may have caused that.
@@ -248,6 +271,7 @@ struct WorkerReport {
   // By name: the ordered copies that are queued or running. One that has failed is omitted until it receives a record.
   std::map<std::string, uint64_t> copied_bytes{};
   std::optional<CrashReport> previous_crash{};
+  bool is_stopping = false;  // It has received SIGTERM, and exits once HeartbeatReply::delays_stop is false.
 };
 
 }  // namespace paulimesh

@@ -31,6 +31,9 @@ constexpr size_t kMinBytesPerMillisecond = 5000;
 constexpr int kFailureCountBeforeForwarding = 2;
 // After this many tries the member that sends a plan whole is presumably lost, and each of the others sends it.
 constexpr int kMaxAbbreviatedRegistrationCount = 15;
+// How long a stopping worker waits for a reply: with work to save, for as long as a change of leader takes.
+constexpr std::chrono::seconds kBusyStopReplyTimeout{8};
+constexpr std::chrono::seconds kIdleStopReplyTimeout{1};
 
 // What the leader has received of an attempt's result.
 struct SentResult {
@@ -62,6 +65,18 @@ class WorkerSession::Implementation {
     client_.shut_down();
     poll_client_.shut_down();
     threads_.clear();
+  }
+
+  bool wait_for_release() {
+    const Clock::time_point deadline = Clock::now() + kWorkerStopTimeout;
+    std::unique_lock lock(mutex_);
+    if (!is_connected_ && orders_.empty()) return false;
+    stop_reply_deadline_ = Clock::now() + (orders_.empty() ? kIdleStopReplyTimeout : kBusyStopReplyTimeout);
+    is_heartbeat_requested_ = true;
+    changed_.notify_all();
+    while (!is_released_ && Clock::now() < std::min(deadline, *stop_reply_deadline_))
+      changed_.wait_until(lock, std::min(deadline, *stop_reply_deadline_));
+    return is_released_;
   }
 
   void request_heartbeat() {
@@ -149,6 +164,7 @@ class WorkerSession::Implementation {
     // The inventory is read after the report, so that it has every file that the report names.
     update_state([&] {
       heartbeat.key = key_;
+      heartbeat.report.is_stopping = stop_reply_deadline_.has_value();
       heartbeat.file_changes = file_changes_;
       if (!is_registered_) {
         heartbeat.registration = {.identity = identity_,
@@ -160,6 +176,7 @@ class WorkerSession::Implementation {
       ended_attempts_.add_reports(orders_, heartbeat.report.attempts);
     });
     apply_lock.unlock();
+    if (heartbeat.registration) heartbeat.registration->catalog_versions = delegate_.get_catalog_versions();
     ended_attempts_.fill_heartbeat(heartbeat);
     if (heartbeat.registration && deferred_registration_count_ < kMaxAbbreviatedRegistrationCount) {
       abbreviate_plans(*heartbeat.registration);
@@ -167,6 +184,7 @@ class WorkerSession::Implementation {
     auto next_results = filter_results(heartbeat.report);
     const HeartbeatReply reply =
         nlohmann::json::parse(post_message(client_, kHeartbeatPath, encode_heartbeat(heartbeat), heartbeat_timeout_));
+    if (reply.catalog_version) delegate_.record_catalog_version(reply.store_id, *reply.catalog_version);
     apply_lock.lock();
     const std::scoped_lock lock(mutex_);
     if (reply.leader_term < key_.leader_term) {
@@ -197,7 +215,10 @@ class WorkerSession::Implementation {
       poll_client_.abort_requests();
     }
     changed_.notify_all();
-    return Seconds(reply.interval_seconds);
+    if (!heartbeat.report.is_stopping) return Seconds(reply.interval_seconds);
+    is_released_ = !reply.delays_stop;
+    stop_reply_deadline_ = Clock::now() + kBusyStopReplyTimeout;
+    return kRetryDelay;
   }
 
   void run_heartbeat_loop() {
@@ -302,6 +323,8 @@ class WorkerSession::Implementation {
   bool is_registered_ = false;
   bool is_connected_ = false;  // The last heartbeat was accepted.
   bool is_heartbeat_requested_ = false;
+  std::optional<Clock::time_point> stop_reply_deadline_;  // Set by wait_for_release.
+  bool is_released_ = false;
   bool is_stopping_ = false;
   std::vector<std::jthread> threads_;
 };
@@ -313,6 +336,8 @@ WorkerSession::WorkerSession(const ClusterConfig& config, const WorkerIdentity& 
 WorkerSession::~WorkerSession() { stop_threads(); }
 
 void WorkerSession::start_threads() { implementation_->start_threads(); }
+
+bool WorkerSession::wait_for_release() { return implementation_->wait_for_release(); }
 
 void WorkerSession::stop_threads() { implementation_->stop_threads(); }
 

@@ -17,6 +17,9 @@ class WorkerDelegate {
   virtual WorkerReport get_report() = 0;
   // Must not block. Never called concurrently, and never with the state of a deposed leader.
   virtual void apply_desired_state(const DesiredState& state) = 0;
+  // Neither may block. The worker registers with the last recorded version of each store.
+  virtual CatalogVersions get_catalog_versions() { return {}; }
+  virtual void record_catalog_version(const std::string& /*store_id*/, const CatalogVersion& /*version*/) {}
 };
 
 // A worker's connection to the leader: heartbeats, the long poll for the desired state, fail-over and fencing.
@@ -31,6 +34,9 @@ class WorkerSession {
   WorkerSession& operator=(const WorkerSession&) = delete;
 
   void start_threads();
+  // Announces a planned stop, and returns whether the leader has released the worker. It gives up after
+  // kWorkerStopTimeout, or sooner without a leader.
+  bool wait_for_release();
   // Joins the threads, and makes fetch_job throw.
   void stop_threads();
 

@@ -11,7 +11,7 @@ namespace paulimesh {
 
 struct RandomJobOptions {
   uint32_t qubit_count = 6;
-  std::vector<uint32_t> active_qubits;  // The qubits that gates and the observable act on; empty for all.
+  std::vector<uint32_t> active_qubits{};  // The qubits that gates and the observable act on; empty for all.
   uint32_t layer_count = 4;
   uint32_t layer_gate_count = 5;  // The gates of a layer need not commute, and may repeat a generator.
   uint64_t repeat = 2;

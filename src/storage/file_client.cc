@@ -52,9 +52,9 @@ std::vector<FileReference> upload_files(const TlsContext* tls, const std::string
     send_frame(connection, make_frame(FrameType::kWriteFile, file.name), options);
     // A commit has two syncs.
     WaitOptions disk_options{options.timeout + 2 * kDiskStallTimeout, options.cancelled, kMaxUploadRetransmissionCount};
+    const auto write_record = [&](std::string record) { send_record(connection, std::move(record), 0, disk_options); };
     const auto write_piece = [&](std::string_view piece) {
-      split_into_records(piece,
-                         [&](std::string record) { send_record(connection, std::move(record), 0, disk_options); });
+      file.produces_records ? write_record(std::string(piece)) : split_into_records(piece, write_record);
       disk_options.timeout += std::chrono::milliseconds(piece.size() / kMinDiskBytesPerMillisecond);
     };
     file.produce_content ? file.produce_content(write_piece) : write_piece(file.content);

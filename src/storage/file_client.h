@@ -19,6 +19,7 @@ struct FileUpload {
   std::string content;
   // If set, passes the content piece by piece in place of `content`. It is called for each copy.
   std::function<void(const std::function<void(std::string_view piece)>& write_piece)> produce_content{};
+  bool produces_records = false;  // Each piece is a record, which is stored as it is.
 };
 
 // Uses one connection. The files are durable on return. Equal names and contents give equal references on all workers.

@@ -11,6 +11,20 @@
 #include "logging/log.h"
 #include "protocol/random_id.h"
 
+// A term file is named `PREFIXeEPOCH-sSTEP-rRANK-RANDOM.terms`, and rank 0's run state ends in `.state` instead. Since
+// 0.7.0, `-intermediate` follows RANDOM unless the run ends or stops at that step. `PREFIXRANDOM.result` is a run's
+// encoded result above 32 KiB, the limit of a heartbeat. Since 0.6.0, the names of job files and results end with
+// `.nNUMBER`, a unique number of their leader. A reference of size 0 matches any valid file of that name; it serves to
+// copy the files of a job whose record is damaged.
+//
+// An unreadable file stays, does not count as a copy, and is retried every minute. While the disk hangs, or the probe
+// or the listing fails other than for lack of space, none of its files count. The leader learns of copies only from
+// heartbeats.
+//
+// The probe fails while the file system on which the worker has locked `files` is unmounted. If a mount covers `files`
+// while the worker runs, it copies the hidden files to the new file system, and retries those that do not fit. It
+// syncs, verifies and counts any file that appears.
+
 namespace paulimesh {
 namespace {
 

@@ -330,6 +330,21 @@ TEST(FileStoreTest, UsesAndLocksARealDirectory) {
   std::filesystem::remove_all(directory);
 }
 
+TEST(FileStoreTest, CommitsNoFileThatACopyOfTheDirectoryHasReplaced) {
+  std::string directory = testing::TempDir() + "paulimesh-store-XXXXXX";
+  const std::filesystem::path root = mkdtemp(directory.data());
+  const auto disk = open_posix_file_system(root / "files");
+  FileStore store(*disk);
+  const auto writer = store.create_file("a");
+  writer->append_record("first");
+  std::filesystem::copy(root / "files", root / "copy");
+  std::filesystem::remove_all(root / "files");
+  std::filesystem::rename(root / "copy", root / "files");
+  EXPECT_THAT([&] { store.commit_file(*writer); }, ThrowsMessage<std::system_error>(HasSubstr("was unlinked")));
+  EXPECT_THAT(store.list_file_names(), IsEmpty());
+  std::filesystem::remove_all(root);
+}
+
 TEST(FileServerTest, TransfersFilesAndRejectsInvalidRequests) {
   SimulatedFileSystem disk;
   FileStore store(disk);

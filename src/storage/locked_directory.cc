@@ -45,11 +45,6 @@ std::vector<std::string> list_mount_points(const fs::path& canonical_path) {
   return mount_points;
 }
 
-// The path stays valid whatever is mounted or unmounted.
-fs::path make_descriptor_path(const FileDescriptor& descriptor) {
-  return fmt::format("/proc/self/fd/{}", descriptor.get_value());
-}
-
 std::set<std::string> list_complete_files(const FileDescriptor& directory) {
   std::set<std::string> names;
   for (const auto& entry : fs::directory_iterator(make_descriptor_path(directory))) {
@@ -96,6 +91,22 @@ void copy_hidden_files(const FileDescriptor& source, const FileDescriptor& desti
 }
 
 }  // namespace
+
+fs::path make_descriptor_path(const FileDescriptor& descriptor) {
+  return fmt::format("/proc/self/fd/{}", descriptor.get_value());
+}
+
+void copy_missing_files(const fs::path& source_path, const fs::path& destination_path) {
+  create_synced_directory(destination_path);
+  const FileDescriptor source = open_read_only(source_path, O_DIRECTORY);
+  std::set<std::string> names = list_complete_files(source);
+  copy_hidden_files(source, open_read_only(destination_path, O_DIRECTORY), names, true);
+  if (!names.empty()) {
+    throw std::system_error(
+        EIO, std::generic_category(),
+        fmt::format("copy {} to {}", (source_path / *names.begin()).string(), destination_path.string()));
+  }
+}
 
 void create_synced_directory(const fs::path& path) {
   if (fs::exists(path)) return;

@@ -16,6 +16,12 @@
 
 namespace paulimesh {
 
+// The path stays valid whatever is mounted, unmounted, moved or deleted.
+std::filesystem::path make_descriptor_path(const FileDescriptor& descriptor);
+
+// Copies the complete files of a worker's directory that `destination_path` lacks, durably. Throws std::system_error.
+void copy_missing_files(const std::filesystem::path& source_path, const std::filesystem::path& destination_path);
+
 // Creates `path` and its missing ancestors so that they survive a power loss. Throws std::system_error.
 void create_synced_directory(const std::filesystem::path& path);
 

@@ -8,6 +8,23 @@
 
 #include "net/checksum.h"
 
+// A file has `PMRF`, a 4-byte version, its records, and an 8-byte file checksum. Each record follows a header of three
+// 8-byte fields:
+// 1. its size, at most 64 MiB;
+// 2. its XXH3;
+// 3. the XXH3 of these two and the header's 8-byte offset, seeded with the XXH3 of the file name.
+//
+// The file checksum starts at 0 and is replaced, for each record header in turn, by the XXH3 of that header seeded with
+// the previous value. A worker compares the size and all headers with the reference before it uses any record, and
+// keeps that value for every 16 MiB, so that a read repeats the comparison only for its part. It checks each record
+// before it passes it on. This detects a torn file, a flipped bit, a record at another offset, and a file of another
+// name or generation.
+//
+// A record is one zstd frame with at most 32 MiB of content.
+//
+// The content of a state file, a job input or a result is the concatenation of its records' contents. In a term file,
+// each record holds one chunk.
+
 namespace paulimesh {
 namespace {
 
@@ -108,6 +125,12 @@ FileStatus RecordFileWriter::commit_file() {
   file_system_.rename_file(temporary_name_, name_);
   temporary_name_.clear();
   file_system_.sync_directory();
+  // The directory may have been deleted, or replaced by a copy, since the file was created.
+  const std::unique_ptr<File> linked_file = file_system_.open_file(name_);
+  if (!linked_file || linked_file->get_status() != file_->get_status()) {
+    throw std::system_error(ESTALE, std::generic_category(),
+                            fmt::format("file {} was unlinked before its sync ended", name_));
+  }
   return status;
 }
 

@@ -21,7 +21,7 @@ struct RecordBoundary {
 // at both ends.
 using RecordIndex = std::vector<RecordBoundary>;
 
-// Writes the format of docs/formats.md to a temporary file, which the destructor passes to `remove_file` unless it was
+// Writes the format of record_file.cc to a temporary file, which the destructor passes to `remove_file` unless it was
 // committed.
 // Methods throw std::system_error.
 class RecordFileWriter {

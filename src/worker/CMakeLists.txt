@@ -3,7 +3,7 @@ add_component(worker LIBRARIES paulimesh_forecast paulimesh_protocol paulimesh_s
 # The messages between the members of an attempt may change with any edit of these components, so their version is
 # derived from the sources.
 set(digest_input "")
-foreach(component compiler engine net partition worker)
+foreach(component accuracy base compiler engine net partition worker)
   file(GLOB_RECURSE digest_files ${PROJECT_SOURCE_DIR}/src/${component}/*.cc ${PROJECT_SOURCE_DIR}/src/${component}/*.h)
   list(FILTER digest_files EXCLUDE REGEX "_test\\.cc$")
   set_property(DIRECTORY APPEND PROPERTY CMAKE_CONFIGURE_DEPENDS ${digest_files})

@@ -7,7 +7,8 @@
 #include <algorithm>
 #include <tuple>
 
-#include "engine/support/resident_memory.h"
+#include "accuracy/propagation_factory.h"
+#include "base/resident_memory.h"
 #include "forecast/pilot.h"
 #include "job/job_result.h"
 #include "job/metered_compiler.h"
@@ -180,8 +181,8 @@ AttemptPhase Attempt::run_propagation() {
   options.cancelled = &state_.get_cancellation_flag();
   options.table_cache = &context_.table_cache;
   Reservation table_reservation(budget);
-  std::optional<Propagation> engine;
-  run_with_heap_meter(table_reservation, [&] { engine.emplace(program, options, budget); });
+  std::unique_ptr<Propagation> engine;
+  run_with_heap_meter(table_reservation, [&] { engine = create_propagation(program, options, budget); });
   Propagation& propagation = *engine;
   const ThreadCountBinding binding(state_, propagation);
   if (!plan.members[find_rank(plan, context_.settings.name)].is_joining) {
@@ -200,7 +201,7 @@ AttemptPhase Attempt::run_propagation() {
     peak_term_count_ = std::max(term_count_, propagation.get_peak_term_count());
   };
   try {
-    return StepLoop(context_, state_, membership_, *program, propagation, memory_, parsed->job.checkpoint).run_steps();
+    return StepLoop(context_, state_, membership_, *program, propagation, memory_, parsed->job).run_steps();
   } catch (const CapacityExceeded& error) {
     record_term_counts();
     std::rethrow_if_nested(error);  // Tables that each member holds whole count as a part of the job.

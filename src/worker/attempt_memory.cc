@@ -4,7 +4,13 @@
 #include <optional>
 #include <thread>
 
-#include "engine/support/heap_meter.h"
+#include "base/heap_meter.h"
+
+// Parsing a job takes many times the memory that the parsed job keeps, and no reservation covers parses or pilots. So a
+// run that lacks memory first waits up to 10 s for those in progress, and no pilot starts meanwhile. After 2 s it
+// interrupts the pilots, which start again later. A parse that lacks memory releases what it has, and is repeated when
+// memory is free. If it finds no memory for 10 s, or needs over half of the memory and other runs hold that, the leader
+// restarts its run with more. A member whose estimate exceeds all memory of its job reserves 95%, and tries its step.
 
 namespace paulimesh {
 namespace {
@@ -173,7 +179,11 @@ uint64_t AttemptMemory::get_available_bytes() const {
 bool AttemptMemory::extend_reservation(uint64_t required_bytes) {
   const std::scoped_lock lock(arbiter_.mutex);
   const uint64_t available_bytes = compute_available_bytes();
-  if (get_ordered_bytes() > 0 && required_bytes <= available_bytes) extended_bytes_ = required_bytes;
+  if (state_.get_order()->ignore_memory_estimate) {
+    extended_bytes_ = (1 - kSmallRunReserveFraction) * static_cast<double>(arbiter_.budget.get_limit_bytes());
+  } else if (get_ordered_bytes() > 0 && required_bytes <= available_bytes) {
+    extended_bytes_ = required_bytes;
+  }
   update_margin_flag();
   const uint64_t reserved_bytes = get_reserved_bytes();
   // The grant for caches is an equal part of the unreserved memory.

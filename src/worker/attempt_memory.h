@@ -7,7 +7,7 @@
 #include <mutex>
 #include <vector>
 
-#include "engine/support/memory_budget.h"
+#include "base/memory_budget.h"
 #include "worker/attempt_state.h"
 
 namespace paulimesh {
@@ -58,7 +58,8 @@ class AttemptMemory {
   [[nodiscard]] uint64_t get_reserved_bytes() const;
   // The worker's memory that nothing else has reserved or requires.
   [[nodiscard]] uint64_t get_available_bytes() const;
-  // Returns whether the reservation covers `required_bytes`, after extending it if the worker has room.
+  // Returns whether the reservation covers `required_bytes`, after extending it if the worker has room. An attempt
+  // that ignores its estimate reserves all but kSmallRunReserveFraction, which thereby limits the other attempts.
   bool extend_reservation(uint64_t required_bytes);
   // Waits until cancelled attempts have released the memory of this reservation.
   void wait_for_predecessors() const;

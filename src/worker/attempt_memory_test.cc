@@ -44,6 +44,16 @@ TEST_F(AttemptMemoryTest, AReservationExtendsOnlyIntoUnreservedMemory) {
   EXPECT_TRUE(large_.extend_reservation(100));
 }
 
+TEST_F(AttemptMemoryTest, AnAttemptThatIgnoresItsEstimateLimitsTheOthersToTheReserve) {
+  AttemptOrder order = make_order(85);
+  order.ignore_memory_estimate = true;
+  large_state_.set_order(order);
+  small_state_.set_order(make_order(2));
+  large_.extend_reservation(120);
+  EXPECT_TRUE(small_.extend_reservation(5));
+  EXPECT_FALSE(small_.extend_reservation(7));
+}
+
 TEST_F(AttemptMemoryTest, TheAttemptThatOverranIsStopped) {
   const std::jthread thread = run_small_attempt(90);
   large_.get_budget().reserve_bytes(50);

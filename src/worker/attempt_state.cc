@@ -48,6 +48,11 @@ void AttemptState::update_report(const std::function<void(AttemptReport&)>& upda
   update(report_);
 }
 
+void AttemptState::record_write_error(const std::system_error& error) {
+  const std::scoped_lock lock(mutex_);
+  report_.lacks_disk_space |= error.code() == std::errc::no_space_on_device;
+}
+
 void AttemptState::run_sync_wait(const std::function<void()>& wait_for_sync) {
   const auto replace_obstacle = [this](StallCause expected, StallCause replacement) {
     const std::scoped_lock lock(mutex_);

@@ -6,6 +6,7 @@
 #include <functional>
 #include <memory>
 #include <mutex>
+#include <system_error>
 
 #include "protocol/messages.h"
 
@@ -28,6 +29,8 @@ class AttemptState {
 
   [[nodiscard]] AttemptReport get_report() const;
   void update_report(const std::function<void(AttemptReport&)>& update);
+  // Sets AttemptReport::lacks_disk_space if that is the cause of `error`.
+  void record_write_error(const std::system_error& error);
   // Reports StallCause::kSync, unless there is another obstacle, while `wait_for_sync` runs.
   void run_sync_wait(const std::function<void()>& wait_for_sync);
 

@@ -2,12 +2,17 @@
 
 #include <fmt/format.h>
 
+#include <algorithm>
+#include <atomic>
+
 #include "logging/log.h"
+#include "protocol/file_names.h"
 #include "protocol/random_id.h"
 
 namespace paulimesh {
 
-void CheckpointWriter::start_save(Propagation& propagation, const AttemptPlan& plan, uint32_t rank) {
+void CheckpointWriter::start_save(Propagation& propagation, const AttemptPlan& plan, uint32_t rank,
+                                  bool is_series_state) {
   wait_for_save();
   const Progress& progress = propagation.get_progress();
   SavedPart part;
@@ -16,38 +21,53 @@ void CheckpointWriter::start_save(Propagation& propagation, const AttemptPlan& p
   part.layer = progress.layer;
   part.term_count = progress.term_count;
   part.part_index = rank;
-  part.part_count = static_cast<uint32_t>(plan.members.size());
+  part.part_count = is_series_state ? 1 : static_cast<uint32_t>(plan.members.size());
+  part.is_series_state = is_series_state;
+  const bool is_last_step = propagation.is_finished() || plan.stop_step_index == part.step_index;
   // The order of the terms varies, so the random suffix keeps a repeated save from reusing a name.
-  const std::string stem =
-      fmt::format("{}e{}-s{}-r{}-{}", plan.file_prefix, plan.epoch, part.step_index, rank, generate_random_id(4));
+  const std::string stem = fmt::format("{}e{}-s{}-r{}-{}{}", plan.file_prefix, plan.epoch, part.step_index, rank,
+                                       generate_random_id(4), is_last_step ? "" : kIntermediateSaveSuffix);
   log_event("checkpoint_write_started", {{"job", plan.job_id}, {"layer", part.layer}, {"file", stem}});
   std::shared_ptr<RecordFileWriter> term_writer;
   std::shared_ptr<RecordFileWriter> state_writer;
+  const auto term_count = static_cast<double>(progress.stored_term_count) / static_cast<double>(plan.members.size());
+  // Such a save would only fill the disk again, and make the writes of other runs fail.
+  if (!is_last_step && min_bytes_per_term_ * term_count > static_cast<double>(context_.store.get_free_bytes())) {
+    return publish_failure(
+        part, fmt::format("the disk of {}: {}", context_.settings.name, std::generic_category().message(ENOSPC)));
+  }
+  std::atomic<uint64_t> byte_count = 0;
   try {
     if (rank == 0) {
       state_writer = context_.store.create_file(stem + ".state");
       split_into_records(propagation.save_state(),
                          [&](const std::string& record) { state_writer->append_record(record); });
     }
-    term_writer = context_.store.create_file(stem + ".terms");
-    propagation.export_terms([&](std::string_view chunk) {
-      state_.check_cancellation();
-      term_writer->append_record(compress_record(chunk, Compression::kFastest));
-    });
+    if (!is_series_state) {
+      term_writer = context_.store.create_file(stem + std::string(kTermFileExtension));
+      propagation.export_terms([&](std::string_view chunk) {
+        state_.check_cancellation();
+        const std::string record = compress_record(chunk, Compression::kFastest);
+        byte_count += record.size();
+        term_writer->append_record(record);
+      });
+    }
   } catch (const std::system_error& error) {
-    return publish_disk_failure(part, error.what());
+    if (error.code() == std::errc::no_space_on_device)
+      min_bytes_per_term_ = static_cast<double>(byte_count) / std::max(term_count, 1.0);
+    return publish_disk_failure(part, error);
   } catch (const std::bad_alloc&) {
     // The memory of a run that has ended would never shrink.
-    if (propagation.is_finished() || plan.stop_step_index == part.step_index) throw;
+    if (is_last_step && !is_series_state) throw;
     return publish_failure(part, fmt::format("the memory limit of {}", context_.settings.name));
   }
   auto sync_files = [this, part, term_writer, state_writer]() mutable {
     try {
       if (state_writer) part.state_file = context_.store.commit_file(*state_writer);
-      part.term_file = context_.store.commit_file(*term_writer);
+      if (term_writer) part.term_file = context_.store.commit_file(*term_writer);
       publish_part(part);
     } catch (const std::system_error& error) {
-      publish_disk_failure(part, error.what());
+      publish_disk_failure(part, error);
     }
     // An open descriptor would keep the disk space after the file is deleted.
     term_writer.reset();
@@ -72,8 +92,10 @@ void CheckpointWriter::abandon_failed_save() {
 }
 
 void CheckpointWriter::publish_part(const SavedPart& part) {
-  log_event("checkpoint_written", {{"file", part.term_file.name}, {"bytes", part.term_file.size}});
+  const FileReference& file = part.is_series_state ? part.state_file : part.term_file;
+  log_event("checkpoint_written", {{"file", file.name}, {"bytes", file.size}});
   failed_part_.reset();
+  min_bytes_per_term_ = 0;
   state_.update_report([&](AttemptReport& report) {
     report.saved_part = part;
     report.message.clear();
@@ -81,9 +103,10 @@ void CheckpointWriter::publish_part(const SavedPart& part) {
   context_.leader.request_heartbeat();
 }
 
-void CheckpointWriter::publish_disk_failure(const SavedPart& part, const std::string& reason) {
-  context_.health.record_disk_error(reason);
-  publish_failure(part, fmt::format("the disk of {}: {}", context_.settings.name, reason));
+void CheckpointWriter::publish_disk_failure(const SavedPart& part, const std::system_error& error) {
+  context_.health.record_disk_error(error.what());
+  state_.record_write_error(error);
+  publish_failure(part, fmt::format("the disk of {}: {}", context_.settings.name, error.what()));
 }
 
 void CheckpointWriter::publish_failure(SavedPart part, const std::string& cause) {

@@ -3,6 +3,7 @@
 #include <future>
 #include <optional>
 #include <string>
+#include <system_error>
 
 #include "engine/propagation.h"
 #include "protocol/messages.h"
@@ -16,8 +17,9 @@ class CheckpointWriter {
  public:
   CheckpointWriter(WorkerContext& context, AttemptState& state) : context_(context), state_(state) {}
 
-  // Returns once `propagation` may advance again. Syncing continues in the background.
-  void start_save(Propagation& propagation, const AttemptPlan& plan, uint32_t rank);
+  // Returns once `propagation` may advance again. Syncing continues in the background. Only rank 0 saves a series
+  // state; see SavedPart.
+  void start_save(Propagation& propagation, const AttemptPlan& plan, uint32_t rank, bool is_series_state = false);
   [[nodiscard]] bool is_saving() const;
   // Returns whether the last save, if any, succeeded.
   bool wait_for_save();
@@ -27,12 +29,13 @@ class CheckpointWriter {
 
  private:
   void publish_part(const SavedPart& part);
-  void publish_disk_failure(const SavedPart& part, const std::string& reason);
+  void publish_disk_failure(const SavedPart& part, const std::system_error& error);
   void publish_failure(SavedPart part, const std::string& cause);
 
   WorkerContext& context_;
   AttemptState& state_;
   std::optional<SavedPart> failed_part_;  // Of the last save.
+  double min_bytes_per_term_ = 0;         // From the last save, if it has filled the disk.
   bool is_abandoned_ = false;
   std::future<void> background_sync_;
 };

@@ -14,6 +14,10 @@
 #include <sstream>
 #include <tuple>
 
+// The file has a line of 64 bytes with the boot id, the machine's count of OOM kills and, since 0.6.0, the inode and
+// the count of the worker's memory cgroup. After a fatal signal, its number and the thread's name follow. A stop
+// empties it.
+
 namespace paulimesh {
 namespace {
 

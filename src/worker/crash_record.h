@@ -14,7 +14,7 @@
 
 namespace paulimesh {
 
-// Records fatal signals and the kernel's counts of OOM kills in the file `path`; see docs/formats.md. At most one may
+// Records fatal signals and the kernel's counts of OOM kills in the file `path`; see crash_record.cc. At most one may
 // exist. If the file cannot be written, it records nothing.
 class CrashRecorder {
  public:

@@ -1,13 +1,16 @@
 #include "worker/forecast_runner.h"
 
 #include <algorithm>
+#include <system_error>
 #include <thread>
 
-#include <boost/asio/post.hpp>
-
-#include "engine/support/heap_meter.h"
+#include "base/heap_meter.h"
 #include "forecast/job_forecaster.h"
 #include "worker/crash_record.h"
+
+// On a cluster, pilots take one thread for about 1.5% of the job's time, at most 4 s and 512 MiB. Without a forecast,
+// as at cutoff 0, for a very long result or for a job above 512 KiB compressed, the run's own growth is extrapolated.
+// With a weight limit, a forecast can be several times too high.
 
 namespace paulimesh {
 namespace {
@@ -39,8 +42,13 @@ void ForecastRunner::set_orders(const std::vector<ForecastOrder>& orders) {
     if (pilots_.contains(order)) continue;
     const auto pilot = std::make_shared<PilotState>();
     pilots_.emplace(order, pilot);
-    if (!pool_) pool_.emplace(context_.settings.thread_count);
-    boost::asio::post(*pool_, [this, order, pilot] { run_pilot(order, *pilot); });
+    try {
+      if (!pool_) pool_.emplace(context_.settings.thread_count);
+    } catch (const std::system_error&) {
+      pilot->report = ForecastReport{.order = order};  // The job runs without a forecast.
+      continue;
+    }
+    pool_->post_task([this, order, pilot] { run_pilot(order, *pilot); });
   }
 }
 

@@ -7,8 +7,7 @@
 #include <optional>
 #include <vector>
 
-#include <boost/asio/thread_pool.hpp>
-
+#include "base/task_pool.h"
 #include "protocol/messages.h"
 #include "worker/job_cache.h"
 
@@ -43,7 +42,7 @@ class ForecastRunner {
   std::mutex large_job_mutex_;  // Held during the pilot of a job whose parsed form is large.
   mutable std::mutex mutex_;
   std::map<ForecastOrder, std::shared_ptr<PilotState>> pilots_;
-  std::optional<boost::asio::thread_pool> pool_;  // From the first order on.
+  std::optional<TaskPool> pool_;  // From the first order on.
 };
 
 }  // namespace paulimesh

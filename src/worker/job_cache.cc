@@ -2,9 +2,9 @@
 
 #include <algorithm>
 
+#include "base/cancellation.h"
+#include "base/heap_meter.h"
 #include "circuit/job_file/job_reader.h"
-#include "engine/support/cancellation.h"
-#include "engine/support/heap_meter.h"
 #include "job/job_result.h"
 
 namespace paulimesh {

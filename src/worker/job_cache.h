@@ -11,9 +11,9 @@
 #include <utility>
 #include <vector>
 
+#include "base/buffer.h"
 #include "circuit/model/job.h"
 #include "compiler/compiler.h"
-#include "engine/support/buffer.h"
 #include "worker/worker_context.h"
 
 namespace paulimesh {

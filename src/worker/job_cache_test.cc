@@ -6,8 +6,8 @@
 
 #include <gtest/gtest.h>
 
-#include "engine/support/cancellation.h"
-#include "engine/support/heap_meter.h"
+#include "base/cancellation.h"
+#include "base/heap_meter.h"
 #include "storage/simulated_file_system.h"
 
 namespace paulimesh {

@@ -4,8 +4,8 @@
 
 #include <algorithm>
 
+#include "base/bytes.h"
 #include "engine/peers/worker_group.h"
-#include "engine/support/bytes.h"
 #include "logging/log.h"
 #include "net/checksum.h"
 #include "storage/restore_plan.h"
@@ -80,6 +80,7 @@ void Membership::start_attempt(Propagation& propagation, const AttemptPlan& plan
     throw Interrupted(fmt::format("{} has no state of attempt {}", context_.settings.name, plan.attempt_id));
   }
   connect_members(plan, 0);
+  if (plan.series_state && restore_series_state(propagation, *plan.series_state)) return;
   if (plan.checkpoint) {
     import_checkpoint(propagation, *plan.checkpoint);
   } else {
@@ -89,15 +90,34 @@ void Membership::start_attempt(Propagation& propagation, const AttemptPlan& plan
   if (plan.checkpoint) log_event("restore_finished", {{"job", plan.job_id}, {"epoch", plan.epoch}});
 }
 
+FileFetcher Membership::make_fetcher() const {
+  return {.tls = context_.tls,
+          .wait = {context_.settings.link_timeout, &state_.get_cancellation_flag()},
+          .local_store = &context_.store,
+          .health = &context_.health,
+          .report_wait = [&](const std::string& message) {
+            state_.update_report([&](AttemptReport& report) { report.message = message; });
+          }};
+}
+
+bool Membership::restore_series_state(Propagation& propagation, const FileLocation& location) {
+  std::string state;
+  try {
+    if (rank_ == 0) state = make_fetcher().read_content(location);
+  } catch (const FileUnavailable& error) {
+    log_warning("series_state_unavailable", {{"job", plan_.job_id}, {"message", error.what()}});
+  }
+  state = WorkerGroup(communicator_.get()).broadcast_value(std::move(state));
+  if (state.empty()) return false;
+  propagation.restore_state(state);
+  if (!propagation.is_finished()) move_terms(propagation, list_shares());
+  log_event("series_state_restored", {{"job", plan_.job_id}, {"step", propagation.get_progress().step_index}});
+  return true;
+}
+
 void Membership::import_checkpoint(Propagation& propagation, const CheckpointSource& checkpoint) {
   log_event("restore_started", {{"job", plan_.job_id}, {"epoch", plan_.epoch}, {"step", checkpoint.step_index}});
-  const FileFetcher fetcher{.tls = context_.tls,
-                            .wait = {context_.settings.link_timeout, &state_.get_cancellation_flag()},
-                            .local_store = &context_.store,
-                            .health = &context_.health,
-                            .report_wait = [&](const std::string& message) {
-                              state_.update_report([&](AttemptReport& report) { report.message = message; });
-                            }};
+  const FileFetcher fetcher = make_fetcher();
   std::string state = rank_ == 0 ? fetcher.read_content(checkpoint.state_file) : "";
   propagation.restore_state(WorkerGroup(communicator_.get()).broadcast_value(std::move(state)));
   if (const uint64_t step_index = propagation.get_progress().step_index; step_index != checkpoint.step_index) {

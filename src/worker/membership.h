@@ -46,6 +46,9 @@ class Membership {
  private:
   // Returns the previous communicator, which the Propagation refers to until its next join_workers.
   std::unique_ptr<SocketCommunicator> connect_members(AttemptPlan plan, uint32_t phase);
+  [[nodiscard]] FileFetcher make_fetcher() const;
+  // Returns false on all members if the file cannot be read.
+  bool restore_series_state(Propagation& propagation, const FileLocation& location);
   void import_checkpoint(Propagation& propagation, const CheckpointSource& checkpoint);
   void hash_checkpoint(Propagation& propagation, const ChunkReader& read_chunk);
 

@@ -16,11 +16,6 @@ struct MemberMemory {
   uint64_t peak_term_count = 0;  // The most stored terms of all members so far.
 };
 
-struct MemoryEstimate {
-  uint64_t next_step_bytes = 0;
-  uint64_t peak_bytes = 0;  // From now to the end of the run.
-};
-
 MemoryEstimate estimate_member_memory(const MemberMemory& member, const RemainingCost& cost,
                                       const std::optional<RunForecast>& forecast);
 

@@ -1,41 +1,72 @@
 #include "worker/operator_export.h"
 
-#include <set>
+#include <deque>
+#include <stdexcept>
+#include <string>
 
-#include "engine/propagation.h"
-#include "worker/slice_import.h"
+#include "accuracy/saved_frame.h"
+#include "engine/steps/operator_io.h"
+#include "worker/file_fetcher.h"
 
 namespace paulimesh {
 namespace {
 
 constexpr uint64_t kSliceSize = 16 << 20;
 
+OperatorFrame load_frame(const FileFetcher& fetcher, const std::shared_ptr<const Program>& program,
+                         const CheckpointSource& checkpoint) {
+  const std::string state = fetcher.read_content(checkpoint.state_file);
+  if (std::optional<OperatorFrame> frame = find_saved_frame(state)) return std::move(*frame);
+  if (!program) throw std::invalid_argument("program is null, and the checkpoint has no frame");
+  return derive_saved_frame(program, state);
+}
+
+// Returns the chunks of a checkpoint in turn. Each slice of a file is read completely before its first chunk is
+// returned, so a slow consumer holds no connection open.
+class SlicedChunkReader {
+ public:
+  SlicedChunkReader(const FileFetcher& fetcher, const CheckpointSource& checkpoint)
+      : fetcher_(fetcher), files_(checkpoint.term_files) {}
+
+  std::optional<std::string> read_chunk() {
+    while (records_.empty() && file_index_ < files_.size()) read_slice();
+    if (records_.empty()) return std::nullopt;
+    std::string chunk = decompress_record(records_.front());
+    records_.pop_front();
+    return chunk;
+  }
+
+ private:
+  void read_slice() {
+    const FileLocation& location = files_[file_index_];
+    fetcher_.read_records(location, {offset_, offset_ + kSliceSize},
+                          [&](std::string record) { records_.push_back(std::move(record)); });
+    offset_ += kSliceSize;
+    if (offset_ < location.file.size) return;
+    ++file_index_;
+    offset_ = 0;
+  }
+
+  const FileFetcher& fetcher_;
+  const std::vector<FileLocation>& files_;
+  size_t file_index_ = 0;
+  uint64_t offset_ = 0;
+  std::deque<std::string> records_;
+};
+
 }  // namespace
 
-void visit_saved_terms(const TlsContext* tls, const std::shared_ptr<const Program>& program,
-                       const CheckpointSource& checkpoint,
-                       const std::function<void(const SparsePauli& pauli, double coefficient)>& visit_term) {
+std::optional<uint32_t> find_saved_qubit_count(const TlsContext* tls, const CheckpointSource& checkpoint) {
   const FileFetcher fetcher{.tls = tls};
-  const std::string state = fetcher.read_content(checkpoint.state_file);
-  // The identity and the conserved terms belong to the state and the program, so the Propagation of every slice has
-  // them.
-  std::set<SparsePauli> common_strings;
-  const auto visit_slices = [&](const std::vector<FileSlice>& slices) {
-    MemoryBudget budget;
-    Propagation propagation(program, {}, budget);
-    propagation.restore_state(state);
-    import_slices(propagation, fetcher, slices);
-    propagation.visit_terms([&](const SparsePauli& pauli, double coefficient) {
-      if (slices.empty()) common_strings.insert(pauli);
-      if (slices.empty() || !common_strings.contains(pauli)) visit_term(pauli, coefficient);
-    });
-  };
-  visit_slices({});
-  // Each slice is read completely before its terms are visited, so a slow consumer holds no connection open.
-  for (const FileLocation& location : checkpoint.term_files) {
-    for (uint64_t offset = 0; offset < location.file.size; offset += kSliceSize)
-      visit_slices({{location, offset, offset + kSliceSize}});
-  }
+  const std::optional<OperatorFrame> frame = find_saved_frame(fetcher.read_content(checkpoint.state_file));
+  return frame ? std::optional(frame->basis->get_qubit_count()) : std::nullopt;
+}
+
+void visit_saved_terms(const TlsContext* tls, const std::shared_ptr<const Program>& program,
+                       const CheckpointSource& checkpoint, const Propagator::TermVisitor& visit_term) {
+  const FileFetcher fetcher{.tls = tls};
+  SlicedChunkReader reader(fetcher, checkpoint);
+  visit_chunk_pauli_terms([&] { return reader.read_chunk(); }, load_frame(fetcher, program, checkpoint), visit_term);
 }
 
 }  // namespace paulimesh

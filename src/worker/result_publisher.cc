@@ -4,6 +4,7 @@
 
 #include "engine/state/result_codec.h"
 #include "logging/log.h"
+#include "protocol/file_names.h"
 #include "protocol/random_id.h"
 
 namespace paulimesh {
@@ -49,8 +50,8 @@ void ResultPublisher::publish_result(RunResult result, bool is_final) {
   }
   const uint64_t term_count = result.steps.empty() ? 0 : result.steps.back().term_count;
   const std::string bytes = encode_run_result(std::move(result));
-  const auto writer =
-      context_.store.create_file(fmt::format("{}{}.result", order->plan.file_prefix, generate_random_id(8)));
+  const auto writer = context_.store.create_file(
+      fmt::format("{}{}{}", order->plan.file_prefix, generate_random_id(8), kRunResultExtension));
   split_into_records(bytes, [&](const std::string& record) { writer->append_record(record); });
   ResultFile file{{}, bytes.size(), term_count, is_final};
   state_.run_sync_wait([&] { file.file = context_.store.commit_file(*writer); });

@@ -2,7 +2,7 @@
 
 #include <chrono>
 
-#include "engine/support/buffer.h"
+#include "base/buffer.h"
 #include "worker/attempt_state.h"
 #include "worker/worker_context.h"
 

@@ -44,6 +44,7 @@ bool SaveController::can_save(const AttemptOrder& order) const {
 bool SaveController::is_save_due(const AttemptOrder& order, const RemainingCost& cost) {
   const Progress& progress = propagation_.get_progress();
   schedule_.set_saves_early(order.saves_early);
+  schedule_.set_failure_interval(order.plan.failure_interval_seconds);
   if (last_save_step_ && !is_save_pending(order)) schedule_.record_commit(state_.get_close_time());
   // An underestimate would skip a save, so the later steps count as no shorter than the last.
   const double remaining_work =
@@ -104,6 +105,10 @@ bool SaveController::save_final_operator() {
   return writer_.wait_for_save();
 }
 
+void SaveController::save_series_state() {
+  if (membership_.get_rank() == 0) writer_.start_save(propagation_, membership_.get_plan(), 0, true);
+}
+
 void SaveController::finish_saves() {
   writer_.wait_for_save();
   writer_.abandon_failed_save();
@@ -115,13 +120,13 @@ void SaveController::record_agreement() {
   }
 }
 
-void SaveController::record_step(double seconds, double work, bool overlaps_save) {
+void SaveController::record_step(double seconds, const RemainingCost& cost, bool overlaps_save) {
   failed_suspension_count_ = 0;
   const Progress& progress = propagation_.get_progress();
   const auto member_count = static_cast<double>(membership_.get_plan().members.size());
-  schedule_.record_step(
-      {seconds, work, static_cast<double>(progress.stored_term_count) / member_count, progress.move_seconds > 0},
-      overlaps_save);
+  schedule_.record_step({seconds, cost.last_step_work, static_cast<double>(progress.stored_term_count) / member_count,
+                         progress.move_seconds > 0, cost.next_step_work},
+                        overlaps_save);
 }
 
 }  // namespace paulimesh

@@ -32,6 +32,8 @@ class SaveController {
   bool save_for_suspension();
   // Returns whether this member's part is synced. May be repeated.
   bool save_final_operator();
+  // Starts a save of the state alone; see SavedPart::is_series_state. A failure is only reported.
+  void save_series_state();
   // Waits for the last save before the attempt ends.
   void finish_saves();
 
@@ -41,7 +43,7 @@ class SaveController {
   void record_move() { has_moved_terms_ = true; }
   // Gives up a failed save, which the next step makes unrepeatable.
   void prepare_step() { writer_.abandon_failed_save(); }
-  void record_step(double seconds, double work, bool overlaps_save);
+  void record_step(double seconds, const RemainingCost& cost, bool overlaps_save);
 
  private:
   using Clock = SaveSchedule::Clock;

@@ -3,6 +3,14 @@
 #include <algorithm>
 #include <cmath>
 
+// A save that costs C seconds, in blocking and in slower steps during its copy, recurs at most every min(20 C, max(10
+// C, sqrt(1200 C))) seconds. That is 5% of the time up to C = 3, then optimal for one failure in ten minutes, and 10%
+// from C = 12. It comes sooner while all saves together cost under 5%, or the one before the last did, and after a
+// first save that cost over 120 ns for each term.
+//
+// After an interruption the default interval is a quarter to a half of the time for which the lost attempt had
+// computed, at least 2 s, and grows with the new attempt's age.
+
 namespace paulimesh {
 namespace {
 
@@ -22,6 +30,8 @@ constexpr double kDefaultCostSecondsPerTerm = 30e-9;
 // A save that takes more than this multiple of a default time may have been delayed by another cause.
 constexpr double kMaxPlausibleCostFactor = 4;
 constexpr double kMaxWorkGrowth = 10;
+// The shortest interval after an interruption, which bounds the leader's writes.
+constexpr double kMinRecoveryIntervalSeconds = 2;
 
 double divide_or_zero(double dividend, double divisor) { return divisor > 0 ? dividend / divisor : 0; }
 
@@ -70,6 +80,16 @@ bool SaveSchedule::is_save_due(uint64_t layer, double remaining_work, Clock::tim
   return !settings_.interval_layers && is_default_save_due(seconds, remaining_work);
 }
 
+// Young's interval for the observed time between failures, kept between a quarter and a half of that time.
+bool SaveSchedule::precedes_expected_failure(double unsaved_seconds, double cost_seconds) const {
+  if (!failure_interval_seconds_) return false;
+  const double age_seconds = std::chrono::duration<double>(last_time_ - start_time_).count();
+  const double failure_seconds = std::max(*failure_interval_seconds_, age_seconds);
+  const double interval_seconds =
+      std::clamp(std::sqrt(2 * cost_seconds * failure_seconds), failure_seconds / 4, failure_seconds / 2);
+  return unsaved_seconds + last_step_.seconds / 2 >= std::max(interval_seconds, kMinRecoveryIntervalSeconds);
+}
+
 bool SaveSchedule::is_default_save_due(double unsaved_seconds, double remaining_work) const {
   const double saved_term_count = step_before_save_.term_count;
   const double size_ratio = std::min(divide_or_zero(last_step_.term_count, saved_term_count), kMaxSizeRatio);
@@ -82,11 +102,16 @@ bool SaveSchedule::is_default_save_due(double unsaved_seconds, double remaining_
   // The last commit may have waited for the end of an outage.
   const double max_commit_seconds = kMaxPlausibleCostFactor * kDefaultCommitSecondsPerTerm * last_step_.term_count;
   if (remaining_seconds <= std::min(commit_seconds, max_commit_seconds)) return false;
+  const double cost_seconds = std::max(0.0, predict_seconds(get_cost_seconds(), kDefaultCostSecondsPerTerm));
+  if (precedes_expected_failure(unsaved_seconds, cost_seconds)) return true;
   // Without a save now, the work is safe when the run ends, or when the save after the next step is committed.
-  const double seconds_until_safe = std::min(remaining_seconds, work_growth_ * (last_step_.seconds + commit_seconds));
+  const double next_save_seconds =
+      last_step_.next_work
+          ? *last_step_.next_work * divide_or_zero(last_step_.seconds, last_step_.work) + commit_seconds
+          : work_growth_ * (last_step_.seconds + commit_seconds);
+  const double seconds_until_safe = std::min(remaining_seconds, next_save_seconds);
   if (unsaved_seconds + seconds_until_safe <= (saves_early_ ? kEarlyMaxUnsavedSeconds : kMaxUnsavedSeconds))
     return false;
-  const double cost_seconds = std::max(0.0, predict_seconds(get_cost_seconds(), kDefaultCostSecondsPerTerm));
   // The cost of a growing operator's save rises as fast as the interval, but its earlier saves were cheap.
   const double run_seconds = std::chrono::duration<double>(last_time_ - start_time_).count() + unsaved_seconds +
                              std::min(remaining_seconds, kMaxUnsavedSeconds);

@@ -15,10 +15,11 @@ class SaveSchedule {
   using Clock = std::chrono::steady_clock;
 
   struct Step {
-    double seconds = 0;         // Without moves of terms.
-    double work = 0;            // In any unit that is proportional to the time of an undisturbed step.
-    double term_count = 0;      // Stored after the step, for each member.
-    bool follows_move = false;  // It had to rebuild the engine's cache.
+    double seconds = 0;                 // Without moves of terms.
+    double work = 0;                    // In any unit that is proportional to the time of an undisturbed step.
+    double term_count = 0;              // Stored after the step, for each member.
+    bool follows_move = false;          // It had to rebuild the engine's cache.
+    std::optional<double> next_work{};  // Of the next step, if that is known and leaves the operator's size as it is.
   };
 
   // The start of the last save, or else of the attempt.
@@ -32,6 +33,9 @@ class SaveSchedule {
 
   // Lowers the 60 s to 20 s. The limit on the cost stays.
   void set_saves_early(bool saves_early) { saves_early_ = saves_early; }
+  // The run has been interrupted after `seconds`. Saves then come several times as often, until the attempt has lasted
+  // much longer than that.
+  void set_failure_interval(std::optional<double> seconds) { failure_interval_seconds_ = seconds; }
   void record_save(uint64_t layer, Clock::time_point start_time);
   // The run was blocked for `seconds`, until the slowest member had written its terms.
   void record_blocking_time(double seconds) { blocking_seconds_ = seconds; }
@@ -48,11 +52,13 @@ class SaveSchedule {
 
  private:
   [[nodiscard]] bool is_default_save_due(double unsaved_seconds, double remaining_work) const;
+  [[nodiscard]] bool precedes_expected_failure(double unsaved_seconds, double cost_seconds) const;
   // The time that the steps during the copy took beyond the rate of `reference`.
   [[nodiscard]] double estimate_slowdown(const Step& reference) const;
 
   CheckpointSettings settings_;
   bool saves_early_ = false;
+  std::optional<double> failure_interval_seconds_;
   Clock::time_point start_time_;
   double earlier_cost_seconds_ = 0;               // Of all saves before the last.
   std::optional<double> previous_cost_per_term_;  // Of the save before the last.

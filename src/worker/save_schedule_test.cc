@@ -21,6 +21,7 @@ struct RunModel {
   double copy_slowdown = 0.1;  // The fraction of the time during a copy that the run loses.
   bool saves_early = false;
   std::function<double(int step)> get_size = [](int) { return 1; };
+  std::optional<double> failure_interval_seconds{};
   int paused_save_index = -1;  // It blocks for 10 s longer.
 };
 
@@ -39,6 +40,7 @@ SaveSchedule::Clock::time_point make_time(double seconds) {
 RunSummary simulate_run(const RunModel& model) {
   SaveSchedule schedule({}, 0, kStart);
   schedule.set_saves_early(model.saves_early);
+  schedule.set_failure_interval(model.failure_interval_seconds);
   RunSummary summary;
   double now = 0;
   double computing_seconds = 0;
@@ -198,6 +200,20 @@ TEST(SaveScheduleTest, ExplicitIntervalsReplaceTheDefault) {
   settings.interval_seconds = 2;
   EXPECT_FALSE(SaveSchedule(settings, 10, kStart).is_save_due(15, 1, kStart + 1s));
   EXPECT_TRUE(SaveSchedule(settings, 10, kStart).is_save_due(15, 1, kStart + 2s));
+}
+
+TEST(SaveScheduleTest, SavesAfterAFailurePrecedeTheNextOneAndThenBecomeRare) {
+  for (const double blocking_seconds : {0.01, 0.5, 3.0}) {
+    RunModel model{.step_count = 12, .blocking_seconds = blocking_seconds, .copy_seconds = 1};
+    EXPECT_EQ(simulate_run(model).save_count, 0);
+    model.failure_interval_seconds = 12;
+    EXPECT_GT(simulate_run(model).save_count, 0);
+    EXPECT_LT(simulate_run(model).max_unsaved_seconds, 12) << blocking_seconds;
+    model.step_count = 10'000;
+    const int save_count = simulate_run(model).save_count;
+    model.failure_interval_seconds.reset();
+    EXPECT_LT(save_count, simulate_run(model).save_count + 15);
+  }
 }
 
 }  // namespace

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "net/transit_meter.h"
+#include "worker/speed_meter.h"
 
 namespace paulimesh {
 
@@ -22,6 +23,7 @@ struct StepTiming {
   double step_seconds = 0;  // Wall time, without moves of terms.
   double move_seconds = 0;  // What a move of terms is expected to take.
   uint64_t remaining_step_count = 0;
+  std::optional<CycleTiming> cycle{};  // If set, the base shares follow the members' measured speeds.
 };
 
 // Moves load off members that are persistently slow or short of memory, and back when they recover.
@@ -34,6 +36,7 @@ class ShareBalancer {
   std::optional<std::vector<double>> record_step(const std::vector<MemberLoad>& loads, const StepTiming& timing);
   // Returns the rank of a member that a smaller share does not keep from delaying every exchange.
   [[nodiscard]] std::optional<size_t> find_straggler() const;
+  [[nodiscard]] const std::vector<double>& get_shares() const { return shares_; }
 
  private:
   // What a member has cost the job since it became slow.
@@ -51,11 +54,14 @@ class ShareBalancer {
 
   void update_stalled_rank(const StepTiming& timing);
   // Returns whether a window was completed.
-  bool accumulate_costs(const std::vector<MemberLoad>& loads, double step_seconds);
+  bool accumulate_costs(const std::vector<MemberLoad>& loads, const StepTiming& timing);
   void clear_window();
   bool update_speeds(const StepTiming& timing);
+  bool update_base_shares(const std::vector<MemberLoad>& loads, const StepTiming& timing);
   [[nodiscard]] std::vector<double> compute_shares(const std::vector<MemberLoad>& loads) const;
 
+  SpeedMeter speed_meter_;
+  std::optional<uint64_t> cycle_term_count_;  // At the start of the present cycle.
   std::vector<double> base_shares_;
   std::vector<double> shares_;  // In effect; they sum to 1.
   std::vector<double> speeds_;  // Relative to the leader's assumption; at most 1.

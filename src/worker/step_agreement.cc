@@ -2,8 +2,8 @@
 
 #include <algorithm>
 
+#include "base/bytes.h"
 #include "engine/peers/worker_group.h"
-#include "engine/support/bytes.h"
 
 namespace paulimesh {
 

@@ -4,6 +4,8 @@
 
 #include <algorithm>
 
+#include "forecast/work.h"
+#include "job/job_result.h"
 #include "logging/log.h"
 
 namespace paulimesh {
@@ -23,6 +25,10 @@ constexpr double kMinProtectedSeconds = 1;
 constexpr double kMinProtectedSaveRatio = 2;
 // The result with its spare capacity, and the encoded forms that exist together while a state is saved or restored.
 constexpr uint64_t kResultCopyCount = 7;
+// With its corrections, this work takes about 0.4 s. A shorter series is cheaper to recompute than to save.
+constexpr double kMinSavedSeriesWork = 0.05;
+// The leader holds a manifest for each.
+constexpr size_t kMaxSavedSeriesCount = 1000;
 
 template <typename Value>
 Value get_element_or_zero(const std::vector<Value>& values, size_t index) {
@@ -38,14 +44,15 @@ double measure_seconds(const std::function<void()>& action) {
 }  // namespace
 
 StepLoop::StepLoop(WorkerContext& context, AttemptState& state, Membership& membership, const Program& program,
-                   Propagation& propagation, AttemptMemory& memory, const CheckpointSettings& settings)
+                   Propagation& propagation, AttemptMemory& memory, const Job& job)
     : context_(context),
       state_(state),
       membership_(membership),
       propagation_(propagation),
       memory_(memory),
-      keeps_operator_(settings.keep_operator),
-      saves_(context, state, membership, propagation, settings),
+      keeps_operator_(job.checkpoint.keep_operator),
+      may_save_series_state_(job.accuracy && count_runs(job) <= kMaxSavedSeriesCount),
+      saves_(context, state, membership, propagation, job.checkpoint),
       reporter_(context, state, membership, program, propagation, memory),
       publisher_(context, state),
       result_reservation_(memory.get_budget()) {}
@@ -66,6 +73,8 @@ AttemptPhase StepLoop::run_steps() {
       final_phase = AttemptPhase::kStopped;
     } else if (propagation_.is_finished()) {
       if (keeps_operator_) save_final_operator();
+      if (may_save_series_state_ && compute_work(propagation_.get_statistics(), 0) >= kMinSavedSeriesWork)
+        saves_.save_series_state();
       publish_final_result(propagation_.get_result().operator_digest);
       final_phase = AttemptPhase::kFinished;
     } else {
@@ -80,6 +89,7 @@ AttemptPhase StepLoop::run_steps() {
 }
 
 MemberStatus StepLoop::make_status(const AttemptOrder& order) {
+  reporter_.apply_forecast(order);
   MemberStatus status;
   status.ordered_epoch = order.plan.epoch;
   status.required_memory_bytes = reporter_.estimate_memory(order).next_step_bytes;
@@ -88,8 +98,7 @@ MemberStatus StepLoop::make_status(const AttemptOrder& order) {
   status.transit = transit_;
   if (pause_meter_) status.paused_fraction = pause_meter_->get_paused_fraction();
   status.is_suspend_ordered = saves_.is_suspension_due(order);
-  status.is_save_due =
-      saves_.is_save_due(order, reporter_.predict_remaining_cost(order)) || needs_protective_save(status);
+  status.is_save_due = saves_.is_save_due(order, reporter_.predict_remaining_cost()) || needs_protective_save(status);
   status.can_save = saves_.can_save(order);
   publish_progress(status.lacks_memory ? AttemptPhase::kWaitingForMemory : AttemptPhase::kRunning);
   return status;
@@ -121,10 +130,16 @@ StepDecision StepLoop::make_decision(const std::vector<MemberStatus>& statuses) 
                      status.required_memory_bytes, status.available_memory_bytes});
   }
   const double growth = std::min(static_cast<double>(progress.term_count) / last_move_.term_count, kMaxMoveCostGrowth);
-  const auto shares =
-      balancer_->record_step(loads, {.step_seconds = step_seconds_ - progress.move_seconds,
-                                     .move_seconds = last_move_.seconds * growth,
-                                     .remaining_step_count = progress.step_count - progress.step_index});
+  std::optional<std::vector<double>> shares;
+  // The members of a subgroup would look slow beside the idle ones.
+  if (progress.subgroup_size == 0) {
+    shares = balancer_->record_step(loads, {.step_seconds = step_seconds_ - progress.move_seconds,
+                                            .move_seconds = last_move_.seconds * growth,
+                                            .remaining_step_count = progress.step_count - progress.step_index,
+                                            .cycle = reporter_.get_cycle_timing()});
+  }
+  // Any move ends a subgroup.
+  if (!shares && action == StepAction::kWait && progress.next_subgroup_size > 0) shares = balancer_->get_shares();
   std::optional<size_t> straggler = balancer_->find_straggler();
   if (!straggler) {
     straggler = find_paused_member(paused_fractions,
@@ -151,7 +166,10 @@ std::optional<AttemptPhase> StepLoop::apply_decision(const StepDecision& decisio
       break;
     case StepAction::kSave:
       publish_partial_result(true);
-      save_seconds_ = measure_seconds([&] { saves_.start_save(); });
+      save_seconds_ = measure_seconds([&] {
+        const Phase phase("save", 0, Phase::kDisk);
+        saves_.start_save();
+      });
       unsaved_seconds_ = 0;
       break;
     case StepAction::kRebalance:
@@ -176,6 +194,7 @@ std::optional<AttemptPhase> StepLoop::apply_decision(const StepDecision& decisio
 
 void StepLoop::record_membership_move() {
   saves_.record_move();
+  reporter_.discard_recent_steps();
   last_move_ = {membership_.get_move_seconds(), static_cast<double>(propagation_.get_progress().term_count + 1)};
 }
 
@@ -184,6 +203,7 @@ void StepLoop::enter_epoch() {
   balancer_.emplace(membership_.list_shares());
   if (!pause_meter_ && membership_.get_communicator() != nullptr) pause_meter_.emplace();
   has_unbalanced_step_ = false;
+  epoch_step_count_ = 0;
   state_.update_report([](AttemptReport& report) { report.straggler.clear(); });
   publish_progress(AttemptPhase::kRunning);
 }
@@ -193,7 +213,10 @@ void StepLoop::advance_step() {
   if (communicator != nullptr) communicator->take_transit_summary();
   const auto previous_term_count = static_cast<double>(std::max<uint64_t>(propagation_.get_progress().term_count, 1));
   const bool overlaps_save = saves_.is_save_pending(*state_.get_order());
-  saves_.prepare_step();
+  {
+    const Phase phase("save", 0, Phase::kDisk);
+    saves_.prepare_step();
+  }
   reporter_.begin_step();
   step_seconds_ = measure_seconds([&] { propagation_.advance_step(); });
   reporter_.end_step(step_seconds_);
@@ -202,8 +225,7 @@ void StepLoop::advance_step() {
   transit_ = communicator == nullptr ? TransitSummary() : communicator->take_transit_summary();
   const double move_seconds = propagation_.get_progress().move_seconds;
   if (move_seconds > 0) last_move_ = {move_seconds, previous_term_count};
-  saves_.record_step(step_seconds_ - move_seconds, reporter_.predict_remaining_cost(*state_.get_order()).last_step_work,
-                     overlaps_save);
+  saves_.record_step(step_seconds_ - move_seconds, reporter_.predict_remaining_cost(), overlaps_save);
   has_unbalanced_step_ = true;
   if (communicator != nullptr && membership_.get_rank() == 0 && step_seconds_ >= kMinLoggedStepSeconds) {
     const Progress& progress = propagation_.get_progress();
@@ -215,7 +237,22 @@ void StepLoop::advance_step() {
                                 {"busy_seconds", progress.worker_busy_seconds},
                                 {"statistics", propagation_.get_statistics()}});
   }
+  log_phases();
   if (propagation_.is_finished() || membership_.get_plan().stop_step_index) publish_progress(AttemptPhase::kRunning);
+}
+
+void StepLoop::log_phases() {
+  const std::vector<PhaseRecord> records = phase_timer_.take_records();
+  ++epoch_step_count_;
+  if (records.front().end_time - records.front().start_time < kMinLoggedStepSeconds) return;
+  const AttemptPlan& plan = membership_.get_plan();
+  log_event("phases_timed", {{"job", plan.job_id},
+                             {"epoch", plan.epoch},
+                             {"sequence", epoch_step_count_},
+                             {"layer", propagation_.get_progress().layer},
+                             {"rank", membership_.get_rank()},
+                             {"member_count", plan.members.size()},
+                             {"phases", records}});
 }
 
 void StepLoop::repeat_final_write(const std::function<bool()>& try_write) {
@@ -241,6 +278,7 @@ void StepLoop::publish_final_result(const std::string& operator_digest) {
       return true;
     } catch (const std::system_error& error) {
       context_.health.record_disk_error(error.what());
+      state_.record_write_error(error);
       state_.update_report([&](AttemptReport& report) {
         report.message =
             fmt::format("the result is delayed by the disk of {}: {}", context_.settings.name, error.what());

@@ -2,6 +2,7 @@
 
 #include <optional>
 
+#include "engine/peers/phase_timer.h"
 #include "engine/propagation.h"
 #include "worker/attempt_state.h"
 #include "worker/membership.h"
@@ -19,7 +20,7 @@ class StepLoop {
  public:
   // The member has already entered its first epoch.
   StepLoop(WorkerContext& context, AttemptState& state, Membership& membership, const Program& program,
-           Propagation& propagation, AttemptMemory& memory, const CheckpointSettings& settings);
+           Propagation& propagation, AttemptMemory& memory, const Job& job);
 
   // Returns kFinished, kStopped or kLeft. Throws what Propagation throws.
   AttemptPhase run_steps();
@@ -37,6 +38,8 @@ class StepLoop {
   void record_membership_move();
   void enter_epoch();
   void advance_step();
+  // Covers the time since the previous step.
+  void log_phases();
   // Repeats `try_write` until the disk accepts it, because there is no later step at which to write.
   void repeat_final_write(const std::function<bool()>& try_write);
   void save_final_operator();
@@ -52,6 +55,7 @@ class StepLoop {
   Propagation& propagation_;
   AttemptMemory& memory_;
   bool keeps_operator_;
+  bool may_save_series_state_;
   SaveController saves_;
   ProgressReporter reporter_;
   ResultPublisher publisher_;
@@ -64,6 +68,8 @@ class StepLoop {
   double unsaved_seconds_ = 0;  // Of the steps since the last save.
   double save_seconds_ = 0;     // For which that save blocked the run.
   TransitSummary transit_;
+  PhaseTimer phase_timer_;
+  uint64_t epoch_step_count_ = 0;
 };
 
 }  // namespace paulimesh

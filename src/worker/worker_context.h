@@ -4,8 +4,8 @@
 #include <functional>
 #include <string>
 
-#include "engine/correction/table_cache.h"
-#include "engine/support/memory_budget.h"
+#include "accuracy/correction/table_cache.h"
+#include "base/memory_budget.h"
 #include "net/stream_router.h"
 #include "storage/file_store.h"
 #include "worker/attempt_memory.h"

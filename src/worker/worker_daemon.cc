@@ -6,13 +6,15 @@
 #include <algorithm>
 #include <array>
 #include <climits>
+#include <csignal>
 #include <fstream>
 #include <optional>
 
-#include "engine/support/resident_memory.h"
+#include "base/resident_memory.h"
 #include "forecast/machine_speed.h"
 #include "logging/log.h"
 #include "protocol/daemon_process.h"
+#include "worker/catalog_witness.h"
 #include "worker/crash_record.h"
 #include "worker/disk_watchdog.h"
 #include "worker/worker.h"
@@ -73,8 +75,9 @@ WorkerSettings make_settings(const WorkerOptions& options) {
 // Lets the session exist before and after the worker, whose threads call it.
 class DelegateProxy final : public WorkerDelegate {
  public:
-  DelegateProxy(const DiskWatchdog& watchdog, const CrashRecorder& recorder, uint32_t thread_count)
-      : watchdog_(watchdog), recorder_(recorder), thread_count_(thread_count) {}
+  DelegateProxy(const DiskWatchdog& watchdog, const CrashRecorder& recorder, uint32_t thread_count,
+                CatalogWitness& witness)
+      : watchdog_(watchdog), recorder_(recorder), thread_count_(thread_count), witness_(witness) {}
 
   WorkerReport get_report() override {
     WorkerReport report = worker->get_report();
@@ -87,6 +90,10 @@ class DelegateProxy final : public WorkerDelegate {
     set_resident_limit_extension(compute_limit_extension(state, thread_count_));
     worker->apply_desired_state(state);
   }
+  CatalogVersions get_catalog_versions() override { return witness_.get_versions(); }
+  void record_catalog_version(const std::string& store_id, const CatalogVersion& version) override {
+    witness_.record_version(store_id, version);
+  }
 
   Worker* worker = nullptr;
 
@@ -94,6 +101,7 @@ class DelegateProxy final : public WorkerDelegate {
   const DiskWatchdog& watchdog_;
   const CrashRecorder& recorder_;
   uint32_t thread_count_;
+  CatalogWitness& witness_;
 };
 
 }  // namespace
@@ -127,8 +135,10 @@ void run_worker_daemon(const WorkerOptions& options) {
                                 .thread_count = options.thread_count,
                                 .memory_bytes = settings.memory_bytes,
                                 .source_digest = PAULIMESH_SOURCE_DIGEST,
-                                .machine_speed = settings.machine_speed};
-  DelegateProxy delegate(watchdog, crash_recorder, options.thread_count);
+                                .machine_speed = settings.machine_speed,
+                                .failure_domain = options.failure_domain};
+  CatalogWitness witness(watched_file_system);
+  DelegateProxy delegate(watchdog, crash_recorder, options.thread_count, witness);
   WorkerSession session(config, identity, store.list_file_names(), delegate);
   store.set_inventory_observer([&](const std::string& name, bool is_present) {
     if (is_present) {
@@ -150,6 +160,7 @@ void run_worker_daemon(const WorkerOptions& options) {
                                {"memory_bytes", identity.memory_bytes}});
   const int signal_number = wait_for_stop_signal();
   log_event("worker_stopping", {{"signal", signal_number}});
+  if (signal_number == SIGTERM) log_event("worker_stopped", {{"is_released", session.wait_for_release()}});
   session.stop_threads();
 }
 

@@ -13,6 +13,7 @@ struct WorkerOptions {
   std::string address;      // "host:port", as peers reach it.
   std::string listen_host;  // Default: the host of `address`.
   std::string machine;      // Default: the host name.
+  std::string failure_domain;
   uint32_t thread_count = 1;
   uint64_t memory_bytes = 0;  // Of the whole process.
   double link_timeout_seconds = 6;

@@ -1,9 +1,11 @@
 #include <gmock/gmock.h>
 
+#include "accuracy/propagation_factory.h"
 #include "circuit/job_file/job_reader.h"
 #include "job/job_result.h"
 #include "worker/operator_export.h"
 #include "worker/test_cluster.h"
+#include "worker/test_reference_run.h"
 
 namespace paulimesh {
 namespace {
@@ -31,23 +33,8 @@ std::string make_job_text(const nlohmann::json& extra_fields = nlohmann::json::o
   return job.dump();
 }
 
-std::shared_ptr<const Program> compile_without_orbits() {
-  return std::make_shared<Program>(compile_program(parse_job(make_job_text(), "test"), {}));
-}
-
-// Runs without workers, to `step_index` or to the end.
-struct ReferenceRun {
-  explicit ReferenceRun(uint64_t step_index = UINT64_MAX) {
-    propagation.load_observable();
-    while (!propagation.is_finished() && propagation.get_progress().step_index < step_index) propagation.advance_step();
-  }
-
-  MemoryBudget budget;
-  Propagation propagation{compile_without_orbits(), {}, budget};
-};
-
 void expect_reference_result(const AttemptReport& report) {
-  static const RunResult kExpected = ReferenceRun().propagation.get_result();
+  static const RunResult kExpected = ReferenceRun(make_job_text()).propagation->get_result();
   ASSERT_EQ(report.phase, AttemptPhase::kFinished) << report.message;
   EXPECT_EQ(nlohmann::json(report.result.value()), nlohmann::json(kExpected));
 }
@@ -88,7 +75,8 @@ ForecastReport run_pilot(const std::string& job_text) {
 }
 
 TEST(WorkerTest, PilotForecastsTheRunWithTheFinestCutoff) {
-  const auto term_count = static_cast<double>(ReferenceRun().propagation.get_statistics().peak_stored_term_count);
+  const auto term_count =
+      static_cast<double>(ReferenceRun(make_job_text()).propagation->get_statistics().peak_stored_term_count);
   const ForecastReport report = run_pilot(make_job_text({{"truncation", {{"cutoff", {3e-2, 3e-4}}}}}));
   EXPECT_EQ(report.order.job_id, "job");
   ASSERT_EQ(report.forecast.truncations.size(), 2);
@@ -123,7 +111,8 @@ TEST(WorkerTest, AReplayStopsWithTheDigestOfItsStep) {
   EXPECT_EQ(run_to_stop_step(cluster, {0, 1}).step_index, kStopStep);
   const AttemptReport report = cluster.wait_for_end(0);
   EXPECT_EQ(report.phase, AttemptPhase::kStopped);
-  EXPECT_EQ(report.result.value().operator_digest, ReferenceRun(kStopStep).propagation.compute_digest());
+  EXPECT_EQ(report.result.value().operator_digest,
+            ReferenceRun(make_job_text(), kStopStep).propagation->compute_digest());
 }
 
 TEST(WorkerTest, RestoresOnAnySetOfWorkers) {
@@ -216,9 +205,9 @@ TEST(WorkerTest, AMovedRunKeepsTheTimeOfItsLastSave) {
 TEST(WorkerTest, TheDigestOfASavedRefusedOperatorEqualsThatOfTheTerms) {
   TestCluster cluster(3, make_job_text());
   const CheckpointSource checkpoint = run_to_stop_step(cluster, {0, 1});
-  ReferenceRun reference(kStopStep);
-  RunResult expected = reference.propagation.get_result();
-  expected.operator_digest = reference.propagation.compute_digest();
+  ReferenceRun reference(make_job_text(), kStopStep);
+  RunResult expected = reference.propagation->get_result();
+  expected.operator_digest = reference.propagation->compute_digest();
   for (const std::vector<size_t>& indices : {std::vector<size_t>{2}, {2, 1, 0}}) {
     AttemptOrder order = cluster.make_order(indices);
     order.plan.checkpoint = checkpoint;
@@ -308,10 +297,11 @@ TEST(WorkerTest, AKeptOperatorIsSavedOnceTheDiskHasSpaceAndCanBeExported) {
 
   using Terms = std::multimap<SparsePauli, double>;
   Terms expected_terms;
-  ReferenceRun().propagation.visit_terms(
-      [&](const auto& pauli, double value) { expected_terms.emplace(pauli, value); });
+  ReferenceRun(make_job_text()).propagation->visit_terms([&](const auto& pauli, double value) {
+    expected_terms.emplace(pauli, value);
+  });
   Terms terms;
-  visit_saved_terms(nullptr, compile_without_orbits(), checkpoint,
+  visit_saved_terms(nullptr, /*program=*/nullptr, checkpoint,
                     [&](const SparsePauli& pauli, double value) { terms.emplace(pauli, value); });
   EXPECT_GT(terms.size(), 1000);
   EXPECT_TRUE(terms == expected_terms);

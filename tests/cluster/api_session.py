@@ -43,6 +43,18 @@ class ApiSession:
         finally:
             connection.close()
 
+    def send_to_coordinator(self, coordinator_index, method, target, body=None, timeout=120.0):
+        """Repeat `send_once` until its response is definite or `timeout` has passed.
+
+        On a loaded machine, even a cluster without faults answers 503 while its leader moves to a longer lease.
+        """
+        deadline = time.monotonic() + timeout
+        while True:
+            response = self.send_once(coordinator_index, method, target, body, timeout)
+            if response.is_definite or time.monotonic() >= deadline:
+                return response
+            time.sleep(0.05)
+
     def send_request(self, method, target, body=None, retry_seconds=120.0):
         """Try the coordinators in turn until one gives a definite response or `retry_seconds` have passed."""
         deadline = time.monotonic() + retry_seconds

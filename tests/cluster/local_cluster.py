@@ -19,6 +19,7 @@ from api_session import ApiSession
 from cluster_jobs import get_binary
 
 TIMEOUT_SECONDS = int(os.environ.get("PAULIMESH_TEST_TIMEOUT", "180"))
+ETCD_READ_RETRY_SECONDS = 30
 SANITIZER_REPORTS = ("ERROR: AddressSanitizer", "ERROR: LeakSanitizer", "WARNING: ThreadSanitizer", ": runtime error: ")
 FILE_DAMAGES = ("flipped_bit", "torn", "missing")
 CRASH_REPORTS = (*SANITIZER_REPORTS, "terminate called", "Assertion '")
@@ -144,7 +145,12 @@ class LocalCluster(ClusterClient):
         self.directory = Path(directory).resolve()
         defaults = {"--threads": 1, "--memory": "1GiB"}
         options = [text for name, value in defaults.items() if name not in arguments for text in (name, value)]
-        self.start_processes("--workers", worker_count, *options, *arguments)
+        try:
+            self.start_processes("--workers", worker_count, *options, *arguments)
+        except (AssertionError, subprocess.TimeoutExpired):
+            with contextlib.suppress(AssertionError):
+                self.stop_processes()
+            raise
         super().__init__(self.directory / "cluster.json")
 
     def start_processes(self, *arguments, exit_code=0):
@@ -228,23 +234,22 @@ class LocalCluster(ClusterClient):
     def call_etcd(self, path, request, member_index=0):
         url = f"{self.config['etcd_endpoints'][member_index]}/v3/{path}"
         handlers = urllib.request.ProxyHandler({}), urllib.request.HTTPSHandler(context=self.make_daemon_tls_context())
-        with urllib.request.build_opener(*handlers).open(url, json.dumps(request).encode(), timeout=30) as response:
-            return json.load(response)
+        opener, deadline = urllib.request.build_opener(*handlers), time.monotonic() + ETCD_READ_RETRY_SECONDS
+        while True:
+            try:
+                with opener.open(url, json.dumps(request).encode(), timeout=30) as response:
+                    return json.load(response)
+            except urllib.error.HTTPError as error:
+                # etcd fails the reads that overlap an election.
+                if error.code != 503 or path != "kv/range" or time.monotonic() > deadline:
+                    raise
+            time.sleep(0.1)
 
     def read_manifests(self):
         """Return the committed checkpoints from etcd."""
         keys = {"key": b"paulimesh/checkpoints/", "range_end": b"paulimesh/checkpoints0"}
         request = {name: base64.b64encode(key).decode() for name, key in keys.items()}
-
-        def try_read_range():
-            try:
-                return self.call_etcd("kv/range", request)
-            except urllib.error.HTTPError as error:
-                if error.code != 503:  # etcd fails the reads that overlap an election.
-                    raise
-                return None
-
-        response = wait_until(try_read_range, "etcd serves a read")
+        response = self.call_etcd("kv/range", request)
         return [json.loads(base64.b64decode(entry["value"])) for entry in response.get("kvs", [])]
 
     def get_log_path(self, name):

@@ -81,6 +81,7 @@ def main():
         select_binary(previous_binary)
         deployment = Deployment(Path(directory))
         deployment.configure_machines("abc", "w")
+        deployment.is_initialized = True  # A release before 0.7.0 lacks `machine init`.
         try:
             deployment.start_machines("abcw")
             deployment.wait_until_ready("abcw")

@@ -61,6 +61,7 @@ FINISHED_JOBS = {
     "tolerance": TOLERANCE_JOB,
     "refused_tolerance": limit_capacity(TOLERANCE_JOB, 150),
     "ising": {**ISING_JOB, "checkpoint": {"keep_operator": True}},
+    "budget": {**ORBIT_JOB, "truncation": {"max_terms": 500}},
     "qasm": {**QASM_JOB, "checkpoint": {"keep_operator": True}},
 }
 # Sparse keys with one finished run, and dense keys with the three columns of a gradient.
@@ -128,6 +129,10 @@ def record_fixture(cluster, directory):
     cluster.kill_processes(*cluster.list_names("worker"))
     for name in ACTIVE_JOBS:
         cluster.run_command("resume", job_ids[name], "--partition-capacity", LARGE_CAPACITY)
+    write_stored_state(cluster, directory, job_ids)
+
+
+def write_stored_state(cluster, directory, job_ids):
     write_json(directory / "job_ids.json", job_ids)
     write_json(directory / "etcd.json", read_records(cluster))
     for worker in cluster.list_names("worker"):

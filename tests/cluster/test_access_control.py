@@ -73,7 +73,7 @@ def test_revoked_token_is_rejected_by_every_coordinator(shared_cluster, tmp_path
     shared_cluster.run_command("token", "revoke", token_id)
     for token in (user.config["token"], "", "invalid"):
         api = ApiSession(shared_cluster.config_path, token)
-        assert [api.send_once(index, "GET", "/v1/jobs", timeout=60).status for index in range(3)] == [401] * 3
+        assert [api.send_to_coordinator(index, "GET", "/v1/jobs").status for index in range(3)] == [401] * 3
 
 
 def test_secrets_are_private_and_sockets_are_loopback(shared_cluster):
@@ -130,7 +130,7 @@ def test_client_rejects_certificate_of_another_cluster(shared_cluster, tmp_path)
 )
 def test_invalid_request_gets_error(shared_cluster, method, target, body, expected_status):
     for index in range(3):
-        response = shared_cluster.api.send_once(index, method, target, body, timeout=60)
+        response = shared_cluster.api.send_to_coordinator(index, method, target, body)
         assert response.status == expected_status
         assert response.body["error"]["message"]
 

@@ -11,6 +11,11 @@ def set_accuracy(job, **accuracy):
 JOBS = {
     "tolerance": lambda: set_accuracy(make_chain_job(repeat=6), tolerance=1e-2),
     "max_terms": lambda: set_accuracy(make_chain_job(repeat=12), tolerance=1e-3, max_terms=500),
+    "budgets": lambda: {
+        "model": {"type": "hubbard", "size": [2, 4], "interaction": 4, "time_step": 0.05, "steps": 24},
+        "observable": {"quantity": "spin", "site": 1},
+        "accuracy": {"tolerance": 1e-2, "max_terms": 5000},
+    },
     "gradient": lambda: set_accuracy(make_gradient_job(repeat=3), tolerance=1e-2),
     "cutoffs": lambda: make_chain_job(repeat=6, cutoff=[1e-2, 1e-4, 1e-3]),
     "trotter_error": lambda: {
@@ -27,7 +32,9 @@ def test_estimates_equal_local_run(shared_cluster, name, worker_count):
     job = distribute_job(JOBS[name](), worker_count)
     points = shared_cluster.wait_for_result(shared_cluster.submit_job(job))["points"]
     assert points == compute_reference(job)["points"]
-    assert all(sum(error is not None for error in point["errors"][0]) == len(point["steps"]) > 0 for point in points)
+    assert all(
+        None not in point["errors"][0] and len(point["errors"][0]) >= len(point["steps"]) > 0 for point in points
+    )
 
 
 def test_run_with_half_the_time_step_is_not_shared_with_the_full_one(shared_cluster):

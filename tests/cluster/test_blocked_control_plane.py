@@ -109,10 +109,13 @@ def test_losers_of_an_election_revoke_their_leases(start_cluster):
         grant_count, expiry_counts = max(count_leases("granted")), count_leases("expired")
         term_count = len(cluster.read_events("leader_elected", "coordinator"))
         try:
-            lease_id = cluster.call_etcd("kv/range", {"key": LEADER_KEY})["kvs"][0]["lease"]
-            cluster.call_etcd("lease/revoke", {"ID": lease_id})
+            (entry,) = cluster.call_etcd("kv/range", {"key": LEADER_KEY})["kvs"]
+            cluster.call_etcd("lease/revoke", {"ID": entry["lease"]})
+            later_entries = cluster.call_etcd("kv/range", {"key": LEADER_KEY}).get("kvs", [])
         except (OSError, KeyError):
             return False
+        if any(later["create_revision"] == entry["create_revision"] for later in later_entries):
+            return False  # The leader has moved its key to a longer lease meanwhile.
         wait_until(lambda: len(cluster.read_events("leader_elected", "coordinator")) > term_count, "a new term starts")
         wait_until(has_one_lease, "only the new leader has a lease")
         return max(count_leases("granted")) > grant_count + 1 and count_leases("expired") == expiry_counts

@@ -57,10 +57,10 @@ def test_coordinators_stream_a_large_result(start_cluster):
     cluster = start_cluster(2)
     job_id = cluster.submit_job(make_long_job(5000, point_count=80))
     cluster.wait_for_status(job_id, lambda status: status["finished_run_count"] > 20)
-    assert len(cluster.api.send_once(0, "GET", f"/v1/jobs/{job_id}/progress", timeout=120).body["points"]) == 80
+    assert len(cluster.api.send_to_coordinator(0, "GET", f"/v1/jobs/{job_id}/progress").body["points"]) == 80
     cluster.wait_for_state(job_id, "succeeded")
     for index in range(3):
-        points = cluster.api.send_once(index, "GET", f"/v1/jobs/{job_id}/result", timeout=120).body["points"]
+        points = cluster.api.send_to_coordinator(index, "GET", f"/v1/jobs/{job_id}/result").body["points"]
         assert [len(point["steps"]) for point in points] == [5000] * 80
     # The document has 80 MB, and would take 400 MB as a JSON tree.
     assert read_role_peak_bytes(cluster, "coordinator") < 160 * MEBIBYTE

@@ -25,6 +25,7 @@ class Deployment:
         self.path = directory / "deployment.json"
         self.network = f"127.{random.randrange(1, 255)}.{random.randrange(256)}"
         self.started_names = set()
+        self.is_initialized = False
         self.configure_machines("abc")
         self.client = ClusterClient(directory / "credentials/cluster.json")
 
@@ -38,7 +39,14 @@ class Deployment:
         self.path.write_text(json.dumps({"defaults": defaults, "machines": machines}))
         run_binary("credentials", self.path)
 
+    def initialize_cluster(self, name="a"):
+        self.is_initialized = True
+        run_binary("machine", "init", self.path, "--name", name)
+
     def start_machines(self, names, *arguments):
+        """The first call also requests the cluster's creation, unless the directory has been copied."""
+        if not self.is_initialized and not any(self.directory.glob("data/*/*-etcd")):
+            self.initialize_cluster()
         for name in names:
             self.started_names.add(name)
             log_path = self.directory / "data" / name / "logs/supervisor.log"

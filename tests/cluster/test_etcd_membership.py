@@ -63,6 +63,7 @@ def test_disk_with_a_write_that_the_cluster_lacks_stays_out(start_cluster):
     for name in cluster.list_names("etcd"):
         cluster.restore_disk(name)
     cluster.start_processes()
+    cluster.run_command("catalog", "accept")  # The worker has seen the lost job's writes.
     for _ in range(3):
         store_result(cluster)
     cluster.kill_processes("etcd-2")

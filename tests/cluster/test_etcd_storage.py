@@ -193,6 +193,18 @@ def test_space_is_reclaimed_after_the_quota_alarm(start_cluster, tmp_path, has_l
     assert "alarms" not in cluster.call_etcd("maintenance/alarm", {"action": "GET"})
 
 
+def test_write_that_etcd_never_accepts_blocks_no_later_one(start_cluster, tmp_path):
+    cluster = start_cluster(1, write_etcd_wrapper(tmp_path, 'exec etcd "$@" --max-request-bytes=30000'))
+    leader_index = cluster.list_names("coordinator").index(cluster.get_leader())
+    generator = random.Random(0)
+    gates = [{"pauli": "X0", "angle": generator.random()} for _ in range(10_000)]
+    job = {**make_chain_job(), "circuit": {"gates": gates}}
+    response = cluster.api.send_once(leader_index, "POST", "/v1/jobs", job, 60)
+    assert response.status == 503
+    assert "request is too large" in json.dumps(response.body)
+    assert cluster.wait_for_result(cluster.submit_job(make_chain_job(repeat=2)))["state"] == "succeeded"
+
+
 def test_large_writes_advance_the_log_in_proportion_to_their_size(start_cluster):
     """etcd truncates its log by the number of entries."""
     cluster = start_cluster(1)
@@ -221,7 +233,10 @@ def delay_syncs(pids, delay):
     ]
     with contextlib.ExitStack() as stack:
         for pid in pids:
-            tracer = stack.enter_context(subprocess.Popen([*command, f"-p{pid}"], stderr=subprocess.PIPE, text=True))
+            # etcd waits for its tracer at each system call, so that needs a scheduler autogroup of its own too.
+            tracer = stack.enter_context(
+                subprocess.Popen([*command, f"-p{pid}"], stderr=subprocess.PIPE, text=True, start_new_session=True)
+            )
             stack.callback(tracer.terminate)
             if "attached" not in (message := tracer.stderr.readline()):
                 pytest.skip(f"strace may not attach to etcd: {message}")
@@ -229,6 +244,7 @@ def delay_syncs(pids, delay):
 
 
 @pytest.mark.large
+@pytest.mark.realtime
 def test_slow_syncs_keep_the_leader_and_report_no_lost_quorum(start_cluster, request):
     cluster = start_cluster(1)
     major, minor = map(int, cluster.call_etcd("maintenance/status", {})["version"].split(".")[:2])
@@ -250,16 +266,8 @@ def test_slow_syncs_keep_the_leader_and_report_no_lost_quorum(start_cluster, req
     assert len(cluster.read_events("leader_elected", "coordinator")) == term_count
 
 
-@pytest.mark.parametrize("version", ["3.3.25", "3.4.16", "3.4.21", "3.5.0", "3.5.5"])
-def test_old_etcd_is_refused_with_the_remedy(tmp_path, version):
+@pytest.mark.parametrize("version", ["3.3.25", "3.4.16", "3.4.21", "3.5.0", "3.5.5", "3.6.0", "3.7.0", "4.0.0"])
+def test_old_or_untested_etcd_is_refused_with_the_remedy(tmp_path, version):
     option = write_etcd_wrapper(tmp_path, f"echo etcd Version: {version}")
     message = run_binary("cluster", "up", "--directory", tmp_path / "cluster", option, exit_code=1).stderr
-    assert f"is etcd {version}. A cluster needs etcd 3.4.22 or later" in message
-
-
-def test_new_etcd_gets_no_experimental_option(tmp_path):
-    option = write_etcd_wrapper(tmp_path, 'echo etcd Version: 3.7.0 "$@"')
-    run_binary("cluster", "up", "--directory", tmp_path / "cluster", option, exit_code=1)
-    arguments = (tmp_path / "cluster/logs/etcd-0.log").read_text()
-    assert "--peer-skip-client-san-verification" in arguments
-    assert "--experimental" not in arguments
+    assert f"is etcd {version}. A cluster needs etcd 3.4 from 3.4.22, or 3.5 from 3.5.6" in message

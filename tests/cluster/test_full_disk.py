@@ -54,7 +54,7 @@ def test_accepted_jobs_survive_full_disk_of_all_etcd_members(small_disk, start_c
             accepted_job_ids.append(response.body["id"])
         return response.status == 503
 
-    submit_until_unavailable()
+    wait_until(lambda: not submit_until_unavailable(), "a job is accepted")
     with small_disk.exhaust_space():
         wait_until(submit_until_unavailable, "etcd runs out of space")
     cluster.kill_processes(*cluster.list_names())

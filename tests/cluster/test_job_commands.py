@@ -62,7 +62,7 @@ def test_waiting_request_fails_once_its_token_is_revoked(start_cluster):
     session = ApiSession(cluster.config_path, issued["token"])
     job_id = session.send_request("POST", "/v1/jobs", make_chain_job(repeat=100_000)).body["id"]
     with concurrent.futures.ThreadPoolExecutor() as executor:
-        response = executor.submit(session.send_once, 0, "GET", f"/v1/jobs/{job_id}/result?wait=60", None, 90)
+        response = executor.submit(session.send_to_coordinator, 0, "GET", f"/v1/jobs/{job_id}/result?wait=60", None, 90)
         cluster.wait_for_status(job_id, lambda status: status["layer"] > 0)
         cluster.run_command("token", "revoke", issued["id"])
         cluster.run_command("cancel", job_id)
@@ -88,7 +88,7 @@ def test_extension_keeps_a_priority_that_is_set_meanwhile(start_cluster):
             lambda: list_connections(ports) - earlier_connections or extension.done(),
             "the extension has read the record, and waits for the job file",
         )
-        assert cluster.api.send_once(0, "POST", f"/v1/jobs/{job_id}/priority", {"priority": 10}).status == 200
+        assert cluster.api.send_to_coordinator(0, "POST", f"/v1/jobs/{job_id}/priority", {"priority": 10}).status == 200
     assert extension.result().status == 200
     assert cluster.get_status(job_id)["priority"] == 10
 

@@ -318,6 +318,6 @@ def test_learner_with_an_excess_revision_joins_again(start_cluster, tmp_path):
     cluster.kill_processes(learner_name)
     cluster.erase_disk(learner_name)
     flip_bits(cluster, leader_index, COMPACTION_REVISION)
-    cluster.start_processes()
+    cluster.start_processes("--timeout", 330)  # The second try appends 15,200 log entries.
     assert cluster.wait_for_result(job_id) == result
     assert_members_agree(cluster)

@@ -33,7 +33,8 @@ def test_job_pauses_without_both_copies_and_resumes_by_itself(start_cluster):
     cluster.kill_processes("worker-0", "worker-1", "worker-2")
     status = cluster.wait_for_state(job_id, "paused")
     assert f"saved layer {status['saved_layer']}" in status["message"]
-    assert "worker-1" in status["message"]
+    assert "worker-0 is down" in status["message"]
+    assert "worker-2 is down" in status["message"]
     assert "points" not in cluster.run_json_command("result", job_id, exit_code=1)
     cluster.start_processes()
     assert_job_recovers(cluster, job, job_id)

@@ -37,8 +37,10 @@ def run_allocation(directory, **extra_variables):
         "HOSTS": " ".join(f"{network}.{index + 1}" for index in range(NODE_COUNT)),
         "PATH": f"{directory}/bin:{os.environ['PATH']}",
         "SLURM_JOB_ID": "17",
+        "LOCAL_DIRECTORY": str(directory / "local"),
         **extra_variables,
     }
+    (directory / "local").mkdir(exist_ok=True)
     command = [SCRIPT_PATH, "jobs", "results", "state"]
     with subprocess.Popen(command, cwd=directory, env=os.environ | variables, start_new_session=True) as script:
         try:
@@ -69,6 +71,10 @@ def replace_program(directory, name, shell_commands):
     path.chmod(0o755)
 
 
+def make_final_saves_fail(directory):
+    replace_program(directory, "paulimesh", f'[ "$1" != save ] && exec {get_binary()} "$@"')
+
+
 def is_requeued_at_time_limit(directory, wait_for_job, **variables):
     config_path = directory / "state/credentials/cluster.json"
     for path in (config_path, directory / "requeued"):
@@ -88,6 +94,7 @@ def test_batch_without_saved_progress_is_requeued_once(tmp_path):
         client.wait_for_state(status["id"], "running")
 
     write_batch(tmp_path, {"long": make_chain_job(repeat=100_000, checkpoint={"interval_layers": 1_000_000})})
+    make_final_saves_fail(tmp_path)
     assert [is_requeued_at_time_limit(tmp_path, wait_for_start) for _ in range(2)] == [True, False]
 
 
@@ -102,6 +109,7 @@ def test_saves_of_a_removed_file_are_no_progress(tmp_path):
     config_path = tmp_path / "state/credentials/cluster.json"
     outdated_job = make_chain_job(repeat=100_000, name="outdated", checkpoint={"interval_seconds": 1})
     write_batch(tmp_path, {"outdated": outdated_job})
+    make_final_saves_fail(tmp_path)
     with run_allocation(tmp_path):
         wait_for_outdated_save()
     (tmp_path / "jobs/outdated.json").unlink()

@@ -7,12 +7,12 @@
 
 #include <gtest/gtest.h>
 
+#include "accuracy/correction/basis_segment.h"
+#include "accuracy/correction/reference_tables.h"
+#include "accuracy/correction/remaining_gates.h"
+#include "accuracy/correction/step_circuit.h"
+#include "base/cancellation.h"
 #include "circuit/job_file/job_reader.h"
-#include "engine/correction/basis_segment.h"
-#include "engine/correction/reference_tables.h"
-#include "engine/correction/remaining_gates.h"
-#include "engine/correction/step_circuit.h"
-#include "engine/support/cancellation.h"
 #include "reference/engine_paths.h"
 #include "reference/random_jobs.h"
 #include "reference/thread_cluster.h"

@@ -2,21 +2,44 @@
 
 #include <thread>
 
+#include "operator_scale.h"
 #include "orbit_jobs.h"
 #include "reference/expectations.h"
 
 namespace paulimesh {
 namespace {
 
+// Unrolls a circuit with angles that change in every step. Some of them change their sign.
+Job modulate_angles(Job job) {
+  const std::vector<std::vector<Gate>> step = std::exchange(job.circuit.layers, {});
+  for (uint64_t index = 0; index < job.circuit.repeat; ++index) {
+    for (std::vector<Gate> layer : step) {
+      for (Gate& gate : layer) {
+        for (Rotation& rotation : std::get<UnitaryGate>(gate).rotations) {
+          const bool is_diagonal = rotation.generator.front().pauli == Pauli::kZ;
+          rotation.constant *=
+              is_diagonal ? 1.55 - 0.2 * static_cast<double>(index) : 0.7 + 0.05 * static_cast<double>(index);
+        }
+      }
+      job.circuit.layers.push_back(std::move(layer));
+    }
+  }
+  job.circuit.repeat = 1;
+  return job;
+}
+
 // Jobs that last long enough for their caches to grow, evict pairs and be discarded.
 std::vector<SampleJob> list_truncated_jobs() {
-  const Job hubbard = make_hubbard_job({.size = 10, .time_step = 0.05, .step_count = 30}, 1.5e-4);
+  const Job hubbard = make_hubbard_job({.size = 10, .time_step = 0.05, .step_count = 30}, scale_cutoff(1.5e-4));
   Job coarse = remove_symmetry(hubbard);
-  set_cutoffs(coarse, 4e-4, 4e-4);
+  set_cutoffs(coarse, scale_cutoff(4e-4), scale_cutoff(4e-4));
   return {{"hubbard", hubbard},
           {"no_symmetry", coarse},
-          {"double_occupancy", make_double_occupancy_job({.size = 4, .time_step = 0.1, .step_count = 12}, 3e-4)},
-          {"translations", make_ring_job(24, {Pauli::kX, Pauli::kZ}, Pauli::kX, 14, 2e-4)}};
+          {"double_occupancy",
+           make_double_occupancy_job({.size = 4, .time_step = 0.1, .step_count = 12}, scale_cutoff(3e-4))},
+          {"changing_angles",
+           modulate_angles(make_hubbard_job({.size = 6, .time_step = 0.08, .step_count = 16}, scale_cutoff(2e-4)))},
+          {"translations", make_ring_job(24, {Pauli::kX, Pauli::kZ}, Pauli::kX, 14, scale_cutoff(2e-4))}};
 }
 
 class OrbitDeterminismTest : public ::testing::TestWithParam<SampleJob> {
@@ -26,13 +49,13 @@ class OrbitDeterminismTest : public ::testing::TestWithParam<SampleJob> {
 };
 
 TEST_P(OrbitDeterminismTest, ThreadsWorkersAndCache) {
-  EXPECT_GT(expected_.steps.back().term_count, 20000U);
+  EXPECT_GT(expected_.steps.back().term_count, scale_term_count(20000));
   for (const auto& [worker_count, thread_count, caches_pairs] :
        {std::tuple(1, 1, false), {1, 5, true}, {3, 2, true}, {2, 1, false}}) {
     SCOPED_TRACE(::testing::Message() << worker_count << " x " << thread_count << ", cache " << caches_pairs);
     ThreadClusterOptions options = make_cluster_options(worker_count, thread_count);
     options.engine.caches_pairs = caches_pairs;
-    options.engine.batch_term_count = 2000;
+    options.engine.batch_term_count = scale_term_count(2000);
     options.engine.instruction_set = caches_pairs ? options.engine.instruction_set : InstructionSet::kBaseline;
     expect_identical_results(run_program(program_, options), expected_);
   }
@@ -54,8 +77,9 @@ INSTANTIATE_TEST_SUITE_P(Jobs, OrbitDeterminismTest, ::testing::ValuesIn(list_tr
                          ::testing::PrintToStringParamName());
 
 TEST(OrbitCacheTest, BitsDoNotDependOnThreadsCacheOrInstructionSet) {
-  for (const Job& job : {make_hubbard_job({.size = 10, .time_step = 0.2, .step_count = 8}, 3e-4),
-                         make_double_occupancy_job({.size = 4, .time_step = 0.3, .step_count = 6}, 2e-4)}) {
+  for (const Job& job :
+       {make_hubbard_job({.size = 10, .time_step = 0.2, .step_count = 8}, scale_cutoff(3e-4)),
+        make_double_occupancy_job({.size = 4, .time_step = 0.3, .step_count = 6}, scale_cutoff(2e-4))}) {
     const auto program = compile_job_as_default(job);
     ASSERT_GE(program->symmetry.get_order(), 8U);
     const RunResult expected = run_program(program);
@@ -121,16 +145,16 @@ TEST(OrbitCacheTest, AnotherRunEvictsTheCacheAtAnyTime) {
   const auto program = compile_with_orbits(make_hubbard_job({.size = 10, .time_step = 0.05, .step_count = 24}, 3e-4));
   MemoryBudget worker_budget(kLimitBytes);
   MemoryBudget run_budget(UINT64_MAX, &worker_budget);
-  Propagation propagation(program, make_cluster_options(1, 3).engine, run_budget);
-  propagation.load_observable();
+  const auto propagation = create_propagation(program, make_cluster_options(1, 3).engine, run_budget);
+  propagation->load_observable();
   const std::jthread other_run([&](const std::stop_token& stop) {
     while (!stop.stop_requested()) {
       EXPECT_THROW(worker_budget.reserve_bytes(kLimitBytes), LimitExceeded);
       std::this_thread::sleep_for(std::chrono::microseconds(300));
     }
   });
-  while (!propagation.is_finished()) propagation.advance_step();
-  expect_identical_results(propagation.get_result(), run_program(program));
+  while (!propagation->is_finished()) propagation->advance_step();
+  expect_identical_results(propagation->get_result(), run_program(program));
 }
 
 }  // namespace

@@ -3,6 +3,7 @@
 #include <future>
 #include <set>
 
+#include "operator_scale.h"
 #include "orbit_jobs.h"
 #include "reference/expectations.h"
 
@@ -10,7 +11,8 @@ namespace paulimesh {
 namespace {
 
 TEST(OrbitExchangeTest, CachedBranchesSendNoKeys) {
-  const auto program = compile_with_orbits(make_hubbard_job({.size = 10, .time_step = 0.05, .step_count = 40}, 4e-5));
+  const auto program =
+      compile_with_orbits(make_hubbard_job({.size = 10, .time_step = 0.05, .step_count = 40}, scale_cutoff(4e-5)));
   const auto measure_bytes_per_pair = [&](bool caches_pairs) {
     ThreadClusterOptions options = make_cluster_options(2);
     options.engine.caches_pairs = caches_pairs;
@@ -46,16 +48,15 @@ TEST_P(OrbitPlannedMapTest, KeepsTheBitsOfOneWorker) {
   }
 }
 
-INSTANTIATE_TEST_SUITE_P(Jobs, OrbitPlannedMapTest,
-                         ::testing::Values(
-                             +[] { return make_hubbard_job({.size = 10, .time_step = 0.05, .step_count = 30}, 8e-5); },
-                             +[] { return make_hubbard_job({.size = 10, .time_step = 0.2, .step_count = 8}, 1e-4); },
-                             +[] {
-                               return make_double_occupancy_job({.size = 4, .time_step = 0.3, .step_count = 6}, 1e-4);
-                             },
-                             +[] {
-                               return make_ring_job(24, {Pauli::kX, Pauli::kZ}, Pauli::kX, 16, 4e-5);
-                             }));
+INSTANTIATE_TEST_SUITE_P(
+    Jobs, OrbitPlannedMapTest,
+    ::testing::Values(
+        +[] { return make_hubbard_job({.size = 10, .time_step = 0.05, .step_count = 30}, scale_cutoff(8e-5)); },
+        +[] { return make_hubbard_job({.size = 10, .time_step = 0.2, .step_count = 8}, scale_cutoff(1e-4)); },
+        +[] { return make_double_occupancy_job({.size = 4, .time_step = 0.3, .step_count = 6}, 1e-4); },
+        +[] {
+          return make_ring_job(24, {Pauli::kX, Pauli::kZ}, Pauli::kX, 16, scale_cutoff(4e-5));
+        }));
 
 TEST(OrbitExchangeTest, LargeGroupRelaysItsMessages) {
   const auto program = compile_with_orbits(make_hubbard_job({.size = 6, .time_step = 0.1, .step_count = 5}, 1e-3));

@@ -166,9 +166,9 @@ TEST_P(RefusalTest, RefusedPropagationReleasesItsMemory) {
   options.thread_count = 3;
   options.index_ceiling = 1000;
   {
-    Propagation propagation(program_, options, budget);
-    propagation.load_observable();
-    EXPECT_THROW(while (!propagation.is_finished()) propagation.advance_step(), CapacityExceeded);
+    const auto propagation = create_propagation(program_, options, budget);
+    propagation->load_observable();
+    EXPECT_THROW(while (!propagation->is_finished()) propagation->advance_step(), CapacityExceeded);
   }
   EXPECT_GT(budget.get_peak_bytes(), 0U);
   EXPECT_EQ(budget.get_used_bytes(), 0U);

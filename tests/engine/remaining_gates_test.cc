@@ -1,4 +1,4 @@
-#include "engine/correction/remaining_gates.h"
+#include "accuracy/correction/remaining_gates.h"
 
 #include <algorithm>
 #include <numbers>

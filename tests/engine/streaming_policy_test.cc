@@ -33,17 +33,18 @@ TEST(StreamingPolicyTest, StepAfterAMoveIsStreamedInARunWithCorrections) {
     GTEST_SKIP() << "the policy streams only with AVX2";
   MemoryBudget budget;
   const ProgramScales scales = choose_scales(*program);
-  WorkerOperator terms(*program, options, scales.operator_scale, budget);
+  ExecutionContext context(budget, nullptr);
+  WorkerOperator terms(*program, options, scales.operator_scale, context);
   RunState run;
   run.result.values.resize(program->initial_states.size());
   Progress progress;
-  StepRunner steps(*program, options, scales, terms, run, progress);
+  StepRunner steps({*program, options, scales, terms, run}, progress);
   steps.load_observable(0);
   // Without truncation, nothing reads the table after the step, so the terms stay where the step left them.
   run.step_index = 1;
   steps.discard_cache();
   steps.run_step();
-  EXPECT_NE(steps.get_bucketed_terms(), nullptr);
+  EXPECT_FALSE(run.streamed_modes.empty());
 }
 
 }  // namespace

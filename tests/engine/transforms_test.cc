@@ -4,6 +4,7 @@
 #include <cmath>
 #include <numbers>
 #include <random>
+#include <utility>
 
 #include "compiler/encoding.h"
 #include "compiler/test_circuits.h"
@@ -41,15 +42,48 @@ void insert_noise(Job& job, uint64_t seed) {
   }
 }
 
-Job make_noisy_job(uint64_t seed) {
+Job make_noisy_job(uint64_t seed, uint32_t parameter_count = 0) {
   RandomJobOptions options;
   options.qubit_count = 5;
+  options.parameter_count = parameter_count;
   options.use_majorana_factors = seed % 2 == 1;
   options.clifford_fraction = 0.3;
   Job job = make_random_job(options, seed);
   job.observables.front().terms.push_back({{}, 0.5});
   insert_noise(job, seed);
   return seed % 3 == 0 ? flatten_job(job) : job;
+}
+
+// Returns the last value of each state from a density matrix, with `shift` added to one parameter.
+std::vector<double> compute_shifted_values(Job job, size_t parameter, double shift) {
+  std::vector<double>& point = job.parameter_points[0];
+  point[parameter] += shift;
+  for (std::vector<Gate>& layer : job.circuit.layers) {
+    for (Gate& gate : layer) {
+      auto* unitary = std::get_if<UnitaryGate>(&gate);
+      if (unitary == nullptr) continue;
+      for (Rotation& rotation : unitary->rotations) {
+        for (const ParameterTerm& term : std::exchange(rotation.parameter_terms, {}))
+          rotation.constant += term.scale * point[term.parameter];
+      }
+    }
+  }
+  std::vector<double> last_values;
+  for (const std::vector<double>& values : compute_noisy_values(job)) last_values.push_back(values.back());
+  return last_values;
+}
+
+// Returns central differences, indexed [state][parameter].
+std::vector<std::vector<double>> compute_noisy_gradients(const Job& job) {
+  constexpr double kShift = 1e-6;
+  std::vector<std::vector<double>> gradients(job.initial_states.size());
+  for (size_t parameter = 0; parameter < job.parameter_names.size(); ++parameter) {
+    const std::vector<double> upper_values = compute_shifted_values(job, parameter, kShift);
+    const std::vector<double> lower_values = compute_shifted_values(job, parameter, -kShift);
+    for (size_t state = 0; state < gradients.size(); ++state)
+      gradients[state].push_back((upper_values[state] - lower_values[state]) / (2 * kShift));
+  }
+  return gradients;
 }
 
 // A ring whose Clifford gates scramble, so that the basis has to follow them.
@@ -141,6 +175,55 @@ TEST(NoiseTest, BitsDoNotDependOnThreadsWorkersOrPartitions) {
   }
   expect_same_bits_everywhere(job);
   EXPECT_NEAR(sum_weights(run_program(compile_without_orbits(job)).steps.back()), 1, 1e-12);
+}
+
+TEST(NoisyGradientTest, MatchesFiniteDifferencesOfADensityMatrix) {
+  for (uint64_t seed = 0; seed < 4; ++seed) {
+    SCOPED_TRACE(::testing::Message() << "seed " << seed);
+    const Job job = make_noisy_job(seed, 2);
+    ThreadClusterOptions options = make_cluster_options(1 + seed / 2);
+    options.engine.streams_rounds = true;
+    expect_tables_near(run_program(compile_job_as_default(job), options).gradients, compute_noisy_gradients(job), 1e-8);
+  }
+}
+
+// The inverse of these channels would multiply truncation errors by up to 1e20, and that of a reset does not exist.
+TEST(NoisyGradientTest, TruncationErrorStaysSmallUnderStrongDamping) {
+  for (const double gamma : {0.5, 0.9, 1.0}) {
+    SCOPED_TRACE(::testing::Message() << "gamma " << gamma);
+    Job job = make_empty_job(3, {{{{1, Pauli::kZ}}, 1}, {{{0, Pauli::kX}, {2, Pauli::kZ}}, 0.5}});
+    job.circuit = {Layers(3), 10};
+    for (uint32_t qubit = 0; qubit < 3; ++qubit) {
+      if (qubit < 2) job.circuit.layers[0].emplace_back(AmplitudeDamping{qubit, gamma});
+      job.circuit.layers[1].push_back(make_rotation({{qubit, Pauli::kY}}, 0, {{0, 1}}));
+      if (qubit < 2)
+        job.circuit.layers[2].push_back(make_rotation({{qubit, Pauli::kX}, {qubit + 1, Pauli::kX}}, 0, {{1, 1}}));
+    }
+    job.gradient = true;
+    job.parameter_names = {"a", "b"};
+    job.parameter_points = {{0.4, 0.7}};
+    set_cutoffs(job, 1e-5, 1e-5);
+    const RunResult result = run_program(compile_job_as_default(job));
+    EXPECT_GT(std::abs(result.gradients[0][0]), 0.1);
+    expect_tables_near(result.gradients, compute_noisy_gradients(job), 1e-3);
+  }
+}
+
+// Amplitude damping gives the identity a tangent, which a checkpoint must hold.
+TEST(NoisyGradientTest, RestoringAfterEveryStepGivesTheSameBits) {
+  Job job = make_noisy_job(1, 2);
+  set_cutoffs(job, 1e-4, 1e-4);
+  const auto program = compile_job_as_default(job);
+  auto cluster = std::make_unique<ThreadCluster>(program, make_cluster_options(2));
+  bool has_identity_tangent = false;
+  for (uint32_t step = 0; !cluster->get_worker().is_finished(); ++step) {
+    cluster->advance_steps(1);
+    const SavedOperator saved = cluster->save_operator();
+    has_identity_tangent |= saved.state.find("identity_tangent") != std::string::npos;
+    cluster = std::make_unique<ThreadCluster>(program, make_cluster_options(1 + step % 3, 1 + step % 2), &saved);
+  }
+  EXPECT_TRUE(has_identity_tangent);
+  expect_identical_results(cluster->finish_run(), run_program(program));
 }
 
 // Ends each step with changes to two random bases and, except in the last step, back to its own.

@@ -15,6 +15,9 @@ import threading
 import time
 from pathlib import Path
 
+from daemon_logs import remove_cluster_directory
+from process_helpers import is_process_alive
+
 BINARY = os.path.abspath(os.environ.get("PAULIMESH_BINARY") or sys.argv[1])
 
 
@@ -67,6 +70,11 @@ class LocalCluster(contextlib.AbstractContextManager):
         self.config = json.loads((self.directory / "cluster.json").read_text())
         self.pids = {process["name"]: process["pid"] for process in self.config["processes"]}
 
+    def kill_process(self, name):
+        """Wait for the exit, since `cluster up` restarts only dead processes."""
+        os.kill(self.pids[name], signal.SIGKILL)
+        assert wait_until(lambda: not is_process_alive(self.pids[name]), 60, 0.005), f"{name} does not exit"
+
     def watch_memory(self):
         while not self.is_stopping:
             for name, pid in self.pids.items():
@@ -104,14 +112,18 @@ class LocalCluster(contextlib.AbstractContextManager):
                     break
         return response
 
-    def call_api(self, *arguments, **options):
-        return json.loads(self.send_request(*arguments, **options)[1])
+    def call_api(self, *arguments, retry_seconds=40, **options):
+        """Return the document of `send_request`. As the clients do, repeat the request while no leader serves it."""
+        deadline = time.monotonic() + retry_seconds
+        while (response := self.send_request(*arguments, **options))[0] in (0, 503) and time.monotonic() < deadline:
+            time.sleep(0.1)
+        return json.loads(response[1])
 
     def issue_token(self, user):
-        return self.call_api("POST", "/v1/tokens", {"user": user})["token"]
+        return self.call_api("POST", "/v1/tokens", {"user": user, "token": f"pm_{os.urandom(32).hex()}"})["token"]
 
     def submit_job(self, job, token=None):
-        status = self.call_api("POST", "/v1/jobs", job, token, timeout_seconds=120)
+        status = self.call_api("POST", f"/v1/jobs?request_id={os.urandom(8).hex()}", job, token, timeout_seconds=120)
         assert "id" in status, status
         return status["id"]
 
@@ -127,7 +139,10 @@ class LocalCluster(contextlib.AbstractContextManager):
             timeout_seconds,
             0.05,
         )
-        return self.get_status(job_id)
+        status = self.get_status(job_id)
+        if status.get("state") != "succeeded":
+            print("job", job_id, {key: status.get(key) for key in ("state", "layer", "recovery_count", "message")})
+        return status
 
     def count_log_events(self, event_name):
         return sum(
@@ -155,8 +170,7 @@ class LocalCluster(contextlib.AbstractContextManager):
     def __exit__(self, *exception):
         self.is_stopping = True
         subprocess.run([BINARY, "cluster", "down", "--directory", self.directory], capture_output=True)
-        if not os.environ.get("KEEP_DIRECTORY"):
-            shutil.rmtree(self.directory, ignore_errors=True)
+        remove_cluster_directory(self.directory)
 
 
 def run_locally(job, *options, kill_above_mib=4096, timeout_seconds=120, prefix=(), command="run"):
@@ -251,6 +265,8 @@ class NamespaceCluster:
         self.config = run_shell(f"{self.binary} credentials {self.deployment}").strip()
         self.token = json.loads(Path(self.config).read_text())["token"]
         self.tls = ssl.create_default_context(cafile=self.directory / "credentials/ca.pem")
+        # A release before 0.7.0 lacks the command, and does not need it.
+        subprocess.run([self.binary, "machine", "init", self.deployment, "--name", self.names[0]], capture_output=True)
         for name in self.names:
             self.start_machine(name)
         assert wait_until(self.is_healthy, 60), "the cluster did not become healthy within 60 s"

@@ -17,9 +17,13 @@ import tempfile
 import time
 from pathlib import Path
 
+from daemon_logs import remove_cluster_directory
+from process_helpers import is_process_alive
+
 BINARY = os.path.abspath(os.environ["PAULIMESH_BINARY"])
 IS_CONTROL = "--control" in sys.argv
 CONTROL_ROLES = ["etcd", "coordinator", "worker"]
+SETUP_TIMEOUT_SECONDS = 110  # For steps whose duration no script checks.
 
 
 def wait_until(predicate, timeout_seconds, interval_seconds=0.2):
@@ -86,6 +90,12 @@ class Client:
         document = self.fetch_document("workers", retry_seconds=1)
         return document and {worker["name"]: worker["state"] for worker in document["workers"]}
 
+    def issue_token(self, user):
+        """Return the id of a new token. The command repeats its request after a change of leader."""
+        process = self.run_command("token", "issue", user, "--json", retry_seconds=SETUP_TIMEOUT_SECONDS)
+        assert process.returncode == 0, process.stderr
+        return json.loads(process.stdout)["id"]
+
     def is_serving(self):
         return self.fetch_document("jobs", retry_seconds=1) is not None
 
@@ -99,6 +109,7 @@ class Deployment(contextlib.AbstractContextManager):
         self.path, self.binary = self.directory / "deployment.json", binary
         self.defaults = {"data_directory": "data", "threads": 1, "memory": "400MiB", **defaults}
         self.machines, self.log_offsets = {}, {}
+        self.is_initialized = False
         for index in range(1, machine_count + 1):
             self.set_machine(f"n{index}", index, CONTROL_ROLES if index <= etcd_count else ["worker"])
         self.write_file()
@@ -128,21 +139,23 @@ class Deployment(contextlib.AbstractContextManager):
         path = self.get_machine_directory(name) / f"logs/{log_name}.log"
         return path.read_text(errors="replace")[offset:] if path.exists() else ""
 
-    def start_machine(self, name, *options, binary=None, path=None):
-        self.log_offsets[name] = len(self.read_log(name))
-        return run_binary(
-            "machine",
-            "start",
-            path or self.path,
-            "--name",
-            name,
-            "--background",
-            *options,
-            binary=binary or self.binary,
-        )
+    def run_machine_command(self, action, name, *options, binary=None, path=None):
+        return run_binary("machine", action, path or self.path, "--name", name, *options, binary=binary or self.binary)
 
-    def stop_machine(self, name, path=None):
-        return run_binary("machine", "stop", path or self.path, "--name", name, binary=self.binary)
+    def initialize_cluster(self, name, **options):
+        """Run `machine init`, which a release before 0.7.0 lacks, and which is refused beside a copied disk."""
+        self.is_initialized = True
+        return self.run_machine_command("init", name, **options)
+
+    def start_machine(self, name, *options, **command_options):
+        """The first start of an etcd machine also requests the cluster's creation."""
+        if not self.is_initialized and "etcd" in self.machines.get(name, {}).get("roles", CONTROL_ROLES):
+            self.initialize_cluster(name, **command_options)
+        self.log_offsets[name] = len(self.read_log(name))
+        return self.run_machine_command("start", name, "--background", *options, **command_options)
+
+    def stop_machine(self, name, **command_options):
+        return self.run_machine_command("stop", name, **command_options)
 
     def wait_for_vote(self, name, timeout_seconds=30):
         return wait_until(
@@ -153,8 +166,12 @@ class Deployment(contextlib.AbstractContextManager):
         """Return at once whether the supervisor of `name` has logged `etcd_member_voting` since its last start."""
         return "etcd_member_voting" in self.read_log(name, offset=self.log_offsets[name])
 
-    def start_cluster(self, timeout_seconds=40):
-        """Start all machines, and return whether their members vote and their workers are up within the timeout."""
+    def start_cluster(self, timeout_seconds=None):
+        """Start all machines, and return whether their members vote and their workers are up within the timeout.
+
+        The default is 40 s for a restart, and SETUP_TIMEOUT_SECONDS for the first start.
+        """
+        timeout_seconds = timeout_seconds or (40 if self.log_offsets else SETUP_TIMEOUT_SECONDS)
         for name in self.machines:
             self.start_machine(name)
 
@@ -181,8 +198,7 @@ class Deployment(contextlib.AbstractContextManager):
         }
 
     def kill_machines(self, *names):
-        for pid in [pid for name in names for pid in self.list_pids(name).values()]:
-            self.kill_process(pid)
+        self.kill_processes([pid for name in names for pid in self.list_pids(name).values()])
 
     def pause_machine(self, name):
         for pid in self.list_pids(name).values():
@@ -195,10 +211,31 @@ class Deployment(contextlib.AbstractContextManager):
                 os.kill(pids[role], signal.SIGCONT)
 
     def kill_process(self, pid):
-        """Send SIGKILL if the command line of `pid` names this deployment's directory."""
+        """Send SIGKILL if the command line of `pid` names this deployment's directory, and return whether it does."""
         with contextlib.suppress(OSError):
             if str(self.directory) in Path(f"/proc/{pid}/cmdline").read_text():
                 os.kill(pid, signal.SIGKILL)
+                return True
+        return False
+
+    def kill_processes(self, pids):
+        """Kill all of `pids`, and then wait until they have closed their files."""
+        killed_pids = [pid for pid in pids if self.kill_process(pid)]
+        wait_until(lambda: not any(map(is_process_alive, killed_pids)), SETUP_TIMEOUT_SECONDS, 0.002)
+
+    def find_leader_name(self):
+        """Return the name of the machine whose coordinator leads, after waiting for an election if there is one."""
+
+        def poll_health():
+            names = [name for name, machine in self.machines.items() if "coordinator" in machine["roles"]]
+            return [name for name in names if self.send_request(name, "GET", "/v1/health")[1].get("is_leader")]
+
+        names = wait_until(poll_health, SETUP_TIMEOUT_SECONDS)
+        assert names, f"no coordinator leads within {SETUP_TIMEOUT_SECONDS} s"
+        return names[0]
+
+    def count_coordinator_events(self, event_name):
+        return sum(self.read_log(name, f"{name}-coordinator").count(f'"{event_name}"') for name in self.machines)
 
     def send_request(self, name, method, path, body=None, timeout_seconds=20):
         """Return (status, document) from the coordinator on `name`; status 0 means that the outcome is unknown."""
@@ -213,6 +250,13 @@ class Deployment(contextlib.AbstractContextManager):
                 return response.status, json.loads(response.read() or "{}")
         except (OSError, http.client.HTTPException) as error:
             return 0, {"exception": repr(error)}
+
+    def call_api(self, name, method, path, body=None):
+        """Repeat `send_request` until the outcome is known. The request must be idempotent."""
+        deadline = time.monotonic() + SETUP_TIMEOUT_SECONDS
+        while (response := self.send_request(name, method, path, body))[0] in (0, 503) and time.monotonic() < deadline:
+            time.sleep(0.1)
+        return response
 
     def call_etcd(self, name, method, body, repeat_count=1):
         tls = ssl.create_default_context(cafile=self.directory / "credentials/ca.pem")
@@ -365,13 +409,17 @@ class Deployment(contextlib.AbstractContextManager):
                 )
             )
 
-    def flip_bits(self, name, pattern):
-        """Flip the lowest bit of the last byte of each match of `pattern` in the etcd database of `name`."""
-        with (self.get_machine_directory(name) / f"{name}-etcd/member/snap/db").open("r+b") as file:
-            matches = list(re.finditer(pattern, file.read()))
+    def flip_bits(self, name, pattern, mask=1):
+        """Flip the bits `mask` of the last byte of each match of `pattern` in the etcd database of `name`.
+
+        It waits for a match, since a running member commits its database in batches.
+        """
+        path = self.get_machine_directory(name) / f"{name}-etcd/member/snap/db"
+        with path.open("r+b") as file:
+            matches = wait_until(lambda: list(re.finditer(pattern, path.read_bytes())), SETUP_TIMEOUT_SECONDS)
             assert matches, pattern
             for match in matches:
-                os.pwrite(file.fileno(), bytes([match[0][-1] ^ 1]), match.end() - 1)
+                os.pwrite(file.fileno(), bytes([match[0][-1] ^ mask]), match.end() - 1)
 
     def restart_machine(self, name, **options):
         self.stop_machine(name)
@@ -382,10 +430,6 @@ class Deployment(contextlib.AbstractContextManager):
         for _ in range(2):
             for path in self.directory.glob("*/*/processes.json"):
                 state = json.loads(path.read_text())
-                for entry in [state, *state["processes"]]:
-                    self.kill_process(entry["pid"])
+                self.kill_processes([entry["pid"] for entry in [state, *state["processes"]]])
             time.sleep(0.3)
-        if os.environ.get("KEEP_DIRECTORY"):
-            print("kept", self.directory, file=sys.stderr)
-        else:
-            shutil.rmtree(self.directory, ignore_errors=True)
+        remove_cluster_directory(self.directory)

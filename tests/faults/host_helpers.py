@@ -67,13 +67,8 @@ class HostDeployment(Deployment):
         lines = self.run_on_host(host_name, "ps", "-e", "-ww", "-o", "pid=,args=").stdout.splitlines()
         return {int(line.split()[0]): line for line in lines if pattern in line}
 
-    def start_machine(self, name, *options, host_name=None, binary=BINARY):
-        self.log_offsets[name] = len(self.read_log(name))
-        command = [binary, "machine", "start", self.path, "--name", name, "--background", *options]
-        return self.run_on_host(host_name or name, *command)
-
-    def stop_machine(self, name, host_name=None):
-        return self.run_on_host(host_name or name, BINARY, "machine", "stop", self.path, "--name", name)
+    def run_machine_command(self, action, name, *options, host_name=None, binary=BINARY):
+        return self.run_on_host(host_name or name, binary, "machine", action, self.path, "--name", name, *options)
 
     def __exit__(self, *exception):
         for host_name in list(self.init_pids):

@@ -13,6 +13,9 @@ import tempfile
 import time
 from pathlib import Path
 
+from daemon_logs import remove_cluster_directory
+from process_helpers import is_process_alive
+
 BINARY = os.path.abspath(os.environ["PAULIMESH_BINARY"])
 IS_CONTROL = "--control" in sys.argv
 ACTIVE_STATES = ("queued", "running", "paused")
@@ -38,16 +41,6 @@ def run_locally(job, command="run", *options):
     )
     assert process.returncode in (0, 3), f"exit code {process.returncode}: {process.stderr}"
     return json.loads(process.stdout)
-
-
-def is_process_alive(pid):
-    try:
-        return (
-            Path(f"/proc/{pid}/stat").read_text().rsplit(") ", 1)[1][0] != "Z"
-            or len(os.listdir(f"/proc/{pid}/task")) > 1
-        )
-    except OSError:
-        return False
 
 
 class Cluster(contextlib.AbstractContextManager):
@@ -82,10 +75,17 @@ class Cluster(contextlib.AbstractContextManager):
         wait_until(lambda: not is_process_alive(self.processes[name]["pid"]), 10, 0.005)
 
     def restart_process(self, name, prefix=()):
-        """Start the daemon `name` with the command line that `cluster up` gave it."""
+        """Start the daemon `name` with the command line that `cluster up` gave it, and likewise in a new session.
+
+        A worker lowers the priority of its compute threads, so in the script's autogroup they would get little time.
+        """
         with open(self.processes[name]["log_file"], "a") as log:
             child = subprocess.Popen(
-                [*prefix, *self.command_lines[name]], stdout=log, stderr=log, stdin=subprocess.DEVNULL
+                [*prefix, *self.command_lines[name]],
+                stdout=log,
+                stderr=log,
+                stdin=subprocess.DEVNULL,
+                start_new_session=True,
             )
         self.processes[name].update(pid=child.pid, child=child)
 
@@ -187,7 +187,10 @@ class Cluster(contextlib.AbstractContextManager):
         self.kill_process(name)
         shutil.rmtree(self.get_file_directory(name))
         self.restart_process(name)
-        assert wait_until(lambda: self.get_worker_status(name)["incarnation"] != incarnation, 30, 0.02), (
+        self.wait_for_registration(name, incarnation)
+
+    def wait_for_registration(self, name, previous_incarnation):
+        assert wait_until(lambda: self.get_worker_status(name)["incarnation"] != previous_incarnation, 30, 0.02), (
             f"{name} did not register"
         )
 
@@ -207,8 +210,7 @@ class Cluster(contextlib.AbstractContextManager):
             if "child" in entry:
                 entry["child"].wait()
         subprocess.run([self.binary, "cluster", "down", "--directory", self.directory], capture_output=True)
-        if not os.environ.get("KEEP_DIRECTORY"):
-            shutil.rmtree(self.directory, ignore_errors=True)
+        remove_cluster_directory(self.directory)
 
 
 def enter_mount_namespace():

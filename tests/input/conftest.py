@@ -9,6 +9,11 @@ BINARY_PATH = os.environ.get("PAULIMESH_BINARY", Path(__file__).resolve().parent
 
 
 @pytest.fixture
+def binary_path():
+    return BINARY_PATH
+
+
+@pytest.fixture
 def run_job_text(tmp_path):
     """Return a function that saves a job file in tmp_path, runs it, and returns the completed process."""
 

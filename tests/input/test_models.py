@@ -24,6 +24,10 @@ def list_positions(lattice, size):
         "square": lambda row, column: (column, row, 0),
         "triangular": lambda row, column: (column + row / 2, row * HEIGHT, 0),
         "honeycomb": lambda row, column: (column * HEIGHT, 1.5 * row + 0.5 * ((row + column) % 2 == 0), 0),
+        "kagome": lambda row, column: (
+            np.array([(0, 0, 0), (0.5, HEIGHT, 0), (1, 0, 0)][column % 3])
+            + np.array([2 * (column // 3) + row, 2 * row * HEIGHT, 0])
+        ),
     }
     return np.array([formulas[lattice](*point) for point in np.ndindex(*size)], dtype=float)
 
@@ -52,6 +56,7 @@ def make_spin_sum(count, terms):
         ("square", [2, 3], 2**0.5),
         ("triangular", [2, 3], 3**0.5),
         ("honeycomb", [2, 3], 3**0.5),
+        ("kagome", [2, 3], 3**0.5),
         ("cubic", [2, 2, 2], 2**0.5),
     ],
 )
@@ -134,7 +139,12 @@ def make_hubbard_hamiltonian(hops, site_count):
 
 @pytest.mark.parametrize(
     ("lattice", "size", "area"),
-    [("square", [2, 2], 1), ("triangular", [2, 2], HEIGHT / 2), ("honeycomb", [2, 3], 3 * HEIGHT)],
+    [
+        ("square", [2, 2], 1),
+        ("triangular", [2, 2], HEIGHT / 2),
+        ("honeycomb", [2, 3], 3 * HEIGHT),
+        ("kagome", [2, 3], HEIGHT / 2),
+    ],
 )
 def test_flux_equals_that_of_the_symmetric_gauge(compute_points, lattice, size, area):
     positions = list_positions(lattice, size)
@@ -258,7 +268,13 @@ GENERAL = {"type": "hamiltonian", "sites": 2, "time_step": 0.1, "steps": 2}
         ({"model": HUBBARD | {"boundary": "periodic", "flux": 0.25}}, "expected a multiple of 1/9"),
         ({"model": HUBBARD | {"boundary": "periodic", "lattice": "honeycomb"}}, "must be even"),
         ({"model": HUBBARD | {"hopping": {"values": [1]}}}, "model.hopping.values: expected an array of length 2"),
-        ({"model": HUBBARD | {"hopping": {"values": [1, 2]}}, "observable": {"quantity": "energy"}}, "time dependence"),
+        (
+            {
+                "model": HUBBARD | {"hopping": {"values": [1, 2]}},
+                "observable": {"correlator": "current", "source": [0, 1], "probes": "all"},
+            },
+            "time dependence",
+        ),
         ({"model": HUBBARD | {"output_steps": [2, 1]}}, "model.output_steps[1]"),
         (
             {"model": HUBBARD | {"output_steps": [1]}, "checkpoint": {"keep_operator": True}},

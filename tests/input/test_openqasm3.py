@@ -6,7 +6,6 @@ import subprocess
 
 import numpy as np
 import pytest
-from conftest import BINARY_PATH
 from qiskit import qasm3
 from qiskit.circuit import library
 from qiskit.circuit.random import random_circuit
@@ -127,12 +126,12 @@ def test_repeated_reset_applies_in_each_repetition(compute_points):
 
 
 @pytest.mark.large
-def test_check_of_a_large_expansion_needs_little_memory():
+def test_check_of_a_large_expansion_needs_little_memory(binary_path):
     def limit_memory():
         resource.setrlimit(resource.RLIMIT_DATA, (64 << 20, 64 << 20))
 
     source = "qubit[1000] q; for int i in [1:3000] rx(0.1) q;"
-    output = subprocess.check_output([BINARY_PATH, "check-qasm", "-"], input=source, text=True, preexec_fn=limit_memory)
+    output = subprocess.check_output([binary_path, "check-qasm", "-"], input=source, text=True, preexec_fn=limit_memory)
     assert json.loads(output) == {"qubits": 1000, "declares_qubits": True, "inputs": []}
 
 

@@ -86,6 +86,11 @@ def test_singlets_of_qubits(check_states):
     check_states([Statevector(circuit)], initial_states=[{"singlets": [[0, 3], [4, 1]], "others": "00+00"}])
 
 
+def test_triplet_of_qubits(check_states):
+    triplet, singlet = (Statevector(np.array([0, 1, sign, 0]) / np.sqrt(2)) for sign in (1, -1))
+    check_states([triplet.expand(singlet)], initial_states=[{"triplets": [[0, 1]], "singlets": [[2, 3]]}])
+
+
 @pytest.mark.parametrize("seed", range(3))
 def test_preparation_of_pure_and_mixed_states(check_states, seed):
     preparation = random_circuit(4, 5, seed=seed)
@@ -274,6 +279,22 @@ def test_singlets_of_fermions(check_occupations):
     )
 
 
+def test_triplets_of_fermions(check_occupations):
+    triplet = FermionOperator("3^ 4^") + FermionOperator("7^ 0^")
+    check_occupations({"triplets": [[3, 0]], "singlets": [[1, 2]]}, create_particles([triplet, make_singlet(1, 2)], 8))
+    doublon = FermionOperator("1^ 5^")
+    check_occupations({"triplets": [[0, 3]], "up": [1], "down": [1]}, create_particles([triplet, doublon], 8))
+
+
+def test_neel_state_with_holes_doublons_and_stripes(compute_points):
+    occupations = {"neel": {"stripes": [2], "holes": [[0, 4]], "doublons": [5]}}
+    model = {"type": "hubbard", "size": [2, 5], "interaction": 0, "time_step": 0, "steps": 1}
+    observables = [{"quantity": "density", "site": "all", "spin": spin} for spin in ("up", "down")]
+    points = compute_points(model=model | {"occupations": occupations}, observables=observables)
+    up, down = np.reshape([point["values"] for point in points], (2, 10))
+    assert "".join("0ud2"[round(index)] for index in up + 2 * down) == "ud0u0" + "2u0du"
+
+
 def test_densities(check_occupations):
     densities = [0.1, 0.5, 1, 0.3, *[0.25] * 4]
     check_occupations(
@@ -422,6 +443,8 @@ def test_fermi_sea_without_hopping_fills_the_lowest_potentials(compute_points):
 @pytest.mark.parametrize(
     ("model_fields", "fields", "message"),
     [
+        ({"occupations": {"neel": {"holes": [1], "doublons": [1]}}}, {}, "neel.doublons[0]: site 1 is repeated"),
+        ({"occupations": {"singlets": "columnar", "triplets": [[1, 2]]}}, {}, "triplets: site 1 is repeated"),
         ({}, {"prepare": {"gates": []}}, 'prepare: requires "model.occupations"'),
         (
             {"potentials": [{"parameter": "v"}, 0, 0, 0, 0, 0], "occupations": {"fermi_sea": {"up": 1, "down": 1}}},

@@ -67,7 +67,11 @@ def test_missed_tolerance_is_reported_and_lists_keep_their_length(run_command):
     assert result["warning"] in process.stderr
     for key in ("values", "uncorrected_values", "estimates", "errors", "corrections", "trotter_errors"):
         (row,) = point[key]
-        assert (len(row), row[0] is None, row[-1]) == (30, False, None), key
+        assert (len(row), row[0] is None, row[-1] is None) == (
+            30,
+            False,
+            key in ("uncorrected_values", "corrections"),
+        ), key
 
 
 def test_each_cutoff_of_a_list_has_error_bars(run_job):

@@ -1,4 +1,5 @@
 import json
+import os
 import random
 import subprocess
 import sys
@@ -97,3 +98,24 @@ def test_night_report_counts_only_the_load_during_the_night(tmp_path):
 
 def test_night_report_ranks_an_unfinished_wait_last():
     assert summarize_values([None, 2.0, 1.0]) == {"min": 1.0, "median": 2.0, "p99": None, "max": None}
+
+
+def test_feature_driver_prints_a_row_for_a_feature_and_its_reference(binary):
+    arguments = [
+        "fermi_sea",
+        "export_npy",
+        "--sizes=small",
+        "--interfaces=run",
+        "--repeats=1",
+        "--threads=1",
+        f"--binary={binary}",
+    ]
+    table = subprocess.check_output(
+        [sys.executable, "-m", "benchmarks.features", *arguments],
+        cwd=Path(__file__).parents[2],
+        text=True,
+        env=os.environ | {"PYTHONPATH": "python"},
+    )
+    rows = [line.strip("| ").split(" | ") for line in table.splitlines()[-3:]]
+    assert [row[0] for row in rows] == ["`hubbard`", "`fermi_sea`", "`export_npy`"]
+    assert all(float(row[-1]) > 0 for row in rows[1:])

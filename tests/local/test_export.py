@@ -1,9 +1,12 @@
+import io
 import json
 import math
+import subprocess
 
+import numpy as np
 import pytest
 from qiskit import QuantumCircuit, qasm2
-from qiskit.quantum_info import Operator, SparsePauliOp
+from qiskit.quantum_info import Operator, PauliList, SparsePauliOp
 
 
 def test_export_loads_into_qiskit_as_the_heisenberg_operator(run_job):
@@ -37,6 +40,35 @@ def test_largest_terms_of_a_selected_point(run_job, run_command, build_hubbard_j
     largest = json.loads(path.read_text())["terms"]
     assert [abs(term[2]) for term in largest] == sorted((abs(term[2]) for term in terms), reverse=True)[:20]
     assert all(term in terms for term in largest)
+
+
+@pytest.mark.parametrize("options", [(), ("--largest", 50)])
+def test_npy_file_has_the_terms_of_the_json_document(run_job, run_command, tmp_path, options):
+    model = {"type": "hubbard", "size": [5, 7], "interaction": 4, "time_step": 0.1, "steps": 3}
+    job = {"model": model, "observable": {"quantity": "density", "site": 17}, "truncation": {"cutoff": 1e-3}}
+    path = tmp_path / "operator.npy"
+    run_command("export", "-", *options, "--output", path, job=job)
+    records = np.load(path)
+    z, x = (np.unpackbits(records[field], axis=1, count=70, bitorder="little") for field in "zx")
+    operator = SparsePauliOp(PauliList.from_symplectic(z, x), records["coefficient"])
+    expected = run_job(job, *options, subcommand="export")["terms"]
+    assert sorted([letters, qubits, value.real] for letters, qubits, value in operator.to_sparse_list()) == sorted(
+        expected
+    )
+
+
+def test_npy_on_standard_output_is_not_escaped(binary):
+    # The bytes of these X components are the UTF-8 encoding of a control character.
+    job = {
+        "qubits": 16,
+        "circuit": {"gates": []},
+        "observable": [{"pauli": "X1 X6 X7 X8 X15", "coefficient": 0.5}],
+        "initial_states": ["0" * 16],
+        "truncation": {"cutoff": 0},
+    }
+    output = subprocess.check_output([binary, "export", "-", "--quiet", "--format=npy"], input=json.dumps(job).encode())
+    (record,) = np.load(io.BytesIO(output))
+    assert (bytes(record["x"]), bytes(record["z"]), record["coefficient"]) == (b"\xc2\x81", b"\0\0", 0.5)
 
 
 def test_unwritable_output_path_is_reported_before_the_run(run_command, build_hubbard_job, tmp_path):

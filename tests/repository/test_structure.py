@@ -64,6 +64,12 @@ def test_directories_have_no_include_cycle():
     assert order.index(("coordinator", "state")) < order.index(("coordinator", "scheduler"))
 
 
+def test_components_that_thread_sanitizer_omits_start_no_thread():
+    paths = [path for path in SOURCE_PATHS if path.parent.match("coordinator/s*")]
+    assert {path.parent.name for path in paths} == {"scheduler", "state"}
+    assert [path for path in paths if re.search(r"std::(j?thread|async)\b|Thread(Pool|Group)", path.read_text())] == []
+
+
 def test_links_in_the_manual_have_targets():
     patterns = ("*.md", "docs/*.md", "benchmarks/**/*.md", "journal/*.md")
     broken_links = []

@@ -9,7 +9,6 @@
 #include "circuit/job_file/layer_reader.h"
 #include "circuit/job_file/model_reader.h"
 #include "circuit/job_file/preparation_reader.h"
-#include "circuit/job_file/state_reader.h"
 #include "circuit/job_file/unrolled_circuit.h"
 #include "circuit/model/text.h"
 #include "circuit/qasm/qasm_reader.h"
@@ -146,7 +145,7 @@ std::string QasmFiles::embed_texts(std::string job_text) const {
 
 std::optional<Model> read_circuit_and_states(const JsonField& root, const ParseOptions& options,
                                              ParameterTable& parameters, QasmFiles* qasm_files, Job& job,
-                                             bool& has_product_states) {
+                                             bool& has_product_states, std::vector<InitialState>& unprepared_states) {
   const auto prepare = root.find_member("prepare");
   const JsonField field = root.get_member(root.select_key({"circuit", "model"}));
   std::optional<ModelDynamics> dynamics;
@@ -156,6 +155,7 @@ std::optional<Model> read_circuit_and_states(const JsonField& root, const ParseO
     ParseOptions model_options = options;
     model_options.evolves_particle_number |= prepare.has_value();
     dynamics = read_model(field, parameters, model_options);
+    add_realizations(root, dynamics->disorder, job);
     job.qubit_count = dynamics->model.get_qubit_count();
     job.circuit = {dynamics->make_step(0), dynamics->step_count};
     steps.time_step = dynamics->time_step;
@@ -180,7 +180,7 @@ std::optional<Model> read_circuit_and_states(const JsonField& root, const ParseO
   const auto checkpoint = root.find_member("checkpoint");
   const bool keeps_operator = checkpoint && is_true(*checkpoint, "keep_operator");
   const bool is_applied_once = job.circuit.repeat == 1 && !keeps_operator;
-  const std::vector<InitialState> states =
+  std::vector<InitialState> states =
       read_initial_states(root, job.qubit_count, dynamics ? &dynamics->model : nullptr, options);
   std::optional<Circuit> preparation;
   std::vector<Gate> preparation_resets;
@@ -227,9 +227,10 @@ std::optional<Model> read_circuit_and_states(const JsonField& root, const ParseO
     if (const auto message = AngleChecker(job.parameter_points).find_error(job.circuit)) field.throw_error(*message);
   }
   has_product_states = !prepare && std::ranges::all_of(states, [](const InitialState& state) {
-    return !state.recipe || (state.recipe->correlations.empty() && state.recipe->rotations.empty());
+    return !state.recipe || state.recipe->is_product();
   });
   if (!dynamics) return std::nullopt;
+  if (!prepare) unprepared_states = std::move(states);
   return std::move(dynamics->model);
 }
 

@@ -8,6 +8,7 @@
 
 #include "circuit/job_file/json_field.h"
 #include "circuit/job_file/parameter_table.h"
+#include "circuit/job_file/state_reader.h"
 #include "circuit/model/job.h"
 #include "circuit/model/model.h"
 #include "circuit/model/parse_options.h"
@@ -24,9 +25,10 @@ struct QasmFiles {
 };
 
 // Reads the fields "qubits", "circuit", "model", "initial_states" and "prepare" of `root` into `job`, and returns
-// the model. With null `qasm_files`, no file is opened.
+// the model. With null `qasm_files`, no file is opened. `unprepared_states` receives the job file's states, unless it
+// has a preparation circuit.
 std::optional<Model> read_circuit_and_states(const JsonField& root, const ParseOptions& options,
                                              ParameterTable& parameters, QasmFiles* qasm_files, Job& job,
-                                             bool& has_product_states);
+                                             bool& has_product_states, std::vector<InitialState>& unprepared_states);
 
 }  // namespace paulimesh

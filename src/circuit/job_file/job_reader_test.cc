@@ -44,8 +44,10 @@ TEST(JobReaderTest, ReadsAllSettings) {
   EXPECT_EQ(job.priority, -2);
   EXPECT_EQ(job.circuit.repeat, 80);
   EXPECT_THAT(job.parameter_points, ElementsAre(ElementsAre()));
-  EXPECT_THAT(job.truncations, ElementsAre(testing::FieldsAre(1e-3, 0, testing::FieldsAre(5, 0, 6)),
-                                           testing::FieldsAre(1e-4, 1e-5, testing::FieldsAre(5, 0, 6))));
+  EXPECT_THAT(
+      job.truncations,
+      ElementsAre(testing::FieldsAre(1e-3, 0, testing::FieldsAre(5, 0, 6), std::nullopt, CutoffRule::kGates),
+                  testing::FieldsAre(1e-4, 1e-5, testing::FieldsAre(5, 0, 6), std::nullopt, CutoffRule::kGates)));
   EXPECT_EQ(job.convergence_tolerance, 0.01);
   EXPECT_THAT(job.resources, testing::FieldsAre(4, 256, 1'000'000));
   EXPECT_THAT(job.checkpoint, testing::FieldsAre(20, 1.5, 3, 60, true));
@@ -53,6 +55,12 @@ TEST(JobReaderTest, ReadsAllSettings) {
 
 TEST(JobReaderTest, BranchCutoffDefaultsToCutoff) {
   EXPECT_EQ(parse_patched_job(R"({"truncation": {"cutoff": 1e-3}})").truncations[0].branch_cutoff, 1e-3);
+}
+
+TEST(JobReaderTest, ReadsTermBudget) {
+  const Job job = parse_patched_job(R"({"truncation": {"cutoff": null, "max_terms": 1e6}})");
+  EXPECT_THAT(job.truncations, ElementsAre(testing::FieldsAre(0, 0, testing::_, 1'000'000, CutoffRule::kGates)));
+  EXPECT_TRUE(job.computes_corrections);
 }
 
 TEST(JobReaderTest, ReadsLinearAnglesAndPointsInAnyOrder) {
@@ -121,8 +129,6 @@ TEST(JobReaderTest, NamesFieldAndValueOfInvalidJobs) {
       {R"({"circuit": {"layers": null, "qasm": "a.qasm"}})", "circuit.qasm: a submitted job cannot refer to the file"},
       {R"({"circuit": {"layers": null, "qasm_source": "qreg q[2];"}})",
        R"(circuit.qasm_source: "qreg q[2];" declares 2)"},
-      {R"({"gradient": true, "circuit": {"layers": [[{"noise": "amplitude_damping", "qubits": [0], "gamma": 0.1}]]}})",
-       "gradient: true requires a unitary circuit, but circuit.layers[0] contains noise"},
   };
   for (const auto& [patch, message] : cases) expect_error(make_job_text(patch), "job.json: " + message);
 }

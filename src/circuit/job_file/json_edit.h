@@ -14,4 +14,7 @@ bool has_json_member(std::string_view text, std::string_view key);
 std::string set_json_member(std::string_view text, std::string_view object_key, std::string_view key,
                             std::string_view value_json, std::string_view new_key = {});
 
+// Returns `text` without that member, if it has it. The same conditions apply.
+std::string remove_json_member(std::string_view text, std::string_view object_key, std::string_view key);
+
 }  // namespace paulimesh

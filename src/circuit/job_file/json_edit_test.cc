@@ -21,5 +21,12 @@ TEST(JsonEditTest, CreatesMissingMembers) {
   EXPECT_EQ(set_json_member(R"( {"z": 1})", "a", "b", "7"), R"( {"a":{"b":7},"z": 1})");
 }
 
+TEST(JsonEditTest, RemovesAMemberWithItsComma) {
+  EXPECT_EQ(remove_json_member(R"({"a": {"b": 1 , "c": 2}})", "a", "b"), R"({"a": { "c": 2}})");
+  EXPECT_EQ(remove_json_member(R"({"a": {"c": 2 , "b": 1 }, "b": 3})", "a", "b"), R"({"a": {"c": 2 }, "b": 3})");
+  EXPECT_EQ(remove_json_member(R"({"a": {"b": 1}})", "a", "b"), R"({"a": {}})");
+  EXPECT_EQ(remove_json_member(R"({"a": {"c": 1}, "b": 2})", "a", "b"), R"({"a": {"c": 1}, "b": 2})");
+}
+
 }  // namespace
 }  // namespace paulimesh

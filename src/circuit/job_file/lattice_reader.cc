@@ -12,9 +12,10 @@ namespace {
 LatticeKind read_kind(const JsonField& model, size_t dimension_count) {
   const auto field = model.find_member("lattice");
   if (!field) return dimension_count == 3 ? LatticeKind::kCubic : LatticeKind::kSquare;
-  const std::string_view name = field->get_keyword({"square", "triangular", "honeycomb", "cubic"});
+  const std::string_view name = field->get_keyword({"square", "triangular", "honeycomb", "kagome", "cubic"});
   if (name == "square") return LatticeKind::kSquare;
   if (name == "triangular") return LatticeKind::kTriangular;
+  if (name == "kagome") return LatticeKind::kKagome;
   return name == "honeycomb" ? LatticeKind::kHoneycomb : LatticeKind::kCubic;
 }
 
@@ -87,6 +88,10 @@ Lattice read_lattice(const JsonField& model, uint32_t max_site_count) {
     site_count *= *extents[axis++];
   });
   if (site_count > max_site_count) size.throw_unexpected(fmt::format("at most {} sites", max_site_count));
+  if (lattice.kind == LatticeKind::kKagome && lattice.column_count % kKagomeCellSize != 0) {
+    size.throw_error(fmt::format("a kagome lattice has {} columns for each unit cell, got {} columns", kKagomeCellSize,
+                                 lattice.column_count));
+  }
   if (const auto boundary = model.find_member("boundary")) read_boundary(*boundary, dimension_count, lattice);
   return lattice;
 }

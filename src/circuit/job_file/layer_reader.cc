@@ -158,7 +158,10 @@ class LayerReader {
           "at most {} qubits, which depolarize jointly (for independent noise, list one channel for each qubit)",
           kMaxDepolarizingQubitCount));
     }
-    return make_depolarizing_channel(qubits_, field.get_member("probability").get_number(0, 1));
+    // At the maximum, which is also Qiskit's, the probabilities of the errors sum to 1.
+    const double string_count = 1U << (2 * qubits_.size());
+    const double max_probability = string_count / (string_count - 1);
+    return make_depolarizing_channel(qubits_, field.get_member("probability").get_number(0, max_probability));
   }
 
   [[nodiscard]] PauliChannel read_pauli_channel(const JsonField& field) const {

@@ -4,6 +4,7 @@
 #include <functional>
 #include <vector>
 
+#include "circuit/job_file/disorder_reader.h"
 #include "circuit/job_file/json_field.h"
 #include "circuit/job_file/lattice_reader.h"
 #include "circuit/job_file/parameter_table.h"
@@ -20,6 +21,7 @@ struct ModelDynamics {
   double time_step = 0;
   uint32_t order = 1;
   bool has_time_dependence = false;
+  Disorder disorder{};
   std::function<std::vector<TermLayer>(size_t step)> make_layers{};
 
   [[nodiscard]] std::vector<std::vector<Gate>> make_step(size_t step) const {

@@ -59,8 +59,8 @@ TEST(ModelReaderTest, NamesFieldAndValueOfInvalidModels) {
       {R"({"observable": {"quantity": "current", "sites": [0, 3]}})",
        "observable.sites: expected two sites that a hopping"},
       {R"({"observable": {"site": 0}})", "observable.site: unknown field"},
-      {R"({"model": {"hopping": {"parameter": "t"}}, "parameters": [{"t": 1}]})",
-       R"(observable.quantity: "energy" requires a model whose coefficients have no parameters)"},
+      {R"({"model": {"hopping": {"parameter": "t"}}, "parameters": [{"t": 1}], "gradient": true})",
+       R"(observable.quantity: "energy" conflicts with "gradient" if the model has parameters)"},
   };
   for (const auto& test_case : cases) {
     EXPECT_THAT([&] { parse_model_job(test_case.first); },

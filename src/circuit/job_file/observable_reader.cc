@@ -6,8 +6,11 @@
 #include <cmath>
 #include <unordered_set>
 
+#include "circuit/job_file/correlation_reader.h"
+#include "circuit/job_file/correlator_reader.h"
 #include "circuit/job_file/operator_reader.h"
 #include "circuit/job_file/pauli_reader.h"
+#include "circuit/job_file/point_quantity_reader.h"
 #include "circuit/job_file/quantity_reader.h"
 #include "circuit/model/input_limits.h"
 #include "circuit/model/pauli_sum.h"
@@ -53,25 +56,29 @@ PauliSum read_terms(const JsonField& field, uint32_t qubit_count, const std::opt
   return sum;
 }
 
-Observable read_model_quantity(const JsonField& field, const std::optional<Model>& model,
+Observable read_model_quantity(const JsonField& field, CorrelatorContext& context,
                                std::optional<uint32_t> map_site = std::nullopt) {
+  const std::optional<Model>& model = context.get_model();
   if (!model) {
     const JsonField quantity = field.get_member("quantity");
     quantity.throw_error(fmt::format("{} requires a job with a \"model\"", quantity.format_value()));
   }
+  if (requires_factors(field)) return read_correlations(field, context);
+  if (has_point_dependence(field, *model)) return read_point_quantity(field, context, map_site);
   Observable observable = read_quantity(field, *model, map_site);
   observable.terms = merge_terms(std::move(observable.terms));
-  return observable;
+  return factorize_correlation(std::move(observable), field, map_site, context);
 }
 
-Observable read_named_observable(const JsonField& field, uint32_t qubit_count, const std::optional<Model>& model,
-                                 std::optional<uint32_t> map_site) {
+Observable read_named_observable(const JsonField& field, CorrelatorContext& context, std::optional<uint32_t> map_site) {
   Observable observable;
-  if (field.select_key({"terms", "quantity"}) == "terms") {
+  const std::string_view kind = field.select_key({"terms", "quantity", "correlator"});
+  if (kind == "terms") {
     field.check_object({"name", "terms"});
-    observable.terms = read_terms(field.get_member("terms"), qubit_count, model);
+    observable.terms = read_terms(field.get_member("terms"), context.get_job().qubit_count, context.get_model());
   } else {
-    observable = read_model_quantity(field, model, map_site);
+    observable =
+        kind == "quantity" ? read_model_quantity(field, context, map_site) : read_two_time_correlator(field, context);
     if (!field.find_member("name")) return observable;
   }
   const JsonField name = field.get_member("name");
@@ -83,6 +90,11 @@ Observable read_named_observable(const JsonField& field, uint32_t qubit_count, c
 
 bool is_quantity_map(const JsonField& field, const std::optional<Model>& model) {
   return model && field.is_object() && field.find_member("quantity") && is_site_map(field);
+}
+
+// Whether `field` gives points that have their own names, even as the job's only `observable`.
+bool has_named_points(const JsonField& field, const std::optional<Model>& model) {
+  return is_quantity_map(field, model) || (field.is_object() && field.find_member("correlator"));
 }
 
 // `state` is one of "01+-rl".
@@ -109,20 +121,29 @@ double compute_initial_value(const Observable& observable, const PreparedState& 
   return value;
 }
 
+ObservableSummary summarize_terms(const PauliSum& terms) {
+  return {get_identity_coefficient(terms), compute_traceless_norm(terms)};
+}
+
 }  // namespace
 
 void summarize_observables(Job& job, bool computes_initial_values) {
   double operation_count = 0;
   for (Observable& observable : job.observables) {
-    for (const ObservableTerm& term : observable.terms) {
-      if (term.pauli.empty()) observable.summary.identity_coefficient = term.coefficient;
-      if (!term.pauli.empty()) observable.summary.l1_norm += std::abs(term.coefficient);
+    observable.summary = summarize_terms(observable.terms);
+    for (const ObservableTerm& term : observable.terms)
       operation_count += static_cast<double>((term.pauli.size() + 1) * job.initial_states.size());
-    }
+    if (!observable.point_terms) continue;
+    for (const PauliSum& terms : *observable.point_terms) observable.summary.points.push_back(summarize_terms(terms));
+    computes_initial_values = false;  // The result has one row of them for all points of an observable.
   }
   if (!computes_initial_values || operation_count > kMaxInitialValueOperationCount) return;
   for (Observable& observable : job.observables) {
     for (size_t index = 0; index < job.initial_states.size(); ++index) {
+      if (observable.correlator) {
+        observable.summary.initial_values.push_back(observable.correlator->outputs[0].initial_values[index].real());
+        continue;
+      }
       observable.summary.initial_values.push_back(
           job.prepared_states.empty()
               ? compute_initial_value(observable, job.initial_states[index])
@@ -131,19 +152,20 @@ void summarize_observables(Job& job, bool computes_initial_values) {
   }
 }
 
-std::vector<Observable> read_observables(const JsonField& root, uint32_t qubit_count,
-                                         const std::optional<Model>& model) {
+std::vector<Observable> read_observables(CorrelatorContext& context) {
+  const JsonField& root = context.get_root();
+  const std::optional<Model>& model = context.get_model();
   std::vector<Observable> observables;
   const std::string_view key = root.select_key({"observable", "observables"});
   const JsonField member = root.get_member(key);
-  if (key == "observable" && !is_quantity_map(member, model)) {
+  if (key == "observable" && !has_named_points(member, model)) {
     const JsonField& field = member;
     const bool is_quantity = field.is_object() && field.find_member("quantity");
     if (const auto name = is_quantity ? field.find_member("name") : std::nullopt) {
       name->throw_error("a name requires the list \"observables\", got " + name->format_value());
     }
-    observables.push_back(is_quantity ? read_model_quantity(field, model)
-                                      : Observable{"", read_terms(field, qubit_count, model)});
+    observables.push_back(is_quantity ? read_model_quantity(field, context)
+                                      : Observable{"", read_terms(field, context.get_job().qubit_count, model)});
     observables.back().name.clear();
     return observables;
   }
@@ -151,22 +173,26 @@ std::vector<Observable> read_observables(const JsonField& root, uint32_t qubit_c
   uint64_t term_count = 0;
   uint64_t factor_count = 0;
   const auto add_observable = [&](const JsonField& field, std::optional<uint32_t> map_site) {
-    if (observables.size() == kMaxObservableCount) {
+    Observable& observable = observables.emplace_back(read_named_observable(field, context, map_site));
+    observable.map_site = map_site;
+    if (names.size() + count_outputs(observable) > kMaxObservableCount) {
       field.throw_error(fmt::format("the site maps give more than the limit of {} observables", kMaxObservableCount));
     }
-    const Observable& observable = observables.emplace_back(read_named_observable(field, qubit_count, model, map_site));
-    if (!names.insert(observable.name).second) {
-      field.throw_error(fmt::format("the name {} is repeated", quote_text(observable.name)));
+    for (size_t output = 0; output < count_outputs(observable); ++output) {
+      const std::string name = format_output_name(observable, output);
+      if (!names.insert(name).second) field.throw_error(fmt::format("the name {} is repeated", quote_text(name)));
     }
-    term_count += observable.terms.size();
-    for (const ObservableTerm& term : observable.terms) factor_count += term.pauli.size();
+    for (size_t point = 0; point < (observable.point_terms ? observable.point_terms->size() : 1); ++point) {
+      term_count += observable.get_terms(point).size();
+      for (const ObservableTerm& term : observable.get_terms(point)) factor_count += term.pauli.size();
+    }
     if (term_count > kMaxObservableTermCount || factor_count > kMaxObservableFactorCount) {
       field.throw_error(fmt::format("the observables have {} terms with {} Pauli factors; the limits are {} and {}",
                                     term_count, factor_count, kMaxObservableTermCount, kMaxObservableFactorCount));
     }
   };
   const auto add_entry = [&](const JsonField& field) {
-    if (!is_quantity_map(field, model)) return add_observable(field, std::nullopt);
+    if (!is_quantity_map(field, model) || requires_factors(field)) return add_observable(field, std::nullopt);
     for (uint32_t site = 0; site < model->lattice.get_site_count(); ++site) add_observable(field, site);
   };
   if (key == "observable") {

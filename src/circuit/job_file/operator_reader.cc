@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <charconv>
 #include <map>
+#include <set>
 
 #include "circuit/job_file/pauli_reader.h"
 #include "circuit/model/jordan_wigner.h"
@@ -13,8 +14,10 @@
 namespace paulimesh {
 namespace {
 
-// An imaginary part up to this fraction of the largest coefficient is rounding error.
-constexpr double kHermiticityTolerance = 1e-12;
+// An imaginary part is rounding error up to these fractions of the largest coefficient and of its own real part. They
+// admit single precision and printed digits. python/paulimesh/observables.py has the same values.
+constexpr double kLargestCoefficientTolerance = 1e-7;
+constexpr double kRealPartTolerance = 1e-5;
 
 [[noreturn]] void throw_malformed_product(const JsonField& field, bool has_spin) {
   field.throw_unexpected(
@@ -52,6 +55,12 @@ std::vector<LadderOperator> read_ladder_operators(const JsonField& field, uint32
   return factors;
 }
 
+size_t count_sites(const std::vector<LadderOperator>& factors, uint32_t site_count) {
+  std::set<uint32_t> sites;
+  for (const auto& [mode, is_creation] : factors) sites.insert(mode % site_count);
+  return sites.size();
+}
+
 class OperatorSum {
  public:
   ComplexPauliSum expand_product(const JsonField& field, const std::vector<LadderOperator>& factors,
@@ -73,7 +82,9 @@ class OperatorSum {
 
   void add_term(const JsonField& field, const SparsePauli& pauli, std::complex<double> factor, const Coefficient& real,
                 const Coefficient& imaginary) {
-    Parts& parts = terms_[pauli];
+    const auto [entry, is_new] = terms_.try_emplace(pauli);
+    if (!is_new && real.is_zero() && imaginary.is_zero()) return;
+    Parts& parts = entry->second;
     parts.real.add_scaled(real, factor.real());
     parts.real.add_scaled(imaginary, -factor.imag());
     parts.imaginary.add_scaled(real, factor.imag());
@@ -95,7 +106,8 @@ class OperatorSum {
     std::vector<OperatorTerm> terms;
     for (auto& [pauli, parts] : terms_) {
       const double imaginary_part = parts.imaginary.get_magnitude();
-      if (imaginary_part > kHermiticityTolerance * std::max(scale, parts.real.get_magnitude())) {
+      if (imaginary_part >
+          std::max(kLargestCoefficientTolerance * scale, kRealPartTolerance * parts.real.get_magnitude())) {
         field.throw_error(
             fmt::format("the operator is not Hermitian: the coefficient of {} has an imaginary part of magnitude {}",
                         quote_text(format_pauli(pauli)), imaginary_part));
@@ -149,7 +161,7 @@ Coefficient CoefficientReader::read_member(const JsonField& object, std::string_
 }
 
 std::vector<OperatorTerm> read_operator(const JsonField& field, uint32_t qubit_count, bool has_spin,
-                                        CoefficientReader& coefficients) {
+                                        CoefficientReader& coefficients, ZeroTerms zero_terms) {
   field.check_array(1, kMaxObservableTermCount);
   OperatorSum sum;
   field.visit_elements([&](const JsonField& term) {
@@ -167,8 +179,11 @@ std::vector<OperatorTerm> read_operator(const JsonField& field, uint32_t qubit_c
     if (term.select_key({"pauli", "fermion"}) == "pauli") {
       return sum.add_term(term, read_pauli(term.get_member("pauli"), qubit_count), 1, real, imaginary);
     }
-    const ComplexPauliSum product =
-        sum.expand_product(term, read_ladder_operators(term.get_member("fermion"), qubit_count, has_spin), qubit_count);
+    const auto factors = read_ladder_operators(term.get_member("fermion"), qubit_count, has_spin);
+    const bool is_zero = real.is_zero() && imaginary.is_zero();
+    if (is_zero && (zero_terms == ZeroTerms::kDrop || count_sites(factors, qubit_count / (has_spin ? 2 : 1)) > 2))
+      return;
+    const ComplexPauliSum product = sum.expand_product(term, factors, qubit_count);
     for (const auto& [pauli, factor] : product) sum.add_term(term, pauli, factor, real, imaginary);
   });
   return sum.release_real_terms(field);
@@ -183,7 +198,8 @@ std::optional<PauliSum> read_fermionic_observable(const JsonField& field, uint32
   if (!has_fermionic_term) return std::nullopt;
   CoefficientReader coefficients(nullptr, 1);
   PauliSum sum;
-  for (OperatorTerm& term : read_operator(field, qubit_count, model && model->has_spin(), coefficients)) {
+  for (OperatorTerm& term :
+       read_operator(field, qubit_count, model && model->has_spin(), coefficients, ZeroTerms::kDrop)) {
     if (!term.coefficient.is_zero()) sum.push_back({std::move(term.pauli), term.coefficient.values[0].constant});
   }
   return sum;

@@ -23,6 +23,7 @@ class ParameterTable {
   ParameterTerm read_term(const JsonField& object);
   // Returns the index of the parameter, if the job has it, and records its use.
   std::optional<uint32_t> find_parameter(std::string_view name);
+  [[nodiscard]] uint32_t get_parameter_count() const { return static_cast<uint32_t>(indices_.size()); }
   void check_all_used(const JsonField& root) const;
 
  private:

@@ -52,6 +52,10 @@ bool prepare_states(std::span<const InitialState> states, std::span<const Rotati
 
 bool set_initial_states(const JsonField& root, std::span<const InitialState> states, const Circuit* preparation,
                         std::span<const double> fixed_parameter_values, const ParseOptions& options, Job& job) {
+  for (size_t index = 0; index < states.size(); index += kThermalChainCount) {
+    const std::optional<StateRecipe>& recipe = states[index].recipe;
+    if (recipe && recipe->thermal_summary) job.thermal_states.push_back(*recipe->thermal_summary);
+  }
   if (preparation != nullptr) {
     const auto rotations = list_constant_rotations(*preparation, fixed_parameter_values);
     if (rotations && prepare_states(states, *rotations, StateForm::kTables, job)) return true;

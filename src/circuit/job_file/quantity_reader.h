@@ -8,6 +8,11 @@
 
 namespace paulimesh {
 
+bool is_all_sites(const JsonField& field);
+// These two take an object with the field "quantity".
+std::string_view read_quantity_keyword(const JsonField& field);
+void check_correlation_members(const JsonField& field);
+
 // Returns whether the quantity `field` has "all" as its `site` or as the second of its `sites`.
 bool is_site_map(const JsonField& field);
 

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <cmath>
 #include <limits>
+#include <set>
 
 #include "circuit/model/text.h"
 
@@ -57,12 +58,19 @@ WeightLimits read_weight_limits(const JsonField& field) {
 }
 
 void read_accuracy(const JsonField& field, Job& job) {
-  field.check_object({"tolerance", "max_terms", "max_work", "trotter_error"});
+  field.check_object({"tolerance", "max_terms", "max_work", "max_seconds", "trotter_error"});
   AccuracyTarget& accuracy = job.accuracy.emplace();
-  const JsonField tolerance = field.get_member("tolerance");
-  accuracy.tolerance = tolerance.get_number(0);
-  if (accuracy.tolerance == 0) tolerance.throw_unexpected("a positive number (\"cutoff\": 0 gives exact values)");
-  accuracy.max_term_count = find_integer<uint64_t>(field, "max_terms", 1, kMaxInt64).value_or(accuracy.max_term_count);
+  const bool has_limit =
+      field.find_member("max_terms") || field.find_member("max_work") || field.find_member("max_seconds");
+  if (const auto tolerance = has_limit ? field.find_member("tolerance") : field.get_member("tolerance")) {
+    accuracy.tolerance = tolerance->get_number(0);
+    if (accuracy.tolerance == 0) tolerance->throw_unexpected("a positive number (\"cutoff\": 0 gives exact values)");
+  }
+  accuracy.max_seconds = find_seconds(field, "max_seconds");
+  if (accuracy.max_seconds == 0) field.get_member("max_seconds").throw_unexpected("a positive number");
+  if (accuracy.max_seconds) set_term_limit(accuracy, kMaxInt64);
+  if (const auto max_terms = find_integer<uint64_t>(field, "max_terms", 1, kMaxInt64))
+    set_term_limit(accuracy, *max_terms);
   if (const auto max_work = field.find_member("max_work")) accuracy.max_work = max_work->get_number(1);
   if (const auto trotter_error = field.find_member("trotter_error")) {
     accuracy.estimates_trotter_error = trotter_error->get_boolean();
@@ -71,15 +79,21 @@ void read_accuracy(const JsonField& field, Job& job) {
   }
 }
 
+CutoffRule read_cutoff_rule(const JsonField& truncation) {
+  const auto field = truncation.find_member("rule");
+  return field && field->get_keyword({"gates", "layers"}) == "layers" ? CutoffRule::kLayers : CutoffRule::kGates;
+}
+
 void read_cutoffs(const JsonField& field, Job& job) {
   const WeightLimits limits = read_weight_limits(field);
+  const CutoffRule rule = read_cutoff_rule(field);
   field.get_member("cutoff").visit_value_or_elements(kMaxCutoffCount, [&](const JsonField& element) {
     const double cutoff = std::abs(element.get_number(0));
     if (std::ranges::count(job.truncations, cutoff, &Truncation::cutoff) != 0) {
       element.throw_error(fmt::format("cutoff {} is repeated", cutoff));
     }
     for (const Observable& observable : job.observables) check_cutoff_retains_terms(element, cutoff, observable);
-    job.truncations.push_back({.cutoff = cutoff, .branch_cutoff = cutoff, .limits = limits});
+    job.truncations.push_back({.cutoff = cutoff, .branch_cutoff = cutoff, .limits = limits, .rule = rule});
   });
   if (const auto branch_cutoff = field.find_member("branch_cutoff")) {
     read_branch_cutoffs(*branch_cutoff, job.truncations);
@@ -92,26 +106,55 @@ void read_cutoffs(const JsonField& field, Job& job) {
   }
 }
 
+void read_term_budget(const JsonField& field, Job& job) {
+  job.truncations = {{.limits = {}, .max_term_count = find_integer<uint64_t>(field, "max_terms", 1, kMaxTermBudget)}};
+  field.visit_members([](std::string_view key, const JsonField& member) {
+    if (key == "max_terms") return;
+    member.throw_error(
+        fmt::format("{} conflicts with truncation.max_terms, which alone selects the terms", member.format_value()));
+  });
+}
+
 }  // namespace
 
 void read_truncation(const JsonField& root, Job& job) {
   const auto accuracy = root.find_member("accuracy");
   const auto truncation = accuracy ? root.find_member("truncation") : root.get_member("truncation");
   if (truncation) {
-    truncation->check_object(
-        {"cutoff", "branch_cutoff", "tolerance", "max_weight", "max_xy_weight", "max_majorana_length"});
+    truncation->check_object({"cutoff", "branch_cutoff", "tolerance", "rule", "max_terms", "max_weight",
+                              "max_xy_weight", "max_majorana_length"});
+  }
+  if (const auto max_terms = truncation ? truncation->find_member("max_terms") : std::nullopt) {
+    if (!accuracy) return read_term_budget(*truncation, job);
+    max_terms->throw_error(
+        fmt::format("{} conflicts with \"accuracy\", whose limit is accuracy.max_terms", max_terms->format_value()));
   }
   if (!accuracy) return read_cutoffs(*truncation, job);
   read_accuracy(*accuracy, job);
   job.truncations = {{.cutoff = 1, .branch_cutoff = 1, .limits = {}}};
   if (!truncation) return;
   job.truncations[0].limits = read_weight_limits(*truncation);
-  for (const auto* key : {"cutoff", "branch_cutoff", "tolerance"}) {
+  for (const auto* key : {"cutoff", "branch_cutoff", "tolerance", "rule"}) {
     if (const auto member = truncation->find_member(key)) {
       member->throw_error(
           fmt::format("{} conflicts with \"accuracy\", which chooses the cutoffs", member->format_value()));
     }
   }
+}
+
+std::string read_metadata(const JsonField& field) {
+  constexpr size_t kMaxEntryCount = 64;
+  std::set<std::string_view> keys;
+  field.visit_members([&](std::string_view key, const JsonField& value) {
+    if (key.empty() || !is_valid_name(key))
+      value.throw_error(fmt::format("a key has 1 to {} bytes and no control characters", kMaxNameBytes));
+    if (!keys.insert(key).second) value.throw_error("duplicate field with value " + value.format_value());
+    if (keys.size() > kMaxEntryCount) field.throw_unexpected(fmt::format("at most {} fields", kMaxEntryCount));
+    if (value.is_array() || value.is_object()) value.throw_unexpected("a string, a number, true, false or null");
+    if (value.is_string() && value.get_string().size() > kMaxNameBytes)
+      value.throw_unexpected(fmt::format("at most {} bytes", kMaxNameBytes));
+  });
+  return field.format_json();
 }
 
 Resources read_resources(const JsonField& field) {

@@ -5,7 +5,9 @@
 #include <algorithm>
 #include <numbers>
 
+#include "circuit/job_file/fermi_sea_reader.h"
 #include "circuit/job_file/lattice_reader.h"
+#include "circuit/job_file/thermal_state_reader.h"
 #include "circuit/model/graph_sublattices.h"
 #include "circuit/model/jordan_wigner.h"
 #include "circuit/model/text.h"
@@ -21,14 +23,18 @@ InitialState make_initial_state(std::string symbols) {
   return {"", StateRecipe{list_bloch_vectors(symbols)}};
 }
 
+bool has_spin_pairs(const JsonField& field) { return field.find_member("singlets") || field.find_member("triplets"); }
+
 class StateReader {
  public:
   // The sites of a job without a model are its qubits.
-  StateReader(uint32_t qubit_count, const Model* model, const ParseOptions& options)
+  StateReader(const JsonField& root, uint32_t qubit_count, const Model* model, const ParseOptions& options)
       : options_(options),
         qubit_count_(qubit_count),
         model_(model),
-        lattice_(model != nullptr ? model->lattice : Lattice{.column_count = qubit_count}) {}
+        lattice_(model != nullptr ? model->lattice : Lattice{.column_count = qubit_count}) {
+    if (has_spin()) fermi_sea_reader_.emplace(root, *model, options);
+  }
 
   [[nodiscard]] InitialState make_neel_state(const JsonField& field) const {
     const bool has_coordinates = lattice_.kind != LatticeKind::kGraph || options_.precedes_version_5();
@@ -51,13 +57,12 @@ class StateReader {
       if (model_ != nullptr && normalize_keyword(field.get_string()) == "neel") return make_neel_state(field);
       return make_initial_state(read_symbols(field));
     }
-    const std::string_view kind = field.select_key({"bloch", "singlets", "orbitals"});
-    if (kind == "singlets") {
-      field.check_object({"singlets", "others"});
+    if (has_spin_pairs(field)) {
+      field.check_object({"singlets", "triplets", "others"});
       const auto others = field.find_member("others");
-      return read_singlets(field.get_member("singlets"),
-                           others ? read_symbols(*others) : std::string(qubit_count_, '0'));
+      return read_spin_pairs(field, others ? read_symbols(*others) : std::string(qubit_count_, '0'));
     }
+    const std::string_view kind = field.select_key({"bloch", "singlets", "triplets", "orbitals"});
     field.check_object({kind});
     const JsonField member = field.get_member(kind);
     if (kind == "bloch") return {"", StateRecipe{read_bloch_vectors(member)}};
@@ -70,22 +75,18 @@ class StateReader {
       std::ignore = field.get_keyword({"neel"});
       return make_neel_state(field);
     }
-    if (const auto singlets = field.find_member("singlets")) {
-      field.check_object({"singlets", "up", "down"});
-      return read_singlets(*singlets, read_occupied_sites(field, false));
+    if (has_spin_pairs(field)) {
+      field.check_object({"singlets", "triplets", "up", "down"});
+      return read_spin_pairs(field, read_occupied_sites(field, false));
     }
-    for (const auto* kind : {"densities", "orbitals", "fermi_sea"}) {
+    for (const std::string_view kind : {"neel", "densities", "orbitals", "fermi_sea"}) {
       const auto member = field.find_member(kind);
       if (!member) continue;
       field.check_object({kind});
-      if (kind == std::string_view("fermi_sea")) {
-        member->check_object({"up", "down", "potentials"});
-      } else {
-        member->check_object({"up", "down"});
-      }
-      return {"", kind == std::string_view("densities") ? read_densities(*member) : read_gaussian_state(*member, kind)};
+      if (kind == "neel") return read_doped_neel_state(*member);
+      return {"", kind == "densities" ? read_densities(*member) : read_gaussian_state(*member, kind)};
     }
-    field.check_object({"up", "down", "singlets", "densities", "orbitals", "fermi_sea"});
+    field.check_object({"up", "down", "neel", "singlets", "triplets", "densities", "orbitals", "fermi_sea", "thermal"});
     return {read_occupied_sites(field, true)};
   }
 
@@ -133,6 +134,44 @@ class StateReader {
     return symbols;
   }
 
+  // A stripe is an empty column, across which the Neel order changes its sign.
+  void add_stripes(const JsonField& field, std::string& symbols) const {
+    if (lattice_.kind == LatticeKind::kGraph) field.throw_error(R"(requires a lattice with a "size")");
+    std::vector<bool> is_stripe(lattice_.column_count);
+    field.visit_elements([&](const JsonField& element) {
+      const auto column = element.get_integer<uint32_t>(0, lattice_.column_count - 1);
+      if (is_stripe[column]) element.throw_error(fmt::format("column {} is repeated", column));
+      is_stripe[column] = true;
+    });
+    bool is_reversed = false;
+    for (uint32_t site = 0; site < lattice_.get_site_count(); ++site) {
+      const uint32_t column = site % lattice_.column_count;
+      is_reversed = (is_reversed && column != 0) != is_stripe[column];
+      char& up = symbols[model_->get_qubit(site, Spin::kUp)];
+      char& down = symbols[model_->get_qubit(site, Spin::kDown)];
+      if (is_reversed) std::swap(up, down);
+      if (is_stripe[column]) up = down = '0';
+    }
+  }
+
+  [[nodiscard]] InitialState read_doped_neel_state(const JsonField& field) const {
+    field.check_object({"holes", "doublons", "stripes"});
+    std::string symbols = make_neel_state(field).symbols;
+    if (const auto stripes = field.find_member("stripes")) add_stripes(*stripes, symbols);
+    for (const auto& [key, occupation] : {std::pair{"holes", '0'}, {"doublons", '1'}}) {
+      const auto sites = field.find_member(key);
+      if (!sites) continue;
+      sites->visit_elements([&, symbol = occupation](const JsonField& element) {
+        const uint32_t site = read_site(element, lattice_);
+        char& up = symbols[model_->get_qubit(site, Spin::kUp)];
+        char& down = symbols[model_->get_qubit(site, Spin::kDown)];
+        if (up == down) element.throw_error(fmt::format("site {} is repeated", element.format_value()));
+        up = down = symbol;
+      });
+    }
+    return {symbols};
+  }
+
   // Lists the pairs of sites, with "columnar" for columns 0 and 1, 2 and 3, and so on, in each row.
   [[nodiscard]] std::vector<std::pair<uint32_t, uint32_t>> read_site_pairs(const JsonField& field) const {
     std::vector<std::pair<uint32_t, uint32_t>> pairs;
@@ -153,10 +192,21 @@ class StateReader {
     return pairs;
   }
 
-  // A singlet is a rotation by pi/2 of (up, down), about a string that maps it to -i (down, up).
-  [[nodiscard]] InitialState read_singlets(const JsonField& field, std::string symbols) const {
+  [[nodiscard]] InitialState read_spin_pairs(const JsonField& field, std::string symbols) const {
     StateRecipe recipe;
     std::vector<bool> is_paired(lattice_.get_site_count());
+    for (const auto& [key, sign] : {std::pair{"singlets", 1}, {"triplets", -1}}) {
+      if (const auto pairs = field.find_member(key))
+        add_spin_pairs(*pairs, sign * std::numbers::pi / 2, is_paired, symbols, recipe);
+    }
+    recipe.bloch_vectors = list_bloch_vectors(symbols);
+    return {"", std::move(recipe)};
+  }
+
+  // A singlet is a rotation of (up, down) by the `angle` pi/2, about a string that maps it to -i (down, up). The
+  // triplet with Sz = 0 has the opposite angle.
+  void add_spin_pairs(const JsonField& field, double angle, std::vector<bool>& is_paired, std::string& symbols,
+                      StateRecipe& recipe) const {
     for (const auto& [first, second] : read_site_pairs(field)) {
       for (const uint32_t site : {first, second}) {
         const bool is_occupied =
@@ -178,14 +228,12 @@ class StateReader {
         generator.set_pauli(first, Pauli::kX);
         generator.set_pauli(second, Pauli::kY);
       }
-      recipe.rotations.push_back(
-          {generator.list_factors(), (generator.phase == 0 ? 1 : -1) * std::numbers::pi / 2, {}});
+      recipe.rotations.push_back({generator.list_factors(), generator.phase == 0 ? angle : -angle, {}});
     }
-    recipe.bloch_vectors = list_bloch_vectors(symbols);
-    return {"", std::move(recipe)};
   }
 
   [[nodiscard]] StateRecipe read_densities(const JsonField& field) const {
+    field.check_object({"up", "down"});
     const uint32_t site_count = lattice_.get_site_count();
     StateRecipe recipe;
     for (const Spin spin : kSpins) {
@@ -230,41 +278,19 @@ class StateReader {
     return std::move(*correlations);
   }
 
-  [[nodiscard]] bool includes_potentials(const JsonField& fermi_sea) const {
-    const auto potentials = fermi_sea.find_member("potentials");
-    if (potentials ? !potentials->get_boolean() : options_.is_older_job()) return false;
-    if (!model_->has_constant_potentials) {
-      fermi_sea.throw_error(
-          "the model's potentials have parameters, and all points share one initial state; use one job for each value, "
-          "or add \"potentials\": false for the ground state of the hopping terms alone");
-    }
-    return true;
-  }
-
-  [[nodiscard]] FermiSea read_fermi_sea(const JsonField& field, bool has_potentials) const {
-    const uint32_t site_count = lattice_.get_site_count();
-    if (model_->potentials.empty() || !model_->has_constant_hopping) {
-      field.throw_error("a Fermi sea requires a Hubbard model whose hopping has no parameters");
-    }
-    ComplexMatrix hamiltonian(site_count, std::vector<std::complex<double>>(site_count));
-    for (const Bond& bond : model_->hopping_bonds) {
-      const auto [cosine, sine] = resolve_phase(bond.phase);
-      hamiltonian[bond.second_site][bond.first_site] -= bond.weight * std::complex(cosine, sine);
-      hamiltonian[bond.first_site][bond.second_site] -= bond.weight * std::complex(cosine, -sine);
-    }
-    for (uint32_t site = 0; has_potentials && site < site_count; ++site)
-      hamiltonian[site][site] = model_->potentials[site];
-    return compute_fermi_sea(std::move(hamiltonian), field.get_integer<size_t>(0, site_count));
+  [[nodiscard]] std::array<FermiSea, 2> read_spin_orbitals(const JsonField& field) const {
+    field.check_object({"up", "down"});
+    return {FermiSea{read_orbitals(field.get_member("up"), lattice_.get_site_count()), std::nullopt},
+            FermiSea{read_orbitals(field.get_member("down"), lattice_.get_site_count()), std::nullopt}};
   }
 
   StateRecipe read_gaussian_state(const JsonField& field, std::string_view kind) {
     reserve_correlations(field);
     const uint32_t site_count = lattice_.get_site_count();
     StateRecipe recipe{.correlations = ComplexMatrix(qubit_count_, std::vector<std::complex<double>>(qubit_count_))};
+    std::array seas = kind == "orbitals" ? read_spin_orbitals(field) : fermi_sea_reader_->read_fermi_seas(field);
     for (const Spin spin : kSpins) {
-      const JsonField member = field.get_member(get_spin_name(spin));
-      auto [block, open_shell] = kind == "orbitals" ? FermiSea{read_orbitals(member, site_count), std::nullopt}
-                                                    : read_fermi_sea(member, includes_potentials(field));
+      auto& [block, open_shell] = seas[static_cast<size_t>(spin)];
       const uint32_t offset = model_->get_qubit(0, spin);
       // Earlier results have independent occupations of the degenerate orbitals.
       if (open_shell && !options_.precedes_version_5())
@@ -280,6 +306,7 @@ class StateReader {
   const Model* model_;
   Lattice lattice_;
   uint64_t correlation_count_ = 0;
+  std::optional<FermiSeaReader> fermi_sea_reader_;  // For a model with spin.
 };
 
 uint64_t count_recipe_bytes(const StateRecipe& recipe) {
@@ -293,7 +320,7 @@ uint64_t count_recipe_bytes(const StateRecipe& recipe) {
 
 std::vector<InitialState> read_initial_states(const JsonField& root, uint32_t qubit_count, const Model* model,
                                               const ParseOptions& options) {
-  StateReader reader(qubit_count, model, options);
+  StateReader reader(root, qubit_count, model, options);
   std::vector<InitialState> states;
   uint64_t byte_count = 0;
   const auto append_state = [&](const JsonField& field, InitialState state) {
@@ -313,6 +340,7 @@ std::vector<InitialState> read_initial_states(const JsonField& root, uint32_t qu
           R"(which ffsim's preparation gates expect, or "neel")");
     }
     if (!occupations) return {reader.make_neel_state(*model_field)};
+    if (auto chains = read_thermal_states(root, *occupations, options)) return std::move(*chains);
     occupations->visit_value_or_elements(
         kMaxInitialStateCount, [&](const JsonField& field) { append_state(field, reader.read_occupations(field)); });
     return states;

@@ -8,14 +8,9 @@
 #include "circuit/job_file/json_field.h"
 #include "circuit/model/model.h"
 #include "circuit/model/parse_options.h"
-#include "circuit/states/state_preparation.h"
+#include "circuit/states/initial_state.h"
 
 namespace paulimesh {
-
-struct InitialState {
-  std::string symbols;  // As in Job::initial_states, if there is no recipe.
-  std::optional<StateRecipe> recipe{};
-};
 
 // Reads "initial_states", or "occupations" of a model of fermions with spin. `model` may be null.
 std::vector<InitialState> read_initial_states(const JsonField& root, uint32_t qubit_count, const Model* model,

@@ -3,6 +3,8 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <numeric>
+#include <tuple>
 #include <utility>
 
 #include "circuit/model/circuit_size.h"
@@ -12,6 +14,12 @@ namespace {
 
 std::vector<uint64_t> read_output_steps(const JsonField& field, uint64_t step_count) {
   std::vector<uint64_t> steps;
+  if (field.is_string()) {
+    std::ignore = field.get_keyword({"all"});
+    steps.resize(step_count);
+    std::iota(steps.begin(), steps.end(), 1);
+    return steps;
+  }
   field.check_array(1, kMaxPointCount);
   field.visit_elements([&](const JsonField& element) {
     steps.push_back(element.get_integer<uint64_t>(steps.empty() ? 0 : static_cast<int64_t>(steps.back()) + 1,

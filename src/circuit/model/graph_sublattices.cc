@@ -8,6 +8,11 @@
 
 #include <boost/pending/disjoint_sets.hpp>
 
+// The sublattices of the state "neel" without coordinates are those of the graph of the `bonds` or two-site terms.
+// Couplings of 0 count, unless they only frustrate it. A graph that is not bipartite must be a chain, whose sites then
+// alternate: it joins all consecutive sites, by its strongest couplings. If some have parameters or depend on time, all
+// magnitudes must instead depend only on the difference of the indices.
+
 namespace paulimesh {
 namespace {
 

@@ -2,7 +2,7 @@
 
 #include <cstdint>
 
-// The limits listed in docs/job-format.md.
+// The limits of a job; docs/job-format.md lists the main ones.
 namespace paulimesh {
 
 inline constexpr uint64_t kMaxInputBytes = uint64_t{256} << 20;
@@ -21,8 +21,14 @@ inline constexpr uint64_t kMaxObservableFactorCount = 100'000'000;
 inline constexpr uint64_t kMaxInitialStateCount = 100'000;
 inline constexpr uint64_t kMaxPointCount = 100'000;
 inline constexpr uint64_t kMaxCutoffCount = 32;
+inline constexpr uint64_t kMaxTermBudget = 1'000'000'000;
 // Values and gradient components in the result.
 inline constexpr uint64_t kMaxResultValueCount = 100'000'000;
+// The same for the outputs of one correlator, whose runs the result writer holds together.
+inline constexpr uint64_t kMaxCorrelatorValueCount = 10'000'000;
+inline constexpr uint64_t kMaxCorrelatorStateCount = 256;
+// The strings that are evaluated, in all states together, to find those in which a sum rule applies.
+inline constexpr double kMaxChargeVarianceTermCount = 2e6;
 inline constexpr uint32_t kMaxNameBytes = 256;
 inline constexpr uint32_t kMaxDepolarizingQubitCount = 4;
 inline constexpr uint32_t kMaxParametersPerModelCoefficient = 16;

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <array>
 #include <cstdint>
 #include <memory>
@@ -9,15 +10,11 @@
 #include <variant>
 #include <vector>
 
+#include "base/invalid_input.h"
+#include "circuit/model/thermal_state_summary.h"
 #include "pauli/pauli_string.h"
 
 namespace paulimesh {
-
-// Input that cannot be run (exit code 2). The message names the file, the field or line, and the value.
-class InvalidInput : public std::runtime_error {
- public:
-  using std::runtime_error::runtime_error;
-};
 
 struct ParameterTerm {
   uint32_t parameter = 0;  // Index into Job::parameter_names.
@@ -62,6 +59,10 @@ struct Circuit {
   bool has_layers = true;
 };
 
+inline bool contains_noise(const std::vector<Gate>& layer) {
+  return std::ranges::any_of(layer, [](const Gate& gate) { return !std::holds_alternative<UnitaryGate>(gate); });
+}
+
 struct ObservableTerm {
   SparsePauli pauli;
   double coefficient = 0;
@@ -70,9 +71,13 @@ struct ObservableTerm {
 // What error estimates and results need of an observable after its terms are released.
 struct ObservableSummary {
   double identity_coefficient = 0;
-  double l1_norm = 0;                    // Of the other coefficients.
-  std::vector<double> initial_values{};  // [state], at time 0; only for a job with a model.
+  double l1_norm = 0;                       // Of the other coefficients.
+  std::vector<double> initial_values{};     // [state], at time 0; only for a job with a model.
+  std::vector<ObservableSummary> points{};  // One for each entry of Observable::point_terms.
 };
+
+struct Correlator;
+struct SiteClass;
 
 // Strings are distinct; one may be the identity.
 struct Observable {
@@ -82,6 +87,17 @@ struct Observable {
   // site's terms as it does without the mean.
   double cutoff_scale = 1;
   ObservableSummary summary{};
+  // If set, the result has a point for each of its outputs, in place of the expectation value of `terms`.
+  std::shared_ptr<const Correlator> correlator{};
+  std::optional<uint32_t> map_site{};  // The site that "all" stands for. The sites of one map are consecutive.
+  // If set, the observable is evaluated in that class's states, and the result has a point for each of its members.
+  std::shared_ptr<const SiteClass> site_class{};
+  // If set, the terms for each parameter point. `terms` are then those of the point with the largest 1-norm.
+  std::shared_ptr<const std::vector<std::vector<ObservableTerm>>> point_terms{};
+
+  [[nodiscard]] const std::vector<ObservableTerm>& get_terms(size_t parameter_point) const {
+    return point_terms ? point_terms->at(parameter_point) : terms;
+  }
 };
 
 struct WeightLimits {
@@ -92,19 +108,36 @@ struct WeightLimits {
   [[nodiscard]] bool has_limit() const { return max_weight || max_xy_weight || max_majorana_length; }
 };
 
+// `truncation.rule`: whether a large operator gets the layer rule of docs/layer-rule.md. That takes a quarter less
+// memory, and less time on many machines. It is off by default, since one machine is slower
+// (journal/layer-rule.md).
+enum class CutoffRule : uint8_t { kGates, kLayers };
+
 struct Truncation {
   double cutoff = 0;
   double branch_cutoff = 0;
   WeightLimits limits;
+  // `truncation.max_terms`, a budget of stored terms. If it is set, the cutoffs are 0 and unused.
+  std::optional<uint64_t> max_term_count{};
+  CutoffRule rule = CutoffRule::kGates;
 };
 
 // The field `accuracy`. The limits apply to each point.
 struct AccuracyTarget {
-  double tolerance = 0;
+  double tolerance = 0;                  // 0 asks for the smallest errors within the limits.
   uint64_t max_term_count = 20'000'000;  // Stored terms.
-  std::optional<double> max_work;        // Stored terms, summed over all growth steps of all cutoffs.
+  std::optional<double> max_work;        // Stored terms, summed over all growth steps of all levels.
   bool estimates_trotter_error = false;  // Adds a run with half the time step for each point.
+  // For the whole job. No run reads it: forecast/time_limit.h lowers `max_term_count` to it before the job starts.
+  std::optional<double> max_seconds{};
+  // Also limits term budgets, whose terms take about three times the memory and time of those of a cutoff.
+  uint64_t max_term_budget = 10'000'000;
 };
+
+// Has the effect of accuracy.max_terms.
+inline void set_term_limit(AccuracyTarget& target, uint64_t max_term_count) {
+  target.max_term_count = target.max_term_budget = max_term_count;
+}
 
 struct Resources {
   std::optional<uint32_t> workers;
@@ -122,7 +155,7 @@ struct CheckpointSettings {
 
 // Changes whenever the bits of a result can change: gate order, sweep positions or the engine's arithmetic.
 // Stored jobs of earlier versions are recomputed if they continue.
-inline constexpr uint32_t kArithmeticVersion = 7;
+inline constexpr uint32_t kArithmeticVersion = 8;
 
 class PreparedState;
 
@@ -133,12 +166,14 @@ struct Job {
   Circuit circuit;
   std::optional<double> time_step;  // The duration of one repetition, for a job with a model.
   uint32_t trotter_order = 1;
-  std::string model_text;  // The field `model` as JSON, or empty.
+  std::string model_text;     // The field `model` as JSON, or empty.
+  std::string metadata_text;  // The same for `metadata`.
   std::vector<Observable> observables;
   std::vector<std::string> initial_states;  // Character k is qubit k, one of "01+-rl".
   // Empty, or one for each entry of `initial_states`, which is then only a placeholder.
   std::vector<std::shared_ptr<const PreparedState>> prepared_states;
-  std::vector<Truncation> truncations;  // One for each cutoff.
+  std::vector<ThermalStateSummary> thermal_states;  // Empty, or one for every kThermalChainCount initial states.
+  std::vector<Truncation> truncations;              // One for each cutoff.
   std::optional<double> convergence_tolerance;
   std::optional<AccuracyTarget> accuracy;  // If set, `truncations` has one entry, with cutoffs of 1.
   // From arithmetic 5 on they are sorted, so that no bit depends on the order of the job file's fields.
@@ -150,13 +185,16 @@ struct Job {
   std::vector<size_t> point_layer_counts;
   // Empty, or the repetitions of the job file that consecutive parameter points end at, cyclically.
   std::vector<uint64_t> output_repetitions;
-  bool gradient = false;  // Only for unitary circuits.
+  bool gradient = false;
   bool use_symmetry = true;
-  bool computes_corrections = false;                 // Set for a job whose result has error bars.
+  bool computes_corrections = false;                 // Set for a job whose result has estimates.
   uint32_t arithmetic_version = kArithmeticVersion;  // No field of the file: a cluster sets it from the job's record.
   int32_t priority = 0;
   Resources resources;
   CheckpointSettings checkpoint;
 };
+
+// Returns whether `job` has `truncation.max_terms`. It then has one truncation.
+inline bool has_term_budget(const Job& job) { return !job.truncations.empty() && job.truncations[0].max_term_count; }
 
 }  // namespace paulimesh

@@ -22,7 +22,10 @@ struct Bond {
 // Bonds of which no two share a site.
 using Matching = std::vector<Bond>;
 
-enum class LatticeKind : uint8_t { kSquare, kTriangular, kHoneycomb, kCubic, kGraph };
+enum class LatticeKind : uint8_t { kSquare, kTriangular, kHoneycomb, kKagome, kCubic, kGraph };
+
+// Consecutive columns of a kagome lattice that form one unit cell.
+inline constexpr uint32_t kKagomeCellSize = 3;
 
 // The lattices of docs/job-format.md. The site index is (layer x row_count + row) x column_count + column.
 struct Lattice {
@@ -45,6 +48,8 @@ struct Lattice {
   // The bonds of one direction after another. On a square lattice, each direction has at least two matchings, which may
   // be empty.
   [[nodiscard]] std::vector<Matching> list_nearest_matchings() const;
+  // The same matchings, grouped by direction. A direction in which the lattice has no extent has none.
+  [[nodiscard]] std::vector<std::vector<Matching>> list_matchings_by_direction() const;
   [[nodiscard]] std::vector<Matching> list_next_nearest_matchings() const;
 };
 

@@ -73,14 +73,30 @@ TEST(LatticeTest, TorusHasFewestMatchingsAndRightDistances) {
   }
 }
 
+TEST(LatticeTest, KagomeTorusHasFourNeighborsAndFourNextNeighbors) {
+  const Lattice lattice{3, 9, true, true, 1, true, LatticeKind::kKagome};
+  for (const bool is_nearest : {true, false}) {
+    const auto matchings = is_nearest ? lattice.list_nearest_matchings() : lattice.list_next_nearest_matchings();
+    EXPECT_EQ(count_bonds(matchings), 2 * lattice.get_site_count());
+    for (const Matching& matching : matchings) {
+      EXPECT_EQ(matching.size(), lattice.get_site_count() / kKagomeCellSize);
+      for (const Bond& bond : matching)
+        EXPECT_NEAR(std::hypot(bond.displacement[0], bond.displacement[1]), is_nearest ? 1 : std::numbers::sqrt3,
+                    1e-12);
+    }
+  }
+}
+
 TEST(LatticeTest, EveryPlaquetteOfATorusHasTheSameFlux) {
-  // The rows and columns of the corners, counterclockwise from a site of even parity.
+  // The rows and columns of the corners, counterclockwise from a site of even parity or the first of a kagome cell.
   using Loop = std::vector<std::pair<uint32_t, uint32_t>>;
   const std::vector<std::pair<LatticeKind, Loop>> cases = {
       {LatticeKind::kSquare, {{0, 0}, {0, 1}, {1, 1}, {1, 0}}},
       {LatticeKind::kSquare, {{0, 1}, {0, 2}, {1, 2}, {1, 1}}},
       {LatticeKind::kTriangular, {{0, 0}, {0, 1}, {1, 0}}},
       {LatticeKind::kTriangular, {{0, 1}, {1, 1}, {1, 0}}},
+      {LatticeKind::kKagome, {{0, 0}, {0, 2}, {0, 1}}},
+      {LatticeKind::kKagome, {{0, 4}, {1, 3}, {1, 2}}},
       {LatticeKind::kHoneycomb, {{0, 0}, {0, 1}, {0, 2}, {1, 2}, {1, 1}, {1, 0}}}};
   for (const auto& [kind, loop] : cases) {
     const Lattice lattice{
@@ -94,7 +110,7 @@ TEST(LatticeTest, EveryPlaquetteOfATorusHasTheSameFlux) {
       }
     }
     for (uint32_t site = 0; site < lattice.get_site_count(); ++site) {
-      if (lattice.get_sublattice(site) != 0) continue;
+      if ((kind == LatticeKind::kKagome ? site % kKagomeCellSize : lattice.get_sublattice(site)) != 0) continue;
       const auto get_corner = [&, &loop = loop](size_t index) {
         const auto [row, column] = loop[index % loop.size()];
         return (site / 6 + row) % 4 * 6 + (site + column) % 6;

@@ -5,6 +5,13 @@
 
 namespace paulimesh {
 
+double LinearExpression::compute_value(std::span<const double> parameter_values) const {
+  double value = constant;
+  if (parameter_values.empty()) return value;
+  for (const ParameterTerm& term : terms) value += term.scale * parameter_values[term.parameter];
+  return value;
+}
+
 LinearExpression operator*(LinearExpression expression, double factor) {
   expression.constant *= factor;
   for (ParameterTerm& term : expression.terms) term.scale *= factor;

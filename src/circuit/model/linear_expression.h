@@ -1,5 +1,6 @@
 #pragma once
 
+#include <span>
 #include <vector>
 
 #include "circuit/model/job.h"
@@ -14,6 +15,8 @@ struct LinearExpression {
   LinearExpression(double value = 0) : constant(value) {}  // NOLINT(google-explicit-constructor)
 
   [[nodiscard]] bool is_zero() const { return constant == 0 && terms.empty(); }
+  // Without `parameter_values`, all parameters are 0.
+  [[nodiscard]] double compute_value(std::span<const double> parameter_values) const;
 };
 
 LinearExpression operator*(LinearExpression expression, double factor);

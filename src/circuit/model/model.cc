@@ -38,6 +38,20 @@ PauliSum Model::make_spin(uint32_t site, Pauli axis) const {
   return sum;
 }
 
+PauliSum Model::make_spin_dot_product(uint32_t first_site, uint32_t second_site) const {
+  PauliSum sum;
+  for (const Pauli axis : {Pauli::kX, Pauli::kY, Pauli::kZ})
+    add_scaled(multiply_commuting(make_spin(first_site, axis), make_spin(second_site, axis)), 1, sum);
+  return sum;
+}
+
+PauliSum Model::make_hole_density(uint32_t site) const {
+  PauliSum sum = {{{}, 1}};
+  add_scaled(make_density(site), -1, sum);
+  add_scaled(make_double_occupancy(site), 1, sum);
+  return sum;
+}
+
 PauliSum Model::make_double_occupancy(uint32_t site) const {
   return multiply_commuting(make_number_operator(get_qubit(site, Spin::kUp)),
                             make_number_operator(get_qubit(site, Spin::kDown)));
@@ -54,6 +68,15 @@ PauliSum Model::make_current(uint32_t source, uint32_t target, std::span<const S
       add_scaled(make_current_operator(source_mode, target_mode), bond.weight * cosine, sum);
       add_scaled(make_hopping_operator(source_mode, target_mode), -bond.weight * sine, sum);
     }
+  }
+  return sum;
+}
+
+PauliSum Model::make_total_current(size_t axis, std::span<const Spin> spins) const {
+  PauliSum sum;
+  for (const Bond& bond : hopping_bonds) {
+    if (bond.displacement[axis] != 0)
+      add_scaled(make_current(bond.first_site, bond.second_site, spins), bond.displacement[axis], sum);
   }
   return sum;
 }

@@ -2,6 +2,7 @@
 
 #include <array>
 #include <cstdint>
+#include <functional>
 #include <optional>
 #include <span>
 #include <vector>
@@ -30,19 +31,29 @@ struct SiteCoupling {
   std::optional<double> off_diagonal_magnitude{};
 };
 
+// Selects the values of a model's coefficients.
+struct CoefficientPoint {
+  size_t step = 0;
+  std::span<const double> parameter_values{};  // If empty, all parameters are 0.
+};
+
 // The sites and the Hamiltonian of a job's model (docs/job-format.md), from which its observables are formed.
 struct Model {
   Lattice lattice;
   SiteKind site_kind = SiteKind::kTwoModes;
   bool is_constant = true;              // No coefficient depends on a parameter or on time.
+  bool has_parameter_terms = false;     // A coefficient depends on a parameter.
   bool has_constant_hopping = true;     // The first step's hopping has no parameters.
   bool has_constant_potentials = true;  // The same for its potentials.
-  // These four describe the first step, with all parameters at 0.
+  // These three describe the first step, with all parameters at 0.
   PauliSum hamiltonian{};
   std::vector<Bond> hopping_bonds{};  // Each is the term -weight (exp(i phase) c+_second c_first + h.c.).
-  std::vector<double> potentials{};   // For each site of a Hubbard model.
+  std::vector<double> potentials{};   // For each mode of a Hubbard model.
   double energy_unit = 1;
   std::vector<SiteCoupling> term_couplings{};  // Of a model that lists its terms, including those of coefficient 0.
+  // These return `hamiltonian` and `hopping_bonds` at any point. Only a Hubbard model has the second.
+  std::function<PauliSum(const CoefficientPoint&)> make_point_hamiltonian{};
+  std::function<std::vector<Bond>(const CoefficientPoint&)> list_point_bonds{};
 
   [[nodiscard]] bool has_spin() const { return site_kind == SiteKind::kTwoModes; }
   [[nodiscard]] bool has_parameters() const { return !is_constant; }
@@ -54,9 +65,13 @@ struct Model {
 
   [[nodiscard]] PauliSum make_density(uint32_t site, std::span<const Spin> spins = kSpins) const;
   [[nodiscard]] PauliSum make_spin(uint32_t site, Pauli axis) const;
-  // These two require has_spin(). The current is empty if the sites have no hopping term.
+  [[nodiscard]] PauliSum make_spin_dot_product(uint32_t first_site, uint32_t second_site) const;
+  // These four require has_spin(). A current is empty if no hopping term contributes to it.
+  [[nodiscard]] PauliSum make_hole_density(uint32_t site) const;
   [[nodiscard]] PauliSum make_double_occupancy(uint32_t site) const;
   [[nodiscard]] PauliSum make_current(uint32_t source, uint32_t target, std::span<const Spin> spins) const;
+  // The sum of the currents of all bonds, each times its displacement along `axis`.
+  [[nodiscard]] PauliSum make_total_current(size_t axis, std::span<const Spin> spins) const;
   [[nodiscard]] PauliSum make_energy() const { return hamiltonian; }
 };
 

@@ -265,6 +265,19 @@ std::span<const NamedGate> list_named_gates() { return kNamedGates; }
 
 std::span<const NamedGate> list_braket_gates() { return kBraketGates; }
 
+std::span<const NamedGate> list_quantinuum_gates() {
+  static constexpr auto kQuantinuumGates = std::to_array<NamedGate>({
+      {"ZZ", 2, 0, 1, [](Decomposer gate) { gate.add_rotation("ZZ", std::numbers::pi / 2); }},
+      {"Rxxyyzz", 2, 3, 3,
+       [](Decomposer gate) {
+         gate.add_rotation("XX", gate.get_angle(0));
+         gate.add_rotation("YY", gate.get_angle(1));
+         gate.add_rotation("ZZ", gate.get_angle(2));
+       }},
+  });
+  return kQuantinuumGates;
+}
+
 const NamedGate* find_named_gate(std::string_view name) {
   static const auto kGatesByName = [] {
     std::unordered_map<std::string_view, const NamedGate*> gates;

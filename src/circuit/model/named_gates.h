@@ -30,6 +30,9 @@ std::span<const NamedGate> list_named_gates();
 // The gates of Amazon Braket that Qiskit lacks, with Braket's names and matrices.
 std::span<const NamedGate> list_braket_gates();
 
+// The native gates of Quantinuum's hqslib1.inc that Qiskit lacks, with pytket's matrices.
+std::span<const NamedGate> list_quantinuum_gates();
+
 // Returns nullptr for an unknown name.
 const NamedGate* find_named_gate(std::string_view name);
 

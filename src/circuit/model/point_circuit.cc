@@ -9,10 +9,10 @@ namespace {
 // The later layers are not copied, since they may not fit in memory twice.
 Job copy_point_job(const Job& job, size_t point) {
   // The binding does not compile unless it names every field.
-  const auto& [name, qubit_count, circuit, time_step, trotter_order, model_text, observables, initial_states,
-               prepared_states, truncations, convergence_tolerance, accuracy, parameter_names, parameter_order,
-               parameter_points, point_layer_counts, output_repetitions, gradient, use_symmetry, computes_corrections,
-               arithmetic_version, priority, resources, checkpoint] = job;
+  const auto& [name, qubit_count, circuit, time_step, trotter_order, model_text, metadata_text, observables,
+               initial_states, prepared_states, thermal_states, truncations, convergence_tolerance, accuracy,
+               parameter_names, parameter_order, parameter_points, point_layer_counts, output_repetitions, gradient,
+               use_symmetry, computes_corrections, arithmetic_version, priority, resources, checkpoint] = job;
   const auto layers_end =
       circuit.layers.begin() + static_cast<ptrdiff_t>(std::min(point_layer_counts.at(point), circuit.layers.size()));
   Circuit point_circuit{{circuit.layers.begin(), layers_end}, circuit.repeat, circuit.has_layers};
@@ -23,9 +23,11 @@ Job copy_point_job(const Job& job, size_t point) {
           time_step,
           trotter_order,
           model_text,
+          metadata_text,
           observables,
           initial_states,
           prepared_states,
+          thermal_states,
           truncations,
           convergence_tolerance,
           accuracy,

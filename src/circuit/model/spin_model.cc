@@ -26,7 +26,9 @@ std::vector<TermLayer> SpinHamiltonian::make_layers(size_t step) const {
   for (size_t axis = 0; axis < kAxes.size(); ++axis) {
     TermLayer& layer = kAxes[axis] == Pauli::kZ ? diagonal_layer : layers.emplace_back();
     for (uint32_t site = 0; site < site_count; ++site) {
-      layer.push_back({{{site, kAxes[axis]}}, fields[axis].get_value(step), field_factor});
+      const LinearExpression& field = fields[axis].get_value(step);
+      layer.push_back(
+          {{{site, kAxes[axis]}}, kAxes[axis] == Pauli::kZ ? field + random_fields[site] : field, field_factor});
     }
   }
   layers.push_back(std::move(diagonal_layer));

@@ -22,6 +22,7 @@ struct SpinHamiltonian {
   uint32_t site_count = 0;
   std::vector<Exchange> exchanges;
   Components fields;
+  std::vector<LinearExpression> random_fields;  // Along Z, one for each site.
   double coupling_factor = 1;
   double field_factor = 1;
 

@@ -1,15 +1,24 @@
 #include "circuit/model/trotter_step.h"
 
+// A first-order step has a layer for each set of disjoint bonds (horizontal even and odd, vertical even and odd,
+// next-nearest), and then one for U and v. An odd periodic extent adds a set, and complex hopping doubles its
+// direction's layers. A second-order step puts half of the hopping on either side, mirrored. The interaction is applied
+// as U (n_up - 1/2)(n_down - 1/2), with the remaining multiple of the particle number wherever that matters.
+//
+// In a `hamiltonian` model, an imaginary part is dropped only up to 1e-7 of the largest coefficient or 1e-5 of its own
+// real part. A fermionic term with the coefficient 0 is ignored, unless it is a model's term on at most two sites.
+
 namespace paulimesh {
 
 void append_terms(PauliSum sum, const LinearExpression& coefficient, TermLayer& layer) {
   for (ObservableTerm& term : sum) layer.push_back({std::move(term.pauli), coefficient, term.coefficient});
 }
 
-PauliSum sum_layers(const std::vector<TermLayer>& layers) {
+PauliSum sum_layers(const std::vector<TermLayer>& layers, std::span<const double> parameter_values) {
   PauliSum sum;
   for (const TermLayer& layer : layers) {
-    for (const HamiltonianTerm& term : layer) sum.push_back({term.pauli, term.coefficient.constant * term.factor});
+    for (const HamiltonianTerm& term : layer)
+      sum.push_back({term.pauli, term.coefficient.compute_value(parameter_values) * term.factor});
   }
   return sum;
 }

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <span>
 #include <vector>
 
 #include "circuit/model/job.h"
@@ -22,8 +23,8 @@ using TermLayer = std::vector<HamiltonianTerm>;
 // Appends `coefficient` times `sum` to `layer`.
 void append_terms(PauliSum sum, const LinearExpression& coefficient, TermLayer& layer);
 
-// Returns the sum of all terms, which have no parameters.
-PauliSum sum_layers(const std::vector<TermLayer>& layers);
+// Returns the sum of all terms. Without `parameter_values`, all parameters are 0.
+PauliSum sum_layers(const std::vector<TermLayer>& layers, std::span<const double> parameter_values = {});
 
 // Order 1 applies each layer for `time_step`. Order 2 applies all but the last for half of it, the last, and the others
 // again in reverse. There is at least one layer.

@@ -136,7 +136,13 @@ void StatementParser::parse_gate_definition(Statement& /*statement*/) {
   gate.qubit_count = declare_arguments(NameKind::kOperand);
   if (keyword == "opaque") {
     lexer_.expect_token(";");
-    if (!is_delay_name(gate.name)) gate.kind = Definition::Kind::kOpaqueGate;
+    const Definition* native_gate = find_quantinuum_gate(gate.name);
+    if (native_gate != nullptr && native_gate->argument_count == gate.argument_count &&
+        native_gate->qubit_count == gate.qubit_count) {
+      gate = *native_gate;
+    } else if (!is_delay_name(gate.name)) {
+      gate.kind = Definition::Kind::kOpaqueGate;
+    }
   } else {
     Statement block;
     parse_block(block);

@@ -9,6 +9,40 @@
 #include "circuit/qasm/interpreter.h"
 #include "circuit/qasm/statement_parser.h"
 
+// The rules of OpenQASM beyond those in docs/job-format.md. The header selects version 2.0, 3.0 or 3.1. Without one, a
+// text with `qreg` and no statement of version 3 is version 2. A program without any qubit is refused as incomplete. As
+// an entry of `circuit.gates`, a program acts on the first qubits; only the first entry may have resets, and only the
+// last measurements.
+//
+// - The named gates, `qelib1.inc` and `stdgates.inc` are predefined, and in version 3 Braket's gates too. The file's
+//   own definitions take precedence, and count as one gate up to 256 rotations.
+// - Version 2 may also include Quantinuum's `hqslib1.inc` or `hqslib1_dev.inc`, or declare their gates `opaque`: `U1q`,
+//   `Rz`, `ZZ`, `RZZ`, `Rxxyyzz`, and `sleep`, `orderN` and `groupN`, which have no effect. With these files `cu3` and
+//   `c3sqrtx` need a definition, since theirs differ from Qiskit's, and `Rxxyyzz_zphase` is refused. No other file can
+//   be included.
+// - `reset` must precede the gates on its qubit. It has no effect if `repeat` is 1, the qubit starts as 0 and the
+//   operator is neither kept nor exported. Otherwise it is amplitude damping.
+//
+// In version 3:
+// - Inputs are the job's parameters, such as `"w[2]"` for an array element. With a gradient or several points, angles
+//   must be linear in them. Real inputs and gate arguments are doubles, not reduced modulo 2 pi. An integer input must
+//   fit its type.
+// - An `angle` variable is reduced modulo 2 pi. If it depends on inputs and is halved or controls a rotation, as in
+//   `crz`, the circuit is linear only while it stays within one turn over the ranges of the parameters. Such a
+//   variable, or a `float`, is rounded only if it has under 32 bits, which is nonlinear.
+// - Integers follow C99 with a 64-bit `int`, and wrap on conversion to a sized or unsigned type. Other results beyond
+//   64 bits are refused. `/` truncates, so an angle or exponent that depends on a division with a remainder is refused:
+//   write `1.0/2` or `int(a/b)`. `angle[n]` is fixed-point. Ranges include their end.
+// - Physical qubits `$k` cannot be mixed with declared ones, and the job may have more.
+// - Global phases follow the specification: `U` is exp(i theta/2) times Qiskit's `UGate`, and `u2` and `u3` have
+//   determinant 1. A `cx` defined as `ctrl @ U(pi, 0, pi)` is still the CNOT. Braket's `U` differs, so a program with
+//   Braket's gates or pragmas may not modify `U`.
+// - Powers that are fractional or inputs use eigenphases in (-pi, pi]. The gate needs at most 256 constant rotations,
+//   which act on one qubit, or commute and have at most 12 independent generators. Each control doubles the rotations.
+// - Refused are `complex`, `extern`, `cal`, `defcal`, slices as `mutable` arguments, aliases of unmeasured classical
+//   values, device-dependent durations that affect a gate, Braket's pragmas except `result` and `verbatim`, and pragmas
+//   or annotations about `noise`, `kraus` or `unitary`. Others are ignored.
+
 namespace paulimesh {
 namespace {
 

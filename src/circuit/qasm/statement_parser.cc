@@ -161,10 +161,12 @@ void StatementParser::parse_include(Statement& /*statement*/) {
   if (lexer_.get_token().kind != TokenKind::kString) lexer_.throw_unexpected("a file name in double quotes");
   const std::string_view text = lexer_.take_token().text;
   const std::string_view path = text.substr(1, text.size() - 2);
-  if (path != "qelib1.inc" && path != "stdgates.inc") {
-    throw QasmError(
-        fmt::format(R"(cannot include {}, only "qelib1.inc" and "stdgates.inc"; copy its definitions into this file)",
-                    quote_text(path)));
+  if (!lexer_.is_version_3() && (path == "hqslib1.inc" || path == "hqslib1_dev.inc")) {
+    symbols_.include_quantinuum_gates();
+  } else if (path != "qelib1.inc" && path != "stdgates.inc") {
+    throw QasmError(fmt::format(R"(cannot include {}, only "qelib1.inc", "stdgates.inc" and, in OpenQASM 2, )"
+                                R"("hqslib1.inc"; copy its definitions into this file)",
+                                quote_text(path)));
   }
   lexer_.expect_token(";");
 }

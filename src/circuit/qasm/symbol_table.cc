@@ -3,6 +3,8 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <deque>
+#include <string>
 #include <utility>
 
 #include "circuit/model/text.h"
@@ -28,16 +30,41 @@ constexpr auto kBraketAliases = std::to_array<std::pair<std::string_view, std::s
                                                                                               {"zz", "rzz"},
                                                                                               {"ccnot", "ccx"}});
 
+// hqslib1.inc defines these with other matrices than Qiskit and pytket do, so a call is ambiguous.
+constexpr auto kAmbiguousQuantinuumGates = std::to_array<std::string_view>({"cu3", "c3sqrtx"});
+
+Definition define_named_gate(std::string_view name, const NamedGate& gate, bool is_braket_gate = false) {
+  return {.kind = Definition::Kind::kNamedGate,
+          .name = name,
+          .argument_count = gate.angle_count,
+          .qubit_count = gate.qubit_count,
+          .named_gate = &gate,
+          .is_braket_gate = is_braket_gate,
+          .min_rotation_count = gate.max_rotation_count};
+}
+
+GateMap make_quantinuum_gates() {
+  constexpr uint32_t kMaxDirectiveQubitCount = 20;
+  static std::deque<std::string> directive_names;  // Owns the keys of the directives.
+  GateMap gates;
+  for (const auto& [alias, name] : {std::pair("U1q", "r"), {"Rz", "rz"}, {"RZZ", "rzz"}, {"sleep", "u0"}}) {
+    gates[alias] = define_named_gate(alias, *find_named_gate(name));
+  }
+  for (const NamedGate& gate : list_quantinuum_gates()) gates[gate.name] = define_named_gate(gate.name, gate);
+  // Scheduling directives, which have no effect on the state.
+  for (const std::string_view prefix : {"order", "group"}) {
+    for (uint32_t qubit_count = 2; qubit_count <= kMaxDirectiveQubitCount; ++qubit_count) {
+      const std::string_view name = directive_names.emplace_back(fmt::format("{}{}", prefix, qubit_count));
+      gates[name] = {.kind = Definition::Kind::kNamedGate, .name = name, .qubit_count = qubit_count};
+    }
+  }
+  return gates;
+}
+
 GateMap make_predefined_gates(Version version) {
   GateMap gates;
   const auto add_gate = [&](std::string_view name, const NamedGate& gate, bool is_braket_gate = false) {
-    gates[name] = {.kind = Definition::Kind::kNamedGate,
-                   .name = name,
-                   .argument_count = gate.angle_count,
-                   .qubit_count = gate.qubit_count,
-                   .named_gate = &gate,
-                   .is_braket_gate = is_braket_gate,
-                   .min_rotation_count = gate.max_rotation_count};
+    gates[name] = define_named_gate(name, gate, is_braket_gate);
   };
   for (const NamedGate& gate : list_named_gates()) add_gate(gate.name, gate);
   for (const auto& [alias, name] : {std::pair("U", "u"), {"CX", "cx"}, {"phase", "p"}, {"cphase", "cp"}}) {
@@ -57,6 +84,12 @@ GateMap make_predefined_gates(Version version) {
 }
 
 }  // namespace
+
+const Definition* find_quantinuum_gate(std::string_view name) {
+  static const GateMap kGates = make_quantinuum_gates();
+  const auto entry = kGates.find(name);
+  return entry == kGates.end() ? nullptr : &entry->second;
+}
 
 SymbolTable::SymbolTable(Version version) : version_(version) {}
 
@@ -119,6 +152,13 @@ const Definition& SymbolTable::get_gate(std::string_view name) const {
   static const GateMap kVersion2Gates = make_predefined_gates(Version::k2);
   static const GateMap kVersion3Gates = make_predefined_gates(Version::k3);
   const GateMap& predefined_gates = version_ == Version::k2 ? kVersion2Gates : kVersion3Gates;
+  if (has_quantinuum_gates_ && !has_definition(name)) {
+    if (const Definition* gate = find_quantinuum_gate(name)) return *gate;
+    if (std::ranges::count(kAmbiguousQuantinuumGates, name) != 0) {
+      throw QasmError(fmt::format("gate {} has different matrices in hqslib1.inc and in Qiskit; define it in this file",
+                                  quote_text(name)));
+    }
+  }
   for (const GateMap* gates : {&definitions_, &predefined_gates}) {
     const auto entry = gates->find(name);
     if (entry == gates->end()) continue;

@@ -15,6 +15,9 @@ namespace paulimesh::qasm {
 // OpenQASM 2 has separate names for these two. In OpenQASM 3 they share one namespace.
 enum class NameKind : uint8_t { kValue, kOperand };
 
+// Returns the gate that Quantinuum's include files declare as opaque under `name`, or nullptr.
+const Definition* find_quantinuum_gate(std::string_view name);
+
 // The variables, gates and subroutines that are in scope. Methods throw QasmError.
 class SymbolTable {
  public:
@@ -34,6 +37,8 @@ class SymbolTable {
 
   // The reference stays valid as long as the table. A definition takes precedence over a predefined gate.
   Definition& add_definition(Definition definition);
+  // Predefines the gates of hqslib1.inc and hqslib1_dev.inc.
+  void include_quantinuum_gates() { has_quantinuum_gates_ = true; }
   [[nodiscard]] bool has_definition(std::string_view name) const { return definitions_.contains(name); }
   [[nodiscard]] const Definition& get_gate(std::string_view name) const;
   [[nodiscard]] const Definition* find_subroutine(std::string_view name) const;
@@ -56,6 +61,7 @@ class SymbolTable {
   std::vector<std::vector<Bindings*>> scopes_;
   std::array<SlotCount, 2> slot_counts_;  // Global and local.
   bool is_in_definition_ = false;
+  bool has_quantinuum_gates_ = false;
   std::unordered_map<std::string_view, Definition> definitions_;
 };
 

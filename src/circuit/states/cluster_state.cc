@@ -140,6 +140,12 @@ class ClusterState : public PreparedState {
     return compute_parities(string, &Cluster::dominant_basis);
   }
   [[nodiscard]] bool has_small_values() const override { return has_small_values_; }
+  [[nodiscard]] bool is_diagonal_product() const override {
+    return std::ranges::all_of(clusters_, [](const Cluster& cluster) {
+      return cluster.table.size() == 4 && cluster.table[0] == 1 && cluster.table[static_cast<size_t>(Pauli::kX)] == 0 &&
+             cluster.table[static_cast<size_t>(Pauli::kY)] == 0;
+    });
+  }
 
   // Only three vectors of a Cluster count, since this decides how the `prepare` of a stored job is read.
   [[nodiscard]] uint64_t get_byte_count() const override {

@@ -1,16 +1,19 @@
 #include "circuit/states/gaussian_state.h"
 
 #include <algorithm>
-#include <bit>
+#include <array>
 #include <cmath>
 #include <complex>
-#include <limits>
 #include <utility>
 
 #include "circuit/model/input_limits.h"
 #include "circuit/model/portable_math.h"
+#include "circuit/states/gaussian_orbit_evaluator.h"
+#include "circuit/states/majorana_operators.h"
 #include "circuit/states/parity_hash.h"
+#include "circuit/states/pivoted_pfaffian.h"
 #include "circuit/states/shell_quadrature.h"
+#include "circuit/states/small_pfaffians.h"
 #include "circuit/states/state_rotations.h"
 
 namespace paulimesh {
@@ -19,90 +22,6 @@ namespace {
 // Smaller covariances are rounding residues.
 constexpr double kMinMagnitude = 1e-15;
 
-// Stores the indices of the Majorana operators (make_majorana_operator) whose product in ascending order is i^phase
-// times `string`, and returns the phase.
-//
-// The factor of the product on a qubit is X^a Y^b Z^p, where a and b are its own two operators, and p is the parity of
-// those on higher qubits.
-int list_majorana_operators(const PauliString& string, std::vector<uint32_t>& indices) {
-  indices.clear();
-  int phase = -string.phase;
-  uint64_t higher_parity = 0;
-  for (size_t word = string.x.size(); word-- > 0;) {
-    uint64_t parities = string.x[word];
-    for (int shift = 1; shift < 64; shift *= 2) parities ^= parities >> shift;
-    parities ^= higher_parity;
-    higher_parity = 0 - (parities & 1);
-    parities ^= string.x[word];
-    const uint64_t second = string.z[word] ^ parities;
-    const uint64_t first = string.x[word] ^ second;
-    phase += std::popcount(first & second) + std::popcount(~first & second & parities) -
-             std::popcount(first & ~second & parities);
-    for (uint64_t bits = first | second; bits != 0;) {
-      const int bit = 63 - std::countl_zero(bits);
-      bits ^= uint64_t{1} << bit;
-      const auto index = static_cast<uint32_t>(2 * (64 * word + bit));
-      if ((second >> bit & 1) != 0) indices.push_back(index + 1);
-      if ((first >> bit & 1) != 0) indices.push_back(index);
-    }
-  }
-  std::ranges::reverse(indices);
-  return phase & 3;
-}
-
-// `masks` has the parities of each Majorana operator.
-uint64_t compute_parities(const PauliString& string, std::span<const uint64_t> masks) {
-  std::vector<uint32_t> indices;
-  list_majorana_operators(string, indices);
-  uint64_t parities = 0;
-  for (const uint32_t index : indices) parities ^= masks[index];
-  return parities;
-}
-
-// These avoid the C library, whose results for complex numbers depend on the machine.
-double get_pivot_size(double value) { return std::abs(value); }
-double get_pivot_size(std::complex<double> value) { return value.real() * value.real() + value.imag() * value.imag(); }
-double invert_pivot(double value) { return 1 / value; }
-std::complex<double> invert_pivot(std::complex<double> value) { return std::conj(value) * (1 / get_pivot_size(value)); }
-
-// Eliminates two rows at a time, with pivoting. `matrix` is antisymmetric and stored by rows. Only the entries above
-// its diagonal are read, and they are overwritten.
-template <typename Scalar>
-Scalar compute_pfaffian(Scalar* matrix, size_t size) {
-  Scalar pfaffian = 1;
-  for (size_t first = 0; first < size; first += 2) {
-    Scalar* const first_row = &matrix[first * size];
-    Scalar* const second_row = first_row + size;
-    const size_t second = first + 1;
-    size_t pivot = second;
-    double pivot_size = get_pivot_size(first_row[second]);
-    for (size_t column = second + 1; column < size; ++column) {
-      const double column_size = get_pivot_size(first_row[column]);
-      if (column_size > pivot_size) pivot = column;
-      pivot_size = std::max(pivot_size, column_size);
-    }
-    if (pivot_size < std::numeric_limits<double>::min()) return 0;
-    if (pivot != second) {
-      std::swap(first_row[second], first_row[pivot]);
-      for (size_t row = second + 1; row < pivot; ++row)
-        second_row[row] = -std::exchange(matrix[row * size + pivot], -second_row[row]);
-      second_row[pivot] = -second_row[pivot];
-      std::swap_ranges(second_row + pivot + 1, second_row + size, &matrix[pivot * size + pivot + 1]);
-      pfaffian = -pfaffian;
-    }
-    pfaffian *= first_row[second];
-    const Scalar inverse = invert_pivot(first_row[second]);
-    for (size_t row = second + 1; row + 1 < size; ++row) {
-      const Scalar first_factor = second_row[row] * inverse;
-      const Scalar second_factor = first_row[row] * inverse;
-      for (size_t column = row + 1; column < size; ++column) {
-        matrix[row * size + column] += first_factor * first_row[column] - second_factor * second_row[column];
-      }
-    }
-  }
-  return pfaffian;
-}
-
 // The covariances <-i first second> of the Majorana operators with first < second.
 class CovarianceMatrix {
  public:
@@ -110,6 +29,11 @@ class CovarianceMatrix {
 
   double& get_entry(size_t row, size_t column) { return entries_[get_row_offset(row) + column]; }
   [[nodiscard]] double get_entry(size_t row, size_t column) const { return entries_[get_row_offset(row) + column]; }
+
+  // Accepts both orders of the operators.
+  [[nodiscard]] double get_covariance(size_t first, size_t second) const {
+    return get_entry(std::min(first, second), std::max(first, second)) * (first < second ? 1 : -1);
+  }
 
   // Adds the covariances that are linear in <c+_row c_column>, for the modes from `first_mode` on.
   void add_correlations(const ComplexMatrix& correlations, size_t first_mode) {
@@ -153,7 +77,7 @@ class CovarianceMatrix {
 
 // By Wick's theorem, a product of 2m Majorana operators has the expectation value i^m times the Pfaffian of their
 // covariances. With open shells, that is averaged over their fillings.
-class GaussianState : public PreparedState {
+class GaussianState : public PreparedState, public MajoranaMoments {
  public:
   GaussianState(const StateRecipe& recipe, uint32_t qubit_count)
       : size_(2 * size_t{qubit_count}), matrices_(1 + recipe.open_shells.size(), CovarianceMatrix(size_)) {
@@ -178,25 +102,35 @@ class GaussianState : public PreparedState {
   }
 
   [[nodiscard]] double get_expectation(const PauliString& string) const override {
-    thread_local std::vector<uint32_t> indices;
-    const int phase = list_majorana_operators(string, indices);
-    if (indices.size() % 2 != 0) return 0;
-    double value = 1;
-    for (auto begin = indices.begin(); begin != indices.end();) {
-      const Block& block = *std::ranges::upper_bound(blocks_, *begin, {}, &Block::end_index);
-      const auto end = std::lower_bound(begin, indices.end(), block.end_index);
-      if ((end - begin) % 2 != 0) return 0;
-      value *= compute_mean_pfaffian({begin, end}, block.shells);
-      begin = end;
-    }
-    return ((indices.size() / 2 + 4 - static_cast<size_t>(phase)) & 2) == 0 ? value : -value;
+    // The initial values in the results of earlier releases have the rounding errors of the elimination.
+    return evaluate_majorana_product(string, [&](std::span<const uint32_t> indices) {
+      return multiply_blocks(indices, [&](std::span<const uint32_t> block_indices, const Block& block) {
+        return compute_mean_pfaffian(block_indices, block.shells);
+      });
+    });
+  }
+
+  [[nodiscard]] std::unique_ptr<const OrbitEvaluator> make_orbit_evaluator(const Basis& basis,
+                                                                           const SymmetryGroup& group) const override {
+    return make_gaussian_orbit_evaluator(*this, size_, basis, group);
+  }
+
+  [[nodiscard]] double compute_moment(std::span<const uint32_t> indices) const override {
+    return multiply_blocks(indices, [&](std::span<const uint32_t> block_indices, const Block& block) {
+      return compute_block_moment(block_indices, block);
+    });
+  }
+  [[nodiscard]] size_t get_matrix_count() const override { return matrices_.size(); }
+  void copy_row(size_t matrix_index, uint32_t row, std::span<double> entries) const override {
+    for (size_t column = 0; column < size_; ++column)
+      entries[column] = matrices_[matrix_index].get_covariance(row, column);
   }
 
   [[nodiscard]] uint64_t get_parities(const PauliString& string) const override {
-    return compute_parities(string, parity_masks_);
+    return compute_operator_parities(string, parity_masks_);
   }
   [[nodiscard]] uint64_t get_dominant_parities(const PauliString& string) const override {
-    return compute_parities(string, dominant_masks_);
+    return compute_operator_parities(string, dominant_masks_);
   }
   [[nodiscard]] bool has_small_values() const override { return dominant_masks_ != parity_masks_; }
 
@@ -212,7 +146,25 @@ class GaussianState : public PreparedState {
   struct Block {
     size_t end_index = 0;
     std::vector<size_t> shells{};
+    // Only an even and an odd operator have a covariance, as with real orbitals. A Pfaffian is then a determinant.
+    bool is_bipartite = true;
   };
+
+  // Returns the product of the moments of the blocks. `compute_factor` gets those with at least four operators.
+  template <typename Function>
+  [[nodiscard]] double multiply_blocks(std::span<const uint32_t> indices, const Function& compute_factor) const {
+    double moment = 1;
+    while (!indices.empty()) {
+      const Block& block = blocks_[block_of_operator_[indices.front()]];
+      size_t count = 0;
+      for (const uint32_t index : indices) count += index < block.end_index ? 1 : 0;
+      if (count % 2 != 0) return 0;
+      moment *=
+          count == 2 ? matrices_[0].get_entry(indices[0], indices[1]) : compute_factor(indices.first(count), block);
+      indices = indices.subspan(count);
+    }
+    return moment;
+  }
 
   // A string with a nonzero value has an even number of operators in each connected component of the covariances.
   void find_components() {
@@ -258,10 +210,12 @@ class GaussianState : public PreparedState {
   void find_blocks() {
     std::vector<size_t> last_partners(size_);  // By operator.
     std::vector<size_t> first_rows(matrices_.size(), size_);
+    std::vector<bool> has_partner_of_equal_parity(size_);
     for (size_t index = 0; index < matrices_.size(); ++index) {
       for (size_t row = 0; row < size_; ++row) {
         for (size_t column = row + 1; column < size_; ++column) {
           if (matrices_[index].get_entry(row, column) == 0) continue;
+          if ((row ^ column) % 2 == 0) has_partner_of_equal_parity[row] = true;
           first_rows[index] = std::min(first_rows[index], row);
           size_t& last_partner = last_partners[index == 0 ? row : first_rows[index]];
           last_partner = std::max(last_partner, column);
@@ -271,17 +225,89 @@ class GaussianState : public PreparedState {
     for (size_t row = 0; row < size_; ++row) {
       if (blocks_.empty() || blocks_.back().end_index == row) blocks_.push_back({row + 1});
       blocks_.back().end_index = std::max(blocks_.back().end_index, last_partners[row] + 1);
+      blocks_.back().is_bipartite &= !has_partner_of_equal_parity[row];
+      block_of_operator_.push_back(blocks_.size() - 1);
       for (size_t shell = 0; shell < quadratures_.size(); ++shell) {
         if (first_rows[1 + shell] == row) blocks_.back().shells.push_back(shell);
       }
     }
   }
 
+  [[nodiscard]] double compute_block_moment(std::span<const uint32_t> indices, const Block& block) const {
+    const size_t size = indices.size();
+    if (block.is_bipartite) {
+      size_t odd_count = 0;
+      for (const uint32_t index : indices) odd_count += index % 2;
+      if (2 * odd_count != size) return 0;
+    }
+    if (block.shells.size() > 1) return compute_mean_pfaffian(indices, block.shells);
+    if (size == 4)
+      return block.is_bipartite ? expand_bipartite_moment<2>(indices, block) : expand_moment<4>(indices, block);
+    if (size == 6)
+      return block.is_bipartite ? expand_bipartite_moment<3>(indices, block) : expand_moment<6>(indices, block);
+    if (size == 8 && block.is_bipartite) return expand_bipartite_moment<4>(indices, block);
+    return compute_mean_pfaffian(indices, block.shells);
+  }
+
+  template <size_t kSize>
+  [[nodiscard]] double expand_moment(std::span<const uint32_t> indices, const Block& block) const {
+    const auto gather_entries = [&](const CovarianceMatrix& matrix) {
+      std::array<double, kSize*(kSize - 1) / 2> entries;
+      for (size_t row = 0, count = 0; row < kSize; ++row) {
+        for (size_t column = row + 1; column < kSize; ++column)
+          entries[count++] = matrix.get_entry(indices[row], indices[column]);
+      }
+      return entries;
+    };
+    return average_polynomial(block, kSize / 2, gather_entries,
+                              [](const auto& entries) { return expand_pfaffian<kSize>(entries); });
+  }
+
+  // `indices` has kPairCount even and as many odd operators.
+  template <size_t kPairCount>
+  [[nodiscard]] double expand_bipartite_moment(std::span<const uint32_t> indices, const Block& block) const {
+    std::array<uint32_t, 2 * kPairCount> sorted{};  // The even operators, and then the odd ones.
+    // The determinant is the Pfaffian of the operators in alternating order.
+    size_t exchange_count = kPairCount * (kPairCount - 1) / 2;
+    for (size_t position = 0, odd_count = 0; position < 2 * kPairCount; ++position) {
+      const size_t is_odd = indices[position] % 2;
+      sorted[is_odd * (kPairCount + odd_count) + (1 - is_odd) * (position - odd_count)] = indices[position];
+      exchange_count += (1 - is_odd) * odd_count;
+      odd_count += is_odd;
+    }
+    const auto gather_entries = [&](const CovarianceMatrix& matrix) {
+      std::array<double, kPairCount * kPairCount> entries;
+      for (size_t entry = 0; entry < entries.size(); ++entry)
+        entries[entry] = matrix.get_covariance(sorted[entry / kPairCount], sorted[kPairCount + entry % kPairCount]);
+      return entries;
+    };
+    const auto expand_entries = [](const auto& entries) { return expand_determinant<kPairCount>(entries); };
+    return (1 - 2 * static_cast<int>(exchange_count % 2)) *
+           average_polynomial(block, kPairCount, gather_entries, expand_entries);
+  }
+
+  // Returns the mean of a polynomial of `degree` in some covariances, over the fillings of the block's only shell.
+  template <typename Gatherer, typename Polynomial>
+  [[nodiscard]] double average_polynomial(const Block& block, size_t degree, const Gatherer& gather_entries,
+                                          const Polynomial& evaluate_polynomial) const {
+    const auto entries = gather_entries(matrices_[0]);
+    if (block.shells.empty()) return evaluate_polynomial(entries);
+    const auto derivatives = gather_entries(matrices_[1 + block.shells.front()]);
+    const std::span nodes = quadratures_[block.shells.front()].get_nodes(degree);
+    std::array<std::complex<double>, std::tuple_size_v<decltype(entries)>> node_entries;
+    double sum = 0;
+    for (const ShellQuadrature::Node& node : nodes.first(nodes.size() / 2)) {
+      for (size_t entry = 0; entry < entries.size(); ++entry)
+        node_entries[entry] = entries[entry] + node.occupation_offset * derivatives[entry];
+      sum += (node.weight * evaluate_polynomial(node_entries)).real();
+    }
+    return 2 * sum;
+  }
+
   [[nodiscard]] double compute_mean_pfaffian(std::span<const uint32_t> indices, std::span<const size_t> shells) const {
     thread_local std::vector<double> submatrices;  // The mean, and then each shell.
     thread_local std::vector<std::complex<double>> node_matrix;
     const size_t size = indices.size();
-    if (size == 2) return matrices_[0].get_entry(indices[0], indices[1]);
     submatrices.resize(std::max(submatrices.size(), (1 + shells.size()) * size * size));
     matrices_[0].copy_submatrix(indices, submatrices.data());
     if (shells.empty()) return compute_pfaffian(submatrices.data(), size);
@@ -317,6 +343,7 @@ class GaussianState : public PreparedState {
   std::vector<CovarianceMatrix> matrices_;
   std::vector<ShellQuadrature> quadratures_;  // By open shell.
   std::vector<Block> blocks_;
+  std::vector<uint32_t> block_of_operator_;
   std::vector<uint64_t> parity_masks_;
   std::vector<uint64_t> dominant_masks_;
 };

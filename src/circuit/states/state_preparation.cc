@@ -7,6 +7,7 @@
 #include "circuit/model/input_limits.h"
 #include "circuit/states/cluster_state.h"
 #include "circuit/states/gaussian_state.h"
+#include "circuit/states/mapped_state.h"
 #include "pauli/tableau.h"
 
 namespace paulimesh {
@@ -15,37 +16,27 @@ namespace {
 // The tolerance of the compiler for the same decision.
 constexpr double kCliffordTolerance = 1e-14;
 
-// A state followed by a Clifford circuit C, whose `frame` maps a string P to C+ P C.
-class TransformedState : public PreparedState {
- public:
-  TransformedState(std::shared_ptr<const PreparedState> state, Tableau frame)
-      : state_(std::move(state)), frame_(std::move(frame)) {}
-
-  [[nodiscard]] double get_expectation(const PauliString& string) const override {
-    return state_->get_expectation(map_string(string));
-  }
-  [[nodiscard]] uint64_t get_parities(const PauliString& string) const override {
-    return state_->get_parities(map_string(string));
-  }
-  [[nodiscard]] uint64_t get_dominant_parities(const PauliString& string) const override {
-    return state_->get_dominant_parities(map_string(string));
-  }
-  [[nodiscard]] bool has_small_values() const override { return state_->has_small_values(); }
-  // The rows count as dense strings, so the limit on prepared states does not depend on the gates.
-  [[nodiscard]] uint64_t get_byte_count() const override {
-    const uint64_t qubit_count = frame_.get_qubit_count();
-    return state_->get_byte_count() + 2 * qubit_count * (sizeof(PauliString) + qubit_count / 4 + 64);
-  }
-
- private:
+struct CliffordMap {
   [[nodiscard]] PauliString map_string(const PauliString& string) const {
     thread_local BlockString image;
-    frame_.map_pauli(BlockString(string), image);
-    return image.convert_to_dense(frame_.get_qubit_count());
+    frame.map_pauli(BlockString(string), image);
+    return image.convert_to_dense(frame.get_qubit_count());
   }
 
-  std::shared_ptr<const PreparedState> state_;
-  Tableau frame_;
+  Tableau frame;
+};
+
+// A state followed by a Clifford circuit C, whose `frame` maps a string P to C+ P C.
+class TransformedState : public MappedState<CliffordMap> {
+ public:
+  TransformedState(std::shared_ptr<const PreparedState> state, Tableau frame)
+      : MappedState(std::move(state), {std::move(frame)}) {}
+
+  // The rows count as dense strings, so the limit on prepared states does not depend on the gates.
+  [[nodiscard]] uint64_t get_byte_count() const override {
+    const uint64_t qubit_count = get_map().frame.get_qubit_count();
+    return get_state().get_byte_count() + 2 * qubit_count * (sizeof(PauliString) + qubit_count / 4 + 64);
+  }
 };
 
 }  // namespace
@@ -87,8 +78,9 @@ std::shared_ptr<const PreparedState> prepare_state(const StateRecipe& recipe, st
       inner_factor_count += inner_rotations.back().generator.size();
     }
   }
-  std::shared_ptr<const PreparedState> state;
-  const bool is_product = recipe.correlations.empty();
+  if (recipe.sampled_state && !inner_rotations.empty()) return nullptr;
+  std::shared_ptr<const PreparedState> state = recipe.sampled_state;
+  const bool is_product = state == nullptr && recipe.correlations.empty();
   if (is_product && form == StateForm::kTables)
     state = make_cluster_state(recipe.bloch_vectors, inner_rotations, operation_count);
   if (state == nullptr) state = make_gaussian_state(recipe, inner_rotations, qubit_count, operation_count);

@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "circuit/model/job.h"
+#include "circuit/model/thermal_state_summary.h"
 #include "circuit/states/prepared_state.h"
 
 namespace paulimesh {
@@ -26,12 +27,17 @@ struct OpenShell {
   size_t first_mode = 0;
 };
 
-// A product state or a state of free fermions, followed by rotations.
+// A product state or a state of free fermions, followed by rotations, or else a sampled state.
 struct StateRecipe {
   std::vector<BlochVector> bloch_vectors{};  // One for each qubit, unless there are `correlations`.
   ComplexMatrix correlations{};              // <c+_row c_column>.
   std::vector<OpenShell> open_shells{};      // `correlations` includes their mean. Without any, it is Gaussian.
   std::vector<Rotation> rotations{};         // In circuit order, without parameters.
+  // If these are set, they replace the other fields: one Markov chain of a Gibbs state, and that state's summary.
+  std::shared_ptr<const PreparedState> sampled_state{};
+  std::shared_ptr<const ThermalStateSummary> thermal_summary{};
+
+  [[nodiscard]] bool is_product() const { return correlations.empty() && rotations.empty() && !sampled_state; }
 };
 
 enum class StateForm : uint8_t {

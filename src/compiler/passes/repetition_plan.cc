@@ -59,13 +59,14 @@ std::optional<PeriodicRange> find_periodic_rounds(const Segment& segment, std::s
 std::vector<ScheduledGroup> schedule_segment(const Segment& segment, std::span<const size_t> boundaries,
                                              size_t first_gate, const PlanInput& input) {
   std::vector<ScheduledGroup> groups = schedule_instructions(segment, input.keep_gates_whole);
-  if (!input.may_rewrite_gates()) return groups;
+  const bool is_plain = input.may_rewrite_gates() && segment.noise_strings.empty();
+  if (input.keeps_earliest_rounds || (!is_plain && input.arithmetic_version < 8)) return groups;
   std::vector<uint8_t> starts_layer(segment.gates.size());
   for (auto boundary = std::ranges::lower_bound(boundaries, first_gate);
        boundary != boundaries.end() && *boundary - first_gate < starts_layer.size(); ++boundary) {
     starts_layer[*boundary - first_gate] = 1;
   }
-  if (prefer_consecutive_rounds(segment, starts_layer, groups) || !segment.noise_strings.empty()) return groups;
+  if (prefer_consecutive_rounds(segment, starts_layer, groups) || !is_plain) return groups;
   if (boundaries.empty() && find_periodic_rounds(segment, groups)) prefer_uniform_rounds(segment, groups);
   return groups;
 }

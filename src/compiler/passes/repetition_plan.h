@@ -45,6 +45,9 @@ struct PlanInput {
   std::span<const BlockString> observable;
   bool keep_gates_whole = false;
   uint32_t arithmetic_version = kArithmeticVersion;
+  // What a weight limit removes depends on the order of commuting gates. Jobs with such a limit keep the earliest
+  // rounds, unless it is one on the Majorana length, under which consecutive rounds expose the mirrors of a lattice.
+  bool keeps_earliest_rounds = false;
 
   [[nodiscard]] bool may_rewrite_gates() const { return arithmetic_version >= 2 && !keep_gates_whole; }
 };

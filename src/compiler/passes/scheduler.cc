@@ -125,12 +125,13 @@ uint32_t measure_extent(const BlockString& string) {
   return 64 * (last.index - first.index) + std::bit_width(last.x | last.z) - 1 - std::countr_zero(first.x | first.z);
 }
 
-// Returns the length of the longest run of commuting instructions from `first` on, and adds them to a new slot.
+// Returns the length of the longest run of commuting rotations from `first` on, and adds them to a new slot.
 template <typename Iterator>
 size_t count_commuting_instructions(const Segment& segment, Iterator first, Iterator end, SlotTable& table) {
   const uint32_t slot = table.get_last_slot() + 1;
   Iterator next = first;
-  for (; next != end && !table.has_conflict_in_slot(segment.get_string(*next), slot); ++next) {
+  for (; next != end && next->rotation != nullptr && !table.has_conflict_in_slot(segment.get_string(*next), slot);
+       ++next) {
     table.add_string(segment.get_string(*next), slot);
   }
   return next - first;
@@ -190,25 +191,39 @@ std::vector<ScheduledGroup> schedule_instructions(const Segment& segment, bool k
 
 bool prefer_consecutive_rounds(const Segment& segment, std::span<const uint8_t> starts_layer,
                                std::span<ScheduledGroup> groups) {
-  if (!segment.noise_strings.empty()) return false;
   if (std::ranges::is_sorted(groups, {}, &ScheduledGroup::slot)) return true;
   const std::span instructions = segment.instructions;
   const uint32_t round_count = std::ranges::max(groups, {}, &ScheduledGroup::slot).get_round();
+  std::vector<bool> has_noise(round_count + 1);
+  for (const ScheduledGroup& group : groups) {
+    if (group.is_noise()) has_noise[group.get_round()] = true;
+    if (!group.is_noise() && group.instruction_count > 1) return false;
+  }
+  auto spare_noise_slot_count = std::ranges::count(has_noise, true);
+  const auto is_noise = [&](size_t index) { return instructions[index].rotation == nullptr; };
   SlotTable table(segment.frame.get_qubit_count());
   std::vector<size_t> earliest_ends;  // Of each round, from the last to the first.
   for (size_t end = instructions.size(); end > 0;) {
+    if (is_noise(end - 1)) {
+      if (spare_noise_slot_count-- == 0) return false;
+      while (end > 0 && is_noise(end - 1)) --end;
+      continue;
+    }
     if (earliest_ends.size() == round_count) return false;
     earliest_ends.push_back(end);
     end -= count_commuting_instructions(segment, instructions.rend() - end, instructions.rend(), table);
   }
-  size_t first = 0;
-  for (uint32_t slot = 1; !earliest_ends.empty(); slot += 2, earliest_ends.pop_back()) {
+  auto group = groups.begin();
+  for (uint32_t slot = 0; group != groups.end(); slot += 2, earliest_ends.pop_back()) {
+    for (; group != groups.end() && group->is_noise(); ++group) group->slot = slot;
+    if (group == groups.end()) break;
+    const size_t first = group->first_instruction;
     size_t end = first + count_commuting_instructions(segment, instructions.begin() + first, instructions.end(), table);
-    for (size_t candidate = end; end < instructions.size() && candidate-- > earliest_ends.back();) {
+    for (size_t candidate = end; end < instructions.size() && !is_noise(end) && candidate-- > earliest_ends.back();) {
       if (rate_layer_start(segment, starts_layer, candidate) > rate_layer_start(segment, starts_layer, end))
         end = candidate;
     }
-    for (; first < end; ++first) groups[first].slot = slot;
+    for (size_t index = first; index < end; ++index) group++->slot = slot + 1;
   }
   return true;
 }

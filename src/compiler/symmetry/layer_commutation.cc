@@ -76,8 +76,10 @@ LayerCommutation analyze_commutation(Algebra algebra, size_t mode_count, const S
   }
   if (!commutator.empty()) return {};
   std::vector<size_t> block_sizes(sum.terms.size());
-  for (size_t index = 0; index < sum.terms.size(); ++index) ++block_sizes[blocks.find_set(index)];
-  return {true, std::ranges::max(block_sizes)};
+  std::vector<uint32_t> block_of_term;
+  for (size_t index = 0; index < sum.terms.size(); ++index)
+    ++block_sizes[block_of_term.emplace_back(blocks.find_set(index))];
+  return {true, std::ranges::max(block_sizes), std::move(block_of_term)};
 }
 
 }  // namespace paulimesh

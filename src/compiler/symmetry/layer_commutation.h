@@ -1,6 +1,8 @@
 #pragma once
 
 #include <cstddef>
+#include <cstdint>
+#include <vector>
 
 #include "compiler/symmetry/symbolic_sum.h"
 
@@ -12,6 +14,7 @@ struct LayerCommutation {
   bool do_layers_commute = false;
   // If they do, the gate count of the largest block that anticommutation connects; 1 if all gates commute.
   size_t max_block_size = 0;
+  std::vector<uint32_t> block_of_term{};  // If they do, the index of one term of the same block.
 };
 
 // The time is linear in the size of `sum`: parts with many overlapping strings count as not commuting.

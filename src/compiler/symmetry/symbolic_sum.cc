@@ -52,6 +52,10 @@ class SumBuilder {
 
   void add_layer(CommutingLayer layer) {
     for (const Operation& operation : layer) {
+      if (const auto* noise = std::get_if<NoiseLayer>(&operation)) {
+        add_dampings(*noise);
+        continue;
+      }
       for (const CompiledGate& gate : std::get<Round>(operation).gates) {
         add_term(gate.generator, {gate.angle, gate.derivatives});
       }
@@ -62,6 +66,13 @@ class SumBuilder {
   std::vector<SymbolicSum::Term> release_terms() { return std::move(terms_); }
 
  private:
+  void add_dampings(const NoiseLayer& layer) {
+    for (const auto& channel : layer.channels) {
+      if (const auto* damping = std::get_if<CompiledDamping>(&channel); damping != nullptr && damping->gamma != 0)
+        add_term(damping->z_modes, {damping->z_sign * damping->gamma, {}});
+    }
+  }
+
   std::vector<SymbolicSum::Term> terms_;
   boost::unordered_flat_map<NormalizedValue, uint32_t, NormalizedValueHash> symbols_;
 };

@@ -30,9 +30,10 @@ struct SymbolicSum {
 };
 
 // Consecutive rounds whose gates all commute. There are several only because of kMaxRoundGateCount.
+// A NoiseLayer is a layer by itself.
 using CommutingLayer = std::span<const Operation>;
 
-// Returns the sum of angle x generator over the gates of the layers.
+// Returns the sum of angle x generator over the gates of the layers, and of gamma x Z over their dampings.
 SymbolicSum make_gate_sum(CommutingLayer first_layer, CommutingLayer second_layer = {});
 SymbolicSum make_observable_sum(std::span<const CompiledTerm> observable);
 SymbolicSum permute_sum(Algebra algebra, const ModePermutation& permutation, const SymbolicSum& sum);

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <map>
 
+#include <fmt/format.h>
+
 #include "coordinator/metadata/transaction_history.h"
 
 namespace paulimesh {
@@ -41,6 +43,24 @@ DivergedMembers find_diverged_members(EtcdClient& etcd) {
     }
   }
   return diverged;
+}
+
+void check_quorum_without_member(EtcdClient& etcd, const std::string& member_id) {
+  // A member that this client has excluded still votes.
+  const std::vector<nlohmann::json> responses =
+      etcd.call_all_members("kv/range", {{"key", convert_to_base64("absent")}}, true);
+  const nlohmann::json listing = etcd.call_method("cluster/member/list", nlohmann::json::object());
+  size_t voter_count = 0;
+  size_t responding_count = 0;
+  for (const nlohmann::json& member : listing.at("members")) {
+    const std::string id = member.at("ID");
+    if (id == member_id || member.value("isLearner", false)) continue;
+    ++voter_count;
+    if (std::ranges::count(responses, id, get_member_id) > 0) ++responding_count;
+  }
+  if (responding_count <= voter_count / 2) {
+    throw EtcdError(fmt::format("only {} of the {} other voters respond", responding_count, voter_count));
+  }
 }
 
 std::optional<std::string> find_member_with_excess_revision(EtcdClient& etcd) {

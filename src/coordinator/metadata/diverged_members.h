@@ -23,4 +23,8 @@ DivergedMembers find_diverged_members(EtcdClient& etcd);
 // database with a damaged compaction revision has that effect. Throws EtcdError.
 std::optional<std::string> find_member_with_excess_revision(EtcdClient& etcd);
 
+// Throws EtcdError unless a majority of the other voters responds. With --strict-reconfig-check=false, etcd itself
+// accepts a removal that ends its quorum.
+void check_quorum_without_member(EtcdClient& etcd, const std::string& member_id);
+
 }  // namespace paulimesh

@@ -86,7 +86,7 @@ std::optional<EtcdEntry> Election::read_leader_key() {
 }
 
 Election::Clock::time_point Election::get_deadline(const EtcdLease& lease) const {
-  // A renewal does not need a quorum, but a read does.
+  // Before etcd 3.5.13 a renewal needs no quorum, but a read does.
   return std::min(lease.get_renewal_time(), confirmation_time_) + std::min(lease.get_duration(), lease_duration_);
 }
 
@@ -134,8 +134,8 @@ LeaderInfo Election::update_leader(bool defers_campaign) {
   }
   if (!entry) throw EtcdError("the leader's lease has expired");
   const nlohmann::json value = nlohmann::json::parse(entry->value);
-  LeaderInfo leader{
-      value.at("name"), value.at("url"), lease_ ? own_revision_ : entry->create_revision, lease_ != nullptr, {}};
+  LeaderInfo leader{value.at("name"),  value.at("url"), lease_ ? own_revision_ : entry->create_revision,
+                    lease_ != nullptr, entry->lease,    {}};
   if (lease_) {
     leader.lease_deadline = std::min(get_deadline(*lease_), get_deadline(next_lease_ ? *next_lease_ : *lease_));
   } else if (leader.url == url_) {
@@ -144,6 +144,22 @@ LeaderInfo Election::update_leader(bool defers_campaign) {
     throw EtcdError("the previous leader's lease is being revoked");
   }
   return leader;
+}
+
+// A renewal resets the remaining time to the granted one, and etcd rounds it down. A new Raft leader adds the election
+// timeout of 2.5 s, for which there has been no quorum either. So with less than 1 s of that addition left, the holder
+// has had no confirmation for 4 s, and is past the deadline of a short lease. A process without a port serves nothing
+// in any case.
+void Election::revoke_abandoned_lease(const LeaderInfo& leader, bool is_port_closed) {
+  const nlohmann::json lease = etcd_.call_method("lease/timetolive", {{"ID", std::to_string(leader.lease_id)}});
+  const int64_t granted_seconds = get_etcd_integer(lease, "grantedTTL");
+  const int64_t remaining_seconds = get_etcd_integer(lease, "TTL");
+  const bool is_abandoned =
+      is_port_closed ? remaining_seconds != granted_seconds - 1
+                     : granted_seconds == kShortLeaseDuration.count() && remaining_seconds == granted_seconds;
+  if (granted_seconds == 0 || !is_abandoned) return;
+  log_warning("leader_lease_revoked", {{"leader", leader.name}, {"is_port_closed", is_port_closed}});
+  revoke_lease(leader.lease_id);
 }
 
 void Election::revoke_lease(int64_t lease_id) {

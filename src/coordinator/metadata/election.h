@@ -16,6 +16,7 @@ struct LeaderInfo {
   // The leader key's creation revision, which the leader's writes are conditional on.
   int64_t revision = 0;
   bool is_self = false;
+  int64_t lease_id = 0;
   // If `is_self`: the lease expires no earlier. etcd may still revoke it after a stall, so writes are fenced.
   std::chrono::steady_clock::time_point lease_deadline;
 };
@@ -28,6 +29,9 @@ class Election {
   // Confirms this coordinator's lease, or campaigns if there is no leader. Call it several times a second.
   // With `defers_campaign`, it first leaves the others several seconds to win. Throws std::runtime_error.
   LeaderInfo update_leader(bool defers_campaign = false);
+  // Ends the lease of another leader to which this coordinator cannot connect, if that has ceased to renew it and can
+  // no longer serve. Throws EtcdError.
+  void revoke_abandoned_lease(const LeaderInfo& leader, bool is_port_closed);
   // Lets another coordinator take over without waiting for the lease to expire.
   void resign_leadership();
 

@@ -70,6 +70,7 @@ struct EtcdClient::Call {
 
   const HttpRequest request;
   ResponseFilter is_plausible;
+  bool includes_excluded = false;
   std::optional<nlohmann::json> implausible_response;
   std::condition_variable try_ended;
   std::vector<nlohmann::json> responses;
@@ -119,7 +120,7 @@ void EtcdClient::run_try(Call& call, size_t member_index) {
   if (response->status != 200 || !body.is_object() || body.contains("error")) {
     call.etcd_message = body.is_object() && body.contains("message") ? body.value("message", "") : response->body;
     call.failed_members.insert(member_index);
-  } else if (excluded_member_ids_.contains(get_member_id(body))) {
+  } else if (!call.includes_excluded && excluded_member_ids_.contains(get_member_id(body))) {
     call.connection_message = fmt::format("member {} is damaged", get_member_id(body));
     call.failed_members.insert(member_index);
   } else if (call.is_plausible && !call.is_plausible(body)) {
@@ -159,8 +160,10 @@ nlohmann::json EtcdClient::call_method(std::string_view method, const nlohmann::
   throw call->make_error();
 }
 
-std::vector<nlohmann::json> EtcdClient::call_all_members(std::string_view method, const nlohmann::json& request) {
+std::vector<nlohmann::json> EtcdClient::call_all_members(std::string_view method, const nlohmann::json& request,
+                                                         bool includes_excluded) {
   const auto call = std::make_shared<Call>(method, request);
+  call->includes_excluded = includes_excluded;
   const Clock::time_point start_time = Clock::now();
   MutexLock lock(mutex_);
   for (size_t member_index = 0; member_index < clients_.size(); ++member_index) start_try(call, member_index);

@@ -17,7 +17,7 @@
 
 #include <nlohmann/json.hpp>
 
-#include "engine/support/base64.h"
+#include "base/base64.h"
 #include "http/http_client.h"
 #include "logging/mutex.h"
 
@@ -31,6 +31,10 @@ class EtcdError : public std::runtime_error {
   [[nodiscard]] bool has_text(std::string_view text) const {
     return std::string_view(what()).find(text) != std::string_view::npos;
   }
+  // Returns whether the request exceeds a limit of etcd or its gateway, so that a repetition cannot succeed.
+  [[nodiscard]] bool is_permanent() const {
+    return has_text("request is too large") || has_text("too many operations") || has_text("message larger than max");
+  }
 };
 
 struct EtcdEntry {
@@ -43,7 +47,8 @@ struct EtcdEntry {
   bool operator==(const EtcdEntry&) const = default;
 };
 
-// Thread-safe. Reads are linearizable. Methods throw EtcdError.
+// Thread-safe. Reads of keys are linearizable; a member list is that of the member that responds. Methods throw
+// EtcdError.
 class EtcdClient {
  public:
   using Clock = std::chrono::steady_clock;
@@ -60,7 +65,8 @@ class EtcdClient {
   // counts only if no member gives a better one. It is called from other threads, also after this method has returned.
   nlohmann::json call_method(std::string_view method, const nlohmann::json& request, ResponseFilter is_plausible = {});
   // Posts `request` to all members. Returns at least one response, without waiting long for a silent member.
-  std::vector<nlohmann::json> call_all_members(std::string_view method, const nlohmann::json& request);
+  std::vector<nlohmann::json> call_all_members(std::string_view method, const nlohmann::json& request,
+                                               bool includes_excluded = false);
   // Posts `request` to one member after the other, and skips those that are silent or have not caught up.
   void call_members_in_turn(std::string_view method, const nlohmann::json& request);
   // Writes `entry.value` on all members, unless the key has changed since `entry.mod_revision`.
@@ -70,6 +76,7 @@ class EtcdClient {
   bool exclude_member(const std::string& member_id);
   // The lower of the last two successful tries' durations, which a single stall does not raise.
   [[nodiscard]] Clock::duration get_sustained_latency() const;
+  [[nodiscard]] size_t get_endpoint_count() const { return clients_.size(); }
   void shut_down();
 
  private:

@@ -18,13 +18,14 @@ namespace paulimesh {
 
 // A leader's first write stores kClusterKey with this version, and no coordinator with a lower one leads afterwards.
 // Raise it in each release whose jobs or results an earlier coordinator would mishandle.
-inline constexpr uint32_t kRecordVersion = 6;
+inline constexpr uint32_t kRecordVersion = 7;
 
 inline constexpr const char* kKeyPrefix = "paulimesh/";
 inline constexpr const char* kLeaderKey = "paulimesh/leader";
 inline constexpr const char* kTransactionKey = "paulimesh/transaction";
 inline constexpr const char* kRepairKey = "paulimesh/repair";
 inline constexpr const char* kClusterKey = "paulimesh/cluster";
+inline constexpr const char* kCatalogKey = "paulimesh/catalog";  // A CatalogVersion.
 inline constexpr const char* kActiveJobPrefix = "paulimesh/active/";
 inline constexpr const char* kFinishedJobPrefix = "paulimesh/finished/";
 inline constexpr const char* kCheckpointPrefix = "paulimesh/checkpoints/";
@@ -32,6 +33,7 @@ inline constexpr const char* kBlobPrefix = "paulimesh/blobs/";
 inline constexpr const char* kWorkerPrefix = "paulimesh/workers/";
 inline constexpr const char* kTokenPrefix = "paulimesh/tokens/";
 inline constexpr const char* kRevokedTokenPrefix = "paulimesh/revoked/";
+inline constexpr const char* kTombstonePrefix = "paulimesh/tombstones/";
 
 // The leader's transactions are conditional on these keys, so nothing else may rewrite them.
 [[nodiscard]] inline bool is_fencing_key(std::string_view key) { return key == kLeaderKey || key == kTransactionKey; }
@@ -54,8 +56,20 @@ struct ClusterRecord {
   uint64_t leader_term = 0;
   std::map<std::string, double> recent_thread_counts{};  // By user: the moving average that fair share uses.
   uint64_t reserved_term = 0;  // The last term whose numbers a leader may have used; see unique_numbers.h.
-  // The latest ranges of terms, each with its first and last, that no leader of this history has had.
-  std::vector<std::pair<uint64_t, uint64_t>> skipped_terms{};
+
+  // See catalog_versions.h.
+  std::string etcd_cluster_id{};
+  std::map<uint64_t, uint64_t> final_write_counts{};  // The last CatalogVersion of each of the latest terms.
+  uint64_t accepted_term = 0;    // Missing writes of this and earlier terms do not stop the cluster.
+  uint64_t incomplete_term = 0;  // If not 0, a worker has seen a missing write of this or an earlier term.
+};
+
+// The target of a job with `accuracy`; see AccuracyTarget.
+struct AccuracySettings {
+  double tolerance = 0;
+  std::optional<uint64_t> max_term_count{};  // Absent for the default limits.
+  std::optional<double> max_work{};
+  std::optional<double> max_seconds{};  // The time limit that gave `max_term_count`. The stored text has only that.
 };
 
 // What the control plane needs of a job's text.
@@ -69,6 +83,8 @@ struct JobSettings {
   uint32_t copy_count = 2;
   std::optional<double> restart_timeout_seconds;
   bool keep_operator = false;
+  uint32_t point_count = 0;  // Of `run_count`, the runs that are points of the result. 0 before version 7.
+  std::optional<AccuracySettings> accuracy{};  // Absent before version 7.
 };
 
 struct JobRecord {
@@ -80,8 +96,11 @@ struct JobRecord {
   uint64_t revision = 1;
   // Tells the job from a deleted one with the same id. 0 for a job that was submitted before version 4.
   uint64_t first_revision = 0;
+  uint32_t refinement_count = 0;  // How often `refine` has changed the job's text.
   uint32_t arithmetic_version = 0;
   std::optional<uint32_t> recomputed_from_arithmetic_version;  // The version with which the job had started before.
+  // `settings.run_count` is that of an earlier arithmetic version, so no run may start; see job_tasks.cc.
+  bool has_outdated_run_count = false;
   int32_t priority = 0;
   std::set<std::string> tags;
   JobSettings settings;
@@ -132,6 +151,8 @@ struct CheckpointRecord {
   // ActiveRun::result, from encode_run_result and in Base64. Empty if it is unknown, and for a final operator.
   std::string partial_result{};
   std::optional<ResultFile> partial_file{};  // Supersedes that, until the run or its job ends.
+  uint32_t refinement_count = 0;             // Of the job that saved it.
+  bool is_series_state = false;              // It has only the state file; see series_states.h.
 };
 
 struct WorkerRecord {
@@ -145,6 +166,14 @@ struct TokenRecord {
   std::string user;
   std::string sha256;
   double created_at = 0;
+};
+
+// Permits the deletion of a job's files once no record refers to them; see tombstones.h.
+struct TombstoneRecord {
+  std::string job_id{};
+  uint64_t number = 0;          // From create_unique_number.
+  bool is_job_deleted = false;  // It covers all of the job's files with a lower number.
+  std::set<std::string> file_names{};
 };
 
 // Throws std::runtime_error for a later version.

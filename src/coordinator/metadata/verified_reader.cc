@@ -10,6 +10,20 @@
 #include "coordinator/metadata/records.h"
 #include "logging/log.h"
 
+// etcd's own corruption checks stop the whole cluster, so they are off, and every record has a checksum. A disk that
+// fails the check before a start counts as empty (`etcd_disk_damaged`). The leader compares all members' records when
+// it starts, when a member joins and hourly, and a job file or result when it reads it. It discards wrong checksums and
+// takes the majority, waiting for the third member if necessary, and up to 30 s for a second copy of a damaged record
+// (`etcd_read_failed`). A contradicted member is replaced (`etcd_member_damaged`) if the quorum does not need it, or
+// the record is rewritten (`record_repaired`). A record whose key has one flipped bit on most members moves back to the
+// key that its checksum identifies, unless that could revive a token or a finished job. Such damage on all members can
+// undo a drain.
+//
+// A member with a damaged `leader` or `transaction` record skips later writes. It is replaced, even if it is in the
+// majority, and never supplies the database of a joining member. A damaged compaction revision raises a member's
+// revision above the others'. That fails the disk check, and a member that receives such a database as a snapshot is
+// replaced.
+
 namespace paulimesh {
 namespace {
 
@@ -17,6 +31,7 @@ constexpr size_t kMaxPageEntryCount = 2000;
 constexpr size_t kInitialPageEntryCount = 64;
 constexpr size_t kTargetPageBytes = size_t{2} << 20;
 constexpr std::chrono::milliseconds kRetryDelay{100};
+constexpr std::chrono::seconds kSecondCopyTimeout{30};
 constexpr std::chrono::minutes kRemovalInterval{10};
 
 std::vector<EtcdPage> parse_pages(const std::vector<nlohmann::json>& responses) {
@@ -79,8 +94,27 @@ PageVote VerifiedReader::read_page(const nlohmann::json& request, const KeyRange
     for (const auto& [key, entry] : vote.renamed_entries) restore_key(key, entry);
     throw EtcdError("a damaged key has been repaired since the read");
   }
+  if (pages.size() > 1) {
+    second_response_deadline_ = EtcdClient::Clock::time_point();
+  } else if (std::ranges::any_of(vote.entries, &EtcdEntry::is_damaged) && expects_second_response()) {
+    throw EtcdError("a record is damaged on one member, and no second member has responded");
+  }
   repair_damage(vote, responses);
   return vote;
+}
+
+// A linearizable read needs a quorum, so with several voters another one is alive, and probably has an intact copy. The
+// deadline is for a voter whose client port stays unreachable.
+bool VerifiedReader::expects_second_response() {
+  if (etcd_.get_endpoint_count() == 1) return false;  // A supervisor examines each member separately.
+  const EtcdClient::Clock::time_point now = EtcdClient::Clock::now();
+  EtcdClient::Clock::time_point deadline;
+  if (second_response_deadline_.compare_exchange_strong(deadline, now + kSecondCopyTimeout))
+    deadline = now + kSecondCopyTimeout;
+  if (now >= deadline) return false;
+  const nlohmann::json listing = etcd_.call_method("cluster/member/list", nlohmann::json::object());
+  return std::ranges::count(listing.at("members"), false,
+                            [](const nlohmann::json& member) { return member.value("isLearner", false); }) > 1;
 }
 
 // A member with a damaged fencing key skips the leader's transactions, so it lacks revisions for good. One with a
@@ -113,7 +147,7 @@ bool VerifiedReader::exclude_diverged_members() {
   return true;
 }
 
-// Two other members suffice for a quorum, so this need not wait for kRemovalInterval.
+// The member serves no reads of this leader, so this need not wait for kRemovalInterval.
 void VerifiedReader::remove_excluded_member(const std::vector<nlohmann::json>& responses) {
   std::string member_id;
   {
@@ -127,6 +161,7 @@ void VerifiedReader::remove_excluded_member(const std::vector<nlohmann::json>& r
     member_id = diverged_member_ids_.extract(diverged_member_ids_.begin()).value();
   }
   try {
+    check_quorum_without_member(etcd_, member_id);
     etcd_.call_method("cluster/member/remove", {{"ID", member_id}});
   } catch (const EtcdError& error) {
     if (error.has_text("member not found")) return;
@@ -214,6 +249,7 @@ bool VerifiedReader::remove_member(const std::string& member_id) {
     return false;
   etcd_.exclude_member(member_id);
   try {
+    check_quorum_without_member(etcd_, member_id);
     etcd_.call_method("cluster/member/remove", {{"ID", member_id}});
   } catch (const EtcdError& error) {
     log_warning("etcd_member_not_removed", {{"member_id", member_id}, {"message", error.what()}});
@@ -251,7 +287,7 @@ void VerifiedReader::read_range(const std::string& begin_key, const std::string&
       if (std::exchange(last_message, error.what()) != error.what() && !is_cancelled()) {
         log_warning("etcd_read_failed", {{"prefix", begin_key}, {"message", error.what()}});
       }
-      // The page may have exceeded the gateway's message size.
+      // A slow member may return a smaller page in time.
       limit = std::max<size_t>(1, limit / 4);
       std::this_thread::sleep_for(kRetryDelay);
       continue;

@@ -39,6 +39,7 @@ class VerifiedReader {
 
  private:
   PageVote read_page(const nlohmann::json& request, const KeyRange& range);
+  bool expects_second_response();
   bool exclude_diverged_members();
   void remove_excluded_member(const std::vector<nlohmann::json>& responses);
   void replace_diverged_member(int64_t committed_revision);
@@ -50,6 +51,7 @@ class VerifiedReader {
   std::atomic<uint64_t> uncompared_page_count_ = 0;
   std::atomic<bool> has_restored_key_ = false;
   std::atomic<EtcdClient::Clock::time_point> next_removal_time_;
+  std::atomic<EtcdClient::Clock::time_point> second_response_deadline_;  // The epoch while none is awaited.
   Mutex mutex_;
   std::set<std::string> diverged_member_ids_ PAULIMESH_GUARDED_BY(mutex_);  // Excluded, but perhaps not removed.
 };

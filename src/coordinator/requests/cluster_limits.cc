@@ -5,6 +5,7 @@
 #include <fmt/format.h>
 
 #include "circuit/model/text.h"
+#include "circuit/sites/site_class.h"
 #include "job/job_result.h"
 #include "logging/control_characters.h"
 
@@ -13,7 +14,8 @@ namespace paulimesh {
 void check_cluster_limits(const Job& job, std::string_view source_name) {
   // The leader keeps about 70 bytes for each finished run.
   constexpr size_t kMaxRunCount = 10'000'000;
-  if (const size_t run_count = count_runs(job); run_count > kMaxRunCount) {
+  const size_t run_count = count_runs(job) / job.observables.size() * count_unmerged_observables(job);
+  if (run_count > kMaxRunCount) {
     throw InvalidInput(
         fmt::format("{}: parameters x cutoffs x observables = {} exceeds the limit of {} points on a cluster",
                     source_name, run_count, kMaxRunCount));

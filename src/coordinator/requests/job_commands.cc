@@ -4,6 +4,7 @@
 
 #include <fmt/format.h>
 
+#include "base/sha256.h"
 #include "circuit/job_file/json_edit.h"
 #include "coordinator/requests/cluster_limits.h"
 #include "coordinator/requests/job_queries.h"
@@ -12,7 +13,9 @@
 #include "coordinator/runtime/job_tasks.h"
 #include "coordinator/runtime/request_scope.h"
 #include "coordinator/scheduler/identical_runs.h"
+#include "coordinator/state/checkpoints.h"
 #include "coordinator/state/file_catalog.h"
+#include "coordinator/state/lost_data.h"
 #include "coordinator/state/previous_result.h"
 #include "coordinator/state/request_error.h"
 #include "protocol/random_id.h"
@@ -44,9 +47,8 @@ bool has_restarted(const JobRecord& record) {
 }
 
 void check_active_job_count(const ClusterState& state, const std::string& user) {
-  if (state.active_jobs.size() < kMaxActiveJobCountPerUser) return;
-  const size_t count =
-      std::ranges::count_if(state.active_jobs, [&](auto& job) { return job.second.record->user == user; });
+  const auto entry = state.active_job_counts.find(user);
+  const size_t count = entry != state.active_job_counts.end() ? entry->second : 0;
   if (count >= kMaxActiveJobCountPerUser) {
     throw RequestError(RequestErrorKind::kTooManyJobs, fmt::format("user '{}' has {} active jobs", user, count));
   }
@@ -89,10 +91,31 @@ void wait_for_job_files(Leader& leader, const Principal& principal, const std::s
   }
 }
 
+// Whether the job would be left as it is unless it has lost data, which a new leader does not know yet.
+bool may_have_lost_data(Leader& leader, const Principal& principal, const std::string& job_id) {
+  auto state = leader.get_shared_state().lock_as_leader();
+  const JobState job_state = get_changeable_job(*state, principal, job_id).record.state;
+  return state->adoption_deadline && (is_active(job_state) || job_state == JobState::kSucceeded);
+}
+
 using TextEdit = std::function<std::string(std::string_view text)>;
 
-const JobEntry& get_unchanged_job(ClusterState& state, const Principal& principal, const JobRecord& observed) {
-  const JobEntry& job = get_accessible_job(state, principal, observed.id);
+std::string set_partition_capacity(std::string_view text, uint64_t partition_capacity) {
+  return set_json_member(text, "resources", "partition_capacity", std::to_string(partition_capacity));
+}
+
+std::string set_repeat(std::string_view text, uint64_t repeat) {
+  const bool has_model = has_json_member(text, "model");
+  return set_json_member(text, has_model ? "model" : "circuit", has_model ? "steps" : "repeat", std::to_string(repeat));
+}
+
+MemoryGate::Ticket acquire_editing_ticket() {
+  static MemoryGate gate("editing jobs", kEditingBytes);
+  return gate.acquire_ticket(kBytesPerEdit);
+}
+
+JobEntry& get_unchanged_job(ClusterState& state, const Principal& principal, const JobRecord& observed) {
+  JobEntry& job = get_accessible_job(state, principal, observed.id);
   if (job.record.revision != observed.revision || job.record.state != observed.state ||
       job.record.input != observed.input) {
     throw RequestError(RequestErrorKind::kUnavailable, fmt::format("job {} has changed meanwhile", observed.id));
@@ -100,22 +123,26 @@ const JobEntry& get_unchanged_job(ClusterState& state, const Principal& principa
   return job;
 }
 
-// Restarts the job whose record was `observed`, with its text edited if `edit_text` is set.
+// Restarts the job whose record was `observed`, with its text edited if `edit_text` is set. `refined` is the target
+// that the edit sets, if it changes that.
 JobStatus restart_with_text(Leader& leader, const Principal& principal, const JobRecord& observed,
-                            const TextEdit& edit_text, bool from_start) {
+                            const TextEdit& edit_text, bool from_start,
+                            const std::optional<AccuracySettings>& refined = std::nullopt) {
   if (observed.result && observed.previous.size() >= kMaxPreviousResultCount) {
     throw_conflict(observed, fmt::format("it has the limit of {} previous results; submit its job file again",
                                          kMaxPreviousResultCount));
   }
+  check_blob_exists(*leader.get_shared_state().lock_as_leader(), observed.input);
   std::shared_ptr<const StagedBlob> input;
   JobSettings settings = observed.settings;
   if (edit_text || observed.arithmetic_version != kArithmeticVersion) {
-    static MemoryGate gate("editing jobs", kEditingBytes);
-    const MemoryGate::Ticket ticket = gate.acquire_ticket(kBytesPerEdit);
+    const MemoryGate::Ticket ticket = acquire_editing_ticket();
     get_unchanged_job(*leader.get_shared_state().lock_as_leader(), principal, observed);
     JobText stored = read_job_text(leader.get_blob_streams(), observed);
     if (edit_text) stored.text = edit_text(stored.text);
     settings = parse_job_text(stored.text).settings;
+    // The text lacks the time limit.
+    if (refined || observed.settings.accuracy) settings.accuracy = refined ? refined : observed.settings.accuracy;
     if (edit_text) input = leader.get_blob_store().stage_blob(observed.id, "input", stored.text, settings.copy_count);
     RequestScope::confirm_change();
   }
@@ -126,9 +153,53 @@ JobStatus restart_with_text(Leader& leader, const Principal& principal, const Jo
   JobRecord updated = job.record;
   updated.layer_count = updated.layer_count / updated.settings.repeat * settings.repeat;
   updated.settings = settings;
+  if (refined) ++updated.refinement_count;
   if (input) updated.input = add_blob(*state, *input);
   restart_job(*state, std::move(updated), from_start);
   return commit_job(state, job);
+}
+
+// Stores `submitted_text` in place of the lost input of the job whose record was `observed`, with the edits that
+// its submission, `resume`, `extend` and `refine` have made.
+void restore_input(Leader& leader, const JobRecord& observed, std::string_view submitted_text) {
+  const JobSettings submitted = parse_job_text(submitted_text, observed.arithmetic_version).settings;
+  const JobSettings& settings = observed.settings;
+  const MemoryGate::Ticket ticket = acquire_editing_ticket();
+  std::string edited_text;
+  std::string_view text = submitted_text;
+  if (settings.repeat != submitted.repeat) text = edited_text = set_repeat(text, settings.repeat);
+  if (settings.partition_capacity && settings.partition_capacity != submitted.partition_capacity) {
+    text = edited_text = set_partition_capacity(text, *settings.partition_capacity);
+  }
+  if (settings.accuracy && (settings.accuracy->max_seconds || observed.refinement_count > 0))
+    text = edited_text = set_accuracy(text, *settings.accuracy);
+  const auto input = leader.get_blob_store().stage_blob(observed.id, "input", text, settings.copy_count);
+  RequestScope::confirm_change();
+  auto state = leader.get_shared_state().lock_as_leader();
+  JobRecord& record = get_unchanged_job(*state, {observed.user, false}, observed).record;
+  JobRecord updated = record;
+  const FileReference reference = add_blob(*state, *input);
+  for (FileReference* blob : list_blobs(updated)) {
+    if (*blob == observed.input) *blob = reference;
+  }
+  replace_record(*state, record, std::move(updated));
+}
+
+AccuracySettings resolve_accuracy(Leader& leader, const std::string& user, const Job& job,
+                                  const RefinementRequest& request) {
+  ExpectedResources resources;
+  if (request.max_seconds || job.accuracy.value().max_seconds)
+    resources = get_expected_resources(*leader.get_shared_state().lock_as_leader(), user, job.resources.workers);
+  return apply_refinement(job, request, resources);
+}
+
+// Returns the record of the job that `submitted` repeats, if its input is lost.
+std::optional<JobRecord> find_job_with_lost_input(const ClusterState& state, const JobRecord& submitted) {
+  const auto job = state.jobs.find(submitted.id);
+  if (job == state.jobs.end()) return std::nullopt;
+  const JobRecord& record = job->second.record;
+  const bool is_same_job = record.input_digest == submitted.input_digest && record.user == submitted.user;
+  return is_same_job && find_lost_data(state, record).has_lost_input ? std::optional(record) : std::nullopt;
 }
 
 }  // namespace
@@ -151,17 +222,28 @@ JobStatus submit_job(Leader& leader, const Submission& submission) {
   };
   leader.preload_job(record.id, true);
   const SubmissionLock submission_lock(record.id);
+  const std::optional<JobRecord> observed =
+      find_job_with_lost_input(*leader.get_shared_state().lock_as_leader(), record);
+  if (observed) restore_input(leader, *observed, submission.text);
   if (auto state = leader.get_shared_state().lock_as_leader(); state->jobs.contains(record.id)) {
     return confirm_job(state);
   }
   ParsedJob parsed = parse_job_text(submission.text);
   check_cluster_limits(*parsed.description, "job");
+  std::string edited_text;
+  std::string_view text = submission.text;
+  if (parsed.settings.accuracy && parsed.settings.accuracy->max_seconds) {
+    const AccuracySettings accuracy = resolve_accuracy(leader, record.user, *parsed.description, {});
+    const MemoryGate::Ticket ticket = acquire_editing_ticket();
+    text = edited_text = set_accuracy(text, accuracy);
+    parsed = parse_job_text(text);
+    parsed.settings.accuracy = accuracy;
+  }
   record.settings = parsed.settings;
   record.layer_count = parsed.layer_count;
   record.priority = submission.priority.value_or(parsed.priority);
-  std::vector<std::string> run_digests = compute_limited_run_digests(submission.text, std::move(parsed.description));
-  const auto input =
-      leader.get_blob_store().stage_blob(record.id, "input", submission.text, record.settings.copy_count);
+  std::vector<std::string> run_digests = compute_limited_run_digests(text, std::move(parsed.description));
+  const auto input = leader.get_blob_store().stage_blob(record.id, "input", text, record.settings.copy_count);
 
   RequestScope::confirm_change();
   auto state = leader.get_shared_state().lock_as_leader();
@@ -188,26 +270,34 @@ JobStatus cancel_job(Leader& leader, const Principal& principal, const std::stri
 
 JobStatus resume_job(Leader& leader, const Principal& principal, const std::string& job_id,
                      std::optional<uint64_t> partition_capacity, bool from_start) {
-  if (from_start) {
+  if (from_start || may_have_lost_data(leader, principal, job_id)) {
     wait_for_job_files(leader, principal, job_id);
     RequestScope::confirm_change();
   }
   JobRecord record;
+  bool has_lost_data = false;
   {
     auto state = leader.get_shared_state().lock_as_leader();
-    const JobEntry& job = get_changeable_job(*state, principal, job_id);
+    JobEntry& job = get_changeable_job(*state, principal, job_id);
     record = job.record;
     // A repeated request must not restart the job again.
     from_start &= !is_active(record.state) || get_job_state(*state, record) == JobState::kPaused;
     if (partition_capacity == record.settings.partition_capacity) partition_capacity.reset();
-    if (is_active(record.state) && !from_start && !partition_capacity) return commit_job(state, job);
+    check_blob_exists(*state, record.input);
+    const LostData lost = find_lost_data(*state, record);
+    has_lost_data = !lost.is_empty();
+    if (is_active(record.state) && !from_start && !partition_capacity) {
+      for (const uint32_t run_index : lost.run_indices) delete_checkpoint(*state, job_id, run_index);
+      remove_lost_results(*state, job.record);
+      return commit_job(state, job);
+    }
     // The job may have succeeded between a request and its retry.
-    if (record.state == JobState::kSucceeded && has_restarted(record) && !partition_capacity)
+    if (record.state == JobState::kSucceeded && has_restarted(record) && !partition_capacity && !has_lost_data)
       return commit_job(state, job);
   }
-  if (record.state == JobState::kSucceeded) throw_conflict(record, "there is nothing to resume");
+  if (record.state == JobState::kSucceeded && !has_lost_data) throw_conflict(record, "there is nothing to resume");
   const TextEdit set_capacity = [&](std::string_view text) {
-    return set_json_member(text, "resources", "partition_capacity", std::to_string(*partition_capacity));
+    return set_partition_capacity(text, *partition_capacity);
   };
   return restart_with_text(leader, principal, record, partition_capacity ? set_capacity : nullptr, from_start);
 }
@@ -229,19 +319,46 @@ JobStatus extend_job(Leader& leader, const Principal& principal, const std::stri
   if (repeat <= base.settings.repeat) {
     throw InvalidInput(fmt::format("repeat: expected more than the job's {}, got {}", base.settings.repeat, repeat));
   }
-  const TextEdit set_repeat = [&](std::string_view text) {
-    const bool has_model = has_json_member(text, "model");
-    return set_json_member(text, has_model ? "model" : "circuit", has_model ? "steps" : "repeat",
-                           std::to_string(repeat));
-  };
-  return restart_with_text(leader, principal, record, set_repeat, false);
+  const TextEdit extend_text = [&](std::string_view text) { return set_repeat(text, repeat); };
+  return restart_with_text(leader, principal, record, extend_text, false);
+}
+
+JobStatus refine_job(Leader& leader, const Principal& principal, const std::string& job_id,
+                     const RefinementRequest& request) {
+  if (!request.tolerance && !request.max_term_count && !request.max_work && !request.max_seconds)
+    throw InvalidInput("expected at least one of tolerance, max_terms, max_work and max_seconds");
+  JobRecord record;
+  {
+    auto state = leader.get_shared_state().lock_as_leader();
+    const JobEntry& job = get_changeable_job(*state, principal, job_id);
+    record = job.record;
+    // A repeated request must not restart the job again.
+    if (record.refinement_count > 0 && record.state != JobState::kCancelled &&
+        is_refinement_applied(record.settings.accuracy.value(), request)) {
+      return commit_job(state, job);
+    }
+    if (is_active(record.state)) throw_conflict(record, "only a job that has ended can be refined");
+    check_blob_exists(*state, record.input);
+  }
+  const ParsedJob parsed = [&] {
+    const MemoryGate::Ticket ticket = acquire_editing_ticket();
+    return parse_job_text(read_job_text(leader.get_blob_streams(), record).text);
+  }();
+  if (!parsed.settings.accuracy) throw_conflict(record, "only a job with \"accuracy\" can be refined");
+  const AccuracySettings refined = resolve_accuracy(leader, record.user, *parsed.description, request);
+  // A job that has never succeeded, as after a refusal, may also ask for less.
+  if (record.state == JobState::kSucceeded) check_refinement(*parsed.settings.accuracy, refined);
+  if (const JobRecord* success = find_previous_success(record); success != nullptr && success->settings.accuracy)
+    check_refinement(*success->settings.accuracy, refined);
+  const TextEdit refine_text = [&](std::string_view text) { return set_accuracy(text, refined); };
+  return restart_with_text(leader, principal, record, refine_text, false, refined);
 }
 
 JobStatus set_job_priority(Leader& leader, const Principal& principal, const std::string& job_id, int32_t priority) {
   auto state = leader.get_shared_state().lock_as_leader();
   JobEntry& job = get_changeable_job(*state, principal, job_id);
   // A repeated request waits for the same write, which a slow disk then has more time for.
-  if (std::exchange(job.record.priority, priority) != priority) store_job(*state, job.record);
+  if (job.record.priority != priority) change_job_priority(*state, job.record, priority);
   return commit_job(state, job);
 }
 

@@ -7,6 +7,7 @@
 #include <set>
 #include <string>
 
+#include "coordinator/requests/accuracy_edits.h"
 #include "coordinator/runtime/leader.h"
 #include "coordinator/state/accounts.h"
 #include "coordinator/state/job_status.h"
@@ -21,11 +22,14 @@ struct Submission {
   std::set<std::string> tags{};
 };
 
+// A repeated submission restores the job's input if that is lost.
 JobStatus submit_job(Leader& leader, const Submission& submission);
 JobStatus cancel_job(Leader& leader, const Principal& principal, const std::string& job_id);
 JobStatus resume_job(Leader& leader, const Principal& principal, const std::string& job_id,
                      std::optional<uint64_t> partition_capacity, bool from_start);
 JobStatus extend_job(Leader& leader, const Principal& principal, const std::string& job_id, uint64_t repeat);
+JobStatus refine_job(Leader& leader, const Principal& principal, const std::string& job_id,
+                     const RefinementRequest& request);
 JobStatus set_job_priority(Leader& leader, const Principal& principal, const std::string& job_id, int32_t priority);
 void delete_job(Leader& leader, const Principal& principal, const std::string& job_id);
 

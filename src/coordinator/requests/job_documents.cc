@@ -8,9 +8,11 @@
 #include "coordinator/runtime/job_tasks.h"
 #include "coordinator/state/checkpoints.h"
 #include "coordinator/state/job_status.h"
+#include "coordinator/state/lost_data.h"
 #include "coordinator/state/previous_result.h"
 #include "coordinator/state/request_error.h"
 #include "protocol/random_id.h"
+#include "worker/operator_export.h"
 
 namespace paulimesh {
 namespace {
@@ -69,6 +71,7 @@ OutcomeSnapshot read_stored_snapshot(Leader& leader, const JobRecord& record) {
 
 void write_blob(Leader& leader, const FileReference& blob, const TextSink& sink) {
   constexpr uint64_t kBufferBytes = 1 << 20;
+  check_blob_exists(*leader.get_shared_state().lock_as_leader(), blob);
   const auto ticket = get_reading_gate().acquire_ticket(std::min(blob.size + kBufferBytes, kStreamBytes));
   leader.get_blob_streams().read_blob(blob, sink);
 }
@@ -82,6 +85,7 @@ bool write_partial_document(Leader& leader, const JobRecord& record, const TextS
     if (state->active_jobs.contains(record.id)) wait_for_adoption(state);
     wait_for_outcomes(state, record.id);
     const auto job = state->active_jobs.find(record.id);
+    if (job == state->active_jobs.end() || !job->second.description) check_blob_exists(*state, record.input);
     if (job != state->active_jobs.end() && job->second.description) {
       byte_count = kStreamBytes + estimate_writer_bytes(*job->second.description) +
                    OutcomeReader::estimate_peak_bytes(job->second.results, job->second.description->truncations.size());
@@ -142,10 +146,27 @@ CheckpointSource locate_kept_operator(const ClusterState& state, const JobRecord
                                       uint32_t run_index) {
   const CheckpointRecord* checkpoint = find_kept_operator(state, record, run_index);
   if (checkpoint == nullptr) throw_missing_operator(record, point_index);
+  for (const FileReference& file : checkpoint->files) {
+    if (is_file_lost(state, file)) throw_data_lost(state, get_owning_job_id(record.id), file.name);
+  }
   if (const std::string missing = describe_missing_files(state, *checkpoint); !missing.empty()) {
     throw RequestError(RequestErrorKind::kUnavailable, missing);
   }
   return locate_checkpoint(state, *checkpoint);
+}
+
+void check_exported_point(const JobRecord& record, uint32_t point_index, uint32_t run_index, size_t point_count) {
+  if (record.error.contains("run")) return;
+  check_point_index(point_index, point_count);
+  if (run_index % point_count != point_index) throw_missing_operator(record, point_index);
+}
+
+std::optional<uint32_t> find_kept_qubit_count(Leader& leader, const CheckpointSource& checkpoint) {
+  try {
+    return find_saved_qubit_count(leader.get_tls_context(), checkpoint);
+  } catch (const Interrupted& error) {
+    throw RequestError(RequestErrorKind::kUnavailable, error.what());
+  }
 }
 
 void write_previous_record(Leader& leader, const JobRecord& previous, const TextSink& sink) {
@@ -238,24 +259,37 @@ KeptOperator load_kept_operator(Leader& leader, const Principal& principal, cons
                                      job_id, format_job_state(get_job_state(*state, job.record))));
     }
     record = previous ? get_previous_record(job.record, *previous) : job.record;
-    check_point_index(point_index, record.settings.run_count);
-    run_index = select_exported_run(*state, record, point_index);
+    if (record.error.contains("run")) {
+      // The sites of a map share runs, and only the error relates one of them to its point.
+      if (record.error.at("point") != point_index) throw_missing_operator(record, point_index);
+      run_index = record.error.at("run");
+    } else {
+      check_point_index(point_index, record.settings.run_count);
+      run_index = select_exported_run(*state, record, point_index);
+    }
     kept.checkpoint = locate_kept_operator(*state, record, point_index, run_index);
     state.wait_until_durable(job.write_count);
   }
+  const uint64_t ticket_bytes = holds_many_terms ? MemoryGate::kOversizeBytes : kUsualExportBytes;
+  if (record.settings.point_count != 0) {
+    check_exported_point(record, point_index, run_index, record.settings.point_count);
+    MemoryGate::Ticket ticket = gate.acquire_ticket(ticket_bytes);
+    if (const std::optional<uint32_t> qubit_count = find_kept_qubit_count(leader, kept.checkpoint))
+      return {std::move(ticket), *qubit_count, nullptr, std::move(kept.checkpoint)};
+  }
+  // The record or the checkpoint is of a release before 0.7.0, so only the compiled job describes the terms.
+  check_blob_exists(*leader.get_shared_state().lock_as_leader(), record.input);
   static MemoryGate text_gate("reading jobs for exports", kWaitingExportBytes);
   const auto text_ticket = text_gate.acquire_ticket(std::min(record.input.size, kStreamBytes) + 2 * kMaxShortTextBytes);
   const JobText input = read_job_text(leader.get_blob_streams(), record);
   const auto compile_job = [&] {
     const Job job = parse_job(input.text, job_id, {.arithmetic_version = record.arithmetic_version});
-    check_point_index(point_index, count_points(job));
-    if (run_index % count_points(job) != point_index) throw_missing_operator(record, point_index);
+    check_exported_point(record, point_index, run_index, count_points(job));
     kept.qubit_count = job.qubit_count;
     kept.program = std::make_shared<const Program>(compile_program(job, list_runs(job).at(run_index)));
   };
   uint64_t program_bytes = 0;
-  kept.ticket = gate.run_limited(holds_many_terms ? MemoryGate::kOversizeBytes : kUsualExportBytes,
-                                 get_max_parsing_bytes(input.text), compile_job, program_bytes);
+  kept.ticket = gate.run_limited(ticket_bytes, get_max_parsing_bytes(input.text), compile_job, program_bytes);
   return kept;
 }
 

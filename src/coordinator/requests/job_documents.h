@@ -21,7 +21,7 @@ struct PreviousSelection {
 struct KeptOperator {
   MemoryGate::Ticket ticket;  // For the export.
   uint32_t qubit_count = 0;
-  std::shared_ptr<const Program> program;
+  std::shared_ptr<const Program> program;  // Null if the checkpoint describes itself.
   CheckpointSource checkpoint;
 };
 

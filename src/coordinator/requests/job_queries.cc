@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <span>
 
+#include "coordinator/state/lost_data.h"
 #include "coordinator/state/request_error.h"
 
 namespace paulimesh {
@@ -15,6 +16,7 @@ std::vector<const JobEntry*> select_jobs(ClusterState& state, const JobFilter& f
   std::vector<const JobEntry*> jobs;
   const auto is_match = [&](const JobRecord& record) {
     if (!filter.search.matches_job(record)) return false;
+    if (filter.requires_lost_data && find_lost_data(state, record).is_empty()) return false;
     return !filter.state || (is_active(*filter.state) ? get_job_state(state, record) : record.state) == *filter.state;
   };
   if (filter.is_active_only) {
@@ -77,6 +79,7 @@ JobPage list_jobs(Leader& leader, const JobFilter& filter) {
                              [&] { return filter.is_active_only || state->has_loaded_finished_jobs; })) {
     throw RequestError(RequestErrorKind::kUnavailable, "the leader is loading the finished jobs");
   }
+  if (filter.requires_lost_data) wait_for_adoption(state);
   const std::vector<const JobEntry*> jobs = select_jobs(*state, filter);
   JobPage page;
   if (jobs.size() > filter.limit) page.next_before = jobs[filter.limit - 1]->record.sequence_number;

@@ -19,6 +19,7 @@ struct JobFilter {
   std::optional<JobState> state;
   JobSearch search;
   bool is_active_only = false;
+  bool requires_lost_data = false;
   uint64_t before = UINT64_MAX;  // A sequence number.
   size_t limit = 0;
 };

@@ -5,6 +5,7 @@
 #include <string_view>
 
 #include "coordinator/runtime/blob_store.h"
+#include "coordinator/runtime/sliced_uploads.h"
 #include "job/json_writer.h"
 
 namespace paulimesh {
@@ -26,14 +27,15 @@ class BlobStreams {
   void read_blob(const StagedBlob& blob, const TextSink& sink) const;
   // Reads a worker's file that is not a blob.
   void read_file(const FileReference& reference, const TextSink& sink) const;
-
- private:
   // Returns the records that start in `range`, and advances its start past them.
   std::vector<std::string> fetch_records(const FileReference& reference, RecordRange& range) const;
+  [[nodiscard]] SlicedUploads& get_sliced_uploads() const { return sliced_uploads_; }
 
+ private:
   SharedState& shared_;
   BlobStore& blobs_;
   const TlsContext* tls_;
+  mutable SlicedUploads sliced_uploads_{shared_, blobs_};
 };
 
 }  // namespace paulimesh

@@ -86,9 +86,21 @@ void Coordinator::update_leadership() {
     message = fmt::format("no coordinator is known to lead: {}", error.what());
     if (leadership_.leader) log_warning("etcd_unavailable", {{"message", error.what()}});
   }
-  const std::scoped_lock lock(mutex_);
-  leadership_.leader = leader;
-  leadership_.message = message;
+  {
+    const std::scoped_lock lock(mutex_);
+    leadership_.leader = leader;
+    leadership_.message = message;
+  }
+  if (leader) check_leader_port(*leader);
+}
+
+void Coordinator::check_leader_port(const LeaderInfo& leader) {
+  const PortState port_state = probe_.follow_leader(leader);
+  if (port_state != PortState::kClosed && port_state != PortState::kUnreachable) return;
+  try {
+    election_.revoke_abandoned_lease(leader, port_state == PortState::kClosed);
+  } catch (const std::exception&) {  // NOLINT(bugprone-empty-catch): the lease expires by itself.
+  }
 }
 
 }  // namespace paulimesh

@@ -10,6 +10,7 @@
 
 #include "coordinator/metadata/election.h"
 #include "coordinator/runtime/leader.h"
+#include "coordinator/runtime/leader_probe.h"
 #include "coordinator/runtime/reachability.h"
 
 namespace paulimesh {
@@ -47,12 +48,14 @@ class Coordinator {
 
  private:
   void update_leadership();
+  void check_leader_port(const LeaderInfo& leader);
   void replace_term(std::shared_ptr<Leader> term);
 
   const CoordinatorOptions options_;
   const EventSink event_sink_;
   Election election_;
   ReachabilityMonitor monitor_{options_.config, options_.url};
+  LeaderProbe probe_{options_.config, options_.url};
   std::atomic<bool> is_unreachable_ = false;  // It has resigned, since the others could not connect to it.
   std::function<void()> on_leader_change_;
   int64_t leader_revision_ = 0;

@@ -1,8 +1,8 @@
 #include "coordinator/runtime/job_parser.h"
 
+#include "base/buffer.h"
 #include "circuit/job_file/job_reader.h"
 #include "coordinator/runtime/memory_gate.h"
-#include "engine/support/buffer.h"
 #include "job/job_result.h"
 
 namespace paulimesh {
@@ -27,11 +27,16 @@ ParsedJob summarize_job(Job job) {
                      .partition_capacity = job.resources.partition_capacity,
                      .copy_count = job.checkpoint.copies.value_or(2),
                      .restart_timeout_seconds = job.checkpoint.restart_timeout_seconds,
-                     .keep_operator = job.checkpoint.keep_operator};
+                     .keep_operator = job.checkpoint.keep_operator,
+                     .point_count = static_cast<uint32_t>(count_points(job))};
+  if (job.accuracy) parsed.settings.accuracy = summarize_accuracy(*job.accuracy);
   parsed.priority = job.priority;
   parsed.layer_count = pass_count * job.circuit.layers.size() * job.circuit.repeat;
   job.circuit.layers = decltype(job.circuit.layers)();
-  for (Observable& observable : job.observables) observable.terms = std::vector<ObservableTerm>();
+  for (Observable& observable : job.observables) {
+    observable.terms = std::vector<ObservableTerm>();
+    observable.point_terms.reset();
+  }
   parsed.description = std::make_shared<const Job>(std::move(job));
   return parsed;
 }
@@ -50,6 +55,12 @@ std::shared_ptr<const Job> charge_cache(const std::shared_ptr<const Job>& descri
 }
 
 }  // namespace
+
+AccuracySettings summarize_accuracy(const AccuracyTarget& target) {
+  const bool has_term_limit = target.max_term_count == target.max_term_budget;
+  return {target.tolerance, has_term_limit ? std::optional(target.max_term_count) : std::nullopt, target.max_work,
+          target.max_seconds};
+}
 
 uint64_t get_max_parsing_bytes(std::string_view text) { return kMaxJobBytes + kParserBytesPerTextByte * text.size(); }
 

@@ -24,4 +24,6 @@ struct ParsedJob {
 // Concurrent calls together take bounded memory. Throws InvalidInput or RequestError.
 ParsedJob parse_job_text(std::string_view text, uint32_t arithmetic_version = kArithmeticVersion);
 
+AccuracySettings summarize_accuracy(const AccuracyTarget& target);
+
 }  // namespace paulimesh

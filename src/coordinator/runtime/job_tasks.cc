@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <numeric>
 
+#include "circuit/model/correlator.h"
 #include "circuit/model/input_limits.h"
 #include "coordinator/runtime/job_parser.h"
 #include "coordinator/state/file_catalog.h"
@@ -63,6 +64,24 @@ TaskBody prepare_load(const BlobStreams& streams, bool skips_missing_batches) {
           job.results.missing_batches = loaded.missing_indices;
           add_loaded_outcomes(state, job, loaded.summaries);
         };
+  };
+}
+
+// Restarts the job with the run count that its text has under this arithmetic version.
+TaskBody prepare_recount(const BlobStreams& streams) {
+  return [&streams](const JobRecord& record) -> Completion {
+    JobSettings settings = record.settings;
+    try {
+      settings = parse_job_text(read_job_text(streams, record).text).settings;
+    } catch (const InvalidInput&) {  // NOLINT(bugprone-empty-catch)
+      // The first worker that reads the text fails the job.
+    }
+    return [settings](ClusterState& state, ActiveJob& job) {
+      JobRecord updated = *job.record;
+      updated.settings = settings;
+      updated.has_outdated_run_count = false;
+      restart_job(state, std::move(updated));
+    };
   };
 }
 
@@ -135,6 +154,18 @@ bool has_only_inline_blobs(const ActiveJob& job) {
          std::ranges::all_of(job.record->outcome_batches, [](const FileReference& batch) { return is_inline(batch); });
 }
 
+std::set<std::string> list_source_workers(const ClusterState& state, const ActiveJob& job, bool reads_batches) {
+  std::set<std::string> worker_names;
+  const auto add_holder = [&](const FileReference& file) {
+    if (is_inline(file)) return;
+    const std::vector<WorkerAddress> holders = locate_file(state, file).holders;
+    if (!holders.empty()) worker_names.insert(holders.front().name);
+  };
+  for (const auto& [run_index, result] : job.results.final_files) add_holder(result.file);
+  if (reads_batches) std::ranges::for_each(job.record->outcome_batches, add_holder);
+  return worker_names;
+}
+
 void record_failure(ClusterState& state, ActiveJob& job, const std::string& message) {
   job.results.last_batch_bytes.reset();  // It may be unreadable.
   if (!job.results.failing_since) job.results.failing_since = state.now;
@@ -169,14 +200,18 @@ void run_task(SharedState& shared, const JobRecord& record, const TaskBody& body
 
 std::vector<JobTask> take_job_tasks(ClusterState& state, SharedState& shared, const BlobStreams& streams) {
   std::vector<JobTask> tasks;
-  for (auto& [job_id, job] : state.active_jobs) {
-    if (job.has_task || job.task_retry_at > state.now || (job.has_loaded_outcomes && state.adoption_deadline)) continue;
+  const bool may_write = !state.adoption_deadline && !state.catalog.is_behind();
+  for (const auto& [job_id, listed_job] : state.listed_jobs) {
+    ActiveJob& job = *listed_job;
+    if (job.has_task || job.task_retry_at > state.now || (job.has_loaded_outcomes && !may_write)) continue;
     const bool is_complete = has_all_outcomes(job);
     const bool is_save_due =
         job.results.unsaved_bytes >= kBatchBytes || (!is_complete && is_outcome_batch_due(state, job));
     TaskBody body;
     bool is_large = false;
-    if (!job.has_loaded_outcomes) {
+    if (job.record->has_outdated_run_count) {
+      body = prepare_recount(streams);
+    } else if (!job.has_loaded_outcomes) {
       body = prepare_load(streams, state.now > job.waiting_since + kBatchTimeoutSeconds);
     } else if (is_save_due) {
       body = prepare_save(job, streams);
@@ -189,12 +224,14 @@ std::vector<JobTask> take_job_tasks(ClusterState& state, SharedState& shared, co
       continue;
     }
     job.has_task = true;
+    job.task_queued_at = state.now;
     auto run_queued_task = [&shared, record = *job.record, body = std::move(body),
-                            queue_time = TransferTimeouts::Clock::now()] {
-      const TransferTimeouts::TaskScope scope(TransferTimeouts::Clock::now() - queue_time);
+                            queue_time = TransferTimeouts::Clock::now()](TransferTimeouts::TransferObserver observer) {
+      const TransferTimeouts::TaskScope scope(TransferTimeouts::Clock::now() - queue_time, std::move(observer));
       run_task(shared, record, body);
     };
-    tasks.push_back({std::move(run_queued_task), is_large, has_only_inline_blobs(job)});
+    tasks.push_back({std::move(run_queued_task), list_source_workers(state, job, !is_save_due), is_large,
+                     has_only_inline_blobs(job)});
   }
   return tasks;
 }
@@ -228,12 +265,24 @@ uint64_t estimate_writer_bytes(const Job& description) {
   constexpr uint64_t kElementBytes = 64;  // Of a JSON value in a growing array, and of its text.
   const uint64_t state_count = description.initial_states.size();
   const uint64_t repeat = description.circuit.repeat;
-  // The times and one row, the initial values, the empty rows, the model's tree, and one object of parameters.
-  uint64_t element_count =
-      2 * repeat + (description.observables.size() + 2) * state_count + description.model_text.size() / 2;
+  // The times and one row, the initial values, the empty rows, the echoed fields, and one object of parameters.
+  uint64_t element_count = 2 * repeat + (description.observables.size() + 2) * state_count +
+                           (description.model_text.size() + description.metadata_text.size()) / 2;
+  // The expanded observables, and the cached runs of those that give several points.
+  uint64_t expansion_bytes = 0;
+  const uint64_t row_bytes = 5 * sizeof(double) * repeat * description.truncations.size();
+  for (const Observable& observable : description.observables) {
+    if (observable.site_class) {
+      expansion_bytes += observable.site_class->members.size() * (512 + state_count * kElementBytes) +
+                         count_evaluated_states(description, observable) * 3 * row_bytes;
+    } else if (observable.correlator) {
+      expansion_bytes += count_outputs(observable) *
+                         (512 + state_count * (kElementBytes + row_bytes * description.parameter_points.size()));
+    }
+  }
   for (const std::string& name : description.parameter_names) element_count += 2 + name.size() / 8;
   const uint64_t padding_bytes = description.accuracy ? state_count * repeat * sizeof(double) : 0;
-  return element_count * kElementBytes + padding_bytes;
+  return element_count * kElementBytes + padding_bytes + expansion_bytes;
 }
 
 ResultWriter make_result_writer(const Job& description, const JobRecord& record, JobState state, OutcomeReader& reader,

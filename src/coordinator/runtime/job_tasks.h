@@ -4,6 +4,8 @@
 
 #include <functional>
 #include <memory>
+#include <set>
+#include <string>
 #include <vector>
 
 #include "coordinator/runtime/memory_gate.h"
@@ -14,8 +16,9 @@ namespace paulimesh {
 
 // To be run without the lock. It does not throw; a task that fails is due again later.
 struct JobTask {
-  std::function<void()> run_task;
-  bool is_large = false;   // Such tasks run one at a time, apart from the others.
+  std::function<void(TransferTimeouts::TransferObserver observer)> run_task{};
+  std::set<std::string> source_workers{};  // Those from which it will probably read.
+  bool is_large = false;                   // Such tasks run one at a time, apart from the others.
   bool is_inline = false;  // It probably needs only etcd. Such tasks do not wait for those that workers delay.
 };
 

@@ -1,14 +1,15 @@
 #include "coordinator/runtime/leader.h"
 
 #include <fmt/format.h>
-#include <boost/asio/post.hpp>
-#include <boost/asio/thread_pool.hpp>
 
+#include "base/task_pool.h"
+#include "coordinator/runtime/file_task_queue.h"
 #include "coordinator/runtime/job_tasks.h"
+#include "coordinator/runtime/worker_probes.h"
 #include "coordinator/scheduler/control_loop.h"
 #include "coordinator/state/membership.h"
-#include "coordinator/state/replication.h"
 #include "coordinator/state/request_error.h"
+#include "coordinator/state/tombstones.h"
 #include "logging/log.h"
 
 namespace paulimesh {
@@ -19,16 +20,28 @@ constexpr double kUpdateIntervalSeconds = 0.1;
 constexpr double kUpdatePauseFactor = 8;
 constexpr double kMaxUpdatePauseSeconds = 0.1;
 constexpr double kRetrySeconds = 0.1;
+// A transaction costs etcd far more than a write in it. So after one with the writes of several clients, the next waits
+// for more, unless it has enough.
+constexpr size_t kMinGroupWriteCount = 12;
+constexpr size_t kFullGroupWriteCount = 60;
+constexpr double kGroupCommitSeconds = 0.015;
 constexpr double kArchiveIntervalSeconds = 1;
 constexpr std::chrono::seconds kCompactionInterval{60};
-// An etcd member that returns may vote since a snapshot has replaced its own writes. Its supervisor then restores them,
-// and is asked for the outcome at this interval.
-constexpr std::chrono::seconds kReturnedMemberDelay{10};
-constexpr size_t kTaskThreadCount = 4;
+constexpr size_t kInlineTaskThreadCount = 4;
 
 std::unique_ptr<TlsContext> make_tls_context(const TlsFiles& files) {
   if (!files.has_identity()) return nullptr;
   return std::make_unique<TlsContext>(files.ca_file, files.certificate_file, files.key_file);
+}
+
+void start_file_tasks(FileTaskQueue& queue, TaskPool& pool) {
+  while (std::optional<FileTaskQueue::StartedTask> started = queue.start_next_task(FileTaskQueue::Clock::now())) {
+    pool.post_task([&queue, &pool, id = started->id, run_task = std::move(started->task.run_task)] {
+      run_task([&](const std::string& worker_name) { queue.record_transfer(id, worker_name); });
+      queue.end_task(id);
+      start_file_tasks(queue, pool);
+    });
+  }
 }
 
 }  // namespace
@@ -38,15 +51,26 @@ Leader::Leader(const ClusterConfig& config, const ControlOptions& options, int64
     : tls_(make_tls_context(config.tls)),
       shared_(options, std::move(event_sink)),
       metadata_(config, leader_revision),
+      link_check_(config),
       blobs_(shared_, metadata_, tls_.get()) {
-  for (const auto function : {&Leader::run_commit_loop, &Leader::run_update_loop, &Leader::run_maintenance_loop}) {
-    threads_.emplace_back([this, function] { run_thread(function); });
+  try {
+    for (const auto function : {&Leader::run_commit_loop, &Leader::run_update_loop, &Leader::run_maintenance_loop}) {
+      threads_.emplace_back([this, function] { run_thread(function); });
+    }
+    threads_.emplace_back(
+        [this](const std::stop_token& stop_token) { run_worker_probes(shared_, is_ready_, stop_token); });
+  } catch (...) {
+    request_stop();  // `threads_` joins the threads that have started.
+    throw;
   }
 }
 
-Leader::~Leader() {
+Leader::~Leader() { request_stop(); }
+
+void Leader::request_stop() {
   shared_.end_term();
   metadata_.shut_down();
+  link_check_.shut_down();
 }
 
 // A failed thread ends the term, and the next leader starts from what etcd holds.
@@ -60,6 +84,22 @@ void Leader::run_thread(void (Leader::*function)()) {
 }
 
 // Returns false once the term has ended.
+bool Leader::retry_etcd_step(const std::function<void()>& run_step) {
+  for (bool has_failed = false;; has_failed = true) {
+    try {
+      run_step();
+      return true;
+    } catch (const EtcdError& error) {
+      if (!has_failed) log_warning("etcd_write_failed", {{"message", error.what()}});
+      shared_.lock_state()->write_error = error.what();
+      // Later writes may depend on this one, so they are discarded with the term, instead of waiting without end.
+      if (error.is_permanent()) throw;
+      if (!shared_.sleep_for(kRetrySeconds)) return false;
+    }
+  }
+}
+
+// Returns false once the term has ended.
 bool Leader::commit_writes() {
   std::vector<MetadataWrite> batch;
   {
@@ -70,22 +110,17 @@ bool Leader::commit_writes() {
   // A member's log shows that a transaction was committed only if it also has the next one, which is conditional on it.
   // So a batch counts as durable once the next, possibly empty, batch is committed; see launcher/etcd_disk.cc.
   for (size_t previous_write_count = 0;;) {
-    for (bool has_failed = false;; has_failed = true) {
-      try {
-        metadata_.write_batch(batch);
-        break;
-      } catch (const EtcdError& error) {
-        if (!has_failed) log_warning("etcd_write_failed", {{"message", error.what()}});
-        shared_.lock_state()->write_error = error.what();
-        if (!shared_.sleep_for(kRetrySeconds)) return false;
-      }
-    }
+    if (!retry_etcd_step([&] { metadata_.write_batch(batch); })) return false;
+    if (previous_write_count > 0 && !retry_etcd_step([&] { link_check_.check_majority(); })) return false;
+    // A check that the end of the term has interrupted shows nothing.
+    if (shared_.has_ended()) return false;
     auto state = shared_.lock_state();
     state->durable_write_count += std::exchange(previous_write_count, batch.size());
     state->write_error.clear();
     state.notify_commit();
     if (batch.empty()) return true;
-    if (shared_.has_ended()) return false;
+    if (batch.size() >= kMinGroupWriteCount)
+      state.wait_for_commit(kGroupCommitSeconds, [&] { return state->writes.size() >= kFullGroupWriteCount; });
     batch = take_write_batch(state->writes);
   }
 }
@@ -106,9 +141,10 @@ void Leader::run_commit_loop() {
 }
 
 void Leader::run_update_loop() {
-  boost::asio::thread_pool task_pool(kTaskThreadCount);
-  boost::asio::thread_pool inline_task_pool(kTaskThreadCount);
-  boost::asio::thread_pool large_task_pool(1);
+  FileTaskQueue file_tasks;
+  TaskPool file_task_pool(FileTaskQueue::kMaxTaskCount);
+  TaskPool inline_task_pool(kInlineTaskThreadCount);
+  TaskPool large_task_pool(1);
   for (double pause_seconds = 0; shared_.sleep_for(pause_seconds);) {
     pause_seconds = kRetrySeconds / 10;
     if (!is_ready_) continue;
@@ -120,9 +156,14 @@ void Leader::run_update_loop() {
     update_cluster(*state);
     if (was_adopting && !state->adoption_deadline) state.notify_commit();
     for (JobTask& task : take_job_tasks(*state, shared_, streams_)) {
-      auto& small_task_pool = task.is_inline ? inline_task_pool : task_pool;
-      boost::asio::post(task.is_large ? large_task_pool : small_task_pool, std::move(task.run_task));
+      if (task.is_large || task.is_inline) {
+        TaskPool& pool = task.is_large ? large_task_pool : inline_task_pool;
+        pool.post_task([run_task = std::move(task.run_task)] { run_task(nullptr); });
+      } else {
+        file_tasks.add_task(std::move(task));
+      }
     }
+    start_file_tasks(file_tasks, file_task_pool);
     const std::chrono::duration<double> duration = SharedState::Clock::now() - start_time;
     pause_seconds = std::min(kUpdatePauseFactor * duration.count(), kMaxUpdatePauseSeconds);
   }
@@ -137,8 +178,10 @@ void Leader::run_maintenance_loop() {
     for (JobRecord& record : records) load_job(*state, std::move(record));
   };
   metadata_.read_finished_jobs(load_page, [&] { return shared_.has_ended(); });
+  std::vector<TombstoneRecord> tombstones = metadata_.read_tombstones([&] { return shared_.has_ended(); });
   {
     auto state = shared_.lock_state();
+    load_tombstones(*state, std::move(tombstones));
     finish_loading(*state);
     add_event(*state, "jobs_loaded", {{"job_count", state->jobs.size()}});
     state.notify_commit();
@@ -147,20 +190,11 @@ void Leader::run_maintenance_loop() {
                             [&] { return shared_.has_ended(); });
   auto compaction_time = SharedState::Clock::now();
   std::string last_message;
-  bool has_seen_all_members = false;
-  auto release_time = SharedState::Clock::now();
   while (shared_.sleep_for(kArchiveIntervalSeconds)) {
     try {
       if (SharedState::Clock::now() >= compaction_time) {
         compaction_time = SharedState::Clock::now() + kCompactionInterval;
         metadata_.compact_history();
-      }
-      if (!has_seen_all_members && !metadata_.check_all_members_voting()) {
-        release_time = SharedState::Clock::now() + kReturnedMemberDelay;
-      } else if (!has_seen_all_members && SharedState::Clock::now() >= release_time) {
-        release_time = SharedState::Clock::now() + kReturnedMemberDelay;
-        has_seen_all_members = metadata_.check_all_snapshots_verified();
-        if (has_seen_all_members) release_retained_files(*shared_.lock_state());
       }
       metadata_.scrub_records([&] { return shared_.has_ended(); });
       blobs_.archive_blobs();

@@ -1,10 +1,12 @@
 #pragma once
 
 #include <atomic>
+#include <functional>
 #include <memory>
 #include <thread>
 #include <vector>
 
+#include "coordinator/metadata/etcd_link_check.h"
 #include "coordinator/runtime/blob_store.h"
 #include "coordinator/runtime/blob_streams.h"
 #include "coordinator/runtime/metadata_store.h"
@@ -37,16 +39,19 @@ class Leader {
   void preload_job(const std::string& job_id, bool is_submission = false);
 
  private:
+  void request_stop();
   void run_thread(void (Leader::*function)());
   void run_commit_loop();
   void run_update_loop();
   void run_maintenance_loop();
+  bool retry_etcd_step(const std::function<void()>& run_step);
   bool commit_writes();
   PollReply wait_for_desired_state(const PollRequest& request, LargePlans& large_plans);
 
   const std::unique_ptr<TlsContext> tls_;
   SharedState shared_;
   MetadataStore metadata_;
+  EtcdLinkCheck link_check_;
   BlobStore blobs_;
   const BlobStreams streams_{shared_, blobs_, tls_.get()};
   PlanPacker plan_packer_;

@@ -6,10 +6,30 @@
 
 #include <fmt/format.h>
 
+#include "base/heap_meter.h"
 #include "circuit/model/job.h"
 #include "coordinator/runtime/request_scope.h"
 #include "coordinator/state/request_error.h"
-#include "engine/support/heap_meter.h"
+
+// A coordinator's memory limits:
+// - Parsing: 512 MiB for all usual jobs, and one large job at a time. That may take 2 GiB plus 15 times its text; a job
+//   that needs more or over 5 minutes, or has over 10 million points, gets status 400.
+// - Request bodies above 1 MiB: 512 MiB, plus one body. One user gets 384 MiB, of which a chunked body takes 256 MiB
+//   until it ends. A body beyond that share waits 10 s.
+// - Each connection: 1 MiB of a request and 2 MiB of a response.
+// - `extend` and `resume`; comparing a new job with others; listings: 512 MiB; 256 MiB; 256 MiB. Each plus one request.
+//   Two texts above 4 MiB are read at a time.
+// - Finished points of an active job: 70 bytes each. Their results are saved at least every 20 s, in batches of 4 MiB,
+//   and no point starts while 32 MiB are unsaved. A job fails with `invalid_input` at 8,192 batches.
+// - Writing a result: Three batches or points for each cutoff. Results above 8 MiB are written one at a time. Up to
+//   eight others that need workers are written concurrently, and those that wait for a slow worker let the rest pass.
+// - Sending results and progress: 512 MiB, plus one request.
+// - Exports: Seven at a time, and four for one user. Those with a large circuit or with `largest` above 10,000 take
+//   turns, and `largest` may take 2 GiB. Waiting ones hold 256 MiB, plus one.
+//
+// A slow client cannot keep others out. Once a user who holds none of a limit has waited for 10 s, another user's
+// download that is its oversize task is ended if it is read at under 1 MB/s. Each body that is refused for lack of
+// shared capacity ends one that arrives at under 64 kB/s, with status 503.
 
 namespace paulimesh {
 namespace {

@@ -3,12 +3,14 @@
 #include <algorithm>
 #include <cstring>
 #include <future>
+#include <thread>
 
 #include <fmt/format.h>
 
 #include "coordinator/metadata/record_checksum.h"
 #include "coordinator/metadata/transaction_history.h"
 #include "coordinator/state/accounts.h"
+#include "coordinator/state/catalog_versions.h"
 #include "coordinator/state/job_lifecycle.h"
 #include "coordinator/state/unique_numbers.h"
 #include "logging/log.h"
@@ -30,34 +32,39 @@ std::string make_unbounded_key() { return {'\0'}; }
 
 size_t get_size(const MetadataWrite& write) { return write.key.size() + (write.value ? write.value->size() : 0); }
 
+// The read is linearizable, so a remaining member of a previous cluster cannot answer it.
+std::string read_etcd_cluster_id(EtcdClient& etcd, const std::function<bool()>& is_cancelled) {
+  constexpr std::chrono::milliseconds kRetryDelay{100};
+  for (;; std::this_thread::sleep_for(kRetryDelay)) {
+    try {
+      return etcd.call_method("kv/range", {{"key", convert_to_base64(kCatalogKey)}}).at("header").at("cluster_id");
+    } catch (const EtcdError&) {
+      if (is_cancelled()) throw;
+    }
+  }
+}
+
 }  // namespace
 
 std::vector<MetadataWrite> take_write_batch(std::deque<MetadataWrite>& writes) {
   std::vector<MetadataWrite> batch;
   size_t byte_count = 0;
-  for (; !writes.empty(); writes.pop_front()) {
-    byte_count += get_size(writes.front());
-    const bool is_full = batch.size() >= kMaxBatchWriteCount || byte_count > kMaxBatchBytes;
-    if (is_full && !batch.empty() && !batch.back().is_atomic_with_next) break;
-    batch.push_back(std::move(writes.front()));
+  while (!writes.empty()) {
+    auto group_end = std::ranges::find(writes, false, &MetadataWrite::is_atomic_with_next);
+    if (group_end != writes.end()) ++group_end;
+    for (auto write = writes.begin(); write != group_end; ++write) byte_count += get_size(*write);
+    const size_t write_count = batch.size() + (group_end - writes.begin());
+    if (!batch.empty() && (write_count > kMaxBatchWriteCount || byte_count > kMaxBatchBytes)) break;
+    std::move(writes.begin(), group_end, std::back_inserter(batch));
+    writes.erase(writes.begin(), group_end);
   }
   return batch;
 }
 
 MetadataStore::MetadataStore(const ClusterConfig& config, int64_t leader_revision)
-    : etcd_(config, kRetryInterval),
-      member_count_(config.etcd_endpoints.size()),
-      leader_revision_(leader_revision),
-      leader_nonce_(generate_random_id(6)) {
-  for (const std::string& url : config.etcd_status_endpoints) {
-    supervisor_clients_.emplace_back(std::vector{url}, config.tls, "");
-  }
-}
+    : etcd_(config, kRetryInterval), leader_revision_(leader_revision), leader_nonce_(generate_random_id(6)) {}
 
-void MetadataStore::shut_down() {
-  etcd_.shut_down();
-  for (HttpClient& client : supervisor_clients_) client.shut_down();
-}
+void MetadataStore::shut_down() { etcd_.shut_down(); }
 
 JobRecord MetadataStore::decode_job(const EtcdEntry& entry) {
   if (!entry.is_damaged) return decode_record<JobRecord>(entry.value);
@@ -104,7 +111,13 @@ void MetadataStore::load_state(ClusterState& state, const std::function<bool()>&
     check_loaded_state();
     state.cluster.store_id = generate_random_id(4);
   }
+  std::optional<CatalogVersion> catalog_version = CatalogVersion();
+  read_entries(kCatalogKey, [&](EtcdEntry& entry) {
+    catalog_version = entry.is_damaged ? std::nullopt : std::optional(decode_record<CatalogVersion>(entry.value));
+  });
+  load_catalog_version(state, catalog_version, read_etcd_cluster_id(etcd_, is_cancelled));
   begin_leader_term(state);
+  leader_term_ = state.cluster.leader_term;
   read_intact_entries(kWorkerPrefix, [&](EtcdEntry& entry) {
     const auto record = decode_record<WorkerRecord>(entry.value);
     state.workers[record.identity.worker.name].record = record;
@@ -122,7 +135,6 @@ void MetadataStore::load_state(ClusterState& state, const std::function<bool()>&
   });
   read_entries(kActiveJobPrefix, [&](EtcdEntry& entry) { load_job(state, decode_job(entry)); });
   state.has_loaded_finished_jobs = false;
-  state.has_seen_all_etcd_members = false;
 }
 
 void MetadataStore::read_finished_jobs(const std::function<void(std::vector<JobRecord>)>& visit_page,
@@ -160,6 +172,21 @@ void MetadataStore::check_loaded_state() const {
 std::optional<JobRecord> MetadataStore::read_finished_job(const std::string& job_id) {
   const std::optional<EtcdEntry> entry = reader_.read_entry(kFinishedJobPrefix + job_id);
   return entry ? std::optional(decode_job(*entry)) : std::nullopt;
+}
+
+std::vector<TombstoneRecord> MetadataStore::read_tombstones(const std::function<bool()>& is_cancelled) {
+  std::vector<TombstoneRecord> records;
+  const auto decode_page = [&](const std::vector<EtcdEntry>& page) {
+    for (const EtcdEntry& entry : page) {
+      if (entry.is_damaged) {
+        log_warning("record_damaged", {{"key", entry.key}});
+      } else {
+        records.push_back(decode_record<TombstoneRecord>(entry.value));
+      }
+    }
+  };
+  reader_.read_prefix(kTombstonePrefix, decode_page, is_cancelled);
+  return records;
 }
 
 void MetadataStore::read_blob_names(const std::function<void(const std::string&)>& visit_name,
@@ -204,6 +231,8 @@ void MetadataStore::write_batch(const std::vector<MetadataWrite>& batch) {
   // etcd rejects a transaction that names a key twice.
   std::map<std::string_view, const MetadataWrite*> last_writes;
   for (const MetadataWrite& write : batch) last_writes[write.key] = &write;
+  const std::optional<MetadataWrite> catalog_write = make_catalog_write(batch, leader_term_);
+  if (catalog_write) last_writes[catalog_write->key] = &*catalog_write;
   for (const auto& [key, write] : last_writes) {
     operations.push_back(write->value ? make_put_operation(write->key, append_checksum(write->key, *write->value))
                                       : make_range_operation("request_delete_range", write->key));
@@ -261,27 +290,6 @@ void MetadataStore::scrub_records(const std::function<bool()>& is_cancelled) {
       EtcdClient::Clock::now() + (is_complete || voter_ids.size() == 1 ? kScrubInterval : kIncompleteScrubInterval);
   scrubbed_member_ids_.merge(voter_ids);
   log_event("records_scrubbed");
-}
-
-bool MetadataStore::check_all_members_voting() {
-  const std::vector<nlohmann::json> responses = etcd_.call_all_members("kv/txn", make_history_request());
-  // A member with another history answers too, if its log is longer than the others'.
-  return responses.size() == member_count_ && std::ranges::none_of(responses, [&](const nlohmann::json& response) {
-           return have_diverged(parse_history_response(response), parse_history_response(responses.front()));
-         });
-}
-
-bool MetadataStore::check_all_snapshots_verified() {
-  return std::ranges::all_of(supervisor_clients_, [](HttpClient& client) {
-    try {
-      const HttpResponse response = client.send_request({.target = kEtcdStatusPath}, kRetryInterval);
-      if (response.status != 200) return false;
-      const nlohmann::json status = nlohmann::json::parse(response.body);
-      return status.value("is_running", false) && !status.value("has_unchecked_snapshot", false);
-    } catch (const HttpUnavailable&) {
-      return false;
-    }
-  });
 }
 
 void MetadataStore::compact_history() {

@@ -10,7 +10,6 @@
 #include "coordinator/metadata/etcd_writer.h"
 #include "coordinator/metadata/verified_reader.h"
 #include "coordinator/state/cluster_state.h"
-#include "http/http_client.h"
 
 namespace paulimesh {
 
@@ -28,12 +27,13 @@ class MetadataStore {
  public:
   MetadataStore(const ClusterConfig& config, int64_t leader_revision);
 
-  // Starts a leader term, and loads everything but the finished jobs and the blobs.
+  // Starts a leader term, and loads everything but the finished jobs, the tombstones and the blobs.
   void load_state(ClusterState& state, const std::function<bool()>& is_cancelled);
   // Calls `visit_page` from several threads.
   void read_finished_jobs(const std::function<void(std::vector<JobRecord> records)>& visit_page,
                           const std::function<bool()>& is_cancelled);
   std::optional<JobRecord> read_finished_job(const std::string& job_id);
+  std::vector<TombstoneRecord> read_tombstones(const std::function<bool()>& is_cancelled);
   // Lists the blobs that may be deleted if no record refers to them: none unless two members have supplied every
   // record.
   void read_blob_names(const std::function<void(const std::string& name)>& visit_name,
@@ -46,10 +46,6 @@ class MetadataStore {
   // Compares the members' copies of the fencing keys. Once an hour, and when a member has joined, it compares all
   // records, and adds the checksums that earlier versions did not write.
   void scrub_records(const std::function<bool()>& is_cancelled);
-  // Returns whether every configured member serves a linearizable read, which only a voter does.
-  bool check_all_members_voting();
-  // Returns whether every supervisor confirms that its member runs, and that no snapshot has replaced writes of it.
-  bool check_all_snapshots_verified();
   // Discards the history before the previous call.
   void compact_history();
   void shut_down();
@@ -64,9 +60,8 @@ class MetadataStore {
   EtcdClient etcd_;
   VerifiedReader reader_{etcd_};
   EtcdWriter writer_{etcd_};
-  std::deque<HttpClient> supervisor_clients_;
-  size_t member_count_;
   int64_t leader_revision_;
+  uint64_t leader_term_ = 0;
   std::string leader_nonce_;
   std::string stored_history_;  // The value of kHistoryKey when this leader started.
   uint64_t transaction_count_ = 0;

@@ -6,6 +6,14 @@
 #include "engine/state/result_codec.h"
 #include "logging/json_text.h"
 
+// A batch holds finished runs of an unfinished or refused job. Its first line is `{"version":2}`. Each run follows as a
+// line of JSON (`index`, `revision`, `statistics`, `error`, `term_count`, `result_bytes`) and its encoded result. A
+// refused run counts only in its `revision`, so `resume` repeats it. Version 1 is one JSON object with `runs`. Once a
+// job has 38 batches, a save replaces the last one by a longer one, up to 4 MiB, so that the job's record stays small.
+// A batch with over 256 KiB in etcd is not extended.
+//
+// A job's input, batches and result document are stored as one zstd frame each, or above 16 MiB as one for each MiB.
+
 namespace paulimesh {
 namespace {
 

@@ -1,6 +1,6 @@
 #pragma once
 
-// The blobs that hold the finished runs of an unfinished job; see docs/formats.md. Functions throw RequestError.
+// The blobs that hold the finished runs of an unfinished job; see outcome_batches.cc. Functions throw RequestError.
 
 #include <list>
 #include <map>

@@ -1,9 +1,15 @@
 #include "coordinator/runtime/reachability.h"
 
-#include <condition_variable>
+#include <algorithm>
 #include <future>
-#include <mutex>
 #include <set>
+
+#include "coordinator/runtime/leader_probe.h"
+
+// Every 2 s the leader sends `GET /control/v1/reachability` to the other coordinators. A follower opens a TCP
+// connection to the leader, and responds with `leader_url` and `is_reachable`. The leader resigns after five
+// consecutive rounds in which a majority of all coordinators fails and none succeeds. Until it receives such a request
+// itself, it then campaigns only after 10 s without a leader.
 
 namespace paulimesh {
 namespace {
@@ -32,11 +38,12 @@ nlohmann::json probe_leader(const std::string& leader_url, std::function<void()>
 ReachabilityMonitor::ReachabilityMonitor(const ClusterConfig& config, std::string url)
     : tls_(config.tls.has_identity() ? make_http_tls_context(config.tls) : nullptr),
       token_(tls_ ? "" : config.token),
-      url_(std::move(url)) {
+      url_(std::move(url)),
+      etcd_(config, kLeaseRetryInterval) {
   std::set<std::string> urls(config.coordinators.begin(), config.coordinators.end());
   urls.erase(url_);
   follower_urls_.assign(urls.begin(), urls.end());
-  if (urls.size() < 2) return;  // They can form no majority.
+  if (urls.empty()) return;
   thread_ = std::jthread([this](const std::stop_token& stop_token) { run_query_loop(stop_token); });
 }
 
@@ -61,30 +68,37 @@ std::optional<bool> ReachabilityMonitor::query_follower(const std::string& url,
   }
 }
 
-bool ReachabilityMonitor::confirm_unreachable(const std::stop_token& stop_token) const {
+bool ReachabilityMonitor::has_complaint(const std::string& follower_url) {
+  try {
+    const std::string id = std::to_string(get_complaint_lease_id(follower_url, url_));
+    return get_etcd_integer(etcd_.call_method("lease/timetolive", {{"ID", id}}), "grantedTTL") > 0;
+  } catch (const std::exception&) {
+    return false;
+  }
+}
+
+bool ReachabilityMonitor::confirm_unreachable(const std::stop_token& stop_token) {
   std::vector<std::future<std::optional<bool>>> reports;
   reports.reserve(follower_urls_.size());
   for (const std::string& url : follower_urls_) {
     // The default policy runs the query in this thread if no other can be started.
     reports.push_back(std::async([&] { return query_follower(url, stop_token); }));
   }
-  size_t failure_count = 0;
+  bool has_failed_follower = false;
   for (auto& report : reports) {
     const std::optional<bool> is_reachable = report.get();
     if (is_reachable == true) return false;
-    if (is_reachable == false) ++failure_count;
+    has_failed_follower |= is_reachable == false;
   }
-  return 2 * failure_count > follower_urls_.size() + 1;
+  if (has_failed_follower) return true;
+  const size_t complaint_count =
+      std::ranges::count_if(follower_urls_, [&](const std::string& url) { return has_complaint(url); });
+  return 2 * complaint_count > follower_urls_.size() + 1;
 }
 
 void ReachabilityMonitor::run_query_loop(const std::stop_token& stop_token) {
-  std::mutex mutex;
-  std::unique_lock lock(mutex);
-  std::condition_variable_any stop_requested;
   auto query_time = std::chrono::steady_clock::now();
-  for (int query_count = 0;;) {
-    stop_requested.wait_until(lock, stop_token, query_time + kQueryInterval, [] { return false; });
-    if (stop_token.stop_requested()) return;
+  for (int query_count = 0; sleep_until_stop(query_time + kQueryInterval, stop_token);) {
     query_time = std::chrono::steady_clock::now();
     query_count = is_leading_ && confirm_unreachable(stop_token) ? query_count + 1 : 0;
     if (query_count < kUnreachableQueryCount) continue;

@@ -1,6 +1,7 @@
 #pragma once
 
 // A leader's lease needs only outgoing connections. So the leader asks the followers whether they can connect to it.
+// Those that it cannot ask tell it through etcd; see leader_probe.h.
 
 #include <atomic>
 #include <functional>
@@ -12,6 +13,7 @@
 
 #include <nlohmann/json.hpp>
 
+#include "coordinator/metadata/etcd_client.h"
 #include "http/http_connection.h"
 
 namespace paulimesh {
@@ -28,23 +30,28 @@ class ReachabilityMonitor {
  public:
   // `url` is this coordinator's.
   ReachabilityMonitor(const ClusterConfig& config, std::string url);
+  ~ReachabilityMonitor() { etcd_.shut_down(); }
+  ReachabilityMonitor(const ReachabilityMonitor&) = delete;
+  ReachabilityMonitor& operator=(const ReachabilityMonitor&) = delete;
 
   // Only a leader sends queries.
   void set_leading(bool is_leading) { is_leading_ = is_leading; }
-  // Returns true once after a majority of all coordinators has failed to connect for several seconds, and none has
-  // succeeded.
+  // Returns true once after no follower has connected for several seconds, while one that could replace the leader, or
+  // a majority of all coordinators, has failed to.
   [[nodiscard]] bool take_failure() { return has_failure_.exchange(false); }
 
  private:
   // Returns nothing unless the coordinator is a follower of this leader, and accepts a new connection.
   [[nodiscard]] std::optional<bool> query_follower(const std::string& url, const std::stop_token& stop_token) const;
-  [[nodiscard]] bool confirm_unreachable(const std::stop_token& stop_token) const;
+  [[nodiscard]] bool has_complaint(const std::string& follower_url);
+  [[nodiscard]] bool confirm_unreachable(const std::stop_token& stop_token);
   void run_query_loop(const std::stop_token& stop_token);
 
   const HttpTlsContext tls_;  // Null for plain TCP.
   const std::string token_;
   const std::string url_;
   std::vector<std::string> follower_urls_;
+  EtcdClient etcd_;
   std::atomic<bool> is_leading_ = false;
   std::atomic<bool> has_failure_ = false;
   std::jthread thread_;

@@ -21,16 +21,24 @@ constexpr std::chrono::seconds kMinExpiryDuration{15};
 constexpr std::chrono::seconds kExpiryDurationPerWorker{3};
 
 thread_local TransferTimeouts::Clock::duration task_queue_duration{};
+thread_local TransferTimeouts::TransferObserver task_observer;
 
 }  // namespace
 
-TransferTimeouts::TaskScope::TaskScope(Clock::duration queue_duration) { task_queue_duration = queue_duration; }
+TransferTimeouts::TaskScope::TaskScope(Clock::duration queue_duration, TransferObserver observer) {
+  task_queue_duration = queue_duration;
+  task_observer = std::move(observer);
+}
 
-TransferTimeouts::TaskScope::~TaskScope() { task_queue_duration = {}; }
+TransferTimeouts::TaskScope::~TaskScope() {
+  task_queue_duration = {};
+  task_observer = nullptr;
+}
 
 void TransferTimeouts::run_transfer(const std::string& worker_name, const std::function<void()>& transfer) {
   const Clock::time_point start_time = Clock::now();
   check_worker(worker_name, task_queue_duration, start_time);
+  if (task_observer) task_observer(worker_name);
   try {
     transfer();
   } catch (const NetworkError& error) {

@@ -15,10 +15,13 @@ class TransferTimeouts {
  public:
   using Clock = std::chrono::steady_clock;
 
-  // While it exists, this thread's transfers belong to a job task that has been queued for `queue_duration`.
+  using TransferObserver = std::function<void(const std::string& worker_name)>;
+
+  // While it exists, this thread's transfers belong to a job task that has been queued for `queue_duration`. Each
+  // begins with a call of `observer`, if that is set.
   class TaskScope {
    public:
-    explicit TaskScope(Clock::duration queue_duration);
+    TaskScope(Clock::duration queue_duration, TransferObserver observer);
     ~TaskScope();
     TaskScope(const TaskScope&) = delete;
     TaskScope& operator=(const TaskScope&) = delete;

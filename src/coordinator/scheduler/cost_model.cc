@@ -14,7 +14,11 @@ namespace {
 using Terms = std::array<double, 3>;
 
 // RunCost::coefficients before any measurement, by get_kind_index. See journal/plan-once.md.
-constexpr std::array<Terms, 4> kPriorCoefficients{{{1, 0.65, 0.01}, {1, 0.4, 0.01}, {1, 3, 0.01}, {1, 3, 0.01}}};
+constexpr std::array<Terms, kRunKindCount> kPriorCoefficients{
+    {{1, 0.65, 0.01}, {1, 0.4, 0.01}, {1, 3, 0.01}, {1, 3, 0.01}, {1, 0.12, 0.002}}};
+// A term under a budget has as much work between two barriers as this many terms under a cutoff.
+constexpr double kBudgetTermWeight = 8;
+constexpr size_t kBudgetKindIndex = kRunKindCount - 1;
 constexpr double kMovedBytesPerSecond = 1e8;   // Of each member.
 constexpr double kContentionPerThread = 0.03;  // The work that each further thread of a worker adds, as a fraction.
 // The margin falls with the worker count, since the same margin costs a wider run more workers.
@@ -37,7 +41,8 @@ constexpr double kKindTimeConstantSeconds = 3600;
 Terms predict_terms(const RunCost& cost, const RunSize& size) {
   const double speed = size.speed * predict_thread_speedup(std::max(size.thread_count, 1.0), cost.stored_term_count);
   const double contention_factor = 1 + kContentionPerThread * (size.thread_count / size.worker_count - 1);
-  const double seconds = contention_factor * cost.coefficients[0] * cost.thread_seconds / speed;
+  const double thread_seconds = cost.thread_seconds + (size.worker_count - 1) * cost.replicated_thread_seconds;
+  const double seconds = contention_factor * cost.coefficients[0] * thread_seconds / speed;
   const double doubling_count = size.worker_count > 1 ? std::log2(size.worker_count) : 0;
   return {seconds, doubling_count * cost.coefficients[1] * seconds,
           doubling_count * cost.coefficients[2] * cost.layer_count};
@@ -48,6 +53,7 @@ void apply_decay(Calibration& sums, double decay) {
 }
 
 size_t get_kind_index(const RunForecast* forecast) {
+  if (forecast != nullptr && forecast->has_term_budget) return kBudgetKindIndex;
   return forecast == nullptr ? 0 : 2 * size_t{forecast->has_gradient} + size_t{forecast->has_orbits};
 }
 
@@ -66,21 +72,65 @@ double get_pooling_factor(const ClusterState& state, const RunForecast* forecast
   return std::clamp(std::pow(ratio, kPoolingExponent), 1 / kMaxPoolingFactor, kMaxPoolingFactor);
 }
 
+struct RunKind {
+  size_t index = 0;
+  double pooling_factor = 1;
+};
+
+// The pilots of a run with `accuracy` have cutoffs, whatever its later levels have.
+RunKind get_run_kind(const ClusterState& state, const RunForecast* forecast, const AttemptReport& progress) {
+  if (progress.budget) return {kBudgetKindIndex};
+  return {get_kind_index(forecast), get_pooling_factor(state, forecast)};
+}
+
 // The measurements of the run's kind refine the priors, and the run's own refine the result. `size` weighs the latter.
-void set_coefficients(const ClusterState& state, const RunForecast* forecast, const RunHistory& history,
-                      const RunSize& size, RunCost& cost) {
+void set_coefficients(const ClusterState& state, const RunKind& kind, const RunHistory& history, const RunSize& size,
+                      RunCost& cost) {
   const auto refine = [](double prior, double prior_seconds, const Calibration& calibration) {
     return (calibration.measured_seconds + prior_seconds) / (calibration.predicted_seconds + prior_seconds / prior);
   };
-  cost.coefficients = kPriorCoefficients[get_kind_index(forecast)];
+  cost.coefficients = kPriorCoefficients[kind.index];
   const Terms seconds = predict_terms(cost, size);
-  const Calibrations& kind_calibrations = state.scheduler.kind_calibrations[get_kind_index(forecast)];
+  const Calibrations& kind_calibrations = state.scheduler.kind_calibrations[kind.index];
   for (size_t index = 0; index < seconds.size(); ++index) {
     double& coefficient = cost.coefficients[index];
     coefficient = refine(coefficient, kKindPriorSeconds[index], kind_calibrations[index]);
-    if (index == 0) coefficient *= get_pooling_factor(state, forecast);
+    if (index == 0) coefficient *= kind.pooling_factor;
     coefficient = refine(coefficient, 1 + kRunPriorFraction * seconds[index], history.calibrations[index]);
   }
+}
+
+// The sample's prediction is that of the coefficient 1.
+void add_calibration_sample(ClusterState& state, const RunKind& kind, size_t index, const Calibration& sample,
+                            RunHistory& history) {
+  // The cost of a run's steps drifts as its operator grows, so the recent ones count more.
+  apply_decay(history.calibrations[index], kRunStepDecay);
+  history.calibrations[index].add_sample(sample.measured_seconds, sample.predicted_seconds);
+  state.scheduler.kind_calibrations[kind.index][index].add_sample(
+      sample.measured_seconds, sample.predicted_seconds * (index == 0 ? kind.pooling_factor : 1));
+}
+
+// The members' busy time calibrates the computation at any size. Their waiting calibrates the latency or the exchange,
+// whichever the model takes to be larger.
+void calibrate_with_budget_steps(ClusterState& state, const AttemptReport& progress, const BudgetProgress& budget,
+                                 const RunSize& size, RunHistory& history) {
+  const StepTimes& times = budget.recent_steps;
+  if (times.step_count == 0) return;
+  const auto step_count = static_cast<double>(times.step_count);
+  RunCost cost{.thread_seconds = times.thread_seconds / step_count,
+               .layer_count = static_cast<double>(progress.layer_count) / static_cast<double>(progress.step_count),
+               .stored_term_count = kBudgetTermWeight * budget.term_count};
+  const auto add_sample = [&](size_t index, double measured_seconds) {
+    const double predicted_seconds = predict_terms(cost, size)[index] / cost.coefficients[index];
+    add_calibration_sample(state, {kBudgetKindIndex}, index, {measured_seconds, predicted_seconds}, history);
+    set_coefficients(state, {kBudgetKindIndex}, history, size, cost);
+  };
+  set_coefficients(state, {kBudgetKindIndex}, history, size, cost);
+  if (size.thread_count <= 1 + cost.get_max_thread_count()) add_sample(0, times.busy_seconds / step_count);
+  if (size.worker_count == 1) return;
+  const Terms terms = predict_terms(cost, size);
+  const size_t index = terms[2] > terms[1] ? 2 : 1;
+  add_sample(index, std::max((times.wall_seconds - times.busy_seconds) / step_count - terms[3 - index], 0.0));
 }
 
 // On one worker the last step calibrates the computation. On several it bounds that, and calibrates the latency if the
@@ -90,17 +140,13 @@ void calibrate_with_step(ClusterState& state, const RunForecast* forecast, const
   RunCost cost{.thread_seconds = progress.step_thread_seconds,
                .layer_count = static_cast<double>(progress.layer_count) / static_cast<double>(progress.step_count),
                .stored_term_count = static_cast<double>(progress.stored_term_count)};
-  set_coefficients(state, forecast, history, size, cost);
+  const RunKind kind = get_run_kind(state, forecast, progress);
+  set_coefficients(state, kind, history, size, cost);
   const bool is_small = cost.thread_seconds * static_cast<double>(progress.step_count - progress.step_index) <
                         kSmallStepFraction * progress.remaining_thread_seconds;
   const Terms terms = predict_terms(cost, size);
   const auto add_sample = [&](size_t index, double measured_seconds) {
-    const double predicted_seconds = terms[index] / cost.coefficients[index];
-    // The cost of a run's steps drifts as its operator grows, so the recent ones count more.
-    apply_decay(history.calibrations[index], kRunStepDecay);
-    history.calibrations[index].add_sample(measured_seconds, predicted_seconds);
-    state.scheduler.kind_calibrations[get_kind_index(forecast)][index].add_sample(
-        measured_seconds, predicted_seconds * (index == 0 ? get_pooling_factor(state, forecast) : 1));
+    add_calibration_sample(state, kind, index, {measured_seconds, terms[index] / cost.coefficients[index]}, history);
   };
   const double seconds = progress.step_seconds;
   if ((size.worker_count == 1 || seconds < terms[0]) && size.thread_count <= 1 + cost.get_max_thread_count() / 2)
@@ -136,8 +182,11 @@ void record_progress(ClusterState& state, const ActiveRun& run, const RunForecas
     size.thread_count = history.step_thread_seconds / (state.now - history.step_started_at);
     // Pilots take processor time without holding threads.
     const bool is_disturbed = attempt.members.front().worker->pilots.size() > 1;
-    if (progress.step_thread_seconds > 0 && !is_disturbed)
+    if (progress.budget) {
+      calibrate_with_budget_steps(state, progress, *progress.budget, size, history);
+    } else if (progress.step_thread_seconds > 0 && !is_disturbed) {
       calibrate_with_step(state, forecast, progress, size, history);
+    }
   }
   history.epoch = is_reported ? attempt.plan->epoch : 0;
   history.step_index = progress.step_index;
@@ -159,6 +208,16 @@ void set_remaining_work(const RunForecast& forecast, const AttemptReport& progre
   const uint64_t step_count = std::max(forecast.step_count, step_index + 1);
   cost.layer_count =
       static_cast<double>(forecast.layer_count * (step_count - step_index)) / static_cast<double>(step_count);
+}
+
+// The members know the cost of each step under a budget, which a forecast's profile does not resolve.
+void apply_budget_progress(const AttemptReport& progress, const BudgetProgress& budget, RunCost& cost) {
+  cost.is_known = true;
+  cost.thread_seconds = progress.remaining_thread_seconds;
+  cost.step_thread_seconds = std::min(cost.thread_seconds, budget.next_step_thread_seconds);
+  cost.replicated_thread_seconds = budget.replicated_thread_seconds;
+  cost.unsaved_thread_seconds = budget.completed_thread_seconds;
+  cost.stored_term_count = kBudgetTermWeight * budget.peak_term_count;
 }
 
 void subtract_step_progress(const ClusterState& state, const RunHistory& history, RunSize size, RunCost& cost) {
@@ -225,6 +284,8 @@ RunCost estimate_run_cost(const ClusterState& state, const ActiveJob& job, const
     cost.stored_term_count = std::max(cost.stored_term_count, forecast->peak_stored_term_count);
     cost.operator_bytes = forecast->operator_bytes;
     cost.table_bytes = forecast->table_bytes;
+    cost.replicated_thread_seconds = forecast->replicated_thread_seconds;
+    if (forecast->has_term_budget) cost.stored_term_count *= kBudgetTermWeight;
     // The steps of a tolerance's levels do not follow the forecast's profile.
     if (history.forecast->has_tolerance && progress.uses_forecast) {
       cost.thread_seconds = progress.remaining_thread_seconds;
@@ -245,10 +306,17 @@ RunCost estimate_run_cost(const ClusterState& state, const ActiveJob& job, const
       cost.operator_bytes += 2 * static_cast<double>(checkpoint->files[index].size);
     }
   }
+  // Until the members have the forecast, they assume that the operator fills its budget.
+  if (progress.budget && progress.attempt_id == run.attempt_id &&
+      (forecast == nullptr ? !awaits_pilot(state, job, history)
+                           : progress.uses_forecast || !forecast->has_term_budget ||
+                                 progress.budget->peak_term_count <= forecast->peak_stored_term_count)) {
+    apply_budget_progress(progress, *progress.budget, cost);
+  }
   cost.operator_bytes =
       std::max(run_history.operator_bytes.value_or(cost.operator_bytes), static_cast<double>(run.min_memory_bytes));
   const RunSize size = run.attempt_id != 0 ? get_attempt_size(state.attempts.at(run.attempt_id)) : RunSize();
-  set_coefficients(state, forecast, run_history, size, cost);
+  set_coefficients(state, get_run_kind(state, forecast, progress), run_history, size, cost);
   if (run.attempt_id != 0) subtract_step_progress(state, run_history, size, cost);
   return cost;
 }

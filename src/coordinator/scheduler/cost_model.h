@@ -10,9 +10,10 @@
 namespace paulimesh {
 
 struct RunCost {
-  bool is_known = false;           // Whether a pilot, a finished run or the run's own steps support the figures.
-  double thread_seconds = 0;       // In the unit of RunForecast::thread_seconds.
-  double step_thread_seconds = 0;  // The part of it before the attempt can be resized or suspended.
+  bool is_known = false;                 // Whether a pilot, a finished run or the run's own steps support the figures.
+  double thread_seconds = 0;             // In the unit of RunForecast::thread_seconds.
+  double step_thread_seconds = 0;        // The part of it before the attempt can be resized or suspended.
+  double replicated_thread_seconds = 0;  // The part of it that each worker computes whole.
   double unsaved_thread_seconds = HUGE_VAL;  // What a restart would repeat.
   double layer_count = 0;
   double stored_term_count = 0;  // At the peak, like the next two.

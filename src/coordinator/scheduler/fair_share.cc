@@ -12,8 +12,10 @@ constexpr double kUsageTimeConstantSeconds = 60;
 constexpr double kUsageStoreIntervalSeconds = 5;
 // While runs start more often than this, the user with the least usage gets a thread soon without a suspension.
 constexpr double kSuspensionDelaySeconds = 1;
-// If all jobs end sooner, equal shares are not worth suspensions.
-constexpr double kMinPreemptionMakespanSeconds = 300;
+
+// The extra runs on a full worker, for every four threads. Longer runs leave the last one to short jobs and to probes.
+constexpr double kMaxExtraRunCount = 4;
+constexpr double kProbeSeconds = 1;
 
 RunPlan* find_ready_run(const Plan& plan, const JobPlan& job) {
   const auto run = std::ranges::find_if(job.runs, [&](const RunPlan* item) { return is_ready(plan, *item); });
@@ -26,10 +28,10 @@ bool can_use_thread(const RunPlan& run) {
 
 // Members advance in lock-step, so they gain threads together.
 bool try_add_threads(Plan& plan, RunPlan& run) {
-  const auto has_free_thread = [&](const MemberState& member) {
+  const auto has_whole_thread = [&](const MemberState& member) {
     return plan.get_worker(member.worker).free_thread_count >= 1;
   };
-  if (!can_use_thread(run) || !std::ranges::all_of(run.attempt->members, has_free_thread)) return false;
+  if (!can_use_thread(run) || !std::ranges::all_of(run.attempt->members, has_whole_thread)) return false;
   for (size_t index = 0; index < run.thread_counts.size(); ++index) {
     ++run.thread_counts[index];
     --plan.get_worker(run.attempt->members[index].worker).free_thread_count;
@@ -115,11 +117,35 @@ bool suspend_colocated_run(Plan& plan, const RunPlan& run) {
   return victim != nullptr;
 }
 
+// A probe is the first run of a new job that may be short, on a cluster whose workers all have extra runs already.
+bool try_start_probe(Plan& plan, RunPlan& run) {
+  const auto takes_extra_run = [](const WorkerPlan& worker) { return worker.is_usable && has_free_thread(worker, -1); };
+  if (run.cost.is_known || run.run != nullptr || run.job->user->thread_count > 0 ||
+      get_job_age_seconds(plan, *run.job) > kProbeSeconds || std::ranges::any_of(plan.workers, takes_extra_run) ||
+      !try_start_run(plan, run, kMaxExtraRunCount)) {
+    return false;
+  }
+  run.attempt->is_probe = true;
+  return true;
+}
+
+// A probe that has not ended in time stays only as an ordinary extra run.
+void end_probes(Plan& plan) {
+  for (RunPlan& run : plan.runs) {
+    if (!run.is_running() || !run.attempt->is_probe || plan.state.now < run.attempt->started_at + kProbeSeconds)
+      continue;
+    run.attempt->is_probe = false;
+    if (!has_free_thread(plan.get_worker(run.attempt->members.front().worker), -2))
+      plan.discard_run(run, "to wait for its turn, since it is not short");
+  }
+}
+
 void start_extra_run(Plan& plan, RunPlan& run) {
   const JobPlan& job = *run.job;
   const UserPlan& user = *job.user;
   const bool is_small_job = run.cost.is_known && job.thread_seconds < kShortRunSeconds;
-  if (is_small_job && user.thread_count == 0 && try_start_run(plan, run, 2)) return;
+  if (is_small_job && user.thread_count == 0 && try_start_run(plan, run, kMaxExtraRunCount)) return;
+  if (try_start_probe(plan, run)) return;
   const bool has_priority =
       job.job->runs.empty() && job.get_record().priority > user.jobs.back()->get_record().priority;
   const auto justifies_extra_run = [&](const RunPlan& other) {
@@ -177,6 +203,7 @@ void add_idle_threads(WorkerPlan& worker) {
 }  // namespace
 
 void share_threads(Plan& plan) {
+  end_probes(plan);
   std::ranges::for_each(plan.workers, remove_excess_threads);
   const auto is_later = [](const UserCursor& left, const UserCursor& right) {
     return get_turn_order(left.user) > get_turn_order(right.user);

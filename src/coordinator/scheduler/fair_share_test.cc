@@ -126,6 +126,35 @@ TEST(FairShareTest, StartsATinyJobAtOnceWhileOtherNewUsersQueue) {
   EXPECT_TRUE(cluster.run_until_state(job_id, JobState::kSucceeded, 3));
 }
 
+TEST(FairShareTest, ATinyJobNeedsNoPilotWhileMoreUsersThanThreadsWait) {
+  SimulatedCluster cluster(4, 1, kMemoryBytes);
+  cluster.costs.completes_steps = true;
+  for (int index = 0; index < 80; ++index) {
+    SimulatedJob job = make_serial_job(fmt::format("user{}", index % 40), 100);
+    job.pilot_seconds = 4;
+    cluster.submit_job(job);
+  }
+  cluster.advance_time(3);
+  for (int index = 0; index < 30; ++index) {
+    const std::string job_id =
+        cluster.submit_job({.user = "light", .thread_seconds = 0.01, .step_count = 1, .pilot_seconds = 4});
+    ASSERT_TRUE(cluster.run_until_state(job_id, JobState::kSucceeded, 1)) << index;
+    cluster.advance_time(0.5);
+    EXPECT_LE(cluster.state.attempts.size(), 16);
+  }
+}
+
+TEST(FairShareTest, ATinyJobThatHasWaitedForANewLeaderNeedsNoPilot) {
+  SimulatedCluster cluster(2, 1, kMemoryBytes);
+  cluster.kill_worker("w1");  // The adoption waits for it.
+  cluster.replace_leader();
+  const std::string job_id = cluster.submit_job({.thread_seconds = 0.01, .step_count = 1, .pilot_seconds = 4});
+  const double start_time = cluster.state.now;
+  ASSERT_TRUE(cluster.run_until([&] { return !cluster.state.adoption_deadline; }));
+  ASSERT_GT(cluster.state.now, start_time + 1);
+  EXPECT_TRUE(cluster.run_until_state(job_id, JobState::kSucceeded, 0.45));
+}
+
 TEST(FairShareTest, KeepsUsageAcrossAChangeOfLeader) {
   SimulatedCluster cluster(1, 1, kMemoryBytes);
   cluster.submit_job(make_serial_job("ada", 60));

@@ -2,7 +2,9 @@
 
 #include <fmt/format.h>
 
+#include "base/sha256.h"
 #include "coordinator/state/accounts.h"
+#include "coordinator/state/backlogs.h"
 #include "coordinator/state/run_outcomes.h"
 
 namespace paulimesh {
@@ -47,24 +49,24 @@ void add_identical_runs(SchedulerState& scheduler, ActiveJob& job, JobHistory& h
   if (scheduler.identical_run_count + digests.size() > kMaxTotalRunCount) return;
   scheduler.identical_run_count += digests.size();
   for (const std::string& digest : digests) {
-    const auto run_index = static_cast<uint32_t>(history.run_keys.size());
-    history.run_keys.push_back(fmt::format("{} {}", digest, record.user));
-    scheduler.identical_runs[history.run_keys.back()].runs.insert({record.id, run_index});
+    auto& group = *scheduler.identical_runs.try_emplace(fmt::format("{} {}", digest, record.user)).first;
+    group.second.runs.insert({record.id, static_cast<uint32_t>(history.run_groups.size())});
+    history.run_groups.push_back(&group);
   }
 }
 
 void remove_identical_runs(SchedulerState& scheduler, const std::string& job_id, const JobHistory& history) {
-  scheduler.identical_run_count -= history.run_keys.size();
-  for (uint32_t run_index = 0; run_index < history.run_keys.size(); ++run_index) {
-    const auto group = scheduler.identical_runs.find(history.run_keys[run_index]);
+  scheduler.identical_run_count -= history.run_groups.size();
+  for (uint32_t run_index = 0; run_index < history.run_groups.size(); ++run_index) {
+    const auto group = scheduler.identical_runs.find(history.run_groups[run_index]->first);
     group->second.runs.erase({job_id, run_index});
     if (group->second.runs.empty()) scheduler.identical_runs.erase(group);
   }
 }
 
 bool is_computed_elsewhere(const ClusterState& state, const JobHistory& history, uint32_t run_index) {
-  if (history.run_keys.empty()) return false;
-  const IdenticalRuns& group = state.scheduler.identical_runs.at(history.run_keys[run_index]);
+  if (history.run_groups.empty()) return false;
+  const IdenticalRuns& group = history.run_groups[run_index]->second;
   if (!group.source || !group.runs.contains(*group.source)) return false;
   const ActiveJob& job = state.active_jobs.at(group.source->job_id);
   const auto entry = job.runs.find(group.source->run_index);
@@ -75,18 +77,19 @@ bool is_computed_elsewhere(const ClusterState& state, const JobHistory& history,
   return !is_paused && (run.attempt_id != 0 || run.is_recovering);
 }
 
-void record_source_run(ClusterState& state, const ActiveJob& job, const JobHistory& history, uint32_t run_index) {
-  if (history.run_keys.empty()) return;
-  state.scheduler.identical_runs.at(history.run_keys[run_index]).source = {job.record->id, run_index};
+void record_source_run(const ActiveJob& job, const JobHistory& history, uint32_t run_index) {
+  if (history.run_groups.empty()) return;
+  history.run_groups[run_index]->second.source = {job.record->id, run_index};
 }
 
 void share_outcome(ClusterState& state, const ActiveJob& job, const JobHistory& history, uint32_t run_index) {
   const std::shared_ptr<const RunOutcome> outcome = job.outcomes.at(run_index);
   // A refusal depends on the memory at the time. The leader holds no result that is saved, or in a worker's file.
-  if (history.run_keys.empty() || outcome->error || outcome->result.operator_digest.empty()) return;
-  for (const RunReference& run : state.scheduler.identical_runs.at(history.run_keys[run_index]).runs) {
+  if (history.run_groups.empty() || outcome->error || outcome->result.operator_digest.empty()) return;
+  for (const RunReference& run : history.run_groups[run_index]->second.runs) {
     ActiveJob& other = state.active_jobs.at(run.job_id);
     if (run.run_index >= other.end_run_index || other.outcomes.contains(run.run_index)) continue;
+    remove_from_backlog(state, other);
     other.results.final_files.erase(run.run_index);
     if (!other.record->started_at) {
       other.record->started_at = state.now;

@@ -22,7 +22,7 @@ void add_identical_runs(SchedulerState& scheduler, ActiveJob& job, JobHistory& h
 void remove_identical_runs(SchedulerState& scheduler, const std::string& job_id, const JobHistory& history);
 // Whether a run that is identical to this new one is being computed.
 bool is_computed_elsewhere(const ClusterState& state, const JobHistory& history, uint32_t run_index);
-void record_source_run(ClusterState& state, const ActiveJob& job, const JobHistory& history, uint32_t run_index);
+void record_source_run(const ActiveJob& job, const JobHistory& history, uint32_t run_index);
 // Ends the runs that are identical to the one that has just finished.
 void share_outcome(ClusterState& state, const ActiveJob& job, const JobHistory& history, uint32_t run_index);
 

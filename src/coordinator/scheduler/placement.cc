@@ -5,6 +5,7 @@
 #include <span>
 #include <tuple>
 
+#include "coordinator/scheduler/time_slices.h"
 #include "coordinator/state/capacity.h"
 #include "coordinator/state/checkpoints.h"
 #include "coordinator/state/worker_eligibility.h"
@@ -87,6 +88,8 @@ bool may_evict(const Plan& plan, const RunPlan& run, bool needs_whole_workers, c
   if (is_paused_at_final_write(other) && !evicts_by_discarding(plan, run, other)) return false;
   if (!other.is_running()) return true;
   if (is_resuming(plan, other)) return false;
+  if (is_in_time_slice(plan, other, run) && !is_overtaken_by(plan, run, other)) return false;
+  if (has_used_time_slice(plan, other, run)) return true;
   if (has_priority_over(*run.job, *other.job)) return true;
   if (has_priority_over(*other.job, *run.job)) return false;
   const bool is_waiting = run.attempt != nullptr && is_waiting_for_memory(*run.attempt);
@@ -113,20 +116,37 @@ bool is_evictable(const Plan& plan, const WorkerPlan& worker, const PlacementReq
   return request.discards_paused_runs && (request.eviction == Eviction::kAll || has_only_paused_runs(worker));
 }
 
+// Whether no other run may start beside `run`, since an allocation of it has failed on all workers that it can have.
+bool needs_exclusive_memory(const Plan& plan, const RunPlan& run) {
+  const uint32_t max_count = std::min(run.get_fixed_count().value_or(UINT32_MAX), plan.cluster_size.worker_count);
+  // The attempt may decide about a refusal.
+  if (run.run->min_memory_bytes > 0 && run.attempt->members.size() >= max_count) return true;
+  return run.attempt->ignore_memory_estimate && run.run->has_failed_on_all_workers;
+}
+
+// Returns how far the worker's reservations may exceed its plannable memory if `run` starts there: the reserve for the
+// small runs of users without a thread, or 0.
+double get_reserve_bytes(const Plan& plan, const WorkerPlan& worker, const RunPlan& run) {
+  if (run.job->user->thread_count != 0 || !has_least_size(worker, run)) return 0;
+  double bytes = kOvercommitFraction * worker.plannable_bytes;
+  for (const auto& [other, index] : worker.members) {
+    // An attempt that waits for memory would evict the run again.
+    if ((other != &run && is_waiting_for_memory(*other->attempt)) || needs_exclusive_memory(plan, *other)) return 0;
+    // It reserves all but kSmallRunReserveFraction of the worker.
+    if (other->attempt->ignore_memory_estimate)
+      bytes = static_cast<double>(worker.worker->get_identity().memory_bytes) - worker.plannable_bytes;
+  }
+  return bytes;
+}
+
 // Returns the memory that the run can have on the worker at once; negative if an exclusive run cannot have the worker.
 double get_free_bytes(const Plan& plan, const WorkerPlan& worker, const RunPlan& run, bool needs_whole_workers) {
   double bytes = worker.free_bytes;
-  bool may_overcommit = run.job->user->thread_count == 0 && has_least_size(worker, run);
   for (const auto& [other, index] : worker.members) {
     if (other == &run) bytes += get_reserved_bytes(run.attempt->members[index]);
-    // An attempt that waits for memory would evict the run again.
-    may_overcommit &= other == &run || !is_waiting_for_memory(*other->attempt);
-    // An attempt that decides about a refusal has to have its workers to itself.
-    const uint32_t max_count = std::min(other->get_fixed_count().value_or(UINT32_MAX), plan.cluster_size.worker_count);
-    may_overcommit &= !other->attempt->ignore_memory_estimate &&
-                      (other->run->min_memory_bytes == 0 || other->attempt->members.size() < max_count);
   }
-  if (may_overcommit && !needs_whole_workers) return bytes + kOvercommitFraction * worker.plannable_bytes;
+  if (const double reserve_bytes = get_reserve_bytes(plan, worker, run); reserve_bytes > 0 && !needs_whole_workers)
+    return bytes + reserve_bytes;
   const bool is_backfill = worker.claimed_bytes > 0 && run.cost.is_known &&
                            plan.state.now + predict_seconds(run.cost, run.size) < worker.backfill_deadline;
   if (worker.claimed_bytes == 0 || is_backfill) return bytes;
@@ -158,10 +178,6 @@ bool can_join(const WorkerPlan& plan, const RunPlan& run) {
   const bool has_left = worker.reported_attempt_ids.contains(attempt_id) && !worker.attempt_ids.contains(attempt_id);
   return !has_left &&
          run.attempt->members.front().worker->get_identity().source_digest == worker.get_identity().source_digest;
-}
-
-bool has_free_thread(const WorkerPlan& worker, double min_free_thread_count) {
-  return worker.free_thread_count > min_free_thread_count * std::ceil(worker.thread_count / 4);
 }
 
 // Returns the run's members, or the holders of its checkpoint: of a spread run's, one for each term file.
@@ -198,7 +214,12 @@ std::optional<Candidate> make_candidate(const Plan& plan, WorkerPlan& worker, co
     colocated_seconds += other->cost.thread_seconds;
   }
   const double share_bytes = run.cost.table_bytes + run.cost.operator_bytes / request.worker_count;
-  const double reserved_bytes = compute_reservation(worker, run, share_bytes);
+  double reserved_bytes = compute_reservation(worker, run, share_bytes);
+  // On a small worker with few threads, the least reservation exceeds the reserve.
+  if (get_reserve_bytes(plan, worker, run) > 0) {
+    reserved_bytes = std::min(reserved_bytes, std::max(kReservationFactor * share_bytes,
+                                                       std::floor(kOvercommitFraction * worker.plannable_bytes)));
+  }
   double missing_bytes = std::max({share_bytes - bytes, reserved_bytes - bytes, 0.0});
   if (request.worker_count > 1) {
     if (bytes <= run.cost.table_bytes) return std::nullopt;
@@ -273,6 +294,11 @@ Placement select_workers(const Plan& plan, const PlacementRequest& request, std:
   return fits ? assign_shares(std::span(candidates).first(count), run) : Placement();
 }
 
+const char* describe_suspension(const Plan& plan, const RunPlan& run, const RunPlan& successor, bool lacks_memory) {
+  if (has_used_time_slice(plan, run, successor)) return "for another job's turn";
+  return lacks_memory ? "for lack of memory" : "to leave a worker to a larger job";
+}
+
 // Evicts runs from the assigned worker as far as necessary, the latest first. Returns whether `run` can have it at
 // once, if the caller discards the runs that are appended to `overtaking_runs`.
 bool clear_worker(Plan& plan, const RunPlan& run, const Assignment& assignment, bool needs_whole_workers,
@@ -304,7 +330,7 @@ bool clear_worker(Plan& plan, const RunPlan& run, const Assignment& assignment, 
       continue;
     }
     if (other->is_running() && !ends_soon(plan, *other))
-      plan.suspend_run(*other, lacks_memory ? "for lack of memory" : "to leave a worker to a larger job");
+      plan.suspend_run(*other, describe_suspension(plan, *other, run, lacks_memory));
     pending_bytes += bytes;
     awaits_owner |= has_conflict && other == worker.owner;
   }
@@ -359,7 +385,9 @@ void block_run(Plan& plan, const RunPlan& run, const Placement& placement) {
   if (history.blocked_since) return;
   // A run that has outgrown its memory keeps its precedence over the runs that started beside it.
   const auto run_history = history.runs.find(run.index);
-  const bool keeps_turn = plan.is_fair && run_history != history.runs.end() && run_history->second.has_outgrown_memory;
+  const bool keeps_turn = plan.is_fair && run_history != history.runs.end() &&
+                          (run_history->second.has_outgrown_memory ||
+                           (run.run != nullptr && run.run->is_recovering && run.run->has_failed_on_all_workers));
   history.blocked_since = history.turn_started_at = keeps_turn ? run_history->second.scheduled_at : plan.state.now;
   history.blocked_run_index = run.index;
   add_event(plan.state, "run_blocked",
@@ -382,6 +410,10 @@ bool try_replace_paused_runs(Plan& plan, RunPlan& run, double extra_run_limit) {
 }
 
 }  // namespace
+
+bool has_free_thread(const WorkerPlan& worker, double min_free_thread_count) {
+  return worker.free_thread_count > min_free_thread_count * std::ceil(worker.thread_count / 4);
+}
 
 bool is_paused_at_final_write(const RunPlan& run) {
   return run.job->has_rejected_write && run.attempt != nullptr && run.run->recovery.blocked_since &&

@@ -21,6 +21,8 @@ struct PlacementRequest {
   bool discards_paused_runs = false;  // See is_paused_at_final_write.
 };
 
+// See PlacementRequest::min_free_thread_count.
+bool has_free_thread(const WorkerPlan& worker, double min_free_thread_count);
 // Whether the run is paused because a disk rejects its final write. It can neither end nor be suspended, so only
 // discarding it releases its memory.
 bool is_paused_at_final_write(const RunPlan& run);

@@ -4,12 +4,12 @@
 #include <numeric>
 
 #include "coordinator/scheduler/identical_runs.h"
+#include "coordinator/scheduler/time_slices.h"
 #include "coordinator/state/job_lifecycle.h"
 
 namespace paulimesh {
 namespace {
 
-constexpr size_t kListedNewRunCount = 12;  // Of each job.
 constexpr double kShortRunsPerThread = 4;
 // A run waits for other jobs' pilots for this fraction of its work, up to the limit.
 constexpr double kPilotWaitFraction = 0.2;
@@ -44,6 +44,19 @@ void end_turn(const UserPlan& user, double blocked_since, double now) {
   for (const JobPlan* job : user.jobs) {
     if (job->history->blocked_since >= blocked_since) job->history->turn_started_at = now;
   }
+}
+
+void add_unlisted_jobs(const UserBacklog& backlog, UserPlan& user) {
+  uint64_t run_count = backlog.run_count;
+  double thread_seconds = backlog.thread_seconds;
+  for (const JobPlan* job : user.jobs) {
+    const std::optional<BacklogEntry>& entry = job->job->backlog_entry;
+    run_count -= entry ? entry->run_count : 0;
+    thread_seconds -= entry ? entry->thread_seconds : 0;
+  }
+  user.unlisted_run_count = run_count;
+  user.unlisted_thread_seconds = run_count > 0 ? std::max(thread_seconds, 0.0) : 0;
+  user.thread_seconds += user.unlisted_thread_seconds;
 }
 
 }  // namespace
@@ -90,10 +103,10 @@ Plan::Plan(ClusterState& cluster_state)
     plan.free_bytes = plan.plannable_bytes = static_cast<double>(get_plannable_bytes(worker));
     if (plan.is_usable) cluster_size.add_worker(plan.thread_count, plan.speed);
   }
-  // Both maps have the same keys.
-  auto history = state.scheduler.jobs.begin();
-  for (auto& [job_id, job] : state.active_jobs) add_job(job, (history++)->second);
+  for (const auto& [job_id, job] : state.listed_jobs) add_job(*job, state.scheduler.jobs.at(job_id));
   for (auto& [name, user] : users) {
+    if (const auto backlog = state.scheduler.backlogs.find(name); backlog != state.scheduler.backlogs.end())
+      add_unlisted_jobs(backlog->second, user);
     user.recent_thread_count = state.cluster.recent_thread_counts[std::string(name)];
     std::ranges::sort(user.jobs, {}, [](const JobPlan* job) {
       return std::pair(-job->get_record().priority, job->get_record().sequence_number);
@@ -116,7 +129,8 @@ void Plan::add_job(ActiveJob& job, JobHistory& history) {
   plan.unlisted_run_index = find_new_run(job).value_or(job.end_run_index);
   plan.unlisted_run_count =
       job.end_run_index - std::min<size_t>(job.end_run_index, job.runs.size() + job.outcomes.size());
-  while (plan.runs.size() < job.runs.size() + kListedNewRunCount && list_next_run(plan)) {
+  const size_t new_run_count = job.listing == JobListing::kObserved ? 1 : kListedNewRunCount;
+  while (plan.runs.size() < job.runs.size() + new_run_count && list_next_run(plan)) {
   }
   if (!job.pause_reason.empty()) return;
   const auto can_advance = [&](const RunPlan* run) {
@@ -214,14 +228,15 @@ void Plan::start_run(RunPlan& run, const Placement& placement) {
   JobPlan& job = *run.job;
   run.attempt = &start_attempt(state, *job.job, run.index, placement, describe_decision(run, placement));
   run.attempt->is_short = placement.size() == 1 && is_short(run);
+  RunHistory& history = job.history->runs[run.index];
+  history.has_time_slice = is_overdue(*this, run);
   std::optional<double> blocked_since;
   if (job.history->blocked_run_index == run.index) blocked_since.swap(job.history->blocked_since);
   if (blocked_since && is_fair) end_turn(*job.user, *blocked_since, state.now);
-  RunHistory& history = job.history->runs[run.index];
   if (history.scheduled_at == 0) history.scheduled_at = blocked_since.value_or(state.now);
   history.was_blocked |= blocked_since.has_value();
   history.has_outgrown_memory = false;
-  record_source_run(state, *job.job, *job.history, run.index);
+  record_source_run(*job.job, *job.history, run.index);
   if (std::exchange(run.run, &job.job->runs.at(run.index)) == nullptr) list_next_run(job);
   run.run->table_bytes = static_cast<uint64_t>(run.cost.table_bytes);
   add_attempt(run);
@@ -254,9 +269,18 @@ bool awaits_other_pilots(const Plan& plan, const RunPlan& run) {
          plan.state.now < run.job->history->forecast_at + seconds;
 }
 
+double get_job_age_seconds(const Plan& plan, const JobPlan& job) {
+  const double submitted_at = job.get_record().submitted_at;
+  const double first_pass_at = plan.state.scheduler.first_pass_at.value_or(0);
+  const bool awaited_leader = submitted_at < first_pass_at && first_pass_at < submitted_at + kMaxPilotWaitSeconds;
+  return plan.state.now - (awaited_leader ? first_pass_at : submitted_at);
+}
+
 bool is_ready(const Plan& plan, const RunPlan& run) {
   const JobPlan& job = *run.job;
   if (run.attempt != nullptr || run.is_paused() || !job.job->has_loaded_outcomes) return false;
+  if (job.get_record().has_outdated_run_count) return false;
+  if (job.job->listing < (run.is_critical ? JobListing::kSized : JobListing::kScheduled)) return false;
   if (run.run != nullptr) {
     return !run.run->pending_outcome && run.run->retry_at <= plan.state.now &&
            !(run.run->is_requeued && awaits_other_pilots(plan, run));
@@ -265,7 +289,7 @@ bool is_ready(const Plan& plan, const RunPlan& run) {
   if (!plan.is_fair) return true;
   // One run of a job starts without a forecast, in case the job is short. In a batch, only one of each user does.
   // A pilot that takes long shows that it is not, unless the pilot itself is delayed.
-  const double age_seconds = plan.state.now - job.get_record().submitted_at;
+  const double age_seconds = get_job_age_seconds(plan, job);
   const bool may_start =
       job.awaits_pilot && !run.cost.is_known
           ? job.job->runs.empty() && (age_seconds < kMaxTrialDelaySeconds || age_seconds > kMaxPilotWaitSeconds) &&

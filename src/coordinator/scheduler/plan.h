@@ -20,10 +20,13 @@ inline constexpr double kUsageResolution = 0.1;
 // A shorter run would leave its thread idle for much of the time, while the leader learns of its end and sends the
 // next. A shorter job delays the others on a full worker less than it would wait.
 inline constexpr double kShortRunSeconds = 0.15;
+inline constexpr size_t kListedNewRunCount = 12;  // Of each job.
 // A younger attempt is not preempted.
 inline constexpr double kMinTimeSliceSeconds = 3;
 // A run that ends sooner is neither moved nor suspended, except for a user without usage.
 inline constexpr double kMinRemainingSeconds = 5;
+// If the work ends sooner, equal shares are not worth suspensions.
+inline constexpr double kMinPreemptionMakespanSeconds = 300;
 
 struct JobPlan;
 
@@ -31,7 +34,9 @@ struct UserPlan {
   std::vector<JobPlan*> jobs;  // By priority, then by submission.
   double recent_thread_count = 0;
   double thread_count = 0;
-  double thread_seconds = 0;         // What remains of all jobs.
+  double thread_seconds = 0;           // What remains of all jobs.
+  double unlisted_thread_seconds = 0;  // The part of it in jobs that the pass does not see, like the next.
+  uint64_t unlisted_run_count = 0;
   int32_t run_count = 0;             // Those that hold a thread.
   int32_t top_priority = INT32_MIN;  // Of the jobs that are not paused.
 
@@ -143,6 +148,8 @@ class Plan {
   std::unordered_map<const WorkerState*, size_t> worker_indices_;
 };
 
+// Returns the time since the job's submission. If that was just before this leader's first pass, it counts from then.
+double get_job_age_seconds(const Plan& plan, const JobPlan& job);
 // Whether the run waits, and nothing but resources keeps it from starting.
 bool is_ready(const Plan& plan, const RunPlan& run);
 // Whether the run is long enough to wait for the pilots of the jobs that were submitted with it.

@@ -130,9 +130,12 @@ bool relocate_or_stop_attempt(Plan& plan, RunPlan& run, bool must_leave, bool ex
   if (placement.empty() && !must_leave && (is_cheap_to_restart(plan, run) || is_waiting_for_memory(attempt)))
     run.job->history->runs.at(run.index).has_outgrown_memory = true;
   if (is_ready) {
+    // The first step under a budget needs all of its memory, so it would fail before a resize could follow it.
+    const bool fills_budget = run.run->progress.budget && run.run->progress.step_index == 0 && run.may_discard();
     const bool restarts =
         !must_leave &&
-        predict_relocation(run, get_placement_size(placement, count > 1 ? HUGE_VAL : run.size.thread_count)).restarts;
+        (fills_budget ||
+         predict_relocation(run, get_placement_size(placement, count > 1 ? HUGE_VAL : run.size.thread_count)).restarts);
     relocate_run(plan, run, placement, restarts, must_leave ? "drain" : "memory");
   } else if (placement.empty() && !must_leave && is_cheap_to_restart(plan, run)) {
     plan.discard_run(run, "for lack of memory");
@@ -186,6 +189,8 @@ void maintain_attempt(Plan& plan, RunPlan& run) {
   const MemoryStatus status = get_memory_status(plan, run);
   const bool has_all_memory =
       status.exceeds_worker && status.plannable_bytes >= run.get_capacity(plan.state).memory_bytes;
+  // The other runs on its workers are in the reserve.
+  if (attempt.ignore_memory_estimate && has_all_memory && !must_leave && !status.is_exclusive) return;
   bool ignores_estimate = false;
   if (must_leave || has_all_memory ||
       (status.lacks_memory && (is_waiting_for_memory(attempt) || !awaits_other_pilots(plan, run)))) {

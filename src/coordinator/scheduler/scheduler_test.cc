@@ -142,6 +142,15 @@ TEST(PlanTest, GivesALargeRunTheFewestWholeWorkersThatEndItWithTheQueue) {
   }
 }
 
+TEST(PlanTest, GivesTheOnlyRunAllWorkersThatShortenIt) {
+  for (const uint32_t worker_count : {16, 64}) {
+    SimulatedCluster cluster(worker_count, 8, 10 * kMemoryBytes);
+    const std::string job_id = cluster.submit_job(make_job("ada", 50'000));
+    cluster.advance_time(30);
+    EXPECT_THAT(cluster.get_status(job_id).workers, SizeIs(worker_count));
+  }
+}
+
 TEST(PlanTest, ARunWithoutAForecastReachesTheWholeClusterInFourResizes) {
   SimulatedCluster cluster(32, 1, kMemoryBytes);
   const std::string job_id = cluster.submit_job({.term_count = 26 * kMemoryBytes / kSimulatedBytesPerTerm,

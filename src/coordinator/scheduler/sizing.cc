@@ -14,6 +14,8 @@ constexpr double kMemoryMargin = 1.1;
 constexpr double kOverheadMargin = 1.3;
 // More workers are considered only if the speed rises at least with this power of their number.
 constexpr double kMinScalingExponent = 0.25;
+// The makespan's margins leave workers to the other runs. A run with this fraction of all work needs no such margin.
+constexpr double kDominantWorkFraction = 0.95;
 
 struct Option {
   uint32_t worker_count = 1;
@@ -85,6 +87,7 @@ double compute_makespan(const Plan& plan, const std::vector<SizedRun>& runs) {
   const double thread_count = plan.cluster_size.thread_count;
   double work_seconds = 0;
   for (const JobPlan& job : plan.jobs) work_seconds += job.thread_seconds / (thread_count * speed);
+  for (const auto& [name, user] : plan.users) work_seconds += user.unlisted_thread_seconds / (thread_count * speed);
   const auto compute_busy_seconds = [&](double max_seconds) {
     double overhead = 0;
     for (const SizedRun& sized : runs) {
@@ -113,7 +116,7 @@ bool is_long(const Plan& plan, const RunPlan& run) {
 
 // Returns the part of an equal share of the threads that the user's runs can use, and need to end early.
 double count_entitled_threads(const Plan& plan, const UserPlan& user) {
-  double thread_count = 0;
+  auto thread_count = static_cast<double>(user.unlisted_run_count);
   for (const JobPlan* job : user.jobs) {
     thread_count += static_cast<double>(job->unlisted_run_count);
     for (const RunPlan* run : job->runs) thread_count += run->cost.get_max_thread_count();
@@ -140,6 +143,9 @@ std::vector<RunPlan*> grant_sizes(Plan& plan, const std::vector<SizedRun>& runs)
   double total_count = thread_count;
   for (const auto& [user, count] : entitled_counts) total_count -= grants.contains(user) ? 0 : (1 - fraction) * count;
 
+  double thread_seconds = 0;
+  for (const JobPlan& job : plan.jobs) thread_seconds += job.thread_seconds;
+
   std::vector<RunPlan*> critical_runs;
   for (const SizedRun& sized : runs) {
     RunPlan& run = *sized.run;
@@ -147,7 +153,9 @@ std::vector<RunPlan*> grant_sizes(Plan& plan, const std::vector<SizedRun>& runs)
     const double limit = std::floor(std::min(grant + run.is_running(), total_count) + kUsageResolution);
     if (limit < run.min_worker_count) continue;
     const double max_worker_count = std::round(limit / plan.get_whole_size(1).thread_count);
-    run.size = plan.get_whole_size(sized.choose_option(plan.makespan_seconds, max_worker_count).worker_count);
+    const double max_seconds =
+        run.cost.thread_seconds >= kDominantWorkFraction * thread_seconds ? 0 : plan.makespan_seconds;
+    run.size = plan.get_whole_size(sized.choose_option(max_seconds, max_worker_count).worker_count);
     if (run.size.worker_count == 1 || run.get_fixed_count()) {
       run.size.thread_count = std::min(run.size.thread_count, run.cost.get_max_thread_count());
       const double count =

@@ -1,11 +1,10 @@
 #include "coordinator/state/accounts.h"
 
 #include <algorithm>
-#include <array>
 
 #include <fmt/format.h>
-#include <openssl/sha.h>
 
+#include "base/sha256.h"
 #include "circuit/model/text.h"
 #include "coordinator/state/request_error.h"
 #include "logging/control_characters.h"
@@ -17,6 +16,7 @@ namespace {
 
 constexpr std::string_view kSecretPrefix = "pm_";
 constexpr size_t kSecretByteCount = 32;
+constexpr size_t kTokenIdLength = 12;
 
 void check_token_format(std::string_view token) {
   if (token.starts_with(kSecretPrefix) && token.size() == kSecretPrefix.size() + 2 * kSecretByteCount &&
@@ -28,12 +28,6 @@ void check_token_format(std::string_view token) {
 }
 
 }  // namespace
-
-std::string compute_sha256(std::string_view text) {
-  std::array<unsigned char, SHA256_DIGEST_LENGTH> digest{};
-  SHA256(reinterpret_cast<const unsigned char*>(text.data()), text.size(), digest.data());
-  return fmt::format("{:02x}", fmt::join(digest, ""));
-}
 
 void check_label(std::string_view field, const std::string& label) {
   constexpr size_t kMaxLabelBytes = 64;
@@ -47,7 +41,6 @@ void check_label(std::string_view field, const std::string& label) {
 std::string generate_token() { return std::string(kSecretPrefix) + generate_random_id(kSecretByteCount); }
 
 TokenRecord add_token(ClusterState& state, const std::string& user, const std::string& token) {
-  constexpr size_t kTokenIdLength = 12;
   check_label("user", user);
   if (user == kAdministratorName) {
     throw InvalidInput(fmt::format("user: '{}' is reserved for the administrator's own jobs", user));
@@ -61,7 +54,11 @@ TokenRecord add_token(ClusterState& state, const std::string& user, const std::s
     if (known->second.user == user) return known->second;
     throw RequestError(RequestErrorKind::kConflict, fmt::format("token: it belongs to user '{}'", known->second.user));
   }
-  const TokenRecord& record = state.tokens[sha256] = {sha256.substr(0, kTokenIdLength), user, sha256, state.now};
+  return store_token(state, user, sha256, state.now);
+}
+
+TokenRecord store_token(ClusterState& state, const std::string& user, const std::string& sha256, double created_at) {
+  const TokenRecord& record = state.tokens[sha256] = {sha256.substr(0, kTokenIdLength), user, sha256, created_at};
   queue_put(state, kTokenPrefix + record.id, encode_record(record));
   add_event(state, "token_issued", {{"token_id", record.id}, {"user", user}});
   return record;
@@ -78,6 +75,13 @@ void revoke_token(ClusterState& state, const std::string& token_id) {
   queue_deletion(state, kTokenPrefix + token_id);
   state.deletion_write_count = state.write_count;
   add_event(state, "token_revoked", {{"token_id", token_id}});
+}
+
+void add_revoked_digest(ClusterState& state, const std::string& sha256) {
+  const std::string token_id = sha256.substr(0, kTokenIdLength);
+  if (state.tokens.contains(sha256)) return revoke_token(state, token_id);
+  if (!state.revoked_token_digests.insert(sha256).second) return;
+  queue_put(state, kRevokedTokenPrefix + token_id, encode_record(TokenRecord{token_id, "", sha256}));
 }
 
 Principal find_token_user(const ClusterState& state, const std::string& token_sha256) {

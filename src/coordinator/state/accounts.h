@@ -16,8 +16,6 @@ struct Principal {
   bool is_administrator = false;
 };
 
-// Returns hexadecimal digits.
-std::string compute_sha256(std::string_view text);
 // Checks a user's name or a tag.
 void check_label(std::string_view field, const std::string& label);
 
@@ -25,7 +23,11 @@ void check_label(std::string_view field, const std::string& label);
 std::string generate_token();
 // Only the digest of `token` is stored. If `user` already has that token, it returns its record.
 TokenRecord add_token(ClusterState& state, const std::string& user, const std::string& token);
+// Stores a token of which only the digest is known, without any check.
+TokenRecord store_token(ClusterState& state, const std::string& user, const std::string& sha256, double created_at);
 void revoke_token(ClusterState& state, const std::string& token_id);
+// Revokes the token with this digest, whether or not the cluster has issued it.
+void add_revoked_digest(ClusterState& state, const std::string& sha256);
 Principal find_token_user(const ClusterState& state, const std::string& token_sha256);
 
 // Another user's job gives the same error as one that does not exist.

@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include "base/sha256.h"
 #include "circuit/model/job.h"
 #include "coordinator/state/request_error.h"
 

@@ -154,5 +154,23 @@ TEST(AdoptionTest, WorkersKeepFinalReportsOnlyUntilTheOutcomeIsDurable) {
   EXPECT_EQ(count_reports(), 0);
 }
 
+TEST(SupersededLayerTest, ANewLeaderDeletesWhatItsPredecessorHadNoTimeFor) {
+  SimulatedCluster cluster(2, 1, 1'000'000'000);
+  SimulatedJob job{.thread_seconds = 1000, .step_count = 1000};
+  job.settings.worker_count = 2;
+  cluster.submit_job(job);
+  const auto wait_for_commits = [&](size_t count) {
+    return cluster.run_until([&] { return cluster.count_events("checkpoint_committed") == count; });
+  };
+  ASSERT_TRUE(wait_for_commits(1));
+  const size_t layer_file_count = cluster.count_files();
+  ASSERT_TRUE(wait_for_commits(2));
+  ASSERT_EQ(cluster.count_files(), 2 * layer_file_count);
+  cluster.replace_leader();
+  ASSERT_TRUE(wait_for_commits(4));
+  cluster.advance_time(1);
+  EXPECT_EQ(cluster.count_files(), layer_file_count);
+}
+
 }  // namespace
 }  // namespace paulimesh

@@ -7,6 +7,7 @@
 
 #include "coordinator/state/checkpoints.h"
 #include "coordinator/state/file_catalog.h"
+#include "coordinator/state/series_states.h"
 #include "coordinator/state/unique_numbers.h"
 
 namespace paulimesh {
@@ -101,11 +102,19 @@ ActiveAttempt& start_attempt(ClusterState& state, ActiveJob& job, uint32_t run_i
   plan.run_index = run_index;
   plan.file_prefix = make_file_name(state, record.id, fmt::format("{:x}-", plan.attempt_id));
   plan.refusal = run.refusal;
+  plan.failure_interval_seconds = run.recovery.failure_interval_seconds;
   const CheckpointRecord* checkpoint =
       run.fallbacks.ignores_checkpoint ? nullptr : find_latest_checkpoint(state, job, run_index);
-  if (checkpoint != nullptr) {
+  if (checkpoint != nullptr && checkpoint->is_series_state && run.pending_checkpoint) {
+    // The pending state may still be lost, and the members then restore the committed layer.
+    plan.series_state = locate_file(state, checkpoint->files.front());
+    checkpoint = find_checkpoint(state, record.id, run_index);
+  }
+  if (checkpoint != nullptr && !checkpoint->is_series_state) {
     plan.checkpoint = locate_checkpoint(state, *checkpoint);
     order_by_held_files(placement, *plan.checkpoint);
+  } else if (!plan.series_state || plan.series_state->holders.empty()) {
+    plan.series_state = locate_series_state(state, record, run_index);
   }
   if (run.refusal) {
     plan.stop_step_index = run.refusal->step_index;
@@ -131,6 +140,7 @@ void resize_attempt(ClusterState& state, ActiveAttempt& attempt, const Placement
   AttemptPlan plan = *attempt.plan;
   plan.epoch = create_unique_number(state);
   plan.checkpoint.reset();
+  plan.series_state.reset();
   ++plan.resize_count;
   attempt.resized_step_index = get_run(state, attempt).progress.step_index;
   apply_placement(state, attempt, std::move(plan), placement);

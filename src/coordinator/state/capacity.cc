@@ -259,6 +259,7 @@ void handle_capacity_error(ClusterState& state, const JobRecord& record, ActiveR
         std::max(run.min_memory_bytes, had_best_placement ? resources.worker_bytes : resources.granted_bytes);
     run.min_memory_bytes = std::min<uint64_t>(kMemoryGrowthFactor * failed_bytes, capacity.full_memory_bytes);
     run.limiting_step_index = fallbacks.error.value_or(error).step_index;
+    run.has_failed_on_all_workers |= resources.worker_bytes >= capacity.memory_bytes;
   }
   // A leader that has adopted a recomputation lacks the error that led to it.
   const bool has_untried_checkpoint =

@@ -4,10 +4,11 @@
 
 #include <fmt/format.h>
 
+#include "base/base64.h"
 #include "coordinator/state/attempts.h"
 #include "coordinator/state/file_catalog.h"
+#include "coordinator/state/tombstones.h"
 #include "engine/state/result_codec.h"
-#include "engine/support/base64.h"
 
 namespace paulimesh {
 namespace {
@@ -17,14 +18,6 @@ constexpr double kIncompleteSaveTimeoutSeconds = 120;
 
 std::string make_checkpoint_key(const std::string& job_id, uint32_t run_index) {
   return fmt::format("{}{}/{}", kCheckpointPrefix, job_id, run_index);
-}
-
-// Lets the members start their next save.
-void close_checkpoint_step(ClusterState& state, ActiveAttempt& attempt, uint64_t step_index) {
-  state.jobs_with_changed_files.insert(attempt.plan->job_id);
-  if (step_index <= attempt.closed_step_index) return;
-  attempt.closed_step_index = step_index;
-  mark_members_changed(state, attempt);
 }
 
 // Returns nothing unless every part was saved.
@@ -37,10 +30,11 @@ std::optional<CheckpointRecord> assemble_checkpoint(const AttemptPlan& plan,
                               .layer = first_part.layer,
                               .term_count = first_part.term_count,
                               .files = {first_part.state_file},
-                              .arithmetic_version = kArithmeticVersion};
+                              .arithmetic_version = kArithmeticVersion,
+                              .is_series_state = first_part.is_series_state};
   for (const auto& [index, part] : parts) {
     if (part.epoch != first_part.epoch || index >= first_part.part_count) return std::nullopt;
-    checkpoint.files.push_back(part.term_file);
+    if (!part.is_series_state) checkpoint.files.push_back(part.term_file);
   }
   const bool has_all_files =
       parts.size() == first_part.part_count &&
@@ -74,6 +68,13 @@ std::optional<ResultFile> find_partial_file(const ClusterState& state, const Att
 
 }  // namespace
 
+void close_checkpoint_step(ClusterState& state, ActiveAttempt& attempt, uint64_t step_index) {
+  state.jobs_with_changed_files.insert(attempt.plan->job_id);
+  if (step_index <= attempt.closed_step_index) return;
+  attempt.closed_step_index = step_index;
+  mark_members_changed(state, attempt);
+}
+
 void collect_saved_part(ClusterState& state, ActiveAttempt& attempt, ActiveRun& run, const SavedPart& part) {
   if (attempt.collected_step_index >= part.step_index) return;
   const AttemptPlan& plan = *attempt.plan;
@@ -91,7 +92,7 @@ void collect_saved_part(ClusterState& state, ActiveAttempt& attempt, ActiveRun& 
   attempt.collected_step_index = part.step_index;
   attempt.parts.erase(attempt.parts.begin(), attempt.parts.upper_bound(part.step_index));
   if (checkpoint && !is_obsolete) {
-    checkpoint->partial_file = find_partial_file(state, plan);
+    if (!checkpoint->is_series_state) checkpoint->partial_file = find_partial_file(state, plan);
     run.pending_checkpoint = std::move(checkpoint);
     run.pending_since = state.now;
   } else {
@@ -114,7 +115,7 @@ void resolve_pending_checkpoint(ClusterState& state, const JobRecord& record, Ac
       return;
     }
     const CheckpointRecord* committed = find_checkpoint(state, record.id, checkpoint.run_index);
-    partial_file = committed != nullptr ? committed->partial_file : std::nullopt;
+    partial_file = committed != nullptr && !checkpoint.is_series_state ? committed->partial_file : std::nullopt;
   }
   if (const auto attempt = state.attempts.find(run.attempt_id); attempt != state.attempts.end()) {
     close_checkpoint_step(state, attempt->second, checkpoint.step_index);
@@ -125,10 +126,13 @@ void resolve_pending_checkpoint(ClusterState& state, const JobRecord& record, Ac
     checkpoint.is_replicated = copy_count >= 2;
     checkpoint.first_revision = record.first_revision;
     checkpoint.partition_capacity = record.settings.partition_capacity;
+    checkpoint.refinement_count = record.refinement_count;
     run.saved_result = run.result;
-    if (run.result && !run.pending_outcome) checkpoint.partial_result = encode_partial_result(*run.result);
+    run.interruption_count = 0;
+    if (run.result && !run.pending_outcome && !checkpoint.is_series_state)
+      checkpoint.partial_result = encode_partial_result(*run.result);
     store_checkpoint(state, checkpoint);
-  } else {
+  } else if (!checkpoint.is_series_state) {
     run.pending_outcome.reset();
   }
   mark_job_written(state, record.id);
@@ -138,7 +142,7 @@ void resolve_pending_checkpoint(ClusterState& state, const JobRecord& record, Ac
 void store_partial_result(ClusterState& state, const JobRecord& record, uint32_t run_index, ActiveRun& run) {
   if (std::exchange(run.saved_result, run.result) == run.result || !run.result) return;
   const CheckpointRecord* committed = find_checkpoint(state, record.id, run_index);
-  if (committed == nullptr || committed->refused_revision != 0) return;
+  if (committed == nullptr || committed->refused_revision != 0 || committed->is_series_state) return;
   CheckpointRecord checkpoint = *committed;
   checkpoint.partial_result = encode_partial_result(*run.result);
   if (checkpoint.partial_result != committed->partial_result) store_checkpoint(state, std::move(checkpoint));
@@ -146,7 +150,7 @@ void store_partial_result(ClusterState& state, const JobRecord& record, uint32_t
 
 void mark_kept_operator(ClusterState& state, const JobRecord& record, uint32_t run_index, RunOutcome& outcome) {
   const CheckpointRecord* committed = find_checkpoint(state, record.id, run_index);
-  if (committed == nullptr) return;
+  if (committed == nullptr || committed->is_series_state) return;
   if (outcome.error ? committed->step_index != outcome.error->step_index : !record.settings.keep_operator) return;
   CheckpointRecord checkpoint = *committed;
   if (!outcome.error) {
@@ -170,6 +174,9 @@ std::optional<RunResult> decode_partial_result(const CheckpointRecord& checkpoin
 }
 
 void store_checkpoint(ClusterState& state, CheckpointRecord checkpoint) {
+  if (const CheckpointRecord* previous = find_checkpoint(state, checkpoint.job_id, checkpoint.run_index)) {
+    add_checkpoint_tombstone(state, *previous, &checkpoint);
+  }
   queue_put(state, make_checkpoint_key(checkpoint.job_id, checkpoint.run_index), encode_record(checkpoint));
   mark_job_written(state, checkpoint.job_id);
   CheckpointRecord& stored = state.checkpoints[checkpoint.job_id][checkpoint.run_index];
@@ -178,7 +185,8 @@ void store_checkpoint(ClusterState& state, CheckpointRecord checkpoint) {
 
 void delete_checkpoint(ClusterState& state, const std::string& job_id, uint32_t run_index) {
   const auto checkpoints = state.checkpoints.find(job_id);
-  if (checkpoints == state.checkpoints.end() || checkpoints->second.erase(run_index) == 0) return;
+  if (checkpoints == state.checkpoints.end() || !checkpoints->second.contains(run_index)) return;
+  add_checkpoint_tombstone(state, checkpoints->second.extract(run_index).mapped(), nullptr);
   queue_deletion(state, make_checkpoint_key(job_id, run_index));
   mark_job_written(state, job_id);
   if (checkpoints->second.empty()) state.checkpoints.erase(checkpoints);
@@ -203,6 +211,11 @@ const CheckpointRecord* find_checkpoint(const ClusterState& state, const std::st
   return checkpoint == checkpoints->second.end() ? nullptr : &checkpoint->second;
 }
 
+bool has_series_state(const ClusterState& state, const std::string& job_id, uint32_t run_index) {
+  const CheckpointRecord* checkpoint = find_checkpoint(state, job_id, run_index);
+  return checkpoint != nullptr && checkpoint->is_series_state;
+}
+
 const CheckpointRecord* find_latest_checkpoint(const ClusterState& state, const ActiveJob& job, uint32_t run_index) {
   const auto run = job.runs.find(run_index);
   if (run != job.runs.end() && run->second.pending_checkpoint) return &*run->second.pending_checkpoint;
@@ -211,7 +224,8 @@ const CheckpointRecord* find_latest_checkpoint(const ClusterState& state, const 
 
 const CheckpointRecord* find_kept_operator(const ClusterState& state, const JobRecord& record, uint32_t run_index) {
   const CheckpointRecord* checkpoint = find_checkpoint(state, record.id, run_index);
-  if (checkpoint == nullptr || checkpoint->first_revision != record.first_revision) return nullptr;
+  if (checkpoint == nullptr || checkpoint->first_revision != record.first_revision || checkpoint->is_series_state)
+    return nullptr;
   const bool is_refused = record.state == JobState::kRefused;
   if (is_refused && checkpoint->refused_revision == record.revision) return checkpoint;
   // Records before version 4 have no `refused_revision`, and keep only the first refused operator.

@@ -11,6 +11,8 @@
 
 namespace paulimesh {
 
+// Lets the members start their next save.
+void close_checkpoint_step(ClusterState& state, ActiveAttempt& attempt, uint64_t step_index);
 // The last part of a step makes it the run's pending checkpoint.
 void collect_saved_part(ClusterState& state, ActiveAttempt& attempt, ActiveRun& run, const SavedPart& part);
 // Commits the pending checkpoint once every file has enough copies, and abandons it if a file has none.
@@ -29,6 +31,8 @@ std::vector<uint32_t> list_checkpointed_runs(const ClusterState& state, const st
 // These return null if there is none. The latest checkpoint may be the pending one.
 const CheckpointRecord* find_checkpoint(const ClusterState& state, const std::string& job_id, uint32_t run_index);
 const CheckpointRecord* find_latest_checkpoint(const ClusterState& state, const ActiveJob& job, uint32_t run_index);
+// Whether the committed checkpoint is one of series_states.h.
+bool has_series_state(const ClusterState& state, const std::string& job_id, uint32_t run_index);
 // The operator that can be exported: a refused run's, or with JobSettings::keep_operator a finished run's.
 const CheckpointRecord* find_kept_operator(const ClusterState& state, const JobRecord& record, uint32_t run_index);
 

@@ -14,6 +14,7 @@
 #include <vector>
 
 #include "coordinator/metadata/records.h"
+#include "coordinator/state/catalog_state.h"
 #include "coordinator/state/health.h"
 #include "coordinator/state/job_results.h"
 #include "coordinator/state/scheduler_state.h"
@@ -51,6 +52,9 @@ struct WorkerState {
   uint32_t isolation_count = 0;
   WorkerHealth health;
   WorkerLinks links;
+  WorkerStability stability;
+  DiskPressure disk_pressure;
+  StopPhase stop_phase = StopPhase::kNone;
   std::set<std::string> file_names;
 
   // The desired state.
@@ -79,6 +83,7 @@ struct ActiveAttempt {
   Directive directive = Directive::kRun;
   bool ignore_memory_estimate = false;
   bool is_short = false;     // It was started to share a thread with other runs of its job.
+  bool is_probe = false;     // See scheduler/fair_share.cc.
   bool saves_early = false;  // It has been critical; see scheduler/sizing.h.
   double started_at = 0;
   double epoch_started_at = 0;
@@ -93,7 +98,8 @@ struct ActiveAttempt {
   std::map<uint64_t, std::map<uint32_t, SavedPart>> parts;  // By step and part index, until all have arrived.
   std::optional<uint64_t> collected_step_index;
   uint64_t closed_step_index = 0;
-  std::set<std::string> reported_files;  // Other files with the attempt's prefix may belong to a save in progress.
+  std::optional<double> saves_resume_at;  // Until then the collected step stays open; see disk_pressure.h.
+  std::set<std::string> reported_files;   // Other files with the attempt's prefix may belong to a save in progress.
 };
 
 // The latest steps for which a run has used up the fallbacks of one set of workers.
@@ -147,13 +153,14 @@ struct ActiveRun {
   uint32_t min_worker_count = 1;
   uint64_t insufficient_memory_bytes = 0;  // All live workers together had this much, and it was too little.
   uint64_t table_bytes = 0;                // The forecast of what each member needs besides its terms.
+  bool has_failed_on_all_workers = false;  // For lack of memory, with or without other runs beside it.
   MemoryFallbacks fallbacks;
 
   bool is_requeued = false;    // It restarts in fair-share order, like a new run, and not as soon as memory allows.
   bool is_recovering = false;  // Its attempt was lost, and the next one has not had to wait for memory.
   double waiting_since = 0;
   double retry_at = 0;
-  uint32_t interruption_count = 0;  // Since the run last advanced.
+  uint32_t interruption_count = 0;  // Since the run last saved a layer.
   uint64_t max_step_index = 0;
   uint32_t failure_count = 0;
   uint32_t unsaved_refusal_count = 0;   // The replays that ended without a saved operator.
@@ -175,6 +182,8 @@ struct ActiveJob {
   uint32_t end_run_index = 0;   // No run from this one on starts: the run count, or the first refused run.
   uint32_t refused_run_count = 0;
   std::vector<std::string> run_digests;  // Of a new job, until the scheduler takes them; see identical_runs.h.
+  JobListing listing = JobListing::kUnlisted;
+  std::optional<BacklogEntry> backlog_entry;
   std::optional<double> estimated_end_at;
   double waiting_since = 0;
   WaitReason wait_reason = WaitReason::kThreads;
@@ -188,6 +197,7 @@ struct ActiveJob {
   uint32_t saved_run_count = 0;  // The outcomes of all lower run indices are in the record's batches.
   double outcomes_saved_at = 0;
   bool has_task = false;  // A background task is reading or writing its blobs.
+  double task_queued_at = 0;
   double task_retry_at = 0;
   std::string task_error;
 };
@@ -202,9 +212,7 @@ struct FileState {
   std::map<WorkerState*, double> copy_orders;  // Target and deadline.
   std::set<WorkerState*> failed_targets;
   std::map<std::string, std::string> copy_failures;  // By target: the cause, until any target receives bytes.
-  bool was_referenced = false;                       // In this term.
-  bool is_inherited = false;  // Its first holder had it when it registered, so it may be of an earlier term.
-  bool is_retained = false;   // It is unreferenced, but a record on an absent etcd member may name it.
+  bool is_unknown = false;                           // It has neither a record nor a tombstone, and is kept.
 };
 
 // A put, or without a value a deletion. Writes are applied in order.
@@ -212,6 +220,7 @@ struct MetadataWrite {
   std::string key;
   std::shared_ptr<const std::string> value;
   bool is_atomic_with_next = false;
+  uint64_t catalog_write_count = 0;  // Its CatalogVersion::write_count; 0 for the cluster's and the workers' records.
 };
 
 struct ControlEvent {
@@ -222,27 +231,29 @@ struct ControlEvent {
 struct ClusterState {
   ControlOptions options;
   ClusterRecord cluster;
+  CatalogState catalog;
   double now = 0;
   double updated_at = 0;
   // While it is set, the leader adopts the workers' attempts and decides nothing.
   std::optional<double> adoption_deadline;
   bool has_lost_worker = false;  // During the adoption: a worker has restarted or is missing.
   bool has_loaded_finished_jobs = true;
-  // Until every configured etcd member has voted in this term, one may have confirmed writes that this leader lacks.
-  bool has_seen_all_etcd_members = true;
-  std::set<std::string> deleted_job_ids;  // While one of those two is false.
+  std::set<std::string> deleted_job_ids;  // While that is false.
   uint64_t number_count = 0;              // Of create_unique_number in this term.
 
   std::map<std::string, WorkerState> workers;
   std::map<uint64_t, ActiveAttempt> attempts;
   std::unordered_map<std::string, JobEntry> jobs;
   std::map<std::string, ActiveJob> active_jobs;
+  std::map<std::string, ActiveJob*> listed_jobs;    // Those that an update visits; see backlogs.h.
+  std::map<std::string, size_t> active_job_counts;  // By user.
   std::map<uint64_t, const JobEntry*> jobs_by_sequence;
   std::map<std::string, std::map<uint64_t, const JobEntry*>> jobs_by_user;
   std::map<std::string, std::map<uint32_t, CheckpointRecord>> checkpoints;  // By job and run.
   std::map<std::string, TokenRecord> tokens;                                // By SHA-256.
   std::set<std::string> revoked_token_digests;
   SchedulerState scheduler;
+  PendingSaves pending_saves;
 
   std::map<std::string, std::shared_ptr<const std::string>> cached_blobs;  // The inline blobs written in this term.
   std::map<uint64_t, std::string> archive_queue;  // Finished jobs that may have inline blobs, by sequence number.
@@ -252,7 +263,8 @@ struct ClusterState {
   std::set<std::string> jobs_with_changed_files;
   std::set<std::string> jobs_with_missing_copies;
   std::set<std::string> under_replicated_jobs;  // Those of them that the loss of a disk endangers.
-  bool has_counted_copies = false;              // Whether both sets are complete.
+  std::set<std::string> single_domain_jobs;     // Those of them that the loss of a declared failure domain endangers.
+  bool has_counted_copies = false;              // Whether these sets are complete.
   std::string repair_cursor;
   double repaired_at = 0;
 
@@ -277,6 +289,8 @@ void add_event(ClusterState& state, std::string name, nlohmann::json fields);
 
 // Whether the worker may get new attempts and files.
 bool is_usable(const ClusterState& state, const WorkerState& worker);
+// Returns why a live worker is isolated or excluded, to follow "NAME is"; empty if it is not.
+std::string describe_isolation(const ClusterState& state, const WorkerState& worker);
 // Returns, for a message, the workers that are down, isolated or draining; empty if there are none.
 std::string describe_missing_workers(const ClusterState& state);
 

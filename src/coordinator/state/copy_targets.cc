@@ -1,7 +1,12 @@
 #include "coordinator/state/copy_targets.h"
 
 #include <algorithm>
-#include <cmath>
+#include <cstring>
+#include <optional>
+#include <set>
+#include <unordered_map>
+
+#include "coordinator/state/file_catalog.h"
 
 namespace paulimesh {
 namespace {
@@ -13,9 +18,34 @@ constexpr double kOwnMemberCost = 2.5;
 constexpr double kOtherMemberCost = 4;
 // A disk with less than this multiple of its ordered copies may have no room for the worker's own next save.
 constexpr uint64_t kDiskSpaceFactor = 3;
-constexpr double kLowDiskSpaceCost = 100;
 // Smaller copies do not wait behind others.
 constexpr uint64_t kMinQueuedFileBytes = 4 << 20;
+// After this many failed copies, the link between the domains may be down, so the closest workers are tried first.
+constexpr size_t kMaxDistantFailureCount = 2;
+
+using WorkerList = std::vector<const WorkerState*>;
+
+// Lower is better.
+struct TargetRank {
+  bool is_draining = false;
+  bool has_low_disk_space = false;
+  int domain_copy_count = 0;
+  bool may_leave_soon = false;
+  int neighbor_copy_count = 0;
+  double cost = 1;
+
+  auto operator<=>(const TargetRank&) const = default;
+};
+
+uint64_t count_ordered_bytes(const WorkerState& worker, uint64_t size_bytes) {
+  if (size_bytes < kMinQueuedFileBytes) return size_bytes;
+  for (const auto& [name, location] : worker.files_to_copy) size_bytes += location.file.size;
+  return size_bytes;
+}
+
+bool has_low_disk_space(const WorkerState& worker, uint64_t size_bytes) {
+  return worker.report.disk_free_bytes / kDiskSpaceFactor < count_ordered_bytes(worker, size_bytes);
+}
 
 double estimate_copy_cost(const ClusterState& state, const WorkerState& worker, const std::string& job_id,
                           uint64_t size_bytes) {
@@ -25,37 +55,145 @@ double estimate_copy_cost(const ClusterState& state, const WorkerState& worker, 
     if (plan.members.size() > 1) cost = std::max(cost, plan.job_id == job_id ? kOwnMemberCost : kOtherMemberCost);
   }
   if (size_bytes < kMinQueuedFileBytes) return cost;
-  uint64_t ordered_bytes = size_bytes;
-  for (const auto& [name, location] : worker.files_to_copy) ordered_bytes += location.file.size;
-  if (worker.report.disk_free_bytes / kDiskSpaceFactor < ordered_bytes) cost += kLowDiskSpaceCost;
-  return cost * static_cast<double>(ordered_bytes) / static_cast<double>(size_bytes);
+  return cost * static_cast<double>(count_ordered_bytes(worker, size_bytes)) / static_cast<double>(size_bytes);
 }
+
+bool share_failure_domain(const WorkerState& first, const WorkerState& second) {
+  const std::string& domain = first.get_identity().failure_domain;
+  return !domain.empty() && domain == second.get_identity().failure_domain;
+}
+
+WorkerList list_lasting_holders(const FileState& file) {
+  WorkerList holders;
+  std::ranges::copy_if(file.holders, std::back_inserter(holders), [](const WorkerState* holder) {
+    return has_working_disk(*holder) && !holder->record.is_draining;
+  });
+  return holders;
+}
+
+size_t count_distinct_machines(const WorkerList& workers) {
+  std::set<std::string_view> machines;
+  for (const WorkerState* worker : workers) machines.insert(worker->get_identity().machine);
+  return machines.size();
+}
+
+// All known workers, in the cyclic order of their names in which "n9" precedes "n10".
+class WorkerRing {
+ public:
+  explicit WorkerRing(ClusterState& state) : now_(state.now) {
+    for (auto& [name, worker] : state.workers) workers_.push_back(&worker);
+    if (!std::ranges::is_sorted(workers_, precedes_by_name)) std::ranges::sort(workers_, precedes_by_name);
+    for (size_t index = 0; index < workers_.size(); ++index) indices_[workers_[index]] = index;
+  }
+
+  [[nodiscard]] size_t get_opposite_index(const WorkerState& worker) const {
+    return indices_.at(&worker) + workers_.size() / 2;
+  }
+
+  // Returns the rank of `worker` for a copy in addition to those on `holders`, without the cost.
+  [[nodiscard]] TargetRank rank_target(const WorkerState& worker, const WorkerList& holders,
+                                       uint64_t size_bytes) const {
+    TargetRank rank{.is_draining = worker.record.is_draining,
+                    .has_low_disk_space = has_low_disk_space(worker, size_bytes),
+                    .may_leave_soon = worker.report.is_stopping || worker.stability.excluded_until > now_};
+    for (const WorkerState* holder : holders) {
+      if (worker.get_identity().failure_domain.empty() || holder->get_identity().failure_domain.empty()) {
+        rank.neighbor_copy_count += static_cast<int>(are_neighbors(worker, *holder));
+      } else {
+        rank.domain_copy_count += static_cast<int>(share_failure_domain(worker, *holder));
+      }
+    }
+    return rank;
+  }
+
+  // Returns the suitable worker with the lowest rank, and among those the closest to `center_index`, or null.
+  WorkerState* find_best_worker(size_t center_index, const std::function<TargetRank(const WorkerState&)>& get_rank,
+                                const WorkerPredicate& is_suitable) const {
+    WorkerState* best_worker = nullptr;
+    std::optional<TargetRank> best_rank;
+    const size_t count = workers_.size();
+    for (size_t step = 0; step < count; ++step) {
+      const size_t offset = step % 2 == 1 ? (step + 1) / 2 : count - step / 2;
+      WorkerState& worker = *workers_[(center_index % count + offset) % count];
+      const TargetRank rank = get_rank(worker);
+      if ((best_rank && rank >= *best_rank) || !is_suitable(worker)) continue;
+      best_worker = &worker;
+      best_rank = rank;
+      if (rank == TargetRank()) break;
+    }
+    return best_worker;
+  }
+
+ private:
+  static bool precedes_by_name(const WorkerState* first, const WorkerState* second) {
+    return strverscmp(first->get_name().c_str(), second->get_name().c_str()) < 0;
+  }
+
+  [[nodiscard]] bool are_neighbors(const WorkerState& first, const WorkerState& second) const {
+    const size_t distance = (indices_.at(&first) + workers_.size() - indices_.at(&second)) % workers_.size();
+    return std::min(distance, workers_.size() - distance) <= workers_.size() / 4;
+  }
+
+  double now_;
+  std::vector<WorkerState*> workers_;
+  std::unordered_map<const WorkerState*, size_t> indices_;
+};
 
 }  // namespace
 
-WorkerState* find_partner(ClusterState& state, const std::string& start_name, const WorkerPredicate& is_suitable) {
-  auto worker = state.workers.upper_bound(start_name);
-  for (size_t count = 0; count < state.workers.size(); ++count, ++worker) {
-    if (worker == state.workers.end()) worker = state.workers.begin();
-    if (is_suitable(worker->second)) return &worker->second;
-  }
-  return nullptr;
+bool is_in_single_domain(const FileState& file) {
+  const WorkerList holders = list_lasting_holders(file);
+  return !holders.empty() && std::ranges::all_of(holders, [&](const WorkerState* holder) {
+    return share_failure_domain(*holder, *holders.front());
+  });
 }
 
-WorkerState* choose_copy_target(ClusterState& state, const JobRecord& record, uint64_t size_bytes,
-                                const std::string& source_name, const WorkerPredicate& is_suitable) {
-  if (!is_active(record.state)) return find_partner(state, source_name, is_suitable);
-  WorkerState* target = nullptr;
-  double min_cost = HUGE_VAL;
-  find_partner(state, source_name, [&](WorkerState& worker) {
-    const double cost = estimate_copy_cost(state, worker, record.id, size_bytes);
-    if (cost < min_cost && is_suitable(worker)) {
-      target = &worker;
-      min_cost = cost;
+WorkerState* choose_copy_target(ClusterState& state, const JobRecord& record, const FileState& file,
+                                uint64_t size_bytes, const WorkerPredicate& is_suitable) {
+  WorkerList holders = list_lasting_holders(file);
+  for (const auto& [target, deadline] : file.copy_orders) {
+    if (!target->record.is_draining) holders.push_back(target);
+  }
+  const bool is_extra_copy = count_distinct_machines(holders) >= record.settings.copy_count;
+  const bool prefers_close_target = !is_extra_copy && file.failed_targets.size() >= kMaxDistantFailureCount;
+  const WorkerRing ring(state);
+  const auto get_rank = [&](const WorkerState& worker) {
+    TargetRank rank = ring.rank_target(worker, holders, size_bytes);
+    if (prefers_close_target) {
+      rank.domain_copy_count = static_cast<int>(rank.domain_copy_count == 0);
+      rank.neighbor_copy_count = static_cast<int>(rank.neighbor_copy_count == 0);
     }
-    return min_cost <= 1;
+    if (is_active(record.state)) rank.cost = estimate_copy_cost(state, worker, record.id, size_bytes);
+    return rank;
+  };
+  const WorkerState& source = holders.empty() ? *file.holders.front() : *holders.front();
+  return ring.find_best_worker(ring.get_opposite_index(source), get_rank, [&](WorkerState& worker) {
+    if (is_extra_copy &&
+        (worker.record.is_draining || share_failure_domain(worker, source) || has_low_disk_space(worker, size_bytes))) {
+      return false;
+    }
+    return is_suitable(worker);
   });
-  return target;
+}
+
+std::vector<WorkerAddress> choose_initial_targets(ClusterState& state, const std::string& file_name,
+                                                  uint64_t size_bytes, uint32_t count,
+                                                  const WorkerPredicate& is_suitable) {
+  const WorkerRing ring(state);
+  WorkerList targets;
+  std::vector<WorkerAddress> addresses;
+  std::set<std::string_view> machines;
+  while (targets.size() < count) {
+    const WorkerState* target = ring.find_best_worker(
+        targets.empty() ? std::hash<std::string>()(file_name) : ring.get_opposite_index(*targets.back()),
+        [&](const WorkerState& worker) { return ring.rank_target(worker, targets, size_bytes); },
+        [&](WorkerState& worker) { return !machines.contains(worker.get_identity().machine) && is_suitable(worker); });
+    if (target == nullptr) break;
+    targets.push_back(target);
+    addresses.push_back(target->get_identity().worker);
+    machines.insert(target->get_identity().machine);
+  }
+  return addresses;
 }
 
 }  // namespace paulimesh

@@ -1,10 +1,17 @@
 #pragma once
 
-// Chooses the worker that gets another copy of a file.
+// Chooses the workers that get copies of a file, so that the copies are unlikely to be lost together.
+//
+// A suitable worker is ranked by these criteria, in this order: it is not draining; its disk is not almost full; few of
+// the file's copies are in its failure domain; it is not a neighbor of a copy whose domain is unknown; the copy is
+// cheap. Neighbors are within a quarter of the workers in the cyclic, natural order of names, since machines are
+// usually numbered rack by rack. Ties go to the worker opposite the source in that order, so few pairs of machines hold
+// the only copies of anything. No criterion is a requirement: a save does not wait for a domain that is down or full.
 
 #include <cstdint>
 #include <functional>
 #include <string>
+#include <vector>
 
 #include "coordinator/state/cluster_state.h"
 
@@ -12,13 +19,18 @@ namespace paulimesh {
 
 using WorkerPredicate = std::function<bool(WorkerState&)>;
 
-// Returns the first suitable worker after `start_name` in the cyclic order of names, or null. A worker's copies
-// therefore go to one fixed partner, and few pairs of machines hold the only copies of anything.
-WorkerState* find_partner(ClusterState& state, const std::string& start_name, const WorkerPredicate& is_suitable);
+// Whether the file has copies that count, and all of them are in one declared failure domain.
+bool is_in_single_domain(const FileState& file);
 
-// For a file of an active job, returns the suitable worker on which the copy is fastest and delays runs least.
-// Ties and other files follow find_partner.
-WorkerState* choose_copy_target(ClusterState& state, const JobRecord& record, uint64_t size_bytes,
-                                const std::string& source_name, const WorkerPredicate& is_suitable);
+// Returns the best suitable worker for another copy of `file`, which must have a holder, or null. If the file has
+// JobSettings::copy_count copies already, only a worker with ample disk space in another failure domain qualifies.
+WorkerState* choose_copy_target(ClusterState& state, const JobRecord& record, const FileState& file,
+                                uint64_t size_bytes, const WorkerPredicate& is_suitable);
+
+// Returns up to `count` suitable workers on different machines for a new file, each the best one after those before
+// it. The first depends on `file_name`.
+std::vector<WorkerAddress> choose_initial_targets(ClusterState& state, const std::string& file_name,
+                                                  uint64_t size_bytes, uint32_t count,
+                                                  const WorkerPredicate& is_suitable);
 
 }  // namespace paulimesh

@@ -1,6 +1,7 @@
 #include "coordinator/state/file_catalog.h"
 
 #include <algorithm>
+#include <charconv>
 
 #include <fmt/format.h>
 
@@ -51,6 +52,27 @@ std::string get_file_job_id(const ClusterState& state, const std::string& file_n
   return file_name.substr(store_id.size() + 1, kJobIdLength);
 }
 
+uint64_t parse_file_number(const ClusterState& state, const std::string& file_name) {
+  const size_t separator_offset = file_name.rfind(kBlobNumberSeparator);
+  const size_t offset = separator_offset == std::string::npos
+                            ? make_file_name(state, get_file_job_id(state, file_name), "").size()
+                            : separator_offset + kBlobNumberSeparator.size();
+  uint64_t number = 0;
+  std::from_chars(file_name.data() + std::min(offset, file_name.size()), file_name.data() + file_name.size(), number,
+                  16);
+  return number;
+}
+
+std::vector<std::string> list_unknown_files(const ClusterState& state, const std::string& job_id) {
+  std::vector<std::string> names;
+  if (const auto job_files = state.files.find(job_id); job_files != state.files.end()) {
+    for (const auto& [name, file] : job_files->second) {
+      if (file.is_unknown && !file.holders.empty()) names.push_back(name);
+    }
+  }
+  return names;
+}
+
 void add_holder(ClusterState& state, WorkerState& worker, const std::string& file_name) {
   if (!worker.is_up || get_file_job_id(state, file_name).empty() || !worker.file_names.insert(file_name).second) return;
   FileState& file = edit_file(state, file_name);
@@ -60,14 +82,6 @@ void add_holder(ClusterState& state, WorkerState& worker, const std::string& fil
   file.holders.push_back(&worker);
   file.copy_failures.clear();
   if (worker.files_to_copy.erase(file_name) > 0) mark_worker_changed(state, worker);
-}
-
-void add_inventory(ClusterState& state, WorkerState& worker, const std::vector<std::string>& file_names) {
-  for (const std::string& name : file_names) {
-    const bool had_holder = !list_holders(state, name).empty();
-    add_holder(state, worker, name);
-    if (!had_holder && worker.file_names.contains(name)) edit_file(state, name).is_inherited = true;
-  }
 }
 
 void remove_holder(ClusterState& state, WorkerState& worker, const std::string& file_name) {
@@ -99,8 +113,9 @@ void recount_files(ClusterState& state, const WorkerState& worker) {
 
 FileLocation locate_file(const ClusterState& state, const FileReference& file) {
   std::vector<WorkerState*> holders = list_holders(state, file.name);
-  std::ranges::stable_partition(holders,
-                                [&](const WorkerState* holder) { return holder->isolated_until <= state.now; });
+  std::ranges::stable_partition(holders, [&](const WorkerState* holder) {
+    return holder->isolated_until <= state.now && !holder->report.is_stopping;
+  });
   FileLocation location{.file = file, .holders = {}};
   for (const WorkerState* holder : holders) location.holders.push_back(holder->get_identity().worker);
   return location;

@@ -13,14 +13,17 @@ namespace paulimesh {
 
 inline constexpr size_t kJobIdLength = 16;
 inline constexpr double kCopyTimeoutSeconds = 10;
+inline constexpr std::string_view kBlobNumberSeparator = ".n";
 
 std::string make_file_name(const ClusterState& state, const std::string& job_id, std::string_view suffix);
 // Returns an empty string for a file that is not from this cluster's store.
 std::string get_file_job_id(const ClusterState& state, const std::string& file_name);
+// Returns the unique number of the file's attempt or upload; 0 for an upload before 0.6.0.
+uint64_t parse_file_number(const ClusterState& state, const std::string& file_name);
+// Returns the job's files on live workers that have neither a record nor a tombstone.
+std::vector<std::string> list_unknown_files(const ClusterState& state, const std::string& job_id);
 
 void add_holder(ClusterState& state, WorkerState& worker, const std::string& file_name);
-// Adds the files of a worker's registration, and marks those that had no holder as inherited.
-void add_inventory(ClusterState& state, WorkerState& worker, const std::vector<std::string>& file_names);
 void remove_holder(ClusterState& state, WorkerState& worker, const std::string& file_name);
 // Forgets the worker's files and the orders to copy and delete files.
 void clear_inventory(ClusterState& state, WorkerState& worker);

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <deque>
 #include <map>
 #include <optional>
 #include <set>
@@ -20,6 +21,30 @@ struct WorkerLinks {
   std::map<std::string, double> unreachable_times;  // By peer: when the worker last reported it as unreachable.
   uint64_t acknowledged_version = 0;                // The last desired state that has reached the worker.
   std::optional<double> unacknowledged_since;       // When the leader first sent a later one.
+  bool has_earlier_session = false;                 // Its process has had orders before.
+  bool has_failed_probe = false;                    // Before its registration with a new leader.
+};
+
+// What disk_pressure.h knows of a worker.
+struct DiskPressure {
+  bool is_full = false;                 // For one of its attempts. Saved layers then move to other disks.
+  std::optional<double> relieved_at{};  // When a file was last being moved off the disk or given up.
+};
+
+// What unstable_workers.h knows of a worker.
+struct WorkerStability {
+  std::deque<double> loss_times;  // The latest ends of its sessions, other than by a planned stop or a job's crash.
+  double excluded_until = 0;      // Until then it gets no attempts.
+};
+
+// What planned_stops.h knows. A worker's progress through a stop lasts for one session.
+enum class StopPhase : uint8_t { kNone, kSaving, kReleased };
+
+struct PendingSaves {
+  std::set<std::pair<std::string, uint32_t>> runs;  // Job ids and run indices.
+  uint64_t write_count = 0;                         // The completed saves are durable with this many writes.
+  std::string request_id;                           // Of the last call of save_all_runs.
+  std::string failure;                              // Why a run was not saved since that call.
 };
 
 // What stalls.h knows of a job.
@@ -63,13 +88,15 @@ struct RunRecovery {
   double progressed_at = 0;  // The last time that an attempt completed a step or kept computing.
   uint64_t step_index = 0;   // At that time.
   std::optional<double> steady_since;
-  double first_interrupted_at = 0;         // Since the run last passed its highest step.
-  std::optional<double> unreadable_since;  // No attempt has been able to read its checkpoint since.
-  std::optional<double> blocked_since;     // A member's disk has rejected the final write since.
-  std::string stall_reason;                // Unless it is empty the run counts as paused, although it keeps trying.
-  bool awaits_delivery = false;            // `stall_reason` is that a member lacks its order or the job file.
-  bool has_completed_delivery = false;     // This leader has seen an attempt whose members all had both.
-  std::string suspect_worker;              // The member that lacks one, if the cause is likely to be its link.
+  double first_interrupted_at = 0;                 // Since the run last saved a layer.
+  std::string last_interruption;                   // Its cause.
+  std::optional<double> failure_interval_seconds;  // See AttemptPlan.
+  std::optional<double> unreadable_since;          // No attempt has been able to read its checkpoint since.
+  std::optional<double> blocked_since;             // A member's disk has rejected the final write since.
+  std::string stall_reason;             // Unless it is empty the run counts as paused, although it keeps trying.
+  bool awaits_delivery = false;         // `stall_reason` is that a member lacks its order or the job file.
+  bool has_completed_delivery = false;  // This leader has seen an attempt whose members all had both.
+  std::string suspect_worker;           // The member that lacks one, if the cause is likely to be its link.
 };
 
 }  // namespace paulimesh

@@ -3,11 +3,14 @@
 #include <algorithm>
 
 #include "coordinator/state/attempts.h"
+#include "coordinator/state/backlogs.h"
 #include "coordinator/state/checkpoints.h"
 #include "coordinator/state/crashes.h"
 #include "coordinator/state/file_catalog.h"
 #include "coordinator/state/job_status.h"
+#include "coordinator/state/lost_data.h"
 #include "coordinator/state/previous_result.h"
+#include "coordinator/state/tombstones.h"
 #include "coordinator/state/unique_numbers.h"
 
 namespace paulimesh {
@@ -31,6 +34,7 @@ bool is_capacity_compatible(std::optional<uint64_t> earlier, std::optional<uint6
 // The operator of a single repetition may be stored with symmetries that further repetitions lack.
 bool can_continue_from(const CheckpointRecord& checkpoint, const JobRecord& record) {
   return checkpoint.arithmetic_version == kArithmeticVersion && checkpoint.first_revision == record.first_revision &&
+         checkpoint.refinement_count == record.refinement_count &&
          is_capacity_compatible(checkpoint.partition_capacity, record.settings.partition_capacity) &&
          (checkpoint.final_repeat != 1 || record.settings.repeat == 1);
 }
@@ -38,6 +42,8 @@ bool can_continue_from(const CheckpointRecord& checkpoint, const JobRecord& reco
 ActiveJob& activate_job(ClusterState& state, JobRecord& record) {
   ActiveJob& job = state.active_jobs[record.id];
   job.record = &record;
+  list_job(state, job, JobListing::kScheduled);
+  ++state.active_job_counts[record.user];
   job.end_run_index = record.settings.run_count;
   job.waiting_since = job.outcomes_saved_at = state.now;
   job.has_loaded_outcomes = record.outcome_batches.empty();
@@ -74,6 +80,10 @@ void load_partial_files(const ClusterState& state, ActiveJob& job) {
 void deactivate_job(ClusterState& state, const std::string& job_id) {
   const auto node = state.active_jobs.extract(job_id);
   if (node.empty()) return;
+  remove_from_backlog(state, node.mapped());
+  state.listed_jobs.erase(job_id);
+  --state.active_job_counts.at(node.mapped().record->user);
+  state.scheduler.deactivated_job_ids.push_back(job_id);
   for (const auto& [run_index, run] : node.mapped().runs) remove_attempt(state, run.attempt_id);
 }
 
@@ -103,8 +113,13 @@ bool retains_checkpoints(const JobRecord& record, const std::string& record_id) 
 void delete_obsolete_checkpoints(ClusterState& state, const std::string& job_id) {
   const auto job = state.jobs.find(job_id);
   for (const std::string& record_id : list_manifest_ids(state, job_id)) {
-    if (job == state.jobs.end() || !retains_checkpoints(job->second.record, record_id))
-      delete_checkpoints(state, record_id);
+    if (job != state.jobs.end() && retains_checkpoints(job->second.record, record_id)) continue;
+    const bool has_succeeded =
+        job != state.jobs.end() && record_id == job_id && job->second.record.state == JobState::kSucceeded;
+    for (const uint32_t run_index : list_checkpointed_runs(state, record_id)) {
+      if (!has_succeeded || !has_series_state(state, record_id, run_index))
+        delete_checkpoint(state, record_id, run_index);
+    }
   }
 }
 
@@ -118,6 +133,24 @@ std::vector<uint32_t> list_discarded_runs(const ClusterState& state, const JobRe
            (job == state.active_jobs.end() || !job->second.runs.contains(run_index));
   });
   return run_indices;
+}
+
+// Removes the references to lost files from a previous result. Returns whether that leaves nothing of it.
+bool remove_lost_files(ClusterState& state, JobRecord& previous) {
+  const auto is_lost = [&](const FileReference& file) { return is_file_lost(state, file); };
+  bool has_loss = std::erase_if(previous.outcome_batches, is_lost) > 0 || is_lost(previous.input);
+  if (previous.result && is_lost(*previous.result)) {
+    has_loss = true;
+    previous.result.reset();
+    previous.state = JobState::kCancelled;
+    previous.error = nullptr;
+  }
+  for (const uint32_t run_index : list_checkpointed_runs(state, previous.id)) {
+    if (std::ranges::any_of(find_checkpoint(state, previous.id, run_index)->files, is_lost))
+      delete_checkpoint(state, previous.id, run_index);
+  }
+  return has_loss && !previous.result && previous.outcome_batches.empty() &&
+         list_checkpointed_runs(state, previous.id).empty();
 }
 
 }  // namespace
@@ -148,6 +181,7 @@ FileReference add_blob(ClusterState& state, const StagedBlob& blob) {
 }
 
 void replace_record(ClusterState& state, JobRecord& record, JobRecord updated) {
+  add_blob_tombstone(state, record.id, list_blobs(record), list_blobs(updated));
   std::swap(record, updated);
   store_job(state, record);
   queue_for_archive(state, record);
@@ -166,13 +200,17 @@ void load_job(ClusterState& state, JobRecord record) {
   }
   queue_for_archive(state, entry.record);
   if (!is_active(entry.record.state)) return;
-  if (entry.record.arithmetic_version != kArithmeticVersion) return restart_job(state, entry.record);
+  if (entry.record.arithmetic_version != kArithmeticVersion) {
+    JobRecord updated = entry.record;
+    updated.has_outdated_run_count = updated.settings.run_count > 1;  // The sites of a map may now share runs.
+    return restart_job(state, std::move(updated));
+  }
   load_partial_files(state, activate_job(state, entry.record));
 }
 
 void finish_loading(ClusterState& state) {
   state.has_loaded_finished_jobs = true;
-  if (state.has_seen_all_etcd_members) state.deleted_job_ids.clear();
+  state.deleted_job_ids.clear();
   std::set<std::string> job_ids;
   for (const auto& [record_id, checkpoints] : state.checkpoints) job_ids.insert(get_owning_job_id(record_id));
   for (const std::string& job_id : job_ids) delete_obsolete_checkpoints(state, job_id);
@@ -199,18 +237,32 @@ ActiveJob& add_job(ClusterState& state, JobRecord record) {
   return activate_job(state, entry.record);
 }
 
+void remove_lost_results(ClusterState& state, JobRecord& record) {
+  JobRecord updated = record;
+  // An active job refers to its batches by their indices.
+  if (!state.active_jobs.contains(record.id))
+    std::erase_if(updated.outcome_batches, [&](const FileReference& file) { return is_file_lost(state, file); });
+  updated.previous.clear();
+  for (JobRecord previous : record.previous) {
+    if (!remove_lost_files(state, previous)) updated.previous.push_back(std::move(previous));
+  }
+  if (list_blobs(updated).size() < list_blobs(record).size()) replace_record(state, record, std::move(updated));
+}
+
 void restart_job(ClusterState& state, JobRecord updated, bool from_start) {
   JobRecord& record = state.jobs.at(updated.id).record;
   const bool was_active = is_active(record.state);
+  const bool recomputes_same_job = updated.settings.repeat == record.settings.repeat;
   const std::vector<uint32_t> discarded_runs =
-      from_start ? list_discarded_runs(state, record) : std::vector<uint32_t>();
+      from_start ? list_discarded_runs(state, record) : find_lost_data(state, record).run_indices;
   deactivate_job(state, record.id);
   if (record.arithmetic_version != kArithmeticVersion) {
     if (record.started_at) updated.recomputed_from_arithmetic_version = record.arithmetic_version;
     updated.arithmetic_version = kArithmeticVersion;
     updated.outcome_batches.clear();
   }
-  if (!is_capacity_compatible(record.settings.partition_capacity, updated.settings.partition_capacity)) {
+  if (!is_capacity_compatible(record.settings.partition_capacity, updated.settings.partition_capacity) ||
+      updated.refinement_count != record.refinement_count) {
     updated.outcome_batches.clear();
   }
   if (record.state == JobState::kCancelled && !from_start) restore_previous_checkpoints(state, updated);
@@ -227,6 +279,7 @@ void restart_job(ClusterState& state, JobRecord updated, bool from_start) {
   updated.stall_seconds = 0;
   replace_record(state, record, std::move(updated));
   for (const uint32_t run_index : discarded_runs) delete_checkpoint(state, record.id, run_index);
+  if (recomputes_same_job) remove_lost_results(state, record);
   ActiveJob& job = activate_job(state, record);
   if (was_active) load_partial_files(state, job);
   add_event(state, "job_restarted", {{"job", record.id}, {"revision", record.revision}});
@@ -256,13 +309,20 @@ void finish_job(ClusterState& state, ActiveJob& job, JobState final_state, nlohm
   add_event(state, "job_finished", {{"job", record.id}, {"state", format_job_state(final_state)}});
 }
 
+void change_job_priority(ClusterState& state, JobRecord& record, int32_t priority) {
+  record.priority = priority;
+  if (is_active(record.state)) remove_from_backlog(state, state.active_jobs.at(record.id));
+  store_job(state, record);
+}
+
 void delete_job(ClusterState& state, const std::string& job_id) {
   auto node = state.jobs.extract(job_id);
   JobRecord& record = node.mapped().record;
   state.jobs_by_sequence.erase(record.sequence_number);
   state.archive_queue.erase(record.sequence_number);
   state.jobs_by_user[record.user].erase(record.sequence_number);
-  if (!state.has_loaded_finished_jobs || !state.has_seen_all_etcd_members) state.deleted_job_ids.insert(record.id);
+  if (!state.has_loaded_finished_jobs) state.deleted_job_ids.insert(record.id);
+  add_job_tombstone(state, record.id);
   queue_deletion(state, kFinishedJobPrefix + record.id);
   delete_inline_blobs(state, list_inline_blobs(record));
   delete_obsolete_checkpoints(state, record.id);

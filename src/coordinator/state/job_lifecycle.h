@@ -36,13 +36,16 @@ void delete_orphan_blob(ClusterState& state, const std::string& name);
 
 // Stores a new job, and sets its sequence number, revision and submission time.
 ActiveJob& add_job(ClusterState& state, JobRecord record);
-// Makes the job active with a new revision. With `from_start` its unfinished runs start from layer 0. A job of another
-// arithmetic version, or with a first or lower partition capacity, is recomputed. The result that it had stays; see
-// previous_result.h.
+// Gives up the lost batches and the lost parts of previous results, which would count as missing copies forever.
+void remove_lost_results(ClusterState& state, JobRecord& record);
+// Makes the job active with a new revision. Runs whose checkpoints are lost start from layer 0, and with `from_start`
+// all unfinished ones. A job of another arithmetic version, or with a first or lower partition capacity, is recomputed.
+// The result that it had stays; see previous_result.h.
 void restart_job(ClusterState& state, JobRecord updated, bool from_start = false);
 // Sets the final state, which `error` explains. `result` is a new blob.
 void finish_job(ClusterState& state, ActiveJob& job, JobState final_state, nlohmann::json error,
                 const std::optional<StagedBlob>& result = {});
+void change_job_priority(ClusterState& state, JobRecord& record, int32_t priority);
 void delete_job(ClusterState& state, const std::string& job_id);
 
 // Returns the run that starts next among those that have never started. There is none while too many results are

@@ -6,7 +6,9 @@
 
 #include "coordinator/state/attempts.h"
 #include "coordinator/state/checkpoints.h"
+#include "coordinator/state/disk_pressure.h"
 #include "coordinator/state/isolation.h"
+#include "coordinator/state/lost_data.h"
 #include "coordinator/state/replication.h"
 #include "coordinator/state/run_outcomes.h"
 #include "coordinator/state/stalls.h"
@@ -73,9 +75,14 @@ std::string describe_delayed_suspension(const ClusterState& state, const ActiveR
 std::string describe_job(const ClusterState& state, const ActiveJob& job, JobState job_state) {
   constexpr double kSaveDelaySeconds = 2;
   constexpr double kStartDelaySeconds = 10;
+  constexpr uint32_t kMinReportedInterruptionCount = 3;
   if (!job.task_error.empty()) return job.task_error;
   if (!get_pause_reason(job).empty()) return get_pause_reason(job);
-  if (job.has_task && has_all_outcomes(job) && job.results.total_bytes >= kBatchBytes) return "storing the result";
+  if (job.has_task && has_all_outcomes(job)) {
+    if (state.now > job.task_queued_at + kStartDelaySeconds && !job.results.final_files.empty())
+      return "storing the result; transfers between the leader and the workers are slow, or wait for other results";
+    if (job.results.total_bytes >= kBatchBytes) return "storing the result";
+  }
   if (state.adoption_deadline) return "a new leader is waiting for the workers to report";
   for (const auto& [run_index, run] : job.runs) {
     if (job_state == JobState::kQueued && !run.message.empty()) return run.message + "; " + describe_wait(job);
@@ -97,8 +104,18 @@ std::string describe_job(const ClusterState& state, const ActiveJob& job, JobSta
         return name + " is compiling the job, connecting to its peers or receiving terms";
       }
     }
+    if (run.interruption_count >= kMinReportedInterruptionCount)
+      return describe_interruptions(run.interruption_count, run.recovery.last_interruption);
   }
-  return job_state == JobState::kQueued ? describe_wait(job) : "";
+  std::string shortage = describe_disk_shortage(state, job);
+  if (job_state != JobState::kQueued) return shortage;
+  return describe_wait(job) + (shortage.empty() ? "" : "; ") + shortage;
+}
+
+double get_completed_fraction(const AttemptReport& progress) {
+  if (progress.completed_fraction) return *progress.completed_fraction;
+  return progress.step_count > 0 ? static_cast<double>(progress.step_index) / static_cast<double>(progress.step_count)
+                                 : 0;
 }
 
 void add_active_status(const ClusterState& state, const ActiveJob& job, JobStatus& status) {
@@ -109,10 +126,7 @@ void add_active_status(const ClusterState& state, const ActiveJob& job, JobStatu
   std::set<std::string> workers;
   status.term_count = 0;
   for (const auto& [index, run] : job.runs) {
-    if (run.progress.step_count > 0) {
-      completed_run_count +=
-          static_cast<double>(run.progress.step_index) / static_cast<double>(run.progress.step_count);
-    }
+    completed_run_count += get_completed_fraction(run.progress);
     status.term_count += run.progress.term_count;
     if (run.attempt_id == 0) continue;
     for (const MemberState& member : state.attempts.at(run.attempt_id).members) {
@@ -157,8 +171,9 @@ void add_restart_notes(const JobRecord& record, std::string& message) {
 
 const char* get_worker_state_name(const ClusterState& state, const WorkerState& worker) {
   if (!worker.is_up) return "down";
+  if (worker.report.is_stopping) return "stopping";
   if (worker.record.is_draining) return is_drained(state, worker) ? "drained" : "draining";
-  return is_usable(state, worker) ? "up" : "isolated";
+  return worker.isolated_until > state.now ? "isolated" : "up";
 }
 
 }  // namespace
@@ -192,8 +207,14 @@ JobStatus build_job_status(const ClusterState& state, const JobRecord& record) {
   if (is_active(record.state)) add_active_status(state, state.active_jobs.at(record.id), status);
   status.arithmetic_version = record.arithmetic_version;
   status.recomputed_from_arithmetic_version = record.recomputed_from_arithmetic_version;
+  status.accuracy = record.settings.accuracy;
+  status.refinement_count = record.refinement_count;
   status.previous_result_count = record.previous.size();
   add_restart_notes(record, status.message);
+  if (const LostData lost = find_lost_data(state, record); !lost.is_empty()) {
+    status.lost_data = lost.list_kinds();
+    status.message = describe_lost_data(lost) + (status.message.empty() ? "" : "; ") + status.message;
+  }
   return status;
 }
 
@@ -217,12 +238,12 @@ nlohmann::json build_cluster_status(const ClusterState& state) {
     entry["name"] = name;
     entry["address"] = identity.worker.address;
     entry["machine"] = identity.machine;
+    entry["failure_domain"] = identity.failure_domain;
     entry["incarnation"] = worker.incarnation;
     entry["arithmetic_version"] = identity.arithmetic_version;
     entry["state"] = get_worker_state_name(state, worker);
-    const bool is_isolated = worker.is_up && worker.isolated_until > state.now;
     entry["message"] =
-        is_isolated && worker.report.disk_error.empty() ? worker.health.isolation_reason : worker.report.disk_error;
+        worker.is_up && worker.report.disk_error.empty() ? describe_isolation(state, worker) : worker.report.disk_error;
     entry["thread_count"] = identity.thread_count;
     entry["used_thread_count"] = attempt_and_thread_counts[&worker].second;
     entry["memory_bytes"] = identity.memory_bytes;
@@ -235,8 +256,14 @@ nlohmann::json build_cluster_status(const ClusterState& state) {
   nlohmann::json status = {{"policy", state.options.policy == SchedulingPolicy::kFairShare ? "fair" : "fifo"},
                            {"arithmetic_version", kArithmeticVersion},
                            {"job_counts", job_counts},
-                           {"under_replicated_job_count", nullptr}};
-  if (const auto count = count_under_replicated_jobs(state)) status["under_replicated_job_count"] = *count;
+                           {"under_replicated_job_count", nullptr},
+                           {"single_domain_job_count", nullptr}};
+  if (const auto count = count_under_replicated_jobs(state)) {
+    status["under_replicated_job_count"] = *count;
+    status["single_domain_job_count"] = state.single_domain_jobs.size();
+  }
+  status["message"] = state.catalog.rollback_message;
+  status["unknown_job_count"] = state.catalog.jobs_with_unknown_files.size();
   status["workers"] = std::move(workers);
   return status;
 }
@@ -268,8 +295,17 @@ void to_json(nlohmann::json& json, const JobStatus& status) {
   json["error"] = status.error;
   json["arithmetic_version"] = status.arithmetic_version;
   json["recomputed_from_arithmetic_version"] = status.recomputed_from_arithmetic_version;
+  json["accuracy"] = nullptr;
+  if (const auto& accuracy = status.accuracy) {
+    json["accuracy"] = {{"tolerance", accuracy->tolerance > 0 ? std::optional(accuracy->tolerance) : std::nullopt},
+                        {"max_terms", accuracy->max_term_count},
+                        {"max_work", accuracy->max_work},
+                        {"max_seconds", accuracy->max_seconds}};
+  }
+  json["refinement_count"] = status.refinement_count;
   json["has_previous_result"] = status.previous_result_count > 0;
   json["previous_result_count"] = status.previous_result_count;
+  json["lost_data"] = status.lost_data;
 }
 
 }  // namespace paulimesh

@@ -37,7 +37,10 @@ struct JobStatus {
   nlohmann::json error;
   uint32_t arithmetic_version = 0;
   std::optional<uint32_t> recomputed_from_arithmetic_version;
+  std::optional<AccuracySettings> accuracy;
+  uint32_t refinement_count = 0;
   size_t previous_result_count = 0;
+  std::vector<std::string> lost_data;
 };
 
 JobState get_job_state(const ClusterState& state, const JobRecord& record);

@@ -7,12 +7,15 @@
 
 #include "coordinator/state/adoption.h"
 #include "coordinator/state/attempts.h"
+#include "coordinator/state/catalog_versions.h"
 #include "coordinator/state/checkpoints.h"
 #include "coordinator/state/crashes.h"
 #include "coordinator/state/file_catalog.h"
 #include "coordinator/state/isolation.h"
+#include "coordinator/state/planned_stops.h"
 #include "coordinator/state/request_error.h"
 #include "coordinator/state/run_outcomes.h"
+#include "coordinator/state/unstable_workers.h"
 
 namespace paulimesh {
 namespace {
@@ -35,6 +38,8 @@ bool is_outdated(const ClusterState& state, const Heartbeat& heartbeat) {
 
 void end_session(ClusterState& state, WorkerState& worker) {
   record_lost_tasks(state, worker);
+  if (!worker.report.is_stopping) record_worker_loss(state, worker);
+  worker.stop_phase = StopPhase::kNone;
   worker.pilots.clear();
   worker.ended_sessions.emplace_back(worker.incarnation, worker.sequence_number);
   if (worker.ended_sessions.size() > kMaxEndedSessionCount) worker.ended_sessions.pop_front();
@@ -96,12 +101,19 @@ WorkerState& register_worker(ClusterState& state, const Heartbeat& heartbeat) {
     // A process reports its predecessor's crash for its whole life, and a new leader does not know its incarnation.
     const bool is_new_process =
         std::exchange(worker.incarnation, key.incarnation) != key.incarnation && !registration.has_applied_state;
+    if (is_new_process && heartbeat.report.previous_crash) discard_last_loss(worker);
     attribute_crash(state, worker, is_new_process ? heartbeat.report.previous_crash : std::nullopt);
     worker.registered_at = state.now;
+    worker.links.has_earlier_session = registration.has_applied_state;
     if (has_changed) store_worker(state, worker);
     add_event(state, "worker_registered", {{"worker", key.name}, {"file_count", registration.file_names.size()}});
   }
-  add_inventory(state, worker, registration.file_names);
+  state.catalog.is_witnessed = true;
+  if (const auto seen = registration.catalog_versions.find(state.cluster.store_id);
+      seen != registration.catalog_versions.end()) {
+    check_catalog_version(state, key.name, seen->second);
+  }
+  for (const std::string& name : registration.file_names) add_holder(state, worker, name);
   mark_worker_changed(state, worker);
   return worker;
 }
@@ -172,9 +184,28 @@ WorkerState& get_worker(ClusterState& state, const std::string& name) {
   return worker->second;
 }
 
+// After a start of the whole cluster, a closed port says only that its worker is still starting.
+bool has_most_previous_processes(const ClusterState& state) {
+  int64_t balance = 0;
+  for (const auto& [name, worker] : state.workers) {
+    if (worker.record.was_up) balance += worker.is_up && worker.links.has_earlier_session ? 1 : -1;
+  }
+  return balance > 0;
+}
+
+bool is_silent_member(const ClusterState& state, const WorkerState& worker) {
+  return worker.is_up && !worker.attempt_ids.empty() &&
+         state.now > worker.heartbeat_at + state.options.worker_timeout_seconds / 2;
+}
+
+bool is_awaited(const WorkerState& worker) {
+  return worker.record.was_up && !worker.is_up && !worker.links.has_failed_probe;
+}
+
 void end_adoption(ClusterState& state) {
   state.adoption_deadline.reset();
   resolve_adopted_attempts(state);
+  for (const auto& [attempt_id, attempt] : state.attempts) state.catalog.adopted_attempt_ids.insert(attempt_id);
   for (auto& [name, worker] : state.workers) {
     if (worker.record.was_up && !worker.is_up) evict_worker(state, worker);
     mark_worker_changed(state, worker);
@@ -205,6 +236,8 @@ HeartbeatReply apply_heartbeat(ClusterState& state, Heartbeat heartbeat, bool& n
   if (worker == nullptr) return reply;
   worker->sequence_number = heartbeat.sequence_number;
   worker->heartbeat_at = state.now;
+  reply.store_id = state.cluster.store_id;
+  reply.catalog_version = find_published_version(state);
   needs_update = heartbeat.registration || !heartbeat.file_changes.empty() || !heartbeat.report.pilots.empty();
   for (const auto& [name, is_present] : heartbeat.file_changes) {
     (is_present ? add_holder : remove_holder)(state, *worker, name);
@@ -221,6 +254,8 @@ HeartbeatReply apply_heartbeat(ClusterState& state, Heartbeat heartbeat, bool& n
   worker->report = std::move(heartbeat.report);
   if (has_working_disk(*worker) != had_working_disk) recount_files(state, *worker);
   apply_copy_progress(state, *worker);
+  reply.delays_stop = delays_stop(state, *worker);
+  needs_update |= reply.delays_stop;
   return reply;
 }
 
@@ -244,6 +279,25 @@ void record_sent_state(const ClusterState& state, WorkerState& worker) {
     worker.links.unacknowledged_since = state.now;
 }
 
+std::vector<WorkerAddress> list_silent_workers(const ClusterState& state) {
+  std::vector<WorkerAddress> addresses;
+  for (const auto& [name, worker] : state.workers) {
+    if (state.adoption_deadline ? is_awaited(worker) : is_silent_member(state, worker))
+      addresses.push_back(worker.get_identity().worker);
+  }
+  return addresses;
+}
+
+void record_failed_probe(ClusterState& state, const std::string& name, bool is_port_closed) {
+  const auto worker = state.workers.find(name);
+  if (worker == state.workers.end()) return;
+  if (state.adoption_deadline) {
+    worker->second.links.has_failed_probe = is_awaited(worker->second);
+  } else if (is_port_closed && is_silent_member(state, worker->second)) {
+    evict_worker(state, worker->second);
+  }
+}
+
 void begin_adoption(ClusterState& state) {
   state.updated_at = state.now;
   state.adoption_deadline = state.now + kAdoptionTimeoutFactor * state.options.worker_timeout_seconds;
@@ -255,6 +309,7 @@ void update_membership(ClusterState& state) {
   const double elapsed_seconds = state.now - state.updated_at;
   const double stall_seconds = elapsed_seconds > timeout_seconds / 3 ? elapsed_seconds : 0;
   bool awaits_worker = false;
+  bool lacks_worker = false;
   for (auto& [name, worker] : state.workers) {
     if (stall_seconds > 0) {
       worker.heartbeat_at = state.now;
@@ -263,12 +318,14 @@ void update_membership(ClusterState& state) {
     if (worker.is_up && state.now > worker.heartbeat_at + timeout_seconds) evict_worker(state, worker);
     update_disk_isolation(state, worker);
     if (lacks_desired_state(state, worker)) isolate_unresponsive_worker(state, worker);
-    awaits_worker |= worker.record.was_up && !worker.is_up;
+    awaits_worker |= is_awaited(worker);
+    lacks_worker |= worker.record.was_up && !worker.is_up;
   }
   if (!state.adoption_deadline) return;
   *state.adoption_deadline += stall_seconds;
-  if (awaits_worker && state.now <= *state.adoption_deadline) return;
-  state.has_lost_worker |= awaits_worker;
+  const bool is_complete = !lacks_worker || (!awaits_worker && has_most_previous_processes(state));
+  if (!is_complete && state.now <= *state.adoption_deadline) return;
+  state.has_lost_worker |= lacks_worker;
   end_adoption(state);
 }
 

@@ -3,6 +3,7 @@
 // Workers' sessions: heartbeats, eviction and draining.
 
 #include <string>
+#include <vector>
 
 #include "coordinator/state/cluster_state.h"
 #include "protocol/control_messages.h"
@@ -17,6 +18,11 @@ WorkerState* find_session(ClusterState& state, const SessionKey& key);
 // Call these when a poll arrives with `version`, and when it is answered with the worker's desired state.
 void acknowledge_desired_state(WorkerState& worker, uint64_t version);
 void record_sent_state(const ClusterState& state, WorkerState& worker);
+
+// Returns the workers whose silence delays a run, so that their data ports are worth a probe.
+std::vector<WorkerAddress> list_silent_workers(const ClusterState& state);
+// Call it if no process listens on the worker's data port, or else if its machine does not respond.
+void record_failed_probe(ClusterState& state, const std::string& name, bool is_port_closed);
 
 // Makes a new leader wait for the workers that were up, and adopt their attempts.
 void begin_adoption(ClusterState& state);

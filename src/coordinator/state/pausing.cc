@@ -7,6 +7,7 @@
 #include "coordinator/state/capacity.h"
 #include "coordinator/state/checkpoints.h"
 #include "coordinator/state/file_catalog.h"
+#include "coordinator/state/series_states.h"
 #include "coordinator/state/stalls.h"
 #include "coordinator/state/worker_eligibility.h"
 
@@ -68,6 +69,7 @@ std::string find_run_pause_reason(ClusterState& state, const ActiveJob& job, uin
     return is_delayed ? append_missing_workers(state, "saving the final operator needs a second machine") : "";
   }
   discard_unreadable_checkpoint(state, record, run_index, run);
+  discard_unavailable_series_state(state, record.id, run_index);
   const CheckpointRecord* checkpoint = find_latest_checkpoint(state, job, run_index);
   if (const std::string missing = checkpoint != nullptr ? describe_missing_files(state, *checkpoint) : "";
       !missing.empty()) {

@@ -39,8 +39,11 @@ std::vector<std::string> list_manifest_ids(const ClusterState& state, const std:
 void retain_previous_result(ClusterState& state, const JobRecord& record, JobRecord& updated) {
   const bool drops_outcomes = updated.outcome_batches != record.outcome_batches;
   if (!record.result && !(drops_outcomes && record.previous.empty())) return;
+  size_t index = record.previous.size();
+  // A lost one may have been removed.
+  while (std::ranges::count(record.previous, make_previous_id(record.id, index), &JobRecord::id) > 0) ++index;
   JobRecord& previous = updated.previous.emplace_back(record);
-  previous.id = make_previous_id(record.id, record.previous.size());
+  previous.id = make_previous_id(record.id, index);
   previous.previous.clear();
   if (previous.result) previous.outcome_batches.clear();
   if (is_active(previous.state)) {
@@ -49,9 +52,8 @@ void retain_previous_result(ClusterState& state, const JobRecord& record, JobRec
   }
   delete_checkpoints(state, previous.id);
   for (const uint32_t run_index : list_checkpointed_runs(state, record.id)) {
-    if (const CheckpointRecord* kept = find_kept_operator(state, record, run_index)) {
-      copy_checkpoint(state, *kept, previous.id);
-    }
+    if (find_kept_operator(state, record, run_index) != nullptr || has_series_state(state, record.id, run_index))
+      copy_checkpoint(state, *find_checkpoint(state, record.id, run_index), previous.id);
   }
 }
 

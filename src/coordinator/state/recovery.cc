@@ -13,7 +13,9 @@
 #include "coordinator/state/isolation.h"
 #include "coordinator/state/pausing.h"
 #include "coordinator/state/run_outcomes.h"
+#include "coordinator/state/series_states.h"
 #include "coordinator/state/stalls.h"
+#include "coordinator/state/unstable_workers.h"
 
 namespace paulimesh {
 namespace {
@@ -53,10 +55,7 @@ void update_progress(const ClusterState& state, JobRecord& record, ActiveRun& ru
   if (latest == nullptr) return;
   run.progress = *latest;
   record.layer_count = latest->layer_count;
-  if (latest->step_index > run.max_step_index) {
-    run.max_step_index = latest->step_index;
-    run.interruption_count = 0;
-  }
+  run.max_step_index = std::max(run.max_step_index, latest->step_index);
   if (!is_steady(attempt)) return;
   attempt.steady_at = attempt.steady_at.value_or(state.now);
   run.memory_bytes = memory_bytes;
@@ -101,6 +100,7 @@ void recover_run(ClusterState& state, ActiveJob& job, uint32_t run_index, const 
   }
   ++run.interruption_count;
   track_interruption(state, run, state.attempts.at(run.attempt_id), reason);
+  exclude_unstable_worker(state, job, run);
   end_attempt(state, run);
   job.record->is_computing = has_attempt(job);
   start_recovery(state, *job.record, run_index, run, reason);
@@ -161,7 +161,7 @@ void complete_run(ClusterState& state, ActiveJob& job, uint32_t run_index, const
                      is_refused ? run.refusal : std::nullopt};
   job.results.final_files.erase(run_index);
   if (result_file != nullptr) job.results.final_files[run_index] = *result_file;
-  if ((keeps_operator || is_refused) && has_operator && run.pending_checkpoint) {
+  if (has_operator && run.pending_checkpoint && (keeps_operator || is_refused || checkpoint->is_series_state)) {
     run.pending_outcome = std::move(outcome);
     run.recovery = {};
     return end_attempt(state, run);
@@ -303,6 +303,7 @@ nlohmann::json update_job(ClusterState& state, ActiveJob& job) {
     const uint32_t run_index = entry->first;
     next_index = run_index + 1;
     resolve_pending_checkpoint(state, *job.record, entry->second);
+    abandon_late_series_state(state, *job.record, entry->second);
     if (entry->second.attempt_id != 0) {
       if (nlohmann::json error = update_attempt(state, job, run_index); !error.is_null()) return error;
       if (!job.runs.contains(run_index)) continue;
@@ -315,6 +316,7 @@ nlohmann::json update_job(ClusterState& state, ActiveJob& job) {
       store_partial_result(state, *job.record, run_index, run);
       resume_deferred_fallback(state, *job.record, run);
       run.pause_reason = find_run_pause_reason(state, job, run_index, run);
+      if (!run.pause_reason.empty() && run.insufficient_memory_bytes > 0) readmit_unstable_workers(state);
       track_waiting_run(state, *job.record, run);
     }
   }
@@ -325,13 +327,14 @@ nlohmann::json update_job(ClusterState& state, ActiveJob& job) {
 
 void update_runs(ClusterState& state) {
   const std::string no_workers = describe_lack_of_workers(state);
-  for (auto entry = state.active_jobs.begin(); entry != state.active_jobs.end();) {
-    ActiveJob& job = (entry++)->second;
+  for (auto entry = state.listed_jobs.begin(); entry != state.listed_jobs.end();) {
+    ActiveJob& job = *(entry++)->second;
     if (nlohmann::json error = update_job(state, job); !error.is_null()) {
       finish_job(state, job, JobState::kFailed, std::move(error));
     } else {
       store_stall_duration(state, job);
       job.pause_reason = no_workers.empty() ? find_job_pause_reason(state, job) : no_workers;
+      if (!job.pause_reason.empty()) readmit_unstable_workers(state);
     }
   }
 }

@@ -2,6 +2,7 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
+#include "coordinator/state/attempts.h"
 #include "coordinator/state/checkpoints.h"
 #include "coordinator/state/file_catalog.h"
 #include "coordinator/state/job_lifecycle.h"
@@ -9,7 +10,6 @@
 #include "coordinator/state/recovery.h"
 #include "coordinator/state/replication.h"
 #include "coordinator/state/simulated_cluster.h"
-#include "coordinator/state/unique_numbers.h"
 
 namespace paulimesh {
 namespace {
@@ -98,6 +98,23 @@ TEST_F(RecoveryTest, NewLeaderRestartsAMoveWhoseSourceRestarted) {
   EXPECT_TRUE(cluster.run_until_state(job_id, JobState::kSucceeded));
 }
 
+TEST_F(RecoveryTest, RestartBesideAPendingSeriesStateGetsThatStateAndTheSavedLayer) {
+  start_job(4);
+  ClusterState& state = cluster.state;
+  ActiveJob& job = state.active_jobs.at(job_id);
+  const CheckpointRecord committed = *find_checkpoint(state, job_id, 0);
+  CheckpointRecord pending = committed;
+  pending.is_series_state = true;
+  pending.step_index += 1;
+  pending.files = {committed.files.back()};
+  job.runs.at(0).pending_checkpoint = pending;
+  remove_attempt(state, job.runs.at(0).attempt_id);
+
+  const AttemptPlan plan = *start_attempt(state, job, 0, {{&state.workers.at("w0")}}, nlohmann::json::object()).plan;
+  EXPECT_EQ(plan.series_state.value_or(FileLocation()).file.name, pending.files.front().name);
+  EXPECT_EQ(plan.checkpoint.value_or(CheckpointSource()).step_index, committed.step_index);
+}
+
 TEST_F(RecoveryTest, LostWorkerRestartsFromSavedLayerAndItsCopiesAreReplaced) {
   start_job(4);
   const uint64_t saved_layer = *get_status().saved_layer;
@@ -113,19 +130,19 @@ TEST_F(RecoveryTest, LostWorkerRestartsFromSavedLayerAndItsCopiesAreReplaced) {
 TEST_F(RecoveryTest, PausesWhileBothCopiesAreMissing) {
   start_job(4);
   cluster.kill_worker("w1");
-  cluster.kill_worker("w2");
+  cluster.kill_worker("w3");
   ASSERT_TRUE(cluster.run_until_state(job_id, JobState::kPaused, 5));
   cluster.advance_time(100);
-  EXPECT_THAT(get_status().message, HasSubstr("1 of the 5 files of saved layer"));
-  EXPECT_THAT(get_status().message, HasSubstr("w1 is down, w2 is down"));
-  cluster.restart_worker("w2");
+  EXPECT_THAT(get_status().message, HasSubstr("2 of the 5 files of saved layer"));
+  EXPECT_THAT(get_status().message, HasSubstr("w1 is down, w3 is down"));
+  cluster.restart_worker("w3");
   EXPECT_TRUE(cluster.run_until_state(job_id, JobState::kSucceeded));
 }
 
 TEST_F(RecoveryTest, RestartTimeoutRecomputesFromLayerZero) {
   start_job(4, {.settings = {.name = "", .worker_count = {}, .partition_capacity = {}, .restart_timeout_seconds = 30}});
   cluster.kill_worker("w1");
-  cluster.kill_worker("w2");
+  cluster.kill_worker("w3");
   cluster.advance_time(25);
   EXPECT_EQ(get_status().state, JobState::kPaused);
   ASSERT_TRUE(cluster.run_until_state(job_id, JobState::kRunning, 10));
@@ -229,7 +246,10 @@ TEST_F(RecoveryTest, KeptOperatorStaysUntilTheJobIsDeleted) {
   delete_job(cluster.state, job_id);
   cluster.advance_time(1);
   EXPECT_EQ(cluster.count_files(), 0);
-  EXPECT_EQ(cluster.etcd.size() - cluster.etcd.count(kClusterKey), cluster.workers.size());
+  for (const auto& [key, value] : cluster.etcd) {
+    EXPECT_THAT(key, testing::AnyOf(kClusterKey, kCatalogKey, testing::StartsWith(kWorkerPrefix),
+                                    testing::StartsWith(kTombstonePrefix)));
+  }
 }
 
 TEST_F(RecoveryTest, NewLeaderReportsNoCompleteReplicationWhileCopiesAreMissing) {
@@ -249,7 +269,7 @@ TEST_F(RecoveryTest, KeepsFilesWithoutAManifestUntilAllRecordsAreRead) {
   job.settings.keep_operator = true;
   start_job(2, job);
   ASSERT_TRUE(cluster.run_until_state(job_id, JobState::kSucceeded));
-  const std::string name = make_file_name(cluster.state, job_id, "terms");
+  const std::string name = make_file_name(cluster.state, job_id, "1-intermediate.terms");
   cluster.kill_worker("w0");
   cluster.workers.at("w0").files.insert(name);
   cluster.restart_worker("w0");
@@ -261,73 +281,6 @@ TEST_F(RecoveryTest, KeepsFilesWithoutAManifestUntilAllRecordsAreRead) {
   cluster.advance_time(1);
   EXPECT_EQ(count_live_copies(name), 0);
   expect_two_copies();
-}
-
-TEST_F(RecoveryTest, DeletesOrphansOfItsOwnStoreOnly) {
-  const std::string foreign_name = "ffffffff-0000000000000009-result";
-  cluster.workers.at("w0").files = {foreign_name, make_file_name(cluster.state, "0000000000000009", "result")};
-  cluster.advance_time(1);
-  EXPECT_THAT(cluster.workers.at("w0").files, ElementsAre(foreign_name));
-}
-
-TEST_F(RecoveryTest, RetainsUnknownFilesUntilAllEtcdMembersHaveVoted) {
-  cluster.state.has_seen_all_etcd_members = false;
-  const std::string name = make_file_name(cluster.state, "0000000000000009", "result");
-  const std::string own_name = make_file_name(cluster.state, "0000000000000009",
-                                              fmt::format("{:x}-0.state", create_unique_number(cluster.state)));
-  cluster.workers.at("w0").files = {name, own_name};
-  cluster.advance_time(1);
-  EXPECT_THAT(cluster.workers.at("w0").files, ElementsAre(name));
-  EXPECT_TRUE(is_drained(cluster.state, cluster.state.workers.at("w0")));
-  release_retained_files(cluster.state);
-  cluster.advance_time(1);
-  EXPECT_TRUE(cluster.workers.at("w0").files.empty());
-}
-
-TEST_F(RecoveryTest, RetainsFilesOfLeadersThatAnOutdatedStoreLacksFor30Days) {
-  ClusterState& state = cluster.state;
-  const auto begin_term_after = [&](uint64_t seconds) {
-    const double now = std::exchange(state.now, static_cast<double>(state.cluster.leader_term + seconds));
-    begin_leader_term(state);
-    state.now = now;
-  };
-  const std::string unknown_job_id = "0000000000000009";
-  const auto make_file_names = [&] {
-    return std::set{make_file_name(state, unknown_job_id, fmt::format("{:x}-0.state", create_unique_number(state))),
-                    make_blob_file_name(state, make_file_name(state, unknown_job_id, "result-0123456789ab"))};
-  };
-  auto& files = cluster.workers.at("w0").files;
-  files.merge(make_file_names());
-  const ClusterRecord outdated_record = state.cluster;
-  begin_term_after(10);
-  const std::set<std::string> later_names = make_file_names();
-  files.insert(later_names.begin(), later_names.end());
-  state.cluster = outdated_record;
-  begin_term_after(20);
-  cluster.advance_time(5);
-  EXPECT_EQ(files, later_names);
-  cluster.replace_leader();
-  cluster.advance_time(5);
-  EXPECT_EQ(files, later_names);
-  begin_term_after(uint64_t{31} * 24 * 3600);
-  cluster.advance_time(1);  // Stores the record.
-  cluster.replace_leader();
-  cluster.advance_time(5);
-  EXPECT_TRUE(files.empty());
-}
-
-TEST_F(RecoveryTest, RetainsOnlyTheInheritedSavedLayerUntilAllEtcdMembersHaveVoted) {
-  start_job(4);
-  const std::vector<FileReference> inherited_files = find_checkpoint(cluster.state, job_id, 0)->files;
-  cluster.replace_leader();
-  cluster.state.has_seen_all_etcd_members = false;
-  ASSERT_TRUE(cluster.run_until_state(job_id, JobState::kSucceeded));
-  cluster.advance_time(1);
-  for (const FileReference& file : inherited_files) EXPECT_EQ(count_live_copies(file.name), 2) << file.name;
-  EXPECT_EQ(cluster.count_files(), 2 * inherited_files.size());
-  release_retained_files(cluster.state);
-  cluster.advance_time(1);
-  EXPECT_EQ(cluster.count_files(), 0);
 }
 
 TEST_F(RecoveryTest, IgnoresHeartbeatsOfAnotherTerm) {

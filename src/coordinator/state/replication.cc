@@ -1,7 +1,6 @@
 #include "coordinator/state/replication.h"
 
 #include <algorithm>
-#include <charconv>
 #include <functional>
 
 #include <fmt/format.h>
@@ -12,7 +11,10 @@
 #include "coordinator/state/isolation.h"
 #include "coordinator/state/job_lifecycle.h"
 #include "coordinator/state/previous_result.h"
+#include "coordinator/state/series_states.h"
+#include "coordinator/state/tombstones.h"
 #include "coordinator/state/unique_numbers.h"
+#include "protocol/file_names.h"
 
 namespace paulimesh {
 namespace {
@@ -24,7 +26,6 @@ constexpr size_t kMaxFailingCopyCount = 2;
 constexpr double kRepairIntervalSeconds = 0.5;
 // The deadline of a copy whose worker is of an earlier release, and reports no progress.
 constexpr double kMinCopyBytesPerSecond = 2e6;
-constexpr std::string_view kBlobNumberSeparator = ".n";
 
 struct JobFiles {
   std::map<std::string, FileReference> replicated;
@@ -78,37 +79,35 @@ JobFiles list_job_files(ClusterState& state, const std::string& job_id) {
   return files;
 }
 
+// Whether the file may belong to a save of `attempt` that has yet to be reported. A new leader gets no reports of the
+// saves before the committed one.
+bool may_be_in_progress(const ClusterState& state, const ActiveAttempt& attempt, const std::string& name) {
+  const AttemptPlan& plan = *attempt.plan;
+  if (!name.starts_with(plan.file_prefix) || attempt.reported_files.contains(name)) return false;
+  const CheckpointRecord* committed = find_checkpoint(state, plan.job_id, plan.run_index);
+  const auto step_index = parse_intermediate_step(std::string_view(name).substr(plan.file_prefix.size()));
+  return committed == nullptr || !step_index || *step_index >= committed->step_index;
+}
+
 bool is_garbage(const ClusterState& state, const JobFiles& files, const std::string& name) {
   return !files.replicated.contains(name) && !files.retained.contains(name) && !is_pinned(state, name) &&
-         std::ranges::none_of(files.attempts, [&](const ActiveAttempt* attempt) {
-           return name.starts_with(attempt->plan->file_prefix) && !attempt->reported_files.contains(name);
-         });
+         std::ranges::none_of(files.attempts,
+                              [&](const ActiveAttempt* attempt) { return may_be_in_progress(state, *attempt, name); });
 }
 
-uint64_t parse_file_number(const std::string& name, size_t offset) {
-  uint64_t number = 0;
-  std::from_chars(name.data() + std::min(offset, name.size()), name.data() + name.size(), number, 16);
-  return number;
-}
-
-// Returns whether the records of an absent etcd member, or those of which this store is an outdated copy, may refer to
-// the file. They do not if it was written in this term, and they do not matter if a user has deleted its job.
-bool may_have_unknown_reference(const ClusterState& state, const std::string& job_id, const std::string& name,
-                                const FileState& file) {
-  if (state.deleted_job_ids.contains(job_id)) return false;
-  const uint64_t attempt_id = parse_file_number(name, make_file_name(state, job_id, "").size());
-  const size_t separator_offset = name.rfind(kBlobNumberSeparator);
-  const uint64_t number = separator_offset == std::string::npos
-                              ? attempt_id
-                              : parse_file_number(name, separator_offset + kBlobNumberSeparator.size());
-  if (!file.was_referenced && is_number_of_skipped_term(state, number)) return true;
-  if (state.has_seen_all_etcd_members || (file.was_referenced && !file.is_inherited)) return false;
-  return !is_number_of_current_term(state, attempt_id);
-}
-
-bool is_retained_file(const ClusterState& state, const std::string& name) {
+bool is_unknown_file(const ClusterState& state, const std::string& name) {
   const auto job_files = state.files.find(get_file_job_id(state, name));
-  return job_files != state.files.end() && job_files->second.contains(name) && job_files->second.at(name).is_retained;
+  return job_files != state.files.end() && job_files->second.contains(name) && job_files->second.at(name).is_unknown;
+}
+
+void report_unknown_files(ClusterState& state, const std::string& job_id) {
+  const std::vector<std::string> names = list_unknown_files(state, job_id);
+  if (names.empty()) {
+    state.catalog.jobs_with_unknown_files.erase(job_id);
+  } else if (state.catalog.jobs_with_unknown_files.insert(job_id).second) {
+    add_event(state, "unknown_files_kept",
+              {{"job", job_id}, {"file_count", names.size()}, {"first_file", names.front()}});
+  }
 }
 
 // Counts the machines that are not draining, live or not, up to `max_count`.
@@ -122,8 +121,8 @@ uint32_t count_remaining_machines(const ClusterState& state, uint32_t max_count)
 }
 
 bool can_store(const ClusterState& state, const WorkerState& worker, uint64_t size_bytes) {
-  return worker.is_up && worker.isolated_until <= state.now && worker.report.disk_error.empty() &&
-         worker.report.disk_free_bytes > size_bytes;
+  return worker.is_up && worker.stop_phase != StopPhase::kReleased && worker.isolated_until <= state.now &&
+         worker.report.disk_error.empty() && worker.report.disk_free_bytes > size_bytes;
 }
 
 void cancel_copy(ClusterState& state, const std::string& name, WorkerState& target) {
@@ -143,6 +142,13 @@ bool delays_other_copies(const ClusterState& state, const WorkerState& target, c
   const auto progress = target.report.copied_bytes.find(name);
   return target.files_to_copy.size() > kMaxFailingCopyCount && has_only_unreachable_holders(state, target, file) &&
          (progress == target.report.copied_bytes.end() || progress->second == 0);
+}
+
+void add_copy_order(ClusterState& state, const FileLocation& location, FileState& file, WorkerState& target) {
+  file.copy_orders[&target] =
+      state.now + kCopyTimeoutSeconds + static_cast<double>(location.file.size) / kMinCopyBytesPerSecond;
+  target.files_to_copy[location.file.name] = location;
+  mark_worker_changed(state, target);
 }
 
 void order_copies(ClusterState& state, const FileReference& reference, FileState& file, const JobRecord& record,
@@ -196,44 +202,78 @@ void order_copies(ClusterState& state, const FileReference& reference, FileState
     add_machine(&target);
     ++order;
   }
-  while (!location.holders.empty() && non_draining_machines.size() < record.settings.copy_count) {
-    const std::string& source_name = file.holders.front()->get_name();
-    WorkerState* target = choose_copy_target(state, record, reference.size, source_name, [&](WorkerState& worker) {
-      return !worker.record.is_draining && is_suitable(worker);
-    });
-    if (target == nullptr) target = find_partner(state, source_name, is_suitable);
+  while (!location.holders.empty() && (non_draining_machines.size() < record.settings.copy_count ||
+                                       (file.copy_orders.empty() && is_in_single_domain(file)))) {
+    WorkerState* target = choose_copy_target(state, record, file, reference.size, is_suitable);
     if (target == nullptr && !file.failed_targets.empty()) {
       file.failed_targets.clear();
       continue;
     }
     if (target == nullptr || (is_repair && target->files_to_copy.size() >= kMaxBackgroundCopyCount)) break;
-    file.copy_orders[target] =
-        state.now + kCopyTimeoutSeconds + static_cast<double>(reference.size) / kMinCopyBytesPerSecond;
-    target->files_to_copy[reference.name] = location;
-    mark_worker_changed(state, *target);
+    add_copy_order(state, location, file, *target);
     add_machine(target);
   }
+}
+
+// Moves a file of an active job's saved layer off the full disks that have it, if others have ample space. A copy is
+// deleted only while `copy_count` others are verified. Returns whether a full disk still has to keep it.
+bool move_off_full_disks(ClusterState& state, const FileReference& reference, FileState& file,
+                         const JobRecord& record) {
+  constexpr uint64_t kAmpleSpaceFactor = 3;
+  const auto is_lasting = [&](const WorkerState& worker) {
+    return is_usable(state, worker) && has_working_disk(worker) && !worker.disk_pressure.is_full &&
+           !worker.files_to_delete.contains(reference.name);
+  };
+  std::vector<WorkerState*> full_holders;
+  std::set<std::string_view> machines;
+  for (WorkerState* holder : file.holders) {
+    if (holder->disk_pressure.is_full) full_holders.push_back(holder);
+    if (is_lasting(*holder) && holder->report.unverified_file_count == 0)
+      machines.insert(holder->get_identity().machine);
+  }
+  if (full_holders.empty() || !is_active(record.state) || !is_intermediate_file(reference.name)) return false;
+  const bool has_other_copies = machines.size() >= std::max(record.settings.copy_count, 2U);
+  if (!has_other_copies) order_copies(state, reference, file, record, true);
+  if (!has_other_copies && file.copy_orders.empty()) {
+    WorkerState* target = choose_copy_target(state, record, file, reference.size, [&](WorkerState& worker) {
+      return is_lasting(worker) && !machines.contains(worker.get_identity().machine) &&
+             !worker.file_names.contains(reference.name) && !file.failed_targets.contains(&worker) &&
+             can_store(state, worker, kAmpleSpaceFactor * reference.size) && can_reach_holder(worker, file);
+    });
+    if (target == nullptr) return true;
+    add_copy_order(state, locate_file(state, reference), file, *target);
+  }
+  for (WorkerState* holder : full_holders) {
+    const bool is_deleted = has_other_copies && holder->files_to_delete.insert(reference.name).second;
+    if (is_deleted) mark_worker_changed(state, *holder);
+    if (is_deleted || is_being_copied(state, reference.name)) holder->disk_pressure.relieved_at = state.now;
+  }
+  return !has_other_copies;
 }
 
 // Returns false if the job has to be looked at again, since a deletion depends on a write that is not durable yet.
 bool reconcile_job_files(ClusterState& state, const std::string& job_id) {
   state.jobs_with_missing_copies.erase(job_id);
   state.under_replicated_jobs.erase(job_id);
+  state.single_domain_jobs.erase(job_id);
 
   const auto job = state.jobs.find(job_id);
   if (job == state.jobs.end() && !state.has_loaded_finished_jobs) return true;
+  if (state.has_loaded_finished_jobs) delete_lost_series_states(state, job_id);
   const uint64_t write_count = job == state.jobs.end() ? state.deletion_write_count : job->second.write_count;
   const bool is_durable = write_count <= state.durable_write_count;
   const JobFiles files = list_job_files(state, job_id);
   const auto job_files = state.files.try_emplace(job_id).first;
   for (const auto& [name, reference] : files.replicated) job_files->second.try_emplace(name);
   for (auto& [name, file] : job_files->second) {
-    file.is_retained = false;
     if (const auto reference = files.replicated.find(name); reference != files.replicated.end()) {
-      file.was_referenced = true;
+      file.is_unknown = false;
       const uint32_t copy_count = count_copies(state, name, false);
-      if (const uint32_t expected_count = job->second.record.settings.copy_count; copy_count < expected_count) {
-        const bool is_repair = !files.unconfirmed.contains(name);
+      const uint32_t expected_count = job->second.record.settings.copy_count;
+      const bool is_repair = !files.unconfirmed.contains(name);
+      const bool needs_other_domain = is_repair && is_in_single_domain(file);
+      if (needs_other_domain) state.single_domain_jobs.insert(job_id);
+      if (copy_count < expected_count || needs_other_domain) {
         if (is_repair && copy_count < std::max(count_remaining_machines(state, expected_count), 2U)) {
           state.under_replicated_jobs.insert(job_id);
         }
@@ -241,11 +281,16 @@ bool reconcile_job_files(ClusterState& state, const std::string& job_id) {
         state.jobs_with_missing_copies.insert(job_id);
         continue;
       }
+      if (is_repair && move_off_full_disks(state, reference->second, file, job->second.record)) {
+        state.jobs_with_missing_copies.insert(job_id);
+        continue;
+      }
     } else if (is_durable && state.has_loaded_finished_jobs && is_garbage(state, files, name)) {
       // Until all records are read, the file's manifest may be stored under a damaged key.
-      file.is_retained = may_have_unknown_reference(state, job_id, name, file);
+      file.is_unknown = !is_deletable(state, name);
       for (WorkerState* holder : file.holders) {
-        if (!file.is_retained && holder->files_to_delete.insert(name).second) mark_worker_changed(state, *holder);
+        if (file.is_unknown || state.catalog.is_behind()) break;
+        if (holder->files_to_delete.insert(name).second) mark_worker_changed(state, *holder);
       }
     }
     for (const auto& [target, deadline] : file.copy_orders) cancel_copy(state, name, *target);
@@ -256,6 +301,7 @@ bool reconcile_job_files(ClusterState& state, const std::string& job_id) {
   std::erase_if(job_files->second,
                 [](const auto& entry) { return entry.second.holders.empty() && entry.second.copy_orders.empty(); });
   if (job_files->second.empty()) state.files.erase(job_files);
+  report_unknown_files(state, job_id);
   return is_durable || !state.files.contains(job_id);
 }
 
@@ -294,32 +340,12 @@ std::string make_blob_file_name(ClusterState& state, std::string_view base_name)
   return fmt::format("{}{}{:x}", base_name, kBlobNumberSeparator, create_unique_number(state));
 }
 
-void release_retained_files(ClusterState& state) {
-  state.has_seen_all_etcd_members = true;
-  if (state.has_loaded_finished_jobs) state.deleted_job_ids.clear();
-  for (const auto& [job_id, files] : state.files) {
-    if (std::ranges::any_of(files, [](const auto& entry) { return entry.second.is_retained; }))
-      state.jobs_with_changed_files.insert(job_id);
-  }
-}
-
 std::vector<WorkerAddress> choose_upload_targets(ClusterState& state, const std::string& file_name, uint64_t size_bytes,
                                                  uint32_t count, bool is_optional) {
-  std::vector<WorkerAddress> targets;
-  if (state.workers.empty()) return targets;
-  const auto start = std::next(state.workers.begin(), std::hash<std::string>()(file_name) % state.workers.size());
-  std::set<std::string> machines;
-  for (const bool is_draining : {false, true}) {
-    find_partner(state, start->first, [&](WorkerState& worker) {
-      if (targets.size() < count && worker.record.is_draining == is_draining && can_store(state, worker, size_bytes) &&
-          (!is_draining || (!is_optional && is_indispensable(state, worker))) &&
-          machines.insert(worker.get_identity().machine).second) {
-        targets.push_back(worker.get_identity().worker);
-      }
-      return targets.size() == count;
-    });
-  }
-  return targets;
+  return choose_initial_targets(state, file_name, size_bytes, count, [&](WorkerState& worker) {
+    return can_store(state, worker, size_bytes) &&
+           (!worker.record.is_draining || (!is_optional && is_indispensable(state, worker)));
+  });
 }
 
 std::optional<size_t> count_under_replicated_jobs(const ClusterState& state) {
@@ -341,7 +367,7 @@ bool is_drained(const ClusterState& state, const WorkerState& worker) {
   if (worker.report.unreadable_file_count > 0 && count_under_replicated_jobs(state) != 0) return false;
   const uint32_t copy_count = get_required_copy_count(state, 2);
   return std::ranges::all_of(worker.file_names, [&](const std::string& name) {
-    return count_verified_copies(state, name) >= copy_count || is_retained_file(state, name);
+    return count_verified_copies(state, name) >= copy_count || is_unknown_file(state, name);
   });
 }
 

@@ -13,10 +13,8 @@ namespace paulimesh {
 
 // Handles a bounded number of the jobs whose files have changed or lack copies.
 void reconcile_files(ClusterState& state);
-// Appends a unique number, by which a leader with an outdated store recognizes that the file is no orphan.
+// Appends a unique number, by which the leader recognizes its own uploads, and a tombstone a deleted job's.
 std::string make_blob_file_name(ClusterState& state, std::string_view base_name);
-// Sets `has_seen_all_etcd_members`, and queues the retained files for deletion.
-void release_retained_files(ClusterState& state);
 
 // Returns a worker on each of up to `count` machines that can store `size_bytes` more, beginning at one that
 // depends on `file_name`. Indispensable draining workers come last, and get no upload that `is_optional`.

@@ -6,7 +6,15 @@
 
 namespace paulimesh {
 
-enum class RequestErrorKind : uint8_t { kUnauthorized, kForbidden, kNotFound, kConflict, kTooManyJobs, kUnavailable };
+enum class RequestErrorKind : uint8_t {
+  kUnauthorized,
+  kForbidden,
+  kNotFound,
+  kConflict,
+  kDataLost,
+  kTooManyJobs,
+  kUnavailable
+};
 
 // A well-formed request that cannot be served. A malformed one throws InvalidInput.
 class RequestError : public std::runtime_error {

@@ -176,12 +176,14 @@ void add_loaded_outcomes(ClusterState& state, ActiveJob& job, std::vector<Outcom
 }
 
 void store_partial_files(ClusterState& state) {
-  for (const auto& [job_id, job] : state.active_jobs) {
-    for (const auto& [run_index, result] : job.results.partial_files) {
+  for (const auto& [job_id, job] : state.listed_jobs) {
+    for (const auto& [run_index, result] : job->results.partial_files) {
       const CheckpointRecord* committed = find_checkpoint(state, job_id, run_index);
-      if (committed == nullptr || (committed->partial_file && committed->partial_file->file == result.file)) continue;
+      if (committed == nullptr || committed->is_series_state ||
+          (committed->partial_file && committed->partial_file->file == result.file))
+        continue;
       if (committed->partial_file &&
-          count_copies(state, result.file.name) < get_required_copy_count(state, job.record->settings.copy_count)) {
+          count_copies(state, result.file.name) < get_required_copy_count(state, job->record->settings.copy_count)) {
         continue;
       }
       CheckpointRecord checkpoint = *committed;
@@ -226,7 +228,8 @@ void add_outcome_batch(ClusterState& state, ActiveJob& job, const StagedBlob& ba
   for (const auto& [run_index, run] : runs) {
     if (run_index >= job.end_run_index) continue;
     put_summary(job, {run_index, batch_index, 0, get_term_count(run), run.error});
-    if (!record.settings.keep_operator && !run.error) delete_checkpoint(state, record.id, run_index);
+    if (!record.settings.keep_operator && !run.error && !has_series_state(state, record.id, run_index))
+      delete_checkpoint(state, record.id, run_index);
   }
   update_saved_run_count(job);
 }

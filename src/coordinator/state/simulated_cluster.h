@@ -72,6 +72,7 @@ struct MessageFaults {
 struct SimulatedFile {
   uint64_t step_index = 0;
   double term_fraction = 0;
+  uint64_t size_bytes = 0;
 };
 
 struct SimulatedWorker {
@@ -80,6 +81,7 @@ struct SimulatedWorker {
   bool is_alive = true;
   bool has_registered = false;
   bool has_disk_error = false;
+  uint64_t disk_bytes = UINT64_MAX;
   bool receives_orders = true;
   bool sends_files = true;
   WorkerReport base_report;  // Each heartbeat starts from it.
@@ -95,6 +97,7 @@ struct SimulatedWorker {
   std::map<ForecastOrder, double> pilots;  // With the time at which each ends.
   std::map<uint64_t, AttemptReport> reports;
   EndedAttempts ended_attempts;
+  CatalogVersions catalog_versions;
   std::vector<std::string> unreachable_peers;
 };
 
@@ -111,6 +114,8 @@ class SimulatedCluster {
   std::string submit_job(const SimulatedJob& job);
   void add_worker(const std::string& name, uint32_t thread_count, uint64_t memory_bytes);
   void kill_worker(const std::string& name);
+  // As by SIGTERM: the worker exits once the leader releases it.
+  void stop_worker(const std::string& name);
   void restart_worker(const std::string& name);
   // Discards the leader's state, and loads a new one from what is durable.
   void replace_leader();
@@ -124,6 +129,7 @@ class SimulatedCluster {
   [[nodiscard]] JobStatus get_status(const std::string& job_id) const;
   [[nodiscard]] size_t count_events(const std::string& name) const;
   [[nodiscard]] size_t count_files() const;
+  [[nodiscard]] uint64_t count_free_bytes(const SimulatedWorker& worker) const;
 
   ClusterState state;
   std::map<std::string, SimulatedWorker> workers;
@@ -132,6 +138,7 @@ class SimulatedCluster {
   std::map<std::string, SimulatedFile> file_contents;
   std::map<std::string, std::map<uint32_t, std::shared_ptr<const RunOutcome>>> outcomes;  // Of the ended jobs.
   bool has_quorum = true;
+  std::string etcd_cluster_id = "1";
   SimulatedCosts costs;
   MessageFaults message_faults;
   std::mt19937_64 generator{0};
@@ -165,7 +172,8 @@ class SimulatedCluster {
   void compute_step(Run& run, double speed);
   void add_transfer_time(Run& run, double term_fraction, double bytes_per_second);
   bool enter_plan(Run& run, const AttemptPlan& plan);
-  void save_run(Run& run);
+  // Returns false if a member's disk is too small for its part.
+  bool save_run(Run& run);
   void report_run(Run& run, AttemptPhase phase);
   [[nodiscard]] const AttemptOrder* find_order(const std::string& worker_name, uint64_t attempt_id) const;
   static bool exceeds_partition_capacity(const Run& run);

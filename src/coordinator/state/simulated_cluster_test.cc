@@ -6,10 +6,13 @@
 #include <fmt/format.h>
 
 #include "coordinator/scheduler/control_loop.h"
+#include "coordinator/state/catalog_versions.h"
 #include "coordinator/state/desired_state.h"
 #include "coordinator/state/file_catalog.h"
 #include "coordinator/state/job_lifecycle.h"
 #include "coordinator/state/membership.h"
+#include "coordinator/state/tombstones.h"
+#include "coordinator/state/unique_numbers.h"
 
 namespace paulimesh {
 namespace {
@@ -31,7 +34,8 @@ std::string format_simulated_digest(const std::string& job_id, uint32_t run_inde
 SimulatedCluster::SimulatedCluster(uint32_t worker_count, uint32_t thread_count, uint64_t memory_bytes,
                                    ControlOptions options) {
   state.options = options;
-  state.cluster = {"0123abcd", 1};
+  state.cluster = {.store_id = "0123abcd", .leader_term = 1, .etcd_cluster_id = etcd_cluster_id};
+  etcd[kClusterKey] = encode_record(state.cluster);
   state.now = state.updated_at = 1000;
   for (uint32_t index = 0; index < worker_count; ++index)
     add_worker(fmt::format("w{}", index), thread_count, memory_bytes);
@@ -59,6 +63,7 @@ void SimulatedCluster::add_worker(const std::string& name, uint32_t thread_count
 void SimulatedCluster::kill_worker(const std::string& name) {
   SimulatedWorker& worker = workers.at(name);
   worker.is_alive = worker.has_registered = worker.has_applied_state = false;
+  worker.base_report.is_stopping = false;
   worker.ended_attempts = {};
   worker.applied_version = {};
   worker.pending_sequence_number = 0;
@@ -66,6 +71,8 @@ void SimulatedCluster::kill_worker(const std::string& name) {
   worker.orders.clear();
   worker.reports.clear();
 }
+
+void SimulatedCluster::stop_worker(const std::string& name) { workers.at(name).base_report.is_stopping = true; }
 
 void SimulatedCluster::restart_worker(const std::string& name) {
   workers.at(name).is_alive = true;
@@ -75,13 +82,19 @@ void SimulatedCluster::restart_worker(const std::string& name) {
 void SimulatedCluster::replace_leader() {
   ClusterState next;
   next.options = state.options;
-  next.cluster = {state.cluster.store_id, state.cluster.leader_term + 1};
+  next.cluster = etcd.contains(kClusterKey) ? decode_record<ClusterRecord>(etcd.at(kClusterKey)) : ClusterRecord();
+  next.cluster.store_id = state.cluster.store_id;
   next.now = state.now;
+  load_catalog_version(
+      next, etcd.contains(kCatalogKey) ? decode_record<CatalogVersion>(etcd.at(kCatalogKey)) : CatalogVersion(),
+      etcd_cluster_id);
+  // Also after a test has restored earlier records.
+  next.cluster.leader_term = state.cluster.leader_term;
+  begin_leader_term(next);
   state = std::move(next);
   for (const auto& [key, value] : etcd) {
-    if (key == kClusterKey) {
-      state.cluster.recent_thread_counts = decode_record<ClusterRecord>(value).recent_thread_counts;
-      state.cluster.skipped_terms = decode_record<ClusterRecord>(value).skipped_terms;
+    if (key.starts_with(kTombstonePrefix)) {
+      load_tombstones(state, {decode_record<TombstoneRecord>(value)});
     } else if (key.starts_with(kWorkerPrefix)) {
       const auto record = decode_record<WorkerRecord>(value);
       state.workers[record.identity.worker.name].record = record;
@@ -130,6 +143,13 @@ size_t SimulatedCluster::count_files() const {
   return count;
 }
 
+uint64_t SimulatedCluster::count_free_bytes(const SimulatedWorker& worker) const {
+  uint64_t byte_count = worker.disk_bytes;
+  if (byte_count == UINT64_MAX) return byte_count;
+  for (const std::string& name : worker.files) byte_count -= std::min(byte_count, file_contents.at(name).size_bytes);
+  return byte_count;
+}
+
 void SimulatedCluster::run_tick() {
   state.now += kSimulatedTickSeconds;
   update_cluster(state);
@@ -147,9 +167,9 @@ void SimulatedCluster::run_tick() {
   state.changed_workers.clear();
   while (!messages_.empty() && messages_.begin()->first <= state.now) messages_.extract(messages_.begin()).mapped()();
   for (auto& [name, worker] : workers) {
-    if (!worker.is_alive) continue;
-    if (worker.pending_sequence_number == 0 || state.now > worker.heartbeat_deadline) send_heartbeat(worker);
-    send_desired_state(worker);
+    if (worker.is_alive && (worker.pending_sequence_number == 0 || state.now > worker.heartbeat_deadline))
+      send_heartbeat(worker);
+    if (worker.is_alive) send_desired_state(worker);
   }
   std::erase_if(runs_, [&](const auto& entry) {
     return std::ranges::none_of(entry.second.plan.members,
@@ -161,7 +181,10 @@ void SimulatedCluster::run_tick() {
 }
 
 void SimulatedCluster::commit_writes() {
-  for (const MetadataWrite& write : std::exchange(state.writes, {})) {
+  std::vector<MetadataWrite> batch(state.writes.begin(), state.writes.end());
+  state.writes.clear();
+  if (auto write = make_catalog_write(batch, state.cluster.leader_term)) batch.push_back(std::move(*write));
+  for (const MetadataWrite& write : batch) {
     etcd.erase(write.key);
     if (write.value) etcd[write.key] = *write.value;
   }
@@ -190,7 +213,8 @@ void SimulatedCluster::send_heartbeat(SimulatedWorker& worker) {
     heartbeat.registration = {.identity = worker.identity,
                               .file_names = {worker.files.begin(), worker.files.end()},
                               .orders = worker.orders,
-                              .has_applied_state = worker.has_applied_state};
+                              .has_applied_state = worker.has_applied_state,
+                              .catalog_versions = worker.catalog_versions};
   }
   for (const std::string& name : worker.files) {
     if (worker.reported_files.erase(name) == 0) worker.file_changes[name] = true;
@@ -201,7 +225,7 @@ void SimulatedCluster::send_heartbeat(SimulatedWorker& worker) {
   for (const auto& [order, end_time] : worker.pilots) {
     if (end_time <= state.now) heartbeat.report.pilots.push_back(jobs.at(order.job_id).make_forecast(order));
   }
-  heartbeat.report.disk_free_bytes = UINT64_MAX;
+  heartbeat.report.disk_free_bytes = count_free_bytes(worker);
   heartbeat.report.disk_error = worker.has_disk_error ? "No space left on device" : "";
   heartbeat.report.unreachable_peers = worker.unreachable_peers;
   worker.ended_attempts.add_reports(worker.orders, heartbeat.report.attempts);
@@ -213,11 +237,13 @@ void SimulatedCluster::send_heartbeat(SimulatedWorker& worker) {
     // A connection does not outlive the process that opened it.
     if (!worker.is_alive || message->key.incarnation != std::to_string(worker.incarnation)) return;
     bool needs_update = false;
-    send_message([&worker, message, reply = apply_heartbeat(state, *message, needs_update)] {
+    send_message([this, &worker, message, reply = apply_heartbeat(state, *message, needs_update)] {
       if (worker.pending_sequence_number != message->sequence_number) return;
       worker.pending_sequence_number = 0;
+      if (reply.catalog_version) worker.catalog_versions[reply.store_id] = *reply.catalog_version;
       worker.has_registered = !reply.needs_registration;
       if (!worker.has_registered) return;
+      if (message->report.is_stopping && !reply.delays_stop) return kill_worker(message->key.name);
       worker.ended_attempts.remove_saved(*message, reply);
       worker.file_changes.clear();
     });
@@ -258,7 +284,8 @@ void SimulatedCluster::apply_desired_state(SimulatedWorker& worker, const Desire
   for (const FileLocation& location : desired.files_to_copy) {
     for (const WorkerAddress& holder : location.holders) {
       const SimulatedWorker& source = workers.at(holder.name);
-      if (source.is_alive && source.sends_files && source.files.contains(location.file.name))
+      if (source.is_alive && source.sends_files && source.files.contains(location.file.name) &&
+          location.file.size <= count_free_bytes(worker))
         worker.files.insert(location.file.name);
     }
   }

@@ -6,6 +6,7 @@
 
 #include "coordinator/state/simulated_cluster.h"
 #include "forecast/work.h"
+#include "protocol/file_names.h"
 
 namespace paulimesh {
 namespace {
@@ -166,6 +167,11 @@ void SimulatedCluster::report_run(Run& run, AttemptPhase phase) {
         phase == AttemptPhase::kWaitingForMemory
             ? report.memory_bytes
             : std::min(report.required_memory_bytes, get_available_bytes(workers.at(member.worker.name), *order)));
+    if (order->ignore_memory_estimate) {
+      const double worker_bytes = workers.at(member.worker.name).identity.memory_bytes;
+      report.reserved_memory_bytes =
+          std::max<uint64_t>(report.memory_bytes, (1 - kSmallRunReserveFraction) * worker_bytes);
+    }
     report.statistics.branch_count = completed_work / compute_work({.branch_count = 1}, 0);
     report.result.emplace().operator_digest =
         run.has_ended ? format_simulated_digest(run.plan.job_id, run.plan.run_index, run.step_index, run.term_fraction)
@@ -182,14 +188,17 @@ void SimulatedCluster::report_run(Run& run, AttemptPhase phase) {
   }
 }
 
-void SimulatedCluster::save_run(Run& run) {
+bool SimulatedCluster::save_run(Run& run) {
+  bool has_disk_space = true;
   run.saved_at = state.now;
   run.saved_step_index = run.step_index;
   add_transfer_time(run, get_max_share(run.plan), costs.saved_bytes_per_second);
   const uint32_t part_count = run.plan.members.size();
+  const bool is_last_step = run.step_index == run.job.step_count || run.plan.stop_step_index == run.step_index;
   for (uint32_t rank = 0; rank < part_count; ++rank) {
     SimulatedWorker& worker = workers.at(run.plan.members[rank].worker.name);
-    const std::string name = fmt::format("{}{}-{}-{}", run.plan.file_prefix, run.plan.epoch, run.step_index, rank);
+    const std::string name = fmt::format("{}e{}-s{}-r{}{}", run.plan.file_prefix, run.plan.epoch, run.step_index, rank,
+                                         is_last_step ? "" : kIntermediateSaveSuffix);
     SavedPart part{run.plan.epoch,
                    run.step_index,
                    run.step_index,
@@ -198,16 +207,25 @@ void SimulatedCluster::save_run(Run& run) {
                    part_count,
                    {},
                    {}};
-    if (!worker.has_disk_error) {
+    const auto size_bytes =
+        static_cast<uint64_t>(run.plan.members[rank].share * kSimulatedBytesPerTerm / 2 * part.term_count);
+    if (size_bytes > count_free_bytes(worker)) {
+      AttemptReport& report = worker.reports.at(run.plan.attempt_id);
+      report.lacks_disk_space = true;
+      has_disk_space = false;
+      if (is_last_step) report.obstacle = StallCause::kFinalWrite;
+      if (is_last_step) continue;
+    } else if (!worker.has_disk_error) {
+      worker.reports.at(run.plan.attempt_id).obstacle = StallCause::kNone;
       part.term_file.name = *worker.files.insert(name).first;
-      part.term_file.size =
-          static_cast<uint64_t>(run.plan.members[rank].share * kSimulatedBytesPerTerm / 2 * part.term_count);
-      file_contents[name] = {run.step_index, run.term_fraction * run.plan.members[rank].share};
+      part.term_file.size = size_bytes;
+      file_contents[name] = {run.step_index, run.term_fraction * run.plan.members[rank].share, size_bytes};
       if (rank == 0) file_contents[name + ".state"] = {run.step_index, 0};
       if (rank == 0) part.state_file.name = *worker.files.insert(name + ".state").first;
     }
     worker.reports.at(run.plan.attempt_id).saved_part = part;
   }
+  return has_disk_space;
 }
 
 void SimulatedCluster::advance_run(Run& run) {
@@ -252,7 +270,7 @@ void SimulatedCluster::advance_run(Run& run) {
     return report_run(run, AttemptPhase::kStopped);
   }
   if (run.step_index == job.step_count) {
-    if (job.settings.keep_operator) save_run(run);
+    if (job.settings.keep_operator && !save_run(run)) return;
     return report_run(run, AttemptPhase::kFinished);
   }
   if (lacks_memory) return report_run(run, AttemptPhase::kWaitingForMemory);

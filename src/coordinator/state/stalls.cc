@@ -6,8 +6,48 @@
 #include <fmt/ranges.h>
 
 #include "coordinator/state/attempts.h"
+#include "coordinator/state/disk_pressure.h"
 #include "coordinator/state/file_catalog.h"
 #include "coordinator/state/isolation.h"
+
+// The reaction to each fault that stalls a job; docs/guarantees.md has the promise. isolation.cc, crashes.cc,
+// disk_pressure.cc and unstable_workers.cc implement parts of it.
+//
+// - A read or write has not returned for 12 s (a sync gets 1 s more for each 20 MB): The worker is `isolated` until the
+//   disk responds, and its runs restart from their saved layers.
+// - A sync has not returned for 20 s, but is within that allowance: Copies go to other workers. A job that waits for
+//   the sync pauses, and loses no work.
+// - A disk fails its probe, which runs every 2 s: Its files are copied again. If another worker is usable, this one is
+//   `isolated` until the disk works, and its runs leave it.
+// - Three workers, or both others, cannot copy a file from its only holder: The holder is `isolated`. A final operator
+//   is recomputed once; otherwise the job pauses. A copy or upload that advances has no deadline.
+// - A job crashes workers three times without passing its highest step, by a fatal signal or an OOM kill, on two
+//   machines if there are two: It fails with `internal_error`. A crash counts only if it was in the job's thread or the
+//   job was alone on the worker; a job that was twice among several then runs alone. Simultaneous crashes count as one,
+//   and so do the first crashes of a sweep's runs. Those of a run that has advanced since no longer count. Kills and
+//   reboots never count.
+// - A disk rejects a periodic save, or that of a suspension: The job goes on, and its message names the disk. A run
+//   that also waits for memory restarts from its saved layer after eight failed saves. A save whose second copy fits
+//   nowhere is abandoned once another job's result waits for a disk, and the next follows after 30 s.
+// - A disk rejects a final operator or a long result for 10 s: Saved layers move off that disk first. Then, if at least
+//   half of the other workers have over twice its free space, the worker is `isolated` until it has too, for at most 5
+//   minutes, and the run restarts. Otherwise the job pauses, and further runs on that disk wait no longer than they
+//   have computed. If a job without `keep_operator` can get no other memory, the paused run is discarded, and later
+//   restarts from its saved layer.
+// - Links between workers fail: The smaller side of a split, or else the worker with the most failed links, is
+//   `isolated`, for 10 to 160 s.
+// - A worker's heartbeats pass, but its order or the job file has not reached it after 20 s, as with a wrong MTU on its
+//   link or the leader's: A job that waits for it pauses, and names the worker. If two other machines are usable, the
+//   worker is `isolated`, and the retry omits it.
+// - The leader cannot reach the data port of the workers with a job's long results: The job pauses. Jobs that do not
+//   need those workers go on.
+// - The saved layer is on live workers, but cut off: The job pauses. `resume --from-start` and
+//   `checkpoint.restart_timeout_seconds` recompute it.
+// - A run is interrupted twice without a step in 10 s, or five times without saving a layer: The job pauses, and keeps
+//   trying. From the third interruption without a save, its message names the cause.
+// - A worker is lost three times in ten minutes, and interrupts a spread run: It gets no runs for four of its mean
+//   intervals between losses, unless a job needs its memory. It stays `up` and stores files, and `workers` shows the
+//   reason. Planned stops and crashes by a job do not count, and a new leader counts again.
 
 namespace paulimesh {
 namespace {
@@ -157,12 +197,15 @@ std::optional<std::string> find_disk_fault(ClusterState& state, ActiveRun& run, 
       state.now >= blocked_since + get_remaining_seconds(state, attempt.plan->job_id, kStallSeconds);
   if (!has_timed_out && state.now < blocked_since + get_write_timeout_seconds(*blocked->worker, attempt, blocked_since))
     return std::nullopt;
-  if (has_unusually_full_disk(state, *blocked->worker)) {
+  if (has_unusually_full_disk(state, *blocked->worker) && !is_gaining_disk_space(state, *blocked->worker)) {
     if (!has_timed_out) return std::nullopt;
     isolate_full_worker(state, *blocked->worker);
     return blocked->report->message;
   }
-  blocked->worker->health.write_paused_at = state.now;
+  for (const MemberState& member : attempt.members) {
+    if (member.report && member.report->obstacle == StallCause::kFinalWrite)
+      member.worker->health.write_paused_at = state.now;
+  }
   recovery.stall_reason = blocked->report->message + "; the job resumes when the disk accepts it";
   return std::nullopt;
 }
@@ -171,6 +214,9 @@ void track_interruption(ClusterState& state, ActiveRun& run, const ActiveAttempt
   RunRecovery& recovery = run.recovery;
   recovery.steady_since.reset();
   recovery.blocked_since.reset();
+  recovery.last_interruption = reason;
+  // An attempt that fails at its start has lost no work, and says nothing about the time until the next failure.
+  if (attempt.steady_at) recovery.failure_interval_seconds = state.now - *attempt.steady_at;
   if (const auto suspect = state.workers.find(std::exchange(recovery.suspect_worker, {}));
       suspect != state.workers.end() && recovery.awaits_delivery && attempt.lost_worker.empty()) {
     isolate_unresponsive_worker(state, suspect->second);
@@ -194,8 +240,12 @@ void track_interruption(ClusterState& state, ActiveRun& run, const ActiveAttempt
                 "{} cannot read the saved layer: {}; the job resumes when it can, or `resume --from-start` recomputes "
                 "it",
                 reader->worker->get_name(), reader->report->message)
-          : fmt::format("the run was interrupted {} times without advancing, and keeps trying; the last cause: {}",
-                        interruption_count, reason);
+          : describe_interruptions(interruption_count, reason);
+}
+
+std::string describe_interruptions(uint32_t count, const std::string& last_cause) {
+  return fmt::format("the run was interrupted {} times without saving a layer, and keeps trying; the last cause: {}",
+                     count, last_cause);
 }
 
 void track_waiting_run(const ClusterState& state, const JobRecord& record, ActiveRun& run) {

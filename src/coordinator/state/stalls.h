@@ -14,6 +14,7 @@ namespace paulimesh {
 void track_attempt_progress(const ClusterState& state, ActiveRun& run, const ActiveAttempt& attempt);
 // Returns why the attempt has to restart without one of its workers, which is then isolated.
 std::optional<std::string> find_disk_fault(ClusterState& state, ActiveRun& run, const ActiveAttempt& attempt);
+std::string describe_interruptions(uint32_t count, const std::string& last_cause);
 // Call it before the interrupted attempt is removed, and after `interruption_count` is raised.
 void track_interruption(ClusterState& state, ActiveRun& run, const ActiveAttempt& attempt, const std::string& reason);
 // Call it in each update in which the run has no attempt.

@@ -158,6 +158,18 @@ TEST_F(StallTest, OnlyADiskThatHasJustPausedARunShortensTheWriteTimeout) {
   EXPECT_FALSE(is_paused_after_3_seconds(later_job));
 }
 
+TEST_F(StallTest, APausedRunShortensTheWriteTimeoutOfAllDisksThatRejectIt) {
+  state.options.policy = SchedulingPolicy::kFirstInFirstOut;
+  for (const char* name : {"w0", "w1", "w2"}) block_final_write(name);
+  apply_fault = [](const std::string& name, const AttemptOrder& order, double, AttemptReport& report) {
+    if (order.plan.job_id == kJobId || name == "w2") report.obstacle = StallCause::kFinalWrite;
+  };
+  advance_time(kReactionSeconds);
+  const JobRecord& later_job = add_other_job(3);
+  advance_time(3);
+  EXPECT_EQ(build_job_status(state, later_job).state, JobState::kPaused);
+}
+
 TEST_F(StallTest, NewOrdersDoNotExtendAStall) {
   const JobRecord& record = state.jobs.at(kJobId).record;
   apply_fault = [](const std::string&, const AttemptOrder&, double, AttemptReport& report) {

@@ -4,6 +4,7 @@
 
 #include <fmt/format.h>
 
+#include "base/sha256.h"
 #include "coordinator/state/accounts.h"
 
 namespace paulimesh {
@@ -13,24 +14,14 @@ namespace {
 constexpr int kTermShift = 20;
 // A leader reserves numbers this far ahead, since it may lose its term before the reservation is durable.
 constexpr uint64_t kReservedNumberCount = uint64_t{1} << (kTermShift - 1);
-// These bound the cluster's record, and the time for which the files of an abandoned history take space.
-constexpr size_t kMaxSkippedRangeCount = 100;
-constexpr uint64_t kSkippedTermSeconds = uint64_t{30} * 24 * 3600;
 
 }  // namespace
 
 void begin_leader_term(ClusterState& state) {
   ClusterRecord& cluster = state.cluster;
   // The clock keeps terms increasing when etcd is restored from a backup.
-  const uint64_t first_unused_term = std::max(cluster.leader_term, cluster.reserved_term) + 1;
-  cluster.leader_term = std::max(first_unused_term, static_cast<uint64_t>(state.now));
-  auto& ranges = cluster.skipped_terms;
-  // A new store has no other history.
-  if (first_unused_term > 1 && first_unused_term < cluster.leader_term) {
-    ranges.emplace_back(first_unused_term, cluster.leader_term - 1);
-  }
-  std::erase_if(ranges, [&](const auto& range) { return range.second + kSkippedTermSeconds < cluster.leader_term; });
-  if (ranges.size() > kMaxSkippedRangeCount) ranges.erase(ranges.begin());
+  cluster.leader_term =
+      std::max({cluster.leader_term + 1, cluster.reserved_term + 1, static_cast<uint64_t>(state.now)});
   queue_put(state, kClusterKey, encode_record(cluster));
 }
 
@@ -50,11 +41,7 @@ bool is_number_of_current_term(const ClusterState& state, uint64_t number) {
   return number > base_number && number <= base_number + state.number_count;
 }
 
-bool is_number_of_skipped_term(const ClusterState& state, uint64_t number) {
-  const uint64_t term = number >> kTermShift;
-  return std::ranges::any_of(state.cluster.skipped_terms,
-                             [&](const auto& range) { return range.first <= term && term <= range.second; });
-}
+uint64_t get_number_term(uint64_t number) { return number >> kTermShift; }
 
 uint64_t create_revision(ClusterState& state, const FileReference& input) {
   constexpr size_t kDigitCount = 15;

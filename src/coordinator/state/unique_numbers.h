@@ -14,8 +14,8 @@ void begin_leader_term(ClusterState& state);
 uint64_t create_unique_number(ClusterState& state);
 // Returns whether create_unique_number has returned `number` in this term.
 bool is_number_of_current_term(const ClusterState& state, uint64_t number);
-// Returns whether `number` is of a leader that this store does not know, as when an outdated copy of it has started.
-bool is_number_of_skipped_term(const ClusterState& state, uint64_t number);
+// Returns the term of the leader that has created `number`, or one of its reserved terms.
+uint64_t get_number_term(uint64_t number);
 // Returns a JobRecord::revision for the job file `input`. It is not 0.
 uint64_t create_revision(ClusterState& state, const FileReference& input);
 

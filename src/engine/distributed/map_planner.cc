@@ -6,7 +6,7 @@
 #include <new>
 #include <utility>
 
-#include "engine/support/heap_meter.h"
+#include "base/heap_meter.h"
 #include "partition/planner.h"
 
 namespace paulimesh {

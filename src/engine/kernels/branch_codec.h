@@ -6,7 +6,7 @@
 #include <cstdint>
 #include <memory_resource>
 
-#include "engine/support/bit_stream.h"
+#include "base/bit_stream.h"
 #include "engine/terms/column_layout.h"
 #include "engine/terms/key_format.h"
 

@@ -4,7 +4,8 @@
 #include <numeric>
 #include <string_view>
 
-#include "engine/support/arithmetic.h"
+#include "base/arithmetic.h"
+#include "engine/kernels/diagonal_states.h"
 #include "pauli/parity_solver.h"
 
 namespace paulimesh {
@@ -77,24 +78,65 @@ std::vector<ModeList> list_passing_strings(std::span<const uint64_t> checks_by_m
 }  // namespace
 
 Evaluator::Evaluator(const Basis& basis, const Program& program, const OrbitMap* orbits)
-    : basis_(basis), orbits_(orbits), prepared_states_(program.prepared_states) {
+    : basis_(basis),
+      multiplier_(basis),
+      orbits_(orbits),
+      prepared_states_(program.prepared_states),
+      diagonal_states_(DiagonalStates::collect_states(program, basis.get_qubit_count())) {
   const bool has_images = orbits != nullptr && orbits->get_order() > 1;
   for (const auto& state : prepared_states_) {
     std::vector<uint64_t> odd_checks(basis.modes.size());
     for (size_t mode = 0; mode < odd_checks.size(); ++mode) odd_checks[mode] = state->get_parities(basis.modes[mode]);
-    add_checks(odd_checks, has_images ? list_passing_strings(odd_checks) : std::vector<ModeList>());
+    std::ranges::move(
+        list_image_checks(odd_checks, has_images ? list_passing_strings(odd_checks) : std::vector<ModeList>()),
+        std::back_inserter(checks_by_mode_));
     std::vector<uint64_t>& dominant_checks =
         dominant_checks_by_mode_.emplace_back(state->has_small_values() ? odd_checks.size() : 0);
     for (size_t mode = 0; mode < dominant_checks.size(); ++mode)
       dominant_checks[mode] = state->get_dominant_parities(basis.modes[mode]);
   }
-  if (!prepared_states_.empty()) return;
-  dominant_checks_by_mode_.resize(program.initial_states.size());
-  for (const std::string& symbols : program.initial_states) {
-    const PauliString& stabilizers = states_.emplace_back(symbols).stabilizers;
-    add_checks(compute_odd_checks(basis, stabilizers),
-               has_images ? encode_stabilizers(basis, stabilizers) : std::vector<ModeList>());
+  if (prepared_states_.empty()) {
+    dominant_checks_by_mode_.resize(program.initial_states.size());
+    std::vector<std::vector<uint64_t>> state_checks;
+    for (const std::string& symbols : program.initial_states) {
+      const PauliString& stabilizers = states_.emplace_back(symbols).stabilizers;
+      if (states_.size() == 1 || stabilizers != states_[states_.size() - 2].stabilizers)
+        state_checks = list_stabilizer_checks(stabilizers);
+      checks_by_mode_.insert(checks_by_mode_.end(), state_checks.begin(), state_checks.end());
+    }
   }
+  // The checks of a basis state pass all strings that have a value in any diagonal state.
+  shared_checks_ = diagonal_states_
+                       ? list_stabilizer_checks(State(std::string(basis.get_qubit_count(), '0')).stabilizers)
+                       : checks_by_mode_;
+  std::ranges::sort(shared_checks_);
+  shared_checks_.erase(std::ranges::unique(shared_checks_).begin(), shared_checks_.end());
+  shared_checks_.shrink_to_fit();
+  for (const std::vector<uint64_t>& checks : shared_checks_) {
+    std::vector<ModeList> lists;
+    append_transposed_words(checks, lists);
+    checks_.emplace_back(lists);
+  }
+  create_orbit_evaluators();
+}
+
+void Evaluator::create_orbit_evaluators() {
+  const SymmetryGroup trivial_group;
+  const SymmetryGroup& group = orbits_ != nullptr ? orbits_->get_group() : trivial_group;
+  for (size_t state = 0; state < get_state_count(); ++state) {
+    const bool is_prepared = !prepared_states_.empty() && !diagonal_states_;
+    if (auto evaluator = is_prepared ? prepared_states_[state]->make_orbit_evaluator(basis_, group) : nullptr) {
+      orbit_evaluators_.emplace_back(state, std::move(evaluator));
+    } else {
+      string_states_.push_back(state);
+    }
+  }
+}
+
+std::vector<std::vector<uint64_t>> Evaluator::list_stabilizer_checks(const PauliString& stabilizers) const {
+  const bool has_images = orbits_ != nullptr && orbits_->get_order() > 1;
+  return list_image_checks(compute_odd_checks(basis_, stabilizers),
+                           has_images ? encode_stabilizers(basis_, stabilizers) : std::vector<ModeList>());
 }
 
 Evaluator::State::State(std::string_view symbols)
@@ -106,8 +148,9 @@ Evaluator::State::State(std::string_view symbols)
   }
 }
 
-void Evaluator::add_checks(const std::vector<uint64_t>& odd_checks, std::span<const ModeList> generators) {
-  const size_t first_check = checks_.size();
+std::vector<std::vector<uint64_t>> Evaluator::list_image_checks(const std::vector<uint64_t>& odd_checks,
+                                                                std::span<const ModeList> generators) const {
+  std::vector<std::vector<uint64_t>> check_sets;
   ModeList preimages(odd_checks.size());
   for (uint32_t element = 0; element < (orbits_ != nullptr ? orbits_->get_order() : 1); ++element) {
     std::vector<uint64_t> image_checks = odd_checks;
@@ -124,26 +167,33 @@ void Evaluator::add_checks(const std::vector<uint64_t>& odd_checks, std::span<co
         return parities == 0;
       });
     };
-    if (std::ranges::any_of(std::span(checks_by_mode_).subspan(first_check), covers_element)) continue;
-    std::vector<ModeList> lists;
-    append_transposed_words(image_checks, lists);
-    checks_.emplace_back(lists);
-    checks_by_mode_.push_back(std::move(image_checks));
+    if (std::ranges::none_of(check_sets, covers_element)) check_sets.push_back(std::move(image_checks));
   }
+  return check_sets;
+}
+
+void Evaluator::add_expectations(const PauliString& string, std::span<double> sums) const {
+  if (diagonal_states_) return diagonal_states_->add_expectations(string, sums);
+  for (size_t state = 0; state < sums.size(); ++state) sums[state] += get_expectation(string, state);
 }
 
 void Evaluator::add_image_expectations(std::span<const Mode> modes, PauliString& product,
                                        std::span<double> sums) const {
-  for (uint32_t element = 0; element < orbits_->get_order(); ++element) {
-    const uint16_t* images = orbits_->get_signed_images(static_cast<ElementIndex>(element));
-    basis_.multiply_modes({}, product);
-    uint32_t sign = orbits_->negates_observable(static_cast<ElementIndex>(element)) ? 1 : 0;
-    for (const Mode mode : modes) {
-      product *= basis_.modes[images[mode] / 2];
-      sign ^= images[mode];
-    }
-    product.phase = (product.phase + (has_imaginary_phase(basis_.algebra, modes) ? 1 : 0) + 2 * sign) % 4;
-    for (size_t state = 0; state < sums.size(); ++state) sums[state] += get_expectation(product, state);
+  for (const auto& [state, evaluator] : orbit_evaluators_) sums[state] += evaluator->sum_image_expectations(modes);
+  if (string_states_.empty()) return;
+  const auto add_product = [&] {
+    if (diagonal_states_) return diagonal_states_->add_expectations(product, sums);
+    for (const size_t state : string_states_) sums[state] += get_expectation(product, state);
+  };
+  if (orbits_ == nullptr) {
+    multiplier_.multiply_modes(modes, nullptr, product);
+    return add_product();
+  }
+  for (uint32_t index = 0; index < orbits_->get_order(); ++index) {
+    const auto element = static_cast<ElementIndex>(index);
+    multiplier_.multiply_modes(modes, orbits_->get_signed_images(element), product);
+    product.phase ^= orbits_->negates_observable(element) ? 2 : 0;
+    add_product();
   }
 }
 

@@ -10,9 +10,11 @@
 #include "compiler/program.h"
 #include "engine/orbits/orbit_map.h"
 #include "engine/terms/parity_set.h"
-#include "pauli/basis.h"
+#include "pauli/mode_multiplier.h"
 
 namespace paulimesh {
+
+class DiagonalStates;
 
 // Expectation values of strings in product states. A string has a nonzero value only if it commutes with the state's
 // stabilizer on every qubit. That condition is linear, so a few parities of modes rule out nearly all other strings.
@@ -26,6 +28,8 @@ class Evaluator {
   // If a string or one of its images has a nonzero value, then all parities of one of these sets are even.
   [[nodiscard]] const std::vector<ParitySet>& get_checks() const { return checks_; }
   // The same sets, each as a word with the parities that each mode changes.
+  [[nodiscard]] const std::vector<std::vector<uint64_t>>& get_shared_checks_by_mode() const { return shared_checks_; }
+  // Such words for each state in turn: one set without a symmetry, and otherwise as many as its images need.
   [[nodiscard]] const std::vector<std::vector<uint64_t>>& get_checks_by_mode() const { return checks_by_mode_; }
   // By state, the words for PreparedState::get_dominant_parities. Empty for a state without small values.
   [[nodiscard]] const std::vector<std::vector<uint64_t>>& get_dominant_checks_by_mode() const {
@@ -33,8 +37,10 @@ class Evaluator {
   }
   // Returns 1, -1 or 0 for a product of Pauli eigenstates. The phase of `string` is 0 or 2.
   [[nodiscard]] double get_expectation(const PauliString& string, size_t state_index) const;
+  // Adds the value of `string` in each state to `sums`.
+  void add_expectations(const PauliString& string, std::span<double> sums) const;
   // Adds, for each state, the values of the images of `modes` under all elements of the group to `sums`, with the signs
-  // that the images have in a symmetric operator. `product` is scratch memory.
+  // that the images have in a symmetric operator. `product` is scratch memory. Without orbits, the group is trivial.
   void add_image_expectations(std::span<const Mode> modes, PauliString& product, std::span<double> sums) const;
 
  private:
@@ -45,14 +51,22 @@ class Evaluator {
     std::vector<uint64_t> negative_qubits;  // Those in the -1 eigenstate of their stabilizer.
   };
 
+  void create_orbit_evaluators();
   // Each string with a nonzero value is a product of `generators`, which are only needed with a symmetry.
-  void add_checks(const std::vector<uint64_t>& odd_checks, std::span<const ModeList> generators);
+  [[nodiscard]] std::vector<std::vector<uint64_t>> list_image_checks(const std::vector<uint64_t>& odd_checks,
+                                                                     std::span<const ModeList> generators) const;
+  [[nodiscard]] std::vector<std::vector<uint64_t>> list_stabilizer_checks(const PauliString& stabilizers) const;
 
   const Basis& basis_;
+  ModeMultiplier multiplier_;
   const OrbitMap* orbits_;
   std::vector<State> states_;
   std::span<const std::shared_ptr<const PreparedState>> prepared_states_;
+  std::vector<std::pair<size_t, std::shared_ptr<const OrbitEvaluator>>> orbit_evaluators_;  // With their states.
+  std::vector<size_t> string_states_;                      // The indices of the other states.
+  std::shared_ptr<const DiagonalStates> diagonal_states_;  // May be null.
   std::vector<ParitySet> checks_;
+  std::vector<std::vector<uint64_t>> shared_checks_;
   std::vector<std::vector<uint64_t>> checks_by_mode_;
   std::vector<std::vector<uint64_t>> dominant_checks_by_mode_;
 };

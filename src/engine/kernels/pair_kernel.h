@@ -166,6 +166,15 @@ class alignas(kCacheLineBytes) PairBatch {
     return outcomes;
   }
 
+  // Follows rotate_pairs without a gradient. Reverts the creation of `targets`, which exceed a weight limit.
+  PAULIMESH_INLINE void drop_targets(uint64_t targets, PairOutcomes& outcomes, StepTotals& totals) const {
+    visit_bits(targets, [&](size_t pair) {
+      totals.drop_created_term(target.stored[kCoefficientColumn][pair], target_coefficients[pair]);
+    });
+    outcomes.created_targets &= ~targets;
+    outcomes.activated_targets &= ~targets;
+  }
+
   // Follows rotate_pairs. In a backward pass, it adds each pair's part to the derivative by its gate's angle.
   void add_derivatives(const RoundContext& context, size_t count, Workspace& workspace) const {
     if (!kLayout.has_gradient || !context.is_backward) return;

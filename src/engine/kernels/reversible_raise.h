@@ -4,7 +4,7 @@
 
 #include "engine/kernels/vectors.h"
 
-// A tangent that cancels by chance is raised; see docs/design.md. This is the form that a backward pass can undo.
+// A tangent that cancels by chance is raised (gradient_observer.cc). This is the form that a backward pass can undo.
 namespace paulimesh::PAULIMESH_TARGET {
 
 // Equal probes and special angles make tangents simple multiples of each other, which a raise must not cancel.

@@ -5,8 +5,8 @@
 #include <span>
 #include <vector>
 
+#include "base/arithmetic.h"
 #include "compiler/program.h"
-#include "engine/support/arithmetic.h"
 #include "engine/terms/linear_table.h"
 #include "engine/terms/parity_set.h"
 

@@ -17,7 +17,7 @@
 #include <utility>
 #include <vector>
 
+#include "base/prefetch.h"
 #include "engine/kernels/branch_codec.h"
 #include "engine/kernels/kernels.h"
 #include "engine/kernels/target_pragmas.h"
-#include "engine/support/prefetch.h"

@@ -6,8 +6,8 @@
 #include <string_view>
 #include <vector>
 
-#include "engine/support/arithmetic.h"
-#include "engine/support/buffer.h"
+#include "base/arithmetic.h"
+#include "base/buffer.h"
 #include "engine/terms/term_store.h"
 #include "partition/partition_map.h"
 

@@ -269,11 +269,7 @@ class TermBatchKernel {
           *kept++ = term;
           continue;
         }
-        // rotate_pairs counted the term as stored, so it is scaled and removed.
-        const double stored = term.columns[kCoefficientColumn];
-        workspace_.totals.skipped_norm +=
-            convert_to_fixed_point(stored * stored) - convert_to_fixed_point(term.coefficient * term.coefficient);
-        workspace_.totals.drop_coefficient(term.coefficient);
+        workspace_.totals.drop_created_term(term.columns[kCoefficientColumn], term.coefficient);
         if constexpr (kLayout.has_gradient) workspace_.drop_tangent(term.tangent);
       }
     }

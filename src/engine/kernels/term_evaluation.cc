@@ -11,13 +11,7 @@ double add_expectations(const TermEvaluation& evaluation, double coefficient, ui
   const Evaluator& evaluator = *evaluation.evaluator;
   std::vector<double>& values = workspace.expectations;
   values.assign(evaluator.get_state_count(), 0);
-  if (evaluation.orbits != nullptr) {
-    evaluator.add_image_expectations(workspace.modes, workspace.product, values);
-  } else {
-    evaluator.get_basis().multiply_modes(workspace.modes, workspace.product);
-    for (size_t state = 0; state < values.size(); ++state)
-      values[state] = evaluator.get_expectation(workspace.product, state);
-  }
+  evaluator.add_image_expectations(workspace.modes, workspace.product, values);
   // The elements reach each string of the orbit equally often.
   const uint32_t order = evaluation.orbits != nullptr ? evaluation.orbits->get_order() : 1;
   const auto stabilizer_order = static_cast<int>(order / orbit_size);

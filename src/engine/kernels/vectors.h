@@ -10,6 +10,7 @@
 #include <numeric>
 
 #include "engine/kernels/kernels.h"
+#include "engine/kernels/mask_extension.h"
 
 #define PAULIMESH_INLINE __attribute__((always_inline)) inline
 
@@ -70,7 +71,7 @@ inline uint64_t add_elements(Words words) {
 // The comparisons return one bit for each element.
 PAULIMESH_INLINE uint64_t find_greater(Reals left, Reals right) {
 #if PAULIMESH_VECTOR_BYTES == 64
-  return _mm512_cmp_pd_mask(left, right, _CMP_GT_OQ);
+  return extend_mask(_mm512_cmp_pd_mask(left, right, _CMP_GT_OQ));
 #elif PAULIMESH_VECTOR_BYTES == 32
   return _mm256_movemask_pd(Reals(left > right));
 #else
@@ -80,7 +81,7 @@ PAULIMESH_INLINE uint64_t find_greater(Reals left, Reals right) {
 
 PAULIMESH_INLINE uint64_t find_equal(Words left, Words right) {
 #if PAULIMESH_VECTOR_BYTES == 64
-  return _mm512_cmpeq_epi64_mask(__m512i(left), __m512i(right));
+  return extend_mask(_mm512_cmpeq_epi64_mask(__m512i(left), __m512i(right)));
 #elif PAULIMESH_VECTOR_BYTES == 32
   return _mm256_movemask_pd(Reals(left == right));
 #else

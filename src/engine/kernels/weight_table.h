@@ -2,6 +2,7 @@
 
 #include <bit>
 #include <cstdint>
+#include <optional>
 
 #include "circuit/model/job.h"
 #include "engine/terms/linear_table.h"
@@ -18,6 +19,17 @@ class WeightTable {
   WeightTable(const Basis& basis, const WeightLimits& limits, const KeyFormat& format);
 
   [[nodiscard]] const LinearTable<uint64_t>& get_masks() const { return masks_; }
+
+  // Whether no key of `mode_count` modes exceeds a limit.
+  [[nodiscard]] bool is_safe_length(size_t mode_count) const { return mode_count <= max_safe_length_; }
+
+  // Whether the only limit is one on the number of a key's modes.
+  [[nodiscard]] bool limits_only_length() const { return limits_only_length_; }
+
+  // Returns the limit if the only one is on the number of pairs of modes, 2k and 2k + 1, that a key has a mode of.
+  [[nodiscard]] std::optional<uint32_t> find_max_pair_count() const {
+    return limits_only_pairs_ ? std::optional(max_weight_) : std::nullopt;
+  }
 
   // `mask` is the value of get_masks() for a key.
   [[nodiscard]] bool exceeds_limit(const uint64_t* mask) const {
@@ -36,6 +48,9 @@ class WeightTable {
   uint32_t max_weight_;
   uint32_t max_xy_weight_;
   uint32_t max_majorana_length_;
+  size_t max_safe_length_ = SIZE_MAX;
+  bool limits_only_length_;
+  bool limits_only_pairs_;
   uint32_t x_word_count_;
   uint32_t z_word_count_;
   uint32_t majorana_word_count_;

@@ -5,11 +5,10 @@
 #include <span>
 #include <tuple>
 
+#include "engine/operator/term_set.h"
 #include "engine/operator/worker_operator.h"
 
 namespace paulimesh {
-
-class BucketedTerms;
 
 // A growth step, as a RoundExecutor needs it before the first round.
 struct StepDescription {
@@ -54,16 +53,17 @@ class RoundExecutor {
   // Collective. Restores the table, and discards everything that refers to its slots.
   virtual void release_cache() = 0;
   // Collective. Like release_cache, before a move of terms after which this worker has about `expected_count`. If the
-  // table could exceed the memory, the terms stay in their buckets, which are returned. Otherwise it returns null.
-  virtual BucketedTerms* prepare_move(uint64_t /*expected_count*/) {
-    release_cache();
-    return nullptr;
-  }
-  // Makes an empty operator use buckets if this path has any. `even_modes` is RunState::streamed_modes.
+  // table could exceed the memory, the terms stay in their buckets.
+  virtual void prepare_move(uint64_t /*expected_count*/) { release_cache(); }
+  // Makes an empty operator use buckets if this path has any. `even_modes` is a result of list_streamed_modes.
   virtual void create_empty_buckets(std::span<const Mode> /*even_modes*/) {}
+  // Returns RunState::streamed_modes.
+  [[nodiscard]] virtual ModeList list_streamed_modes() const { return {}; }
   [[nodiscard]] virtual uint64_t get_cache_bytes() const = 0;
-  // Returns the terms if they are not in the table, and otherwise null.
-  [[nodiscard]] virtual const BucketedTerms* get_bucketed_terms() const = 0;
+  // Whether the work of each task of the next pass follows from a stored term count of at most `max_term_count`.
+  [[nodiscard]] virtual bool has_short_tasks(uint64_t max_term_count) const = 0;
+  // The result is valid until the next call of another non-const method.
+  virtual TermSet& get_term_set() = 0;
 };
 
 }  // namespace paulimesh

@@ -14,14 +14,14 @@ TangentRaise choose_forward_raise(const Program& program, const Truncation& trun
   constexpr double kMaxReversibleCutoff = 0x1p-24;
   // A cutoff at the rounding error loses nothing.
   if (!has_backward_passes(program) || clears_residues(truncation)) return TangentRaise::kNone;
-  const bool is_reversible =
-      truncation.cutoff < kMaxReversibleCutoff && !has_streamed_orbits(program) && program.arithmetic_version >= 6;
+  const bool is_reversible = truncation.cutoff < kMaxReversibleCutoff && !has_streamed_orbits(program);
   return is_reversible ? TangentRaise::kReversible : TangentRaise::kAdditive;
 }
 
 }  // namespace
 
-WorkerOperator::WorkerOperator(const Program& program, const EngineOptions& options, double scale, MemoryBudget& budget)
+WorkerOperator::WorkerOperator(const Program& program, const EngineOptions& options, double scale,
+                               ExecutionContext& execution_context)
     : algebra(program.initial_basis->algebra),
       format(static_cast<uint32_t>(program.initial_basis->modes.size()), algebra),
       layout{.has_gradient = program.gradient},
@@ -32,30 +32,29 @@ WorkerOperator::WorkerOperator(const Program& program, const EngineOptions& opti
       orbits(program.round_path == RoundPath::kOrbitRounds || has_streamed_orbits(program)
                  ? std::make_unique<OrbitMap>(program.symmetry, algebra, format.get_mode_count())
                  : nullptr),
-      conserved_terms(program.conserved_terms),
-      budget(budget),
+      context(execution_context),
       round_path_(program.round_path),
       has_exact_tangents_(has_forward_mode_gradient(program)),
       forward_raise_(choose_forward_raise(program, truncation)) {
-  pool.set_cancellation_flag(options.cancelled);
   clear_terms();
   set_thread_count(options.thread_count);
 }
 
 void WorkerOperator::clear_terms() {
   table.reset();
-  table = std::make_unique<TermTable>(format, layout, truncation.branch_cutoff, index_ceiling, budget, pool);
+  table = std::make_unique<TermTable>(format, layout, truncation.branch_cutoff, index_ceiling, context.budget,
+                                      context.pool);
   if (orbits && orbits->get_order() > 1) table->get_store().enable_orbit_codes();
   if (round_path_ == RoundPath::kOrbitRounds) table->get_store().separate_columns();
 }
 
 void WorkerOperator::set_thread_count(uint32_t thread_count) {
-  pool.set_thread_count(thread_count);
+  context.pool.set_thread_count(thread_count);
   table->add_cursors();
-  while (workspaces.size() < pool.get_thread_count()) {
+  while (workspaces.size() < context.pool.get_thread_count()) {
     const auto thread_index = static_cast<uint32_t>(workspaces.size());
-    workspaces.emplace_back(budget).thread_index = thread_index;
-    workspaces.back().cancelled = pool.get_cancellation_flag();
+    workspaces.emplace_back(context.budget).thread_index = thread_index;
+    workspaces.back().cancelled = context.pool.get_cancellation_flag();
   }
 }
 
@@ -78,13 +77,13 @@ uint64_t WorkerOperator::store_records(std::string_view records, uint32_t thread
 size_t WorkerOperator::label_block(TermId block, TermId* ids, Label* labels, uint32_t thread_index) {
   size_t count = 0;
   table->get_store().visit_block(block, [&](TermId id) { ids[count++] = id; });
-  kernels->hash_terms(*table, ownership->get_labels(), {ids, count}, labels, workspaces[thread_index]);
+  kernels->hash_terms(*table, context.ownership->get_labels(), {ids, count}, labels, workspaces[thread_index]);
   return count;
 }
 
 std::vector<uint64_t> WorkerOperator::count_partition_terms(bool counts_orbits) {
-  const PartitionMap& map = ownership->get_map();
-  std::vector<std::vector<uint64_t>> thread_counts(pool.get_thread_count());
+  const PartitionMap& map = context.ownership->get_map();
+  std::vector<std::vector<uint64_t>> thread_counts(context.pool.get_thread_count());
   table->visit_blocks([&](TermId block, uint32_t thread_index) {
     std::array<TermId, kBlockSize> ids;
     std::array<Label, kBlockSize> labels;
@@ -109,9 +108,9 @@ double WorkerOperator::get_scaling_cutoff(bool ends_step, bool is_backward) cons
   return ends_step || is_backward ? truncation.cutoff : kNoCutoff;
 }
 
-void WorkerOperator::scale_blocks(const ScalingContext& context) {
+void WorkerOperator::scale_blocks(const ScalingContext& scaling) {
   table->visit_block_ranges([&](std::span<const TermId> blocks, uint32_t thread_index) {
-    kernels->scale_blocks(context, blocks, workspaces[thread_index]);
+    kernels->scale_blocks(scaling, blocks, workspaces[thread_index]);
   });
 }
 

@@ -9,7 +9,7 @@ class AnnouncementReader {
  public:
   AnnouncementReader(OpenShard& shard, uint32_t thread_index)
       : shard_(shard),
-        estimates_(shard.terms.budget),
+        estimates_(shard.terms.context.budget),
         lookups_(shard.terms, thread_index),
         key_codec_(shard.terms.format) {}
 

@@ -8,7 +8,10 @@ namespace paulimesh::PAULIMESH_TARGET {
 class AnnouncementWriter {
  public:
   AnnouncementWriter(OpenShard& shard, SectionWriter& sections)
-      : shard_(shard), sections_(sections), candidates_(shard.terms.budget), keyed_candidates_(shard.terms.budget) {}
+      : shard_(shard),
+        sections_(sections),
+        candidates_(shard.terms.context.budget),
+        keyed_candidates_(shard.terms.context.budget) {}
 
   // Sets ShardState::announcements.
   template <bool kIsUnfolded>
@@ -23,7 +26,7 @@ class AnnouncementWriter {
     size_t key_index = 0;
     const bool has_symmetric_labels = shard_.get_table().has_symmetric_labels();
     const uint32_t max_link_count = context.keeps_links ? LinkNumbers::kEnd - numbers.begin : 0;
-    const Ownership& ownership = *shard_.terms.ownership;
+    const Ownership& ownership = *shard_.terms.context.ownership;
     Announcement* announcement = shard_.state->announcements.reserve_tight_tail(candidates_.size());
     for (const auto& [source, value] : candidates_) {
       Branch& branch = shard_.list->branches[source->branch];
@@ -110,7 +113,7 @@ class AnnouncementWriter {
 
   Label compute_label(size_t key_index) {
     shard_.terms.format.unpack_modes(sections_.get_key(key_index), partner_modes_);
-    return shard_.terms.ownership->get_map().get_label(partner_modes_);
+    return shard_.terms.context.ownership->get_map().get_label(partner_modes_);
   }
 
   // Writes branch_message::kKeyTarget and its fields.

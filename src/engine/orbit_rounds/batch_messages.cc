@@ -2,8 +2,8 @@
 
 #include <algorithm>
 
-#include "engine/support/bit_stream.h"
-#include "engine/support/bytes.h"
+#include "base/bit_stream.h"
+#include "base/bytes.h"
 
 namespace paulimesh {
 

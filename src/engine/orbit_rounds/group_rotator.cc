@@ -47,15 +47,15 @@ std::unique_ptr<ShardRotator> make_rotator(InstructionSet instruction_set, Worke
 }  // namespace
 
 void GroupRotator::record_totals(const StepTotals& totals) {
-  mean_term_count_ = totals.stored_count / terms_.workers.get_size();
-  mean_thread_count_ = totals.thread_count / terms_.workers.get_size();
+  mean_term_count_ = totals.stored_count / terms_.context.workers.get_size();
+  mean_thread_count_ = totals.thread_count / terms_.context.workers.get_size();
 }
 
 size_t GroupRotator::count_useful_threads() const {
   const size_t slot_count = terms_.table->get_store().get_blocks().size() * kBlockSize;
   // Before the first scaling pass, the term count is unknown. One worker may hold all terms.
-  const size_t term_count = mean_term_count_ == 0 ? slot_count : mean_term_count_ * terms_.workers.get_size();
-  return std::min<size_t>(terms_.pool.get_thread_count(), 1 + term_count / kMinTermsPerThread);
+  const size_t term_count = mean_term_count_ == 0 ? slot_count : mean_term_count_ * terms_.context.workers.get_size();
+  return std::min<size_t>(terms_.context.pool.get_thread_count(), 1 + term_count / kMinTermsPerThread);
 }
 
 size_t GroupRotator::choose_shard_count(const CachedGroup& group) const {
@@ -79,16 +79,16 @@ const Neighborhood* GroupRotator::get_neighborhood(const FrameTable& table) {
   const std::vector<Label>& labels = table.get_crossing_labels();
   if (!neighborhoods_.contains(labels)) {
     if (neighborhoods_.size() == kMaxNeighborhoodCount) neighborhoods_.clear();
-    const WorkerGroup& workers = terms_.workers;
-    neighborhoods_[labels] = table.has_symmetric_labels()
-                                 ? find_neighborhood(*terms_.ownership, labels, workers.get_rank(), workers.get_size())
-                                 : make_complete_neighborhood(workers.get_size());
+    const WorkerGroup& workers = terms_.context.workers;
+    neighborhoods_[labels] = table.has_symmetric_labels() ? find_neighborhood(*terms_.context.ownership, labels,
+                                                                              workers.get_rank(), workers.get_size())
+                                                          : make_complete_neighborhood(workers.get_size());
   }
   return &neighborhoods_.at(labels);
 }
 
 std::span<const std::unique_ptr<ShardRotator>> GroupRotator::prepare_rotators(size_t shard_count) {
-  rotators_.resize(terms_.pool.get_thread_count());
+  rotators_.resize(terms_.context.pool.get_thread_count());
   const std::span rotators = std::span(rotators_).first(std::min(shard_count / 2, count_useful_threads()));
   for (uint32_t task = 0; task < rotators.size(); ++task) {
     if (!rotators[task]) rotators[task] = make_rotator(options_.instruction_set, terms_, task);
@@ -108,7 +108,7 @@ void GroupRotator::rotate_local_shards(const OrbitRoundContext& context, std::sp
   std::atomic<size_t> next_index = 0;
   while (true) {
     std::atomic<bool> is_index_full = false;
-    terms_.pool.run_tasks(rotators.size(), [&](size_t task, uint32_t) {
+    terms_.context.pool.run_tasks(rotators.size(), [&](size_t task, uint32_t) {
       ShardRotator& rotator = *rotators[task];
       while (true) {
         if (!rotator.finish_stage()) is_index_full = true;
@@ -130,7 +130,7 @@ void GroupRotator::rotate_crossing_shards(const OrbitRoundContext& context, std:
   StageScheduler(terms_, context, {shard_states_, state_budget_}, prepare_rotators(shards.size()))
       .run_stages(shards, batch_count);
   // The states keep their buffers for the next group only while the operator could double beside them.
-  const MemoryBudget& budget = terms_.budget;
+  const MemoryBudget& budget = terms_.context.budget;
   if (budget.get_free_bytes() + budget.get_cache_bytes() < budget.get_required_bytes()) shard_states_.clear();
 }
 

@@ -13,7 +13,7 @@ namespace paulimesh {
 class GroupRotator {
  public:
   GroupRotator(const EngineOptions& options, WorkerOperator& terms)
-      : options_(options), terms_(terms), state_budget_(UINT64_MAX, &terms.budget) {}
+      : options_(options), terms_(terms), state_budget_(UINT64_MAX, &terms.context.budget) {}
 
   // `totals` are those of a scaling pass, summed over all workers.
   void record_totals(const StepTotals& totals);

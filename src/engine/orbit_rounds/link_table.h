@@ -5,8 +5,8 @@
 #include <numeric>
 #include <span>
 
+#include "base/buffer.h"
 #include "engine/orbits/orbit_map.h"
-#include "engine/support/buffer.h"
 
 // Most branches that cross in one use of a round group also cross in the next. Both workers therefore number the
 // announcements that one sends the other about a shard. In the next use, that number replaces the partner's key. No

@@ -4,8 +4,8 @@
 #include <cstdint>
 #include <span>
 
+#include "base/prefetch.h"
 #include "engine/operator/worker_operator.h"
-#include "engine/support/prefetch.h"
 
 namespace paulimesh {
 

@@ -24,9 +24,9 @@ struct OpenShard {
       : terms(worker_terms),
         totals(terms.workspaces[thread_index].totals),
         builder(terms, thread_index),
-        active_sources(terms.budget),
-        grown_partners(terms.budget),
-        bucket_updates(terms.budget) {}
+        active_sources(terms.context.budget),
+        grown_partners(terms.context.budget),
+        bucket_updates(terms.context.budget) {}
 
   [[nodiscard]] const FrameTable& get_table() const { return context->group.table; }
   [[nodiscard]] CachedShard& get_cached_shard() const { return context->group.shards[index]; }

@@ -12,10 +12,10 @@ class PairRotator {
  public:
   explicit PairRotator(OpenShard& shard)
       : shard_(shard),
-        sources_(shard.terms.budget),
-        values_(shard.terms.budget),
-        unresolved_indices_(shard.terms.budget),
-        source_ids_(shard.terms.budget) {}
+        sources_(shard.terms.context.budget),
+        values_(shard.terms.context.budget),
+        unresolved_indices_(shard.terms.context.budget),
+        source_ids_(shard.terms.context.budget) {}
 
   // Tests each active source against its next gate, and rotates most of the selected pairs. With kHasCrossingGates, the
   // sources that have completed the stage move to ShardState::waiting_sources.

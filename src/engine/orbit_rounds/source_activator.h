@@ -10,9 +10,9 @@ class SourceActivator {
   explicit SourceActivator(OpenShard& shard)
       : shard_(shard),
         orbits_(*shard.terms.orbits),
-        new_ids_(shard.terms.budget),
-        idle_ids_(shard.terms.budget),
-        inactive_records_(shard.terms.budget) {}
+        new_ids_(shard.terms.context.budget),
+        idle_ids_(shard.terms.context.budget),
+        inactive_records_(shard.terms.context.budget) {}
 
   // Opens the list, and activates the sources of the first layer.
   void load_sources() {
@@ -23,6 +23,7 @@ class SourceActivator {
     list.reserve_room(new_ids_.size(),
                       new_ids_.size() * (list.branches.size() + kExpectedBranchCount) / (list.records.size() + 1),
                       shard_.is_unfolded);
+    if (!context.sign_changes.empty()) shard_.builder.update_angles();
     shard_.is_unfolded ? load_records<true>() : load_records<false>();
     if (context.neighborhood != nullptr) defer_crossing_sources();
     for (size_t first = 0; first < new_ids_.size(); first += ValueBatch::kSize) {
@@ -191,7 +192,7 @@ class SourceActivator {
     const bool may_vanish = grown.value != nullptr || *shard_.store->get_value(grown.id) == 0;
     const std::span<const Mode> modes = builder.load_term(grown.id);
     const Label label =
-        shard_.context->neighborhood != nullptr ? shard_.terms.ownership->get_map().get_label(modes) : 0;
+        shard_.context->neighborhood != nullptr ? shard_.terms.context.ownership->get_map().get_label(modes) : 0;
     shard_.get_table().find_frames(modes, frames_);
     const OrbitCode orbit_code = frames_.count > 1 ? *shard_.store->get_orbit_code(grown.id) : 0;
     const size_t first_record = states.size();

@@ -1,6 +1,6 @@
 #include "engine/orbits/orbit_map.h"
 
-#include "engine/support/arithmetic.h"
+#include "base/arithmetic.h"
 
 namespace paulimesh {
 namespace {

@@ -4,7 +4,7 @@
 #include <span>
 #include <string>
 
-#include "engine/support/cancellation.h"
+#include "base/cancellation.h"
 
 namespace paulimesh {
 
@@ -27,6 +27,8 @@ class Communicator {
   virtual uint32_t wait_for_sender(std::span<const uint32_t> peers, uint32_t awaited_peer) = 0;
   // Returns whether receive_message throws for a lost, repeated or altered message.
   [[nodiscard]] virtual bool verifies_messages() const { return false; }
+  // Returns the part of all waits so far in which the message had already been sent, if the transport measures it.
+  [[nodiscard]] virtual double get_transit_seconds() const { return 0; }
 };
 
 }  // namespace paulimesh

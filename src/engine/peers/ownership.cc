@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "engine/support/bytes.h"
+#include "base/bytes.h"
 
 namespace paulimesh {
 

@@ -8,7 +8,8 @@
 #include <cmath>
 #include <utility>
 
-#include "engine/support/bytes.h"
+#include "base/bytes.h"
+#include "engine/peers/phase_timer.h"
 
 namespace paulimesh {
 namespace {
@@ -16,6 +17,10 @@ namespace {
 constexpr uint32_t kTreeFanOut = 16;
 constexpr size_t kMaxRelayedBytes = 4096;
 constexpr uint32_t kSentDirectly = UINT32_MAX;
+
+double get_seconds_since(std::chrono::steady_clock::time_point start_time) {
+  return std::chrono::duration<double>(std::chrono::steady_clock::now() - start_time).count();
+}
 
 template <typename T>
 T remove_trailer(std::string& message, uint32_t peer) {
@@ -55,20 +60,44 @@ uint64_t WorkerGroup::take_sent_bytes() { return std::exchange(sent_bytes_, 0); 
 uint64_t WorkerGroup::take_exchange_count() { return std::exchange(exchange_count_, 0); }
 double WorkerGroup::take_waiting_seconds() { return std::exchange(waiting_seconds_, 0); }
 
+void WorkerGroup::count_exchange() {
+  ++exchange_count_;
+  ++PhaseTimer::get_current_record().exchange_count;
+}
+
 void WorkerGroup::send_message(uint32_t peer, std::string message) {
   if (!communicator_->verifies_messages())
     append_value(message, XXH3_64bits_withSeed(message.data(), message.size(), sent_counts_[peer]++));
   sent_bytes_ += message.size();
+  PhaseRecord& phase = PhaseTimer::get_current_record();
+  phase.sent_bytes += message.size();
   // A receiver on the same machine may preempt its sender, which says nothing about the sender's speed.
   const auto start_time = std::chrono::steady_clock::now();
   communicator_->send_message(peer, std::move(message));
-  waiting_seconds_ += std::chrono::duration<double>(std::chrono::steady_clock::now() - start_time).count();
+  const double seconds = get_seconds_since(start_time);
+  waiting_seconds_ += seconds;
+  phase.sending_seconds += seconds;
+}
+
+uint32_t WorkerGroup::wait_for_sender(std::span<const uint32_t> peers, uint32_t awaited_peer) {
+  const auto start_time = std::chrono::steady_clock::now();
+  const uint32_t sender = communicator_->wait_for_sender(peers, awaited_peer);
+  PhaseTimer::get_current_record().waiting_seconds += get_seconds_since(start_time);
+  return sender;
 }
 
 std::string WorkerGroup::receive_message(uint32_t peer) {
+  for (size_t count = idle_tasks_.size(); count > 0 && !has_message(peer);) count -= idle_tasks_[count - 1]() ? 0 : 1;
   const auto start_time = std::chrono::steady_clock::now();
+  const double previous_transit_seconds = communicator_->get_transit_seconds();
   std::string message = communicator_->receive_message(peer);
-  waiting_seconds_ += std::chrono::duration<double>(std::chrono::steady_clock::now() - start_time).count();
+  const double seconds = get_seconds_since(start_time);
+  waiting_seconds_ += seconds;
+  // The transit may include the preceding wait_for_sender.
+  const double transit_seconds = communicator_->get_transit_seconds() - previous_transit_seconds;
+  PhaseRecord& phase = PhaseTimer::get_current_record();
+  phase.transit_seconds += transit_seconds;
+  phase.waiting_seconds += seconds - transit_seconds;
   if (communicator_->verifies_messages()) return message;
   const auto checksum = remove_trailer<uint64_t>(message, peer);
   if (checksum != XXH3_64bits_withSeed(message.data(), message.size(), received_counts_[peer])) {
@@ -102,7 +131,7 @@ void WorkerGroup::exchange_messages(std::vector<std::string>& messages, uint32_t
 PendingExchange WorkerGroup::start_exchange(std::vector<std::string> messages, const std::vector<bool>& is_receiver,
                                             std::vector<bool> is_sender, uint32_t maximum) {
   PendingExchange exchange{std::move(is_sender), maximum, {}};
-  ++exchange_count_;
+  count_exchange();
   if (relays_messages()) {
     send_along_row(messages, exchange);
     return exchange;
@@ -167,7 +196,7 @@ void WorkerGroup::send_along_row(std::vector<std::string>& messages, PendingExch
 }
 
 void WorkerGroup::relay_along_column(std::vector<std::string>& messages, PendingExchange& exchange) {
-  ++exchange_count_;
+  count_exchange();
   const uint32_t width = get_grid_width();
   uint32_t& maximum = exchange.maximum;
   std::vector<std::string> column_bundles((size_ + width - 1) / width);
@@ -196,7 +225,7 @@ void WorkerGroup::relay_along_column(std::vector<std::string>& messages, Pending
 }
 
 std::string WorkerGroup::reduce_to_root(std::string value, const Combiner& combine) {
-  exchange_count_ += size_ > 1 ? 1 : 0;
+  if (size_ > 1) count_exchange();
   for (uint32_t child = rank_ * kTreeFanOut + 1; child < std::min((rank_ + 1) * kTreeFanOut + 1, size_); ++child) {
     combine(value, receive_message(child));
   }
@@ -206,7 +235,7 @@ std::string WorkerGroup::reduce_to_root(std::string value, const Combiner& combi
 }
 
 std::string WorkerGroup::broadcast_value(std::string value) {
-  exchange_count_ += size_ > 1 ? 1 : 0;
+  if (size_ > 1) count_exchange();
   if (rank_ != 0) value = receive_message((rank_ - 1) / kTreeFanOut);
   for (uint32_t child = rank_ * kTreeFanOut + 1; child < std::min((rank_ + 1) * kTreeFanOut + 1, size_); ++child) {
     send_message(child, value);

@@ -28,6 +28,21 @@ class WorkerGroup {
   // Merges the value of a higher subtree into that of a lower one.
   using Combiner = std::function<void(std::string& value, std::string_view other)>;
 
+  // While it exists, a worker whose message has not arrived calls `task` instead of waiting, until that returns false.
+  // It then turns to the idle task that was created before. The group must not be replaced meanwhile.
+  class IdleTask {
+   public:
+    IdleTask(WorkerGroup& group, std::function<bool()> task) : group_(group) {
+      group.idle_tasks_.push_back(std::move(task));
+    }
+    IdleTask(const IdleTask&) = delete;
+    IdleTask& operator=(const IdleTask&) = delete;
+    ~IdleTask() { group_.idle_tasks_.pop_back(); }
+
+   private:
+    WorkerGroup& group_;
+  };
+
   // A null `communicator` makes a group of one.
   explicit WorkerGroup(Communicator* communicator = nullptr);
 
@@ -35,6 +50,7 @@ class WorkerGroup {
   [[nodiscard]] uint32_t get_size() const { return size_; }
   // If true, every worker takes part in every exchange, whichever senders and receivers it names.
   [[nodiscard]] bool relays_messages() const;
+  [[nodiscard]] uint64_t get_sent_bytes() const { return sent_bytes_; }
   // These count from the previous call.
   uint64_t take_sent_bytes();
   uint64_t take_exchange_count();
@@ -45,14 +61,12 @@ class WorkerGroup {
   void send_message(uint32_t peer, std::string message);
   std::string receive_message(uint32_t peer);
   bool has_message(uint32_t peer) { return communicator_->has_message(peer); }
-  uint32_t wait_for_sender(std::span<const uint32_t> peers, uint32_t awaited_peer) {
-    return communicator_->wait_for_sender(peers, awaited_peer);
-  }
+  uint32_t wait_for_sender(std::span<const uint32_t> peers, uint32_t awaited_peer);
   // The same with a number, to which the receiver raises its `maximum`.
   void send_with_maximum(uint32_t peer, std::string message, uint32_t maximum);
   std::string receive_with_maximum(uint32_t peer, uint32_t& maximum);
   // Counts a phase of such messages for take_exchange_count.
-  void count_exchange() { ++exchange_count_; }
+  void count_exchange();
 
   // Sends messages[p] to each worker p, and replaces it with p's message to this worker. `maximum` becomes the largest
   // value that any worker passed.
@@ -87,6 +101,7 @@ class WorkerGroup {
   uint64_t sent_bytes_ = 0;
   uint64_t exchange_count_ = 0;
   double waiting_seconds_ = 0;
+  std::vector<std::function<bool()>> idle_tasks_;
 };
 
 }  // namespace paulimesh

@@ -41,7 +41,7 @@ void ExchangeBatchRunner::start_exchange_batch(const RoundContext& context, cons
 }
 
 void ExchangeBatchRunner::advance_exchange_batch() {
-  std::vector<std::string> messages = state_.workers.finish_exchange(exchange_);
+  std::vector<std::string> messages = state_.context.workers.finish_exchange(exchange_);
   message_bytes_.set_bytes(0);
   split_sections(messages, active_term_batches_, message_bytes_);
   if (!awaits_replies_) return serve_requests();
@@ -55,7 +55,7 @@ void ExchangeBatchRunner::advance_exchange_batch() {
 void ExchangeBatchRunner::advance_term_batches(const TermBatchTask& prepare_term_batch) {
   std::vector<uint8_t> is_finished(active_term_batches_.size());
   for (bool is_first_pass = true;; is_first_pass = false) {
-    state_.pool.run_tasks(active_term_batches_.size(), [&](size_t index, uint32_t thread_index) {
+    state_.context.pool.run_tasks(active_term_batches_.size(), [&](size_t index, uint32_t thread_index) {
       TermBatch& term_batch = *active_term_batches_[index];
       Workspace& workspace = state_.workspaces[thread_index];
       if (is_first_pass) prepare_term_batch(term_batch, index, workspace);
@@ -77,25 +77,25 @@ void ExchangeBatchRunner::advance_term_batches(const TermBatchTask& prepare_term
 // A neighbor cannot know whether it gets requests, so it gets a message in any case.
 void ExchangeBatchRunner::send_requests() {
   std::vector<std::string> messages =
-      join_sections(active_term_batches_, state_.workers.get_size(), state_.pool, message_bytes_);
+      join_sections(active_term_batches_, state_.context.workers.get_size(), state_.context.pool, message_bytes_);
   peak_bytes_ = std::max(peak_bytes_, budget_.get_used_bytes());
   if (is_idle()) return finish_exchange_batch();
   requested_peers_ = find_nonempty_messages(messages);
   const std::vector<bool>& neighbors = context_->routing->neighbors;
-  exchange_ = state_.workers.start_exchange(std::move(messages), neighbors, neighbors);
+  exchange_ = state_.context.workers.start_exchange(std::move(messages), neighbors, neighbors);
   awaits_replies_ = false;
 }
 
 void ExchangeBatchRunner::serve_requests() {
-  state_.pool.run_tasks(active_term_batches_.size(), [&](size_t index, uint32_t thread_index) {
+  state_.context.pool.run_tasks(active_term_batches_.size(), [&](size_t index, uint32_t thread_index) {
     state_.kernels->serve_requests(*context_, crossing_index_, *active_term_batches_[index],
                                    state_.workspaces[thread_index]);
   });
   std::vector<std::string> messages =
-      join_sections(active_term_batches_, state_.workers.get_size(), state_.pool, message_bytes_);
+      join_sections(active_term_batches_, state_.context.workers.get_size(), state_.context.pool, message_bytes_);
   peak_bytes_ = std::max(peak_bytes_, budget_.get_used_bytes());
   const std::vector<bool> requesting_peers = find_nonempty_messages(messages);
-  exchange_ = state_.workers.start_exchange(std::move(messages), requesting_peers, requested_peers_);
+  exchange_ = state_.context.workers.start_exchange(std::move(messages), requesting_peers, requested_peers_);
   awaits_replies_ = true;
 }
 

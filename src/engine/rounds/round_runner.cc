@@ -20,7 +20,7 @@ constexpr uint64_t kMinSerialTermBatchSize = 65536;
 }  // namespace
 
 RoundRunner::RoundRunner(WorkerOperator& state)
-    : state_(state), term_batch_budget_(state.budget), candidates_(state.budget) {
+    : state_(state), term_batch_budget_(state.context.budget), candidates_(state.context.budget) {
   while (exchange_batch_runners_.size() < kConcurrentExchangeBatchCount)
     exchange_batch_runners_.emplace_back(state, candidates_, term_batch_budget_);
 }
@@ -28,15 +28,16 @@ RoundRunner::RoundRunner(WorkerOperator& state)
 void RoundRunner::run_round(const ScalingSpan& scaling_span, const RoundTable& round, bool is_backward) {
   if (round.max_strength == 0) return;
   state_.table->ensure_index();
-  term_batch_budget_.set_worker_count(state_.workers.get_size());
+  term_batch_budget_.set_worker_count(state_.context.workers.get_size());
   run_gates(scaling_span, round, {0, static_cast<uint32_t>(round.gates.size())}, is_backward);
 }
 
 void RoundRunner::run_gates(const ScalingSpan& scaling_span, const RoundTable& round, GateRange gates,
                             bool is_backward) {
   std::optional<RoundRouting> routing;
-  if (state_.workers.get_size() > 1) {
-    routing = state_.ownership->route_gates(round, gates, state_.workers.get_rank(), state_.workers.get_size());
+  if (state_.context.workers.get_size() > 1) {
+    routing = state_.context.ownership->route_gates(round, gates, state_.context.workers.get_rank(),
+                                                    state_.context.workers.get_size());
   }
   const bool ends_round = gates.end == round.gates.size();
   RoundContext context = state_.make_round_context(scaling_span, round, is_backward);
@@ -63,7 +64,7 @@ void RoundRunner::release_term_batches() {
   local_term_batches_.clear();
   for (ExchangeBatchRunner& runner : exchange_batch_runners_) runner.release_term_batches();
   for (Workspace& workspace : state_.workspaces) {
-    for (Buffer<ActiveTerm>& sources : workspace.sources) sources = Buffer<ActiveTerm>(state_.budget);
+    for (Buffer<ActiveTerm>& sources : workspace.sources) sources = Buffer<ActiveTerm>(state_.context.budget);
   }
   term_batch_budget_.trim_heap();
 }
@@ -74,7 +75,7 @@ bool RoundRunner::needs_split(const RoundContext& context, std::span<const uint6
   const uint64_t total = std::accumulate(term_batch_sizes.begin(), term_batch_sizes.end(), uint64_t{0});
   const uint64_t memory_limit = context.routing != nullptr ? term_batch_budget_.get_exchange_batch_size()
                                                            : term_batch_budget_.get_candidate_limit();
-  const uint64_t serial_limit = std::max(kMinSerialTermBatchSize, 2 * total / state_.pool.get_thread_count());
+  const uint64_t serial_limit = std::max(kMinSerialTermBatchSize, 2 * total / state_.context.pool.get_thread_count());
   // All term batches of a very large operator are large, and a split would not change that.
   return largest >
          std::max({kMinSplitTermBatchSize, std::min(memory_limit, serial_limit), 2 * total / term_batch_sizes.size()});
@@ -83,7 +84,7 @@ bool RoundRunner::needs_split(const RoundContext& context, std::span<const uint6
 bool RoundRunner::run_local_gates(const RoundContext& context, const ComponentHash& components,
                                   uint64_t candidate_count) {
   if (candidate_count == 0) return true;
-  const uint32_t thread_count = state_.pool.get_thread_count();
+  const uint32_t thread_count = state_.context.pool.get_thread_count();
   const auto term_batch_count = static_cast<uint32_t>(
       std::clamp<uint64_t>(candidate_count / choose_term_batch_size(candidate_count, kLocalTermBatchSize, thread_count),
                            1, CandidateList::kMaxTermBatchCount));
@@ -101,7 +102,7 @@ bool RoundRunner::run_local_gates(const RoundContext& context, const ComponentHa
   std::atomic<bool> is_index_full = false;
   do {
     if (is_index_full.exchange(false)) state_.table->grow_index();
-    state_.pool.run_tasks(task_count, [&](size_t task_index, uint32_t thread_index) {
+    state_.context.pool.run_tasks(task_count, [&](size_t task_index, uint32_t thread_index) {
       TermBatch& term_batch = local_term_batches_[task_index];
       Workspace& workspace = state_.workspaces[thread_index];
       while (state_.kernels->run_term_batch(context, term_batch, workspace)) {
@@ -117,9 +118,9 @@ bool RoundRunner::run_local_gates(const RoundContext& context, const ComponentHa
 }
 
 bool RoundRunner::run_crossing_gates(const RoundContext& context, const ComponentHash& components) {
-  ExchangeBatchPlanner planner(state_.workers, term_batch_budget_,
+  ExchangeBatchPlanner planner(state_.context.workers, term_batch_budget_,
                                candidates_.classify_crossing_terms(state_, context, components),
-                               state_.pool.get_thread_count());
+                               state_.context.pool.get_thread_count());
   if (planner.is_finished()) return true;
   candidates_.group_crossing_terms(state_, planner.get_layout());
   const std::vector<uint64_t> term_batch_sizes = candidates_.count_term_batch_terms();

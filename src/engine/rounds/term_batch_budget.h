@@ -2,7 +2,7 @@
 
 #include <cstdint>
 
-#include "engine/support/memory_budget.h"
+#include "base/memory_budget.h"
 
 namespace paulimesh {
 

@@ -1,9 +1,9 @@
 #include "engine/rounds/term_batch_messages.h"
 
+#include "base/bit_stream.h"
+#include "base/bytes.h"
 #include "engine/peers/worker_group.h"
 #include "engine/state/run_errors.h"
-#include "engine/support/bit_stream.h"
-#include "engine/support/bytes.h"
 
 namespace paulimesh {
 namespace {

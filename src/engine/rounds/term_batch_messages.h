@@ -4,8 +4,8 @@
 #include <string>
 #include <vector>
 
+#include "base/thread_pool.h"
 #include "engine/kernels/term_batch.h"
-#include "engine/support/thread_pool.h"
 
 // A message of an exchange batch is a sequence of sections: the term batch's index in the exchange batch less that of
 // the previous section, a byte count, and the bytes.

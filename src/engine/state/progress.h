@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
 #include <vector>
 
 namespace paulimesh {
@@ -18,6 +19,14 @@ struct Progress {
   std::vector<uint64_t> worker_term_counts;
   std::vector<double> worker_busy_seconds;  // Time outside the Communicator.
   double move_seconds = 0;                  // The time that this worker spent on moving terms in the last step.
+
+  // With Program::accuracy, the counts above end with the present level, and these describe the rest of the run.
+  std::optional<double> completed_fraction;  // The predicted share of the run's processor time that has been spent.
+  uint64_t next_term_budget = 0;             // That of the next step; 0 if it has a cutoff.
+  uint64_t final_term_budget = 0;            // The largest one that is predicted; 0 if none is.
+  // A small level runs on this many of the first ranks, in the last step and in the next one; 0 for all ranks.
+  uint32_t subgroup_size = 0;
+  uint32_t next_subgroup_size = 0;
 };
 
 }  // namespace paulimesh

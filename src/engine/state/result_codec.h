@@ -1,6 +1,6 @@
 #pragma once
 
-// The binary form of a RunResult (docs/formats.md). As a JSON tree, a long result takes over ten times its size.
+// The binary form of a RunResult (result_codec.cc). As a JSON tree, a long result takes over ten times its size.
 
 #include <string>
 #include <string_view>

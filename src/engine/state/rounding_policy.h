@@ -29,9 +29,8 @@ inline bool is_rounding_due(const NormBalance& balance, double cutoff, const Pro
     return false;
   const double skipped_norm = convert_to_double(balance.skipped_norm);
   return skipped_norm > static_cast<double>(balance.term_count) * std::max(cutoff * cutoff / 4, kFixedPointUnit) &&
-         (program.arithmetic_version < 5 ||
-          balance.span_skipped_norm >
-              kMinSkippedToGainRatio * bound_rounding_gain(balance, cutoff, program.symmetry.get_order()));
+         balance.span_skipped_norm >
+             kMinSkippedToGainRatio * bound_rounding_gain(balance, cutoff, program.symmetry.get_order());
 }
 
 }  // namespace paulimesh

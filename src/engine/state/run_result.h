@@ -19,6 +19,23 @@ struct StepRecord {
   bool operator==(const StepRecord&) const = default;
 };
 
+// What a run with a term budget adds to each StepRecord, whose bytes are a stored format.
+struct BudgetStepRecord {
+  // The part of StepRecord::truncated_norm_squared, in its units, by which the arithmetic itself has changed the
+  // squared norm. It is cumulative and has either sign.
+  double rule_norm_change = 0;
+  double threshold = 0;  // Of the selection in effect, in the units of the observable's coefficients.
+  bool operator==(const BudgetStepRecord&) const = default;
+};
+
+// The size of what a run with a term budget has lost so far, in the units of the observable. Each half period adds the
+// mean magnitude of its loss's reference values over the lags, so no losses of different times cancel.
+struct LossScale {
+  double total = 0;
+  double faded = 0;  // The part for which the reference is unreliable. It grows with the lag, up to the horizon.
+  bool operator==(const LossScale&) const = default;
+};
+
 // Best values and their error bars.
 struct ErrorEstimates {
   std::vector<std::vector<double>> estimates;        // [state][repetition]
@@ -27,12 +44,13 @@ struct ErrorEstimates {
   bool operator==(const ErrorEstimates&) const = default;
 };
 
-// What a run with a tolerance adds to the result of the cutoff that it reports. That result is replaced whenever this
-// changes, and is constant otherwise.
+// What a run with Program::accuracy adds to the result of the level that it reports. That result is replaced whenever
+// this changes, and is constant otherwise.
 struct Refinement {
-  double cutoff = 0;  // In the job's units; 0 for a run without a tolerance.
-  ErrorEstimates error_estimates;
-  std::string stop_reason;  // Empty until the run has finished.
+  double cutoff = 0;               // In the job's units; 0 if the level has none.
+  ErrorEstimates error_estimates;  // Also for later repetitions, from the coarser levels that reached them.
+  std::string stop_reason;         // Empty until the run has finished.
+  uint64_t max_term_count = 0;     // The level's term budget; 0 if it has none.
   bool operator==(const Refinement&) const = default;
 };
 
@@ -64,6 +82,17 @@ struct ErrorScales {
   bool operator==(const ErrorScales&) const = default;
 };
 
+// What a run with Program::correlator reports in place of RunResult::values. A refused run may lack the last
+// repetition.
+struct CorrelatorValues {
+  std::vector<std::vector<double>> values;            // [output x state count + state][repetition]
+  std::vector<std::vector<double>> imaginary_values;  // The same; empty for a correlator that is always real.
+  double source_norm = 0;                             // These two are as in Correlator.
+  double probe_norm = 0;
+  std::vector<double> state_purities;  // [state]: from 0 for the maximally mixed state to 1 for a pure one.
+  bool operator==(const CorrelatorValues&) const = default;
+};
+
 struct RunResult {
   std::vector<std::vector<double>> values;     // [state][repetition]
   std::vector<std::vector<double>> gradients;  // [state][parameter]; empty without a gradient.
@@ -77,6 +106,12 @@ struct RunResult {
   // The squared norms of `steps` are those of the operator times this power of two. It is 1 unless they could
   // underflow.
   double norm_scale = 1;
+  std::vector<BudgetStepRecord> budget_steps{};  // [repetition]; empty without a term budget.
+  CorrelatorValues correlator{};
+  // [state][repetition]; as long as `corrections` with a term budget, and otherwise empty.
+  std::vector<std::vector<LossScale>> loss_scales{};
+  // [repetition]: as in BudgetStepRecord, for the layer rule. It ends with the last repetition under that rule.
+  std::vector<double> rule_norm_changes{};
   bool operator==(const RunResult&) const = default;
 };
 
@@ -93,6 +128,9 @@ struct RunStatistics {
   uint64_t swept_term_count = 0;
   uint64_t derivative_term_count = 0;  // At the peak, the terms that only a gradient needs.
   double max_worker_imbalance = 1;
+  // The nominal nanoseconds of the correction's evaluations. They follow from the terms alone, so they are equal for
+  // any workers and after any restore, and the levels of Program::accuracy may depend on them.
+  uint64_t evaluation_work = 0;
 };
 
 enum class CapacityKind : uint8_t { kPartitionCapacity, kIndexCeiling, kMemory };
@@ -116,17 +154,51 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(ErrorScales, truncated_l2, tange
                                                 effective_l1, residual_l1, corrected_lag_count, hub_derivative_l1,
                                                 branch_l1, branch_derivative_l1, position_errors, dropped_derivative_l2,
                                                 source_derivative_l1)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Refinement, cutoff, error_estimates, stop_reason)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(RunResult, values, gradients, steps, operator_digest, corrections,
-                                                refinement, error_scales, norm_scale)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Refinement, cutoff, error_estimates, stop_reason, max_term_count)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(CorrelatorValues, values, imaginary_values, source_norm, probe_norm, state_purities)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(LossScale, total, faded)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(BudgetStepRecord, rule_norm_change, threshold)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(RunStatistics, peak_term_count, peak_stored_term_count,
                                                 symmetry_group_order, peak_memory_bytes, branch_count,
                                                 remote_branch_count, wire_bytes, exchange_count, rebalanced_term_count,
-                                                swept_term_count, derivative_term_count, max_worker_imbalance)
+                                                swept_term_count, derivative_term_count, max_worker_imbalance,
+                                                evaluation_work)
 NLOHMANN_JSON_SERIALIZE_ENUM(CapacityKind, {{CapacityKind::kPartitionCapacity, "partition_capacity"},
                                             {CapacityKind::kIndexCeiling, "index_ceiling"},
                                             {CapacityKind::kMemory, "memory"}})
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(CapacityError, kind, message, step_index, layer, partition, term_count,
                                    required_count, capacity)
+
+// Calls visit(key, field) for each field that every stored result has.
+template <typename Result, typename Visitor>
+void visit_common_result_fields(Result& result, const Visitor& visit) {
+  visit("values", result.values);
+  visit("gradients", result.gradients);
+  visit("steps", result.steps);
+  visit("operator_digest", result.operator_digest);
+  visit("corrections", result.corrections);
+  visit("refinement", result.refinement);
+  visit("error_scales", result.error_scales);
+  visit("norm_scale", result.norm_scale);
+}
+
+inline void to_json(nlohmann::json& json, const RunResult& result) {
+  visit_common_result_fields(result, [&](const char* key, const auto& field) { json[key] = field; });
+  if (!result.budget_steps.empty()) json["budget_steps"] = result.budget_steps;
+  if (!result.rule_norm_changes.empty()) json["rule_norm_changes"] = result.rule_norm_changes;
+  if (!result.loss_scales.empty()) json["loss_scales"] = result.loss_scales;
+  if (!result.correlator.state_purities.empty()) json["correlator"] = result.correlator;
+}
+
+// Absent fields keep their defaults.
+inline void from_json(const nlohmann::json& json, RunResult& result) {
+  result = {};
+  const auto read_field = [&](const char* key, auto& field) { field = json.value(key, field); };
+  visit_common_result_fields(result, read_field);
+  read_field("budget_steps", result.budget_steps);
+  read_field("rule_norm_changes", result.rule_norm_changes);
+  read_field("loss_scales", result.loss_scales);
+  read_field("correlator", result.correlator);
+}
 
 }  // namespace paulimesh

@@ -12,6 +12,32 @@
 #include "engine/state/rounding_policy.h"
 #include "engine/state/run_errors.h"
 
+// The run state is a JSON object with `format_version`, `arithmetic_version`, `step_index`, the identity coefficient,
+// the norm ledger, the results so far and the statistics. Results above 256 KiB are packed: `result` is then the
+// encoded result in Base64. The term count and norm of restored terms must equal the ledger's. A norm is stored modulo
+// 2^64, and any further multiples of that as `NAME_carry`. From arithmetic 5 on, the ledger's `span_skipped_norm`
+// decides whether the next scaling span rounds its addends. `frame_hash` hashes the basis, scale and symmetry of the
+// terms, and must equal that of the compiled job. `streamed_modes` is present if the terms were in buckets, and lists
+// the first mode of each pair in use, so that a restore needs no table.
+//
+// With a term budget, `budget` has these fields. A restore rebuilds the matrix and the references.
+//
+// - `max_term_count`, `is_periodic`: the budget and the kind of windows, which must equal the job's.
+// - `window_count`, `applied_segment_count`: the windows that have begun, and the position in the last.
+// - `operator`: the unit of the values as `unit_exponent` and `initial_unit_exponent`; `norm_squared`, `tallies` and
+//   `threshold`; `selection_hash`, a hash of the selected terms and their roles.
+// - `corrector`: for each initial state, the `series` of losses at the reference's `lags`; the counts of evaluated and
+//   of recorded steps, and the `snapshot_count` of each term.
+//
+// Under the layer rule, the run state has `layer_rule_norm_change` and `layer_rule_gain`, and the terms are in `B`
+// chunks without snapshots.
+//
+// The state of a run with `accuracy` is a JSON object with its own `format_version`. `level_state` is the run state of
+// the present level, as a string, and `refiner` has the series of cutoffs. Version 2 adds `level_key`, `scheduler`, the
+// series of `budgets`, the sums `totals` and `previous_totals`, and `history`, the encoded results of the levels.
+// `target` has the limits and the step count; a job with other ones starts again, and reuses those levels. Version 1 is
+// only read, for its result and its operator.
+
 namespace paulimesh {
 
 // A norm is stored modulo 2^64, and the multiples of 2^64 that this lacks under another name, unless they are 0.
@@ -49,37 +75,23 @@ void from_json(const nlohmann::json& document, NormBalance& balance) {
   }
 }
 
-// Calls `visit` with the stored name and the value of each field of a RunState but the result.
+// Calls `visit` with the stored name and the value of each required field of a RunState but the result.
 template <typename State, typename Visitor>
 void visit_stored_fields(State& state, const Visitor& visit) {
   visit("step_index", state.step_index);
   visit("identity_coefficient", state.identity_coefficient);
   visit("ledger", state.balance);
-  visit("partial_gradient", state.partial_gradient);
   visit("statistics", state.statistics);
 }
 
+// The observers' fields are at the top level, beside the others.
 void to_json(nlohmann::json& document, const RunState& state) {
+  document = state.observer_fields;
   visit_stored_fields(state, [&](const char* name, const auto& value) { document[name] = value; });
-  if (!state.pending_corrections.empty()) document["pending_corrections"] = state.pending_corrections;
-  if (!state.pending_position_errors.empty()) document["pending_position_errors"] = state.pending_position_errors;
-  if (!state.pending_position_variances.empty())
-    document["pending_position_variances"] = state.pending_position_variances;
   if (state.frame_hash) document["frame_hash"] = *state.frame_hash;
+  if (!state.frame.empty()) document["frame"] = state.frame;
   if (!state.streamed_modes.empty()) document["streamed_modes"] = state.streamed_modes;
   document["result"] = pack_run_result(state.result);
-}
-
-void from_json(const nlohmann::json& document, RunState& state) {
-  visit_stored_fields(state, [&](const char* name, auto& value) { document.at(name).get_to(value); });
-  if (document.contains("pending_corrections")) document.at("pending_corrections").get_to(state.pending_corrections);
-  if (document.contains("pending_position_errors"))
-    document.at("pending_position_errors").get_to(state.pending_position_errors);
-  if (document.contains("pending_position_variances"))
-    document.at("pending_position_variances").get_to(state.pending_position_variances);
-  if (document.contains("frame_hash")) state.frame_hash = document.at("frame_hash").get<uint64_t>();
-  if (document.contains("streamed_modes")) document.at("streamed_modes").get_to(state.streamed_modes);
-  state.result = unpack_run_result(document.at("result"));
 }
 
 namespace {
@@ -93,6 +105,22 @@ uint32_t select_format_version(const nlohmann::json& document) {
   return document.contains("result") && document["result"].is_string() ? kPackedFormatVersion : kFormatVersion;
 }
 
+RunState convert_to_run_state(nlohmann::json document) {
+  RunState state;
+  visit_stored_fields(state, [&](const char* name, auto& value) {
+    document.at(name).get_to(value);
+    document.erase(name);
+  });
+  if (document.contains("frame_hash")) state.frame_hash = document.at("frame_hash").get<uint64_t>();
+  if (document.contains("frame")) document.at("frame").get_to(state.frame);
+  if (document.contains("streamed_modes")) document.at("streamed_modes").get_to(state.streamed_modes);
+  state.result = unpack_run_result(document.at("result"));
+  for (const char* name : {"format_version", "arithmetic_version", "frame_hash", "frame", "streamed_modes", "result"})
+    document.erase(name);
+  state.observer_fields = std::move(document);
+  return state;
+}
+
 // Returns the largest power of two that keeps the product with `magnitude` below 1.
 double choose_scale(long double magnitude) {
   int exponent = 0;
@@ -103,9 +131,7 @@ double choose_scale(long double magnitude) {
 bool has_noise(const Program& program) {
   std::unordered_set<const void*> visited;
   return std::any_of(program.steps.begin(), program.steps.end(), [&](const GrowthStep& step) {
-    return visited.insert(step.operations.get()).second &&
-           std::any_of(step.operations->begin(), step.operations->end(),
-                       [](const Operation& operation) { return std::holds_alternative<NoiseLayer>(operation); });
+    return visited.insert(step.operations.get()).second && has_noise_layer(step);
   });
 }
 
@@ -193,7 +219,7 @@ void NormBalance::add_totals(const StepTotals& totals, uint32_t gate_count, cons
                         ? std::min(bound, static_cast<double>(totals.max_skipped_count) * truncation.branch_cutoff)
                         : bound;
     // The rounding errors of orbit rounds can exceed what a scaling span skips, but restore nothing skipped earlier.
-    const bool ignores_gain = program.arithmetic_version >= 5 && program.round_path == RoundPath::kOrbitRounds;
+    const bool ignores_gain = program.round_path == RoundPath::kOrbitRounds;
     if (!ignores_gain || truncated.skipped_norm > 0) skipped_norm += truncated.skipped_norm;
     // A span without gates verifies the terms after a restore or a move, which must not affect the rounding.
     if (ignores_gain && gate_count > 0) span_skipped_norm = convert_to_double(truncated.skipped_norm);
@@ -228,7 +254,7 @@ std::string encode_run_state(const RunState& state, uint32_t arithmetic_version)
 
 RunState decode_run_state(std::string_view text, uint32_t arithmetic_version) {
   try {
-    const nlohmann::json document = nlohmann::json::parse(text);
+    nlohmann::json document = nlohmann::json::parse(text);
     for (const auto& [field, expected] :
          {std::pair("format_version", select_format_version(document)), {"arithmetic_version", arithmetic_version}}) {
       if (document.at(field) != expected) {
@@ -236,7 +262,7 @@ RunState decode_run_state(std::string_view text, uint32_t arithmetic_version) {
             fmt::format("the checkpoint has {} {}; expected {}", field, document.at(field).dump(), expected));
       }
     }
-    return document.get<RunState>();
+    return convert_to_run_state(std::move(document));
   } catch (const nlohmann::json::exception& error) {
     throw std::runtime_error(fmt::format("the checkpoint's state is invalid: {}", error.what()));
   }

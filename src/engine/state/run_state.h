@@ -5,6 +5,8 @@
 #include <string>
 #include <string_view>
 
+#include <nlohmann/json.hpp>
+
 #include "compiler/program.h"
 #include "engine/state/run_result.h"
 #include "engine/state/step_totals.h"
@@ -30,7 +32,7 @@ struct NormBalance {
   WideFixedPoint skipped_norm = 0;
   WideFixedPoint dropped_norm = 0;
   WideFixedPoint damped_norm = 0;
-  double span_skipped_norm = 0;  // What the last scaling span of orbit rounds skipped, from arithmetic 5 on.
+  double span_skipped_norm = 0;  // What the last scaling span of orbit rounds skipped.
   double truncated_l1 = 0;
   double truncated_l2 = 0;  // As in ErrorScales.
 
@@ -49,15 +51,11 @@ struct RunState {
   uint64_t step_index = 0;
   double identity_coefficient = 0;
   std::optional<uint64_t> frame_hash;  // Set in a checkpoint, from arithmetic 5 on; see compute_frame_hash.
+  std::string frame;                   // Set in a checkpoint, from release 0.7.0 on; see encode_operator_frame.
   // If the last step left the terms in buckets, their ModeOrder::list_even_modes. It affects no bit of a result.
   ModeList streamed_modes;
   NormBalance balance;
-  std::vector<double> partial_gradient;  // Of the present backward pass, or [parameter][state] in forward mode.
-  // [state][lag], for the repetitions that are not complete. Empty if no further correction is computed.
-  std::vector<std::vector<double>> pending_corrections;
-  std::vector<std::vector<double>> pending_position_errors;  // The same for ErrorScales::position_errors.
-  // Their sampling variances, for the scaled operator.
-  std::vector<std::vector<double>> pending_position_variances;
+  nlohmann::json observer_fields;  // Set in a checkpoint; see StepObserver::save_state.
   RunResult result;
   RunStatistics statistics;
 };

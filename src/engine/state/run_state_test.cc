@@ -2,8 +2,8 @@
 
 #include <gtest/gtest.h>
 
-#include "engine/propagation.h"
 #include "engine/state/rounding_policy.h"
+#include "engine/state/run_errors.h"
 
 namespace paulimesh {
 namespace {
@@ -45,10 +45,9 @@ TEST_F(NormBalanceTest, RejectsAGainThatTheSkippedNormBalances) {
 }
 
 // Returns the skipped norm after a scaling span of orbit rounds, with 2^21 terms, that gains `gained_norm`.
-double add_gained_norm(double skipped_norm, double gained_norm, uint32_t arithmetic_version = kArithmeticVersion) {
+double add_gained_norm(double skipped_norm, double gained_norm) {
   Program program;
   program.round_path = RoundPath::kOrbitRounds;
-  program.arithmetic_version = arithmetic_version;
   NormBalance balance{.term_count = 1 << 21,
                       .retained_norm = convert_to_wide_fixed_point(0.5),
                       .skipped_norm = convert_to_wide_fixed_point(skipped_norm),
@@ -64,8 +63,7 @@ double add_gained_norm(double skipped_norm, double gained_norm, uint32_t arithme
 TEST_F(NormBalanceTest, AcceptsOnlyTheGainThatRoundedAddendsCanCause) {
   EXPECT_NO_THROW(add_gained_norm(0x1p-26, 1e-7));
   EXPECT_THROW(add_gained_norm(0x1p-26, 1e-5), AccountingError);
-  // With this skipped norm, only the earlier arithmetic rounds its addends.
-  EXPECT_NO_THROW(add_gained_norm(0x1p-33, 1e-7, 4));
+  // With this skipped norm, no addend is rounded.
   EXPECT_THROW(add_gained_norm(0x1p-33, 1e-7), AccountingError);
 }
 

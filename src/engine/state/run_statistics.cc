@@ -21,6 +21,7 @@ void add_statistics(RunStatistics& total, const RunStatistics& run) {
   total.exchange_count += run.exchange_count;
   total.rebalanced_term_count += run.rebalanced_term_count;
   total.swept_term_count += run.swept_term_count;
+  total.evaluation_work += run.evaluation_work;
 }
 
 }  // namespace paulimesh

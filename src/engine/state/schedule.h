@@ -6,10 +6,12 @@
 
 namespace paulimesh {
 
-// A weight limit removes terms of any size, so a backward pass could not restore the operator. The first pass then
-// computes the values, and one further forward pass for each parameter has its exact derivative as the tangent.
+// A weight limit removes terms of any size, and the inverse of a noise channel amplifies truncation errors, so a
+// backward pass could not restore the operator. The first pass then computes the values, and one further forward pass
+// for each parameter has its exact derivative as the tangent.
 inline bool has_forward_mode_gradient(const Program& program) {
-  return program.gradient && program.truncation.limits.has_limit() && program.arithmetic_version >= 5;
+  return program.has_noisy_gradient ||
+         (program.gradient && program.truncation.limits.has_limit() && program.arithmetic_version >= 5);
 }
 
 inline bool has_backward_passes(const Program& program) {

@@ -3,7 +3,7 @@
 #include <array>
 #include <cstdint>
 
-#include "engine/support/arithmetic.h"
+#include "base/arithmetic.h"
 
 namespace paulimesh {
 
@@ -43,6 +43,13 @@ struct StepTotals {
   void drop_coefficient(double coefficient) {
     dropped_norm += convert_to_fixed_point(coefficient * coefficient);
     dropped_count += coefficient != 0 ? 1 : 0;
+  }
+
+  // Accounts for a new term that a rotation has counted with the value `stored`, and that is scaled to `coefficient`
+  // and removed instead.
+  void drop_created_term(double stored, double coefficient) {
+    skipped_norm += convert_to_fixed_point(stored * stored) - convert_to_fixed_point(coefficient * coefficient);
+    drop_coefficient(coefficient);
   }
 
   // Accounts for the number of terms before and after a scaling pass, if each term is its own orbit.

@@ -6,39 +6,40 @@
 #include <string>
 #include <string_view>
 
-#include "engine/operator/worker_operator.h"
-#include "engine/streaming/bucketed_terms.h"
+#include "base/arithmetic.h"
+#include "engine/operator/execution_context.h"
+#include "engine/operator/term_set.h"
+#include "engine/state/pauli_term_decoder.h"
 
 // Reading and writing a worker's terms between steps. A chunk is one byte for its kind, followed by terms or by
-// the partition map. The terms are in `buckets` unless that is null, and otherwise in the table.
+// the partition map.
 namespace paulimesh {
 
-void export_chunks(WorkerOperator& state, const BucketedTerms* buckets,
-                   const std::function<void(std::string_view chunk)>& write_chunk);
-void import_chunks(WorkerOperator& state, BucketedTerms* buckets,
-                   const std::function<std::optional<std::string>()>& read_chunk);
+// Returns the next chunk, or nothing after the last. Thread-safe.
+using ChunkSource = std::function<std::optional<std::string>()>;
 
-// Returns the basis of the stored terms before the run's step `step_index`.
-const Basis& get_stored_basis(const Program& program, uint64_t step_index);
-// Returns a hash of what gives the stored terms their meaning before the run's step `step_index`: the basis, the
-// scale and the symmetry. The symmetry's signs are omitted, since an extended job may have equivalent ones. Returns
-// nothing before arithmetic 5, whose digests and checkpoints lack it.
-std::optional<uint64_t> compute_frame_hash(const Program& program, uint64_t step_index, double scale);
+void export_chunks(ExecutionContext& context, const TermSet& terms,
+                   const std::function<void(std::string_view chunk)>& write_chunk);
+void import_chunks(ExecutionContext& context, TermSet& terms, const ChunkSource& read_chunk);
 
 // Returns the part of the digest that the chunks' terms contribute, without storing them. Such parts are added.
-std::array<uint64_t, 2> hash_chunks(WorkerOperator& state,
-                                    const std::function<std::optional<std::string>()>& read_chunk);
+std::array<uint64_t, 2> hash_chunks(ExecutionContext& context, const KeyFormat& format, ColumnLayout layout,
+                                    const ChunkSource& read_chunk);
 
 // Collective. Returns 128 bits in hexadecimal that do not depend on the order or the location of the terms.
-// `chunk_hash` is that of this worker's terms that are not in `state` or `buckets`.
-std::string compute_operator_digest(WorkerOperator& state, const BucketedTerms* buckets, const SymmetryGroup& symmetry,
-                                    std::optional<uint64_t> frame_hash, const std::array<uint64_t, 2>& chunk_hash = {});
+// `chunk_hash` is that of this worker's terms that are not in `terms`.
+std::string compute_operator_digest(ExecutionContext& context, const TermSet& terms, const OperatorFrame& frame,
+                                    uint32_t arithmetic_version, const std::array<uint64_t, 2>& chunk_hash = {});
 
 // Collective. Returns the squared norm of an operator without orbits.
-WideFixedPoint compute_squared_norm(WorkerOperator& state, const BucketedTerms* buckets);
+WideFixedPoint compute_squared_norm(ExecutionContext& context, const TermSet& terms, const OrbitMap* orbits);
 
-// Visits the terms as Pauli strings under `basis`, with their coefficients divided by `scale`.
-void visit_pauli_terms(const WorkerOperator& state, const BucketedTerms* buckets, const Basis& basis, double scale,
-                       const std::function<void(const SparsePauli& pauli, double coefficient)>& visit_term);
+// These two visit the full operator as unscaled Pauli strings, from the calling thread. Here, the identity and the
+// conserved terms belong to rank 0.
+void visit_pauli_terms(const TermSet& terms, const OperatorFrame& frame, uint32_t rank,
+                       const PauliTermVisitor& visit_term);
+// `read_chunk` returns all chunks of a checkpoint. Memory use does not depend on their number.
+void visit_chunk_pauli_terms(const ChunkSource& read_chunk, const OperatorFrame& frame,
+                             const PauliTermVisitor& visit_term);
 
 }  // namespace paulimesh

@@ -5,12 +5,14 @@
 #include <algorithm>
 #include <numeric>
 
+#include "base/charged_allocation.h"
+#include "engine/observers/gradient_observer.h"
+#include "engine/observers/value_observer.h"
 #include "engine/orbit_rounds/orbit_round_runner.h"
 #include "engine/orbits/string_mapper.h"
 #include "engine/rounds/probes.h"
 #include "engine/steps/operator_io.h"
 #include "engine/streaming/single_round_executor.h"
-#include "engine/support/charged_allocation.h"
 #include "engine/transforms/transforms.h"
 
 namespace paulimesh {
@@ -23,28 +25,6 @@ std::unique_ptr<RoundExecutor> make_executor(const Program& program, const Engin
   return std::make_unique<SingleRoundExecutor>(program, options, terms);
 }
 
-double choose_norm_scale(const Program& program) {
-  constexpr double kMinUnscaledMagnitude = 0x1p-256;
-  constexpr double kNormScale = 0x1p700;  // Moves every smaller magnitude into [2^-374, 2^444].
-  const auto is_small = [](const CompiledTerm& term) { return std::abs(term.coefficient) < kMinUnscaledMagnitude; };
-  const bool may_underflow = !program.observable.empty() && std::ranges::all_of(program.observable, is_small) &&
-                             std::ranges::all_of(program.conserved_terms, is_small);
-  return may_underflow && program.arithmetic_version >= 5 ? kNormScale : 1;
-}
-
-// Adds `terms` to the last repetition of `result`.
-void add_conserved_terms(std::span<const CompiledTerm> terms, const Evaluator& evaluator, RunResult& result) {
-  PauliString string;
-  for (const CompiledTerm& term : terms) {
-    evaluator.get_basis().multiply_modes(term.modes, string);
-    for (size_t state = 0; state < result.values.size(); ++state)
-      result.values[state].back() += term.coefficient * evaluator.get_expectation(string, state);
-    const double coefficient = term.coefficient * result.norm_scale;
-    result.steps.back().retained_norm_squared += coefficient * coefficient;
-  }
-  result.steps.back().term_count += terms.size();
-}
-
 // Up to this many terms, a step that exceeds a partition's capacity goes on, so that the error names the capacity that
 // all of it needs. The bound is fixed, since the error must not depend on the memory.
 constexpr uint64_t kMaxRefusedTermCount = 1 << 16;
@@ -52,29 +32,49 @@ constexpr uint64_t kMaxRefusedTermCount = 1 << 16;
 // Up to this many stored terms, most passes over the operator take less time than starting all threads.
 constexpr size_t kMaxShortTaskTermCount = 1 << 14;
 
-// On several workers, tasks wait for each other's messages. The time of a correction does not follow the term count.
-// The first task of an indexed round would take all of its work, however much the operator grows.
-bool has_short_tasks(const Program& program, const WorkerOperator& terms, const BucketedTerms* buckets) {
-  if (terms.workers.get_size() > 1 || program.computes_corrections) return false;
-  if (buckets != nullptr) return buckets->get_term_count() <= kMaxShortTaskTermCount;
-  return program.round_path == RoundPath::kOrbitRounds &&
-         terms.table->get_store().get_blocks().size() * kBlockSize <= kMaxShortTaskTermCount;
+std::vector<std::unique_ptr<StepObserver>> create_observers(const StepContext& context,
+                                                            const StepExtensions& extensions) {
+  std::vector<std::unique_ptr<StepObserver>> observers;
+  observers.push_back(std::make_unique<ValueObserver>(context));
+  observers.push_back(std::make_unique<GradientObserver>(context));
+  for (const ObserverFactory& create_observer : extensions.observer_factories)
+    observers.push_back(create_observer(context));
+  return observers;
 }
 
 }  // namespace
 
-StepRunner::StepRunner(const Program& program, const EngineOptions& options, const ProgramScales& scales,
-                       WorkerOperator& terms, RunState& run, Progress& progress)
-    : program_(program),
-      options_(options),
-      scales_(scales),
-      terms_(terms),
-      run_(run),
+StepRunner::StepRunner(const StepContext& context, Progress& progress, const StepExtensions& extensions)
+    : program_(context.program),
+      options_(context.options),
+      scales_(context.scales),
+      terms_(context.terms),
+      run_(context.run),
       progress_(progress),
-      corrector_(program, options, scales, terms, run),
-      executor_(make_executor(program, options, terms, run.balance)),
-      scaling_spans_(program, terms.format, terms.budget),
-      requested_thread_count_(options.thread_count) {}
+      select_cutoffs_(extensions.select_cutoffs),
+      observers_(create_observers(context, extensions)),
+      executor_(make_executor(program_, options_, terms_, run_.balance)),
+      scaling_spans_(program_, terms_.format, terms_.context.budget),
+      requested_thread_count_(options_.thread_count) {}
+
+void StepRunner::save_observers() {
+  run_.observer_fields = nlohmann::json::object();
+  for (const auto& observer : observers_) observer->save_state(run_.observer_fields);
+}
+
+void StepRunner::restore_run() {
+  try {
+    for (const auto& observer : observers_) observer->restore_state(run_.observer_fields);
+  } catch (const nlohmann::json::exception& error) {
+    throw std::runtime_error(fmt::format("the checkpoint's state is invalid: {}", error.what()));
+  }
+  terms_.identity_coefficient = run_.identity_coefficient;
+  if (!run_.streamed_modes.empty()) executor_->create_empty_buckets(run_.streamed_modes);
+}
+
+OperatorFrame StepRunner::make_frame() const {
+  return make_operator_frame(program_, run_.step_index, scales_.operator_scale, terms_.identity_coefficient);
+}
 
 void StepRunner::load_observable(uint32_t rank) {
   executor_->clear_terms();
@@ -105,24 +105,39 @@ void StepRunner::load_observable(uint32_t rank) {
 void StepRunner::run_step() {
   const ScheduledStep step = get_scheduled_step(program_, run_.step_index);
   step_start_time_ = std::chrono::steady_clock::now();
-  terms_.workers.take_waiting_seconds();
+  terms_.context.workers.take_waiting_seconds();
   step_waiting_seconds_ = 0;
   const auto initial_term_count = static_cast<double>(run_.balance.term_count);
   if (options_.partition_capacity) partition_counts_ = count_partition_terms();
-  corrector_.begin_step(step);
+  update_cutoffs();
+  for (const auto& observer : observers_) observer->begin_step(step);
   apply_operations(step);
   if (refusal_) throw CapacityExceeded(*refusal_);
-  if (corrector_.reads_terms(step)) executor_->restore_table();
-  corrector_.end_step(step);
-  if (step.ends_pass && !step.is_backward && step.state_index == 0)
-    run_.result.operator_digest =
-        compute_operator_digest(terms_, get_bucketed_terms(), program_.symmetry,
-                                compute_frame_hash(program_, run_.step_index + 1, scales_.operator_scale));
+  for (const auto& observer : observers_) {
+    observer->read_terms(step, get_term_set());
+    if (observer->reads_table(step)) executor_->restore_table();
+    observer->end_step(step);
+  }
   run_.balance.growth = static_cast<double>(run_.balance.term_count) / std::max(1.0, initial_term_count);
-  const BucketedTerms* buckets = get_bucketed_terms();
-  run_.streamed_modes = buckets != nullptr ? buckets->get_order().list_even_modes() : ModeList();
-  terms_.pool.set_expects_short_tasks(false);
+  run_.streamed_modes = executor_->list_streamed_modes();
   ++run_.step_index;
+  if (step.ends_pass && !step.is_backward && step.state_index == 0) {
+    run_.result.operator_digest =
+        compute_operator_digest(terms_.context, get_term_set(), make_frame(), program_.arithmetic_version);
+  }
+  terms_.context.pool.set_expects_short_tasks(false);
+}
+
+void StepRunner::update_cutoffs() {
+  const StepCutoffs cutoffs = select_cutoffs_(program_, run_);
+  terms_.truncation.cutoff = cutoffs.cutoff * scales_.operator_scale;
+  terms_.truncation.branch_cutoff = cutoffs.branch_cutoff * scales_.operator_scale;
+}
+
+// On several workers, tasks wait for each other's messages. The time of a correction does not follow the term count.
+bool StepRunner::has_short_tasks() const {
+  return terms_.context.workers.get_size() == 1 && !program_.computes_corrections &&
+         executor_->has_short_tasks(kMaxShortTaskTermCount);
 }
 
 const Evaluator* StepRunner::prepare_evaluator(const ScheduledStep& step) {
@@ -131,7 +146,7 @@ const Evaluator* StepRunner::prepare_evaluator(const ScheduledStep& step) {
   if (step.state_index > 0 && !step.ends_pass) return nullptr;
   if (evaluator_ && &evaluator_->get_basis() == growth_step.basis.get()) return evaluator_.get();
   evaluator_.reset();
-  evaluator_ = make_charged_object<Evaluator>(terms_.budget, options_.cancelled, *growth_step.basis, program_,
+  evaluator_ = make_charged_object<Evaluator>(terms_.context.budget, options_.cancelled, *growth_step.basis, program_,
                                               terms_.orbits.get());
   return evaluator_.get();
 }
@@ -180,7 +195,8 @@ void StepRunner::apply_operations(const ScheduledStep& step) {
 }
 
 void StepRunner::apply_transform(const Operation& operation, bool is_inverse) {
-  discard_cache();
+  // The cache of orbit rounds holds only functions of keys, and noise moves no term.
+  if (!terms_.orbits || !std::holds_alternative<NoiseLayer>(operation)) discard_cache();
   if (const auto* change = std::get_if<BasisChange>(&operation)) {
     change_basis(terms_, is_inverse ? *change->to : *change->from, is_inverse ? *change->from : *change->to);
   } else if (const auto* check = std::get_if<WeightCheck>(&operation)) {
@@ -198,13 +214,13 @@ void StepRunner::run_rounds(const ScalingSpan& scaling_span, const ScheduledStep
     const RoundTable& round = scaling_span.rounds[end - 1];
     if (round.continues_group) continue;
     check_cancellation(options_.cancelled);
-    if (const uint32_t thread_count = requested_thread_count_; thread_count != terms_.pool.get_thread_count()) {
+    if (const uint32_t thread_count = requested_thread_count_; thread_count != terms_.context.pool.get_thread_count()) {
       terms_.set_thread_count(thread_count);
       for (Workspace& workspace : terms_.workspaces) workspace.sums.resize(sum_count);
     }
-    terms_.pool.set_expects_short_tasks(has_short_tasks(program_, terms_, get_bucketed_terms()));
+    terms_.context.pool.set_expects_short_tasks(has_short_tasks());
     executor_->run_group(scaling_span, std::exchange(begin, end), end, position);
-    terms_.pool.set_expects_short_tasks(has_short_tasks(program_, terms_, get_bucketed_terms()));
+    terms_.context.pool.set_expects_short_tasks(has_short_tasks());
   }
 }
 
@@ -213,63 +229,20 @@ void StepRunner::apply_deferred_scaling(const ScalingSpan& scaling_span, const S
   if (options_.partition_capacity) check_partition_capacity();
   const GrowthStep& growth_step = program_.steps[step.program_step];
   const bool ends_step = end_position == growth_step.operations->size();
-  const bool evaluates = ends_step && prepare_evaluator(step) != nullptr;
-  const bool sets_adjoint = evaluates && step.ends_pass && has_backward_passes(program_);
-  const bool has_forward_mode = has_forward_mode_gradient(program_);
-  const ScalingContext context{
-      .table = *terms_.table,
-      .scaling_span = scaling_span,
-      .cutoff = terms_.get_scaling_cutoff(ends_step, step.is_backward),
-      .evaluator = evaluates ? evaluator_.get() : nullptr,
-      .value_scale = scales_.value_scale,
-      .adjoint_state = sets_adjoint ? std::optional(step.state_index) : std::nullopt,
-      .orbits = terms_.orbits.get(),
-      .keeps_adjoints = !ends_step,
-      .evaluated_column = has_forward_mode && step.state_index > 0 ? kTangentColumn : kCoefficientColumn};
-  const ScalingKey key{growth_step.operations.get(), end_position, evaluates ? growth_step.basis.get() : nullptr};
+  const ScalingPass pass{step, scaling_span, ends_step, ends_step ? prepare_evaluator(step) : nullptr};
+  ScalingContext context{.table = *terms_.table,
+                         .scaling_span = scaling_span,
+                         .cutoff = terms_.get_scaling_cutoff(ends_step, step.is_backward),
+                         .evaluator = pass.evaluator,
+                         .value_scale = scales_.value_scale,
+                         .adjoint_state = std::nullopt,
+                         .orbits = terms_.orbits.get(),
+                         .keeps_adjoints = !ends_step};
+  for (const auto& observer : observers_) observer->configure_pass(pass, context);
+  const Basis* evaluated_basis = pass.evaluator != nullptr ? growth_step.basis.get() : nullptr;
+  const ScalingKey key{growth_step.operations.get(), end_position, evaluated_basis};
   const std::vector<WideFixedPoint> sums = scale_terms(context, key, !(ends_step && step.ends_pass));
-
-  const auto unscale_sum = [&](size_t index) { return convert_to_double(sums[index]) / scales_.value_scale; };
-  RunResult& result = run_.result;
-  if (evaluates && step.state_index == 0) {
-    for (size_t state = 0; state < result.values.size(); ++state) {
-      result.values[state].push_back((unscale_sum(state) + terms_.identity_coefficient) / scales_.operator_scale);
-    }
-    if (result.steps.empty()) result.norm_scale = choose_norm_scale(program_);
-    result.steps.push_back(run_.balance.make_record(growth_step.end_layer, scales_.operator_scale, result.norm_scale));
-    add_conserved_terms(program_.conserved_terms, *context.evaluator, result);
-  }
-  if (has_forward_mode && ends_step && step.ends_pass)
-    record_forward_derivatives(step, sums, *scaling_span.probe_settings);
-  if (!step.is_backward) return;
-  std::vector<double>& gradient = run_.partial_gradient;
-  gradient.resize(program_.parameter_count);
-  // Each rotated pair stands for all its images.
-  const double image_count = program_.symmetry.get_order();
-  for (const RoundTable& round : scaling_span.rounds) {
-    for (size_t index = 0; index < round.gates.size(); ++index) {
-      for (const ParameterTerm& term : round.gates[index].source->derivatives) {
-        gradient[term.parameter] +=
-            term.scale * image_count * unscale_sum(size_t{round.first_word} * 64 + index) / scales_.operator_scale;
-      }
-    }
-  }
-  if (ends_step && step.ends_pass) result.gradients.push_back(std::exchange(gradient, {}));
-}
-
-void StepRunner::record_forward_derivatives(const ScheduledStep& step, std::span<const WideFixedPoint> sums,
-                                            const ProbeSettings& settings) {
-  std::vector<double>& derivatives = run_.partial_gradient;
-  const size_t state_count = program_.initial_states.size();
-  for (size_t state = 0; step.state_index > 0 && state < state_count; ++state) {
-    derivatives.push_back(convert_to_double(sums[state]) / scales_.value_scale /
-                          settings.tangent_scales[step.state_index - 1] / scales_.operator_scale);
-  }
-  if (step.state_index < program_.parameter_count) return;
-  run_.result.gradients.resize(state_count);
-  for (size_t index = 0; index < derivatives.size(); ++index)
-    run_.result.gradients[index % state_count].push_back(derivatives[index]);
-  derivatives.clear();
+  for (const auto& observer : observers_) observer->record_pass(pass, sums);
 }
 
 void StepRunner::verify_terms() {
@@ -277,12 +250,12 @@ void StepRunner::verify_terms() {
   const ScalingSpan scaling_span = build_scaling_span({}, false, terms_.format, terms_.algebra);
   for (Workspace& workspace : terms_.workspaces) workspace.sums.clear();
   // The traffic of moving terms is no propagation traffic.
-  terms_.workers.take_sent_bytes();
-  terms_.workers.take_exchange_count();
+  terms_.context.workers.take_sent_bytes();
+  terms_.context.workers.take_exchange_count();
   scale_terms({*terms_.table, scaling_span, kNoCutoff, nullptr, 1, std::nullopt, nullptr, terms_.orbits.get()},
               std::nullopt, false);
   // This scaling pass is no step, and a worker that has just joined does not know the times of the last one.
-  progress_.worker_busy_seconds.assign(terms_.workers.get_size(), 0);
+  progress_.worker_busy_seconds.assign(terms_.context.workers.get_size(), 0);
 }
 
 std::vector<WideFixedPoint> StepRunner::scale_terms(const ScalingContext& context, const std::optional<ScalingKey>& key,
@@ -290,12 +263,12 @@ std::vector<WideFixedPoint> StepRunner::scale_terms(const ScalingContext& contex
   executor_->scale_terms(context, key);
 
   // One reduction carries the sums, the damped norm, each worker's term count and busy time, and the totals.
-  WorkerGroup& workers = terms_.workers;
+  WorkerGroup& workers = terms_.context.workers;
   std::vector<WideFixedPoint> sums(terms_.workspaces.front().sums.size() + 1);
   const size_t sum_count = kWideWordCount * sums.size();  // In words.
   const size_t worker_count = workers.get_size();
   std::vector<uint64_t> words(sum_count + 2 * worker_count);
-  StepTotals totals{.wire_bytes = workers.take_sent_bytes(), .memory_bytes = terms_.budget.get_peak_bytes()};
+  StepTotals totals{.wire_bytes = workers.take_sent_bytes(), .memory_bytes = terms_.context.budget.get_peak_bytes()};
   for (Workspace& workspace : terms_.workspaces) {
     totals += std::exchange(workspace.totals, {});
     for (size_t index = 0; index + 1 < sums.size(); ++index) sums[index] += workspace.sums[index];
@@ -322,7 +295,7 @@ std::vector<WideFixedPoint> StepRunner::scale_terms(const ScalingContext& contex
   WideNorms wide_norms{.damped_norm = sums.back(), .retained_norm = {}};
   sums.pop_back();
   if (run_.balance.exceeds_fixed_point(wide_norms.damped_norm))
-    wide_norms.retained_norm = compute_squared_norm(terms_, get_bucketed_terms());
+    wide_norms.retained_norm = compute_squared_norm(terms_.context, get_term_set(), terms_.orbits.get());
   run_.balance.add_totals(total, context.scaling_span.gate_count, terms_.truncation, program_, wide_norms);
   executor_->finish_span(total, precedes_rounds && context.cutoff != kNoCutoff);
   progress_.cache_bytes = executor_->get_cache_bytes();
@@ -344,7 +317,7 @@ void StepRunner::record_statistics(const StepTotals& totals) {
   statistics.branch_count += totals.branch_count;
   statistics.remote_branch_count += totals.sent_count;
   statistics.wire_bytes += totals.wire_bytes;
-  statistics.exchange_count += terms_.workers.take_exchange_count();
+  statistics.exchange_count += terms_.context.workers.take_exchange_count();
   statistics.swept_term_count += totals.swept_stored_count;
   statistics.peak_stored_term_count = std::max(statistics.peak_stored_term_count, totals.swept_stored_count);
   statistics.symmetry_group_order = program_.symmetry.get_order();
@@ -360,7 +333,7 @@ void StepRunner::record_statistics(const StepTotals& totals) {
 
 std::vector<uint64_t> StepRunner::count_partition_terms() {
   std::vector<uint64_t> counts = terms_.count_partition_terms(true);
-  terms_.workers.sum_words(counts);
+  terms_.context.workers.sum_words(counts);
   return counts;
 }
 

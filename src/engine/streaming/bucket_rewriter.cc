@@ -13,7 +13,7 @@ BucketRewriter::BucketRewriter(BucketedTerms& terms, const ModeOrder& input_orde
       decoder_(input_order_, terms.state_.format),
       target_(std::move(target)),
       kernels_(terms.make_kernels()),
-      buffers_(terms.state_.pool.get_thread_count()) {
+      buffers_(terms.state_.context.pool.get_thread_count()) {
   terms_.start_pass(target_);
 }
 

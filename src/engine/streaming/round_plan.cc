@@ -41,8 +41,8 @@ constexpr uint64_t kBatchBytesPerTerm = 400;
 
 bool has_oversized_bucket(const WorkerOperator& state, const BucketedTerms& terms) {
   const uint64_t term_count = terms.get_term_count();
-  const uint64_t thread_count = state.pool.get_thread_count();
-  const uint64_t memory_limit = state.budget.get_free_bytes() / (kBatchBytesPerTerm * thread_count);
+  const uint64_t thread_count = state.context.pool.get_thread_count();
+  const uint64_t memory_limit = state.context.budget.get_free_bytes() / (kBatchBytesPerTerm * thread_count);
   const uint64_t serial_limit = std::max(kMinSerialBucketSize, 4 * term_count / thread_count);
   return std::ranges::max(terms.get_bucket_sizes()) >
          std::max(
@@ -53,8 +53,8 @@ bool has_oversized_bucket(const WorkerOperator& state, const BucketedTerms& term
 
 uint64_t choose_bucket_count(const WorkerOperator& state, const BucketedTerms& terms, uint64_t term_count,
                              double growth) {
-  const uint64_t thread_count = state.pool.get_thread_count();
-  const bool is_distributed = state.workers.get_size() > 1;
+  const uint64_t thread_count = state.context.pool.get_thread_count();
+  const bool is_distributed = state.context.workers.get_size() > 1;
   const uint64_t cached_count = term_count / std::max(kPreferredBucketSize, kMinBucketSizePerThread * thread_count);
   // A small operator can grow a hundredfold in a round, and too few buckets cost more than too many. It stays well
   // below the number of terms at the cutoff that its norm allows.
@@ -66,7 +66,7 @@ uint64_t choose_bucket_count(const WorkerOperator& state, const BucketedTerms& t
   uint64_t count = std::min(std::max(cached_count, parallel_count), kCachedBucketCount);
   // Open chunks can also be those that an earlier peak has left. Fewer buckets would need larger buffers, which cannot.
   const uint64_t bucket_bytes = kMinFreeBytesPerOpenChunk * thread_count;
-  if (const uint64_t free_bytes = state.budget.get_free_bytes(); free_bytes < count * bucket_bytes)
+  if (const uint64_t free_bytes = state.context.budget.get_free_bytes(); free_bytes < count * bucket_bytes)
     count = std::min(count, (free_bytes + terms.count_free_chunk_bytes()) / bucket_bytes);
   return std::clamp<uint64_t>(
       std::max(count, term_count / (is_distributed ? kLargeCrossingBucketSize : kLargeBucketSize)), 1, kMaxBucketCount);
@@ -89,12 +89,12 @@ RoundPlan plan_round(WorkerOperator& state, BucketedTerms& terms, const RoundHis
   const auto growth = static_cast<uint64_t>(std::lround(std::clamp(expected_growth, 1.0, kMaxGrowth)));
   words[kPreferredWindow] = std::clamp(std::max(history.peak_term_count, expected_count) / kWindowDivisor / growth,
                                        kMinWindowTermCount, kMaxWindowTermCount);
-  words[kInvertedAffordableWindow] =
-      ~(state.budget.get_free_bytes() / (kMinFreeBytesPerWindowColumn * state.layout.get_column_count() * growth));
+  words[kInvertedAffordableWindow] = ~(state.context.budget.get_free_bytes() /
+                                       (kMinFreeBytesPerWindowColumn * state.layout.get_column_count() * growth));
   for (size_t position = 0; position < position_count; ++position)
     words.push_back(test_bit(terms.get_support(), position) ? 1 : 0);
   words.insert(words.end(), own_sizes.begin() + terms.get_hash_count(), own_sizes.end());
-  state.workers.maximize_words(words);
+  state.context.workers.maximize_words(words);
 
   RoundPlan plan;
   plan.next_bucket_count = words[kBucketCount];

@@ -16,11 +16,11 @@ void SingleRoundExecutor::run_group(const ScalingSpan& scaling_span, size_t firs
 }
 
 void SingleRoundExecutor::scale_terms(ScalingContext context, const std::optional<ScalingKey>& key) {
-  if (!key && get_bucketed_terms() != nullptr) return streams_.get_terms().add_term_totals();
+  if (!key && has_buckets()) return streams_.get_terms().add_term_totals();
   if (key) {
     const std::pair scaling(*key, is_backward_);
     const bool repeats_scaling = std::exchange(latest_scaling_, scaling) == scaling;
-    context.dictionaries = terms_.table->prepare_factor_codes(repeats_scaling && get_bucketed_terms() == nullptr);
+    context.dictionaries = terms_.table->prepare_factor_codes(repeats_scaling && !has_buckets());
   }
   const bool is_sweep = key && !context.keeps_adjoints;
   if (!streams_.finish_scaling()) {
@@ -28,7 +28,7 @@ void SingleRoundExecutor::scale_terms(ScalingContext context, const std::optiona
   } else if (is_sweep && streams_.defers_sweep()) {
     sweep_scaled_terms(context);
   }
-  if (context.cutoff == kNoCutoff || get_bucketed_terms() != nullptr) return;
+  if (context.cutoff == kNoCutoff || has_buckets()) return;
   terms_.orbits ? terms_.table->erase_zero_terms() : terms_.table->reclaim_slots();
 }
 
@@ -44,11 +44,10 @@ void SingleRoundExecutor::sweep_scaled_terms(const ScalingContext& context) {
                        context.adjoint_state, nullptr, context.orbits});
 }
 
-BucketedTerms* SingleRoundExecutor::prepare_move(uint64_t expected_count) {
+void SingleRoundExecutor::prepare_move(uint64_t expected_count) {
   BucketedTerms& terms = streams_.get_terms();
   streams_.discard_bucket_function();
   if (terms.has_memory_for_table(expected_count)) terms.restore_table();
-  return terms.has_terms() ? &terms : nullptr;
 }
 
 void SingleRoundExecutor::clear_terms() {
@@ -56,8 +55,13 @@ void SingleRoundExecutor::clear_terms() {
   terms_.clear_terms();
 }
 
-const BucketedTerms* SingleRoundExecutor::get_bucketed_terms() const {
-  return streams_.get_terms().has_terms() ? &streams_.get_terms() : nullptr;
+ModeList SingleRoundExecutor::list_streamed_modes() const {
+  return has_buckets() ? streams_.get_terms().get_order().list_even_modes() : ModeList();
+}
+
+TermSet& SingleRoundExecutor::get_term_set() {
+  if (has_buckets()) return bucket_terms_;
+  return table_terms_;
 }
 
 }  // namespace paulimesh

@@ -5,10 +5,10 @@
 #include <span>
 #include <vector>
 
+#include "base/buffer.h"
 #include "compiler/symmetry/symmetry_finder.h"
 #include "engine/orbits/orbit_map.h"
 #include "engine/streaming/mode_order.h"
-#include "engine/support/buffer.h"
 
 namespace paulimesh {
 

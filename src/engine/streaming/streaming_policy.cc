@@ -2,6 +2,10 @@
 
 #include <algorithm>
 
+// Streamed rounds store orbits from the order 4 on, on up to 320 qubits. Without orbits, streaming needs AVX2, 4 MiB
+// for each thread, no `partition_capacity`, no weight limit other than `max_weight` on spins without a gradient, and at
+// most 640 modes and 512 gates in use in a round. Noise, basis changes and corrections restore the table.
+
 namespace paulimesh {
 namespace {
 
@@ -47,11 +51,13 @@ void StreamingPolicy::start_step(const StepDescription& step) {
 }
 
 bool StreamingPolicy::supports_streaming() const {
-  const bool has_weight_limit = std::ranges::any_of(step_.operations, [](const Operation& operation) {
+  const bool has_unsupported_limit = std::ranges::any_of(step_.operations, [&](const Operation& operation) {
     const Round* round = std::get_if<Round>(&operation);
-    return round != nullptr && round->weight_basis;
+    return round != nullptr && round->weight_basis &&
+           (program_.gradient || !state_.get_weight_table(*round->weight_basis).find_max_pair_count());
   });
-  return state_.orbits || !(has_weight_limit || options_.partition_capacity);
+  // A streamed scaling pass cannot evaluate the tangents.
+  return state_.orbits || !(has_unsupported_limit || program_.has_noisy_gradient || options_.partition_capacity);
 }
 
 bool StreamingPolicy::prefers_streaming(const ScalingSpan& first_span, bool has_buckets) const {
@@ -59,8 +65,9 @@ bool StreamingPolicy::prefers_streaming(const ScalingSpan& first_span, bool has_
   if (options_.streams_rounds) return *options_.streams_rounds;
   // Without byte shuffles, a NibbleMatrix is slow.
   if (std::min(options_.instruction_set, detect_instruction_set()) == InstructionSet::kBaseline) return false;
-  const uint64_t spare_bytes = state_.budget.get_free_bytes() + state_.budget.get_used_bytes() / kSavedBytesDivisor;
-  if (!has_buckets && spare_bytes / kMinFreeBytesPerThread < state_.pool.get_thread_count()) return false;
+  const uint64_t spare_bytes =
+      state_.context.budget.get_free_bytes() + state_.context.budget.get_used_bytes() / kSavedBytesDivisor;
+  if (!has_buckets && spare_bytes / kMinFreeBytesPerThread < state_.context.pool.get_thread_count()) return false;
   if (step_.term_count >= rejected_term_count_ / 2) return false;
   const auto round_count = static_cast<size_t>(std::ranges::count_if(step_.operations, is_round));
   const size_t table_read_count = step_.operations.size() - round_count + (is_table_read_ ? 1 : 0);

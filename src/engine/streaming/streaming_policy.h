@@ -10,7 +10,7 @@ namespace paulimesh {
 // Decides whether this worker prefers streamed rounds to rounds through the index. It affects no bit of a result.
 class StreamingPolicy {
  public:
-  StreamingPolicy(const WorkerOperator& state, const Program& program, const EngineOptions& options)
+  StreamingPolicy(WorkerOperator& state, const Program& program, const EngineOptions& options)
       : state_(state), program_(program), options_(options) {}
 
   [[nodiscard]] bool prefers_identity_order() const;
@@ -26,7 +26,7 @@ class StreamingPolicy {
   void record_table_request() { has_table_request_ = true; }
 
  private:
-  const WorkerOperator& state_;
+  WorkerOperator& state_;
   const Program& program_;
   const EngineOptions& options_;
   StepDescription step_;

@@ -6,8 +6,25 @@
 #include <numeric>
 #include <utility>
 
-#include "engine/support/bit_stream.h"
+#include "base/bit_stream.h"
 #include "engine/terms/column_layout.h"
+
+// The first byte of a chunk gives its kind; engine/matrix/term_chunks.cc has the kind `B`.
+//
+// - `M`, the partition map: the mode labels, each label's partition and each partition's owner. Each is a 4-byte count
+//   and 2-byte values.
+// - `T`, terms, which is only read. A term is a length byte, that many bytes of its packed key without trailing zeros,
+//   and its coefficients as doubles. Length 0 is followed by one bit for each mode, in 8-byte words.
+// - `P`, packed terms, with one zstd frame for each of these byte streams:
+//   1. each key's count of leading fields shared with the previous key, of at most 56 bits;
+//   2. each key's field count;
+//   3. a symbol for each field that is not shared;
+//   4. the terms with long keys, as in `T`;
+//   5. for each column, three streams: the low six bytes, the seventh and the eighth byte of each double.
+//
+// A dense key's fields are its bytes, which are their own symbols. A sparse key's fields are its modes plus 1,
+// descending; a symbol is the previous field, at first the mode count plus 1, minus this one. A symbol below 223 is one
+// byte. Others are 223 + symbol / 256, then symbol % 256.
 
 namespace paulimesh {
 namespace {

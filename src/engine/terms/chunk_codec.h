@@ -14,7 +14,7 @@ struct ZSTD_DCtx_s;
 
 namespace paulimesh {
 
-// Converts between term records and the packed form of docs/formats.md, which has a little over half their size.
+// Converts between term records and the packed form of chunk_codec.cc, which has a little over half their size.
 //
 // A key is a sequence of fields: the modes of a sparse key, or the bytes of a dense one. The terms are sorted by their
 // first fields, and each omits the fields that it shares with its predecessor. Values with the same distribution form

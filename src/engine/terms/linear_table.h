@@ -8,7 +8,7 @@
 
 #include <boost/align/aligned_allocator.hpp>
 
-#include "engine/support/buffer.h"
+#include "base/buffer.h"
 #include "engine/terms/key_format.h"
 #include "pauli/mode_products.h"
 

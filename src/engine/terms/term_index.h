@@ -7,8 +7,8 @@
 #include <bit>
 #include <cstdint>
 
-#include "engine/support/buffer.h"
-#include "engine/support/mapped_region.h"
+#include "base/buffer.h"
+#include "base/mapped_region.h"
 #include "engine/terms/term_store.h"
 
 namespace paulimesh {

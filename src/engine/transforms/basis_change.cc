@@ -85,11 +85,11 @@ class KeyRewriter {
 
 // Gives every string the label that it had before, so that no term changes its partition.
 void transform_labels(WorkerOperator& state, const Basis& from, const Basis& to) {
-  PartitionMap map = state.ownership->get_map();
+  PartitionMap map = state.context.ownership->get_map();
   std::vector<Label> labels;
   for (const SignedModeList& image : express_modes(to, from)) labels.push_back(map.get_label(image.modes));
   map.mode_labels = std::move(labels);
-  state.ownership.emplace(std::move(map), state.format);
+  state.context.ownership.emplace(std::move(map), state.format);
 }
 
 }  // namespace
@@ -119,7 +119,7 @@ void change_basis(WorkerOperator& state, const Basis& from, const Basis& to) {
     });
   });
   table.reclaim_slots();
-  if (state.ownership) transform_labels(state, from, to);
+  if (state.context.ownership) transform_labels(state, from, to);
 }
 
 }  // namespace paulimesh

@@ -137,13 +137,13 @@ class NoiseTableBuilder {
 
 }  // namespace
 
-NoiseTable build_noise_table(std::span<const NoiseChannel> channels, size_t max_damping_count, const KeyFormat& format,
-                             Algebra algebra) {
+NoiseTable build_noise_table(std::span<const NoiseChannel> channels, std::optional<size_t> max_damping_count,
+                             const KeyFormat& format, Algebra algebra) {
   NoiseTableBuilder builder;
   size_t channel_count = 0;
   std::set<ModeList> damped_strings;
-  while (channel_count < channels.size() && damped_strings.size() < max_damping_count &&
-         builder.get_word_count() < kMaxWordCount) {
+  while (channel_count < channels.size() && (!max_damping_count || (damped_strings.size() < *max_damping_count &&
+                                                                    builder.get_word_count() < kMaxWordCount))) {
     const NoiseChannel& channel = channels[channel_count];
     const auto* damping = std::get_if<CompiledDamping>(&channel);
     if (damping != nullptr && !damped_strings.insert(damping->z_modes).second) break;

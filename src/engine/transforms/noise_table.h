@@ -2,6 +2,7 @@
 
 #include <array>
 #include <cstdint>
+#include <optional>
 #include <span>
 #include <variant>
 #include <vector>
@@ -50,7 +51,8 @@ struct NoiseTable {
 
 // Builds the table of a nonempty prefix of `channels` with at most `max_damping_count` dampings. It damps no qubit
 // twice, since branches merge only after a table, and n dampings of k qubits would give a term (n + 1)^k of them.
-NoiseTable build_noise_table(std::span<const NoiseChannel> channels, size_t max_damping_count, const KeyFormat& format,
-                             Algebra algebra);
+// Without `max_damping_count`, nothing else ends the prefix.
+NoiseTable build_noise_table(std::span<const NoiseChannel> channels, std::optional<size_t> max_damping_count,
+                             const KeyFormat& format, Algebra algebra);
 
 }  // namespace paulimesh

@@ -1,10 +1,12 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
 #include <span>
 #include <vector>
 
 #include "engine/operator/worker_operator.h"
+#include "engine/orbits/string_mapper.h"
 #include "engine/transforms/branch_merger.h"
 #include "engine/transforms/noise_table.h"
 
@@ -30,7 +32,7 @@ class NoiseWalker {
 
   // Indexed by the rank of the owner.
   [[nodiscard]] std::vector<RecordBuffer>& get_records() { return records_; }
-  [[nodiscard]] const WideSum& get_identity_sum() const { return identity_sum_; }
+  [[nodiscard]] const DampedColumnSums& get_identity_sums() const { return identity_sums_; }
 
  private:
   // A string that has yet to pass the fields from mask bit `first_bit` on.
@@ -38,17 +40,20 @@ class NoiseWalker {
     ModeList modes;
     std::vector<uint64_t> mask;
     size_t first_bit = 0;
-    double value = 0;
+    DampedColumns value;
   };
 
   // Returns `value` after all fields, for a term whose branches are all truncated.
-  double apply_byte_effects(const uint64_t* mask, double value);
+  DampedColumns apply_byte_effects(const uint64_t* mask, DampedColumns value);
   // Returns `value` after the fields from `first_bit` on.
-  double walk_fields(const ModeList& modes, const uint64_t* mask, size_t first_bit, double value);
+  DampedColumns walk_fields(const ModeList& modes, const uint64_t* mask, size_t first_bit, DampedColumns value);
   void sum_truncated_branches(double norm, uint64_t count);
   void push_branch(const ModeList& modes, const uint64_t* mask, const NoiseField& field, size_t first_bit,
-                   double value);
+                   DampedColumns value);
   void walk_pending_branches();
+  // Replaces `current_.modes` by their representative, and returns what the branches of the current term's whole orbit
+  // add to it if this one has `value`.
+  DampedColumns map_to_representative(DampedColumns value);
 
   WorkerOperator& state_;
   const NoiseTable& noise_;
@@ -56,10 +61,14 @@ class NoiseWalker {
   uint32_t thread_index_;
   Workspace& workspace_;
   std::vector<RecordBuffer> records_;
-  WideSum identity_sum_;
+  DampedColumnSums identity_sums_;
   std::vector<Branch> pending_;  // A stack. The elements from pending_count_ on only keep their memory.
   size_t pending_count_ = 0;
   Branch current_;
+  std::optional<StringMapper> mapper_;  // Set with a symmetry.
+  uint64_t orbit_size_ = 1;             // Of the current term.
+  // The orbits of Z add up to no identity if an element negates the observable.
+  bool has_identity_branches_ = true;
 };
 
 }  // namespace paulimesh

@@ -3,7 +3,6 @@
 import json
 import os
 import random
-import signal
 import subprocess
 import sys
 import time
@@ -159,8 +158,7 @@ def build_floquet_job(cutoff, **fields):
 
 def restart_worker(cluster, worker_name, memory_mib):
     """Restart one worker with `--memory` of `memory_mib`, so that the workers' limits differ."""
-    os.kill(cluster.pids[worker_name], signal.SIGKILL)
-    time.sleep(0.2)
+    cluster.kill_process(worker_name)
     cluster.options = ("--memory", f"{memory_mib}MiB")
     cluster.start_processes()
     assert wait_until(

@@ -1,4 +1,4 @@
-# Bug 398: open, slow
+# Bug 398: fixed, slow
 """A leader whose machine sends no packet above 1,400 bytes renews its lease, but commits nothing to etcd.
 
 A running job must save a later layer or be paused, as another coordinator reports it. With `--raft-leader` the machine

@@ -31,6 +31,8 @@ job = build_hubbard_job(10, 2e-5, resources={"workers": 1}, checkpoint={"interva
 job["model"].update(
     time_step=0.1, output_steps=[10], occupations=[{"fermi_sea": {"up": n, "down": n}} for n in range(50, 73, 2)]
 )
+# After this gate the states are not Gaussian, so each image of each term is evaluated as a Pauli string, which is slow.
+job["prepare"] = {"gates": [{"gate": "cz", "qubits": [0, 1]}]}
 command = [BINARY, "submit", "-", "--cluster", cluster.config]
 path = (
     "/v1/jobs/"

@@ -1,4 +1,4 @@
-# Bug 485: open, slow
+# Bug 485: fixed, slow
 """Results on a worker with a slow link occupy the leader's task threads, so another user's job stays `running`.
 
 The link of n5 sends 2 Mbit/s. Some of Alice's results are files on n5. Bob's is on a worker with an intact link.

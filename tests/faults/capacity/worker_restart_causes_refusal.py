@@ -6,10 +6,7 @@ growth step beyond capacity. The job must succeed from its saved layer, without 
 `--drain` drains the worker instead, and `--control` leaves out the restart.
 """
 
-import os
-import signal
 import sys
-import time
 
 from capacity_helpers import (
     END_STATES,
@@ -45,8 +42,7 @@ with start_cluster(2, 120) as cluster:
     if "--drain" in sys.argv:
         run_command(cluster, "drain", status["workers"][0])
     elif not IS_CONTROL:
-        os.kill(cluster.pids[status["workers"][0]], signal.SIGKILL)
-        time.sleep(0.1)
+        cluster.kill_process(status["workers"][0])
         cluster.start_processes()
     reported_layers = []
 
@@ -56,9 +52,12 @@ with start_cluster(2, 120) as cluster:
             reported_layers.append(status["layer"])
         return status.get("state") in END_STATES
 
-    wait_until(has_job_ended, 100, 0.02)
+    highest_layer = -1
+    while not wait_until(has_job_ended, 100, 0.02) and max(reported_layers, default=-1) > highest_layer:
+        highest_layer = max(reported_layers)
     result = wait_for_result(cluster, job_id, 1)
-    time.sleep(0.5)  # The coordinator writes its log asynchronously.
+    # The coordinator writes its log asynchronously.
+    wait_until(lambda: any(event["job"] == job_id for event in cluster.list_log_events("job_finished")), 30)
     start_layers = list_start_layers(cluster, job_id)[attempt_count:]
     assert IS_CONTROL or "--drain" in sys.argv or start_layers or result["state"] != "succeeded", (
         "precondition: the job ended before the kill"

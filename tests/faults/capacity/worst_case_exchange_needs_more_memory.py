@@ -1,17 +1,5 @@
 # Bug 134: fixed
-"""Two workers of 59 MiB refuse the worst-case exchange, which release 313fcf2 finishes in the same memory.
-
-`--control` runs the job on $PAULIMESH_313FCF2_BINARY.
-"""
-
-import os
-import sys
-
-if "--control" in sys.argv:
-    os.environ["PAULIMESH_BINARY"] = os.environ["PAULIMESH_313FCF2_BINARY"]
-
-import os
-import sys
+"""Two workers of 59 MiB refuse the worst-case exchange, which release 313fcf2 finishes in the same memory."""
 
 from capacity_helpers import build_chain_job, describe_result, exit_with_verdict, run_job, start_cluster
 

@@ -26,7 +26,7 @@ def wait_for_success():
 
 
 def list_workers_in_state(*states):
-    return [worker["name"] for worker in cluster.run_json_command("workers")["workers"] if worker["state"] in states]
+    return [worker["name"] for worker in fetch_document("/v1/cluster")["workers"] if worker["state"] in states]
 
 
 def run_with_lost_response(arguments, is_applied, delay_retry=lambda: None):
@@ -41,7 +41,9 @@ def run_with_lost_response(arguments, is_applied, delay_retry=lambda: None):
         return IS_CONTROL
 
     proxy = TcpProxy(cluster.config["coordinators"][leader_index], inspect_data)
-    completed = cluster.run_command(*arguments, config_path=cluster.write_config("proxy.json", [proxy.url]))
+    # The proxy's checks and `delay_retry` run within the first try, so they count toward --timeout.
+    config_path = cluster.write_config("proxy.json", [proxy.url])
+    completed = cluster.run_command(*arguments, "--timeout", 120, config_path=config_path)
     print(*arguments, "has_triggered:", has_triggered.is_set())
     if completed.returncode != 0:
         errors.append(f"{arguments}: {completed.stderr}")

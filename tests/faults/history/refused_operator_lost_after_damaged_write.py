@@ -12,20 +12,24 @@ import os
 import signal
 import sys
 import time
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
-from cluster_helpers import LocalCluster, build_hubbard_job, wait_until
+from cluster_helpers import LocalCluster, build_hubbard_job
 
+MAX_TRIAL_COUNT = 5
 job = build_hubbard_job(
     50,
     1e-5,
     resources={"workers": 2, "partitions": 16, "partition_capacity": 100000},
     checkpoint={"interval_layers": 100000},
 )
-with LocalCluster("--workers", "2", "--threads", "1", "--memory", "400MiB") as cluster:
+with (
+    LocalCluster("--workers", "2", "--threads", "1", "--memory", "400MiB") as cluster,
+    ThreadPoolExecutor() as executor,
+):
     damaged, paused = (process for process in cluster.config["processes"] if process["role"] == "worker")
     directory = Path(damaged["data_directory"], "files")
-    job_id = cluster.submit_job(job)
 
     def open_partial_file():
         try:
@@ -35,8 +39,15 @@ with LocalCluster("--workers", "2", "--threads", "1", "--memory", "400MiB") as c
         except OSError:
             return None
 
-    descriptor = wait_until(open_partial_file, 30, 0.0002)
-    assert descriptor, cluster.get_status(job_id)
+    # The partial file exists only briefly, so on a loaded machine the poll can miss it.
+    for _ in range(MAX_TRIAL_COUNT):
+        job_id = cluster.submit_job(job)
+        final_status = executor.submit(cluster.wait_for_job, job_id, 30)
+        while not (descriptor := open_partial_file()) and not final_status.done():
+            time.sleep(0.0002)
+        if descriptor:
+            break
+    assert descriptor, f"precondition: no partial file was seen: {cluster.get_status(job_id)}"
     os.kill(paused["pid"], signal.SIGSTOP)
     if "--control" not in sys.argv:
         os.pwrite(descriptor, bytes([os.pread(descriptor, 1, 1000)[0] ^ 1]), 1000)

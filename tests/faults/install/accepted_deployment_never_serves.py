@@ -42,6 +42,7 @@ for faulty_fields, corrected_fields in CASES:
         path.write_text(json.dumps({"machines": [machine]}))
         if (
             run_binary("credentials", path).returncode
+            or run_binary("machine", "init", path, "--name", "n1").returncode
             or run_binary("machine", "start", path, "--name", "n1", "--background").returncode
         ):
             continue

@@ -36,6 +36,7 @@ with Deployment(machine_count=1, etcd_count=1) as deployment:
         ["chown", "-R", str(SERVICE_UID), deployment.directory / "credentials", deployment.directory / "data"],
         check=True,
     )
+    assert deployment.initialize_cluster("n1").returncode == 0
     assert start_as_service_user(deployment).returncode == 0
     assert wait_until(deployment.client.is_serving, 30), "the first start failed"
     if not IS_CONTROL:

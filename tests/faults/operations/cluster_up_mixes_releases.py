@@ -1,7 +1,7 @@
 # Bug 443: fixed
 """`cluster up` of a newer release restarts dead coordinators beside the earlier workers, and no job runs any more.
 
-So it is with dead workers beside the earlier coordinators. Needs PAULIMESH_34BEFEF_BINARY. The command must be refused,
+So it is with dead workers beside the earlier coordinators. Needs PAULIMESH_OTHER_BINARY. The command must be refused,
 and work after the `cluster down` that it names. The manual's order of a rolling upgrade must not be refused.
 """
 
@@ -32,7 +32,7 @@ with tempfile.TemporaryDirectory() as directory:
     config_path = Path(directory) / "cluster.json"
     client = Client(config_path)
     try:
-        assert run_cluster_up(os.environ["PAULIMESH_34BEFEF_BINARY"]).returncode == 0
+        assert run_cluster_up(os.environ["PAULIMESH_OTHER_BINARY"]).returncode == 0
         assert run_cluster_up(BINARY).returncode == 0, "a call that starts no daemon is allowed"
         kill_daemons("coordinator")
         start = run_cluster_up(BINARY)
@@ -51,12 +51,12 @@ with tempfile.TemporaryDirectory() as directory:
 with tempfile.TemporaryDirectory() as directory:
     config_path = Path(directory) / "cluster.json"
     try:
-        assert run_cluster_up(os.environ["PAULIMESH_34BEFEF_BINARY"]).returncode == 0
+        assert run_cluster_up(os.environ["PAULIMESH_OTHER_BINARY"]).returncode == 0
         kill_daemons("worker")
         start = run_cluster_up(BINARY)
         assert start.returncode == 1, start
         assert "cluster down" in start.stderr, start
-        assert run_cluster_up(os.environ["PAULIMESH_34BEFEF_BINARY"]).returncode == 0
+        assert run_cluster_up(os.environ["PAULIMESH_OTHER_BINARY"]).returncode == 0
         for name_prefix in ("worker-0", "coordinator", "worker-1"):
             kill_daemons(name_prefix)
             start = run_cluster_up(BINARY)

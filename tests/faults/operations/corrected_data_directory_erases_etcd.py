@@ -2,9 +2,10 @@
 """A restart in turn erases every etcd member that holds the cluster's data, after one start with the wrong directory.
 
 The cluster is started once with an empty `data_directory` on its three etcd machines (a typing error in `defaults`, or
-a volume that is not mounted), and silently bootstraps an empty cluster. The operator corrects that and restarts the
-machines in turn, waiting for `etcd_member_voting` as docs/operations.md prescribes. Each supervisor sees a quorum of
-the empty cluster, deletes its intact member directory and joins it. All jobs, results and tokens are lost for good.
+a volume that is not mounted), and the operator creates an empty cluster. The operator then corrects the file and
+restarts the machines in turn, waiting for `etcd_member_voting` as docs/operations.md prescribes. Each supervisor sees a
+quorum of the empty cluster, deletes its intact member directory and joins it. All jobs, results and tokens are lost for
+good.
 
 With --control, all machines are stopped before the first starts with the corrected file.
 """
@@ -20,6 +21,7 @@ with Deployment() as deployment:
 
     deployment.defaults["data_directory"] = "dta"
     deployment.write_file()
+    assert deployment.initialize_cluster("n1").returncode == 0
     print("the cluster serves from the empty directories:", deployment.start_cluster(20))
     wrong_path = deployment.path.with_name("wrong.json")
     wrong_path.write_text(deployment.path.read_text())
@@ -29,7 +31,7 @@ with Deployment() as deployment:
     deployment.defaults["data_directory"] = "data"
     deployment.write_file()
     for name in deployment.machines:
-        deployment.stop_machine(name, wrong_path)
+        deployment.stop_machine(name, path=wrong_path)
         deployment.start_machine(name)
         print(name, "votes:", bool(deployment.wait_for_vote(name, 1 if IS_CONTROL else 15)))
 

@@ -6,17 +6,18 @@ build starts the data under new hosts and rebuilds the etcd cluster. The first m
 others, but its supervisor logs that it "has writes that the running cluster lacks" and stays out for good. The cluster
 has two voters, and stops when one of them is lost.
 
-Needs PAULIMESH_34BEFEF_BINARY. All three members must vote. With --control, the current build also writes the data.
+Such a release records only its last leader, so the script deletes the key `paulimesh/history`. All three members must
+vote. With --control, the key stays.
 """
 
-import os
+import base64
 import shutil
 import sys
 import time
 
-from deployment_helpers import BINARY, CONTROL_ROLES, IS_CONTROL, Deployment, build_job, wait_until
+from deployment_helpers import CONTROL_ROLES, IS_CONTROL, Deployment, build_job, wait_until
 
-with Deployment(binary=BINARY if IS_CONTROL else os.environ["PAULIMESH_34BEFEF_BINARY"]) as deployment:
+with Deployment() as deployment:
     client = deployment.client
     assert deployment.start_cluster()
     expected_points = client.compute_results([build_job(keeps_operator=False)])
@@ -24,9 +25,12 @@ with Deployment(binary=BINARY if IS_CONTROL else os.environ["PAULIMESH_34BEFEF_B
     deployment.stop_machine(first_name)
     time.sleep(3)
     assert wait_until(client.is_serving, 30)
+    if not IS_CONTROL:
+        request = {"key": base64.b64encode(b"paulimesh/history").decode()}
+        response = deployment.call_etcd(min(deployment.machines.keys() - {first_name}), "kv/deleterange", request)
+        assert response.get("deleted") == "1", response
     deployment.stop_cluster()
 
-    deployment.binary = client.binary = BINARY
     for index, name in enumerate(list(deployment.machines), 11):
         deployment.set_machine(name, index, CONTROL_ROLES)
         shutil.rmtree(deployment.directory / "credentials/machines" / name)

@@ -1,7 +1,7 @@
-# Bug 462: open
+# Bug 462: fixed
 """A newer `cluster up` restarts a standby coordinator and all workers, and the earlier leader runs no job.
 
-Needs PAULIMESH_34BEFEF_BINARY. The command must be refused, or leave a cluster that runs jobs. With --control, the
+Needs PAULIMESH_OTHER_BINARY. The command must be refused, or leave a cluster that runs jobs. With --control, the
 cluster starts with the current release.
 """
 
@@ -18,7 +18,7 @@ with tempfile.TemporaryDirectory() as directory:
     config_path = Path(directory) / "cluster.json"
     client = Client(config_path)
     try:
-        first_binary = BINARY if IS_CONTROL else os.environ["PAULIMESH_34BEFEF_BINARY"]
+        first_binary = BINARY if IS_CONTROL else os.environ["PAULIMESH_OTHER_BINARY"]
         assert run_binary(*command, binary=first_binary, timeout_seconds=180).returncode == 0
         is_first_leading = client.fetch_document("workers")["leader"] == "coordinator-0"
         names = ("coordinator-1" if is_first_leading else "coordinator-0", "worker-0", "worker-1")

@@ -18,6 +18,9 @@ with Deployment() as deployment:
     expected_points = client.compute_results([build_job(keeps_operator=False)])
     deployment.kill_machines("n2", "n3")
     for delay_seconds in (0.2, 0.4, 0.1, 0.3, 0.6):
+        # etcd commits its database in batches, and before each hash. If the database file lists no member yet, the
+        # forced start removes none and does not log "removed member".
+        assert "hash" in deployment.call_etcd("n1", "maintenance/hash", {})
         deployment.kill_machines("n1")
         deployment.stop_machine("n1")
         offset = len(deployment.read_log("n1", "n1-etcd"))

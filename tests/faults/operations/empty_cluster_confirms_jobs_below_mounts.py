@@ -1,28 +1,36 @@
-# Bug 469: open, slow
-"""All machines reboot and start before their mounts. An empty cluster confirms a result, which the mounts hide.
+# Bug 469: fixed
+"""All machines reboot and start before their mounts. Their empty directories must form no cluster.
 
-The result must stay readable, or the empty cluster must not confirm it. With --control each mount precedes the start.
+Each supervisor names the cause, and the cluster returns by itself after the mounts. With --control each mount precedes
+the start.
 """
 
 from deployment_helpers import IS_CONTROL, build_job, wait_until
 from host_helpers import HostDeployment
 
+
+def read_hidden_log(name):
+    return (deployment.directory / "data" / name / "logs/supervisor.log").read_text()
+
+
+def has_decided(name):
+    return any(text in read_hidden_log(name) for text in ("empty directories form no cluster", "etcd_member_voting"))
+
+
 with HostDeployment(3) as deployment:
-    client = deployment.client
+    client, names = deployment.client, list(deployment.machines)
     assert deployment.start_cluster(180)
-    earlier_points = client.compute_results([build_job(0, keeps_operator=False)])
-    for name in deployment.machines:
+    expected_points = client.compute_results([build_job(0, keeps_operator=False)])
+    for name in names:
         deployment.power_off_host(name)
-    for name in deployment.machines:
+    for name in names:
         deployment.boot_host(name, mounts_disk=IS_CONTROL)
-        deployment.start_machine(name)  # A refusal is correct too.
-    later_points = {}
-    if wait_until(client.is_serving, 60):
-        later_points = client.compute_results([build_job(1, keeps_operator=False)])
-    for name in [] if IS_CONTROL else deployment.machines:
-        deployment.mount_disk(name)
-    if not later_points:
-        assert deployment.start_cluster(180)
-    assert wait_until(lambda: not client.list_unreadable_results(earlier_points), 180)
-    errors = client.list_unreadable_results(later_points, retry_seconds=60)
-    assert not errors, errors
+        assert deployment.start_machine(name).returncode == 0
+    if not IS_CONTROL:
+        assert wait_until(lambda: all(map(has_decided, names)), 180)
+        assert not client.is_serving(), "an empty cluster serves below the mount points"
+        assert not list(deployment.directory.glob("data/*/*-etcd/member")), "an etcd member has started"
+        for name in names:
+            deployment.mount_disk(name)
+    assert wait_until(lambda: not client.list_unreadable_results(expected_points), 180)
+    assert client.compute_results([build_job(1, keeps_operator=False)])

@@ -1,7 +1,7 @@
-# Bug 462: open, slow
+# Bug 462: fixed, slow
 """The release check of `cluster up` counts the workers that the same call removes, so no job runs afterwards.
 
-Needs PAULIMESH_34BEFEF_BINARY. The coordinators and the last worker of an earlier release die, and the newer
+Needs PAULIMESH_OTHER_BINARY. The coordinators and the last worker of an earlier release die, and the newer
 `cluster up --workers 2` must refuse, or leave a cluster that computes. `--control` keeps three workers.
 """
 
@@ -22,7 +22,7 @@ def run_cluster_up(binary, worker_count):
 with tempfile.TemporaryDirectory() as directory:
     config_path = Path(directory) / "cluster.json"
     try:
-        assert run_cluster_up(os.environ["PAULIMESH_34BEFEF_BINARY"], 3).returncode == 0
+        assert run_cluster_up(os.environ["PAULIMESH_OTHER_BINARY"], 3).returncode == 0
         entries = json.loads(config_path.read_text())["processes"]
         pids = [entry["pid"] for entry in entries if entry["name"].startswith(("coordinator", "worker-2"))]
         for pid in pids:

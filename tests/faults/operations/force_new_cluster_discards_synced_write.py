@@ -16,8 +16,8 @@ from deployment_helpers import IS_CONTROL, Deployment, wait_until
 
 with Deployment() as deployment:
     assert deployment.start_cluster()
-    unrevoked_token_id = deployment.send_request("n1", "POST", "/v1/tokens", {"user": "bob"})[1]["id"]
-    token_id = deployment.send_request("n1", "POST", "/v1/tokens", {"user": "alice"})[1]["id"]
+    unrevoked_token_id = deployment.client.issue_token("bob")
+    token_id = deployment.client.issue_token("alice")
     time.sleep(2)
     pids = [
         pid
@@ -26,8 +26,7 @@ with Deployment() as deployment:
     ]
     status, _ = deployment.send_request("n1", "DELETE", f"/v1/tokens/{token_id}")
     time.sleep(2 if IS_CONTROL else 0)
-    for pid in pids:
-        deployment.kill_process(pid)
+    deployment.kill_processes(pids)
     assert status in (200, 204), status
 
     def count_log_entries(name):

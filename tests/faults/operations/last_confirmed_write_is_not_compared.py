@@ -11,7 +11,6 @@ With --control, the power loss comes 1 s after the confirmation.
 """
 
 import os
-import signal
 import subprocess
 import sys
 import time
@@ -48,9 +47,8 @@ with Deployment() as deployment:
         status, document = deployment.send_request("n1", "DELETE", f"/v1/tokens/{token_id}")
         if IS_CONTROL:
             time.sleep(1)
-        for role in ("etcd", "supervisor", "coordinator", "worker"):
-            for machine_pids in pids:
-                os.kill(machine_pids[role], signal.SIGKILL)
+        roles = ("etcd", "supervisor", "coordinator", "worker")
+        deployment.kill_processes([machine_pids[role] for role in roles for machine_pids in pids])
         assert 200 <= status < 300, document
         time.sleep(1)
         run_shell("umount disk; mount -o loop earlier.img disk")

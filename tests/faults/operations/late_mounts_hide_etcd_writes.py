@@ -17,12 +17,14 @@ def count_votes(deployment, name):
     return (directory / "logs/supervisor.log").read_text().count("etcd_member_voting")
 
 
-def reboot_machines(deployment, names):
+def reboot_machines(deployment, names, creates_cluster=False):
     for name in names:
         deployment.power_off_host(name)
     for name in names:
         deployment.boot_host(name, mounts_disk=IS_CONTROL)
         assert deployment.start_machine(name).returncode == 0
+    if creates_cluster:
+        assert deployment.initialize_cluster("n1").returncode == 0
     assert wait_until(lambda: all(count_votes(deployment, name) for name in names), 180)
     assert wait_until(deployment.client.is_serving, 180)
 
@@ -53,10 +55,10 @@ def reboot_in_turn(deployment):
 
 
 def reboot_together(deployment):
-    """An empty cluster starts below the mount points."""
+    """The operator creates an empty cluster below the mount points."""
     assert deployment.start_cluster(180)
     expected_points = compute_result(deployment, 0)
-    reboot_machines(deployment, deployment.machines)
+    reboot_machines(deployment, deployment.machines, creates_cluster=not IS_CONTROL)
     mount_disks(deployment, deployment.machines)
     return expected_points
 

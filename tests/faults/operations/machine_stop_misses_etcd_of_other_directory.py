@@ -17,11 +17,11 @@ with Deployment() as deployment:
     changed_path.write_text(json.dumps(document))
 
     def check_stop_needs_previous_directory():
-        stop = deployment.stop_machine("n3", changed_path)
+        stop = deployment.stop_machine("n3", path=changed_path)
         assert stop.returncode == 1, stop
         assert "previous data_directory" in stop.stderr, stop
         assert deployment.stop_machine("n3").returncode == 0
-        assert deployment.stop_machine("n3", changed_path).returncode == 0
+        assert deployment.stop_machine("n3", path=changed_path).returncode == 0
 
     assert deployment.start_machine("n3").returncode == 0
     check_stop_needs_previous_directory()

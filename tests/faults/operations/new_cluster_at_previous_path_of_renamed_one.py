@@ -1,4 +1,4 @@
-# Bug 505: open, slow
+# Bug 505: fixed, slow
 """`mv demo demo-old` beside a running local cluster, and `cluster up` of a new one in `demo`.
 
 Either the earlier workers lock the new `files` directories and `cluster up` fails, or `cluster down` in `demo-old`

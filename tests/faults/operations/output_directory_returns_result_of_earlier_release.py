@@ -1,11 +1,11 @@
 # Bug 243: fixed
 """After an upgrade, `submit --output-directory` into a new directory delivers the earlier release's wrong result.
 
-The changelog says to run jobs on a periodic triangular lattice of extent 2 again. The request id depends only on the
-file's name and text, so the command reattaches to the job of 34befef, and writes its values with exit code 0 and no
-message. The values must equal those of `run`.
+The changelog says to run some jobs again. The request id depends only on the file's name and text, so the command
+reattaches to the earlier job, and writes its values with exit code 0 and no message. The values and the arithmetic
+version must equal those of `run`.
 
-Needs PAULIMESH_34BEFEF_BINARY. With --control, the second command has another --request-id.
+Needs PAULIMESH_OTHER_BINARY. With --control, the second command has another --request-id.
 """
 
 import json
@@ -27,7 +27,7 @@ job = {
     "observable": {"quantity": "energy"},
     "truncation": {"cutoff": 0},
 }
-with Deployment(machine_count=1, etcd_count=1, binary=os.environ["PAULIMESH_34BEFEF_BINARY"]) as deployment:
+with Deployment(machine_count=1, etcd_count=1, binary=os.environ["PAULIMESH_OTHER_BINARY"]) as deployment:
     client, job_path = deployment.client, deployment.directory / "triangular.json"
     job_path.write_text(json.dumps(job))
     assert deployment.start_cluster()
@@ -41,7 +41,12 @@ with Deployment(machine_count=1, etcd_count=1, binary=os.environ["PAULIMESH_34BE
     process = client.run_command("submit", job_path, "--output-directory", output_directory, *options)
     print(f"submit exits with {process.returncode}: {process.stderr!r}")
     assert process.returncode == 0
-    actual = json.loads((output_directory / job_path.name).read_text())["points"][0]["values"][0][-1]
-    expected = json.loads(run_binary("run", job_path, "--quiet").stdout)["points"][0]["values"][0][-1]
-print(f"the energy is {actual:.4f}, and that of `run` is {expected:.4f}")
+    documents = [
+        json.loads((deployment.directory / name / job_path.name).read_text()) for name in ("first", "second")
+    ] + [json.loads(run_binary("run", job_path, "--quiet").stdout)]
+earlier, actual, expected = [
+    (document["arithmetic_version"], document["points"][0]["values"]) for document in documents
+]
+assert earlier[0] < expected[0], "precondition: the first result has an earlier arithmetic version"
+print(f"the arithmetic version and the values are {actual}, and those of `run` are {expected}")
 sys.exit(0 if actual == expected else 1)

@@ -6,7 +6,7 @@ are upgraded, a run that needs a remaining worker is refused, even while that wo
 job stays refused when the upgrade is complete.
 
 With --control, all machines have the current release throughout: the same drain pauses the job, which then succeeds.
-Needs $PAULIMESH_34BEFEF_BINARY.
+Needs $PAULIMESH_OTHER_BINARY.
 """
 
 import os
@@ -14,7 +14,7 @@ import sys
 
 from deployment_helpers import BINARY, IS_CONTROL, Deployment, wait_until
 
-PREVIOUS_BINARY = BINARY if IS_CONTROL else os.path.abspath(os.environ["PAULIMESH_34BEFEF_BINARY"])
+PREVIOUS_BINARY = BINARY if IS_CONTROL else os.path.abspath(os.environ["PAULIMESH_OTHER_BINARY"])
 JOB = {
     "model": {"type": "hubbard", "size": [12, 12], "interaction": 4, "time_step": 0.1, "steps": 12},
     "observable": {"quantity": "density", "site": [6, 6], "spin": "up"},

@@ -25,6 +25,7 @@ with Deployment() as deployment:
 
     deployment.defaults["data_directory"] = "dta"
     deployment.write_file()
+    assert deployment.initialize_cluster("n1").returncode == 0
     assert deployment.start_cluster()
     wrong_path = deployment.path.with_name("wrong.json")
     wrong_path.write_text(deployment.path.read_text())
@@ -36,7 +37,7 @@ with Deployment() as deployment:
     deployment.defaults["data_directory"] = "data"
     deployment.write_file()
     for name in names:
-        deployment.stop_machine(name, wrong_path)
+        deployment.stop_machine(name, path=wrong_path)
         deployment.start_machine(name)
         print(name, "votes:", bool(deployment.wait_for_vote(name, 1 if IS_CONTROL else 15)))
 

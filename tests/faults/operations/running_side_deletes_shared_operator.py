@@ -2,13 +2,15 @@
 """The running side of two etcd histories replaces an operator that the other side still refers to.
 
 All members know a finished job. n3 is down while n1 and n2 confirm another. After a power loss, n2 returns with its
-earlier data and serves with n3, while n1's member stays out. The first job is extended, which replaces its operator.
+earlier data and serves with n3, while n1's member stays out. An extension of the first job would replace its operator.
 
-After `--force-new-cluster` on n1, the job must export its first operator. With --control, it is not extended.
+It must be refused, since the workers have seen writes that this side lacks. After `--force-new-cluster` on n1, the job
+must export its first operator. With --control, no extension is requested.
 """
 
 import sys
 
+from catalog_helpers import wait_for_stored_catalog_version
 from deployment_helpers import IS_CONTROL, Deployment, build_job, wait_until
 
 with Deployment() as deployment:
@@ -21,6 +23,7 @@ with Deployment() as deployment:
     deployment.stop_machine("n3")
     with deployment.roll_back_etcd_data("n2"):
         client.compute_results([build_job(1, keeps_operator=False)])
+        wait_for_stored_catalog_version(deployment, "n1", ["n1", "n2"])
         deployment.kill_machines("n1")
     for name in ("n2", "n3"):
         deployment.start_machine(name)
@@ -29,10 +32,10 @@ with Deployment() as deployment:
     assert wait_until(lambda: "has writes that the running cluster lacks" in deployment.read_log("n1"), 120)
 
     if not IS_CONTROL:
-        extension = client.run_command("extend", job_id, "--repeat", 6, retry_seconds=60)
-        assert extension.returncode == 0, extension.stderr
-        assert client.fetch_document("result", job_id, "--wait", "--quiet", retry_seconds=60)
-        wait_until(lambda: not any(path.exists() for path in operator_paths), 10)
+        extension = client.run_command("extend", job_id, "--repeat", 6, retry_seconds=2)
+        assert extension.returncode != 0, extension
+        assert "paulimesh catalog accept" in extension.stderr, extension
+        assert all(path.exists() for path in operator_paths)
 
     deployment.keep_data_of("n1")
     export = client.run_command("export", job_id, retry_seconds=30)

@@ -19,6 +19,7 @@ with Deployment() as deployment:
 
     deployment.defaults["data_directory"] = "dta"
     deployment.write_file()
+    assert deployment.initialize_cluster("n1").returncode == 0
     assert deployment.start_cluster(120)
     deployment.raise_raft_term(deployment.machines, 6)
     deployment.append_log_entries("n1", 6400)

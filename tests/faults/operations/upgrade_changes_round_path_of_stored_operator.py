@@ -5,16 +5,10 @@
 version, so a job that 34befef stored with a group of order 4 in an alternative basis now compiles to the trivial group
 in the original basis. The stored keys are decoded with the wrong basis and without their images.
 
-With --control, the machines restart in turn with 34befef instead of the current release.
+The fixture is what 34befef stored and exported for these jobs.
 """
 
-import json
-import os
-import sys
-
-from deployment_helpers import BINARY, IS_CONTROL, Deployment, wait_until
-
-PREVIOUS_BINARY = os.path.abspath(os.environ["PAULIMESH_34BEFEF_BINARY"])
+from stored_operators import check_stored_operators
 
 
 def build_job(**model_fields):
@@ -58,39 +52,10 @@ def build_ramp_job(time_step, step_count=8):
     }
 
 
-def parse_terms(process):
-    terms = json.loads(process.stdout)["terms"] if process.returncode == 0 else []
-    return {(letters, *qubits): value for letters, qubits, value in terms}
-
-
 JOBS = {
     "ramp, time_step 0.182": build_ramp_job(0.182),
     "ramp, time_step 0.3": build_ramp_job(0.3),
     "constant field": build_job(field=0.5, time_step=0.36, steps=3),
 }
 
-with Deployment(binary=PREVIOUS_BINARY) as deployment:
-    client = deployment.client
-    assert deployment.start_cluster()
-    job_ids = dict(zip(JOBS, client.compute_results(JOBS.values()), strict=True))
-    stored_terms = {name: parse_terms(client.run_command("export", job_id)) for name, job_id in job_ids.items()}
-    assert all(stored_terms.values())
-    client.binary = PREVIOUS_BINARY if IS_CONTROL else BINARY
-    for name in deployment.machines:
-        assert client.run_command("drain", name, "--wait").returncode == 0
-        deployment.stop_machine(name)
-        deployment.start_machine(name, binary=client.binary)
-        assert deployment.wait_for_vote(name)
-        assert client.run_command("undrain", name).returncode == 0
-    assert wait_until(lambda: set((client.get_worker_states() or {}).values()) == {"up"}, 30)
-    changed_count = 0
-    for name, job_id in job_ids.items():
-        process = client.run_command("export", job_id)
-        terms, expected = parse_terms(process), stored_terms[name]
-        changed_count += terms != expected
-        difference = max(abs(terms.get(key, 0) - expected.get(key, 0)) for key in terms | expected)
-        print(
-            f"{name}: exit code {process.returncode}, {len(terms)} terms for {len(expected)}, "
-            f"largest difference of a coefficient {difference:.3f}"
-        )
-sys.exit(1 if changed_count else 0)
+check_stored_operators("34befef-xxz", JOBS)

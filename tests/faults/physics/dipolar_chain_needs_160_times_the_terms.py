@@ -1,8 +1,8 @@
-# Bug 211: open
+# Bug 211: fixed
 """A 1/r^3 Ising chain of 20 spins misses a tolerance with 200,000 terms that 34befef met with 4,481.
 
 Each spin has 19 bonds and so counts as a hub, although the farthest is 1.5e-4 of the nearest.
-With --control the chain has 19 spins, and needs 4,026 terms.
+With --control the chain has 19 spins.
 """
 
 from job_runner import IS_CONTROL, exit_with_verdict, run_job

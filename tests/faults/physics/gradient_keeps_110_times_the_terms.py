@@ -1,4 +1,4 @@
-# Bug 282: open
+# Bug 282: fixed
 """With cutoff 1e-12, the gradient of a shallow circuit peaks at 110 times the terms that it takes with cutoff 0.
 
 The observable covers the register, so the light cone does not confine the backward pass.

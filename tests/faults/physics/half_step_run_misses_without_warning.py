@@ -3,7 +3,7 @@
 
 The job reports `stop_reason: tolerance` and trusts all steps, so nothing tells the user to raise `max_terms`. The
 half-step run's own bars and stop reason appear nowhere. Each result must have a number in `trotter_errors` for each
-of the 10 steps, or a warning that is not empty.
+of the 10 steps, and a warning must name the half-step run if only that one misses the tolerance.
 
 The limits at which only the half-step run stops depend on the error bars, so several are tried, and at least one of
 them must have that effect. With --control `max_terms` is 100,000, which suffices for both runs.
@@ -12,7 +12,7 @@ them must have that effect. With --control `max_terms` is 100,000, which suffice
 from job_runner import IS_CONTROL, exit_with_verdict, run_job
 
 STEP_COUNT = 10
-LIMITS = [(3e-3, 20000), (4.5e-3, 20000), (2e-2, 4000), (2e-2, 6000), (3e-2, 2000), (3e-2, 4000)]
+LIMITS = [(1.3e-3, 5000), (1.4e-2, 3300), (1.55e-2, 3300), (1.7e-2, 3300), (2e-2, 3300), (2e-2, 4000)]
 
 is_correct = True
 has_trigger = IS_CONTROL
@@ -44,8 +44,8 @@ for tolerance, max_term_count in LIMITS:
         f"trusted_repetitions {point['trusted_repetitions']}, the last trotter_errors {trotter_errors[-3:]}"
     )
     is_complete = len(trotter_errors) == STEP_COUNT and None not in trotter_errors
-    is_correct &= is_complete or bool(result.get("warning"))
-    has_trigger |= not is_complete and point["stop_reason"] == "tolerance"
+    is_correct &= is_complete
+    has_trigger |= point["stop_reason"] == "tolerance" and "half-step run" in result.get("warning", "")
 if not has_trigger:
-    print("with no entry of LIMITS did only the half-step run stop; choose other limits")
+    print("with no entry of LIMITS did a warning name only the half-step run; choose other limits")
 exit_with_verdict(is_correct and has_trigger)

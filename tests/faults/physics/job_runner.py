@@ -37,8 +37,9 @@ def check_trusted_values(result, exact_values, point_index=0, state_index=0, min
     values = np.array(point["estimates"][state_index], dtype=float)  # A null becomes NaN.
     bars = np.array(point["errors"][state_index], dtype=float)
     computed_indices = np.flatnonzero(~np.isnan(values))
+    truncation = point.get("truncation") or f"cutoff {point['cutoff']:.3g}"
     print(
-        f"stop_reason {point.get('stop_reason')}, warning {result.get('warning')}, cutoff {point['cutoff']:.3g}; of "
+        f"stop_reason {point.get('stop_reason')}, warning {result.get('warning')}, {truncation}; of "
         f"{len(exact_values)} repetitions, {len(computed_indices)} are computed and {trusted_count} trusted "
         f"(required: {min_trusted_count})"
     )

@@ -5,6 +5,7 @@ In a sweep with a tolerance, the points of some sites stop before the last step.
 and then takes the first remaining row of each site, which belongs to a later parameter point. Nothing in the figure
 names a parameter. The script requires all cells to belong to the first parameter point, at the time in the title.
 It uses the first of MAX_TERMS_CANDIDATES at which some, but not all, sites of U = 8 stop early, and none of U = 0.
+Their later values are set to null, as in the stored results of 0.6.0.
 
 With --control the sweep has only its first point.
 """
@@ -36,6 +37,10 @@ for max_terms in MAX_TERMS_CANDIDATES:
         },
         threads=2,
     )
+    for point in result.document["points"]:
+        for key in ("values", "estimates", "errors"):
+            point[key][0][len(point["steps"]) :] = [None] * (model["steps"] - len(point["steps"]))
+    result = paulimesh.Result(result.document)
     stopped_counts = np.isnan(result.values[:, 0, -1]).reshape(SITE_COUNT, len(interactions)).sum(axis=0)
     print(f"max_terms {max_terms}: for U = {interactions}, {stopped_counts.tolist()} of {SITE_COUNT} sites stop early")
     if 0 < stopped_counts[0] < SITE_COUNT and not stopped_counts[1:].any():

@@ -1,6 +1,7 @@
-# Bug 471: open
-"""The result of a model with `output_steps` has no `time_step`, which the manual promises as in the job.
+# Bug 471: fixed
+"""The result of a model with `output_steps` has no `time_step`.
 
+The document must have it only in `model`, since released packages would otherwise label the values with wrong times.
 With --control the model has no `output_steps`.
 """
 
@@ -15,6 +16,6 @@ job = {
     "observable": {"quantity": "spin", "site": 1},
     "truncation": {"cutoff": 0},
 }
-time_step = paulimesh.run(job, threads=1).document.get("time_step")
-print(f"time_step is {time_step}, expected {model['time_step']}")
-exit_with_verdict(time_step == model["time_step"])
+result = paulimesh.run(job, threads=1)
+print(f"time_step is {result.time_step}, expected {model['time_step']}")
+exit_with_verdict(result.time_step == model["time_step"] and ("time_step" in result.document) == IS_CONTROL)

@@ -27,7 +27,7 @@ def check_thread_counts(time_step, step_count, tolerance, max_terms):
         command = [BINARY, "run", "-", "--quiet", "--threads", str(thread_count), "--memory", "2G"]
         process = subprocess.run(command, input=json.dumps(job), capture_output=True, text=True, timeout=60, check=True)
         (point,) = json.loads(process.stdout)["points"]
-        print(f"{thread_count} threads: {point['stop_reason']}, {point['cutoff']:.3g}, {point['trusted_repetitions']}")
+        print(f"{thread_count} threads: {point['stop_reason']}, {point['cutoff']}, {point['trusted_repetitions']}")
         points.append(point)
     return all(point == points[0] for point in points)
 

@@ -1,4 +1,4 @@
-# Bug 483: open, slow
+# Bug 483: fixed, slow
 """The API port is cut in both directions between the leader's machine and all others, while etcd's ports work.
 
 The leader cannot ask the followers whether they reach it, and keeps the lease. `--control` cuts all ports. Needs root.

@@ -14,6 +14,8 @@ import time
 from cluster_helpers import LocalCluster, wait_until
 
 RELEASE_TIMEOUT_SECONDS = 30
+# After this gate the states are not Gaussian, so each image of each term is evaluated as a Pauli string, which is slow.
+PREPARATION = {"gates": [{"gate": "cz", "qubits": [0, 1]}]}
 
 
 def build_quench_job(**model_fields):
@@ -32,7 +34,9 @@ def main():
     is_control = "--control" in sys.argv
     fermi_seas = [{"fermi_sea": {"up": count, "down": count}} for count in range(50, 73, 2)]
     with LocalCluster("--workers", "1", "--threads", "1", "--memory", "300MiB") as cluster:
-        first_id = cluster.submit_job(build_quench_job(occupations=fermi_seas, output_steps=[10]))
+        first_id = cluster.submit_job(
+            build_quench_job(occupations=fermi_seas, output_steps=[10]) | {"prepare": PREPARATION}
+        )
 
         def has_reached_cancel_layer():
             status = cluster.get_status(first_id)

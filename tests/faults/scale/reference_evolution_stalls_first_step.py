@@ -1,4 +1,4 @@
-# Bug 403: open
+# Bug 403: fixed
 """A job with error bars, 30,000 small rotations and 400 repetitions stays `running` at layer 0 for over 30 s.
 
 Correlated hopping merges all modes into one Gaussian group. The first step evolves that reference through the 368

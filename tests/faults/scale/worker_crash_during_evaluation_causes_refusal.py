@@ -27,6 +27,8 @@ def main():
             "occupations": fermi_seas,
             "output_steps": [10],
         },
+        # The states are then not Gaussian, so each image of each term is evaluated as a Pauli string, which is slow.
+        "prepare": {"gates": [{"gate": "cz", "qubits": [0, 1]}]},
         "observable": {"quantity": "density", "site": [6, 6], "spin": "up"},
         "truncation": {"cutoff": 6e-6},
         "resources": {"workers": 2},

@@ -43,6 +43,12 @@ def serve_proxy(listener):
                 threading.Thread(target=forward_bytes, args=arguments, daemon=True).start()
 
 
+def list_final_file_sizes(cluster):
+    """On a loaded machine, periodic saves precede that of the final operator."""
+    events = cluster.list_log_events("worker", "checkpoint_written")
+    return [event["bytes"] for event in events if "-intermediate" not in event["file"]]
+
+
 job = {
     "model": {"type": "hubbard", "size": [6, 6], "interaction": 4, "time_step": 0.05, "steps": 16},
     "observable": {"quantity": "density", "site": 14, "spin": "up"},
@@ -52,15 +58,18 @@ job = {
 }
 with Cluster(worker_count=4, memory="1GiB") as cluster:
     for name in cluster.list_names("worker"):
+        incarnation = cluster.get_worker_status(name)["incarnation"]
         cluster.kill_process(name)
         command_line = cluster.command_lines[name]
         command_line[command_line.index("--listen") + 1] = BACKEND_HOST
         port = int(command_line[command_line.index("--address") + 1].rsplit(":", 1)[1])
         threading.Thread(target=serve_proxy, args=(socket.create_server(("127.0.0.1", port)),), daemon=True).start()
         cluster.restart_process(name)
-    time.sleep(2)
+        cluster.wait_for_registration(name, incarnation)
     job_id = cluster.submit_job(job)
-    file_size = wait_until(lambda: cluster.list_log_events("worker", "checkpoint_written"), 120, 0.2)[-1]["bytes"]
+    file_sizes = wait_until(lambda: list_final_file_sizes(cluster), 600, 0.2)
+    assert file_sizes, f"precondition: no final operator was written: {cluster.get_status(job_id)}"
+    file_size = file_sizes[0]
     copy_seconds = file_size / BYTES_PER_SECOND
     timeout_seconds = 3 * copy_seconds + 15
     status = cluster.wait_for_job(job_id, timeout_seconds)

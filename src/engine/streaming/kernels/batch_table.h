@@ -45,6 +45,18 @@ struct alignas(kCacheLineBytes) KeyLookup {
   PAULIMESH_INLINE void set_key(size_t index, const Key& key) {
     for (uint32_t word = 0; word < kWordCount; ++word) words[word][index] = key.words[word];
   }
+  // Returns those of the `candidates` that exceed the limit, which has a WeightTable::find_max_pair_count.
+  [[nodiscard]] PAULIMESH_INLINE uint64_t find_heavy_keys(uint64_t candidates, const WeightTable& weights) const {
+    constexpr uint64_t kEvenPositions = 0x5555'5555'5555'5555;
+    const uint32_t max_pair_count = weights.find_max_pair_count().value_or(UINT32_MAX);
+    uint64_t heavy = 0;
+    visit_bits(candidates, [&](size_t index) {
+      uint32_t pair_count = 0;
+      for (const Array& word : words) pair_count += std::popcount((word[index] | word[index] >> 1) & kEvenPositions);
+      heavy |= static_cast<uint64_t>(pair_count > max_pair_count) << index;
+    });
+    return heavy;
+  }
   [[nodiscard]] KeyGroup<kWordCount> transpose_keys() const {
     std::array<Key, kKeyGroupSize> keys;
     for (size_t index = 0; index < kKeyGroupSize; ++index) keys[index] = get_key(index);

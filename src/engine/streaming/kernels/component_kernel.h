@@ -108,8 +108,11 @@ class ComponentKernel {
     const uint64_t present = table_.find_terms(targets_, sources.count);
     load_targets(sources.count);
     if (!pass_.earlier_blocks.empty()) correct_target_factors(sources);
-    const PairOutcomes outcomes =
+    PairOutcomes outcomes =
         pairs_.template rotate_pairs<PairSides::kBoth>(context_, sources.count, present, workspace_.totals);
+    if (context_.weights != nullptr)
+      pairs_.drop_targets(targets_.find_heavy_keys(outcomes.created_targets, *context_.weights), outcomes,
+                          workspace_.totals);
     create_targets(sources, outcomes.created_targets);
     store_pairs(sources);
     PAULIMESH_DISPATCH_GATE_WORDS(pass_.get_gate_word_count(), activate_targets, sources, outcomes.activated_targets);

@@ -76,8 +76,11 @@ class RequestServer {
       pairs_.string_counts[pair] =
           term != 0 ? stream_.batch.members[term].string_count : members_->count_coset_images(targets_.get_key(pair));
     }
-    const PairOutcomes outcomes =
+    PairOutcomes outcomes =
         pairs_.template rotate_pairs<PairSides::kTarget>(context_, count, present, workspace_.totals);
+    if (context_.weights != nullptr)
+      pairs_.drop_targets(targets_.find_heavy_keys(outcomes.created_targets, *context_.weights), outcomes,
+                          workspace_.totals);
     create_targets(outcomes.created_targets);
     const uint64_t with_value = present & ~outcomes.branching_targets;
     uint8_t* statuses = stream_.reply_statuses.reserve_tail(count);

@@ -1,0 +1,1 @@
+add_component(accuracy LIBRARIES paulimesh_engine TEST_LIBRARIES paulimesh_reference)

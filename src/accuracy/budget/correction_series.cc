@@ -1,0 +1,90 @@
+#include "accuracy/budget/correction_series.h"
+
+#include <algorithm>
+#include <cmath>
+
+#include "base/base64.h"
+#include "base/bytes.h"
+
+namespace paulimesh {
+
+void CorrectionSeries::add_loss(uint64_t half_period_count, const LaneValues& values) {
+  if (std::ranges::any_of(values, [](double value) { return value != 0; }))
+    losses_.push_back({half_period_count, values});
+}
+
+double CorrectionSeries::compute_mean_magnitude(const Loss& loss) const {
+  double sum = 0;
+  double weight_sum = 0;
+  for (size_t lane = 0; lane < lags_.size(); ++lane) {
+    sum += std::abs(loss.values[lane]);
+    weight_sum += lane_weights_[lane];
+  }
+  return sum / weight_sum;
+}
+
+double CorrectionSeries::compute_taper(uint64_t half_lag) const {
+  // The correction fades linearly from this share of the reference's horizon on. It belongs to kArithmeticVersion.
+  constexpr double kTaperStart = 0.7;
+  const uint64_t half_horizon = 2 * uint64_t{lags_.back()};
+  const double taper_slope = 1 / (static_cast<double>(half_horizon) * (1 - kTaperStart));
+  return std::min(1.0, static_cast<double>(half_horizon - half_lag) * taper_slope);
+}
+
+// The reference's relative error grows like the cube of the lag, and reaches 1 at the horizon. That belongs to
+// kArithmeticVersion; journal/budget-bars-recalibration.md has the measurements.
+double CorrectionSeries::compute_faded_share(uint64_t half_lag) const {
+  const double lag = 0.5 * static_cast<double>(half_lag);
+  const size_t lane = std::ranges::upper_bound(lags_, lag) - lags_.begin() - 1;
+  const double fraction = (lag - lags_[lane]) / (lags_[lane + 1] - lags_[lane]);
+  const double weight = lane_weights_[lane] + fraction * (lane_weights_[lane + 1] - lane_weights_[lane]);
+  const double relative_lag = lag / lags_.back();
+  return 1 - weight * (1 - relative_lag * relative_lag * relative_lag);
+}
+
+double CorrectionSeries::compute_correction(uint64_t period_count) {
+  while (!losses_.empty() && losses_.front().half_period_count + 2 * uint64_t{lags_.back()} <= 2 * period_count) {
+    expired_magnitude_ += compute_mean_magnitude(losses_.front());
+    losses_.pop_front();
+  }
+  double correction = 0;
+  for (const Loss& loss : losses_) {
+    if (loss.half_period_count >= 2 * period_count) break;
+    const uint64_t half_lag = 2 * period_count - loss.half_period_count;
+    while (interpolators_.size() <= half_lag)
+      interpolators_.emplace_back(lags_, 0.5 * static_cast<double>(interpolators_.size()));
+    correction += interpolators_[half_lag].interpolate_lanes(loss.values) * compute_taper(half_lag);
+  }
+  return correction;
+}
+
+LossScale CorrectionSeries::compute_loss_scale(uint64_t period_count) const {
+  LossScale scale{.total = expired_magnitude_, .faded = expired_magnitude_};
+  for (const Loss& loss : losses_) {
+    if (loss.half_period_count >= 2 * period_count) break;
+    const double magnitude = compute_mean_magnitude(loss);
+    scale.total += magnitude;
+    scale.faded += magnitude * compute_faded_share(2 * period_count - loss.half_period_count);
+  }
+  return scale;
+}
+
+void to_json(nlohmann::json& document, const CorrectionSeries& series) {
+  std::string losses;
+  append_array(losses, std::vector(series.losses_.begin(), series.losses_.end()));
+  document = {{"lags", series.lags_},
+              {"lane_weights", series.lane_weights_},
+              {"expired_magnitude", series.expired_magnitude_},
+              {"losses", convert_to_base64(losses)}};
+}
+
+void from_json(const nlohmann::json& document, CorrectionSeries& series) {
+  series = CorrectionSeries(document.at("lags").get<std::vector<uint32_t>>(),
+                            document.at("lane_weights").get<std::vector<double>>());
+  document.at("expired_magnitude").get_to(series.expired_magnitude_);
+  const auto losses = ByteReader(convert_from_base64(document.at("losses").get_ref<const std::string&>()))
+                          .read_array<CorrectionSeries::Loss>();
+  series.losses_.assign(losses.begin(), losses.end());
+}
+
+}  // namespace paulimesh

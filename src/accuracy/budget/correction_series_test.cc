@@ -1,0 +1,51 @@
+#include "accuracy/budget/correction_series.h"
+
+#include <gtest/gtest.h>
+
+namespace paulimesh {
+namespace {
+
+// The series has a horizon of 10 periods, and two losses whose values cancel.
+CorrectionSeries make_cancelling_series() {
+  CorrectionSeries series({0, 10}, {1, 1});
+  series.add_loss(0, {1, 3});
+  series.add_loss(0, {-1, -3});
+  return series;
+}
+
+LossScale advance_series(CorrectionSeries& series, uint64_t period_count) {
+  EXPECT_EQ(series.compute_correction(period_count), 0);
+  return series.compute_loss_scale(period_count);
+}
+
+TEST(CorrectionSeriesTest, LossScaleAddsMagnitudesAndFadesWithTheCubeOfTheLag) {
+  CorrectionSeries series = make_cancelling_series();
+  series.add_loss(40, {5, 5});
+  for (const auto& [period_count, faded] : {std::pair{1, 0.004}, {5, 0.5}, {9, 2.916}, {10, 4.0}, {20, 4.0}}) {
+    const LossScale scale = advance_series(series, period_count);
+    EXPECT_EQ(scale.total, 4) << period_count;
+    EXPECT_NEAR(scale.faded, faded, 1e-12) << period_count;
+  }
+}
+
+TEST(CorrectionSeriesTest, LaneWeightsDoNotShrinkALossAndCountAsFaded) {
+  CorrectionSeries original({0, 2, 10}, {1, 0.5, 0});
+  original.add_loss(0, {4, -2, 0});
+  auto series = nlohmann::json(original).get<CorrectionSeries>();
+  for (const auto& [period_count, faded] : {std::pair{1, 1.003}, {2, 2.016}, {6, 3.216}, {10, 4.0}}) {
+    series.compute_correction(period_count);
+    const LossScale scale = series.compute_loss_scale(period_count);
+    EXPECT_EQ(scale.total, 4) << period_count;
+    EXPECT_NEAR(scale.faded, faded, 1e-12) << period_count;
+  }
+}
+
+TEST(CorrectionSeriesTest, RestoredSeriesKeepsTheLossesBeyondTheHorizon) {
+  CorrectionSeries series = make_cancelling_series();
+  advance_series(series, 10);
+  auto restored = nlohmann::json(series).get<CorrectionSeries>();
+  EXPECT_EQ(advance_series(restored, 11), (LossScale{.total = 4, .faded = 4}));
+}
+
+}  // namespace
+}  // namespace paulimesh

@@ -1,0 +1,1 @@
+#include "accuracy/cumulants/reference_state.h"

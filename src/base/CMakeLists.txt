@@ -1,0 +1,3 @@
+find_package(Boost REQUIRED)
+find_package(OpenSSL REQUIRED)
+add_component(base LIBRARIES Boost::headers OpenSSL::Crypto)

@@ -1,0 +1,183 @@
+#include "circuit/job_file/correlation_reader.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <cmath>
+#include <numeric>
+
+#include "circuit/job_file/lattice_reader.h"
+#include "circuit/job_file/quantity_arguments.h"
+#include "circuit/job_file/quantity_reader.h"
+#include "circuit/model/input_limits.h"
+
+namespace paulimesh {
+namespace {
+
+bool is_correlation_quantity(const JsonField& field) {
+  return field.is_object() && field.find_member("quantity") && read_quantity_keyword(field).ends_with("_correlation");
+}
+
+std::vector<uint32_t> read_correlated_sites(const JsonField& field, const Lattice& lattice) {
+  if (!is_all_sites(field)) return {read_site(field, lattice)};
+  std::vector<uint32_t> sites(lattice.get_site_count());
+  std::iota(sites.begin(), sites.end(), 0);
+  return sites;
+}
+
+class CorrelationReader {
+ public:
+  CorrelationReader(const JsonField& field, CorrelatorContext& context)
+      : field_(field), context_(context), model_(*context.get_model()), arguments_(field) {
+    correlator_.kind = CorrelatorKind::kEqualTime;
+    correlator_.quantity = read_quantity_keyword(field);
+    check_correlation_members(field);
+    axis_ = arguments_.read_axis();
+    correlator_.is_connected = arguments_.read_connected();
+  }
+
+  // Returns what the job lacks for `factor_count` factors, or nothing.
+  std::optional<std::string> find_requirement(size_t factor_count) {
+    const auto& states = context_.get_product_states();
+    if (!states || !std::ranges::all_of(*states, &ProductState::is_stabilizer_state))
+      return R"(initial states that are basis states or products of 0 1 + - r l, without "prepare")";
+    const auto checkpoint = context_.get_root().find_member("checkpoint");
+    const auto keep_operator = checkpoint ? checkpoint->find_member("keep_operator") : std::nullopt;
+    if (context_.get_options().exports_operator || (keep_operator && keep_operator->get_boolean()))
+      return "a job whose operator is neither exported nor kept, since it propagates no product";
+    if (model_.get_qubit_count() + factor_count > kMaxQubitCount)
+      return fmt::format("at most {} qubits, with one more for each of its {} sites", kMaxQubitCount, factor_count);
+    return std::nullopt;
+  }
+
+  // `factor_sites` has all of `sources` and `probes`, in ascending order.
+  Observable build_observable(std::span<const uint32_t> sources, std::span<const uint32_t> probes,
+                              std::span<const uint32_t> factor_sites) {
+    correlator_.product_states = context_.get_product_states();
+    correlator_.probe_count = probes.size();
+    PauliSum tagged_terms;
+    for (const uint32_t site : factor_sites) add_factor(site, tagged_terms);
+    const auto get_factor = [&](uint32_t site) {
+      return static_cast<uint32_t>(std::ranges::lower_bound(factor_sites, site) - factor_sites.begin());
+    };
+    const bool is_map = probes.size() > 1;
+    for (const uint32_t source : sources) {
+      for (const uint32_t probe : probes) {
+        add_output({.name_suffix = is_map ? format_name_suffix(source, probe, sources.size() > 1) : "",
+                    .source_sites = {source},
+                    .probe_sites = {probe},
+                    .first_factor = get_factor(source),
+                    .second_factor = get_factor(probe)});
+      }
+    }
+    if (correlator_.is_connected && probes.size() == model_.lattice.get_site_count()) add_sum_rules();
+    return {
+        .name = correlator_.quantity + (is_map ? "" : arguments_.format_name("", format_pair(sources[0], probes[0]))),
+        .terms = merge_terms(std::move(tagged_terms)),
+        .correlator = std::make_shared<const Correlator>(std::move(correlator_))};
+  }
+
+ private:
+  static std::string format_pair(uint32_t source, uint32_t probe) {
+    return fmt::format("sites=[{}, {}]", source, probe);
+  }
+
+  [[nodiscard]] bool is_spin() const { return correlator_.quantity == "spin_correlation"; }
+
+  void add_factor(uint32_t site, PauliSum& tagged_terms) {
+    const PauliSum& factor =
+        factors_.emplace_back(merge_terms(is_spin() ? model_.make_spin(site, axis_) : model_.make_density(site)));
+    const uint32_t tag_qubit = model_.get_qubit_count() + correlator_.get_tag_count();
+    for (const ObservableTerm& term : factor) {
+      if (!term.pauli.empty()) tagged_terms.emplace_back(term).pauli.push_back({tag_qubit, Pauli::kZ});
+    }
+    const double identity_coefficient = get_identity_coefficient(factor);
+    correlator_.factor_identity_coefficients.push_back(identity_coefficient);
+    correlator_.source_norm = compute_traceless_norm(factor);
+    correlator_.probe_norm =
+        2 * (correlator_.source_norm + (correlator_.is_connected ? 0 : std::abs(identity_coefficient)));
+  }
+
+  [[nodiscard]] std::string format_name_suffix(uint32_t source, uint32_t probe, bool is_all_pairs) const {
+    const std::string sites = format_pair(source, probe);
+    if (!field_.find_member("name")) return arguments_.format_name("", sites);
+    return is_all_pairs ? fmt::format("({})", sites) : fmt::format("(site={})", probe);
+  }
+
+  void add_output(CorrelatorOutput output) {
+    const PauliSum& first = factors_[output.first_factor];
+    const PauliSum& second = factors_[output.second_factor];
+    for (size_t state = 0; state < context_.get_state_count(); ++state) {
+      double value = 0;
+      for (const ObservableTerm& term : second)
+        value += term.coefficient * context_.compute_trace(state, first, term.pauli).real();
+      if (correlator_.is_connected)
+        value -= context_.compute_trace(state, first).real() * context_.compute_trace(state, second).real();
+      output.initial_values.emplace_back(value);
+    }
+    correlator_.outputs.push_back(std::move(output));
+  }
+
+  void add_sum_rules() {
+    if (axis_ != Pauli::kZ || !(is_spin() ? context_.conserves_spin() : context_.conserves_density())) return;
+    for (const ProductState& state : *correlator_.product_states)
+      correlator_.sum_rules.push_back(state.is_diagonal() ? std::optional(SumRule()) : std::nullopt);
+  }
+
+  const JsonField& field_;
+  CorrelatorContext& context_;
+  const Model& model_;
+  QuantityArguments arguments_;
+  Pauli axis_ = Pauli::kZ;
+  std::vector<PauliSum> factors_;
+  Correlator correlator_;
+};
+
+}  // namespace
+
+bool requires_factors(const JsonField& field) {
+  if (!is_correlation_quantity(field)) return false;
+  const JsonField sites = field.get_member("sites");
+  return QuantityArguments(field).read_connected() || is_all_sites(sites.get_pair().first);
+}
+
+Observable read_correlations(const JsonField& field, CorrelatorContext& context) {
+  CorrelationReader reader(field, context);
+  const JsonField sites = field.get_member("sites");
+  const auto [first, second] = sites.get_pair();
+  if (is_all_sites(first) && !is_all_sites(second)) second.throw_unexpected(R"("all", since the first site is "all")");
+  const Lattice& lattice = context.get_model()->lattice;
+  const std::vector<uint32_t> sources = read_correlated_sites(first, lattice);
+  const std::vector<uint32_t> probes = read_correlated_sites(second, lattice);
+  std::vector<uint32_t> factor_sites;
+  std::ranges::set_union(sources, probes, std::back_inserter(factor_sites));
+
+  const JsonField feature = is_all_sites(first) ? sites : field.get_member("connected");
+  context.check_support(feature, sources.size() * probes.size());
+  if (const auto requirement = reader.find_requirement(factor_sites.size()))
+    feature.throw_error(fmt::format("{} requires {}", feature.format_value(), *requirement));
+  return reader.build_observable(sources, probes, factor_sites);
+}
+
+Observable factorize_correlation(Observable product, const JsonField& field, std::optional<uint32_t> map_site,
+                                 CorrelatorContext& context) {
+  // With `accuracy`, the values of a product are corrected, and term budgets trust more steps than factors do.
+  if (context.get_options().arithmetic_version < 8 || !is_correlation_quantity(field) ||
+      context.get_root().find_member("accuracy") || context.find_conflict() ||
+      context.has_nested_member("resources", "partition_capacity") ||
+      context.get_state_count() > kMaxCorrelatorStateCount)
+    return product;
+  const JsonField sites = field.get_member("sites");
+  const auto [first, second] = sites.get_pair();
+  const Lattice& lattice = context.get_model()->lattice;
+  const uint32_t source = read_site(first, lattice);
+  const uint32_t probe = map_site ? *map_site : read_site(second, lattice);
+  // The product of two neighbors is a local operator, and has fewer terms. A map has one evaluation for all its sites.
+  if (source == probe || (!map_site && context.are_neighbors(source, probe))) return product;
+  CorrelationReader reader(field, context);
+  if (reader.find_requirement(2)) return product;
+  return reader.build_observable({&source, 1}, {&probe, 1},
+                                 std::array{std::min(source, probe), std::max(source, probe)});
+}
+
+}  // namespace paulimesh

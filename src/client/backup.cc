@@ -1,0 +1,244 @@
+#include "client/backup.h"
+
+#include <algorithm>
+#include <thread>
+
+#include <fmt/format.h>
+
+#include "base/invalid_input.h"
+#include "client/backup_directory.h"
+
+namespace paulimesh {
+namespace {
+
+// The file checksum, which follows the records.
+constexpr uint64_t kFileTrailerBytes = 8;
+
+std::string format_file_path(const std::string& name) {
+  return fmt::format("{}/files/{}", kBackupPath, encode_url_component(name));
+}
+
+void count_job(BackupSummary& summary, const BackupJob& job) {
+  ++summary.job_count;
+  summary.file_count += job.files.size();
+  for (const FileReference& file : job.files) summary.file_bytes += file.size;
+}
+
+// Repeats `transfer_files` while the leader reports a conflict: a job has replaced a file, or workers have failed.
+void repeat_after_conflict(const std::function<void()>& transfer_files) {
+  constexpr int kMaxTryCount = 8;
+  constexpr std::chrono::milliseconds kDelayIncrement{200};
+  for (int try_count = 1;; ++try_count) {
+    try {
+      return transfer_files();
+    } catch (const ApiError& error) {
+      if (error.code != "conflict" || try_count == kMaxTryCount) throw;
+    }
+    std::this_thread::sleep_for((try_count - 1) * kDelayIncrement);
+  }
+}
+
+BackupListing fetch_backup_listing(ClusterClient& client) {
+  return nlohmann::json::parse(client.transfer_document(kBackupPath)).get<BackupListing>();
+}
+
+// Returns why the jobs of `backup` that are not in `listing` cannot count as deleted, or an empty string.
+std::string describe_missing_history(const BackupHeader& backup, const BackupListing& listing) {
+  if (backup.store_id != listing.header.store_id) {
+    return fmt::format("is of another cluster (store id {}, not {})", backup.store_id, listing.header.store_id);
+  }
+  const CatalogVersion& version = backup.catalog_version;
+  const auto count = listing.write_counts.find(version.leader_term);
+  if (version.leader_term == 0 || (count != listing.write_counts.end() && count->second >= version.write_count))
+    return {};
+  return "has writes that the cluster has lost, or is too many leaders old to compare. `paulimesh restore` adds its "
+         "jobs";
+}
+
+// After a loss of data, a nightly backup must not replace the last one that has that data.
+void check_replaceable(BackupDirectory& backup, const std::filesystem::path& directory, const BackupListing& listing) {
+  std::string reason;
+  try {
+    if (const std::optional<BackupHeader> header = backup.read_header())
+      reason = describe_missing_history(*header, listing);
+  } catch (const InvalidFile& error) {
+    reason = fmt::format("is damaged ({}), and may be of another cluster", error.what());
+  }
+  if (reason.empty()) return;
+  throw InvalidInput(fmt::format("the backup in {} {}. Choose another directory", directory.string(), reason));
+}
+
+bool has_intact_file(BackupDirectory& backup, const FileReference& file) {
+  try {
+    backup.verify_file(file);
+    return true;
+  } catch (const InvalidFile&) {
+    return false;
+  }
+}
+
+// Returns the intact entries of these jobs. They may be the only copies of data that the cluster has lost.
+std::vector<BackupJob> read_intact_jobs(BackupDirectory& backup, const std::set<std::string>& job_ids) {
+  std::vector<BackupJob> jobs;
+  if (job_ids.empty() || !backup.read_header()) return jobs;
+  const auto is_intact = [&](const FileReference& file) { return has_intact_file(backup, file); };
+  backup.read_jobs([&](const BackupJob& job) {
+    if (job_ids.contains(job.id) && std::ranges::all_of(job.files, is_intact)) jobs.push_back(job);
+  });
+  return jobs;
+}
+
+void download_backup_file(ClusterClient& client, BackupDirectory& backup, const FileReference& file) {
+  const std::unique_ptr<RecordFileWriter> writer = backup.create_file(file.name);
+  while (writer->get_reference().size < file.size) {
+    const uint64_t offset = writer->get_reference().size - kFileTrailerBytes;
+    const std::string slice =
+        client.transfer_document(fmt::format("{}?offset={}", format_file_path(file.name), offset));
+    if (slice.empty()) break;
+    for (const std::string_view record : split_slice(slice)) writer->append_record(record);
+  }
+  if (writer->get_reference() != file) {
+    throw ApiError("conflict",
+                   fmt::format("the received file {} has another size or checksum than its record states", file.name));
+  }
+  writer->commit_file();
+}
+
+void back_up_job(ClusterClient& client, BackupDirectory& backup, const std::string& job_id, BackupSummary& summary) {
+  std::set<std::string> intact_names;
+  repeat_after_conflict([&] {
+    const auto response =
+        nlohmann::json::parse(client.transfer_document(fmt::format("{}/jobs/{}", kBackupPath, job_id)));
+    if (response.at("job").is_null()) return;
+    const auto job = response.at("job").get<BackupJob>();
+    for (const FileReference& file : job.files) {
+      if (!intact_names.contains(file.name) && !has_intact_file(backup, file)) {
+        download_backup_file(client, backup, file);
+        summary.transferred_bytes += file.size;
+      }
+      intact_names.insert(file.name);
+    }
+    backup.add_job(job);
+    count_job(summary, job);
+  });
+}
+
+std::unique_ptr<BackupDirectory> open_existing_backup(const std::filesystem::path& directory) {
+  if (!std::filesystem::is_directory(directory)) {
+    throw InvalidInput(fmt::format("{}: expected the directory of a backup", directory.string()));
+  }
+  return std::make_unique<BackupDirectory>(directory);
+}
+
+BackupHeader verify_contents(BackupDirectory& backup, const std::filesystem::path& directory, BackupSummary& summary) {
+  try {
+    const std::optional<BackupHeader> header = backup.read_header();
+    if (!header) throw InvalidInput(fmt::format("{} holds no complete backup: it has no catalog", directory.string()));
+    summary.created_at = header->created_at;
+    backup.read_jobs([&](const BackupJob& job) {
+      for (const FileReference& file : job.files) backup.verify_file(file);
+      count_job(summary, job);
+    });
+    return *header;
+  } catch (const InvalidFile& error) {
+    throw InvalidInput(fmt::format("the backup in {} is damaged: {}", directory.string(), error.what()));
+  }
+}
+
+void upload_backup_file(ClusterClient& client, BackupDirectory& backup, const BackupJob& job, const FileReference& file,
+                        BackupSummary& summary) {
+  for (std::optional<uint64_t> offset = 0; offset;) {
+    std::string slice;
+    uint64_t end = file.size - kFileTrailerBytes;
+    backup.read_file(file, {*offset, *offset + kBackupSliceBytes},
+                     [&](const std::string& record, uint64_t next_offset) {
+                       append_slice_record(slice, record);
+                       end = next_offset;
+                     });
+    summary.transferred_bytes += end - *offset;
+    const std::string target =
+        fmt::format("{}?job={}&copies={}&offset={}&end={}&is_last={}", format_file_path(file.name),
+                    encode_url_component(job.id), job.copy_count, *offset, end, end + kFileTrailerBytes == file.size);
+    nlohmann::json::parse(client.transfer_document(target, std::move(slice))).at("next_offset").get_to(offset);
+  }
+}
+
+void restore_backup_job(ClusterClient& client, BackupDirectory& backup, const BackupJob& job, BackupSummary& summary) {
+  const auto send_job = [&] {
+    return nlohmann::json::parse(client.transfer_document(fmt::format("{}/jobs", kBackupPath), dump_json(job)));
+  };
+  repeat_after_conflict([&] {
+    nlohmann::json response = send_job();
+    if (response.at("status") == "missing_files") {
+      const auto missing_names = response.at("missing_files").get<std::set<std::string>>();
+      for (const FileReference& file : job.files) {
+        if (missing_names.contains(file.name)) upload_backup_file(client, backup, job, file, summary);
+      }
+      response = send_job();
+    }
+    if (response.at("status") == "missing_files") {
+      throw ApiError("conflict", "the cluster has lost files of the job since their upload");
+    }
+    if (response.at("status") == "present") ++summary.present_job_count;
+    if (response.at("status") == "conflicting") summary.conflicting_job_ids.push_back(job.id);
+  });
+}
+
+}  // namespace
+
+BackupSummary write_backup(ClusterClient& client, const std::filesystem::path& directory,
+                           const std::set<std::string>& excluded_job_ids) {
+  const BackupListing listing = fetch_backup_listing(client);
+  const BackupHeader& header = listing.header;
+  BackupDirectory backup(directory);
+  check_replaceable(backup, directory, listing);
+  const std::vector<BackupJob> retained_jobs = read_intact_jobs(backup, excluded_job_ids);
+  backup.begin_catalog(header);
+  BackupSummary summary;
+  summary.created_at = header.created_at;
+  for (const BackupJob& job : retained_jobs) {
+    backup.add_job(job);
+    count_job(summary, job);
+  }
+  for (const std::string& job_id : listing.job_ids) {
+    if (excluded_job_ids.contains(job_id)) continue;
+    try {
+      back_up_job(client, backup, job_id, summary);
+    } catch (const ApiError& error) {
+      throw ApiError(error.code, fmt::format("cannot back up job {0}: {1}. The previous backup is unchanged. If the "
+                                             "job's data is lost, pass --exclude {0}",
+                                             job_id, error.what()));
+    }
+  }
+  if (!describe_missing_history(header, fetch_backup_listing(client)).empty()) {
+    throw ApiError("conflict",
+                   "the cluster's etcd data was replaced during the backup. The previous backup is unchanged");
+  }
+  backup.commit_catalog();
+  return summary;
+}
+
+BackupSummary verify_backup(const std::filesystem::path& directory) {
+  BackupSummary summary;
+  verify_contents(*open_existing_backup(directory), directory, summary);
+  return summary;
+}
+
+BackupSummary restore_backup(ClusterClient& client, const std::filesystem::path& directory) {
+  const std::unique_ptr<BackupDirectory> backup = open_existing_backup(directory);
+  // Verifying may take hours, so a wrong token or address is reported first.
+  fetch_backup_listing(client);
+  BackupSummary summary;
+  client.transfer_document(kBackupPath, dump_json(verify_contents(*backup, directory, summary)));
+  backup->read_jobs([&](const BackupJob& job) {
+    try {
+      restore_backup_job(client, *backup, job, summary);
+    } catch (const ApiError& error) {
+      throw ApiError(error.code,
+                     fmt::format("cannot restore job {}: {}. Repeat the command to continue", job.id, error.what()));
+    }
+  });
+  return summary;
+}
+
+}  // namespace paulimesh

@@ -1,0 +1,50 @@
+#pragma once
+
+#include <chrono>
+#include <cstdint>
+#include <list>
+#include <map>
+#include <optional>
+#include <string>
+
+#include "coordinator/runtime/job_tasks.h"
+#include "logging/mutex.h"
+
+namespace paulimesh {
+
+// Decides when the job tasks that read or write files on workers start. They start in order, but one that needs a
+// worker on which earlier tasks are delayed lets the others pass, and delayed tasks leave threads to them. Thread-safe.
+class FileTaskQueue {
+ public:
+  using Clock = std::chrono::steady_clock;
+
+  // Each task may hold a result writer, so this bounds their memory.
+  static constexpr size_t kMaxTaskCount = 8;
+  static constexpr size_t kMaxUndelayedTaskCount = 4;
+  // A task that has run for this long is delayed, on the worker of its last transfer.
+  static constexpr std::chrono::seconds kDelayDuration{1};
+
+  struct StartedTask {
+    uint64_t id = 0;
+    JobTask task;
+  };
+
+  void add_task(JobTask task);
+  // Returns a task that the caller must run now, and then pass to end_task.
+  std::optional<StartedTask> start_next_task(Clock::time_point now);
+  void record_transfer(uint64_t task_id, const std::string& worker_name);
+  void end_task(uint64_t task_id);
+
+ private:
+  struct RunningTask {
+    Clock::time_point start_time;
+    std::string worker_name{};
+  };
+
+  Mutex mutex_;
+  std::list<JobTask> queued_tasks_ PAULIMESH_GUARDED_BY(mutex_);
+  std::map<uint64_t, RunningTask> running_tasks_ PAULIMESH_GUARDED_BY(mutex_);
+  uint64_t started_count_ PAULIMESH_GUARDED_BY(mutex_) = 0;
+};
+
+}  // namespace paulimesh

@@ -1,0 +1,102 @@
+#include "coordinator/state/disk_pressure.h"
+
+#include <gmock/gmock.h>
+
+#include "coordinator/state/checkpoints.h"
+#include "coordinator/state/file_catalog.h"
+#include "coordinator/state/simulated_cluster.h"
+
+namespace paulimesh {
+namespace {
+
+class DiskPressureTest : public testing::Test {
+ protected:
+  static constexpr uint64_t kLayerBytes = 10'000'000;
+
+  // Only w0 computes. Each value is in units of a saved layer.
+  void set_disk_sizes(const std::vector<double>& layer_counts) {
+    for (size_t index = 0; index < layer_counts.size(); ++index) {
+      const std::string name = "w" + std::to_string(index);
+      cluster.add_worker(name, index == 0 ? 2 : 1, index == 0 ? 1'000'000'000 : 1000);
+      cluster.workers.at(name).disk_bytes = static_cast<uint64_t>(layer_counts[index] * kLayerBytes);
+    }
+    cluster.advance_time(1);
+  }
+
+  std::string submit_job(const std::string& user, double layer_count, double thread_seconds) {
+    SimulatedJob job{.user = user,
+                     .term_count = static_cast<uint64_t>(layer_count * kLayerBytes) / (kSimulatedBytesPerTerm / 2),
+                     .thread_seconds = thread_seconds,
+                     .step_count = static_cast<uint64_t>(thread_seconds),
+                     .growth_exponent = 1e-9};
+    job.settings.worker_count = 1;
+    job.settings.keep_operator = true;
+    return cluster.submit_job(job);
+  }
+
+  [[nodiscard]] bool has_two_copies(const std::string& job_id) const {
+    const CheckpointRecord* checkpoint = find_checkpoint(cluster.state, job_id, 0);
+    return checkpoint == nullptr || std::ranges::all_of(checkpoint->files, [&](const FileReference& file) {
+             return std::ranges::count_if(cluster.workers, [&](const auto& entry) {
+                      return entry.second.files.contains(file.name);
+                    }) >= 2;
+           });
+  }
+
+  SimulatedCluster cluster{0, 1, 1};
+};
+
+TEST_F(DiskPressureTest, ADiskThatHoldsOneLayerKeepsSavingToOthers) {
+  set_disk_sizes({1.5, 10, 10});
+  cluster.message_faults = {.max_delay_seconds = 0.2, .loss_probability = 0.02};
+  const std::string job_id = submit_job("ada", 1, 1000);
+  EXPECT_FALSE(cluster.run_until([&] { return !has_two_copies(job_id); }, 100));
+  const JobStatus status = cluster.get_status(job_id);
+  EXPECT_GT(status.saved_layer.value_or(0) + 25, status.layer);
+  EXPECT_GT(status.layer, 90);
+  EXPECT_EQ(status.recovery_count, 0);
+}
+
+TEST_F(DiskPressureTest, AFullDiskKeepsACopyThatNoOtherCanTake) {
+  set_disk_sizes({1.5, 10});
+  const std::string job_id = submit_job("ada", 1, 1000);
+  EXPECT_FALSE(cluster.run_until([&] { return !has_two_copies(job_id); }, 100));
+  EXPECT_TRUE(cluster.get_status(job_id).saved_layer);
+}
+
+TEST_F(DiskPressureTest, AnIncompleteSaveYieldsToTheResultOfAnotherJob) {
+  set_disk_sizes({2.05, 1.5});
+  const std::string job_id = submit_job("ada", 1, 1000);
+  cluster.advance_time(30);
+  const std::optional<uint64_t> saved_layer = cluster.get_status(job_id).saved_layer;
+  ASSERT_TRUE(cluster.state.active_jobs.at(job_id).runs.at(0).pending_checkpoint);
+  const std::string other_id = submit_job("bob", 0.2, 2);
+  ASSERT_TRUE(cluster.run_until_state(other_id, JobState::kSucceeded, 10));
+  EXPECT_EQ(cluster.count_events("recovery_started"), 0);
+  EXPECT_EQ(cluster.get_status(job_id).saved_layer, saved_layer);
+  EXPECT_THAT(cluster.get_status(job_id).message, testing::HasSubstr("another job needs their space"));
+
+  for (auto& [name, worker] : cluster.workers) worker.disk_bytes = 10 * kLayerBytes;
+  EXPECT_TRUE(cluster.run_until([&] { return cluster.get_status(job_id).saved_layer > saved_layer; }, 40));
+}
+
+TEST_F(DiskPressureTest, ASavedLayerMovesInsteadOfRestartingAnotherJob) {
+  set_disk_sizes({1.1, 10, 10});
+  submit_job("ada", 1, 1000);
+  ASSERT_TRUE(cluster.run_until([&] { return cluster.count_events("checkpoint_committed") > 0; }));
+  ASSERT_TRUE(cluster.run_until_state(submit_job("bob", 0.2, 2), JobState::kSucceeded, 10));
+  EXPECT_EQ(cluster.count_events("recovery_started"), 0);
+}
+
+TEST_F(DiskPressureTest, TheForecastWarnsBeforeTheFirstSave) {
+  set_disk_sizes({1, 1});
+  const std::string job_id = submit_job("ada", 1, 1000);
+  const std::string small_id = submit_job("bob", 0.1, 1000);
+  cluster.advance_time(1);
+  EXPECT_THAT(cluster.get_status(job_id).message,
+              testing::HasSubstr("forecast to need 0.0225 GB, but the workers' disks have 0.02 GB"));
+  EXPECT_THAT(cluster.get_status(small_id).message, testing::Not(testing::HasSubstr("forecast to need")));
+}
+
+}  // namespace
+}  // namespace paulimesh

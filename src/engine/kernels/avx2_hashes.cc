@@ -1,0 +1,4 @@
+#include "engine/kernels/avx2_target.h"
+
+// The target's macros must precede its kernels.
+#include "engine/kernels/target_hash_kernels.h"

@@ -1,0 +1,24 @@
+#pragma once
+
+#include <algorithm>
+#include <cstddef>
+#include <span>
+
+#include "base/prefetch.h"
+
+namespace paulimesh::matrix {
+
+// Calls `visit_element(element)` for each element in order. `prefetch_batch(batch)` gets each span of kBatchSize
+// elements before the previous span is visited, so the cache misses overlap with that work.
+template <size_t kBatchSize, typename Element, typename BatchPrefetcher, typename ElementVisitor>
+void visit_prefetched(std::span<Element> elements, const BatchPrefetcher& prefetch_batch,
+                      const ElementVisitor& visit_element) {
+  for (std::span<Element> batch; !batch.empty() || !elements.empty(); elements = elements.subspan(batch.size())) {
+    const std::span<Element> next_batch = elements.first(std::min(kBatchSize, elements.size()));
+    prefetch_batch(next_batch);
+    for (Element& element : batch) visit_element(element);
+    batch = next_batch;
+  }
+}
+
+}  // namespace paulimesh::matrix

@@ -1,0 +1,63 @@
+"""Jobs under the layer rule on a cluster."""
+
+import json
+
+import pytest
+from cluster_jobs import compute_reference, distribute_job
+from local_cluster import run_binary
+
+# The rule starts at 2^20 stored terms.
+pytestmark = pytest.mark.large
+
+
+def make_layer_quench(step_count, rule="layers", **fields):
+    return {
+        "model": {"type": "hubbard", "size": [6, 6], "interaction": 4, "time_step": 0.025, "steps": step_count},
+        "observable": {"quantity": "spin", "site": [2, 3]},
+        "truncation": {"cutoff": 1e-6, "rule": rule},
+        **fields,
+    }
+
+
+def test_kept_operator_is_exported_and_extended(shared_cluster):
+    job = distribute_job(make_layer_quench(32, checkpoint={"keep_operator": True}), 3, interval_layers=10)
+    job_id = shared_cluster.submit_job(job)
+    points = shared_cluster.wait_for_result(job_id)["points"]
+    assert points == compute_reference(job)["points"]
+    assert "rule_norm_change" in points[0]["steps"][-2]
+    assert "rule_norm_change" not in points[0]["steps"][0]
+    local_export = json.loads(run_binary("export", "-", "--largest", 2000, input_text=json.dumps(job)).stdout)
+    assert shared_cluster.run_json_command("export", job_id, "--largest", 2000)["terms"] == local_export["terms"]
+
+    shared_cluster.run_command("extend", job_id, "--repeat", 34)
+    assert shared_cluster.wait_for_result(job_id)["points"] == compute_reference(make_layer_quench(34))["points"]
+    assert job_id in {event["job"] for event in shared_cluster.read_events("restore_finished", "worker")}
+
+
+def test_layer_rule_gives_another_operator_with_close_values():
+    layer_point, gate_point = (
+        compute_reference(make_layer_quench(32, rule))["points"][0] for rule in ("layers", "gates")
+    )
+    assert "rule_norm_change" not in gate_point["steps"][-1]
+    assert layer_point["operator_digest"] != gate_point["operator_digest"]
+    assert layer_point["values"][0] == pytest.approx(gate_point["values"][0], abs=0.003)
+
+
+def test_unknown_rule_is_refused():
+    process = run_binary("run", "-", input_text=json.dumps(make_layer_quench(1, "matrix")), exit_code=2)
+    assert "truncation.rule: " in process.stderr
+    assert all(name in process.stderr for name in ("gates", "layers", "matrix"))
+
+
+@pytest.mark.parametrize(
+    ("fields", "name"),
+    [
+        ({"truncation": {"cutoff": [1e-3, 1e-4], "rule": "Layers"}}, "a list of cutoffs"),
+        ({"truncation": {"cutoff": 1e-3, "branch_cutoff": 0, "rule": "layers"}}, "truncation.branch_cutoff"),
+        ({"truncation": {"cutoff": 1e-3, "max_weight": 9, "rule": "layers"}}, "a weight limit"),
+        ({"resources": {"partition_capacity": 1000}}, "resources.partition_capacity"),
+    ],
+)
+def test_conflicting_field_is_refused(fields, name):
+    process = run_binary("run", "-", input_text=json.dumps(make_layer_quench(1, **fields)), exit_code=2)
+    assert f"conflicts with {name}" in process.stderr
