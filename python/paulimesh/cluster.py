@@ -102,15 +102,18 @@ class ClusterJob(JobHandle):
 
     def _get_displayed_status(self, timeout: float) -> JobStatus:
         command = self._start_command("status")
-        if command.wait_for_exit(timeout) is None:
+        try:
+            exit_code = command.wait_for_exit(timeout)
+        finally:
             command.kill_process()
+        if exit_code is None:
             return JobStatus("unknown", "no coordinator responds")
         try:
             return parse_status(json.loads(command.read_output(ClusterError)))
         except ClusterError as error:  # The wait for the result outlasts an outage.
             return JobStatus("unknown", str(error))
 
-    def result(self, timeout: float | None = None, *, progress: bool | None = None) -> Result:
+    def wait_for_result(self, timeout: float | None = None, progress: bool | None = None) -> Result:
         command = self._start_command("result", "--wait")
         try:
             self._wait_for_command(command, timeout, progress)
@@ -131,6 +134,8 @@ class ClusterJob(JobHandle):
                 raise JobCancelledError(f"job {self.id} was cancelled") from None
             if (status.get("error") or {}).get("code") == "invalid_input":
                 raise InvalidInputError(str(error)) from None
+            if status["state"] in (*ACTIVE_STATES, "succeeded"):
+                raise ClusterError(f"job {self.id} is {status['state']}, but the wait for it failed: {error}") from None
             raise
 
     def cancel(self) -> None:

@@ -10,7 +10,8 @@ from typing import TYPE_CHECKING, Any
 import numpy as np
 
 from paulimesh.errors import InvalidInputError
-from paulimesh.execution import ClusterSource, run
+from paulimesh.execution import ClusterSource, embed_qasm_files, resolve_cluster, run
+from paulimesh.job_builder import convert_to_json
 from paulimesh.result import AccuracyWarning, Result
 
 if TYPE_CHECKING:
@@ -92,9 +93,10 @@ def run_ensemble(
     """
     import xarray as xr
 
+    job, cluster = convert_to_json(embed_qasm_files(job)), resolve_cluster(cluster)
     disorder = get_ensemble_field(job.get("model"))
     accuracy = {"tolerance": tolerance / 2, **job.get("accuracy", {})}
-    if "truncation" in job:
+    if job.get("truncation"):
         raise InvalidInputError('truncation: a tolerance for the mean requires "accuracy", or neither field')
     if not 0 < accuracy["tolerance"] < tolerance:
         raise InvalidInputError(

@@ -1,10 +1,12 @@
 """Qiskit's Estimator primitive."""
 
+import copy
 import math
 import threading
 import warnings
 from collections import defaultdict
 from collections.abc import Callable, Iterable, Iterator, Mapping
+from concurrent.futures import Future
 from dataclasses import dataclass
 from functools import partial
 from typing import Any
@@ -15,12 +17,19 @@ from qiskit.primitives.containers.estimator_pub import EstimatorPub
 from qiskit.providers import JobStatus
 
 from paulimesh.accuracy import AccuracyWarning, add_compared_cutoffs, get_last_value
-from paulimesh.errors import JobCancelledError, NonlinearParameterError
-from paulimesh.execution import ClusterSource, submit
+from paulimesh.errors import (
+    CapacityExceededError,
+    InvalidInputError,
+    JobCancelledError,
+    JobFailedError,
+    NonlinearParameterError,
+)
+from paulimesh.execution import ClusterSource, resolve_cluster, submit
 from paulimesh.job_builder import (
     EVOLUTION_PRECISION_FRACTION,
     bound_observable_norm,
     convert_parameter_points,
+    merge_arguments,
     pause_garbage_collection,
 )
 from paulimesh.job_handle import JobHandle
@@ -65,7 +74,7 @@ class Estimator(BaseEstimatorV2):  # type: ignore[misc]
     def __init__(
         self,
         *,
-        cutoff: float = 0.0,
+        cutoff: float | None = None,
         max_terms: float | None = None,
         truncation: Mapping[str, Any] | None = None,
         cluster: ClusterSource | None = None,
@@ -76,11 +85,14 @@ class Estimator(BaseEstimatorV2):  # type: ignore[misc]
     ) -> None:
         self.default_precision = default_precision
         self.seed = seed
+        self._truncation = merge_arguments("truncation", truncation, cutoff=cutoff, max_terms=max_terms)
+        cutoff = self._truncation.pop("cutoff", 0.0)
+        if not isinstance(cutoff, int | float):
+            raise InvalidInputError(f"cutoff: the Estimator requires one number, got {cutoff!r}")
         self._cutoff = float(cutoff)
-        self._truncation = {**(truncation or {}), **({} if max_terms is None else {"max_terms": max_terms})}
         if self._cutoff or "max_terms" not in self._truncation:
             self._truncation["cutoff"] = self._cutoff
-        self._submit_job = partial(submit, cluster=cluster, threads=threads, memory=memory)
+        self._submit_job = partial(submit, cluster=resolve_cluster(cluster), threads=threads, memory=memory)
         self._is_local = cluster is None
 
     def run(self, pubs: Iterable[Any], *, precision: float | None = None) -> "EstimatorJob":
@@ -88,9 +100,8 @@ class Estimator(BaseEstimatorV2):  # type: ignore[misc]
             EstimatorPub.coerce(pub, self.default_precision if precision is None else precision) for pub in pubs
         ]
         # The circuits are converted before returning, because the caller may modify them afterwards.
-        return EstimatorJob(
-            [(pub, list(self._list_batches(pub))) for pub in coerced_pubs], self._submit_job, self._is_local
-        )
+        batches = [(pub, list(self._list_batches(pub))) for pub in coerced_pubs]
+        return EstimatorJob(batches, self._submit_job, self._is_local)
 
     @pause_garbage_collection()
     def _build_job(self, circuit: Any, precision: float, norm: float) -> tuple[dict[str, Any], float]:
@@ -177,7 +188,9 @@ def group_observables(pub: EstimatorPub) -> dict[tuple[int, ...], list[int]]:
     return groups
 
 
-def build_pub_result(pub: EstimatorPub, points: Mapping[tuple[int, int], tuple[Point, float, float]]) -> PubResult:
+def build_pub_result(
+    pub: EstimatorPub, circuit_metadata: Any, points: Mapping[tuple[int, int], tuple[Point, float, float]]
+) -> PubResult:
     """`points` has the point, the observable's scale and the error from exponentials for each pair of indices."""
     elements = [points[pair] for pair in list_index_pairs(pub)]
     pairs = []
@@ -196,12 +209,15 @@ def build_pub_result(pub: EstimatorPub, points: Mapping[tuple[int, int], tuple[P
     }
     return PubResult(
         DataBin(evs=np.asarray(values), stds=np.asarray(stds), shape=pub.shape),
-        metadata={"target_precision": pub.precision, "circuit_metadata": pub.circuit.metadata, **metadata},
+        metadata={"target_precision": pub.precision, "circuit_metadata": circuit_metadata, **metadata},
     )
 
 
 class EstimatorJob(PrimitiveJob):  # type: ignore[misc]
-    """Runs the batches of the PUBs: in sequence on this machine, and all at once on a cluster."""
+    """Runs the batches of the PUBs: in sequence on this machine, and all at once on a cluster.
+
+    Cluster jobs are cancelled only by `cancel`, or if one of them ends without a result.
+    """
 
     def __init__(
         self,
@@ -215,7 +231,20 @@ class EstimatorJob(PrimitiveJob):  # type: ignore[misc]
         self._lock = threading.Lock()
         self._active_handles: set[JobHandle] = set()
         self._is_cancelled = False
-        self._submit()
+        self._circuit_metadata = [copy.copy(pub.circuit.metadata) for pub, _ in pubs]
+        if is_local:
+            self._submit()
+            return
+        # The interpreter joins the thread of `_submit` at its exit, which Ctrl-C would then not achieve.
+        self._future: Future[PrimitiveResult] = Future()
+        self._future.set_running_or_notify_cancel()
+        threading.Thread(target=self._complete_future, args=(pubs,), daemon=True).start()
+
+    def _complete_future(self, pubs: list[tuple[EstimatorPub, list[Batch]]]) -> None:
+        try:
+            self._future.set_result(self._run_pubs(pubs))
+        except BaseException as error:
+            self._future.set_exception(error)
 
     def __getstate__(self) -> dict[str, Any]:
         """Wait for the result, which is all that a copy needs."""
@@ -236,21 +265,34 @@ class EstimatorJob(PrimitiveJob):  # type: ignore[misc]
         try:
             if not self._is_local:
                 handles = iter(list(handles))
-            for pub, batches in pubs:
+            for (pub, batches), circuit_metadata in zip(pubs, self._circuit_metadata, strict=True):
                 points: dict[tuple[int, int], tuple[Point, float, float]] = {}
                 for batch in batches:
                     handle = next(handles)
                     pairs = [(first, second) for first in batch.observable_indices for second in batch.point_indices]
                     scales = [scale for scale in batch.observable_scales for _ in batch.point_indices]
                     errors = [error for error in batch.evolution_errors for _ in batch.point_indices]
-                    selected_points = batch.select_points(handle.result().points)
+                    selected_points = batch.select_points(self._collect_points(handle))
                     points.update(zip(pairs, zip(selected_points, scales, errors, strict=True), strict=True))
-                    with self._lock:
-                        self._active_handles.discard(handle)
-                results.append(build_pub_result(pub, points))
-        finally:
+                results.append(build_pub_result(pub, circuit_metadata, points))
+        except (CapacityExceededError, InvalidInputError, JobCancelledError, JobFailedError):
             self._cancel_handles()
+            raise
         return PrimitiveResult(results, metadata={"version": 2})
+
+    def _collect_points(self, handle: JobHandle) -> list[Point]:
+        """A job that has ended is no longer cancelled, so that a refused one can be resumed."""
+        try:
+            points = handle.result().points
+        except CapacityExceededError:
+            self._discard_handle(handle)
+            raise
+        self._discard_handle(handle)
+        return points
+
+    def _discard_handle(self, handle: JobHandle) -> None:
+        with self._lock:
+            self._active_handles.discard(handle)
 
     def _cancel_handles(self) -> None:
         with self._lock:
@@ -260,7 +302,9 @@ class EstimatorJob(PrimitiveJob):  # type: ignore[misc]
     def result(self) -> PrimitiveResult:
         try:
             return super().result()
-        except KeyboardInterrupt:
+        except KeyboardInterrupt as interrupt:
+            if not self._is_local:
+                raise KeyboardInterrupt("the jobs continue on the cluster; cancel() stops them") from interrupt
             self.cancel()
             raise
 
@@ -269,7 +313,7 @@ class EstimatorJob(PrimitiveJob):  # type: ignore[misc]
         return JobStatus.CANCELLED if self._is_cancelled and status != JobStatus.DONE else status
 
     def cancel(self) -> bool:
-        if self.in_final_state():
+        if self.in_final_state() and not self._active_handles:
             return False
         self._is_cancelled = True
         self._cancel_handles()

@@ -2,16 +2,37 @@
 
 import json
 import os
+from collections.abc import Mapping
+from pathlib import Path
 from typing import Any, overload
 
 from paulimesh.cluster import Cluster, ClusterJob
 from paulimesh.command import Command, JobSource, format_options
-from paulimesh.errors import JobFailedError
+from paulimesh.errors import InvalidInputError, JobFailedError
 from paulimesh.job_handle import JobHandle
 from paulimesh.local_job import LocalJob
 from paulimesh.result import Result
 
 ClusterSource = Cluster | str | os.PathLike[str]
+
+
+def resolve_cluster(cluster: ClusterSource | None) -> Cluster | None:
+    """Fix the meaning of a relative path, for a caller that submits jobs later."""
+    return cluster if cluster is None or isinstance(cluster, Cluster) else Cluster(cluster)
+
+
+def embed_qasm_files(job: Mapping[str, Any]) -> dict[str, Any]:
+    """Return `job` with the text of its OpenQASM files, for a caller that submits it several times."""
+    job = dict(job)
+    for key in ("circuit", "prepare"):
+        part = job.get(key)
+        if isinstance(part, Mapping) and isinstance(part.get("qasm"), str) and "qasm_source" not in part:
+            fields = job[key] = dict(part)
+            try:
+                fields["qasm_source"] = Path(fields.pop("qasm")).read_text(encoding="utf-8-sig", errors="replace")
+            except (OSError, ValueError) as error:
+                raise InvalidInputError(f"{key}.qasm: {error}") from error
+    return job
 
 
 @overload

@@ -3,6 +3,7 @@
 import gc
 import json
 import math
+from collections import Counter
 from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from contextlib import contextmanager
 from dataclasses import dataclass, field
@@ -12,8 +13,9 @@ from typing import Any, Literal
 import numpy as np
 from numpy.typing import ArrayLike
 
-from paulimesh.command import Command, encode_json
+from paulimesh.command import Command, ParameterRegistry, encode_json
 from paulimesh.errors import InvalidInputError
+from paulimesh.labelled_data import convert_labelled_rows, get_label_name
 from paulimesh.observables import IDENTITY, convert_observable, count_observable_qubits, get_library_names
 from paulimesh.resets import ResetEntry, split_initial_resets
 
@@ -33,7 +35,8 @@ MAX_REPEAT = 1_000_000
 def pause_garbage_collection() -> Iterator[None]:
     """Allocating a large job's dictionaries would trigger full collections, which take five times as long."""
     was_enabled = gc.isenabled()
-    gc.disable()
+    if was_enabled:  # Otherwise this could follow the `enable` of the thread that has disabled it.
+        gc.disable()
     try:
         yield
     finally:
@@ -80,11 +83,16 @@ def build_job(
         truncation: The other fields of the job's "truncation", such as "max_weight".
         **fields: Other fields of the job, such as `name`, `gradient`, `qubits` or `resources`.
     """
+    registry = ParameterRegistry()
+    fields, repeat = convert_to_json(fields), convert_to_json(repeat)
+    circuit, prepare = copy_blocks(circuit, registry), None if prepare is None else copy_blocks(prepare, registry)
     step = describe_circuit(circuit)
     preparation = describe_circuit([] if prepare is None else prepare)
+    registry.add_parameters(preparation.qiskit_parameters + step.qiskit_parameters)
     qubit_count = max(step.qubit_count, preparation.qubit_count)
     if step.has_physical_qubits:  # The device may have further qubits, on which no gate acts.
-        states = [state for state in list_initial_states(initial_states or []) if isinstance(state, str)]
+        states = [] if initial_states is None else list_initial_states(initial_states)
+        states = [state for state in states if isinstance(state, str)]
         operators = [observable] if observables is None else observables.values()
         qubit_count = max(
             [qubit_count, *(len("".join(state.split())) for state in states), *map(count_observable_qubits, operators)]
@@ -106,7 +114,7 @@ def build_job(
         circuit, step_tolerance, allows_measurements=get_minimum(repeat) <= 1, lists_measurements=keeps_operator
     )
     if output_steps is not None:
-        job["circuit"]["output_steps"] = output_steps if isinstance(output_steps, str) else list(output_steps)
+        job["circuit"]["output_steps"] = list_output_steps(output_steps)
     if prepare is not None:
         job["prepare"] = {"gates": convert_blocks(prepare, evolution_tolerance, allows_measurements=False)}
     if parameters is not None:
@@ -118,9 +126,32 @@ def list_initial_states(states: InitialStates) -> Sequence[Any]:
     return list(convert_to_json([states] if isinstance(states, str | Mapping) else states))
 
 
-def convert_to_json(value: Any) -> Any:
-    """Return `value` with lists in place of NumPy arrays, and [real, imaginary] in place of complex numbers."""
-    return json.loads(encode_json({"value": value}))["value"]
+def list_output_steps(output_steps: Iterable[int] | str) -> Any:
+    return output_steps if isinstance(output_steps, str) else convert_to_json(list(output_steps))
+
+
+def convert_to_json(value: Any, registry: ParameterRegistry | None = None) -> Any:
+    """Return a deep copy with lists in place of NumPy arrays, and [real, imaginary] in place of complex numbers.
+
+    A job holds only such copies of its arguments, which the caller may modify before the job is submitted.
+    """
+    return json.loads(encode_json({"value": value}, registry))["value"]
+
+
+def copy_blocks(circuit: Any, registry: ParameterRegistry) -> list[Any]:
+    """Return the blocks of `circuit`, with copies of its gate entries."""
+    blocks = list_blocks(circuit)
+    entries = iter(convert_to_json([block for block in blocks if isinstance(block, Mapping)], registry))
+    return [next(entries) if isinstance(block, Mapping) else block for block in blocks]
+
+
+def merge_arguments(field_name: str, fields: Mapping[str, Any] | None, **arguments: Any) -> dict[str, Any]:
+    """Return a copy of the dictionary `field_name` with the `arguments` that are not None. Conflicts are refused."""
+    merged: dict[str, Any] = convert_to_json(dict(fields or {}))
+    for name, value in convert_to_json(arguments).items():
+        if value is not None and merged.setdefault(name, value) != value:
+            raise InvalidInputError(f"{field_name}.{name} is {merged[name]!r}, but an argument sets it to {value!r}")
+    return merged
 
 
 def get_minimum(values: Any) -> float:
@@ -159,7 +190,9 @@ def format_observables(
     entries = {name: convert(value) for name, value in observables.items()}
     return {
         "observables": [
-            {"name": name, **({"terms": entry} if isinstance(entry, list) else entry)}
+            {"name": name, "terms": entry}
+            if isinstance(entry, list)
+            else merge_arguments(f"observables[{name!r}]", entry, name=name)
             for name, entry in entries.items()
         ]
     }
@@ -172,11 +205,11 @@ def add_truncation_fields(
     max_terms: float | None,
     truncation: Mapping[str, Any] | None,
 ) -> dict[str, Any]:
-    arguments = {name: value for name, value in (("cutoff", cutoff), ("max_terms", max_terms)) if value is not None}
-    fields = {"truncation": {**(truncation or {}), **arguments}, **fields}
+    truncation = merge_arguments("truncation", truncation, cutoff=cutoff, max_terms=max_terms)
+    fields = {"truncation": truncation, **fields}
     if tolerance is not None:
-        fields["accuracy"] = {**fields.get("accuracy", {}), "tolerance": tolerance}
-    if (cutoff is not None) + ("accuracy" in fields) + ("max_terms" in fields["truncation"]) != 1:
+        fields["accuracy"] = merge_arguments("accuracy", fields.get("accuracy"), tolerance=tolerance)
+    if ("cutoff" in truncation) + ("accuracy" in fields) + ("max_terms" in truncation) != 1:
         raise InvalidInputError("exactly one of cutoff and tolerance is required, or max_terms in their place")
     return fields
 
@@ -260,25 +293,21 @@ def convert_blocks(
     return [*resets, *gates]
 
 
-def convert_labelled_points(points: Any) -> Any:
-    """Return dictionaries in place of a pandas object with labels, and anything else unchanged."""
-    if "pandas" not in get_library_names(points) or not hasattr(points, "to_dict"):
-        return points
-    if (points.columns if points.ndim == 2 else points.index).inferred_type == "integer":
-        return points
-    return points.to_dict("records") if points.ndim == 2 else points.to_dict()
+def convert_named_point(point: Mapping[Any, Any], names: Sequence[str]) -> dict[str, Any]:
+    values = {get_label_name(key): value for key, value in point.items()}
+    if len(values) < len(point):
+        name = Counter(map(get_label_name, point)).most_common(1)[0][0]
+        raise InvalidInputError(f'parameters has several values for the name "{name}", which identifies one parameter')
+    # The circuit's order comes first, because the job's order is that of its first point.
+    return {name: values[name] for name in names if name in values} | values
 
 
 def convert_parameter_points(points: Any, names: Sequence[str]) -> list[dict[str, float]]:
-    points = convert_labelled_points(points)
-    if isinstance(points, list | tuple) and points and not np.isscalar(points[0]):
-        points = list(map(convert_labelled_points, points))
+    points = convert_labelled_rows(points, names)
     if isinstance(points, Mapping):
         points = [points]
     if isinstance(points, Sequence) and points and all(isinstance(point, Mapping) for point in points):
-        # The circuit's order comes first, because the job's order is that of its first point.
-        named_points = [{getattr(key, "name", key): value for key, value in point.items()} for point in points]
-        return [{name: point[name] for name in names if name in point} | point for point in named_points]
+        return list(convert_to_json([convert_named_point(point, names) for point in points]))
     matrix = np.atleast_2d(np.asarray(points, dtype=np.float64))
     if matrix.ndim != 2 or matrix.shape[1] != len(names):
         raise InvalidInputError(

@@ -9,7 +9,7 @@ from dataclasses import dataclass, field, fields
 from typing import Any
 
 from paulimesh.command import Command
-from paulimesh.result import Result
+from paulimesh.result import Result, issue_accuracy_warning
 
 PROGRESS_INTERVAL_SECONDS = 0.5
 STATUS_TIMEOUT_SECONDS = 5
@@ -44,7 +44,6 @@ class JobHandle(ABC):
     def status(self) -> JobStatus:
         """Return the current status without waiting for the job."""
 
-    @abstractmethod
     def result(self, timeout: float | None = None, *, progress: bool | None = None) -> Result:
         """Wait for the job and return its result.
 
@@ -55,6 +54,11 @@ class JobHandle(ABC):
         Raises:
             InvalidInputError, CapacityExceededError, JobFailedError, JobCancelledError, ClusterError
         """
+        return issue_accuracy_warning(self.wait_for_result(timeout, progress))
+
+    @abstractmethod
+    def wait_for_result(self, timeout: float | None = None, progress: bool | None = None) -> Result:
+        """As `result`, but without an `AccuracyWarning`."""
 
     @abstractmethod
     def cancel(self) -> None:

@@ -1,9 +1,10 @@
 """Jobs that run on this machine."""
 
 import signal
+from collections.abc import Mapping
 from dataclasses import replace
 
-from paulimesh.command import EXIT_REFUSED, Command, JobSource, format_options
+from paulimesh.command import EXIT_REFUSED, Command, JobSource, encode_json, format_options
 from paulimesh.errors import JobCancelledError, JobFailedError
 from paulimesh.job_handle import JobHandle, JobStatus, parse_status
 from paulimesh.result import Result
@@ -17,8 +18,16 @@ class LocalJob(JobHandle):
 
     def __init__(self, job: JobSource, threads: int | None, memory: int | str | None) -> None:
         options = format_options(threads=threads, memory=memory)
-        self._command = Command(["run", "--json", "--progress-json", *options], job)
+        job = encode_json(job) if isinstance(job, Mapping) else job
+        self._command = Command(["run", "--json", "--progress-json", *options], job, is_interruptible=True)
         self._is_cancelled = False
+        # The caller may rewrite a job file or an OpenQASM file next. The first progress shows that both have been read.
+        if not isinstance(job, bytes) or b'"qasm"' in job:
+            try:
+                self._command.stderr.started.wait()
+            except KeyboardInterrupt:
+                self.cancel()
+                raise
 
     def _get_state(self) -> str:
         exit_code = self._command.wait_for_exit(0)
@@ -36,7 +45,7 @@ class LocalJob(JobHandle):
             return replace(status, progress=record["finished_point_count"] / record["point_count"])
         return replace(status, progress=status.layer / max(status.layer_count, 1))
 
-    def result(self, timeout: float | None = None, *, progress: bool | None = None) -> Result:
+    def wait_for_result(self, timeout: float | None = None, progress: bool | None = None) -> Result:
         try:
             self._wait_for_command(self._command, timeout, progress)
         except KeyboardInterrupt:

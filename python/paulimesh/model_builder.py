@@ -1,12 +1,12 @@
 """Builds job documents for the time evolution under a model or an operator."""
 
 import math
-from collections.abc import Mapping, Sequence
-from typing import Any
+from collections.abc import Iterable, Mapping, Sequence
+from typing import Any, Literal
 
 import numpy as np
 
-from paulimesh.command import is_qiskit_expression
+from paulimesh.command import ParameterRegistry, is_qiskit_expression
 from paulimesh.errors import InvalidInputError
 from paulimesh.fermions import MODE_ORDERS
 from paulimesh.job_builder import (
@@ -17,9 +17,12 @@ from paulimesh.job_builder import (
     convert_blocks,
     convert_parameter_points,
     convert_to_json,
+    copy_blocks,
     describe_circuit,
     format_observables,
     list_initial_states,
+    list_output_steps,
+    merge_arguments,
     pause_garbage_collection,
 )
 from paulimesh.observables import IDENTITY, convert_observable, list_operator_terms
@@ -36,6 +39,8 @@ def build_model_job(
     observables: Mapping[str, Any] | None = None,
     initial_states: InitialStates | None = None,
     prepare: Any = None,
+    repeat: int | None = None,
+    output_steps: Iterable[int] | Literal["all"] | None = None,
     mode_order: str | None = None,
     parameters: ParameterValues | None = None,
     truncation: Mapping[str, Any] | None = None,
@@ -49,12 +54,21 @@ def build_model_job(
             a linear expression of such, or a sequence with one number for each step. The "type" defaults to
             "hamiltonian".
         observable: As for `build_job`, or a quantity such as `{"quantity": "energy"}`.
+        repeat, output_steps: The model's "steps" and "output_steps".
         mode_order: How operators number the modes, if the model has fermions with spin. "interleaved" is OpenFermion's
             order, 2 x site + spin. "blocked" is site + spin x site count, the order of the job's qubits. It applies to
             OpenFermion's operators and to Pauli terms of any type. Without it, OpenFermion's fermionic operators are
             interleaved, its qubit operators are refused, and other Pauli terms are blocked.
     """
-    model = {"type": "hamiltonian", **model}
+    registry = ParameterRegistry()
+    fields = convert_to_json(fields)
+    has_terms, terms = "terms" in model, model.get("terms")
+    model = merge_arguments(
+        "model",
+        convert_to_json({"type": "hamiltonian", **model} | ({"terms": []} if has_terms else {}), registry),
+        steps=repeat,
+        output_steps=None if output_steps is None else list_output_steps(output_steps),
+    )
     model_type = str(model["type"]).strip().lower()
     has_spin = model_type == "hubbard" or (model_type == "hamiltonian" and "sites" in model)
     if mode_order is not None and (mode_order not in MODE_ORDERS or not has_spin):
@@ -73,18 +87,18 @@ def build_model_job(
 
     def convert(operator: Any) -> Any:
         if isinstance(operator, dict) and ("quantity" in operator or "correlator" in operator):
-            return operator
+            return convert_to_json(operator)
         return convert_observable(operator, qubit_count, mode_order, has_spin)
 
-    if "terms" in model:
-        model["terms"] = convert_terms(model["terms"], qubit_count, mode_order, has_spin)
-    if "occupations" in model:
-        model["occupations"] = convert_to_json(model["occupations"])
+    if has_terms:
+        model["terms"] = convert_terms(terms, qubit_count, mode_order, has_spin, registry)
     job = {"model": model, **format_observables(observable, observables, convert)}
     if initial_states is not None or not has_spin:
         job["initial_states"] = list_initial_states("0" * qubit_count if initial_states is None else initial_states)
     settings = add_truncation_fields(fields, cutoff, tolerance, max_terms, truncation)
+    prepare = None if prepare is None else copy_blocks(prepare, registry)
     preparation = describe_circuit([] if prepare is None else prepare)
+    registry.add_parameters(preparation.qiskit_parameters)
     if prepare is not None:
         evolution_tolerance = choose_evolution_tolerance(job | settings)
         job["prepare"] = {"gates": convert_blocks(prepare, evolution_tolerance, allows_measurements=False)}
@@ -93,7 +107,9 @@ def build_model_job(
     return job | settings
 
 
-def convert_terms(terms: Any, qubit_count: int, mode_order: str | None, has_spin: bool) -> list[Mapping[str, Any]]:
+def convert_terms(
+    terms: Any, qubit_count: int, mode_order: str | None, has_spin: bool, registry: ParameterRegistry
+) -> list[Mapping[str, Any]]:
     entries: list[Mapping[str, Any]] = []
     for part in terms if isinstance(terms, list) else [(terms, 1)]:
         if isinstance(part, dict) and "coefficient" in part:
@@ -102,12 +118,12 @@ def convert_terms(terms: Any, qubit_count: int, mode_order: str | None, has_spin
                     f'mode_order="interleaved" cannot be applied to the entry {part} of the job format; '
                     "give it as a pair of the Pauli string and a factor"
                 )
-            entries.append(part)
+            entries.append(convert_to_json(part, registry))
             continue
         operator, factor = part if isinstance(part, tuple) else (part, 1)
         kind, operator_terms = list_operator_terms(operator, qubit_count, mode_order, has_spin)
         if is_qiskit_expression(factor):
-            factor = convert_to_json(factor)
+            factor = convert_to_json(factor, registry)
         # The term of an operator that is zero keeps the list of terms nonempty, and the factor's parameters used.
         entries += [
             {kind: text, "coefficient": multiply_coefficient(complex(value), factor)} for text, value in operator_terms

@@ -10,8 +10,9 @@ from numpy.typing import ArrayLike
 from paulimesh.accuracy import AccuracyWarning, get_last_value
 from paulimesh.command import encode_json
 from paulimesh.errors import InvalidInputError, JobFailedError
-from paulimesh.execution import ClusterSource, run
-from paulimesh.job_builder import convert_labelled_points, convert_parameter_points
+from paulimesh.execution import ClusterSource, embed_qasm_files, resolve_cluster, submit
+from paulimesh.job_builder import convert_parameter_points, convert_to_json
+from paulimesh.labelled_data import convert_labelled_rows
 from paulimesh.result import FloatArray, Point, Result
 
 MAX_SILENT_TRUNCATED_FRACTION = 1e-7  # Of the squared norm, with a cutoff.
@@ -98,33 +99,38 @@ class Objective:
         self.last_error: float | None = None
         self.last_gradient_error: FloatArray | None = None
         self._has_warned = False
-        self._cluster = cluster
+        self._cluster = resolve_cluster(cluster)
         self._threads = threads
         self._memory = memory
-        self._accuracy = dict(job.get("accuracy", {}))
+        self._accuracy = convert_to_json(dict(job.get("accuracy", {})))
         # The circuit and the observable are encoded once, without the closing brace; a call appends the other fields.
         constant_fields = {name: value for name, value in job.items() if name not in ("parameters", "accuracy")}
-        self._encoded_prefix = encode_json(constant_fields | {"gradient": True})[:-1] + b","
+        self._encoded_prefix = encode_json(embed_qasm_files(constant_fields) | {"gradient": True})[:-1] + b","
 
-    def _run_job(self, values: ArrayLike, **accuracy_fields: float) -> Result:
-        point = convert_labelled_points(values)
-        point = point if isinstance(point, Mapping) else np.ravel(values)
-        fields: dict[str, Any] = {"parameters": convert_parameter_points(point, self.parameter_names)}
+    def _convert_point(self, values: ArrayLike) -> dict[str, float]:
+        points = convert_labelled_rows(values, self.parameter_names)
+        is_labelled = isinstance(points[0] if isinstance(points, list) and points else points, Mapping)
+        points = convert_parameter_points(points if is_labelled else np.ravel(values), self.parameter_names)
+        if len(points) != 1:
+            raise InvalidInputError(f"values has {len(points)} parameter points; Objective requires exactly 1")
+        return dict(points[0])
+
+    def _run_job(self, point: Mapping[str, float], **accuracy_fields: float) -> Result:
+        fields: dict[str, Any] = {"parameters": [point]}
         if self._accuracy:
             fields["accuracy"] = self._accuracy | accuracy_fields
         job = self._encoded_prefix + encode_json(fields)[1:]
-        with warnings.catch_warnings():
-            warnings.simplefilter("ignore", AccuracyWarning)
-            return run(job, self._cluster, threads=self._threads, memory=self._memory)
+        return submit(job, self._cluster, threads=self._threads, memory=self._memory).wait_for_result()
 
     def __call__(self, values: ArrayLike) -> tuple[float, FloatArray]:
         """Return the value after the last repetition, and its gradient."""
-        result = self._run_job(values)
+        parameter_point = self._convert_point(values)
+        result = self._run_job(parameter_point)
         if len(result.points) != 1:  # A site map or "output_steps" expands to several.
             raise InvalidInputError(f"the job has {len(result.points)} points; Objective requires exactly 1")
         tolerance = result.tolerance
         while tolerance and (lower_tolerance := choose_lower_tolerance(result.points[0], tolerance)):
-            result = self._run_job(values, tolerance=lower_tolerance)
+            result = self._run_job(parameter_point, tolerance=lower_tolerance)
         self.last_result = result
         (point,) = result.points
         if point.gradients is None:

@@ -2,12 +2,15 @@
 
 import argparse
 import importlib
+import io
 import os
 import sys
+from pathlib import Path
 from types import ModuleType
 
 from paulimesh.command import EXIT_INVALID_INPUT, MESSAGE_PREFIX
-from paulimesh.result import load_result, parse_result
+from paulimesh.output_file import replace_file
+from paulimesh.result import issue_accuracy_warning, load_result, parse_result
 
 
 def parse_arguments() -> argparse.Namespace:
@@ -69,7 +72,7 @@ def write_plot(arguments: argparse.Namespace) -> None:
     from paulimesh import plots
 
     if arguments.result == "-":
-        result = parse_result(sys.stdin.buffer.read(), "standard input")
+        result = issue_accuracy_warning(parse_result(sys.stdin.buffer.read(), "standard input"))
     else:
         result = load_result(arguments.result)
     plot_functions = {
@@ -85,10 +88,11 @@ def write_plot(arguments: argparse.Namespace) -> None:
         "convergence": lambda: plots.plot_convergence(result, table_index=arguments.table),
     }
     plot_functions[arguments.kind]()  # type: ignore[no-untyped-call]
-    # Matplotlib would append ".png" to such a path, and replace that file.
-    if not os.path.splitext(arguments.output)[1][1:]:
+    if not (image_format := os.path.splitext(arguments.output)[1][1:]):
         raise ValueError(f"--output: expected a file name that ends in .png, .svg or .pdf, got {arguments.output!r}")
-    pyplot.gcf().savefig(arguments.output, dpi=130)
+    image = io.BytesIO()
+    pyplot.gcf().savefig(image, format=image_format, dpi=130)
+    replace_file(Path(arguments.output), image.getvalue())
 
 
 def main() -> None:

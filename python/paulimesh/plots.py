@@ -128,7 +128,7 @@ def select_colors(values: NDArray[Any]) -> dict[str, Any]:
 def plot_map(
     result: Result, axes: Axes | None = None, *, name: str | None = None, repetition: int | None = None, state: int = 0
 ) -> Axes:
-    """Draw the site map `name`, by default the first, at its finest cutoff and its first parameter point.
+    """Draw the site map `name`, by default the only one, at its finest cutoff and its first parameter point.
 
     `repetition` counts from 1; the default is the last one that all sites completed.
     """
@@ -150,11 +150,14 @@ def plot_map(
     if frame.empty:
         raise InvalidInputError(f"the first parameter point has no values at the finest cutoff for state {state}")
     names = frame["observable"].str.replace(SITE_PATTERN, r"\1all\3", regex=True)
-    if name is not None:
+    if name is None:  # A quantity at single sites does not compete with a map over all of them.
+        site_counts = frame["site"].groupby(names).transform("nunique")
+        matches = names[site_counts == site_counts.max()]
+    else:
         matches = names[(names == name) | (names.str.rpartition("(")[0] == name)]
-        if matches.nunique() != 1:
-            raise InvalidInputError(f"name: expected one of {names.unique()[:10].tolist()}, got {name!r}")
-    name = str(names.value_counts(sort=False).idxmax() if name is None else matches.iloc[0])
+    if matches.nunique() != 1:
+        raise InvalidInputError(f"name: expected one of {names.unique()[:10].tolist()}, got {name!r}")
+    name = str(matches.iloc[0])
     frame = frame[names == name]
     if repetition is None:
         repetition = int(frame.groupby("site")["repetition"].max().min())

@@ -33,26 +33,32 @@ def convert_real_number(value: Any) -> float:
 
 def convert_linear_expression(expression: Any) -> Angle:
     parameters = sorted(expression.parameters, key=lambda parameter: parameter.name)
+    names = [parameter.name for parameter in parameters]
     try:
         scales = [convert_real_number(expression.gradient(parameter)) for parameter in parameters]
-        offset = evaluate_expression(expression, parameters, 0.0)
-        # A constant derivative is not sufficient: sign(x) has one.
-        magnitude = abs(offset) + sum(map(abs, scales))
-        is_linear = all(
-            math.isclose(
-                evaluate_expression(expression, parameters, value),
-                offset + value * sum(scales),
-                abs_tol=1e-9 * magnitude,
-            )
-            for value in (-97.0, 97.0)
-        )
+        offset = evaluate_expression(expression, parameters, [0.0] * len(names))
+        is_linear = matches_linear_function(expression, parameters, scales, offset)
+        if not is_linear:  # Qiskit 2.4 has the derivative 0 for conj(x).
+            unit_vectors = ([float(name == other) for other in names] for name in names)
+            scales = [evaluate_expression(expression, parameters, vector) - offset for vector in unit_vectors]
+            is_linear = matches_linear_function(expression, parameters, scales, offset)
     except (TypeError, RuntimeError, ZeroDivisionError):  # A derivative has free parameters, or does not exist.
         is_linear = False
     if not is_linear:
         raise NonlinearParameterError(f"the angle {expression} is not linear in its parameters; bind them first")
-    names = [parameter.name for parameter in parameters]
     return {"parameters": dict(zip(names, scales, strict=True)), "offset": offset}
 
 
-def evaluate_expression(expression: Any, parameters: list[Any], value: float) -> float:
-    return convert_real_number(expression.bind(dict.fromkeys(parameters, value)))
+def matches_linear_function(expression: Any, parameters: list[Any], scales: list[float], offset: float) -> bool:
+    """Compare the two at points whose coordinates differ, so that the errors of two scales do not cancel."""
+    magnitude = abs(offset) + sum(map(abs, scales))
+    for factor in (-97.0, 89.0):
+        values = [factor * (1 + math.sin(factor * (index + 1) ** 2) / 2) for index in range(len(parameters))]
+        expected = offset + math.fsum(scale * value for scale, value in zip(scales, values, strict=True))
+        if not math.isclose(evaluate_expression(expression, parameters, values), expected, abs_tol=1e-9 * magnitude):
+            return False
+    return True
+
+
+def evaluate_expression(expression: Any, parameters: list[Any], values: list[float]) -> float:
+    return convert_real_number(expression.bind(dict(zip(parameters, values, strict=True))))

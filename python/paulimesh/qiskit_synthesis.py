@@ -8,6 +8,7 @@ from qiskit.circuit import AnnotatedOperation, CircuitInstruction, ControlModifi
 from qiskit.circuit.library import (
     HamiltonianGate,
     PauliEvolutionGate,
+    PauliProductRotationGate,
     PermutationGate,
     UnitaryGate,
     get_standard_gate_name_mapping,
@@ -27,6 +28,9 @@ NAMED_GATES = frozenset(
 )
 # A higher integer power of a gate is taken of its matrix.
 MAX_REPETITION_COUNT = 1000
+# The widest gate whose definition is compared with its matrix, and the phase below which the two count as equal.
+MAX_PHASE_CHECK_QUBIT_COUNT = 10
+PHASE_ROUNDING_ERROR = 1e-13
 
 
 def is_standard_gate(operation: Any) -> bool:
@@ -67,8 +71,38 @@ def is_matrix_gate(operation: Any) -> bool:
         return False
     if not isinstance(operation, Gate) or is_standard_gate(operation):
         return False
-    has_matrix = hasattr(operation, "__array__") or type(operation).to_matrix is not Gate.to_matrix
-    return has_matrix and get_definition(operation) is None
+    return has_own_matrix(operation) and get_definition(operation) is None
+
+
+def has_own_matrix(gate: Gate) -> bool:
+    return hasattr(gate, "__array__") or type(gate).to_matrix is not Gate.to_matrix
+
+
+def get_phase_correct_definition(operation: Any) -> QuantumCircuit:
+    """Return the definition with the global phase of the gate's matrix, which a control makes observable."""
+    if isinstance(operation, PauliProductRotationGate) and not (operation.pauli().x | operation.pauli().z).any():
+        return QuantumCircuit(operation.num_qubits, global_phase=-operation.params[0] / 2)
+    definition = operation.definition
+    if (
+        not isinstance(operation, Gate)
+        or isinstance(operation, PauliEvolutionGate)  # Its definition is the requested approximation of its matrix.
+        or not has_own_matrix(operation)
+        or operation.num_qubits > MAX_PHASE_CHECK_QUBIT_COUNT
+    ):
+        return definition
+    circuit = QuantumCircuit(operation.num_qubits)
+    circuit.append(operation, circuit.qubits)
+    gate = circuit.assign_parameters(np.sqrt(np.arange(circuit.num_parameters) + 0.5)).data[0].operation
+    phase = np.angle(np.vdot(Statevector(gate.definition).data, Operator(gate).data[:, 0]))
+    if abs(phase) <= PHASE_ROUNDING_ERROR:
+        return definition
+    if circuit.num_parameters:
+        raise NonlinearParameterError(
+            f'the definition of "{operation.name}" lacks the global phase of its matrix; bind its parameters first'
+        )
+    definition = definition.copy()
+    definition.global_phase += phase
+    return definition
 
 
 def has_matrix_part(operation: Any) -> bool:
@@ -144,6 +178,8 @@ def replace_custom_names(operation: Any, is_modified: bool = False) -> Any:
         if isinstance(operation, Gate) and operation.name in get_standard_gate_name_mapping():
             raise InvalidInputError(f'the custom gate "{operation.name}" has neither a definition nor a matrix')
         return operation
+    elif is_modified:
+        definition = get_phase_correct_definition(operation)
     gate = Gate("custom_gate", operation.num_qubits, [])
     parts = definition.copy_empty_like()
     for part in definition:

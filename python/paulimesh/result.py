@@ -311,7 +311,7 @@ class Result:
 
     def save(self, path: str | os.PathLike[str]) -> None:
         """Write the result as JSON, for `load_result` or `paulimesh plot`. A failure keeps an earlier file."""
-        replace_file(Path(path), json.dumps(self.document))
+        replace_file(Path(path), json.dumps(self.document).encode())
 
 
 def parse_point(point: Mapping[str, Any]) -> Point:
@@ -375,7 +375,11 @@ def parse_result(content: bytes, source_name: str) -> Result:
         raise InvalidInputError(f"{source_name} is not JSON: {error}") from error
     if not isinstance(document, dict) or "points" not in document:
         raise InvalidInputError(f'{source_name} is not a result: it has no field "points"')
-    result = Result(document)
+    return Result(document)
+
+
+def issue_accuracy_warning(result: Result) -> Result:
+    """Warn if `result` missed its tolerance, and return it."""
     if result.warning:
         warnings.warn(result.warning, AccuracyWarning, stacklevel=3)
     return result
@@ -383,7 +387,7 @@ def parse_result(content: bytes, source_name: str) -> Result:
 
 def load_result(path: str | os.PathLike[str]) -> Result:
     """Read the output of `paulimesh run`, `paulimesh result` or `Result.save`."""
-    return parse_result(Path(path).read_bytes(), os.fspath(path))
+    return issue_accuracy_warning(parse_result(Path(path).read_bytes(), os.fspath(path)))
 
 
 class ResultBatch(dict[str, Result]):

@@ -10,6 +10,7 @@ import xarray as xr
 from numpy.typing import ArrayLike
 
 from paulimesh.errors import InvalidInputError
+from paulimesh.labelled_data import convert_labelled_rows
 from paulimesh.result import FloatArray, Result
 from paulimesh.site_maps import SOURCE_PATTERN, find_maps, get_lattice_shape, read_site_series
 
@@ -67,6 +68,11 @@ def build_momenta(model: Mapping[str, Any], shape: tuple[int, ...], momenta: Arr
             raise InvalidInputError(f"a {lattice} lattice requires `momenta`, a list of (qx, qy)")
         grids = [2 * np.pi / extent * (np.arange(extent) - (extent - 1) // 2) for extent in reversed(shape)]
         return [xr.DataArray(grid, dims=name, name=name) for name, grid in zip(names, grids, strict=True)]
+    rows = convert_labelled_rows(momenta, names)
+    if isinstance(rows, list) and rows and all(isinstance(row, Mapping) for row in rows):
+        if any(row.keys() != set(names) for row in rows):
+            raise InvalidInputError(f"momenta: expected the labels {list(names)}, got {list(rows[0])}")
+        momenta = [[row[name] for name in names] for row in rows]
     array = np.asarray(momenta, dtype=np.float64)
     if array.ndim != 2 or array.shape[1] != len(shape):
         raise InvalidInputError(f"momenta: expected a list of ({', '.join(names)}), got the shape {array.shape}")
