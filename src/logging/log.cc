@@ -37,7 +37,8 @@ class QueuedLog {
       reported_count_ = dropped_count;
       logger_->warn(R"("event":"log_lines_dropped","total_count":{}}})", dropped_count);
     }
-    logger_->log(level, R"("event":"{}"{}{})", event, fields.empty() ? "" : ",", dump_json(fields).substr(1));
+    // An argument of {} is null, not an empty object.
+    logger_->log(level, R"("event":"{}"{})", event, fields.empty() ? "}" : "," + dump_json(fields).substr(1));
   }
 
  private:
