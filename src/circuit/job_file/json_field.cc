@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include <algorithm>
 #include <cmath>
 
 #include "circuit/job_file/json_syntax.h"
@@ -78,6 +79,13 @@ double JsonField::get_number(double minimum, double maximum) const {
   if (element_.get(value) != simdjson::SUCCESS) throw_unexpected("a number");
   if (value < minimum || value > maximum) throw_unexpected(fmt::format("a number from {} to {}", minimum, maximum));
   return value;
+}
+
+double JsonField::get_probability(double maximum) const {
+  double value = 0;
+  const bool is_near_range = element_.get(value) == simdjson::SUCCESS && value >= -kInputRoundingTolerance &&
+                             value <= maximum + kInputRoundingTolerance;
+  return is_near_range ? std::clamp(value, 0.0, maximum) : get_number(0, maximum);
 }
 
 int64_t JsonField::get_int64(int64_t minimum, int64_t maximum) const {

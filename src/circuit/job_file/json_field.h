@@ -15,6 +15,10 @@
 
 namespace paulimesh {
 
+// How far a probability, a sum of them or a Bloch vector's length may pass its limit. It covers numbers that were
+// computed in single precision or printed with six digits.
+inline constexpr double kInputRoundingTolerance = 1e-5;
+
 // A value in a JSON document, with typed accessors that throw InvalidInput with the file, the field path and the value.
 // A field refers to its parent, which must outlive it; the path is only formatted for an error.
 class JsonField {
@@ -35,6 +39,8 @@ class JsonField {
 
   [[nodiscard]] bool get_boolean() const;
   [[nodiscard]] double get_number(double minimum = -kMaxMagnitude, double maximum = kMaxMagnitude) const;
+  // Returns a number from 0 to `maximum`. One that is outside by at most kInputRoundingTolerance is clamped.
+  [[nodiscard]] double get_probability(double maximum = 1) const;
   // Accepts integral values in any notation, such as 1e6.
   template <typename Integer>
   [[nodiscard]] Integer get_integer(int64_t minimum, int64_t maximum) const {

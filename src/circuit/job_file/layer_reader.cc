@@ -140,7 +140,7 @@ class LayerReader {
     if (kind == "amplitude_damping") {
       field.check_object({"noise", "qubits", "gamma"});
       read_qubits(field, 1, qubit_count_);
-      const double gamma = field.get_member("gamma").get_number(0, 1);
+      const double gamma = field.get_member("gamma").get_probability();
       for (const uint32_t qubit : qubits_) layer_.emplace_back(AmplitudeDamping{qubit, gamma});
       add_operation_count(field, qubits_.size());
       return;
@@ -161,7 +161,7 @@ class LayerReader {
     // At the maximum, which is also Qiskit's, the probabilities of the errors sum to 1.
     const double string_count = 1U << (2 * qubits_.size());
     const double max_probability = string_count / (string_count - 1);
-    return make_depolarizing_channel(qubits_, field.get_member("probability").get_number(0, max_probability));
+    return make_depolarizing_channel(qubits_, field.get_member("probability").get_probability(max_probability));
   }
 
   [[nodiscard]] PauliChannel read_pauli_channel(const JsonField& field) const {
@@ -173,14 +173,16 @@ class LayerReader {
     errors.visit_elements([&](const JsonField& error) {
       error.check_object({"pauli", "probability"});
       SparsePauli pauli = read_pauli(error.get_member("pauli"), qubit_count_);
-      const double probability = error.get_member("probability").get_number(0, 1);
+      const double probability = error.get_member("probability").get_probability();
       total_probability += probability;
       if (!pauli.empty()) channel.errors.push_back({std::move(pauli), probability});
     });
     constexpr double kRoundingTolerance = 1e-12;
-    if (total_probability > 1 + kRoundingTolerance) {
+    if (total_probability <= 1 + kRoundingTolerance) return channel;
+    if (total_probability > 1 + kInputRoundingTolerance) {
       errors.throw_error(fmt::format("the probabilities sum to {}, which exceeds 1", total_probability));
     }
+    for (PauliChannel::Error& error : channel.errors) error.probability /= total_probability;
     return channel;
   }
 

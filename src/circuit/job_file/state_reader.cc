@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <cmath>
 #include <numbers>
 
 #include "circuit/job_file/fermi_sea_reader.h"
@@ -116,7 +117,11 @@ class StateReader {
       size_t axis = 0;
       element.visit_elements([&](const JsonField& component) { vector[axis++] = component.get_number(); });
       const auto [x, y, z] = vector;
-      if (x * x + y * y + z * z > 1 + kRoundingTolerance) element.throw_unexpected("a vector of length at most 1");
+      const double squared_length = x * x + y * y + z * z;
+      if (squared_length <= 1 + kRoundingTolerance) return;
+      const double length = std::sqrt(squared_length);
+      if (length > 1 + kInputRoundingTolerance) element.throw_unexpected("a vector of length at most 1");
+      for (double& component : vector) component /= length;
     });
     return vectors;
   }
@@ -239,7 +244,7 @@ class StateReader {
     for (const Spin spin : kSpins) {
       const JsonField densities = field.get_member(get_spin_name(spin));
       const auto append_modes = [&](const JsonField& density, size_t count) {
-        recipe.bloch_vectors.insert(recipe.bloch_vectors.end(), count, {0, 0, 1 - 2 * density.get_number(0, 1)});
+        recipe.bloch_vectors.insert(recipe.bloch_vectors.end(), count, {0, 0, 1 - 2 * density.get_probability()});
       };
       if (densities.is_array()) {
         densities.check_array(site_count, site_count);
