@@ -16,3 +16,14 @@ says, and is then truncated like it. With `max_weight` 1, one value changed from
 truncated norm, and the error bar covered the difference.
 
 **Test.** `GradientSweepTest.GradientWithAWeightLimitChangesNoValue`.
+
+## The exception is an open bug
+
+A job with one cutoff has no error bar, so a second parameter point changes the first point's value from 0.479 to 0 with no sign but
+the truncated norm. `test_second_point_or_gradient_changes_no_value_of_a_prepared_state` is its expected failure.
+
+| Option | Assessment, from the code; none was built |
+|---|---|
+| Exempt the preparation's layers from weight limits | Rejected. A string that meets several clusters of 11 qubits would grow by up to 4^11 for each, in jobs that run today |
+| Prepare the states for each point, when its program is compiled | Right for sweeps. Whether the preparation is exact must then be decided at generic angles. Site classes, Gibbs chains and connected correlators read the job's states while parsing, and stored jobs must keep their list of points |
+| For a gradient, also evaluate the final operator in states with each preparation angle shifted by pi/2 either way | Exact, and needs the previous option. It costs two states for each parameterized rotation |
