@@ -17,11 +17,17 @@ HEADER_PATTERN = re.compile(r"# Bug (\d+): (open|fixed)(, slow)?\n(?:# Arguments
 # The triggers of the other directories depend on timing, so the script of an open bug can pass.
 DETERMINISTIC_DIRECTORIES = {"connectors", "engine", "physics"}
 NAMESPACE_COMMAND = ["unshare", "--net", "--mount", "--pid", "--fork", "--mount-proc", "--kill-child"]
-INIT_COMMAND = ["bash", "-c", 'ip link set lo up; "$@"; exit $?', "init"]
 TIMEOUT_SECONDS = 1200
 TIMEOUT_EXIT_CODE = 124  # As of timeout(1).
-SUMMARY_LINE_COUNT = 5
-SUMMARY_LINE_LENGTH = 240
+# SIGINT makes a script that hangs print its traceback. Logs on its private mounts exist only in its namespace.
+INIT_SCRIPT = f"""ip link set lo up
+timeout --foreground --signal=INT --kill-after=30 {TIMEOUT_SECONDS} "$@"
+exit_code=$?
+[ $exit_code = 0 ] || (cd "$TMPDIR" && timeout --signal=KILL 20 find . -name '*.log' -type f -size -30M \\
+  -exec cp --parents --no-clobber --target-directory="${LOG_DIRECTORY_VARIABLE}" {{}} +) 2>/dev/null
+exit $exit_code"""
+SUMMARY_LINE_COUNT = 8
+SUMMARY_LINE_LENGTH = 400
 PROPERTIES = tomllib.loads((FAULTS_DIRECTORY / "script_properties.toml").read_text())
 OTHER_BINARY_VARIABLE = "PAULIMESH_OTHER_BINARY"
 
@@ -108,7 +114,7 @@ def test_fault_script(path, arguments, is_open, capfd, tmp_path):
             "OMP_NUM_THREADS": "2",
             "PYTHONPATH": f"{FAULTS_DIRECTORY}:{REPOSITORY_DIRECTORY / 'python'}",
         }
-        command = [*NAMESPACE_COMMAND, *INIT_COMMAND, sys.executable, "-B", "-u", path, *arguments]
+        command = [*NAMESPACE_COMMAND, "bash", "-c", INIT_SCRIPT, "init", sys.executable, "-B", "-u", path, *arguments]
         try:
             # A session is a scheduler autogroup. In that of make, the script would share the weight of one daemon with
             # all other stages.
@@ -117,7 +123,7 @@ def test_fault_script(path, arguments, is_open, capfd, tmp_path):
                 cwd=REPOSITORY_DIRECTORY,
                 env=environment,
                 stderr=subprocess.STDOUT,
-                timeout=TIMEOUT_SECONDS,
+                timeout=TIMEOUT_SECONDS + 60,
                 start_new_session=True,
             )
         except subprocess.TimeoutExpired:
