@@ -55,6 +55,17 @@ class ApiSession:
                 return response
             time.sleep(0.05)
 
+    def send_until_response_contains(
+        self, text: str, coordinator_index: int, method: str, target: str, body: object = None, timeout: float = 60.0
+    ) -> Response:
+        """As `send_to_coordinator`, but also return a status 503 whose message contains `text`."""
+        deadline = time.monotonic() + timeout
+        while True:
+            response = self.send_once(coordinator_index, method, target, body, timeout)
+            if response.is_definite or text in json.dumps(response.body) or time.monotonic() >= deadline:
+                return response
+            time.sleep(0.05)
+
     def send_request(self, method, target, body=None, retry_seconds=120.0):
         """Try the coordinators in turn until one gives a definite response or `retry_seconds` have passed."""
         deadline = time.monotonic() + retry_seconds

@@ -19,7 +19,9 @@ from api_session import ApiSession
 from cluster_jobs import get_binary
 
 TIMEOUT_SECONDS = int(os.environ.get("PAULIMESH_TEST_TIMEOUT", "180"))
-ETCD_READ_RETRY_SECONDS = 30
+ETCD_RETRY_SECONDS = 30
+# A repetition of these requests may have another response than the first.
+ETCD_SINGLE_REQUESTS = ("kv/txn", "kv/compaction", "lease/revoke", "maintenance/transfer-leadership")
 SANITIZER_REPORTS = ("ERROR: AddressSanitizer", "ERROR: LeakSanitizer", "WARNING: ThreadSanitizer", ": runtime error: ")
 FILE_DAMAGES = ("flipped_bit", "torn", "missing")
 CRASH_REPORTS = (*SANITIZER_REPORTS, "terminate called", "Assertion '")
@@ -58,6 +60,16 @@ def is_alive(pid):
     except (FileNotFoundError, ProcessLookupError):
         return False
     return "State:\tZ" not in status or "Threads:\t1\n" not in status
+
+
+def is_stopped(pid: int) -> bool:
+    """Return whether no thread of `pid` can run. After SIGSTOP, each first ends its current system call."""
+    states = set()
+    with contextlib.suppress(OSError):
+        for path in Path(f"/proc/{pid}/task").glob("*/stat"):
+            with contextlib.suppress(OSError):
+                states.add(path.read_text().rpartition(") ")[2][:1])
+    return states <= set("TtZX")
 
 
 def is_running(pid, directory):
@@ -184,6 +196,7 @@ class LocalCluster(ClusterClient):
         for pid in pids:
             os.kill(pid, signal.SIGSTOP)
         try:
+            wait_until(lambda: all(map(is_stopped, pids)), f"{names} have stopped")
             yield
         finally:
             for pid in self.list_live_pids(names):
@@ -234,14 +247,14 @@ class LocalCluster(ClusterClient):
     def call_etcd(self, path, request, member_index=0):
         url = f"{self.config['etcd_endpoints'][member_index]}/v3/{path}"
         handlers = urllib.request.ProxyHandler({}), urllib.request.HTTPSHandler(context=self.make_daemon_tls_context())
-        opener, deadline = urllib.request.build_opener(*handlers), time.monotonic() + ETCD_READ_RETRY_SECONDS
+        opener, deadline = urllib.request.build_opener(*handlers), time.monotonic() + ETCD_RETRY_SECONDS
         while True:
             try:
                 with opener.open(url, json.dumps(request).encode(), timeout=30) as response:
                     return json.load(response)
             except urllib.error.HTTPError as error:
-                # etcd fails the reads that overlap an election.
-                if error.code != 503 or path != "kv/range" or time.monotonic() > deadline:
+                # etcd fails the requests that overlap an election.
+                if error.code != 503 or path in ETCD_SINGLE_REQUESTS or time.monotonic() > deadline:
                     raise
             time.sleep(0.1)
 

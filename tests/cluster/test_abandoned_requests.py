@@ -4,7 +4,6 @@ import http.client
 import json
 import re
 import time
-from pathlib import Path
 
 import pytest
 from api_session import ApiSession
@@ -30,10 +29,6 @@ def count_commands(session, index):
     text = connection.getresponse().read().decode()
     connection.close()
     return sum(map(int, re.findall(r'requests_total\{route="(?:POST|DELETE) /v1.*\} (\d+)', text)))
-
-
-def is_stopped(pid):
-    return all(path.read_text().rpartition(") ")[2][0] == "T" for path in Path(f"/proc/{pid}/task").glob("*/stat"))
 
 
 def get_leader_index(cluster):
@@ -75,7 +70,6 @@ def test_paused_coordinator_applies_no_abandoned_command(start_cluster, index_of
         send_request(session, connection, "GET", "/v1/health")
         connection.getresponse().read()
     with cluster.pause_processes(name):
-        wait_until(lambda: is_stopped(cluster.get_pid(name)), f"{name} has stopped")
         for connection, command in zip(connections, commands, strict=True):
             send_request(session, connection, *command)
             connection.close()

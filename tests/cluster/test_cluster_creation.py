@@ -56,6 +56,8 @@ def test_local_cluster_is_created_after_a_failed_start_but_not_after_the_loss_of
         run_binary("cluster", "down", "--directory", tmp_path)
         for index in range(3):
             shutil.rmtree(tmp_path / f"etcd-{index}")
-        assert REFUSAL_TEXT in run_binary(*command, "--timeout", 1, exit_code=1).stderr
+        wait_until(
+            lambda: REFUSAL_TEXT in run_binary(*command, "--timeout", 1, exit_code=1).stderr, "the cause is named"
+        )
     finally:
         run_binary("cluster", "down", "--directory", tmp_path)

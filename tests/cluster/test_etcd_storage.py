@@ -199,7 +199,7 @@ def test_write_that_etcd_never_accepts_blocks_no_later_one(start_cluster, tmp_pa
     generator = random.Random(0)
     gates = [{"pauli": "X0", "angle": generator.random()} for _ in range(10_000)]
     job = {**make_chain_job(), "circuit": {"gates": gates}}
-    response = cluster.api.send_once(leader_index, "POST", "/v1/jobs", job, 60)
+    response = cluster.api.send_until_response_contains("request is too large", leader_index, "POST", "/v1/jobs", job)
     assert response.status == 503
     assert "request is too large" in json.dumps(response.body)
     assert cluster.wait_for_result(cluster.submit_job(make_chain_job(repeat=2)))["state"] == "succeeded"

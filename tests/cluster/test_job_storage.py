@@ -122,7 +122,7 @@ def test_export_is_unavailable_while_the_holders_are_down(start_cluster):
     target = f"/v1/jobs/{job_id}/operator"
     expected_terms = sorted(cluster.fetch_document(target)["terms"])
     cluster.kill_processes(*cluster.list_names("worker"))
-    response = cluster.api.send_once(0, "GET", target, timeout=60)
+    response = cluster.api.send_until_response_contains("no valid copy", 0, "GET", target)
     assert response.status == 503
     assert "no valid copy" in response.body["error"]["message"]
     cluster.start_processes()

@@ -27,8 +27,12 @@ COMPACTION_REVISION = b"finishedCompactRev" + bytes(6)
 
 
 def try_flip_bits(cluster, member_index, pattern):
-    """Change the last byte of every match in place, since etcd has mapped the file. Return whether there was one."""
-    with (cluster.directory / f"etcd-{member_index}/member/snap/db").open("r+b") as file:
+    """Change the last byte of every match in place, since etcd has mapped the file. Return whether there was one.
+
+    The member is paused from the search until the write, in which it could move the record and reuse its page.
+    """
+    name = f"etcd-{member_index}"
+    with cluster.pause_processes(name), (cluster.directory / name / "member/snap/db").open("r+b") as file:
         matches = list(re.finditer(pattern, file.read()))
         for match in matches:
             os.pwrite(file.fileno(), bytes([match[0][-1] ^ 1]), match.end() - 1)
@@ -49,8 +53,12 @@ def flip_key_bits(cluster, request, byte_index):
 
 
 def find_raft_leader(cluster):
-    statuses = [cluster.call_etcd("maintenance/status", {}, index) for index in range(3)]
-    return [status["header"]["member_id"] for status in statuses].index(statuses[0]["leader"])
+    def list_leader_indices():
+        statuses = [cluster.call_etcd("maintenance/status", {}, index) for index in range(3)]
+        leader_id = statuses[0].get("leader")
+        return [index for index, status in enumerate(statuses) if status["header"]["member_id"] == leader_id]
+
+    return wait_until(list_leader_indices, "etcd has a leader")[0]
 
 
 def compact_raft_log(cluster, entry_count=5440):
