@@ -8,7 +8,7 @@ from deployment_helpers import wait_until
 
 def read_record(deployment, etcd_name, key):
     request = {"key": base64.b64encode(f"paulimesh/{key}".encode()).decode()}
-    entries = deployment.call_etcd(etcd_name, "kv/range", request).get("kvs")
+    entries = deployment.call_etcd_with_retries(etcd_name, "kv/range", request).get("kvs")
     return entries and json.loads(base64.b64decode(entries[0]["value"]))
 
 

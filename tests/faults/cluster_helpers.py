@@ -1,5 +1,6 @@
 """Shared code of the reproductions. The binary is $PAULIMESH_BINARY, or else the first argument."""
 
+import atexit
 import contextlib
 import http.client
 import json
@@ -15,7 +16,8 @@ import threading
 import time
 from pathlib import Path
 
-from daemon_logs import remove_cluster_directory
+from api_retries import RETRY_SECONDS, add_request_id, retry_request
+from daemon_logs import remove_cluster_directory, save_daemon_logs
 from process_helpers import is_process_alive
 
 BINARY = os.path.abspath(os.environ.get("PAULIMESH_BINARY") or sys.argv[1])
@@ -112,18 +114,19 @@ class LocalCluster(contextlib.AbstractContextManager):
                     break
         return response
 
-    def call_api(self, *arguments, retry_seconds=40, **options):
-        """Return the document of `send_request`. As the clients do, repeat the request while no leader serves it."""
-        deadline = time.monotonic() + retry_seconds
-        while (response := self.send_request(*arguments, **options))[0] in (0, 503) and time.monotonic() < deadline:
-            time.sleep(0.1)
-        return json.loads(response[1])
+    def send_with_retries(self, method, path, *arguments, retry_seconds=RETRY_SECONDS, **options):
+        """Return (status, body) of `send_request`, which is repeated while no leader serves it."""
+        path = add_request_id(method, path)
+        return retry_request(lambda: self.send_request(method, path, *arguments, **options), retry_seconds)
+
+    def call_api(self, *arguments, **options):
+        return json.loads(self.send_with_retries(*arguments, **options)[1])
 
     def issue_token(self, user):
         return self.call_api("POST", "/v1/tokens", {"user": user, "token": f"pm_{os.urandom(32).hex()}"})["token"]
 
     def submit_job(self, job, token=None):
-        status = self.call_api("POST", f"/v1/jobs?request_id={os.urandom(8).hex()}", job, token, timeout_seconds=120)
+        status = self.call_api("POST", "/v1/jobs", job, token, timeout_seconds=120)
         assert "id" in status, status
         return status["id"]
 
@@ -131,18 +134,26 @@ class LocalCluster(contextlib.AbstractContextManager):
         return self.call_api("GET", f"/v1/jobs/{job_id}")
 
     def wait_for_job(self, job_id, timeout_seconds):
-        wait_until(
-            lambda: (
-                self.call_api("GET", f"/v1/jobs/{job_id}?wait=1").get("state", "queued")
-                not in ("queued", "running", "paused")
-            ),
-            timeout_seconds,
-            0.05,
-        )
-        status = self.get_status(job_id)
+        def get_final_status():
+            status = self.call_api("GET", f"/v1/jobs/{job_id}?wait=1")
+            return status.get("state", "queued") not in ("queued", "running", "paused") and status
+
+        status = wait_until(get_final_status, timeout_seconds, 0.05) or self.get_status(job_id)
         if status.get("state") != "succeeded":
-            print("job", job_id, {key: status.get(key) for key in ("state", "layer", "recovery_count", "message")})
+            fields = ("state", "layer", "recovery_count", "message", "error")
+            print("job", job_id, {field: status[field] for field in fields if field in status})
         return status
+
+    def describe_job(self, job_id: str) -> str:
+        """Return the evidence for a job that has not ended as expected, with the most telling fields first."""
+        status = self.get_status(job_id)
+        fields = ("state", "layer", "layer_count", "saved_layer", "recovery_count", "message", "error")
+        exited_names = [name for name, pid in self.pids.items() if not is_process_alive(pid)]
+        workers = [worker["state"] for worker in self.call_api("GET", "/v1/cluster").get("workers", [])]
+        return (
+            f"{', '.join(f'{field} {status[field]!r}' for field in fields if status.get(field) is not None)}; "
+            f"workers {workers}; exited {exited_names}; {shutil.disk_usage(self.directory).free >> 20} MiB of free disk"
+        )
 
     def count_log_events(self, event_name):
         return sum(
@@ -169,6 +180,7 @@ class LocalCluster(contextlib.AbstractContextManager):
 
     def __exit__(self, *exception):
         self.is_stopping = True
+        save_daemon_logs(self.directory)
         subprocess.run([BINARY, "cluster", "down", "--directory", self.directory], capture_output=True)
         remove_cluster_directory(self.directory)
 
@@ -301,6 +313,7 @@ class NamespaceCluster:
                 ],
                 stdout=log,
                 stderr=log,
+                start_new_session=True,  # A scheduler autogroup, as for a machine under systemd.
             )
 
     def list_processes(self, name):
@@ -358,12 +371,11 @@ class NamespaceCluster:
             connection.close()
 
     def call_api(self, method, path, body=None, token=None, retry_seconds=60):
-        deadline = time.monotonic() + retry_seconds
-        while True:
-            status, text = self.send_request(method, path, body, token, timeout_seconds=min(8, retry_seconds + 1))
-            if status not in (0, 503) or time.monotonic() > deadline:
-                return json.loads(text)
-            time.sleep(0.1)
+        path, timeout_seconds = add_request_id(method, path), min(8, retry_seconds + 1)
+        _, text = retry_request(
+            lambda: self.send_request(method, path, body, token, timeout_seconds=timeout_seconds), retry_seconds
+        )
+        return json.loads(text)
 
     def is_healthy(self):
         status, text = self.send_request("GET", "/v1/cluster", timeout_seconds=2)
@@ -402,10 +414,16 @@ class NamespaceCluster:
                 return name
         return None
 
+    def wait_for_leader(self):
+        name = wait_until(self.find_leader, 60)
+        assert name, "precondition: a coordinator leads within 60 s"
+        return name
+
 
 def start_namespace_cluster(**options):
     """Needs root. The disks are in a tmpfs that is private to the new mount namespace."""
     enter_namespaces()
     directory = tempfile.mkdtemp(prefix="paulimesh-stress-")
     run_shell(f"mount -t tmpfs none {directory}")
+    atexit.register(save_daemon_logs, Path(directory, "cluster"))
     return NamespaceCluster(BINARY, f"{directory}/cluster", **options)

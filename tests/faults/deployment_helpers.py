@@ -17,8 +17,9 @@ import tempfile
 import time
 from pathlib import Path
 
+from api_retries import add_request_id, retry_request
 from daemon_logs import remove_cluster_directory
-from process_helpers import is_process_alive
+from process_helpers import is_process_alive, pause_processes
 
 BINARY = os.path.abspath(os.environ["PAULIMESH_BINARY"])
 IS_CONTROL = "--control" in sys.argv
@@ -75,10 +76,18 @@ class Client:
     def compute_results(self, jobs):
         """Return {job id: points} of the delivered results."""
         job_ids = [self.submit_job(job) for job in jobs]
-        return {job_id: self.fetch_document("result", job_id, "--wait", "--quiet")["points"] for job_id in job_ids}
+        return {job_id: self.wait_for_points(job_id) for job_id in job_ids}
 
-    def list_unreadable_results(self, expected_points, retry_seconds=5):
-        """Return {job id: error text} for each result that is unavailable or differs from `expected_points`."""
+    def wait_for_points(self, job_id: str) -> list[dict[str, object]]:
+        process = self.run_command("result", job_id, "--wait", "--quiet")
+        assert process.returncode == 0, f"`result --wait` exits with {process.returncode}: {process.stderr}"
+        return json.loads(process.stdout)["points"]
+
+    def list_unreadable_results(self, expected_points, retry_seconds=30):
+        """Return {job id: error text} for each result that is unavailable or differs from `expected_points`.
+
+        The default of `retry_seconds` outlasts a change of leader, so it checks for lost data and not for an outage.
+        """
         errors = {}
         for job_id, points in expected_points.items():
             process = self.run_command("result", job_id, retry_seconds=1 if errors else retry_seconds)
@@ -210,10 +219,17 @@ class Deployment(contextlib.AbstractContextManager):
             with contextlib.suppress(ProcessLookupError):
                 os.kill(pids[role], signal.SIGCONT)
 
+    def is_own_process(self, pid: int | None) -> bool:
+        """Return whether the command line of `pid` names this deployment's directory."""
+        try:
+            return str(self.directory) in Path(f"/proc/{pid}/cmdline").read_text()
+        except OSError:
+            return False
+
     def kill_process(self, pid):
-        """Send SIGKILL if the command line of `pid` names this deployment's directory, and return whether it does."""
+        """Send SIGKILL if `pid` is a process of this deployment, and return whether it is."""
         with contextlib.suppress(OSError):
-            if str(self.directory) in Path(f"/proc/{pid}/cmdline").read_text():
+            if self.is_own_process(pid):
                 os.kill(pid, signal.SIGKILL)
                 return True
         return False
@@ -253,10 +269,8 @@ class Deployment(contextlib.AbstractContextManager):
 
     def call_api(self, name, method, path, body=None):
         """Repeat `send_request` until the outcome is known. The request must be idempotent."""
-        deadline = time.monotonic() + SETUP_TIMEOUT_SECONDS
-        while (response := self.send_request(name, method, path, body))[0] in (0, 503) and time.monotonic() < deadline:
-            time.sleep(0.1)
-        return response
+        path = add_request_id(method, path)
+        return retry_request(lambda: self.send_request(name, method, path, body), SETUP_TIMEOUT_SECONDS)
 
     def call_etcd(self, name, method, body, repeat_count=1):
         tls = ssl.create_default_context(cafile=self.directory / "credentials/ca.pem")
@@ -277,6 +291,14 @@ class Deployment(contextlib.AbstractContextManager):
             return self.call_etcd(name, method, body)
         except (OSError, http.client.HTTPException, ValueError):
             return {}
+
+    def call_etcd_with_retries(self, name: str, method: str, body: dict[str, object]) -> dict[str, object]:
+        """Repeat `call_etcd` until it succeeds, since etcd fails the requests that overlap an election."""
+        response = wait_until(
+            lambda: "header" in (response := self.try_call_etcd(name, method, body)) and response, SETUP_TIMEOUT_SECONDS
+        )
+        assert response, f"precondition: the member of {name} serves {method} within {SETUP_TIMEOUT_SECONDS} s"
+        return response
 
     def list_etcd_members(self, observer_name):
         """Return the member list of the etcd member on `observer_name`, or [] if that is unreachable."""
@@ -392,13 +414,16 @@ class Deployment(contextlib.AbstractContextManager):
         assert wait_until(transfer_leadership, 120)
 
     def list_etcd_machines(self):
-        """Return the names of the etcd machines, with the Raft leader first."""
-        statuses = {
-            name: self.call_etcd(name, "maintenance/status", {})
-            for name, machine in self.machines.items()
-            if "etcd" in machine["roles"]
-        }
-        return sorted(statuses, key=lambda name: statuses[name].get("leader") != statuses[name]["header"]["member_id"])
+        """Return the names of the etcd machines with the Raft leader first, after an election if there is one."""
+        names = [name for name, machine in self.machines.items() if "etcd" in machine["roles"]]
+
+        def is_raft_leader(name):
+            status = self.call_etcd_with_retries(name, "maintenance/status", {})
+            return status.get("leader") == status["header"]["member_id"]
+
+        leader_name = wait_until(lambda: next(filter(is_raft_leader, names), None), SETUP_TIMEOUT_SECONDS)
+        assert leader_name, f"precondition: etcd has a leader within {SETUP_TIMEOUT_SECONDS} s"
+        return sorted(names, key=lambda name: name != leader_name)
 
     def append_log_entries(self, name, entry_count=10_400):
         """Append entries without effect, as months of use do, so that etcd takes a snapshot and truncates its log."""
@@ -412,14 +437,20 @@ class Deployment(contextlib.AbstractContextManager):
     def flip_bits(self, name, pattern, mask=1):
         """Flip the bits `mask` of the last byte of each match of `pattern` in the etcd database of `name`.
 
-        It waits for a match, since a running member commits its database in batches.
+        It waits for a match, since a running member commits its database in batches. That member is paused from the
+        search until the write, in which it could otherwise move the record and reuse its page.
         """
         path = self.get_machine_directory(name) / f"{name}-etcd/member/snap/db"
-        with path.open("r+b") as file:
-            matches = wait_until(lambda: list(re.finditer(pattern, path.read_bytes())), SETUP_TIMEOUT_SECONDS)
-            assert matches, pattern
-            for match in matches:
-                os.pwrite(file.fileno(), bytes([match[0][-1] ^ mask]), match.end() - 1)
+        etcd_pid = self.list_pids(name).get("etcd")
+
+        def flip_matches():
+            with pause_processes(*filter(self.is_own_process, [etcd_pid])), path.open("r+b") as file:
+                matches = list(re.finditer(pattern, file.read()))
+                for match in matches:
+                    os.pwrite(file.fileno(), bytes([match[0][-1] ^ mask]), match.end() - 1)
+            return matches
+
+        assert wait_until(flip_matches, SETUP_TIMEOUT_SECONDS), pattern
 
     def restart_machine(self, name, **options):
         self.stop_machine(name)

@@ -5,6 +5,7 @@ import signal
 import subprocess
 from pathlib import Path
 
+from daemon_logs import remove_cluster_directory
 from deployment_helpers import BINARY, Deployment, run_binary, wait_until
 from storage_cluster import run_shell
 
@@ -74,5 +75,4 @@ class HostDeployment(Deployment):
         for host_name in list(self.init_pids):
             self.power_off_host(host_name)
         run_shell("ip link delete br43")
-        if not os.environ.get("KEEP_DIRECTORY"):
-            run_shell(f"rm -rf {self.directory}")
+        remove_cluster_directory(self.directory)

@@ -1,5 +1,6 @@
 """A local cluster with accessors for its daemons and files. The binary is $PAULIMESH_BINARY."""
 
+import base64
 import contextlib
 import http.client
 import json
@@ -13,6 +14,7 @@ import tempfile
 import time
 from pathlib import Path
 
+from api_retries import RETRY_SECONDS, add_request_id, retry_request
 from daemon_logs import remove_cluster_directory
 from process_helpers import is_process_alive
 
@@ -72,7 +74,7 @@ class Cluster(contextlib.AbstractContextManager):
     def kill_process(self, name):
         with contextlib.suppress(ProcessLookupError):
             self.send_signal(name, signal.SIGKILL)
-        wait_until(lambda: not is_process_alive(self.processes[name]["pid"]), 10, 0.005)
+        wait_until(lambda: not is_process_alive(self.processes[name]["pid"]), 60, 0.005)
 
     def restart_process(self, name, prefix=()):
         """Start the daemon `name` with the command line that `cluster up` gave it, and likewise in a new session.
@@ -121,13 +123,13 @@ class Cluster(contextlib.AbstractContextManager):
                     break
         return response
 
-    def call_api(self, method, path, body=None, retry_seconds=40, timeout_seconds=30):
-        deadline = time.monotonic() + retry_seconds
-        while True:
-            status, text = self.send_request(method, path, body, timeout_seconds)
-            if status not in (0, 503) or time.monotonic() > deadline:
-                return json.loads(text)
-            time.sleep(0.1)
+    def send_with_retries(self, method, path, body=None, retry_seconds=RETRY_SECONDS, **options):
+        """Return (status, body) of `send_request`, which is repeated while no leader serves it."""
+        path = add_request_id(method, path)
+        return retry_request(lambda: self.send_request(method, path, body, **options), retry_seconds)
+
+    def call_api(self, *arguments, **options):
+        return json.loads(self.send_with_retries(*arguments, **options)[1])
 
     def run_command(self, *arguments, timeout_seconds=120):
         return subprocess.run(
@@ -174,12 +176,25 @@ class Cluster(contextlib.AbstractContextManager):
             return json.loads(connection.getresponse().read())
 
     def list_etcd_followers(self):
-        followers = []
-        for member_index, name in enumerate(self.list_names("etcd")):
-            status = self.call_etcd("maintenance/status", {}, member_index)
-            if status["leader"] != status["header"]["member_id"]:
-                followers.append(name)
+        """Return all members but the Raft leader, after waiting for an election if there is one."""
+        names = self.list_names("etcd")
+
+        def poll_followers():
+            statuses = {name: self.call_etcd("maintenance/status", {}, index) for index, name in enumerate(names)}
+            followers = [
+                name for name in names if statuses[name].get("leader") != statuses[name]["header"]["member_id"]
+            ]
+            return len(followers) == len(names) - 1 and followers
+
+        followers = wait_until(poll_followers, 60)
+        assert followers, "precondition: etcd has a leader within 60 s"
         return followers
+
+    def list_outcome_batches(self, job_id: str) -> list[dict[str, object]]:
+        """Return the batches of finished points that the record of the active job `job_id` names in etcd."""
+        request = {"key": base64.b64encode(f"paulimesh/active/{job_id}".encode()).decode()}
+        entries = self.call_etcd("kv/range", request).get("kvs")
+        return json.loads(base64.b64decode(entries[0]["value"]))["outcome_batches"] if entries else []
 
     def replace_disk(self, name):
         """Kill the worker `name`, empty its data directory, restart it, and wait until it has registered."""

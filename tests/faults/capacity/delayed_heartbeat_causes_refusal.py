@@ -7,8 +7,11 @@ Needs root, for a private network namespace. `--control` drops no packets.
 """
 
 import contextlib
+import functools
+import itertools
 import time
 
+from api_retries import retry_request
 from capacity_helpers import (
     IS_CONTROL,
     build_chain_job,
@@ -24,6 +27,17 @@ from cluster_helpers import enter_namespaces, run_shell, wait_until
 CLIENT_ADDRESS = "127.0.0.2"
 OUTAGE_SECONDS = 4.5
 
+
+def send_cancellation(indices, job_id):
+    """Return (status, body) of the coordinator with the next of `indices`. During the outage, only a leader serves."""
+    with contextlib.closing(cluster.open_connection(next(indices) % 3)) as connection:
+        connection.source_address = (CLIENT_ADDRESS, 0)
+        headers = {"Authorization": f"Bearer {cluster.config['token']}"}
+        connection.request("POST", f"/v1/jobs/{job_id}/cancel", None, headers)
+        response = connection.getresponse()
+        return response.status, response.read()
+
+
 enter_namespaces()
 run_shell("ip link set lo up")
 burst_job = build_chain_job(qubit_count=14, repeat=3, cutoff=1e-9)
@@ -31,17 +45,14 @@ resident_job = build_chain_job(qubit_count=10, repeat=200, cutoff=0)
 with start_cluster(1, 150, "--coordinator-option=--worker-timeout=30", thread_count=2) as cluster:
     _, expected = run_job(cluster, burst_job)
     assert expected["state"] == "succeeded", f"precondition: {describe_result(expected)}"
-    leader_index = next(
-        index
-        for index in range(3)
-        if '"leader_elected"' in (cluster.directory / f"logs/coordinator-{index}.log").read_text()
-    )
     ports = ", ".join(url.rsplit(":", 1)[1] for url in cluster.config["coordinators"])
     # The failure has to occur during the outage, which starts a few milliseconds after the attempt.
     for _ in range(1 if IS_CONTROL else 4):
         resident_id = cluster.submit_job(resident_job, cluster.issue_token("first"))
         wait_for_status(cluster, resident_id, lambda status: status["memory_bytes"] > 15 << 20)
-        job_id = cluster.submit_job(burst_job, cluster.issue_token("second"))
+        token = cluster.issue_token("second")
+        leader_index = int(cluster.call_api("GET", "/v1/cluster")["leader"].removeprefix("coordinator-"))
+        job_id = cluster.submit_job(burst_job, token)
         assert wait_until(
             lambda job_id=job_id: job_id in (cluster.directory / "logs/worker-0.log").read_text(), 40, 0.001
         ), "precondition: the jobs share the worker"
@@ -51,12 +62,9 @@ with start_cluster(1, 150, "--coordinator-option=--worker-timeout=30", thread_co
                 f"add rule ip outage input ip saddr != {CLIENT_ADDRESS} tcp dport {{ {ports} }} drop;"
                 f"add rule ip outage input ip daddr != {CLIENT_ADDRESS} tcp sport {{ {ports} }} drop'"
             )
-        with contextlib.closing(cluster.open_connection(leader_index)) as connection:
-            connection.source_address = (CLIENT_ADDRESS, 0)
-            connection.request(
-                "POST", f"/v1/jobs/{resident_id}/cancel", None, {"Authorization": f"Bearer {cluster.config['token']}"}
-            )
-            assert connection.getresponse().status == 200, "precondition: the other job is cancelled"
+        indices = itertools.count(leader_index)
+        status, body = retry_request(functools.partial(send_cancellation, indices, resident_id))
+        assert status == 200, f"precondition: the other job is cancelled: status {status}, {body}"
         time.sleep(OUTAGE_SECONDS)
         run_shell("nft delete table ip outage", check=False)
         result = wait_for_result(cluster, job_id)

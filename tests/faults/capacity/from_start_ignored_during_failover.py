@@ -41,7 +41,7 @@ assert wait_until(lambda: get_status()["state"] == "paused", 60), "precondition:
 set_draining("undrain")
 assert wait_until(lambda: "resume --from-start" in get_status()["message"], 60), "precondition: the layer is missing"
 if not IS_CONTROL:
-    cluster.kill_machine(cluster.find_leader())
+    cluster.kill_machine(cluster.wait_for_leader())
 command = [BINARY, "resume", job_id, "--from-start", "--json", "--timeout", "60", "--cluster", cluster.config]
 response = json.loads(subprocess.run(command, capture_output=True, check=True).stdout)
 print("exit code 0:", {key: response[key] for key in ("state", "saved_layer", "message")})

@@ -32,7 +32,7 @@ def count_first_point_steps():
 with Cluster(worker_count=2) as cluster:
     job_id, expected_count = cluster.submit_job(job | {"resources": {"workers": 1}}), job["circuit"]["repeat"]
     assert wait_until(lambda: count_first_point_steps() == expected_count, 120, 1), "precondition: a finished point"
-    time.sleep(12)
+    assert wait_until(lambda: cluster.list_outcome_batches(job_id), 120, 0.2), "precondition: the point is saved"
     print("batch files:", cluster.list_holders("*outcomes*"))
     step_counts = []
     for _ in range(4):

@@ -29,7 +29,7 @@ def collect_batch_states():
 
 
 cluster = start_namespace_cluster(machine_count=5, disk_mib=400)
-leader_name = cluster.find_leader()
+leader_name = cluster.wait_for_leader()
 cluster.call_api("POST", f"/v1/workers/{leader_name}/drain")  # Only fixes the count of unreadable files.
 for name in [] if IS_CONTROL else set(cluster.names) - {leader_name}:
     cluster.cut_link(leader_name, name, 7701)

@@ -19,27 +19,27 @@ STALLED_SAVE_NUMBER = 1 if "--first-save" in sys.argv else 3
 STALL_SECONDS = 10
 MAX_UNSAVED_SECONDS = 60
 TOLERANCE_SECONDS = 10
+MAX_CHEAP_SAVE_SECONDS = 2.5  # Below 5% of MAX_UNSAVED_SECONDS.
 
 
-def list_started_save_layers(cluster, worker_name):
+def list_events(cluster, worker_name, event_name):
     lines = (cluster.directory / f"logs/{worker_name}.log").read_text().splitlines()
-    return [json.loads(line)["layer"] for line in lines if '"checkpoint_write_started"' in line and line.endswith("}")]
+    return [json.loads(line) for line in lines if f'"{event_name}"' in line and line.endswith("}")]
 
 
 def wait_for_saved_layer(cluster, job_id, min_layer):
     return wait_for_status(cluster, job_id, lambda status: (status["saved_layer"] or 0) >= min_layer)["saved_layer"]
 
 
-with start_cluster(2, 400, "--coordinator-option=--worker-timeout=30") as cluster:
-    job_id = cluster.submit_job(build_chain_job(qubit_count=11, repeat=2000, cutoff=0, resources={"workers": 1}))
-    worker_name = wait_for_status(cluster, job_id, lambda status: status["workers"])["workers"][0]
-    layers = wait_until(
-        lambda: list_started_save_layers(cluster, worker_name)[STALLED_SAVE_NUMBER - 1 :],
-        80 * STALLED_SAVE_NUMBER,
+def stall_save(cluster, job_id, worker_name, save_number):
+    """Stop the worker during a save, and return that save's layer."""
+    events = wait_until(
+        lambda: list_events(cluster, worker_name, "checkpoint_write_started")[save_number - 1 :],
+        80 * save_number,
         0.002,
     )
-    assert layers, f"precondition: save {STALLED_SAVE_NUMBER} did not start within {80 * STALLED_SAVE_NUMBER} s"
-    stalled_layer = layers[0]
+    assert events, f"precondition: save {save_number} did not start within {80 * save_number} s"
+    stalled_layer = events[0]["layer"]
     if IS_CONTROL:
         wait_for_saved_layer(cluster, job_id, stalled_layer)
         time.sleep(2)
@@ -50,7 +50,20 @@ with start_cluster(2, 400, "--coordinator-option=--worker-timeout=30") as cluste
     assert IS_CONTROL or layer_during_stall < stalled_layer, (
         f"precondition: the save of layer {stalled_layer} was committed before the stall"
     )
-    first_layer = wait_for_saved_layer(cluster, job_id, stalled_layer)
+    return stalled_layer
+
+
+with start_cluster(2, 400, "--coordinator-option=--worker-timeout=30") as cluster:
+    job_id = cluster.submit_job(build_chain_job(qubit_count=11, repeat=2000, cutoff=0, resources={"workers": 1}))
+    worker_name = wait_for_status(cluster, job_id, lambda status: status["workers"])["workers"][0]
+    # Two costly saves in a row rightly lengthen the interval, and a busy disk can make any save costly. The worker logs
+    # the cost of a save only during the next one.
+    for save_number in (STALLED_SAVE_NUMBER, STALLED_SAVE_NUMBER + 2):
+        first_layer = wait_for_saved_layer(cluster, job_id, stall_save(cluster, job_id, worker_name, save_number))
+        cost_seconds = list_events(cluster, worker_name, "checkpoint_exported")[-1]["previous_cost_seconds"]
+        if cost_seconds < MAX_CHEAP_SAVE_SECONDS:
+            break
+    assert cost_seconds < MAX_CHEAP_SAVE_SECONDS, f"precondition: the save before the stall cost {cost_seconds:.1f} s"
     start_time = time.monotonic()
     wait_until(
         lambda: cluster.get_status(job_id)["saved_layer"] != first_layer, MAX_UNSAVED_SECONDS + TOLERANCE_SECONDS, 0.5

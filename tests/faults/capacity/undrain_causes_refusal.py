@@ -25,11 +25,11 @@ MAX_TRIAL_COUNT = 3
 
 
 def drain_and_undrain(cluster, job_id):
-    code, body = cluster.send_request("POST", "/v1/workers/worker-0/drain")
+    code, body = cluster.send_with_retries("POST", "/v1/workers/worker-0/drain")
     assert code == 200, f"precondition: the drain has status {code}: {body}"
     assert cluster.get_status(job_id)["state"] != "succeeded", "precondition: the job succeeded before the drain"
     time.sleep(0.2)
-    code, body = cluster.send_request("POST", "/v1/workers/worker-0/undrain")
+    code, body = cluster.send_with_retries("POST", "/v1/workers/worker-0/undrain")
     assert code == 200, f"precondition: the undrain has status {code}: {body}"
 
 

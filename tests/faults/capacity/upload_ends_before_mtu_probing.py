@@ -12,7 +12,7 @@ from capacity_helpers import IS_CONTROL, build_chain_job, drop_large_packets, ex
 from cluster_helpers import run_shell, start_namespace_cluster, wait_until
 
 cluster = start_namespace_cluster(machine_count=3, disk_mib=400)
-leader_name = wait_until(cluster.find_leader, 30)
+leader_name = cluster.wait_for_leader()
 for name in cluster.names:
     run_shell(f"ip link set v{name} mtu 9000 && ip -n {name} link set eth0 mtu 9000 gso_max_segs 1")
     run_shell(f"nsenter --net=/run/netns/{name} sh -c 'echo 1 > /proc/sys/net/ipv4/tcp_mtu_probing'")

@@ -4,7 +4,6 @@ import contextlib
 import http.client
 import json
 import os
-import shutil
 import signal
 import socket
 import ssl
@@ -14,6 +13,9 @@ import tempfile
 import threading
 import time
 from pathlib import Path
+
+from api_retries import add_request_id, retry_request
+from daemon_logs import remove_cluster_directory, save_daemon_logs
 
 BINARY = os.path.abspath(os.environ["PAULIMESH_BINARY"])
 IS_CONTROL = "--control" in sys.argv
@@ -158,6 +160,11 @@ class LocalCluster(contextlib.AbstractContextManager):
         except (OSError, http.client.HTTPException) as error:
             return 0, repr(error).encode()
 
+    def send_with_retries(self, index, method, path, *arguments, **options):
+        """Return (status, body) of `send_request`, which is repeated while no leader serves it."""
+        path = add_request_id(method, path)
+        return retry_request(lambda: self.send_request(index, method, path, *arguments, **options))
+
     def find_leader_index(self):
         def poll_health():
             for index in range(3):
@@ -166,7 +173,9 @@ class LocalCluster(contextlib.AbstractContextManager):
                     return [index]
             return None
 
-        return wait_until(poll_health, 40)[0]
+        indices = wait_until(poll_health, 40)
+        assert indices, "precondition: a coordinator leads within 40 s"
+        return indices[0]
 
     def list_unhealthy_coordinators(self, timeout_seconds=20):
         """Return the names of the coordinators that have exited, or whose /v1/health gives no status 200 within
@@ -214,9 +223,10 @@ class LocalCluster(contextlib.AbstractContextManager):
 
     def __exit__(self, *exception):
         self.is_stopping = True
+        save_daemon_logs(self.root)
         self.send_signal("", signal.SIGCONT)
         subprocess.run([BINARY, "cluster", "down", "--directory", self.directory], capture_output=True)
-        shutil.rmtree(self.root, ignore_errors=True)
+        remove_cluster_directory(self.root)
 
 
 class TcpProxy:

@@ -31,7 +31,7 @@ text = json.dumps(
 )
 with LocalCluster(kill_above_mib=LIMIT_MIB) as cluster:
     token, leader_index = cluster.issue_token("alice"), cluster.find_leader_index()
-    job_id = json.loads(cluster.send_request(leader_index, "POST", "/v1/jobs", text, token)[1])["id"]
+    job_id = json.loads(cluster.send_with_retries(leader_index, "POST", "/v1/jobs", text, token)[1])["id"]
     assert cluster.run_json_command("result", job_id, "--wait", "--quiet")["state"] == "succeeded"
     connections = [cluster.open_connection(leader_index, 100) for _ in range(REQUEST_COUNT)]
     for connection in connections:

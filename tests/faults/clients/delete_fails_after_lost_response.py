@@ -20,7 +20,7 @@ with LocalCluster() as cluster:
     def drop_response_after_deletion(is_request, chunk_index, byte_count):
         if IS_CONTROL or is_request or lost_chunks or chunk_index == 0:
             return True
-        if cluster.send_request(1, "GET", f"/v1/jobs/{job_ids[0]}")[0] != 404:
+        if cluster.send_with_retries(1, "GET", f"/v1/jobs/{job_ids[0]}")[0] != 404:
             return True
         lost_chunks.append(chunk_index)
         return False

@@ -18,7 +18,7 @@ with LocalCluster() as cluster:
     assert cluster.run_json_command("result", job_id, "--wait", "--quiet")["state"] == "refused"
     plain_term_count = len(cluster.run_json_command("export", job_id)["terms"])
     if IS_CONTROL:
-        status, body = cluster.send_request(0, "GET", f"/v1/jobs/{job_id}/operator?previous=true")
+        status, body = cluster.send_with_retries(0, "GET", f"/v1/jobs/{job_id}/operator?previous=true")
         report_verdict(
             sorted(json.loads(body)["terms"]) != expected_terms, f"HTTP status {status} with the earlier operator"
         )

@@ -44,7 +44,7 @@ def run_command(config_path, *arguments, job=None):
     return completed.stdout.strip()
 
 
-leader = wait_until(cluster.find_leader, 30)
+leader = cluster.wait_for_leader()
 # The etcd leader stays connected to a majority, so the coordinators keep their roles.
 follower = next(name for name in cluster.names if name not in (leader, cluster.find_etcd_leader()))
 leader_config = write_config([leader])

@@ -27,7 +27,7 @@ with LocalCluster(kill_above_mib=LIMIT_MIB) as cluster:
     token, leader_index = cluster.issue_token("alice"), cluster.find_leader_index()
     for name in ("worker-0", "worker-1"):  # The job stays queued, so no results are stored.
         assert cluster.run_command("drain", name).returncode == 0
-    job_id = json.loads(cluster.send_request(leader_index, "POST", "/v1/jobs", job, token)[1])["id"]
+    job_id = json.loads(cluster.send_with_retries(leader_index, "POST", "/v1/jobs", job, token)[1])["id"]
     connections = [cluster.open_connection(leader_index) for _ in range(REQUEST_COUNT)]
     for connection in connections:
         connection.connect()

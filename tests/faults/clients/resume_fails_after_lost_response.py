@@ -14,7 +14,7 @@ errors = []
 
 
 def fetch_document(path):
-    return json.loads(cluster.send_request(leader_index, "GET", path)[1])
+    return json.loads(cluster.send_with_retries(leader_index, "GET", path)[1])
 
 
 def has_status(**expected_fields):

@@ -7,6 +7,7 @@ leader orders the next one at once, so a copy is always "in progress": the job i
 other four workers, the worker is not isolated, and `resume --from-start` does nothing. `--control` cuts no link.
 """
 
+import signal
 import sys
 import time
 
@@ -17,12 +18,15 @@ cluster = start_namespace_cluster(machine_count=5)
 job = build_hubbard_job(34, 1e-5, checkpoint={"keep_operator": True})
 path = "/v1/jobs/" + cluster.call_api("POST", "/v1/jobs", job)["id"]
 worker_name = wait_until(lambda: cluster.call_api("GET", path)["workers"], 20, 0.01)[0]
+# The job is short, so its worker is paused until the links are cut.
+cluster.send_signal(worker_name, signal.SIGSTOP, "worker")
 for name in cluster.names if "--control" not in sys.argv else []:
     if name != worker_name:
         cluster.cut_link(name, worker_name, 7701)
 status = cluster.call_api("GET", path)
 assert status["state"] in ("queued", "running", "paused"), status
 assert status["saved_layer"] is None, f"precondition: the job must be active and unsaved after the cut: {status}"
+cluster.send_signal(worker_name, signal.SIGCONT, "worker")
 start_time = time.monotonic()
 while time.monotonic() < start_time + OBSERVATION_SECONDS:
     status = cluster.call_api("GET", path + "?wait=1")

@@ -63,6 +63,6 @@ with (
         ],
     )
     assert status["state"] == "refused"
-    code, body = cluster.send_request("GET", f"/v1/jobs/{job_id}/operator?largest=3")
+    code, body = cluster.send_with_retries("GET", f"/v1/jobs/{job_id}/operator?largest=3")
     print("FAULT:" if code != 200 else "", "export:", code, body.decode()[:300])
     sys.exit(code != 200)

@@ -18,7 +18,9 @@ With --control, the same steps run with unchanged hosts.
 import re
 import shutil
 import sys
+import time
 
+from daemon_logs import save_daemon_logs
 from deployment_helpers import CONTROL_ROLES, IS_CONTROL, Deployment, build_job, wait_until
 
 
@@ -62,9 +64,15 @@ with Deployment() as deployment:
 
     change_hosts(1 if IS_CONTROL else 11)
     exit_codes = [deployment.start_machine(name).returncode for name in deployment.machines]
+    start_time = time.monotonic()
     is_serving_after_change = bool(wait_until(is_cluster_ready, 25))
+    if not is_serving_after_change:
+        save_daemon_logs(deployment.directory)  # A later step deletes two machines' logs.
     is_change_refused = not is_serving_after_change and (any(exit_codes) or has_logged_refusal(deployment.machines))
-    print(f"serves after the documented procedure: {is_serving_after_change}; refused: {is_change_refused}")
+    print(
+        f"serves {time.monotonic() - start_time:.0f} s after the documented procedure: {is_serving_after_change}; "
+        f"refused: {is_change_refused}"
+    )
 
     is_serving_after_force, is_force_refused = force_new_cluster(30)
     print(f"serves after --force-new-cluster: {is_serving_after_force}; refused: {is_force_refused}")

@@ -13,6 +13,7 @@ import tempfile
 from pathlib import Path
 
 from deployment_helpers import BINARY, Client, build_job, run_binary, wait_until
+from process_helpers import is_process_alive
 
 
 def run_cluster_up(binary):
@@ -25,7 +26,7 @@ def kill_daemons(name_prefix):
     pids = [entry["pid"] for entry in entries if entry["name"].startswith(name_prefix)]
     for pid in pids:
         os.kill(pid, signal.SIGKILL)
-    assert wait_until(lambda: not any(Path(f"/proc/{pid}/exe").exists() for pid in pids), 120)
+    assert wait_until(lambda: not any(map(is_process_alive, pids)), 120)
 
 
 with tempfile.TemporaryDirectory() as directory:

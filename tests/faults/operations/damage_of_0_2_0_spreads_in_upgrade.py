@@ -44,7 +44,8 @@ with Deployment(machine_count=4) as deployment:
     if not IS_CONTROL:
         deployment.flip_bits(leader, rf'"name":"{flipped_name.removesuffix(".etcd")}(?=\.etcd")'.encode())
         request = {"key": encode_text(f"paulimesh/blobs/{deleted_name}")}
-        assert deployment.call_etcd(leader, "kv/deleterange", request).get("deleted") == "1"
+        assert "kvs" in deployment.call_etcd_with_retries(leader, "kv/range", request)
+        deployment.call_etcd_with_retries(leader, "kv/deleterange", request)
     for name in (*followers, leader):
         deployment.stop_machine(name)
         (deployment.get_machine_directory(name) / f"{name}-etcd/identity").unlink()
@@ -54,7 +55,7 @@ with Deployment(machine_count=4) as deployment:
     wait_until(deployment.client.is_serving, 30)
     error_count = 0
     for result in results:
-        process = deployment.client.run_command("result", result["id"], retry_seconds=5)
+        process = deployment.client.run_command("result", result["id"])
         if not process.stdout or json.loads(process.stdout) != result:
             print(f"the delivered result of job {result['id']} is unreadable or differs: {process.stderr}")
             error_count += 1

@@ -21,9 +21,8 @@ with Deployment() as deployment:
     assert deployment.start_cluster()
     client = deployment.client
     expected_points = client.compute_results([build_job()])
+    deployment.append_log_entries(deployment.list_etcd_machines()[0], 16_000)
     damaged_name, restarted_name, intact_name = deployment.list_etcd_machines()
-    deployment.append_log_entries(damaged_name, 16_000)
-    assert deployment.list_etcd_machines()[0] == damaged_name, "precondition: the Raft leader has changed"
     suffix_pattern = rb".{100}" if IS_CONTROL else rb".*?" + TRAILER_MAGIC_NUMBER
     deployment.flip_bits(damaged_name, RESULT_BLOB_PATTERN + suffix_pattern)
     assert deployment.restart_machine(restarted_name)

@@ -67,7 +67,7 @@ with Deployment(machine_count=5, etcd_count=5) as deployment:
             wait_until(lambda name=name: deployment.can_read_job_record(name, job_id), REJOIN_TIMEOUT_SECONDS)
         )
     wait_until(deployment.client.is_serving, 30)
-    errors = deployment.client.list_unreadable_results(expected_points)
+    errors = deployment.client.list_unreadable_results(expected_points, retry_seconds=5)
     print(
         f"restarted members serve a linearizable read within {REJOIN_TIMEOUT_SECONDS} s: {has_rejoined}; "
         f"voters: {deployment.list_voter_names('n5')}; unreadable results: {errors}"

@@ -27,8 +27,9 @@ with Deployment() as deployment:
     assert wait_until(client.is_serving, 30)
     if not IS_CONTROL:
         request = {"key": base64.b64encode(b"paulimesh/history").decode()}
-        response = deployment.call_etcd(min(deployment.machines.keys() - {first_name}), "kv/deleterange", request)
-        assert response.get("deleted") == "1", response
+        etcd_name = min(deployment.machines.keys() - {first_name})
+        assert "kvs" in deployment.call_etcd_with_retries(etcd_name, "kv/range", request)
+        deployment.call_etcd_with_retries(etcd_name, "kv/deleterange", request)
     deployment.stop_cluster()
 
     for index, name in enumerate(list(deployment.machines), 11):

@@ -12,6 +12,7 @@ import tempfile
 from pathlib import Path
 
 from deployment_helpers import BINARY, IS_CONTROL, Client, build_job, run_binary, wait_until
+from process_helpers import is_process_alive
 
 with tempfile.TemporaryDirectory() as directory:
     command = ("cluster", "up", "--directory", directory, "--threads", 1, "--memory", "300MiB", "--workers", 2)
@@ -25,7 +26,7 @@ with tempfile.TemporaryDirectory() as directory:
         pids = [entry["pid"] for entry in json.loads(config_path.read_text())["processes"] if entry["name"] in names]
         for pid in pids:
             os.kill(pid, signal.SIGKILL)
-        assert wait_until(lambda: not any(Path(f"/proc/{pid}/exe").exists() for pid in pids), 120)
+        assert wait_until(lambda: not any(map(is_process_alive, pids)), 120)
         if run_binary(*command, timeout_seconds=180).returncode == 0:
             result = client.run_command("result", client.submit_job(build_job()), "--wait", timeout_seconds=30)
             assert result.returncode == 0, result

@@ -20,7 +20,7 @@ with Deployment() as deployment:
     for delay_seconds in (0.2, 0.4, 0.1, 0.3, 0.6):
         # etcd commits its database in batches, and before each hash. If the database file lists no member yet, the
         # forced start removes none and does not log "removed member".
-        assert "hash" in deployment.call_etcd("n1", "maintenance/hash", {})
+        assert "hash" in deployment.call_etcd_with_retries("n1", "maintenance/hash", {})
         deployment.kill_machines("n1")
         deployment.stop_machine("n1")
         offset = len(deployment.read_log("n1", "n1-etcd"))
@@ -38,5 +38,5 @@ with Deployment() as deployment:
         if not is_serving:
             print(deployment.read_log("n1").splitlines()[-1])
             break
-    errors = client.list_unreadable_results(expected_points)
+    errors = client.list_unreadable_results(expected_points, retry_seconds=5)
 sys.exit(1 if errors else 0)

@@ -32,5 +32,5 @@ with HostDeployment(3) as deployment:
         assert not list(deployment.directory.glob("data/*/*-etcd/member")), "an etcd member has started"
         for name in names:
             deployment.mount_disk(name)
-    assert wait_until(lambda: not client.list_unreadable_results(expected_points), 180)
+    assert wait_until(lambda: not client.list_unreadable_results(expected_points, retry_seconds=5), 180)
     assert client.compute_results([build_job(1, keeps_operator=False)])

@@ -24,10 +24,10 @@ with Deployment() as deployment:
         for role in ("etcd", "supervisor", "coordinator", "worker")
         for pid in (deployment.list_pids(name)[role] for name in deployment.machines)
     ]
-    status, _ = deployment.send_request("n1", "DELETE", f"/v1/tokens/{token_id}")
+    status, _ = deployment.call_api("n1", "DELETE", f"/v1/tokens/{token_id}")
     time.sleep(2 if IS_CONTROL else 0)
     deployment.kill_processes(pids)
-    assert status in (200, 204), status
+    assert status in (200, 404), status  # 404 is that of a retry.
 
     def count_log_entries(name):
         paths = deployment.get_machine_directory(name).glob("*/member/wal/*.wal")

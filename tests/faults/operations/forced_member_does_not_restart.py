@@ -26,14 +26,14 @@ with Deployment(machine_count=4) as deployment:
     assert deployment.start_machine("n1", "--force-new-cluster").returncode == 0
     assert deployment.wait_for_vote("n1")
     assert wait_until(deployment.client.is_serving, 40)
-    assert not deployment.client.list_unreadable_results(expected_points)
+    assert not deployment.client.list_unreadable_results(expected_points, retry_seconds=5)
     print("the forced member serves all results")
 
     if not IS_CONTROL:
         deployment.stop_machine("n1")
         assert deployment.start_machine("n1").returncode == 0
     is_serving = bool(wait_until(deployment.client.is_serving, 45))
-    errors = deployment.client.list_unreadable_results(expected_points)
+    errors = deployment.client.list_unreadable_results(expected_points, retry_seconds=5)
     print("last line of the supervisor's log:", deployment.read_log("n1").splitlines()[-1])
     print(f"serves within 45 s: {is_serving}; unreadable results: {errors}")
 sys.exit(1 if errors else 0)

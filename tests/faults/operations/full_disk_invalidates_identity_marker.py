@@ -47,13 +47,13 @@ with Deployment() as deployment:
         (disk / "filler").unlink()
         is_voting = bool(wait_until(has_quorum_on_n1, 30))
         wait_until(client.is_serving, 20 if is_voting else 1)
-        errors = client.list_unreadable_results(expected_points)
+        errors = client.list_unreadable_results(expected_points, retry_seconds=5)
         print(f"n1 votes within 30 s after its disk has space: {is_voting}; unreadable results: {errors}")
         if not is_voting:
             deployment.restart_machine("n1")
             print(
                 "unreadable results after a restart of n1's supervisor:",
-                client.list_unreadable_results(expected_points),
+                client.list_unreadable_results(expected_points, retry_seconds=5),
             )
     finally:
         deployment.stop_cluster()

@@ -44,12 +44,12 @@ with Deployment() as deployment:
         run_shell("fsfreeze -f disk; cp --sparse=always disk.img earlier.img; fsfreeze -u disk")
         time.sleep(2)
         pids = [deployment.list_pids(name) for name in ("n1", "n2")]
-        status, document = deployment.send_request("n1", "DELETE", f"/v1/tokens/{token_id}")
+        status, document = deployment.call_api("n1", "DELETE", f"/v1/tokens/{token_id}")
         if IS_CONTROL:
             time.sleep(1)
         roles = ("etcd", "supervisor", "coordinator", "worker")
         deployment.kill_processes([machine_pids[role] for role in roles for machine_pids in pids])
-        assert 200 <= status < 300, document
+        assert status in (200, 404), document  # 404 is the status of a retry.
         time.sleep(1)
         run_shell("umount disk; mount -o loop earlier.img disk")
         for name in ("n2", "n3"):

@@ -27,5 +27,5 @@ with Deployment() as deployment:
     check_stop_needs_previous_directory()
     assert deployment.start_cluster(120)
     assert wait_until(lambda: "etcd" in deployment.list_pids("n3"), 120)
-    deployment.kill_process(deployment.list_pids("n3")["supervisor"])
+    deployment.kill_processes([deployment.list_pids("n3")["supervisor"]])
     check_stop_needs_previous_directory()

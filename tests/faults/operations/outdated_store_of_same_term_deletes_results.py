@@ -42,6 +42,16 @@ def restart_with_other_etcd_data():
     assert deployment.start_cluster(120)
 
 
+def send_until_leader_responds(method, path, body):
+    """Repeat the request while it is unavailable for another cause than the catalog, such as an election."""
+
+    def send_request():
+        status, document = deployment.send_request("n1", method, path, body)
+        return (status not in (0, 503) or REMEDY in str(document)) and (status, document)
+
+    return wait_until(send_request, 60) or deployment.send_request("n1", method, path, body)
+
+
 def list_unknown_job_ids():
     return {job["id"] for job in client.fetch_document("catalog", "status", retry_seconds=60)["unknown_jobs"]}
 
@@ -82,7 +92,7 @@ with Deployment(3, etcd_count=1) as deployment:
             ("GET", f"/v1/jobs/{result_id}", None),
             ("DELETE", f"/v1/catalog/unknown-jobs/{result_id}", None),
         ]:
-            status, document = deployment.send_request("n1", method, path, body)
+            status, document = send_until_leader_responds(method, path, body)
             assert status == 503, (path, status, document)
             assert REMEDY in document["error"]["message"], (path, document)
         assert REMEDY in client.fetch_document("workers")["message"]

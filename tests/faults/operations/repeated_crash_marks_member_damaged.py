@@ -24,7 +24,7 @@ with Deployment() as deployment:
         print(f"n1 votes within 35 s after kill {kill_index + 1}:", bool(deployment.wait_for_vote("n1", 35)))
         time.sleep(3)
     wait_until(deployment.client.is_serving, 20)
-    errors = deployment.client.list_unreadable_results(expected_points)
+    errors = deployment.client.list_unreadable_results(expected_points, retry_seconds=5)
     print(
         f"last line of the supervisor's log: {deployment.read_log('n1').splitlines()[-1][:160]}\nunreadable "
         f"results: {errors}"

@@ -40,7 +40,7 @@ with Deployment(machine_count=4) as deployment:
     deployment.start_machine("n1")
     time.sleep(12)
     wait_until(client.is_serving, 30)
-    errors = client.list_unreadable_results(expected_points)
+    errors = client.list_unreadable_results(expected_points, retry_seconds=5)
     job_id = next(iter(expected_points))
     has_joined = bool(errors and wait_until(has_joined_previous_cluster, 30))
     deployment.stop_machine("n1")

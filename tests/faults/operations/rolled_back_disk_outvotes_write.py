@@ -27,8 +27,8 @@ def run_shell(command):
 
 def wait_for_results(timeout_seconds):
     """Return the errors of the results that are still unreadable after `timeout_seconds`."""
-    wait_until(lambda: not deployment.client.list_unreadable_results(expected_points), timeout_seconds)
-    return deployment.client.list_unreadable_results(expected_points)
+    wait_until(lambda: not deployment.client.list_unreadable_results(expected_points, retry_seconds=5), timeout_seconds)
+    return deployment.client.list_unreadable_results(expected_points, retry_seconds=5)
 
 
 with Deployment() as deployment:

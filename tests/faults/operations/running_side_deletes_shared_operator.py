@@ -13,6 +13,14 @@ import sys
 from catalog_helpers import wait_for_stored_catalog_version
 from deployment_helpers import IS_CONTROL, Deployment, build_job, wait_until
 
+
+def is_extension_refused_with_remedy():
+    """A request that overlaps an election fails with another message."""
+    extension = client.run_command("extend", job_id, "--repeat", 6, retry_seconds=2)
+    assert extension.returncode != 0, extension
+    return "paulimesh catalog accept" in extension.stderr
+
+
 with Deployment() as deployment:
     client = deployment.client
     assert deployment.start_cluster(120)
@@ -32,9 +40,7 @@ with Deployment() as deployment:
     assert wait_until(lambda: "has writes that the running cluster lacks" in deployment.read_log("n1"), 120)
 
     if not IS_CONTROL:
-        extension = client.run_command("extend", job_id, "--repeat", 6, retry_seconds=2)
-        assert extension.returncode != 0, extension
-        assert "paulimesh catalog accept" in extension.stderr, extension
+        assert wait_until(is_extension_refused_with_remedy, 60), "no refusal names `paulimesh catalog accept`"
         assert all(path.exists() for path in operator_paths)
 
     deployment.keep_data_of("n1")

@@ -21,7 +21,7 @@ with Deployment(machine_count=2, etcd_count=1) as deployment:
         file.seek(0)
         file.write(header)
     is_serving = deployment.start_cluster(20)
-    errors = deployment.client.list_unreadable_results(expected_points)
+    errors = deployment.client.list_unreadable_results(expected_points, retry_seconds=5)
     key = f"paulimesh/finished/{next(iter(expected_points))}".encode()
     has_record = any(key in path.read_bytes() for path in deployment.get_machine_directory("n1").rglob("db"))
     print(f"serves: {is_serving}; a database still has the job's record: {has_record}; unreadable results: {errors}")

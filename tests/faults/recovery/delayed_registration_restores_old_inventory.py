@@ -80,7 +80,7 @@ with Cluster(worker_count=2) as cluster:
     missing_count = cluster.get_cluster_status()["under_replicated_job_count"]
     cluster.kill_process(other_worker)
     assert wait_until(lambda: cluster.get_worker_status(other_worker)["state"] == "down", 20)
-    export_status = cluster.send_request("GET", f"/v1/jobs/{job_id}/operator")[0]
+    export_status = cluster.send_with_retries("GET", f"/v1/jobs/{job_id}/operator")[0]
     status = cluster.get_worker_status(worker)
     disk_count = sum(worker in names for names in cluster.list_holders(f"*{job_id}*").values())
 has_fault = export_status != 200

@@ -34,7 +34,7 @@ with Cluster() as cluster:
         assert cluster.run_command("extend", job_id, "--repeat", 12).returncode == 0
     assert cluster.wait_for_job(job_id)["state"] == "refused"
     delivered_count = count_steps(cluster.run_command("result", job_id))
-    delivered_operator = json.loads(cluster.send_request("GET", f"/v1/jobs/{job_id}/operator")[1])["terms"]
+    delivered_operator = json.loads(cluster.send_with_retries("GET", f"/v1/jobs/{job_id}/operator")[1])["terms"]
     for name in cluster.list_names("worker"):
         cluster.run_command("drain", name)
     assert cluster.run_command("resume", job_id, "--partition-capacity", 100000).returncode == 0
@@ -44,7 +44,7 @@ with Cluster() as cluster:
         for options in ([], ["--previous"], ["--partial"])
     }
     term_counts = [
-        len(json.loads(cluster.send_request("GET", f"/v1/jobs/{job_id}/operator{query}")[1]).get("terms", []))
+        len(json.loads(cluster.send_with_retries("GET", f"/v1/jobs/{job_id}/operator{query}")[1]).get("terms", []))
         for query in ("", "?previous=true")
     ]
 has_fault = max(step_counts.values()) < delivered_count or len(delivered_operator) not in term_counts

@@ -27,11 +27,11 @@ with Cluster() as cluster:
     )
     time.sleep(1)
     status, _ = (
-        cluster.send_request("POST", f"/v1/jobs/{job_id}/cancel")
+        cluster.send_with_retries("POST", f"/v1/jobs/{job_id}/cancel")
         if IS_CONTROL
-        else cluster.send_request("DELETE", f"/v1/tokens/{token['id']}")
+        else cluster.send_with_retries("DELETE", f"/v1/tokens/{token['id']}")
     )
-    assert status == 200
+    assert status in (200, 404), f"precondition: the change has status {status}"  # 404 is that of a retry.
     start_time = time.monotonic()
     response_status = connection.getresponse().status
     delay_seconds = time.monotonic() - start_time

@@ -43,7 +43,7 @@ def run_round(cluster):
     """Return the result and the stored job file."""
     path = "/v1/jobs/" + cluster.call_api("POST", "/v1/jobs", build_job(FIRST_CAPACITY))["id"]
     wait_for_end(cluster, path)
-    leader_name = wait_until(cluster.find_leader, 10)
+    leader_name = cluster.wait_for_leader()
     other_names = [name for name in cluster.names[:3] if name != leader_name]
     for name in other_names:
         for port in (7702, 7703):

@@ -44,7 +44,7 @@ def main():
         large_id, small_id = cluster.submit_job(build_periodic_floquet_job(8e-6)), cluster.submit_job(SMALL_JOB, token)
         for job_id in (large_id, small_id):
             status = cluster.wait_for_job(job_id, 300)
-            assert status["state"] == "succeeded", (status["state"], status["layer"], status["message"])
+            assert status.get("state") == "succeeded", f"precondition: {cluster.describe_job(job_id)}"
         command = [BINARY, "export", large_id, "--largest", "3000000", "--format=npy", "--cluster", admin_config_path]
         start_seconds = read_coordinator_seconds(cluster)
         subprocess.run(command, stdout=subprocess.DEVNULL, check=True)

@@ -36,7 +36,7 @@ with Cluster("--coordinator-option=--archive-threshold=8KiB", worker_count=4) as
     for name in rebooted_workers:
         cluster.restart_process(name)
     assert wait_until(lambda: all(cluster.get_worker_status(name)["state"] == "up" for name in REMAINING_WORKERS), 20)
-    results = {job_id: cluster.call_api("GET", f"/v1/jobs/{job_id}/result", retry_seconds=3) for job_id in job_ids}
+    results = {job_id: cluster.call_api("GET", f"/v1/jobs/{job_id}/result") for job_id in job_ids}
 lost_job_ids = [job_id for job_id in job_ids if results[job_id] != delivered_results[job_id]]
 print(
     f"FAULT: {len(lost_job_ids)} of {len(job_ids)} delivered results are lost: {results[lost_job_ids[0]]}"

@@ -36,7 +36,7 @@ def check_rack_loss(deployment, rack_names, has_domains):
     assert wait_until(get_saved_layer, TIMEOUT_SECONDS)
 
     deployment.kill_machines(*rack_names)
-    assert wait_until(lambda: list(client.get_worker_states().values()).count("down") == 2, TIMEOUT_SECONDS)
+    assert wait_until(lambda: list((client.get_worker_states() or {}).values()).count("down") == 2, TIMEOUT_SECONDS)
     saved_layer = get_saved_layer()
     assert wait_until(lambda: get_saved_layer() > saved_layer, TIMEOUT_SECONDS), f"no save without {rack_names}"
     assert client.list_unreadable_results(expected_points) == {}

@@ -29,7 +29,7 @@ with Deployment(3, etcd_count=1, memory="200MiB") as deployment:
         shutil.rmtree(deployment.get_machine_directory(name) / name)
         deployment.start_machine(name)
     assert wait_until(lambda: client.fetch_document("status", job_id)["lost_data"] == ["operator"], 120)
-    process = client.run_command("backup", backup_directory, retry_seconds=1)
+    process = client.run_command("backup", backup_directory)
     assert f"--exclude {job_id}" in process.stderr, process
     assert client.fetch_document("backup", backup_directory, "--exclude", job_id)
 

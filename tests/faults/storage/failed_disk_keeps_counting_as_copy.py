@@ -75,7 +75,7 @@ with Cluster() as cluster:
     wait_until(lambda: count_healthy_copies() >= 2, REPAIR_TIMEOUT_SECONDS, 0.5)
     print(f"copies on healthy disks: {count_healthy_copies()}; cluster: {summarize_cluster(cluster)}")
     cluster.replace_disk(other_holder)
-    result = cluster.call_api("GET", f"/v1/jobs/{job_id}/result", retry_seconds=10)
+    result = cluster.call_api("GET", f"/v1/jobs/{job_id}/result")
     run_shell(f"umount -l {data_directory}")
 has_fault = result != delivered_result
 print(

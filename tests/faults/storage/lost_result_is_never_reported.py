@@ -46,6 +46,11 @@ def destroy_files(check_outage=lambda: None):
     wait_for_worker_state("up")
 
 
+def has_no_blob():
+    keys = deployment.read_etcd_keys("n1")
+    return keys is not None and not any("/blobs/" in key for key in keys)
+
+
 def check_long_results():
     """The job files are in etcd, so `resume` has all that it needs."""
 
@@ -70,7 +75,7 @@ def check_long_results():
     assert list_lost_job_ids() == {batch_result["id"], long_id, kept_id, running_id}
     assert list(map(get_lost_data, (long_id, kept_id, running_id))) == [["result"], ["operator"], ["saved_layer"]]
     for route in (f"{long_id}/result", f"{long_id}/progress", f"{kept_id}/operator"):
-        status, document = deployment.send_request("n1", "GET", f"/v1/jobs/{route}")
+        status, document = deployment.call_api("n1", "GET", f"/v1/jobs/{route}")
         assert (status, document["error"]["code"]) == (410, "data_lost"), (route, document)
     process = client.run_command("result", long_id, "--wait")
     assert process.returncode == 1
@@ -87,7 +92,7 @@ def check_long_results():
     with pytest.raises(paulimesh.DataLostError):
         job.result()
     job.resume()
-    assert deployment.send_request("n1", "POST", f"/v1/jobs/{kept_id}/resume", {})[0] == 200
+    assert deployment.call_api("n1", "POST", f"/v1/jobs/{kept_id}/resume", {})[0] == 200
     for job_id, expected_points in points.items():
         assert client.fetch_document("result", job_id, "--wait", "--quiet")["points"] == expected_points
     assert client.fetch_document("export", kept_id) == operator
@@ -106,7 +111,7 @@ def check_archived_results():
     client.fetch_document("result", extended_id, "--wait", "--quiet")
     client.fetch_document("extend", extended_id, "--repeat=7")
     extended_points = client.fetch_document("result", extended_id, "--wait", "--quiet")["points"]
-    assert wait_until(lambda: not any("/blobs/" in key for key in deployment.read_etcd_keys("n1")), TIMEOUT_SECONDS)
+    assert wait_until(has_no_blob, TIMEOUT_SECONDS)
     destroy_files()
 
     assert get_lost_data(extended_id) == ["input", "result", "operator"]

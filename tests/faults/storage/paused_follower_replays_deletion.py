@@ -25,7 +25,7 @@ with Cluster() as cluster:
     other_indices = [index for index in range(3) if index != follower_index]
 
     def send_to_others(method, path, body=None):
-        return cluster.send_request(method, path, body, indices=other_indices)
+        return cluster.send_with_retries(method, path, body, indices=other_indices)
 
     job_id = cluster.submit_job(build_long_result_job(0, repeat=10**6 if IS_CANCELLATION else 5), "nightly")
     if not IS_CANCELLATION:
@@ -44,13 +44,13 @@ with Cluster() as cluster:
             connection.request(method, path, headers=headers)
             connection.getresponse()
     connection.close()
-    assert send_to_others(method, path)[0] == 200
+    assert send_to_others(method, path)[0] in (200, 404)  # 404 is the status of a retried deletion.
 
     if IS_CANCELLATION:
         assert send_to_others("POST", f"/v1/jobs/{job_id}/resume")[0] == 200
     else:
         status, body = send_to_others("POST", "/v1/jobs?request_id=nightly", build_long_result_job(1, repeat=5))
-        assert status == 201, body
+        assert status in (200, 201), body
         job_id = body.decode().split('"id":"')[1].split('"')[0]
         assert send_to_others("GET", f"/v1/jobs/{job_id}/result?wait=30")[0] == 200
     cluster.send_signal(coordinators[follower_index], signal.SIGCONT)

@@ -42,7 +42,7 @@ with Deployment(3, etcd_count=1, memory="200MiB") as deployment:
     assert sorted(client.fetch_document("export", job_id)["terms"]) == expected_terms
     assert not list_lost_job_ids()
 
-    process = client.run_command("backup", deployment.directory / "backup", retry_seconds=2)
+    process = client.run_command("backup", deployment.directory / "backup")
     print("jobs with missing copies:", client.fetch_document("workers")["under_replicated_job_count"])
     assert process.returncode == 0, process.stderr
     assert wait_until(lambda: client.fetch_document("workers")["under_replicated_job_count"] == 0, 60)

@@ -11,6 +11,7 @@ job must be active during the request, which may also be rejected.
 
 import sys
 
+from process_helpers import pause_processes
 from storage_cluster import ACTIVE_STATES, IS_CONTROL, Cluster, run_locally, wait_until
 
 CAPACITY = 20000
@@ -24,9 +25,11 @@ job = {
 with Cluster() as cluster:
     job_id = cluster.submit_job(job)
     assert wait_until(lambda: cluster.get_status(job_id)["saved_layer"], 60, 0.005)
-    state_before = cluster.get_status(job_id)["state"]
-    process = cluster.run_command("resume", job_id, "--partition-capacity", CAPACITY)
-    state_after = cluster.get_status(job_id)["state"]
+    # The job is short, and must not end before the request.
+    with pause_processes(*(cluster.processes[name]["pid"] for name in cluster.list_names("worker"))):
+        state_before = cluster.get_status(job_id)["state"]
+        process = cluster.run_command("resume", job_id, "--partition-capacity", CAPACITY)
+        state_after = cluster.get_status(job_id)["state"]
     # An accepted request can make the job refused at once. Any other end may have preceded the request.
     assert state_before in ACTIVE_STATES
     assert state_after in ACTIVE_STATES or (process.returncode == 0 and state_after != "succeeded"), (

@@ -4,7 +4,6 @@
 --control kills only one of the holders.
 """
 
-import base64
 import json
 import signal
 
@@ -31,12 +30,6 @@ def list_finished_indices():
     return [index for index, point in enumerate(json.loads(process.stdout)["points"]) if point["operator_digest"]]
 
 
-def list_durable_batches():
-    key = base64.b64encode(f"paulimesh/active/{job_id}".encode()).decode()
-    entries = cluster.call_etcd("kv/range", {"key": key}).get("kvs")
-    return entries and json.loads(base64.b64decode(entries[0]["value"]))["outcome_batches"]
-
-
 def crash_running_worker():
     """Crash the worker of the job's attempt, if it has one. Return whether the job has failed."""
     status = cluster.get_status(job_id)
@@ -52,7 +45,9 @@ with Cluster(worker_count=4) as cluster:
     pattern = f"*{job_id}-outcomes*"
     holders = wait_until(lambda: [names for names in cluster.list_holders(pattern).values() if len(names) >= 2], 300)
     assert holders, "precondition: a batch on workers"
-    assert wait_until(list_durable_batches, 60, 1), "precondition: the job's record names the batch"
+    assert wait_until(lambda: cluster.list_outcome_batches(job_id), 60, 1), (
+        "precondition: the job's record names the batch"
+    )
     killed_names = sorted(holders[0])[: 1 if IS_CONTROL else 2]
     for name in killed_names:
         cluster.kill_process(name)

@@ -59,9 +59,7 @@ with Cluster() as cluster:
     )
     assert missing_count == 0, f"under_replicated_job_count is {missing_count}, expected 0"
     cluster.replace_disk(REPLACED_WORKER)
-    results = {
-        job_id: cluster.call_api("GET", f"/v1/jobs/{job_id}/result", retry_seconds=3) for job_id in delivered_results
-    }
+    results = {job_id: cluster.call_api("GET", f"/v1/jobs/{job_id}/result") for job_id in delivered_results}
     run_shell(f"umount -l {file_directory} || true")
 lost_job_ids = [job_id for job_id in results if results[job_id] != delivered_results[job_id]]
 print(

@@ -39,7 +39,10 @@ with Cluster() as cluster:
 
         def is_repaired(name, old_incarnation):
             connection.request("GET", "/v1/cluster", headers={"Authorization": f"Bearer {cluster.config['token']}"})
-            status = json.loads(connection.getresponse().read())
+            response = connection.getresponse()
+            status = json.loads(response.read())
+            if response.status == 503:
+                return False
             worker = next(worker for worker in status["workers"] if worker["name"] == name)
             return (
                 worker["incarnation"] != old_incarnation

@@ -70,9 +70,7 @@ with Cluster() as cluster:
         f"of its {len(paths)} damaged files"
     )
     cluster.replace_disk(REPLACED_WORKER)
-    results = {
-        job_id: cluster.call_api("GET", f"/v1/jobs/{job_id}/result", retry_seconds=10) for job_id in delivered_results
-    }
+    results = {job_id: cluster.call_api("GET", f"/v1/jobs/{job_id}/result") for job_id in delivered_results}
     lost_job_ids = [job_id for job_id in results if results[job_id] != delivered_results[job_id]]
 print(
     f"FAULT: {len(lost_job_ids)} of {len(results)} delivered results are unavailable or differ: "

@@ -15,13 +15,14 @@ import itertools
 import sys
 import time
 
+from process_helpers import pause_processes
 from storage_cluster import IS_CONTROL, Cluster, build_long_result_job, wait_until
 
 REPAIR_TIMEOUT_SECONDS = 30
 
 
 def fetch_result_digest(cluster, job_id):
-    status, body = cluster.send_request("GET", f"/v1/jobs/{job_id}/result", timeout_seconds=60)
+    status, body = cluster.send_with_retries("GET", f"/v1/jobs/{job_id}/result", timeout_seconds=60)
     return (status, hashlib.sha256(body).hexdigest()[:16] if status == 200 else body.decode())
 
 
@@ -34,13 +35,16 @@ with Cluster(memory="2GiB") as cluster:
     job_id = cluster.submit_job(job)
     pattern = f"*-{job_id}-result-*"
     ((first_holder, *_),) = wait_until(lambda: cluster.list_holders(pattern), 200, 0.01).values()
-    time.sleep(0.1)
     if IS_CONTROL:
         cluster.wait_for_job(job_id)
-    assert IS_CONTROL or cluster.get_status(job_id)["state"] != "succeeded", (
-        "precondition: the upload ended before the disk was emptied"
-    )
-    cluster.replace_disk(first_holder)
+    # The pause keeps the second upload in progress on a machine of any speed.
+    other_names = set(cluster.list_names("worker")) - {first_holder}
+    with pause_processes(*(cluster.processes[name]["pid"] for name in other_names)):
+        time.sleep(0.1)  # The leader receives the first holder's confirmation.
+        assert IS_CONTROL or cluster.get_status(job_id)["state"] != "succeeded", (
+            "precondition: the upload ended before the disk was emptied"
+        )
+        cluster.replace_disk(first_holder)
     print(f"{first_holder} has returned with an empty disk; the job is {cluster.get_status(job_id)['state']}")
     assert cluster.wait_for_job(job_id)["state"] == "succeeded"
     delivered_digest = fetch_result_digest(cluster, job_id)
