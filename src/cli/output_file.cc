@@ -6,9 +6,14 @@
 #include <sys/vfs.h>
 #include <unistd.h>
 
+#include <cerrno>
+#include <cstdio>
+#include <exception>
 #include <system_error>
+#include <tuple>
 #include <utility>
 
+#include "launcher/files.h"
 #include "protocol/random_id.h"
 
 namespace paulimesh {
@@ -36,6 +41,29 @@ int open_descriptor_link(const std::filesystem::path& path) {
     return open(path.c_str(), O_WRONLY | O_APPEND | O_CLOEXEC);
   }
   return fcntl(std::stoi(path.filename()), F_DUPFD_CLOEXEC, 0);
+}
+
+int rename_with_flags(const std::filesystem::path& source, const std::filesystem::path& target, unsigned flags) {
+  return renameat2(AT_FDCWD, source.c_str(), AT_FDCWD, target.c_str(), flags);
+}
+
+// NFS has no flags for renameat2, and a container may filter the call.
+bool is_unsupported_call(int error) {
+  return error == EINVAL || error == ENOSYS || error == EOPNOTSUPP || error == EPERM;
+}
+
+bool has_file_text(const std::filesystem::path& path, const std::string& text) {
+  try {
+    return std::filesystem::is_regular_file(path) && read_text_file(path) == text;
+  } catch (const std::exception&) {
+    return false;
+  }
+}
+
+[[noreturn]] void throw_concurrent_write_error(const std::filesystem::path& path,
+                                               const std::filesystem::path& kept_path) {
+  throw std::system_error(std::make_error_code(std::errc::device_or_resource_busy),
+                          "another program is writing " + path.string() + ", and one version is " + kept_path.string());
 }
 
 }  // namespace
@@ -102,6 +130,68 @@ void OutputFile::replace_target() {
   if (temporary_path_.empty()) return;
   if (rename(temporary_path_.c_str(), path_.c_str()) != 0) throw_write_error();
   close(std::exchange(descriptor_, -1));
+}
+
+bool OutputFile::rename_to_absent_target(const std::filesystem::path& source) const {
+  if (rename_with_flags(source, path_, RENAME_NOREPLACE) == 0) return true;
+  if (is_unsupported_call(errno) && link(source.c_str(), path_.c_str()) == 0) {
+    unlink(source.c_str());
+    return true;
+  }
+  if (errno == EEXIST) return false;
+  if (!is_unsupported_call(errno)) throw_write_error();
+  // The file system has no hard links either.
+  if (std::filesystem::exists(path_)) return false;
+  if (rename(source.c_str(), path_.c_str()) != 0) throw_write_error();
+  return true;
+}
+
+// The replaced file is compared once it has left the path, so no write can follow the comparison there.
+bool OutputFile::exchange_with_target(const std::string& expected_text) {
+  if (rename_with_flags(temporary_path_, path_, RENAME_EXCHANGE) != 0) {
+    if (is_unsupported_call(errno)) return move_target_and_replace(expected_text);
+    if (errno != ENOENT) throw_write_error();
+    return false;
+  }
+  if (has_file_text(temporary_path_, expected_text)) {
+    unlink(temporary_path_.c_str());
+    return true;
+  }
+  struct stat own {};
+  struct stat returned {};
+  if (rename_with_flags(temporary_path_, path_, RENAME_EXCHANGE) == 0 && fstat(descriptor_, &own) == 0 &&
+      lstat(temporary_path_.c_str(), &returned) == 0 && own.st_ino == returned.st_ino &&
+      returned.st_size == lseek(descriptor_, 0, SEEK_CUR))
+    return false;
+  close(std::exchange(descriptor_, -1));  // The destructor must not remove the other program's file.
+  throw_concurrent_write_error(path_, temporary_path_);
+}
+
+bool OutputFile::move_target_and_replace(const std::string& expected_text) const {
+  const std::filesystem::path previous_path = temporary_path_.native() + "-previous";
+  if (rename(path_.c_str(), previous_path.c_str()) != 0) {
+    if (errno != ENOENT) throw_write_error();
+    return false;
+  }
+  if (!has_file_text(previous_path, expected_text)) {
+    if (!rename_to_absent_target(previous_path)) throw_concurrent_write_error(path_, previous_path);
+    return false;
+  }
+  try {
+    const bool is_replaced = rename_to_absent_target(temporary_path_);
+    unlink(previous_path.c_str());
+    return is_replaced;
+  } catch (const std::system_error&) {
+    std::ignore = rename_to_absent_target(previous_path);
+    throw;
+  }
+}
+
+bool OutputFile::replace_unchanged_target(const std::optional<std::string>& expected_text) {
+  if (temporary_path_.empty()) return true;
+  if (!(expected_text ? exchange_with_target(*expected_text) : rename_to_absent_target(temporary_path_))) return false;
+  close(std::exchange(descriptor_, -1));
+  return true;
 }
 
 void OutputFile::sync_directory() const {

@@ -37,8 +37,9 @@ constexpr size_t kMaxQuickListingCount = 200;
 constexpr int kPollPauseFactor = 5;
 constexpr std::chrono::seconds kMaxPollInterval{5};
 constexpr size_t kDigestLength = 64;
+constexpr int kMaxReplacementAttempts = 10;
 
-// Makes the check and the replacement of a result atomic among commands, if the file system has locks. Another
+// Serializes the replacements of results among commands, if the file system has locks. Another
 // program may hold the lock for the whole command, as `flock DIRECTORY paulimesh submit` does.
 class DirectoryLock {
  public:
@@ -105,6 +106,19 @@ bool is_result_of_other_file(const Json& result, const BatchJob& job, const std:
           differs_from("job_relative_path_digest", compute_relative_path_digest(job, directory)));
 }
 
+std::string compute_request_id(const std::string& batch_id, const BatchJob& job) {
+  const std::string name = std::filesystem::path(job.get_path()).filename();
+  return compute_sha256(fmt::format("{}/{}/{}", batch_id, name, job.get_text_digest()));
+}
+
+// Before 0.4.0, a result has no "job_text_digest". Only an equal request id or path shows that it is of this job file.
+bool is_success_of_unknown_file(const Json& result, const BatchJob& job, const std::string& batch_id) {
+  return result["state"] == "succeeded" && !result.contains("job_text_digest") &&
+         result["request_id"] != compute_request_id(batch_id, job) &&
+         result["request_id"] != compute_request_id("", job) &&
+         result.value("job_path_digest", Json()) != compute_path_digest(job);
+}
+
 bool is_file_unchanged(const BatchJob& job) {
   try {
     return std::filesystem::is_regular_file(job.get_path()) &&
@@ -137,6 +151,12 @@ ResultDirectory::ResultDirectory(std::filesystem::path path, std::string batch_i
           "--output-directory: {} is the result of a job file other than {}; remove it, or choose another directory",
           result_path.string(), job.get_path()));
     }
+    if (is_success_of_unknown_file(result, job, batch_id_)) {
+      throw InvalidInput(
+          fmt::format("--output-directory: {} is the result of an earlier release, and not of the "
+                      "present text of {}; remove it, or choose another directory",
+                      result_path.string(), job.get_path()));
+    }
     initial_digests_[job.get_path()] = compute_sha256(*text);
     if (is_final_result(result, job)) succeeded_paths_.insert(job.get_path());
   }
@@ -148,10 +168,7 @@ std::filesystem::path ResultDirectory::get_result_path(const BatchJob& job) cons
   return path_ / std::filesystem::path(job.get_path()).filename();
 }
 
-std::string ResultDirectory::make_request_id(const BatchJob& job) const {
-  const std::string name = std::filesystem::path(job.get_path()).filename();
-  return compute_sha256(fmt::format("{}/{}/{}", batch_id_, name, job.get_text_digest()));
-}
+std::string ResultDirectory::make_request_id(const BatchJob& job) const { return compute_request_id(batch_id_, job); }
 
 bool ResultDirectory::is_final_result(const Json& result, const BatchJob& job) const {
   return result["state"] == "succeeded" && result["request_id"] == make_request_id(job) && job.has_same_repeat(result);
@@ -164,22 +181,26 @@ bool ResultDirectory::write_result(const BatchJob& job, const Json& document) co
   file.append_text(document.dump() + '\n');
   file.sync_contents();
   std::optional<DirectoryLock> lock(path_);
-  const std::optional<std::string> text = read_existing_file(result_path);
-  const auto initial_digest = initial_digests_.find(job.get_path());
-  if (text && (initial_digest == initial_digests_.end() || initial_digest->second != compute_sha256(*text))) {
-    const Json existing = parse_ordered_json(*text);
-    if (!is_written_result(existing)) return false;
-    if (is_final_result(existing, job)) return true;
-    if (existing["request_id"] == document["request_id"] && existing["state"] == document["state"]) return true;
-    // Another command has written it. It is outdated if it is for another text of the same job file, which now has this
-    // job's.
-    if (existing.value("job_path_digest", Json()) != document["job_path_digest"] ||
-        existing.value("job_text_digest", Json()) == document["job_text_digest"] || !is_file_unchanged(job)) {
-      return false;
+  std::optional<std::string> text;
+  // A program that takes no lock may write between the checks and the replacement, which are then repeated.
+  for (int attempt = 0; attempt == 0 || !file.replace_unchanged_target(text); ++attempt) {
+    if (attempt == kMaxReplacementAttempts) return false;
+    text = read_existing_file(result_path);
+    const auto initial_digest = initial_digests_.find(job.get_path());
+    if (text && (initial_digest == initial_digests_.end() || initial_digest->second != compute_sha256(*text))) {
+      const Json existing = parse_ordered_json(*text);
+      if (!is_written_result(existing)) return false;
+      if (is_final_result(existing, job)) return true;
+      if (existing["request_id"] == document["request_id"] && existing["state"] == document["state"]) return true;
+      // Another command has written it. It is outdated if it is for another text of the same job file, which now has
+      // this job's.
+      if (existing.value("job_path_digest", Json()) != document["job_path_digest"] ||
+          existing.value("job_text_digest", Json()) == document["job_text_digest"] || !is_file_unchanged(job)) {
+        return false;
+      }
     }
+    if (text && document["state"] != "succeeded" && may_be_success_of_job(parse_ordered_json(*text), job)) return false;
   }
-  if (text && document["state"] != "succeeded" && may_be_success_of_job(parse_ordered_json(*text), job)) return false;
-  file.replace_target();
   lock.reset();
   file.sync_directory();
   return true;
