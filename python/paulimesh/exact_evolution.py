@@ -1,7 +1,7 @@
 """Decomposes the exponential of a `PauliEvolutionGate` to a given accuracy, whatever its `synthesis`.
 
 All exponentials and repetitions together change a value by about the cutoff at most, a tenth of the finest of several,
-or a thousandth of the tolerance; `errors` do not include that. A gate's norm error is at best 1e-11. With
+or a thousandth of the tolerance; `errors` include that. A gate's norm error is at best 1e-11. With
 `keep_operator` the repetitions count as 1e6, to allow for `extend`. Non-commuting terms with an unbound time, or over 2
 million rotations, are refused.
 """

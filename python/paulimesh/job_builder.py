@@ -29,6 +29,7 @@ EVOLUTION_PRECISION_FRACTION = 1e-3
 EVOLUTION_CUTOFF_FRACTION = 0.1
 # The limit of `repeat`, to which a job with a kept operator can be extended.
 MAX_REPEAT = 1_000_000
+MAX_NORM_ERROR = 2.0  # The largest distance of two unitaries.
 
 
 @contextmanager
@@ -110,13 +111,13 @@ def build_job(
     evolution_tolerance = choose_evolution_tolerance(job | settings) / (1 if prepare is None else 2)
     keeps_operator = bool((fields.get("checkpoint") or {}).get("keep_operator"))
     step_tolerance = evolution_tolerance / (MAX_REPEAT if keeps_operator else max(1, get_minimum(repeat)))
-    job["circuit"]["gates"] = convert_blocks(
+    job["circuit"] |= convert_blocks(
         circuit, step_tolerance, allows_measurements=get_minimum(repeat) <= 1, lists_measurements=keeps_operator
     )
     if output_steps is not None:
         job["circuit"]["output_steps"] = list_output_steps(output_steps)
     if prepare is not None:
-        job["prepare"] = {"gates": convert_blocks(prepare, evolution_tolerance, allows_measurements=False)}
+        job["prepare"] = convert_blocks(prepare, evolution_tolerance, allows_measurements=False)
     if parameters is not None:
         job["parameters"] = convert_parameter_points(parameters, order_parameter_names(preparation, step))
     return job | settings
@@ -268,29 +269,32 @@ def describe_block(block: Any) -> CircuitDescription:
 
 def convert_blocks(
     circuit: Any, evolution_tolerance: float, *, allows_measurements: bool, lists_measurements: bool = False
-) -> list[Mapping[str, Any]]:
-    """Return the gate entries of a circuit that `describe_circuit` has accepted."""
+) -> dict[str, Any]:
+    """Return the fields "gates" and, unless it is 0, "norm_error" of a circuit that `describe_circuit` has accepted."""
     blocks = list_blocks(circuit)
     circuit_count = sum(not isinstance(block, Mapping | str) for block in blocks)
     entries: list[Mapping[str, Any]] = []
+    norm_error = 0.0
     for index, block in enumerate(blocks):
         if isinstance(block, Mapping | str):
             entries.append({"qasm_source": block} if isinstance(block, str) else block)
             continue
         from paulimesh.qiskit_circuits import convert_circuit
 
-        entries += convert_circuit(
+        block_entries, block_error = convert_circuit(
             block,
             allows_measurements=allows_measurements and index == len(blocks) - 1,
             evolution_tolerance=evolution_tolerance / circuit_count,
             follows_synthesis=True,
             lists_measurements=lists_measurements,
-        )[0]
+        )
+        entries += block_entries
+        norm_error += block_error
     resets, gates = split_initial_resets(entries)
     for gate in gates:
         if isinstance(gate, ResetEntry):
             raise InvalidInputError(f'"reset" on qubits {gate["qubits"]} follows a gate; it must come first')
-    return [*resets, *gates]
+    return {"gates": [*resets, *gates]} | ({"norm_error": min(norm_error, MAX_NORM_ERROR)} if norm_error else {})
 
 
 def convert_named_point(point: Mapping[Any, Any], names: Sequence[str]) -> dict[str, Any]:

@@ -101,7 +101,7 @@ def build_model_job(
     registry.add_parameters(preparation.qiskit_parameters)
     if prepare is not None:
         evolution_tolerance = choose_evolution_tolerance(job | settings)
-        job["prepare"] = {"gates": convert_blocks(prepare, evolution_tolerance, allows_measurements=False)}
+        job["prepare"] = convert_blocks(prepare, evolution_tolerance, allows_measurements=False)
     if parameters is not None:
         job["parameters"] = convert_parameter_points(parameters, preparation.parameter_names)
     return job | settings

@@ -45,9 +45,7 @@ class ResultWriter {
   [[nodiscard]] std::string describe_accuracy() const;
 
  private:
-  [[nodiscard]] std::shared_ptr<const RunOutcome> load_outcome(size_t run_index) const {
-    return expansion_.load_outcome(run_index);
-  }
+  [[nodiscard]] std::shared_ptr<const RunOutcome> load_outcome(size_t run_index) const;
   [[nodiscard]] CutoffGroup load_group(size_t observable, size_t parameter_point) const;
   [[nodiscard]] ErrorEstimates compute_estimates(size_t point_index, const RunResult& result) const;
 

@@ -45,9 +45,10 @@ class CircuitReader {
   // Reads the field `key` of the job.
   Circuit read_circuit(const std::string& key, uint32_t qubit_count) {
     const JsonField field = root_->get_member(key);
-    field.check_object({"layers", "gates", "qasm", "qasm_source", "repeat", "output_steps"});
+    field.check_object({"layers", "gates", "qasm", "qasm_source", "repeat", "output_steps", "norm_error"});
     Circuit circuit;
     if (const auto repeat = field.find_member("repeat")) circuit.repeat = repeat->get_integer<uint64_t>(1, kMaxRepeat);
+    if (const auto norm_error = field.find_member("norm_error")) circuit.norm_error = norm_error->get_number(0, 2);
     const std::string_view kind = field.select_key({"layers", "gates", "qasm", "qasm_source"});
     const JsonField source = field.get_member(kind);
     if (kind == "layers") {
@@ -127,7 +128,7 @@ std::vector<Gate> remove_initial_resets(std::span<const InitialState> states, Ci
 Circuit read_preparation(const JsonField& root, ParseOptions options, ParameterTable& parameters, QasmFiles* qasm_files,
                          const Job& job) {
   const JsonField field = root.get_member("prepare");
-  field.check_object({"layers", "gates", "qasm", "qasm_source"});
+  field.check_object({"layers", "gates", "qasm", "qasm_source", "norm_error"});
   options.stores_qasm_gates = true;
   return CircuitReader(root, options, parameters, qasm_files, job).read_circuit("prepare", job.qubit_count);
 }
@@ -186,6 +187,7 @@ std::optional<Model> read_circuit_and_states(const JsonField& root, const ParseO
   std::vector<Gate> preparation_resets;
   if (prepare) {
     preparation = read_preparation(root, options, parameters, qasm_files, job);
+    job.circuit.constant_norm_error = preparation->norm_error;
     preparation_resets = remove_initial_resets(states, *preparation);
   } else if (is_applied_once && !options.exports_operator) {
     remove_initial_resets(states, job.circuit);
@@ -219,7 +221,11 @@ std::optional<Model> read_circuit_and_states(const JsonField& root, const ParseO
         "steps that you need in \"output_steps\", for one propagation each");
   }
   if (preparation || has_separate_steps) {
+    const double norm_error =
+        job.circuit.constant_norm_error + static_cast<double>(job.circuit.repeat) * job.circuit.norm_error;
     unroll_circuit(field, steps, std::move(preparation), has_gradient, job);
+    job.circuit.norm_error = 0;
+    job.circuit.constant_norm_error = norm_error;
   } else {
     job.time_step = steps.time_step;
   }

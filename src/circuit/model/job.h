@@ -57,6 +57,9 @@ struct Circuit {
   uint64_t repeat = 1;
   // False for OpenQASM and `gates`: `layers` then holds one list of all gates, and the compiler forms the layers.
   bool has_layers = true;
+  // The field `norm_error`: a bound on the distance in operator norm between one repetition and what it approximates.
+  double norm_error = 0;
+  double constant_norm_error = 0;  // That of the preparation, and of all repetitions if they are unrolled.
 };
 
 inline bool contains_noise(const std::vector<Gate>& layer) {

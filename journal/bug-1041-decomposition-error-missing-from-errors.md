@@ -1,0 +1,15 @@
+# Bug 1041: `errors` omitted the decomposition error of a `PauliEvolutionGate`
+
+- **Found by:** A model tester, as the remainder of bug 71.
+- **Symptom:** One gate at cutoffs from 1e-3 gave -0.530601 +- 1.7e-7 for -0.530548.
+- **Cause:** The builder knew the error, but a job had no field for it.
+- **Fix:** `circuit.norm_error`, for each repetition, and `prepare.norm_error` hold it. The result writer adds twice their
+  sum times the observable's 1-norm to each bar, so `extend` and the command line report it too. A point that then
+  exceeds its tolerance has a warning.
+- **Rejected:** Adding it in Python, whose results would differ from the command line's. A smaller error, which bug 71
+  tried.
+- **Tests:** `python/tests/test_evolution_errors.py`.
+- **Cost:** Such bars grow by up to a tenth of the finest cutoff, or a thousandth of the tolerance. The refinement does not
+  know that share, so a bar within it of the tolerance becomes a miss. With `output_steps`, all points have the error
+  of `repeat` steps. Earlier releases refuse the field.
+- **Remaining:** `gradient_errors` omit it, and job files that were built earlier lack the field.
