@@ -1,9 +1,9 @@
 """The error bars of a built job include the decomposition error of its exponentials."""
 
-
 import numpy as np
 import pytest
 from qiskit import QuantumCircuit
+from qiskit.circuit import Parameter
 from qiskit.circuit.library import HamiltonianGate, PauliEvolutionGate
 from qiskit.quantum_info import SparsePauliOp, Statevector
 from sample_jobs import build_rotation_job
@@ -48,3 +48,15 @@ def test_norm_error_can_miss_the_tolerance():
     np.testing.assert_allclose(result.errors.ravel(), [0.02, 0.04, 0.06, 0.08], rtol=0, atol=1e-5)
     job["accuracy"]["tolerance"] = 0.1
     assert paulimesh.run(job).points[0].stop_reason == "tolerance"
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="gradient_errors omit norm_error (bug 1041)")
+def test_gradient_bar_covers_the_decomposition_error():
+    rotation = QuantumCircuit(1)
+    rotation.rx(Parameter("a"), 0)
+    result = paulimesh.run(
+        paulimesh.build_job([STEP, rotation], OBSERVABLE, cutoff=CUTOFFS, parameters=[1.5], gradient=True)
+    )
+    state = Statevector.from_label("0").evolve(HamiltonianGate(HAMILTONIAN.to_matrix(), 0.3))
+    expected = state.evolve(rotation.assign_parameters([1.5 + np.pi / 2])).expectation_value(OBSERVABLE).real
+    assert abs(result.gradients[0, 0, 0] - expected) <= result.gradient_errors[0, 0, 0]
