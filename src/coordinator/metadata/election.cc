@@ -123,7 +123,7 @@ LeaderInfo Election::update_leader(bool defers_campaign) {
   if (entry) leader_seen_time_ = now;
   check_versions(entry);
   if (!entry && defers_campaign && now < leader_seen_time_ + kCampaignDelay) {
-    throw EtcdError("this coordinator accepts no connections from the others, and waits for one of them to lead");
+    throw EtcdError("this coordinator has resigned because of failed connections, and waits for another one to lead");
   }
   if (!entry || (lease_ && lease_->get_duration() != lease_duration_)) {
     write_leader_key(entry ? entry->mod_revision : 0);

@@ -13,11 +13,11 @@
 // etcd's own corruption checks stop the whole cluster, so they are off, and every record has a checksum. A disk that
 // fails the check before a start counts as empty (`etcd_disk_damaged`). The leader compares all members' records when
 // it starts, when a member joins and hourly, and a job file or result when it reads it. It discards wrong checksums and
-// takes the majority, waiting for the third member if necessary, and up to 30 s for a second copy of a damaged record
-// (`etcd_read_failed`). A contradicted member is replaced (`etcd_member_damaged`) if the quorum does not need it, or
-// the record is rewritten (`record_repaired`). A record whose key has one flipped bit on most members moves back to the
-// key that its checksum identifies, unless that could revive a token or a finished job. Such damage on all members can
-// undo a drain.
+// takes the majority, waiting for the third member if necessary. Its first read, and that of a damaged record, need two
+// members (`etcd_read_failed`); a leader that reaches only one for 10 s resigns. A contradicted member is replaced
+// (`etcd_member_damaged`) if the quorum does not need it, or the record is rewritten (`record_repaired`). A record
+// whose key has one flipped bit on most members moves back to the key that its checksum identifies, unless that could
+// revive a token or a finished job. Such damage on all members can undo a drain.
 //
 // A member with a damaged `leader` or `transaction` record skips later writes. It is replaced, even if it is in the
 // majority, and never supplies the database of a joining member. A damaged compaction revision raises a member's
@@ -31,7 +31,6 @@ constexpr size_t kMaxPageEntryCount = 2000;
 constexpr size_t kInitialPageEntryCount = 64;
 constexpr size_t kTargetPageBytes = size_t{2} << 20;
 constexpr std::chrono::milliseconds kRetryDelay{100};
-constexpr std::chrono::seconds kSecondCopyTimeout{30};
 constexpr std::chrono::minutes kRemovalInterval{10};
 
 std::vector<EtcdPage> parse_pages(const std::vector<nlohmann::json>& responses) {
@@ -94,24 +93,21 @@ PageVote VerifiedReader::read_page(const nlohmann::json& request, const KeyRange
     for (const auto& [key, entry] : vote.renamed_entries) restore_key(key, entry);
     throw EtcdError("a damaged key has been repaired since the read");
   }
+  // A member that has skipped writes has intact but outdated records, which only a comparison reveals.
   if (pages.size() > 1) {
-    second_response_deadline_ = EtcdClient::Clock::time_point();
-  } else if (std::ranges::any_of(vote.entries, &EtcdEntry::is_damaged) && expects_second_response()) {
-    throw EtcdError("a record is damaged on one member, and no second member has responded");
+    has_compared_members_ = true;
+  } else if (const bool is_damaged = std::ranges::any_of(vote.entries, &EtcdEntry::is_damaged);
+             (is_damaged || !has_compared_members_) && has_other_voter()) {
+    throw SecondResponseMissing(fmt::format("a record is {} on one member, and no second member has responded",
+                                            is_damaged ? "damaged" : "unverified"));
   }
   repair_damage(vote, responses);
   return vote;
 }
 
-// A linearizable read needs a quorum, so with several voters another one is alive, and probably has an intact copy. The
-// deadline is for a voter whose client port stays unreachable.
-bool VerifiedReader::expects_second_response() {
+// A linearizable read needs a quorum, so with several voters another one is alive.
+bool VerifiedReader::has_other_voter() {
   if (etcd_.get_endpoint_count() == 1) return false;  // A supervisor examines each member separately.
-  const EtcdClient::Clock::time_point now = EtcdClient::Clock::now();
-  EtcdClient::Clock::time_point deadline;
-  if (second_response_deadline_.compare_exchange_strong(deadline, now + kSecondCopyTimeout))
-    deadline = now + kSecondCopyTimeout;
-  if (now >= deadline) return false;
   const nlohmann::json listing = etcd_.call_method("cluster/member/list", nlohmann::json::object());
   return std::ranges::count(listing.at("members"), false,
                             [](const nlohmann::json& member) { return member.value("isLearner", false); }) > 1;
@@ -142,6 +138,7 @@ bool VerifiedReader::exclude_diverged_members() {
     diverged_member_ids_.insert(member_id);
   }
   if (diverged.member_ids.empty()) return false;
+  has_compared_members_ = true;
   // With fewer responses, the quorum needs the member.
   if (diverged.response_count > 2) remove_member(*diverged.member_ids.begin());
   return true;
@@ -275,6 +272,7 @@ void VerifiedReader::read_range(const std::string& begin_key, const std::string&
                                 const std::function<bool()>& is_cancelled) {
   size_t limit = kInitialPageEntryCount;
   std::string last_message;
+  EtcdClient::Clock::time_point deadline = EtcdClient::Clock::time_point::max();  // For a second response.
   const bool is_unbounded = end_key == std::string(1, '\0');
   for (std::optional<std::string> start_key(begin_key); start_key;) {
     if (is_cancelled()) throw EtcdError(fmt::format("reading {} was cancelled", begin_key));
@@ -287,11 +285,17 @@ void VerifiedReader::read_range(const std::string& begin_key, const std::string&
       if (std::exchange(last_message, error.what()) != error.what() && !is_cancelled()) {
         log_warning("etcd_read_failed", {{"prefix", begin_key}, {"message", error.what()}});
       }
+      if (dynamic_cast<const SecondResponseMissing*>(&error) != nullptr) {
+        const EtcdClient::Clock::time_point now = EtcdClient::Clock::now();
+        deadline = std::min(deadline, now + second_response_timeout_);
+        if (now >= deadline) throw;
+      }
       // A slow member may return a smaller page in time.
       limit = std::max<size_t>(1, limit / 4);
       std::this_thread::sleep_for(kRetryDelay);
       continue;
     }
+    deadline = EtcdClient::Clock::time_point::max();
     if (vote.next_key == start_key) {  // Only an intact entry shows where the range continues.
       limit *= 2;
       continue;

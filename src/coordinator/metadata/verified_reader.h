@@ -13,6 +13,12 @@
 
 namespace paulimesh {
 
+// Only one of several voters has responded, and its response cannot be trusted alone.
+class SecondResponseMissing : public EtcdError {
+ public:
+  using EtcdError::EtcdError;
+};
+
 // Reads from all etcd members and compares, since each member answers from its own database, which has no checksums. A
 // member that two others contradict is removed from etcd, whereupon its supervisor lets it rejoin with an empty disk.
 // Where no member can be removed, a damaged record is written again from an intact copy. A record whose key has a
@@ -20,10 +26,15 @@ namespace paulimesh {
 // is ignored and removed, even against the majority. Thread-safe. Methods throw EtcdError.
 class VerifiedReader {
  public:
-  explicit VerifiedReader(EtcdClient& etcd) : etcd_(etcd) {}
+  static constexpr std::chrono::seconds kDefaultSecondResponseTimeout{10};
+
+  explicit VerifiedReader(EtcdClient& etcd,
+                          std::chrono::milliseconds second_response_timeout = kDefaultSecondResponseTimeout)
+      : etcd_(etcd), second_response_timeout_(second_response_timeout) {}
 
   std::optional<EtcdEntry> read_entry(std::string_view key);
-  // Reads in pages, in the order of the keys, and repeats a page that fails until `is_cancelled` returns true.
+  // Reads in pages, in the order of the keys, and repeats a page that fails until `is_cancelled` returns true. Throws
+  // SecondResponseMissing if a page has lacked a second response for `second_response_timeout`.
   void read_range(const std::string& begin_key, const std::string& end_key,
                   const std::function<void(std::vector<EtcdEntry> page)>& visit_page,
                   const std::function<bool()>& is_cancelled);
@@ -39,7 +50,7 @@ class VerifiedReader {
 
  private:
   PageVote read_page(const nlohmann::json& request, const KeyRange& range);
-  bool expects_second_response();
+  bool has_other_voter();
   bool exclude_diverged_members();
   void remove_excluded_member(const std::vector<nlohmann::json>& responses);
   void replace_diverged_member(int64_t committed_revision);
@@ -48,10 +59,11 @@ class VerifiedReader {
   bool remove_member(const std::string& member_id);
 
   EtcdClient& etcd_;
+  const std::chrono::milliseconds second_response_timeout_;
+  std::atomic<bool> has_compared_members_ = false;
   std::atomic<uint64_t> uncompared_page_count_ = 0;
   std::atomic<bool> has_restored_key_ = false;
   std::atomic<EtcdClient::Clock::time_point> next_removal_time_;
-  std::atomic<EtcdClient::Clock::time_point> second_response_deadline_;  // The epoch while none is awaited.
   Mutex mutex_;
   std::set<std::string> diverged_member_ids_ PAULIMESH_GUARDED_BY(mutex_);  // Excluded, but perhaps not removed.
 };

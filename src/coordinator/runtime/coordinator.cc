@@ -64,15 +64,17 @@ void Coordinator::update_leadership() {
     leadership_.term->get_shared_state().end_term();
   }
   if (leadership_.term && leadership_.term->get_shared_state().has_ended()) {
+    lacks_second_member_ = leadership_.term->lacks_second_member();
     replace_term(nullptr);
     election_.resign_leadership();
   }
   std::optional<LeaderInfo> leader;
   std::string message;
   try {
-    leader = election_.update_leader(is_unreachable_);
+    leader = election_.update_leader(is_unreachable_ || lacks_second_member_);
     if (std::exchange(leader_revision_, leader->revision) != leader->revision) {
       log_event("leader_changed", {{"leader", leader->name}});
+      lacks_second_member_ = false;
       replace_term(nullptr);
       on_leader_change_();
     }

@@ -57,6 +57,7 @@ class Coordinator {
   ReachabilityMonitor monitor_{options_.config, options_.url};
   LeaderProbe probe_{options_.config, options_.url};
   std::atomic<bool> is_unreachable_ = false;  // It has resigned, since the others could not connect to it.
+  bool lacks_second_member_ = false;          // It has resigned, since it reached only one etcd member.
   std::function<void()> on_leader_change_;
   int64_t leader_revision_ = 0;
   std::mutex mutex_;

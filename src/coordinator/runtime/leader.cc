@@ -78,6 +78,7 @@ void Leader::run_thread(void (Leader::*function)()) {
   try {
     (this->*function)();
   } catch (const std::exception& error) {
+    if (dynamic_cast<const SecondResponseMissing*>(&error) != nullptr) lacks_second_member_ = true;
     if (!shared_.has_ended()) log_warning("leader_failed", {{"message", error.what()}});
   }
   shared_.end_term();
@@ -154,6 +155,9 @@ void Leader::run_update_loop() {
     const auto start_time = SharedState::Clock::now();
     const bool was_adopting = state->adoption_deadline.has_value();
     update_cluster(*state);
+    // The missing writes may have used this term's numbers. The next term is above theirs.
+    if (state->cluster.accepted_term >= state->cluster.leader_term && state->durable_write_count == state->write_count)
+      throw LeadershipLost("the accepted catalog lacks writes of this leader term or a later one");
     if (was_adopting && !state->adoption_deadline) state.notify_commit();
     for (JobTask& task : take_job_tasks(*state, shared_, streams_)) {
       if (task.is_large || task.is_inline) {

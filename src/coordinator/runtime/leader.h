@@ -26,6 +26,8 @@ class Leader {
 
   // Whether the state is loaded and the term is durable, so that requests may be served.
   [[nodiscard]] bool is_ready() const { return is_ready_; }
+  // Whether the term has ended because it could not load its records from two etcd members.
+  [[nodiscard]] bool lacks_second_member() const { return lacks_second_member_; }
   SharedState& get_shared_state() { return shared_; }
   BlobStore& get_blob_store() { return blobs_; }
   [[nodiscard]] const BlobStreams& get_blob_streams() const { return streams_; }
@@ -56,6 +58,7 @@ class Leader {
   const BlobStreams streams_{shared_, blobs_, tls_.get()};
   PlanPacker plan_packer_;
   std::atomic<bool> is_ready_ = false;
+  std::atomic<bool> lacks_second_member_ = false;
   std::vector<std::jthread> threads_;
 };
 

@@ -166,6 +166,46 @@ TEST_F(CatalogTest, AcceptanceLastsAndKeepsEvenIntermediateSaves) {
   EXPECT_THAT(state.catalog.jobs_with_unknown_files, IsEmpty());
 }
 
+// While the clock is behind the stored term, each start from the same records begins the same term.
+TEST_F(CatalogTest, KeepsLaterResultsWhoseTermAnOutdatedLeaderRepeats) {
+  state.cluster.leader_term += 8 * 3600;
+  change_leader();
+  const Records outdated_records = cluster.etcd;
+  const uint64_t outdated_term = state.cluster.leader_term;
+  change_leader();
+  const uint64_t repeated_term = state.cluster.leader_term;
+  finish_kept_job();
+  const std::set<std::string> copies = list_copies();
+  state.cluster.leader_term = outdated_term;
+  start_from_records(outdated_records);
+  ASSERT_EQ(state.cluster.leader_term, repeated_term);
+  ASSERT_TRUE(state.catalog.is_behind());
+  accept_catalog(state);
+  for (int index = 0; index < 3; ++index) finish_kept_job();
+  for (const auto& [job_id, files] : state.files) state.jobs_with_changed_files.insert(job_id);
+  cluster.advance_time(5);
+  EXPECT_THAT(list_copies(), IsSupersetOf(copies));
+}
+
+TEST_F(CatalogTest, KeepsLaterResultsWhoseTermIsAheadOfTheClock) {
+  finish_kept_job();
+  const Records outdated_records = cluster.etcd;
+  const uint64_t outdated_term = state.cluster.leader_term;
+  state.cluster.leader_term += 8 * 3600;
+  change_leader();
+  const uint64_t later_term = state.cluster.leader_term;
+  finish_kept_job();
+  const std::set<std::string> copies = list_copies();
+  state.cluster.leader_term = outdated_term;
+  start_from_records(outdated_records);
+  ASSERT_TRUE(state.catalog.is_behind());
+  accept_catalog(state);
+  cluster.advance_time(5);
+  change_leader();
+  EXPECT_GT(state.cluster.leader_term, later_term);
+  EXPECT_EQ(list_copies(), copies);
+}
+
 TEST_F(CatalogTest, AWorkerThatReturnsLateRevealsMissingWrites) {
   const Records outdated_records = cluster.etcd;
   finish_kept_job();

@@ -11,7 +11,10 @@ namespace {
 constexpr size_t kMaxCatalogTermCount = 200;
 
 bool includes_version(const ClusterState& state, const CatalogVersion& version) {
-  if (version.leader_term == state.cluster.leader_term) return version.write_count <= state.write_count;
+  if (version.leader_term == state.cluster.leader_term) {
+    const CatalogVersion& durable_version = state.catalog.durable_version;
+    return durable_version.leader_term == version.leader_term && version.write_count <= durable_version.write_count;
+  }
   const auto entry = state.cluster.final_write_counts.find(version.leader_term);
   return entry != state.cluster.final_write_counts.end() && version.write_count <= entry->second;
 }

@@ -164,10 +164,12 @@ void delete_old_tombstones(ClusterState& state) {
 
 bool is_deletable(const ClusterState& state, const std::string& file_name) {
   if (has_tombstone(state, file_name)) return true;
+  // That can be the current term: while the clock is behind the stored term, a leader on outdated records repeats the
+  // term and the numbers of the missing writes.
+  if (is_of_incomplete_term(state, file_name)) return false;
   // This leader has seen every record that has referred to a file of its own uploads and attempts.
   const uint64_t number = parse_file_number(state, file_name);
-  if (is_number_of_current_term(state, number)) return true;
-  if (state.catalog.adopted_attempt_ids.contains(number) && !is_of_incomplete_term(state, file_name)) return true;
+  if (is_number_of_current_term(state, number) || state.catalog.adopted_attempt_ids.contains(number)) return true;
   return is_recomputable(state, file_name) && state.jobs.contains(get_file_job_id(state, file_name));
 }
 

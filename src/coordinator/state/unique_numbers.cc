@@ -20,8 +20,8 @@ constexpr uint64_t kReservedNumberCount = uint64_t{1} << (kTermShift - 1);
 void begin_leader_term(ClusterState& state) {
   ClusterRecord& cluster = state.cluster;
   // The clock keeps terms increasing when etcd is restored from a backup.
-  cluster.leader_term =
-      std::max({cluster.leader_term + 1, cluster.reserved_term + 1, static_cast<uint64_t>(state.now)});
+  cluster.leader_term = std::max({cluster.leader_term + 1, cluster.reserved_term + 1, cluster.incomplete_term + 1,
+                                  static_cast<uint64_t>(state.now)});
   queue_put(state, kClusterKey, encode_record(cluster));
 }
 
