@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <fstream>
+#include <iterator>
 #include <regex>
 
 #include <fmt/format.h>
@@ -30,6 +31,14 @@ std::vector<std::filesystem::path> list_etcd_directories(const nlohmann::json& d
   return directories;
 }
 
+std::string read_token(const std::filesystem::path& path, const nlohmann::json& document) {
+  if (!document.contains("token_file")) return document.value("token", "");
+  const std::filesystem::path token_path = path.parent_path() / document.at("token_file").get<std::string>();
+  std::ifstream input(token_path, std::ios::binary);
+  if (!input) throw InvalidInput(fmt::format("{}: cannot open token_file {}", path.string(), token_path.string()));
+  return {std::istreambuf_iterator<char>(input), {}};
+}
+
 }  // namespace
 
 ClusterConfig read_cluster_config(const std::filesystem::path& path) {
@@ -44,8 +53,8 @@ ClusterConfig read_cluster_config(const std::filesystem::path& path) {
     }
     const nlohmann::json tls = document.value("tls", nlohmann::json::object());
     check_fields(path, document,
-                 {"version", "coordinators", "etcd_endpoints", "etcd_status_endpoints", "tls", "token", "processes",
-                  "launcher"});
+                 {"version", "coordinators", "etcd_endpoints", "etcd_status_endpoints", "tls", "token", "token_file",
+                  "processes", "launcher"});
     check_fields(path, tls, {"ca_file", "certificate_file", "key_file"});
     const auto resolve_path = [&](const char* field) {
       return tls.contains(field) ? path.parent_path() / tls.at(field).get<std::string>() : std::filesystem::path();
@@ -53,7 +62,7 @@ ClusterConfig read_cluster_config(const std::filesystem::path& path) {
     return {.coordinators = document.at("coordinators").get<std::vector<std::string>>(),
             .etcd_endpoints = document.value("etcd_endpoints", std::vector<std::string>()),
             .tls = {resolve_path("ca_file"), resolve_path("certificate_file"), resolve_path("key_file")},
-            .token = document.value("token", ""),
+            .token = read_token(path, document),
             .etcd_status_endpoints = document.value("etcd_status_endpoints", std::vector<std::string>()),
             .etcd_directories = list_etcd_directories(document)};
   } catch (const nlohmann::json::exception& error) {

@@ -23,7 +23,8 @@ struct TlsFiles {
 //   {"version": 1, "coordinators": ["https://a:7700", ...], "etcd_endpoints": ["https://a:2379", ...],
 //    "tls": {"ca_file": "ca.pem", "certificate_file": "a.pem", "key_file": "a.key"}, "token": "..."}
 //
-// Paths are relative to the file. Only `coordinators` is required.
+// Paths are relative to the file. Only `coordinators` is required. A supervisor writes `token_file` instead of `token`,
+// so that a copy of its data directory has no secret.
 struct ClusterConfig {
   std::vector<std::string> coordinators;  // The API and the control protocol share one port.
   std::vector<std::string> etcd_endpoints;

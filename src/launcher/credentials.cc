@@ -183,8 +183,8 @@ TlsFiles CredentialStore::get_machine_files(const std::string& machine_name) con
 
 std::string CredentialStore::read_administrator_token() const { return read_text_file(directory_ / kTokenFileName); }
 
-std::string CredentialStore::read_machine_token(const std::string& machine_name) const {
-  return read_text_file(get_machine_directory(machine_name) / kTokenFileName);
+std::filesystem::path CredentialStore::get_machine_token_file(const std::string& machine_name) const {
+  return get_machine_directory(machine_name) / kTokenFileName;
 }
 
 std::filesystem::path CredentialStore::get_machine_directory(const std::string& machine_name) const {

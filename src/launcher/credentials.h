@@ -23,7 +23,7 @@ class CredentialStore {
   [[nodiscard]] std::filesystem::path get_ca_file() const { return directory_ / "ca.pem"; }
   [[nodiscard]] TlsFiles get_machine_files(const std::string& machine_name) const;
   [[nodiscard]] std::string read_administrator_token() const;
-  [[nodiscard]] std::string read_machine_token(const std::string& machine_name) const;
+  [[nodiscard]] std::filesystem::path get_machine_token_file(const std::string& machine_name) const;
 
  private:
   void check_machine_files() const;

@@ -6,6 +6,8 @@
 #include <system_error>
 #include <utility>
 
+#include <fmt/format.h>
+
 #include "launcher/mount_watcher.h"
 #include "storage/locked_directory.h"
 #include "storage/system_call.h"
@@ -40,6 +42,18 @@ std::map<std::filesystem::path, FileDescriptor> open_member_files(const std::fil
 }
 
 }  // namespace
+
+// etcd keeps the directory of its log open.
+std::optional<FileDescriptor> open_member_directory(pid_t pid) {
+  std::error_code error;  // The process may close a file, or exit.
+  const std::filesystem::directory_iterator end;
+  for (std::filesystem::directory_iterator entry(fmt::format("/proc/{}/fd", pid), error); entry != end;
+       entry.increment(error)) {
+    const std::filesystem::path name = std::filesystem::read_symlink(entry->path(), error).filename();
+    if (name == "wal" || name == "wal (deleted)") return open_existing_path(entry->path() / "..");
+  }
+  return std::nullopt;
+}
 
 void EtcdFileWatcher::watch_directory(const std::filesystem::path& data_directory) {
   const MutexLock lock(mutex_);

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <sys/types.h>
+
 #include <chrono>
 #include <filesystem>
 #include <map>
@@ -9,6 +11,10 @@
 #include "net/file_descriptor.h"
 
 namespace paulimesh {
+
+// Opens the directory `member` on which the etcd process `pid` runs, even if that was moved, deleted or hidden by a
+// mount.
+std::optional<FileDescriptor> open_member_directory(pid_t pid);
 
 // Keeps the log, the snapshots and the database of a running etcd member open. etcd goes on with files that have been
 // deleted or moved, and a move to another file system deletes writes that its copy lacks. Thread-safe.

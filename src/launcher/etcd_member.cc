@@ -8,6 +8,7 @@
 #include <fmt/format.h>
 
 #include "circuit/model/job.h"
+#include "coordinator/metadata/etcd_link_check.h"
 #include "launcher/creation_token.h"
 #include "launcher/etcd_force_policy.h"
 #include "launcher/etcd_join_check.h"
@@ -15,6 +16,7 @@
 #include "launcher/etcd_rebuild.h"
 #include "launcher/etcd_version.h"
 #include "launcher/files.h"
+#include "launcher/mount_watcher.h"
 #include "launcher/port_allocator.h"
 #include "logging/log.h"
 #include "protocol/random_id.h"
@@ -80,6 +82,13 @@ std::string find_missing_mount_obstacle(const ManagedProcess& process) {
       "disk, or correct data_directory. If it is "
       "lost, or no longer used, delete {}",
       process.data_directory.string(), get_hidden_marker_path(process).string());
+}
+
+// That process would go on with the files that a rebuild sets aside, and create further ones at their previous paths.
+std::string find_log_lock_obstacle(const ManagedProcess& process) {
+  if (is_etcd_log_locked(process.data_directory) != true) return {};
+  return fmt::format("another etcd process, perhaps on another host, has locked the log in {}; stop that process",
+                     process.data_directory.string());
 }
 
 // The previous disk may have failed, which must not keep the member from the mounted one.
@@ -416,6 +425,26 @@ void EtcdMember::recover_hidden_disk(ManagedProcess& process, const std::filesys
   retire_hidden_directory(hidden_process, process);
 }
 
+void EtcdMember::stop_if_displaced(ManagedProcess& process) {
+  const std::optional<FileDescriptor> member = open_member_directory(process.handle.pid);
+  std::error_code error;
+  if (!member || !is_mount_attached(*member) ||
+      std::filesystem::equivalent(make_descriptor_path(*member), process.data_directory / "member", error)) {
+    return;
+  }
+  const std::filesystem::path member_path = std::filesystem::read_symlink(make_descriptor_path(*member));
+  stop_member(process, fmt::format("the running member has other files than those in {}, so it is stopped",
+                                   process.data_directory.string()));
+  // Data that was moved stays at its new path. Data below a mount on the data directory itself has no other path.
+  if (member_path != std::filesystem::canonical(process.data_directory, error) / "member") return;
+  const std::filesystem::path link_directory = process.data_directory / "displaced";
+  std::filesystem::remove_all(link_directory);
+  create_synced_directory(link_directory);
+  std::filesystem::create_directory_symlink(make_descriptor_path(*member), link_directory / "member");
+  recover_hidden_disk(process, link_directory);
+  std::filesystem::remove_all(link_directory);
+}
+
 void EtcdMember::recover_unlinked_files(ManagedProcess& process, EtcdFileWatcher& file_watcher) {
   stop_member(process, fmt::format("{} was deleted or moved while the member ran", process.data_directory.string()));
   wait_start_time_ = rebuild_choice_time_ = crash_loop_deadline_ = std::nullopt;
@@ -478,6 +507,9 @@ void EtcdMember::force_new_cluster(ManagedProcess& process) {
   do {
     terminate_processes({process.handle}, std::chrono::seconds(1));
   } while (adopt_process(process));
+  if (const std::string obstacle = find_log_lock_obstacle(process); !obstacle.empty()) {
+    throw InvalidInput("--force-new-cluster: " + obstacle);
+  }
   restore_overwritten_database(process);
   rebuild_cluster(process);
 }
@@ -490,7 +522,7 @@ void EtcdMember::rebuild_cluster(ManagedProcess& process) {
   start_from_disk(process);
 }
 
-// A launcher that was killed right after a start has not recorded the process. Throws if another one has the ports.
+// A launcher that was killed right after a start has not recorded the process.
 bool EtcdMember::adopt_process(ManagedProcess& process) {
   for (const uint16_t port : {members_[member_index_].client_port, members_[member_index_].peer_port}) {
     if (!is_address_in_use(listen_host_, port)) continue;
@@ -510,6 +542,9 @@ bool EtcdMember::adopt_process(ManagedProcess& process) {
 void EtcdMember::start_member(ManagedProcess& process, const std::function<EtcdStatuses()>& collect_statuses) {
   if (adopt_process(process)) return;
   if (std::string obstacle = find_missing_mount_obstacle(process); !obstacle.empty()) {
+    return set_obstacle(process, std::move(obstacle));
+  }
+  if (std::string obstacle = find_log_lock_obstacle(process); !obstacle.empty()) {
     return set_obstacle(process, std::move(obstacle));
   }
   add_version_options(process);

@@ -45,6 +45,14 @@ class EtcdMember {
   // directory afterwards.
   void recover_hidden_disk(ManagedProcess& process, const std::filesystem::path& hidden_directory);
 
+  // Returns whether the member runs although `process` lacks its handle, and sets that. Throws if another process has
+  // its ports.
+  bool adopt_process(ManagedProcess& process);
+
+  // Stops a running member whose files are no longer those in its data directory. If a mount on that directory hides
+  // them, they are recovered as by recover_hidden_disk.
+  void stop_if_displaced(ManagedProcess& process);
+
   // Stops the member after its files have been deleted or moved. Unless the others have a quorum with all its writes,
   // the files are copied back to their paths, and this object starts no member from them.
   void recover_unlinked_files(ManagedProcess& process, EtcdFileWatcher& file_watcher);
@@ -75,7 +83,6 @@ class EtcdMember {
   [[nodiscard]] bool is_relocated(const EtcdDiskContents& disk) const;
   void add_version_options(ManagedProcess& process);
   void start_member(ManagedProcess& process, const std::function<EtcdStatuses()>& collect_statuses);
-  bool adopt_process(ManagedProcess& process);
   void start_from_disk(ManagedProcess& process, const std::optional<std::string>& new_cluster_token = std::nullopt);
   void rebuild_cluster(ManagedProcess& process);
   void start_beside_quorum(ManagedProcess& process, const EtcdQuorum& quorum,

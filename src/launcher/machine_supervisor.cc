@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <csignal>
+#include <cstdlib>
 #include <fstream>
 #include <optional>
 #include <system_error>
@@ -316,6 +317,10 @@ class MachineSupervisor {
           context.make_coordinator(machine.name + "-coordinator", format_url(machine.host, machine.ports.api)));
     }
     if (machine.roles.contains(kWorkerRole)) define_workers(context);
+    // Without cgroups, Slurm ends only the supervisor, and the next allocation takes over the daemons' directories.
+    if (std::getenv("SLURM_JOB_ID") != nullptr) {
+      for (ManagedProcess& process : processes_) process.session = Session::kNewUntilParentExit;
+    }
     Json previous_processes = read_state(machine).at("processes");
     restore_process_handles(previous_processes, processes_);
     std::erase_if(previous_processes.get_ref<Json::array_t&>(), [&](const Json& entry) {
@@ -350,6 +355,7 @@ class MachineSupervisor {
 
   void run_until_signal(const sigset_t& stop_signals) {
     constexpr timespec kPollInterval{.tv_sec = 0, .tv_nsec = 200'000'000};
+    if (has_etcd_role_) check_surviving_member();
     if (has_etcd_role_) publish_etcd_process();
     const std::unique_ptr<HttpServer> status_server = serves_status_ ? start_status_server() : nullptr;
     const PacketLossMonitor link_monitor(list_peer_status_addresses());
@@ -381,8 +387,13 @@ class MachineSupervisor {
     tls_ = get_existing_machine_files(deployment, machine_);
     ClusterConfig config = deployment.make_cluster_config();
     config.tls = tls_;
-    if (machine_.roles.contains(kCoordinatorRole)) config.token = credentials.read_machine_token(machine_.name);
-    daemon_config_text_ = serialize_cluster_config(config).dump(2) + "\n";
+    Json document = serialize_cluster_config(config);
+    if (machine_.roles.contains(kCoordinatorRole)) {
+      const std::filesystem::path token_path = credentials.get_machine_token_file(machine_.name);
+      read_text_file(token_path);  // An unreadable file fails the start, instead of each start of a daemon.
+      document["token_file"] = token_path;
+    }
+    daemon_config_text_ = document.dump(2) + "\n";
     write_private_file(path, daemon_config_text_);
   }
 
@@ -485,6 +496,17 @@ class MachineSupervisor {
       return !find_hidden_etcd_path();
     }
     return true;
+  }
+
+  // Precedes the start of the coordinator, which must not serve from a member that runs on outdated files.
+  void check_surviving_member() {
+    ManagedProcess& process = processes_.front();
+    try {
+      if (get_process_state(process.handle) == ProcessState::kExited && !etcd_member_->adopt_process(process)) return;
+      if (follow_etcd_directory(process)) etcd_member_->stop_if_displaced(process);
+    } catch (const std::exception& error) {
+      log_warning("process_start_failed", {{"name", process.name}, {"message", error.what()}});
+    }
   }
 
   // A failure, such as a full disk, must not end the supervision of the other processes.

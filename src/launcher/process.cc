@@ -3,10 +3,12 @@
 #include <fcntl.h>
 #include <pthread.h>
 #include <spawn.h>
+#include <sys/prctl.h>
 #include <sys/wait.h>
 #include <unistd.h>
 
 #include <algorithm>
+#include <array>
 #include <csignal>
 #include <cstring>
 #include <fstream>
@@ -15,6 +17,7 @@
 #include <sstream>
 #include <system_error>
 #include <thread>
+#include <tuple>
 
 #include <fmt/format.h>
 
@@ -25,6 +28,8 @@ namespace paulimesh {
 namespace {
 
 constexpr const char* kExecutableLink = "/proc/self/exe";
+constexpr int kLogFlags = O_WRONLY | O_CREAT | O_APPEND;
+constexpr mode_t kLogMode = 0600;
 
 struct KernelStatus {
   char state = 0;
@@ -67,16 +72,14 @@ void signal_processes(const std::vector<ProcessHandle>& processes, int signal_nu
   }
 }
 
-// posix_spawn_file_actions_addclosefrom_np needs glibc 2.34.
-void add_close_actions(posix_spawn_file_actions_t& actions) {
+// closefrom and posix_spawn_file_actions_addclosefrom_np need glibc 2.34.
+int find_descriptor_bound() {
   constexpr int kSpareDescriptorCount = 64;  // Other threads may open more before the process starts.
   int last_descriptor = 0;
   for (const auto& entry : std::filesystem::directory_iterator("/proc/self/fd")) {
     last_descriptor = std::max(last_descriptor, std::stoi(entry.path().filename()));
   }
-  for (int descriptor = STDERR_FILENO + 1; descriptor <= last_descriptor + kSpareDescriptorCount; ++descriptor) {
-    posix_spawn_file_actions_addclose(&actions, descriptor);
-  }
+  return last_descriptor + kSpareDescriptorCount;
 }
 
 // etcd would send its traffic to a proxy, and takes ETCD_* variables as options or exits if they repeat one.
@@ -90,17 +93,17 @@ std::vector<char*> make_daemon_environment() {
   return entries;
 }
 
-}  // namespace
-
-ProcessHandle spawn_process(const std::vector<std::string>& arguments, const std::filesystem::path& log_path,
-                            Session session) {
-  create_synced_directory(log_path.parent_path());
+// Returns an error number, or 0 after setting `pid`.
+int spawn_independent_process(pid_t& pid, const char* program, char* const* arguments, const char* log_path,
+                              Session session) {
   posix_spawn_file_actions_t actions;
   posix_spawn_file_actions_init(&actions);
   posix_spawn_file_actions_addopen(&actions, STDIN_FILENO, "/dev/null", O_RDONLY, 0);
-  posix_spawn_file_actions_addopen(&actions, STDOUT_FILENO, log_path.c_str(), O_WRONLY | O_CREAT | O_APPEND, 0600);
+  posix_spawn_file_actions_addopen(&actions, STDOUT_FILENO, log_path, kLogFlags, kLogMode);
   posix_spawn_file_actions_adddup2(&actions, STDOUT_FILENO, STDERR_FILENO);
-  add_close_actions(actions);
+  for (int descriptor = find_descriptor_bound(); descriptor > STDERR_FILENO; --descriptor) {
+    posix_spawn_file_actions_addclose(&actions, descriptor);
+  }
 
   posix_spawnattr_t attributes;
   posix_spawnattr_init(&attributes);
@@ -110,15 +113,56 @@ ProcessHandle spawn_process(const std::vector<std::string>& arguments, const std
   posix_spawnattr_setflags(
       &attributes, (session == Session::kNew ? POSIX_SPAWN_SETSID : POSIX_SPAWN_SETPGROUP) | POSIX_SPAWN_SETSIGMASK);
 
+  const int error = posix_spawnp(&pid, program, &actions, &attributes, arguments, make_daemon_environment().data());
+  posix_spawnattr_destroy(&attributes);
+  posix_spawn_file_actions_destroy(&actions);
+  return error;
+}
+
+// The same for Session::kNewUntilParentExit, for which posix_spawn has no attribute.
+int spawn_dependent_process(pid_t& pid, const char* program, char* const* arguments, const char* log_path) {
+  const std::vector<char*> environment = make_daemon_environment();
+  const int descriptor_bound = find_descriptor_bound();
+  const pid_t parent_pid = getpid();
+  std::array<int, 2> error_pipe{};
+  if (pipe2(error_pipe.data(), O_CLOEXEC) != 0) return errno;
+  pid = fork();
+  int error = pid < 0 ? errno : 0;
+  if (pid == 0) {  // The child of a process with threads must not allocate memory.
+    sigset_t blocked_signals;
+    sigemptyset(&blocked_signals);
+    if (prctl(PR_SET_PDEATHSIG, SIGKILL) == 0 && getppid() == parent_pid && setsid() >= 0 &&
+        pthread_sigmask(SIG_SETMASK, &blocked_signals, nullptr) == 0 &&
+        dup2(open("/dev/null", O_RDONLY), STDIN_FILENO) >= 0 &&
+        dup2(open(log_path, kLogFlags, kLogMode), STDOUT_FILENO) >= 0 && dup2(STDOUT_FILENO, STDERR_FILENO) >= 0) {
+      for (int descriptor = descriptor_bound; descriptor > STDERR_FILENO; --descriptor) {
+        if (descriptor != error_pipe[1]) close(descriptor);
+      }
+      execvpe(program, arguments, environment.data());
+    }
+    error = errno;
+    std::ignore = write(error_pipe[1], &error, sizeof(error));
+    _exit(EXIT_FAILURE);
+  }
+  close(error_pipe[1]);
+  if (pid > 0 && read(error_pipe[0], &error, sizeof(error)) > 0) waitpid(pid, nullptr, 0);
+  close(error_pipe[0]);
+  return error;
+}
+
+}  // namespace
+
+ProcessHandle spawn_process(const std::vector<std::string>& arguments, const std::filesystem::path& log_path,
+                            Session session) {
+  create_synced_directory(log_path.parent_path());
   std::vector<std::string> argument_copies = arguments;
   std::vector<char*> argument_pointers(arguments.size() + 1, nullptr);
   std::ranges::transform(argument_copies, argument_pointers.begin(), [](std::string& text) { return text.data(); });
   pid_t pid = 0;
   const char* program = arguments[0] == get_executable_path() ? kExecutableLink : argument_pointers[0];
-  const int error =
-      posix_spawnp(&pid, program, &actions, &attributes, argument_pointers.data(), make_daemon_environment().data());
-  posix_spawnattr_destroy(&attributes);
-  posix_spawn_file_actions_destroy(&actions);
+  const int error = session == Session::kNewUntilParentExit
+                        ? spawn_dependent_process(pid, program, argument_pointers.data(), log_path.c_str())
+                        : spawn_independent_process(pid, program, argument_pointers.data(), log_path.c_str(), session);
   if (error != 0) throw std::system_error(error, std::generic_category(), fmt::format("cannot start {}", arguments[0]));
   return get_process_handle(pid);
 }

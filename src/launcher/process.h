@@ -25,7 +25,8 @@ enum class ProcessState : uint8_t {
 };
 
 // Linux divides processor time equally among sessions, whatever the nice values in them are.
-enum class Session : uint8_t { kNew, kInherited };
+// With kNewUntilParentExit the process gets SIGKILL when the thread that has started it ends.
+enum class Session : uint8_t { kNew, kInherited, kNewUntilParentExit };
 
 // Starts `arguments` in a new process group, with both output streams appended to `log_path`.
 // The program is searched in PATH if its name has no slash. It inherits neither proxy nor ETCD_* variables.

@@ -4,6 +4,7 @@
 #include <sys/file.h>
 
 #include <algorithm>
+#include <cerrno>
 #include <system_error>
 
 #include <fmt/format.h>
@@ -17,8 +18,10 @@ namespace {
 constexpr std::chrono::seconds kLinkResponseTimeout{1};
 constexpr std::chrono::seconds kSilentSupervisorInterval{10};
 
-// etcd locks its log, which tells its own file from a copy. It uses flock if the kernel lacks the other kind of lock.
-bool is_log_locked(const std::filesystem::path& data_directory) {
+}  // namespace
+
+// etcd uses flock if the kernel lacks the other kind of lock.
+std::optional<bool> is_etcd_log_locked(const std::filesystem::path& data_directory) {
   std::filesystem::path segment_path;
   std::error_code missing_directory;
   for (const auto& entry : std::filesystem::directory_iterator(data_directory / "member/wal", missing_directory)) {
@@ -29,11 +32,11 @@ bool is_log_locked(const std::filesystem::path& data_directory) {
   const FileDescriptor segment(descriptor);
   struct flock lock {};
   lock.l_type = F_RDLCK;
-  return fcntl(descriptor, F_OFD_GETLK, &lock) != 0 || lock.l_type != F_UNLCK ||
-         flock(descriptor, LOCK_SH | LOCK_NB) != 0;
+  const bool has_record_locks = fcntl(descriptor, F_OFD_GETLK, &lock) == 0;
+  if (has_record_locks && lock.l_type != F_UNLCK) return true;
+  if (flock(descriptor, LOCK_SH | LOCK_NB) != 0) return errno == EWOULDBLOCK ? std::optional(true) : std::nullopt;
+  return has_record_locks ? std::optional(false) : std::nullopt;
 }
-
-}  // namespace
 
 EtcdLinkCheck::EtcdLinkCheck(const ClusterConfig& config) {
   for (const std::filesystem::path& directory : config.etcd_directories) members_.push_back({.directory = directory});
@@ -44,7 +47,7 @@ EtcdLinkCheck::EtcdLinkCheck(const ClusterConfig& config) {
 }
 
 std::optional<bool> EtcdLinkCheck::are_files_linked(Member& member) {
-  if (!member.supervisor) return is_log_locked(member.directory);
+  if (!member.supervisor) return is_etcd_log_locked(member.directory);
   const Clock::time_point start_time = Clock::now();
   if (start_time < member.next_request_time) return std::nullopt;
   try {

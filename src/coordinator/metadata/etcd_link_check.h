@@ -10,6 +10,10 @@
 
 namespace paulimesh {
 
+// Returns whether an etcd runs on the log in `data_directory`, which tells its own file from a copy. Returns no value
+// if the file system cannot tell.
+std::optional<bool> is_etcd_log_locked(const std::filesystem::path& data_directory);
+
 // etcd acknowledges writes into files that have been deleted or moved. A majority has synced a committed write, so if
 // the files of a majority are at their paths afterwards, one of its copies is.
 class EtcdLinkCheck {
