@@ -47,7 +47,16 @@ local_prefix=${local_directory:+$(mktemp --dry-run "$(realpath "$local_directory
 # this script, without which the batch ends anyway. The workers with odd indices store their files on their own disks,
 # which form one failure domain, since they are all lost when the allocation ends.
 deployment=$state_directory/deployment.json
-scontrol show hostnames | awk -v has_local_disks="${local_prefix:+1}" '
+list_hosts() { # A node's name may be an alias that only Slurm knows.
+  local name address
+  for name in $(scontrol show hostnames); do
+    address=
+    getent ahosts "$name" > /dev/null || address=$(scontrol show node "$name" | grep -oE 'NodeAddr=[^ ]+') || true
+    address=${address#*=}
+    echo "${address:-$name}"
+  done
+}
+list_hosts | awk -v has_local_disks="${local_prefix:+1}" '
   NR == 1 { printf "{\"defaults\": {\"data_directory\": \"data\"}, \"machines\": [\n" }
   { storage = "\"worker_options\": [\"--machine=shared\"]"
     if (has_local_disks) storage = "\"failure_domain\": \"" (NR % 2 ? "shared" : "local") "\""
@@ -70,18 +79,48 @@ for directory in "$state_directory"/data/node*; do
     -exec mv --no-clobber --target-directory="$state_directory/data/$name/$name/files" {} + || true
 done
 
-# A supervisor that a signal has killed, such as the OOM killer's, is restarted.
-srun --ntasks-per-node=1 --cpu-bind=none --no-kill --wait=0 --kill-on-bad-exit=0 \
-  sh -c 'name=node$SLURM_NODEID
-    worker_directory=$(dirname "$1")/data/$name/$name
-    [ ! -L "$worker_directory" ] || rm "$worker_directory"
-    if [ -n "$0" ] && [ $((SLURM_NODEID % 2)) = 1 ]; then
-      mkdir -m 700 "$0-$name" || exit
-      trap "rm -rf \"\$0-$name\"" EXIT
-      trap exit TERM
-      (umask 077 && mkdir -p "${worker_directory%/*}") && ln -sT "$0-$name" "$worker_directory" || exit
-    fi
-    while paulimesh machine start "$1" --name "$name"; [ $? -gt 128 ]; do sleep 1; done' "$local_prefix" "$deployment" &
+# The task of one node. It restarts a supervisor that a signal has killed, such as the OOM killer's. With --no-kill, an
+# allocation outlives the node of this script, so the other nodes requeue it once the heartbeat file has ceased to change.
+export MAX_OUTAGE_SECONDS=${MAX_OUTAGE_SECONDS:-300} MAX_REQUEUE_COUNT=${MAX_REQUEUE_COUNT:-$((node_count > 1 ? 20 : 5))}
+node_task='index=$PAULIMESH_NODE_INDEX state_directory=$(dirname "$1")
+  name=node$index
+  watch_heartbeat() {
+    silent_seconds=0 last_time=
+    while [ "$silent_seconds" -lt "$MAX_OUTAGE_SECONDS" ]; do
+      sleep 5 && kill -0 $$ || return
+      time=$(stat --format=%y "$state_directory/heartbeat")
+      [ "$time" = "$last_time" ] && silent_seconds=$((silent_seconds + 5)) || silent_seconds=0 last_time=$time
+    done
+    [ "${SLURM_RESTART_COUNT:-0}" -lt "$MAX_REQUEUE_COUNT" ] || exec scancel "$SLURM_JOB_ID"
+    scontrol requeue "$SLURM_JOB_ID"
+  }
+  [ "$index" = 0 ] || watch_heartbeat > /dev/null 2>&1 &
+  worker_directory=$state_directory/data/$name/$name
+  [ ! -L "$worker_directory" ] || rm "$worker_directory"
+  if [ -n "$0" ] && [ $((index % 2)) = 1 ]; then
+    [ ! -L "$0-$name" ] && [ -O "$0-$name" ] || mkdir -m 700 "$0-$name" || exit
+    trap "rm -rf \"\$0-$name\"" EXIT
+    trap exit TERM
+    (umask 077 && mkdir -p "${worker_directory%/*}") && ln -sT "$0-$name" "$worker_directory" || exit
+  fi
+  while paulimesh machine start "$1" --name "$name"; [ $? -gt 128 ]; do sleep 1; done'
+is_script_running() { kill -0 $$ 2> /dev/null; }
+run_node_step() {
+  local attempt
+  for ((attempt = 0; attempt < 100; attempt++)); do
+    is_script_running || return 0
+    PAULIMESH_NODE_INDEX=$1 srun --nodelist="$2" --nodes=1 --ntasks=1 --cpu-bind=none --no-kill \
+      sh -c "$node_task" "$local_prefix" "$deployment" && return
+    sleep 10
+  done
+}
+# Each node has a step of its own, since Slurm aborts a whole step if one of its nodes fails before the launch, or reboots.
+index=0
+for name in $(scontrol show hostnames); do
+  run_node_step "$index" "$name" &
+  index=$((index + 1))
+done
+while is_script_running; do touch "$state_directory/heartbeat" || true; sleep 1; done &
 
 # Omits the jobs of edited and removed files.
 list_saved_progress() {
@@ -124,10 +163,10 @@ has_current_jobs_in_state() {
 signal_outage() {
   until update_worker_list 20 2> /dev/null; do sleep 1; done
   local last_progress_time=$SECONDS
-  while sleep 5 && update_worker_list "${MAX_OUTAGE_SECONDS:-300}"; do
+  while sleep 5 && update_worker_list "$MAX_OUTAGE_SECONDS"; do
     # The next allocation has the data of every node, which paused jobs may need.
     if ! has_current_jobs_in_state paused || has_current_jobs_in_state running; then last_progress_time=$SECONDS; fi
-    [ $((SECONDS - last_progress_time)) -lt "${MAX_OUTAGE_SECONDS:-300}" ] || { kill -USR1 $$; return; }
+    [ $((SECONDS - last_progress_time)) -lt "$MAX_OUTAGE_SECONDS" ] || { kill -USR1 $$; return; }
   done
   kill -USR2 $$
 }
@@ -135,7 +174,7 @@ signal_outage() {
 # The leader refuses a job that does not fit the workers that it knows. Sets worker_count, or fails if the cluster does
 # not start.
 wait_for_workers() {
-  local listing index deadline=$((SECONDS + ${MAX_OUTAGE_SECONDS:-300}))
+  local listing index deadline=$((SECONDS + MAX_OUTAGE_SECONDS))
   while true; do
     listing=$(retry_command workers)
     worker_count=0
@@ -214,13 +253,22 @@ requeue_batch() {
   list_saved_progress | cksum >> "$history"
   if [ "$(tail -n 3 "$history" | grep -cxF "$(tail -n 1 "$history")")" -eq 3 ]; then
     echo "not requeued: two allocations finished no point and saved no layer; raise --time or --nodes" >&2
-  elif [ "${SLURM_RESTART_COUNT:-0}" -ge "${MAX_REQUEUE_COUNT:=$((node_count > 1 ? 20 : 5))}" ]; then
+  elif [ "${SLURM_RESTART_COUNT:-0}" -ge "$MAX_REQUEUE_COUNT" ]; then
     echo "not requeued: MAX_REQUEUE_COUNT is $MAX_REQUEUE_COUNT; repeat the sbatch command to continue" >&2
   else
     scontrol requeue "$SLURM_JOB_ID"
   fi
   exit 1
 }
+
+# Without cgroups, Slurm does not end a process whose parent has exited.
+terminate_process_tree() {
+  local pid
+  kill -STOP "$1" || return 0
+  for pid in $(pgrep -P "$1"); do terminate_process_tree "$pid"; done
+  kill -TERM "$1" && kill -CONT "$1" || true
+} 2> /dev/null
+
 trap 'requeue_batch reachable' USR1
 trap 'requeue_batch unreachable' USR2
 # In the background, since the shell runs a trap only between commands.
@@ -228,5 +276,5 @@ submit_batch &
 submit_pid=$!
 signal_outage &
 monitor_pid=$!
-trap 'kill "$submit_pid" "$monitor_pid" 2>/dev/null || true' EXIT
+trap 'terminate_process_tree "$submit_pid"; terminate_process_tree "$monitor_pid"' EXIT
 wait "$submit_pid"

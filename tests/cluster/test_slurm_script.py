@@ -17,6 +17,12 @@ NODE_COUNT = 2
 SCONTROL = """#!/bin/sh
 if [ "$1" = show ]; then printf '%s\\n' $HOSTS; else echo "$@" > requeued; fi
 """
+# The script starts a step for each node. That of the first node runs bin/srun, which starts the tasks of all nodes.
+STEP_DISPATCHER = """#!/bin/sh
+[ "$PAULIMESH_NODE_INDEX" = 0 ] || exit 0
+while [ "$1" != sh ]; do shift; done
+exec bin/srun sh -c 'PAULIMESH_NODE_INDEX=$SLURM_NODEID exec "$@"' task "$@"
+"""
 SRUN = f"""#!{sys.executable}
 import json, os, pathlib, subprocess, sys
 path = pathlib.Path(sys.argv[-1])
@@ -35,7 +41,7 @@ def run_allocation(directory, **extra_variables):
     network = f"127.{random.randrange(1, 255)}.{random.randrange(256)}"
     variables = {
         "HOSTS": " ".join(f"{network}.{index + 1}" for index in range(NODE_COUNT)),
-        "PATH": f"{directory}/bin:{os.environ['PATH']}",
+        "PATH": f"{directory}/dispatcher:{directory}/bin:{os.environ['PATH']}",
         "SLURM_JOB_ID": "17",
         "LOCAL_DIRECTORY": str(directory / "local"),
         **extra_variables,
@@ -55,7 +61,7 @@ def run_allocation(directory, **extra_variables):
 
 
 def write_batch(directory, jobs):
-    files = {"bin/scontrol": SCONTROL, "bin/srun": SRUN}
+    files = {"bin/scontrol": SCONTROL, "bin/srun": SRUN, "dispatcher/srun": STEP_DISPATCHER}
     files |= {f"jobs/{name}.json": json.dumps(job) for name, job in jobs.items()}
     for name, text in files.items():
         (directory / name).parent.mkdir(exist_ok=True)
