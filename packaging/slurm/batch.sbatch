@@ -143,7 +143,7 @@ retry_seconds=300
 retry_command() { paulimesh "$@" --json --timeout "$retry_seconds" --cluster "$cluster"; }
 list_job_ids() {
   local listing
-  listing=$(retry_command jobs --all --state "$1") || return
+  listing=$(retry_command jobs --all --state "$@") || return
   grep -oE '"id": *"[0-9a-z]+"' <<< "$listing" | cut -d '"' -f 4
 }
 
@@ -159,11 +159,19 @@ has_current_jobs_in_state() {
   return 1
 }
 
+# `submit` leaves a lost layer to `resume`, since its disk may be mounted late. No disk of this batch is.
+resume_jobs_with_lost_layers() {
+  local id retry_seconds=20
+  grep -qE '"paused": *[1-9]' "$worker_list" || return 0
+  for id in $(list_job_ids paused --lost); do retry_command resume "$id" > /dev/null || true; done
+}
+
 # `submit` waits through outages.
 signal_outage() {
   until update_worker_list 20 2> /dev/null; do sleep 1; done
   local last_progress_time=$SECONDS
   while sleep 5 && update_worker_list "$MAX_OUTAGE_SECONDS"; do
+    resume_jobs_with_lost_layers
     # The next allocation has the data of every node, which paused jobs may need.
     if ! has_current_jobs_in_state paused || has_current_jobs_in_state running; then last_progress_time=$SECONDS; fi
     [ $((SECONDS - last_progress_time)) -lt "$MAX_OUTAGE_SECONDS" ] || { kill -USR1 $$; return; }

@@ -35,22 +35,28 @@ void print_backup_summary(const BackupSummary& summary, std::string_view verb, b
                          summary.file_count, summary.file_bytes));
 }
 
+ExitCode report_job_errors(const BackupSummary& summary) {
+  for (const std::string& message : summary.job_errors) print_error(message);
+  return summary.job_errors.empty() ? ExitCode::kSuccess : ExitCode::kFailure;
+}
+
 ExitCode run_backup(ClusterClient& client, const BackupArguments& arguments, bool has_json_flag) {
-  print_backup_summary(write_backup(client, arguments.directory, arguments.excluded_job_ids), "Backed up",
-                       has_json_flag);
-  return ExitCode::kSuccess;
+  const BackupSummary summary = write_backup(client, arguments.directory, arguments.excluded_job_ids);
+  print_backup_summary(summary, "Backed up", has_json_flag);
+  return report_job_errors(summary);
 }
 
 ExitCode run_restore(const BackupArguments& arguments) {
   const bool has_json_flag = arguments.client.has_json_flag;
   if (arguments.verifies_only) {
-    print_backup_summary(verify_backup(arguments.directory), "Verified", has_json_flag);
+    print_backup_summary(verify_backup(arguments.directory, arguments.excluded_job_ids), "Verified", has_json_flag);
     return ExitCode::kSuccess;
   }
   return run_client_action(arguments.client, [&](ClusterClient& client, const ClientArguments&) {
-    const BackupSummary summary = restore_backup(client, arguments.directory);
+    const BackupSummary summary = restore_backup(client, arguments.directory, arguments.excluded_job_ids);
     print_backup_summary(summary, "Restored", has_json_flag);
-    if (summary.conflicting_job_ids.empty()) return ExitCode::kSuccess;
+    const ExitCode exit_code = report_job_errors(summary);
+    if (summary.conflicting_job_ids.empty()) return exit_code;
     print_error(fmt::format("the cluster has other jobs with these ids; delete those, and repeat the command: {}",
                             fmt::join(summary.conflicting_job_ids, " ")));
     return ExitCode::kFailure;
@@ -74,6 +80,8 @@ void register_backup_commands(CLI::App& app) {
   add_client_arguments(restore, arguments->client);
   restore.footer("Example: paulimesh restore /backup/paulimesh");
   restore.add_option("DIRECTORY", arguments->directory, "Directory of the backup")->required();
+  restore.add_option("--exclude", arguments->excluded_job_ids, "Id of a job not to restore; repeatable")
+      ->allow_extra_args(false);
   restore.add_flag("--verify-only", arguments->verifies_only, "Check the backup, without a cluster");
   set_action(restore, [arguments] { return run_restore(*arguments); });
 }

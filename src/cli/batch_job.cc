@@ -16,6 +16,19 @@
 #include "coordinator/state/accounts.h"
 
 namespace paulimesh {
+namespace {
+
+bool has_lost_kind(const ClusterClient::Json& status, const std::string& kind) {
+  const auto kinds = status.value("lost_data", std::vector<std::string>());
+  return std::ranges::count(kinds, kind) > 0;
+}
+
+// The layer may be on disks that are not mounted yet. A recomputation deletes it, so only `resume` may start one.
+bool waits_for_saved_layer(const ClusterClient::Json& status) {
+  return is_active_state(status.at("state").get<std::string>()) && has_lost_kind(status, "saved_layer");
+}
+
+}  // namespace
 
 BatchJob::BatchJob(std::string path) : path_(std::move(path)) {
   text_ = bundle_job_file(path_, [this](const Job& job) {
@@ -49,12 +62,12 @@ bool BatchJob::has_same_repeat(const ClusterClient::Json& result) const {
 }
 
 bool BatchJob::needs_recomputation(const ClusterClient::Json& status) const {
-  return is_reattached_ && has_lost_data(status);
+  return is_reattached_ && has_lost_data(status) && (!waits_for_saved_layer(status) || has_lost_kind(status, "input"));
 }
 
 ClusterClient::Json BatchJob::recompute_lost_data(ClusterClient& client) {
   ClusterClient::Json status = client.submit_job(text_, parameters_);
-  if (is_edited(status) || !has_lost_data(status)) return status;
+  if (is_edited(status) || !has_lost_data(status) || waits_for_saved_layer(status)) return status;
   print_error(fmt::format("{}: recomputing job {}, which has lost data", path_, job_id_));
   return client.call_route("POST", format_job_path(job_id_) + "/resume", "{}");
 }

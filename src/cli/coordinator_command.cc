@@ -7,6 +7,7 @@
 
 #include "api/api_service.h"
 #include "cli/commands.h"
+#include "launcher/deleted_etcd_files.h"
 #include "logging/log.h"
 #include "protocol/daemon_process.h"
 
@@ -54,6 +55,7 @@ ExitCode run_coordinator(const CoordinatorArguments& arguments) {
   }
   if (arguments.policy == "fifo") options.control.policy = SchedulingPolicy::kFirstInFirstOut;
   options.control.leader_url = options.url;
+  const std::jthread etcd_file_holder(hold_etcd_files, arguments.config_file, options.config.etcd_directories);
   const ApiService service(options, arguments.listen_host);
   log_event("coordinator_stopping", {{"signal", wait_for_stop_signal()}});
   return ExitCode::kSuccess;

@@ -7,6 +7,7 @@
 
 #include "base/invalid_input.h"
 #include "client/backup_directory.h"
+#include "protocol/write_counts.h"
 
 namespace paulimesh {
 namespace {
@@ -49,7 +50,8 @@ std::string describe_missing_history(const BackupHeader& backup, const BackupLis
   }
   const CatalogVersion& version = backup.catalog_version;
   const auto count = listing.write_counts.find(version.leader_term);
-  if (version.leader_term == 0 || (count != listing.write_counts.end() && count->second >= version.write_count))
+  if (version.leader_term == 0 ||
+      (count != listing.write_counts.end() && includes_write(count->second, version.write_count)))
     return {};
   return "has writes that the cluster has lost, or is too many leaders old to compare. `paulimesh restore` adds its "
          "jobs";
@@ -77,13 +79,13 @@ bool has_intact_file(BackupDirectory& backup, const FileReference& file) {
   }
 }
 
-// Returns the intact entries of these jobs. They may be the only copies of data that the cluster has lost.
-std::vector<BackupJob> read_intact_jobs(BackupDirectory& backup, const std::set<std::string>& job_ids) {
+// Returns the entries of these jobs, also the damaged ones. They may be the only copies of data that the cluster has
+// lost.
+std::vector<BackupJob> read_excluded_jobs(BackupDirectory& backup, const std::set<std::string>& job_ids) {
   std::vector<BackupJob> jobs;
   if (job_ids.empty() || !backup.read_header()) return jobs;
-  const auto is_intact = [&](const FileReference& file) { return has_intact_file(backup, file); };
   backup.read_jobs([&](const BackupJob& job) {
-    if (job_ids.contains(job.id) && std::ranges::all_of(job.files, is_intact)) jobs.push_back(job);
+    if (job_ids.contains(job.id)) jobs.push_back(job);
   });
   return jobs;
 }
@@ -130,18 +132,23 @@ std::unique_ptr<BackupDirectory> open_existing_backup(const std::filesystem::pat
   return std::make_unique<BackupDirectory>(directory);
 }
 
-BackupHeader verify_contents(BackupDirectory& backup, const std::filesystem::path& directory, BackupSummary& summary) {
+BackupHeader verify_contents(BackupDirectory& backup, const std::filesystem::path& directory,
+                             const std::set<std::string>& excluded_job_ids, BackupSummary& summary) {
+  std::string remedy;
   try {
     const std::optional<BackupHeader> header = backup.read_header();
     if (!header) throw InvalidInput(fmt::format("{} holds no complete backup: it has no catalog", directory.string()));
     summary.created_at = header->created_at;
     backup.read_jobs([&](const BackupJob& job) {
+      if (excluded_job_ids.contains(job.id)) return;
+      remedy = fmt::format(". To restore the other jobs, pass --exclude {}", job.id);
       for (const FileReference& file : job.files) backup.verify_file(file);
+      remedy.clear();
       count_job(summary, job);
     });
     return *header;
   } catch (const InvalidFile& error) {
-    throw InvalidInput(fmt::format("the backup in {} is damaged: {}", directory.string(), error.what()));
+    throw InvalidInput(fmt::format("the backup in {} is damaged: {}{}", directory.string(), error.what(), remedy));
   }
 }
 
@@ -192,11 +199,18 @@ BackupSummary write_backup(ClusterClient& client, const std::filesystem::path& d
   const BackupHeader& header = listing.header;
   BackupDirectory backup(directory);
   check_replaceable(backup, directory, listing);
-  const std::vector<BackupJob> retained_jobs = read_intact_jobs(backup, excluded_job_ids);
+  const std::vector<BackupJob> retained_jobs = read_excluded_jobs(backup, excluded_job_ids);
+  std::set<std::string> updated_job_ids(listing.job_ids.begin(), listing.job_ids.end());
+  for (const std::string& job_id : excluded_job_ids) updated_job_ids.erase(job_id);
+  backup.remove_abandoned_files(header.store_id, updated_job_ids);
   backup.begin_catalog(header);
   BackupSummary summary;
   summary.created_at = header.created_at;
   for (const BackupJob& job : retained_jobs) {
+    if (!std::ranges::all_of(job.files, [&](const FileReference& file) { return has_intact_file(backup, file); })) {
+      summary.job_errors.push_back(fmt::format(
+          "the excluded job {0} is kept, but has a damaged file in the backup. A restore needs --exclude {0}", job.id));
+    }
     backup.add_job(job);
     count_job(summary, job);
   }
@@ -218,22 +232,29 @@ BackupSummary write_backup(ClusterClient& client, const std::filesystem::path& d
   return summary;
 }
 
-BackupSummary verify_backup(const std::filesystem::path& directory) {
+BackupSummary verify_backup(const std::filesystem::path& directory, const std::set<std::string>& excluded_job_ids) {
   BackupSummary summary;
-  verify_contents(*open_existing_backup(directory), directory, summary);
+  verify_contents(*open_existing_backup(directory), directory, excluded_job_ids, summary);
   return summary;
 }
 
-BackupSummary restore_backup(ClusterClient& client, const std::filesystem::path& directory) {
+BackupSummary restore_backup(ClusterClient& client, const std::filesystem::path& directory,
+                             const std::set<std::string>& excluded_job_ids) {
   const std::unique_ptr<BackupDirectory> backup = open_existing_backup(directory);
   // Verifying may take hours, so a wrong token or address is reported first.
   fetch_backup_listing(client);
   BackupSummary summary;
-  client.transfer_document(kBackupPath, dump_json(verify_contents(*backup, directory, summary)));
+  client.transfer_document(kBackupPath, dump_json(verify_contents(*backup, directory, excluded_job_ids, summary)));
   backup->read_jobs([&](const BackupJob& job) {
+    if (excluded_job_ids.contains(job.id)) return;
     try {
       restore_backup_job(client, *backup, job, summary);
     } catch (const ApiError& error) {
+      // A repetition would fail at this job again, and never reach the later ones.
+      if (error.code == "invalid_input" || error.code == "too_large") {
+        --summary.job_count;
+        return summary.job_errors.push_back(fmt::format("cannot restore job {}: {}", job.id, error.what()));
+      }
       throw ApiError(error.code,
                      fmt::format("cannot restore job {}: {}. Repeat the command to continue", job.id, error.what()));
     }

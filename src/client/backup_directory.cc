@@ -5,6 +5,7 @@
 #include <fmt/format.h>
 
 #include "base/invalid_input.h"
+#include "storage/recent_files.h"
 
 // The directory has the file `paulimesh-catalog`, and a byte-identical copy of each worker's file that a job refers to.
 // All are record files, whose checksums reveal damage, truncation and exchanged files. Names that start with
@@ -27,12 +28,11 @@ namespace paulimesh {
 namespace {
 
 constexpr uint32_t kBackupVersion = 1;
+constexpr size_t kJobIdDigitCount = 16;
 constexpr const char* kCatalogName = "paulimesh-catalog";
-// Every worker's directory has this file.
-constexpr const char* kWorkerMarkerName = "_disk-id";
 
 std::unique_ptr<FileSystem> lock_backup_directory(const std::filesystem::path& path) {
-  if (std::filesystem::exists(path / kWorkerMarkerName)) {
+  if (std::filesystem::exists(path / kDiskIdName)) {
     throw InvalidInput(fmt::format("{} is the directory of a worker", path.string()));
   }
   try {
@@ -45,7 +45,6 @@ std::unique_ptr<FileSystem> lock_backup_directory(const std::filesystem::path& p
 
 // The name of a cluster's file has its store id, a job id and more, with hyphens between them.
 bool is_job_file_name(const std::string& name, const std::string& store_id) {
-  constexpr size_t kJobIdDigitCount = 16;
   const size_t end = store_id.size() + 1 + kJobIdDigitCount;
   return name.starts_with(store_id + "-") && name.find_first_not_of("0123456789abcdef", store_id.size() + 1) == end &&
          name[end] == '-';
@@ -130,6 +129,23 @@ std::unique_ptr<RecordFileWriter> BackupDirectory::create_file(const std::string
 
 void BackupDirectory::append_catalog_line(const nlohmann::json& line) {
   split_into_records(dump_json(line) + '\n', [&](const std::string& record) { catalog_->append_record(record); });
+}
+
+void BackupDirectory::remove_abandoned_files(const std::string& store_id,
+                                             const std::set<std::string>& updated_job_ids) {
+  std::map<std::string, FileStatus> files = file_system_->list_files();
+  try {
+    read_jobs([&](const BackupJob& job) {
+      for (const FileReference& file : job.files) files.erase(file.name);
+    });
+  } catch (const InvalidFile&) {
+    return;  // The damaged part of the catalog may name any file.
+  }
+  for (const auto& [name, status] : files) {
+    if (is_job_file_name(name, store_id) &&
+        !updated_job_ids.contains(name.substr(store_id.size() + 1, kJobIdDigitCount)))
+      file_system_->remove_file(name);
+  }
 }
 
 void BackupDirectory::begin_catalog(const BackupHeader& header) {

@@ -28,6 +28,8 @@ class BackupDirectory {
   void read_file(const FileReference& reference, RecordRange range, const RecordSink& sink);
   void verify_file(const FileReference& reference);
 
+  // Deletes what failed backups have downloaded for other jobs than `updated_job_ids`, which may fill the disk.
+  void remove_abandoned_files(const std::string& store_id, const std::set<std::string>& updated_job_ids);
   // The previous backup stays complete until commit_catalog.
   void begin_catalog(const BackupHeader& header);
   // The file gets its name only when it is committed.

@@ -16,8 +16,8 @@
 // - The file retires members, and the disks of a majority cannot be compared. Machines that keep the role or are
 //   replaced count as lost if they do not respond, so start those that are not lost first.
 //
-// Members of the previous cluster that still run stop when they reach the new one. A forced start and a change of hosts
-// imply `paulimesh catalog accept`.
+// Members of the previous cluster that still run stop when they reach the new one. A forced start, unlike a change of
+// hosts, implies `paulimesh catalog accept`.
 
 namespace paulimesh {
 namespace {

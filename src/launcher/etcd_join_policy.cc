@@ -29,6 +29,13 @@ bool is_disk_included(const EtcdDiskContents& disk, const std::vector<QuorumStat
   });
 }
 
+bool includes_disk(const EtcdDiskContents& disk, const EtcdDiskContents& other) {
+  return is_disk_included(other, {{.cluster_id = disk.cluster_id,
+                                   .member_id = disk.member_id,
+                                   .revision = disk.database.revision,
+                                   .history = disk.committed_history}});
+}
+
 bool has_dropped_transaction(const EtcdDiskContents& disk, const std::vector<QuorumState>& states) {
   if (!disk.pending_transaction) return false;
   const StoreHistory pending{.last_transactions = {*disk.pending_transaction}};

@@ -15,6 +15,9 @@ namespace paulimesh {
 // Returns false if `disk` may hold a confirmed write that none of the quorum's members with `states` has.
 bool is_disk_included(const EtcdDiskContents& disk, const std::vector<QuorumState>& states);
 
+// Returns whether `disk` has every confirmed write of `other`.
+bool includes_disk(const EtcdDiskContents& disk, const EtcdDiskContents& other);
+
 // Returns whether a start from `disk` would overwrite a transaction that the quorum lacks. That is usually one that was
 // never confirmed, but after the rollback of another disk it can be the last one that was.
 bool has_dropped_transaction(const EtcdDiskContents& disk, const std::vector<QuorumState>& states);

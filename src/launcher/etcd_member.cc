@@ -403,12 +403,6 @@ void EtcdMember::recover_hidden_disk(ManagedProcess& process, const std::filesys
     return retire_hidden_directory(hidden_process, process);
   }
   const EtcdDiskContents mounted = read_disk_contents(process.data_directory);
-  const auto includes_disk = [](const EtcdDiskContents& disk, const EtcdDiskContents& other) {
-    return is_disk_included(other, {{.cluster_id = disk.cluster_id,
-                                     .member_id = disk.member_id,
-                                     .revision = disk.database.revision,
-                                     .history = disk.committed_history}});
-  };
   const bool needs_copy = includes_disk(hidden, mounted);
   if (needs_copy) copy_member_data(hidden_directory, process.data_directory);
   if (needs_copy || includes_disk(mounted, hidden)) {
@@ -511,13 +505,13 @@ void EtcdMember::force_new_cluster(ManagedProcess& process) {
     throw InvalidInput("--force-new-cluster: " + obstacle);
   }
   restore_overwritten_database(process);
-  rebuild_cluster(process);
+  rebuild_cluster(process, RebuildCause::kForcedStart);
 }
 
-void EtcdMember::rebuild_cluster(ManagedProcess& process) {
+void EtcdMember::rebuild_cluster(ManagedProcess& process, RebuildCause cause) {
   {
     const MutexLock lock(disk_mutex_);  // The other members must not see the directory without `member/`.
-    rebuild_as_only_member(process.data_directory, process.name, get_peer_url());
+    rebuild_as_only_member(process.data_directory, process.name, get_peer_url(), cause);
   }
   start_from_disk(process);
 }
@@ -795,7 +789,7 @@ void EtcdMember::start_without_quorum(ManagedProcess& process, EtcdStatuses stat
     }
     if (!rebuild_choice_time_) rebuild_choice_time_ = now;
     const bool is_due = members_.size() == 1 || now - *rebuild_choice_time_ >= kRebuildDelay;
-    if (is_due && !is_blocked_by_retired_disk(process, statuses)) rebuild_cluster(process);
+    if (is_due && !is_blocked_by_retired_disk(process, statuses)) rebuild_cluster(process, RebuildCause::kChangedHosts);
     return;
   }
   rebuild_choice_time_.reset();

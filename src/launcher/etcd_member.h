@@ -10,6 +10,7 @@
 #include <string>
 #include <vector>
 
+#include "coordinator/metadata/etcd_cluster_id.h"
 #include "launcher/etcd_disk.h"
 #include "launcher/etcd_file_watcher.h"
 #include "launcher/etcd_peers.h"
@@ -84,7 +85,7 @@ class EtcdMember {
   void add_version_options(ManagedProcess& process);
   void start_member(ManagedProcess& process, const std::function<EtcdStatuses()>& collect_statuses);
   void start_from_disk(ManagedProcess& process, const std::optional<std::string>& new_cluster_token = std::nullopt);
-  void rebuild_cluster(ManagedProcess& process);
+  void rebuild_cluster(ManagedProcess& process, RebuildCause cause);
   void start_beside_quorum(ManagedProcess& process, const EtcdQuorum& quorum,
                            const std::function<EtcdStatuses()>& collect_statuses);
   void join_as_learner(ManagedProcess& process, const EtcdQuorum& quorum, std::vector<ListedMember> members);

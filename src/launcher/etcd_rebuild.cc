@@ -2,7 +2,6 @@
 
 #include <algorithm>
 #include <functional>
-#include <random>
 
 #include <fmt/format.h>
 
@@ -16,18 +15,7 @@
 namespace paulimesh {
 namespace {
 
-// The id of a rebuilt cluster has this tag in its high 24 bits, the count in the next 12, and 28 random bits. Members
-// store the id, learners inherit it, and every response has it. etcd's own ids are hashes.
-constexpr uint64_t kClusterIdTag = 0x706d66;
-constexpr int kTagShift = 40;
-constexpr int kCountShift = 28;
-constexpr uint32_t kMaxForcedStartCount = 0xfff;
 constexpr const char* kRebuiltName = "rebuilt";
-
-uint64_t make_cluster_id(uint64_t previous_id) {
-  const uint64_t count = std::min(get_forced_start_count(previous_id) + 1, kMaxForcedStartCount);
-  return kClusterIdTag << kTagShift | count << kCountShift | (std::random_device()() & ((1U << kCountShift) - 1));
-}
 
 // A crash can leave a snapshot that was received, but has not replaced the database yet.
 std::pair<std::filesystem::path, DatabaseSummary> find_latest_database(const std::filesystem::path& data_directory) {
@@ -109,12 +97,8 @@ std::filesystem::path replace_member_data(const std::filesystem::path& data_dire
 
 }  // namespace
 
-uint32_t get_forced_start_count(uint64_t cluster_id) {
-  return cluster_id >> kTagShift == kClusterIdTag ? (cluster_id >> kCountShift) & kMaxForcedStartCount : 0;
-}
-
 void rebuild_as_only_member(const std::filesystem::path& data_directory, const std::string& name,
-                            const std::string& peer_url) {
+                            const std::string& peer_url, RebuildCause cause) {
   auto [database_path, database] = find_latest_database(data_directory);
   if (!database.is_complete || database.applied_index == 0) {
     throw std::runtime_error(fmt::format("{} cannot start a new cluster: {}", database_path.string(),
@@ -123,7 +107,7 @@ void rebuild_as_only_member(const std::filesystem::path& data_directory, const s
   const uint64_t snapshot_index = database.applied_index;
   const RaftLog previous_log = read_raft_log(data_directory, snapshot_index, LogDamagePolicy::kSkipRecords);
   // With a new member id, a removal that was meant for the previous cluster cannot hit the only voter of this one.
-  const uint64_t cluster_id = make_cluster_id(previous_log.cluster_id);
+  const uint64_t cluster_id = make_rebuilt_cluster_id(previous_log.cluster_id, cause);
   RaftLog log{.member_id = cluster_id,
               .cluster_id = cluster_id,
               .position = {std::max<uint64_t>(previous_log.position.term, 1) + 1, snapshot_index}};

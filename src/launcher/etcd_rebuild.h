@@ -1,20 +1,18 @@
 #pragma once
 
-#include <cstdint>
 #include <filesystem>
 #include <string>
 
-namespace paulimesh {
+#include "coordinator/metadata/etcd_cluster_id.h"
 
-// Returns how often rebuild_as_only_member has led to the etcd cluster with `cluster_id`.
-uint32_t get_forced_start_count(uint64_t cluster_id);
+namespace paulimesh {
 
 // Sets a stopped member's data aside, and replaces it by that of a new cluster with this one member. It has the
 // database and all later entries of the log, whereas etcd's own --force-new-cluster drops those whose commit index was
 // not synced. The previous members reject its new cluster id, and it does not dial them. Its log starts at a snapshot,
 // so a member that joins receives the database. Throws std::runtime_error if that is unreadable.
 void rebuild_as_only_member(const std::filesystem::path& data_directory, const std::string& name,
-                            const std::string& peer_url);
+                            const std::string& peer_url, RebuildCause cause);
 
 // A Raft leader's snapshot replaces a member's database even if that has writes which the leader lacks, and a
 // supervisor cannot prevent it. A hard link therefore keeps the previous file. This moves the link to the current

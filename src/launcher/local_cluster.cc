@@ -18,6 +18,7 @@
 #include "launcher/cluster_host.h"
 #include "launcher/creation_token.h"
 #include "launcher/credentials.h"
+#include "launcher/deleted_etcd_files.h"
 #include "launcher/etcd_member.h"
 #include "launcher/files.h"
 #include "launcher/local_layout.h"
@@ -77,9 +78,7 @@ void record_unlisted_processes(Json& entries, const std::filesystem::path& direc
   const bool has_daemon = find_process(config_arguments).pid != 0;
   for (Json& entry : entries) {
     const bool is_etcd = entry.at("role") == kEtcdRole;
-    const bool is_recorded =
-        !entry.at("pid").is_null() &&
-        get_process_state({.pid = entry["pid"], .start_token = entry.at("start_token")}) != ProcessState::kExited;
+    const bool is_recorded = get_process_state(parse_process_handle(entry)) != ProcessState::kExited;
     if (is_recorded || (!is_etcd && !has_daemon)) continue;
     const std::string name = entry.at("name");
     const ProcessHandle handle =
@@ -100,6 +99,30 @@ bool has_moved_processes(const Json& entries, const std::filesystem::path& direc
     std::error_code error;
     return !entry.at("pid").is_null() && !std::filesystem::equivalent(get_cluster_directory(entry), directory, error);
   });
+}
+
+// After a move to another file system, it also copies the later writes from the previous path.
+void stop_and_import_writes(const Json& entries, const std::filesystem::path& directory) {
+  const auto get_previous_path = [](const Json& entry) { return entry.at("data_directory").get<std::string>(); };
+  bool was_deleted = false;
+  for (const Json& entry : has_moved_processes(entries, directory) ? entries : Json::array()) {
+    const auto holder = std::find_if(entries.begin(), entries.end(), [&](const Json& other) {
+      return entry.at("role") == kEtcdRole && other.at("role") == kCoordinatorRole &&
+             get_process_state(parse_process_handle(other)) <= ProcessState::kStopped &&
+             holds_deleted_etcd_files(other.at("pid"), get_previous_path(entry));
+    });
+    if (holder == entries.end()) continue;
+    was_deleted = true;
+    terminate_processes({parse_process_handle(entry)}, {});
+    import_deleted_etcd_files(holder->at("pid"), get_previous_path(entry),
+                              directory / entry.at("name").get<std::string>());
+  }
+  stop_processes(entries);
+  for (const Json& entry : was_deleted ? entries : Json::array()) {
+    const std::filesystem::path source = std::filesystem::path(get_previous_path(entry)) / "files";
+    if (std::filesystem::exists(source))
+      copy_missing_files(source, directory / entry.at("name").get<std::string>() / "files");
+  }
 }
 
 Json read_launcher_document(const std::filesystem::path& path) {
@@ -147,7 +170,8 @@ class LocalCluster {
         options.api_port && !layout_.ports.empty() && layout_.get_coordinator_port(0) != options.api_port;
     layout_.apply_options(options, directory);
     // Running daemons would keep the coordinators' previous URLs, or the directory's previous path.
-    if (changes_api_port || has_moved_processes(previous_processes, directory)) stop_processes(previous_processes);
+    if (changes_api_port || has_moved_processes(previous_processes, directory))
+      stop_and_import_writes(previous_processes, directory);
 
     const CredentialStore credentials(directory / "credentials");
     credentials.create_authority();
@@ -455,7 +479,7 @@ void stop_local_cluster(const std::filesystem::path& directory) {
   }
   const FileLock lock(directory / kLockName);
   lock.acquire_lock();
-  stop_processes(read_cluster_document(directory / kConfigName).at("processes"));
+  stop_and_import_writes(read_cluster_document(directory / kConfigName).at("processes"), directory);
   clear_cluster_host(directory);
 }
 

@@ -17,6 +17,7 @@
 #include "launcher/creation_token.h"
 #include "launcher/credentials.h"
 #include "launcher/etcd_force_policy.h"
+#include "launcher/etcd_join_policy.h"
 #include "launcher/etcd_member.h"
 #include "launcher/etcd_status_exchange.h"
 #include "launcher/etcd_version.h"
@@ -266,6 +267,43 @@ void check_directory_is_unchanged(const MachineConfig& machine) {
   if (const auto directory = check_state_is_not_copied(machine)) {
     throw std::runtime_error(describe_moved_directory(machine, *directory));
   }
+}
+
+bool has_later_worker_file(const std::filesystem::path& directory, const std::filesystem::path& copy_directory) {
+  std::error_code error;
+  for (const auto& daemon : std::filesystem::directory_iterator(directory, error)) {
+    for (const auto& file : std::filesystem::directory_iterator(daemon.path() / "files", error)) {
+      if (!file.path().filename().string().starts_with('_') &&
+          !std::filesystem::exists(copy_directory / file.path().lexically_relative(directory), error))
+        return true;
+    }
+  }
+  return false;
+}
+
+// Throws if the directory is a copy that has never run, and the same machine has since written to the original. With
+// another `host`, it is a backup on a spare machine.
+void check_copy_is_current(const MachineConfig& machine) {
+  const std::filesystem::path directory = machine.get_directory();
+  const Json entries = read_state(machine).at("processes");
+  if (entries.empty()) return;
+  const std::filesystem::path original =
+      std::filesystem::path(entries[0].at("data_directory").get<std::string>()).parent_path();
+  const Json state = read_optional_state(original);
+  std::error_code error;
+  if (std::filesystem::equivalent(original, directory, error) || !state.contains("directory_id") ||
+      state["directory_id"] != read_directory_id(directory) ||
+      state.value(Json::json_pointer("/configuration/host"), "") != machine.host)
+    return;
+  const std::string etcd_name = machine.name + "-etcd";
+  const bool lacks_etcd_write =
+      machine.roles.contains(kEtcdRole) &&
+      !includes_disk(read_disk_contents(directory / etcd_name), read_disk_contents(original / etcd_name));
+  if (!lacks_etcd_write && !has_later_worker_file(original, directory)) return;
+  throw std::runtime_error(
+      fmt::format("{0} is an outdated copy of {1}, which has later writes; copy it again. To give those up, delete "
+                  "{1}/processes.json",
+                  directory.string(), original.string()));
 }
 
 // `host` need not be an address of this machine, as behind NAT. Machines with the same `host` may share the port.
@@ -677,6 +715,7 @@ void supervise_machine(const Deployment& deployment, const MachineConfig& machin
   std::unique_ptr<FileLock> lock = try_lock_machine(machine);
   if (!lock) throw std::runtime_error(fmt::format("{} already has a supervisor", machine.name));
   check_directory_is_unchanged(machine);
+  check_copy_is_current(machine);
   const FileDescriptor socket = bind_supervisor_socket(machine);
   check_no_daemon_of_other_directory(machine, false);
   check_host_has_no_supervisor(deployment, machine);

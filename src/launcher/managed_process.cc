@@ -14,11 +14,6 @@ using Json = nlohmann::ordered_json;
 
 constexpr std::chrono::seconds kDaemonExitTimeout{10};
 
-ProcessHandle parse_handle(const Json& entry) {
-  if (entry.at("pid").is_null()) return {};
-  return {.pid = entry.at("pid"), .start_token = entry.at("start_token")};
-}
-
 }  // namespace
 
 bool ManagedProcess::needs_start() const {
@@ -104,15 +99,20 @@ Json serialize_processes(const std::vector<ManagedProcess>& processes) {
   return entries;
 }
 
+ProcessHandle parse_process_handle(const Json& entry) {
+  if (entry.at("pid").is_null()) return {};
+  return {.pid = entry.at("pid"), .start_token = entry.at("start_token")};
+}
+
 void restore_process_handles(const Json& entries, std::vector<ManagedProcess>& processes) {
   std::map<std::string, ProcessHandle> handles;
-  for (const Json& entry : entries) handles[entry.at("name")] = parse_handle(entry);
+  for (const Json& entry : entries) handles[entry.at("name")] = parse_process_handle(entry);
   for (ManagedProcess& process : processes) process.handle = handles[process.name];
 }
 
 void stop_processes(const Json& entries) {
   std::map<std::string, std::vector<ProcessHandle>> handles_by_role;
-  for (const Json& entry : entries) handles_by_role[entry.at("role")].push_back(parse_handle(entry));
+  for (const Json& entry : entries) handles_by_role[entry.at("role")].push_back(parse_process_handle(entry));
   terminate_processes(handles_by_role[kWorkerRole], kWorkerStopTimeout + kDaemonExitTimeout);
   terminate_processes(handles_by_role[kCoordinatorRole], kDaemonExitTimeout);
   // etcd has synced all that it acknowledged. Its leader would wait 7 s for a transfer to a member that is also

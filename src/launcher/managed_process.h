@@ -66,6 +66,7 @@ nlohmann::ordered_json serialize_cluster_config(const ClusterConfig& config);
 
 // The "processes" field of cluster.json.
 nlohmann::ordered_json serialize_processes(const std::vector<ManagedProcess>& processes);
+ProcessHandle parse_process_handle(const nlohmann::ordered_json& entry);
 void restore_process_handles(const nlohmann::ordered_json& entries, std::vector<ManagedProcess>& processes);
 
 // Stops the workers, the coordinators and etcd in that order, so that the workers can save their runs, and the leader

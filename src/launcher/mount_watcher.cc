@@ -20,9 +20,8 @@
 //   data's writes (`etcd_data_copied`). If each has writes of its own, the other stays hidden (`etcd_data_hidden`). No
 //   member starts later in a directory that a mount has hidden.
 //
-// A move to another file system copies first, and deletes later. Only the supervisor saves etcd's writes of that
-// interval, so a cluster of `cluster up` loses them. A result of that interval has to be recomputed if both of its
-// workers move at once.
+// A move to another file system copies first, and deletes later. Only open descriptors save the writes of that
+// interval; see etcd_file_watcher.h, deleted_etcd_files.h and storage/recent_files.h.
 
 namespace paulimesh {
 

@@ -10,6 +10,7 @@
 
 #include "logging/log.h"
 #include "protocol/random_id.h"
+#include "storage/recent_files.h"
 
 // A term file is named `PREFIXeEPOCH-sSTEP-rRANK-RANDOM.terms`, and rank 0's run state ends in `.state` instead. Since
 // 0.7.0, `-intermediate` follows RANDOM unless the run ends or stops at that step. `PREFIXRANDOM.result` is a run's
@@ -30,7 +31,6 @@ namespace {
 
 using Clock = std::chrono::steady_clock;
 
-constexpr const char* kDiskIdName = "_disk-id";
 constexpr const char* kProbeName = "_probe";
 constexpr std::string_view kTemporaryPrefix = "_partial-";
 constexpr size_t kDiskIdSize = 16;

@@ -345,6 +345,33 @@ TEST(FileStoreTest, CommitsNoFileThatACopyOfTheDirectoryHasReplaced) {
   std::filesystem::remove_all(root);
 }
 
+TEST(FileStoreTest, RestoresRecentFilesOnlyIfTheWholeDirectoryIsDeleted) {
+  std::string directory = testing::TempDir() + "paulimesh-store-XXXXXX";
+  const std::filesystem::path root = mkdtemp(directory.data());
+  FileReference reference;
+  {
+    const auto disk = open_posix_file_system(root / "files");
+    FileStore store(*disk);
+    reference = write_file(store, "a");
+    write_file(store, "removed");
+    store.remove_file("removed");
+    std::filesystem::remove(root / "files/a");
+    EXPECT_FALSE(disk->list_files().contains("a"));
+    std::filesystem::remove_all(root / "files");
+    EXPECT_TRUE(disk->list_files().contains("a"));
+    EXPECT_EQ(read_file(store, reference), kRecords);
+    EXPECT_FALSE(disk->list_files().contains("removed"));
+    reference = write_file(store, "b");
+    std::filesystem::remove_all(root / "files");  // The worker stops before its next listing.
+  }
+  {
+    const auto disk = open_posix_file_system(root / "files");
+    FileStore store(*disk);
+    EXPECT_EQ(read_file(store, reference), kRecords);
+  }
+  std::filesystem::remove_all(root);
+}
+
 TEST(FileServerTest, TransfersFilesAndRejectsInvalidRequests) {
   SimulatedFileSystem disk;
   FileStore store(disk);

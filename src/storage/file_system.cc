@@ -8,9 +8,11 @@
 #include <cerrno>
 #include <system_error>
 
+#include "logging/log.h"
 #include "net/file_descriptor.h"
 #include "storage/block_writer.h"
 #include "storage/locked_directory.h"
+#include "storage/recent_files.h"
 #include "storage/system_call.h"
 
 namespace paulimesh {
@@ -78,6 +80,17 @@ class PosixFile final : public File {
 class PosixFileSystem final : public FileSystem {
  public:
   explicit PosixFileSystem(const fs::path& directory) : directory_(directory) {}
+  PosixFileSystem(const PosixFileSystem&) = delete;
+  PosixFileSystem& operator=(const PosixFileSystem&) = delete;
+
+  // No later process has the files that were deleted since the last listing.
+  ~PosixFileSystem() override {
+    try {
+      if (recent_files_.has_deleted_file()) recent_files_.restore_deleted_files(directory_.get_checked_path());
+    } catch (const std::exception& error) {
+      log_warning("deleted_file_not_restored", {{"message", error.what()}});
+    }
+  }
 
   std::unique_ptr<File> create_file(const std::string& name) override {
     const fs::path path = directory_.get_checked_path() / name;
@@ -94,9 +107,13 @@ class PosixFileSystem final : public FileSystem {
   void rename_file(const std::string& old_name, const std::string& new_name) override {
     const fs::path& path = directory_.get_checked_path();
     fs::rename(path / old_name, path / new_name);
+    if (!new_name.starts_with('_')) recent_files_.add_file(path / new_name);
   }
 
-  void remove_file(const std::string& name) override { fs::remove(directory_.get_checked_path() / name); }
+  void remove_file(const std::string& name) override {
+    recent_files_.remove_file(name);
+    fs::remove(directory_.get_checked_path() / name);
+  }
 
   void sync_directory() override { sync_path(directory_.get_checked_path()); }
 
@@ -117,6 +134,7 @@ class PosixFileSystem final : public FileSystem {
     std::map<std::string, FileStatus> files;
     const fs::path& path = directory_.get_checked_path();
     directory_.retry_hidden_files();
+    recent_files_.restore_deleted_files(path);
     for (const auto& entry : fs::directory_iterator(path)) {
       struct stat status {};
       if (stat(entry.path().c_str(), &status) != 0 || !S_ISREG(status.st_mode)) continue;
@@ -130,6 +148,7 @@ class PosixFileSystem final : public FileSystem {
 
  private:
   LockedDirectory directory_;
+  RecentFiles recent_files_;
 };
 
 }  // namespace

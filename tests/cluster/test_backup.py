@@ -21,7 +21,7 @@ from local_cluster import (
     run_binary,
     wait_until,
 )
-from stored_cluster import LARGE_CAPACITY, WORKER_COUNT, export_terms, limit_capacity, load_fixture
+from stored_cluster import LARGE_CAPACITY, WORKER_COUNT, export_terms, limit_capacity, load_fixture, read_records
 
 CATALOG_NAME = "paulimesh-catalog"
 SLICE_BYTES = 8 << 20
@@ -273,6 +273,81 @@ def test_outdated_catalog_does_not_replace_a_later_backup(start_cluster, tmp_pat
     assert "the cluster has lost" in cluster.run_command("backup", tmp_path / "backup", exit_code=2).stderr
     cluster.run_command("restore", tmp_path / "backup")
     assert read_job_documents(cluster, job_id) == expected_documents
+
+
+def test_first_backup_after_an_upgrade_is_not_replaced_from_earlier_records(start_cluster, tmp_path):
+    """Bug 1010: the records of 0.6.0 have no catalog version, and every state seemed to include theirs."""
+
+    def load_finished_jobs(*omitted_names):
+        def remove_jobs(records):
+            # The writes of an active job would create a version.
+            omitted_ids = [key.rpartition("/")[2] for key in records if key.startswith("paulimesh/active/")]
+            omitted_ids += [job_ids[name] for name in omitted_names]
+            for key in [key for key in records if any(job_id in key for job_id in omitted_ids)]:
+                del records[key]
+
+        load_fixture(cluster, FIXTURES_DIRECTORY / "0.6.0", remove_jobs)
+
+    cluster = start_cluster(WORKER_COUNT)
+    job_ids = json.loads((FIXTURES_DIRECTORY / "0.6.0/job_ids.json").read_text())
+    load_finished_jobs()
+    cluster.run_command("backup", tmp_path / "backup")
+    load_finished_jobs("kept")
+    assert "the cluster has lost" in cluster.run_command("backup", tmp_path / "backup", exit_code=2).stderr
+
+
+def test_damaged_job_stays_in_the_backup_and_blocks_no_other(start_cluster, tmp_path):
+    """Bug 1009: `backup --exclude` deleted its intact files, and no command restored the other jobs."""
+    cluster, directory = start_cluster(2), tmp_path / "backup"
+    damaged_id, intact_id = (run_job(cluster, KEPT_JOB | {"name": name}) for name in ("damaged", "intact"))
+    cluster.run_command("backup", directory)
+    files = list_backup_files(directory)
+    corrupt_file(min(directory.glob(f"*{damaged_id}*")), "flipped_bit")
+    assert damaged_id in cluster.run_command("backup", directory, "--exclude", damaged_id, exit_code=1).stderr
+    assert list_backup_files(directory) == files
+    for job_id in (damaged_id, intact_id):
+        cluster.run_command("delete", job_id)
+    assert f"--exclude {damaged_id}" in cluster.run_command("restore", directory, exit_code=2).stderr
+    cluster.run_command("restore", directory, "--exclude", damaged_id)
+    assert [status["id"] for status in list_statuses(cluster)] == [intact_id]
+
+
+def test_previous_result_with_more_runs_than_its_job_is_restored(start_cluster, tmp_path):
+    """Bug 1011: a site map has fewer runs after an upgrade, and the restore rejected its previous operators."""
+    cluster = start_cluster(2)
+    job_id = run_job(cluster, KEPT_JOB | {"truncation": {"cutoff": [0.1, 1e-6]}})
+    expected_terms = export_terms(cluster, job_id, "point=1")
+    for name in cluster.list_names("worker"):
+        cluster.run_command("drain", name)
+    cluster.run_command("extend", job_id, "--repeat", 7)
+    cluster.run_command("cancel", job_id)
+    cluster.kill_processes(*cluster.list_names("coordinator"))
+    key = f"paulimesh/finished/{job_id}"
+    record = json.loads(read_records(cluster)[key])
+    record["settings"] |= {"run_count": 1, "point_count": 1}
+    entry = {"key": key, "value": json.dumps(record)}
+    cluster.call_etcd("kv/put", {name: base64.b64encode(text.encode()).decode() for name, text in entry.items()})
+    cluster.start_processes()
+    cluster.run_command("backup", tmp_path / "backup")
+    target = start_cluster(2)
+    target.run_command("restore", tmp_path / "backup")
+    assert export_terms(target, job_id, "point=1&previous=true") == expected_terms
+
+
+def test_files_of_a_failed_backup_are_deleted_before_the_next_downloads(start_cluster, tmp_path):
+    """Bug 1012: they could fill the disk, so that no later backup reached their deletion."""
+    cluster, directory = start_cluster(2), tmp_path / "backup"
+    run_job(cluster, KEPT_JOB)
+    cluster.run_command("backup", directory)
+    catalog, first_files = (directory / CATALOG_NAME).read_bytes(), list_backup_files(directory)
+    deleted_id = run_job(cluster, KEPT_JOB | {"name": "deleted"})
+    cluster.run_command("backup", directory)
+    (directory / CATALOG_NAME).write_bytes(catalog)  # As if that backup had failed before its commit.
+    cluster.run_command("delete", deleted_id)
+    run_job(cluster, KEPT_JOB | {"name": "unavailable"})
+    cluster.kill_processes(*cluster.list_names("worker"))
+    run_binary("backup", directory, "--cluster", cluster.config_path, "--timeout", 1, exit_code=1)
+    assert list_backup_files(directory) == first_files
 
 
 def test_restore_leaves_another_job_with_the_same_id(start_cluster, small_backup):

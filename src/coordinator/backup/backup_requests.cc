@@ -16,7 +16,7 @@ namespace {
 // The layers of a run in progress are left out. Each is deleted once the next is saved, and keeping one for the
 // duration of a backup would take the disk space that those saves need.
 bool is_backed_up(const JobRecord& record, const CheckpointRecord& manifest) {
-  if (manifest.is_series_state) return false;
+  if (manifest.is_series_state || !is_manifest_of_job(record, manifest)) return false;
   return !is_active(record.state) || manifest.job_id != record.id || manifest.final_repeat != 0 ||
          manifest.refused_revision != 0;
 }
@@ -40,6 +40,13 @@ std::optional<JobSnapshot> take_job_snapshot(Leader& leader, const std::string& 
 }
 
 }  // namespace
+
+// A previous result of another arithmetic version can have more runs than its job.
+bool is_manifest_of_job(const JobRecord& record, const CheckpointRecord& manifest) {
+  const auto has_run = [&](const JobRecord& owner) { return manifest.run_index < owner.settings.run_count; };
+  return get_owning_job_id(manifest.job_id) == record.id && !manifest.files.empty() &&
+         (has_run(record) || std::ranges::any_of(record.previous, has_run));
+}
 
 std::vector<FileReference*> JobSnapshot::list_references() {
   std::vector<FileReference*> references = list_blobs(record);

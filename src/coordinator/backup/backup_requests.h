@@ -22,6 +22,9 @@ struct JobSnapshot {
   std::vector<FileReference*> list_references();
 };
 
+// A backup has, and a restore accepts, only such manifests.
+bool is_manifest_of_job(const JobRecord& record, const CheckpointRecord& manifest);
+
 // Waits until the state has all jobs and the workers have reported their files. Releases the lock meanwhile.
 void wait_for_complete_catalog(SharedState::Lock& state);
 

@@ -34,10 +34,7 @@ JobSnapshot decode_snapshot(const BackupJob& job) {
   } catch (const std::exception& error) {
     throw InvalidInput(fmt::format("job {} has an invalid record: {}", job.id, error.what()));
   }
-  const auto is_valid = [&](const CheckpointRecord& manifest) {
-    return get_owning_job_id(manifest.job_id) == job.id && !manifest.files.empty() &&
-           manifest.run_index < snapshot.record.settings.run_count;
-  };
+  const auto is_valid = [&](const CheckpointRecord& manifest) { return is_manifest_of_job(snapshot.record, manifest); };
   if (snapshot.record.id != job.id || !std::ranges::all_of(snapshot.manifests, is_valid)) {
     throw InvalidInput(fmt::format("job {} has a record or a manifest of another job", job.id));
   }

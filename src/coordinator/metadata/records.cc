@@ -12,9 +12,10 @@
 // docs/formats.md lists the keys. Each value ends with an XXH3 of its key and contents: a record in `record_checksum`,
 // and a blob in a skippable zstd frame. These keys have further rules, or fields that earlier versions lack:
 // - `catalog`: since version 7, the catalog version: the term and write count of the last write other than of `cluster`
-//   and `workers/`, in its transaction. `cluster` has the `final_write_counts` of 200 earlier terms, the
-//   `accepted_term` up to which missing writes stop nothing, and the `incomplete_term` up to which a worker has seen
-//   one. A change of its `etcd_cluster_id` accepts all earlier terms.
+//   and `workers/`, in its transaction; see protocol/write_counts.h. `cluster` has the `final_write_counts` of 200
+//   earlier terms, the `accepted_term` up to which missing writes stop nothing, and the `incomplete_term` up to which a
+//   worker has seen one. A change of its `etcd_cluster_id` accepts all earlier terms, unless only the hosts have
+//   changed.
 // - `history`: A transaction id is the leader key's revision, a count and, since 0.4.0, the leader's random `nonce`.
 // - `repair`: the last key that was rewritten from an intact copy.
 // - `active/ID`, `finished/ID`: a job's record; `previous` nests those of its previous results, with the ids
@@ -60,7 +61,7 @@ void from_json(const nlohmann::json& json, JobState& state) {
 
 PAULIMESH_JSON_FIELDS(ClusterRecord, store_id, leader_term, recent_thread_counts, reserved_term, etcd_cluster_id,
                       final_write_counts, accepted_term, incomplete_term)
-PAULIMESH_JSON_FIELDS(AccuracySettings, tolerance, max_term_count, max_work, max_seconds)
+PAULIMESH_JSON_FIELDS(AccuracySettings, tolerance, max_term_count, max_work, max_seconds, requested_term_count)
 PAULIMESH_JSON_FIELDS(JobSettings, name, run_count, repeat, has_gradient, worker_count, partition_capacity, copy_count,
                       restart_timeout_seconds, keep_operator, point_count, accuracy)
 PAULIMESH_JSON_FIELDS(JobRecord, id, user, input_digest, sequence_number, revision, arithmetic_version, priority, tags,

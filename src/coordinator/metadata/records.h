@@ -70,6 +70,7 @@ struct AccuracySettings {
   std::optional<uint64_t> max_term_count{};  // Absent for the default limits.
   std::optional<double> max_work{};
   std::optional<double> max_seconds{};  // The time limit that gave `max_term_count`. The stored text has only that.
+  std::optional<uint64_t> requested_term_count{};  // The term limit of the refinement that gave `max_seconds`.
 };
 
 // What the control plane needs of a job's text.

@@ -48,14 +48,16 @@ AccuracySettings apply_refinement(Job job, const RefinementRequest& request, con
   if (target.max_seconds)
     set_term_limit(target,
                    convert_time_limit(job, resources.thread_count, resources.memory_bytes, resources.worker_count));
-  return summarize_accuracy(target);
+  AccuracySettings accuracy = summarize_accuracy(target);
+  if (request.max_seconds) accuracy.requested_term_count = request.max_term_count;
+  return accuracy;
 }
 
 bool is_refinement_applied(const AccuracySettings& accuracy, const RefinementRequest& request) {
-  const bool has_term_limit = request.max_seconds
-                                  ? request.max_seconds == accuracy.max_seconds &&
-                                        accuracy.max_term_count <= request.max_term_count.value_or(UINT64_MAX)
-                                  : !request.max_term_count || accuracy.max_term_count == request.max_term_count;
+  const bool has_term_limit =
+      request.max_seconds
+          ? request.max_seconds == accuracy.max_seconds && accuracy.requested_term_count == request.max_term_count
+          : !request.max_term_count || accuracy.max_term_count == request.max_term_count;
   return has_term_limit && accuracy.tolerance == request.tolerance.value_or(accuracy.tolerance) &&
          (!request.max_work || accuracy.max_work == request.max_work);
 }

@@ -2,6 +2,7 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
+#include "coordinator/metadata/etcd_cluster_id.h"
 #include "coordinator/runtime/metadata_store.h"
 #include "coordinator/state/batch_limit.h"
 #include "coordinator/state/catalog_versions.h"
@@ -187,6 +188,24 @@ TEST_F(CatalogTest, KeepsLaterResultsWhoseTermAnOutdatedLeaderRepeats) {
   EXPECT_THAT(list_copies(), IsSupersetOf(copies));
 }
 
+TEST_F(CatalogTest, MoreWritesInARepeatedTermDoNotHideTheMissingOnes) {
+  state.cluster.leader_term += 8 * 3600;
+  change_leader();
+  const Records outdated_records = cluster.etcd;
+  const uint64_t outdated_term = state.cluster.leader_term;
+  change_leader();
+  finish_kept_job();
+  cluster.kill_worker("w3");
+  for (const char* name : {"w0", "w1", "w2"}) cluster.workers.at(name).catalog_versions.clear();
+  state.cluster.leader_term = outdated_term;
+  start_from_records(outdated_records);
+  for (int index = 0; index < 3; ++index) finish_kept_job();
+  ASSERT_FALSE(state.catalog.is_behind());
+  cluster.restart_worker("w3");
+  cluster.advance_time(1);
+  EXPECT_TRUE(state.catalog.is_behind());
+}
+
 TEST_F(CatalogTest, KeepsLaterResultsWhoseTermIsAheadOfTheClock) {
   finish_kept_job();
   const Records outdated_records = cluster.etcd;
@@ -226,6 +245,19 @@ TEST_F(CatalogTest, AForcedStartAcceptsMissingWrites) {
   start_from_records(outdated_records);
   EXPECT_FALSE(state.catalog.is_behind());
   EXPECT_THAT(state.catalog.jobs_with_unknown_files, ElementsAre(job_id));
+}
+
+TEST_F(CatalogTest, AChangeOfHostsAcceptsNoMissingWrites) {
+  const Records outdated_records = cluster.etcd;
+  finish_kept_job();
+  cluster.etcd_cluster_id = std::to_string(make_rebuilt_cluster_id(1, RebuildCause::kChangedHosts));
+  change_leader();
+  EXPECT_FALSE(state.catalog.is_behind());
+  start_from_records(outdated_records);
+  EXPECT_TRUE(state.catalog.is_behind());
+  cluster.etcd_cluster_id = std::to_string(make_rebuilt_cluster_id(1, RebuildCause::kForcedStart));
+  change_leader();
+  EXPECT_FALSE(state.catalog.is_behind());
 }
 
 TEST_F(CatalogTest, NeitherUncommittedWritesNorALongAbsenceStopTheCluster) {

@@ -4,6 +4,9 @@
 
 #include <fmt/format.h>
 
+#include "coordinator/metadata/etcd_cluster_id.h"
+#include "protocol/write_counts.h"
+
 namespace paulimesh {
 namespace {
 
@@ -11,12 +14,9 @@ namespace {
 constexpr size_t kMaxCatalogTermCount = 200;
 
 bool includes_version(const ClusterState& state, const CatalogVersion& version) {
-  if (version.leader_term == state.cluster.leader_term) {
-    const CatalogVersion& durable_version = state.catalog.durable_version;
-    return durable_version.leader_term == version.leader_term && version.write_count <= durable_version.write_count;
-  }
+  if (version.leader_term == state.cluster.leader_term) return includes_write(state.write_count, version.write_count);
   const auto entry = state.cluster.final_write_counts.find(version.leader_term);
-  return entry != state.cluster.final_write_counts.end() && version.write_count <= entry->second;
+  return entry != state.cluster.final_write_counts.end() && includes_write(entry->second, version.write_count);
 }
 
 }  // namespace
@@ -24,9 +24,15 @@ bool includes_version(const ClusterState& state, const CatalogVersion& version) 
 void load_catalog_version(ClusterState& state, const std::optional<CatalogVersion>& stored_version,
                           const std::string& etcd_cluster_id) {
   ClusterRecord& cluster = state.cluster;
+  state.write_count = state.durable_write_count = generate_write_count_origin();
   state.catalog.is_witnessed = cluster.leader_term == 0;
   const std::string previous_id = std::exchange(cluster.etcd_cluster_id, etcd_cluster_id);
-  if (!stored_version || (!previous_id.empty() && previous_id != etcd_cluster_id)) {
+  const bool is_forced = !previous_id.empty() && previous_id != etcd_cluster_id &&
+                         !is_rebuilt_for_changed_hosts(std::stoull(etcd_cluster_id));
+  // The records of an earlier release get their first version, which make_catalog_write stores instead of this
+  // deletion.
+  if (previous_id.empty() && cluster.leader_term != 0) queue_deletion(state, kCatalogKey);
+  if (!stored_version || is_forced) {
     // Terms are Unix seconds at least, so this covers those of the missing writes.
     cluster.accepted_term = std::max(cluster.leader_term, static_cast<uint64_t>(state.now) - 1);
     state.catalog.is_witnessed = true;
@@ -73,7 +79,7 @@ void check_catalog_version(ClusterState& state, const std::string& worker_name, 
       "etcd lacks confirmed writes that worker {} has seen (write {} of leader term {}), so the cluster confirms and "
       "deletes nothing. Mount or restore the latest etcd data. To continue without those writes, run `paulimesh "
       "catalog accept`, which deletes no file",
-      worker_name, seen_version.write_count, seen_version.leader_term);
+      worker_name, remove_write_count_origin(seen_version.write_count), seen_version.leader_term);
   add_event(state, "catalog_behind", {{"worker", worker_name}, {"message", state.catalog.rollback_message}});
 }
 

@@ -13,7 +13,7 @@ namespace paulimesh {
 
 // Call it before begin_leader_term. `stored_version` is the value of kCatalogKey, or nothing if that is damaged.
 // Another `etcd_cluster_id` than the previous leader's shows that an administrator has chosen this data, by a forced
-// start or a restore, which accepts its missing writes.
+// start or a restore, which accepts its missing writes. A change of hosts accepts nothing.
 void load_catalog_version(ClusterState& state, const std::optional<CatalogVersion>& stored_version,
                           const std::string& etcd_cluster_id);
 // Returns the put of kCatalogKey that belongs in the transaction of `batch`, if that changes the catalog.

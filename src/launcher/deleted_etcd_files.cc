@@ -1,0 +1,107 @@
+#include "launcher/deleted_etcd_files.h"
+
+#include <sys/stat.h>
+
+#include <condition_variable>
+#include <deque>
+#include <map>
+#include <mutex>
+#include <system_error>
+
+#include <fmt/format.h>
+
+#include "coordinator/metadata/etcd_link_check.h"
+#include "launcher/etcd_file_watcher.h"
+#include "launcher/etcd_join_policy.h"
+#include "launcher/etcd_rebuild.h"
+#include "storage/locked_directory.h"
+
+namespace paulimesh {
+namespace {
+
+constexpr std::chrono::milliseconds kHolderPollInterval{500};
+// A recursive deletion reaches the configuration file in any order. If that stays, only a member's data was deleted.
+constexpr std::chrono::seconds kDeletedMemberRetention{60};
+constexpr std::string_view kDeletedSuffix = " (deleted)";
+
+// A move follows no symbolic link, and an open file would prevent the unmount of a member's own disk.
+bool is_on_same_file_system(const std::filesystem::path& path, const std::filesystem::path& other_path) {
+  struct stat status {};
+  struct stat other_status {};
+  return stat(path.c_str(), &status) == 0 && stat(other_path.c_str(), &other_status) == 0 &&
+         status.st_dev == other_status.st_dev;
+}
+
+struct HeldMember {
+  std::filesystem::path directory;
+  EtcdFileWatcher watcher{};
+  std::chrono::steady_clock::time_point link_time{};
+};
+
+void update_held_member(HeldMember& member, const std::filesystem::path& config_path) {
+  const auto now = std::chrono::steady_clock::now();
+  if (is_on_same_file_system(member.directory, config_path)) member.watcher.watch_directory(member.directory);
+  if (member.watcher.check_links()) {
+    member.link_time = now;
+  } else if (std::filesystem::exists(config_path) &&
+             (now > member.link_time + kDeletedMemberRetention || is_etcd_log_locked(member.directory) == true)) {
+    member.watcher.release_files();
+  }
+}
+
+// Returns the descriptors' paths by the files' previous paths below `member/`.
+std::map<std::filesystem::path, std::filesystem::path> list_deleted_member_files(
+    pid_t pid, const std::filesystem::path& data_directory) {
+  const std::string prefix = data_directory / "member/";
+  std::map<std::filesystem::path, std::filesystem::path> files;
+  std::error_code error;  // The process may close a file, or exit.
+  const std::filesystem::directory_iterator end;
+  for (std::filesystem::directory_iterator entry(fmt::format("/proc/{}/fd", pid), error); entry != end;
+       entry.increment(error)) {
+    const std::string target = std::filesystem::read_symlink(entry->path(), error);
+    if (!target.starts_with(prefix) || !target.ends_with(kDeletedSuffix) || !entry->is_regular_file(error)) continue;
+    files[target.substr(prefix.size(), target.size() - prefix.size() - kDeletedSuffix.size())] = entry->path();
+  }
+  return files;
+}
+
+}  // namespace
+
+void hold_etcd_files(const std::stop_token& stop_token, const std::filesystem::path& config_path,
+                     const std::vector<std::filesystem::path>& etcd_directories) {
+  std::deque<HeldMember> members;
+  for (const std::filesystem::path& directory : etcd_directories) members.emplace_back().directory = directory;
+  std::mutex mutex;
+  std::condition_variable_any stopped;
+  std::unique_lock lock(mutex);
+  while (!members.empty() && !stop_token.stop_requested()) {
+    for (HeldMember& member : members) {
+      try {
+        update_held_member(member, config_path);
+      } catch (const std::system_error&) {
+        continue;  // The open files stay, and the next poll repeats the update.
+      }
+    }
+    stopped.wait_for(lock, stop_token, kHolderPollInterval, [] { return false; });
+  }
+}
+
+bool holds_deleted_etcd_files(pid_t pid, const std::filesystem::path& previous_directory) {
+  return list_deleted_member_files(pid, previous_directory).contains("snap/db");
+}
+
+void import_deleted_etcd_files(pid_t pid, const std::filesystem::path& previous_directory,
+                               const std::filesystem::path& data_directory) {
+  const std::filesystem::path link_directory = data_directory / "unlinked";
+  std::filesystem::remove_all(link_directory);
+  for (const auto& [name, descriptor_path] : list_deleted_member_files(pid, previous_directory)) {
+    create_synced_directory((link_directory / "member" / name).parent_path());
+    std::filesystem::create_symlink(descriptor_path, link_directory / "member" / name);
+  }
+  const EtcdDiskContents deleted = read_disk_contents(link_directory);
+  if (!deleted.position.is_empty() && includes_disk(deleted, read_disk_contents(data_directory)))
+    copy_member_data(link_directory, data_directory);
+  std::filesystem::remove_all(link_directory);
+}
+
+}  // namespace paulimesh

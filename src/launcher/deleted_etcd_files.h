@@ -1,0 +1,27 @@
+#pragma once
+
+// A move of a local cluster's directory to another file system deletes the writes since its copy. Such a cluster has no
+// supervisors, and etcd exits soon afterwards. So the coordinators keep its files open, until `cluster up` or
+// `cluster down` in the new directory has copied them.
+
+#include <sys/types.h>
+
+#include <filesystem>
+#include <stop_token>
+#include <vector>
+
+namespace paulimesh {
+
+// Keeps the files of the members in `etcd_directories` open until the stop request.
+void hold_etcd_files(const std::stop_token& stop_token, const std::filesystem::path& config_path,
+                     const std::vector<std::filesystem::path>& etcd_directories);
+
+// Returns whether the process `pid` holds a deleted database of `previous_directory`.
+bool holds_deleted_etcd_files(pid_t pid, const std::filesystem::path& previous_directory);
+
+// Replaces the data in `data_directory` by the deleted files of `previous_directory` that the process `pid` holds, if
+// those have all its writes. Their member must have exited. Throws std::system_error.
+void import_deleted_etcd_files(pid_t pid, const std::filesystem::path& previous_directory,
+                               const std::filesystem::path& data_directory);
+
+}  // namespace paulimesh
