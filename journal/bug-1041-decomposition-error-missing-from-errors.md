@@ -12,4 +12,7 @@
 - **Cost:** Such bars grow by up to a tenth of the finest cutoff, or a thousandth of the tolerance. The refinement does not
   know that share, so a bar within it of the tolerance becomes a miss. With `output_steps`, all points have the error
   of `repeat` steps. Earlier releases refuse the field.
-- **Remaining:** `gradient_errors` omit it, and job files that were built earlier lack the field.
+- **Remaining:** Job files that were built earlier lack the field. `gradient_errors` omit the error, which a derivative
+  has times the sum of its parameter's scales. With one rotation, the bars held at scale 1; at scale 1,000 one of eight
+  tolerance jobs missed by 2 bars, and at 1e5 seven did, by up to 70. The job reader would have to keep those sums for
+  the result writer. `test_gradient_bar_covers_the_decomposition_error` is the expected failure.

@@ -52,11 +52,11 @@ def test_norm_error_can_miss_the_tolerance():
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="gradient_errors omit norm_error (bug 1041)")
 def test_gradient_bar_covers_the_decomposition_error():
-    rotation = QuantumCircuit(1)
-    rotation.rx(Parameter("a"), 0)
+    scale, rotation = 1e5, QuantumCircuit(1)
+    rotation.rx(scale * Parameter("a"), 0)
     result = paulimesh.run(
-        paulimesh.build_job([STEP, rotation], OBSERVABLE, cutoff=CUTOFFS, parameters=[1.5], gradient=True)
+        paulimesh.build_job([STEP, rotation], OBSERVABLE, tolerance=1, parameters=[0], gradient=True)
     )
     state = Statevector.from_label("0").evolve(HamiltonianGate(HAMILTONIAN.to_matrix(), 0.3))
-    expected = state.evolve(rotation.assign_parameters([1.5 + np.pi / 2])).expectation_value(OBSERVABLE).real
+    expected = scale * state.evolve(rotation.assign_parameters([np.pi / 2 / scale])).expectation_value(OBSERVABLE).real
     assert abs(result.gradients[0, 0, 0] - expected) <= result.gradient_errors[0, 0, 0]
