@@ -57,12 +57,12 @@ def assert_within_bars(values, expected, errors, max_error):
     "fields",
     [
         {},
-        {"interaction": 6, "beta": 1},
-        {"interaction": -4, "chemical_potential": -1.5, "beta": 1.5},
+        {"interaction": 4, "beta": 1},
+        {"interaction": -4, "chemical_potential": -1.5, "beta": 0.5},
         {"interaction": [4, -3, 0, 2], "zeeman_field": 1.5},
         {"hopping": 0},
     ],
-    ids=["repulsion", "site-flips", "attraction", "mixed-with-field", "no-hopping"],
+    ids=["repulsion", "largest-interaction", "attraction", "mixed-with-field", "no-hopping"],
 )
 def test_quench_agrees_within_the_state_errors(run_job, dense_model, fields):
     thermal = THERMAL | fields | {"samples": 2048}
@@ -142,24 +142,44 @@ def test_seed_selects_the_samples(run_job):
     assert default_values == equal_values != other_values
 
 
-def test_lowest_temperature_is_reported_and_reachable(run_job, run_command):
-    thermal = {"chemical_potential": 3, "samples": 128}
+@pytest.mark.parametrize(
+    ("interaction", "lowest", "refused"),
+    [(0.1, 0.043, 0.042), (6, 1.5, 1.4), (-6, 1.5, 1.4)],
+    ids=["rounding", "repulsion", "attraction"],
+)
+def test_lowest_temperature_is_reported_and_reachable(run_job, run_command, interaction, lowest, refused):
+    thermal = {"interaction": interaction, "chemical_potential": interaction / 2, "samples": 128}
     model_fields = {"size": [1, 2], "potentials": [0, 0], "steps": 1}
-    (state,) = run_job(make_job(thermal | {"temperature": 0.27}, model_fields))["thermal_states"]
-    assert (state["min_temperature"], state["mean_sign"]) == (0.27, 1)
-    process = run_command("run", "-", job=make_job(thermal | {"temperature": 0.26}, model_fields), exit_code=2)
-    assert "the temperature 0.26 is not reached" in process.stderr
-    assert "is 0.27" in process.stderr
+    (state,) = run_job(make_job(thermal | {"temperature": lowest}, model_fields))["thermal_states"]
+    assert (state["min_temperature"], state["mean_sign"]) == (lowest, 1)
+    process = run_command("run", "-", job=make_job(thermal | {"temperature": refused}, model_fields), exit_code=2)
+    assert f"the temperature {refused} is not reached" in process.stderr
+    assert f"is {lowest}" in process.stderr
 
 
-def test_cancelling_signs_are_refused(run_command):
+@pytest.mark.large
+@pytest.mark.parametrize("interaction", [4, 12])
+def test_transverse_correlation_is_within_its_bar_at_the_lowest_temperature(run_job, dense_model, interaction):
+    """The fields couple to Sz, so the correlation along x has heavy tails. It equals the one along z (bug 1124)."""
+    thermal = {"interaction": interaction, "chemical_potential": interaction / 2, "potentials": [0] * 4}
+    model_fields = {"time_step": 0, "steps": 1}
+    (state,) = run_job(make_job(thermal | {"beta": 0.1}, model_fields))["thermal_states"]
+    thermal["beta"] = 1 / state["min_temperature"]
+    observable = {"quantity": "spin_correlation", "sites": [0, 1], "axis": "x"}
+    states = [thermal | {"seed": seed, "samples": 1024} for seed in range(16)]
+    (point,) = run_job(make_job(states, model_fields, observables=[observable]))["points"]
+    operator = dense_model.make_spin(0) @ dense_model.make_spin(1)
+    expected = np.trace(make_gibbs_state(dense_model, thermal) @ operator).real
+    assert_within_bars(point["values"], expected, point["state_errors"], 0.05)
+
+
+def test_negative_signs_are_reported(run_job):
     """The mean sign is the product of those of six separate triangles."""
     bonds = [[start + first, start + second] for start in range(0, 18, 3) for first, second in [(0, 1), (1, 2), (0, 2)]]
-    job = make_job(
-        {"beta": 4.2, "chemical_potential": 2, "samples": 128}, {"interaction": 4, "sites": 18, "bonds": bonds}
-    )
+    thermal = {"beta": 7, "chemical_potential": 1.3, "samples": 128}
+    job = make_job(thermal, {"interaction": 4 / 7, "sites": 18, "bonds": bonds, "time_step": 0, "steps": 1})
     del job["model"]["size"], job["model"]["potentials"]
-    assert "the signs of the samples cancel" in run_command("run", "-", job=job, exit_code=2).stderr
+    assert 0.7 < run_job(job)["thermal_states"][0]["mean_sign"] < 1
 
 
 @pytest.mark.parametrize(

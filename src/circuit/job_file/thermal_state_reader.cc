@@ -181,8 +181,8 @@ class ThermalStateReader {
                                       state_count_, kMaxSamplingOperationCount));
       }
       field.throw_error(fmt::format(
-          "the temperature {:g} is not reached; the lowest one within the limits on operations and rounding errors is "
-          "{:g}, for this Hamiltonian and {} samples",
+          "the temperature {:g} is not reached; the lowest one within the limits on operations, rounding errors and "
+          "sampling errors (a quarter of |interaction|) is {:g}, for this Hamiltonian and {} samples",
           summary.temperature, summary.min_temperature, min_count));
     }
     while (!limits.is_reachable(inverse_temperature, summary.sample_count)) summary.sample_count -= kMinSampleCount;

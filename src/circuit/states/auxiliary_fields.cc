@@ -18,8 +18,10 @@ constexpr double kMaxWrappedExponent = 10;  // Between two recomputations of the
 // Times the root of a chain's sample count. The bias then stays below the statistical error of one site.
 constexpr double kScaledDiscretizationError = 0.03;
 constexpr double kSampleRoundingError = 1e-6;
-// Above this product of the inverse temperature and U, single flips rarely reverse a local moment.
-constexpr double kMaxUnfrozenInteraction = 5;
+// The largest product of the inverse temperature and |U|, with an allowance for rounding. Above it, transverse
+// correlations come from fields that are too rare to sample, and the spread of the chains does not show that error
+// (journal/bug-1124-gibbs-transverse-correlation.md).
+constexpr double kMaxScaledInteraction = 4 + 1e-9;
 constexpr size_t kWarmupSweepCount = 16;
 // A small lattice takes several sweeps for each sample, since evaluating a sample then costs more than drawing it.
 constexpr double kCheapChainOperationCount = 5e7;
@@ -128,7 +130,6 @@ class MarkovChain {
         if (slice + 1 == plan_.slice_count || (slice + 1) % plan_.recomputation_interval == 0)
           weight_ = compute_green_functions(slice + 1, green_functions_);
       }
-      for (size_t site = 0; plan_.flips_sites && site < size_; ++site) update_site(site);
     }
   }
 
@@ -251,27 +252,6 @@ class MarkovChain {
     }
   }
 
-  // Negates the field of `site` in all slices, and returns the ratio by which that changes the scalar weights.
-  double flip_site(size_t site) {
-    double ratio = 1;
-    for (size_t slice = 0; slice < plan_.slice_count; ++slice) {
-      const uint8_t field = fields_[slice * size_ + site] ^= 1;
-      ratio *= sites_[site].weights[field] / sites_[site].weights[field ^ 1];
-    }
-    return ratio;
-  }
-
-  void update_site(size_t site) {
-    const double ratio = flip_site(site);
-    const ScaledWeight weight = compute_green_functions(0, proposed_functions_);
-    if (accepts_proposal(std::ldexp(ratio * weight.mantissa / weight_.mantissa, weight.exponent - weight_.exponent))) {
-      weight_ = weight;
-      std::swap(green_functions_, proposed_functions_);
-    } else {
-      flip_site(site);
-    }
-  }
-
   SamplingPlan plan_;
   size_t size_;
   std::mt19937_64 generator_;
@@ -279,7 +259,6 @@ class MarkovChain {
   std::vector<BondFactors> bonds_;
   std::vector<SiteFactors> sites_;
   SpinMatrices green_functions_;
-  SpinMatrices proposed_functions_;
   ScaledWeight weight_;  // The product of both determinants at the last recomputation.
   std::vector<double> row_buffer_ = std::vector<double>(size_);
 };
@@ -289,7 +268,8 @@ class MarkovChain {
 double compute_max_inverse_temperature(const GibbsHamiltonian& hamiltonian) {
   const EnergyScales scales = compute_energy_scales(hamiltonian);
   const double energy = scales.one_body_bound + scales.interaction;
-  return energy == 0 ? std::numeric_limits<double>::max() : kMaxPropagatorExponent / energy;
+  const double min_temperature = std::max(energy / kMaxPropagatorExponent, scales.interaction / kMaxScaledInteraction);
+  return energy == 0 ? std::numeric_limits<double>::max() : 1 / min_temperature;
 }
 
 SamplingPlan plan_sampling(const GibbsHamiltonian& hamiltonian, double inverse_temperature, size_t sample_count) {
@@ -307,14 +287,13 @@ SamplingPlan plan_sampling(const GibbsHamiltonian& hamiltonian, double inverse_t
       std::max({1.0, exponent / 2, std::sqrt(single_slice_error * std::sqrt(samples) / kScaledDiscretizationError)}));
   const double slice_exponent = exponent / slices + std::sqrt(repulsion / slices);
   const double interval = std::clamp(std::floor(kMaxWrappedExponent / slice_exponent), 1.0, slices);
-  const bool flips_sites = repulsion > kMaxUnfrozenInteraction;
 
   const auto sites = static_cast<double>(hamiltonian.get_site_count());
   constexpr double kRowOverhead = 8;  // A loop over a row costs as much as this many further entries.
   const double row_length = sites + kRowOverhead;
   const double slice_operations = 2 * (12 * static_cast<double>(hamiltonian.hoppings.size()) + 2 * sites) * row_length;
   const double elimination_operations = 4 * sites * sites * row_length;
-  const double recomputation_count = std::ceil(slices / interval) + (flips_sites ? sites : 0);
+  const double recomputation_count = std::ceil(slices / interval);
   const double sweep_operations = slices * (2 * slice_operations + elimination_operations / 2) +
                                   recomputation_count * (slices * slice_operations + elimination_operations);
   const double sweeps_per_sample =
@@ -325,7 +304,6 @@ SamplingPlan plan_sampling(const GibbsHamiltonian& hamiltonian, double inverse_t
           .recomputation_interval = static_cast<size_t>(interval),
           .warmup_sweep_count = kWarmupSweepCount,
           .sweeps_per_sample = static_cast<size_t>(sweeps_per_sample),
-          .flips_sites = flips_sites,
           .discretization_error = single_slice_error / (slices * slices) + kSampleRoundingError,
           .operation_count = sweep_operations * (kWarmupSweepCount + samples * sweeps_per_sample)};
 }

@@ -37,13 +37,12 @@ struct SamplingPlan {
   size_t recomputation_interval = 1;  // In slices.
   size_t warmup_sweep_count = 0;
   size_t sweeps_per_sample = 1;
-  bool flips_sites = false;  // Each sweep also proposes to negate the field of each site in all slices.
   // Estimates the bias from the finite slices, for an observable whose 1-norm is 1.
   double discretization_error = 0;
   double operation_count = 0;
 };
 
-// Beyond this, rounding errors would spoil the product of the slices.
+// Beyond this, rounding errors would spoil the product of the slices, or the samples would have heavy tails.
 double compute_max_inverse_temperature(const GibbsHamiltonian& hamiltonian);
 
 // `inverse_temperature` is at most that limit.
