@@ -52,11 +52,11 @@ def flip_key_bits(cluster, request, byte_index):
         cluster.call_etcd("kv/deleterange", {"key": entry["key"]})
 
 
-def find_raft_leader(cluster):
+def find_raft_leader(cluster, member_indices=(0, 1, 2)):
     def list_leader_indices():
-        statuses = [cluster.call_etcd("maintenance/status", {}, index) for index in range(3)]
-        leader_id = statuses[0].get("leader")
-        return [index for index, status in enumerate(statuses) if status["header"]["member_id"] == leader_id]
+        statuses = {index: cluster.call_etcd("maintenance/status", {}, index) for index in member_indices}
+        leader_id = statuses[member_indices[0]].get("leader")
+        return [index for index, status in statuses.items() if status["header"]["member_id"] == leader_id]
 
     return wait_until(list_leader_indices, "etcd has a leader")[0]
 
@@ -125,11 +125,10 @@ def test_damaged_key_that_reaches_a_lagging_member_is_restored(start_cluster, tm
     cluster = start_cluster(1, write_etcd_wrapper(tmp_path, 'exec etcd "$@" --snapshot-count=200'))
     job_id, result = store_result(cluster)
     cluster.kill_processes(*cluster.list_names("coordinator"))
-    leader_index = find_raft_leader(cluster)
-    lagging_index = 2 if leader_index == 1 else 1
+    lagging_index = 2 if find_raft_leader(cluster) == 1 else 1
     with cluster.pause_processes(f"etcd-{lagging_index}"):
         compact_raft_log(cluster, entry_count=12_000)  # The paused member's socket buffers some of them.
-        flip_bits(cluster, leader_index, JOB_KEY)
+        flip_bits(cluster, find_raft_leader(cluster, (0, 3 - lagging_index)), JOB_KEY)
     request = {"key": encode_base64(f"paulimesh/finished/{job_id}".encode()), "serializable": True}
     wait_until(lambda: "kvs" not in cluster.call_etcd("kv/range", request, lagging_index), "the snapshot arrives")
     cluster.start_processes()

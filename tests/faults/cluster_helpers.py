@@ -341,11 +341,19 @@ class NamespaceCluster:
     def cut_link(self, source, destination, port=None):
         """Drop the packets from `source` to `destination`; with `port`, only those with that source or destination
         port."""
-        for selector in [""] if port is None else [f"ipproto tcp dport {port}", f"ipproto tcp sport {port}"]:
-            rule = f"from {self.get_host(source)} to {self.get_host(destination)} {selector} blackhole"
-            if rule not in self.rules:
-                run_shell(f"ip rule add {rule}")
-                self.rules.append(rule)
+        self.cut_links([(source, destination)], port)
+
+    def cut_links(self, links: list[tuple[str, str]], port: int | None = None) -> None:
+        """Cut each (source, destination) of `links` in one command, so that no daemon sees only a part of them cut."""
+        rules = [
+            f"from {self.get_host(source)} to {self.get_host(destination)} {selector} blackhole"
+            for source, destination in links
+            for selector in ([""] if port is None else [f"ipproto tcp dport {port}", f"ipproto tcp sport {port}"])
+        ]
+        new_rules = [rule for rule in rules if rule not in self.rules]
+        commands = "".join(f"rule add {rule}\n" for rule in new_rules)
+        subprocess.run(["ip", "-batch", "-"], input=commands, text=True, check=True)
+        self.rules += new_rules
 
     def heal_links(self):
         while self.rules:

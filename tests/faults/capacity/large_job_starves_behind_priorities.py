@@ -13,10 +13,6 @@ ARRIVAL_SECONDS = 1.2
 MAX_STALL_SECONDS = 60
 with start_cluster(2, 200) as cluster:
     tokens = [cluster.issue_token(f"user{index}") for index in range(40)]
-    # On a machine so slow that the short jobs would fill the cluster, the large job would rightly wait.
-    status = cluster.wait_for_job(cluster.submit_job(build_quench_job(cutoff=4e-5, step_count=20), tokens[1]), 300)
-    arrival_seconds = max(ARRIVAL_SECONDS, status["finished_at"] - status["started_at"])
-    print(f"a short job arrives every {arrival_seconds:.1f} s")
     job_id = cluster.submit_job(
         build_quench_job(cutoff=1e-5, step_count=40, checkpoint={"interval_layers": 105}), tokens[0]
     )
@@ -26,7 +22,7 @@ with start_cluster(2, 200) as cluster:
         index = len(short_job_ids)
         short_job = build_quench_job(cutoff=4e-5 + index * 1e-9, step_count=20, priority=0 if IS_CONTROL else 1)
         short_job_ids.append(cluster.submit_job(short_job, tokens[1 + index % 39]))
-        time.sleep(arrival_seconds)
+        time.sleep(ARRIVAL_SECONDS)
         status = cluster.get_status(job_id)
         if status["layer"] > highest_layer:
             highest_layer, advanced_at = status["layer"], time.monotonic()

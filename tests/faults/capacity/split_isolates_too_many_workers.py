@@ -7,6 +7,7 @@ isolated instead. Two splits are tried, since rank 0 is not known. No worker of 
 job must advance while the links are cut. Needs root, for private namespaces. `--control` cuts no link.
 """
 
+import itertools
 import time
 
 from capacity_helpers import IS_CONTROL, exit_with_verdict
@@ -37,10 +38,9 @@ def observe_split(cluster, smaller_side):
         "precondition: the job runs"
     )
     larger_side = set(cluster.names) - smaller_side
-    for first in () if IS_CONTROL else larger_side:
-        for second in smaller_side:
-            cluster.cut_link(first, second, DATA_PORT)
-            cluster.cut_link(second, first, DATA_PORT)
+    if not IS_CONTROL:
+        links = [*itertools.product(larger_side, smaller_side), *itertools.product(smaller_side, larger_side)]
+        cluster.cut_links(links, DATA_PORT)
     start_time, previous_names, isolated_names, has_advanced = time.monotonic(), [], set(), False
     time.sleep(2)  # Heartbeats report the last layers from before the split.
     status = cluster.call_api("GET", f"/v1/jobs/{job_id}")
