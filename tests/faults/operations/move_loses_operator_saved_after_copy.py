@@ -1,9 +1,9 @@
-# Bug 509: open
+# Bug 509: fixed
 """A move of `data_directory` to another file system, while the machines run, loses an operator that is saved during it.
 
 Like `mv`, the script copies the directories and then deletes them. A job with `keep_operator` succeeds between the two
-steps, so the copy lacks its files. The supervisors restore etcd's deleted files, but no process has those of the
-workers open. With --control the job precedes the copy.
+steps, so the copy lacks its files. The supervisors restore etcd's deleted files, and the workers theirs.
+With --control the job precedes the copy.
 """
 
 import shutil
