@@ -4,8 +4,8 @@
 - **Symptom:** `mv` took `data_directory` to another file system while three machines ran, against the manual. The jobs
   that they confirmed afterwards were missing at the next start.
 - **Cause:** Such a move copies the files and deletes them. The members keep the deleted ones open.
-- **Tests:** `move_across_file_systems_loses_jobs.py`, `test_unlinked_etcd_files.py`, `WatchedEtcdFiles.*` and
-  `FileStoreTest.CommitsNoFileThatACopyOfTheDirectoryHasReplaced`.
+- **Tests:** `move_across_file_systems_loses_jobs.py`, `move_loses_operator_saved_after_copy.py`,
+  `test_unlinked_etcd_files.py`, `test_moved_directories.py`, `WatchedEtcdFiles.*`, and two cases of `FileStoreTest`.
 
 ## Fix
 
@@ -13,6 +13,8 @@
 |---|---|
 | To etcd, after the unlink | After the commit and before the confirmation, the leader asks the supervisors whether their members' files are at their paths (`EtcdLinkCheck`). A majority has synced the write, so one of a linked majority has it. A local cluster has no supervisors, so its leader tests whether the segment at the path is the one that etcd has locked |
 | To etcd, between the copy and the unlink | No check can refuse those, since the files are linked. The supervisor keeps them open (`EtcdFileWatcher`), stops the member, and copies them back to their paths, unless a quorum has all its writes. The state file there names the id of the directory that has left, so a start with the new path imports them |
+| To the etcd of a local cluster, in that interval | Its coordinators keep the files open. `cluster up` or `cluster down` in the new directory copies them through `/proc`. Copying them back at once would let `rm -r` of a running cluster leave 200 MB behind |
+| To a worker's file, in that interval | The worker keeps its latest files open (`RecentFiles`): 4,096, or a sixteenth of its descriptor limit. If its directory has also lost `_disk-id`, it writes them again at their path |
 | To a worker's file, after the unlink | After the sync of the directory, the worker opens the file by its path, and compares its size and modification time with those of the one that it wrote |
 | To a worker's file, in the directory that it has created again | The start with the new path imports them. This was a manual step |
 
@@ -29,8 +31,10 @@ delays one confirmation by 1 s, and is then asked last.
    the file is linked and synced, exactly as if the copy were a backup. Only the later unlink makes the two differ, so no
    check at that time can tell them apart. The unlink destroys confirmed data, like any deletion of all copies.
    - etcd's writes are lost if most machines move at once, and their supervisors die between the unlink and the copy back,
-     or the operator deletes the previous path again. A local cluster has no process that could copy them.
-   - A worker's file is lost if both holders are in that interval when it is written. The job's record survives.
+     or the operator deletes the previous path again. A local cluster loses them if its coordinators die before the next
+     `cluster up` or `cluster down`; `test_moved_directories.py` has that as an expected failure.
+   - A worker's file is lost if both holders are in that interval when it is written, and both die or write over 4,096 later
+     files before they restore it. The job's record survives, and the loss is reported.
 2. **A supervisor that does not respond counts as linked.** etcd runs without supervisors today, and failing closed would
    turn two dead supervisors into an outage. So a move beside two dead or hung supervisors is not noticed.
 3. **A change of mounts does not count as an unlink.** The files still exist, and the supervisor copies them after the mount.
@@ -45,5 +49,6 @@ delays one confirmation by 1 s, and is then asked last.
 | Copy from `/proc/PID/fd` of etcd | etcd does not keep its snapshot files open, and may exit first |
 | Stop when another process reads the log (inotify, a lease) | Closes window 1, but turns each `grep -r` or file backup into an outage |
 | Hard links outside `data_directory` | The service has no other directory on that file system |
-| Keep every file of a worker open | A descriptor for each result, for data that can be recomputed |
+| Keep every file of a worker open | A descriptor for each result. Only the latest can be missing from the copy |
+| An unreadable file in the directory, so that `mv` fails before it deletes | Not built: it does not stop root, and fails every `cp -a` and `tar` |
 | A journal of confirmations on the workers | They share the moved directory, so it has the same window |

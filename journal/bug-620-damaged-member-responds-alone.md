@@ -9,6 +9,8 @@ then stayed invalid, and by reading, a job was listed as failed and a run lost i
 **Fix.** Such a read is repeated for up to 30 s if etcd has several voters. A linearizable read needs a quorum, so a second
 voter is alive. Without the limit, a client port that stays unreachable would keep every coordinator from serving.
 
+[Bug 1000](bug-1000-leader-trusts-one-member.md) replaced that limit by a resignation.
+
 A first version also made the supervisors wait, which read each member separately on purpose.
 
 **Test.** `install/damaged_member_responds_alone.py` listed 2 of 3 tokens in 3 of 3 runs before the fix.

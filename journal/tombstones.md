@@ -44,8 +44,8 @@ and workers store it at most once a second.
   copy that lacks nothing of value would stop the cluster.
 - Waiting for all workers before a confirmation would add 4.5 s to each fail-over that loses a worker. The leader waits
   for half.
-- A forced start, a restore and a change of hosts give etcd a new cluster id, which counts as acceptance. Otherwise the
-  documented recovery would need a second command, and Slurm allocations an operator.
+- A forced start gives etcd a new cluster id, which counts as acceptance. Otherwise the documented recovery would need a
+  second command. A change of hosts counted too, until [bug 1008](bug-1008-changed-hosts-accept-outdated-data.md).
 - The stress report proposed a journal on the workers, from which records could be rebuilt. That is a replicated append for
   each confirmation, and was not built: the files are kept, but only the latest etcd data or a backup names them.
 

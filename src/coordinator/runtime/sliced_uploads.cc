@@ -119,6 +119,8 @@ std::optional<uint64_t> SlicedUploads::add_slice(const std::string& job_id, cons
     upload->slice = shared_slice;
     changed_.notify_all();
   }
+  // An ended thread keeps its stack until it is joined, and a job may have many thousands of files.
+  const std::jthread ended_thread = std::move(upload->thread);
   lock.unlock();
   if (upload->file) return std::nullopt;
   extract_upload(job_id, source_name);
