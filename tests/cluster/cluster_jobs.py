@@ -18,9 +18,13 @@ def get_binary():
 
 
 @functools.cache
+def is_sanitized() -> bool:
+    return bool(re.search(rb"__[at]san_init", Path(get_binary()).read_bytes()))
+
+
 def get_default_qubit_count():
     """Jobs have a sixteenth of the terms under a sanitizer."""
-    return 5 if re.search(rb"__[at]san_init", Path(get_binary()).read_bytes()) else 7
+    return 5 if is_sanitized() else 7
 
 
 def make_chain_job(seed=0, qubit_count=None, repeat=20, cutoff=1e-4, **fields):

@@ -2,7 +2,7 @@
 
 import pytest
 from cluster_jobs import compute_reference, distribute_job, make_quench_job
-from job_scenarios import assert_job_recovers
+from job_scenarios import assert_job_recovers, submit_and_kill_worker
 
 OBSERVABLES = {
     "spin": {"correlator": "spin", "source": 5, "probes": "all"},
@@ -40,7 +40,4 @@ def test_tolerance_equals_local_run(shared_cluster):
 def test_points_survive_a_killed_worker(start_cluster, name):
     cluster = start_cluster(3)
     job = distribute_job(make_correlator_job(name, 120, truncation={"cutoff": 6e-4}, symmetry=False), 3)
-    job_id = cluster.submit_job(job)
-    cluster.wait_for_save(job_id)
-    cluster.kill_processes("worker-0")
-    assert_job_recovers(cluster, job, job_id)
+    assert_job_recovers(cluster, job, submit_and_kill_worker(cluster, job))

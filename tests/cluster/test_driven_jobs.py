@@ -3,7 +3,7 @@
 import math
 
 from cluster_jobs import compute_reference, distribute_job, make_quench_job
-from job_scenarios import assert_job_recovers
+from job_scenarios import assert_job_recovers, submit_and_kill_worker
 
 
 def make_pulse_job(step_count, output_steps, quantities):
@@ -28,7 +28,4 @@ def test_current_survives_a_killed_worker(start_cluster):
     cluster = start_cluster(3)
     job = distribute_job(make_pulse_job(120, [120], [{"quantity": "current", "sites": [5, 6]}]), 3)
     job["truncation"] = {"cutoff": 2e-4}
-    job_id = cluster.submit_job(job)
-    cluster.wait_for_save(job_id)
-    cluster.kill_processes("worker-0")
-    assert_job_recovers(cluster, job, job_id)
+    assert_job_recovers(cluster, job, submit_and_kill_worker(cluster, job))

@@ -8,6 +8,7 @@ import re
 
 import pytest
 from cluster_jobs import compute_reference, distribute_job
+from job_scenarios import slow_down_workers
 from local_cluster import run_binary
 
 from benchmarks.hubbard_jobs import build_hubbard_periodic
@@ -81,11 +82,12 @@ def test_points_are_independent_of_memory_and_workers(shared_cluster, family_nam
 def test_points_are_independent_of_a_restart(start_cluster, family_name):
     job = make_family_job(family_name, 1)
     cluster = start_cluster(4)
-    job_id = cluster.submit_job(distribute_job(job, 3, interval_layers=1))
-    status = cluster.wait_for_status(
-        job_id, lambda status: status["saved_layer"] and status["term_count"] > MIN_STORED_TERM_COUNT / 10
-    )
-    cluster.kill_processes(status["workers"][-1])
+    with slow_down_workers(cluster):
+        job_id = cluster.submit_job(distribute_job(job, 3, interval_layers=1))
+        status = cluster.wait_for_status(
+            job_id, lambda status: status["saved_layer"] and status["term_count"] > MIN_STORED_TERM_COUNT / 10
+        )
+        cluster.kill_processes(status["workers"][-1])
     result = cluster.wait_for_result(job_id)
     assert result["points"] == compute_reference(job)["points"]
     assert result["statistics"]["recovery_count"] > 0

@@ -1,7 +1,7 @@
 """Gradients with noise on several workers, and through a crash."""
 
 from cluster_jobs import choose_repeat, compute_reference, distribute_job, make_chain_job
-from job_scenarios import assert_job_recovers
+from job_scenarios import assert_job_recovers, submit_and_kill_worker
 
 
 def make_noisy_gradient_job(repeat):
@@ -25,7 +25,4 @@ def test_tolerance_equals_local_run(shared_cluster):
 def test_gradient_survives_a_killed_worker(start_cluster):
     cluster = start_cluster(3)
     job = distribute_job(make_noisy_gradient_job(choose_repeat(seconds=0.4)), 3)
-    job_id = cluster.submit_job(job)
-    cluster.wait_for_save(job_id)
-    cluster.kill_processes("worker-0")
-    assert_job_recovers(cluster, job, job_id)
+    assert_job_recovers(cluster, job, submit_and_kill_worker(cluster, job))

@@ -2,7 +2,7 @@
 
 import pytest
 from cluster_jobs import compute_reference, distribute_job, make_quench_job
-from job_scenarios import assert_job_recovers
+from job_scenarios import assert_job_recovers, submit_and_kill_worker
 
 POLARON = {"up": [0, 2, 7, 8, 10, 13, 15], "down": [1, 3, 4, 6, 9, 11, 12, 14]}
 
@@ -50,7 +50,4 @@ def test_points_survive_a_killed_worker(start_cluster):
     cluster = start_cluster(3)
     job = make_map_job(300, "periodic", truncation={"cutoff": 6e-4}, symmetry=False, site_symmetry=True)
     job = distribute_job(job, 3)
-    job_id = cluster.submit_job(job)
-    cluster.wait_for_save(job_id)
-    cluster.kill_processes("worker-0")
-    assert_job_recovers(cluster, job, job_id)
+    assert_job_recovers(cluster, job, submit_and_kill_worker(cluster, job))

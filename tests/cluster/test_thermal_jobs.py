@@ -2,7 +2,7 @@
 
 import pytest
 from cluster_jobs import compute_reference, distribute_job, make_quench_job
-from job_scenarios import assert_job_recovers
+from job_scenarios import assert_job_recovers, submit_and_kill_worker
 
 THERMAL_SEA = {"fermi_sea": {"up": 6.5, "down": 8, "temperature": 0.5}}
 GIBBS_STATE = {"thermal": {"temperature": 4, "chemical_potential": -1, "interaction": 2, "samples": 128}}
@@ -24,7 +24,4 @@ def test_points_survive_a_killed_worker(start_cluster, state, cutoff):
     cluster = start_cluster(3)
     job = make_quench_job(300, 8, occupations=state) | {"truncation": {"cutoff": cutoff}, "symmetry": False}
     job = distribute_job(job, 3)
-    job_id = cluster.submit_job(job)
-    cluster.wait_for_save(job_id)
-    cluster.kill_processes("worker-0")
-    assert_job_recovers(cluster, job, job_id)
+    assert_job_recovers(cluster, job, submit_and_kill_worker(cluster, job))
