@@ -11,3 +11,4 @@
 - **Rejected:** A session for each child, which would outlive SIGHUP and SIGTERM to the group.
 - **Tests:** `python/tests/test_interrupts_and_threads.py`.
 - **Cost:** A program that exits without `result()` no longer waits for an Estimator's cluster jobs.
+  Ctrl-C does not end a wait in another thread, so a program with a thread pool of cluster waits needs three instead of one.

@@ -7,6 +7,7 @@ import warnings
 from collections import defaultdict
 from collections.abc import Callable, Iterable, Iterator, Mapping
 from concurrent.futures import Future
+from contextlib import suppress
 from dataclasses import dataclass
 from functools import partial
 from typing import Any
@@ -22,6 +23,7 @@ from paulimesh.errors import (
     InvalidInputError,
     JobCancelledError,
     JobFailedError,
+    JobNotFoundError,
     NonlinearParameterError,
 )
 from paulimesh.execution import ClusterSource, resolve_cluster, submit
@@ -295,9 +297,12 @@ class EstimatorJob(PrimitiveJob):  # type: ignore[misc]
             self._active_handles.discard(handle)
 
     def _cancel_handles(self) -> None:
+        """A handle whose request fails stays active, so that `cancel` can be repeated."""
         with self._lock:
-            while self._active_handles:
-                self._active_handles.pop().cancel()
+            for handle in list(self._active_handles):
+                with suppress(JobNotFoundError):  # The job has been deleted.
+                    handle.cancel()
+                self._active_handles.discard(handle)
 
     def result(self) -> PrimitiveResult:
         try:

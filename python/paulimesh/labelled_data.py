@@ -1,6 +1,6 @@
 """Reads the labels of tables and arrays from other libraries, without importing them."""
 
-from collections.abc import Sequence
+from collections.abc import Hashable, Sequence
 from typing import Any
 
 import numpy as np
@@ -14,13 +14,22 @@ def get_label_name(label: Any) -> Any:
     return getattr(label, "name", label)
 
 
-def list_axis_labels(table: Any) -> list[list[Any]]:
+def list_dimension_labels(array: Any, dimension: Hashable, names: Sequence[str]) -> list[Any]:
+    """Return the coordinate along `dimension` of a `DataArray` that has one of `names`, or else its own coordinate."""
+    coordinates = {key: item.values.tolist() for key, item in array.coords.items() if item.dims == (dimension,)}
+    own_labels: list[Any] = coordinates.get(dimension, [])
+    name_set = set(names)
+    candidates = (own_labels, *coordinates.values())
+    return next((labels for labels in candidates if not name_set.isdisjoint(map(get_label_name, labels))), own_labels)
+
+
+def list_axis_labels(table: Any, names: Sequence[str]) -> list[list[Any]]:
     """Return the labels of each axis. An axis without labels has an empty list."""
     libraries = get_library_names(table)
     if "pandas" in libraries and hasattr(table, "axes"):
         return [list(axis) for axis in table.axes]
     if "xarray" in libraries and hasattr(table, "dtype"):
-        return [table[name].values.tolist() if name in table.coords else [] for name in table.dims]
+        return [list_dimension_labels(table, dimension, names) for dimension in table.dims]
     if isinstance(table, tuple) and hasattr(table, "_fields"):
         return [list(table._fields)]
     if libraries & {"polars", "pyarrow"} and hasattr(table, "schema"):
@@ -37,7 +46,7 @@ def convert_labelled_points(points: Any, names: Sequence[str]) -> Any:
     if isinstance(points, np.ndarray | np.void) and points.dtype.names:
         rows = [dict(zip(points.dtype.names, row, strict=True)) for row in np.ravel(points).tolist()]
         return rows if points.ndim else rows[0]
-    axes = list_axis_labels(points)
+    axes = list_axis_labels(points, names)
     name_set = set(names) if axes else set()
     indices = [index for index, labels in enumerate(axes) if not name_set.isdisjoint(map(get_label_name, labels))]
     if not indices and axes and ("pandas" in get_library_names(points) or not names):

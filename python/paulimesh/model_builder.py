@@ -107,18 +107,24 @@ def build_model_job(
     return job | settings
 
 
+def is_term_entry(part: Any) -> bool:
+    return isinstance(part, dict) and "coefficient" in part
+
+
 def convert_terms(
     terms: Any, qubit_count: int, mode_order: str | None, has_spin: bool, registry: ParameterRegistry
 ) -> list[Mapping[str, Any]]:
     entries: list[Mapping[str, Any]] = []
-    for part in terms if isinstance(terms, list) else [(terms, 1)]:
-        if isinstance(part, dict) and "coefficient" in part:
+    parts = terms if isinstance(terms, list) else [(terms, 1)]
+    entry_copies = iter(convert_to_json(list(filter(is_term_entry, parts)), registry))
+    for part in parts:
+        if is_term_entry(part):
             if "pauli" in part and mode_order == "interleaved":
                 raise InvalidInputError(
                     f'mode_order="interleaved" cannot be applied to the entry {part} of the job format; '
                     "give it as a pair of the Pauli string and a factor"
                 )
-            entries.append(convert_to_json(part, registry))
+            entries.append(next(entry_copies))
             continue
         operator, factor = part if isinstance(part, tuple) else (part, 1)
         kind, operator_terms = list_operator_terms(operator, qubit_count, mode_order, has_spin)

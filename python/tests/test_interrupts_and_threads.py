@@ -100,6 +100,25 @@ def test_failed_wait_leaves_the_job_until_it_is_cancelled(cluster_path):
     assert cluster.list_jobs()[0].state == "cancelled"
 
 
+def test_cancel_can_be_repeated_after_a_failed_request(cluster_path, write_cluster_file, monkeypatch):
+    cluster = paulimesh.Cluster(cluster_path, user="repeated-cancel")
+    unauthorized_cluster = paulimesh.Cluster(write_cluster_file("repeated-cancel.json", token="unknown"))
+    circuit = efficient_su2(10, reps=20)
+    points = [[0.3 + index / 1000] * circuit.num_parameters for index in range(300)]
+    job = Estimator(cluster=cluster).run([(circuit, "Z" * 10, points)])
+    try:
+        wait_until(lambda: find_waiting_command(os.getpid()))
+        with monkeypatch.context() as patch:
+            patch.setattr(cluster, "command_options", unauthorized_cluster.command_options)
+            with pytest.raises(paulimesh.AuthorizationError):
+                job.cancel()
+        assert job.cancel()
+        assert cluster.list_jobs()[0].state == "cancelled"
+    finally:
+        cluster.get_job(cluster.list_jobs()[0].id).cancel()
+        wait_until(lambda: find_waiting_command(os.getpid()) is None)
+
+
 def test_objective_changes_no_warning_filter_while_it_waits(monkeypatch):
     circuit = {"gates": [{"pauli": "X0", "parameter": "a"}]}
     objective = paulimesh.Objective(build_rotation_job(circuit=circuit, parameters=[{"a": 0.1}]))

@@ -4,6 +4,7 @@ import collections
 import copy
 import gc
 import json
+from unittest.mock import Mock
 
 import numpy as np
 import pandas as pd
@@ -70,6 +71,8 @@ LABELLED_POINTS = {
     "structured_array": np.array([(0.9, 0.1)], dtype=[("gamma", float), ("beta", float)]),
     "data_array": xr.DataArray([0.9, 0.1], {"parameter": ["gamma", "beta"]}),
     "data_array_table": xr.DataArray([[0.9], [0.1]], {"parameter": ["gamma", "beta"]}, ("parameter", "point")),
+    "auxiliary_coordinate": xr.DataArray([0.9, 0.1], {"name": ("index", ["gamma", "beta"])}, "index"),
+    "second_coordinate": xr.DataArray([0.9, 0.1], {"index": [0, 1], "name": ("index", ["gamma", "beta"])}, "index"),
     "unlabelled_data_frame": pd.DataFrame([[0.1, 0.9]]),
     "unlabelled_data_array": xr.DataArray([0.1, 0.9]),
 }
@@ -129,6 +132,19 @@ def test_model_job_keeps_no_reference_to_its_arguments():
     expected = copy.deepcopy(jobs)
     potentials[0], quantity["site"], term["coefficient"] = 1, 1, 2
     np.testing.assert_equal(jobs, expected)
+
+
+def test_encoder_call_count_is_independent_of_the_term_count(monkeypatch):
+    encode_document = Mock(wraps=json.dumps)
+    monkeypatch.setattr(json, "dumps", encode_document)
+    call_counts = []
+    for term_count in (1, 100):
+        encode_document.reset_mock()
+        terms = [{"pauli": "X0", "coefficient": index} for index in range(term_count)]
+        job = build_model_job({"qubits": 1, "terms": [*terms, ("Z0", 2), *terms], **STEPS}, "Z0", cutoff=0)
+        assert job["model"]["terms"] == [*terms, {"pauli": "Z0", "coefficient": 2}, *terms]
+        call_counts.append(encode_document.call_count)
+    assert call_counts[0] == call_counts[1]
 
 
 def write_rotation_program(path, angle):
