@@ -6,7 +6,7 @@ A model that wrote none of this code tested the commits from dca369d8 on, on thr
 
 | Bug | Effect | Found by | State |
 |---|---|---|---|
-| 910 | Untrusted late values of a quench from a Slater determinant err by 2.7 times their bar | new families | Open; a limit of the bars |
+| 910 | Untrusted late values of a quench from a Slater determinant err by 2.7 times their bar | new families | [Fixed later](bug-910-revival-exceeds-bar.md) |
 | [911](bug-911-pending-series-state-restarts-job.md) | A job with `accuracy` restarted from layer 0 although it had a saved layer | history | Fixed |
 
 **910** is `dimerized_ring_0` of `benchmarks/accuracy/release_families.py`. Step 58 errs by 0.11 with a bar of 0.041, at 1e5 and at 3e5 terms

@@ -31,14 +31,16 @@ double CorrectionSeries::compute_taper(uint64_t half_lag) const {
   return std::min(1.0, static_cast<double>(half_horizon - half_lag) * taper_slope);
 }
 
-// The reference's relative error grows like the cube of the lag, and reaches 1 at the horizon. That belongs to
-// kArithmeticVersion; journal/budget-bars-recalibration.md has the measurements.
-double CorrectionSeries::compute_faded_share(uint64_t half_lag) const {
+// The reference's relative error grows like the cube of the lag, and reaches 1 at the horizon. It also grows with the
+// length of a string, and so with the periods before its loss. A larger budget loses longer strings at shorter lags,
+// which is no gain. So the lag counts as at least the mean of both times, which is half of `period_count`. That belongs
+// to kArithmeticVersion; journal/bug-1060-late-losses-exceed-bar.md has the measurements.
+double CorrectionSeries::compute_faded_share(uint64_t half_lag, uint64_t period_count) const {
   const double lag = 0.5 * static_cast<double>(half_lag);
   const size_t lane = std::ranges::upper_bound(lags_, lag) - lags_.begin() - 1;
   const double fraction = (lag - lags_[lane]) / (lags_[lane + 1] - lags_[lane]);
   const double weight = lane_weights_[lane] + fraction * (lane_weights_[lane + 1] - lane_weights_[lane]);
-  const double relative_lag = lag / lags_.back();
+  const double relative_lag = std::min(std::max(lag, 0.5 * static_cast<double>(period_count)) / lags_.back(), 1.0);
   return 1 - weight * (1 - relative_lag * relative_lag * relative_lag);
 }
 
@@ -64,7 +66,7 @@ LossScale CorrectionSeries::compute_loss_scale(uint64_t period_count) const {
     if (loss.half_period_count >= 2 * period_count) break;
     const double magnitude = compute_mean_magnitude(loss);
     scale.total += magnitude;
-    scale.faded += magnitude * compute_faded_share(2 * period_count - loss.half_period_count);
+    scale.faded += magnitude * compute_faded_share(2 * period_count - loss.half_period_count, period_count);
   }
   return scale;
 }

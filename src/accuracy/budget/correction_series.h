@@ -47,8 +47,9 @@ class CorrectionSeries {
   [[nodiscard]] double compute_mean_magnitude(const Loss& loss) const;
   // Returns the share of a loss that the correction includes at a lag below the horizon.
   [[nodiscard]] double compute_taper(uint64_t half_lag) const;
-  // Returns the share of a loss that counts toward LossScale::faded at a lag below the horizon.
-  [[nodiscard]] double compute_faded_share(uint64_t half_lag) const;
+  // Returns the share of a loss that counts toward LossScale::faded after `period_count` periods, at a lag
+  // below the horizon.
+  [[nodiscard]] double compute_faded_share(uint64_t half_lag, uint64_t period_count) const;
 
   std::vector<uint32_t> lags_;
   std::vector<double> lane_weights_;

@@ -28,6 +28,15 @@ TEST(CorrectionSeriesTest, LossScaleAddsMagnitudesAndFadesWithTheCubeOfTheLag) {
   }
 }
 
+TEST(CorrectionSeriesTest, LateLossFadesWithHalfOfThePeriodCount) {
+  CorrectionSeries series({0, 10}, {1, 1});
+  series.add_loss(26, {1, 3});
+  for (const auto& [period_count, faded] : {std::pair{14, 0.686}, {18, 1.458}, {20, 2.0}, {22, 2.0}}) {
+    series.compute_correction(period_count);
+    EXPECT_NEAR(series.compute_loss_scale(period_count).faded, faded, 1e-12) << period_count;
+  }
+}
+
 TEST(CorrectionSeriesTest, LaneWeightsDoNotShrinkALossAndCountAsFaded) {
   CorrectionSeries original({0, 2, 10}, {1, 0.5, 0});
   original.add_loss(0, {4, -2, 0});

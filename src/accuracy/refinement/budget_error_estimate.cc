@@ -23,7 +23,7 @@ constexpr double kUnexplainedDifferenceFactor = 1.2;
 constexpr double kFermionCorrectionShare = 0.05;
 constexpr double kSpinCorrectionShare = 0.4;
 constexpr double kSharedLossShare = 0.04;
-// This covers the bias of late values, which hardly falls with the budget.
+// This covers the bias of late values, which falls only slowly with the budget.
 constexpr double kFadedLossFactor = 1.35;
 // Up to this share of the observable's 1-norm, losses count in full. Those of tiny terms are evaluated without
 // residuals.
@@ -94,6 +94,7 @@ class LevelErrorSeries {
       lost_share_ = std::min(lost_norm / (norms.truncated_norm_squared + norms.retained_norm_squared), 1.0);
       const double order = std::min(std::abs(estimate - model_.identity_coefficient) / model_.l1_norm, 1.0);
       max_lost_order_ = std::max(max_lost_order_, lost_share_ * order);
+      max_damped_order_ = std::max(max_damped_order_, (1 - std::sqrt(1 - lost_share_)) * order);
     }
     // While the level has lost nothing, a difference is the error of the coarser level alone.
     is_lossless_ = max_threshold_ == 0 && get_loss_scale(repetition).total == 0 &&
@@ -130,13 +131,35 @@ class LevelErrorSeries {
     const double loss_share = kSharedLossShare + kMidpointErrorFactor * model_.period_rotation * model_.period_rotation;
     const double reference_error =
         (model_.has_spin_reference ? kSpinCorrectionShare : kFermionCorrectionShare) * max_correction_ +
-        loss_share * loss.total + kFadedLossFactor * loss.faded +
+        compute_cancellation_factor(repetition) * (loss_share * loss.total + kFadedLossFactor * loss.faded) +
         std::min(loss.total, kLossResolution * model_.l1_norm);
     const double squared_lost_share = lost_share_ * lost_share_;
     const double unexplained_norm =
         std::max(squared_lost_share * squared_lost_share * model_.l1_norm - kLostNormPerLoss * loss.total, 0.0);
-    return reference_error + kLostOrderFactor * max_lost_order_ * max_lost_order_ * model_.l1_norm +
-           kUnexplainedNormFactor * unexplained_norm + kThresholdFactor * max_threshold_;
+    return reference_error + estimate_order_error(loss) + kUnexplainedNormFactor * unexplained_norm +
+           kThresholdFactor * max_threshold_;
+  }
+
+  // A loss is a signed sum over strings. It shrinks with the budget partly because those cancel, and the errors of
+  // their reference values need not. So the losses count with the size that they have in the next coarser level, up to
+  // the ratio of the budgets. See journal/bug-1060-late-losses-exceed-bar.md.
+  [[nodiscard]] double compute_cancellation_factor(size_t repetition) const {
+    const double loss = get_loss_scale(repetition).total;
+    const auto coarser = std::ranges::find_if(comparisons_, [&](const Comparison& comparison) {
+      return repetition < count_completed_repetitions(*comparison.result);
+    });
+    if (loss == 0 || coarser == comparisons_.end()) return 1;
+    const double coarser_loss = coarser->result->loss_scales.at(state_).at(repetition).total;
+    return std::max(std::min(coarser_loss / loss, coarser->budget_ratio), 1.0);
+  }
+
+  // Returns the error from values of the lost strings that the reference lacks, so that `loss` omits them too.
+  // Truncation damps a value like the operator's 2-norm, and the correction does not undo that for the faded share of
+  // `loss`. See journal/bug-910-revival-exceeds-bar.md.
+  [[nodiscard]] double estimate_order_error(const LossScale& loss) const {
+    const double faded_share = loss.total > 0 ? loss.faded / loss.total : 0;
+    return std::max(kLostOrderFactor * max_lost_order_ * max_lost_order_, faded_share * max_damped_order_) *
+           model_.l1_norm;
   }
 
   [[nodiscard]] const LossScale& get_loss_scale(size_t repetition) const {
@@ -149,8 +172,9 @@ class LevelErrorSeries {
   std::vector<Comparison> comparisons_;
   double max_correction_ = 0;
   double max_threshold_ = 0;
-  double lost_share_ = 0;      // Of the squared norm.
-  double max_lost_order_ = 0;  // `lost_share_` times the value's share of its range.
+  double lost_share_ = 0;        // Of the squared norm.
+  double max_lost_order_ = 0;    // `lost_share_` times the value's share of its range.
+  double max_damped_order_ = 0;  // The same with the lost share of the 2-norm.
   bool is_lossless_ = true;
 };
 

@@ -94,6 +94,22 @@ TEST(BudgetErrorEstimateTest, EqualLevelsKeepEachSharedError) {
   EXPECT_THAT(estimate_equal_levels(result), ElementsAre(is_near(0.016), is_near(0.016)));
 }
 
+TEST(BudgetErrorEstimateTest, LossesOfTheNextLevelCountUpToTheBudgetRatio) {
+  RunResult finest = make_level_result({0, 0, 0, 0});
+  RunResult coarser = finest;
+  finest.loss_scales[0] = {{}, {0.1, 0.1}, {0.1, 0.1}, {0.1, 0.1}};
+  coarser.loss_scales[0] = {{.total = 0.1}, {.total = 0.05}, {.total = 0.2}, {.total = 0.9}};
+  EXPECT_THAT(estimate_results({finest, coarser, coarser}).errors[0],
+              ElementsAre(is_near(0), is_near(0.13901), is_near(0.27801), is_near(0.55601)));
+}
+
+TEST(BudgetErrorEstimateTest, DampingOfTheValueCountsForTheFadedShareOfTheLosses) {
+  RunResult result = make_level_result({0.1, 0.1});
+  result.steps.assign(2, {.retained_norm_squared = 0.64, .truncated_norm_squared = 0.36, .truncated_l1 = 9});
+  result.loss_scales[0] = {{.total = 0.001, .faded = 0.0005}, {.total = 0.001, .faded = 0.001}};
+  EXPECT_THAT(estimate_results({result, result, result}).errors[0], ElementsAre(is_near(0.010725), is_near(0.0214)));
+}
+
 TEST(BudgetErrorEstimateTest, LostNormCountsUnlessTheReferenceHasValuesForIt) {
   RunResult result = make_level_result({0, 0, 0});
   result.steps.assign(3, {.retained_norm_squared = 0, .truncated_norm_squared = 1, .truncated_l1 = 9});

@@ -1,0 +1,53 @@
+# Bug 1060: the bars of large term budgets shrink faster than their errors
+
+Found by a model developer, in the [check of the frozen estimator](frozen-budget-check.md).
+
+**Symptom.** In 5 of 21 random Hubbard quenches at 6.4e5 terms, errors exceeded their bar, by up to 2 times, in steps that a tolerance of 0.001 to
+0.01 trusts. The median of each run's largest ratio doubled from 4e4 to 6.4e5 terms.
+
+## Cause
+
+The error of an estimate is the reference's error on the lost strings. The bar took it as the size of a loss, times the cube of the lag over the horizon.
+A larger budget lowers both factors, and neither lowers the error as much.
+
+1. **It loses later, and so at shorter lags, but longer strings.** Their values need the cumulants of 6 and more modes sooner. The error over the summed
+   losses follows the step T over the horizon H, and not the lags: its envelope is about 0.13 at T = 0.9 H, 0.35 at 1.25 H and 0.7 at 1.6 H.
+2. **Its losses cancel more.** The spin correlation of 2x7 at U = 4 errs by 0.8, 0.7 and 1.1 thousandths at step 36 with 4e4, 1.6e5 and 6.4e5 terms, while the
+   losses are 11.7, 6.5 and 2.6. Without the values of strings of 14 modes, the last error moves by 0.6, so the longest strings carry a quarter of the loss.
+
+These did not remove that error of 1.12:
+
+| Change | Error |
+|---|---|
+| No absorption in the reference | 1.19 |
+| Four times its rows | 1.12 |
+| The operator's absorption factor 0.8 | 1.07 |
+| A thousandth of the limit below which residuals are omitted | 1.11 |
+
+So the bias is in the reference's closure, as [two searches](late-errors-second-search.md) had found. I did not try cumulants of 6 modes, or values for strings
+of over 14 modes, which count as 0. Both need new kernels.
+
+## Fix
+
+The bias is in the bar now. No estimate and no constant changed.
+
+- A lag counts as at least T / 2, the mean of the lag and the time of the loss (`CorrectionSeries::compute_faded_share`).
+- Losses count with their size in the next coarser level, up to the ratio of the budgets (`compute_cancellation_factor`).
+
+The form was chosen on 21 quenches of 9 to 14 sites. Cells are for their runs at 6.4e5 terms, and the last column is the 12x12 quench at 1e7 terms.
+
+| Bar | Runs with a miss | Largest error / bar | Median bar / error | Steps trusted to 0.01 | On 12x12 |
+|---|---|---|---|---|---|
+| Before | 5 | 2.01 | 3.5 | 1,402 | 58 |
+| The lag T / 2 | 1 | 1.59 | 5.8 | 1,275 | |
+| With the part for [bug 910](bug-910-revival-exceeds-bar.md) | 1 | 1.53 | 7.2 | 1,226 | 48 |
+| That part and the coarser losses, with the plain lag | 1 | 1.36 | 5.2 | 1,326 | 56 |
+| The same with the geometric mean of the lag and the time of the loss | 1 | 1.18 | 7.3 | 1,250 | 51 |
+| **The same with T / 2** | 0 | 0.91 | 10.0 | 1,175 | 48 |
+
+On the first 12 quenches, the lag squared times T, and the lag times the squared time of the loss, also covered less than T / 2. A weight by each string's length would be closer
+to the cause, and could give 12x12 some steps back if its strings are shorter. It needs further sums in the corrector and a new calibration.
+
+**Tests.** `tests/local/test_budget_error_bars.py` has three chains that erred by 2.3, 1.4 and 1.4 bars, and the 3x6 quench.
+
+**Cost.** Jobs trust about 15% fewer steps at a given limit, and the median bar is over twice as wide. A level takes the same time.

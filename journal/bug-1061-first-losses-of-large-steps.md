@@ -1,0 +1,13 @@
+# Bug 1061: the first losses of a large step exceed the bar of a term budget (open)
+
+Found by a model developer, while checking the fix of [bug 1060](bug-1060-late-losses-exceed-bar.md).
+
+**Symptom.** Two of 128 runs of `release_families` miss their bar at one step. `extended_hubbard_4` at 1e4 terms errs by 8.2e-5 at step 3, which is 1.26 bars, and
+`hofstadter_lattice_3` at 4e4 terms by 7e-5 at step 2, which is 1.17 bars. Only a tolerance between the bar and the error reports a wrong trusted step.
+
+**Cause (read from the losses, not confirmed by a change).** Both steps have a rotation of 0.19. A loss grows 10 to 30 times from one period to the next, and in the first
+problem its value changes sign between the lags 0 and 1. The correction is a midpoint rule, whose error the bar takes as 4 times the squared rotation. That assumes a smooth loss.
+
+**Left to try.** A part for the rule's error from the second differences of the losses, in time and in the lag.
+
+**Test.** `test_bars_cover_the_first_losses_of_a_large_step` is expected to fail.

@@ -1,0 +1,62 @@
+"""The error bars of term budgets against exact values, in the late steps of quenches."""
+
+import json
+
+import numpy as np
+import pytest
+
+from benchmarks.accuracy.exact_hubbard import solve_hubbard
+from benchmarks.accuracy.problems import build_hubbard
+from benchmarks.accuracy.release_families import FAMILIES
+from benchmarks.accuracy.solve_problems import EXACT_DIRECTORY
+
+pytestmark = pytest.mark.large
+
+EVEN_SITES = [0, 2, 4, 6, 8]
+# Each is a job and its max_terms. The strings that these budgets lose are long, and their losses cancel (bug 1060).
+CHAIN_QUENCHES = {
+    "spin_correlation": (build_hubbard([1, 7], 5, 0.025, 60, {"quantity": "spin_correlation", "sites": [1, 2]}), 4e4),
+    "double_occupancy": (
+        build_hubbard([1, 10], 5, 0.025, 60, {"quantity": "double_occupancy", "site": 8}, down=EVEN_SITES),
+        4e4,
+    ),
+    "density": (build_hubbard([1, 10], 10, 0.025, 60, {"quantity": "density", "site": 0}, down=EVEN_SITES), 1e4),
+}
+
+
+def read_exact_values(name):
+    return json.loads((EXACT_DIRECTORY / f"{name}.json").read_text())["values"]
+
+
+def run_budgets(run_job, job, max_terms):
+    (point,) = run_job(job | {"accuracy": {"max_terms": max_terms}})["points"]
+    assert point["truncation"] == {"max_terms": max_terms}
+    return point
+
+
+def compute_max_error_ratio(point, exact_values):
+    return np.max(np.abs(np.subtract(point["estimates"][0], exact_values)) / point["errors"][0])
+
+
+@pytest.mark.parametrize("name", CHAIN_QUENCHES)
+def test_bars_cover_the_late_losses_of_a_chain(run_job, name):
+    job, max_terms = CHAIN_QUENCHES[name]
+    assert 0.1 < compute_max_error_ratio(run_budgets(run_job, job, max_terms), solve_hubbard(job)["values"]) <= 1
+
+
+def test_bars_cover_a_revival_that_the_reference_lacks(run_job):
+    point = run_budgets(run_job, FAMILIES["dimerized_ring_0"]().job, 4e4)
+    assert 0.1 < compute_max_error_ratio(point, read_exact_values("dimerized_ring_0")) <= 1
+
+
+@pytest.mark.parametrize("quantity", ["spin", "double_occupancy"])
+def test_bars_cover_80_steps_of_the_neel_quench_on_3x6(run_job, quantity):
+    point = run_budgets(run_job, build_hubbard([3, 6], 4, 0.025, 80, {"quantity": quantity, "site": [1, 3]}), 4e4)
+    assert compute_max_error_ratio(point, read_exact_values(f"neel_u4_{quantity}_3x6")) <= 1
+    assert max(point["errors"][0][:25]) < 0.01
+
+
+@pytest.mark.xfail(strict=True, reason="bug 1061: the midpoint rule misses a loss that rises tenfold in one period")
+def test_bars_cover_the_first_losses_of_a_large_step(run_job):
+    point = run_budgets(run_job, FAMILIES["extended_hubbard_4"]().job, 1e4)
+    assert compute_max_error_ratio(point, read_exact_values("extended_hubbard_4")) <= 1
