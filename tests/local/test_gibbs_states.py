@@ -74,6 +74,14 @@ def test_quench_agrees_within_the_state_errors(run_job, dense_model, fields):
         assert_within_bars(point["values"], [expected], point["state_errors"], 0.09)
 
 
+def test_largest_attraction_agrees_within_the_state_errors(run_job, dense_model):
+    """Local pairs rarely break at this temperature, so the density has a wide bar."""
+    thermal = THERMAL | {"interaction": -4, "chemical_potential": -1.5, "beta": 1, "samples": 2048}
+    (point,) = run_job(make_job(thermal, {"steps": 1}, observables=[{"quantity": "density", "site": 3}]))["points"]
+    expected = compute_series(dense_model, dense_model.make_density(3), thermal)[:1]
+    assert_within_bars(point["values"], [expected], point["state_errors"], 0.25)
+
+
 def test_state_without_an_interaction_equals_the_thermal_fermi_sea(run_job):
     """The strings of 16 and 18 operators of one spin exceed the expansion of Pfaffians."""
     labels = ["X0 X1", "Z0 Z4 Y9 Z10 Z11 Y12", *(" ".join(f"Z{mode}" for mode in range(count)) for count in (7, 8, 9))]
