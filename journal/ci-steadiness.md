@@ -145,3 +145,77 @@ Three changes followed.
 - Bug 124's script with 48 workers runs alone. It takes 10 s there, and missed its 200 s on seven loaded processors.
 
 Before the first complete run, 304 fault scripts ran twice on seven loaded processors, and only that one failed, once.
+
+## Second review of all scripts
+
+CI then refused a fourth submission for bug 320's script. A model's study of 0.6.0, with over 1,300 runs, had named five kinds of mistake.
+I read every fault script that CI runs, except those of `connectors`, `engine` and `physics`, and the tests of `tests/cluster` except
+those of backups and the history checker. Of the slow scripts I only searched the requests.
+
+| Kind | State in 0.7.0 | Change |
+|---|---|---|
+| 1. One request, although status 503 is allowed | `LocalCluster.call_api` had retries | All five cluster classes share `api_retries.py`, which also gives each submission a `request_id`, so that a retry creates no second job. Requests to etcd and searches for a leader outlast an election |
+| 2. A precondition that depends on the machine's speed | Open | They pause or slow the workers, or wait for the precondition; see the last table |
+| 3. Starvation in one autogroup | Fixed, except the supervisors of `NamespaceCluster` | They have their own sessions |
+| 4. A sleep, then one check | Open | Only bug 437's sleep could fail a correct product. The others that the study lists precede a check that nothing has happened, or a request that waits |
+| 5. A write to a running etcd's database | Open | Both `flip_bits` pause the member, and wait until all its threads have stopped |
+
+### Runs
+
+All used five processors of a machine whose load average was 100 to 210. No run was idle.
+
+| Run | Tests | Failures |
+|---|---|---|
+| Cluster scripts, 10 at a time, on a disk frozen for up to 5 s every 1 to 8 s. About 200 ran with the new harness | 260 | 5, beside 2 expected ones |
+| `tests/cluster`, 8 at a time, with the same stalls | 353 | 1 |
+| Scripts that must act before a job ends, with 0.5 s before each request and command | 22 | 1 |
+| Cluster tests that must do so, with 1 s before each kill | 37 | 0 |
+| The 14 of those that now slow their workers, with 0 and 3 s before each kill | 28 | 0 |
+
+| Test | Cause | At fault | Change |
+|---|---|---|---|
+| Bug 580 | `backup --timeout 1` met a stall, and named that instead of `--exclude` | The test, kind 1 | The default timeout |
+| `test_damaged_key_that_reaches_a_lagging_member_is_restored` | The Raft leader changed during the 12,000 writes, so the bit flipped on a follower | The test, kind 2 | It finds the leader after the writes |
+| `split_isolates_too_many_workers` | The delays spread its 24 cuts over 12 s. The leader then isolated only workers of the larger side for 30 s | The test, whose subject is one split; also the product, whose cause I did not examine | One command cuts all links |
+| `changed_hosts_destroy_etcd` | The first quorum took 15 s under stalls, and the limit for all members is 25 s. Without stalls all took 11 s. The script had deleted two machines' logs, so a remainder of bug 800 is not excluded | A stated limit | It prints the time, and saves the logs first |
+| `large_job_starves_behind_priorities` | Its short jobs of 0.3 processor seconds took several times as long, and filled the cluster | Starved processors | None. I first derived the arrival rate from one measured job, and it failed again, since the load changed later. A rate that follows the backlog would weaken the workload |
+| `cached_job_file_causes_refusal` | The job reached its peak after 2.3 to 3.7 s, and must within 2 s. With less load it took 0.3 to 0.4 s | Starved processors | None |
+| `client_waits_an_hour_on_lost_connection` | The submission exceeded the limit of 50 s. With less load it took 27 s. I infer that its parse was starved | A stated limit | None |
+
+**Bug 109's script.** With 12 MiB of free disk it gives CI's symptom: the job is `paused` at its final save for all 300 s, and the
+assertion fails. Another CI run had a full disk, so that is my best guess, and still unproven. Against it, such a disk should
+have failed other scripts too. The assertion now names the job's state and message, the workers, exited daemons and the free space.
+
+**Still dependent on timing.** Bug 582's script has 2.2 to 2.4 s, on the loaded machine, to stop the coordinator. A longer job would
+use up its limit of 40 s. The last three scripts of the table above need processors that are not oversubscribed.
+
+### The summary of a failure
+
+`conftest.py` writes each failure's message, the free disk space and the last 12 distinct events of its daemons. `make test` ends with the
+first three, within 4 kB; `tests/repository/test_failure_summary.py` checks that. All cluster classes now keep their logs, from before
+`cluster down`. A script that exceeds its 1,200 s gets SIGINT, and so prints where it hung. `make test` already checked the disk space first.
+
+### Changed tests
+
+"Reverted" counts the failing runs on a build without that bug's fix. For bugs 25, 113 and 121 I rewrote the faulty behavior by hand.
+
+| Test | Change | Why it is as strict | Reverted |
+|---|---|---|---|
+| Bug 320 | 300 points, whose results together fit etcd, instead of 50,000 | The same verdict and limit. A batch on the worker now fails a precondition | 2 of 2 |
+| Bug 437 | It waits for the batch in etcd instead of 12 s | The same verdict; the leader changes sooner | 2 of 2 |
+| Bug 47 | The workers are paused during `resume` | The same request on the same saved layer | 2 of 2 |
+| Bug 25 | The other workers are paused while the first disk is replaced | The second upload is now certain to be in progress | 1 of 1 |
+| Bug 113 | The worker is paused while its links are cut | The same limit, from the cut on | 1 of 1 |
+| Bug 121 | If the save before the stalled one cost over 2.5 s, it stalls a later one | The same limit. That choice precedes the verdict, and two costly saves rightly lengthen the interval | 1 of 1 |
+| Bug 509 | Open became fixed | Stricter | |
+| The tests of a killed worker for correlators, pulses, site maps, thermal states, noisy gradients and the night's families | The release build's workers run a tenth of the time until the kill. Most jobs had ended 0.7 to 3 s after their first save | The same jobs and assertions | |
+| `split_isolates_too_many_workers` | All links are cut at once | The same split. A gradual one is not its subject | |
+| Bug 165 | It chooses the damaged member after the writes | It is the Raft leader, as before, without a precondition | |
+| `test_damaged_key_that_reaches_a_lagging_member_is_restored` | The same | The same | |
+| The default of `list_unreadable_results` | 30 s instead of 5 s | Lost data stays unreadable. The nine scripts that expect an error, or whose limit on an outage included those 5 s, keep them | |
+| Bugs 9, 580 and 581; `archive_moves_results_to_drained_workers`, `failed_disk_keeps_counting_as_copy`, `scrub_error_skips_remaining_files`, `unverified_copies_count_after_restart` | The default retries for a last read, instead of 1 to 10 s | Their subject is a permanent loss or refusal | |
+| About 24 scripts with single requests for a setup step, a leader or a last read | Retries. A retried deletion may get 404, and a retried submission 200 | The same assertions on the definite response. Tests of availability, such as `slow_exports_block_other_users` and `test_unlinked_etcd_files.py`, keep their single requests | |
+| Bugs 194 and 508; `test_write_that_etcd_never_accepts_blocks_no_later_one`, `test_export_is_unavailable_while_the_holders_are_down`, `test_local_cluster_is_created_after_a_failed_start_but_not_after_the_loss_of_its_data` | They repeat a request that is refused for another cause than the expected one | Any success still fails at once, and the message is still required | |
+| `stale_zero_missing_copies_at_return`, `both_copies_are_in_one_rack`, `lost_result_is_never_reported` | A poll treats an error as "not yet" | The same timeouts | |
+| `delayed_heartbeat_causes_refusal` | It asks for the current leader, and retries the cancellation | The same outage | |
+| Three scripts that kill a daemon and then run a command; `pause_processes` | They wait for the exit or the stop | Only the setup changes | |
