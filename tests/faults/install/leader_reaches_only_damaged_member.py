@@ -14,6 +14,7 @@ import sys
 
 from cluster_helpers import start_namespace_cluster, wait_until
 from deployment_helpers import IS_CONTROL, SETUP_TIMEOUT_SECONDS
+from process_helpers import pause_processes
 
 cluster = start_namespace_cluster(machine_count=3, disk_mib=500)
 
@@ -40,7 +41,8 @@ def read_range(name, prefix):
 def damage_transaction_record():
     """Flip one bit in the database of n1, and return whether that has the record yet."""
     value = base64.b64decode(read_range("n1", "transaction")["kvs"][0]["value"])
-    with (cluster.get_data_directory("n1") / "n1-etcd/member/snap/db").open("r+b") as file:
+    etcd_pids = [pid for pid, role in cluster.list_processes("n1").items() if role == "etcd"]
+    with pause_processes(*etcd_pids), (cluster.get_data_directory("n1") / "n1-etcd/member/snap/db").open("r+b") as file:
         matches = list(re.finditer(re.escape(value[:-2]), file.read()))
         for match in matches:
             os.pwrite(file.fileno(), bytes([match[0][-1] ^ 1]), match.end() - 1)
