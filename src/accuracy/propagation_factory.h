@@ -14,4 +14,8 @@ namespace paulimesh {
 std::unique_ptr<Propagation> create_propagation(std::shared_ptr<const Program> program, const EngineOptions& options,
                                                 MemoryBudget& budget);
 
+// The same without RunResult::sampled_values, whose bounded cost a forecast must not extrapolate.
+std::unique_ptr<Propagation> create_pilot_propagation(std::shared_ptr<const Program> program,
+                                                      const EngineOptions& options, MemoryBudget& budget);
+
 }  // namespace paulimesh

@@ -38,7 +38,8 @@ Pilot measure_pilot(Program program, const EngineOptions& options, MemoryBudget&
   // Not in `budget`, whose peak is extrapolated with the term count.
   Reservation result_reservation(parent_budget);
   std::unique_ptr<Propagation> propagation;
-  run_with_heap_meter(table_reservation, [&] { propagation = create_propagation(shared_program, options, budget); });
+  run_with_heap_meter(table_reservation,
+                      [&] { propagation = create_pilot_propagation(shared_program, options, budget); });
   const Progress& progress = propagation->get_progress();
   const RunStatistics& statistics = propagation->get_statistics();
   const uint64_t segment_count = std::min(progress.step_count, kMaxSegmentCount);

@@ -21,7 +21,7 @@ RunResult select_states(const RunResult& result, std::span<const uint32_t> state
   const auto select_rows = [&](const auto& rows) { return select_state_rows(rows, state_indices); };
   // The bindings do not compile unless they name every field.
   const auto& [values, gradients, steps, operator_digest, corrections, refinement, error_scales, norm_scale,
-               budget_steps, correlator, loss_scales, rule_norm_changes] = result;
+               budget_steps, correlator, loss_scales, rule_norm_changes, sampled_values] = result;
   const auto& [cutoff, error_estimates, stop_reason, max_term_count] = refinement;
   const auto& [estimates, errors, gradient_errors] = error_estimates;
   return {select_rows(values),
@@ -38,7 +38,8 @@ RunResult select_states(const RunResult& result, std::span<const uint32_t> state
           budget_steps,
           correlator,
           select_rows(loss_scales),
-          rule_norm_changes};
+          rule_norm_changes,
+          select_rows(sampled_values)};
 }
 
 }  // namespace

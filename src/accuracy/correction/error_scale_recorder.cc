@@ -44,6 +44,23 @@
 // repetitions, or a weighted sample of them if they have over 8,192 distinct generators.
 
 namespace paulimesh {
+namespace {
+
+// The conserved terms are left out, since they lose no norm.
+std::vector<MagnitudeClass> classify_magnitudes(const Program& program) {
+  std::map<int, MagnitudeClass> classes_by_exponent;
+  for (const CompiledTerm& term : program.observable) {
+    if (term.coefficient == 0) continue;
+    auto& [mean_magnitude, term_count] = classes_by_exponent[std::ilogb(term.coefficient)];
+    mean_magnitude += (std::abs(term.coefficient) - mean_magnitude) / static_cast<double>(++term_count);
+  }
+  std::vector<MagnitudeClass> classes;
+  classes.reserve(classes_by_exponent.size());
+  for (const auto& [exponent, magnitude_class] : classes_by_exponent) classes.push_back(magnitude_class);
+  return classes;
+}
+
+}  // namespace
 
 // A term's phase changes with the sum of the angles of all rounds, and a term that one gate created is proportional to
 // that gate's angle. Below kMinSensitiveAngle, its tangent keeps such a term from being truncated.
@@ -82,6 +99,10 @@ void ErrorScaleRecorder::end_step(const ScheduledStep& step) {
   }
   NormBalance& balance = run_.balance;
   ErrorScales& scales = run_.result.error_scales;
+  if (run_.step_index == 0) {
+    scales.observable_magnitudes = classify_magnitudes(program_);
+    scales.cutoff = std::max(program_.truncation.cutoff, program_.truncation.branch_cutoff);
+  }
   balance.truncated_l2 += std::sqrt(std::max(balance.get_truncated_norm() - initial_truncated_norm_, 0.0));
   scales.truncated_l2.resize(run_.result.steps.size(), balance.truncated_l2 / operator_scale_);
   if (!program_.gradient) return;

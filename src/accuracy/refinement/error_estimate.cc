@@ -4,6 +4,7 @@
 #include <cmath>
 
 #include "accuracy/refinement/correlator_error_estimate.h"
+#include "accuracy/refinement/sample_check.h"
 #include "accuracy/refinement/value_estimator.h"
 
 // With cutoffs, an estimate is the plain value plus w times the correction. The weight w, from 0 to 1, is the one that
@@ -15,18 +16,22 @@
 //   two. It is scaled up where those are close or truncated little more. A cutoff that kept about the same terms is
 //   ignored.
 // - P, the same for the plain values, from n differences so far, and C, the largest correction so far.
-// - S, the observable's 1-norm times the root of the truncated share of its squared norm. T is the same with the steps'
+// - S, the largest sum of the 2-norms that the observable's terms can have lost (observable_size.h), and at least its
+//   1-norm times the root of the truncated share of its squared norm. T is the same with the steps'
 //   truncated 2-norms added linearly, and L is 0.75 `truncated_l1`/sqrt(terms), kept between 2T and 16T.
 // - K, the terms that the finest cutoff added to the next one's peak.
 // - B, the share of the truncated terms' value that the correction does not explain. It is 1 without a compared
 //   correction, and near 0 if P, C and U show that those terms have no value.
-// - U, the unseen error, plus (1 - w) times the correction. With a weight limit it is at least 3 S, since no cutoff
+// - U, the unseen error, plus (1 - w) times the correction, plus the excess of S on terms of at most 256 cutoffs. With
+// a weight limit it is at least 3 S, since no cutoff
 //   reveals what the limit removed.
 //
 // A value's bar is the root sum of squares of 1.5 U and the sum of these terms:
 // - For the differences between cutoffs: (0.4 + 0.75/K^(1/4)) D + 0.15 P/sqrt(n).
 // - For the correction's error: (0.4 + 1.5 (1 - w)) C + max(C - P, 0).
 // - For what all cutoffs share: B^3 (2.5 S + 0.15 L/sqrt(K)) + 0.5 T/sqrt(K) + 0.01 S.
+//
+// SampleCheck then widens the bars that the sampled values contradict.
 //
 // A derivative's bar is the largest of its D, the RMS of all derivatives' D, the plain value's bar, the derivative of
 // U, C or the difference from the next cutoff times the relative derivative of the truncated branches, and a term that
@@ -57,6 +62,23 @@ bool has_weighted_estimates(const ErrorModel& model) { return model.arithmetic_v
 std::unique_ptr<ValueEstimator> make_value_estimator(const RunResult& result, size_t state, const ErrorModel& model) {
   return (has_weighted_estimates(model) ? make_weighted_estimator : make_selecting_estimator)(result, state, model);
 }
+
+// The estimates of `runs[0]` before their check against the sampled values.
+struct ModelledSeries {
+  ModelledSeries(std::span<const ComparedRun> compared_runs, const ErrorModel& model)
+      : runs(compared_runs), added_term_counts(count_added_terms(runs)) {
+    for (size_t state = 0; state < runs[0].result->values.size(); ++state)
+      estimators.push_back(make_value_estimator(*runs[0].result, state, model));
+  }
+
+  [[nodiscard]] RepetitionEvidence collect_repetition(size_t repetition, const ErrorModel& model) const {
+    return collect_evidence(runs, repetition, added_term_counts[repetition], model);
+  }
+
+  std::span<const ComparedRun> runs;
+  std::vector<uint64_t> added_term_counts;                  // [repetition]
+  std::vector<std::unique_ptr<ValueEstimator>> estimators;  // [state]
+};
 
 void store_estimate(const ValueEstimate& estimate, size_t state, size_t repetition, ErrorEstimates& output) {
   output.estimates[state][repetition] = estimate.value;
@@ -169,13 +191,30 @@ ErrorEstimates estimate_errors(std::span<const ComparedRun> runs, const ErrorMod
   ErrorEstimates output;
   output.estimates.assign(state_count, std::vector<double>(result.steps.size()));
   output.errors = output.estimates;
-  std::vector<std::unique_ptr<ValueEstimator>> estimators(state_count);
-  for (size_t state = 0; state < state_count; ++state) estimators[state] = make_value_estimator(result, state, model);
-  const std::vector<uint64_t> added_term_counts = count_added_terms(runs);
+  const ModelledSeries finest(runs, model);
+  // A coarser run has larger errors, so a sample can show that the model fails although it cannot resolve the finest.
+  std::vector<ModelledSeries> coarser_series;
+  for (size_t index = 1; index + 1 < runs.size() && !result.sampled_values.empty(); ++index)
+    coarser_series.emplace_back(runs.subspan(index), model);
+  std::vector<SampleCheck> checks(state_count);
   for (size_t repetition = 0; repetition < result.steps.size(); ++repetition) {
-    const RepetitionEvidence evidence = collect_evidence(runs, repetition, added_term_counts[repetition], model);
+    for (const ModelledSeries& coarser : coarser_series) {
+      if (repetition >= coarser.added_term_counts.size()) continue;
+      const RepetitionEvidence evidence = coarser.collect_repetition(repetition, model);
+      for (size_t state = 0; state < state_count; ++state) {
+        checks[state].check_coarser_estimate(coarser.estimators[state]->estimate_value(evidence),
+                                             find_sampled_value(runs, state, repetition));
+      }
+    }
+    const RepetitionEvidence evidence = finest.collect_repetition(repetition, model);
     for (size_t state = 0; state < state_count; ++state) {
-      const ValueEstimate estimate = estimators[state]->estimate_value(evidence);
+      ValueEstimate estimate = finest.estimators[state]->estimate_value(evidence);
+      const double max_error =
+          model.l1_norm + std::abs(estimate.value - model.identity_coefficient) + evidence.rounding_error;
+      const double error =
+          std::min(checks[state].check_error(estimate, find_sampled_value(runs, state, repetition)), max_error);
+      if (error > estimate.error)
+        estimate = finest.estimators[state]->apply_finer_estimate(repetition, estimate.value, {estimate.value, error});
       store_estimate(estimate, state, repetition, output);
       if (repetition + 1 == result.steps.size() && state < result.gradients.size()) {
         output.gradient_errors.push_back(

@@ -5,6 +5,7 @@
 #include <ranges>
 
 #include "accuracy/correction/lag_grid.h"
+#include "accuracy/refinement/observable_size.h"
 
 namespace paulimesh {
 namespace {
@@ -21,6 +22,33 @@ constexpr double kCorrectionRoundingErrorPerLag = 1e-7;
 constexpr double kNormResolution = 1e-15;  // A smaller truncated share of the squared norm is lost in rounding.
 constexpr double kRoundingErrorPerLayer = 1e-15;
 constexpr double kMinRoundedLayerCount = 100;
+// In cutoffs. The first level at which a tolerance can be met has this ratio for the observable's largest term.
+constexpr double kMinResolvedMagnitude = 256;
+// Terms of one magnitude have equal sizes under both formulas of compute_size, up to this rounding error.
+constexpr double kSizeResolution = 0x1p-30;
+
+// `l2_norm` includes the factor RunResult::norm_scale.
+double compute_size(double l2_norm, const RunResult& result, const StepRecord& step, const ErrorModel& model) {
+  const double proportional_size = convert_to_size(l2_norm, step, model);
+  const double max_size = bound_truncated_size(result.error_scales.observable_magnitudes, l2_norm / result.norm_scale);
+  return max_size > (1 + kSizeResolution) * proportional_size ? max_size : proportional_size;
+}
+
+// Differences and corrections are dominated by the large terms of the observable, so they vouch for the small ones only
+// as far as those lose the same share of their norm. Returns what the small terms can have lost beyond that share.
+double compute_unresolved_size(const RunResult& result, const StepRecord& step, const ErrorModel& model) {
+  const ErrorScales& scales = result.error_scales;
+  const double truncated_norm = std::sqrt(step.truncated_norm_squared);
+  const double term_loss = solve_term_loss(scales.observable_magnitudes, truncated_norm / result.norm_scale);
+  if (term_loss == 0) return 0;
+  const double lost_share = (1 + kSizeResolution) * convert_to_size(truncated_norm, step, model) / model.l1_norm;
+  double size = 0;
+  for (const auto& [magnitude, term_count] : scales.observable_magnitudes) {
+    if (magnitude > kMinResolvedMagnitude * scales.cutoff) break;
+    size += static_cast<double>(term_count) * std::max(std::min(magnitude, term_loss) - lost_share * magnitude, 0.0);
+  }
+  return size;
+}
 
 }  // namespace
 
@@ -80,11 +108,12 @@ double compute_rounding_error(const StepRecord& step, const ErrorModel& model) {
 RepetitionEvidence collect_evidence(std::span<const ComparedRun> runs, size_t repetition, uint64_t added_term_count,
                                     const ErrorModel& model) {
   const StepRecord& step = runs[0].result->steps[repetition];
-  const double truncated_size = std::max(convert_to_size(std::sqrt(step.truncated_norm_squared), step, model),
+  const RunResult& result = *runs[0].result;
+  const double truncated_size = std::max(compute_size(std::sqrt(step.truncated_norm_squared), result, step, model),
                                          model.l1_norm * std::sqrt(kNormResolution));
   const std::vector<double>& truncated_l2 = runs[0].result->error_scales.truncated_l2;
   const double coherent_norm = get_cumulative_norm(truncated_l2, repetition) * runs[0].result->norm_scale;
-  const double coherent_size = std::max(truncated_size, convert_to_size(coherent_norm, step, model));
+  const double coherent_size = std::max(truncated_size, compute_size(coherent_norm, result, step, model));
   const double branch_sum = step.truncated_l1 / std::sqrt(std::max(static_cast<double>(step.term_count), 1.0));
   const double unsampled_error =
       std::clamp(kBranchSumFactor * branch_sum, kMinCoherence * coherent_size, kMaxCoherence * coherent_size);
@@ -96,6 +125,7 @@ RepetitionEvidence collect_evidence(std::span<const ComparedRun> runs, size_t re
           .comparisons = list_comparisons(runs, repetition),
           .truncated_size = truncated_size,
           .coherent_size = coherent_size,
+          .unresolved_size = compute_unresolved_size(result, step, model),
           .sample_size = sample_size,
           .unsampled_error = unsampled_error / std::sqrt(sample_size),
           .rounding_error = compute_rounding_error(step, model),

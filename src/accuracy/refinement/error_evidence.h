@@ -30,9 +30,11 @@ struct RepetitionEvidence {
   std::span<const ComparedRun> runs;
   size_t repetition = 0;
   std::vector<Comparison> comparisons;
-  double truncated_size = 0;  // The observable's 1-norm times the truncated share of the 2-norm.
+  double truncated_size = 0;  // See observable_size.h.
   double coherent_size = 0;   // The same, with the 2-norms of the growth steps added linearly.
-  double sample_size = 1;     // The number of terms that the finest cutoff added.
+  // The part of `truncated_size` that belongs to small terms of the observable, of which the cutoffs show too little.
+  double unresolved_size = 0;
+  double sample_size = 1;  // The number of terms that the finest cutoff added.
   // The error if all truncated branches of each term have one sign, over the root of `sample_size`.
   double unsampled_error = 0;
   double rounding_error = 0;

@@ -58,6 +58,7 @@ class WeightedEstimator final : public ValueEstimator {
       shift = fade_last_shift(repetition);
       unseen_error = get_cumulative_norm(scales.effective_l1, repetition) + std::abs(shift);
     }
+    unseen_error += evidence.unresolved_size;
     if (model_.has_weight_limit) unseen_error = std::max(unseen_error, kWeightLimitFactor * evidence.truncated_size);
     unseen_error = std::max(kErrorBarMargin * unseen_error, kMinResolvedError * model_.l1_norm);
 

@@ -18,7 +18,7 @@
 //    operator times `norm_scale`, by default 1. The run state's optional `pending_position_errors` has the unseen
 //    error's sums for later repetitions, and from arithmetic 6 on `pending_position_variances` has their sampling
 //    variances. With a term budget, the JSON has `budget_steps`, and `loss_scales` for the error bars. Under the layer
-//    rule it has `rule_norm_changes`.
+//    rule it has `rule_norm_changes`, and with the corrections of a cutoff `sampled_values`.
 // 5. Only for a correlator: its real and its imaginary parts, as in 3, with a row for each probe and state. The JSON's
 //    `correlator` then has `source_norm`, `probe_norm` and `state_purities`.
 
@@ -73,6 +73,7 @@ uint64_t count_result_bytes(const RunResult& result) {
   byte_count +=
       result.budget_steps.size() * sizeof(BudgetStepRecord) + result.rule_norm_changes.size() * sizeof(double);
   for (const std::vector<LossScale>& row : result.loss_scales) byte_count += row.size() * sizeof(LossScale);
+  for (const std::vector<SampledValue>& row : result.sampled_values) byte_count += row.size() * sizeof(SampledValue);
   for (const auto* matrix : list_matrices(result)) byte_count += count_matrix_bytes(*matrix);
   for (const auto* matrix : list_correlator_matrices(result)) byte_count += count_matrix_bytes(*matrix);
   return byte_count;

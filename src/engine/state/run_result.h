@@ -36,6 +36,13 @@ struct LossScale {
   bool operator==(const LossScale&) const = default;
 };
 
+// An estimate of the exact value that is independent of the truncation; see docs/accuracy.md.
+struct SampledValue {
+  double value = 0;
+  double margin = 0;  // The half-width of its confidence interval.
+  bool operator==(const SampledValue&) const = default;
+};
+
 // Best values and their error bars.
 struct ErrorEstimates {
   std::vector<std::vector<double>> estimates;        // [state][repetition]
@@ -52,6 +59,13 @@ struct Refinement {
   std::string stop_reason;         // Empty until the run has finished.
   uint64_t max_term_count = 0;     // The level's term budget; 0 if it has none.
   bool operator==(const Refinement&) const = default;
+};
+
+// Terms of an observable whose coefficients have one binary exponent.
+struct MagnitudeClass {
+  double mean_magnitude = 0;
+  uint64_t term_count = 0;
+  bool operator==(const MagnitudeClass&) const = default;
 };
 
 // What the error bars need of a run apart from its values and steps; see docs/accuracy.md.
@@ -79,6 +93,9 @@ struct ErrorScales {
   // value.
   double branch_l1 = 0;
   std::vector<double> branch_derivative_l1;
+  // The observable's terms by ascending binary exponent, and the run's larger cutoff in their units.
+  std::vector<MagnitudeClass> observable_magnitudes;
+  double cutoff = 0;
   bool operator==(const ErrorScales&) const = default;
 };
 
@@ -112,6 +129,8 @@ struct RunResult {
   std::vector<std::vector<LossScale>> loss_scales{};
   // [repetition]: as in BudgetStepRecord, for the layer rule. It ends with the last repetition under that rule.
   std::vector<double> rule_norm_changes{};
+  // [state][repetition]; empty without corrections. The rows end where the sample has become too noisy.
+  std::vector<std::vector<SampledValue>> sampled_values{};
   bool operator==(const RunResult&) const = default;
 };
 
@@ -150,12 +169,14 @@ struct CapacityError {
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(StepRecord, term_count, retained_norm_squared, truncated_norm_squared, truncated_l1,
                                    damped_norm_squared, layer)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ErrorEstimates, estimates, errors, gradient_errors)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(MagnitudeClass, mean_magnitude, term_count)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(ErrorScales, truncated_l2, tangent_l2, parameter_sensitivities,
                                                 effective_l1, residual_l1, corrected_lag_count, hub_derivative_l1,
                                                 branch_l1, branch_derivative_l1, position_errors, dropped_derivative_l2,
-                                                source_derivative_l1)
+                                                source_derivative_l1, observable_magnitudes, cutoff)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Refinement, cutoff, error_estimates, stop_reason, max_term_count)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(CorrelatorValues, values, imaginary_values, source_norm, probe_norm, state_purities)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(SampledValue, value, margin)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(LossScale, total, faded)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(BudgetStepRecord, rule_norm_change, threshold)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(RunStatistics, peak_term_count, peak_stored_term_count,
@@ -187,6 +208,7 @@ inline void to_json(nlohmann::json& json, const RunResult& result) {
   if (!result.budget_steps.empty()) json["budget_steps"] = result.budget_steps;
   if (!result.rule_norm_changes.empty()) json["rule_norm_changes"] = result.rule_norm_changes;
   if (!result.loss_scales.empty()) json["loss_scales"] = result.loss_scales;
+  if (!result.sampled_values.empty()) json["sampled_values"] = result.sampled_values;
   if (!result.correlator.state_purities.empty()) json["correlator"] = result.correlator;
 }
 
@@ -198,6 +220,7 @@ inline void from_json(const nlohmann::json& json, RunResult& result) {
   read_field("budget_steps", result.budget_steps);
   read_field("rule_norm_changes", result.rule_norm_changes);
   read_field("loss_scales", result.loss_scales);
+  read_field("sampled_values", result.sampled_values);
   read_field("correlator", result.correlator);
 }
 
