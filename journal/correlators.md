@@ -96,6 +96,7 @@ constants that cover all errors, the geometric mean of a bar over the largest er
 The second was chosen, and needs no other probe. With the final constants the largest error was 0.86 bars. The largest bar
 of a step is typically 17 to 85 times its largest error, so the bars are cautious. Held-out problems with exact values (five
 correlators on a chain of 5 sites with U = 6, and the connected 3x4 map) reached 0.55 bars.
+Small time steps refuted these bars, and [bug 1200](bug-1200-correlator-bars-miss-coherent-losses.md) replaced S and the constants.
 
 **Hubs.** Those bars had no unseen error. In 150 jobs of two central spins with 2 to 60 bath spins each, all cutoffs can drop the same
 branches. Where the [hub analysis](../docs/accuracy.md#unseen-error) finds a hub, the bar now adds `truncated_l1` times the probe's norm.

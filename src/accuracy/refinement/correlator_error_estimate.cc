@@ -9,7 +9,7 @@ namespace paulimesh {
 namespace {
 
 // A constant of the bar, for the maximally mixed state and for a pure one. They are calibrated in
-// journal/correlators.md.
+// journal/bug-1200-correlator-bars-miss-coherent-losses.md.
 struct StateFactor {
   double mixed_state;
   double pure_state;
@@ -19,15 +19,19 @@ struct StateFactor {
   }
 };
 
-// These multiply the truncated size.
+// These multiply the coherent size, in which the 2-norms that the growth steps truncated add linearly. That bounds the
+// 2-norm of the operator's error. The truncated size adds them in quadrature, and so falls with the time step although
+// successive steps lose the same strings.
 struct CorrelatorBarFactors {
-  StateFactor variation;   // With the root of the value's relative variation so far.
-  StateFactor uncompared;  // Alone, where no coarser cutoff shows the error.
   double constant;
+  // With the root of the value's relative variation so far, which is 0 until the operator reaches the probe.
+  StateFactor variation;
+  StateFactor saturation;  // The limit of that product.
+  StateFactor uncompared;  // Alone, where no coarser cutoff shows the error.
 };
 
-constexpr CorrelatorBarFactors kLinearBarFactors{{0.25, 1.5}, {1, 4}, 0.01};
-constexpr CorrelatorBarFactors kQuadraticBarFactors{{1.5, 5}, {1, 10}, 0.05};
+constexpr CorrelatorBarFactors kLinearBarFactors{0.01, {0.25, 80}, {0.25, 2.75}, {1, 4}};
+constexpr CorrelatorBarFactors kQuadraticBarFactors{0.05, {0.75, 1000}, {0.75, 4}, {1, 10}};
 constexpr StateFactor kTermCountBarFactor{5, 22};  // Over the root of the term count.
 constexpr double kCorrelatorDifferenceFactor = 1.25;
 constexpr double kMinTruncatedShare = 1e-15;  // A smaller one is lost in rounding.
@@ -56,8 +60,8 @@ std::vector<std::vector<double>> compare_correlator_runs(std::span<const Compare
   std::vector<std::vector<double>> errors(row_count);
   // Differences pass through zero as time goes on, so the largest ones so far count.
   std::vector<double> differences(row_count);
-  // A single repetition can be a whole evolution, whose variation is unknown.
-  std::vector<double> variations(row_count, count_correlator_repetitions(result) == 1 ? scale : 0);
+  std::vector<double> variations(row_count);
+  const bool is_single_repetition = count_correlator_repetitions(result) == 1;
   uint64_t peak_term_count = 1;
   for (size_t repetition = 0; repetition < count_correlator_repetitions(result); ++repetition) {
     const StepRecord& step = result.steps[repetition];
@@ -68,6 +72,8 @@ std::vector<std::vector<double>> compare_correlator_runs(std::span<const Compare
     const ErrorModel value_model{.l1_norm = scale};
     const double truncated_size = std::max(convert_to_size(std::sqrt(step.truncated_norm_squared), step, value_model),
                                            scale * std::sqrt(kMinTruncatedShare));
+    const double coherent_norm = get_cumulative_norm(result.error_scales.truncated_l2, repetition) * result.norm_scale;
+    const double coherent_size = std::max(truncated_size, convert_to_size(coherent_norm, step, value_model));
     const double rigorous_bound =
         correlator.probe_norm * step.truncated_l1 * (1 + step.truncated_l1 / correlator.source_norm);
     // At a hub, all cutoffs can truncate the same many branches of one sign. No error exceeds the range of the value.
@@ -80,14 +86,18 @@ std::vector<std::vector<double>> compare_correlator_runs(std::span<const Compare
       }
       variations[row] = std::max(variations[row], measure_correlator_distance(result, repetition, result, 0, row));
       const double purity = correlator.state_purities[row % correlator.state_purities.size()];
-      double error =
-          kCorrelatorDifferenceFactor * differences[row] +
-          truncated_size *
-              (factors.variation.interpolate_factor(purity) * std::sqrt(variations[row] / scale) +
-               kTermCountBarFactor.interpolate_factor(purity) / std::sqrt(static_cast<double>(peak_term_count)) +
-               factors.constant);
-      if (comparisons.empty() || model.has_weight_limit)
-        error = std::max(error, truncated_size * factors.uncompared.interpolate_factor(purity));
+      // The first repetition can be a whole evolution, whose variation is unknown.
+      const double relative_variation = repetition == 0 ? 1 : variations[row] / scale;
+      const double variation_factor =
+          std::min(factors.variation.interpolate_factor(purity) * std::sqrt(relative_variation),
+                   factors.saturation.interpolate_factor(purity));
+      const double term_count_factor =
+          kTermCountBarFactor.interpolate_factor(purity) / std::sqrt(static_cast<double>(peak_term_count));
+      double error = kCorrelatorDifferenceFactor * differences[row] +
+                     coherent_size * (factors.constant + variation_factor + term_count_factor);
+      // The differences of a single repetition can vanish by chance.
+      if (comparisons.empty() || model.has_weight_limit || is_single_repetition)
+        error = std::max(error, coherent_size * factors.uncompared.interpolate_factor(purity));
       errors[row].push_back(std::min(error + unseen_error, rigorous_bound) + compute_rounding_error(step, value_model));
     }
   }
