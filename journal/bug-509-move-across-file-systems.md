@@ -18,6 +18,9 @@
 | To a worker's file, after the unlink | After the sync of the directory, the worker opens the file by its path, and compares its size and modification time with those of the one that it wrote |
 | To a worker's file, in the directory that it has created again | The start with the new path imports them. This was a manual step |
 
+A model tester then put a symbolic link to the copy at the previous path, which made both rescues take the move for single
+deletions. They now test whether the open `_disk-id` or `cluster.lock` has been deleted, instead of its path.
+
 A member with restored files starts no cluster until its supervisor restarts. Otherwise the cluster would go on confirming
 jobs at a path that the operator believes to be empty.
 

@@ -1,5 +1,6 @@
 #include "launcher/deleted_etcd_files.h"
 
+#include <fcntl.h>
 #include <sys/stat.h>
 
 #include <condition_variable>
@@ -20,7 +21,7 @@ namespace paulimesh {
 namespace {
 
 constexpr std::chrono::milliseconds kHolderPollInterval{500};
-// A recursive deletion reaches the configuration file in any order. If that stays, only a member's data was deleted.
+// A recursive deletion reaches kClusterLockName in any order. If that stays, only a member's data was deleted.
 constexpr std::chrono::seconds kDeletedMemberRetention{60};
 constexpr std::string_view kDeletedSuffix = " (deleted)";
 
@@ -38,21 +39,21 @@ struct HeldMember {
   std::chrono::steady_clock::time_point link_time{};
 };
 
-void update_held_member(HeldMember& member, const std::filesystem::path& config_path) {
+void update_held_member(HeldMember& member, const std::filesystem::path& config_path, bool is_cluster_deleted) {
   const auto now = std::chrono::steady_clock::now();
   if (is_on_same_file_system(member.directory, config_path)) member.watcher.watch_directory(member.directory);
   if (member.watcher.check_links()) {
     member.link_time = now;
-  } else if (std::filesystem::exists(config_path) &&
+  } else if (!is_cluster_deleted &&
              (now > member.link_time + kDeletedMemberRetention || is_etcd_log_locked(member.directory) == true)) {
     member.watcher.release_files();
   }
 }
 
-// Returns the descriptors' paths by the files' previous paths below `member/`.
-std::map<std::filesystem::path, std::filesystem::path> list_deleted_member_files(
-    pid_t pid, const std::filesystem::path& data_directory) {
-  const std::string prefix = data_directory / "member/";
+// Returns the descriptors' paths by the files' previous paths below `directory`.
+std::map<std::filesystem::path, std::filesystem::path> list_deleted_files(pid_t pid,
+                                                                          const std::filesystem::path& directory) {
+  const std::string prefix = directory / "";
   std::map<std::filesystem::path, std::filesystem::path> files;
   std::error_code error;  // The process may close a file, or exit.
   const std::filesystem::directory_iterator end;
@@ -69,15 +70,21 @@ std::map<std::filesystem::path, std::filesystem::path> list_deleted_member_files
 
 void hold_etcd_files(const std::stop_token& stop_token, const std::filesystem::path& config_path,
                      const std::vector<std::filesystem::path>& etcd_directories) {
+  if (etcd_directories.empty()) return;
+  const int descriptor = open((config_path.parent_path() / kClusterLockName).c_str(), O_PATH | O_CLOEXEC);
+  if (descriptor < 0) return;
+  const FileDescriptor lock_file(descriptor);
   std::deque<HeldMember> members;
   for (const std::filesystem::path& directory : etcd_directories) members.emplace_back().directory = directory;
   std::mutex mutex;
   std::condition_variable_any stopped;
   std::unique_lock lock(mutex);
-  while (!members.empty() && !stop_token.stop_requested()) {
+  while (!stop_token.stop_requested()) {
+    struct stat status {};
+    const bool is_cluster_deleted = fstat(descriptor, &status) == 0 && status.st_nlink == 0;
     for (HeldMember& member : members) {
       try {
-        update_held_member(member, config_path);
+        update_held_member(member, config_path, is_cluster_deleted);
       } catch (const std::system_error&) {
         continue;  // The open files stay, and the next poll repeats the update.
       }
@@ -86,15 +93,19 @@ void hold_etcd_files(const std::stop_token& stop_token, const std::filesystem::p
   }
 }
 
+bool holds_deleted_cluster_directory(pid_t pid, const std::filesystem::path& cluster_directory) {
+  return list_deleted_files(pid, cluster_directory).contains(kClusterLockName);
+}
+
 bool holds_deleted_etcd_files(pid_t pid, const std::filesystem::path& previous_directory) {
-  return list_deleted_member_files(pid, previous_directory).contains("snap/db");
+  return list_deleted_files(pid, previous_directory / "member").contains("snap/db");
 }
 
 void import_deleted_etcd_files(pid_t pid, const std::filesystem::path& previous_directory,
                                const std::filesystem::path& data_directory) {
   const std::filesystem::path link_directory = data_directory / "unlinked";
   std::filesystem::remove_all(link_directory);
-  for (const auto& [name, descriptor_path] : list_deleted_member_files(pid, previous_directory)) {
+  for (const auto& [name, descriptor_path] : list_deleted_files(pid, previous_directory / "member")) {
     create_synced_directory((link_directory / "member" / name).parent_path());
     std::filesystem::create_symlink(descriptor_path, link_directory / "member" / name);
   }

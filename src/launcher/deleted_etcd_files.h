@@ -12,10 +12,15 @@
 
 namespace paulimesh {
 
-// Keeps the files of the members in `etcd_directories` open until the stop request.
+// Exists in a local cluster's directory from its creation, and is never replaced.
+inline constexpr const char* kClusterLockName = "cluster.lock";
+
+// Keeps that file, and those of the members in `etcd_directories`, open until the stop request.
 void hold_etcd_files(const std::stop_token& stop_token, const std::filesystem::path& config_path,
                      const std::vector<std::filesystem::path>& etcd_directories);
 
+// Returns whether the cluster directory of the coordinator `pid` has been deleted, whatever has its path now.
+bool holds_deleted_cluster_directory(pid_t pid, const std::filesystem::path& cluster_directory);
 // Returns whether the process `pid` holds a deleted database of `previous_directory`.
 bool holds_deleted_etcd_files(pid_t pid, const std::filesystem::path& previous_directory);
 

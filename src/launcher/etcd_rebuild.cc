@@ -10,6 +10,7 @@
 #include "launcher/files.h"
 #include "launcher/protobuf_message.h"
 #include "logging/log.h"
+#include "storage/file_copy.h"
 #include "storage/locked_directory.h"
 
 namespace paulimesh {
@@ -84,7 +85,13 @@ std::filesystem::path replace_member_data(const std::filesystem::path& data_dire
   const std::filesystem::path directory = data_directory / "rebuilt.tmp";
   std::filesystem::remove_all(directory);
   std::filesystem::remove_all(data_directory / kRebuiltName);
-  write_files(directory);
+  try {
+    write_files(directory);
+  } catch (const std::system_error&) {
+    std::error_code error;
+    std::filesystem::remove_all(directory, error);  // It may have filled the disk.
+    throw;
+  }
   sync_path(directory / "snap/db");
   sync_path(directory / "snap");
   sync_path(directory);
@@ -140,7 +147,7 @@ void rebuild_as_only_member(const std::filesystem::path& data_directory, const s
                            encode_field(1, update_crc32c(0, snapshot)) + encode_field(2, snapshot));
         write_private_file(directory / fmt::format("wal/{0:016x}-{0:016x}.wal", 0),
                            encode_log_segment(log, snapshot_index, membership));
-        std::filesystem::copy_file(source_path, directory / "snap/db");
+        copy_whole_file(source_path, directory / "snap/db");
       });
   log_event("etcd_cluster_rebuilt", {{"name", name}, {"previous_data", previous_path}});
 }
@@ -178,7 +185,7 @@ void restore_linked_database(const std::filesystem::path& data_directory) {
   const std::filesystem::path previous_path =
       replace_member_data(data_directory, [&](const std::filesystem::path& directory) {
         std::filesystem::create_directories(directory / "snap");
-        std::filesystem::copy_file(get_database_link_path(data_directory), directory / "snap/db");
+        copy_whole_file(get_database_link_path(data_directory), directory / "snap/db");
       });
   log_warning("etcd_database_restored", {{"path", data_directory}, {"previous_data", previous_path}});
 }
@@ -187,7 +194,7 @@ void copy_member_data(const std::filesystem::path& source_directory, const std::
   create_synced_directory(data_directory);
   const std::filesystem::path previous_path =
       replace_member_data(data_directory, [&](const std::filesystem::path& directory) {
-        std::filesystem::copy(source_directory / "member", directory, std::filesystem::copy_options::recursive);
+        copy_whole_directory(source_directory / "member", directory);
         for (const auto& entry : std::filesystem::recursive_directory_iterator(directory)) sync_path(entry.path());
         remove_identity_marker(data_directory);
       });

@@ -44,7 +44,6 @@ using WorkerEntries = std::map<std::string, Json>;
 
 constexpr const char* kLoopbackHost = "127.0.0.1";
 constexpr const char* kConfigName = "cluster.json";
-constexpr const char* kLockName = "cluster.lock";
 
 std::filesystem::path get_cluster_directory(const Json& entry) {
   return std::filesystem::path(entry.at("data_directory").get<std::string>()).parent_path();
@@ -97,7 +96,10 @@ void record_unlisted_processes(Json& entries, const std::filesystem::path& direc
 bool has_moved_processes(const Json& entries, const std::filesystem::path& directory) {
   return std::ranges::any_of(entries, [&](const Json& entry) {
     std::error_code error;
-    return !entry.at("pid").is_null() && !std::filesystem::equivalent(get_cluster_directory(entry), directory, error);
+    if (entry.at("pid").is_null()) return false;
+    return !std::filesystem::equivalent(get_cluster_directory(entry), directory, error) ||
+           (entry.at("role") == kCoordinatorRole &&
+            holds_deleted_cluster_directory(entry["pid"], get_cluster_directory(entry)));
   });
 }
 
@@ -459,7 +461,7 @@ std::filesystem::path start_local_cluster(const LocalClusterOptions& options) {
   stop_renamed_cluster(std::filesystem::weakly_canonical(std::filesystem::absolute(options.directory)));
   create_synced_directory(options.directory);
   const std::filesystem::path directory = std::filesystem::canonical(options.directory);
-  const FileLock lock(directory / kLockName);
+  const FileLock lock(directory / kClusterLockName);
   lock.acquire_lock();
   const bool is_new = !std::filesystem::exists(directory / kConfigName);
   LocalCluster cluster(directory, options);
@@ -477,7 +479,7 @@ void stop_local_cluster(const std::filesystem::path& directory) {
   if (!std::filesystem::exists(directory / kConfigName)) {
     throw InvalidInput(fmt::format("--directory: {} contains no {}", directory.string(), kConfigName));
   }
-  const FileLock lock(directory / kLockName);
+  const FileLock lock(directory / kClusterLockName);
   lock.acquire_lock();
   stop_and_import_writes(read_cluster_document(directory / kConfigName).at("processes"), directory);
   clear_cluster_host(directory);

@@ -281,29 +281,45 @@ bool has_later_worker_file(const std::filesystem::path& directory, const std::fi
   return false;
 }
 
-// Throws if the directory is a copy that has never run, and the same machine has since written to the original. With
-// another `host`, it is a backup on a spare machine.
-void check_copy_is_current(const MachineConfig& machine) {
+// Returns false unless `other` is the original or a copy of the machine's directory. With another `host`, it is a
+// backup on a spare machine. Throws if it has writes that the machine's directory lacks.
+bool compare_with_other_directory(const MachineConfig& machine, const std::filesystem::path& other) {
   const std::filesystem::path directory = machine.get_directory();
+  const Json state = read_optional_state(other);
+  std::error_code error;
+  if (std::filesystem::equivalent(other, directory, error) || !state.contains("directory_id") ||
+      state["directory_id"] != read_directory_id(directory) ||
+      state.value(Json::json_pointer("/configuration/host"), "") != machine.host)
+    return false;
+  const std::string etcd_name = machine.name + "-etcd";
+  const bool lacks_etcd_write =
+      machine.roles.contains(kEtcdRole) &&
+      !includes_disk(read_disk_contents(directory / etcd_name), read_disk_contents(other / etcd_name));
+  if (!lacks_etcd_write && !has_later_worker_file(other, directory)) return true;
+  throw std::runtime_error(
+      fmt::format("{0} is an outdated copy of {1}, which has later writes; use that directory, or copy it again. To "
+                  "give those writes up, delete {1}/processes.json",
+                  directory.string(), other.string()));
+}
+
+// The state file of a copy that has never run names its original. The original then gets the path of its successor.
+void check_copy_is_current(const MachineConfig& machine) {
+  constexpr const char* kSuccessorName = "superseded-by";
+  const std::filesystem::path successor_path = machine.get_directory() / kSuccessorName;
+  if (std::filesystem::exists(successor_path)) {
+    compare_with_other_directory(machine, read_text_file(successor_path));
+    std::filesystem::remove(successor_path);
+  }
   const Json entries = read_state(machine).at("processes");
   if (entries.empty()) return;
   const std::filesystem::path original =
       std::filesystem::path(entries[0].at("data_directory").get<std::string>()).parent_path();
-  const Json state = read_optional_state(original);
-  std::error_code error;
-  if (std::filesystem::equivalent(original, directory, error) || !state.contains("directory_id") ||
-      state["directory_id"] != read_directory_id(directory) ||
-      state.value(Json::json_pointer("/configuration/host"), "") != machine.host)
-    return;
-  const std::string etcd_name = machine.name + "-etcd";
-  const bool lacks_etcd_write =
-      machine.roles.contains(kEtcdRole) &&
-      !includes_disk(read_disk_contents(directory / etcd_name), read_disk_contents(original / etcd_name));
-  if (!lacks_etcd_write && !has_later_worker_file(original, directory)) return;
-  throw std::runtime_error(
-      fmt::format("{0} is an outdated copy of {1}, which has later writes; copy it again. To give those up, delete "
-                  "{1}/processes.json",
-                  directory.string(), original.string()));
+  if (!compare_with_other_directory(machine, original)) return;
+  try {
+    write_private_file(original / kSuccessorName, machine.get_directory().string());
+  } catch (const std::system_error& error) {  // The previous disk may be full or read-only.
+    log_warning("state_not_stored", {{"message", error.what()}});
+  }
 }
 
 // `host` need not be an address of this machine, as behind NAT. Machines with the same `host` may share the port.

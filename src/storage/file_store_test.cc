@@ -372,6 +372,21 @@ TEST(FileStoreTest, RestoresRecentFilesOnlyIfTheWholeDirectoryIsDeleted) {
   std::filesystem::remove_all(root);
 }
 
+TEST(FileStoreTest, RestoresRecentFilesIntoACopyThatHasTakenThePath) {
+  std::string directory = testing::TempDir() + "paulimesh-store-XXXXXX";
+  const std::filesystem::path root = mkdtemp(directory.data());
+  const auto disk = open_posix_file_system(root / "files");
+  FileStore store(*disk);
+  disk->list_files();
+  std::filesystem::copy(root / "files", root / "copy");
+  const FileReference reference = write_file(store, "a");
+  std::filesystem::remove_all(root / "files");
+  std::filesystem::create_directory_symlink(root / "copy", root / "files");
+  EXPECT_TRUE(disk->list_files().contains("a"));
+  EXPECT_EQ(read_file(store, reference), kRecords);
+  std::filesystem::remove_all(root);
+}
+
 TEST(FileServerTest, TransfersFilesAndRejectsInvalidRequests) {
   SimulatedFileSystem disk;
   FileStore store(disk);

@@ -11,6 +11,7 @@
 #include <array>
 
 #include "logging/log.h"
+#include "storage/file_copy.h"
 #include "storage/system_call.h"
 
 namespace paulimesh {
@@ -77,7 +78,7 @@ void copy_hidden_files(const FileDescriptor& source, const FileDescriptor& desti
       if (fs::exists(destination_path / name)) return true;
       if (fs::file_size(source_path / name) > get_usable_bytes(destination.get_value()))
         throw std::system_error(ENOSPC, std::generic_category());
-      fs::copy_file(source_path / name, temporary_path, fs::copy_options::overwrite_existing);
+      copy_whole_file(source_path / name, temporary_path);
       sync_path(temporary_path);
       fs::rename(temporary_path, destination_path / name);
       return true;

@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "logging/log.h"
+#include "storage/file_copy.h"
 #include "storage/locked_directory.h"
 
 namespace paulimesh {
@@ -82,7 +83,7 @@ bool RecentFiles::restore_file(OpenFile& file, const std::filesystem::path& dire
   if (is_directory_deleted) {
     const std::filesystem::path temporary_path = directory / "_partial-restore";
     try {
-      std::filesystem::copy_file(descriptor_path, temporary_path, std::filesystem::copy_options::overwrite_existing);
+      copy_whole_file(descriptor_path, temporary_path);
       sync_path(temporary_path);
       std::filesystem::rename(temporary_path, path);
       sync_path(directory);
@@ -93,19 +94,24 @@ bool RecentFiles::restore_file(OpenFile& file, const std::filesystem::path& dire
       std::filesystem::remove(temporary_path, error);
     }
   }
-  return Clock::now() < *file.deletion_time + kDeletedFileRetention;
+  return is_directory_deleted || Clock::now() < *file.deletion_time + kDeletedFileRetention;
 }
 
 void RecentFiles::restore_deleted_files(const std::filesystem::path& directory) {
   const std::scoped_lock restore_lock(restore_mutex_);
+  // The path may lead to the copy by now, through a symbolic link or a mount.
   std::error_code error;
-  const bool has_disk_id = std::filesystem::exists(directory / kDiskIdName, error);
+  const bool is_directory_deleted =
+      (disk_id_file_ && is_file_deleted(*disk_id_file_)) || !std::filesystem::exists(directory / kDiskIdName, error);
   for (const std::weak_ptr<OpenFile>& entry : list_open_files()) {
     const std::shared_ptr<OpenFile> file = entry.lock();
-    if (!file || restore_file(*file, directory, !has_disk_id)) continue;
+    if (!file || restore_file(*file, directory, is_directory_deleted)) continue;
     const std::scoped_lock removal_lock(mutex_);
     files_.remove(file);
   }
+  if (disk_id_file_ && has_deleted_file()) return;
+  if (const int descriptor = open((directory / kDiskIdName).c_str(), O_PATH | O_CLOEXEC); descriptor >= 0)
+    disk_id_file_.emplace(descriptor);
 }
 
 }  // namespace paulimesh

@@ -30,7 +30,7 @@ class RecentFiles {
 
   // Returns whether another process has deleted one of the files from a worker's directory.
   bool has_deleted_file();
-  // Restores the deleted files if `directory` has also lost kDiskIdName. Closes those that were moved or deleted
+  // Restores the deleted files if kDiskIdName has been deleted too. Closes those that were moved or deleted
   // singly.
   void restore_deleted_files(const std::filesystem::path& directory);
 
@@ -50,6 +50,7 @@ class RecentFiles {
 
   size_t max_file_count_;
   std::mutex restore_mutex_;
+  std::optional<FileDescriptor> disk_id_file_;  // Needs `restore_mutex_`.
   std::atomic<bool> has_seen_disk_id_ = false;  // The directory of a backup has none.
   std::mutex mutex_;                            // Never held during a system call, which may hang.
   std::list<std::shared_ptr<OpenFile>> files_;  // The oldest is first.

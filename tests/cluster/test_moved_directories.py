@@ -1,5 +1,6 @@
 """Confirmed writes survive a copy or a move of the data beside running daemons."""
 
+import contextlib
 import shutil
 import subprocess
 
@@ -20,7 +21,7 @@ def list_open_paths(pid):
     return subprocess.run(["ls", "-l", f"/proc/{pid}/fd"], capture_output=True, text=True, check=False).stdout
 
 
-def move_with_job_in_between(cluster):
+def move_with_job_in_between(cluster, leaves_link=False):
     """Copy and delete the directory, as `mv` does. Return the id and the terms of a job that ends between the two."""
     previous_directory, new_directory = cluster.directory, cluster.directory.with_name("moved")
     pid = cluster.get_processes()["coordinator-0"]["pid"]
@@ -29,16 +30,27 @@ def move_with_job_in_between(cluster):
     job_id = cluster.submit_job(KEPT_JOB)
     cluster.wait_for_result(job_id)
     terms = export_terms(cluster, job_id)
-    shutil.rmtree(previous_directory, ignore_errors=True)  # The workers create the path again.
+    # Paused workers do not create the path again before the link.
+    with cluster.pause_processes(*cluster.list_names("worker")) if leaves_link else contextlib.nullcontext():
+        # etcd may add a file meanwhile.
+        wait_until(
+            lambda: (
+                shutil.rmtree(previous_directory, ignore_errors=True)
+                or not (leaves_link and previous_directory.exists())
+            ),
+            "the directory is deleted",
+        )
+        if leaves_link:
+            previous_directory.symlink_to(new_directory)
     cluster.directory, cluster.config_path = new_directory, new_directory / "cluster.json"
     return job_id, terms
 
 
-@pytest.mark.parametrize("stops_first", [False, True])
-def test_local_cluster_keeps_a_job_that_ends_during_its_move(start_cluster, stops_first):
+@pytest.mark.parametrize(("stops_first", "leaves_link"), [(False, False), (True, False), (False, True)])
+def test_local_cluster_keeps_a_job_that_ends_during_its_move(start_cluster, stops_first, leaves_link):
     """Bug 509."""
     cluster = start_cluster(2)
-    job_id, expected_terms = move_with_job_in_between(cluster)
+    job_id, expected_terms = move_with_job_in_between(cluster, leaves_link)
     if stops_first:
         cluster.stop_processes()
     cluster.start_processes()
@@ -76,6 +88,10 @@ def test_machine_starts_from_no_outdated_copy_of_its_directory(tmp_path):
         copy_directory(tmp_path / "data", tmp_path / "copy")
         start_from_copy(exit_code=0)
         assert deployment.client.wait_for_result(job_id) == expected_result
+        deployment.client.wait_for_result(deployment.client.submit_job(make_chain_job(repeat=3)))
+        run_binary("machine", "stop", copy_path, "--name", "a")
+        start = run_binary("machine", "start", deployment.path, "--name", "a", "--background", exit_code=1)
+        assert "is an outdated copy" in start.stderr
     finally:
         subprocess.run([get_binary(), "machine", "stop", copy_path, "--name", "a"], check=False)
         deployment.stop_machines("a")

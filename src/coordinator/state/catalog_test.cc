@@ -394,6 +394,25 @@ TEST_F(CatalogTest, UnknownFilesDoNotDelayADrain) {
   EXPECT_TRUE(is_drained(state, state.workers.at("w0")));
 }
 
+TEST_F(CatalogTest, FilesOfMissingWritesLeaveADrainingWorker) {
+  finish_kept_job();
+  const Records outdated_records = cluster.etcd;
+  const std::string job_id = finish_kept_job();
+  start_from_records(outdated_records);
+  accept_catalog(state);
+  cluster.advance_time(1);
+  const std::string name = list_unknown_files(state, job_id).at(0);
+  const std::vector<WorkerState*> holders = state.files.at(job_id).at(name).holders;
+  for (WorkerState* holder : holders) {
+    holder->record.is_draining = true;
+    recount_files(state, *holder);
+  }
+  EXPECT_FALSE(is_drained(state, *holders.at(0)));
+  ASSERT_TRUE(
+      cluster.run_until([&] { return is_drained(state, *holders.at(0)) && is_drained(state, *holders.at(1)); }));
+  EXPECT_EQ(count_copies(state, name, false), 2);
+}
+
 TEST_F(CatalogTest, AJobFailsBeforeItsRecordExceedsTheRequestLimitOfEtcd) {
   constexpr size_t kMaxRequestBytes = 3 << 19;
   SimulatedJob sweep{.thread_seconds = 1000};

@@ -288,6 +288,15 @@ bool reconcile_job_files(ClusterState& state, const std::string& job_id) {
     } else if (is_durable && state.has_loaded_finished_jobs && is_garbage(state, files, name)) {
       // Until all records are read, the file's manifest may be stored under a damaged key.
       file.is_unknown = !is_deletable(state, name);
+      // The missing writes may name it, so it leaves a draining worker like any other file.
+      if (file.is_unknown && is_of_incomplete_term(state, name) && count_copies(state, name, false) < 2 &&
+          std::ranges::any_of(file.holders, [](const WorkerState* holder) { return holder->record.is_draining; })) {
+        JobRecord record;
+        record.id = job_id;
+        order_copies(state, {name}, file, record, true);
+        state.jobs_with_missing_copies.insert(job_id);
+        continue;
+      }
       for (WorkerState* holder : file.holders) {
         if (file.is_unknown || state.catalog.is_behind()) break;
         if (holder->files_to_delete.insert(name).second) mark_worker_changed(state, *holder);
@@ -367,7 +376,8 @@ bool is_drained(const ClusterState& state, const WorkerState& worker) {
   if (worker.report.unreadable_file_count > 0 && count_under_replicated_jobs(state) != 0) return false;
   const uint32_t copy_count = get_required_copy_count(state, 2);
   return std::ranges::all_of(worker.file_names, [&](const std::string& name) {
-    return count_verified_copies(state, name) >= copy_count || is_unknown_file(state, name);
+    return count_verified_copies(state, name) >= copy_count ||
+           (is_unknown_file(state, name) && !is_of_incomplete_term(state, name));
   });
 }
 

@@ -52,12 +52,6 @@ bool has_tombstone(const ClusterState& state, const std::string& file_name) {
   return (deletion != index.deleted_jobs.end() && deletion->first == job_id) || index.file_names.contains(file_name);
 }
 
-// Whether the catalog may lack writes of the term in which the file was named.
-bool is_of_incomplete_term(const ClusterState& state, const std::string& file_name) {
-  const uint64_t incomplete_term = state.cluster.incomplete_term;
-  return incomplete_term > 0 && get_number_term(parse_file_number(state, file_name)) <= incomplete_term;
-}
-
 // A refusal can keep an intermediate save as its operator, so those count only if the catalog has all writes.
 bool is_recomputable(const ClusterState& state, const std::string& file_name) {
   return is_intermediate_file(file_name) && !is_of_incomplete_term(state, file_name);
@@ -91,6 +85,11 @@ void discard_files(ClusterState& state, const std::string& job_id, const std::ve
 }
 
 }  // namespace
+
+bool is_of_incomplete_term(const ClusterState& state, const std::string& file_name) {
+  const uint64_t incomplete_term = state.cluster.incomplete_term;
+  return incomplete_term > 0 && get_number_term(parse_file_number(state, file_name)) <= incomplete_term;
+}
 
 void add_job_tombstone(ClusterState& state, const std::string& job_id) {
   store_tombstone(state, {.job_id = job_id, .is_job_deleted = true}, true);

@@ -30,4 +30,7 @@ void delete_old_tombstones(ClusterState& state);
 // Whether a file to which no durable record refers may be deleted. Otherwise it is unknown.
 bool is_deletable(const ClusterState& state, const std::string& file_name);
 
+// Whether the catalog may lack writes of the term in which the file was named.
+bool is_of_incomplete_term(const ClusterState& state, const std::string& file_name);
+
 }  // namespace paulimesh
