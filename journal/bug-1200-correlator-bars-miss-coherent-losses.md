@@ -46,3 +46,28 @@ Linear programs gave the least factors that cover all errors, for other terms to
 third: `truncated_l1` over the root of the term count, the differences per unit of T, the largest difference of all probes, the added
 terms, and the range of the cutoffs. The guess that better use of the differences would help was wrong, since they are about 0 in the
 worst cases. Adding the source's own correction was not tried: it applies only to probes that are diagonal in the state.
+
+## Validation and cost
+
+No constant was fitted to these families: kagome, honeycomb and triangular lattices, random graphs, next-neighbor, XYZ and
+ferromagnetic couplings, domain walls, singlets and tilted states, and Hubbard models with attraction, disorder or a neighbor
+interaction. The jobs ran with the final bars, and 25 that took over 3 s were left out. A fifth of the lists had one output step.
+
+| Before; after | Jobs | With a miss | Largest error / bar | Median bar / error | The same for a step's largest ones |
+|---|---|---|---|---|---|
+| Tolerances | 60 | 1; 0 | 1.22; 0.48 | 30; 106 | 22; 59 |
+| Lists of cutoffs | 96 | 7; 0 | 2.21; 0.55 | 33; 162 | 18; 44 |
+| Lists with a weight limit | 20 | 0; 0 | 0.53; 0.16 | 269; 634 | 19; 47 |
+
+Two earlier forms of the fix ran 219 and 128 other jobs of these families. The old bars missed in 20 and 9, and neither form missed.
+
+Lists take the same time. Of the 60 tolerances, 38 were met within 50,000 terms instead of 47, and those 38 took 5.7 s instead of
+2.2 s. The two correlator families of `measure_independent` have 426 trusted steps instead of 520, and no error above 0.15 bars.
+
+These are single runs on the 12x12 Hubbard lattice, with U = 4, 20 steps of 0.05, a tolerance of 0.01 and 2e5 terms:
+
+| Before; after | Trusted steps | Seconds |
+|---|---|---|
+| Green's function, Neel state | 9; 7 | 2.7; 2.5 |
+| Spin correlator, infinite temperature | 17; 14 | 1.3; 1.8 |
+| Connected correlation of sites [6, 6] and [0, 0], Neel state | 20; 16 | 0.5; 2.1 |
