@@ -22,6 +22,7 @@ time; the [manual](../README.md#manual) describes the present one. The index has
 - [Where `refine` keeps the coarser runs](refine.md)
 - [Points of a job under `run`](local-sweeps.md)
 - [Installation on other systems](installation.md)
+- [Which of Qiskit's values a circuit has](qiskit-references.md)
 
 ### Compiler
 
@@ -59,6 +60,7 @@ time; the [manual](../README.md#manual) describes the present one. The index has
 - [Weighted estimates and sharper bars for cutoffs](weighted-estimates.md)
 - [Choosing between cutoffs and term budgets](accuracy-series.md)
 - [Scheduling levels by counted work](level-costs.md)
+- [A sampled check of the error bars of cutoffs](sampled-check.md)
 
 ### Term budgets
 
@@ -153,6 +155,7 @@ time; the [manual](../README.md#manual) describes the present one. The index has
 
 - [Error bars on independent problems](independent-bars.md)
 - [The accuracy targets of term budgets, measured](accuracy-targets.md)
+- [The frozen error bars of term budgets against new exact values](frozen-budget-check.md)
 
 ### Audits and reviews
 
@@ -171,6 +174,8 @@ time; the [manual](../README.md#manual) describes the present one. The index has
 - [Compatibility and changed tests of 0.3.0](release-0.3.md)
 - [Second reading for 0.3.0](second-reading-0.3.md)
 - [Existing tests that 0.4.0 changed](changed-tests-0.4.md)
+- [The known losses of 0.6.0, row by row](lost-data-rows.md)
+- [Promises and admitted bugs of 0.7.0](promises-0.7.md)
 
 ## Bugs
 
@@ -626,5 +631,82 @@ The open ones are the [known issues](../README.md#known-issues). A script in `te
 - [870](bug-870-faded-spin-reference.md): a compass model meets its tolerance with a wrong value
 - [871](bug-871-signal-in-lost-strings.md): term budgets trust a value of 0 whose signal they have lost
 - [880-885](bug-880-ordinary-inputs-refused.md): ordinary inputs were refused
+- [910](bug-910-revival-exceeds-bar.md): a revival exceeds the bars of all term budgets
 - [911](bug-911-pending-series-state-restarts-job.md): a job with `accuracy` restarted from layer 0 beside a pending series state
 - [920](bug-920-failed-thread-creation-deadlocks.md): one failed thread creation stopped a leader or a worker permanently
+- [1000](bug-1000-leader-trusts-one-member.md): a new leader trusted the only etcd member that responded
+- [1001](bug-1001-repeated-leader-term.md): a leader on outdated records repeated the term of the missing writes
+- [1002](bug-1002-slurm-adopts-outdated-etcd.md): a Slurm allocation adopted the outdated etcd of an earlier one
+- [1003](bug-1003-token-in-data-directory.md): a copy of a data directory had the administrator's token
+- [1004](bug-1004-slurm-step-aborts.md): the loss of one node aborted the daemons of all
+- [1005](bug-1005-slurm-first-node-lost.md): a Slurm batch stayed running without its first node
+- [1006](bug-1006-slurm-node-aliases.md): a Slurm batch failed if node names were aliases
+- [1007](bug-1007-slurm-requeue-leaves-submit.md): each requeue left `paulimesh submit` running
+- [1008](bug-1008-changed-hosts-accept-outdated-data.md): a change of hosts accepted outdated etcd data
+- [1009](bug-1009-exclude-drops-damaged-job.md): `backup --exclude` deleted a job with one damaged file
+- [1010](bug-1010-first-backup-after-upgrade.md): the first backup after an upgrade was replaced from earlier records
+- [1011](bug-1011-verified-backup-not-restorable.md): a verified backup could not be restored
+- [1012](bug-1012-failed-backup-fills-disk.md): a failed backup blocked all later ones
+- [1013](bug-1013-mount-on-etcd-directory.md): an adopted member stayed below a mount on its own directory
+- [1014](bug-1014-outdated-copy-of-stopped-machine.md): a machine started from an outdated copy of its directory
+- [1015](bug-1015-batch-discards-late-layer.md): a waiting batch discarded a saved layer whose disks were mounted late
+- [1016](bug-1016-refinement-taken-for-retry.md): `refine` ignored a larger `--max-terms`
+- [1017](bug-1017-restore-keeps-threads.md): a restore kept a thread for each file
+- [1018](bug-1018-truncated-copies.md): a copy on a full disk was truncated without an error
+- [1019](bug-1019-drain-drops-unknown-files.md): a drained worker had the last copy of files without a record
+- [1020](bug-1020-cluster-up-below-missing-mount.md): `cluster up` creates a cluster below a missing mount (open)
+- [1021](bug-1021-resume-drops-backup-copy.md): after `resume`, a backup drops its copy of a lost operator (open)
+- [1022](bug-1022-deleted-files-return.md): workers write their latest files back after `rm -r` (open)
+- [1030](bug-1030-interrupt-cancels-estimator-jobs.md): Ctrl-C cancelled an Estimator's cluster jobs
+- [1031](bug-1031-save-in-read-only-directory.md): a failed `Result.save` destroyed a file in a read-only directory
+- [1032](bug-1032-equal-parameter-names.md): distinct Qiskit parameters of one name were merged
+- [1033](bug-1033-input-read-late.md): input was read after the call had returned
+- [1034](bug-1034-labels-ignored.md): labelled data was read by position
+- [1035](bug-1035-phase-of-controlled-gate.md): a controlled gate had the phase of its definition instead of its matrix
+- [1036](bug-1036-cancelling-wrong-derivatives.md): `conj(a) - conj(b)` became the angle 0 with Qiskit 2.4.0
+- [1037](bug-1037-process-state-in-threads.md): threads left `AccuracyWarning` ignored in the whole process
+- [1038](bug-1038-argument-replaces-field.md): a keyword silently replaced a dictionary's field
+- [1039](bug-1039-shared-command-state.md): a command's output and exit code were unreliable in threads and forks
+- [1040](bug-1040-plot-of-several-maps.md): `plot_map` silently drew the first of several maps
+- [1041](bug-1041-decomposition-error-missing-from-errors.md): `errors` omitted the decomposition error of a `PauliEvolutionGate`
+- [1042](bug-1042-output-directory-check-before-rename.md): `--output-directory` could still replace another file
+- [1060](bug-1060-late-losses-exceed-bar.md): the bars of large term budgets shrink faster than their errors
+- [1061](bug-1061-first-losses-of-large-steps.md): the first losses of a large step exceed the bar of a term budget (open)
+- [1080](bug-1080-tilted-spins.md): tilted spins met their tolerance falsely
+- [1081](bug-1081-small-observable-terms.md): a large term of the observable hid the truncation of many small ones
+- [1082](bug-1082-source-rotated-within-step.md): a term that existed only within a step lost branches unseen
+- [1083](bug-1083-damped-ghz-parity.md): the parity of a damped GHZ state still exceeded its bar
+- [1084](bug-1084-order-over-repetitions.md): order that builds up over several repetitions exceeded its bar
+- [1120](bug-1120-rounded-input-refused.md): numbers that passed a limit only by rounding were refused
+- [1121](bug-1121-invalid-log-line.md): the log line `disk_recovered` was not JSON
+- [1122](bug-1122-product-shows-long-range-order.md): a propagated product shows false long-range order
+- [1123](bug-1123-cumulative-refusal-layer.md): a refused tolerance job reports a layer beyond its circuit
+- [1124](bug-1124-gibbs-transverse-correlation.md): a Gibbs state's transverse correlation missed its bar
+- [1125](bug-1125-trotter-error-ignores-imaginary-part.md): `trotter_errors` ignored a correlator's imaginary part
+- [1130](bug-1130-saved-points-fill-worker-memory.md): workers keep a sweep's later results outside any budget while its first point runs
+- [1131](bug-1131-slow-disks-restart-job.md): on disks of 1 to 5 MB/s, each save counts as a hung disk and restarts the job
+- [1132](bug-1132-straggler-eviction-exceeds-ceiling.md): evicting a straggler exceeds the index ceiling, and the run restarts without end
+- [1133](bug-1133-slow-worker-gets-copies.md): a slow idle worker gets all copies, so nothing is saved
+- [1134](bug-1134-waiting-clients-abort-coordinators.md): under `ulimit -u`, waiting clients abort coordinators
+- [1135](bug-1135-surplus-copies-fill-disks.md): copies from repairs and drains are never removed, and fill the disks
+- [1136](bug-1136-drain-waits-for-run.md): a drain can wait until a run that has left the worker ends
+- [1137](bug-1137-address-space-limit-pauses-job.md): under `ulimit -v`, an oversized job pauses instead of being refused
+- [1138](bug-1138-unspread-operator-refused.md): a job that fits is refused because its operator stays on one worker
+- [1139](bug-1139-uneven-growth-refused.md): growth that the pilot misses overloads one worker, and the job is refused
+- [1140](bug-1140-shares-ignore-index-ceiling.md): shares by speed ignore the index ceiling, so a job that fits is refused
+- [1141](bug-1141-leader-outage-restarts-runs.md): an outage of 3.5 s of the leader's network restarts all runs
+- [1142](bug-1142-large-job-file-restarts-attempt.md): a job file of 17 MiB restarts an attempt on 36 workers
+- [1143](bug-1143-job-text-refused.md): a worker refuses a job for 15 times the size of its text
+- [1144](bug-1144-unsaved-results-grow.md): without a second worker, a sweep with `keep_operator` holds unsaved results without a bound
+- [1145](bug-1145-pausing-member-stays.md): with `resources.workers`, a member that mostly pauses is not replaced
+- [1146](bug-1146-export-waits-for-paused-holder.md): beside a paused holder, an export loses 10 s for each 16 MiB
+- [1147](bug-1147-small-points-spread.md): small points get the forecast of their job's largest point, and take several workers
+- [1148](bug-1148-damaged-record-blocks-repair-signal.md): a job without an intact record counts as one with missing copies
+- [1149](bug-1149-machine-stop-on-other-host.md): `machine stop` on another host succeeds and stops nothing
+- [1150](bug-1150-later-job-loses-time-slices.md): of two long budget jobs that do not fit together, the later one can lose its time slices
+- [1151](bug-1151-max-seconds-ignores-layers.md): on a cluster, `max_seconds` ignores a repetition's layer count
+- [1152](bug-1152-extension-after-cancel.md): `extend` with the count of a cancelled extension succeeds and does nothing
+- [1200](bug-1200-correlator-bars-miss-coherent-losses.md): correlator bars missed coherent losses
+- [1210](bug-1210-failed-cancel-forgets-job.md): an Estimator's failed `cancel()` could not be repeated
+- [1211](bug-1211-auxiliary-coordinate-ignored.md): labels in an xarray object's auxiliary coordinate were ignored
+- [1212](bug-1212-slow-copy-of-term-entries.md): `build_model_job` copied term entries slowly
