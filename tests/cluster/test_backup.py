@@ -346,7 +346,8 @@ def test_files_of_a_failed_backup_are_deleted_before_the_next_downloads(start_cl
     cluster.run_command("delete", deleted_id)
     run_job(cluster, KEPT_JOB | {"name": "unavailable"})
     cluster.kill_processes(*cluster.list_names("worker"))
-    run_binary("backup", directory, "--cluster", cluster.config_path, "--timeout", 1, exit_code=1)
+    command = ("backup", directory, "--cluster", cluster.config_path, "--timeout", 1)
+    wait_until(lambda: "cannot back up job" in run_binary(*command, exit_code=1).stderr, "a download fails")
     assert list_backup_files(directory) == first_files
 
 

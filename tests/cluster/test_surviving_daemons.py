@@ -1,10 +1,12 @@
 """Daemons that outlive their supervisor, as at the end of a Slurm allocation (bug 1002)."""
 
 import json
+import os
 import shutil
+import signal
 
 import pytest
-from local_cluster import ClusterClient, is_alive, kill_pids, wait_until
+from local_cluster import ClusterClient, is_alive, is_stopped, kill_pids, wait_until
 from test_deployment import Deployment
 
 
@@ -50,7 +52,12 @@ def test_member_whose_files_were_replaced_is_not_adopted(machine):
     etcd_pid = leave_only_etcd(machine)
     # A supervisor of an earlier release on another host sets the files aside, and continues with a copy.
     member_path = machine.directory / "data/a/a-etcd/member"
-    shutil.copytree(member_path.rename(member_path.with_name("replaced-1")), member_path)
+    os.kill(etcd_pid, signal.SIGSTOP)  # A write during the copy could put its database ahead of its log.
+    try:
+        wait_until(lambda: is_stopped(etcd_pid), "the member has stopped")
+        shutil.copytree(member_path.rename(member_path.with_name("replaced-1")), member_path)
+    finally:
+        os.kill(etcd_pid, signal.SIGCONT)
     start_machine(machine)
     assert not is_alive(etcd_pid)
     issue_token(machine, "later")

@@ -9,11 +9,13 @@ import subprocess
 import tempfile
 from pathlib import Path
 
+from cluster_helpers import enter_namespaces
 from deployment_helpers import BINARY, SETUP_TIMEOUT_SECONDS, run_binary, wait_until
 from storage_cluster import run_shell
 
 BATCH_SCRIPT = Path(__file__).resolve().parents[3] / "packaging/slurm/batch.sbatch"
 USER_ID = 4321
+PROCESSOR_COUNT = 4
 LONG_JOB = {
     "model": {"type": "hubbard", "size": [5, 1], "interaction": 4, "time_step": 0.2, "steps": 20000},
     "observable": {"quantity": "density", "site": [1, 0], "spin": "up"},
@@ -51,6 +53,10 @@ class SlurmCluster(contextlib.AbstractContextManager):
     """Node `cI` has the address 10.44.0.I. With another `name_prefix`, Slurm's names are no host names."""
 
     def __init__(self, node_count, process_tracker="proctrack/linuxproc", name_prefix="c"):
+        enter_namespaces()  # They confine the overlay on /etc, the bridge and slurmctld.
+        run_shell("ip link set lo up")
+        # Slurm binds no task here, so each worker would have a thread for every processor of the machine.
+        os.sched_setaffinity(0, sorted(os.sched_getaffinity(0))[-PROCESSOR_COUNT:])
         self.directory = directory = Path(tempfile.mkdtemp(prefix="paulimesh-slurm-"))
         directory.chmod(0o755)
         self.init_pids, self.work_directory = {}, directory / "work"
