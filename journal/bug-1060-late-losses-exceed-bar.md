@@ -48,6 +48,24 @@ The form was chosen on 21 quenches of 9 to 14 sites. Cells are for their runs at
 On the first 12 quenches, the lag squared times T, and the lag times the squared time of the loss, also covered less than T / 2. A weight by each string's length would be closer
 to the cause, and could give 12x12 some steps back if its strings are shorter. It needs further sums in the corrector and a new calibration.
 
+## After the form was frozen
+
+These 21 quenches were drawn afterwards, on 3x5, 5x3, 2x7, 6x2, 5x2, 4x3 and 1x14, at U = -4, 2.5, 3.5, 5 and 7. Cells have the earlier bar and the new one. The bars
+were computed from the levels' records by a script, which reproduces the program's ratios for the frozen estimator's tests.
+
+| Terms | Runs | With a miss | Largest error / bar | Median bar / error | Steps trusted to 0.01 |
+|---|---|---|---|---|---|
+| 1e4 and 4e4 | 42 | 1, 0 | 1.16, 0.56 | 5.9, 10.6 | 1,871, 1,646 |
+| 1.6e5 | 21 | 1, 0 | 1.07, 0.54 | 6.7, 16.1 | 1,181, 1,010 |
+| 6.4e5 | 21 | 4, 0 | 2.61, 0.89 | 4.5, 11.3 | 1,290, 1,102 |
+| 1.28e6 and 2.56e6 | 14 | 3, **2** | 2.24, **1.23** | 4.0, 9.7 | 953, 805 |
+
+**Two misses remain**, both of quartic observables at U = -4 with 1.28e6 terms, near step 35: the double occupancy of site 13 of 2x7 errs by 1.4e-4, which is 1.23 bars,
+and the spin correlation of sites 4 and 5 of 1x14 by 1.05 bars. Quartic observables start with longer strings, which T / 2 does not count, so their ratios may grow further with the budget. No quadratic one missed.
+The weight by length is the fix left to try. These runs take minutes, so they have no test.
+
+The quenches of the frozen check stay within 0.49 bars, and within 0.36 from 2.56e6 terms on.
+
 **Tests.** `tests/local/test_budget_error_bars.py` has three chains that erred by 2.3, 1.4 and 1.4 bars, and the 3x6 quench.
 
 **Cost.** Jobs trust about 15% fewer steps at a given limit, and the median bar is over twice as wide. A level takes the same time.

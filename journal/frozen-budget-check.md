@@ -17,6 +17,10 @@ the figures of the row with 1.024e7 terms: 67 trusted steps, and 0.66 bars at st
 | | 4e7 | 0.79 at 61 | 80; 74; 51; 43; 32 | 0.55 | -0.009, 0.014 |
 | Sz, 4x4 | 2.56e6 | 0.56 at 80 | 80; 63; 46; 39; 27 | 0.53 | -0.012, 0.021 |
 | | 1.024e7 | 0.54 at 63 | 80; 67; 47; 42; 31 | 0.47 | -0.009, 0.018 |
+| | 4e7 | 0.82 at 62 | 80; 79; 54; 45; 33 | 0.67 | -0.007, 0.010 |
+| Double occupancy, 3x6 | 2.56e6 | 0.39 at 74 | 80; 55; 42; 36; 21 | 0.28 | -0.005, 0.026 |
+
+The last two rows ended after the fix was written, and are of the frozen program too. I had no time for larger budgets of the double occupancy.
 
 No error exceeds its bar, also at the four smaller budgets from 1e4 on. But on 3x6 the largest ratio rises at each level from 6.4e5 terms on,
 where it is 0.24. The error of step 60 is 0.004 at 4e7 terms, and was 0.003 at 6.4e5.
@@ -34,3 +38,16 @@ initial states, and the spin, density, double occupancy or spin correlation of r
 
 The spin correlation of 2x7 at U = 4 errs by 0.0012 at step 38, with a bar of 0.0006. **So the bars shrink faster with the budget than the errors, and
 trusted steps can be wrong.**
+
+## Other constants on 12x12
+
+Each row is one run of a patched program. The last cell is the largest change over the bar, for the frozen bars and for those of [bug 1060](bug-1060-late-losses-exceed-bar.md).
+
+| Change | Terms | Largest change of Sz in steps 1-48; 1-80 | In bars |
+|---|---|---|---|
+| The absorption factor 0.9 instead of 1.25 | 1e7 | 0.0010; 0.0030 | 0.22; 0.13 |
+| The factor 1.75 | 2.56e6 | 0.0018; 0.0061 | 0.32; 0.17 |
+| The reference's absorption factor 0.6 | 2.56e6 | 0.0008; 0.0022 | 0.14; 0.08 |
+| A third of the reference's rows | 2.56e6 | 0.0006; 0.0034 | 0.14; 0.07 |
+| No rounding of operands | 1e7 | 0.00002; 0.00003 | 0.02; 0.01 |
+| Rounding, which this budget normally lacks | 2.56e6 | 0.00001; 0.00004 | 0.01; 0.01 |

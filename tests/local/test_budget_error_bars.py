@@ -56,6 +56,34 @@ def test_bars_cover_80_steps_of_the_neel_quench_on_3x6(run_job, quantity):
     assert max(point["errors"][0][:25]) < 0.01
 
 
+@pytest.mark.parametrize(
+    ("model", "sites", "exact_value"),
+    [
+        ({"interaction": 8, "steps": 24, "occupations": {"fermi_sea": {"up": 3, "down": 3}}}, [7, 5], -0.02081817),
+        (
+            {
+                "lattice": "triangular",
+                "interaction": 4,
+                "neighbor_interaction": 1.5,
+                "steps": 16,
+                "occupations": {"singlets": [[0, 1], [2, 3], [4, 5], [6, 7]]},
+            },
+            [2, 6],
+            -0.00820419,
+        ),
+    ],
+    ids=["fermi_sea", "singlets"],
+)
+def test_bar_covers_a_spin_correlation_in_a_prepared_state(run_job, model, sites, exact_value):
+    job = {
+        "model": {"type": "hubbard", "size": [2, 4], "order": 2, "time_step": 0.025} | model,
+        "observable": {"quantity": "spin_correlation", "sites": sites},
+        "accuracy": {"max_terms": 1e4},
+    }
+    (point,) = run_job(job)["points"]
+    assert abs(point["estimates"][0][-1] - exact_value) <= point["errors"][0][-1]
+
+
 @pytest.mark.xfail(strict=True, reason="bug 1061: the midpoint rule misses a loss that rises tenfold in one period")
 def test_bars_cover_the_first_losses_of_a_large_step(run_job):
     point = run_budgets(run_job, FAMILIES["extended_hubbard_4"]().job, 1e4)

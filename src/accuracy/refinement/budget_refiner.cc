@@ -40,6 +40,18 @@ size_t get_max_budget_state_count(const Program& program) {
   return is_sampled ? kThermalChainCount : kMaxBudgetStateCount;
 }
 
+// The error bars of budgets miss the reference's error for strings of 4 or more modes in a state such as a Fermi sea or
+// singlets (journal/bug-1062-quartic-observable-in-prepared-state.md). Gibbs states are exempt, as above.
+bool has_calibrated_error_bars(const Program& program) {
+  if (program.initial_basis->algebra != Algebra::kMajorana) return true;
+  const auto is_quadratic = [](const CompiledTerm& term) { return term.modes.size() <= 2; };
+  const auto is_calibrated = [](const std::shared_ptr<const PreparedState>& state) {
+    return state == nullptr || state->is_diagonal_product() || state->is_sampled();
+  };
+  return std::ranges::all_of(program.observable, is_quadratic) ||
+         std::ranges::all_of(program.prepared_states, is_calibrated);
+}
+
 }  // namespace
 
 uint64_t get_max_budget(const AccuracyTarget& target) {
@@ -54,7 +66,7 @@ std::optional<BudgetRefiner> BudgetRefiner::create_refiner(const Program& progra
   // Cutoffs then become exact, at a lower cost for each term.
   if (count_possible_strings(program) <= static_cast<double>(target.max_term_count)) return std::nullopt;
   std::optional<Program> budget_program = make_budget_program(program);
-  if (!budget_program) return std::nullopt;
+  if (!budget_program || !has_calibrated_error_bars(*budget_program)) return std::nullopt;
   BudgetRefiner refiner(std::make_shared<const Program>(std::move(*budget_program)), target);
   if (refiner.model_.repetition_rotation == 0) return std::nullopt;
   return refiner;
