@@ -65,4 +65,25 @@ The noise grows exponentially once strings that should cancel no longer meet.
 
 ## Cost
 
-See the entries of the bugs.
+Times are processor seconds of one run on a machine with a load average of 100 to 240, so a ratio below about 1.3 means nothing.
+
+| Jobs | Figure | Before | After |
+|---|---|---|---|
+| 168 tolerance jobs of the calibration families, with fresh seeds (before the last changes of the sizes) | trusted steps; misses | 3,911; 0 | 3,911; 0 |
+| | median bar / error | 85.2 | 85.5 |
+| The 140 of them below 3 s | trusted steps; median over the jobs of bar / error | 2,222; 125 | 2,222; 125 |
+| | time in all; median | 59; 0.12 | 70; 0.17 |
+| 600 random lists of tilted spins on 9 to 14 sites, drawn after the constants were fixed | misses of 1,389; worst | 1; 1.20 | 1; 1.20 |
+| | median bar / error | 57.0 | 57.5 |
+| | time in all; median | 71; 0.05 | 118; 0.12 |
+| 12x12 quench, 80 steps, cutoffs from 1e-5 | trusted steps; time | 9; 4.7 | 9; 4.9 |
+| The same with the tolerance 0.01 and 640,000 terms, with the sample off and on | trusted steps; time | 47; 32.7 | 47; 33.1 |
+
+Both 12x12 jobs have the same bits in their estimates and bars. The one miss of the tilted spins is an untrusted third step, 0.11 against a bar of
+0.091, which the check did not detect. So that search shows that the check raises no false alarm, but not that it finds anything.
+
+## Next
+
+- A sample that is much more precise than the modelled bar could narrow it, which would end the tolerance job of bug 1080 at once.
+- The sampled values do not depend on the truncation, so they could also check the early bars of term budgets.
+- A sample runs on one thread of every worker. Its partition by hash would allow larger sizes for large jobs.
