@@ -7,6 +7,7 @@
 
 #include "base/invalid_input.h"
 #include "client/backup_directory.h"
+#include "client/backup_results.h"
 #include "protocol/write_counts.h"
 
 namespace paulimesh {
@@ -90,6 +91,26 @@ std::vector<BackupJob> read_excluded_jobs(BackupDirectory& backup, const std::se
   return jobs;
 }
 
+// Returns them by job id, up to any damage in the catalog.
+std::map<std::string, BackupResults> read_stored_results(BackupDirectory& backup) {
+  std::map<std::string, BackupResults> results;
+  try {
+    backup.read_jobs([&](const BackupJob& job) { results[job.id] = list_backup_results(job); });
+  } catch (const InvalidFile&) {
+    return results;
+  }
+  return results;
+}
+
+void retain_job(BackupDirectory& backup, const BackupJob& job, BackupSummary& summary) {
+  if (!std::ranges::all_of(job.files, [&](const FileReference& file) { return has_intact_file(backup, file); })) {
+    summary.job_errors.push_back(fmt::format(
+        "the excluded job {0} is kept, but has a damaged file in the backup. A restore needs --exclude {0}", job.id));
+  }
+  backup.add_job(job);
+  count_job(summary, job);
+}
+
 void download_backup_file(ClusterClient& client, BackupDirectory& backup, const FileReference& file) {
   const std::unique_ptr<RecordFileWriter> writer = backup.create_file(file.name);
   while (writer->get_reference().size < file.size) {
@@ -106,13 +127,18 @@ void download_backup_file(ClusterClient& client, BackupDirectory& backup, const 
   writer->commit_file();
 }
 
-void back_up_job(ClusterClient& client, BackupDirectory& backup, const std::string& job_id, BackupSummary& summary) {
+// Returns false, and adds nothing, if the job has given up a part of `stored_results`.
+bool back_up_job(ClusterClient& client, BackupDirectory& backup, const std::string& job_id,
+                 const BackupResults& stored_results, BackupSummary& summary) {
+  bool is_replaceable = true;
   std::set<std::string> intact_names;
   repeat_after_conflict([&] {
     const auto response =
         nlohmann::json::parse(client.transfer_document(fmt::format("{}/jobs/{}", kBackupPath, job_id)));
     if (response.at("job").is_null()) return;
     const auto job = response.at("job").get<BackupJob>();
+    is_replaceable = !has_dropped_result(stored_results, list_backup_results(job));
+    if (!is_replaceable) return;
     for (const FileReference& file : job.files) {
       if (!intact_names.contains(file.name) && !has_intact_file(backup, file)) {
         download_backup_file(client, backup, file);
@@ -123,6 +149,7 @@ void back_up_job(ClusterClient& client, BackupDirectory& backup, const std::stri
     backup.add_job(job);
     count_job(summary, job);
   });
+  return is_replaceable;
 }
 
 std::unique_ptr<BackupDirectory> open_existing_backup(const std::filesystem::path& directory) {
@@ -200,29 +227,31 @@ BackupSummary write_backup(ClusterClient& client, const std::filesystem::path& d
   BackupDirectory backup(directory);
   check_replaceable(backup, directory, listing);
   const std::vector<BackupJob> retained_jobs = read_excluded_jobs(backup, excluded_job_ids);
+  std::map<std::string, BackupResults> stored_results = read_stored_results(backup);
   std::set<std::string> updated_job_ids(listing.job_ids.begin(), listing.job_ids.end());
   for (const std::string& job_id : excluded_job_ids) updated_job_ids.erase(job_id);
   backup.remove_abandoned_files(header.store_id, updated_job_ids);
   backup.begin_catalog(header);
   BackupSummary summary;
   summary.created_at = header.created_at;
-  for (const BackupJob& job : retained_jobs) {
-    if (!std::ranges::all_of(job.files, [&](const FileReference& file) { return has_intact_file(backup, file); })) {
-      summary.job_errors.push_back(fmt::format(
-          "the excluded job {0} is kept, but has a damaged file in the backup. A restore needs --exclude {0}", job.id));
-    }
-    backup.add_job(job);
-    count_job(summary, job);
-  }
+  for (const BackupJob& job : retained_jobs) retain_job(backup, job, summary);
+  std::set<std::string> incomplete_job_ids;
   for (const std::string& job_id : listing.job_ids) {
     if (excluded_job_ids.contains(job_id)) continue;
     try {
-      back_up_job(client, backup, job_id, summary);
+      if (!back_up_job(client, backup, job_id, stored_results[job_id], summary)) incomplete_job_ids.insert(job_id);
     } catch (const ApiError& error) {
       throw ApiError(error.code, fmt::format("cannot back up job {0}: {1}. The previous backup is unchanged. If the "
                                              "job's data is lost, pass --exclude {0}",
                                              job_id, error.what()));
     }
+  }
+  for (const BackupJob& job : read_excluded_jobs(backup, incomplete_job_ids)) {
+    summary.job_errors.push_back(fmt::format(
+        "job {0} keeps its previous state in the backup, which has a result or operator that the cluster has lost. To "
+        "recover that, delete the job and run `paulimesh restore`. Otherwise pass --exclude {0} until the job succeeds",
+        job.id));
+    retain_job(backup, job, summary);
   }
   if (!describe_missing_history(header, fetch_backup_listing(client)).empty()) {
     throw ApiError("conflict",

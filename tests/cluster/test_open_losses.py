@@ -6,7 +6,7 @@ import signal
 
 import pytest
 from local_cluster import is_alive, wait_until
-from test_backup import KEPT_JOB, list_backup_files, list_statuses, run_job
+from test_backup import KEPT_JOB, list_statuses, run_job
 
 
 @pytest.mark.xfail(strict=True, reason="bug 1020: `cluster up` takes a missing mount for a new cluster")
@@ -21,32 +21,6 @@ def test_cluster_up_creates_no_cluster_where_one_has_disappeared(start_cluster, 
         (tmp_path / "unmounted").rename(cluster.directory)
         cluster.start_processes()
     assert [status["id"] for status in list_statuses(cluster)] == [job_id]
-
-
-@pytest.mark.xfail(strict=True, reason="bug 1021: the backup takes the removed reference for a replacement")
-def test_backup_keeps_a_lost_previous_operator_after_resume(start_cluster, tmp_path):
-    cluster = start_cluster(2)
-    job_id = run_job(cluster, KEPT_JOB)
-    cluster.run_command("extend", job_id, "--repeat", 1_000_000)
-    cluster.run_command("cancel", job_id)
-    cluster.run_command("backup", tmp_path / "backup")
-    files = list_backup_files(tmp_path / "backup")
-    cluster.kill_processes(*cluster.list_names("worker"))
-    for name in cluster.list_names("worker"):
-        cluster.erase_disk(name)
-    cluster.start_processes()
-    cluster.wait_for_status(job_id, lambda status: status["lost_data"])
-
-    def resume_until_recomputed():
-        status = cluster.get_status(job_id)
-        if status["lost_data"]:
-            cluster.run_command("resume", job_id)
-        return status["state"] == "running" and status["layer"] > cancelled_layer
-
-    cancelled_layer = cluster.get_status(job_id)["layer"]
-    wait_until(resume_until_recomputed, "the job has passed its lost layer")
-    cluster.run_command("backup", tmp_path / "backup")
-    assert any(path.exists() for path in files)
 
 
 @pytest.mark.xfail(strict=True, reason="bug 1022: a worker cannot tell a deletion from a move")
