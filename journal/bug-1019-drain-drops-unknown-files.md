@@ -6,4 +6,4 @@
 - **Cause:** A drain ignored all unknown files, since most are abandoned uploads.
 - **Fix:** Those of a term with missing writes are copied off a draining worker, and it waits for them.
 - **Limit:** They are not copied after the loss of a disk.
-- **Test:** `CatalogTest.FilesOfMissingWritesLeaveADrainingWorker`.
+- **Test:** `CatalogTest.FilesOfMissingWritesLeaveADrainingWorker`, and the slow `operations/drained_worker_has_last_unknown_file.py`.
