@@ -199,3 +199,39 @@ def test_derivative_whose_tangents_cancel(run_job: RunJob) -> None:
     }
     derivatives = [point["gradients"][0]["a"] for point in run_job(job)["points"]]
     assert np.max(np.abs(np.subtract(derivatives, math.sin(0.06) ** 3))) <= 128e-6
+
+
+@pytest.mark.large
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 1085: the sample needs more memory than the run")
+def test_small_job_fits_a_small_memory(run_job: RunJob) -> None:
+    states = ["neel", {"fermi_sea": {"up": 2, "down": 2}}, {"singlets": [[0, 1]], "up": [2]}]
+    model = {"type": "hubbard", "size": [2, 4], "interaction": 4, "time_step": 0.1, "steps": 10, "occupations": states}
+    job = {
+        "model": model,
+        "observable": {"quantity": "double_occupancy", "site": 1},
+        "accuracy": {"tolerance": 0.02, "max_terms": 4900},
+    }
+    run_job(job, "--memory", "32M", threads=1)
+
+
+@pytest.mark.large
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 1086: a miss that the sample does not detect")
+def test_current_of_a_ring_with_distant_bonds(run_job: RunJob) -> None:
+    near_angles, far_angle = (0.1, 0.1, 0.07071067811865477), 0.03526549419378879
+    bonds = [(site, 1, near_angles) for site in (*range(0, 16, 2), *range(1, 16, 2))]
+    far_sites = (start + offset for start in (0, 8, 4, 12) for offset in range(4))
+    bonds += [(site, 4, (far_angle, far_angle, -far_angle)) for site in far_sites]
+    gates = [
+        {"pauli": f"{axis}{site} {axis}{(site + distance) % 16}", "angle": angle}
+        for site, distance, angles in bonds
+        for axis, angle in zip("XYZ", angles, strict=True)
+    ]
+    job = {
+        "qubits": 16,
+        "circuit": {"gates": gates, "repeat": 5},
+        "initial_states": ["1001001001001001"],
+        "observable": [{"pauli": "X8 Y9", "coefficient": 0.5}, {"pauli": "Y8 X9", "coefficient": -0.5}],
+        "truncation": {"cutoff": [5e-4, 1e-3, 2e-3]},
+    }
+    state_vector_values = [0.195944758183, 0.371004132736, 0.506561360262, 0.588411764064, 0.608567128952]
+    assert_errors_are_within_bars(run_job, job, state_vector_values)
