@@ -171,6 +171,8 @@ All used five processors of a machine whose load average was 100 to 210. No run 
 | Scripts that must act before a job ends, with 0.5 s before each request and command | 22 | 1 |
 | Cluster tests that must do so, with 1 s before each kill | 37 | 0 |
 | The 14 of those that now slow their workers, with 0 and 3 s before each kill | 28 | 0 |
+| After the changes: `tests/faults` without stalls, except `connectors`, `engine`, `physics`, the exclusive script and seven long ones | 276 | 0, beside 1 expected one |
+| After the changes: the changed and new files of `tests/cluster` but two, with stalls | 112 | 3, beside 4 expected ones |
 
 | Test | Cause | At fault | Change |
 |---|---|---|---|
@@ -181,13 +183,15 @@ All used five processors of a machine whose load average was 100 to 210. No run 
 | `large_job_starves_behind_priorities` | Its short jobs of 0.3 processor seconds took several times as long, and filled the cluster | Starved processors | None. I first derived the arrival rate from one measured job, and it failed again, since the load changed later. A rate that follows the backlog would weaken the workload |
 | `cached_job_file_causes_refusal` | The job reached its peak after 2.3 to 3.7 s, and must within 2 s. With less load it took 0.3 to 0.4 s | Starved processors | None |
 | `client_waits_an_hour_on_lost_connection` | The submission exceeded the limit of 50 s. With less load it took 27 s. I infer that its parse was starved | A stated limit | None |
+| `test_slow_syncs_keep_the_leader_and_report_no_lost_quorum` | A second election, with stalls of up to 5 s on top of its delay of 1.2 s | A stated limit | None |
+| Two cases of `test_moved_directories.py` | I ran them on an executable from before their fix. With the right one they passed 48 of 48 runs, half of them with stalls | My measurement | None |
 
 **Bug 109's script.** With 12 MiB of free disk it gives CI's symptom: the job is `paused` at its final save for all 300 s, and the
 assertion fails. Another CI run had a full disk, so that is my best guess, and still unproven. Against it, such a disk should
 have failed other scripts too. The assertion now names the job's state and message, the workers, exited daemons and the free space.
 
 **Still dependent on timing.** Bug 582's script has 2.2 to 2.4 s, on the loaded machine, to stop the coordinator. A longer job would
-use up its limit of 40 s. The last three scripts of the table above need processors that are not oversubscribed.
+use up its limit of 40 s. `large_job_starves_behind_priorities`, `cached_job_file_causes_refusal` and `client_waits_an_hour_on_lost_connection` need processors that are not oversubscribed.
 
 ### The summary of a failure
 
@@ -208,6 +212,7 @@ first three, within 4 kB; `tests/repository/test_failure_summary.py` checks that
 | Bug 113 | The worker is paused while its links are cut | The same limit, from the cut on | 1 of 1 |
 | Bug 121 | If the save before the stalled one cost over 2.5 s, it stalls a later one | The same limit. That choice precedes the verdict, and two costly saves rightly lengthen the interval | 1 of 1 |
 | Bug 509 | Open became fixed | Stricter | |
+| Bug 1000, and all users of `flip_bits` | The member is paused during the flip | The same bits flip | |
 | The tests of a killed worker for correlators, pulses, site maps, thermal states, noisy gradients and the night's families | The release build's workers run a tenth of the time until the kill. Most jobs had ended 0.7 to 3 s after their first save | The same jobs and assertions | |
 | `split_isolates_too_many_workers` | All links are cut at once | The same split. A gradual one is not its subject | |
 | Bug 165 | It chooses the damaged member after the writes | It is the Raft leader, as before, without a precondition | |
