@@ -10,13 +10,20 @@ import sys
 
 from deployment_helpers import Deployment, build_job, wait_until
 
+# Without a cutoff no term vanishes, so the extension is still active at each `cancel`.
+JOB = build_job(
+    cutoff=0,
+    model={"type": "hubbard", "size": [2, 2], "interaction": 4, "time_step": 0.05, "steps": 4},
+    observable={"quantity": "spin", "site": 0},
+)
+
 with Deployment(3, etcd_count=1, memory="200MiB") as deployment:
     client, backup_directory = deployment.client, deployment.directory / "backup"
     deployment.machines["n1"]["roles"] = ["etcd", "coordinator"]
     deployment.write_file()
     assert deployment.start_cluster(120)
-    (job_id,) = client.compute_results([build_job(0)])
-    process = client.run_command("extend", job_id, "--repeat", 5000)
+    (job_id,) = client.compute_results([JOB])
+    process = client.run_command("extend", job_id, "--repeat", 1_000_000)
     assert process.returncode == 0, process.stderr
     assert client.run_command("cancel", job_id).returncode == 0
     expected_terms = sorted(client.fetch_document("export", job_id, "--previous")["terms"])
@@ -27,6 +34,7 @@ with Deployment(3, etcd_count=1, memory="200MiB") as deployment:
     for name in ("n2", "n3"):
         deployment.stop_machine(name)
         shutil.rmtree(deployment.get_machine_directory(name))
+    for name in ("n2", "n3"):  # An earlier start could repair the first copy from the second.
         deployment.start_machine(name)
     assert wait_until(lambda: (client.fetch_document("status", job_id) or {}).get("lost_data"), 120)
     assert client.run_command("resume", job_id).returncode == 0
