@@ -2,7 +2,7 @@
 
 A model that wrote none of these changes read every change to an existing test or harness after the commit
 "Add release 0.7.0: term budgets, the layer rule and correlators", up to
-"Record the validation and cost of the correlator bars (bug 1200)".
+"Drain real workers that hold files without a record (bug 1019)".
 
 [Steadiness of the tests](ci-steadiness.md#changed-tests) and the bug files have the authors' reasons.
 It reverted no fix itself, and ran no sanitizer build. All runs used four processors of a machine with a load average of 110 to 150.
@@ -21,6 +21,7 @@ It reverted no fix itself, and ran no sanitizer build. All runs used four proces
 | Bug 121 | As strict: the choice of the stalled save precedes the timed interval |
 | Bug 320 | As strict. Its job needs about 90 processor seconds, so it also outlasts two batches on a fast machine |
 | Bug 509, the failure summaries, `test_slurm_script.py`, and added test cases | Stricter, or without effect on a verdict |
+| Bug 1021's expected failure became a fault script | Stricter: it also restores the operator |
 | `CorrectionBitsTest` clears `sampled_values` | As strict: the compared run has no corrections, and so no samples |
 | `split_isolates_too_many_workers` cuts all links at once | As strict for bug 120, but **the earlier form could also meet a fault of the product**; see below |
 | `test_gibbs_states.py` | **Weaker**, since bug 1124's fix refuses the earlier temperatures. The attraction keeps its limit of 0.09 at beta 0.5 instead of 1.5, and has 0.25 at beta 1. The refusal for cancelling signs is still in the code, and has no test |
@@ -35,11 +36,14 @@ side, so the probes give no majority, and the count of failed links isolates ano
 
 ## New tests that run in CI
 
-| Test | Mistake, found by reading | Change |
+| Test | Mistake | Change |
 |---|---|---|
+| Bug 1021's script | Its extension ended within 0.5 s, so a delayed `cancel` failed in 3 of 3 runs. With 3 s between the two disk replacements, no data was lost | A job that stays active, and both disks are erased before a start. It passes with delays of up to 6 s, and fails on a build without the fix |
 | `test_files_of_a_failed_backup_are_deleted_before_the_next_downloads` | One `backup --timeout 1`, which a stall ends before the deletion | It repeats the command until a download fails, and then asserts once |
 | `test_member_whose_files_were_replaced_is_not_adopted` | It starts from a copy of a running member's files | It pauses the member for the copy |
 | `real_slurm.py` | Each worker had a thread for every processor. Outside pytest, the overlay on `/etc` and `slurmctld` stayed on the host | Four processors, and private namespaces |
 
-The new cluster tests ran 2 to 13 times each, and the new fault scripts 1 to 4 times, without an unexpected result. Bug 1017's script failed
+The last three mistakes were found by reading, and were not seen to fail.
+
+The new cluster tests ran 1 to 14 times each, and the other new fault scripts of CI 1 to 4 times, without an unexpected result. Bug 1017's script failed
 on a build without its fix. With the fix and 256 allocator arenas, as on 32 processors, the coordinator used 2 of its 6 GiB of address space.
