@@ -32,7 +32,7 @@ def is_result_kept(cluster, mounts, restarts_during_outage):
     for mount_point, source in mounts.items():
         run_shell(f"mount --bind {source} {mount_point}")
     if state == "succeeded":
-        is_mounted_copy = wait_until(lambda: cluster.list_holders(f"*{job_id}*result*"), RECOVERY_TIMEOUT_SECONDS, 1)
+        is_mounted_copy = wait_until(lambda: cluster.list_holders(f"*-{job_id}-result-*"), RECOVERY_TIMEOUT_SECONDS, 1)
         print("a copy is on the mounted file system:", bool(is_mounted_copy))
     restart_workers(cluster)
 
