@@ -176,6 +176,7 @@ time; the [manual](../README.md#manual) describes the present one. The index has
 - [Existing tests that 0.4.0 changed](changed-tests-0.4.md)
 - [The known losses of 0.6.0, row by row](lost-data-rows.md)
 - [Promises and admitted bugs of 0.7.0](promises-0.7.md)
+- [Review of the changed tests of 0.7.0](changed-tests-0.7.md)
 
 ## Bugs
 
@@ -654,9 +655,9 @@ The open ones are the [known issues](../README.md#known-issues). A script in `te
 - [1017](bug-1017-restore-keeps-threads.md): a restore kept a thread for each file
 - [1018](bug-1018-truncated-copies.md): a copy on a full disk was truncated without an error
 - [1019](bug-1019-drain-drops-unknown-files.md): a drained worker had the last copy of files without a record
-- [1020](bug-1020-cluster-up-below-missing-mount.md): `cluster up` creates a cluster below a missing mount (open)
-- [1021](bug-1021-resume-drops-backup-copy.md): after `resume`, a backup drops its copy of a lost operator (open)
-- [1022](bug-1022-deleted-files-return.md): workers write their latest files back after `rm -r` (open)
+- [1020](bug-1020-cluster-up-below-missing-mount.md): `cluster up` creates a cluster below a missing mount
+- [1021](bug-1021-resume-drops-backup-copy.md): after `resume`, a backup drops its copy of a lost operator
+- [1022](bug-1022-deleted-files-return.md): workers write their latest files back after `rm -r`
 - [1030](bug-1030-interrupt-cancels-estimator-jobs.md): Ctrl-C cancelled an Estimator's cluster jobs
 - [1031](bug-1031-save-in-read-only-directory.md): a failed `Result.save` destroyed a file in a read-only directory
 - [1032](bug-1032-equal-parameter-names.md): distinct Qiskit parameters of one name were merged
@@ -671,18 +672,22 @@ The open ones are the [known issues](../README.md#known-issues). A script in `te
 - [1041](bug-1041-decomposition-error-missing-from-errors.md): `errors` omitted the decomposition error of a `PauliEvolutionGate`
 - [1042](bug-1042-output-directory-check-before-rename.md): `--output-directory` could still replace another file
 - [1060](bug-1060-late-losses-exceed-bar.md): the bars of large term budgets shrink faster than their errors
-- [1061](bug-1061-first-losses-of-large-steps.md): the first losses of a large step exceed the bar of a term budget (open)
+- [1061](bug-1061-first-losses-of-large-steps.md): the first losses of a large step exceed the bar of a term budget
+- [1062](bug-1062-quartic-observable-in-prepared-state.md): term budgets give a spin correlation in a Fermi sea a false bar
 - [1080](bug-1080-tilted-spins.md): tilted spins met their tolerance falsely
 - [1081](bug-1081-small-observable-terms.md): a large term of the observable hid the truncation of many small ones
 - [1082](bug-1082-source-rotated-within-step.md): a term that existed only within a step lost branches unseen
 - [1083](bug-1083-damped-ghz-parity.md): the parity of a damped GHZ state still exceeded its bar
 - [1084](bug-1084-order-over-repetitions.md): order that builds up over several repetitions exceeded its bar
+- [1085](bug-1085-sample-needs-memory.md): the sampled check makes a small job exceed a small memory
+- [1086](bug-1086-ring-current.md): the current of a ring with distant bonds is 1.2 bars off
 - [1120](bug-1120-rounded-input-refused.md): numbers that passed a limit only by rounding were refused
 - [1121](bug-1121-invalid-log-line.md): the log line `disk_recovered` was not JSON
 - [1122](bug-1122-product-shows-long-range-order.md): a propagated product shows false long-range order
 - [1123](bug-1123-cumulative-refusal-layer.md): a refused tolerance job reports a layer beyond its circuit
 - [1124](bug-1124-gibbs-transverse-correlation.md): a Gibbs state's transverse correlation missed its bar
 - [1125](bug-1125-trotter-error-ignores-imaginary-part.md): `trotter_errors` ignored a correlator's imaginary part
+- [1126](bug-1126-signal-below-all-cutoffs.md): a correlation whose signal is below all cutoffs is 0, with the tolerance met
 - [1130](bug-1130-saved-points-fill-worker-memory.md): workers keep a sweep's later results outside any budget while its first point runs
 - [1131](bug-1131-slow-disks-restart-job.md): on disks of 1 to 5 MB/s, each save counts as a hung disk and restarts the job
 - [1132](bug-1132-straggler-eviction-exceeds-ceiling.md): evicting a straggler exceeds the index ceiling, and the run restarts without end
@@ -706,6 +711,7 @@ The open ones are the [known issues](../README.md#known-issues). A script in `te
 - [1150](bug-1150-later-job-loses-time-slices.md): of two long budget jobs that do not fit together, the later one can lose its time slices
 - [1151](bug-1151-max-seconds-ignores-layers.md): on a cluster, `max_seconds` ignores a repetition's layer count
 - [1152](bug-1152-extension-after-cancel.md): `extend` with the count of a cancelled extension succeeds and does nothing
+- [1153](bug-1153-gradual-split-pauses-job.md): a split that develops over seconds isolates workers of its larger side
 - [1200](bug-1200-correlator-bars-miss-coherent-losses.md): correlator bars missed coherent losses
 - [1210](bug-1210-failed-cancel-forgets-job.md): an Estimator's failed `cancel()` could not be repeated
 - [1211](bug-1211-auxiliary-coordinate-ignored.md): labels in an xarray object's auxiliary coordinate were ignored

@@ -45,3 +45,16 @@ def test_refusal_of_a_tolerance_job_names_a_layer_of_the_circuit(run_job):
         "accuracy": {"tolerance": 1e-5},
     }
     assert run_job(job, exit_code=3)["error"]["layer"] < layer_count
+
+
+@mark_open_bug(1126)
+def test_bar_covers_a_correlation_whose_signal_is_below_all_cutoffs(run_job):
+    expected = 0.005136616  # From a state vector.
+    model = {"type": "hubbard", "size": [2, 4], "interaction": 8, "time_step": 0.05, "steps": 16, "order": 2}
+    job = {
+        "model": model | {"occupations": {"triplets": [[0, 1], [2, 3], [4, 5], [6, 7]]}},
+        "observable": {"quantity": "spin_correlation", "sites": [0, 7]},
+        "accuracy": {"tolerance": 0.005, "max_terms": 3e5},
+    }
+    (point,) = run_job(job)["points"]
+    assert abs(point["values"][0][-1] - expected) <= point["errors"][0][-1]

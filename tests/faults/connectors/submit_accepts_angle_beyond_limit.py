@@ -41,7 +41,7 @@ with (
         timeout=60,
     )
     states = [cluster.wait_for_job(job["id"], 30)["state"] for job in cluster.call_api("GET", "/v1/jobs")["jobs"]]
-    http_status = cluster.send_request("POST", "/v1/jobs", invalid_job)[0]
+    http_status = cluster.send_with_retries("POST", "/v1/jobs", invalid_job)[0]
 print(f"run: exit code {local.returncode}: {local.stderr.strip()}")
 print(
     f"submit: exit code {batch.returncode}, states of the submitted jobs {sorted(states)}; POST /v1/jobs: status "
