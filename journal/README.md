@@ -156,6 +156,7 @@ time; the [manual](../README.md#manual) describes the present one. The index has
 - [Error bars on independent problems](independent-bars.md)
 - [The accuracy targets of term budgets, measured](accuracy-targets.md)
 - [The frozen error bars of term budgets against new exact values](frozen-budget-check.md)
+- [Error bars of 0.7.0 on unseen families](unseen-bars-0.7.md)
 
 ### Audits and reviews
 
