@@ -717,3 +717,7 @@ The open ones are the [known issues](../README.md#known-issues). A script in `te
 - [1210](bug-1210-failed-cancel-forgets-job.md): an Estimator's failed `cancel()` could not be repeated
 - [1211](bug-1211-auxiliary-coordinate-ignored.md): labels in an xarray object's auxiliary coordinate were ignored
 - [1212](bug-1212-slow-copy-of-term-entries.md): `build_model_job` copied term entries slowly
+- [1220](bug-1220-cluster-down-undoes-restore.md): `cluster down` undid a restore
+- [1221](bug-1221-cluster-up-after-deletion.md): `cluster up` fails at the path of a cluster that was deleted while it ran
+- [1222](bug-1222-drain-waits-for-earlier-release.md): a drain waits for a worker of an earlier release
+- [1223](bug-1223-move-back-to-same-path.md): a move of a running local cluster that ends at the same path loses writes

@@ -28,13 +28,13 @@
 
 // A repeated `cluster up` starts processes as the release of that command. It refuses to start a coordinator if all
 // workers run another release, or the last workers if all coordinators do. It restarts coordinators of an earlier
-// release whose last worker it has replaced, and stops a cluster that was started at the same path and then renamed or
-// deleted. Omitted options keep their values, and changed ones apply to processes that start afterwards. If the
-// directory is moved while the cluster runs, its workers store nothing until `cluster up` in the new path restarts it.
-// Fewer `--workers` drains and stops the last ones, and is refused if their files lack two others. `cluster up` and
-// `cluster down` refuse a cluster that runs on another host. The coordinators listen on free ports, or on three from
-// `--port`, whose change restarts the cluster. Ports stay reserved in `$TMPDIR/paulimesh-ports-UID` while the directory
-// exists, so several clusters can coexist. Workers that divide evenly among NUMA nodes are bound to them.
+// release whose last worker it has replaced, and stops a cluster that was started at the same path and then renamed.
+// Omitted options keep their values, and changed ones apply to processes that start afterwards. If the directory is
+// moved while the cluster runs, its workers store nothing until `cluster up` in the new path restarts it. Fewer
+// `--workers` drains and stops the last ones, and is refused if their files lack two others. `cluster up` and `cluster
+// down` refuse a cluster that runs on another host. The coordinators listen on free ports, or on three from `--port`,
+// whose change restarts the cluster. Ports stay reserved in `$TMPDIR/paulimesh-ports-UID` while the directory exists,
+// so several clusters can coexist. Workers that divide evenly among NUMA nodes are bound to them.
 
 namespace paulimesh {
 namespace {
@@ -71,13 +71,6 @@ void forget_foreign_processes(Json& entries, const std::filesystem::path& direct
   }
 }
 
-// In a container, the same path can be another directory.
-bool shares_directory(const ProcessHandle& process, const std::filesystem::path& directory) {
-  std::error_code error;
-  return process.pid != 0 &&
-         std::filesystem::equivalent(fmt::format("/proc/{}/root{}", process.pid, directory.string()), directory, error);
-}
-
 // An interrupted `cluster up` may have started processes without recording them.
 void record_unlisted_processes(Json& entries, const std::filesystem::path& directory) {
   const std::string config_arguments = fmt::format("--config{}{}", '\0', (directory / kConfigName).string());
@@ -90,7 +83,10 @@ void record_unlisted_processes(Json& entries, const std::filesystem::path& direc
     const ProcessHandle handle =
         find_process(is_etcd ? "--data-dir=" + (directory / name).string()
                              : fmt::format("{0}{1}--name{1}{2}", config_arguments, '\0', name));
-    if (!shares_directory(handle, directory)) continue;
+    // In a container, the same path can be another directory.
+    const std::string process_directory = fmt::format("/proc/{}/root{}", handle.pid, directory.string());
+    std::error_code error;
+    if (handle.pid == 0 || !std::filesystem::equivalent(process_directory, directory, error)) continue;
     entry["pid"] = handle.pid;
     entry["start_token"] = handle.start_token;
   }
@@ -161,25 +157,6 @@ void stop_renamed_cluster(const std::filesystem::path& directory) {
       {{"message", fmt::format("stopping the cluster that was started in {}; run `cluster up` in {} to continue it",
                                directory.string(), present_directory.string())}});
   stop_local_cluster(present_directory);
-}
-
-// The daemons of a cluster that was deleted while it ran would use the directories of a new one at the same path.
-void stop_deleted_cluster(const std::filesystem::path& directory) {
-  std::vector<std::string> arguments = {
-      fmt::format("--config{0}{1}{0}--name", '\0', (directory / kConfigName).string())};
-  for (size_t index = 0; index < kControlReplicaCount; ++index)
-    arguments.push_back(fmt::format("--data-dir={}/etcd-{}", directory.string(), index));
-  const auto has_deleted_log = [&](const ProcessHandle& process) {
-    std::error_code error;
-    const std::string log_path =
-        std::filesystem::read_symlink(fmt::format("/proc/{}/fd/{}", process.pid, STDOUT_FILENO), error);
-    return shares_directory(process, directory) && log_path.starts_with((directory / "").string()) &&
-           log_path.ends_with(" (deleted)");
-  };
-  for (const std::string& argument : arguments) {
-    for (ProcessHandle process = find_process(argument); has_deleted_log(process); process = find_process(argument))
-      terminate_processes({process}, {});
-  }
 }
 
 class LocalCluster {
@@ -489,7 +466,6 @@ std::filesystem::path start_local_cluster(const LocalClusterOptions& options) {
   const FileLock lock(directory / kClusterLockName);
   lock.acquire_lock();
   const bool is_new = !std::filesystem::exists(directory / kConfigName);
-  if (is_new) stop_deleted_cluster(directory);
   LocalCluster cluster(directory, options);
   record_cluster_host(directory);
   try {

@@ -1,4 +1,4 @@
-# Bug 1221: fixed
+# Bug 1221: open, slow
 """`cluster up` creates a cluster at the path of one whose directory was deleted while it ran."""
 
 import tempfile
