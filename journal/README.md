@@ -721,3 +721,4 @@ The open ones are the [known issues](../README.md#known-issues). A script in `te
 - [1221](bug-1221-cluster-up-after-deletion.md): `cluster up` fails at the path of a cluster that was deleted while it ran
 - [1222](bug-1222-drain-waits-for-earlier-release.md): a drain waits for a worker of an earlier release
 - [1223](bug-1223-move-back-to-same-path.md): a move of a running local cluster that ends at the same path loses writes
+- [1224](bug-1224-backup-keeps-rolled-back-job.md): after a job is rolled back from an older backup, newer backups report lost data

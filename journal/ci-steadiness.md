@@ -224,3 +224,13 @@ first three, within 4 kB; `tests/repository/test_failure_summary.py` checks that
 | `stale_zero_missing_copies_at_return`, `both_copies_are_in_one_rack`, `lost_result_is_never_reported` | A poll treats an error as "not yet" | The same timeouts | |
 | `delayed_heartbeat_causes_refusal` | It asks for the current leader, and retries the cancellation | The same outage | |
 | Three scripts that kill a daemon and then run a command; `pause_processes` | They wait for the exit or the stop | Only the setup changes | |
+
+## Full runs after the second review
+
+Three runs of `.ci/run` were stopped in their first phase, without a failed test. Two shared the machine with a load average of over 120,
+where the stages of the idle policy hardly advance. The third had a line that was too long.
+
+Under that load, the release build then passed 1,609 system tests, 690 Python tests and the 370 fault scripts of the shared stage.
+
+`result_written_below_mount_point_is_lost.py` failed in one of four other runs. Its pattern also matched an attempt's file, so it killed a worker
+before the stored result had been copied above the mount, which is the known limit of bug 234. With the pattern of the stored result, six of six passed.

@@ -14,7 +14,7 @@ IS_CONTROL = "--control" in sys.argv
 QUBIT_COUNT = 24
 STEP_COUNT = 80
 MAX_SECONDS = 2
-TIMEOUT_SECONDS = 10 * MAX_SECONDS
+TIMEOUT_SECONDS = 5 * MAX_SECONDS
 
 
 def build_bond_layer(letter, offset):
