@@ -234,3 +234,7 @@ Under that load, the release build then passed 1,609 system tests, 690 Python te
 
 `result_written_below_mount_point_is_lost.py` failed in one of four other runs. Its pattern also matched an attempt's file, so it killed a worker
 before the stored result had been copied above the mount, which is the known limit of bug 234. With the pattern of the stored result, six of six passed.
+
+On an Intel Xeon, ThreadSanitizer's compute tests took 8,981 processor seconds, against 2,765 in an earlier run on another machine. There
+`test_trotter_error_is_near_the_true_one[2]` ran for over 477 s of the 600 s after which the harness of `tests/local` ends a command. It takes
+5.5 s in the release build, before and after this release's fixes, and its duration is not its subject. That limit is now 1,800 s.

@@ -6,6 +6,8 @@ from pathlib import Path
 import pytest
 
 REPOSITORY = Path(__file__).resolve().parents[2]
+# It only ends a command that hangs. ThreadSanitizer can slow a job of 5 s to 500 s.
+HANG_SECONDS = 1800
 
 
 @pytest.fixture(scope="session")
@@ -18,9 +20,8 @@ def run_command(binary):
     """Return a function that runs paulimesh with `job` on standard input and checks the exit code."""
 
     def run(*arguments, job=None, exit_code=0):
-        process = subprocess.run(
-            [binary, *map(str, arguments)], input=json.dumps(job), capture_output=True, text=True, timeout=600
-        )
+        command = [binary, *map(str, arguments)]
+        process = subprocess.run(command, input=json.dumps(job), capture_output=True, text=True, timeout=HANG_SECONDS)
         assert process.returncode == exit_code, process.stderr
         return process
 
