@@ -238,3 +238,6 @@ before the stored result had been copied above the mount, which is the known lim
 On an Intel Xeon, ThreadSanitizer's compute tests took 8,981 processor seconds, against 2,765 in an earlier run on another machine. There
 `test_trotter_error_is_near_the_true_one[2]` ran for over 477 s of the 600 s after which the harness of `tests/local` ends a command. It takes
 5.5 s in the release build, before and after this release's fixes, and its duration is not its subject. That limit is now 1,800 s.
+
+The first complete run took 3,273 s there, and had one failure. The script of bug 145 starts the executable as another user, who could not enter the
+clone's parent directory of mode 0700. It now starts a copy in its temporary directory.

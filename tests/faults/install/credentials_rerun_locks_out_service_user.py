@@ -7,6 +7,7 @@ is unaffected, so the fault appears at the next restart or reboot. Needs root; u
 Control: the command is not repeated.
 """
 
+import shutil
 import subprocess
 import sys
 
@@ -16,7 +17,7 @@ SERVICE_UID = 65534
 
 
 def start_as_service_user(deployment):
-    command = [BINARY, "machine", "start", deployment.path, "--name", "n1", "--background"]
+    command = [deployment.directory / "paulimesh", "machine", "start", deployment.path, "--name", "n1", "--background"]
     return subprocess.run(
         command,
         user=SERVICE_UID,
@@ -31,6 +32,8 @@ def start_as_service_user(deployment):
 
 with Deployment(machine_count=1, etcd_count=1) as deployment:
     deployment.directory.chmod(0o755)
+    # The checkout may be in a directory that only its owner can enter.
+    shutil.copy(BINARY, deployment.directory / "paulimesh")
     (deployment.directory / "data").mkdir()
     subprocess.run(
         ["chown", "-R", str(SERVICE_UID), deployment.directory / "credentials", deployment.directory / "data"],
