@@ -39,10 +39,8 @@ void check_term_budget(const JsonField& root, const Job& job) {
   if (job.resources.partition_capacity) throw_conflict("resources.partition_capacity");
 }
 
-void check_layer_rule(const JsonField& root, const Job& job) {
-  const JsonField truncation_field = root.get_member("truncation");
-  const JsonField rule = truncation_field.get_member("rule");
-  check_circuit_is_unitary(rule, job.circuit);
+// Returns the name of a setting that conflicts with the layer rule. Noise is checked separately.
+std::optional<std::string_view> find_layer_rule_conflict(const Job& job) {
   const Truncation& truncation = job.truncations.front();
   for (const auto& [has_conflict, name] :
        {std::pair{job.truncations.size() > 1, "a list of cutoffs"},
@@ -50,7 +48,21 @@ void check_layer_rule(const JsonField& root, const Job& job) {
         {truncation.limits.has_limit(), "a weight limit"},
         {job.gradient, "\"gradient\""},
         {job.resources.partition_capacity.has_value(), "resources.partition_capacity"}}) {
-    if (has_conflict) rule.throw_error(fmt::format("{} conflicts with {}", rule.format_value(), name));
+    if (has_conflict) return name;
+  }
+  return std::nullopt;
+}
+
+// A conflict is an error for CutoffRule::kLayers, and replaces CutoffRule::kAutomatic by CutoffRule::kGates.
+void resolve_layer_rule_conflicts(const JsonField& root, const ParseOptions& options, Job& job) {
+  const std::optional<std::string_view> conflict = find_layer_rule_conflict(job);
+  if (job.truncations.front().rule == CutoffRule::kLayers) {
+    const JsonField truncation_field = root.get_member("truncation");
+    const JsonField rule = truncation_field.get_member("rule");
+    check_circuit_is_unitary(rule, job.circuit);
+    if (conflict) rule.throw_error(fmt::format("{} conflicts with {}", rule.format_value(), *conflict));
+  } else if (conflict || options.arithmetic_version < 9 || std::ranges::any_of(job.circuit.layers, contains_noise)) {
+    for (Truncation& truncation : job.truncations) truncation.rule = CutoffRule::kGates;
   }
 }
 
@@ -161,7 +173,7 @@ Job read_job(std::string_view text, std::string_view source_name, const ParseOpt
         .throw_error("checkpoint.keep_operator needs a separate job with the cutoff that this job's result reports");
   }
   if (has_term_budget(job)) check_term_budget(root, job);
-  if (job.truncations.front().rule == CutoffRule::kLayers) check_layer_rule(root, job);
+  resolve_layer_rule_conflicts(root, options, job);
   check_result_size(root, job);
   if (!lacks_particle_number_phase(root, options, job)) {
     if (allows_site_classes(root, options, job) && model) merge_equivalent_sites(*model, states, job);

@@ -81,7 +81,8 @@ void read_accuracy(const JsonField& field, Job& job) {
 
 CutoffRule read_cutoff_rule(const JsonField& truncation) {
   const auto field = truncation.find_member("rule");
-  return field && field->get_keyword({"gates", "layers"}) == "layers" ? CutoffRule::kLayers : CutoffRule::kGates;
+  if (!field) return CutoffRule::kAutomatic;
+  return field->get_keyword({"gates", "layers"}) == "layers" ? CutoffRule::kLayers : CutoffRule::kGates;
 }
 
 void read_cutoffs(const JsonField& field, Job& job) {

@@ -111,10 +111,9 @@ struct WeightLimits {
   [[nodiscard]] bool has_limit() const { return max_weight || max_xy_weight || max_majorana_length; }
 };
 
-// `truncation.rule`: whether a large operator gets the layer rule of docs/layer-rule.md. That takes a quarter less
-// memory, and less time on many machines. It is off by default, since one machine is slower
-// (journal/layer-rule.md).
-enum class CutoffRule : uint8_t { kGates, kLayers };
+// `truncation.rule`: whether a large operator gets the layer rule of docs/layer-rule.md. kAutomatic is that of a job
+// that omits the field, and has no field that conflicts with the layer rule. layers::plan_layers then chooses.
+enum class CutoffRule : uint8_t { kGates, kLayers, kAutomatic };
 
 struct Truncation {
   double cutoff = 0;
@@ -158,7 +157,7 @@ struct CheckpointSettings {
 
 // Changes whenever the bits of a result can change: gate order, sweep positions or the engine's arithmetic.
 // Stored jobs of earlier versions are recomputed if they continue.
-inline constexpr uint32_t kArithmeticVersion = 8;
+inline constexpr uint32_t kArithmeticVersion = 9;
 
 class PreparedState;
 

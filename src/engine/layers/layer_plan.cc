@@ -23,6 +23,7 @@ constexpr size_t kMaxModeCount = 8192;                     // The size of GateMa
 constexpr int kCutoffBitCount = 7;  // The unit is at most the cutoff over 2^this, if the range of a Value allows it.
 constexpr double kMinCutoffUnits = 32;
 constexpr int kValueBitCount = 30;
+constexpr double kMaxAutomaticCutoff = 3e-6;  // Relative to the 2-norm of the observable's coefficients.
 
 using GateList = std::vector<const CompiledGate*>;
 
@@ -138,6 +139,14 @@ std::vector<std::vector<GateList>> divide_group(const std::vector<GateList>& lay
   return parts;
 }
 
+bool is_layer_rule_selected(const Program& program) {
+  const Truncation& truncation = program.truncation;
+  if (truncation.rule != CutoffRule::kAutomatic) return truncation.rule == CutoffRule::kLayers;
+  double norm = 0;
+  for (const CompiledTerm& term : program.observable) norm = std::hypot(norm, term.coefficient);
+  return truncation.cutoff <= kMaxAutomaticCutoff * norm;
+}
+
 }  // namespace
 
 bool may_use_layers(const Program& program) {
@@ -145,7 +154,7 @@ bool may_use_layers(const Program& program) {
   const Basis& basis = *program.initial_basis;
   return program.round_path == RoundPath::kOrbitRounds && basis.algebra == Algebra::kMajorana &&
          basis.modes.size() <= kMaxModeCount && program.symmetry.get_order() <= kMaxOrder &&
-         !program.computes_corrections && !program.correlator && truncation.rule == CutoffRule::kLayers &&
+         !program.computes_corrections && !program.correlator && is_layer_rule_selected(program) &&
          !truncation.limits.has_limit() && truncation.cutoff > 0 && truncation.branch_cutoff == truncation.cutoff;
 }
 
