@@ -21,8 +21,9 @@ inline constexpr uint32_t kSlabSize = 1 << 20;
 inline constexpr uint32_t kSlabBlockCount = kSlabSize / kBlockSize;
 inline constexpr uint32_t kFlagWordCount = kBlockSize / 64;
 
-// GCC removes a function that only calls __builtin_prefetch.
-inline void prefetch_line(const void* address) { asm volatile("prefetcht0 (%0)" : : "r"(address)); }
+// Prefetches into the L2 cache, which can have about twice as many misses pending as the L1 cache. GCC removes a
+// function that only calls __builtin_prefetch.
+inline void prefetch_line(const void* address) { asm volatile("prefetcht1 (%0)" : : "r"(address)); }
 
 // Numbers the divisors of a group's order, from the largest down.
 class OrbitSizes {
