@@ -52,6 +52,13 @@ QASM_JOB = {
     "initial_states": ["000"],
     "truncation": {"cutoff": 1e-6},
 }
+# The operator passes the 2^20 stored terms at which the layer rule starts, and then shrinks to a few thousand.
+LAYER_RULE_JOB = {
+    "model": {"type": "hubbard", "size": [8, 8], "interaction": 3, "time_step": 0.05, "steps": 170},
+    "observable": [{"pauli": "Z26", "coefficient": 1}],
+    "truncation": {"cutoff": 5e-5, "rule": "layers"},
+    "checkpoint": {"keep_operator": True},
+}
 FINISHED_JOBS = {
     "archived": make_chain_job(seed=1, qubit_count=3, repeat=2),
     "kept": make_chain_job(seed=2, qubit_count=4, repeat=3, checkpoint={"keep_operator": True}),
@@ -63,6 +70,7 @@ FINISHED_JOBS = {
     "ising": {**ISING_JOB, "checkpoint": {"keep_operator": True}},
     "budget": {**ORBIT_JOB, "truncation": {"max_terms": 500}},
     "qasm": {**QASM_JOB, "checkpoint": {"keep_operator": True}},
+    "layers": LAYER_RULE_JOB,
 }
 # Sparse keys with one finished run, and dense keys with the three columns of a gradient.
 ACTIVE_JOBS = {

@@ -5,11 +5,14 @@ from pathlib import Path
 
 import pytest
 from cluster_jobs import compute_reference
-from stored_cluster import ACTIVE_JOBS, LARGE_CAPACITY, WORKER_COUNT, load_fixture, summarize_operators
+from stored_cluster import ACTIVE_JOBS, LARGE_CAPACITY, LAYER_RULE_JOB, WORKER_COUNT, load_fixture, summarize_operators
 
 FIXTURE_DIRECTORIES = sorted((Path(__file__).parent / "fixtures").iterdir())
+LAYER_RULE_DIRECTORIES = [path for path in FIXTURE_DIRECTORIES if (path / "results/layers.json").exists()]
 
-pytestmark = pytest.mark.parametrize("directory", FIXTURE_DIRECTORIES, ids=lambda path: path.name)
+
+def parametrize_directory(directories):
+    return pytest.mark.parametrize("directory", directories, ids=lambda path: path.name)
 
 
 def read_documents(directory):
@@ -22,12 +25,14 @@ def list_restored_job_ids(cluster):
     return {event["job"] for event in cluster.read_events("restore_started", "worker")}
 
 
-def assert_operators_are_unchanged(cluster, directory, query=""):
+def assert_operators_are_unchanged(cluster, directory, query="", names=None):
     results = read_documents(directory / "results")
-    expected = read_documents(directory / "operators")
+    operators = read_documents(directory / "operators")
+    expected = {name: operators[name] for name in names or operators}
     assert {name: summarize_operators(cluster, results[name], query) for name in expected} == expected
 
 
+@parametrize_directory(FIXTURE_DIRECTORIES)
 def test_stored_results_operators_and_tokens_are_readable(start_cluster, directory):
     cluster = start_cluster(WORKER_COUNT)
     job_ids = load_fixture(cluster, directory)
@@ -43,6 +48,7 @@ def test_stored_results_operators_and_tokens_are_readable(start_cluster, directo
     assert_operators_are_unchanged(cluster, directory)
 
 
+@parametrize_directory(FIXTURE_DIRECTORIES)
 def test_continued_jobs_finish_and_keep_their_results_meanwhile(start_cluster, directory):
     def drain_workers(records):
         for key in records:
@@ -52,7 +58,8 @@ def test_continued_jobs_finish_and_keep_their_results_meanwhile(start_cluster, d
     cluster = start_cluster(WORKER_COUNT)
     job_ids = load_fixture(cluster, directory, drain_workers)
     results = read_documents(directory / "results")
-    results = {name: results[name] for name in read_documents(directory / "operators")}
+    # The job "layers" is too large for the sanitizers, so the next test extends it.
+    results = {name: results[name] for name in read_documents(directory / "operators") if name != "layers"}
     stored_version = results["kept"].get("arithmetic_version", 1)
     for name, result in results.items():
         command = ("resume", "--partition-capacity", LARGE_CAPACITY) if "error" in result else ("extend", "--repeat", 7)
@@ -62,7 +69,7 @@ def test_continued_jobs_finish_and_keep_their_results_meanwhile(start_cluster, d
 
     for name, result in results.items():
         assert cluster.run_json_command("result", job_ids[name], "--previous") | {"id": job_ids[name]} == result
-    assert_operators_are_unchanged(cluster, directory, "previous=true")
+    assert_operators_are_unchanged(cluster, directory, "previous=true", results)
     finished_point = cluster.run_json_command("result", job_ids["hubbard"], "--previous")["points"][0]
     expected_point = read_documents(directory / "points")["hubbard"][0]
     assert all(finished_point[field] == expected_point[field] for field in ("values", "steps", "operator_digest"))
@@ -80,3 +87,25 @@ def test_continued_jobs_finish_and_keep_their_results_meanwhile(start_cluster, d
         else:
             assert result["recomputed_from_arithmetic_version"] == stored_version
             assert f"started with arithmetic version {stored_version}" in cluster.get_status(job_ids[name])["message"]
+
+
+@pytest.mark.large
+@parametrize_directory(LAYER_RULE_DIRECTORIES)
+def test_checkpoint_of_the_layer_rule_is_exported_during_an_extension(start_cluster, directory):
+    cluster = start_cluster(WORKER_COUNT)
+    job_id = load_fixture(cluster, directory)["layers"]
+    stored_result = read_documents(directory / "results")["layers"]
+    stored_steps = stored_result["points"][0]["steps"]
+    assert stored_steps[-1]["rule_norm_change"] != stored_steps[-2]["rule_norm_change"]
+    for name in cluster.list_names("worker"):
+        cluster.run_command("drain", name)
+    cluster.run_command("extend", "--repeat", LAYER_RULE_JOB["model"]["steps"] + 2, job_id)
+    assert_operators_are_unchanged(cluster, directory, "previous=true", ["layers"])
+
+    for name in cluster.list_names("worker"):
+        cluster.run_command("undrain", name)
+    result = cluster.wait_for_result(job_id)
+    assert result["points"] == compute_reference(cluster.fetch_document(f"/v1/jobs/{job_id}/input"))["points"]
+    is_recomputed = result["arithmetic_version"] != stored_result["arithmetic_version"]
+    assert ("recomputed_from_arithmetic_version" in result) == is_recomputed
+    assert (job_id in list_restored_job_ids(cluster)) != is_recomputed
