@@ -29,7 +29,7 @@ SourceScanner::SourceScanner(const LayerContext& context)
     : context_(context),
       modes_(context.get_mode_count()),
       peer_stamps_(context.workers.get_size()),
-      announcements_(kTaskCount) {}
+      announcements_(size_t{2} * kTaskCount) {}
 
 size_t SourceScanner::count_bytes() const {
   size_t count = 0;
@@ -95,7 +95,7 @@ void SourceScanner::announce_term(const Stage& stage, GroupTools& tools, const C
   const auto announce_to_peer = [&](uint32_t peer) {
     if (std::exchange(peer_stamps_[peer], stamp_) == stamp_) return;
     announcement.peer = peer;
-    announcements_[get_task(component.hash)].push_back(announcement);
+    get_announcements(get_task(component.hash), peer == context_.workers.get_rank()).push_back(announcement);
   };
 
   ++stamp_;

@@ -33,7 +33,10 @@ class SourceScanner {
 
   // Announces the hubs of these blocks, and those of their sources that lack the stage's flag, which they then get.
   void scan_blocks(const Stage& stage, GroupTools& tools, size_t first_block, size_t end_block);
-  [[nodiscard]] std::vector<Announcement>& get_announcements(uint32_t task) { return announcements_[task]; }
+  // Returns the task's announcements for this worker, or those for the others.
+  [[nodiscard]] std::vector<Announcement>& get_announcements(uint32_t task, bool is_local) {
+    return announcements_[2 * task + (is_local ? 1 : 0)];
+  }
   [[nodiscard]] size_t count_bytes() const;
 
  private:

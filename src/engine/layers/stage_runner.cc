@@ -6,6 +6,7 @@
 #include <utility>
 
 #include "engine/layers/stage_peers.h"
+#include "engine/layers/task_pipeline.h"
 #include "engine/peers/phase_timer.h"
 
 namespace paulimesh::layers {
@@ -64,36 +65,38 @@ StageTotals StageRunner::run_period(uint32_t wave_count) {
   return totals;
 }
 
+StageRunner::Wave::Wave(const LayerContext& context, uint32_t first, uint32_t end)
+    : first_task(first),
+      end_task(end),
+      request_sections(context.pool, context.workers.get_size()),
+      reply_sections(context.pool, context.workers.get_size()) {}
+
+StageRunner::Wave& StageRunner::StageRun::find_wave(uint32_t task) {
+  return *std::ranges::upper_bound(waves, task, {}, &Wave::end_task);
+}
+
 void StageRunner::run_stage(const Stage& stage, uint32_t wave_count) {
+  // No work hides the transit of the first requests or the last replies, so their waves are the smallest.
+  const auto get_first_task = [&](uint32_t wave) {
+    return kTaskCount * wave * wave * (3 * wave_count - 2 * wave) / (wave_count * wave_count * wave_count);
+  };
+  StageRun run{stage};
+  for (uint32_t wave = 0; wave < wave_count; ++wave)
+    run.waves.emplace_back(context_, get_first_task(wave), get_first_task(wave + 1));
   scan_sources(stage);
-  const uint32_t task_count = kTaskCount / wave_count;
-  const std::vector<bool>& peers = group_peers_[stage.group_index];
-  std::deque<TaskExchange> requests;
-  std::deque<TaskExchange> replies;
-  for (uint32_t first = 0; first < kTaskCount; first += task_count) {
-    const Phase phase("requests");
-    requests.emplace_back(context_, task_count, write_requests(stage, {first, task_count}), peers, peers);
-  }
-  for (uint32_t first = 0; first < kTaskCount; first += task_count, requests.pop_front()) {
+  {
     const Phase phase("products");
-    TaskExchange& wave = requests.front();
-    wave.receive_sections();
-    replies.emplace_back(context_, task_count, process_requests(stage, {first, task_count}, wave), wave.get_origins(),
-                         wave.get_destinations());
+    const uint64_t earlier_entry_count = count_entries();
+    multiply_waves(run);
+    if (run.is_index_full) repeat_products(run);
+    Phase::add_work(count_entries() - earlier_entry_count);
   }
-  for (uint32_t first = 0; first < kTaskCount; first += task_count, replies.pop_front()) {
-    const Phase phase("replies");
-    replies.front().receive_sections();
-    apply_replies(stage, {first, task_count}, replies.front());
-  }
+  if (context_.map) receive_replies(run);
 }
 
 void StageRunner::scan_sources(const Stage& stage) {
   constexpr size_t kMinBlockCount = 16;
   const Phase phase("scan", uint64_t{context_.store->get_block_count()} * kBlockSize);
-  context_.pool.run_tasks(threads_.size(), [&](size_t thread, uint32_t) {
-    for (uint32_t task = 0; task < kTaskCount; ++task) threads_[thread]->scanner.get_announcements(task).clear();
-  });
   context_.pool.run_ranges(context_.store->get_block_count(), kMinBlockCount,
                            [&](size_t begin, size_t end, uint32_t thread_index) {
                              ThreadState& thread = *threads_[thread_index];
@@ -104,71 +107,116 @@ void StageRunner::scan_sources(const Stage& stage) {
   announcement_reservation_.set_bytes(byte_count);
 }
 
+// All requests precede all products in the pipeline, since the peers wait for them.
+void StageRunner::multiply_waves(StageRun& run) {
+  const uint32_t first_product = context_.map ? kTaskCount : 0;
+  TaskPipeline pipeline(context_.pool, first_product + kTaskCount, [&](size_t index, uint32_t thread_index) {
+    if (index < first_product) return write_requests(run, index, thread_index);
+    process_requests(run, index - first_product, thread_index);
+  });
+  const WorkerGroup::IdleTask idle_task(context_.workers, [&] { return pipeline.run_next_task(); });
+  const std::vector<bool>& peers = group_peers_[run.stage.group_index];
+  pipeline.run_driver([&] {
+    pipeline.release_tasks(first_product);
+    for (Wave& wave : run.waves) {
+      const Phase phase("requests");
+      pipeline.finish_tasks(std::min(wave.end_task, first_product));
+      wave.requests.emplace(context_, wave.end_task - wave.first_task, std::move(wave.request_sections), peers, peers);
+    }
+    for (Wave& wave : run.waves) {
+      wave.requests.value().receive_sections();
+      pipeline.release_tasks(first_product + wave.end_task);
+    }
+    for (Wave& wave : run.waves) {
+      pipeline.finish_tasks(first_product + wave.end_task);
+      if (run.is_index_full) return;
+      send_replies(wave);
+    }
+  });
+}
+
+void StageRunner::repeat_products(StageRun& run) {
+  while (run.is_index_full.exchange(false)) {
+    reserve_index(std::max(uint64_t{context_.store->get_block_count()} * kBlockSize, context_.index.get_capacity()));
+    context_.pool.run_tasks(kTaskCount,
+                            [&](size_t task, uint32_t thread_index) { process_requests(run, task, thread_index); });
+  }
+  for (Wave& wave : run.waves) {
+    if (!wave.replies) send_replies(wave);
+  }
+}
+
+void StageRunner::send_replies(Wave& wave) {
+  const TaskExchange& requests = wave.requests.value();
+  wave.replies.emplace(context_, wave.end_task - wave.first_task, std::move(wave.reply_sections),
+                       requests.get_origins(), requests.get_destinations());
+  wave.requests.reset();
+}
+
+void StageRunner::receive_replies(StageRun& run) {
+  const Phase phase("replies");
+  TaskPipeline pipeline(context_.pool, kTaskCount, [&](size_t task, uint32_t thread_index) {
+    ThreadState& thread = *threads_[thread_index];
+    const Wave& wave = run.find_wave(task);
+    get_lists(run.stage, task)
+        .exports.apply_replies(context_, wave.replies.value().get_sections(task - wave.first_task),
+                               thread.export_scratch, thread.totals);
+  });
+  const WorkerGroup::IdleTask idle_task(context_.workers, [&] { return pipeline.run_next_task(); });
+  pipeline.run_driver([&] {
+    for (Wave& wave : run.waves) {
+      wave.replies.value().receive_sections();
+      pipeline.release_tasks(wave.end_task);
+    }
+  });
+}
+
 void StageRunner::collect_announcements(uint32_t task, bool is_local, ThreadState& thread) {
-  const uint32_t rank = context_.workers.get_rank();
   thread.announcements.clear();
   for (const std::unique_ptr<ThreadState>& finder : threads_) {
-    for (const Announcement& announcement : finder->scanner.get_announcements(task)) {
-      if ((announcement.peer == rank) == is_local) thread.announcements.push_back(announcement);
-    }
+    const std::vector<Announcement>& announcements = finder->scanner.get_announcements(task, is_local);
+    thread.announcements.insert(thread.announcements.end(), announcements.begin(), announcements.end());
   }
 }
 
-TaskSectionWriters StageRunner::write_requests(const Stage& stage, const Wave& wave) {
-  TaskSectionWriters sections(context_.pool, context_.workers.get_size());
-  if (!context_.map) return sections;
-  context_.pool.run_tasks(wave.task_count, [&](size_t index, uint32_t thread_index) {
-    ThreadState& thread = *threads_[thread_index];
-    collect_announcements(wave.first_task + index, false, thread);
-    std::ranges::sort(thread.announcements, {}, &Announcement::component_hash);
-    sections[thread_index].select_task(index);
-    get_lists(stage, wave.first_task + index)
-        .exports.write_requests(context_, stage, thread.announcements, thread.export_scratch, sections[thread_index],
-                                thread.totals);
-  });
-  return sections;
+void StageRunner::write_requests(StageRun& run, uint32_t task, uint32_t thread_index) {
+  ThreadState& thread = *threads_[thread_index];
+  Wave& wave = run.find_wave(task);
+  collect_announcements(task, false, thread);
+  std::ranges::sort(thread.announcements, {}, &Announcement::component_hash);
+  TaskSectionWriter& sections = wave.request_sections[thread_index];
+  sections.select_task(task - wave.first_task);
+  get_lists(run.stage, task)
+      .exports.write_requests(context_, run.stage, thread.announcements, thread.export_scratch, sections,
+                              thread.totals);
 }
 
-TaskSectionWriters StageRunner::process_requests(const Stage& stage, const Wave& wave, const TaskExchange& requests) {
-  const auto count_entries = [&] {
-    uint64_t count = 0;
-    for (const std::unique_ptr<ThreadState>& thread : threads_) count += thread->totals.entry_count;
-    return count;
-  };
-  const uint64_t earlier_entry_count = count_entries();
-  TaskSectionWriters sections(context_.pool, context_.workers.get_size());
-  std::vector<uint8_t> is_finished(wave.task_count);
-  while (true) {
-    std::atomic<bool> is_index_full = false;
-    context_.pool.run_tasks(wave.task_count, [&](size_t index, uint32_t thread_index) {
-      if (is_finished[index] != 0 || is_index_full) return;
-      ThreadState& thread = *threads_[thread_index];
-      collect_announcements(wave.first_task + index, true, thread);
-      try {
-        sections[thread_index].select_task(index);
-        thread.processor.run_task(
-            {stage, thread.tools[stage.group_index], get_lists(stage, wave.first_task + index).ghosts,
-             thread.announcements, requests.get_sections(index), sections[thread_index]},
-            thread.totals);
-        is_finished[index] = 1;
-      } catch (const BlockLimitReached&) {
-        is_index_full = true;
-      }
-    });
-    if (!is_index_full) break;
-    reserve_index(std::max(uint64_t{context_.store->get_block_count()} * kBlockSize, context_.index.get_capacity()));
+void StageRunner::process_requests(StageRun& run, uint32_t task, uint32_t thread_index) {
+  if (run.has_product[task] || run.is_index_full) return;
+  ThreadState& thread = *threads_[thread_index];
+  Wave& wave = run.find_wave(task);
+  collect_announcements(task, true, thread);
+  TaskSectionWriter& sections = wave.reply_sections[thread_index];
+  sections.select_task(task - wave.first_task);
+  try {
+    thread.processor.run_task(
+        {run.stage, thread.tools[run.stage.group_index], get_lists(run.stage, task).ghosts, thread.announcements,
+         wave.requests.value().get_sections(task - wave.first_task), sections},
+        thread.totals);
+  } catch (const BlockLimitReached&) {
+    run.is_index_full = true;
+    return;
   }
-  Phase::add_work(count_entries() - earlier_entry_count);
-  return sections;
+  run.has_product[task] = true;
+  for (const std::unique_ptr<ThreadState>& finder : threads_) {
+    for (const bool is_local : {false, true}) finder->scanner.get_announcements(task, is_local).clear();
+  }
 }
 
-void StageRunner::apply_replies(const Stage& stage, const Wave& wave, const TaskExchange& replies) {
-  if (!context_.map) return;
-  context_.pool.run_tasks(wave.task_count, [&](size_t index, uint32_t thread_index) {
-    ThreadState& thread = *threads_[thread_index];
-    get_lists(stage, wave.first_task + index)
-        .exports.apply_replies(context_, replies.get_sections(index), thread.export_scratch, thread.totals);
-  });
+uint64_t StageRunner::count_entries() const {
+  uint64_t count = 0;
+  for (const std::unique_ptr<ThreadState>& thread : threads_) count += thread->totals.entry_count;
+  return count;
 }
 
 }  // namespace paulimesh::layers

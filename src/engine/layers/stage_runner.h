@@ -1,8 +1,11 @@
 #pragma once
 
+#include <array>
+#include <atomic>
 #include <cstdint>
 #include <deque>
 #include <memory>
+#include <optional>
 #include <vector>
 
 #include "engine/layers/export_list.h"
@@ -20,7 +23,7 @@ class StageRunner {
   StageRunner& operator=(const StageRunner&) = delete;
   ~StageRunner();
 
-  // Collective. Each stage is exchanged in `wave_count` parts, a power of two, so that messages overlap the
+  // Collective. Each stage is exchanged in `wave_count` parts, so that messages overlap the
   // computation. Returns this worker's totals.
   StageTotals run_period(uint32_t wave_count);
   // Makes room for `slot_count` slots.
@@ -44,18 +47,40 @@ class StageRunner {
     std::vector<Announcement> announcements;
     StageTotals totals;
   };
+  // The tasks of one exchange of requests and one of replies.
   struct Wave {
-    uint32_t first_task = 0;
-    uint32_t task_count = 0;
+    Wave(const LayerContext& context, uint32_t first, uint32_t end);
+
+    uint32_t first_task;
+    uint32_t end_task;
+    TaskSectionWriters request_sections;
+    TaskSectionWriters reply_sections;
+    std::optional<TaskExchange> requests;
+    std::optional<TaskExchange> replies;
+  };
+  // The state of the stage that is running.
+  struct StageRun {
+    [[nodiscard]] Wave& find_wave(uint32_t task);
+
+    const Stage& stage;
+    std::deque<Wave> waves{};
+    std::array<bool, kTaskCount> has_product{};
+    std::atomic<bool> is_index_full = false;
   };
 
   void run_stage(const Stage& stage, uint32_t wave_count);
   void scan_sources(const Stage& stage);
-  // Leaves the task's announcements for this worker, or those for the others, in ThreadState::announcements.
+  // Exchanges the requests, and sends the replies of each wave until the index is full.
+  void multiply_waves(StageRun& run);
+  // Enlarges the index, and repeats the products that lacked room in it.
+  void repeat_products(StageRun& run);
+  void send_replies(Wave& wave);
+  void receive_replies(StageRun& run);
+  // Copies the task's announcements for this worker, or those for the others, to ThreadState::announcements.
   void collect_announcements(uint32_t task, bool is_local, ThreadState& thread);
-  TaskSectionWriters write_requests(const Stage& stage, const Wave& wave);
-  TaskSectionWriters process_requests(const Stage& stage, const Wave& wave, const TaskExchange& requests);
-  void apply_replies(const Stage& stage, const Wave& wave, const TaskExchange& replies);
+  void write_requests(StageRun& run, uint32_t task, uint32_t thread_index);
+  void process_requests(StageRun& run, uint32_t task, uint32_t thread_index);
+  [[nodiscard]] uint64_t count_entries() const;
   bool evict_entries(uint64_t byte_count);
   TaskLists& get_lists(const Stage& stage, uint32_t task) { return lists_[size_t{stage.flag} * kTaskCount + task]; }
 

@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include <array>
 #include <numeric>
 #include <stdexcept>
 
@@ -10,10 +11,16 @@ namespace paulimesh::layers {
 void TaskSectionWriter::write_section(uint32_t peer, std::initializer_list<std::string_view> parts) {
   size_t byte_count = 0;
   for (const std::string_view part : parts) byte_count += part.size();
-  ByteWriter& writer = writers_[peer];
-  writer.write_varint(task_);
-  writer.write_varint(byte_count);
-  for (const std::string_view part : parts) writer.write_bytes(part);
+  std::array<char, 2 * kMaxVarintBytes> header;
+  const char* const header_end = write_varint(write_varint(header.data(), task_), byte_count);
+  PeerMessage& message = messages_[peer];
+  const std::lock_guard lock(message.mutex);
+  // The end of the message must not copy it again.
+  const size_t capacity =
+      message.bytes.size() + header.size() + byte_count + kKeyPaddingBytes + WorkerGroup::kTrailerBytes;
+  if (capacity > message.bytes.capacity()) message.bytes.reserve(2 * capacity);
+  message.bytes.append(header.data(), header_end - header.data());
+  for (const std::string_view part : parts) message.bytes += part;
 }
 
 TaskExchange::TaskExchange(const matrix::MatrixContext& context, size_t task_count, TaskSectionWriters sections,
@@ -25,25 +32,17 @@ TaskExchange::TaskExchange(const matrix::MatrixContext& context, size_t task_cou
       section_offsets_(task_count + 1) {
   const uint32_t worker_count = context.workers.get_size();
   if (worker_count == 1) return;
-  std::vector<size_t> byte_counts(worker_count);
-  for (uint32_t peer = 0; peer < worker_count; ++peer) {
-    for (size_t thread = 0; thread < sections.size(); ++thread)
-      byte_counts[peer] += sections[thread].get_bytes(peer).size();
-    is_destination_[peer] = byte_counts[peer] != 0;
-  }
-  const uint64_t sent_bytes = std::reduce(byte_counts.begin(), byte_counts.end());
-  // The writers may be half empty.
-  reservation_.set_bytes(3 * sent_bytes);
   std::vector<std::string> messages(worker_count);
-  context.pool.run_tasks(worker_count, [&](size_t peer, uint32_t) {
-    if (byte_counts[peer] == 0) return;
-    std::string& message = messages[peer];
-    message.reserve(byte_counts[peer] + kKeyPaddingBytes + WorkerGroup::kTrailerBytes);
-    for (size_t thread = 0; thread < sections.size(); ++thread) message += sections[thread].get_bytes(peer);
+  uint64_t allocated_bytes = 0;
+  for (uint32_t peer = 0; peer < worker_count; ++peer) {
+    std::string& message = messages[peer] = sections.take_message(peer);
+    is_destination_[peer] = !message.empty();
+    if (message.empty()) continue;
     message.append(kKeyPaddingBytes, 0);
-  });
+    allocated_bytes += message.capacity();
+  }
+  reservation_.set_bytes(allocated_bytes);
   exchange_ = context.workers.start_exchange(std::move(messages), is_receiver, is_sender);
-  reservation_.set_bytes(sent_bytes);
 }
 
 void TaskExchange::receive_sections() {

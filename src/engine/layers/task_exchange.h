@@ -2,31 +2,51 @@
 
 #include <cstdint>
 #include <initializer_list>
+#include <mutex>
 #include <span>
 #include <string>
 #include <string_view>
+#include <utility>
 #include <vector>
 
 #include "engine/layers/stage_messages.h"
 
 namespace paulimesh::layers {
 
-// The sections that one thread has written for each peer.
+// The message for one peer, to which several threads append.
+struct alignas(kCacheLineBytes) PeerMessage {
+  std::mutex mutex;
+  std::string bytes;
+};
+
+// Appends the sections of one thread.
 class TaskSectionWriter {
  public:
-  explicit TaskSectionWriter(uint32_t worker_count) : writers_(worker_count) {}
+  explicit TaskSectionWriter(std::span<PeerMessage> messages) : messages_(messages) {}
 
   // The following sections belong to this task of the exchange.
   void select_task(size_t task) { task_ = task; }
   // The section consists of `parts`. A task has at most one for each peer.
   void write_section(uint32_t peer, std::initializer_list<std::string_view> parts);
-  [[nodiscard]] std::string_view get_bytes(uint32_t peer) const { return writers_[peer].get_bytes(); }
 
  private:
-  std::vector<ByteWriter> writers_;  // By peer.
+  std::span<PeerMessage> messages_;  // By peer.
   size_t task_ = 0;
 };
-using TaskSectionWriters = matrix::PerThread<TaskSectionWriter>;
+
+// The messages of one exchange, and a writer for each thread of a pool.
+class TaskSectionWriters {
+ public:
+  TaskSectionWriters(const ThreadPool& pool, uint32_t worker_count)
+      : messages_(worker_count), writers_(pool, std::span(messages_)) {}
+
+  TaskSectionWriter& operator[](size_t thread_index) { return writers_[thread_index]; }
+  std::string take_message(uint32_t peer) { return std::move(messages_[peer].bytes); }
+
+ private:
+  std::vector<PeerMessage> messages_;
+  matrix::PerThread<TaskSectionWriter> writers_;
+};
 
 // One exchange among the workers, with sections for consecutive tasks. Several may be pending, as in WorkerGroup.
 class TaskExchange {
