@@ -43,7 +43,7 @@ class GateMasks {
   }
 
   // Returns the anticommuting generators in ascending order. `output` has room for all generators.
-  std::span<const uint32_t> list_generators(std::span<const Mode> modes, uint32_t* output) const {
+  std::span<uint32_t> list_generators(std::span<const Mode> modes, uint32_t* output) const {
     uint32_t* end = output;
     visit_chunks(modes, [&](size_t first_word, std::array<uint64_t, kChunkWordCount> words) {
       uint32_t nonzero_words = 0;

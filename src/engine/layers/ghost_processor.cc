@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cmath>
 #include <numeric>
+#include <optional>
 #include <stdexcept>
 #include <utility>
 
@@ -14,35 +15,12 @@ namespace {
 constexpr size_t kGhostBatchSize = 32;
 constexpr size_t kEntryPrefetchDistance = 192;
 constexpr size_t kKeyPrefetchBytes = 1024;
-// The partners of this many entries stay in the processor's cache between their reading and their writing.
-constexpr size_t kMinBatchEntryCount = 128;
+// The partners of this many entries stay in the L1 cache between their reading and their writing.
+constexpr size_t kMinBatchEntryCount = 256;
 // Weaker branches are listed in advance, so that a growing source is not built again in each period.
 constexpr double kListingMargin = 1.25;
-
-// Copies in whole vectors, for which both buffers have padding.
-template <typename T>
-void append_padded(Buffer<T>& buffer, const T* elements, size_t count) {
-  constexpr size_t kVectorSize = 64 / sizeof(T);
-  T* const output = buffer.reserve_tail(count);
-  size_t index = 0;
-  do {
-    std::memcpy(output + index, elements + index, kVectorSize * sizeof(T));
-    index += kVectorSize;
-  } while (index < count);
-  buffer.set_end(output + count);
-}
-
-template <typename T>
-void append_copies(Buffer<T>& buffer, const T& element, size_t count) {
-  constexpr size_t kVectorSize = 128 / sizeof(T);
-  T* const output = buffer.reserve_tail(count);
-  size_t index = 0;
-  do {
-    std::fill_n(output + index, kVectorSize, element);
-    index += kVectorSize;
-  } while (index < count);
-  buffer.set_end(output + count);
-}
+// Replaces the value of a ghost that leaves its list.
+constexpr Value kRemovedValue = INT32_MIN;
 
 // The merge prefetches only ahead of its position.
 template <typename T>
@@ -52,9 +30,6 @@ void prefetch_head(const Buffer<T>& buffer) {
   for (size_t offset = 0; offset < std::min(buffer.size(), kHeadCount) * sizeof(T); offset += kCacheLineBytes)
     prefetch_line(bytes + offset);
 }
-
-// A half is rounded away from 0.
-inline Value round_product(float product) { return static_cast<Value>(product + std::copysign(0.5F, product)); }
 
 }  // namespace
 
@@ -72,14 +47,13 @@ GhostProcessor::GhostProcessor(const LayerContext& context, uint32_t thread_inde
       ghosts_(context.budget),
       removed_slots_(context.budget),
       remote_keys_(context.budget),
+      new_values_(context.budget),
       entries_(context.budget),
       path_addends_(context.budget),
-      operands_(context.budget),
-      factors_(context.budget),
-      addresses_(context.budget),
-      addends_(context.budget),
-      sums_(context.budget),
-      resolver_(context, thread_index, entries_.slots) {
+      local_batch_(context.budget),
+      remote_batch_(context.budget),
+      multiplier_(context.budget),
+      resolver_(context, thread_index, entries_) {
   const OrbitSizes& sizes = context.store->get_orbit_sizes();
   for (uint32_t code = 0; code < sizes.get_code_count(); ++code)
     inverse_orbit_sizes_[code] = 1.0 / sizes.get_size(code);
@@ -97,8 +71,9 @@ void GhostProcessor::run_task(const Task& task, StageTotals& totals) {
   try {
     matrix::run_vectorized(context_.instruction_set, [&] {
       read_requests(task);
-      merge_ghosts(task, cached_entries.get());
+      update_values(task);
     });
+    matrix::run_vectorized(context_.instruction_set, [&] { merge_ghosts(task, cached_entries.get()); });
     matrix::run_vectorized(context_.instruction_set, [&] { expand_hubs(task); });
   } catch (const BlockLimitReached&) {
     task.list.store_entries(std::move(cached_entries));
@@ -163,116 +138,199 @@ void GhostProcessor::sort_sources() {
   }
 }
 
-void GhostProcessor::merge_ghosts(const Task& task, const Entries* old_entries) {
+// Local and remote ghosts alternate at random, so each kind has a loop of its own.
+void GhostProcessor::update_values(const Task& task) {
+  constexpr size_t kBatchSize = 256;
   const SlotStore& store = *context_.store;
   const GroupTable& group = context_.groups[task.stage.group_index];
-  const Buffer<Ghost>& old_ghosts = task.list.ghosts;
+  const Ghost* const ghosts = task.list.ghosts.data();
+  const size_t ghost_count = task.list.ghosts.size();
+  const uint32_t rank = rank_;
+  Value* const values = new_values_.reset_size(ghost_count);
+  Slot* removed_slot = removed_slots_.reset_size(ghost_count);
+  uint64_t balance = 0;
+  for (size_t first = 0; first < ghost_count; first += kBatchSize) {
+    std::array<uint32_t, kBatchSize> local_indices;
+    std::array<uint32_t, kBatchSize> remote_indices;
+    size_t local_count = 0;
+    size_t remote_count = 0;
+    for (size_t index = first; index < std::min(first + kBatchSize, ghost_count); ++index) {
+      prefetch_line(ghosts + std::min(index + kBatchSize, ghost_count));
+      local_indices[local_count] = remote_indices[remote_count] = index;
+      const size_t is_local = ghosts[index].peer == rank ? 1 : 0;
+      local_count += is_local;
+      remote_count += 1 - is_local;
+    }
+    for (const uint32_t index : std::span(local_indices.data(), local_count))
+      prefetch_line(&store.get_value(ghosts[index].slot_or_reply));
+    for (const uint32_t index : std::span(remote_indices.data(), remote_count)) {
+      const Ghost& ghost = ghosts[index];
+      const uint64_t code = operand_readers_[ghost.peer].read_varint();
+      const auto value =
+          static_cast<Value>(ghost.value + int64_t{matrix::unfold_sign(code - 1)} * group.get_operand_unit());
+      const Value kept_mask = code != 0 ? -1 : 0;
+      balance += weigh_message_value(value & kept_mask, ghost.component_hash);
+      values[index] = (value & kept_mask) | (kRemovedValue & ~kept_mask);
+    }
+    for (const uint32_t index : std::span(local_indices.data(), local_count)) {
+      const Ghost& ghost = ghosts[index];
+      const Value value = store.get_value(ghost.slot_or_reply);
+      const Value kept_mask = group.stays_listed(value, ghost.value) ? -1 : 0;
+      values[index] = (group.round_value(value) & kept_mask) | (kRemovedValue & ~kept_mask);
+      *removed_slot = ghost.slot_or_reply;
+      removed_slot += 1 + kept_mask;
+    }
+  }
+  removed_slots_.set_end(removed_slot);
+  totals_.message_balance -= balance;
+  if (!std::ranges::all_of(operand_readers_, &ByteReader::is_at_end))
+    throw std::runtime_error("a message has operands for no ghost");
+}
+
+void GhostProcessor::merge_ghosts(const Task& task, const Entries* old_entries) {
+  constexpr size_t kKeyChunkBytes = 32;
+  const SlotStore& store = *context_.store;
+  const KeyPacker packer = store.get_packer();
+  const uint32_t rank = rank_;
   resolver_.discard_requests();
-  removed_slots_.clear();
-  remote_keys_.clear();
   entries_.slots.clear();
   entries_.codes.clear();
-  Ghost* output = ghosts_.reset_size(old_ghosts.size() + sources_.size());
-  size_t next_old = 0;
+  size_t key_byte_count = task.list.remote_keys.size();
+  if (context_.map) {
+    for (const Announcement& source : sources_) key_byte_count += packer.count_bytes(source.length);
+  }
+  char* key_output = remote_keys_.reset_size(key_byte_count);
+  Ghost* output = ghosts_.reset_size(task.list.ghosts.size() + sources_.size());
+  const Ghost* old_ghost = task.list.ghosts.begin();
+  const Ghost* const old_ghost_end = task.list.ghosts.end();
+  const Value* new_value = new_values_.data();
+  const char* old_key = task.list.remote_keys.data();
+  const bool has_old_keys = !task.list.remote_keys.empty();
+  const bool has_old_entries = old_entries != nullptr && !old_entries->codes.empty();
+  const Slot* old_slots = has_old_entries ? old_entries->slots.data() : nullptr;
+  const EntryCode* old_codes = has_old_entries ? old_entries->codes.data() : nullptr;
+  const size_t old_entry_count = has_old_entries ? old_entries->codes.size() : 0;
   size_t next_entry = 0;
-  const char* next_key = task.list.remote_keys.data();
 
-  const auto prefetch_sources = [&](size_t first) {
-    for (size_t index = first; index < std::min(first + kGhostBatchSize, old_ghosts.size()); ++index)
-      if (old_ghosts[index].peer == rank_) prefetch_line(&store.get_value(old_ghosts[index].slot_or_reply));
-  };
-  const auto update_old_ghosts = [&](uint32_t max_hash) {
-    for (; next_old < old_ghosts.size() && old_ghosts[next_old].component_hash <= max_hash; ++next_old) {
-      if (next_old % kGhostBatchSize == 0) prefetch_sources(next_old + kGhostBatchSize);
-      prefetch_line(old_ghosts.data() + std::min(next_old + 4 * kGhostBatchSize, old_ghosts.size()));
-      if (old_entries != nullptr) {
-        const size_t later_entry = std::min(next_entry + kEntryPrefetchDistance, old_entries->codes.size());
-        prefetch_line(old_entries->slots.data() + later_entry);
-        prefetch_line(old_entries->codes.data() + later_entry);
+  // Copies the old ghosts up to `max_hash`, but stops after one whose entries must be built, and then returns its key.
+  const auto copy_old_ghosts = [&](uint32_t max_hash) -> std::optional<KeyView> {
+    const size_t remaining_count = has_old_entries ? old_entry_count - next_entry : 0;
+    Slot* slots = entries_.slots.reserve_tail(remaining_count);
+    EntryCode* codes = entries_.codes.reserve_tail(remaining_count);
+    std::optional<KeyView> key;
+    while (old_ghost != old_ghost_end && old_ghost->component_hash <= max_hash) {
+      const Ghost& ghost = *old_ghost++;
+      const Value value = *new_value++;
+      const size_t kept_mask = value != kRemovedValue ? SIZE_MAX : 0;
+      const size_t entry_count = ghost.entry_count;
+      const size_t first_entry = std::exchange(next_entry, next_entry + entry_count);
+      const char* const key_bytes = old_key;
+      if (has_old_keys) {
+        const size_t byte_count = packer.count_bytes(ghost.length) * (ghost.peer != rank ? 1 : 0);
+        prefetch_line(key_bytes, kKeyPrefetchBytes);
+        copy_padded<kKeyChunkBytes>(key_bytes, byte_count, key_output);
+        old_key += byte_count;
+        key_output += byte_count & kept_mask;
       }
-      Ghost& ghost = *output = old_ghosts[next_old];
-      const size_t first_entry = std::exchange(next_entry, next_entry + ghost.entry_count);
-      const char* const key_bytes = next_key;
-      if (ghost.peer == rank_) {
-        const Value value = store.get_value(ghost.slot_or_reply);
-        if (!group.stays_listed(value, ghost.value)) {
-          removed_slots_.push_back(ghost.slot_or_reply);
-          continue;
-        }
-        ghost.value = group.round_value(value);
-      } else {
-        prefetch_line(key_bytes + std::min<size_t>(kKeyPrefetchBytes, task.list.remote_keys.end() - key_bytes));
-        next_key += store.get_packer().count_bytes(ghost.length);
-        const uint64_t code = operand_readers_[ghost.peer].read_varint();
-        if (code == 0) continue;
-        ghost.value =
-            static_cast<Value>(ghost.value + int64_t{matrix::unfold_sign(code - 1)} * group.get_operand_unit());
-        totals_.message_balance -= weigh_message_value(ghost.value, ghost.component_hash);
-        append_padded(remote_keys_, key_bytes, next_key - key_bytes);
+      *output = ghost;
+      output->value = value;
+      output += kept_mask & 1;
+      const int32_t max_magnitude = old_entries != nullptr ? ghost.max_magnitude : -1;
+      // The magnitude of kRemovedValue wraps around to itself.
+      if (static_cast<Value>(value < 0 ? 0U - value : value) > max_magnitude) [[unlikely]] {
+        key = ghost.peer == rank ? store.get_key(ghost.slot_or_reply) : KeyView{key_bytes, ghost.length};
+        break;
       }
-      ++output;
-      if (old_entries == nullptr || std::abs(ghost.value) > ghost.max_magnitude) {
-        build_entries(task, ghost,
-                      ghost.peer == rank_ ? store.get_key(ghost.slot_or_reply) : KeyView{key_bytes, ghost.length});
-      } else if (ghost.entry_count != 0) {
-        append_padded(entries_.slots, &old_entries->slots[first_entry], ghost.entry_count);
-        append_padded(entries_.codes, &old_entries->codes[first_entry], ghost.entry_count);
-      }
+      if (!has_old_entries) continue;
+      prefetch_line(old_slots + first_entry, kEntryPrefetchDistance * sizeof(Slot));
+      prefetch_line(old_codes + first_entry, kEntryPrefetchDistance * sizeof(EntryCode));
+      copy_padded<EntryMultiplier::kChunkSize>(old_slots + first_entry, entry_count, slots);
+      copy_padded<EntryMultiplier::kChunkSize>(old_codes + first_entry, entry_count, codes);
+      slots += entry_count & kept_mask;
+      codes += entry_count & kept_mask;
     }
+    entries_.slots.set_end(slots);
+    entries_.codes.set_end(codes);
+    return key;
+  };
+  const auto prefetch_sources = [&](size_t first) {
+    for (size_t index = first; index < std::min(first + kGhostBatchSize, source_order_.size()); ++index)
+      prefetch_key(store, sources_[static_cast<uint32_t>(source_order_[index])].get_key());
   };
 
   prefetch_sources(0);
-  for (size_t index = 0; index <= source_order_.size(); ++index) {
+  for (size_t index = 0;;) {
     const bool is_end = index == source_order_.size();
-    update_old_ghosts(is_end ? UINT32_MAX : source_order_[index] >> 32);
-    if (is_end) break;
-    if (index % kGhostBatchSize == 0) {
-      for (size_t later = index + kGhostBatchSize; later < std::min(index + 2 * kGhostBatchSize, source_order_.size());
-           ++later)
-        prefetch_key(store, sources_[static_cast<uint32_t>(source_order_[later])].get_key());
+    std::optional<KeyView> key = copy_old_ghosts(is_end ? UINT32_MAX : source_order_[index] >> 32);
+    if (!key) {
+      if (is_end) break;
+      if (index % kGhostBatchSize == 0) prefetch_sources(index + kGhostBatchSize);
+      const Announcement& source = sources_[static_cast<uint32_t>(source_order_[index++])];
+      *output++ = {source.component_hash, source.value,  source.slot,       0,           0,
+                   source.peer,           source.length, source.orbit_code, source.order};
+      key = source.get_key();
+      if (context_.map) {
+        const size_t byte_count = packer.count_bytes(source.length);
+        copy_key(source.key_bytes, byte_count, key_output);
+        key_output += byte_count * (source.peer != rank ? 1 : 0);
+      }
     }
-    const Announcement& source = sources_[static_cast<uint32_t>(source_order_[index])];
-    Ghost& ghost = *output++ = {source.component_hash, source.value,  source.slot,       0,           0,
-                                source.peer,           source.length, source.orbit_code, source.order};
-    if (source.peer != rank_) {
-      const size_t byte_count = store.get_packer().count_bytes(source.length);
-      remote_keys_.set_end(std::copy_n(source.key_bytes, byte_count, remote_keys_.reserve_tail(byte_count)));
-    }
-    build_entries(task, ghost, source.get_key());
+    build_entries(task, output[-1], *key);
   }
   ghosts_.set_end(output);
+  remote_keys_.set_end(key_output);
   store.clear_flags(removed_slots_, task.stage.flag);
-  if (!std::ranges::all_of(operand_readers_, &ByteReader::is_at_end))
-    throw std::runtime_error("a message has operands for no ghost");
   totals_.ghost_count += ghosts_.size();
   totals_.new_ghost_count += sources_.size();
 }
 
-void GhostProcessor::build_entries(const Task& task, Ghost& ghost, KeyView key) {
-  const GroupTable::Branch* const branches = context_.groups[task.stage.group_index].get_branches();
+__attribute__((noinline)) void GhostProcessor::build_entries(const Task& task, Ghost& ghost, KeyView key) {
+  matrix::run_vectorized(context_.instruction_set, [&] { append_entries(task, ghost, key); });
+}
+
+void GhostProcessor::append_entries(const Task& task, Ghost& ghost, KeyView key) {
+  const GroupTable& group = context_.groups[task.stage.group_index];
+  const GroupTable::Branch* const branches = group.get_branches();
+  const size_t branch_count = group.get_branch_count();
   const std::span<const Mode> modes = context_.store->get_packer().unpack_modes(key, modes_.data());
   const matrix::Label label = context_.map ? context_.map->get_label(modes) : 0;
   const auto listed_magnitude = static_cast<int64_t>(kListingMargin * std::abs(ghost.value));
   const size_t first_entry = entries_.codes.size();
-  const uint32_t orbit_code_count = context_.store->get_orbit_sizes().get_code_count();
   int64_t max_magnitude = INT32_MAX;
-  resolver_.select_parent(modes);
   const LayerRange layers = get_stage_layers(ghost.order, task.stage.index_in_group);
   for (uint32_t layer = layers.begin; layer < layers.end; ++layer) {
     PartnerLocator& locator = task.tools.locators[layer];
+    const uint16_t* const branch_codes = locator.get_layer().branch_codes.data();
     locator.select_string(modes);
-    for (const uint32_t gate : locator.list_gates(modes)) {
-      if (context_.map && locator.find_owner(label, gate) != rank_) continue;
-      const uint16_t branch_code = locator.get_layer().branch_codes[gate];
-      if (branches[branch_code].min_magnitude > listed_magnitude) {
-        max_magnitude = std::min(max_magnitude, branches[branch_code].min_magnitude - 1);
-        continue;
+    std::span<uint32_t> gates = locator.list_gates(modes);
+    const auto filter_gates = [&](const auto& is_kept) {
+      size_t count = 0;
+      for (const uint32_t gate : gates) {
+        gates[count] = gate;
+        count += is_kept(gate) ? 1 : 0;
       }
+      gates = gates.first(count);
+    };
+    if (context_.map) filter_gates([&](uint32_t gate) { return locator.find_owner(label, gate) == rank_; });
+    if (branches[0].min_magnitude > listed_magnitude) {
+      filter_gates([&](uint32_t gate) {
+        const int64_t min_magnitude = branches[branch_codes[gate]].min_magnitude;
+        const bool is_listed = min_magnitude <= listed_magnitude;
+        max_magnitude = std::min(max_magnitude, (min_magnitude - 1) | int64_t{is_listed} << 40);
+        return is_listed;
+      });
+    }
+    entries_.slots.reserve_tail(gates.size());
+    EntryCode* code = entries_.codes.reserve_tail(gates.size());
+    for (const uint32_t gate : gates) {
       const Partner partner = locator.locate_partner(gate);
       if (partner.vanishes) continue;
-      resolver_.request_slot(partner, locator.get_layer().branches.get_gates()[gate]);
-      entries_.codes.push_back((branch_code ^ (partner.is_negative ? 1 : 0)) * orbit_code_count + partner.orbit_code);
+      *code = branch_codes[gate] + branch_count * partner.orbit_code;
+      resolver_.request_slot(partner, locator.get_layer().branches.get_gates()[gate], modes,
+                             code++ - entries_.codes.data());
     }
+    entries_.codes.set_end(code);
+    entries_.slots.set_end(entries_.slots.data() + entries_.codes.size());
   }
   ghost.max_magnitude = static_cast<int32_t>(max_magnitude);
   ghost.entry_count = entries_.codes.size() - first_entry;
@@ -294,135 +352,86 @@ void GhostProcessor::expand_hubs(const Task& task) {
           if (addend == 0) return;
           const Partner partner = path.locator.locate_partner(path.gate);
           if (partner.vanishes) return;
-          resolver_.select_parent(path.parent);
-          resolver_.request_slot(partner, path.locator.get_layer().branches.get_gates()[path.gate]);
           const double weighted_addend = addend * (orbit_size * inverse_orbit_sizes_[partner.orbit_code]);
-          path_addends_.push_back(
-              static_cast<Value>(matrix::round_to_integer(partner.is_negative ? -weighted_addend : weighted_addend)));
+          path_addends_.push_back(static_cast<Value>(matrix::round_to_integer(weighted_addend)));
+          entries_.slots.push_back(0);
+          entries_.codes.push_back(0);
+          resolver_.request_slot(partner, path.locator.get_layer().branches.get_gates()[path.gate], path.parent,
+                                 entries_.codes.size() - 1);
         });
   }
   resolver_.resolve_requests();
 }
 
-// Each batch has whole components, and reads all their old values before it writes any.
+// Each batch has whole components.
 void GhostProcessor::apply_entries(const GroupTable& group) {
   const SlotStore& store = *context_.store;
-  const Slot* const slots = entries_.slots.data();
-  size_t prefetched_count = 0;
-  for (size_t end_ghost = 0, end_entry = 0; end_ghost < ghosts_.size();) {
-    const size_t first_ghost = end_ghost;
-    const size_t first_entry = end_entry;
-    operands_.clear();
+  const OrbitSizes& orbit_sizes = store.get_orbit_sizes();
+  const uint32_t rank = rank_;
+  const int64_t min_magnitude = group.get_branches()[group.get_branch_count() - 1].min_magnitude;
+  Ghost* const ghosts = ghosts_.data();
+  const size_t ghost_count = ghosts_.size();
+  const Slot* slots = entries_.slots.data();
+  const EntryCode* codes = entries_.codes.data();
+  BatchGhost* const local_batch = local_batch_.reset_size(ghost_count);
+  BatchGhost* const remote_batch = remote_batch_.reset_size(ghost_count);
+  int64_t addend_sum = 0;
+  uint64_t balance = 0;
+  for (size_t index = 0; index < ghost_count;) {
+    BatchGhost* local_end = local_batch;
+    BatchGhost* remote_end = remote_batch;
+    uint32_t entry_count = 0;
     do {
-      const Ghost& ghost = ghosts_[end_ghost++];
-      append_copies(
-          operands_,
-          {static_cast<float>(ghost.value), static_cast<float>(store.get_orbit_sizes().get_size(ghost.orbit_code))},
-          ghost.entry_count);
-    } while (end_ghost < ghosts_.size() &&
-             (operands_.size() < kMinBatchEntryCount ||
-              ghosts_[end_ghost].component_hash == ghosts_[end_ghost - 1].component_hash));
-    end_entry += operands_.size();
-    for (const size_t end = std::min(end_entry + kMinBatchEntryCount, entries_.slots.size()); prefetched_count < end;
-         ++prefetched_count)
-      prefetch_line(&store.get_value(slots[prefetched_count]));
-    for (const Ghost& ghost : std::span(&ghosts_[first_ghost], end_ghost - first_ghost))
-      if (ghost.peer == rank_) prefetch_line(&store.get_value(ghost.slot_or_reply));
-    multiply_batch(group, first_entry);
+      const Ghost ghost = ghosts[index];
+      if (entry_count + ghost.entry_count >= multiplier_.get_capacity()) [[unlikely]]
+        multiplier_.reserve_entries(entry_count, entry_count + ghost.entry_count + 1);
+      multiplier_.store_entries(entry_count, slots, codes, ghost.entry_count, ghost.value,
+                                orbit_sizes.get_size(ghost.orbit_code));
+      slots += ghost.entry_count;
+      codes += ghost.entry_count;
+      // A ghost that stays listed while its value passes through 0 has no branch.
+      const uint32_t is_source = std::abs(ghost.value) >= min_magnitude ? 1 : 0;
+      const uint32_t is_local = ghost.peer == rank ? 1 : 0;
+      const uint32_t first_entry = std::exchange(entry_count, entry_count + is_source * ghost.entry_count);
+      *local_end = *remote_end = {static_cast<uint32_t>(index++), first_entry, entry_count};
+      local_end += is_local & is_source;
+      remote_end += 1 - is_local;
+    } while (index < ghost_count &&
+             (entry_count < kMinBatchEntryCount || ghosts[index].component_hash == ghosts[index - 1].component_hash));
 
-    const Value* sum = sums_.data();
-    for (Ghost& ghost : std::span(&ghosts_[first_ghost], end_ghost - first_ghost)) {
-      const auto reply = static_cast<Value>(static_cast<uint32_t>(sum[0]) - sum[ghost.entry_count]);
-      sum += ghost.entry_count;
-      if (ghost.peer == rank_) {
-        store.get_value(ghost.slot_or_reply) += reply;
-        totals_.addend_sum += reply;
-      } else {
-        replies_[ghost.peer].write_varint(matrix::fold_sign(reply - static_cast<Value>(ghost.slot_or_reply)));
-        ghost.slot_or_reply = reply;
-        totals_.message_balance += weigh_message_value(reply, ghost.component_hash);
-      }
+    for (const BatchGhost& source : std::span(local_batch, local_end))
+      prefetch_line(&store.get_value(ghosts[source.ghost_index].slot_or_reply));
+    const uint32_t* const sums = multiplier_.multiply_entries(store, group, entry_count, totals_);
+    for (const BatchGhost& source : std::span(local_batch, local_end)) {
+      const auto reply = static_cast<Value>(sums[source.first_entry] - sums[source.end_entry]);
+      store.get_value(ghosts[source.ghost_index].slot_or_reply) += reply;
+      addend_sum += reply;
+    }
+    for (const BatchGhost& source : std::span(remote_batch, remote_end)) {
+      const auto reply = static_cast<Value>(sums[source.first_entry] - sums[source.end_entry]);
+      Ghost& ghost = ghosts[source.ghost_index];
+      replies_[ghost.peer].write_varint(matrix::fold_sign(reply - static_cast<Value>(ghost.slot_or_reply)));
+      ghost.slot_or_reply = reply;
+      balance += weigh_message_value(reply, ghost.component_hash);
     }
   }
-}
-
-void GhostProcessor::multiply_batch(const GroupTable& group, size_t first_entry) {
-  const SlotStore& store = *context_.store;
-  const size_t count = operands_.size();
-  const Slot* const slots = entries_.slots.data() + first_entry;
-  const EntryCode* const codes = entries_.codes.data() + first_entry;
-  const Operand* __restrict const operands = operands_.data();
-  GroupTable::EntryFactors* __restrict const factors = factors_.reset_size(count);
-  Value* __restrict const values = addends_.reset_size(4 * count);
-  Value* __restrict const addends = values + count;
-  Value* __restrict const hub_addends = addends + count;
-  Value* __restrict const new_values = hub_addends + count;
-  Value* __restrict const sums = sums_.reset_size(count + 1);
-  ValueAddress* __restrict const addresses = addresses_.reset_size(count);
-  const GroupTable::EntryFactors* const factors_by_code = group.get_entry_factors();
-  const float max_midpoint_amplitude = group.get_max_midpoint_amplitude();
-  for (size_t entry = 0; entry < count; ++entry) {
-    addresses[entry].value = &store.get_value(slots[entry]);
-    values[entry] = *addresses[entry].value;
-    factors[entry] = factors_by_code[codes[entry]];
-  }
-  uint32_t applied_count = 0;
-  uint64_t applied_norm = 0;
-  int64_t addend_sum = 0;
-  Value hub_bits = 0;
-#pragma GCC ivdep
-  for (size_t entry = 0; entry < count; ++entry) {
-    const auto [value, orbit_size] = operands[entry];
-    const auto [tangent, partner_tangent, min_magnitude, min_partner_magnitude] = factors[entry];
-    const auto magnitude = static_cast<uint32_t>(static_cast<Value>(std::abs(value)));
-    const Value applied_mask = magnitude >= min_magnitude ? -1 : 0;
-    // A partner that is a source applies its own branch.
-    const Value reply_mask = static_cast<uint32_t>(std::abs(values[entry])) < min_partner_magnitude ? applied_mask : 0;
-    const Value reply = round_product(tangent * static_cast<float>(values[entry])) & reply_mask;
-    const Value tallied_amplitude =
-        round_product(tangent * value) & (magnitude < kMinLargeMagnitude ? applied_mask : 0);
-    const Value addend = round_product(partner_tangent * value * orbit_size) & applied_mask;
-    addends[entry] = std::abs(tangent * value) <= max_midpoint_amplitude ? addend : 0;
-    hub_bits |= hub_addends[entry] = addend - addends[entry];
-    sums[entry + 1] = reply;
-    addend_sum += addend;
-    applied_count -= applied_mask;
-    applied_norm += uint64_t{static_cast<uint32_t>(tallied_amplitude) * tallied_amplitude + reply * reply} *
-                    static_cast<uint32_t>(static_cast<Value>(orbit_size));
-  }
-  for (size_t entry = 0; entry < count; ++entry) *addresses[entry].value += addends[entry];
-  for (size_t entry = 0; entry < count; ++entry) new_values[entry] = *addresses[entry].value;
-  for (size_t entry = 0; hub_bits != 0 && entry < count; ++entry) *addresses[entry].value += hub_addends[entry];
-    // Half of what the other sources have added to a partner gives the paths of two gates from them to this source.
-#pragma GCC ivdep
-  for (size_t entry = 0; entry < count; ++entry) {
-    const float tangent = factors[entry].tangent;
-    const float value = operands[entry].value;
-    const float own_amplitude = std::abs(tangent * value) <= max_midpoint_amplitude ? tangent * value : 0;
-    const Value applied_mask =
-        static_cast<uint32_t>(static_cast<Value>(std::abs(value))) >= factors[entry].min_magnitude ? -1 : 0;
-    const auto change = static_cast<float>(new_values[entry] - values[entry]);
-    sums[entry + 1] += round_product(0.5F * tangent * (change - own_amplitude)) & applied_mask;
-  }
-  uint32_t sum = sums[0] = 0;
-  for (size_t entry = 0; entry < count; ++entry) sums[entry + 1] = static_cast<Value>(sum += sums[entry + 1]);
-  totals_.entry_count += applied_count;
-  totals_.applied_norm += applied_norm;
   totals_.addend_sum += addend_sum;
+  totals_.message_balance += balance;
 }
 
 void GhostProcessor::apply_paths() {
   const SlotStore& store = *context_.store;
-  const Slot* const slots = entries_.slots.data() + entries_.codes.size();
+  const size_t first_path = entries_.codes.size() - path_addends_.size();
   for (size_t path = 0; path < path_addends_.size(); ++path) {
-    store.get_value(slots[path]) += path_addends_[path];
-    totals_.addend_sum += path_addends_[path];
+    const Value addend = entries_.codes[first_path + path] != 0 ? -path_addends_[path] : path_addends_[path];
+    store.get_value(entries_.slots[first_path + path]) += addend;
+    totals_.addend_sum += addend;
   }
   totals_.path_count += path_addends_.size();
 }
 
 void GhostProcessor::store_ghosts(GhostList& list, std::unique_ptr<Entries> cached_entries) {
-  const size_t entry_count = entries_.codes.size();
+  const size_t entry_count = entries_.codes.size() - path_addends_.size();
   // A cache that takes the last free memory would be evicted before its next use.
   const bool has_room = cache_budget_.get_free_bytes() > context_.budget.get_used_bytes() / 16 + 16 * entry_count;
   try {

@@ -5,6 +5,7 @@
 #include <span>
 #include <vector>
 
+#include "engine/layers/entry_multiplier.h"
 #include "engine/layers/ghost_list.h"
 #include "engine/layers/slot_resolver.h"
 #include "engine/layers/task_exchange.h"
@@ -29,23 +30,23 @@ class GhostProcessor {
   void run_task(const Task& task, StageTotals& totals);
 
  private:
-  struct Operand {
-    float value;
-    float orbit_size;
-  };
-
-  struct ValueAddress {
-    Value* value;
+  // A ghost of the multiplier's batch, with the range of its entries there.
+  struct BatchGhost {
+    uint32_t ghost_index;
+    uint32_t first_entry;
+    uint32_t end_entry;
   };
 
   void read_requests(const Task& task);
   void sort_sources();
+  // Fills `new_values_`.
+  void update_values(const Task& task);
   void merge_ghosts(const Task& task, const Entries* old_entries);
+  // Runs append_entries, but outside of the caller's loop.
   void build_entries(const Task& task, Ghost& ghost, KeyView key);
+  void append_entries(const Task& task, Ghost& ghost, KeyView key);
   void expand_hubs(const Task& task);
   void apply_entries(const GroupTable& group);
-  // Adds the branches of `operands_` to their partners, and fills `sums_`.
-  void multiply_batch(const GroupTable& group, size_t first_entry);
   void apply_paths();
   void store_ghosts(GhostList& list, std::unique_ptr<Entries> cached_entries);
 
@@ -64,14 +65,12 @@ class GhostProcessor {
   Buffer<Ghost> ghosts_;
   Buffer<Slot> removed_slots_;
   Buffer<char> remote_keys_;
-  Entries entries_;  // The slots of the hubs' paths follow those of the entries.
+  Buffer<Value> new_values_;  // By old ghost.
+  Entries entries_;           // The hubs' paths follow the entries. Their codes are only signs.
   Buffer<Value> path_addends_;
-  // The next five have an element for each entry of a batch; `addends_` has four such arrays.
-  Buffer<Operand> operands_;
-  Buffer<GroupTable::EntryFactors> factors_;
-  Buffer<ValueAddress> addresses_;
-  Buffer<Value> addends_;
-  Buffer<Value> sums_;  // Of the partners' branches before this entry, modulo 2^32, and of all.
+  Buffer<BatchGhost> local_batch_;
+  Buffer<BatchGhost> remote_batch_;
+  EntryMultiplier multiplier_;
   SlotResolver resolver_;
 };
 

@@ -15,6 +15,17 @@ double compute_tangent(double angle) {
   return constants.sine / constants.cosine;
 }
 
+// `hashes` is a result of OrbitHasher::hash_images.
+GroupTable::HashPrefixes extract_prefixes(const uint64_t* hashes, uint32_t first_element, uint32_t order,
+                                          bool is_gate) {
+  GroupTable::HashPrefixes prefixes{};
+  for (uint32_t lane = 0; lane < GroupTable::HashPrefixes::kLaneCount; ++lane) {
+    const uint64_t prefix = first_element + lane < order ? hashes[first_element + lane] >> 48 : (is_gate ? 0xffff : 0);
+    prefixes.lanes[lane] = static_cast<int16_t>(prefix ^ (is_gate ? 0x8000 : 0));
+  }
+  return prefixes;
+}
+
 }  // namespace
 
 GroupTable::GroupTable(const matrix::MatrixContext& context, const LayerPlan& plan, const LayerGroup& group,
@@ -30,12 +41,27 @@ GroupTable::GroupTable(const matrix::MatrixContext& context, const LayerPlan& pl
                        GateMasks(context.budget, orbits, generators),
                        DecayTable(context.budget, orbits, {&layer, 1}),
                        {},
+                       {},
                        {}});
     for (const matrix::LayerStructure::Gate& gate : layer.structure->gates) {
       layers_.back().branch_codes.push_back(2 * gate.angle_class + (gate.is_negated ? 1 : 0));
       max_generator_length = std::max(max_generator_length, gate.generator.size());
     }
     layers_.back().labels.resize(layer.structure->gates.size());
+    for (uint32_t gate = 0; gate < generators.size(); ++gate) {
+      for (uint32_t first = 0; first < orbits.get_order(); first += HashPrefixes::kLaneCount) {
+        layers_.back().hash_prefixes.push_back(
+            extract_prefixes(layers_.back().branches.get_hashes(gate), first, orbits.get_order(), true));
+      }
+    }
+  }
+  std::vector<uint64_t> hashes(context.hasher.get_hash_count());
+  for (uint32_t first = 0; first < orbits.get_order(); first += HashPrefixes::kLaneCount) {
+    for (uint32_t index = 0; index < orbits.get_mode_count(); ++index) {
+      const auto mode = static_cast<Mode>(index);
+      context.hasher.hash_images({&mode, 1}, hashes.data());
+      mode_prefixes_.push_back(extract_prefixes(hashes.data(), first, orbits.get_order(), false));
+    }
   }
 
   const std::vector<double>& angles = group.layers.front().angles;
@@ -50,8 +76,8 @@ GroupTable::GroupTable(const matrix::MatrixContext& context, const LayerPlan& pl
     branches_.push_back({-tangent, min_magnitude});
   }
   const OrbitSizes orbit_sizes(orbits.get_order());
-  for (const auto& [tangent, min_magnitude] : branches_) {
-    for (uint32_t code = 0; code < orbit_sizes.get_code_count(); ++code) {
+  for (uint32_t code = 0; code < orbit_sizes.get_code_count(); ++code) {
+    for (const auto& [tangent, min_magnitude] : branches_) {
       entry_factors_.push_back({static_cast<float>(tangent), static_cast<float>(tangent / orbit_sizes.get_size(code)),
                                 static_cast<uint32_t>(min_magnitude),
                                 static_cast<uint32_t>(min_magnitude - get_operand_unit() / 2)});

@@ -36,7 +36,7 @@ inline LayerRange get_stage_layers(LayerOrder order, uint32_t stage_index) {
   return {layer, layer + 1};
 }
 
-// The branch code of GroupTable times the number of orbit codes, plus the partner's orbit code.
+// The branch code of GroupTable, plus the number of branch codes times the partner's orbit code.
 using EntryCode = uint16_t;
 static_assert(2 * kMaxAngleClassCount * OrbitSizes::kMaxCodeCount <= 1 << 16);
 
@@ -54,12 +54,19 @@ class GroupTable {
     uint32_t min_magnitude = 0;
     uint32_t min_partner_magnitude = 0;  // The same before the rounding.
   };
+  // The highest 16 bits of the first hashes of a string's images under 8 elements.
+  struct HashPrefixes {
+    static constexpr uint32_t kLaneCount = 8;
+    int16_t lanes __attribute__((vector_size(2 * kLaneCount)));
+  };
   struct LayerTable {
     matrix::BranchTable branches;
     GateMasks masks;
     DecayTable decay;
     std::vector<uint16_t> branch_codes;  // By gate.
     std::vector<matrix::Label> labels;   // By gate, under the present map.
+    // [gate][chunk of elements]. The highest bit is inverted for signed comparisons. Unused lanes have the maximum.
+    std::vector<HashPrefixes> hash_prefixes;
   };
 
   // `plan` must outlive the table. `max_mode_attenuation` is that of the period.
@@ -70,6 +77,9 @@ class GroupTable {
 
   [[nodiscard]] const std::deque<LayerTable>& get_layers() const { return layers_; }
   [[nodiscard]] const Branch* get_branches() const { return branches_.data(); }
+  [[nodiscard]] size_t get_branch_count() const { return branches_.size(); }
+  // [chunk of elements][mode]. Unused lanes have 0.
+  [[nodiscard]] const HashPrefixes* get_mode_prefixes() const { return mode_prefixes_.data(); }
   [[nodiscard]] const EntryFactors* get_entry_factors() const { return entry_factors_.data(); }
   [[nodiscard]] double get_max_tangent() const { return branches_[branches_.size() - 2].tangent; }
   // A source sends its value as a multiple of this power of two.
@@ -130,6 +140,7 @@ class GroupTable {
   double min_path_amplitude_ = 0;
   double min_exact_amplitude_ = 0;
   std::vector<HashChunk> image_hashes_;  // [chunk of elements][mode]
+  std::vector<HashPrefixes> mode_prefixes_;
   size_t chunk_count_ = 0;
   size_t preserving_chunk_count_ = 0;  // The first chunks have the elements that preserve each layer.
 };

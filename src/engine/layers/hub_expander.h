@@ -159,8 +159,8 @@ struct GroupTools {
 
   static std::vector<PartnerLocator> create_locators(const LayerContext& context, uint32_t group_index) {
     std::vector<PartnerLocator> locators;
-    for (const GroupTable::LayerTable& layer : context.groups[group_index].get_layers())
-      locators.emplace_back(context, layer);
+    const GroupTable& group = context.groups[group_index];
+    for (const GroupTable::LayerTable& layer : group.get_layers()) locators.emplace_back(context, group, layer);
     return locators;
   }
 

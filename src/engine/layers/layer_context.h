@@ -27,11 +27,16 @@ struct LayerContext : matrix::MatrixContext {
 
   [[nodiscard]] uint32_t get_mode_count() const { return hasher.get_orbits().get_mode_count(); }
   [[nodiscard]] std::unique_ptr<SlotStore> create_store() const;
+  // Whether the permutation of the modes between their images under the two elements is its own inverse.
+  [[nodiscard]] bool differ_by_involution(ElementIndex left, ElementIndex right) const {
+    return (involution_masks[left] >> right & 1) != 0;
+  }
 
   const LayerPlan& plan;
   const uint64_t index_ceiling;
   const std::vector<matrix::Layer> period_layers;
   const DecayTable period_decay;
+  const std::vector<uint32_t> involution_masks;  // By element, with a bit for each other element.
   std::deque<GroupTable> groups;
   std::unique_ptr<SlotStore> store;  // It has one flag for each stage.
   SlotIndex index;

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <bit>
 #include <cstdint>
 #include <cstring>
@@ -16,10 +17,46 @@ struct KeyView {
 };
 inline constexpr size_t kKeyPaddingBytes = 8;
 
+// Calls `visit_word(offset)` for overlapping 8-byte words that cover `byte_count` >= 8 bytes. No branch depends on a
+// `byte_count` of up to 32.
+template <typename Visitor>
+void visit_key_words(size_t byte_count, const Visitor& visit_word) {
+  const size_t last_offset = byte_count - 8;
+  visit_word(0);
+  visit_word(std::min<size_t>(8, last_offset));
+  visit_word(std::min<size_t>(16, last_offset));
+  for (size_t offset = 24; offset < last_offset; offset += 8) visit_word(offset);
+  visit_word(last_offset);
+}
+
+inline uint64_t load_key_word(const char* bytes) {
+  uint64_t word = 0;
+  std::memcpy(&word, bytes, sizeof(word));
+  return word;
+}
+
+inline bool are_keys_equal(const char* left, const char* right, size_t byte_count) {
+  if (byte_count < 8) [[unlikely]]
+    return std::memcmp(left, right, byte_count) == 0;
+  uint64_t difference = 0;
+  visit_key_words(byte_count,
+                  [&](size_t offset) { difference |= load_key_word(left + offset) ^ load_key_word(right + offset); });
+  return difference == 0;
+}
+
+inline void copy_key(const char* input, size_t byte_count, char* output) {
+  if (byte_count < 8) [[unlikely]] {
+    std::copy_n(input, byte_count, output);
+    return;
+  }
+  visit_key_words(byte_count, [&](size_t offset) { std::memcpy(output + offset, input + offset, 8); });
+}
+
 class KeyPacker {
  public:
   explicit KeyPacker(uint32_t mode_count) : width_(std::bit_width(mode_count - 1)), mask_((1U << width_) - 1) {}
 
+  [[nodiscard]] uint32_t get_width() const { return width_; }  // Of a mode, in bits.
   [[nodiscard]] size_t count_bytes(size_t length) const { return (length * width_ + 7) / 8; }
 
   // Writes exactly count_bytes(modes.size()) bytes.

@@ -7,6 +7,7 @@
 #include <bit>
 #include <cstdint>
 #include <optional>
+#include <utility>
 #include <vector>
 
 #include "engine/layers/slot_store.h"
@@ -46,7 +47,7 @@ inline void prefetch_key(const SlotStore& store, KeyView key) {
   prefetch_line(key.bytes + store.get_packer().count_bytes(key.length));
 }
 
-// Finds the slots of a SlotStore by their fingerprints, of which it keeps one byte. Threads may search and insert
+// Finds the slots of a SlotStore by a hash of their keys, of which it keeps one byte. Threads may search and insert
 // concurrently, unless they insert equal keys.
 class SlotIndex {
  public:
@@ -61,33 +62,58 @@ class SlotIndex {
   [[nodiscard]] uint64_t get_capacity() const { return buckets_.size() * kMeanBucketLoad; }
   [[nodiscard]] static uint64_t count_bytes(uint64_t capacity) { return capacity / kMeanBucketLoad * sizeof(Bucket); }
 
-  void prefetch_bucket(const Fingerprint& fingerprint) const { prefetch_line(&buckets_[locate_bucket(fingerprint)]); }
+  // The hash by which the following methods locate a key of `byte_count` bytes. No result depends on it.
+  [[nodiscard]] static uint64_t hash_bytes(const char* bytes, size_t byte_count) {
+    constexpr uint64_t kMultiplier = 0x9e3779b97f4a7c15;
+    uint64_t hash = kMultiplier;
+    const auto add_word = [&](uint64_t word) {
+      const __uint128_t product = static_cast<__uint128_t>(hash + word) * kMultiplier;
+      hash = static_cast<uint64_t>(product) ^ static_cast<uint64_t>(product >> 64);
+    };
+    if (byte_count < 8) [[unlikely]] {
+      for (size_t index = 0; index < byte_count; ++index) add_word(static_cast<uint8_t>(bytes[index]));
+    } else {
+      visit_key_words(byte_count, [&](size_t offset) { add_word(load_key_word(bytes + offset)); });
+    }
+    return hash;
+  }
 
-  // Returns the first slot with this fingerprint's byte that `is_match` accepts.
+  void prefetch_bucket(uint64_t hash) const { prefetch_line(&buckets_[locate_bucket(hash)]); }
+
+  struct Probe {
+    Slot slot;  // Arbitrary without `has_match`.
+    bool has_match;
+    bool has_overflow;
+  };
+  // Searches only the first bucket of `hash` for its byte, without a branch. Prefetches the next after an overflow.
+  [[nodiscard]] Probe probe_bucket(uint64_t hash) const {
+    Bucket& bucket = buckets_[locate_bucket(hash)];
+    const auto [matches, has_overflow] = match_tags(bucket, hash);
+    prefetch_line(&bucket + (has_overflow ? 1 : 0));
+    return {load_slot(bucket, std::countr_zero(matches | 1U << (kBucketSize - 1))), matches != 0, has_overflow};
+  }
+
+  // Returns the first slot with the byte of `hash` that `is_match` accepts.
   template <typename Predicate>
-  [[nodiscard]] std::optional<Slot> find_slot(const Fingerprint& fingerprint, const Predicate& is_match) const {
-    const __m128i tag = _mm_set1_epi8(static_cast<char>(get_tag(fingerprint)));
-    for (size_t index = locate_bucket(fingerprint);; index = get_next_bucket(index)) {
+  [[nodiscard]] std::optional<Slot> find_slot(uint64_t hash, const Predicate& is_match) const {
+    for (size_t index = locate_bucket(hash);; index = get_next_bucket(index)) {
       Bucket& bucket = buckets_[index];
-      const uint64_t high_word = std::atomic_ref(bucket.words[1]).load(std::memory_order_acquire);
-      const uint64_t low_word = std::atomic_ref(bucket.words[0]).load(std::memory_order_acquire);
-      const __m128i tags = _mm_set_epi64x(static_cast<int64_t>(high_word), static_cast<int64_t>(low_word));
-      for (uint32_t matches = _mm_movemask_epi8(_mm_cmpeq_epi8(tags, tag)) & ((1 << kBucketSize) - 1); matches != 0;
-           matches &= matches - 1) {
-        if (const Slot slot = bucket.slots[std::countr_zero(matches)]; is_match(slot)) return slot;
+      auto [matches, has_overflow] = match_tags(bucket, hash);
+      for (; matches != 0; matches &= matches - 1) {
+        if (const Slot slot = load_slot(bucket, std::countr_zero(matches)); is_match(slot)) return slot;
       }
-      if (high_word >> 32 <= kBucketSize) return std::nullopt;
+      if (!has_overflow) return std::nullopt;
     }
   }
 
   // The slot's key must have been written.
-  void insert_slot(const Fingerprint& fingerprint, Slot slot) const {
-    for (size_t index = locate_bucket(fingerprint);; index = get_next_bucket(index)) {
+  void insert_slot(uint64_t hash, Slot slot) const {
+    for (size_t index = locate_bucket(hash);; index = get_next_bucket(index)) {
       Bucket& bucket = buckets_[index];
       const uint64_t position = std::atomic_ref(bucket.words[1]).fetch_add(uint64_t{1} << 32) >> 32;
       if (position >= kBucketSize) continue;
-      bucket.slots[position] = slot;
-      std::atomic_ref(bucket.words[position / 8]).fetch_or(get_tag(fingerprint) << position % 8 * 8);
+      std::atomic_ref(bucket.slots[position]).store(slot, std::memory_order_relaxed);
+      std::atomic_ref(bucket.words[position / 8]).fetch_or(get_tag(hash) << position % 8 * 8);
       return;
     }
   }
@@ -102,10 +128,20 @@ class SlotIndex {
     std::array<Slot, kBucketSize> slots;
   };
 
-  static uint64_t get_tag(const Fingerprint& fingerprint) { return std::max<uint64_t>(fingerprint.second & 0xff, 1); }
-  // The first hash of a representative is the least of its orbit, so only the second is uniform.
-  [[nodiscard]] size_t locate_bucket(const Fingerprint& fingerprint) const {
-    return static_cast<size_t>(static_cast<__uint128_t>(fingerprint.second) * buckets_.size() >> 64);
+  // Returns a bit for each slot with the byte of `hash`, and whether an insertion has continued in the next bucket.
+  static std::pair<uint32_t, bool> match_tags(Bucket& bucket, uint64_t hash) {
+    const uint64_t high_word = std::atomic_ref(bucket.words[1]).load(std::memory_order_acquire);
+    const uint64_t low_word = std::atomic_ref(bucket.words[0]).load(std::memory_order_acquire);
+    const __m128i tags = _mm_set_epi64x(static_cast<int64_t>(high_word), static_cast<int64_t>(low_word));
+    const __m128i tag = _mm_set1_epi8(static_cast<char>(get_tag(hash)));
+    return {_mm_movemask_epi8(_mm_cmpeq_epi8(tags, tag)) & ((1 << kBucketSize) - 1), high_word >> 32 > kBucketSize};
+  }
+  static Slot load_slot(Bucket& bucket, size_t position) {
+    return std::atomic_ref(bucket.slots[position]).load(std::memory_order_relaxed);
+  }
+  static uint64_t get_tag(uint64_t hash) { return std::max<uint64_t>(hash & 0xff, 1); }
+  [[nodiscard]] size_t locate_bucket(uint64_t hash) const {
+    return static_cast<size_t>(static_cast<__uint128_t>(hash) * buckets_.size() >> 64);
   }
   [[nodiscard]] size_t get_next_bucket(size_t index) const { return index + 1 == buckets_.size() ? 0 : index + 1; }
 

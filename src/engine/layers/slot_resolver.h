@@ -1,13 +1,13 @@
 #pragma once
 
-#include <algorithm>
+#include <array>
 #include <cstdint>
 #include <optional>
 #include <span>
-#include <vector>
 
+#include "engine/layers/ghost_list.h"
 #include "engine/layers/partner_locator.h"
-#include "engine/orbits/string_mapper.h"
+#include "engine/layers/product_batch.h"
 
 namespace paulimesh::layers {
 
@@ -15,80 +15,108 @@ namespace paulimesh::layers {
 // thread may resolve strings of the same component meanwhile.
 class SlotResolver {
  public:
-  SlotResolver(const LayerContext& context, uint32_t thread_index, Buffer<Slot>& slots)
-      : context_(context), thread_index_(thread_index), slots_(slots), mapper_(context.hasher.get_orbits()) {}
+  SlotResolver(const LayerContext& context, uint32_t thread_index, Entries& entries)
+      : context_(context), thread_index_(thread_index), entries_(entries), products_(context.hasher.get_orbits()) {}
 
-  void discard_requests() {
-    requests_.clear();
-    parent_modes_.clear();
-    parent_begin_ = 0;
-  }
+  void discard_requests() { products_.compute_keys(); }
 
-  // The following requests are products of this string. It may resolve the earlier ones.
-  void select_parent(std::span<const Mode> modes) {
-    if (requests_.size() >= kBatchSize) resolve_requests();
-    parent_begin_ = parent_modes_.size();
-    parent_modes_.insert(parent_modes_.end(), modes.begin(), modes.end());
-  }
-
-  // Appends an element to the slots, which resolve_requests fills.
-  void request_slot(const Partner& partner, const matrix::BranchTable::Gate& gate) {
-    requests_.push_back({partner.location.fingerprint, &gate, static_cast<uint32_t>(slots_.size()), parent_begin_,
-                         static_cast<uint32_t>(parent_modes_.size()), partner.location.element, partner.orbit_code});
-    slots_.push_back(0);
+  // Writes the slot of `partner` to the entry `position`, at the latest in resolve_requests. Inverts the lowest bit of
+  // that entry's code if the coefficient of i G P is the negative of the representative's. Throws like
+  // resolve_requests.
+  void request_slot(const Partner& partner, const matrix::BranchTable::Gate& gate, std::span<const Mode> parent,
+                    size_t position) {
+    // The product is Hermitian. So the factor i and the phases of the three strings give -1 unless G and P have none.
+    requests_[products_.size()] = {static_cast<uint32_t>(position), partner.orbit_code,
+                                   ((gate.generator.size() | parent.size()) & 2) != 0};
+    products_.append_product(partner.element, gate.generator, parent);
+    if (products_.size() == kBatchSize) resolve_requests();
   }
 
   // Throws LimitExceeded or BlockLimitReached.
-  void resolve_requests() {
-    SlotStore& store = *context_.store;
-    candidates_.clear();
-    // In loops of their own, the page walks of the prefetches overlap.
-    for (const Request& request : requests_) context_.index.prefetch_bucket(request.fingerprint);
-    for (const Request& request : requests_) {
-      const std::optional<Slot> slot = context_.index.find_slot(request.fingerprint, [](Slot) { return true; });
-      if (!slot) continue;
-      prefetch_line(&store.get_block(*slot));
-      candidates_.push_back(*slot);
-    }
-    for (const Slot slot : candidates_) prefetch_key(store, store.get_key(slot));
-    for (const Request& request : requests_) {
-      std::optional<Slot> slot = context_.index.find_slot(request.fingerprint, [&](Slot candidate) {
-        const Fingerprint fingerprint = context_.index.hash_key(store.get_key(candidate));
-        return fingerprint.first == request.fingerprint.first && fingerprint.second == request.fingerprint.second;
-      });
-      if (!slot) {
-        const std::span<const Mode> parent(&parent_modes_[request.parent_begin],
-                                           request.parent_end - request.parent_begin);
-        const SignedString image = mapper_.map_product(request.element, request.gate->generator, parent);
-        slot = store.append_term(thread_index_, image.modes, request.orbit_code, 0);
-        context_.index.insert_slot(request.fingerprint, *slot);
-      }
-      slots_[request.position] = *slot;
-    }
-    discard_requests();
+  __attribute__((noinline)) void resolve_requests() {
+    matrix::run_vectorized(context_.instruction_set, [&] { resolve_batch(); });
   }
 
  private:
-  static constexpr size_t kBatchSize = 128;
+  static constexpr size_t kBatchSize = ProductBatch::kCapacity;
 
   struct Request {
-    Fingerprint fingerprint;
-    const matrix::BranchTable::Gate* gate;
     uint32_t position;
-    uint32_t parent_begin;
-    uint32_t parent_end;
-    ElementIndex element;
     uint8_t orbit_code;
+    bool has_negative_phase;
+  };
+
+  // Each step has a loop of its own, so that its cache misses overlap and its branches are predictable.
+  void resolve_batch() {
+    SlotStore& store = *context_.store;
+    const SlotIndex& index = context_.index;
+    const size_t count = products_.size();
+    products_.compute_keys();
+    std::array<uint64_t, kBatchSize> hashes;
+    for (size_t request = 0; request < count; ++request) {
+      const KeyView key = products_.get_key(request);
+      hashes[request] = SlotIndex::hash_bytes(key.bytes, store.get_packer().count_bytes(key.length));
+    }
+    for (size_t request = 0; request < count; ++request) index.prefetch_bucket(hashes[request]);
+    for (size_t request = 0; request < count; ++request) {
+      entries_.codes[requests_[request].position] ^=
+          products_.is_negative(request) != requests_[request].has_negative_phase ? 1 : 0;
+    }
+
+    std::array<Slot, kBatchSize> slots;
+    RequestList matched;
+    RequestList overflowed;
+    RequestList unresolved;
+    for (size_t request = 0; request < count; ++request) {
+      const SlotIndex::Probe probe = index.probe_bucket(hashes[request]);
+      slots[request] = probe.slot;
+      matched.append_if(request, probe.has_match);
+      overflowed.append_if(request, !probe.has_match & probe.has_overflow);
+      unresolved.append_if(request, !probe.has_match & !probe.has_overflow);
+    }
+    for (const size_t request : matched.get_requests()) prefetch_line(&store.get_block(slots[request]));
+    for (const size_t request : overflowed.get_requests()) {
+      const std::optional<Slot> slot = index.find_slot(hashes[request], [](Slot) { return true; });
+      slots[request] = slot.value_or(0);
+      matched.append_if(request, slot.has_value());
+      unresolved.append_if(request, !slot.has_value());
+    }
+    for (const size_t request : matched.get_requests()) prefetch_key(store, store.get_key(slots[request]));
+    for (const size_t request : matched.get_requests())
+      unresolved.append_if(request, !store.has_key(slots[request], products_.get_key(request)));
+    // An earlier request of the batch may create the same term.
+    for (const size_t request : unresolved.get_requests()) {
+      const KeyView key = products_.get_key(request);
+      std::optional<Slot> slot =
+          index.find_slot(hashes[request], [&](Slot candidate) { return store.has_key(candidate, key); });
+      if (!slot) {
+        slot = store.append_term(thread_index_, key, requests_[request].orbit_code, 0);
+        index.insert_slot(hashes[request], *slot);
+      }
+      slots[request] = *slot;
+    }
+    for (size_t request = 0; request < count; ++request) entries_.slots[requests_[request].position] = slots[request];
+  }
+
+  // Indices into `requests_`.
+  class RequestList {
+   public:
+    void append_if(size_t request, bool condition) {
+      requests_[size_] = request;
+      size_ += condition ? 1 : 0;
+    }
+    [[nodiscard]] std::span<const uint16_t> get_requests() const { return {requests_.data(), size_}; }
+
+   private:
+    std::array<uint16_t, kBatchSize + 1> requests_;
+    size_t size_ = 0;
   };
 
   const LayerContext& context_;
   uint32_t thread_index_;
-  Buffer<Slot>& slots_;
-  StringMapper mapper_;
-  std::vector<Request> requests_;
-  std::vector<Slot> candidates_;
-  std::vector<Mode> parent_modes_;
-  uint32_t parent_begin_ = 0;
+  Entries& entries_;
+  ProductBatch products_;
+  std::array<Request, kBatchSize> requests_{};
 };
 
 }  // namespace paulimesh::layers

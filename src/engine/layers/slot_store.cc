@@ -86,14 +86,6 @@ Slot SlotStore::append_term(uint32_t thread_index, std::span<const Mode> modes, 
   return slot;
 }
 
-Slot SlotStore::append_term(uint32_t thread_index, KeyView key, uint8_t orbit_code, Value value) {
-  const Slot slot = append_slot(thread_index, key.length, orbit_code);
-  const Block& block = get_block(slot);
-  std::copy_n(key.bytes, block.key_bytes, block.keys + size_t{slot % kBlockSize} * block.key_bytes);
-  get_value(slot) = value;
-  return slot;
-}
-
 // An atomic operation waits for its cache miss, so all words are prefetched first.
 void SlotStore::clear_flags(std::span<const Slot> slots, uint32_t flag) const {
   for (const Slot slot : slots) prefetch_line(&get_flag_word(slot, flag));

@@ -24,6 +24,10 @@ inline constexpr uint32_t kFlagWordCount = kBlockSize / 64;
 // Prefetches into the L2 cache, which can have about twice as many misses pending as the L1 cache. GCC removes a
 // function that only calls __builtin_prefetch.
 inline void prefetch_line(const void* address) { asm volatile("prefetcht1 (%0)" : : "r"(address)); }
+// The prefetched line may lie outside of any allocation.
+inline void prefetch_line(const void* address, size_t offset) {
+  asm volatile("prefetcht1 (%0,%1)" : : "r"(address), "r"(offset));
+}
 
 // Numbers the divisors of a group's order, from the largest down.
 class OrbitSizes {
@@ -93,7 +97,18 @@ class SlotStore {
     return next_slot++;
   }
   Slot append_term(uint32_t thread_index, std::span<const Mode> modes, uint8_t orbit_code, Value value);
-  Slot append_term(uint32_t thread_index, KeyView key, uint8_t orbit_code, Value value);
+  Slot append_term(uint32_t thread_index, KeyView key, uint8_t orbit_code, Value value) {
+    const Slot slot = append_slot(thread_index, key.length, orbit_code);
+    const Block& block = get_block(slot);
+    copy_key(key.bytes, block.key_bytes, block.keys + size_t{slot % kBlockSize} * block.key_bytes);
+    if (value != 0) get_value(slot) = value;
+    return slot;
+  }
+  [[nodiscard]] bool has_key(Slot slot, KeyView key) const {
+    const Block& block = get_block(slot);
+    return block.length == key.length &&
+           are_keys_equal(block.keys + size_t{slot % kBlockSize} * block.key_bytes, key.bytes, block.key_bytes);
+  }
   // Updates Block::used_count.
   void publish_counts();
   // Frees a slab, whose slots may not be used again.
