@@ -16,6 +16,9 @@ namespace {
 
 constexpr uint32_t kTreeFanOut = 16;
 constexpr size_t kMaxRelayedBytes = 4096;
+// Up to these sizes, each worker sends its words to all others, which takes one message latency instead of two or four.
+constexpr uint32_t kMaxOneHopGroupSize = 32;
+constexpr size_t kMaxOneHopWordCount = 512;
 constexpr uint32_t kSentDirectly = UINT32_MAX;
 
 double get_seconds_since(std::chrono::steady_clock::time_point start_time) {
@@ -247,9 +250,19 @@ void WorkerGroup::reduce_words(std::vector<uint64_t>& words, uint64_t (*combine)
   if (size_ == 1) return;
   std::string encoded;
   append_array(encoded, words);
-  encoded = broadcast_value(reduce_to_root(std::move(encoded), [&](std::string& value, std::string_view other) {
-    const auto addends = ByteReader(other).read_array<uint64_t>();
+  const auto combine_message = [&](std::string_view message) {
+    const auto addends = ByteReader(message).read_array<uint64_t>();
     for (size_t index = 0; index < words.size(); ++index) words[index] = combine(words[index], addends.at(index));
+  };
+  if (size_ <= kMaxOneHopGroupSize && words.size() <= kMaxOneHopWordCount) {
+    count_exchange();
+    for (uint32_t distance = 1; distance < size_; ++distance) send_message((rank_ + distance) % size_, encoded);
+    for (uint32_t distance = 1; distance < size_; ++distance)
+      combine_message(receive_message((rank_ + size_ - distance) % size_));
+    return;
+  }
+  encoded = broadcast_value(reduce_to_root(std::move(encoded), [&](std::string& value, std::string_view other) {
+    combine_message(other);
     value.clear();
     append_array(value, words);
   }));

@@ -82,7 +82,7 @@ class WorkerGroup {
   std::string reduce_to_root(std::string value, const Combiner& combine);
   // Returns the value of rank 0.
   std::string broadcast_value(std::string value);
-  // Replace each element with its sum modulo 2^64, or its maximum, over all workers.
+  // Replace each element with its sum modulo 2^64, or its maximum, over all workers. All pass equally many words.
   void sum_words(std::vector<uint64_t>& words);
   void maximize_words(std::vector<uint64_t>& words);
 
