@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "engine/layers/layer_plan.h"
 #include "engine/state/schedule.h"
 #include "forecast/budget_forecaster.h"
 
@@ -32,7 +33,8 @@ RunForecast make_run_forecast(const PilotSeries& series, const CutoffCost& cost)
                   .has_gradient = program.gradient,
                   .time_fractions = {0},
                   .term_fractions = {0},
-                  .seconds_per_work = cost.thread_seconds / cost.work};
+                  .seconds_per_work = cost.thread_seconds / cost.work,
+                  .has_layer_rule = layers::may_use_layers(program)};
   for (const double work : cost.segment_works) run.time_fractions.push_back(run.time_fractions.back() + work);
   for (double& fraction : run.time_fractions) fraction /= run.time_fractions.back();
   for (const double term_count : cost.segment_term_counts)

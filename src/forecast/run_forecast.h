@@ -27,6 +27,7 @@ struct RunForecast {
   double seconds_per_work = 1;  // Converts the work of work.h to the unit of `thread_seconds`.
   bool has_term_budget = false;
   double replicated_thread_seconds = 0;  // The part of `thread_seconds` that each worker computes whole.
+  bool has_layer_rule = false;           // The run may switch to it.
 
   bool operator==(const RunForecast&) const = default;
 };
@@ -78,7 +79,7 @@ struct JobForecast {
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(RunForecast, thread_seconds, peak_stored_term_count, operator_bytes,
                                                 table_bytes, step_count, layer_count, has_orbits, has_gradient,
                                                 time_fractions, term_fractions, seconds_per_work, has_term_budget,
-                                                replicated_thread_seconds)
+                                                replicated_thread_seconds, has_layer_rule)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(StepTimes, step_count, thread_seconds, wall_seconds, busy_seconds)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(BudgetProgress, term_count, peak_term_count, completed_thread_seconds,
                                                 next_step_thread_seconds, replicated_thread_seconds, recent_steps)

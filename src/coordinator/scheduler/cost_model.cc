@@ -15,10 +15,11 @@ using Terms = std::array<double, 3>;
 
 // RunCost::coefficients before any measurement, by get_kind_index. See journal/plan-once.md.
 constexpr std::array<Terms, kRunKindCount> kPriorCoefficients{
-    {{1, 0.65, 0.01}, {1, 0.4, 0.01}, {1, 3, 0.01}, {1, 3, 0.01}, {1, 0.12, 0.002}}};
+    {{1, 0.65, 0.01}, {1, 0.4, 0.01}, {1, 3, 0.01}, {1, 3, 0.01}, {1, 0.25, 0.002}, {1, 0.12, 0.002}}};
 // A term under a budget has as much work between two barriers as this many terms under a cutoff.
 constexpr double kBudgetTermWeight = 8;
 constexpr size_t kBudgetKindIndex = kRunKindCount - 1;
+constexpr size_t kLayerRuleKindIndex = kRunKindCount - 2;
 constexpr double kMovedBytesPerSecond = 1e8;   // Of each member.
 constexpr double kContentionPerThread = 0.03;  // The work that each further thread of a worker adds, as a fraction.
 // The margin falls with the worker count, since the same margin costs a wider run more workers.
@@ -54,6 +55,7 @@ void apply_decay(Calibration& sums, double decay) {
 
 size_t get_kind_index(const RunForecast* forecast) {
   if (forecast != nullptr && forecast->has_term_budget) return kBudgetKindIndex;
+  if (forecast != nullptr && forecast->has_layer_rule) return kLayerRuleKindIndex;
   return forecast == nullptr ? 0 : 2 * size_t{forecast->has_gradient} + size_t{forecast->has_orbits};
 }
 

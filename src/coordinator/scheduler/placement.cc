@@ -251,23 +251,34 @@ std::optional<Candidate> make_candidate(const Plan& plan, WorkerPlan& worker, co
                     !is_preferred, end_seconds}};
 }
 
+std::string_view get_host(const Candidate& candidate) {
+  const std::string_view address = candidate.worker->worker->get_identity().worker.address;
+  return address.substr(0, address.rfind(':'));
+}
+
 // Shares follow the workers' capacities if memory allows, and else their memory.
 Placement assign_shares(std::span<const Candidate> candidates, const RunPlan& run) {
   const RunCost& cost = run.cost;
+  // The measured speeds of one host's workers differ only by noise.
+  const bool has_one_host = std::ranges::all_of(
+      candidates, [&](const Candidate& candidate) { return get_host(candidate) == get_host(candidates.front()); });
+  const auto get_capacity = [&](const WorkerPlan* worker) {
+    return has_one_host ? worker->thread_count : worker->get_capacity();
+  };
   double capacity = 0;
   double operator_bytes = 0;
   for (const Candidate& candidate : candidates) {
-    capacity += candidate.worker->get_capacity();
+    capacity += get_capacity(candidate.worker);
     operator_bytes += candidate.available_bytes - cost.table_bytes;
   }
   const bool follows_capacity = std::ranges::all_of(candidates, [&](const Candidate& candidate) {
-    return kReservationFactor * cost.operator_bytes * candidate.worker->get_capacity() / capacity <=
+    return kReservationFactor * cost.operator_bytes * get_capacity(candidate.worker) / capacity <=
            candidate.available_bytes - cost.table_bytes;
   });
   Placement placement;
   for (const auto& [worker, available_bytes, rank] : candidates) {
     const double share =
-        follows_capacity ? worker->get_capacity() / capacity : (available_bytes - cost.table_bytes) / operator_bytes;
+        follows_capacity ? get_capacity(worker) / capacity : (available_bytes - cost.table_bytes) / operator_bytes;
     const double bytes = compute_reservation(*worker, run, cost.table_bytes + share * cost.operator_bytes);
     placement.push_back({worker->worker, share, static_cast<uint64_t>(std::min(bytes, available_bytes))});
   }
@@ -409,6 +420,23 @@ bool try_replace_paused_runs(Plan& plan, RunPlan& run, double extra_run_limit) {
   return true;
 }
 
+// After a power loss, workers register one by one. The first ones would download the others' term files, and soon send
+// the terms back. So while members are missing, the run waits after the first registration for half as
+// long as that download would take.
+bool awaits_returning_workers(const Plan& plan, const CheckpointRecord& checkpoint) {
+  constexpr double kDownloadBytesPerSecond = 5e7;  // Of each worker.
+  constexpr double kMaxWaitSeconds = 10;
+  const double worker_count = plan.cluster_size.worker_count;
+  const double missing_fraction = 1 - worker_count / std::max(static_cast<double>(checkpoint.files.size()) - 1, 1.0);
+  if (worker_count == 0 || missing_fraction <= 0) return false;
+  double missing_bytes = 0;
+  for (const FileReference& file : checkpoint.files) missing_bytes += missing_fraction * static_cast<double>(file.size);
+  const double wait_seconds = std::min(missing_bytes / worker_count / kDownloadBytesPerSecond / 2, kMaxWaitSeconds);
+  return std::ranges::all_of(plan.workers, [&](const WorkerPlan& worker) {
+    return !worker.is_usable || plan.state.now < worker.worker->registered_at + wait_seconds;
+  });
+}
+
 }  // namespace
 
 bool has_free_thread(const WorkerPlan& worker, double min_free_thread_count) {
@@ -480,12 +508,15 @@ bool try_start_run(Plan& plan, RunPlan& run, double extra_run_limit) {
       !(is_blocked || std::ranges::any_of(plan.workers, can_start))) {
     return false;
   }
-  PlacementRequest request{&run,  run.min_worker_count, run.size.worker_count, Eviction::kPermitted,
-                           false, -extra_run_limit};
   const CheckpointRecord* checkpoint = run.run != nullptr && run.run->is_recovering
                                            ? find_latest_checkpoint(plan.state, *run.job->job, run.index)
                                            : nullptr;
-  if (checkpoint != nullptr && checkpoint->files.size() > 2 && is_exclusive(run, run.size.worker_count)) {
+  if (checkpoint != nullptr && awaits_returning_workers(plan, *checkpoint)) return false;
+  PlacementRequest request{&run,  run.min_worker_count, run.size.worker_count, Eviction::kPermitted,
+                           false, -extra_run_limit};
+  // A new leader has no forecast, so only the checkpoint shows that the run was spread.
+  if (checkpoint != nullptr && checkpoint->files.size() > 2 &&
+      is_exclusive(run, run.cost.is_known ? run.size.worker_count : checkpoint->files.size() - 1)) {
     // With a member for each term file, the restore needs no network.
     request.worker_count = std::max<uint32_t>(run.min_worker_count, checkpoint->files.size() - 1);
   }

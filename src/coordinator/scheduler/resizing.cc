@@ -258,8 +258,10 @@ void resize_attempts(Plan& plan) {
     const double seconds = run.is_running() && is_steady(*run.attempt) ? run.predict_remaining_seconds() : 0;
     if (std::isfinite(seconds) && seconds > kMinRemainingSeconds) runs.emplace(seconds, &run);
   }
-  const bool is_contended = std::ranges::none_of(
-      plan.workers, [](const WorkerPlan& worker) { return worker.is_usable && worker.members.empty(); });
+  // The only run has no other to leave its workers to.
+  const bool is_contended = plan.runs.size() > 1 && std::ranges::none_of(plan.workers, [](const WorkerPlan& worker) {
+                              return worker.is_usable && worker.members.empty();
+                            });
   for (const auto& [seconds, run] : runs) {
     // The last resize is kept for a lack of memory.
     if (!run->is_running() || run->attempt->plan->resize_count + 1 >= kMaxResizeCount || !can_resize(*run) ||

@@ -151,6 +151,39 @@ TEST(PlanTest, GivesTheOnlyRunAllWorkersThatShortenIt) {
   }
 }
 
+TEST(PlanTest, GivesAShortRunWithTheLayerRuleAllWorkers) {
+  SimulatedCluster cluster(16, 8, kMemoryBytes);
+  SimulatedJob job = make_job("ada", 600);
+  job.step_count = 80;
+  job.layers_per_step = 5;
+  job.has_layer_rule = true;
+  const std::string job_id = cluster.submit_job(job);
+  cluster.advance_time(2);
+  EXPECT_THAT(cluster.get_status(job_id).workers, SizeIs(16));
+}
+
+TEST(PlanTest, AfterAPowerLossASpreadRunRestartsOnceOnTheReturningWorkers) {
+  SimulatedCluster cluster(8, 4, 10 * kMemoryBytes);
+  SimulatedJob job = make_job("ada", 10'000);
+  job.pilot_seconds = 4;
+  const std::string job_id = cluster.submit_job(job);
+  ASSERT_TRUE(cluster.run_until([&] { return cluster.count_events("checkpoint_committed") > 1; }));
+  const std::vector<std::string> names = cluster.get_status(job_id).workers;
+  ASSERT_THAT(names, SizeIs(8));
+  for (const std::string& name : names) cluster.kill_worker(name);
+  cluster.replace_leader();
+  cluster.advance_time(10);
+  const size_t resize_count = cluster.count_events("attempt_resized");
+  for (const std::string& name : names) {
+    cluster.restart_worker(name);
+    cluster.advance_time(0.3);
+  }
+  cluster.advance_time(1);
+  EXPECT_THAT(cluster.get_status(job_id).workers, SizeIs(8));
+  ASSERT_TRUE(cluster.run_until_state(job_id, JobState::kSucceeded));
+  EXPECT_EQ(cluster.count_events("attempt_resized"), resize_count);
+}
+
 TEST(PlanTest, ARunWithoutAForecastReachesTheWholeClusterInFourResizes) {
   SimulatedCluster cluster(32, 1, kMemoryBytes);
   const std::string job_id = cluster.submit_job({.term_count = 26 * kMemoryBytes / kSimulatedBytesPerTerm,

@@ -29,8 +29,9 @@ struct Calibration {
 // One for each term of the cost model: computation, exchange and latency.
 using Calibrations = std::array<Calibration, 3>;
 
-// Runs with cutoffs, by RunForecast::has_gradient and has_orbits, and then those with term budgets.
-inline constexpr size_t kRunKindCount = 5;
+// Runs with cutoffs, by RunForecast::has_gradient and has_orbits, and then those with the layer rule and with term
+// budgets.
+inline constexpr size_t kRunKindCount = 6;
 
 struct RunHistory {
   // The step in progress.

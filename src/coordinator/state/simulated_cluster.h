@@ -43,6 +43,7 @@ struct SimulatedJob {
   // What each doubling of a run's workers adds to its work, and to the time of each step.
   double spread_work_fraction = 0;
   double spread_step_seconds = 0;
+  bool has_layer_rule = false;
 
   // Both are after `step_index` steps.
   [[nodiscard]] uint64_t get_term_count(uint64_t step_index) const;

@@ -58,6 +58,7 @@ RunForecast SimulatedJob::make_run_forecast() const {
                   .has_orbits = has_orbits,
                   .has_gradient = has_gradient};
   run.seconds_per_work = timing_factor;
+  run.has_layer_rule = has_layer_rule;
   for (uint64_t step_index = 0; step_index <= step_count; ++step_index) {
     run.time_fractions.push_back(get_completed_work(step_index) / thread_seconds);
   }
