@@ -75,6 +75,7 @@ class ShareBalancer {
   uint64_t period_step_count_ = 0;
   std::optional<size_t> stalled_rank_;  // Its stalls took most of the last period.
   std::vector<bool> has_slow_link_;
+  std::vector<bool> repays_eviction_;
   std::deque<std::vector<double>> cost_ratios_;  // [window][rank]: the member's cost over that of a typical one.
 };
 

@@ -130,6 +130,18 @@ TEST(ShareBalancerTest, AMemberThatStillLagsWithASmallerShareIsEvicted) {
   EXPECT_EQ(simulation.shares[4], simulation.shares[0]);
 }
 
+TEST(ShareBalancerTest, AnExpensiveEvictionRequiresThatTheSmallerShareStillLags) {
+  Simulation simulation;
+  simulation.speeds[3] = 0.3;
+  simulation.move_seconds = 20;
+  ASSERT_EQ(simulation.run_steps(100), 1);
+  ASSERT_LT(simulation.shares[3] / simulation.shares[0], 0.45);
+  EXPECT_EQ(simulation.balancer.find_straggler(), std::nullopt);
+  simulation.speeds[3] = 0.1;
+  ASSERT_EQ(simulation.run_steps(100), 1);
+  EXPECT_EQ(simulation.balancer.find_straggler(), 3);
+}
+
 TEST(ShareBalancerTest, SharesRespectMemory) {
   Simulation simulation;
   simulation.available_bytes[5] = 300'000;
