@@ -14,6 +14,7 @@
 #include "base/address_space.h"
 #include "base/memory_budget.h"
 #include "base/page_pool.h"
+#include "base/page_reserve.h"
 
 namespace paulimesh {
 namespace {
@@ -97,10 +98,12 @@ bool check_resident_memory(uint64_t byte_count) {
     return true;
   limit.unchecked_bytes = 0;
   const uint64_t limit_bytes = limit.limit_bytes + limit.extension_bytes;
-  const auto fits_limit = [&] { return read_resident_bytes() + byte_count <= limit_bytes; };
-  if (fits_limit()) return true;
+  const uint64_t resident_bytes = read_resident_bytes();
+  PageReserve::release_for_allocation(resident_bytes, byte_count);
+  if (resident_bytes + byte_count <= limit_bytes) return true;
   std::unique_lock lock(limit.trim_mutex);
-  if (fits_limit()) return true;
+  PageReserve::close_current();
+  if (read_resident_bytes() + byte_count <= limit_bytes) return true;
   PagePool::close_all();
   malloc_trim(0);
   const uint64_t required_bytes = read_resident_bytes() + byte_count;

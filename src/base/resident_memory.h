@@ -23,8 +23,9 @@ void set_resident_limit_extension(uint64_t byte_count);
 void set_resident_margin_flag(const std::atomic<bool>* may_use_margin);
 const std::atomic<bool>* get_resident_margin_flag();
 
-// Throws LimitExceeded if the process cannot touch `byte_count` more bytes, even after the allocator and all
-// PagePools have returned their free pages. It reads the resident size once per MiB that is passed to it. Thread-safe.
+// Throws LimitExceeded if the process cannot touch `byte_count` more bytes, even after the allocator, the PageReserve
+// and all PagePools have returned their free pages. It reads the resident size once per MiB that is passed to it.
+// Thread-safe.
 // Returns false if so little is free after trimming the heap that another trim, which interrupts all threads, is near.
 bool check_resident_memory(uint64_t byte_count);
 

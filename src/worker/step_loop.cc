@@ -4,6 +4,8 @@
 
 #include <algorithm>
 
+#include "base/address_space.h"
+#include "base/resident_memory.h"
 #include "forecast/work.h"
 #include "job/job_result.h"
 #include "logging/log.h"
@@ -18,6 +20,8 @@ constexpr std::chrono::milliseconds kSaveRetryInterval{2000};
 constexpr double kMinLoggedStepSeconds = 0.1;
 // The last move was of a smaller operator, and part of its cost was fixed.
 constexpr double kMaxMoveCostGrowth = 3;
+// A move under a cutoff discards caches, and the following steps take this many steps longer to rebuild them.
+constexpr double kCacheRebuildStepCount = 1.5;
 // A step may fail if its estimate exceeds this fraction of the available memory.
 constexpr double kSafeMemoryFraction = 0.9;
 // Less work than this, or than this many times the last save, is repeated rather than saved before such a step.
@@ -29,6 +33,11 @@ constexpr uint64_t kResultCopyCount = 7;
 constexpr double kMinSavedSeriesWork = 0.05;
 // The leader holds a manifest for each.
 constexpr size_t kMaxSavedSeriesCount = 1000;
+// Of the estimated peak, which has a margin. All of it would raise the resident peak by a quarter.
+constexpr double kPageReserveFraction = 0.8;
+constexpr uint64_t kMinPageReserveBytes = 128 << 20;
+constexpr uint64_t kMaxPageReserveBytesPerThread = 512 << 20;  // Of the attempt's threads.
+constexpr uint32_t kThreadsPerPageReserveThread = 4;
 
 template <typename Value>
 Value get_element_or_zero(const std::vector<Value>& values, size_t index) {
@@ -133,8 +142,10 @@ StepDecision StepLoop::make_decision(const std::vector<MemberStatus>& statuses) 
   std::optional<std::vector<double>> shares;
   // The members of a subgroup would look slow beside the idle ones.
   if (progress.subgroup_size == 0) {
-    shares = balancer_->record_step(loads, {.step_seconds = step_seconds_ - progress.move_seconds,
-                                            .move_seconds = last_move_.seconds * growth,
+    const double step_seconds = step_seconds_ - progress.move_seconds;
+    const double rebuild_seconds = reporter_.get_cycle_timing() ? 0 : kCacheRebuildStepCount * step_seconds;
+    shares = balancer_->record_step(loads, {.step_seconds = step_seconds,
+                                            .move_seconds = last_move_.seconds * growth + rebuild_seconds,
                                             .remaining_step_count = progress.step_count - progress.step_index,
                                             .cycle = reporter_.get_cycle_timing()});
   }
@@ -208,7 +219,31 @@ void StepLoop::enter_epoch() {
   publish_progress(AttemptPhase::kRunning);
 }
 
+// Every member of a spread run waits for the page faults of each, and its processors are often idle.
+void StepLoop::update_page_reserve(const AttemptOrder& order) {
+  const uint64_t required_bytes = memory_.get_budget().get_required_bytes();
+  const uint64_t peak_bytes = std::min(
+      static_cast<uint64_t>(kPageReserveFraction * static_cast<double>(reporter_.estimate_memory(order).peak_bytes)),
+      memory_.get_reserved_bytes());
+  // Half of the worker's memory stays free for other attempts, and for memory that no budget counts.
+  const uint64_t max_resident_bytes = get_resident_limit_bytes() / 2;
+  const uint64_t free_bytes = max_resident_bytes - std::min(max_resident_bytes, context_.memory.get_used_bytes());
+  const uint64_t growth_bytes = std::min(peak_bytes - std::min(peak_bytes, required_bytes), free_bytes);
+  if (!page_reserve_) {
+    if (growth_bytes < kMinPageReserveBytes || membership_.get_communicator() == nullptr || get_address_space_limit())
+      return;
+    const uint32_t thread_count = std::max(order.thread_count, kThreadsPerPageReserveThread);
+    try {
+      page_reserve_.emplace(thread_count * kMaxPageReserveBytesPerThread, thread_count / kThreadsPerPageReserveThread);
+    } catch (const std::exception&) {
+      return;  // The run takes its page faults itself.
+    }
+  }
+  page_reserve_->set_expected_growth(growth_bytes);
+}
+
 void StepLoop::advance_step() {
+  update_page_reserve(*state_.get_order());
   SocketCommunicator* communicator = membership_.get_communicator();
   if (communicator != nullptr) communicator->take_transit_summary();
   const auto previous_term_count = static_cast<double>(std::max<uint64_t>(propagation_.get_progress().term_count, 1));

@@ -2,6 +2,7 @@
 
 #include <optional>
 
+#include "base/page_reserve.h"
 #include "engine/peers/phase_timer.h"
 #include "engine/propagation.h"
 #include "worker/attempt_state.h"
@@ -38,6 +39,7 @@ class StepLoop {
   void record_membership_move();
   void enter_epoch();
   void advance_step();
+  void update_page_reserve(const AttemptOrder& order);
   // Covers the time since the previous step.
   void log_phases();
   // Repeats `try_write` until the disk accepts it, because there is no later step at which to write.
@@ -61,7 +63,8 @@ class StepLoop {
   ResultPublisher publisher_;
   Reservation result_reservation_;
   std::optional<ShareBalancer> balancer_;
-  std::optional<PauseMeter> pause_meter_;  // From the first epoch with several members on.
+  std::optional<PauseMeter> pause_meter_;    // From the first epoch with several members on.
+  std::optional<PageReserve> page_reserve_;  // From the first large expected growth of a spread run on.
   Move last_move_;
   bool has_unbalanced_step_ = false;  // The balancer has not seen the last step yet.
   double step_seconds_ = 0;
