@@ -4,7 +4,9 @@
 #include <atomic>
 #include <chrono>
 #include <cmath>
+#include <functional>
 
+#include "accuracy/budget/task_balancer.h"
 #include "engine/matrix/key_codec.h"
 #include "engine/matrix/prefetch_pipeline.h"
 
@@ -24,11 +26,12 @@ constexpr double kMaxNormWithoutResiduals = 0x1p20;
 constexpr double kResidualThresholdMultiple = 256;
 
 constexpr size_t kMinGroupRangeSize = 512;
-// In nanoseconds. Another worker gets no cheaper evaluation, since its 150 bytes would take longer on the wire.
+// In nanoseconds. Another worker gets no cheaper evaluation, since its 64 bytes would take longer on the wire.
 constexpr uint64_t kMinMovableCost = 3000;
-// For a row of the matrix, and for each of its entries.
-constexpr uint64_t kRowCost = 60;
-constexpr uint64_t kEntryCost = 8;
+
+// Strings of one length share their programs in the caches and in the branch predictor, and neighboring terms share
+// cumulants. The low 32 bits are `index`.
+uint64_t make_sort_key(size_t length, size_t index) { return uint64_t{length} << 32 | index; }
 
 }  // namespace
 
@@ -39,7 +42,6 @@ BudgetCorrector::BudgetCorrector(const matrix::MatrixContext& context, const mat
       terms_(terms),
       state_(state),
       evaluator_(context, std::move(references)),
-      balancer_(context),
       snapshots_(context.budget) {
   for (const ReferenceValues& values : evaluator_.get_references().subspan(state.series.size()))
     state.series.emplace_back(values.get_lags(), values.list_lane_weights());
@@ -142,12 +144,15 @@ bool BudgetCorrector::can_prepare_evaluations() const {
   // Without a threshold, the selection is probably closed, and then nothing is evaluated.
   return terms_.has_placed_terms() &&
          (terms_.has_matrix() ? !terms_.get_matrix().get_bounds().is_closed : terms_.get_state().threshold > 0) &&
-         !(unprepared_terms_.is_empty() && std::ranges::all_of(thread_terms_, &TermRange::is_empty));
+         !(unprepared_terms_.is_empty() && std::ranges::all_of(thread_terms_, &std::vector<uint64_t>::empty));
 }
 
 void BudgetCorrector::prepare_evaluations() {
-  constexpr std::chrono::microseconds kDuration(250);
-  constexpr size_t kBatchTermCount = 256;
+  using Clock = std::chrono::steady_clock;
+  constexpr std::chrono::microseconds kPollInterval(50);
+  // It bounds the delay if the stepping thread has no task, and that of a cancellation.
+  constexpr std::chrono::milliseconds kMaxDuration(5);
+  constexpr size_t kBatchTermCount = 1024;
   // A new term has no value yet, but its selection expects at least this multiple of the threshold.
   constexpr double kExpectedThresholdMultiple = 8;
   const matrix::TermList& terms = terms_.get_terms();
@@ -156,40 +161,53 @@ void BudgetCorrector::prepare_evaluations() {
   const double max_magnitude = get_min_exact_magnitude();
   const double min_residual_magnitude = get_min_residual_magnitude();
   const bool expects_residuals = kExpectedThresholdMultiple * terms_.get_state().threshold >= min_residual_magnitude;
-  const auto deadline = std::chrono::steady_clock::now() + kDuration;
+  const auto needs_residual = [&](size_t term) {
+    return expects_residuals || std::abs(terms.values[term]) >= min_residual_magnitude;
+  };
   std::atomic<size_t> next_term = unprepared_terms_.begin;
   std::atomic<bool> has_postponed_terms = has_postponed_terms_;
-  // An evaluation can take 100 microseconds, so a thread leaves its batch at the deadline, or the others would wait.
-  thread_terms_.resize(context_.pool.get_thread_count());
-  context_.pool.run_tasks(thread_terms_.size(), [&](size_t task, uint32_t thread_index) {
-    TermRange batch = thread_terms_[task];
+  // Returns false if no term was left.
+  const auto list_next_batch = [&](std::vector<uint64_t>& batch) {
+    const size_t begin = next_term.fetch_add(kBatchTermCount);
     bool has_postponed_term = false;
-    // Returns whether it has evaluated the term.
-    const auto prepare_term = [&](size_t term) {
+    for (size_t term = begin; term < std::min(begin + kBatchTermCount, unprepared_terms_.end); ++term) {
       const matrix::Value magnitude = std::abs(terms.values[term]);
-      const bool has_residual = expects_residuals || magnitude >= min_residual_magnitude;
+      const bool has_residual = needs_residual(term);
       has_postponed_term |= !has_residual;
-      if (magnitude >= max_magnitude || (magnitude == 0 && !has_residual)) return false;
-      bool is_evaluated = false;
-      for (ReferenceValues& reference : references) {
-        ReferenceValues::Record* const record = reference.find_record(term);
-        if (record == nullptr || record->has_lanes(has_residual)) continue;
-        reference.prepare_record(*record, terms.get_modes(term), has_residual, thread_index);
-        is_evaluated = true;
-      }
-      return is_evaluated;
-    };
-    do {
-      if (batch.is_empty()) {
-        batch.begin = next_term.fetch_add(kBatchTermCount);
-        batch.end = std::min(batch.begin + kBatchTermCount, unprepared_terms_.end);
-        if (batch.is_empty()) break;
-      }
-      while (!batch.is_empty() && !prepare_term(batch.begin++)) {
-      }
-    } while (std::chrono::steady_clock::now() < deadline);
-    thread_terms_[task] = batch;
+      if (magnitude >= max_magnitude || (magnitude == 0 && !has_residual)) continue;
+      const ReferenceValues::Record* const record = references.front().find_record(term);
+      if (record != nullptr && !record->has_lanes(has_residual))
+        batch.push_back(make_sort_key(terms.get_modes(term).size(), term));
+    }
+    std::ranges::sort(batch, std::greater());
     if (has_postponed_term) has_postponed_terms = true;
+    return begin < unprepared_terms_.end;
+  };
+  // The stepping thread polls the connection, so all threads stop with it.
+  std::atomic<bool> is_stopping = false;
+  thread_terms_.resize(std::max<size_t>(thread_terms_.size(), context_.pool.get_thread_count()));
+  // Threads take the unfinished batches first.
+  std::ranges::partition(thread_terms_, std::not_fn(&std::vector<uint64_t>::empty));
+  context_.pool.run_tasks(context_.pool.get_thread_count(), [&](size_t task, uint32_t thread_index) {
+    std::vector<uint64_t> batch = std::move(thread_terms_[task]);
+    Clock::time_point poll_time = Clock::now() + kPollInterval;
+    const auto deadline = poll_time + kMaxDuration;
+    while (!is_stopping && (!batch.empty() || list_next_batch(batch))) {
+      if (!batch.empty()) {
+        const auto term = static_cast<uint32_t>(batch.back());
+        batch.pop_back();
+        for (ReferenceValues& reference : references) {
+          reference.prepare_record(*reference.find_record(term), terms.get_modes(term), needs_residual(term),
+                                   thread_index);
+        }
+      }
+      const Clock::time_point time = Clock::now();
+      if (time < poll_time) continue;
+      if (time > deadline || (thread_index == 0 && context_.workers.should_end_idle_task())) is_stopping = true;
+      poll_time = time + kPollInterval;
+    }
+    if (thread_index == 0) is_stopping = true;
+    thread_terms_[task] = std::move(batch);
   });
   unprepared_terms_.begin = next_term;
   has_postponed_terms_ = has_postponed_terms;
@@ -253,57 +271,133 @@ class BudgetCorrector::BlockTasks final : public MovableTasks {
         product_(product),
         min_exact_magnitude_(corrector.get_min_exact_magnitude()),
         min_residual_magnitude_(corrector.get_min_residual_magnitude()),
+        is_spread_(context_.workers.get_size() > 1),
         scratches_(context_.pool, context_.budget) {}
 
-  // The kept rates are not known yet, so the coefficients stand for the magnitudes.
-  [[nodiscard]] std::vector<TaskCost> estimate_costs() const {
-    std::vector<TaskCost> costs(matrix_.get_blocks().size());
-    context_.pool.run_tasks(costs.size(), [&](size_t block_index, uint32_t) {
-      const matrix::RowBlock& block = matrix_.get_blocks()[block_index];
-      TaskCost cost{.total = kRowCost * block.row_count};
-      for (size_t layer = 0; layer < matrix_.get_layer_count(); ++layer)
-        cost.total += kEntryCost * block.get_entries(layer).size();
-      for (size_t term = block.first_row; term < block.first_row + block.row_count; ++term) {
-        matrix::Value magnitude = 0;
-        for (const matrix::Value value : std::span(corrector_.get_snapshots(term), kSnapshotCount))
-          magnitude = std::max(magnitude, std::abs(value));
-        if (magnitude == 0) continue;
-        const uint64_t term_cost = evaluator_.estimate_cost(
-            term, terms_.get_modes(term), magnitude >= min_exact_magnitude_, magnitude >= min_residual_magnitude_);
-        cost.total += term_cost;
-        cost.movable += term_cost >= kMinMovableCost ? term_cost : 0;
+  MovableBatches run_task(size_t block_index, uint32_t thread_index) override {
+    check_cancellation(context_.pool.get_cancellation_flag());
+    const matrix::RowBlock& block = matrix_.get_blocks()[block_index];
+    Scratch& scratch = scratches_[thread_index];
+    const std::span rates(scratch.rates.reset_size(block.row_count), block.row_count);
+    scratch.sort_keys.clear();
+    MovableBatches batches;
+    matrix::run_vectorized(context_.instruction_set, [&] {
+      product_.multiply_block(block_index, rates);
+      for (uint32_t row = 0; row < block.row_count; ++row) {
+        const size_t term = block.first_row + row;
+        const TermRates term_rates = make_term_rates(term, rates[row]);
+        if (term_rates.nonzero_snapshots == 0) continue;
+        const std::span<const Mode> modes = terms_.get_modes(term);
+        if (estimate_cost(term, term_rates) == 0) {
+          evaluator_.add_term(term, modes, term_rates, thread_index);
+        } else {
+          scratch.sort_keys.push_back(make_sort_key(modes.size(), row));
+        }
       }
-      costs[block_index] = cost;
     });
-    return costs;
+    std::ranges::sort(scratch.sort_keys);
+    const auto prefetch_terms = [&](std::span<const uint64_t> sort_keys) {
+      for (const uint64_t sort_key : sort_keys) {
+        const auto row = static_cast<uint32_t>(sort_key);
+        prefetch_address(&rates[row]);
+        prefetch_address(corrector_.get_snapshots(block.first_row + row));
+        prefetch_term(block.first_row + row);
+      }
+    };
+    uint64_t batch_cost = 0;
+    const auto end_batch = [&] {
+      batches.push_back(std::make_unique<TermBatch>(*this, scratch.batch_terms, std::exchange(batch_cost, 0)));
+      scratch.batch_terms.clear();
+    };
+    matrix::run_vectorized(context_.instruction_set, [&] {
+      matrix::visit_prefetched<1>(std::span(scratch.sort_keys), prefetch_terms, [&](uint64_t sort_key) {
+        const auto row = static_cast<uint32_t>(sort_key);
+        const size_t term = block.first_row + row;
+        const TermRates term_rates = make_term_rates(term, rates[row]);
+        const uint64_t cost = is_spread_ && term_rates.exact_snapshots == 0 ? estimate_cost(term, term_rates) : 0;
+        if (cost < kMinMovableCost) return evaluator_.add_term(term, terms_.get_modes(term), term_rates, thread_index);
+        scratch.batch_terms.push_back({term_rates, static_cast<uint32_t>(term)});
+        batch_cost += cost;
+        if (batch_cost >= kBatchCost) end_batch();
+      });
+    });
+    if (batch_cost != 0) end_batch();
+    return batches;
   }
 
-  void run_task(size_t block_index, uint32_t thread_index) override {
-    evaluate_block(block_index, nullptr, thread_index);
-  }
-  std::string export_task(size_t block_index, uint32_t thread_index) override {
-    std::string request;
-    evaluate_block(block_index, &request, thread_index);
-    return request;
-  }
   std::string run_request(std::string_view request, uint32_t thread_index) override {
-    check_cancellation(context_.pool.get_cancellation_flag());
     return evaluator_.run_request(request, thread_index);
   }
-  void import_reply(std::string_view reply) override { evaluator_.import_reply(reply); }
 
  private:
   // A term that needs the references.
   struct PendingTerm {
-    uint32_t length;
-    uint32_t row;
+    TermRates rates;
+    uint32_t term = 0;
   };
   struct Scratch {
-    explicit Scratch(MemoryBudget& budget) : rates(budget), pending_terms(budget) {}
+    explicit Scratch(MemoryBudget& budget) : rates(budget), sort_keys(budget), batch_terms(budget) {}
 
     Buffer<RowRates> rates;
-    Buffer<PendingTerm> pending_terms;
+    Buffer<uint64_t> sort_keys;
+    Buffer<PendingTerm> batch_terms;
   };
+
+  class TermBatch final : public MovableBatch {
+   public:
+    TermBatch(const BlockTasks& tasks, std::span<const PendingTerm> terms, uint64_t cost)
+        : tasks_(tasks), terms_(tasks.context_.budget), cost_(cost) {
+      terms_.set_end(std::ranges::copy(terms, terms_.reserve_tight_tail(terms.size())).out);
+    }
+
+    [[nodiscard]] uint64_t get_cost() const override { return cost_; }
+    [[nodiscard]] size_t get_item_count() const override { return terms_.size(); }
+    void run_locally(uint32_t thread_index) override {
+      visit_terms([&](const PendingTerm& pending, std::span<const Mode> modes) {
+        tasks_.evaluator_.add_term(pending.term, modes, pending.rates, thread_index);
+      });
+    }
+    [[nodiscard]] std::string make_request() const override {
+      std::string request;
+      visit_terms([&](const PendingTerm& pending, std::span<const Mode> modes) {
+        tasks_.evaluator_.append_request(pending.term, modes, pending.rates, request);
+      });
+      return request;
+    }
+    void apply_reply(std::string_view reply, uint32_t thread_index) override {
+      ByteReader reader(reply);
+      visit_terms([&](const PendingTerm& pending, std::span<const Mode> modes) {
+        tasks_.evaluator_.add_replied_term(pending.term, modes, pending.rates, reader, thread_index);
+      });
+    }
+
+   private:
+    template <typename Visitor>
+    void visit_terms(const Visitor& visit_term) const {
+      const auto prefetch_terms = [&](std::span<const PendingTerm> terms) {
+        for (const PendingTerm& pending : terms) tasks_.prefetch_term(pending.term);
+      };
+      matrix::run_vectorized(tasks_.context_.instruction_set, [&] {
+        matrix::visit_prefetched<4>(std::span(terms_), prefetch_terms, [&](const PendingTerm& pending) {
+          visit_term(pending, tasks_.terms_.get_modes(pending.term));
+        });
+      });
+    }
+
+    const BlockTasks& tasks_;
+    Buffer<PendingTerm> terms_;
+    uint64_t cost_;
+  };
+
+  void prefetch_term(size_t term) const {
+    prefetch_address(terms_.get_modes(term).data());
+    prefetch_address(evaluator_.get_references().front().find_record(term));
+  }
+
+  [[nodiscard]] uint64_t estimate_cost(size_t term, const TermRates& rates) const {
+    return evaluator_.estimate_cost(term, terms_.get_modes(term), rates.exact_snapshots != 0,
+                                    rates.residual_snapshots != 0);
+  }
 
   [[nodiscard]] TermRates make_term_rates(size_t term, const RowRates& row_rates) const {
     const uint16_t orbit_size = terms_.orbit_sizes[term];
@@ -329,52 +423,6 @@ class BudgetCorrector::BlockTasks final : public MovableTasks {
     return rates;
   }
 
-  // If `request` is not null, it receives the expensive terms.
-  void evaluate_block(size_t block_index, std::string* request, uint32_t thread_index) {
-    check_cancellation(context_.pool.get_cancellation_flag());
-    const matrix::RowBlock& block = matrix_.get_blocks()[block_index];
-    Scratch& scratch = scratches_[thread_index];
-    const std::span rates(scratch.rates.reset_size(block.row_count), block.row_count);
-    scratch.pending_terms.clear();
-    matrix::run_vectorized(context_.instruction_set, [&] {
-      product_.multiply_block(block_index, rates);
-      for (uint32_t row = 0; row < block.row_count; ++row) {
-        const size_t term = block.first_row + row;
-        const TermRates term_rates = make_term_rates(term, rates[row]);
-        if (term_rates.nonzero_snapshots == 0) continue;
-        const std::span<const Mode> modes = terms_.get_modes(term);
-        const uint64_t cost =
-            evaluator_.estimate_cost(term, modes, term_rates.exact_snapshots != 0, term_rates.residual_snapshots != 0);
-        if (cost == 0) {
-          evaluator_.add_term(term, modes, term_rates, thread_index);
-        } else if (request != nullptr && cost >= kMinMovableCost) {
-          TermEvaluator::append_request(term, modes, term_rates, *request);
-        } else {
-          scratch.pending_terms.push_back({static_cast<uint32_t>(modes.size()), row});
-        }
-      }
-    });
-    // Strings of one length share their programs in the caches and in the branch predictor, and neighboring
-    // rows share cumulants.
-    std::ranges::sort(scratch.pending_terms, {},
-                      [](PendingTerm term) { return uint64_t{term.length} << 32 | term.row; });
-    matrix::run_vectorized(context_.instruction_set, [&] {
-      const auto prefetch_terms = [&](std::span<const PendingTerm> batch) {
-        for (const auto [length, row] : batch) {
-          const size_t term = block.first_row + row;
-          prefetch_address(&rates[row]);
-          prefetch_address(corrector_.get_snapshots(term));
-          prefetch_address(terms_.get_modes(term).data());
-          prefetch_address(evaluator_.get_references().front().find_record(term));
-        }
-      };
-      matrix::visit_prefetched<1>(std::span(scratch.pending_terms), prefetch_terms, [&](PendingTerm pending) {
-        const size_t term = block.first_row + pending.row;
-        evaluator_.add_term(term, terms_.get_modes(term), make_term_rates(term, rates[pending.row]), thread_index);
-      });
-    });
-  }
-
   const BudgetCorrector& corrector_;
   const matrix::MatrixContext& context_;
   TermEvaluator& evaluator_;
@@ -384,6 +432,7 @@ class BudgetCorrector::BlockTasks final : public MovableTasks {
   const matrix::SnapshotProduct& product_;
   double min_exact_magnitude_;
   double min_residual_magnitude_;
+  bool is_spread_;
   matrix::PerThread<Scratch> scratches_;
 };
 
@@ -398,13 +447,7 @@ void BudgetCorrector::evaluate_periods(const matrix::Window& window) {
     reset_preparation(0);
     evaluator_.reset_sums();
     BlockTasks tasks(*this, weights, product);
-    if (context_.workers.get_size() > 1) {
-      balancer_.run_tasks(tasks.estimate_costs(), tasks);
-    } else {
-      context_.pool.run_tasks(matrix.get_blocks().size(), [&](size_t block_index, uint32_t thread_index) {
-        tasks.run_task(block_index, thread_index);
-      });
-    }
+    run_balanced_tasks(context_, matrix.get_blocks().size(), tasks);
     add_losses(state_.recorded_count, 2 * state_.evaluated_count + 1);
   }
   state_.evaluated_count += std::exchange(state_.recorded_count, 0);

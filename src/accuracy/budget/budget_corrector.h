@@ -5,7 +5,6 @@
 #include <vector>
 
 #include "accuracy/budget/correction_series.h"
-#include "accuracy/budget/task_balancer.h"
 #include "accuracy/budget/term_evaluator.h"
 #include "engine/matrix/matrix_operator.h"
 
@@ -48,7 +47,7 @@ class BudgetCorrector final : public matrix::SelectionObserver {
 
   // Whether prepare_evaluations has terms left in this period.
   [[nodiscard]] bool can_prepare_evaluations() const;
-  // Evaluates a few terms ahead of time, for about a quarter of a millisecond. It changes no bit.
+  // An idle task of the workers: evaluates terms ahead of time until the awaited message arrives. It changes no bit.
   void prepare_evaluations();
 
   // Called at two points that are equally far from the middle of each period; see Period::is_palindromic.
@@ -106,12 +105,11 @@ class BudgetCorrector final : public matrix::SelectionObserver {
   const matrix::MatrixOperator& terms_;
   CorrectorState& state_;
   TermEvaluator evaluator_;
-  TaskBalancer balancer_;
   matrix::MappedArray<SnapshotGroup> snapshots_;
   // The progress of prepare_evaluations.
   TermRange unprepared_terms_;
-  std::vector<TermRange> thread_terms_;  // The rest of each thread's batch.
-  bool has_postponed_terms_ = false;     // Some were too small for a residual, and may grow.
+  std::vector<std::vector<uint64_t>> thread_terms_;  // The rest of each thread's batch, as keys of make_sort_key.
+  bool has_postponed_terms_ = false;                 // Some were too small for a residual, and may grow.
 };
 
 }  // namespace paulimesh

@@ -80,8 +80,8 @@
 //   entry, in one message phase with the previous product's totals. A worker that waits multiplies its local entries,
 //   and then evaluates new terms.
 // - Correction: The same operands for up to 8 steps at once, as second differences.
-// - Evaluation: Workers compare their remaining times up to four times a window. A late one sends expensive terms to
-//   the others, and gets their stored values back. So the traffic of large runs varies with timing; no result does.
+// - Evaluation: A worker that has finished steals expensive evaluations from the others. It gets the keys, and returns
+//   the rounded values. So the traffic of large runs varies with timing; no result does.
 // - Map: Owners follow parities of modes that few gates change; below 2,048 terms for each worker, a hash. They are
 //   rebalanced after each selection. For the 12x12 quench, a quarter to a third of the entries cross on 8 to 16
 //   workers. During a selection, a worker can have twice its share.

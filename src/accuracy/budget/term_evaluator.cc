@@ -1,9 +1,6 @@
 #include "accuracy/budget/term_evaluator.h"
 
 #include <algorithm>
-#include <stdexcept>
-
-#include <fmt/format.h>
 
 #include "engine/matrix/key_codec.h"
 
@@ -44,51 +41,31 @@ void TermEvaluator::add_removal(size_t term, std::span<const Mode> modes, float 
   }
 }
 
-uint64_t TermEvaluator::estimate_cost(size_t term, std::span<const Mode> modes, bool is_exact,
-                                      bool has_residual) const {
-  const ReferenceValues::Record* const record = references_.front().find_record(term);
-  const bool is_stored = !is_exact && record != nullptr && record->has_lanes(has_residual);
-  const size_t state_count = references_.size() - (is_stored ? std::min(references_.size(), kMaxStoredStateCount) : 0);
-  return state_count == 0 ? 0 : state_count * references_.front().estimate_work(modes, is_exact || has_residual);
-}
-
+// Each term has a byte with twice its first requested state, plus 1 for a residual, and then its key.
 void TermEvaluator::append_request(size_t term, std::span<const Mode> modes, const TermRates& rates,
-                                   std::string& request) {
+                                   std::string& request) const {
+  const bool has_residual = rates.residual_snapshots != 0;
+  const auto header = static_cast<uint8_t>(2 * count_stored_states(term, has_residual) + (has_residual ? 1 : 0));
   const size_t size = request.size();
-  request.resize(size + sizeof(uint32_t) + sizeof(rates) + matrix::bound_key_bytes(modes.size()));
-  const char* const end =
-      matrix::write_key(write_value(write_value(&request[size], static_cast<uint32_t>(term)), rates), modes);
-  request.resize(end - request.data());
+  request.resize(size + sizeof(header) + matrix::bound_key_bytes(modes.size()));
+  request.resize(matrix::write_key(write_value(&request[size], header), modes) - request.data());
 }
 
 std::string TermEvaluator::run_request(std::string_view request, uint32_t thread_index) {
   std::string reply;
   ModeList modes;
   for (ByteReader reader(request); !reader.is_at_end();) {
-    append_value(reply, reader.read_value<uint32_t>());
-    const auto rates = reader.read_value<TermRates>();
+    const auto header = reader.read_value<uint8_t>();
+    const bool has_residual = header % 2 != 0;
     matrix::read_key(reader, context_.hasher.get_orbits().get_mode_count(), modes);
-    for (size_t state = 0; state < references_.size(); ++state) {
+    for (size_t state = header / 2; state < references_.size(); ++state) {
       ReferenceValues::Record record;
-      matrix::run_vectorized(context_.instruction_set,
-                             [&] { add_state_losses(state, record, modes, rates, thread_index); });
-      if (state < kMaxStoredStateCount) append_value(reply, record);
+      references_[state].prepare_record(record, modes, has_residual, thread_index);
+      append_value(reply, record.value);
+      if (has_residual) append_value(reply, record.residual);
     }
   }
   return reply;
-}
-
-void TermEvaluator::import_reply(std::string_view reply) {
-  for (ByteReader reader(reply); !reader.is_at_end();) {
-    const auto term = reader.read_value<uint32_t>();
-    for (ReferenceValues& reference : get_stored_references()) {
-      ReferenceValues::Record* const record = reference.find_record(term);
-      if (record == nullptr)
-        throw std::runtime_error(fmt::format("a message has the values of the absent term {}", term));
-      const auto received = reader.read_value<ReferenceValues::Record>();
-      if (!record->has_lanes(true)) *record = received;
-    }
-  }
 }
 
 }  // namespace paulimesh

@@ -25,11 +25,10 @@ struct TermRates {
   uint8_t nonzero_snapshots = 0;
   uint8_t residual_snapshots = 0;
   uint8_t exact_snapshots = 0;
-  uint8_t padding = 0;
 };
 
-// Sums the losses of terms in the references of all initial states. The sums are integers, so a term may be evaluated
-// on any thread of any worker.
+// Sums the losses of terms in the references of all initial states. The sums are integers, so they depend on neither
+// the threads nor the workers.
 class TermEvaluator {
  public:
   using References = std::vector<std::unique_ptr<cumulants::ReferenceState>>;
@@ -64,11 +63,29 @@ class TermEvaluator {
 
   // Returns the nanoseconds that add_term spends in the references.
   [[nodiscard]] uint64_t estimate_cost(size_t term, std::span<const Mode> modes, bool is_exact,
-                                       bool has_residual) const;
-  // A request stands for calls of add_term on another worker, whose reply has the values that the terms store.
-  static void append_request(size_t term, std::span<const Mode> modes, const TermRates& rates, std::string& request);
+                                       bool has_residual) const {
+    const size_t state_count = references_.size() - (is_exact ? 0 : count_stored_states(term, has_residual));
+    return state_count == 0 ? 0 : state_count * references_.front().estimate_work(modes, is_exact || has_residual);
+  }
+  // A request asks another worker for the rounded values that add_term would compute, so `rates` has no exact snapshot.
+  void append_request(size_t term, std::span<const Mode> modes, const TermRates& rates, std::string& request) const;
   std::string run_request(std::string_view request, uint32_t thread_index);
-  void import_reply(std::string_view reply);
+  // Like add_term, with the values of the term's request from `reply`.
+  void add_replied_term(size_t term, std::span<const Mode> modes, const TermRates& rates, ByteReader& reply,
+                        uint32_t thread_index) {
+    const bool has_residual = rates.residual_snapshots != 0;
+    const size_t stored_state_count = count_stored_states(term, has_residual);
+    for (size_t state = 0; state < references_.size(); ++state) {
+      ReferenceValues::Record unstored_record;
+      ReferenceValues::Record* const stored_record = references_[state].find_record(term);
+      ReferenceValues::Record& record = stored_record != nullptr ? *stored_record : unstored_record;
+      if (state >= stored_state_count) {
+        record.value = reply.read_value<PackedLanes>();
+        if (has_residual) record.residual = reply.read_value<PackedLanes>();
+      }
+      add_state_losses(state, record, modes, rates, thread_index);
+    }
+  }
 
  private:
   using LaneSums = std::array<uint64_t, cumulants::kLaneCount>;
@@ -78,6 +95,13 @@ class TermEvaluator {
   };
   // Whether a rounded value is stored depends on restores, so this many windows are assumed to share its evaluation.
   static constexpr uint64_t kRecordReuseCount = 4;
+
+  // Returns the number of first states whose rounded values `term` has stored.
+  [[nodiscard]] size_t count_stored_states(size_t term, bool has_residual) const {
+    const ReferenceValues::Record* const record = references_.front().find_record(term);
+    return record != nullptr && record->has_lanes(has_residual) ? std::min(references_.size(), kMaxStoredStateCount)
+                                                                : 0;
+  }
 
   static void add_rounded_lanes(LaneSums& sums, const cumulants::Lanes& addend) {
 #pragma GCC unroll 1

@@ -47,29 +47,40 @@ class TermEvaluatorTest : public testing::Test {
   matrix::OrbitHasher hasher_{orbits_};
 };
 
-TEST_F(TermEvaluatorTest, RequestHasTheLossesAndTheRecordsOfLocalTerms) {
+TEST_F(TermEvaluatorTest, RepliedTermsHaveTheLossesAndTheRecordsOfLocalTerms) {
   const std::vector<ModeList> strings{{0, 1}, {0, 1, 8, 9}, {0, 2, 3, 4, 8, 10}};
   TermEvaluator local = create_evaluator(strings.size());
   TermEvaluator sender = create_evaluator(strings.size());
   TermEvaluator receiver = create_evaluator(0);
+  const auto make_rates = [](bool has_residual) {
+    return TermRates{.coefficients = {1e5, -2e6, 3e7},
+                     .kept_rates = {4e3, 5e4, -6e5},
+                     .absorption_rate = 0.01F,
+                     .nonzero_snapshots = 7,
+                     .residual_snapshots = static_cast<uint8_t>(has_residual ? 6 : 0)};
+  };
   std::string request;
-  for (size_t term = 0; term < strings.size(); ++term) {
-    // The terms have only values, also residuals, and also an exact snapshot.
-    const TermRates rates{.coefficients = {1e5, -2e6, 3e7},
-                          .kept_rates = {4e3, 5e4, -6e5},
-                          .absorption_rate = 0.01F,
-                          .nonzero_snapshots = 7,
-                          .residual_snapshots = static_cast<uint8_t>(term > 0 ? 6 : 0),
-                          .exact_snapshots = static_cast<uint8_t>(term > 1 ? 4 : 0)};
-    local.add_term(term, strings[term], rates, 0);
-    TermEvaluator::append_request(term, strings[term], rates, request);
+  std::string reply;
+  // Term 0 never has a residual, term 1 gains one, and term 2 keeps its own. So the second reply has one residual for
+  // each state, and otherwise only the unstored state.
+  for (const size_t first_residual_term : {2, 1}) {
+    request.clear();
+    for (size_t term = 0; term < strings.size(); ++term) {
+      local.add_term(term, strings[term], make_rates(term >= first_residual_term), 0);
+      sender.append_request(term, strings[term], make_rates(term >= first_residual_term), request);
+    }
+    reply = receiver.run_request(request, 0);
+    EXPECT_EQ(reply.size(), sizeof(PackedLanes) * (first_residual_term == 2 ? 4 * kStateCount : 2 * kStateCount + 3));
+    ByteReader reader(reply);
+    for (size_t term = 0; term < strings.size(); ++term)
+      sender.add_replied_term(term, strings[term], make_rates(term >= first_residual_term), reader, 0);
+    EXPECT_TRUE(reader.is_at_end());
   }
-  const std::string reply = receiver.run_request(request, 0);
-  sender.import_reply(reply);
 
   const std::vector<uint64_t> expected_losses = local.sum_losses(kSnapshotCount);
   EXPECT_THAT(expected_losses, testing::Contains(testing::Ne(0)));
-  EXPECT_EQ(receiver.sum_losses(kSnapshotCount), expected_losses);
+  EXPECT_EQ(sender.sum_losses(kSnapshotCount), expected_losses);
+  EXPECT_EQ(sender.take_evaluation_work(), local.take_evaluation_work());
   for (size_t state = 0; state < TermEvaluator::kMaxStoredStateCount; ++state) {
     for (size_t term = 0; term < strings.size(); ++term) {
       const ReferenceValues::Record& record = *sender.get_references()[state].find_record(term);
@@ -79,7 +90,8 @@ TEST_F(TermEvaluatorTest, RequestHasTheLossesAndTheRecordsOfLocalTerms) {
       EXPECT_EQ(record.residual.unpack_lanes().values, expected.residual.unpack_lanes().values);
     }
   }
-  EXPECT_THROW(receiver.import_reply(reply), std::runtime_error);
+  ByteReader truncated_reader(std::string_view(reply).substr(0, sizeof(PackedLanes) - 1));
+  EXPECT_THROW(sender.add_replied_term(0, strings[0], make_rates(false), truncated_reader, 0), std::runtime_error);
   request.pop_back();
   EXPECT_THROW(receiver.run_request(request, 0), std::runtime_error);
 }

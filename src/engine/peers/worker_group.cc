@@ -90,6 +90,7 @@ uint32_t WorkerGroup::wait_for_sender(std::span<const uint32_t> peers, uint32_t 
 }
 
 std::string WorkerGroup::receive_message(uint32_t peer) {
+  awaited_peer_ = peer;
   for (size_t count = idle_tasks_.size(); count > 0 && !has_message(peer);) count -= idle_tasks_[count - 1]() ? 0 : 1;
   const auto start_time = std::chrono::steady_clock::now();
   const double previous_transit_seconds = communicator_->get_transit_seconds();

@@ -43,6 +43,9 @@ class WorkerGroup {
     WorkerGroup& group_;
   };
 
+  // Returns whether an idle task should return, since the awaited message has arrived. Only for the waiting thread.
+  bool should_end_idle_task() { return has_message(awaited_peer_); }
+
   // A null `communicator` makes a group of one.
   explicit WorkerGroup(Communicator* communicator = nullptr);
 
@@ -102,6 +105,7 @@ class WorkerGroup {
   uint64_t exchange_count_ = 0;
   double waiting_seconds_ = 0;
   std::vector<std::function<bool()>> idle_tasks_;
+  uint32_t awaited_peer_ = 0;  // While an idle task runs.
 };
 
 }  // namespace paulimesh
